@@ -1,0 +1,24 @@
+package cell
+
+import (
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+)
+
+var literalEscaper = strings.NewReplacer(`'`, `''`, `\`, `\\`)
+
+// QuoteLiteral returns value as an SQL string constant that has the same meaning
+// under either value of standard_conforming_strings.
+func QuoteLiteral[Text ~string](value Text) string {
+	escaped := literalEscaper.Replace(string(value))
+	if strings.Contains(escaped, `\`) {
+		return `E'` + escaped + `'`
+	}
+	return `'` + escaped + `'`
+}
+
+// QuoteIdentifier returns the parts as one quoted, dot-separated SQL name.
+func QuoteIdentifier(parts ...string) string {
+	return pgx.Identifier(parts).Sanitize()
+}
