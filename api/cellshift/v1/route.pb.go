@@ -261,7 +261,10 @@ func (x *GetRouteResponse) GetCell() *CellAddress {
 }
 
 type WatchRoutesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last cursor of an earlier stream, from any controller. The initial listing
+	// then holds only the routes that have changed since, if that is possible.
+	Cursor        string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,6 +299,13 @@ func (*WatchRoutesRequest) Descriptor() ([]byte, []int) {
 	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{4}
 }
 
+func (x *WatchRoutesRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
 type WatchRoutesResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Routes         []*Route               `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
@@ -303,7 +313,12 @@ type WatchRoutesResponse struct {
 	RemovedCells   []string               `protobuf:"bytes,3,rep,name=removed_cells,json=removedCells,proto3" json:"removed_cells,omitempty"`
 	RemovedTenants []string               `protobuf:"bytes,4,rep,name=removed_tenants,json=removedTenants,proto3" json:"removed_tenants,omitempty"`
 	// True on the last message of the initial listing.
-	Synchronized  bool `protobuf:"varint,5,opt,name=synchronized,proto3" json:"synchronized,omitempty"`
+	Synchronized bool `protobuf:"varint,5,opt,name=synchronized,proto3" json:"synchronized,omitempty"`
+	// True on the first message of a complete listing: once it is synchronized,
+	// a cell or route that it did not include no longer exists.
+	FullListing bool `protobuf:"varint,6,opt,name=full_listing,json=fullListing,proto3" json:"full_listing,omitempty"`
+	// Set on each message from the synchronized one on.
+	Cursor        string `protobuf:"bytes,7,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +388,20 @@ func (x *WatchRoutesResponse) GetSynchronized() bool {
 	return false
 }
 
+func (x *WatchRoutesResponse) GetFullListing() bool {
+	if x != nil {
+		return x.FullListing
+	}
+	return false
+}
+
+func (x *WatchRoutesResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
 var File_cellshift_v1_route_proto protoreflect.FileDescriptor
 
 const file_cellshift_v1_route_proto_rawDesc = "" +
@@ -392,14 +421,17 @@ const file_cellshift_v1_route_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"l\n" +
 	"\x10GetRouteResponse\x12)\n" +
 	"\x05route\x18\x01 \x01(\v2\x13.cellshift.v1.RouteR\x05route\x12-\n" +
-	"\x04cell\x18\x02 \x01(\v2\x19.cellshift.v1.CellAddressR\x04cell\"\x14\n" +
-	"\x12WatchRoutesRequest\"\xe5\x01\n" +
+	"\x04cell\x18\x02 \x01(\v2\x19.cellshift.v1.CellAddressR\x04cell\",\n" +
+	"\x12WatchRoutesRequest\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\"\xa0\x02\n" +
 	"\x13WatchRoutesResponse\x12+\n" +
 	"\x06routes\x18\x01 \x03(\v2\x13.cellshift.v1.RouteR\x06routes\x12/\n" +
 	"\x05cells\x18\x02 \x03(\v2\x19.cellshift.v1.CellAddressR\x05cells\x12#\n" +
 	"\rremoved_cells\x18\x03 \x03(\tR\fremovedCells\x12'\n" +
 	"\x0fremoved_tenants\x18\x04 \x03(\tR\x0eremovedTenants\x12\"\n" +
-	"\fsynchronized\x18\x05 \x01(\bR\fsynchronized2\xaf\x01\n" +
+	"\fsynchronized\x18\x05 \x01(\bR\fsynchronized\x12!\n" +
+	"\ffull_listing\x18\x06 \x01(\bR\vfullListing\x12\x16\n" +
+	"\x06cursor\x18\a \x01(\tR\x06cursor2\xaf\x01\n" +
 	"\fRouteService\x12I\n" +
 	"\bGetRoute\x12\x1d.cellshift.v1.GetRouteRequest\x1a\x1e.cellshift.v1.GetRouteResponse\x12T\n" +
 	"\vWatchRoutes\x12 .cellshift.v1.WatchRoutesRequest\x1a!.cellshift.v1.WatchRoutesResponse0\x01B=Z;github.com/cellshift/cellshift/api/cellshift/v1;cellshiftv1b\x06proto3"
