@@ -1,0 +1,78 @@
+// Package freeport reserves loopback TCP ports for servers that start, or restart, later.
+//
+// The ports are below the ephemeral range, so no outgoing connection takes one.
+// A reservation is a bound UDP socket with the same port number: it excludes other
+// users of this package in every process, and ends with its process.
+package freeport
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"strconv"
+)
+
+// Host is the address on which the ports are reserved.
+const Host = "127.0.0.1"
+
+const (
+	minPort     = 10000
+	maxPort     = 32000
+	maxAttempts = 1000
+)
+
+// Range is a reservation of consecutive ports that starts at First.
+type Range struct {
+	First   int
+	sockets []io.Closer
+}
+
+// Reserve returns portCount consecutive ports on which nothing listens.
+func Reserve(portCount int) (*Range, error) {
+	var err error
+	for range maxAttempts {
+		ports := &Range{First: minPort + rand.IntN(maxPort-minPort-portCount)}
+		if err = ports.bindSockets(portCount); err == nil {
+			return ports, nil
+		}
+		ports.Release()
+	}
+	return nil, fmt.Errorf("reserve %d consecutive ports between %d and %d: %w", portCount, minPort, maxPort, err)
+}
+
+func (r *Range) bindSockets(portCount int) error {
+	for offset := range portCount {
+		socket, err := net.ListenPacket("udp4", FormatAddress(r.First+offset))
+		if err != nil {
+			return err
+		}
+		r.sockets = append(r.sockets, socket)
+		if err := CheckAvailable(r.First + offset); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Release ends the reservation.
+func (r *Range) Release() {
+	for _, socket := range r.sockets {
+		_ = socket.Close()
+	}
+	r.sockets = nil
+}
+
+// CheckAvailable returns an error if a server cannot listen on port now.
+func CheckAvailable(port int) error {
+	listener, err := net.Listen("tcp4", FormatAddress(port))
+	if err != nil {
+		return err
+	}
+	return listener.Close()
+}
+
+// FormatAddress returns the loopback host:port address of port.
+func FormatAddress(port int) string {
+	return net.JoinHostPort(Host, strconv.Itoa(port))
+}
