@@ -1,0 +1,256 @@
+package tenancy
+
+import (
+	"cmp"
+	"context"
+	_ "embed" // catalog.sql
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cellshift/cellshift/internal/cell"
+)
+
+//go:embed catalog.sql
+var catalogQuery string
+
+// catalogDocument is the result of catalogQuery.
+type catalogDocument struct {
+	Relations  []relationRecord
+	Columns    []columnRecord
+	Collations map[uint32]struct {
+		Schema, Name  string
+		Deterministic bool
+	}
+	Types       map[uint32]*dataType
+	Indexes     []indexRecord
+	ForeignKeys []foreignKeyRecord
+}
+
+type relationRecord struct {
+	OID, Root          uint32
+	Schema, Name, Kind string
+	Unlogged           bool
+	Inherits           []uint32
+	Rows, Bytes        int64
+}
+
+type columnRecord struct {
+	Relation, TypeOID, Collation uint32
+	Number                       int
+	Name, Type                   string
+	Flags                        string // n: NOT NULL; i: identity; s: stored; v: virtual
+}
+
+type indexRecord struct {
+	UniqueIndex
+	Relation uint32
+	Valid    bool
+	Columns  []int // 0 for an expression
+}
+
+type foreignKeyRecord struct {
+	Relation, Referenced  uint32
+	Name, OnDelete        string
+	Columns               []int
+	ReferencedColumns     []string
+	Deferrable, Validated bool
+}
+
+var referentialActions = map[string]ReferentialAction{
+	"a": ActionNone, "r": ActionRestrict, "c": ActionCascade, "n": ActionSetNull, "d": ActionSetDefault,
+}
+
+// catalog has the application tables of one database, before any rule is applied.
+type catalog struct {
+	relations      []*relation // in name order
+	byName         map[TableName]*relation
+	partitionRoots map[TableName]TableName
+}
+
+// relation is a Table and the catalog facts that only this package needs.
+type relation struct {
+	*Table
+	columnsByNumber     map[int]Column
+	candidateKeys       []candidateKey // best first
+	inherits            []*relation
+	isInherited         bool
+	hasForeignPartition bool
+}
+
+// candidateKey is a valid unique index on plain columns, with no predicate.
+type candidateKey struct {
+	UniqueIndex
+	columns []Column
+}
+
+func loadCatalog(ctx context.Context, querier cell.Querier) (*catalog, error) {
+	var document catalogDocument
+	if err := querier.QueryRow(ctx, catalogQuery).Scan(&document, nil); err != nil {
+		return nil, fmt.Errorf("read the catalog: %w", err)
+	}
+	linkTypes(document.Types)
+	result := &catalog{byName: map[TableName]*relation{}, partitionRoots: map[TableName]TableName{}}
+	byOID := result.addRelations(document.Relations)
+	for _, record := range document.Columns {
+		if owner := byOID[record.Relation]; owner != nil {
+			column := document.buildColumn(record)
+			owner.Columns = append(owner.Columns, column)
+			owner.columnsByNumber[record.Number] = column
+		}
+	}
+	for _, record := range document.Indexes {
+		if owner := byOID[record.Relation]; owner != nil {
+			owner.addIndex(record)
+		}
+	}
+	for _, record := range document.ForeignKeys {
+		// A partition's own constraint does not hold for the whole table.
+		if owner, referenced := byOID[record.Relation], byOID[record.Referenced]; owner != nil && referenced != nil && owner.OID == record.Relation {
+			owner.addForeignKey(record, referenced)
+		}
+	}
+	return result, nil
+}
+
+// addRelations returns the relations by OID. A partition's OID maps to its root.
+func (catalog *catalog) addRelations(records []relationRecord) map[uint32]*relation {
+	slices.SortFunc(records, func(left, right relationRecord) int { return compareTableNames(left.getName(), right.getName()) })
+	byOID := map[uint32]*relation{}
+	for _, record := range records {
+		if record.Root == record.OID {
+			table := &Table{OID: record.OID, Name: record.getName(), Partitioned: record.Kind == "p"}
+			added := &relation{Table: table, columnsByNumber: map[int]Column{}}
+			byOID[record.OID], catalog.byName[table.Name] = added, added
+			catalog.relations = append(catalog.relations, added)
+		}
+	}
+	for _, record := range records {
+		root := byOID[record.Root]
+		if root == nil {
+			continue // a partition of an extension's table
+		}
+		root.Unlogged = root.Unlogged || record.Unlogged
+		root.hasForeignPartition = root.hasForeignPartition || record.Kind == "f"
+		root.EstimatedRows += record.Rows
+		root.EstimatedBytes += record.Bytes
+		if record.OID != record.Root {
+			byOID[record.OID] = root
+			root.Partitions = append(root.Partitions, record.getName())
+			catalog.partitionRoots[record.getName()] = root.Name
+		}
+		for _, oid := range record.Inherits {
+			if ancestor := byOID[oid]; ancestor != nil {
+				root.inherits = append(root.inherits, ancestor)
+				ancestor.isInherited = true
+			}
+		}
+	}
+	return byOID
+}
+
+func (record relationRecord) getName() TableName {
+	return TableName{Schema: record.Schema, Name: record.Name}
+}
+
+func (document *catalogDocument) buildColumn(record columnRecord) Column {
+	columnType := document.Types[record.TypeOID]
+	column := Column{
+		Name:           record.Name,
+		Type:           record.Type,
+		NotNull:        strings.Contains(record.Flags, "n"),
+		Generated:      strings.ContainsAny(record.Flags, "sv"),
+		Identity:       strings.Contains(record.Flags, "i"),
+		PortableBinary: columnType.hasPortableBinary(),
+		dataType:       columnType,
+		virtual:        strings.Contains(record.Flags, "v"),
+	}
+	if collation, found := document.Collations[record.Collation]; found {
+		column.Collation = cell.QuoteIdentifier(collation.Schema, collation.Name)
+		column.nondeterministic = !collation.Deterministic
+	}
+	return column
+}
+
+func (relation *relation) getColumnsByNumber(numbers []int) []Column {
+	return mapSlice(numbers, func(number int) Column { return relation.columnsByNumber[number] })
+}
+
+func (relation *relation) addIndex(record indexRecord) {
+	relation.UniqueIndexes = append(relation.UniqueIndexes, record.UniqueIndex)
+	if record.Valid && !record.Exclusion && record.Predicate == "" && !slices.Contains(record.Columns, 0) {
+		key := candidateKey{UniqueIndex: record.UniqueIndex, columns: relation.getColumnsByNumber(record.Columns)}
+		relation.candidateKeys = append(relation.candidateKeys, key)
+		slices.SortStableFunc(relation.candidateKeys, compareCandidateKeys)
+	}
+}
+
+// compareCandidateKeys ignores index names and column positions, which can differ between cells.
+func compareCandidateKeys(left, right candidateKey) int {
+	return cmp.Or(
+		compareBooleans(right.Primary, left.Primary),
+		compareBooleans(left.Deferrable, right.Deferrable),
+		cmp.Compare(len(left.columns), len(right.columns)),
+		cmp.Compare(left.columns[0].dataType.getKeyRank(), right.columns[0].dataType.getKeyRank()),
+		slices.Compare(getColumnNames(left.columns), getColumnNames(right.columns)),
+	)
+}
+
+func (relation *relation) addForeignKey(record foreignKeyRecord, referenced *relation) {
+	relation.ForeignKeys = append(relation.ForeignKeys, ForeignKey{
+		Name:       record.Name,
+		Columns:    relation.getColumnsByNumber(record.Columns),
+		Referenced: referenced.Table,
+		ReferencedColumns: mapSlice(record.ReferencedColumns, func(name string) Column {
+			column, _ := referenced.GetColumn(name)
+			return column
+		}),
+		Deferrable: record.Deferrable,
+		Validated:  record.Validated,
+		OnDelete:   referentialActions[record.OnDelete],
+	})
+}
+
+// findLookupKey returns the index that finds one row by the column called name. A partitioned
+// table's unique indexes must include its partition key, so there a leading column is enough.
+func (relation *relation) findLookupKey(name string) (candidateKey, bool) {
+	for _, key := range relation.candidateKeys {
+		if key.columns[0].Name == name && (len(key.columns) == 1 || relation.Partitioned) {
+			return key, true
+		}
+	}
+	return candidateKey{}, false
+}
+
+// getPrimaryColumn returns the column of a single-column primary key.
+func (relation *relation) getPrimaryColumn() (Column, bool) {
+	if keys := relation.candidateKeys; len(keys) > 0 && keys[0].Primary && len(keys[0].columns) == 1 {
+		return keys[0].columns[0], true
+	}
+	return Column{}, false
+}
+
+const maxMultisetKeyColumns = 8
+
+// chooseKey sets Key and KeyIsUnique. OwnerColumns must be set.
+func (relation *relation) chooseKey() {
+	for _, key := range relation.candidateKeys {
+		if !slices.ContainsFunc(key.columns, func(column Column) bool { return !column.NotNull }) {
+			relation.Key, relation.KeyIsUnique, relation.keyOperators = key.columns, true, key.Operators
+			return
+		}
+	}
+	for _, column := range relation.Columns {
+		if column.NotNull && !column.Generated && !column.nondeterministic && column.dataType.getKeyRank() != rankUnsuitable {
+			relation.Key = append(relation.Key, column)
+		}
+	}
+	slices.SortFunc(relation.Key, func(left, right Column) int {
+		return cmp.Or(
+			compareBooleans(slices.Contains(relation.OwnerColumns, right), slices.Contains(relation.OwnerColumns, left)),
+			cmp.Compare(left.dataType.getKeyRank(), right.dataType.getKeyRank()),
+			cmp.Compare(left.Name, right.Name),
+		)
+	})
+	relation.Key = relation.Key[:min(len(relation.Key), maxMultisetKeyColumns)]
+}

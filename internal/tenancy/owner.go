@@ -1,0 +1,154 @@
+package tenancy
+
+import (
+	"fmt"
+
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/domain"
+)
+
+// GetOwnerExpression returns a text expression for the tenant key of the row called alias,
+// or NULL. It reads other tables by unique index only. The alias may be NEW or OLD.
+func (table *Table) GetOwnerExpression(alias string) string {
+	return "(" + newResolver(resolveOwner, "").resolveAlternatives(table, table.alternatives, alias) + ")"
+}
+
+// GetDanglingPredicate returns a predicate for a row whose owner is NULL. It is true if
+// one of the row's ancestors is absent from this cell. It is never NULL.
+func (table *Table) GetDanglingPredicate(alias string) string {
+	if len(table.Parents) == 0 {
+		return "false"
+	}
+	return "(" + newResolver(resolveAbsence, "").resolveAlternatives(table, table.alternatives, alias) + " IS NOT NULL)"
+}
+
+// GetImportedPredicate returns a per-row predicate for the target of a move. It is true for
+// tenant's rows, and for rows with no owner that descend from a key which
+// cellshift.detached_parent records for tenant. It can be NULL for other rows.
+func (table *Table) GetImportedPredicate(alias string, tenant domain.TenantKey) string {
+	if len(table.Parents) == 0 {
+		return table.GetOwnedPredicate(alias, tenant)
+	}
+	key := cell.QuoteLiteral(tenant)
+	imported := newResolver(resolveImport, key).resolveAlternatives(table, table.alternatives, alias)
+	return "(" + coalesceValues(table.GetOwnerExpression(alias), imported) + " = " + key + ")"
+}
+
+// resolution selects what a walk from a row to its ancestors yields.
+type resolution string
+
+const (
+	// resolveOwner yields the first tenant key.
+	resolveOwner resolution = "owner"
+	// resolveImport also yields the tenant for a parent key in cellshift.detached_parent.
+	resolveImport resolution = "import"
+	// resolveAbsence yields absentMarker if an ancestor is absent.
+	resolveAbsence resolution = "absence"
+
+	absentMarker = "'absent'::pg_catalog.text"
+)
+
+// resolver generates the text expression of one resolution. It uses scalar subqueries only,
+// which the planner never replaces with a scan of the whole parent table.
+type resolver struct {
+	resolution resolution
+	tenant     string // an SQL expression, for resolveImport
+	aliasCount int
+}
+
+func newResolver(resolution resolution, tenant string) *resolver {
+	return &resolver{resolution: resolution, tenant: tenant}
+}
+
+func (resolver *resolver) createAlias() string {
+	resolver.aliasCount++
+	return fmt.Sprintf("cellshift_parent_%d", resolver.aliasCount)
+}
+
+func (resolver *resolver) resolveAlternatives(table *Table, alternatives []*alternative, alias string) string {
+	return coalesceValues(mapSlice(alternatives, func(alternative *alternative) string {
+		return resolver.resolveAlternative(table, alternative, alias)
+	})...)
+}
+
+func (resolver *resolver) resolveAlternative(table *Table, alternative *alternative, alias string) string {
+	link := alternative.link
+	switch {
+	case link == nil && resolver.resolution == resolveAbsence:
+		return nullText
+	case link == nil:
+		return restrictValue(alternative.getCondition(alias), getTenantText(alternative.column, table.rootKey, alias))
+	case link.Parent.cycle != nil:
+		return restrictValue(link.namesParent(alias), link.Parent.cycle.callFunction(resolver, link, alias))
+	case resolver.resolution == resolveAbsence:
+		// The empty string distinguishes a present parent that yields NULL from an absent one.
+		lookup := resolver.selectFromParent(link, alias, "''")
+		return restrictValue(link.namesParent(alias), "NULLIF("+coalesceValues(lookup, absentMarker)+", '')")
+	}
+	value := resolver.selectFromParent(link, alias)
+	if resolver.resolution == resolveImport {
+		value = coalesceValues(value, resolver.selectDetachedTenant(link.getParentKey(), link.GetParentValue(alias)))
+	}
+	if len(table.alternatives) == 1 {
+		return restrictValue(link.GetCondition(alias), value)
+	}
+	return restrictValue(link.namesParent(alias), value)
+}
+
+func (resolver *resolver) selectFromParent(link *ParentLink, childAlias string, defaults ...string) string {
+	parent, alias := link.Parent, resolver.createAlias()
+	value := coalesceValues(append([]string{resolver.resolveAlternatives(parent, parent.alternatives, alias)}, defaults...)...)
+	limit := ""
+	if !link.parentIsUnique {
+		limit = " LIMIT 1"
+	}
+	return fmt.Sprintf("(SELECT %s FROM %s AS %s WHERE %s%s)", value, parent.GetRelation(), alias, link.GetJoinCondition(childAlias, alias), limit)
+}
+
+func (resolver *resolver) selectDetachedTenant(key parentKey, value string) string {
+	const alias = "cellshift_detached"
+	match := fmt.Sprintf("%s.key = ((%s)::pg_catalog.text COLLATE %s)", alias, value, defaultCollation)
+	if class := key.column.dataType.getClass(); key.column.nondeterministic || class == classCitext || class == classNumeric {
+		// Equal keys can differ as text. CASE keeps the cast away from other tables' keys.
+		isSameColumn := fmt.Sprintf("%s.relation = %s AND %[1]s.parent_column = %[3]s", alias, cell.QuoteLiteral(key.table.Name.String()), cell.QuoteLiteral(key.column.Name))
+		match = restrictValue(isSameColumn, key.compareWithText("("+value+")", alias+".key"))
+	}
+	return fmt.Sprintf("(SELECT %[1]s.tenant FROM cellshift.detached_parent AS %[1]s WHERE %[1]s.relation = %[2]s AND %[3]s AND %[1]s.parent_column = %[4]s AND %[1]s.tenant = %[5]s LIMIT 1)",
+		alias, cell.QuoteLiteral(key.table.Name.String()), match, cell.QuoteLiteral(key.column.Name), resolver.tenant)
+}
+
+// getCondition returns the predicate under which the alternative applies to the row called alias.
+func (alternative *alternative) getCondition(alias string) string {
+	terms := []string{alternative.conditions.getPredicate(alias)}
+	for _, link := range alternative.precedingLinks {
+		terms = append(terms, link.namesParent(alias)+" IS NOT TRUE")
+	}
+	return joinAnd(terms...)
+}
+
+// parentKey is the referenced side of one or more links.
+type parentKey struct {
+	table    *Table
+	column   Column
+	operator string
+}
+
+func (link *ParentLink) getParentKey() parentKey {
+	return parentKey{table: link.Parent, column: link.ParentColumn, operator: link.operator}
+}
+
+// compareWithText compares value, which has the key's type, with the key in text.
+func (key parentKey) compareWithText(value, text string) string {
+	converted := key.convertText(text)
+	if key.column.Collation != "" {
+		return fmt.Sprintf("(%s COLLATE %s) %s (%s COLLATE %[2]s)", value, key.column.Collation, key.operator, converted)
+	}
+	return value + " " + key.operator + " " + converted
+}
+
+func (key parentKey) convertText(text string) string {
+	if key.column.dataType.getClass() == classInteger {
+		return text + "::bigint" // A wider child column can hold a value that overflows the key.
+	}
+	return text + "::" + key.column.GetBaseType()
+}

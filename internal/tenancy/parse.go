@@ -1,0 +1,306 @@
+package tenancy
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+)
+
+const fileVersion = "1"
+
+// Parse reads a tenancy file in UTF-8, or in UTF-16 with a byte order mark.
+// The error gives the line and the cause of every mistake.
+func Parse(file []byte) (*Config, error) {
+	document, err := decodeDocument(file)
+	if err != nil {
+		return nil, err
+	}
+	parser := &parser{config: &Config{tables: map[TableName]*tableRule{}}}
+	parser.parseFile(document)
+	if len(parser.errorList) == 0 {
+		parser.checkKinds()
+	}
+	if err := parser.joinErrors(); err != nil {
+		return nil, err
+	}
+	return parser.config, nil
+}
+
+// decodeDocument returns the only non-empty YAML document of file.
+func decodeDocument(file []byte) (*yaml.Node, error) {
+	decoder := yaml.NewDecoder(bytes.NewReader(file))
+	var content *yaml.Node
+	for {
+		var document yaml.Node
+		switch err := decoder.Decode(&document); {
+		case errors.Is(err, io.EOF) && content == nil:
+			return nil, &RuleError{Line: 1, Cause: "the file is empty: expected root, default_columns and tables"}
+		case errors.Is(err, io.EOF):
+			return content, nil
+		case err != nil:
+			return nil, describeSyntaxError(file, err)
+		case isNull(document.Content[0]):
+		case content != nil:
+			return nil, &RuleError{Line: document.Line, Cause: "a second YAML document starts here: expected one"}
+		default:
+			content = document.Content[0]
+		}
+	}
+}
+
+// describeSyntaxError names the two causes for which the YAML decoder's message is obscure.
+func describeSyntaxError(file []byte, err error) error {
+	cause := strings.TrimPrefix(err.Error(), "yaml: ")
+	if strings.Contains(cause, "UTF-") || strings.Contains(cause, "control characters") {
+		return fmt.Errorf("%s: save the file as UTF-8 text", cause)
+	}
+	for index, line := range bytes.Split(file, []byte("\n")) {
+		if bytes.HasPrefix(bytes.TrimLeft(line, " "), []byte("\t")) {
+			return &RuleError{Line: index + 1, Cause: "the line is indented with a tab: YAML requires spaces"}
+		}
+	}
+	return fmt.Errorf("invalid YAML: %s", cause)
+}
+
+type parser struct {
+	errorList
+	config *Config
+}
+
+// fields are the values of a YAML mapping, by key.
+type fields map[string]*yaml.Node
+
+func (parser *parser) parseFile(document *yaml.Node) {
+	file := parser.parseFields(document, "the file", "version", "root", "default_columns", "tables")
+	if file == nil {
+		return
+	}
+	if version := file["version"]; version != nil && version.Value != fileVersion {
+		parser.addError(version.Line, "unsupported version %q: expected %s", version.Value, fileVersion)
+	}
+	if parser.requireFields(document, file, "the file", "root") {
+		root := parser.parseFields(file["root"], "root", "table", "key")
+		if parser.requireFields(file["root"], root, "root", "table", "key") {
+			parser.config.root, _ = parser.parseTable(root["table"])
+			parser.config.rootKey = parser.parseColumn(root["key"])
+		}
+	}
+	if node := file["default_columns"]; !isNull(node) {
+		for _, item := range listItems(node) {
+			parser.config.defaultColumns = append(parser.config.defaultColumns, parser.parseColumn(item))
+		}
+	}
+	if node := file["tables"]; !isNull(node) {
+		for _, entry := range parser.parseEntries(node, "tables") {
+			parser.parseTableEntry(entry)
+		}
+	}
+}
+
+func (parser *parser) parseTableEntry(entry mappingEntry) {
+	name, isValid := parser.parseTable(entry.key)
+	if !isValid {
+		return
+	}
+	if previous := parser.config.tables[name]; previous != nil {
+		parser.addError(entry.key.Line, "duplicate rule for table %s: the first is on line %d", name, previous.line)
+		return
+	}
+	rule := &tableRule{line: entry.key.Line}
+	parser.config.tables[name] = rule
+	if entry.value.Kind == yaml.MappingNode {
+		parser.parseOwnedRule(entry.value, "the rule of "+name.String(), rule)
+		return
+	}
+	for _, kind := range []Kind{KindShared, KindReference, KindLocal} {
+		if entry.value.Value == kind.String() {
+			rule.kind = kind
+			return
+		}
+	}
+	parser.addError(rule.line, "invalid rule %q for table %s: expected shared, reference, local, or a mapping with column, parent or any_of", entry.value.Value, name)
+}
+
+func (parser *parser) parseOwnedRule(node *yaml.Node, subject string, rule *tableRule) {
+	values := parser.parseFields(node, subject, "column", "parent", "any_of", "when", "remap")
+	if values == nil {
+		return
+	}
+	if remap := values["remap"]; remap != nil {
+		if isNull(remap) || remap.Decode(&rule.remap) != nil {
+			parser.addError(remap.Line, "invalid remap %q: expected true or false", remap.Value)
+		}
+		if delete(values, "remap"); len(values) == 0 {
+			return
+		}
+	}
+	anyOf := values["any_of"]
+	switch {
+	case anyOf == nil:
+		rule.alternatives = []alternativeRule{parser.parseAlternative(node, values, subject)}
+	case len(values) > 1:
+		parser.addError(node.Line, "%s has column, parent or when beside any_of: move them into an item of the list", subject)
+	case anyOf.Kind != yaml.SequenceNode || len(anyOf.Content) == 0:
+		parser.addError(anyOf.Line, "any_of must be a list of one or more column or parent rules")
+	default:
+		for _, item := range listItems(anyOf) {
+			if values := parser.parseFields(item, "an item of any_of", "column", "parent", "when"); values != nil {
+				rule.alternatives = append(rule.alternatives, parser.parseAlternative(item, values, "an item of any_of"))
+			}
+		}
+	}
+}
+
+func (parser *parser) parseAlternative(node *yaml.Node, values fields, subject string) alternativeRule {
+	var rule alternativeRule
+	switch {
+	case (values["column"] == nil) == (values["parent"] == nil):
+		parser.addError(node.Line, "%s must have exactly one of column and parent", subject)
+	case values["column"] != nil:
+		rule.column = parser.parseColumn(values["column"])
+	default:
+		parent := parser.parseFields(values["parent"], "parent", "column", "table", "key")
+		if !parser.requireFields(values["parent"], parent, "parent", "column", "table") {
+			break
+		}
+		rule.column = parser.parseColumn(parent["column"])
+		rule.parent = &parentRule{line: parent["table"].Line}
+		rule.parent.table, _ = parser.parseTable(parent["table"])
+		if parent["key"] != nil {
+			rule.parent.key = parser.parseColumn(parent["key"])
+		}
+	}
+	if values["when"] != nil {
+		rule.when = parser.parseConditions(values["when"])
+	}
+	return rule
+}
+
+func (parser *parser) parseConditions(node *yaml.Node) []conditionRule {
+	var rules []conditionRule
+	for _, entry := range parser.parseEntries(node, "when") {
+		rule := conditionRule{column: parser.parseColumn(entry.key)}
+		if slices.ContainsFunc(rules, func(other conditionRule) bool { return other.column.name == rule.column.name }) {
+			parser.addError(entry.key.Line, "duplicate column %s in when: write its values as one list", entry.key.Value)
+		}
+		items := listItems(entry.value)
+		isInvalid := func(item *yaml.Node) bool { return item.Kind != yaml.ScalarNode || strings.ContainsRune(item.Value, 0) }
+		if len(items) == 0 || slices.ContainsFunc(items, isInvalid) {
+			parser.addError(entry.key.Line, "when: %s must have a value, null, or a list of these", entry.key.Value)
+		}
+		for _, item := range items {
+			if isNull(item) {
+				rule.matchesNull = true
+			} else {
+				rule.values = append(rule.values, item.Value)
+			}
+		}
+		rules = append(rules, rule)
+	}
+	return rules
+}
+
+// checkKinds reports the mistakes that involve two entries.
+func (parser *parser) checkKinds() {
+	tables := parser.config.tables
+	if rule := tables[parser.config.root]; rule != nil && rule.kind != KindOwned {
+		parser.addError(rule.line, "root table %s cannot be %s", parser.config.root, rule.kind)
+	}
+	for _, rule := range tables {
+		for _, alternative := range rule.alternatives {
+			if alternative.parent == nil {
+				continue
+			}
+			if parent := tables[alternative.parent.table]; parent != nil && parent.kind != KindOwned {
+				parser.addError(alternative.parent.line, "parent table %s is %s (line %d), so its rows have no tenant", alternative.parent.table, parent.kind, parent.line)
+			}
+		}
+	}
+}
+
+func (parser *parser) parseTable(node *yaml.Node) (TableName, bool) {
+	name, err := ParseTableName(node.Value)
+	if err != nil {
+		parser.addError(node.Line, "%v", err)
+	}
+	return name, err == nil
+}
+
+func (parser *parser) parseColumn(node *yaml.Node) columnReference {
+	name, err := parseColumnName(node.Value)
+	if node.Kind != yaml.ScalarNode || isNull(node) {
+		parser.addError(node.Line, "expected the name of one column")
+	} else if err != nil {
+		parser.addError(node.Line, "%v", err)
+	}
+	return columnReference{line: node.Line, name: name}
+}
+
+type mappingEntry struct{ key, value *yaml.Node }
+
+func (parser *parser) parseEntries(node *yaml.Node, subject string) []mappingEntry {
+	if node.Kind != yaml.MappingNode {
+		parser.addError(node.Line, "%s must be a mapping (key: value)", subject)
+		return nil
+	}
+	entries := []mappingEntry{}
+	for pair := range slices.Chunk(node.Content, 2) {
+		entries = append(entries, mappingEntry{key: resolveAlias(pair[0]), value: resolveAlias(pair[1])})
+	}
+	return entries
+}
+
+// parseFields returns nil if node is not a mapping of distinct allowedKeys.
+func (parser *parser) parseFields(node *yaml.Node, subject string, allowedKeys ...string) fields {
+	errorCount := len(parser.errorList)
+	values := fields{}
+	for _, entry := range parser.parseEntries(node, subject) {
+		switch key := entry.key.Value; {
+		case !slices.Contains(allowedKeys, key):
+			parser.addError(entry.key.Line, "unknown key %q in %s: expected %s", key, subject, strings.Join(allowedKeys, ", "))
+		case values[key] != nil:
+			parser.addError(entry.key.Line, "duplicate key %q in %s", key, subject)
+		default:
+			values[key] = entry.value
+		}
+	}
+	if len(parser.errorList) > errorCount {
+		return nil
+	}
+	return values
+}
+
+func (parser *parser) requireFields(node *yaml.Node, values fields, subject string, keys ...string) bool {
+	if values == nil {
+		return false
+	}
+	for _, key := range keys {
+		if isNull(values[key]) {
+			parser.addError(node.Line, "%s has no %s", subject, key)
+			return false
+		}
+	}
+	return true
+}
+
+// listItems returns the items of a sequence, or else node as the only item.
+func listItems(node *yaml.Node) []*yaml.Node {
+	if node.Kind != yaml.SequenceNode {
+		return []*yaml.Node{node}
+	}
+	return mapSlice(node.Content, resolveAlias)
+}
+
+func resolveAlias(node *yaml.Node) *yaml.Node {
+	if node.Kind == yaml.AliasNode {
+		return node.Alias
+	}
+	return node
+}
+
+func isNull(node *yaml.Node) bool { return node == nil || node.ShortTag() == "!!null" }

@@ -1,0 +1,175 @@
+// Package tenancy decides which tenant owns a row. It parses the tenancy file,
+// binds it to a cell's catalog, and generates all SQL that resolves ownership.
+//
+// Generated SQL qualifies every table, type and operator outside pg_catalog. Its
+// own aliases start with "cellshift_". An alias argument is inserted as given.
+package tenancy
+
+import (
+	"github.com/cellshift/cellshift/internal/cell"
+)
+
+// Kind says how a move treats a table.
+type Kind int
+
+const (
+	// KindOwned rows belong to the tenant that their rule yields, and move with it.
+	KindOwned Kind = iota
+	// KindShared rows are copied when the tenant references them and the target lacks them.
+	KindShared
+	// KindReference rows exist on every cell and are not moved.
+	KindReference
+	// KindLocal rows are ignored.
+	KindLocal
+)
+
+// String returns the kind's name in a tenancy file.
+func (kind Kind) String() string {
+	return [...]string{"owned", "shared", "reference", "local"}[kind]
+}
+
+// Schema is a tenancy file bound to the catalog of one cell. It is immutable.
+type Schema struct {
+	Root    *Table
+	RootKey Column
+	// Tables has every application table with a rule, parents before children where
+	// the rules are acyclic. Partitions are folded into their root.
+	Tables []*Table
+	// Unclassified tables have no rule, and block a move.
+	Unclassified []TableName
+	// Missing tables have a rule but do not exist on this cell.
+	Missing []TableName
+
+	tablesByName map[TableName]*Table
+	functionDDL  []string
+}
+
+// GetTable returns the table called name, or nil if it is absent or has no rule.
+func (schema *Schema) GetTable(name TableName) *Table { return schema.tablesByName[name] }
+
+// GetFunctionDDL returns the CREATE OR REPLACE FUNCTION statements that the SQL of
+// trees and cycles needs. A function's name contains a hash of its definition.
+func (schema *Schema) GetFunctionDDL() []string { return schema.functionDDL }
+
+// Table is an application table and its rule.
+type Table struct {
+	OID         uint32
+	Name        TableName
+	Kind        Kind
+	Remap       bool
+	Partitioned bool
+	// Unlogged is true if the table or any of its partitions is unlogged.
+	Unlogged bool
+	// Partitions has the descendants of a partitioned table, at every level.
+	Partitions []TableName
+	Columns    []Column
+	// Key is the primary key, or else the best unique index on NOT NULL columns. A table
+	// with neither is a multiset: KeyIsUnique is false, and Key may be empty.
+	Key         []Column
+	KeyIsUnique bool
+	// OwnerColumns has every column of this table that its rule reads.
+	OwnerColumns      []Column
+	Parents, Children []*ParentLink
+	// ForeignKeys omits the keys that reference a table with no rule.
+	ForeignKeys   []ForeignKey
+	UniqueIndexes []UniqueIndex
+	// EstimatedRows and EstimatedBytes cover all tenants and partitions, without indexes.
+	EstimatedRows, EstimatedBytes int64
+
+	rootKey      Column
+	keyOperators []string
+	alternatives []*alternative
+	cycle        *cycle // nil unless the table is its own ancestor
+}
+
+// GetRelation returns the table's name for FROM and DELETE FROM. It includes
+// partitions, and excludes inheritance children, which are separate tables.
+func (table *Table) GetRelation() string {
+	if table.Partitioned {
+		return table.Name.Quote()
+	}
+	return "ONLY " + table.Name.Quote()
+}
+
+// GetColumn returns the column called name.
+func (table *Table) GetColumn(name string) (Column, bool) {
+	for _, column := range table.Columns {
+		if column.Name == name {
+			return column, true
+		}
+	}
+	return Column{}, false
+}
+
+// Column is a column of a table.
+type Column struct {
+	Name string
+	// Type includes the modifier, and the schema unless that is pg_catalog.
+	Type string
+	// Collation is a quoted name, or empty for the database's default and for other types than text.
+	Collation                    string
+	NotNull, Generated, Identity bool
+	// PortableBinary is true if binary COPY data means the same on another cell and major version.
+	PortableBinary bool
+
+	dataType         *dataType
+	virtual          bool
+	nondeterministic bool // the collation treats some different strings as equal
+}
+
+// Quote returns the column's name as a quoted identifier.
+func (column Column) Quote() string { return cell.QuoteIdentifier(column.Name) }
+
+// GetBaseType returns the column's type without domains and modifiers. A cast to it
+// checks no constraint and truncates no value.
+func (column Column) GetBaseType() string { return column.dataType.base.Name }
+
+func (column Column) qualify(alias string) string { return alias + "." + column.Quote() }
+
+// ParentLink is one `parent` rule.
+type ParentLink struct {
+	Child, Parent        *Table
+	Column, ParentColumn Column
+	// Enforced is true if a validated, non-deferrable foreign key backs the link.
+	Enforced bool
+
+	conditions conditions
+	operator   string // equality of ParentColumn's index
+	// parentIsUnique is false if two rows can have one ParentColumn value, even temporarily.
+	parentIsUnique bool
+}
+
+// ReferentialAction is a foreign key's ON DELETE action, as SQL text.
+type ReferentialAction string
+
+// The values of ReferentialAction.
+const (
+	ActionNone       ReferentialAction = "NO ACTION"
+	ActionRestrict   ReferentialAction = "RESTRICT"
+	ActionCascade    ReferentialAction = "CASCADE"
+	ActionSetNull    ReferentialAction = "SET NULL"
+	ActionSetDefault ReferentialAction = "SET DEFAULT"
+)
+
+// ForeignKey is a declared foreign key constraint.
+type ForeignKey struct {
+	Name                  string
+	Columns               []Column
+	Referenced            *Table
+	ReferencedColumns     []Column
+	Deferrable, Validated bool
+	OnDelete              ReferentialAction
+}
+
+// UniqueIndex is a unique index or an exclusion constraint.
+type UniqueIndex struct {
+	Name string
+	// Expressions are SQL with unqualified column names, quoted only if needed.
+	Expressions []string
+	// Predicate is the WHERE clause of a partial index, or empty.
+	Predicate                                        string
+	Primary, Deferrable, NullsNotDistinct, Exclusion bool
+	// Operators has one infix operator for each expression, such as OPERATOR(pg_catalog.=).
+	// Two rows conflict if all of them return true.
+	Operators []string
+}
