@@ -8,7 +8,6 @@ linters:
     - bodyclose
     - copyloopvar
     - durationcheck
-    - errname
     - errorlint
     - gocheckcompilerdirectives
     - gocritic
@@ -28,6 +27,9 @@ linters:
     errcheck:
       # A failed write to the terminal has nowhere to be reported.
       exclude-functions: [fmt.Fprint, fmt.Fprintf, fmt.Fprintln]
+    testifylint:
+      # Cleanup functions use assert, so that they continue after a failure.
+      disable: [require-error]
     nolintlint:
       require-explanation: true
       require-specific: true

@@ -46,7 +46,9 @@ Exit status: 0 success, 1 failure, 2 usage error.`
 		return configureLogging(cmd, *logLevel)
 	}
 
-	addCommandGroup(root, "Local cluster:")
+	addCommandGroup(root, "Local cluster:",
+		newLocalCommand(),
+	)
 	addCommandGroup(root, "Set-up:",
 		newTenancyCommand(),
 	)

@@ -74,7 +74,7 @@ type Server struct {
 
 // GetProcess returns the handle of the postmaster.
 func (s *Server) GetProcess() process.Handle {
-	return process.Handle{PIDFile: s.Directory + ".pid", LogFile: s.Directory + ".log"}
+	return process.NewHandle(s.Directory)
 }
 
 // GetAddress returns the host:port on which the server listens.

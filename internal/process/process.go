@@ -28,6 +28,11 @@ type Handle struct {
 	LogFile string
 }
 
+// NewHandle returns the handle with the files basePath.pid and basePath.log.
+func NewHandle(basePath string) Handle {
+	return Handle{PIDFile: basePath + ".pid", LogFile: basePath + ".log"}
+}
+
 // Start runs command in its own session and appends its output to LogFile. Unless
 // detached is true, on Linux the process gets SIGQUIT when the calling program ends.
 func (h Handle) Start(command *exec.Cmd, detached bool) error {

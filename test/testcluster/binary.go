@@ -1,0 +1,93 @@
+package testcluster
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cellshift/cellshift/internal/process"
+)
+
+// binaryVariable names a binary, built with the failpoints tag, to use instead of building one.
+const binaryVariable = "CELLSHIFT_TEST_BINARY"
+
+const coresPerCluster = 3
+
+var binaryDirectory string
+
+// Main runs the tests and then removes the binary that they built. Call it from TestMain.
+func Main(m *testing.M) {
+	var err error
+	if binaryDirectory, err = os.MkdirTemp("", "cellshift-binary-"); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+	exitCode := m.Run()
+	_ = os.RemoveAll(binaryDirectory) // A leftover does not affect the result.
+	os.Exit(exitCode)
+}
+
+// GetBinary returns the path of a cellshift binary with failpoints, which has the race
+// detector if the tests have it.
+func GetBinary(t testing.TB) string {
+	t.Helper()
+	path, err := buildBinary()
+	require.NoError(t, err)
+	return path
+}
+
+var buildBinary = sync.OnceValues(func() (string, error) {
+	if path := os.Getenv(binaryVariable); path != "" {
+		return filepath.Abs(path)
+	}
+	if binaryDirectory == "" {
+		return "", errors.New("TestMain must call testcluster.Main")
+	}
+	path := filepath.Join(binaryDirectory, "cellshift")
+	command := exec.Command("go", "build", "-buildvcs=false", "-tags=failpoints", fmt.Sprintf("-race=%t", IsRaceEnabled()),
+		"-o", path, "github.com/cellshift/cellshift/cmd/cellshift")
+	if output, err := command.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build cellshift: %w\n%s", err, output)
+	}
+	return path, nil
+})
+
+// IsRaceEnabled reports whether the tests run with the race detector.
+func IsRaceEnabled() bool {
+	info, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
+// AcquireClusterSlot waits until few enough clusters run in all test processes of this
+// user, and holds a slot until the test ends. Start calls it; a test that runs
+// `cellshift local up` or `cellshift demo` calls it itself. A test can hold only one slot.
+func AcquireClusterSlot(t testing.TB) {
+	t.Helper()
+	directory := filepath.Join(os.TempDir(), fmt.Sprintf("cellshift-test-slots-%d", os.Geteuid()))
+	require.NoError(t, os.MkdirAll(directory, 0o700))
+	var slots []*os.File
+	for index := range max(1, runtime.GOMAXPROCS(0)/coresPerCluster) {
+		slot, err := os.OpenFile(filepath.Join(directory, fmt.Sprint(index)), os.O_RDWR|os.O_CREATE, 0o600)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = slot.Close() })
+		slots = append(slots, slot)
+	}
+	require.NoError(t, process.WaitUntil(t.Context(), func() (err error) {
+		for _, slot := range slots {
+			if err = syscall.Flock(int(slot.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
+				break
+			}
+		}
+		return err
+	}))
+}
