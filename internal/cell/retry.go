@@ -1,0 +1,26 @@
+package cell
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// HasCode reports whether err is a server error with one of the SQLSTATE codes.
+func HasCode(err error, codes ...string) bool {
+	serverError, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && slices.Contains(codes, serverError.Code)
+}
+
+// Sleep waits for duration, or returns the cause if ctx ends first.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(duration):
+		return nil
+	}
+}
