@@ -30,6 +30,7 @@ func main() {
 }
 
 func newRootCommand() *cobra.Command {
+	cobra.EnableCommandSorting = false
 	root := newGroupCommand("cellshift", "Move a tenant between PostgreSQL cells while it keeps working",
 		`  cellshift demo
   cellshift move start 42 --to cell-2 --wait`)
@@ -51,9 +52,21 @@ Exit status: 0 success, 1 failure, 2 usage error.`
 	)
 	addCommandGroup(root, "Set-up:",
 		newTenancyCommand(),
+		newCellCommand(),
+		newTenantCommand(),
+		newRouteCommand(),
 	)
-	addCommandGroup(root, "Moves:")
+	addCommandGroup(root, "Moves:",
+		newMoveCommand(),
+		newRebalanceCommand(),
+	)
 	addCommandGroup(root, "Administration:",
+		newSettingsCommand(),
+		newMoversCommand(),
+		newMemberCommand(),
+		newBackupCommand(),
+		newRestoreCommand(),
+		newAuditCommand(),
 		newVersionCommand(),
 	)
 	addCommandGroup(root, "Server roles:")

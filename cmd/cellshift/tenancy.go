@@ -1,10 +1,63 @@
 package main
 
-import "github.com/spf13/cobra"
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+)
 
 func newTenancyCommand() *cobra.Command {
 	return newGroupCommand("tenancy", "Define which rows belong to which tenant",
 		`  cellshift tenancy infer --dsn "$CELL_1_DSN" --root public.organizations > tenancy.yaml
   cellshift tenancy apply tenancy.yaml`,
+		newTenancyApplyCommand(),
+		newTenancyGetCommand(),
 	)
+}
+
+func newTenancyApplyCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "apply FILE",
+		Short:   "Store the tenancy file and update the fence of every cell",
+		Example: "  cellshift tenancy apply tenancy.yaml",
+		Args:    requireArguments("FILE"),
+		RunE: runWithOperator(func(cmd *cobra.Command, client operatorClient, args []string) error {
+			file, err := readInputFile(cmd, args[0])
+			if err != nil {
+				return err
+			}
+			response, err := client.ApplyTenancy(cmd.Context(), &cellshiftv1.ApplyTenancyRequest{File: file})
+			if err != nil {
+				return fmt.Errorf("apply %s: %w", args[0], err)
+			}
+			return printResponse(cmd, response, func(out io.Writer) {
+				writeProblems(out, response.GetProblems())
+				if cells := response.GetCells(); len(cells) > 0 {
+					fmt.Fprintf(out, "Applied %s to %s.\n", args[0], strings.Join(cells, ", "))
+				} else {
+					fmt.Fprintf(out, "Stored %s.\nNext: cellshift cell add NAME --dsn DSN\n", args[0])
+				}
+			})
+		}),
+	}
+}
+
+func newTenancyGetCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "get",
+		Short:   "Print the stored tenancy file",
+		Example: "  cellshift tenancy get > tenancy.yaml",
+		Args:    cobra.NoArgs,
+		RunE: runWithOperator(func(cmd *cobra.Command, client operatorClient, _ []string) error {
+			response, err := client.GetTenancy(cmd.Context(), &cellshiftv1.GetTenancyRequest{})
+			if err != nil {
+				return err
+			}
+			return printResponse(cmd, response, func(out io.Writer) { fmt.Fprint(out, string(response.GetFile())) })
+		}),
+	}
 }

@@ -1,0 +1,131 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/apijson"
+	"github.com/cellshift/cellshift/internal/textformat"
+)
+
+const maxListedDuplicates = 10
+
+func newCellCommand() *cobra.Command {
+	return newGroupCommand("cell", "Register, list, drain and remove cells",
+		`  cellshift cell add cell-1 --dsn "$CELL_1_DSN"
+  cellshift cell list`,
+		newCellAddCommand(), newCellListCommand(), newCellRemoveCommand(), newCellDrainCommand())
+}
+
+func newCellAddCommand() *cobra.Command {
+	var dsn, dsnFile string
+	cmd := &cobra.Command{
+		Use:   "add NAME --dsn DSN",
+		Short: "Check a cell's settings, install the fence and register its tenants",
+		Long: `Check a cell's settings, install the fence and register its tenants.
+
+The DSN is the administrator's, and may list the primary and its standbys. Repeat the
+command to replace the DSN of a registered cell, for example after a password change.`,
+		Example: `  cellshift cell add cell-1 --dsn "$CELL_1_DSN"
+  cellshift cell add cell-2 --dsn-file /run/secrets/cell-2.dsn`,
+		Args: requireArguments("NAME"),
+		RunE: runWithOperator(func(cmd *cobra.Command, client operatorClient, args []string) error {
+			if dsnFile != "" {
+				content, err := readInputFile(cmd, dsnFile)
+				if err != nil {
+					return err
+				}
+				dsn = strings.TrimSpace(string(content))
+			}
+			if dsn == "" {
+				return newUsageError("the DSN is empty")
+			}
+			response, err := client.AddCell(cmd.Context(), &cellshiftv1.AddCellRequest{Name: args[0], Dsn: dsn})
+			if err != nil {
+				return err
+			}
+			return printResponse(cmd, response, func(out io.Writer) { writeAddedCell(out, response) })
+		}),
+	}
+	cmd.Flags().StringVar(&dsn, "dsn", "", "administrator connection string of the cell's database")
+	cmd.Flags().StringVar(&dsnFile, "dsn-file", "", "file that holds the DSN, or - for standard input; keeps the password out of the process list")
+	cmd.MarkFlagsOneRequired("dsn", "dsn-file")
+	cmd.MarkFlagsMutuallyExclusive("dsn", "dsn-file")
+	return cmd
+}
+
+func writeAddedCell(out io.Writer, response *cellshiftv1.AddCellResponse) {
+	writeProblems(out, response.GetProblems())
+	if duplicates := response.GetDuplicateTenants(); len(duplicates) > 0 {
+		fmt.Fprintf(out, "Warning: %d tenant keys also exist on another cell and cannot move, including %q.\n",
+			len(duplicates), duplicates[:min(len(duplicates), maxListedDuplicates)])
+	}
+	fmt.Fprintf(out, "Added cell %s. Tenants: %s.\n", response.GetCell().GetName(), textformat.FormatCount(response.GetCell().GetTenantCount()))
+}
+
+func newCellListCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "list",
+		Short:   "List the cells with their load",
+		Example: "  cellshift cell list",
+		Args:    cobra.NoArgs,
+		RunE: runWithOperator(func(cmd *cobra.Command, client operatorClient, _ []string) error {
+			response, err := client.ListCells(cmd.Context(), &cellshiftv1.ListCellsRequest{})
+			if err != nil {
+				return err
+			}
+			header := []string{"NAME", "HOSTS", "DATABASE", "TENANTS", "SIZE", "WRITES/S", "RETAINED WAL", "MOVES OUT", "MOVES IN", "STATE"}
+			return printTable(cmd, response, response.GetCells(), header, formatCellRow)
+		}),
+	}
+}
+
+func formatCellRow(cell *cellshiftv1.Cell) []string {
+	state := "ok"
+	switch {
+	case !cell.GetReachable():
+		state = "unreachable"
+	case cell.GetDraining():
+		state = "draining"
+	case cell.GetError() != "":
+		state = "error"
+	}
+	if cell.GetError() != "" {
+		state += ": " + cell.GetError()
+	}
+	return []string{
+		cell.GetName(), strings.Join(cell.GetAddress().GetHosts(), ","), cell.GetAddress().GetDatabase(),
+		textformat.FormatCount(cell.GetTenantCount()), textformat.FormatBytes(cell.GetSizeBytes()),
+		textformat.FormatCount(int64(cell.GetWritesPerSecond())), textformat.FormatBytes(cell.GetRetainedWalBytes()),
+		strconv.Itoa(int(cell.GetOutgoingMoves())), strconv.Itoa(int(cell.GetIncomingMoves())), state,
+	}
+}
+
+func newCellRemoveCommand() *cobra.Command {
+	request := &cellshiftv1.RemoveCellRequest{}
+	cmd := &cobra.Command{
+		Use:   "remove NAME",
+		Short: "Uninstall everything that 'cell add' installed",
+		Long: `Uninstall everything that 'cell add' installed, and delete the routes of the cell's tenants.
+
+The application's rows stay. To keep the tenants routed, run 'cell drain' first.`,
+		Example: "  cellshift cell remove cell-1",
+		Args:    requireArguments("NAME"),
+		RunE: runWithOperator(func(cmd *cobra.Command, client operatorClient, args []string) error {
+			request.Name = args[0]
+			response, err := client.RemoveCell(cmd.Context(), request)
+			if err != nil {
+				return err
+			}
+			return printMessage(cmd, apijson.ConvertMessage(response), "Removed cell %s. Routes deleted: %s.",
+				args[0], textformat.FormatCount(response.GetRemovedTenantCount()))
+		}),
+	}
+	cmd.Flags().BoolVar(&request.Force, "force", false, "also remove a cell that is unreachable or holds old copies of tenants")
+	return cmd
+}

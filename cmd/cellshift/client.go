@@ -1,0 +1,99 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/api/cellshift/v1/cellshiftv1connect"
+	"github.com/cellshift/cellshift/internal/apiclient"
+	"github.com/cellshift/cellshift/internal/apijson"
+	"github.com/cellshift/cellshift/internal/textformat"
+)
+
+type operatorClient = cellshiftv1connect.OperatorServiceClient
+
+// runWithClient returns a RunE that calls run with a client for the controllers in the environment.
+func runWithClient(run func(*cobra.Command, *apiclient.Client, []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		config, err := apiclient.ConfigFromEnvironment()
+		if err != nil {
+			return err
+		}
+		client, err := apiclient.New(config)
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		return explainAPIError(run(cmd, client, args))
+	}
+}
+
+// runWithOperator is runWithClient for a command that needs only the operator service.
+func runWithOperator(run func(*cobra.Command, operatorClient, []string) error) func(*cobra.Command, []string) error {
+	return runWithClient(func(cmd *cobra.Command, client *apiclient.Client, args []string) error {
+		return run(cmd, client.Operator, args)
+	})
+}
+
+// explainAPIError removes the status code from the text of an API error, and adds a remedy where the code implies one.
+func explainAPIError(err error) error {
+	var apiError *connect.Error
+	if !errors.As(err, &apiError) || apiError.Message() == "" {
+		return err
+	}
+	message := strings.Replace(err.Error(), apiError.Error(), apiError.Message(), 1)
+	switch {
+	case apiError.Code() == connect.CodeUnauthenticated:
+		message += "\nSet CELLSHIFT_TOKEN to a token that the controllers accept."
+	case apiError.Code() == connect.CodeUnavailable && !connect.IsWireError(apiError):
+		message += "\nCheck CELLSHIFT_ENDPOINTS, and that a majority of the controllers is running."
+	}
+	return errors.New(message)
+}
+
+// printResponse is printResult for an API message.
+func printResponse(cmd *cobra.Command, response proto.Message, printText func(io.Writer)) error {
+	return printResult(cmd, apijson.ConvertMessage(response), printText)
+}
+
+// printTable prints response as JSON, or else a table with one formatRow(item) for each of items.
+func printTable[T any](cmd *cobra.Command, response proto.Message, items []T, header []string, formatRow func(T) []string) error {
+	return printResponse(cmd, response, func(out io.Writer) { writeTable(out, items, header, formatRow) })
+}
+
+func writeTable[T any](out io.Writer, items []T, header []string, formatRow func(T) []string) {
+	rows := make([][]string, len(items))
+	for index, item := range items {
+		rows[index] = formatRow(item)
+	}
+	textformat.WriteTable(out, header, rows)
+}
+
+func writeProblems(out io.Writer, problems []*cellshiftv1.Problem) {
+	for _, problem := range problems {
+		severity := "Warning"
+		if problem.GetBlocking() {
+			severity = "Blocking"
+		}
+		fmt.Fprintf(out, "%s (%s): %s\n", severity, problem.GetCheck(), textformat.EscapeText(problem.GetDescription()))
+		if problem.GetRemedy() != "" {
+			fmt.Fprintln(out, "  Remedy:", textformat.EscapeText(problem.GetRemedy()))
+		}
+	}
+}
+
+// readInputFile returns the content of path, or of standard input if path is "-".
+func readInputFile(cmd *cobra.Command, path string) ([]byte, error) {
+	if path == "-" {
+		return io.ReadAll(cmd.InOrStdin())
+	}
+	return os.ReadFile(path)
+}

@@ -1,0 +1,92 @@
+package main
+
+import (
+	"cmp"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/textformat"
+)
+
+func newSettingsCommand() *cobra.Command {
+	return newGroupCommand("settings", "Show and change the scheduler's settings for the fleet",
+		`  cellshift settings get
+  cellshift settings set --max-moves-per-source 4`,
+		newSettingsGetCommand(), newSettingsSetCommand())
+}
+
+func newSettingsGetCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "get",
+		Short:   "Print the settings",
+		Example: "  cellshift settings get",
+		Args:    cobra.NoArgs,
+		RunE: runWithOperator(func(cmd *cobra.Command, client operatorClient, _ []string) error {
+			response, err := client.GetSettings(cmd.Context(), &cellshiftv1.GetSettingsRequest{})
+			if err != nil {
+				return err
+			}
+			return printSettings(cmd, response.GetSettings())
+		}),
+	}
+}
+
+func newSettingsSetCommand() *cobra.Command {
+	values := &cellshiftv1.Settings{}
+	var reverseDuration time.Duration
+	cmd := &cobra.Command{
+		Use:   "set",
+		Short: "Change settings; a flag that is not given keeps its value",
+		Example: `  cellshift settings set --max-moves 16 --max-moves-per-source 4
+  cellshift settings set --cutover-window 'Mon-Fri 22:00-04:00 Europe/Berlin' --cutover-window 'Sat 08:00-20:00'
+  cellshift settings set --cutover-window '' --webhook-url ''`,
+		Args: cobra.NoArgs,
+		RunE: runWithOperator(func(cmd *cobra.Command, client operatorClient, _ []string) error {
+			windows := slices.DeleteFunc(values.GetCutoverWindows(), func(window string) bool { return window == "" })
+			response, err := client.UpdateSettings(cmd.Context(), &cellshiftv1.UpdateSettingsRequest{
+				MaxMoves:          getChangedFlag(cmd, "max-moves", &values.MaxMoves),
+				MaxMovesPerSource: getChangedFlag(cmd, "max-moves-per-source", &values.MaxMovesPerSource),
+				MaxMovesPerTarget: getChangedFlag(cmd, "max-moves-per-target", &values.MaxMovesPerTarget),
+				CutoverWindows:    getChangedFlag(cmd, "cutover-window", &cellshiftv1.CutoverWindows{Windows: windows}),
+				ReverseDuration:   getChangedFlag(cmd, "reverse-duration", durationpb.New(reverseDuration)),
+				WalBudgetBytes:    getChangedFlag(cmd, "wal-budget", &values.WalBudgetBytes),
+				WebhookUrl:        getChangedFlag(cmd, "webhook-url", &values.WebhookUrl),
+			})
+			if err != nil {
+				return err
+			}
+			return printSettings(cmd, response.GetSettings())
+		}),
+	}
+	flags := cmd.Flags()
+	flags.Var(countValue{&values.MaxMoves}, "max-moves", "most concurrent moves in the fleet")
+	flags.Var(countValue{&values.MaxMovesPerSource}, "max-moves-per-source", "most concurrent moves out of one cell")
+	flags.Var(countValue{&values.MaxMovesPerTarget}, "max-moves-per-target", "most concurrent moves into one cell")
+	flags.StringArrayVar(&values.CutoverWindows, "cutover-window", nil, "'[DAYS] HH:MM-HH:MM [ZONE]' for automatic cutovers; repeatable; '' allows any time")
+	flags.DurationVar(&reverseDuration, "reverse-duration", 0, "how long the old copy is kept current after a cutover")
+	flags.Var(sizeValue{&values.WalBudgetBytes}, "wal-budget", "most WAL to retain on a source cell, such as 4GiB")
+	flags.StringVar(&values.WebhookUrl, "webhook-url", "", "URL that receives a POST for each change of phase; '' removes it")
+	cmd.MarkFlagsOneRequired("max-moves", "max-moves-per-source", "max-moves-per-target", "cutover-window", "reverse-duration", "wal-budget", "webhook-url")
+	return cmd
+}
+
+func printSettings(cmd *cobra.Command, settings *cellshiftv1.Settings) error {
+	return printResponse(cmd, settings, func(out io.Writer) {
+		textformat.WriteTable(out, []string{"SETTING", "VALUE"}, [][]string{
+			{"max-moves", strconv.Itoa(int(settings.GetMaxMoves()))},
+			{"max-moves-per-source", strconv.Itoa(int(settings.GetMaxMovesPerSource()))},
+			{"max-moves-per-target", strconv.Itoa(int(settings.GetMaxMovesPerTarget()))},
+			{"cutover-window", cmp.Or(strings.Join(settings.GetCutoverWindows(), "; "), "any time")},
+			{"reverse-duration", settings.GetReverseDuration().AsDuration().String()},
+			{"wal-budget", textformat.FormatBytes(settings.GetWalBudgetBytes())},
+			{"webhook-url", cmp.Or(settings.GetWebhookUrl(), "none")},
+		})
+	})
+}
