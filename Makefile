@@ -1,0 +1,45 @@
+GOLANGCI_LINT_VERSION := v2.15.0
+GOLANGCI_LINT := bin/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
+
+# The packages and the additional flags of `make test`. RACE=1 enables the race detector.
+PACKAGES ?= ./...
+TEST_FLAGS ?=
+RACE ?=
+# The number of cutovers and the seed of `make test-faults`.
+CUTOVERS ?= 500
+SEED ?= 1
+
+.PHONY: build demo test test-faults lint generate postgres clean help
+
+build: ## Build ./cellshift
+	CGO_ENABLED=0 go build -o cellshift ./cmd/cellshift
+
+demo: build postgres ## Move a tenant under load on a temporary cluster, and check the promises
+	./cellshift demo
+
+# Results are not cached, because they depend on PostgreSQL and on a binary that the tests build.
+test: postgres ## Run all tests
+	go test -count=1 -timeout=60m -tags=failpoints $(if $(RACE),-race) $(PACKAGES) $(TEST_FLAGS)
+
+test-faults: postgres ## Run the long fault tests
+	go test -count=1 -timeout=0 -v ./test/faults -long -cutovers=$(CUTOVERS) -seed=$(SEED) $(TEST_FLAGS)
+
+lint: $(GOLANGCI_LINT) ## Run gofmt, golangci-lint and go vet
+	@unformatted=$$(gofmt -l $$(git ls-files '*.go')) && test -z "$$unformatted" || { echo "Run gofmt on: $$unformatted"; exit 1; }
+	$(GOLANGCI_LINT) run ./...
+	go vet ./...
+
+$(GOLANGCI_LINT):
+	GOBIN="$(CURDIR)/$(@D)" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
+
+generate: ## Regenerate api/ from the .proto files; needs buf
+	buf generate
+
+postgres: ## Find PostgreSQL 15 to 18, or install it
+	@directory=$$(scripts/install-postgres) && echo "Using PostgreSQL in $$directory"
+
+clean: ## Delete build output
+	rm -rf cellshift bin dist
+
+help: ## List the targets
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-12s %s\n", $$1, $$2 }' Makefile
