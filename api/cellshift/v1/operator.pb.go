@@ -2576,9 +2576,11 @@ type Settings struct {
 	ReverseDuration *durationpb.Duration `protobuf:"bytes,5,opt,name=reverse_duration,json=reverseDuration,proto3" json:"reverse_duration,omitempty"`
 	WalBudgetBytes  int64                `protobuf:"varint,6,opt,name=wal_budget_bytes,json=walBudgetBytes,proto3" json:"wal_budget_bytes,omitempty"`
 	// Receives a POST for each change of phase. Responses show only its scheme and host.
-	WebhookUrl    string `protobuf:"bytes,7,opt,name=webhook_url,json=webhookUrl,proto3" json:"webhook_url,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WebhookUrl string `protobuf:"bytes,7,opt,name=webhook_url,json=webhookUrl,proto3" json:"webhook_url,omitempty"`
+	// Above this number, the reverse jobs of the smallest tenants end early. A revert then compares the whole copy.
+	MaxReverseJobs int32 `protobuf:"varint,8,opt,name=max_reverse_jobs,json=maxReverseJobs,proto3" json:"max_reverse_jobs,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -2658,6 +2660,13 @@ func (x *Settings) GetWebhookUrl() string {
 		return x.WebhookUrl
 	}
 	return ""
+}
+
+func (x *Settings) GetMaxReverseJobs() int32 {
+	if x != nil {
+		return x.MaxReverseJobs
+	}
+	return 0
 }
 
 type GetSettingsRequest struct {
@@ -2749,6 +2758,7 @@ type UpdateSettingsRequest struct {
 	ReverseDuration   *durationpb.Duration   `protobuf:"bytes,5,opt,name=reverse_duration,json=reverseDuration,proto3" json:"reverse_duration,omitempty"`
 	WalBudgetBytes    *int64                 `protobuf:"varint,6,opt,name=wal_budget_bytes,json=walBudgetBytes,proto3,oneof" json:"wal_budget_bytes,omitempty"`
 	WebhookUrl        *string                `protobuf:"bytes,7,opt,name=webhook_url,json=webhookUrl,proto3,oneof" json:"webhook_url,omitempty"`
+	MaxReverseJobs    *int32                 `protobuf:"varint,8,opt,name=max_reverse_jobs,json=maxReverseJobs,proto3,oneof" json:"max_reverse_jobs,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2830,6 +2840,13 @@ func (x *UpdateSettingsRequest) GetWebhookUrl() string {
 		return *x.WebhookUrl
 	}
 	return ""
+}
+
+func (x *UpdateSettingsRequest) GetMaxReverseJobs() int32 {
+	if x != nil && x.MaxReverseJobs != nil {
+		return *x.MaxReverseJobs
+	}
+	return 0
 }
 
 type SettingsResponse struct {
@@ -3579,6 +3596,7 @@ type RestoreResponse struct {
 	TenantCount int64                  `protobuf:"varint,2,opt,name=tenant_count,json=tenantCount,proto3" json:"tenant_count,omitempty"`
 	// Routes that were advanced to the owner that the cells record.
 	AdvancedRoutes []*Route `protobuf:"bytes,3,rep,name=advanced_routes,json=advancedRoutes,proto3" json:"advanced_routes,omitempty"`
+	Warnings       []string `protobuf:"bytes,4,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -3630,6 +3648,13 @@ func (x *RestoreResponse) GetTenantCount() int64 {
 func (x *RestoreResponse) GetAdvancedRoutes() []*Route {
 	if x != nil {
 		return x.AdvancedRoutes
+	}
+	return nil
+}
+
+func (x *RestoreResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
 	}
 	return nil
 }
@@ -3988,7 +4013,7 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\f_max_streamsB\x17\n" +
 	"\x15_max_bytes_per_secondB\x0e\n" +
 	"\f_unthrottledB\x13\n" +
-	"\x11_wal_budget_bytes\"\xc3\x02\n" +
+	"\x11_wal_budget_bytes\"\xed\x02\n" +
 	"\bSettings\x12\x1b\n" +
 	"\tmax_moves\x18\x01 \x01(\x05R\bmaxMoves\x12/\n" +
 	"\x14max_moves_per_source\x18\x02 \x01(\x05R\x11maxMovesPerSource\x12/\n" +
@@ -3997,10 +4022,11 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\x10reverse_duration\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x0freverseDuration\x12(\n" +
 	"\x10wal_budget_bytes\x18\x06 \x01(\x03R\x0ewalBudgetBytes\x12\x1f\n" +
 	"\vwebhook_url\x18\a \x01(\tR\n" +
-	"webhookUrl\"\x14\n" +
+	"webhookUrl\x12(\n" +
+	"\x10max_reverse_jobs\x18\b \x01(\x05R\x0emaxReverseJobs\"\x14\n" +
 	"\x12GetSettingsRequest\"*\n" +
 	"\x0eCutoverWindows\x12\x18\n" +
-	"\awindows\x18\x01 \x03(\tR\awindows\"\xec\x03\n" +
+	"\awindows\x18\x01 \x03(\tR\awindows\"\xb0\x04\n" +
 	"\x15UpdateSettingsRequest\x12 \n" +
 	"\tmax_moves\x18\x01 \x01(\x05H\x00R\bmaxMoves\x88\x01\x01\x124\n" +
 	"\x14max_moves_per_source\x18\x02 \x01(\x05H\x01R\x11maxMovesPerSource\x88\x01\x01\x124\n" +
@@ -4009,13 +4035,15 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\x10reverse_duration\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x0freverseDuration\x12-\n" +
 	"\x10wal_budget_bytes\x18\x06 \x01(\x03H\x03R\x0ewalBudgetBytes\x88\x01\x01\x12$\n" +
 	"\vwebhook_url\x18\a \x01(\tH\x04R\n" +
-	"webhookUrl\x88\x01\x01B\f\n" +
+	"webhookUrl\x88\x01\x01\x12-\n" +
+	"\x10max_reverse_jobs\x18\b \x01(\x05H\x05R\x0emaxReverseJobs\x88\x01\x01B\f\n" +
 	"\n" +
 	"_max_movesB\x17\n" +
 	"\x15_max_moves_per_sourceB\x17\n" +
 	"\x15_max_moves_per_targetB\x13\n" +
 	"\x11_wal_budget_bytesB\x0e\n" +
-	"\f_webhook_url\"F\n" +
+	"\f_webhook_urlB\x13\n" +
+	"\x11_max_reverse_jobs\"F\n" +
 	"\x10SettingsResponse\x122\n" +
 	"\bsettings\x18\x01 \x01(\v2\x16.cellshift.v1.SettingsR\bsettings\"j\n" +
 	"\x05Mover\x12\x12\n" +
@@ -4051,12 +4079,13 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\x0eBackupResponse\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"(\n" +
 	"\x0eRestoreRequest\x12\x16\n" +
-	"\x06backup\x18\x01 \x01(\fR\x06backup\"\x91\x01\n" +
+	"\x06backup\x18\x01 \x01(\fR\x06backup\"\xad\x01\n" +
 	"\x0fRestoreResponse\x12\x1d\n" +
 	"\n" +
 	"cell_count\x18\x01 \x01(\x03R\tcellCount\x12!\n" +
 	"\ftenant_count\x18\x02 \x01(\x03R\vtenantCount\x12<\n" +
-	"\x0fadvanced_routes\x18\x03 \x03(\v2\x13.cellshift.v1.RouteR\x0eadvancedRoutes\"\x9a\x01\n" +
+	"\x0fadvanced_routes\x18\x03 \x03(\v2\x13.cellshift.v1.RouteR\x0eadvancedRoutes\x12\x1a\n" +
+	"\bwarnings\x18\x04 \x03(\tR\bwarnings\"\x9a\x01\n" +
 	"\n" +
 	"AuditEvent\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +

@@ -178,7 +178,7 @@ type OperatorServiceClient interface {
 	PurgeMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
 	SetMoveLimits(context.Context, *v1.SetMoveLimitsRequest) (*v1.MoveResponse, error)
 	GetSettings(context.Context, *v1.GetSettingsRequest) (*v1.SettingsResponse, error)
-	// UpdateSettings replaces the fields that are present.
+	// UpdateSettings replaces the fields that are present. Zero selects the default.
 	UpdateSettings(context.Context, *v1.UpdateSettingsRequest) (*v1.SettingsResponse, error)
 	ListMovers(context.Context, *v1.ListMoversRequest) (*v1.ListMoversResponse, error)
 	// DrainMover reassigns a mover's jobs and gives it no more. It has finished when job_count is 0.
@@ -187,7 +187,7 @@ type OperatorServiceClient interface {
 	// AddMember announces a controller, which must then start with the returned peers and an empty data directory.
 	AddMember(context.Context, *v1.AddMemberRequest) (*v1.AddMemberResponse, error)
 	RemoveMember(context.Context, *v1.RemoveMemberRequest) (*v1.RemoveMemberResponse, error)
-	// Backup streams a consistent copy of the authority. It contains the cells' DSNs.
+	// Backup streams a consistent copy of the authority. It is encrypted with the controllers' backup key.
 	Backup(context.Context, *v1.BackupRequest) (*connect.ServerStreamForClient[v1.BackupResponse], error)
 	// Restore loads a backup into an empty authority and reconciles it with the cells.
 	Restore(context.Context, *v1.RestoreRequest) (*v1.RestoreResponse, error)
@@ -793,7 +793,7 @@ type OperatorServiceHandler interface {
 	PurgeMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
 	SetMoveLimits(context.Context, *v1.SetMoveLimitsRequest) (*v1.MoveResponse, error)
 	GetSettings(context.Context, *v1.GetSettingsRequest) (*v1.SettingsResponse, error)
-	// UpdateSettings replaces the fields that are present.
+	// UpdateSettings replaces the fields that are present. Zero selects the default.
 	UpdateSettings(context.Context, *v1.UpdateSettingsRequest) (*v1.SettingsResponse, error)
 	ListMovers(context.Context, *v1.ListMoversRequest) (*v1.ListMoversResponse, error)
 	// DrainMover reassigns a mover's jobs and gives it no more. It has finished when job_count is 0.
@@ -802,7 +802,7 @@ type OperatorServiceHandler interface {
 	// AddMember announces a controller, which must then start with the returned peers and an empty data directory.
 	AddMember(context.Context, *v1.AddMemberRequest) (*v1.AddMemberResponse, error)
 	RemoveMember(context.Context, *v1.RemoveMemberRequest) (*v1.RemoveMemberResponse, error)
-	// Backup streams a consistent copy of the authority. It contains the cells' DSNs.
+	// Backup streams a consistent copy of the authority. It is encrypted with the controllers' backup key.
 	Backup(context.Context, *v1.BackupRequest, *connect.ServerStream[v1.BackupResponse]) error
 	// Restore loads a backup into an empty authority and reconciles it with the cells.
 	Restore(context.Context, *v1.RestoreRequest) (*v1.RestoreResponse, error)

@@ -1,0 +1,121 @@
+package authority
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+)
+
+// IsCutoverAllowed reports whether the job may start an attempt.
+func (t Tenant) IsCutoverAllowed(isWindowOpen bool) bool {
+	move := t.GetMove()
+	if t.GetJob().GetKind() != authorityv1.JobKind_JOB_KIND_FORWARD || !isBeforeFlip(move) {
+		return false
+	}
+	isAutomatic := move.GetOptions().GetCutover() != cellshiftv1.CutoverMode_CUTOVER_MODE_MANUAL
+	return move.GetCutoverRequested() || (isAutomatic && isWindowOpen)
+}
+
+// HasReverse reports whether a reverse job follows the move's cutover.
+func HasReverse(move *cellshiftv1.Move) bool {
+	options := move.GetOptions()
+	return !options.GetNoReverse() && options.GetOnCollision() != cellshiftv1.CollisionPolicy_COLLISION_POLICY_REMAP
+}
+
+// PrepareCutover starts an attempt, whose number is then t.Attempt.
+func (t Tenant) PrepareCutover(requestID string, request *cellshiftv1.PrepareCutoverRequest, isWindowOpen bool) error {
+	if err := t.CheckLease(request.GetLease()); err != nil {
+		return err
+	}
+	verification := request.GetProgress().GetVerification()
+	switch {
+	case requestID != "" && requestID == t.PrepareRequestId:
+		return nil
+	case t.Cutover != nil && t.Cutover.GetDecision() == authorityv1.Decision_DECISION_UNSPECIFIED:
+		return nil
+	case t.Cutover != nil:
+		return NewError(ErrTryLater, "attempt %d of tenant %q is not completed", t.Cutover.GetAttempt(), t.Key)
+	case t.Move.GetPaused() || !t.IsCutoverAllowed(isWindowOpen):
+		return NewError(ErrTryLater, "the cutover of tenant %q is not allowed now", t.Key)
+	case verification != nil && verification.GetRequest() < t.Move.GetVerificationRequest():
+		return NewError(ErrTryLater, "verification request %d of tenant %q is not answered", t.Move.GetVerificationRequest(), t.Key)
+	}
+	t.Attempt++
+	t.PrepareRequestId = requestID
+	t.Cutover = &authorityv1.Cutover{Attempt: t.Attempt, Reverse: HasReverse(t.Move)}
+	t.recordProgress(request.GetProgress())
+	t.setPhase(cellshiftv1.Phase_PHASE_CUTOVER)
+	return nil
+}
+
+// DecideCutover records the first decision on attempt, and ignores any later one. A commit
+// here is the only event that changes a tenant's owner. The result is IsCommitted(attempt).
+func (t Tenant) DecideCutover(lease *cellshiftv1.JobLease, attempt int64, commit bool) error {
+	if attempt > 0 && (attempt == t.CommittedAttempt || attempt == t.AbortedAttempt) {
+		return nil
+	}
+	if t.Cutover == nil || t.Cutover.GetAttempt() != attempt {
+		return NewError(ErrSuperseded, "attempt %d of tenant %q is superseded", attempt, t.Key)
+	}
+	if err := t.CheckLease(lease); err != nil {
+		return err
+	}
+	if !commit {
+		t.AbortCutover(attempt)
+		return nil
+	}
+	t.Cutover.Decision = authorityv1.Decision_DECISION_COMMIT
+	t.RetainedCells = append(SetMembership(t.RetainedCells, t.Cell, false), t.Cell)
+	t.setOwner(t.Job.GetTarget(), t.Epoch+1, attempt)
+	return nil
+}
+
+// IsCommitted reports whether attempt made the current owner the owner.
+func (t Tenant) IsCommitted(attempt int64) bool {
+	return attempt == t.GetCommittedAttempt()
+}
+
+// AbortCutover aborts attempt if it is undecided.
+func (t Tenant) AbortCutover(attempt int64) {
+	if cutover := t.Cutover; cutover != nil && cutover.GetAttempt() == attempt && cutover.GetDecision() == authorityv1.Decision_DECISION_UNSPECIFIED {
+		cutover.Decision, t.AbortedAttempt = authorityv1.Decision_DECISION_ABORT, attempt
+	}
+}
+
+// Completion describes how an attempt ended.
+type Completion struct {
+	Timeline *cellshiftv1.CutoverTimeline
+	// Cause explains an abort.
+	Cause           string
+	ReverseDuration time.Duration
+}
+
+// CompleteCutover records that the decision on attempt is applied to the cells, and starts the
+// job that follows. It does nothing if the attempt is undecided or completed.
+func (t Tenant) CompleteCutover(attempt int64, completion Completion) {
+	cutover, move, job := t.Cutover, t.Move, t.Job
+	if cutover.GetAttempt() != attempt || cutover.GetDecision() == authorityv1.Decision_DECISION_UNSPECIFIED {
+		return
+	}
+	t.Cutover, job.Failure = nil, ""
+	result := &cellshiftv1.CutoverAttempt{Attempt: attempt, Committed: t.IsCommitted(attempt), Timeline: completion.Timeline, Time: timestamppb.Now()}
+	move.Attempts = appendBounded(move.Attempts, result)
+	if !result.GetCommitted() {
+		result.Error = completion.Cause
+		if move.GetPhase() == cellshiftv1.Phase_PHASE_ABORTING {
+			t.changeJobKind(authorityv1.JobKind_JOB_KIND_ABORT)
+		} else {
+			t.setPhase(job.GetPhase())
+		}
+		return
+	}
+	t.Job, move.Paused, move.PauseMs, move.Mover = nil, false, completion.Timeline.GetPauseMs(), job.GetMover().GetName()
+	t.setPhase(cellshiftv1.Phase_PHASE_MOVED)
+	if cutover.GetReverse() {
+		t.createJob(authorityv1.JobKind_JOB_KIND_REVERSE, job.GetSource())
+		move.Reverse = &cellshiftv1.ReverseStatus{Running: true, ExpireTime: timestamppb.New(time.Now().Add(completion.ReverseDuration))}
+	}
+}

@@ -1,0 +1,42 @@
+package authority
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+)
+
+// ApplyDefaults returns stored with the default of each field that is zero.
+func ApplyDefaults(stored *cellshiftv1.Settings) *cellshiftv1.Settings {
+	settings := &cellshiftv1.Settings{
+		MaxMoves: 64, MaxMovesPerSource: 32, MaxMovesPerTarget: 32, MaxReverseJobs: 32, WalBudgetBytes: 4 << 30,
+	}
+	proto.Merge(settings, stored)
+	if settings.GetReverseDuration().AsDuration() == 0 {
+		settings.ReverseDuration = durationpb.New(24 * time.Hour)
+	}
+	return settings
+}
+
+// GetSettings returns the mirrored settings with their defaults.
+func (s *Store) GetSettings() *cellshiftv1.Settings {
+	return ApplyDefaults(s.Settings.Get())
+}
+
+// LedgerStore implements idrange.Store.
+type LedgerStore struct{ Store *Store }
+
+// Update replaces the ledger with the result of compute, by compare-and-swap.
+func (l LedgerStore) Update(ctx context.Context, compute func(current []byte) ([]byte, error)) error {
+	_, err := l.Store.Ledger.Update(ctx, func(ledger *authorityv1.Document) (err error) {
+		ledger.Content, err = compute(bytes.Clone(ledger.GetContent()))
+		return err
+	})
+	return err
+}

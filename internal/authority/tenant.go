@@ -1,0 +1,193 @@
+package authority
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
+
+	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/domain"
+)
+
+// counterMargin exceeds the generations and attempts that a lost authority can have issued
+// to a process that has not used them on a cell yet.
+const counterMargin = 1 << 20
+
+// Tenant is a tenant's record with its transitions. A method that returns an error
+// may leave the record half changed; UpdateTenant then stores nothing.
+type Tenant struct {
+	Key domain.TenantKey
+	*authorityv1.Tenant
+}
+
+// GetTenant returns the mirrored record, which is empty for an unknown key. It must not be modified.
+func (s *Store) GetTenant(key domain.TenantKey) Tenant {
+	return Tenant{Key: key, Tenant: s.Tenants.Get(string(key))}
+}
+
+// ReadTenant is a linearizable read. The record is empty for an unknown key.
+func (s *Store) ReadTenant(ctx context.Context, key domain.TenantKey) (Tenant, error) {
+	entry, err := s.Tenants.Read(ctx, string(key))
+	return Tenant{Key: key, Tenant: entry.Value}, err
+}
+
+// UpdateTenant applies a transition, as Table.Update does.
+func (s *Store) UpdateTenant(ctx context.Context, key domain.TenantKey, change func(Tenant) error, guards ...Guard) (Tenant, error) {
+	record, err := s.Tenants.Update(ctx, string(key), func(record *authorityv1.Tenant) error {
+		return change(Tenant{Key: key, Tenant: record})
+	}, guards...)
+	return Tenant{Key: key, Tenant: record}, err
+}
+
+// getTenantSideEffects archives a replaced move, and queues a change of phase for the webhook.
+func (s *Store) getTenantSideEffects(previous, next *authorityv1.Tenant) ([]clientv3.Op, error) {
+	var writes []clientv3.Op
+	before, after := previous.GetMove(), next.GetMove()
+	if before != nil && before.GetId() != after.GetId() {
+		put, err := s.EarlierMoves.newPut(NewTimeKey(before.GetCreateTime().AsTime(), before.GetId()), before)
+		if err != nil {
+			return nil, err
+		}
+		writes = append(writes, put)
+	}
+	changes := after.GetPhaseChanges()
+	isChanged := before.GetId() != after.GetId() || before.GetPhase() != after.GetPhase()
+	if isChanged && len(changes) > 0 && s.Settings.Get().GetWebhookUrl() != "" {
+		event := &authorityv1.PhaseEvent{
+			Id: NewID(), Move: after.GetId(), Tenant: after.GetTenant(), Source: after.GetSource(), Target: after.GetTarget(),
+			Phase: after.GetPhase(), Error: after.GetError(), Time: changes[len(changes)-1].GetTime(),
+		}
+		put, err := s.PhaseEvents.newPut(event.GetId(), event)
+		if err != nil {
+			return nil, err
+		}
+		writes = append(writes, put)
+	}
+	return writes, nil
+}
+
+// NewID returns a random identifier.
+func NewID() string {
+	return strings.ToLower(rand.Text()[:16])
+}
+
+// NewTimeKey returns a key that sorts by moment.
+func NewTimeKey(moment time.Time, id string) string {
+	return fmt.Sprintf("%020d-%s", moment.UnixNano(), id)
+}
+
+// GetRoute returns the route that routers receive, or nil if the tenant has none.
+func (t Tenant) GetRoute() *cellshiftv1.Route {
+	if t.GetCell() == "" {
+		return nil
+	}
+	route := &cellshiftv1.Route{Tenant: string(t.Key), Cell: t.GetCell(), Epoch: t.GetEpoch(), Buffering: t.GetCutover() != nil}
+	if job := t.GetJob(); job.GetKind() == authorityv1.JobKind_JOB_KIND_FORWARD && job.GetTarget() != t.GetCell() {
+		route.NextCell = job.GetTarget()
+	}
+	return route
+}
+
+// CheckRoute fails if the tenant has no route.
+func (t Tenant) CheckRoute() error {
+	if t.GetCell() == "" {
+		return NewError(ErrNotFound, "tenant %q is not registered on any cell", t.Key)
+	}
+	return nil
+}
+
+// Claim makes cell the owner of a tenant that has none, and otherwise changes nothing.
+func (t Tenant) Claim(cell string) {
+	if t.Cell == "" {
+		t.setOwner(cell, t.Epoch+1, 0)
+	}
+}
+
+// Adopt advances the route to an owner that a cell's fence records and this authority does not:
+// the authority was restored from a backup, or created after the cell. It never lowers the epoch.
+func (t Tenant) Adopt(cell string, epoch, attempt int64) {
+	if epoch < t.Epoch || (epoch == t.Epoch && t.Cell != "") {
+		return
+	}
+	t.DropJob("the cells record a newer owner than the authority did")
+	t.setOwner(cell, epoch, attempt)
+	t.RaiseCounters(t.Generation, max(t.Attempt, attempt))
+}
+
+// RaiseCounters puts the counters above every value that a lost authority can have
+// issued, given the greatest values that are known.
+func (t Tenant) RaiseCounters(generation, attempt int64) {
+	t.Generation = max(t.Generation, generation+counterMargin)
+	t.Attempt = max(t.Attempt, attempt+counterMargin)
+}
+
+func (t Tenant) setOwner(cell string, epoch, attempt int64) {
+	t.Cell, t.Epoch, t.CommittedAttempt, t.AbortedAttempt = cell, epoch, attempt, 0
+	t.RetainedCells = SetMembership(t.RetainedCells, cell, false)
+	t.DuplicateCells = SetMembership(t.DuplicateCells, cell, false)
+}
+
+// IsUsingCell reports whether an unfinished move or a job involves cell.
+func (t Tenant) IsUsingCell(cell string) bool {
+	if job := t.GetJob(); job.GetSource() == cell || job.GetTarget() == cell {
+		return true
+	}
+	move := t.GetMove()
+	return IsActive(move) && (t.GetCell() == cell || move.GetTarget() == cell)
+}
+
+// ForgetCell removes every reference to a cell that is being removed, its route included.
+func (t Tenant) ForgetCell(cell string) error {
+	if t.IsUsingCell(cell) {
+		if cutover := t.Cutover; cutover != nil {
+			if cutover.GetDecision() == authorityv1.Decision_DECISION_UNSPECIFIED {
+				return NewError(ErrTryLater, "tenant %q is in a cutover", t.Key)
+			}
+			t.CompleteCutover(cutover.GetAttempt(), Completion{})
+		}
+		t.DropJob(fmt.Sprintf("cell %s was removed", cell))
+	}
+	t.RetainedCells = SetMembership(t.RetainedCells, cell, false)
+	t.DuplicateCells = SetMembership(t.DuplicateCells, cell, false)
+	if t.Cell == cell {
+		t.Cell, t.DuplicateCells = "", nil
+	}
+	return nil
+}
+
+// DropJob ends the job without a cleanup, and fails an unfinished move. The reconciliation
+// of the cells ends the export and the import that remain.
+func (t Tenant) DropJob(cause string) {
+	t.Job, t.Cutover = nil, nil
+	t.endReverse(cause)
+	if IsActive(t.Move) {
+		t.Move.Error = cause
+		t.setPhase(cellshiftv1.Phase_PHASE_FAILED)
+	}
+}
+
+// Clone returns a copy that can be modified.
+func (t Tenant) Clone() Tenant {
+	if t.Tenant == nil {
+		return Tenant{Key: t.Key, Tenant: &authorityv1.Tenant{}}
+	}
+	return Tenant{Key: t.Key, Tenant: proto.CloneOf(t.Tenant)}
+}
+
+// SetMembership returns cells with or without cell. A cell that is present keeps its index.
+func SetMembership(cells []string, cell string, isMember bool) []string {
+	if !isMember {
+		return slices.DeleteFunc(cells, func(other string) bool { return other == cell })
+	}
+	if slices.Contains(cells, cell) {
+		return cells
+	}
+	return append(cells, cell)
+}
