@@ -175,7 +175,8 @@ func setValue(request *cellshiftv1.StartMoveRequest, name column, value string) 
 	case columnOnCollision:
 		request.Options.OnCollision, err = apijson.ParseEnum[cellshiftv1.CollisionPolicy](value)
 	case columnPriority:
-		priority, err := strconv.ParseInt(value, 10, 32)
+		// Data frames write "10.0" if the column has an empty value.
+		priority, err := strconv.ParseInt(strings.TrimSuffix(value, ".0"), 10, 32)
 		if err != nil {
 			return errors.New("expected an integer without separators or decimals")
 		}
