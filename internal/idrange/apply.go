@@ -1,0 +1,142 @@
+package idrange
+
+import (
+	"context"
+	_ "embed"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/cell"
+)
+
+//go:embed install.sql
+var installSQL string
+
+const uninstallSQL = `
+DROP FUNCTION IF EXISTS cellshift.offset_new_sequences() CASCADE;
+DROP TABLE IF EXISTS cellshift.sequence_share, cellshift.sequence_setting`
+
+// shareLockKey is the advisory lock that serialises changes of a cell's shares. It is only taken
+// in a pipeline that also commits, so a paused client cannot hold it.
+const shareLockKey = 0x63656c6c5f736571 // "cell_seq"
+
+const (
+	// minUnlockedStepCount is the shortest jump made without blocking nextval. Concurrent calls
+	// would have to cover this distance between two function calls of one statement.
+	minUnlockedStepCount = 1 << 16
+	lockAttemptCount     = 5
+	lockRetryInterval    = 50 * time.Millisecond
+	lockNotAvailableCode = "55P03"
+)
+
+// recordSharesSQL stores each share that ends above the stored one, and moves its sequence
+// forward to the share unless it is within the given margin of it.
+const recordSharesSQL = `
+WITH granted AS (
+    SELECT *, CASE WHEN is_descending THEN -1 ELSE 1 END AS direction
+    FROM unnest($2::text[], $3::bool[], $4::int8[], $5::int8[], $6::int8[], $7::int8[], $8::int8[], $9::int8[])
+        AS g(sequence_name, is_descending, first_value, last_value, base_value, old_position, new_position, margin)
+), accepted AS (
+    INSERT INTO cellshift.sequence_share AS stored (sequence_name, is_descending, holder, first_value, last_value, base_value)
+    SELECT sequence_name, is_descending, $1, first_value, last_value, base_value FROM granted
+    ON CONFLICT (sequence_name, is_descending) DO UPDATE
+    SET holder = excluded.holder, first_value = excluded.first_value, last_value = excluded.last_value, base_value = excluded.base_value
+    WHERE CASE WHEN stored.is_descending THEN excluded.last_value < stored.last_value ELSE excluded.last_value > stored.last_value END
+    RETURNING sequence_name
+)
+SELECT CASE WHEN (new_position::numeric - COALESCE(pg_sequence_last_value(sequence_name::regclass), old_position)) * direction > margin
+            THEN setval(sequence_name::regclass, new_position) END
+FROM accepted JOIN granted USING (sequence_name)`
+
+func applyAllocation(ctx context.Context, current *survey, decided allocation) error {
+	if len(decided.exhaustedNames) > 0 {
+		slog.WarnContext(ctx, "sequences have no unused range left, so their IDs can collide; convert their columns to bigint",
+			"cell", current.cellName, "sequences", decided.exhaustedNames)
+	}
+	var unlocked []grant
+	var lockErrors []error
+	for _, granted := range decided.grants {
+		isShortJump := granted.getJump() > 0 && granted.getJump()/granted.sequence.step < 2*minUnlockedStepCount
+		if !isShortJump && (granted.sequence.cacheSize == 1 || granted.getJump() == 0) {
+			unlocked = append(unlocked, granted)
+			continue
+		}
+		switch err := applyLockedGrant(ctx, current, granted); {
+		case err == nil:
+		case isShortJump:
+			lockErrors = append(lockErrors, err)
+		default:
+			// Cached values belong to the cell's previous range, so they are out of order but unique.
+			slog.WarnContext(ctx, "sessions keep cached sequence values", "cell", current.cellName, "error", err)
+			unlocked = append(unlocked, granted)
+		}
+	}
+
+	if len(decided.grants) == 0 && current.cellIndex == decided.cellIndex && slices.Equal(current.orderedNames, decided.orderedNames) {
+		return nil
+	}
+	batch := newExclusiveBatch()
+	queueGrants(batch, current.holder, unlocked, minUnlockedStepCount)
+	batch.Queue(`UPDATE cellshift.sequence_share SET is_ordered = NOT is_ordered
+		WHERE is_ordered <> COALESCE(sequence_name = ANY($1::text[]), false)`, decided.orderedNames)
+	batch.Queue(`INSERT INTO cellshift.sequence_setting (cell_index) VALUES ($1)
+		ON CONFLICT (singleton) DO UPDATE SET cell_index = excluded.cell_index`, decided.cellIndex)
+	return errors.Join(append(lockErrors, current.conn.SendBatch(ctx, batch).Close())...)
+}
+
+// applyLockedGrant blocks nextval during the jump, and discards the values that sessions have cached.
+func applyLockedGrant(ctx context.Context, current *survey, granted grant) error {
+	for attempt := 1; ; attempt++ {
+		batch := newExclusiveBatch()
+		batch.Queue(`SELECT set_config('lock_timeout', '20ms', true)`)
+		batch.Queue(fmt.Sprintf(`ALTER SEQUENCE %s CACHE %d`, granted.sequence.name, granted.sequence.cacheSize))
+		queueGrants(batch, current.holder, []grant{granted}, 0)
+		err := current.conn.SendBatch(ctx, batch).Close()
+		if err == nil {
+			return nil
+		}
+		if !cell.HasCode(err, lockNotAvailableCode) || attempt == lockAttemptCount {
+			return fmt.Errorf("lock sequence %s: %w", granted.sequence.name, err)
+		}
+		time.Sleep(lockRetryInterval)
+	}
+}
+
+func newExclusiveBatch() *pgx.Batch {
+	batch := &pgx.Batch{}
+	batch.Queue(`SELECT pg_advisory_xact_lock($1)`, shareLockKey)
+	return batch
+}
+
+func queueGrants(batch *pgx.Batch, holder string, grants []grant, marginStepCount ordinal) {
+	var names []string
+	var directions []bool
+	var firsts, lasts, bases, oldPositions, newPositions, margins []int64
+	for _, granted := range grants {
+		state := granted.sequence
+		names = append(names, state.name)
+		directions = append(directions, state.isDescending)
+		firsts = append(firsts, state.toValue(granted.share.first))
+		lasts = append(lasts, state.toValue(granted.share.last))
+		bases = append(bases, state.toValue(granted.share.base))
+		oldPositions = append(oldPositions, state.toValue(state.position))
+		newPositions = append(newPositions, state.toValue(state.position+granted.getJump()))
+		margins = append(margins, int64(state.step*marginStepCount))
+	}
+	batch.Queue(recordSharesSQL, holder, names, directions, firsts, lasts, bases, oldPositions, newPositions, margins)
+}
+
+// getJump returns the distance to a position inside the share. It is a multiple of the step, which
+// keeps the residue and the blocks that clients derive from an increment above 1.
+func (g grant) getJump() ordinal {
+	if g.share.contains(g.sequence.position) {
+		return 0
+	}
+	step := g.sequence.step
+	return (getDistance(g.sequence.position, g.share.first)/step + 1) * step
+}

@@ -1,0 +1,134 @@
+// Package idrange gives each cell a disjoint range, its share, of every sequence that
+// supplies tenant rows, so that a new ID never equals an ID on another cell.
+//
+// The authority stores one high-water mark per sequence (the ledger), and each cell stores
+// its own shares. A range is recorded in the ledger before a cell uses it and is never
+// granted again, and a cell only accepts a share above its current one. A crash or a
+// delayed call can therefore waste a range, but cannot cause an overlap.
+//
+// A share is applied with setval. Its end is not a MAXVALUE, so inserts never depend on
+// the authority; a share is replaced when a quarter of it is left.
+package idrange
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+const maxConcurrentCells = 8
+
+// Store holds the ledger under one key of the authority.
+type Store interface {
+	// Update replaces the stored value with the result of compute, by compare-and-swap.
+	// current is nil if there is no value yet. compute may be called more than once.
+	Update(ctx context.Context, compute func(current []byte) (next []byte, err error)) error
+}
+
+// AssignShares grants cellName a share of every sequence for which it has no valid one.
+// If the cell holds IDs inside the shares of other cells, those are replaced too. The fence
+// must be installed. It writes nothing when all shares are valid.
+func AssignShares(ctx context.Context, store Store, cellName domain.CellName, cells map[domain.CellName]domain.DSN, schema *tenancy.Schema) error {
+	return allocator{store, cells, schema}.reconcileFleet(ctx, cellName)
+}
+
+// PrepareMove does what AssignShares does for both cells, and makes the target's shares of
+// int8 sequences lie above the source's. See CheckOrder.
+func PrepareMove(ctx context.Context, store Store, source, target domain.CellName, cells map[domain.CellName]domain.DSN, schema *tenancy.Schema) error {
+	return allocator{store, cells, schema}.reconcileFleet(ctx, source, target)
+}
+
+// ReleaseCell removes this package's objects from a cell and forgets the cell. Its
+// sequences keep their positions, and its ranges are never granted again.
+func ReleaseCell(ctx context.Context, store Store, cellName domain.CellName, dsn domain.DSN) error {
+	conn, err := cell.Connect(ctx, dsn)
+	if err != nil {
+		return fmt.Errorf("release sequence shares of cell %s: %w", cellName, err)
+	}
+	defer cell.Close(conn)
+	if _, err := conn.Exec(ctx, uninstallSQL); err != nil {
+		return fmt.Errorf("release sequence shares of cell %s: %w", cellName, err)
+	}
+	return updateLedger(ctx, store, func(current *ledger) { delete(current.CellIndexes, cellName) })
+}
+
+type allocator struct {
+	store  Store
+	cells  map[domain.CellName]domain.DSN
+	schema *tenancy.Schema
+}
+
+// reconcileFleet reconciles the named cells, and the others if that invalidated their shares.
+func (a allocator) reconcileFleet(ctx context.Context, names ...domain.CellName) error {
+	invalidatedShares, err := a.reconcileCells(ctx, names)
+	if err != nil || !invalidatedShares {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentCells)
+	for other := range a.cells {
+		group.Go(func() error {
+			// An unreachable cell must not block this one; its own next call replaces its shares.
+			if _, err := a.reconcileCells(ctx, []domain.CellName{other}); err != nil {
+				slog.WarnContext(ctx, "cannot replace sequence shares", "cell", other, "error", err)
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // Every function returns nil.
+	_, err = a.reconcileCells(ctx, names)
+	return err
+}
+
+// reconcileCells gives each named cell valid shares; ordered sequences ascend in the order of names.
+func (a allocator) reconcileCells(ctx context.Context, names []domain.CellName) (invalidatedShares bool, err error) {
+	surveys := make([]*survey, len(names))
+	defer func() {
+		for _, current := range surveys {
+			if current != nil {
+				cell.Close(current.conn)
+			}
+		}
+	}()
+	err = runPerCell(names, "read sequences", func(index int) (err error) {
+		dsn, isRegistered := a.cells[names[index]]
+		if !isRegistered {
+			return errUnknownCell
+		}
+		surveys[index], err = openSurvey(ctx, names[index], dsn, a.schema)
+		return err
+	})
+	if err != nil {
+		return false, err
+	}
+
+	var allocations []allocation
+	err = updateLedger(ctx, a.store, func(current *ledger) {
+		allocations, invalidatedShares = current.allocateShares(surveys)
+	})
+	if err != nil {
+		return false, err
+	}
+	return invalidatedShares, runPerCell(names, "apply sequence shares", func(index int) error {
+		return applyAllocation(ctx, surveys[index], allocations[index])
+	})
+}
+
+func runPerCell(names []domain.CellName, operation string, run func(index int) error) error {
+	var group errgroup.Group
+	for index, name := range names {
+		group.Go(func() error {
+			if err := run(index); err != nil {
+				return fmt.Errorf("%s on cell %s: %w", operation, name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}

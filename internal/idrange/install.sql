@@ -1,0 +1,68 @@
+-- One row per sequence of which this cell has a share. holder names the cell, database and
+-- timeline that the share was granted to; on any other, the share is replaced.
+CREATE TABLE IF NOT EXISTS cellshift.sequence_share (
+    sequence_name text NOT NULL,
+    is_descending boolean NOT NULL,
+    holder text NOT NULL,
+    first_value bigint NOT NULL,
+    last_value bigint NOT NULL,
+    -- No share of any cell lies between the sequence's start and base_value.
+    base_value bigint NOT NULL,
+    is_ordered boolean NOT NULL DEFAULT false,
+    PRIMARY KEY (sequence_name, is_descending)
+);
+
+CREATE TABLE IF NOT EXISTS cellshift.sequence_setting (
+    singleton boolean PRIMARY KEY DEFAULT true CHECK (singleton),
+    format_version integer NOT NULL DEFAULT 1,
+    cell_index integer NOT NULL
+);
+
+-- A migration creates the same sequence on every cell, and rows arrive before a controller
+-- has granted shares. Until then, each cell issues from its own 1/256 of the range below the shares.
+CREATE OR REPLACE FUNCTION cellshift.offset_new_sequences() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    candidate record;
+    is_unused boolean;
+BEGIN
+    FOR candidate IN
+        WITH fenced_table AS (
+            SELECT DISTINCT t.tgrelid AS oid
+            FROM pg_event_trigger_ddl_commands() command
+            JOIN pg_trigger t ON t.tgrelid = command.objid AND command.classid = 'pg_class'::regclass
+            JOIN pg_proc p ON p.oid = t.tgfoid AND p.pronamespace = 'cellshift'::regnamespace
+        ), used_sequence AS (
+            SELECT d.objid AS oid FROM fenced_table t
+            JOIN pg_depend d ON d.refclassid = 'pg_class'::regclass AND d.refobjid = t.oid AND d.classid = 'pg_class'::regclass
+            UNION
+            SELECT d.refobjid FROM fenced_table t
+            JOIN pg_attrdef a ON a.adrelid = t.oid
+            JOIN pg_depend d ON d.classid = 'pg_attrdef'::regclass AND d.objid = a.oid AND d.refclassid = 'pg_class'::regclass
+        )
+        SELECT s.seqrelid::regclass AS name, s.seqstart, s.seqincrement,
+               CASE WHEN s.seqincrement > 0 THEN s.seqmax::numeric - s.seqstart ELSE s.seqstart::numeric - s.seqmin END AS value_count,
+               setting.cell_index % 256 AS cell_index
+        FROM used_sequence u JOIN pg_sequence s ON s.seqrelid = u.oid, cellshift.sequence_setting setting
+        WHERE NOT s.seqcycle AND setting.cell_index % 256 > 0
+    LOOP
+        EXECUTE format('SELECT NOT is_called AND last_value = $1 FROM %s', candidate.name) INTO is_unused USING candidate.seqstart;
+        IF is_unused THEN
+            PERFORM setval(candidate.name, (candidate.seqstart + candidate.seqincrement * candidate.cell_index
+                * floor(least(candidate.value_count / 32, 4294967296) / 256 / abs(candidate.seqincrement)))::bigint, false);
+        END IF;
+    END LOOP;
+END
+$$;
+REVOKE ALL ON FUNCTION cellshift.offset_new_sequences() FROM PUBLIC;
+
+-- Event triggers fire in name order, and this one must follow the one that fences a new table.
+DO $$
+BEGIN
+    CREATE EVENT TRIGGER cellshift_zz_offset_new_sequences ON ddl_command_end
+        WHEN TAG IN ('CREATE TABLE', 'ALTER TABLE') EXECUTE FUNCTION cellshift.offset_new_sequences();
+EXCEPTION WHEN duplicate_object OR insufficient_privilege THEN
+    -- Without the privilege, a new sequence starts at the same value on every cell until it has a share.
+    NULL;
+END
+$$;

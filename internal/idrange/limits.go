@@ -1,0 +1,136 @@
+package idrange
+
+import (
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+var (
+	numericTypePattern = regexp.MustCompile(`^numeric\((\d+),0\)$`)
+	lpadPattern        = regexp.MustCompile(`lpad\(\(*nextval\(.*?::text, (\d+)`)
+	toCharPattern      = regexp.MustCompile(`to_char\(nextval\(.*?, '(?:FM|fm)?([09]+)'`)
+)
+
+type columnReference struct {
+	table *tenancy.Table
+	name  string
+}
+
+type referencingColumn struct {
+	table  *tenancy.Table
+	column tenancy.Column
+}
+
+// referenceGraph maps a column to the columns that hold copies of its values.
+type referenceGraph map[columnReference][]referencingColumn
+
+func buildReferenceGraph(schema *tenancy.Schema) referenceGraph {
+	graph := referenceGraph{}
+	tablesByName := map[string][]*tenancy.Table{}
+	for _, table := range schema.Tables {
+		tablesByName[table.Name.Name] = append(tablesByName[table.Name.Name], table)
+	}
+	for _, table := range schema.Tables {
+		declared := map[string]bool{}
+		addReference := func(column tenancy.Column, parent *tenancy.Table, parentColumn tenancy.Column) {
+			declared[column.Name] = true
+			key := columnReference{parent, parentColumn.Name}
+			graph[key] = append(graph[key], referencingColumn{table, column})
+		}
+		for _, foreignKey := range table.ForeignKeys {
+			for index, column := range foreignKey.Columns {
+				addReference(column, foreignKey.Referenced, foreignKey.ReferencedColumns[index])
+			}
+		}
+		for _, link := range table.Parents {
+			addReference(link.Column, link.Parent, link.ParentColumn)
+		}
+		for _, column := range table.OwnerColumns {
+			// The other owner columns are tenant columns, or the type column of a polymorphic key.
+			if !declared[column.Name] && column.GetBaseType() == "integer" {
+				addReference(column, schema.Root, schema.RootKey)
+			}
+		}
+		for _, column := range table.Columns {
+			if declared[column.Name] {
+				continue
+			}
+			for _, parentName := range guessParentNames(column.Name) {
+				for _, parent := range tablesByName[parentName] {
+					if len(parent.Key) == 1 {
+						addReference(column, parent, parent.Key[0])
+					}
+				}
+			}
+		}
+	}
+	return graph
+}
+
+// guessParentNames applies the convention that project_id references projects. A wrong guess
+// only makes the shares smaller, whereas a missed int4 reference would make inserts fail.
+func guessParentNames(columnName string) []string {
+	stem, isID := strings.CutSuffix(columnName, "_id")
+	if !isID {
+		return nil
+	}
+	return []string{stem, stem + "s", stem + "es", strings.TrimSuffix(stem, "y") + "ies"}
+}
+
+// getTypeLimit returns the largest value of the column's type, and whether it is an integer type.
+func getTypeLimit(column tenancy.Column) (limit int64, isInteger bool) {
+	if match := numericTypePattern.FindStringSubmatch(column.Type); match != nil {
+		digitCount, _ := strconv.Atoi(match[1]) // The pattern matches digits only.
+		return getDecimalLimit(digitCount), true
+	}
+	switch column.GetBaseType() {
+	case "smallint":
+		return math.MaxInt16, true
+	case "integer":
+		return math.MaxInt32, true
+	case "bigint", "numeric":
+		return math.MaxInt64, true
+	}
+	return math.MaxInt64, false
+}
+
+// getReferenceLimit returns the smallest type limit among the direct and indirect references to column.
+func (graph referenceGraph) getReferenceLimit(column columnReference, visited map[columnReference]bool) int64 {
+	limit := int64(math.MaxInt64)
+	if visited[column] {
+		return limit
+	}
+	visited[column] = true
+	for _, reference := range graph[column] {
+		typeLimit, _ := getTypeLimit(reference.column)
+		limit = min(limit, typeLimit, graph.getReferenceLimit(columnReference{reference.table, reference.column.Name}, visited))
+	}
+	return limit
+}
+
+// getExpressionLimit bounds a sequence whose values a default formats or transforms. lpad and
+// to_char truncate a number that is wider than their field.
+func getExpressionLimit(expression string) int64 {
+	limits := []int64{math.MaxInt32}
+	if match := lpadPattern.FindStringSubmatch(expression); match != nil {
+		digitCount, _ := strconv.Atoi(match[1]) // The pattern matches digits only.
+		limits = append(limits, getDecimalLimit(digitCount))
+	}
+	if match := toCharPattern.FindStringSubmatch(expression); match != nil {
+		limits = append(limits, getDecimalLimit(len(match[1])))
+	}
+	return slices.Min(limits)
+}
+
+func getDecimalLimit(digitCount int) int64 {
+	const maxDigitCount = 18
+	if digitCount > maxDigitCount {
+		return math.MaxInt64
+	}
+	return int64(math.Pow10(digitCount)) - 1
+}

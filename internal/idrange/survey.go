@@ -1,0 +1,177 @@
+package idrange
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// maxSafeInteger is the largest integer that a JavaScript number holds exactly.
+const maxSafeInteger = 1<<53 - 1
+
+var errUnknownCell = errors.New("cell is not registered")
+
+// survey is the state of one cell's sequences, with the session that read it.
+type survey struct {
+	conn     *pgx.Conn
+	cellName domain.CellName
+	// holder changes when the database is cloned, restored or promoted, since it may then
+	// have lost the record of IDs that were issued and have already moved.
+	holder       string
+	cellIndex    int
+	sequences    []*sequence
+	orderedNames []string
+}
+
+// openSurvey reads a cell. The caller closes the survey's conn.
+func openSurvey(ctx context.Context, name domain.CellName, dsn domain.DSN, schema *tenancy.Schema) (*survey, error) {
+	config, err := cell.ParseConfig(dsn)
+	if err != nil {
+		return nil, err
+	}
+	// Each batch is then a single write, so the server commits it even if this process is paused.
+	config.DefaultQueryExecMode = pgx.QueryExecModeSimpleProtocol
+	config.RuntimeParams["lock_timeout"] = "2s"
+	conn, err := pgx.ConnectConfig(ctx, config)
+	if err != nil {
+		return nil, fmt.Errorf("connect to primary: %w", err)
+	}
+	current := &survey{conn: conn, cellName: name}
+	if err := current.readCell(ctx, schema); err != nil {
+		cell.Close(conn)
+		return nil, err
+	}
+	return current, nil
+}
+
+func (s *survey) readCell(ctx context.Context, schema *tenancy.Schema) (err error) {
+	if err := s.installObjects(ctx); err != nil {
+		return err
+	}
+	if s.sequences, err = listSequences(ctx, s.conn, schema); err != nil {
+		return err
+	}
+	if err := s.readPositions(ctx); err != nil {
+		return err
+	}
+	return s.probeColumns(ctx)
+}
+
+func (s *survey) installObjects(ctx context.Context) error {
+	var isInstalled bool
+	err := s.conn.QueryRow(ctx, `SELECT to_regclass('cellshift.sequence_share') IS NOT NULL`).Scan(&isInstalled)
+	if err != nil || isInstalled {
+		return err
+	}
+	if _, err := s.conn.Exec(ctx, fmt.Sprintf("SELECT pg_advisory_xact_lock(%d);\n%s", shareLockKey, installSQL)); err != nil {
+		return fmt.Errorf("create cellshift.sequence_share: %w", err)
+	}
+	return nil
+}
+
+// readPositions reads the shares and the positions under the share lock, so that they agree.
+func (s *survey) readPositions(ctx context.Context) error {
+	batch := &pgx.Batch{}
+	batch.Queue(`SELECT pg_advisory_xact_lock_shared($1)`, shareLockKey)
+	batch.Queue(`SELECT concat_ws('/', $1::text, (SELECT oid FROM pg_database WHERE datname = current_database()),
+			'cellshift.sequence_share'::regclass::oid, left(pg_walfile_name(pg_current_wal_lsn()), 8)),
+		COALESCE((SELECT cell_index FROM cellshift.sequence_setting), -1)`, s.cellName).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&s.holder, &s.cellIndex) })
+	batch.Queue(`SELECT sequence_name, is_descending, holder, first_value, last_value, base_value, is_ordered
+		FROM cellshift.sequence_share ORDER BY sequence_name COLLATE "C"`).Query(s.scanShares)
+	for _, state := range s.sequences {
+		batch.Queue(`SELECT last_value FROM ` + state.name).QueryRow(func(row pgx.Row) error {
+			var value int64
+			err := row.Scan(&value)
+			state.position = state.toOrdinal(value)
+			return err
+		})
+	}
+	return s.conn.SendBatch(ctx, batch).Close()
+}
+
+func (s *survey) scanShares(rows pgx.Rows) error {
+	var (
+		key               sequenceKey
+		holder            string
+		first, last, base int64
+		isOrdered         bool
+	)
+	_, err := pgx.ForEachRow(rows, []any{&key.name, &key.isDescending, &holder, &first, &last, &base, &isOrdered}, func() error {
+		if isOrdered {
+			s.orderedNames = append(s.orderedNames, key.name)
+		}
+		if index := slices.IndexFunc(s.sequences, func(state *sequence) bool { return state.sequenceKey == key }); index >= 0 {
+			s.sequences[index].share = share{key.toOrdinal(first), key.toOrdinal(last), key.toOrdinal(base)}
+			s.sequences[index].isShareCurrent = holder == s.holder
+		}
+		return nil
+	})
+	return err
+}
+
+// probeColumns finds IDs that the application chose itself.
+func (s *survey) probeColumns(ctx context.Context) error {
+	batch := &pgx.Batch{}
+	for _, state := range s.sequences {
+		aggregate, atMost := "max", "<="
+		if state.isDescending {
+			aggregate, atMost = "min", ">="
+		}
+		for _, column := range state.probes {
+			batch.Queue(fmt.Sprintf(`SELECT %[1]s(%[2]s)::int8 FROM %[3]s WHERE %[2]s %[4]s %[5]d`,
+				aggregate, column.column, column.relation, atMost, state.toValue(state.getOutlierBound())),
+			).QueryRow(func(row pgx.Row) error {
+				var value *int64
+				err := row.Scan(&value)
+				if value != nil {
+					state.highestID = max(state.highestID, state.toOrdinal(*value))
+				}
+				return err
+			})
+		}
+	}
+	if err := s.conn.SendBatch(ctx, batch).Close(); err != nil {
+		return err
+	}
+
+	batch = &pgx.Batch{}
+	for _, state := range s.sequences {
+		if state.highestID <= state.position || !state.share.contains(state.position) {
+			continue
+		}
+		above, atMost := ">", "<="
+		if state.isDescending {
+			above, atMost = "<", ">="
+		}
+		for _, column := range state.probes {
+			// last_value is read after the snapshot, so it covers every visible ID that the sequence issued.
+			batch.Queue(fmt.Sprintf(`SELECT (SELECT true FROM %[1]s WHERE %[2]s %[3]s (SELECT last_value FROM %[4]s) AND %[2]s %[5]s %[6]d ORDER BY %[2]s LIMIT 1) IS NOT NULL`,
+				column.relation, column.column, above, state.name, atMost, state.toValue(state.share.last)),
+			).QueryRow(func(row pgx.Row) error {
+				var isOccupied bool
+				err := row.Scan(&isOccupied)
+				state.isShareOccupied = state.isShareOccupied || isOccupied
+				return err
+			})
+		}
+	}
+	return s.conn.SendBatch(ctx, batch).Close()
+}
+
+// getOutlierBound returns the highest ID that the shares must stay above. A sentinel row near
+// the end of the type, or above 2^53, must not use up the sequence.
+func (s *sequence) getOutlierBound() ordinal {
+	ceiling := s.limit
+	if safeBound := s.getBound(maxSafeInteger); s.position < safeBound {
+		ceiling = min(ceiling, safeBound)
+	}
+	return max(ceiling-getDistance(s.position, ceiling)/exhaustionDivisor, s.position, s.share.last)
+}
