@@ -1,0 +1,49 @@
+package isolate
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// createDatabaseSQL reads the locale columns through JSON, because their names differ between versions.
+const createDatabaseSQL = `
+SELECT concat(
+    format('CREATE DATABASE %I TEMPLATE template0 OWNER %s ENCODING %L LC_COLLATE %L LC_CTYPE %L CONNECTION LIMIT %s',
+           $1::text, datdba::regrole, pg_encoding_to_char(encoding), datcollate, datctype, datconnlimit),
+    CASE datlocprovider WHEN 'i' THEN ' LOCALE_PROVIDER icu ICU_LOCALE ' WHEN 'b' THEN ' LOCALE_PROVIDER builtin BUILTIN_LOCALE ' ELSE ' LOCALE_PROVIDER libc' END,
+    quote_literal(COALESCE(to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticulocale')),
+    ' ICU_RULES ' || quote_literal(to_jsonb(d) ->> 'daticurules'),
+    (SELECT ' TABLESPACE ' || quote_ident(spcname) FROM pg_tablespace WHERE oid = dattablespace AND spcname <> 'pg_default'))
+FROM pg_database d WHERE datname = current_database()`
+
+// copyPropertiesSQL uses FROM CURRENT, which stores a value verbatim; a literal would turn a list into one element.
+const copyPropertiesSQL = `
+SELECT statement FROM (
+    SELECT 1, format('REVOKE ALL ON DATABASE %I FROM PUBLIC', $1::text)
+    FROM pg_database WHERE datname = current_database() AND datacl IS NOT NULL
+    UNION ALL
+    SELECT 2, format('GRANT %s ON DATABASE %I TO %s%s', privilege_type, $1::text,
+                     CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END, CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END)
+    FROM pg_database, aclexplode(datacl) WHERE datname = current_database()
+    UNION ALL
+    SELECT 3, format('SELECT pg_catalog.set_config(%1$L, %2$L, true); ALTER %3$s DATABASE %4$I SET %1$I FROM CURRENT',
+                     option_name, option_value, CASE WHEN setrole <> 0 THEN format('ROLE %s IN', setrole::regrole) END, $1::text)
+    FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, pg_options_to_table(setconfig) WHERE datname = current_database()
+) AS property(step, statement) ORDER BY step`
+
+func createEmptyDatabase(ctx context.Context, template *pgx.Conn, name string) error {
+	if err := executeGenerated(ctx, template, template, createDatabaseSQL, name); err != nil {
+		return fmt.Errorf("CREATE DATABASE: %w", err)
+	}
+	return nil
+}
+
+// copyDatabaseProperties copies the grants on the database, and its settings for all and for single roles.
+func copyDatabaseProperties(ctx context.Context, template *pgx.Conn, name string) error {
+	if err := executeGenerated(ctx, template, template, copyPropertiesSQL, name); err != nil {
+		return fmt.Errorf("copy database grants and settings: %w", err)
+	}
+	return nil
+}

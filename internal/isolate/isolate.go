@@ -1,0 +1,152 @@
+// Package isolate creates an empty cell next to an existing one: a new database on the same
+// servers, with the same schema, privileges, settings and rows that belong to no tenant.
+package isolate
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/domain"
+)
+
+const (
+	// maxNameLength leaves room in PostgreSQL's 63 bytes for a digest and a staging suffix.
+	maxNameLength  = 36
+	stagingInfix   = "_staging_"
+	cleanupTimeout = 30 * time.Second
+)
+
+var unsafeNamePattern = regexp.MustCompile(`[^a-z0-9_]`)
+
+// CreateDatabase returns the DSN of the tenant's database on the servers of target, whose fence
+// must be installed. The database is built under a temporary name and then renamed, so a repeated,
+// concurrent or interrupted call never exposes an incomplete one.
+func CreateDatabase(ctx context.Context, target domain.DSN, tenant domain.TenantKey) (domain.DSN, error) {
+	template, err := cell.Connect(ctx, target)
+	if err != nil {
+		return "", fmt.Errorf("isolate tenant %s: %w", tenant, err)
+	}
+	defer cell.Close(template)
+	var templateName string
+	if err := template.QueryRow(ctx, `SELECT current_database()`).Scan(&templateName); err != nil {
+		return "", fmt.Errorf("isolate tenant %s: %w", tenant, err)
+	}
+	database := isolatedDatabase{
+		template: template, templateDSN: target, name: getDatabaseName(templateName, tenant),
+		comment: fmt.Sprintf("Cellshift isolated cell (format 1) for tenant %q, from database %q", tenant, templateName),
+	}
+	if err := database.ensureExists(ctx); err != nil {
+		return "", fmt.Errorf("create database %s for tenant %s: %w", database.name, tenant, err)
+	}
+	return replaceDatabaseName(target, database.name), nil
+}
+
+// getDatabaseName returns a plain identifier that differs for different arguments.
+func getDatabaseName(templateName string, tenant domain.TenantKey) string {
+	exact := templateName + "_tenant_" + string(tenant)
+	name := unsafeNamePattern.ReplaceAllString(strings.ToLower(exact), "_")
+	if name == exact && len(name) <= maxNameLength {
+		return name
+	}
+	digest := sha256.Sum256([]byte(exact))
+	return fmt.Sprintf("%.*s_%x", maxNameLength, name, digest[:4])
+}
+
+type isolatedDatabase struct {
+	// template is a session on the database whose schema is copied.
+	template      *pgx.Conn
+	templateDSN   domain.DSN
+	name, comment string
+}
+
+func (d isolatedDatabase) ensureExists(ctx context.Context) error {
+	exists, err := d.checkExists(ctx)
+	if err != nil {
+		return err
+	}
+	if !exists {
+		stagingName := d.name + stagingInfix + strings.ToLower(rand.Text()[:8])
+		if buildErr := d.buildDatabase(ctx, stagingName); buildErr != nil {
+			d.dropStagingDatabases(ctx, stagingName)
+			// A concurrent call that finished first makes this one fail.
+			if exists, _ := d.checkExists(ctx); !exists {
+				return buildErr
+			}
+		}
+	}
+	d.dropStagingDatabases(ctx, d.name+stagingInfix)
+	return nil
+}
+
+func (d isolatedDatabase) checkExists(ctx context.Context) (bool, error) {
+	var comment string
+	err := d.template.QueryRow(ctx, `SELECT COALESCE(shobj_description(oid, 'pg_database'), '') FROM pg_database WHERE datname = $1`, d.name).Scan(&comment)
+	switch {
+	case errors.Is(err, pgx.ErrNoRows):
+		return false, nil
+	case err == nil && comment != d.comment:
+		return false, errors.New("a database of that name exists and was not created by Cellshift; rename or drop it")
+	}
+	return err == nil, err
+}
+
+func (d isolatedDatabase) buildDatabase(ctx context.Context, stagingName string) error {
+	programs, err := findPrograms(ctx, d.template)
+	if err != nil {
+		return err
+	}
+	if err := createEmptyDatabase(ctx, d.template, stagingName); err != nil {
+		return err
+	}
+	stagingDSN := replaceDatabaseName(d.templateDSN, stagingName)
+	if err := programs.copySchema(ctx, d.templateDSN, stagingDSN); err != nil {
+		return err
+	}
+	if err := copyUnownedRows(ctx, d.template, stagingDSN); err != nil {
+		return err
+	}
+	if err := copyDatabaseProperties(ctx, d.template, stagingName); err != nil {
+		return err
+	}
+	_, err = d.template.Exec(ctx, fmt.Sprintf("COMMENT ON DATABASE %[1]s IS %[2]s; ALTER DATABASE %[1]s RENAME TO %[3]s",
+		cell.QuoteIdentifier(stagingName), cell.QuoteLiteral(d.comment), cell.QuoteIdentifier(d.name)))
+	return err
+}
+
+// dropStagingDatabases is best effort: a leftover holds no tenant data, and the next successful call drops it.
+func (d isolatedDatabase) dropStagingDatabases(ctx context.Context, namePrefix string) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	defer cancel()
+	conn, err := cell.Connect(ctx, d.templateDSN)
+	if err == nil {
+		defer cell.Close(conn)
+		err = executeGenerated(ctx, conn, conn, `SELECT format('DROP DATABASE IF EXISTS %I WITH (FORCE)', datname) FROM pg_database
+			WHERE starts_with(datname, $1) AND datname ~ '_staging_[a-z2-7]{8}$' AND COALESCE(shobj_description(oid, 'pg_database'), $2) = $2`,
+			namePrefix, d.comment)
+	}
+	if err != nil {
+		slog.WarnContext(ctx, "cannot drop staging databases", "prefix", namePrefix, "error", err)
+	}
+}
+
+// executeGenerated runs sql on reader, and each statement that it yields on writer.
+func executeGenerated(ctx context.Context, reader, writer *pgx.Conn, sql string, arguments ...any) error {
+	rows, _ := reader.Query(ctx, sql, arguments...)
+	statements, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	for _, statement := range statements {
+		if _, err := writer.Exec(ctx, statement); err != nil {
+			return err
+		}
+	}
+	return err
+}

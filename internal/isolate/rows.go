@@ -1,0 +1,92 @@
+package isolate
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/domain"
+)
+
+// listUnownedTablesSQL returns the tables without a fence trigger, which are the reference and
+// local ones, with their columns and a filter that omits rows which reference a fenced table.
+const listUnownedTablesSQL = `
+WITH fenced AS MATERIALIZED (
+    SELECT DISTINCT COALESCE(pg_partition_root(t.tgrelid), t.tgrelid)::oid AS oid
+    FROM pg_trigger t JOIN pg_proc p ON p.oid = t.tgfoid WHERE p.pronamespace = 'cellshift'::regnamespace
+)
+SELECT format('%I.%I', n.nspname, c.relname),
+       COALESCE((SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) FROM pg_attribute
+                 WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''), ''),
+       COALESCE((SELECT string_agg((SELECT format('num_nulls(%s) > 0', string_agg(quote_ident(attname), ', '))
+                                    FROM pg_attribute WHERE attrelid = c.oid AND attnum = ANY (k.conkey)), ' AND ')
+                 FROM pg_constraint k WHERE k.conrelid = c.oid AND k.contype = 'f' AND k.confrelid IN (SELECT oid FROM fenced)), 'true')
+FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+WHERE c.relkind = 'r' AND c.relpersistence <> 't' AND n.nspname NOT IN ('pg_catalog', 'information_schema', 'cellshift')
+  AND COALESCE(pg_partition_root(c.oid), c.oid) NOT IN (SELECT oid FROM fenced)
+  AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')`
+
+// finishCopySQL positions the sequences that have no share, since the new cell gets its own
+// shares of the others, and populates the materialized views.
+const finishCopySQL = `
+SELECT format('SELECT setval(%L, %s)', name, last_value)
+FROM pg_sequences, format('%I.%I', schemaname, sequencename) AS name
+WHERE last_value IS NOT NULL AND schemaname <> 'cellshift' AND schemaname !~ '^pg_temp_'
+  AND name NOT IN (SELECT sequence_name FROM cellshift.sequence_share)
+UNION ALL
+(SELECT format('REFRESH MATERIALIZED VIEW %s', oid::regclass) FROM pg_class WHERE relkind = 'm' AND relispopulated ORDER BY oid)`
+
+type unownedTable struct {
+	Name, Columns, Filter string
+}
+
+// copyUnownedRows copies the rows of reference and local tables, under one snapshot.
+func copyUnownedRows(ctx context.Context, template *pgx.Conn, to domain.DSN) error {
+	writer, err := cell.Connect(ctx, to)
+	if err != nil {
+		return err
+	}
+	defer cell.Close(writer)
+	if _, err := writer.Exec(ctx, `SET session_replication_role = replica`); err != nil {
+		return err
+	}
+	return pgx.BeginTxFunc(ctx, template, pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}, func(tx pgx.Tx) error {
+		rows, _ := tx.Query(ctx, listUnownedTablesSQL)
+		tables, err := pgx.CollectRows(rows, pgx.RowToStructByPos[unownedTable])
+		if err != nil {
+			return fmt.Errorf("list reference and local tables: %w", err)
+		}
+		for _, table := range tables {
+			if err := table.copyRows(ctx, template, writer); err != nil {
+				return fmt.Errorf("copy rows of %s: %w", table.Name, err)
+			}
+		}
+		if err := executeGenerated(ctx, template, writer, finishCopySQL); err != nil {
+			return fmt.Errorf("copy sequence values and refresh materialized views: %w", err)
+		}
+		return nil
+	})
+}
+
+func (table unownedTable) copyRows(ctx context.Context, from, to *pgx.Conn) error {
+	if table.Columns == "" {
+		return nil
+	}
+	reader, writer := io.Pipe()
+	var group errgroup.Group
+	group.Go(func() error {
+		_, err := from.PgConn().CopyTo(ctx, writer, fmt.Sprintf("COPY (SELECT %s FROM ONLY %s WHERE %s) TO STDOUT", table.Columns, table.Name, table.Filter))
+		writer.CloseWithError(err)
+		return err
+	})
+	group.Go(func() error {
+		_, err := to.PgConn().CopyFrom(ctx, reader, fmt.Sprintf("COPY %s (%s) FROM STDIN", table.Name, table.Columns))
+		reader.CloseWithError(err)
+		return err
+	})
+	return group.Wait()
+}
