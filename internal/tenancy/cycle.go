@@ -167,7 +167,7 @@ func (cycle *cycle) formatBranch(resolver *resolver, key parentKey) string {
 		number := 0
 		if link := alternative.link; link != nil && link.Parent.cycle == cycle {
 			number = cycle.getKeyNumber(link.getParentKey())
-			items = append(items, restrictValue(link.GetCondition(alias), "(("+link.GetParentValue(alias)+")::pg_catalog.text COLLATE "+defaultCollation+")"))
+			items = append(items, restrictValue(link.namesParent(alias), "(("+link.GetParentValue(alias)+")::pg_catalog.text COLLATE "+defaultCollation+")"))
 		} else {
 			items = append(items, resolver.resolveAlternative(key.table, alternative, alias))
 		}
