@@ -85,3 +85,24 @@ func (c *Cluster) getArguments(node *Node) []string {
 func (c *Cluster) getAdvertisedAddress(port int) string {
 	return freeport.FormatAddress(port + c.ProxyPortOffset)
 }
+
+// GetNamesByPort returns the name of the process that will listen on each port. BasePort must be set.
+func (o Options) GetNamesByPort() (map[int]string, error) {
+	cluster, err := newCluster(o)
+	if err != nil {
+		return nil, err
+	}
+	names := map[int]string{}
+	for _, node := range cluster.Nodes {
+		names[node.Port] = node.Name
+		if node.SecondPort != 0 {
+			names[node.SecondPort] = node.Name
+		}
+	}
+	for _, group := range cluster.Cells {
+		for _, server := range group.Servers {
+			names[server.Port] = server.Name
+		}
+	}
+	return names, nil
+}

@@ -67,6 +67,10 @@ func NewGroup(options GroupOptions) (*Group, error) {
 			name += "-standby-" + strconv.Itoa(index)
 		}
 		settings := getReplicationSettings(options, index, adminPassword)
+		if installation.MajorVersion >= 18 {
+			// Before version 18, max_replication_slots is also the limit of origins.
+			settings["max_active_replication_origins"] = defaultSettings["max_replication_slots"]
+		}
 		maps.Copy(settings, options.Settings)
 		group.Servers = append(group.Servers, &Server{
 			Name: name, Directory: filepath.Join(directory, name), BinDirectory: installation.BinDirectory,

@@ -1,0 +1,175 @@
+// Package faultproxy partitions the processes of a loopback cluster with TCP proxies.
+//
+// A blocked direction holds its bytes, and the end of its stream, as a network that
+// drops packets does. They arrive late when the partition heals.
+package faultproxy
+
+import (
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+const bufferSize = 32 << 10
+
+// Client is the name of every process that the network does not know, such as the test.
+const Client = "client"
+
+type direction struct{ sender, receiver string }
+
+// Network is a set of proxies with common partitions. It is safe for concurrent use.
+type Network struct {
+	owners socketOwners
+
+	mutex     sync.Mutex
+	changed   *sync.Cond
+	blocked   map[direction]bool
+	listeners []net.Listener
+	links     map[*link]struct{}
+}
+
+// link is one proxied connection.
+type link struct {
+	serverName     string
+	getClientName  func() string
+	client, server net.Conn
+}
+
+// NewNetwork returns a network without proxies. listPIDs returns the running processes
+// by name; it is called only while a partition exists.
+func NewNetwork(listPIDs func() map[string]int) *Network {
+	network := &Network{owners: socketOwners{listPIDs: listPIDs}, blocked: map[direction]bool{}, links: map[*link]struct{}{}}
+	network.changed = sync.NewCond(&network.mutex)
+	return network
+}
+
+// AddProxy forwards connections from listenAddress to the process serverName at serverAddress.
+func (n *Network) AddProxy(listenAddress, serverName, serverAddress string) error {
+	listener, err := net.Listen("tcp4", listenAddress)
+	if err != nil {
+		return err
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.listeners = append(n.listeners, listener)
+	go func() {
+		for {
+			client, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go n.serveConnection(client, serverName, serverAddress)
+		}
+	}()
+	return nil
+}
+
+func (n *Network) serveConnection(client net.Conn, serverName, serverAddress string) {
+	acceptTime := time.Now()
+	connection := &link{serverName: serverName, client: client}
+	connection.getClientName = sync.OnceValue(func() string { return n.owners.findOwner(client, acceptTime) })
+	defer func() { _ = client.Close() }()
+	n.waitUntilUnblocked(connection, true)
+	server, err := net.Dial("tcp4", serverAddress)
+	if err != nil {
+		return
+	}
+	defer func() { _ = server.Close() }()
+	connection.server = server
+
+	n.mutex.Lock()
+	n.links[connection] = struct{}{}
+	n.mutex.Unlock()
+	var directions sync.WaitGroup
+	directions.Go(func() { n.forward(connection, server, client, true) })
+	n.forward(connection, client, server, false)
+	directions.Wait()
+	n.mutex.Lock()
+	delete(n.links, connection)
+	n.mutex.Unlock()
+}
+
+func (n *Network) forward(connection *link, destination net.Conn, source io.Reader, isFromClient bool) {
+	defer func() { _ = destination.Close() }()
+	buffer := make([]byte, bufferSize)
+	for {
+		byteCount, readErr := source.Read(buffer)
+		n.waitUntilUnblocked(connection, isFromClient)
+		if _, err := destination.Write(buffer[:byteCount]); err != nil || readErr != nil {
+			return
+		}
+	}
+}
+
+func (n *Network) waitUntilUnblocked(connection *link, isFromClient bool) {
+	n.mutex.Lock()
+	hasPartition := len(n.blocked) > 0
+	n.mutex.Unlock()
+	if !hasPartition {
+		return
+	}
+	path := direction{sender: connection.getClientName(), receiver: connection.serverName}
+	if !isFromClient {
+		path.sender, path.receiver = path.receiver, path.sender
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for n.blocked[path] {
+		n.changed.Wait()
+	}
+}
+
+// Block holds everything that one of senders sends to one of receivers, whichever side connected.
+func (n *Network) Block(senders, receivers []string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, sender := range senders {
+		for _, receiver := range receivers {
+			if sender != receiver {
+				n.blocked[direction{sender, receiver}] = true
+			}
+		}
+	}
+}
+
+// Partition blocks both directions between two sets of processes.
+func (n *Network) Partition(left, right []string) {
+	n.Block(left, right)
+	n.Block(right, left)
+}
+
+// Heal ends every partition and delivers the held bytes.
+func (n *Network) Heal() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	clear(n.blocked)
+	n.changed.Broadcast()
+}
+
+// ResetConnections closes every connection to one of serverNames. Held bytes are lost.
+func (n *Network) ResetConnections(serverNames []string) {
+	n.closeLinks(func(connection *link) bool { return slices.Contains(serverNames, connection.serverName) })
+}
+
+func (n *Network) closeLinks(isSelected func(*link) bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for connection := range n.links {
+		if isSelected(connection) {
+			_, _ = connection.client.Close(), connection.server.Close()
+		}
+	}
+}
+
+// Close stops the proxies and closes their connections.
+func (n *Network) Close() {
+	n.mutex.Lock()
+	for _, listener := range n.listeners {
+		_ = listener.Close()
+	}
+	n.mutex.Unlock()
+	n.Heal()
+	n.closeLinks(func(*link) bool { return true })
+}
