@@ -16,6 +16,7 @@ func LoadSchema(ctx context.Context, querier cell.Querier, config *Config) (*Sch
 		return nil, err
 	}
 	binder := &binder{config: config, catalog: catalog, schema: &Schema{tablesByName: map[TableName]*Table{}}}
+	binder.schema.DefaultColumns = mapSlice(config.defaultColumns, func(column columnReference) string { return column.name })
 	if binder.bindRoot() {
 		binder.bindTables()
 	}

@@ -39,6 +39,8 @@ type Schema struct {
 	Unclassified []TableName
 	// Missing tables have a rule but do not exist on this cell.
 	Missing []TableName
+	// DefaultColumns has the names under default_columns, in order of precedence.
+	DefaultColumns []string
 
 	tablesByName map[TableName]*Table
 	functionDDL  []string
