@@ -49,7 +49,7 @@ func (o *socketOwners) scanSockets() map[portPair]string {
 		}
 	}
 	names := map[portPair]string{}
-	sockets, _ := filesystem.NetTCP()
+	sockets, _ := filesystem.NetTCP() //nolint:staticcheck // Netlink is faster, but a scan is rare.
 	for _, socket := range sockets {
 		if name, ok := namesByTarget[fmt.Sprintf("socket:[%d]", socket.Inode)]; ok {
 			names[portPair{local: socket.LocalPort, remote: socket.RemPort}] = name
