@@ -1,0 +1,142 @@
+package main
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/cellshift/cellshift/internal/postgres"
+	"github.com/cellshift/cellshift/internal/workload"
+)
+
+// population is the data and the load of a group of tenants.
+type population struct {
+	TenantCount                     int
+	Size                            byteSize // Of all its tenants, with indexes.
+	WritesPerSecond, ReadsPerSecond float64
+}
+
+// config holds the flags. It is stored with the results.
+type config struct {
+	Scenario    string
+	Methods     []string
+	RepeatCount int
+
+	TableCount             int
+	Moving, Source, Target population
+	NativeSchema           bool
+
+	RouterCount, StandbyCount, Concurrency, CutoverCount int
+	Synchronous, Unthrottled                             bool
+	WarmUp, Window, Interval, Timeout                    time.Duration
+
+	Directory, TargetDirectory, OutputDirectory string
+	Binary, BinDirectory                        string
+	Settings                                    postgres.Settings
+}
+
+type byteSize uint64
+
+func (size *byteSize) String() string { return humanize.Bytes(uint64(*size)) }
+
+func (size *byteSize) Set(text string) error {
+	value, err := humanize.ParseBytes(text)
+	*size = byteSize(value)
+	return err
+}
+
+func (size *byteSize) getRowCount() int64 { return int64(*size / workload.BytesPerRow) }
+
+// getDefaultConfig returns the configuration of the scenario basic.
+func getDefaultConfig() config {
+	return config{
+		Methods: []string{cellshiftMethodName}, RepeatCount: 1, TableCount: 400,
+		Moving:      population{TenantCount: 1, Size: 2 * humanize.GByte, WritesPerSecond: 2000, ReadsPerSecond: 2000},
+		Source:      population{TenantCount: 9000, Size: humanize.GByte, WritesPerSecond: 2000},
+		Target:      population{TenantCount: 2000, Size: 500 * humanize.MByte, WritesPerSecond: 1000},
+		RouterCount: 2, Concurrency: 32,
+		WarmUp: 10 * time.Second, Window: 10 * time.Second, Interval: time.Second, Timeout: 2 * time.Hour,
+		Directory: os.TempDir(), OutputDirectory: filepath.Join(os.TempDir(), "cellshift-results"),
+		Settings: postgres.Settings{
+			"shared_buffers": "4GB", "wal_buffers": "1GB", "max_wal_size": "6GB", "checkpoint_timeout": "30min",
+			"max_connections": "1200", "max_files_per_process": "4000", "max_worker_processes": "200",
+			"max_replication_slots": "200", "max_wal_senders": "200",
+		},
+	}
+}
+
+func parseConfig(scenarioName string, arguments []string) (config, error) {
+	config := getDefaultConfig()
+	config.Scenario = scenarioName
+	scenarios[scenarioName].configure(&config)
+
+	flags := flag.NewFlagSet(scenarioName, flag.ContinueOnError)
+	methods := flags.String("methods", strings.Join(config.Methods, ","), "comma-separated: cellshift, native-N (N table sync workers), hybrid-N and copy-N (N COPY streams)")
+	flags.IntVar(&config.RepeatCount, "repeat", config.RepeatCount, "runs of each method")
+	flags.IntVar(&config.TableCount, "tables", config.TableCount, "tenant tables")
+	config.Moving.addFlags(flags, "", "the moving tenants")
+	config.Source.addFlags(flags, "source-", "the source's other tenants")
+	config.Target.addFlags(flags, "target-", "the target's tenants")
+	flags.BoolVar(&config.NativeSchema, "native-schema", false, "use the schema without parent rules; implied by any peer method")
+	flags.IntVar(&config.RouterCount, "routers", config.RouterCount, "router processes, each with its own cached routes")
+	flags.IntVar(&config.StandbyCount, "standbys", config.StandbyCount, "standbys of each cell")
+	flags.BoolVar(&config.Synchronous, "synchronous", false, "commits wait for a standby")
+	flags.BoolVar(&config.Unthrottled, "unthrottled", config.Unthrottled, "disable Cellshift's adaptive throttle")
+	flags.IntVar(&config.Concurrency, "concurrency", config.Concurrency, "simultaneous moves")
+	flags.IntVar(&config.CutoverCount, "cutovers", config.CutoverCount, "cutovers to measure in the scenario cutovers")
+	flags.DurationVar(&config.WarmUp, "warm-up", config.WarmUp, "load before any measurement")
+	flags.DurationVar(&config.Window, "window", config.Window, "length of each steady-state measurement, and of the backlog in catchup")
+	flags.DurationVar(&config.Interval, "interval", config.Interval, "time after a cutover that still counts toward its stall")
+	flags.DurationVar(&config.Timeout, "timeout", config.Timeout, "limit for each run")
+	flags.StringVar(&config.Directory, "dir", config.Directory, "parent directory of the cluster's data")
+	flags.StringVar(&config.TargetDirectory, "target-dir", "", "parent directory of a tablespace for the target's tables, if -dir is too small")
+	flags.StringVar(&config.OutputDirectory, "output", config.OutputDirectory, "parent directory of the JSON results, plots and logs")
+	flags.StringVar(&config.Binary, "binary", "", "cellshift binary (default: build the checkout)")
+	flags.StringVar(&config.BinDirectory, "pg-bin", "", "PostgreSQL's bin directory (default: "+postgres.BinDirectoryVariable+", then discovery)")
+	flags.Func("setting", "PostgreSQL parameter as name=value; repeatable", func(text string) error {
+		name, value, isValid := strings.Cut(text, "=")
+		if !isValid {
+			return errors.New("expected name=value")
+		}
+		config.Settings[name] = value
+		return nil
+	})
+	if err := flags.Parse(arguments); err != nil {
+		return config, err
+	}
+	if flags.NArg() > 0 {
+		return config, fmt.Errorf("unexpected argument %q", flags.Arg(0))
+	}
+	config.Methods = strings.Split(*methods, ",")
+	config.NativeSchema = config.NativeSchema || slices.ContainsFunc(config.Methods, func(name string) bool { return name != cellshiftMethodName })
+	return config, config.validate()
+}
+
+func (population *population) addFlags(flags *flag.FlagSet, prefix, description string) {
+	flags.IntVar(&population.TenantCount, prefix+"tenants", population.TenantCount, "number of "+description)
+	flags.Var(&population.Size, prefix+"size", "total size of "+description)
+	flags.Float64Var(&population.WritesPerSecond, prefix+"writes", population.WritesPerSecond, "rows written per second by "+description)
+	flags.Float64Var(&population.ReadsPerSecond, prefix+"reads", population.ReadsPerSecond, "rows read per second by "+description)
+}
+
+func (config *config) validate() error {
+	if min(config.Moving.TenantCount, config.Source.TenantCount, config.Target.TenantCount, config.RepeatCount, config.Concurrency) < 1 {
+		return errors.New("-tenants, -source-tenants, -target-tenants, -repeat and -concurrency must be at least 1")
+	}
+	if config.TargetDirectory != "" && config.StandbyCount > 0 {
+		return errors.New("-target-dir excludes -standbys: servers on one machine cannot share a tablespace")
+	}
+	for _, name := range config.Methods {
+		if _, err := newMethod(name, &run{config: *config}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

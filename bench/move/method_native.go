@@ -1,0 +1,205 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/history"
+	"github.com/cellshift/cellshift/internal/localcluster"
+	"github.com/cellshift/cellshift/internal/postgres"
+	"github.com/cellshift/cellshift/internal/process"
+	"github.com/cellshift/cellshift/internal/workload"
+)
+
+// readyLag is the replication lag below which a cutover starts.
+const readyLag = 50 * time.Millisecond
+
+// nativeMethod is PostgreSQL's logical replication with row filters, and PgBouncer's
+// PAUSE and RESUME for the cutover. It verifies nothing and fences nothing.
+type nativeMethod struct {
+	run         *run
+	workerCount int
+	// isHybrid replaces the built-in table synchronization, which has one worker for each
+	// table, by parallel COPY under the slot's exported snapshot.
+	isHybrid bool
+
+	// These are set only for a single moving tenant.
+	pooler *pooler
+	probe  *probe // From the owner to the other cell.
+	owner  history.CellIndex
+}
+
+func (method *nativeMethod) configure(options *localcluster.Options) error {
+	options.Controllers, options.Movers, options.Routers = 1, 0, 0 // A cluster needs one controller.
+	installation, err := postgres.FindInstallation(method.run.config.BinDirectory)
+	if err != nil {
+		return err
+	}
+	if installation.MajorVersion < 16 {
+		return fmt.Errorf("the native methods need PostgreSQL 16 or later, not %d: set -pg-bin", installation.MajorVersion)
+	}
+	maps.Copy(options.Settings, postgres.Settings{
+		"max_sync_workers_per_subscription": strconv.Itoa(method.workerCount),
+		"max_logical_replication_workers":   "180",
+		"wal_retrieve_retry_interval":       "10ms", // The delay between two starts of a worker.
+		"scram_iterations":                  "1",    // PAUSE closes the server connections, so the stall includes logins.
+	})
+	if installation.MajorVersion >= 18 {
+		options.Settings["max_active_replication_origins"] = "200"
+	}
+	return nil
+}
+
+func (method *nativeMethod) install(ctx context.Context) (err error) {
+	if tenants := method.run.dataset.MovingTenants; len(tenants) == 1 {
+		if method.probe, err = method.run.openProbe(ctx, tenants[0]); err != nil {
+			return err
+		}
+		method.pooler, err = startPooler(ctx, method.run.cluster)
+	}
+	return err
+}
+
+func (method *nativeMethod) getClients() workload.Clients {
+	if method.pooler == nil {
+		return workload.Clients{Access: workload.AccessUnguarded, DSNs: method.run.getAppDSNs()}
+	}
+	return workload.Clients{Access: workload.AccessUnguarded, DSNs: []domain.DSN{method.pooler.getClientDSN()}}
+}
+
+func (method *nativeMethod) move(ctx context.Context, tenant history.TenantID) error {
+	if err := method.replicate(ctx, tenant); err != nil {
+		return err
+	}
+	return method.cutOver(ctx, tenant)
+}
+
+func (method *nativeMethod) replicate(ctx context.Context, tenant history.TenantID) error {
+	if method.run.config.CutoverCount > 1 {
+		// With origin = none, replication can run in both directions all the time.
+		if err := errors.Join(method.publish(ctx, tenant, targetCell), method.subscribe(ctx, tenant, sourceCell, "copy_data = false")); err != nil {
+			return err
+		}
+	}
+	if err := method.publish(ctx, tenant, sourceCell); err != nil {
+		return err
+	}
+	synchronize := method.synchronizeTables
+	if method.isHybrid {
+		synchronize = method.copySnapshot
+	}
+	if err := synchronize(ctx, tenant); err != nil {
+		return err
+	}
+	for lag := time.Hour; method.probe != nil && lag > readyLag; {
+		start := time.Now()
+		if err := method.probe.waitForMarker(ctx, time.Millisecond); err != nil {
+			return err
+		}
+		lag = time.Since(start)
+	}
+	return nil
+}
+
+func getReplicationName(tenant history.TenantID) string { return "tenant_" + tenant.String() }
+
+func (method *nativeMethod) publish(ctx context.Context, tenant history.TenantID, publisher history.CellIndex) error {
+	var tables []string
+	for _, name := range method.run.dataset.GetTableNames() {
+		tables = append(tables, fmt.Sprintf("%s WHERE (%s)", name, getRowFilter(name, tenant)))
+	}
+	return method.run.execute(ctx, publisher, fmt.Sprintf("CREATE PUBLICATION %s FOR TABLE %s", getReplicationName(tenant), strings.Join(tables, ", ")))
+}
+
+func (method *nativeMethod) subscribe(ctx context.Context, tenant history.TenantID, subscriber history.CellIndex, options string) error {
+	return method.run.execute(ctx, subscriber, fmt.Sprintf(
+		"CREATE SUBSCRIPTION %s CONNECTION %s PUBLICATION %[1]s WITH (binary = true, origin = none, synchronous_commit = off, %[3]s)",
+		getReplicationName(tenant), cell.QuoteLiteral(method.run.getAdminDSN(targetCell-subscriber)), options))
+}
+
+func (method *nativeMethod) synchronizeTables(ctx context.Context, tenant history.TenantID) error {
+	if err := method.subscribe(ctx, tenant, targetCell, "copy_data = true"); err != nil {
+		return err
+	}
+	conn, err := method.run.connect(ctx, targetCell)
+	if err != nil {
+		return err
+	}
+	defer cell.Close(conn)
+	return process.WaitUntil(ctx, func() error {
+		var pendingCount int
+		err := conn.QueryRow(ctx, `SELECT count(*) FROM pg_subscription_rel JOIN pg_subscription s ON s.oid = srsubid
+			WHERE subname = $1 AND srsubstate <> 'r'`, getReplicationName(tenant)).Scan(&pendingCount)
+		if pendingCount > 0 {
+			return fmt.Errorf("%d tables are not synchronized", pendingCount)
+		}
+		return err
+	})
+}
+
+func (method *nativeMethod) copySnapshot(ctx context.Context, tenant history.TenantID) error {
+	conn, err := pgconn.Connect(ctx, string(method.run.getAdminDSN(sourceCell))+"&replication=database")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = conn.Close(ctx) }()
+	slot, err := pglogrepl.CreateReplicationSlot(ctx, conn, getReplicationName(tenant), "pgoutput", pglogrepl.CreateReplicationSlotOptions{SnapshotAction: "EXPORT_SNAPSHOT"})
+	if err != nil {
+		return err
+	}
+	if err := method.run.copyTenant(ctx, tenant, method.workerCount, slot.SnapshotName); err != nil {
+		return err
+	}
+	return method.subscribe(ctx, tenant, targetCell, "copy_data = false, create_slot = false")
+}
+
+func (method *nativeMethod) cutOver(ctx context.Context, tenant history.TenantID) error {
+	if method.pooler == nil {
+		// The tenant is idle. Its slot and worker are needed for the next one.
+		name := getReplicationName(tenant)
+		return errors.Join(method.run.execute(ctx, targetCell, "DROP SUBSCRIPTION "+name), method.run.execute(ctx, sourceCell, "DROP PUBLICATION "+name))
+	}
+	method.owner = targetCell - method.owner
+	err := method.pooler.switchServer(ctx, method.owner, func() error {
+		if err := method.probe.waitForMarker(ctx, 0); err != nil {
+			return err
+		}
+		_, err := method.probe.target.Exec(ctx, flushSQL)
+		return err
+	})
+	method.probe.source, method.probe.target = method.probe.target, method.probe.source
+	return err
+}
+
+func (method *nativeMethod) revert(ctx context.Context, tenant history.TenantID) error {
+	return method.cutOver(ctx, tenant)
+}
+
+func (method *nativeMethod) setPaused(ctx context.Context, tenant history.TenantID, isPaused bool) error {
+	action := " ENABLE"
+	if isPaused {
+		action = " DISABLE"
+	}
+	return method.run.execute(ctx, targetCell, "ALTER SUBSCRIPTION "+getReplicationName(tenant)+action)
+}
+
+func (*nativeMethod) addFigures(context.Context) error { return nil }
+
+func (method *nativeMethod) close() {
+	if method.probe != nil {
+		method.probe.close()
+	}
+	if method.pooler != nil {
+		method.pooler.stop()
+	}
+}

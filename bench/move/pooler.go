@@ -1,0 +1,112 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/freeport"
+	"github.com/cellshift/cellshift/internal/history"
+	"github.com/cellshift/cellshift/internal/localcluster"
+	"github.com/cellshift/cellshift/internal/postgres"
+	"github.com/cellshift/cellshift/internal/process"
+)
+
+const poolerConfiguration = `[databases]
+app = host=127.0.0.1 port=%d
+[pgbouncer]
+listen_addr = 127.0.0.1
+listen_port = %d
+unix_socket_dir =
+auth_type = scram-sha-256
+auth_file = %s
+admin_users = app
+pool_mode = transaction
+default_pool_size = 32
+max_client_conn = 1000
+log_connections = 0
+log_disconnections = 0
+`
+
+// pooler is a private PgBouncer in front of one of the cells.
+type pooler struct {
+	cluster *localcluster.Cluster
+	owner   *syscall.Credential
+	port    *freeport.Range
+	handle  process.Handle
+	console *pgconn.PgConn
+}
+
+// startPooler also returns the pooler with an error, once there is something to stop.
+func startPooler(ctx context.Context, cluster *localcluster.Cluster) (_ *pooler, err error) {
+	pooler := &pooler{cluster: cluster, handle: process.NewHandle(filepath.Join(cluster.Directory, "pgbouncer"))}
+	if pooler.owner, err = getServerCredential(cluster); err != nil {
+		return nil, err
+	}
+	if err := os.Chmod(cluster.Directory, 0o711); err != nil { // The owner has to reach its files.
+		return nil, err
+	}
+	if pooler.port, err = freeport.Reserve(1); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(pooler.writeFile("users", fmt.Sprintf("%q %q\n", postgres.AppRole, cluster.AppPassword)), pooler.writeConfiguration(sourceCell)); err != nil {
+		return pooler, err
+	}
+	command := exec.Command("pgbouncer", pooler.getPath("ini"))
+	if os.Geteuid() == 0 {
+		command.SysProcAttr = &syscall.SysProcAttr{Credential: pooler.owner} // PgBouncer refuses to run as root.
+	}
+	return pooler, pooler.handle.EnsureReady(ctx, func() error { return pooler.handle.Start(command, false) }, func(ctx context.Context) (err error) {
+		pooler.console, err = pgconn.Connect(ctx, string(pooler.getDSN("pgbouncer")))
+		return err
+	})
+}
+
+func (pooler *pooler) getPath(extension string) string {
+	return filepath.Join(pooler.cluster.Directory, "pgbouncer."+extension)
+}
+
+func (pooler *pooler) writeFile(extension, content string) error {
+	path := pooler.getPath(extension)
+	return errors.Join(os.WriteFile(path, []byte(content), 0o600), os.Chown(path, int(pooler.owner.Uid), int(pooler.owner.Gid)))
+}
+
+func (pooler *pooler) writeConfiguration(server history.CellIndex) error {
+	return pooler.writeFile("ini", fmt.Sprintf(poolerConfiguration, pooler.cluster.Cells[server].GetPrimary().Port, pooler.port.First, pooler.getPath("users")))
+}
+
+func (pooler *pooler) getDSN(database string) domain.DSN {
+	return postgres.FormatDSN(postgres.AppRole, pooler.cluster.AppPassword, database, freeport.FormatAddress(pooler.port.First))
+}
+
+// getClientDSN selects unnamed statements, because PgBouncer pools named ones only since 1.21.
+func (pooler *pooler) getClientDSN() domain.DSN {
+	return pooler.getDSN(localcluster.Database) + "&default_query_exec_mode=exec"
+}
+
+// switchServer holds all clients while drain runs, and then sends them to server.
+func (pooler *pooler) switchServer(ctx context.Context, server history.CellIndex, drain func() error) error {
+	if err := pooler.writeConfiguration(server); err != nil {
+		return err
+	}
+	if err := pooler.console.Exec(ctx, "PAUSE app").Close(); err != nil {
+		return fmt.Errorf("pause PgBouncer: %w", err)
+	}
+	if err := errors.Join(pooler.console.Exec(ctx, "RELOAD").Close(), drain()); err != nil {
+		return err
+	}
+	return pooler.console.Exec(ctx, "RESUME app").Close()
+}
+
+func (pooler *pooler) stop() {
+	// The run's result is known, and the process also ends with this program.
+	_ = pooler.handle.Kill(context.Background())
+	pooler.port.Release()
+}

@@ -1,0 +1,208 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cellshift/cellshift/internal/history"
+)
+
+// scenario is a change to the default configuration and what to do under its load.
+type scenario struct {
+	description string
+	configure   func(*config)
+	measure     func(context.Context, *run) error
+}
+
+var scenarios = map[string]scenario{
+	"basic": {"a 2 GB tenant in 400 tables at 2,000 writes/s", func(*config) {}, measureMoves},
+	"standin": {"a 50 GB tenant at 2,000 writes/s and 20,000 reads/s, behind 200 routers", func(config *config) {
+		setStandInLoad(config)
+		config.Moving.Size, config.Source.Size, config.Target.Size = 50*humanize.GByte, 6*humanize.GByte, 2*humanize.GByte
+		config.RouterCount = 200
+	}, measureMoves},
+	"ratio": {"a 4 GB tenant with 23% of its cell's data and 15% of its log; a standby for each cell", func(config *config) {
+		setStandInLoad(config)
+		config.Moving.Size, config.Source.Size, config.Target.Size = 4*humanize.GByte, 13140*humanize.MByte, 2920*humanize.MByte
+		config.StandbyCount = 1
+	}, measureMoves},
+	"peak": {"replication lag of a 2 GB tenant at 6,000 + 34,000 writes/s", func(config *config) {
+		config.Moving.WritesPerSecond, config.Source.WritesPerSecond = 6000, 34000
+	}, measureLag},
+	"cutovers": {"the stalls of 100 cutovers back and forth at the load of standin", func(config *config) {
+		setStandInLoad(config)
+		config.Moving.Size, config.CutoverCount = 500*humanize.MByte, 100
+	}, measureCutovers},
+	"catchup": {"the time to apply the backlog of a paused move, with the tenant at 15% of the log", func(config *config) {
+		config.Moving = population{TenantCount: 1, Size: 500 * humanize.MByte, WritesPerSecond: 3000}
+		config.Source.WritesPerSecond, config.Window, config.NativeSchema = 17000, 30*time.Second, true
+	}, measureCatchUp},
+	"small": {"a 10 MB tenant in 400 tables", func(config *config) {
+		config.Moving = population{TenantCount: 1, Size: 10 * humanize.MByte, WritesPerSecond: 100, ReadsPerSecond: 1000}
+	}, measureMoves},
+	"concurrent": {"32 moves from one source, and its decoding CPU against that of one move", func(config *config) {
+		config.Moving.TenantCount, config.Source.WritesPerSecond = 32, 11333
+	}, measureConcurrentMoves},
+	"throughput": {"moves per hour, for 200 idle tenants of 10 MB among busy neighbours", func(config *config) {
+		config.Moving, config.Concurrency = population{TenantCount: 200, Size: 2 * humanize.GByte}, 8
+	}, measureMoves},
+}
+
+// setStandInLoad gives the tenant 15% of the source's writes, and the target's 2,000
+// tenants the same average rate as the source's 9,000.
+func setStandInLoad(config *config) {
+	config.Moving.ReadsPerSecond, config.Source.WritesPerSecond, config.Target.WritesPerSecond = 20000, 11333, 2500
+	config.WarmUp, config.Window = 30*time.Second, 30*time.Second
+}
+
+// forEachTenant calls action for Concurrency tenants at a time.
+func (run *run) forEachTenant(ctx context.Context, tenants []history.TenantID, action func(context.Context, history.TenantID) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(run.config.Concurrency)
+	for _, tenant := range tenants {
+		group.Go(func() error { return action(ctx, tenant) })
+	}
+	return group.Wait()
+}
+
+// moveTenants calls action, which has to end with a cutover to the target, for every moving tenant.
+func (run *run) moveTenants(ctx context.Context, stepName string, action func(context.Context, history.TenantID) error) error {
+	return run.timeStep(ctx, stepName, func(ctx context.Context) error {
+		return run.forEachTenant(ctx, run.dataset.MovingTenants, func(ctx context.Context, tenant history.TenantID) error {
+			if err := action(ctx, tenant); err != nil {
+				return fmt.Errorf("tenant %d: %w", tenant, err)
+			}
+			run.traffic.Log.RecordMove(tenant, targetCell)
+			return nil
+		})
+	})
+}
+
+func (run *run) replicateTenants(ctx context.Context, stepName string, tenants []history.TenantID) error {
+	return run.timeStep(ctx, stepName, func(ctx context.Context) error { return run.forEachTenant(ctx, tenants, run.method.replicate) })
+}
+
+func measureMoves(ctx context.Context, run *run) error {
+	if err := run.moveTenants(ctx, "move", run.method.move); err != nil {
+		return err
+	}
+	seconds := run.figures["move_seconds"]
+	run.figures["move_mb_per_second"] = float64(run.config.Moving.Size) / humanize.MByte / seconds
+	if count := run.config.Moving.TenantCount; count > 1 {
+		run.figures["tenants_per_hour"] = float64(count) / seconds * time.Hour.Seconds()
+	}
+	return nil
+}
+
+func measureLag(ctx context.Context, run *run) error {
+	probe, err := run.openProbe(ctx, run.dataset.MovingTenants[0])
+	if err != nil {
+		return err
+	}
+	defer probe.close()
+	sampleDuring := func(name string, action func() error) error {
+		var group errgroup.Group
+		stop := make(chan struct{})
+		group.Go(func() error { defer close(stop); return action() })
+		lags, err := probe.sampleLag(ctx, stop)
+		err = errors.Join(err, group.Wait())
+		run.figures.addDistribution(name, lags)
+		return err
+	}
+	if err := sampleDuring("copying_lag", func() error { return run.replicateTenants(ctx, "ready", run.dataset.MovingTenants) }); err != nil {
+		return err
+	}
+	if err := sampleDuring("ready_lag", func() (err error) {
+		run.figures["decoding_cores"], err = run.measureDecodingCores(ctx)
+		return err
+	}); err != nil {
+		return err
+	}
+	return run.moveTenants(ctx, "cutover", run.method.cutOver)
+}
+
+func measureCutovers(ctx context.Context, run *run) error {
+	if err := run.replicateTenants(ctx, "ready", run.dataset.MovingTenants); err != nil {
+		return err
+	}
+	tenant, log, owner, action := run.dataset.MovingTenants[0], run.traffic.Log, sourceCell, run.method.cutOver
+	sleep(ctx, run.config.Interval)
+	var durations []time.Duration
+	for index := range run.config.CutoverCount {
+		start := log.GetTime()
+		if err := action(ctx, tenant); err != nil {
+			return fmt.Errorf("cutover %d: %w", index+1, err)
+		}
+		owner, action = targetCell-owner, run.method.revert
+		log.RecordMove(tenant, owner)
+		durations = append(durations, log.GetTime()-start)
+		sleep(ctx, run.config.Interval)
+		run.cutovers = append(run.cutovers, period{start, log.GetTime()})
+	}
+	run.figures.addDistribution("cutover_command", durations)
+	return nil
+}
+
+// measureCatchUp stops the source's load before it resumes, so that the backlog is all the work.
+func measureCatchUp(ctx context.Context, run *run) error {
+	tenant, tableNames := run.dataset.MovingTenants[0], run.dataset.GetTableNames()
+	probe, err := run.openProbe(ctx, tenant)
+	if err != nil {
+		return err
+	}
+	defer probe.close()
+	if err := run.replicateTenants(ctx, "ready", run.dataset.MovingTenants); err != nil {
+		return err
+	}
+	if err := run.method.setPaused(ctx, tenant, true); err != nil {
+		return err
+	}
+	writeCount := run.groups[movingGroup].GetSummary().Writes.Count
+	sleep(ctx, run.config.Window)
+	run.groups[movingGroup].Stop()
+	run.groups[sourceGroup].Stop()
+	expected, err := probe.getFingerprint(ctx, probe.source, tableNames)
+	if err != nil {
+		return err
+	}
+	run.figures["backlog_writes"] = float64(run.groups[movingGroup].GetSummary().Writes.Count - writeCount)
+
+	start := time.Now()
+	if err := run.method.setPaused(ctx, tenant, false); err != nil {
+		return err
+	}
+	for actual := ""; actual != expected; {
+		// A parallel applier can commit the first marker before the other tables of its batch.
+		if err := errors.Join(probe.waitForMarker(ctx, time.Millisecond), probe.waitForMarker(ctx, time.Millisecond)); err != nil {
+			return err
+		}
+		run.figures["catchup_seconds"] = time.Since(start).Seconds()
+		if actual, err = probe.getFingerprint(ctx, probe.target, tableNames); err != nil {
+			return err
+		}
+	}
+	run.figures["catchup_writes_per_second"] = run.figures["backlog_writes"] / run.figures["catchup_seconds"]
+	return run.moveTenants(ctx, "cutover", run.method.cutOver)
+}
+
+// measureConcurrentMoves keeps the load constant, and replicates first one tenant and then all.
+func measureConcurrentMoves(ctx context.Context, run *run) (err error) {
+	for index, tenants := range [][]history.TenantID{run.dataset.MovingTenants[:1], run.dataset.MovingTenants[1:]} {
+		name := []string{"one_move", "all_moves"}[index]
+		if err := run.replicateTenants(ctx, name+"_ready", tenants); err != nil {
+			return err
+		}
+		if run.figures[name+"_decoding_cores"], err = run.measureDecodingCores(ctx); err != nil {
+			return err
+		}
+	}
+	if cores := run.figures["one_move_decoding_cores"]; cores > 0 {
+		run.figures["decoding_cpu_ratio"] = run.figures["all_moves_decoding_cores"] / cores
+	}
+	return run.moveTenants(ctx, "cutover", run.method.cutOver)
+}
