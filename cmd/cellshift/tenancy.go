@@ -14,6 +14,7 @@ func newTenancyCommand() *cobra.Command {
 	return newGroupCommand("tenancy", "Define which rows belong to which tenant",
 		`  cellshift tenancy infer --dsn "$CELL_1_DSN" --root public.organizations > tenancy.yaml
   cellshift tenancy apply tenancy.yaml`,
+		newTenancyInferCommand(),
 		newTenancyApplyCommand(),
 		newTenancyGetCommand(),
 	)

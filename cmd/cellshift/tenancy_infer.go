@@ -1,0 +1,58 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+func newTenancyInferCommand() *cobra.Command {
+	var dsn, root, key string
+	var sharedTables []string
+	command := &cobra.Command{
+		Use:   "infer --dsn DSN --root TABLE",
+		Short: "Draft a tenancy file from a database's catalog",
+		Long: `Draft a tenancy file from a database's foreign keys and column names.
+
+Comments mark the rules that are GUESSED and the tables that are UNCLASSIFIED.
+The command changes nothing, and needs no controller.`,
+		Example: `  cellshift tenancy infer --dsn "$CELL_1_DSN" --root public.organizations > tenancy.yaml`,
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			var names []tenancy.TableName
+			for _, text := range append([]string{root}, sharedTables...) {
+				name, err := tenancy.ParseTableName(text)
+				if err != nil {
+					return newUsageError("%w", err)
+				}
+				names = append(names, name)
+			}
+			conn, err := cell.Connect(cmd.Context(), domain.DSN(dsn))
+			if err != nil {
+				return err
+			}
+			defer cell.Close(conn)
+			draft, err := tenancy.Infer(cmd.Context(), conn, tenancy.InferOptions{Root: names[0], Key: key, Shared: names[1:]})
+			if err != nil {
+				return err
+			}
+			return printResult(cmd, draft, func(out io.Writer) {
+				fmt.Fprint(out, draft.File)
+				fmt.Fprintf(cmd.ErrOrStderr(), "Tables: %d declared, %d guessed, %d unclassified.\nNext: review the comments, then run cellshift tenancy apply FILE\n",
+					draft.CountTables(tenancy.ConfidenceDeclared), draft.CountTables(tenancy.ConfidenceGuessed), draft.CountTables(tenancy.ConfidenceUnclassified))
+			})
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&dsn, "dsn", "", "PostgreSQL URL of a cell; the password may be in PGPASSWORD or ~/.pgpass")
+	flags.StringVar(&root, "root", "", "table that has one row for each tenant")
+	flags.StringVar(&key, "key", "", "column of the root table that identifies a tenant (default: its primary key)")
+	flags.StringArrayVar(&sharedTables, "shared", nil, "table whose rows several tenants use (repeatable)")
+	requireFlags(command, "dsn", "root")
+	return command
+}

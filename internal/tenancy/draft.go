@@ -1,0 +1,161 @@
+package tenancy
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// Confidence says how much of a drafted rule the catalog proves.
+type Confidence string
+
+// The values of Confidence.
+const (
+	// ConfidenceDeclared rules follow a foreign key on a NOT NULL column, or an option.
+	ConfidenceDeclared Confidence = "declared"
+	// ConfidenceGuessed rules depend on names or optional columns.
+	ConfidenceGuessed Confidence = "guessed"
+	// ConfidenceUnclassified tables have no rule.
+	ConfidenceUnclassified Confidence = "unclassified"
+)
+
+// Draft is an inferred tenancy file.
+type Draft struct {
+	// File is YAML that Parse and LoadSchema accept. Comments mark what needs a review.
+	File   string       `json:"file"`
+	Tables []DraftTable `json:"tables"`
+}
+
+// DraftTable is the outcome for one table.
+type DraftTable struct {
+	Name       string     `json:"name"`
+	Confidence Confidence `json:"confidence"`
+	Reason     string     `json:"reason,omitempty"`
+}
+
+// CountTables returns the number of tables that have confidence.
+func (draft *Draft) CountTables(confidence Confidence) int {
+	count := 0
+	for _, table := range draft.Tables {
+		if table.Confidence == confidence {
+			count++
+		}
+	}
+	return count
+}
+
+const draftHeader = `# A draft from "cellshift tenancy infer". Review each GUESSED rule.
+# Write a rule for each UNCLASSIFIED table: a table with no rule blocks a move.
+`
+
+func (inference *inference) buildDraft() *Draft {
+	draft := &Draft{}
+	var file strings.Builder
+	fmt.Fprintf(&file, "%sversion: %s\nroot: {table: %s, key: %s}\n", draftHeader, fileVersion, formatScalar(inference.root.Name.String()), formatColumn(inference.rootKey.Name))
+	if column := inference.chooseDefaultColumn(); column != "" {
+		fmt.Fprintf(&file, "default_columns: [%s] # for tables that are added later\n", formatColumn(column))
+	}
+	file.WriteString("tables:\n")
+	for _, current := range inference.listNodes() {
+		table, name := current.describeOutcome(), formatScalar(current.Name.String())
+		draft.Tables = append(draft.Tables, table)
+		comment := ""
+		if table.Confidence != ConfidenceDeclared {
+			// Identifiers and sampled values can contain line breaks.
+			escaped := strings.ReplaceAll(strconv.Quote(table.Reason), `\"`, `"`)
+			comment = " # " + strings.ToUpper(string(table.Confidence)) + ": " + escaped[1:len(escaped)-1]
+		}
+		switch rules := inference.formatRules(current); {
+		case !current.isClassified:
+			fmt.Fprintf(&file, "  # %s: local%s\n", name, comment)
+		case current.kind != KindOwned:
+			fmt.Fprintf(&file, "  %s: %s%s\n", name, current.kind, comment)
+		case len(rules) == 1:
+			fmt.Fprintf(&file, "  %s: {%s}%s\n", name, strings.Join(rules[0], ", "), comment)
+		default:
+			fmt.Fprintf(&file, "  %s:%s\n    any_of:\n", name, comment)
+			for _, rule := range rules {
+				fmt.Fprintf(&file, "      - %s\n", strings.Join(rule, "\n        "))
+			}
+		}
+	}
+	draft.File = file.String()
+	return draft
+}
+
+func (node *node) describeOutcome() DraftTable {
+	table := DraftTable{Name: node.Name.String(), Confidence: ConfidenceDeclared}
+	switch {
+	case !node.isClassified:
+		reason := "no reference leads to the root"
+		if len(node.references) > 0 {
+			targets := mapSlice(node.references, func(reference reference) string { return reference.target.Name.String() })
+			reason = "references " + strings.Join(appendDistinct(nil, targets...), ", ") + ", but nothing that owns it"
+		}
+		table.Confidence, table.Reason = ConfidenceUnclassified, strings.Join(append([]string{reason}, node.notes...), "; ")
+	case node.guess != "":
+		table.Confidence, table.Reason = ConfidenceGuessed, strings.Join(append([]string{node.guess}, node.notes...), "; ")
+	}
+	return table
+}
+
+// holdsTenantKey is true if the reference needs no lookup. In a tree, most root rows are not tenants.
+func (inference *inference) holdsTenantKey(reference reference) bool {
+	return reference.target == inference.root && reference.key == inference.rootKey && len(inference.nodes[inference.root].parents) == 0
+}
+
+// formatRules returns the YAML fields of each alternative.
+func (inference *inference) formatRules(current *node) [][]string {
+	rules := mapSlice(current.parents, func(parent reference) []string {
+		fields := []string{"column: " + formatColumn(parent.column.Name)}
+		if !inference.holdsTenantKey(parent) {
+			key := ""
+			if primary, _ := parent.target.getPrimaryColumn(); primary != parent.key {
+				key = ", key: " + formatColumn(parent.key.Name)
+			}
+			fields[0] = fmt.Sprintf("parent: {%s, table: %s%s}", fields[0], formatScalar(parent.target.Name.String()), key)
+		}
+		if parent.typeColumn != "" {
+			fields = append(fields, fmt.Sprintf("when: {%s: %s}", formatColumn(parent.typeColumn), formatScalar(parent.typeValue)))
+		}
+		return fields
+	})
+	if current.relation == inference.root {
+		rules = append(rules, []string{"column: " + formatColumn(inference.rootKey.Name)})
+	}
+	return rules
+}
+
+// chooseDefaultColumn returns the most frequent tenant column, unless it would give an unclassified table a rule.
+func (inference *inference) chooseDefaultColumn() string {
+	counts, best := map[string]int{}, ""
+	for _, current := range inference.listNodes() {
+		for _, parent := range current.parents {
+			if name := parent.column.Name; inference.holdsTenantKey(parent) && parent.typeColumn == "" && name != "id" {
+				if counts[name]++; counts[name] > counts[best] {
+					best = name
+				}
+			}
+		}
+	}
+	if slices.ContainsFunc(inference.listNodes(), func(current *node) bool {
+		_, found := current.GetColumn(best)
+		return found && !current.isClassified
+	}) {
+		return ""
+	}
+	return best
+}
+
+var plainScalarPattern = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_.]*$`)
+
+func formatScalar(text string) string {
+	if plainScalarPattern.MatchString(text) && !strings.EqualFold(text, "null") {
+		return text
+	}
+	return strconv.Quote(text)
+}
+
+func formatColumn(name string) string { return formatScalar(formatIdentifier(name)) }

@@ -1,0 +1,201 @@
+package tenancy
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/cell"
+)
+
+// typeSampleRowCount bounds the rows that are read to find the values of a polymorphic type column.
+const typeSampleRowCount = 10000
+
+// guessByName is the evidence for a column that is named after its target.
+const guessByName = "column name"
+
+// reference is a column that points to another table's row, by declaration or by convention.
+type reference struct {
+	column, key Column
+	target      *relation
+	// guess explains an undeclared reference. It is empty for a foreign key.
+	guess    string
+	onDelete ReferentialAction
+	// typeColumn has typeValue in the rows to which a polymorphic reference applies.
+	typeColumn, typeValue string
+}
+
+// isMandatory is true if every row has the reference.
+func (reference reference) isMandatory() bool {
+	return reference.column.NotNull && reference.typeColumn == ""
+}
+
+// isWeak is true if the row outlives its target, which therefore does not own it.
+func (reference reference) isWeak() bool {
+	return reference.onDelete == ActionSetNull || reference.onDelete == ActionSetDefault
+}
+
+// referenceFinder finds the references of a catalog.
+type referenceFinder struct {
+	catalog *catalog
+	// byWords indexes the tables by their name in snake case.
+	byWords map[string][]*relation
+	// declaredTargets counts, for a column name, the foreign keys to each table.
+	declaredTargets map[string]map[*relation]int
+}
+
+func newReferenceFinder(catalog *catalog) *referenceFinder {
+	finder := &referenceFinder{catalog: catalog, byWords: map[string][]*relation{}, declaredTargets: map[string]map[*relation]int{}}
+	for _, current := range catalog.relations {
+		words := toSnakeCase(current.Name.Name)
+		finder.byWords[words] = append(finder.byWords[words], current)
+		for _, declared := range finder.listDeclared(current) {
+			name := toSnakeCase(declared.column.Name)
+			if finder.declaredTargets[name] == nil {
+				finder.declaredTargets[name] = map[*relation]int{}
+			}
+			finder.declaredTargets[name][declared.target]++
+		}
+	}
+	return finder
+}
+
+// listDeclared returns one reference for each foreign key that a parent rule can express.
+func (finder *referenceFinder) listDeclared(source *relation) []reference {
+	var references []reference
+	for _, key := range source.ForeignKeys {
+		target := finder.catalog.byName[key.Referenced.Name]
+		for index, column := range key.Columns {
+			declared := reference{column: column, key: key.ReferencedColumns[index], target: target, onDelete: key.OnDelete}
+			isDuplicate := slices.ContainsFunc(references, func(other reference) bool { return other.column == column && other.target == target })
+			if declared.isExpressible() && !isDuplicate {
+				references = append(references, declared)
+				break
+			}
+		}
+	}
+	return references
+}
+
+func (reference reference) isExpressible() bool {
+	_, hasIndex := reference.target.findLookupKey(reference.key.Name)
+	return hasIndex && !reference.target.isInherited && !reference.column.virtual && areComparable(reference.column, reference.key)
+}
+
+// listReferences also returns a note for each polymorphic column that it cannot resolve completely.
+func (finder *referenceFinder) listReferences(ctx context.Context, querier cell.Querier, source *relation) ([]reference, []string, error) {
+	references := finder.listDeclared(source)
+	var notes []string
+	for _, column := range source.Columns {
+		stem, isIdentifier := strings.CutSuffix(toSnakeCase(column.Name), "_id")
+		if !isIdentifier || slices.ContainsFunc(references, func(declared reference) bool { return declared.column == column }) {
+			continue
+		}
+		typeIndex := slices.IndexFunc(source.Columns, func(other Column) bool { return toSnakeCase(other.Name) == stem+"_type" })
+		target, guess := finder.guessTarget(source, stem)
+		if typeIndex < 0 || target != nil && finder.findTable(source, stem) == target {
+			references = appendGuess(references, reference{column: column, target: target, guess: guess})
+			continue
+		}
+		typeColumn := source.Columns[typeIndex]
+		values, err := sampleValues(ctx, querier, source, typeColumn)
+		if err != nil {
+			return nil, nil, err
+		}
+		var unknownValues []string
+		for _, value := range values {
+			target, _ := finder.guessTarget(source, toSnakeCase(value))
+			count := len(references)
+			references = appendGuess(references, reference{column: column, target: target, guess: "polymorphic", typeColumn: typeColumn.Name, typeValue: value})
+			if len(references) == count {
+				unknownValues = append(unknownValues, value)
+			}
+		}
+		if pair := fmt.Sprintf("polymorphic pair (%s, %s)", typeColumn.Name, column.Name); len(values) == 0 {
+			notes = append(notes, pair+" has no rows to show its types")
+		} else if len(unknownValues) > 0 {
+			notes = append(notes, fmt.Sprintf("%s has no table for %q", pair, unknownValues))
+		}
+	}
+	return references, notes, nil
+}
+
+// appendGuess appends guessed if its target has a primary key of the same kind of type.
+func appendGuess(references []reference, guessed reference) []reference {
+	if guessed.target == nil {
+		return references
+	}
+	key, found := guessed.target.getPrimaryColumn()
+	guessed.key = key
+	// A text column with a key's name is usually another system's identifier.
+	if !found || !guessed.isExpressible() || guessed.typeColumn == "" && guessed.column.dataType.getClass().isString() != key.dataType.getClass().isString() {
+		return references
+	}
+	return append(references, guessed)
+}
+
+// guessTarget returns the table that a column called stem_id points to, and the evidence.
+func (finder *referenceFinder) guessTarget(source *relation, stem string) (*relation, string) {
+	if stem == "parent" {
+		return source, guessByName
+	}
+	// A role can precede the table's name, as in target_project_id.
+	for found := true; found; _, stem, found = strings.Cut(stem, "_") {
+		if target := finder.findTable(source, stem); target != nil {
+			return target, guessByName
+		}
+		if targets := slices.Collect(maps.Keys(finder.declaredTargets[stem+"_id"])); len(targets) == 1 {
+			return targets[0], "foreign keys of other tables' " + stem + "_id"
+		}
+	}
+	return nil, ""
+}
+
+// findTable returns the table named after noun. It prefers source's schema and name prefix.
+func (finder *referenceFinder) findTable(source *relation, noun string) *relation {
+	words := strings.Split(toSnakeCase(source.Name.Name), "_")
+	for prefixLength := len(words) - 1; prefixLength >= 0; prefixLength-- {
+		name := strings.Join(append(slices.Clone(words[:prefixLength]), noun), "_")
+		for _, form := range []string{name + "s", name + "es", strings.TrimSuffix(name, "y") + "ies", name} {
+			matches := slices.DeleteFunc(slices.Clone(finder.byWords[form]), func(match *relation) bool { return match == source && prefixLength > 0 })
+			if index := slices.IndexFunc(matches, func(match *relation) bool { return match.Name.Schema == source.Name.Schema }); index >= 0 {
+				return matches[index]
+			}
+			if len(matches) == 1 {
+				return matches[0]
+			}
+		}
+	}
+	return nil
+}
+
+// sampleValues returns the distinct values of column in the table's first rows and in the planner's statistics.
+func sampleValues(ctx context.Context, querier cell.Querier, source *relation, column Column) ([]string, error) {
+	if column.dataType.getClass() == classEnum {
+		return column.dataType.base.Labels, nil
+	}
+	query := fmt.Sprintf(`(SELECT %s FROM %s AS sample WHERE %s IS NOT NULL LIMIT %d)
+		UNION SELECT unnest(most_common_vals::text::text[]) FROM pg_catalog.pg_stats WHERE (schemaname, tablename, attname) = ($1, $2, $3) ORDER BY 1`,
+		getText(column, "sample"), source.GetRelation(), column.qualify("sample"), typeSampleRowCount)
+	rows, _ := querier.Query(ctx, query, source.Name.Schema, source.Name.Name, column.Name) // CollectRows returns the error.
+	values, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	if err != nil {
+		return nil, fmt.Errorf("sample column %s of table %s: %w", column.Name, source.Name, err)
+	}
+	return values, nil
+}
+
+var (
+	wordBoundaryPattern = regexp.MustCompile(`([a-z0-9])([A-Z])`)
+	separatorPattern    = regexp.MustCompile(`[^\pL\pN]+`)
+)
+
+// toSnakeCase converts a name such as organizationId or Ci::Build.
+func toSnakeCase(name string) string {
+	return strings.ToLower(separatorPattern.ReplaceAllString(wordBoundaryPattern.ReplaceAllString(name, "${1}_${2}"), "_"))
+}
