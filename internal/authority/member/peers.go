@@ -1,0 +1,151 @@
+package member
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+)
+
+// StatePath is where a controller's API serves Member.ServeHTTP. It reveals only counters, and needs no token.
+const StatePath = "/member-state"
+
+const (
+	peerTimeout = time.Second
+	// membersPath is where etcd lists its members on the peer listener.
+	membersPath = "/members"
+)
+
+// peerState is what a controller tells a peer that is starting.
+type peerState struct {
+	HasData    bool             `json:"has_data"`
+	IsReady    bool             `json:"is_ready"`
+	Watermarks map[string]int64 `json:"watermarks"`
+}
+
+// peerReport is the answer of one peer.
+type peerReport struct {
+	peerState
+	// members is the peer's view of the cluster, or nil if its etcd is not running.
+	members []*membership.Member
+	apiURL  string
+}
+
+// ServeHTTP answers a peer that is starting.
+func (m *Member) ServeHTTP(response http.ResponseWriter, _ *http.Request) {
+	store := m.store.Load()
+	state := peerState{HasData: m.disk.hasData(), IsReady: store != nil && store.IsAvailable(), Watermarks: m.getWatermarks()}
+	_ = json.NewEncoder(response).Encode(state) // Fails only if the peer has disconnected.
+}
+
+// serveWhileWaiting answers on the peer listener until etcd takes it over. Raft sees a member that is down.
+func (m *Member) serveWhileWaiting() (stop func(), err error) {
+	listener, err := transport.NewListenerWithOpts(m.config.PeerListenAddress, m.config.Peers[m.config.Name][0].Scheme,
+		transport.WithTLSInfo(new(getTLSInfo(m.config.TLS))))
+	if err != nil {
+		return nil, fmt.Errorf("listen for peers: %w", err)
+	}
+	server := &http.Server{ReadHeaderTimeout: peerTimeout, ErrorLog: log.New(io.Discard, "", 0)}
+	server.Handler = http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		response.WriteHeader(http.StatusServiceUnavailable)
+		if request.URL.Path == membersPath {
+			m.ServeHTTP(response, request)
+		}
+	})
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = server.Serve(listener) }) // It ends when stop closes the server.
+	return func() {
+		_ = server.Close()
+		serving.Wait()
+	}, nil
+}
+
+// getPeerURLs returns the peer URLs of the other members.
+func (m *Member) getPeerURLs() []string {
+	var urls []string
+	stored := m.disk.getState().PeerURLs
+	for name, peerURL := range stored {
+		if name != m.config.Name {
+			urls = append(urls, peerURL)
+		}
+	}
+	for name, peerURLs := range m.config.Peers {
+		if len(stored) == 0 && name != m.config.Name {
+			urls = append(urls, peerURLs[0].String())
+		}
+	}
+	return urls
+}
+
+// queryPeers returns the reports of the peers that answer.
+func (m *Member) queryPeers(ctx context.Context, peerURLs []string) []*peerReport {
+	reports := make([]*peerReport, len(peerURLs))
+	var queries sync.WaitGroup
+	for index, peerURL := range peerURLs {
+		queries.Go(func() {
+			if report, err := m.queryPeer(ctx, peerURL); err == nil {
+				reports[index] = report
+			}
+		})
+	}
+	queries.Wait()
+	return slices.DeleteFunc(reports, func(report *peerReport) bool { return report == nil })
+}
+
+func (m *Member) queryPeer(ctx context.Context, peerURL string) (*peerReport, error) {
+	status, body, err := m.fetch(ctx, peerURL+membersPath)
+	if err != nil {
+		return nil, err
+	}
+	report := &peerReport{}
+	if status == http.StatusServiceUnavailable {
+		return report, json.Unmarshal(body, &report.peerState)
+	}
+	if err := json.Unmarshal(body, &report.members); err != nil {
+		return nil, err
+	}
+	peer := findMember(report.members, peerURL)
+	if peer == nil {
+		return nil, errors.New("the peer has not loaded its membership yet")
+	}
+	if len(peer.ClientURLs) == 0 {
+		report.HasData = true // It has started for the first time, and has had no quorum yet.
+		return report, nil
+	}
+	report.apiURL = peer.ClientURLs[0]
+	if _, body, err = m.fetch(ctx, report.apiURL+StatePath); err != nil {
+		return nil, err
+	}
+	return report, json.Unmarshal(body, &report.peerState)
+}
+
+func (m *Member) fetch(ctx context.Context, address string) (status int, body []byte, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	if err != nil {
+		return 0, nil, err
+	}
+	response, err := m.httpClient.Do(request)
+	if err != nil {
+		return 0, nil, err
+	}
+	body, err = io.ReadAll(io.LimitReader(response.Body, 1<<20))
+	return response.StatusCode, body, errors.Join(err, response.Body.Close())
+}
+
+func findMember(members []*membership.Member, peerURL string) *membership.Member {
+	for _, member := range members {
+		if slices.Contains(member.PeerURLs, peerURL) {
+			return member
+		}
+	}
+	return nil
+}
