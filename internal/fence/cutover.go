@@ -1,0 +1,118 @@
+package fence
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/domain"
+)
+
+// FreezeOptions bound the time for which a freeze delays writers. Both must be at least 1 ms.
+type FreezeOptions struct {
+	// LockTimeout bounds the wait for the writers in flight.
+	LockTimeout time.Duration
+	// IdleTimeout makes the server end the freeze, and its session, if neither Seal nor Release arrives.
+	IdleTimeout time.Duration
+}
+
+// Frozen is an open transaction that holds a tenant's lock exclusively. Call Seal or Release.
+type Frozen struct {
+	conn     *pgx.Conn
+	lease    Lease
+	attempt  domain.Attempt
+	isEnded  bool
+	isSealed bool
+}
+
+// Freeze waits for the exporting tenant's writers in flight, and makes new ones wait. Reads
+// continue. It takes one round trip. After an error conn has no open transaction.
+func Freeze(ctx context.Context, conn *pgx.Conn, lease Lease, attempt domain.Attempt, options FreezeOptions) (*Frozen, error) {
+	if min(options.LockTimeout, options.IdleTimeout) < time.Millisecond {
+		return nil, fmt.Errorf("freeze with LockTimeout %v and IdleTimeout %v: both must be at least 1ms", options.LockTimeout, options.IdleTimeout)
+	}
+	frozen := &Frozen{conn: conn, lease: lease, attempt: attempt}
+	err := executeSQL(ctx, conn, fmt.Sprintf("BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL idle_in_transaction_session_timeout = %d; %s",
+		options.IdleTimeout.Milliseconds(), lease.formatCall("freeze", formatInteger(attempt), formatInteger(options.LockTimeout.Milliseconds()))))
+	if err == nil {
+		return frozen, nil
+	}
+	if code := getErrorCode(err); code == codeLockNotAvailable || code == codeDeadlock {
+		err = fmt.Errorf("%w after %v", ErrFreezeTimeout, options.LockTimeout)
+	}
+	return nil, errors.Join(wrapError("freeze", lease.Tenant, err), frozen.Release(ctx))
+}
+
+// Seal commits StateSealed and ends the freeze, in one round trip. It returns ErrSuperseded if
+// Unseal or a newer generation came first. After any other error the outcome is unknown.
+func (frozen *Frozen) Seal(ctx context.Context, newOwner domain.CellName) error {
+	if frozen.isSealed {
+		return nil
+	}
+	if frozen.isEnded {
+		return wrapError("seal", frozen.lease.Tenant, errors.New("the freeze has ended"))
+	}
+	err := executeSQL(ctx, frozen.conn, frozen.lease.formatCall("seal", formatInteger(frozen.attempt), cell.QuoteLiteral(newOwner))+"; COMMIT")
+	if err != nil {
+		return errors.Join(wrapError("seal", frozen.lease.Tenant, err), frozen.Release(ctx))
+	}
+	frozen.isEnded, frozen.isSealed = true, true
+	return nil
+}
+
+// Release ends the freeze without sealing, and does nothing if it has ended. If the rollback
+// fails, for example because ctx is cancelled, Release closes the session, which has the same effect.
+func (frozen *Frozen) Release(ctx context.Context) error {
+	if frozen.isEnded || frozen.conn.IsClosed() {
+		return nil
+	}
+	frozen.isEnded = true
+	err := executeSQL(ctx, frozen.conn, "ROLLBACK")
+	if err != nil {
+		cell.Close(frozen.conn)
+	}
+	return wrapError("release freeze", frozen.lease.Tenant, err)
+}
+
+// MarkDrained records durably on the target that attempt's final round is applied.
+// It returns ErrImportChanged if ClearCascadedChanges has something to report.
+func MarkDrained(ctx context.Context, conn *pgx.Conn, lease Lease, attempt domain.Attempt) error {
+	return wrapError("record drain", lease.Tenant, executeSQL(ctx, conn, lease.formatCall("mark_drained", formatInteger(attempt))))
+}
+
+// Activate makes the target the owner at oldEpoch+1, after the authority has committed attempt.
+// The state is StateExporting if exporting, and otherwise StateActive. It succeeds if that was
+// done before, and returns ErrNotDrained if MarkDrained is not recorded for attempt.
+func Activate(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey, oldEpoch domain.Epoch, attempt domain.Attempt, exporting bool) error {
+	return wrapError("activation", tenant, executeSQL(ctx, conn,
+		formatCall("activate", tenant, formatInteger(oldEpoch), formatInteger(attempt), formatBoolean(exporting))))
+}
+
+// Unseal undoes attempt on the source, after the authority has aborted it: the attempt can no
+// longer freeze or seal, a session that holds its freeze is terminated, and its seal returns
+// to StateExporting. Later attempts and other epochs are not affected.
+func Unseal(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey, epoch domain.Epoch, attempt domain.Attempt) error {
+	// A freeze that starts after the search for sessions must see the commit.
+	err := executeSQL(ctx, conn, formatCall("unseal", tenant, formatInteger(epoch), formatInteger(attempt)))
+	if err == nil {
+		err = executeSQL(ctx, conn, formatCall("terminate_freeze", tenant, formatInteger(attempt)))
+	}
+	return wrapError("unseal", tenant, err)
+}
+
+// ConfirmTimeline lets an exporting tenant be served again after a failover. The caller must
+// open conn first, and then read from the authority that the route names this cell at epoch
+// and that no attempt is undecided.
+func ConfirmTimeline(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey, epoch domain.Epoch) error {
+	return wrapError("confirm timeline", tenant, executeSQL(ctx, conn, formatCall("confirm_timeline", tenant, formatInteger(epoch))))
+}
+
+// ForceSeal seals a cell that has lost its seal in a failover or restore, given that the route
+// names owner at ownerEpoch. It returns ErrSuperseded if the cell owns the tenant at that epoch or a later one.
+func ForceSeal(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey, ownerEpoch domain.Epoch, owner domain.CellName) error {
+	return wrapError("forced seal", tenant, executeSQL(ctx, conn, formatCall("force_seal", tenant, formatInteger(ownerEpoch), cell.QuoteLiteral(owner))))
+}

@@ -1,0 +1,166 @@
+package fence
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+const (
+	// imageAlias stands for OLD or NEW in the expressions of a tableDefinition.
+	imageAlias = "cellshift_image"
+	nullArray  = "NULL::pg_catalog.text[]"
+)
+
+// tableDefinition is the input of sql/trigger_function.sql.
+type tableDefinition struct {
+	Name     string `json:"name"`
+	IsShared bool   `json:"is_shared"`
+	// IsQualified is true if no expression depends on search_path.
+	IsQualified bool `json:"is_qualified"`
+	// Columns has the columns of this table that any definition reads.
+	Columns     []string `json:"columns"`
+	ColumnTypes []string `json:"column_types"`
+	Ancestors   []uint32 `json:"ancestors"`
+	// OwnerForeignKeys reference a row of the same tenant, so they never cascade from a neighbour.
+	OwnerForeignKeys []string `json:"owner_foreign_keys"`
+
+	// The following fields are SQL expressions.
+	Owner string `json:"owner"`
+	// OwnerColumns is text that changes if a column that Owner reads changes.
+	OwnerColumns string `json:"owner_columns"`
+	IsDangling   string `json:"is_dangling"`
+	Key          string `json:"key"`
+	// Links has the values of LinkColumns.
+	Links string `json:"links"`
+	// Successor is NULL, or an array with the owner of a row that has a deleted row's link value.
+	Successor string `json:"successor"`
+
+	// LinkColumns, the columns that children reference, and LinkEnforced are array constants.
+	LinkColumns  string `json:"link_columns"`
+	LinkEnforced string `json:"link_enforced"`
+}
+
+func isFenced(table *tenancy.Table) bool {
+	return table.Kind == tenancy.KindOwned || table.Kind == tenancy.KindShared
+}
+
+// encodeDefinition returns the JSON definition of a fenced table.
+func encodeDefinition(schema *tenancy.Schema, table *tenancy.Table) string {
+	links := listDistinctLinks(table)
+	linkColumns := make([]tenancy.Column, len(links))
+	for index, link := range links {
+		linkColumns[index] = link.ParentColumn
+	}
+	definition := tableDefinition{
+		Name:             table.Name.Quote(),
+		IsShared:         table.Kind == tenancy.KindShared,
+		Columns:          []string{},
+		Ancestors:        appendAncestors([]uint32{}, table),
+		OwnerForeignKeys: listOwnerForeignKeys(schema, table),
+		Owner:            "NULL::pg_catalog.text",
+		IsDangling:       "false",
+		Key:              formatValues(table.Key),
+		Links:            formatValues(linkColumns),
+		Successor:        formatSuccessor(table, links),
+		LinkColumns:      formatArray(links, func(link tenancy.ParentLink) string { return link.ParentColumn.Name }),
+		LinkEnforced:     formatArray(links, func(link tenancy.ParentLink) string { return formatBoolean(link.Enforced) }),
+	}
+	if !definition.IsShared {
+		definition.Owner, definition.IsDangling = table.GetOwnerExpression(imageAlias), table.GetDanglingPredicate(imageAlias)
+		definition.OwnerColumns = formatOwnerColumns(table.OwnerColumns)
+	}
+	// Only a plain column rule has neither an operator nor a cast to an unqualified type.
+	definition.IsQualified = len(table.Parents) == 0 && len(table.OwnerColumns) <= 1 && !strings.Contains(definition.Owner, "CASE") &&
+		!slices.ContainsFunc(slices.Concat(table.OwnerColumns, linkColumns), func(column tenancy.Column) bool { return !hasPlainType(column) })
+	for _, column := range slices.Concat(table.OwnerColumns, table.Key, linkColumns) {
+		if !slices.Contains(definition.Columns, column.Name) {
+			definition.Columns = append(definition.Columns, column.Name)
+			definition.ColumnTypes = append(definition.ColumnTypes, column.Type)
+		}
+	}
+	encoded, _ := json.Marshal(definition) // Strings, booleans and integers cannot fail.
+	return string(encoded)
+}
+
+// listDistinctLinks returns one link per referenced column, Enforced if all links to it are.
+func listDistinctLinks(table *tenancy.Table) []tenancy.ParentLink {
+	var links []tenancy.ParentLink
+	for _, link := range table.Children {
+		index := slices.IndexFunc(links, func(other tenancy.ParentLink) bool { return other.ParentColumn.Name == link.ParentColumn.Name })
+		if index < 0 {
+			links = append(links, *link)
+		} else {
+			links[index].Enforced = links[index].Enforced && link.Enforced
+		}
+	}
+	return links
+}
+
+func appendAncestors(ancestors []uint32, table *tenancy.Table) []uint32 {
+	for _, link := range table.Parents {
+		if !slices.Contains(ancestors, link.Parent.OID) {
+			ancestors = appendAncestors(append(ancestors, link.Parent.OID), link.Parent)
+		}
+	}
+	return ancestors
+}
+
+func listOwnerForeignKeys(schema *tenancy.Schema, table *tenancy.Table) []string {
+	names := []string{}
+	if len(table.OwnerColumns) != 1 || len(table.Parents) > 1 {
+		return names
+	}
+	parent, parentColumn := schema.Root, schema.RootKey
+	if len(table.Parents) == 1 {
+		parent, parentColumn = table.Parents[0].Parent, table.Parents[0].ParentColumn
+	}
+	for _, key := range table.ForeignKeys {
+		if key.Referenced == parent && len(key.Columns) == 1 &&
+			key.Columns[0].Name == table.OwnerColumns[0].Name && key.ReferencedColumns[0].Name == parentColumn.Name {
+			names = append(names, key.Name)
+		}
+	}
+	return names
+}
+
+// hasPlainType reports whether the column has a built-in type whose text depends on no setting.
+func hasPlainType(column tenancy.Column) bool {
+	name, _, _ := strings.Cut(strings.TrimPrefix(column.Type, "pg_catalog."), "(")
+	return !strings.HasSuffix(column.Type, "]") &&
+		slices.Contains([]string{"smallint", "integer", "bigint", "numeric", "uuid", "text", "character varying"}, name)
+}
+
+func qualifyColumn(column tenancy.Column) string { return imageAlias + "." + column.Quote() }
+
+// formatValues returns a text array of the columns' values.
+func formatValues(columns []tenancy.Column) string {
+	return "ARRAY[" + joinMapped(columns, func(column tenancy.Column) string {
+		if hasPlainType(column) {
+			return qualifyColumn(column) + `::pg_catalog.text COLLATE pg_catalog."default"`
+		}
+		return "cellshift.format_value(" + qualifyColumn(column) + `) COLLATE pg_catalog."default"`
+	}) + "]::pg_catalog.text[]"
+}
+
+func formatOwnerColumns(columns []tenancy.Column) string {
+	if len(columns) == 1 {
+		return qualifyColumn(columns[0]) + "::pg_catalog.text"
+	}
+	return "ROW(" + joinMapped(columns, qualifyColumn) + ")::pg_catalog.text"
+}
+
+func formatSuccessor(table *tenancy.Table, links []tenancy.ParentLink) string {
+	const alias = "cellshift_successor"
+	if len(links) == 0 {
+		return nullArray
+	}
+	return "COALESCE(" + joinMapped(links, func(link tenancy.ParentLink) string {
+		link.Column = link.ParentColumn // The copy compares the referenced column with itself.
+		return fmt.Sprintf("(SELECT ARRAY[%s] FROM %s AS %s WHERE %s LIMIT 1)",
+			table.GetOwnerExpression(alias), table.GetRelation(), alias, link.GetJoinCondition(imageAlias, alias))
+	}) + ")"
+}

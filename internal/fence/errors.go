@@ -1,0 +1,94 @@
+package fence
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/cellshift/cellshift/internal/domain"
+)
+
+var (
+	// ErrSuperseded means that a compare-and-swap failed: the caller is stale.
+	ErrSuperseded = errors.New("superseded")
+	// ErrNotRegistered means that the cell has no fence row for the tenant.
+	ErrNotRegistered = errors.New("tenant is not registered on the cell")
+	// ErrNotDrained means that the cell has no record of the attempt's final round.
+	ErrNotDrained = errors.New("attempt is not drained")
+	// ErrImportChanged means that imported rows need verification again; see ClearCascadedChanges.
+	ErrImportChanged = errors.New("imported rows have changed")
+	// ErrUnconfirmed means that the cell has failed over, and ConfirmTimeline has not run since.
+	ErrUnconfirmed = errors.New("timeline is not confirmed")
+	// ErrFreezeTimeout means that a writer held the tenant's lock for longer than FreezeOptions.LockTimeout.
+	ErrFreezeTimeout = errors.New("timeout while waiting for the tenant's writers")
+	// ErrNotInstalled means that the fence is absent, incomplete or outdated. Install repairs it.
+	ErrNotInstalled = errors.New("fence is not installed")
+)
+
+const (
+	codeSerializationFailure = "40001"
+	codeDeadlock             = "40P01"
+	codeLockNotAvailable     = "55P03"
+	codeSuperseded           = "CS001"
+
+	// RefusalConstraint is the CONSTRAINT field of every refusal.
+	RefusalConstraint = "cellshift_fence"
+)
+
+// errorsByCode has the SQLSTATEs that sql/transitions.sql raises.
+var errorsByCode = map[string]error{
+	codeSuperseded: ErrSuperseded,
+	"CS002":        ErrNotRegistered,
+	"CS003":        ErrNotDrained,
+	"CS004":        ErrImportChanged,
+	"CS005":        ErrUnconfirmed,
+}
+
+// IsSuperseded reports whether err is ErrSuperseded or the failure of GetLeaseCheckSQL.
+func IsSuperseded(err error) bool {
+	return errors.Is(err, ErrSuperseded) || getErrorCode(err) == codeSuperseded
+}
+
+func getErrorCode(err error) string {
+	if serverError, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return serverError.Code
+	}
+	return ""
+}
+
+// wrapError names the operation, and adds the sentinel error of err's SQLSTATE. It returns nil for nil.
+func wrapError(operation string, tenant domain.TenantKey, err error) error {
+	if err == nil {
+		return nil
+	}
+	if sentinel, ok := errorsByCode[getErrorCode(err)]; ok {
+		err = fmt.Errorf("%w: %w", sentinel, err)
+	}
+	return fmt.Errorf("%s of tenant %s: %w", operation, tenant, err)
+}
+
+// Refusal is the detail of a read or write that the fence has refused.
+type Refusal struct {
+	// Tenant is empty for a row whose parent is absent. For a row with no known tenant,
+	// it can be another tenant than the session's.
+	Tenant domain.TenantKey `json:"tenant"`
+	State  State            `json:"state"`
+	// Owner is a hint, and can be empty.
+	Owner domain.CellName `json:"owner"`
+	// Epoch is Status.Epoch, as far as the refused transaction could see it.
+	Epoch domain.Epoch `json:"epoch"`
+}
+
+// ParseRefusal returns the refusal that serverError reports, if it is one.
+func ParseRefusal(serverError *pgconn.PgError) (Refusal, bool) {
+	if serverError == nil || serverError.Code != codeSerializationFailure || serverError.ConstraintName != RefusalConstraint {
+		return Refusal{}, false
+	}
+	var refusal Refusal
+	if json.Unmarshal([]byte(serverError.Detail), &refusal) != nil {
+		return Refusal{}, false
+	}
+	return refusal, true
+}

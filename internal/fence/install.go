@@ -1,0 +1,149 @@
+package fence
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// repair is one transaction that Install has to run.
+type repair struct {
+	problem string
+	sql     string
+}
+
+// Install fences the tables of schema, and reconciles the fence after DDL or a new tenancy
+// file. If nothing has changed, it writes nothing. A table that has lost its rule stays fenced.
+// Concurrent calls are safe. Each table is locked briefly, in its own transaction.
+func Install(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name domain.CellName) error {
+	if err := installRuntime(ctx, conn); err != nil {
+		return err
+	}
+	if err := saveSettings(ctx, conn, schema, name); err != nil {
+		return err
+	}
+	repairs, err := listRepairs(ctx, conn, schema)
+	if err != nil {
+		return err
+	}
+	// One table's failure must not leave the others unfenced.
+	var failures []error
+	for _, repair := range repairs {
+		if err := executeDDL(ctx, conn, repair.sql); err != nil {
+			failures = append(failures, fmt.Errorf("install fence (%s): %w", repair.problem, err))
+			if ctx.Err() != nil || conn.IsClosed() {
+				return errors.Join(failures...)
+			}
+		}
+	}
+	failures = append(failures, removeObsolete(ctx, conn, listUnfencedTables(schema)))
+	if len(repairs) > 0 {
+		failures = append(failures, flushLog(ctx, conn))
+	}
+	return errors.Join(failures...)
+}
+
+// CheckInstalled returns ErrNotInstalled unless every owned and shared table of schema, with its
+// partitions, has current triggers that fire in every session but the mover's.
+func CheckInstalled(ctx context.Context, querier cell.Querier, schema *tenancy.Schema) error {
+	if err := checkRuntime(ctx, querier); err != nil {
+		return err
+	}
+	repairs, err := listRepairs(ctx, querier, schema)
+	if err == nil && len(repairs) > 0 {
+		err = fmt.Errorf("%w: %s (1 of %d problems)", ErrNotInstalled, repairs[0].problem, len(repairs))
+	}
+	return err
+}
+
+func listUnfencedTables(schema *tenancy.Schema) []uint32 {
+	var relations []uint32
+	for _, table := range schema.Tables {
+		if !isFenced(table) {
+			relations = append(relations, table.OID)
+		}
+	}
+	return relations
+}
+
+// saveSettings stores what the SQL functions need to know of schema, and creates the event
+// triggers if the role may.
+func saveSettings(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name domain.CellName) error {
+	const columns = "(cell_name, key_type, default_columns, unfenced_tables)"
+	values := "(" + joinMapped([]string{
+		string(name), schema.RootKey.GetBaseType(), formatArray(schema.DefaultColumns, formatText), formatArray(listUnfencedTables(schema), formatInteger),
+	}, cell.QuoteLiteral) + ")"
+	err := executeDDL(ctx, conn, fmt.Sprintf(`UPDATE cellshift.installation SET %[1]s = %[2]s WHERE %[1]s <> %[2]s;
+		DO 'BEGIN PERFORM cellshift.create_event_triggers(); EXCEPTION WHEN insufficient_privilege THEN NULL; END'`, columns, values))
+	if err != nil {
+		return fmt.Errorf("save fence settings: %w", err)
+	}
+	return nil
+}
+
+// listRepairs compares the cell with schema.
+func listRepairs(ctx context.Context, querier cell.Querier, schema *tenancy.Schema) ([]repair, error) {
+	var hasEventTriggers bool
+	var functionDigests map[string]bool
+	var tableDigests, defects map[uint32]string
+	err := querier.QueryRow(ctx, `SELECT cellshift.has_event_triggers(),
+		(SELECT json_object_agg(statement_digest, true) FROM cellshift.owner_function),
+		(SELECT json_object_agg(relation, definition_digest) FROM cellshift.fenced_table),
+		(SELECT json_object_agg(relation, description) FROM cellshift.defective_table)`).Scan(&hasEventTriggers, &functionDigests, &tableDigests, &defects)
+	if err != nil {
+		return nil, fmt.Errorf("read the installed fence: %w", err)
+	}
+	var repairs []repair
+	for _, statement := range schema.GetFunctionDDL() {
+		if digest := getDigest(statement); !functionDigests[digest] {
+			repairs = append(repairs, repair{
+				problem: "a function that resolves a tree is missing",
+				sql:     "SELECT cellshift.install_owner_function(" + joinMapped([]string{statement, digest}, cell.QuoteLiteral) + ")",
+			})
+		}
+	}
+	for _, table := range schema.Tables {
+		if !isFenced(table) {
+			continue
+		}
+		definition := encodeDefinition(schema, table)
+		digest := getDigest(definition, runtimeDigest, formatBoolean(hasEventTriggers))
+		problem := defects[table.OID]
+		if tableDigests[table.OID] != digest {
+			problem = "its fence is missing or outdated"
+		}
+		if problem != "" {
+			repairs = append(repairs, repair{
+				problem: fmt.Sprintf("table %s: %s", table.Name, problem),
+				sql:     "SELECT cellshift.install_table(" + joinMapped([]string{formatInteger(table.OID), definition, digest}, cell.QuoteLiteral) + ")",
+			})
+		}
+	}
+	return repairs, nil
+}
+
+// removeObsolete removes the fence of unfencedTables, and what dropped or attached tables have left.
+func removeObsolete(ctx context.Context, conn *pgx.Conn, unfencedTables []uint32) error {
+	removal := "SELECT cellshift.remove_obsolete_tables(" + cell.QuoteLiteral(formatArray(unfencedTables, formatInteger)) + ")"
+	if err := executeDDL(ctx, conn, removal); err != nil {
+		return fmt.Errorf("remove obsolete fence functions: %w", err)
+	}
+	rows, _ := conn.Query(ctx, `SELECT format('SELECT cellshift.drop_triggers(%L, %L)', relation, array_agg(name))
+		FROM cellshift.stray_trigger GROUP BY relation`) // CollectRows reports the error.
+	statements, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	if err != nil {
+		return fmt.Errorf("list obsolete triggers: %w", err)
+	}
+	for _, statement := range statements {
+		if err := executeDDL(ctx, conn, statement); err != nil {
+			return fmt.Errorf("drop obsolete triggers: %w", err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,74 @@
+package fence
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/domain"
+)
+
+// Lease is a mover's right to work on a tenant.
+type Lease struct {
+	Tenant domain.TenantKey
+	// Epoch is that of the tenant's current route.
+	Epoch      domain.Epoch
+	Generation domain.Generation
+}
+
+// formatCall returns a call of an SQL function whose first three parameters are the lease.
+// Constants instead of parameters save the round trip that prepares a statement.
+func (lease Lease) formatCall(function string, arguments ...string) string {
+	return formatCall(function, lease.Tenant, append([]string{formatInteger(lease.Epoch), formatInteger(lease.Generation)}, arguments...)...)
+}
+
+// BeginExport makes an owning cell log the tenant's changes, and takes over the generation.
+// The log is complete only after WaitForWriters.
+func BeginExport(ctx context.Context, conn *pgx.Conn, lease Lease) error {
+	return wrapError("begin export", lease.Tenant, executeSQL(ctx, conn, lease.formatCall("begin_export")))
+}
+
+// EndExport returns the tenant to StateActive. It takes over the generation, so a
+// delayed BeginExport of an older one fails.
+func EndExport(ctx context.Context, conn *pgx.Conn, lease Lease) error {
+	return wrapError("end export", lease.Tenant, executeSQL(ctx, conn, lease.formatCall("end_export")))
+}
+
+// BeginImport opens a cell that does not own the tenant to the holder of lease. Sessions that
+// still hold a lease check after 200 ms are terminated. hasRetainedRows is true from the
+// time that the cell holds an old copy until EndImport without retained rows.
+func BeginImport(ctx context.Context, conn *pgx.Conn, lease Lease) (hasRetainedRows bool, err error) {
+	err = conn.QueryRow(ctx, lease.formatCall("begin_import"), pgx.QueryExecModeExec).Scan(&hasRetainedRows)
+	return hasRetainedRows, wrapError("begin import", lease.Tenant, err)
+}
+
+// EndImport changes StateImporting to StateSealed if rowsRetained, and otherwise to
+// StateForeign. It takes over the generation as BeginImport does.
+func EndImport(ctx context.Context, conn *pgx.Conn, lease Lease, rowsRetained bool) error {
+	return wrapError("end import", lease.Tenant, executeSQL(ctx, conn, lease.formatCall("end_import", formatBoolean(rowsRetained))))
+}
+
+// GetLeaseCheckSQL returns the first statement of every mover transaction on the target. It
+// fails unless the tenant is importing under lease, and keeps that true until the transaction ends.
+func GetLeaseCheckSQL(lease Lease) string {
+	return lease.formatCall("check_lease")
+}
+
+// EnableMoverSession exempts the session from the fence and from the application's triggers
+// and foreign keys. It has that effect only for a member of the installing role.
+func EnableMoverSession(ctx context.Context, conn *pgx.Conn) error {
+	if err := executeSQL(ctx, conn, "SET session_replication_role = replica; SET cellshift.mover = 'on'"); err != nil {
+		return fmt.Errorf("enable mover session: %w", err)
+	}
+	return nil
+}
+
+// ClearCascadedChanges reports whether a neighbour's foreign key action has changed the cell's
+// fenced rows of tenant, and deletes that record. MarkDrained fails while the record exists.
+// The caller must discard its verification results in the same transaction.
+func ClearCascadedChanges(ctx context.Context, querier cell.Querier, tenant domain.TenantKey) (found bool, err error) {
+	tag, err := querier.Exec(ctx, "DELETE FROM cellshift.cascaded_change WHERE tenant = $1", tenant)
+	return tag.RowsAffected() > 0, wrapError("clear cascaded changes", tenant, err)
+}

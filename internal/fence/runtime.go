@@ -1,0 +1,130 @@
+package fence
+
+import (
+	"context"
+	"crypto/sha256"
+	"embed"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/cell"
+)
+
+const (
+	// formatVersion identifies the tables of the cellshift schema.
+	formatVersion = 1
+
+	// A DDL statement that waits for a lock delays every later statement on its table,
+	// so it gives up quickly and tries again.
+	ddlLockTimeout  = 50 * time.Millisecond
+	ddlRetryTimeout = time.Minute
+	maxDDLBackoff   = time.Second
+
+	// installationLockSQL serializes the transactions of concurrent installations.
+	installationLockSQL = "SELECT pg_advisory_xact_lock(hashtextextended('cellshift installation', 4))"
+)
+
+//go:embed sql/*.sql
+var sqlFiles embed.FS
+
+var (
+	tablesSQL = readSQL("tables", "mover")
+	// runtimeSQL has the functions and views, which a new release replaces.
+	runtimeSQL    = readSQL("state", "guard", "transitions", "waits", "binding", "trigger_function", "triggers", "migrations", "privileges")
+	runtimeDigest = getDigest(runtimeSQL)
+)
+
+func readSQL(names ...string) string {
+	var script strings.Builder
+	for _, name := range names {
+		content, err := sqlFiles.ReadFile("sql/" + name + ".sql")
+		if err != nil {
+			panic(err) // The files are compiled in.
+		}
+		script.Write(content)
+	}
+	return script.String()
+}
+
+func getDigest(parts ...string) string {
+	return fmt.Sprintf("%.16x", sha256.Sum256([]byte(strings.Join(parts, "\x00"))))
+}
+
+func hasSchema(ctx context.Context, querier cell.Querier) (exists bool, err error) {
+	err = querier.QueryRow(ctx, "SELECT to_regclass('cellshift.installation') IS NOT NULL").Scan(&exists)
+	return exists, err
+}
+
+// checkRuntime returns ErrNotInstalled unless the schema has this release's functions.
+func checkRuntime(ctx context.Context, querier cell.Querier) error {
+	exists, err := hasSchema(ctx, querier)
+	if err != nil {
+		return fmt.Errorf("find schema cellshift: %w", err)
+	}
+	if !exists {
+		return fmt.Errorf("%w: schema cellshift does not exist", ErrNotInstalled)
+	}
+	var version int
+	var isCurrent bool
+	err = querier.QueryRow(ctx, `SELECT format_version, runtime_digest = $1 AND EXISTS (SELECT FROM pg_publication WHERE pubname = $2)
+		FROM cellshift.installation`, runtimeDigest, Publication).Scan(&version, &isCurrent)
+	switch {
+	case errors.Is(err, pgx.ErrNoRows): // The database was restored from a dump without data.
+		return fmt.Errorf("%w: table cellshift.installation is empty", ErrNotInstalled)
+	case err != nil:
+		return fmt.Errorf("read cellshift.installation: %w", err)
+	case version != formatVersion:
+		return fmt.Errorf("schema cellshift has format version %d, and this release supports version %d", version, formatVersion)
+	case !isCurrent:
+		return fmt.Errorf("%w: the publication is missing, or the functions are from another release", ErrNotInstalled)
+	}
+	return nil
+}
+
+// installRuntime creates the schema, or replaces its functions, unless they are current.
+func installRuntime(ctx context.Context, conn *pgx.Conn) error {
+	if err := checkRuntime(ctx, conn); !errors.Is(err, ErrNotInstalled) {
+		return err
+	}
+	block := fmt.Sprintf(readSQL("install"), cell.QuoteLiteral(tablesSQL), cell.QuoteLiteral(runtimeSQL),
+		formatVersion, cell.QuoteLiteral(runtimeDigest), cell.QuoteLiteral(Publication))
+	if err := executeDDL(ctx, conn, "DO "+cell.QuoteLiteral(block)); err != nil {
+		return fmt.Errorf("create schema cellshift: %w", err)
+	}
+	return nil
+}
+
+// executeDDL runs sql in one transaction with a short lock timeout, and retries while a lock is
+// unavailable. The commit is asynchronous; flushLog makes a series of them durable.
+func executeDDL(ctx context.Context, conn *pgx.Conn, sql string) error {
+	script := fmt.Sprintf("SET LOCAL synchronous_commit = off; SET LOCAL search_path = pg_catalog, pg_temp; %s; SET LOCAL lock_timeout = %d; %s",
+		installationLockSQL, ddlLockTimeout.Milliseconds(), sql)
+	deadline := time.Now().Add(ddlRetryTimeout)
+	for backoff := ddlLockTimeout; ; backoff = min(2*backoff, maxDDLBackoff) {
+		err := executeSQL(ctx, conn, script)
+		if code := getErrorCode(err); code != codeLockNotAvailable && code != codeDeadlock {
+			return err
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("another transaction has held a conflicting lock for %v: %w", ddlRetryTimeout, err)
+		}
+		select {
+		case <-ctx.Done():
+			return errors.Join(context.Cause(ctx), err)
+		case <-time.After(backoff/2 + rand.N(backoff)):
+		}
+	}
+}
+
+// flushLog makes every earlier commit durable.
+func flushLog(ctx context.Context, conn *pgx.Conn) error {
+	if err := executeSQL(ctx, conn, "SET LOCAL synchronous_commit = on; SELECT pg_logical_emit_message(true, 'cellshift_barrier', '')"); err != nil {
+		return fmt.Errorf("flush the log: %w", err)
+	}
+	return nil
+}

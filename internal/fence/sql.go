@@ -1,0 +1,47 @@
+package fence
+
+import (
+	"context"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/domain"
+)
+
+// executeSQL sends sql, which may have several statements, in one round trip. Without BEGIN
+// they are one transaction, which a paused client cannot leave open.
+func executeSQL(ctx context.Context, conn *pgx.Conn, sql string) error {
+	return conn.PgConn().Exec(ctx, sql).Close()
+}
+
+// formatCall returns a call of an SQL function whose first parameter is the tenant.
+func formatCall(function string, tenant domain.TenantKey, arguments ...string) string {
+	return "SELECT cellshift." + function + "(" + strings.Join(append([]string{cell.QuoteLiteral(tenant)}, arguments...), ", ") + ")"
+}
+
+func formatInteger[Integer ~int64 | ~uint32](value Integer) string {
+	return strconv.FormatInt(int64(value), 10)
+}
+
+func formatBoolean(value bool) string { return strconv.FormatBool(value) }
+
+// joinMapped returns the formatted items, separated by commas.
+func joinMapped[Item any](items []Item, format func(Item) string) string {
+	formatted := make([]string, len(items))
+	for index, item := range items {
+		formatted[index] = format(item)
+	}
+	return strings.Join(formatted, ", ")
+}
+
+var arrayElementEscaper = strings.NewReplacer(`"`, `\"`, `\`, `\\`)
+
+// formatArray returns the input text of a PostgreSQL array.
+func formatArray[Item any](items []Item, format func(Item) string) string {
+	return "{" + joinMapped(items, func(item Item) string { return `"` + arrayElementEscaper.Replace(format(item)) + `"` }) + "}"
+}
+
+func formatText(text string) string { return text }

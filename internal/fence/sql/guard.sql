@@ -1,0 +1,308 @@
+-- The path of a write that the first lookup of its trigger did not accept. Nothing is
+-- cached per transaction: each row takes the lock and reads the state, so a rollback to
+-- a savepoint discards a write together with its lock and its message.
+
+-- Takes the tenant's lock in shared mode, or refuses the write at deadline.
+-- The caller already has row locks, for which a holder of the tenant's lock may wait.
+-- PostgreSQL's deadlock check then moves the caller ahead of the freeze in the queue.
+-- The check runs once per wait, so the wait is repeated in short intervals.
+CREATE OR REPLACE FUNCTION cellshift.wait_for_write_lock(tenant_key text, deadline timestamptz) RETURNS void
+LANGUAGE plpgsql SET deadlock_timeout = '1ms' SET lock_timeout = 0 AS $$
+DECLARE
+    interval_ms double precision := 4;
+    remaining_ms double precision;
+BEGIN
+    LOOP
+        remaining_ms := 1000 * (date_part('epoch', deadline) - date_part('epoch', clock_timestamp()));
+        IF remaining_ms <= 0 THEN
+            PERFORM cellshift.raise_refusal(tenant_key, 'frozen');
+        END IF;
+        BEGIN
+            PERFORM set_config('lock_timeout', ceil(least(interval_ms, remaining_ms))::text, true);
+            PERFORM pg_advisory_xact_lock_shared(cellshift.get_write_lock(tenant_key));
+            RETURN;
+        EXCEPTION WHEN lock_not_available THEN
+            interval_ms := least(interval_ms * 1.2, 100);
+        END;
+    END LOOP;
+END $$;
+
+-- An application can set cellshift.max_wait_ms itself, which can only shorten its wait.
+CREATE OR REPLACE FUNCTION cellshift.get_write_deadline() RETURNS timestamptz
+LANGUAGE plpgsql AS $$
+DECLARE
+    setting text := current_setting('cellshift.max_wait_ms', true);
+BEGIN
+    RETURN CASE WHEN setting ~ '^(0|-[0-9]+)$' THEN '-infinity'
+        WHEN setting ~ '^[0-9]{1,4}$' THEN statement_timestamp() + least(setting::integer, 5000) * interval '1 millisecond'
+        ELSE statement_timestamp() + interval '5 seconds' END;
+END $$;
+
+-- Returns the tenant's state, holding its lock unless it is active. is_moving skips a
+-- lookup. Without it, an unregistered key takes no lock: a bulk load can have many.
+CREATE OR REPLACE FUNCTION cellshift.lock_tenant(tenant_key text, is_moving boolean) RETURNS text
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF is_moving IS NOT TRUE AND coalesce(cellshift.get_state(tenant_key), 'active') = 'active' THEN
+        RETURN 'active';
+    END IF;
+    -- This succeeds for a transaction that has the lock, even while a freeze waits.
+    IF NOT pg_try_advisory_xact_lock_shared(cellshift.get_write_lock(tenant_key)) THEN
+        PERFORM cellshift.wait_for_write_lock(tenant_key, cellshift.get_write_deadline());
+    END IF;
+    RETURN cellshift.get_state(tenant_key);
+END $$;
+
+-- For a change whose tenant is unknown. A NULL deadline is that of an ordinary write.
+CREATE OR REPLACE FUNCTION cellshift.lock_exporting_tenants(deadline timestamptz DEFAULT NULL) RETURNS text[]
+LANGUAGE plpgsql AS $$
+DECLARE
+    tenant_keys text[] := cellshift.list_exporting_tenants();
+    tenant_key text;
+BEGIN
+    FOREACH tenant_key IN ARRAY tenant_keys LOOP
+        IF NOT pg_try_advisory_xact_lock_shared(cellshift.get_write_lock(tenant_key)) THEN
+            PERFORM cellshift.wait_for_write_lock(tenant_key, coalesce(deadline, cellshift.get_write_deadline()));
+        END IF;
+    END LOOP;
+    RETURN tenant_keys;
+END $$;
+
+-- True if a tenant has left this cell, or if that is uncertain for one of locked_tenants.
+CREATE OR REPLACE FUNCTION cellshift.has_departed_tenant(locked_tenants text[]) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM cellshift.ownership WHERE has_departed)
+        OR EXISTS (SELECT FROM unnest(locked_tenants) AS tenant_key WHERE cellshift.get_state(tenant_key) IN ('stale', 'unconfirmed'));
+END $$;
+
+-- The text of a key value, independent of the writer's settings.
+CREATE OR REPLACE FUNCTION cellshift.format_value(value anyelement) RETURNS text
+LANGUAGE plpgsql STABLE STRICT SET search_path = pg_catalog, pg_temp SET DateStyle = 'ISO, YMD' SET IntervalStyle = 'postgres'
+SET TimeZone = 'UTC' SET extra_float_digits = 3 SET bytea_output = 'hex' SET lc_monetary = 'C' AS $$
+BEGIN
+    RETURN concat(value);
+END $$;
+
+-- Emits one message for each of tenant_keys.
+CREATE OR REPLACE FUNCTION cellshift.log_change(kind text, tenant_keys text[], root oid, fields text[]) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    item text;
+    suffix bytea := E'\\x00'::bytea || convert_to(root::text, 'UTF8');
+    ignored pg_lsn;
+BEGIN
+    FOREACH item IN ARRAY fields LOOP
+        suffix := suffix || E'\\x00'::bytea || convert_to(coalesce(item, ''), 'UTF8');
+    END LOOP;
+    FOREACH item IN ARRAY tenant_keys LOOP
+        ignored := pg_logical_emit_message(true, 'cellshift', convert_to(kind, 'UTF8') || E'\\x00'::bytea || convert_to(item, 'UTF8') || suffix);
+    END LOOP;
+END $$;
+
+-- Logs the parent keys whose children have changed without a message of their own.
+CREATE OR REPLACE FUNCTION cellshift.log_links(root oid, tenant_keys text[], is_transfer boolean, is_update boolean,
+    link_columns text[], link_enforced boolean[], old_links text[], new_links text[]) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    link_value text;
+BEGIN
+    FOR link_index IN 1 .. cardinality(link_columns) LOOP
+        -- A foreign key is not checked in replica role, and lets an update pass a key from row to row.
+        CONTINUE WHEN NOT is_transfer AND (old_links[link_index] IS NOT DISTINCT FROM new_links[link_index]
+            OR link_enforced[link_index] AND NOT is_update AND current_setting('session_replication_role') <> 'replica');
+        FOREACH link_value IN ARRAY array_remove(ARRAY[old_links[link_index], nullif(new_links[link_index], old_links[link_index])], NULL) LOOP
+            PERFORM cellshift.log_change(CASE WHEN is_transfer THEN 't' ELSE 'c' END, tenant_keys, root, ARRAY[link_columns[link_index], link_value]);
+        END LOOP;
+    END LOOP;
+END $$;
+
+-- Locks and logs a change of one row. The key of an absent row image is NULL. Returns NULL,
+-- or {tenant, state} if the row is fenced: the caller must then call admit_cascade.
+CREATE OR REPLACE FUNCTION cellshift.guard_change(root oid, leaf oid, new_tid tid, is_moving boolean,
+    old_owner text, old_is_dangling boolean, old_key text[], old_links text[],
+    new_owner text, new_is_dangling boolean, new_key text[], new_links text[],
+    link_columns text[], link_enforced boolean[]) RETURNS text[]
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    current_state text;
+    fenced text[];
+    old_tenants text[];
+    new_tenants text[];
+BEGIN
+    IF old_owner IS NOT NULL THEN
+        current_state := cellshift.lock_tenant(old_owner, is_moving);
+        IF current_state <> 'active' THEN
+            old_tenants := ARRAY[old_owner];
+            fenced := CASE WHEN current_state <> 'exporting' THEN ARRAY[old_owner, current_state] END;
+        END IF;
+    ELSIF old_is_dangling THEN
+        old_tenants := cellshift.lock_exporting_tenants();
+    END IF;
+
+    IF new_owner = old_owner THEN
+        new_tenants := old_tenants;
+    ELSIF new_owner IS NOT NULL THEN
+        current_state := cellshift.lock_tenant(new_owner, is_moving);
+        IF current_state <> 'active' THEN
+            new_tenants := ARRAY[new_owner];
+            IF current_state <> 'exporting' THEN
+                IF fenced IS NOT NULL THEN
+                    PERFORM cellshift.raise_refusal(new_owner, current_state);
+                END IF;
+                fenced := ARRAY[new_owner, current_state];
+            END IF;
+        END IF;
+    ELSIF new_is_dangling THEN
+        new_tenants := cellshift.lock_exporting_tenants();
+        IF old_is_dangling IS NOT TRUE AND cellshift.has_departed_tenant(new_tenants) THEN
+            INSERT INTO cellshift.pending_orphan VALUES (root, leaf, new_tid);
+        END IF;
+    END IF;
+
+    IF old_tenants IS NOT NULL THEN
+        FOUND := cellshift.log_change('r', old_tenants, root, old_key) IS NULL;
+    END IF;
+    IF new_tenants IS NOT NULL AND (new_tenants IS DISTINCT FROM old_tenants OR new_key <> old_key) THEN
+        FOUND := cellshift.log_change('r', new_tenants, root, new_key) IS NULL;
+    END IF;
+    IF link_columns <> '{}' AND (old_links IS DISTINCT FROM new_links OR old_owner IS DISTINCT FROM new_owner) THEN
+        FOUND := cellshift.log_links(root,
+            CASE WHEN new_tenants <@ old_tenants THEN old_tenants ELSE coalesce(old_tenants || new_tenants, '{}') END,
+            old_key IS NOT NULL AND new_key IS NOT NULL AND old_owner IS DISTINCT FROM new_owner,
+            old_key IS NOT NULL AND new_key IS NOT NULL, link_columns, link_enforced, old_links, new_links) IS NULL;
+    END IF;
+    RETURN fenced;
+END $$;
+
+-- A shared row is logged for every exporting tenant, and takes no lock.
+CREATE OR REPLACE FUNCTION cellshift.log_shared_change(root oid, old_key text[], new_key text[]) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    tenant_keys text[] := cellshift.list_exporting_tenants();
+BEGIN
+    IF tenant_keys = '{}' THEN
+        RETURN;
+    END IF;
+    IF old_key IS NOT NULL THEN
+        PERFORM cellshift.log_change('r', tenant_keys, root, old_key);
+    END IF;
+    IF new_key IS NOT NULL AND new_key IS DISTINCT FROM old_key THEN
+        PERFORM cellshift.log_change('r', tenant_keys, root, new_key);
+    END IF;
+END $$;
+
+-- The triggers of a cascaded change run at depth 1, like those of a direct one. Only a WHEN
+-- clause sees the difference, so this trigger passes it on to the fence, which fires next.
+CREATE OR REPLACE FUNCTION cellshift.mark_nested_change() RETURNS trigger
+LANGUAGE plpgsql AS $$
+BEGIN
+    FOUND := pg_catalog.set_config('cellshift.nested_row', pg_catalog.concat(TG_RELID, OLD.ctid), true) IS NULL;
+    RETURN NULL;
+END $$;
+
+-- Refuses a change of a fenced row, unless a foreign key's action explains it: the change is
+-- nested, and the row that old_row referenced is gone. If that row was fenced as well, its
+-- own trigger refuses the statement.
+CREATE OR REPLACE FUNCTION cellshift.admit_cascade(fenced text[], leaf oid, operation text, old_tid tid,
+    old_row anyelement, new_row anyelement) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    query text;
+    is_explained boolean;
+BEGIN
+    IF operation <> 'INSERT' AND current_setting('cellshift.nested_row', true) = concat(leaf, old_tid) THEN
+        FOR query IN
+            SELECT format('SELECT ROW(%1$s) IS NOT NULL AND NOT record_image_eq(ROW(%1$s), ROW(%2$s)) AND NOT EXISTS (SELECT FROM %3$s%4$s AS referenced WHERE %5$s)',
+                string_agg(format('($1).%I', child.attname), ', '), string_agg(format('($2).%I', child.attname), ', '),
+                CASE WHEN referenced.relkind = 'r' THEN 'ONLY ' END, referenced.oid::regclass,
+                string_agg(format('referenced.%I OPERATOR(%s.%s) ($1).%I%s', parent.attname, equality.oprnamespace::regnamespace, equality.oprname,
+                    child.attname, ' COLLATE ' || nullif(parent.attcollation, 0)::regcollation), ' AND '))
+            FROM pg_constraint AS foreign_key
+            JOIN pg_class AS referenced ON referenced.oid = foreign_key.confrelid
+            CROSS JOIN unnest(foreign_key.conkey, foreign_key.confkey, foreign_key.conpfeqop) AS pair(child_number, parent_number, operator_oid)
+            JOIN pg_attribute AS child ON (child.attrelid, child.attnum) = (foreign_key.conrelid, pair.child_number)
+            JOIN pg_attribute AS parent ON (parent.attrelid, parent.attnum) = (foreign_key.confrelid, pair.parent_number)
+            JOIN pg_operator AS equality ON equality.oid = pair.operator_oid
+            WHERE foreign_key.contype = 'f' AND foreign_key.conparentid = 0
+                AND foreign_key.conrelid = ANY (leaf || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(leaf)))
+                AND CASE operation WHEN 'DELETE' THEN foreign_key.confdeltype = 'c'
+                    ELSE foreign_key.confdeltype IN ('n', 'd') OR foreign_key.confupdtype IN ('c', 'n', 'd') END
+            GROUP BY foreign_key.oid, referenced.oid, referenced.relkind
+        LOOP
+            EXECUTE query INTO is_explained USING old_row, new_row;
+            IF is_explained THEN
+                INSERT INTO cellshift.cascaded_change VALUES (fenced[1]);
+                RETURN;
+            END IF;
+        END LOOP;
+    END IF;
+    PERFORM cellshift.raise_refusal(fenced[1], fenced[2]);
+END $$;
+
+-- Runs at commit: a row that still has no parent may belong to a tenant that has left.
+CREATE OR REPLACE FUNCTION cellshift.check_orphan() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    bound jsonb := cellshift.bind_definition(NEW.root);
+    row_owner text;
+    is_dangling boolean;
+    current_state text;
+BEGIN
+    DELETE FROM cellshift.pending_orphan WHERE ctid = NEW.ctid;
+    IF bound IS NULL OR NOT EXISTS (SELECT FROM pg_class WHERE oid = NEW.leaf) THEN
+        RETURN NULL;
+    END IF;
+    -- The transaction may have updated the row, or truncated or rewritten the table.
+    BEGIN
+        NEW.row_tid := currtid2(NEW.leaf::regclass::text, NEW.row_tid);
+    EXCEPTION WHEN invalid_parameter_value THEN
+        RETURN NULL;
+    END;
+    EXECUTE format('SELECT %s, %s FROM ONLY %s AS cellshift_image WHERE cellshift_image.ctid = $1',
+        bound ->> 'owner', bound ->> 'is_dangling', NEW.leaf::regclass) INTO row_owner, is_dangling USING NEW.row_tid;
+    IF row_owner IS NOT NULL THEN
+        current_state := cellshift.lock_tenant(row_owner, false);
+        IF current_state NOT IN ('active', 'exporting') THEN
+            PERFORM cellshift.raise_refusal(row_owner, current_state);
+        END IF;
+    ELSIF is_dangling THEN
+        PERFORM cellshift.raise_refusal('', 'foreign');
+    END IF;
+    RETURN NULL;
+END $$;
+
+DROP TRIGGER IF EXISTS check_orphan ON cellshift.pending_orphan;
+CREATE CONSTRAINT TRIGGER check_orphan AFTER INSERT ON cellshift.pending_orphan
+    INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION cellshift.check_orphan();
+ALTER TABLE cellshift.pending_orphan ENABLE ALWAYS TRIGGER check_orphan;
+
+-- TRUNCATE is refused if it would remove fenced rows. It cannot commit during a freeze,
+-- and the mover detects it by the table's new file.
+CREATE OR REPLACE FUNCTION cellshift.guard_truncate() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    bound jsonb := cellshift.bind_definition(coalesce(pg_partition_root(TG_RELID), TG_RELID));
+    tenant_key text;
+    current_state text;
+    fenced_tenants text[];
+BEGIN
+    IF bound IS NULL THEN
+        RETURN NULL;
+    END IF;
+    FOREACH tenant_key IN ARRAY cellshift.lock_exporting_tenants() LOOP
+        current_state := cellshift.get_state(tenant_key);
+        IF current_state IN ('stale', 'unconfirmed') THEN
+            PERFORM cellshift.raise_refusal(tenant_key, current_state);
+        END IF;
+    END LOOP;
+    fenced_tenants := ARRAY(SELECT tenant FROM cellshift.ownership WHERE state IN ('sealed', 'importing'));
+    IF fenced_tenants <> '{}' THEN
+        EXECUTE format('SELECT %1$s FROM ONLY %2$s AS cellshift_image WHERE %1$s COLLATE "C" = ANY ($1) LIMIT 1',
+            bound ->> 'owner', TG_RELID::regclass) INTO tenant_key USING fenced_tenants;
+        IF tenant_key IS NOT NULL THEN
+            PERFORM cellshift.raise_refusal(tenant_key, cellshift.get_state(tenant_key));
+        END IF;
+    END IF;
+    RETURN NULL;
+END $$;

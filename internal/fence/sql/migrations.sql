@@ -1,0 +1,134 @@
+-- The event trigger, which updates the fence in the transaction of a migration.
+
+-- Registers a table that Install has not seen: with the rule of an earlier table of the same
+-- name, or else through the first default column that it has.
+CREATE OR REPLACE FUNCTION cellshift.register_new_table(root oid) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    table_name text := cellshift.quote_table(root);
+    new_definition jsonb;
+    owner_column text;
+    key_columns text[];
+BEGIN
+    SELECT definition INTO new_definition FROM cellshift.fenced_table
+    WHERE quoted_name = table_name AND definition_digest <> ''
+        AND column_names <@ ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = root);
+    IF NOT FOUND THEN
+        SELECT attname INTO owner_column FROM pg_attribute, cellshift.installation
+        WHERE attrelid = root AND attname = ANY (default_columns) AND NOT root = ANY (unfenced_tables)
+        ORDER BY array_position(default_columns, attname::text) LIMIT 1;
+        IF NOT FOUND THEN
+            RETURN;
+        END IF;
+        key_columns := ARRAY(
+            SELECT attname FROM pg_constraint CROSS JOIN unnest(conkey) WITH ORDINALITY AS key(number, key_index)
+            JOIN pg_attribute ON attrelid = root AND attnum = number
+            WHERE conrelid = root AND contype = 'p' ORDER BY key_index);
+        new_definition := jsonb_build_object('name', table_name, 'is_shared', false, 'is_qualified', false,
+            'columns', ARRAY(SELECT DISTINCT unnest(key_columns || owner_column)), 'ancestors', '[]'::jsonb, 'owner_foreign_keys', '[]'::jsonb,
+            'owner', format('cellshift.format_value(cellshift_image.%s)', cellshift.quote_name(owner_column)),
+            'owner_columns', format('concat(cellshift_image.%s)', cellshift.quote_name(owner_column)),
+            'key', (SELECT format('ARRAY[%s]::text[]', string_agg(format('cellshift.format_value(cellshift_image.%s) COLLATE "C"', cellshift.quote_name(name)), ', '))
+                    FROM unnest(key_columns) AS name),
+            'is_dangling', 'false', 'links', 'NULL::text[]', 'successor', 'NULL::text[]', 'link_columns', '{}', 'link_enforced', '{}');
+    END IF;
+    IF NOT EXISTS (SELECT FROM cellshift.fenced_table WHERE relation = root AND definition = new_definition) THEN
+        PERFORM cellshift.register_table(root, new_definition, '');
+    END IF;
+END $$;
+
+-- Updates the fence of relations, and of the tables whose rules read them. It enables no
+-- trigger that the statement has disabled: Install does that, and the mover detects it.
+CREATE OR REPLACE FUNCTION cellshift.reconcile_tables(relations oid[]) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    affected oid;
+BEGIN
+    -- DETACH PARTITION and ALTER TABLE of an inheritance parent do not report the other table.
+    relations := ARRAY(
+        WITH RECURSIVE changed(oid) AS (
+            SELECT coalesce(pg_partition_root(relation)::oid, relation) FROM unnest(relations) AS relation
+            UNION
+            SELECT inhrelid FROM changed JOIN pg_inherits ON inhparent = changed.oid JOIN pg_class ON pg_class.oid = inhrelid AND NOT relispartition
+        )
+        SELECT oid FROM changed
+        UNION
+        SELECT tgrelid FROM pg_trigger JOIN pg_class ON pg_class.oid = tgrelid AND NOT relispartition
+        WHERE tgname = 'cellshift_truncate' AND tgrelid NOT IN (SELECT relation FROM cellshift.fenced_table)
+            AND EXISTS (SELECT FROM pg_class WHERE oid = ANY (relations) AND relkind = 'p'));
+
+    FOR affected IN
+        SELECT oid FROM pg_class WHERE oid = ANY (relations) AND relkind IN ('r', 'p') AND relpersistence <> 't'
+            AND relnamespace <> 'cellshift'::regnamespace
+            AND NOT EXISTS (SELECT FROM cellshift.fenced_table WHERE relation = oid AND definition_digest <> '')
+    LOOP
+        PERFORM cellshift.register_new_table(affected);
+    END LOOP;
+
+    -- An attached table now has the triggers of its root.
+    FOR affected IN
+        SELECT relation FROM cellshift.fenced_table JOIN pg_class ON oid = relation AND relispartition
+        WHERE pg_partition_root(relation) = ANY (relations) AND pg_partition_root(relation) IN (SELECT relation FROM cellshift.fenced_table)
+    LOOP
+        PERFORM cellshift.drop_triggers(affected, ARRAY['cellshift_cascade_' || affected, 'cellshift_fence_' || affected, 'cellshift_replica_' || affected]);
+    END LOOP;
+
+    relations := relations || ARRAY(
+        SELECT relation FROM cellshift.fenced_table WHERE quoted_name = ANY (ARRAY(SELECT cellshift.quote_table(unnest(relations)))));
+    FOR affected IN
+        SELECT relation FROM cellshift.fenced_table JOIN pg_class ON oid = relation AND NOT relispartition
+        WHERE relation = ANY (relations) OR ancestors && relations ORDER BY relation
+    LOOP
+        PERFORM cellshift.create_trigger_function(affected);
+        IF affected = ANY (relations) THEN
+            PERFORM cellshift.create_triggers(affected, false);
+        END IF;
+    END LOOP;
+    IF FOUND THEN
+        PERFORM cellshift.bind_owner_functions();
+        -- The migration commits before a freeze or after it, so the mover's last check of the catalog is final.
+        PERFORM cellshift.lock_exporting_tenants('infinity');
+    END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION cellshift.handle_ddl() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+    relations oid[];
+BEGIN
+    IF current_setting('cellshift.is_installing', true) = 'on' THEN
+        RETURN;
+    ELSIF TG_EVENT = 'sql_drop' THEN
+        relations := ARRAY(SELECT objid FROM pg_event_trigger_dropped_objects() WHERE object_type IN ('table', 'table column') AND NOT is_temporary);
+    ELSE
+        relations := ARRAY(
+            SELECT objid FROM pg_event_trigger_ddl_commands() WHERE object_type IN ('table', 'table column') AND schema_name NOT IN ('pg_temp', 'cellshift')
+            UNION
+            SELECT pg_class.oid FROM pg_event_trigger_ddl_commands() JOIN pg_class ON relnamespace = objid AND relkind IN ('r', 'p')
+            WHERE object_type = 'schema');
+    END IF;
+    IF relations <> '{}' THEN
+        BEGIN
+            PERFORM cellshift.reconcile_tables(relations);
+        EXCEPTION
+            -- A migration can retry these, and must not commit with an outdated fence.
+            WHEN lock_not_available OR transaction_rollback THEN RAISE;
+            WHEN OTHERS THEN RAISE WARNING 'Cellshift could not update the fence after %: %', TG_TAG, SQLERRM;
+        END;
+    END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION cellshift.create_event_triggers() RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF NOT cellshift.has_event_triggers() THEN
+        DROP EVENT TRIGGER IF EXISTS cellshift_ddl_command_end;
+        DROP EVENT TRIGGER IF EXISTS cellshift_sql_drop;
+        CREATE EVENT TRIGGER cellshift_ddl_command_end ON ddl_command_end
+            WHEN TAG IN ('CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO', 'ALTER TABLE', 'CREATE SCHEMA', 'ALTER SCHEMA')
+            EXECUTE FUNCTION cellshift.handle_ddl();
+        CREATE EVENT TRIGGER cellshift_sql_drop ON sql_drop EXECUTE FUNCTION cellshift.handle_ddl();
+        ALTER EVENT TRIGGER cellshift_ddl_command_end ENABLE ALWAYS;
+        ALTER EVENT TRIGGER cellshift_sql_drop ENABLE ALWAYS;
+    END IF;
+END $$;

@@ -1,0 +1,205 @@
+-- Registers tables, and creates and removes their triggers.
+
+-- A table with its partitions. Unlike pg_partition_tree, this takes no lock.
+CREATE OR REPLACE FUNCTION cellshift.list_members(root oid) RETURNS SETOF oid
+LANGUAGE sql STABLE AS $$
+    WITH RECURSIVE member(oid) AS (
+        SELECT root
+        UNION ALL
+        SELECT inhrelid FROM member JOIN pg_inherits ON inhparent = member.oid
+        WHERE (SELECT relispartition FROM pg_class WHERE pg_class.oid = inhrelid)
+    ) SELECT oid FROM member
+$$;
+
+-- The triggers that each fenced table and partition needs. A WHEN clause is parsed for every
+-- statement, so ordinary sessions fire a trigger without one, and sessions in replica role fire
+-- a twin whose clause exempts the mover. The names contain the root's OID, so that a fenced
+-- table can be attached to another. Triggers fire in the order of their names.
+CREATE OR REPLACE VIEW cellshift.expected_trigger AS
+SELECT fenced.relation AS root, member.oid AS relation, expected.name, expected.mode, expected.type, expected.function_name
+FROM cellshift.fenced_table AS fenced
+JOIN pg_class AS root ON root.oid = fenced.relation AND NOT root.relispartition
+CROSS JOIN LATERAL (
+    SELECT ARRAY(SELECT cellshift.list_members(fenced.relation)) AS members, (fenced.definition -> 'is_shared')::boolean AS is_shared OFFSET 0
+) AS tree
+CROSS JOIN LATERAL (
+    SELECT bit_or(CASE WHEN confdeltype = 'c' THEN 8 ELSE 0 END
+        | CASE WHEN confdeltype IN ('n', 'd') OR confupdtype IN ('c', 'n', 'd') THEN 16 ELSE 0 END) AS events
+    FROM pg_constraint
+    WHERE conrelid = ANY (tree.members) AND contype = 'f' AND conparentid = 0 AND NOT fenced.definition -> 'owner_foreign_keys' ? conname
+) AS cascades
+CROSS JOIN LATERAL (
+    SELECT oid, (SELECT relkind FROM pg_class WHERE pg_class.oid = member.oid) FROM unnest(tree.members) AS member(oid)
+) AS member
+-- The bits of type are those of pg_trigger.tgtype: row 1, before 2, insert 4, delete 8, update 16, truncate 32.
+JOIN LATERAL (VALUES
+    ('cellshift_cascade_' || fenced.relation, 'O', 1 | cascades.events, 'mark_nested_change', NOT tree.is_shared AND cascades.events > 0),
+    ('cellshift_fence_' || fenced.relation, 'O', 29, 'fence_' || fenced.relation, true),
+    ('cellshift_replica_' || fenced.relation, 'R', 29, 'fence_' || fenced.relation, true),
+    ('cellshift_truncate', 'A', 34, 'guard_truncate', NOT tree.is_shared AND member.relkind = 'r')
+) AS expected(name, mode, type, function_name, is_needed) ON expected.is_needed;
+
+CREATE OR REPLACE VIEW cellshift.defective_trigger AS
+SELECT expected.*, actual.oid IS NULL AS is_missing
+FROM cellshift.expected_trigger AS expected
+LEFT JOIN LATERAL (
+    SELECT oid, tgenabled FROM pg_trigger
+    WHERE tgrelid = expected.relation AND tgname = expected.name::name AND tgtype = expected.type AND tgattr = ''
+        AND (tgqual IS NULL OR expected.mode = 'R' OR expected.function_name = 'mark_nested_change')
+        AND tgfoid = to_regproc('cellshift.' || expected.function_name)
+    OFFSET 0
+) AS actual ON true
+WHERE actual.tgenabled::text IS DISTINCT FROM expected.mode;
+
+-- Triggers of tables that are no longer fenced, or that have become partitions.
+CREATE OR REPLACE VIEW cellshift.stray_trigger AS
+SELECT tgrelid AS relation, tgname::text AS name
+FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid
+WHERE pronamespace = 'cellshift'::regnamespace AND tgparentid = 0 AND tgname LIKE 'cellshift%'
+EXCEPT SELECT relation, name FROM cellshift.expected_trigger;
+
+-- The tables that are not completely fenced as registered.
+CREATE OR REPLACE VIEW cellshift.defective_table AS
+SELECT root AS relation, format('trigger %s on %s is %s', name, relation::regclass,
+    CASE WHEN is_missing THEN 'missing' ELSE 'disabled or in the wrong mode' END) AS description
+FROM cellshift.defective_trigger
+UNION ALL
+SELECT relation, 'its trigger function was changed, or its owner cannot execute it'
+FROM cellshift.fenced_table JOIN pg_class ON pg_class.oid = relation AND NOT relispartition
+LEFT JOIN pg_proc ON pg_proc.oid = to_regproc('cellshift.fence_' || relation)
+WHERE (prosecdef AND sha256(convert_to(prosrc, 'UTF8')) = source_digest AND has_function_privilege(relowner, pg_proc.oid, 'EXECUTE')) IS NOT TRUE;
+
+CREATE OR REPLACE FUNCTION cellshift.has_event_triggers() RETURNS boolean
+LANGUAGE sql STABLE RETURN (
+    SELECT count(*) = 2 FROM pg_event_trigger WHERE evtname IN ('cellshift_ddl_command_end', 'cellshift_sql_drop') AND evtenabled = 'A');
+
+-- Executes DDL that the event trigger ignores.
+CREATE OR REPLACE FUNCTION cellshift.execute_ddl(statement text) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM set_config('cellshift.is_installing', 'on', true);
+    EXECUTE statement;
+    PERFORM set_config('cellshift.is_installing', '', true);
+END $$;
+
+CREATE OR REPLACE FUNCTION cellshift.register_table(root oid, new_definition jsonb, digest text) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    fenced cellshift.fenced_table;
+BEGIN
+    SELECT coalesce(array_agg(attname), '{}'), coalesce(array_agg(attnum), '{}'), coalesce(array_agg(format_type(atttypid, atttypmod)), '{}')
+    INTO fenced.column_names, fenced.column_numbers, fenced.column_types
+    FROM pg_attribute WHERE attrelid = root AND new_definition -> 'columns' ? attname;
+    IF cardinality(fenced.column_names) <> jsonb_array_length(new_definition -> 'columns')
+        OR cellshift.quote_table(root) IS DISTINCT FROM new_definition ->> 'name' THEN
+        RAISE EXCEPTION 'table % has changed since its schema was loaded', new_definition ->> 'name' USING ERRCODE = 'undefined_column';
+    END IF;
+    DELETE FROM cellshift.fenced_table WHERE relation = root;
+    INSERT INTO cellshift.fenced_table VALUES (root, new_definition, digest, new_definition ->> 'name',
+        ARRAY(SELECT jsonb_array_elements_text(new_definition -> 'ancestors')::oid), fenced.column_names, fenced.column_numbers, fenced.column_types);
+END $$;
+
+-- Replaces the trigger function of root if its source is not current.
+CREATE OR REPLACE FUNCTION cellshift.create_trigger_function(root oid) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    function_name text := 'cellshift.fence_' || root;
+    bound jsonb := cellshift.bind_definition(root);
+    is_rebound boolean := bound <> (SELECT definition FROM cellshift.fenced_table WHERE relation = root);
+    -- A write excludes concurrent DDL on its own table, but not on an ancestor.
+    source text := cellshift.render_trigger_function(root, bound, is_rebound OR bound -> 'ancestors' <> '[]' OR NOT cellshift.has_event_triggers());
+    table_owner regrole := (SELECT relowner FROM pg_class WHERE oid = root);
+BEGIN
+    UPDATE cellshift.fenced_table SET source_digest = sha256(convert_to(source, 'UTF8'))
+    WHERE relation = root AND source_digest IS DISTINCT FROM sha256(convert_to(source, 'UTF8'));
+    IF NOT EXISTS (SELECT FROM pg_proc WHERE oid = to_regproc(function_name) AND prosrc = source AND prosecdef) THEN
+        EXECUTE format('CREATE OR REPLACE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER %s AS %L', function_name,
+            CASE WHEN is_rebound OR NOT (bound -> 'is_qualified')::boolean THEN 'SET search_path = pg_catalog, pg_temp' END, source);
+        EXECUTE format('REVOKE ALL ON FUNCTION %s() FROM PUBLIC', function_name);
+    END IF;
+    -- Creating a partition clones the trigger, with the privileges of the table's owner.
+    IF NOT has_function_privilege(table_owner, to_regproc(function_name), 'EXECUTE') THEN
+        EXECUTE format('GRANT EXECUTE ON FUNCTION %s() TO %s', function_name, table_owner);
+    END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION cellshift.get_enable_statement(expected cellshift.defective_trigger) RETURNS text
+LANGUAGE sql STABLE RETURN format('ALTER TABLE %s ENABLE %s TRIGGER %I', (expected).relation::regclass,
+    CASE (expected).mode WHEN 'R' THEN 'REPLICA' WHEN 'A' THEN 'ALWAYS' END, (expected).name);
+
+-- Creates the missing triggers of fenced_root and its partitions. With enables_existing, also
+-- enables those that were disabled.
+CREATE OR REPLACE FUNCTION cellshift.create_triggers(fenced_root oid, enables_existing boolean) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    expected cellshift.defective_trigger;
+BEGIN
+    FOR expected IN SELECT * FROM cellshift.defective_trigger WHERE root = fenced_root LOOP
+        -- Partitions inherit row triggers.
+        IF expected.is_missing AND (expected.relation = fenced_root OR expected.type & 1 = 0) THEN
+            EXECUTE format('CREATE OR REPLACE TRIGGER %I %s ON %s FOR EACH %s %s EXECUTE FUNCTION cellshift.%I()', expected.name,
+                CASE expected.type WHEN 34 THEN 'BEFORE TRUNCATE' WHEN 9 THEN 'AFTER DELETE' WHEN 17 THEN 'AFTER UPDATE'
+                    WHEN 25 THEN 'AFTER UPDATE OR DELETE' ELSE 'AFTER INSERT OR UPDATE OR DELETE' END,
+                expected.relation::regclass, CASE expected.type WHEN 34 THEN 'STATEMENT' ELSE 'ROW' END,
+                CASE WHEN expected.function_name = 'mark_nested_change' THEN 'WHEN (pg_trigger_depth() > 0)'
+                    WHEN expected.mode = 'R' THEN format(
+                        'WHEN (CASE WHEN current_setting(''cellshift.mover'', true) = ''on'' THEN NOT pg_has_role(SESSION_USER, %L, ''MEMBER'') ELSE true END)',
+                        (SELECT pg_get_userbyid(nspowner) FROM pg_namespace WHERE nspname = 'cellshift')) END,
+                expected.function_name);
+            IF expected.mode <> 'O' THEN
+                PERFORM cellshift.execute_ddl(cellshift.get_enable_statement(expected));
+            END IF;
+        ELSIF enables_existing AND NOT expected.is_missing THEN
+            PERFORM cellshift.execute_ddl(cellshift.get_enable_statement(expected));
+        END IF;
+    END LOOP;
+END $$;
+
+CREATE OR REPLACE FUNCTION cellshift.install_table(root oid, new_definition jsonb, digest text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+    IF NOT EXISTS (SELECT FROM cellshift.fenced_table WHERE relation = root AND definition_digest = digest) THEN
+        PERFORM cellshift.register_table(root, new_definition, digest);
+    END IF;
+    PERFORM cellshift.create_trigger_function(root);
+    PERFORM cellshift.create_triggers(root, true);
+END $$;
+
+-- Runs a statement that creates one function, and records the function's source.
+CREATE OR REPLACE FUNCTION cellshift.install_owner_function(statement text, digest text) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF NOT EXISTS (SELECT FROM cellshift.owner_function WHERE statement_digest = digest) THEN
+        EXECUTE statement;
+        INSERT INTO cellshift.owner_function SELECT digest, proname, prosrc FROM pg_proc
+        WHERE pronamespace = 'cellshift'::regnamespace AND xmin = pg_current_xact_id()::xid;
+    END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION cellshift.drop_triggers(fenced_relation oid, trigger_names text[]) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    trigger_name text;
+BEGIN
+    FOR trigger_name IN SELECT tgname FROM pg_trigger WHERE tgrelid = fenced_relation AND tgname = ANY (trigger_names) LOOP
+        PERFORM cellshift.execute_ddl(format('DROP TRIGGER %I ON %s', trigger_name, fenced_relation::regclass));
+    END LOOP;
+END $$;
+
+-- Forgets unfenced_tables, partitions, and dropped tables that no definition reads. Drops the
+-- trigger functions that nothing uses.
+CREATE OR REPLACE FUNCTION cellshift.remove_obsolete_tables(unfenced_tables oid[]) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    unused regprocedure;
+BEGIN
+    DELETE FROM cellshift.fenced_table AS fenced WHERE relation = ANY (unfenced_tables) OR coalesce(
+        (SELECT relispartition FROM pg_class WHERE oid = relation),
+        NOT EXISTS (SELECT FROM cellshift.fenced_table AS child JOIN pg_class ON oid = child.relation WHERE fenced.relation = ANY (child.ancestors)));
+    FOR unused IN
+        SELECT oid FROM pg_proc WHERE pronamespace = 'cellshift'::regnamespace AND proname ~ '^fence_[0-9]+$'
+            AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgfoid = pg_proc.oid)
+    LOOP
+        PERFORM cellshift.execute_ddl('DROP FUNCTION ' || unused);
+    END LOOP;
+END $$;

@@ -1,0 +1,73 @@
+-- The transactions and standbys that a move waits for.
+
+-- The open transactions of this database's other sessions. Vacuum and the server's own
+-- processes change no row.
+CREATE OR REPLACE VIEW cellshift.open_transaction AS
+SELECT locks.virtualxid AS identifier, activity.pid, activity.xact_start AS start_time,
+    activity.backend_xid IS NOT NULL AS has_xid, cellshift.widen_xid(activity.backend_xmin) AS snapshot_xmin,
+    activity.application_name = 'pg_dump' AS is_dump,
+    activity.application_name = 'cellshift' AND activity.usename = SESSION_USER AS is_cellshift,
+    format('transaction of pid %s (role %s, application "%s"), open for %s', activity.pid, activity.usename, activity.application_name,
+        coalesce(date_trunc('second', clock_timestamp() - activity.xact_start)::text, 'an unknown time')) AS description
+FROM pg_locks AS locks JOIN pg_stat_activity AS activity USING (pid)
+WHERE locks.locktype = 'virtualxid' AND locks.virtualxid = locks.virtualtransaction AND activity.datname = current_database()
+    AND activity.usesysid IS NOT NULL AND activity.pid <> pg_backend_pid()
+    AND activity.pid NOT IN (SELECT pid FROM pg_stat_get_progress_info('VACUUM'));
+
+CREATE OR REPLACE VIEW cellshift.prepared_transaction AS
+SELECT transaction::text AS identifier, prepared AS start_time,
+    format('prepared transaction %L of role %s, prepared %s ago', gid, owner, date_trunc('second', clock_timestamp() - prepared)) AS description
+FROM pg_prepared_xacts WHERE database = current_database();
+
+-- The transactions that can have written, or can still write, without logging. Any other
+-- snapshot notices an export through xmax, unless it precedes the tenant's registration.
+-- A mover's transaction that holds the lease lock of an import writes only fenced rows.
+CREATE OR REPLACE VIEW cellshift.unlogged_writer AS
+SELECT * FROM cellshift.open_transaction
+WHERE CASE WHEN is_cellshift THEN has_xid AND pid NOT IN (
+        SELECT pid FROM cellshift.advisory_lock WHERE pid IS NOT NULL
+            AND key IN (SELECT cellshift.get_lease_lock(tenant) FROM cellshift.ownership WHERE state = 'importing'))
+    ELSE has_xid OR NOT is_dump AND snapshot_xmin <= (
+        SELECT max(registration_xid) FROM cellshift.ownership JOIN cellshift.lease USING (tenant)
+        WHERE state = 'exporting' AND registration_xid < pg_snapshot_xmax(pg_current_snapshot())) END;
+
+CREATE OR REPLACE FUNCTION cellshift.list_long_writers(tenant_key text, minimum_age interval) RETURNS SETOF text
+LANGUAGE plpgsql AS $$
+DECLARE
+    holders text[] := ARRAY(SELECT virtualtransaction FROM cellshift.advisory_lock
+        WHERE key = cellshift.get_write_lock(tenant_key) AND granted AND NOT is_exclusive);
+BEGIN
+    IF holders <> '{}' THEN
+        PERFORM pg_stat_clear_snapshot();
+        RETURN QUERY SELECT description FROM (
+            SELECT description, start_time FROM cellshift.open_transaction WHERE identifier = ANY (holders)
+            UNION ALL
+            SELECT description, start_time FROM cellshift.prepared_transaction WHERE identifier IN (
+                SELECT transactionid::text FROM pg_locks WHERE pid IS NULL AND virtualtransaction = ANY (holders))
+        ) AS writer WHERE start_time <= clock_timestamp() - minimum_age ORDER BY start_time;
+    END IF;
+END $$;
+
+-- The lowest position that a streaming standby has replayed, or NULL if there is none. A logical
+-- walsender has a database, and a log archiver replays nothing.
+CREATE OR REPLACE FUNCTION cellshift.get_replay_position() RETURNS pg_lsn
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF NOT pg_has_role('pg_read_all_stats', 'USAGE') THEN
+        RAISE EXCEPTION 'role % must be a member of pg_read_all_stats to see the standbys', CURRENT_USER USING ERRCODE = 'insufficient_privilege';
+    END IF;
+    RETURN (SELECT min(sender.replay_lsn) FROM pg_stat_get_wal_senders() AS sender
+            WHERE sender.state = 'streaming' AND (SELECT datid FROM pg_stat_get_activity(sender.pid)) IS NULL);
+END $$;
+
+-- Returns NULL if every standby is current, and otherwise the position to wait for. A standby
+-- reports its replay at once only when it reaches a commit with remote_apply.
+CREATE OR REPLACE FUNCTION cellshift.request_replay_position() RETURNS pg_lsn
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF cellshift.get_replay_position() < pg_current_wal_insert_lsn() THEN
+        PERFORM set_config('synchronous_commit', 'remote_apply', true);
+        RETURN pg_logical_emit_message(true, 'cellshift_barrier', '');
+    END IF;
+    RETURN NULL;
+END $$;

@@ -1,0 +1,62 @@
+package fence
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+)
+
+const codeObjectInUse = "55006"
+
+// Uninstall removes the triggers, the schema, the publication, and this database's replication
+// slots and origins whose names start with "cellshift_". The cell then accepts every write.
+func Uninstall(ctx context.Context, conn *pgx.Conn) error {
+	if err := dropReplicationObjects(ctx, conn); err != nil {
+		return fmt.Errorf("drop replication slots and origins: %w", err)
+	}
+	exists, err := hasSchema(ctx, conn)
+	if err != nil || !exists {
+		return err
+	}
+	// The triggers go first, so that no transaction locks more than one table.
+	var relations []uint32
+	err = conn.QueryRow(ctx, `WITH cleared AS (UPDATE cellshift.installation SET default_columns = '{}')
+		SELECT array_agg(relation) FROM cellshift.fenced_table`).Scan(&relations)
+	if err != nil {
+		return fmt.Errorf("list fenced tables: %w", err)
+	}
+	if err := removeObsolete(ctx, conn, relations); err != nil {
+		return err
+	}
+	err = executeDDL(ctx, conn, "SET LOCAL cellshift.is_installing = 'on'; DROP PUBLICATION IF EXISTS "+Publication+"; DROP SCHEMA IF EXISTS cellshift CASCADE")
+	if err != nil {
+		return fmt.Errorf("drop schema cellshift: %w", err)
+	}
+	return flushLog(ctx, conn)
+}
+
+func dropReplicationObjects(ctx context.Context, conn *pgx.Conn) error {
+	const slots = "FROM pg_replication_slots WHERE database = current_database() AND starts_with(slot_name, 'cellshift_')"
+	err := pollUntil(ctx, func() (bool, error) {
+		err := executeSQL(ctx, conn, "SELECT pg_terminate_backend(active_pid) "+slots+"; SELECT pg_drop_replication_slot(slot_name) "+slots)
+		if getErrorCode(err) == codeObjectInUse {
+			return false, nil
+		}
+		return true, err
+	})
+	if err != nil {
+		return err
+	}
+	// Origins belong to the server, so their names contain the OID of their database. The
+	// privilege to drop one is needed only if there is one.
+	rows, _ := conn.Query(ctx, `SELECT roname FROM pg_replication_origin, pg_database
+		WHERE datname = current_database() AND roname ~ ('^cellshift_(.*_)?' || pg_database.oid || '(_|$)')`)
+	origins, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	for _, origin := range origins {
+		if _, err := conn.Exec(ctx, "SELECT pg_replication_origin_drop($1)", origin); err != nil {
+			return err
+		}
+	}
+	return err
+}

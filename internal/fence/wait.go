@@ -1,0 +1,99 @@
+package fence
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/domain"
+)
+
+const (
+	minPollInterval = 200 * time.Microsecond
+	maxPollInterval = 100 * time.Millisecond
+
+	openTransactions     = "cellshift.open_transaction"
+	preparedTransactions = "cellshift.prepared_transaction"
+)
+
+// WaitForWriters returns when every transaction that may have written to this database without
+// logging has ended. Call it after BeginExport. It blocks nobody, and does not wait for readers.
+// report, which may be nil, receives the oldest remaining transaction on each poll.
+func WaitForWriters(ctx context.Context, conn *pgx.Conn, report func(description string)) error {
+	return waitForTransactions(ctx, conn, "cellshift.unlogged_writer", report)
+}
+
+// WaitForSnapshots returns when every transaction that is now open in this database has ended,
+// except Cellshift's own and pg_dump's. report is as for WaitForWriters.
+func WaitForSnapshots(ctx context.Context, conn *pgx.Conn, report func(description string)) error {
+	return waitForTransactions(ctx, conn, openTransactions+" WHERE NOT is_cellshift AND (has_xid OR NOT is_dump)", report)
+}
+
+// waitForTransactions waits for the open transactions that selection lists now. It lists the
+// prepared transactions afterwards, because an open one can end by becoming prepared.
+func waitForTransactions(ctx context.Context, conn *pgx.Conn, selection string, report func(description string)) error {
+	for _, group := range []struct{ selection, view string }{{selection, openTransactions}, {preparedTransactions, preparedTransactions}} {
+		var identifiers []string
+		if err := conn.QueryRow(ctx, "SELECT array_agg(identifier) FROM "+group.selection).Scan(&identifiers); err != nil {
+			return fmt.Errorf("list open transactions: %w", err)
+		}
+		if len(identifiers) == 0 {
+			continue
+		}
+		err := pollUntil(ctx, func() (bool, error) {
+			var oldest *string
+			err := conn.QueryRow(ctx, "SELECT (array_agg(description ORDER BY start_time))[1] FROM "+group.view+" WHERE identifier = ANY ($1)", identifiers).Scan(&oldest)
+			if oldest != nil && report != nil {
+				report(*oldest)
+			}
+			return oldest == nil, err
+		})
+		if err != nil {
+			return fmt.Errorf("wait for open transactions: %w", err)
+		}
+	}
+	return nil
+}
+
+// ListLongWriters describes the open and prepared transactions that hold the exporting tenant's
+// lock and are at least age old, oldest first. Each would make a freeze wait.
+func ListLongWriters(ctx context.Context, querier cell.Querier, tenant domain.TenantKey, age time.Duration) ([]string, error) {
+	rows, _ := querier.Query(ctx, "SELECT cellshift.list_long_writers($1, $2)", tenant, age) // CollectRows reports the error.
+	descriptions, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	return descriptions, wrapError("list long writers", tenant, err)
+}
+
+// WaitForStandbys returns when every streaming physical standby has replayed what is committed
+// now. It takes one round trip if there is none. A standby that disconnects is no longer waited for.
+func WaitForStandbys(ctx context.Context, conn *pgx.Conn) error {
+	var position *string
+	err := conn.QueryRow(ctx, "SELECT cellshift.request_replay_position()::text", pgx.QueryExecModeExec).Scan(&position)
+	if err == nil && position != nil {
+		err = pollUntil(ctx, func() (isReplayed bool, err error) {
+			err = conn.QueryRow(ctx, "SELECT coalesce(cellshift.get_replay_position() >= $1::pg_lsn, true)", pgx.QueryExecModeExec, *position).Scan(&isReplayed)
+			return isReplayed, err
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("wait for standbys: %w", err)
+	}
+	return nil
+}
+
+// pollUntil calls check until it returns true or an error. The interval is a quarter of the
+// elapsed time, within fixed bounds.
+func pollUntil(ctx context.Context, check func() (bool, error)) error {
+	for start := time.Now(); ; {
+		if isDone, err := check(); isDone || err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(min(max(time.Since(start)/4, minPollInterval), maxPollInterval)):
+		}
+	}
+}
