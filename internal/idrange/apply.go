@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/cell"
@@ -31,7 +32,6 @@ const (
 	minUnlockedStepCount = 1 << 16
 	lockAttemptCount     = 5
 	lockRetryInterval    = 50 * time.Millisecond
-	lockNotAvailableCode = "55P03"
 )
 
 // recordSharesSQL stores each share that ends above the stored one, and moves its sequence
@@ -100,7 +100,7 @@ func applyLockedGrant(ctx context.Context, current *survey, granted grant) error
 		if err == nil {
 			return nil
 		}
-		if !cell.HasCode(err, lockNotAvailableCode) || attempt == lockAttemptCount {
+		if !cell.HasCode(err, pgerrcode.LockNotAvailable) || attempt == lockAttemptCount {
 			return fmt.Errorf("lock sequence %s: %w", granted.sequence.name, err)
 		}
 		time.Sleep(lockRetryInterval)

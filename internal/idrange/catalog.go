@@ -11,9 +11,8 @@ import (
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-// listSequencesSQL returns one row per sequence and column that owns it or uses it in a default.
-// A sequence that cycles, or that belongs to an extension, does not issue the application's IDs.
-const listSequencesSQL = `
+// sequenceUseSQL pairs each sequence with the columns that own it or use it in a default.
+const sequenceUseSQL = `
 WITH sequence_use AS MATERIALIZED (
     SELECT d.refobjid AS sequence_oid, a.adrelid AS table_oid, a.adnum AS column_number, pg_get_expr(a.adbin, 0) AS expression
     FROM pg_attrdef a
@@ -24,7 +23,11 @@ WITH sequence_use AS MATERIALIZED (
     FROM pg_sequence s
     JOIN pg_depend d ON d.classid = 'pg_class'::regclass AND d.objid = s.seqrelid AND d.refclassid = 'pg_class'::regclass AND d.refobjsubid > 0
     WHERE NOT EXISTS (SELECT FROM pg_attrdef a WHERE a.adrelid = d.refobjid AND a.adnum = d.refobjsubid)
-)
+)`
+
+// listSequencesSQL returns one row per sequence and use. A sequence that cycles, or that belongs
+// to an extension, does not issue the application's IDs.
+const listSequencesSQL = sequenceUseSQL + `
 SELECT DISTINCT format('%I.%I', n.nspname, c.relname) COLLATE "C", s.seqincrement, s.seqcache, s.seqstart, s.seqmin, s.seqmax,
        COALESCE(root_schema.nspname, ''), COALESCE(root.relname, ''), COALESCE(a.attname, ''), COALESCE(u.expression, ''),
        COALESCE(root.oid = u.table_oid AND (root.relkind = 'r' AND root.relpages BETWEEN 1 AND 128 OR EXISTS (

@@ -42,3 +42,18 @@ CREATE TABLE cellshift.imported_shared_row (
     key text[] NOT NULL,
     PRIMARY KEY (tenant, relation, key)
 );
+
+-- Target: how `--on-collision remap` changed a tenant's keys. An ID from first_id to last_id
+-- became ID + id_offset, and every other ID is unchanged. epoch is that of the route after the move.
+CREATE TABLE cellshift.key_mapping (
+    tenant text NOT NULL,
+    epoch bigint NOT NULL,
+    source_cell text NOT NULL,
+    table_schema text NOT NULL,
+    table_name text NOT NULL,
+    column_name text NOT NULL,
+    first_id bigint NOT NULL,
+    last_id bigint NOT NULL,
+    id_offset bigint NOT NULL,
+    PRIMARY KEY (tenant, epoch, table_schema, table_name)
+);

@@ -1,0 +1,57 @@
+package preflight
+
+import (
+	"fmt"
+
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// listAdoptionComparisons finds rows on the target whose dangling reference names one of the
+// tenant's rows in parent. The move would make them the tenant's, and then delete them as surplus.
+func (r *run) listAdoptionComparisons(parent *tenancy.Table) []*comparison {
+	var comparisons []*comparison
+	for _, link := range r.TargetSchema.GetTable(parent.Name).Children {
+		if link.Enforced {
+			continue
+		}
+		source := r.newOwnedSet(parent)
+		source.expressions = []string{link.ParentColumn.Quote()}
+
+		target := r.newResidentSet(link.Child)
+		target.expressions = []string{link.GetParentValue(rowAlias)}
+		target.predicate = joinConditions(link.GetCondition(rowAlias), rowAlias+"."+link.Column.Quote()+" IS NOT NULL", fmt.Sprintf(
+			"NOT EXISTS (SELECT FROM %s AS cellshift_parent WHERE %s)", link.Parent.GetRelation(), link.GetJoinCondition(rowAlias, "cellshift_parent")))
+		target.isIndexed = r.catalog.indexedColumns[columnName{link.Child.OID, link.Column.Name}] && isLookupPossible(link)
+
+		keyType := link.ParentColumn.GetBaseType()
+		if isInteger(link.ParentColumn) {
+			keyType = "bigint" // The child's column can be wider than the parent's.
+		}
+		comparisons = append(comparisons, &comparison{
+			source: source, target: target, operators: []string{"="}, types: []string{keyType},
+			report: func(matches *matchSummary) *problem {
+				found := r.newConflictProblem("dangling-reference", fmt.Sprintf(
+					"column %s of table %s on cell %s has %s to missing rows of %s whose keys tenant %s uses, such as %s; the move would attach those rows to the tenant",
+					link.Column.Name, link.Child.Name, r.TargetName, matches.formatCount("reference"), parent.Name, r.Tenant, matches.formatSamples()))
+				if found.Blocking {
+					found.Remedy = "delete the orphaned rows on the target, or " + found.Remedy
+				}
+				return found
+			},
+		})
+	}
+	return comparisons
+}
+
+// isLookupPossible is false if the link converts the child's column, which an index on it cannot serve.
+func isLookupPossible(link *tenancy.ParentLink) bool {
+	return link.Column.GetBaseType() == link.ParentColumn.GetBaseType() || isInteger(link.Column) && isInteger(link.ParentColumn)
+}
+
+func isInteger(column tenancy.Column) bool {
+	switch column.GetBaseType() {
+	case "smallint", "integer", "bigint":
+		return true
+	}
+	return false
+}

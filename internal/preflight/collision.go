@@ -1,0 +1,116 @@
+package preflight
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// listCollisionComparisons returns one comparison for each unique index and exclusion
+// constraint on which a row of the tenant can conflict with another tenant's row.
+func (r *run) listCollisionComparisons(table *tenancy.Table) []*comparison {
+	target := r.TargetSchema.GetTable(table.Name)
+	var comparisons []*comparison
+	for _, index := range target.UniqueIndexes {
+		if !isScopedToOwner(target, index) {
+			comparisons = append(comparisons, r.newIndexComparison(r.newOwnedSet(table), r.newResidentSet(target), index))
+		}
+	}
+	for _, index := range r.catalog.partitionIndexes[target.OID] {
+		if isScopedToOwner(target, index.UniqueIndex) || !slices.Contains(table.Partitions, index.partition) {
+			continue
+		}
+		current := r.newIndexComparison(r.newOwnedSet(table), r.newResidentSet(target), index.UniqueIndex)
+		current.source.predicate = joinConditions(current.source.predicate, fmt.Sprintf(
+			"%s.tableoid IN (SELECT relid FROM pg_partition_tree(%s))", rowAlias, cell.QuoteLiteral(index.partition.Quote())))
+		current.target.relation, current.isMergeable = index.partition.Quote(), false
+		// The source need not have the index.
+		current.source.isIndexed = false
+		comparisons = append(comparisons, current)
+	}
+	return comparisons
+}
+
+// isScopedToOwner is true if conflicting rows agree on every column that decides their owner. They
+// then belong to one tenant, or their parent keys collide, which is reported for the parent.
+func isScopedToOwner(table *tenancy.Table, index tenancy.UniqueIndex) bool {
+	return len(table.OwnerColumns) > 0 && containsColumns(index, table.OwnerColumns)
+}
+
+// containsColumns is true if index compares each of columns for equality.
+func containsColumns(index tenancy.UniqueIndex, columns []tenancy.Column) bool {
+	for _, column := range columns {
+		position := slices.IndexFunc(index.Expressions, func(expression string) bool { return isColumn(expression, column) })
+		if position < 0 || index.Exclusion && !strings.HasSuffix(index.Operators[position], ".=)") {
+			return false
+		}
+	}
+	return true
+}
+
+func isColumn(expression string, column tenancy.Column) bool {
+	return expression == column.Name || expression == column.Quote()
+}
+
+// newOwnedSet returns the tenant's rows on the source.
+func (r *run) newOwnedSet(table *tenancy.Table) keySet {
+	return keySet{
+		table: table, relation: table.GetRelation(), isIndexed: true,
+		rowFilter:     table.GetOwnerExpression(rowAlias) + " = " + cell.QuoteLiteral(r.Tenant),
+		getScanFilter: func(filter tenancy.RowFilter) string { return table.GetOwnedRangePredicate(rowAlias, r.Tenant, filter) },
+	}
+}
+
+// newResidentSet returns the rows on the target that are not a retained or partial copy of the tenant.
+func (r *run) newResidentSet(table *tenancy.Table) keySet {
+	return keySet{
+		table: table, relation: table.GetRelation(), isIndexed: true,
+		rowFilter: "(" + table.GetImportedPredicate(rowAlias, r.Tenant) + ") IS NOT TRUE",
+	}
+}
+
+func (r *run) newIndexComparison(source, target keySet, index tenancy.UniqueIndex) *comparison {
+	result := &comparison{operators: slices.Clone(index.Operators), nullsNotDistinct: index.NullsNotDistinct, types: make([]string, len(index.Expressions))}
+	expressions := slices.Clone(index.Expressions)
+	for position, expression := range expressions {
+		columnIndex := slices.IndexFunc(source.table.Columns, func(column tenancy.Column) bool { return isColumn(expression, column) })
+		if columnIndex < 0 {
+			continue
+		}
+		column := source.table.Columns[columnIndex]
+		result.types[position] = column.GetBaseType()
+		if column.Type != column.GetBaseType() {
+			// No equality operator accepts a domain over an enum.
+			expressions[position] += "::" + column.GetBaseType()
+		}
+		if position == 0 && !index.Exclusion && (column.NotNull || !index.NullsNotDistinct) {
+			result.isMergeable = isInteger(column)
+		}
+	}
+	source.expressions, source.predicate = expressions, index.Predicate
+	target.expressions, target.predicate = expressions, index.Predicate
+	result.source, result.target = source, target
+	result.report = func(matches *matchSummary) *problem {
+		return r.newConflictProblem("collision", fmt.Sprintf("constraint %s of table %s: %s of tenant %s already in use on cell %s, such as (%s) = %s",
+			index.Name, source.table.Name, matches.formatCount("key"), r.Tenant, r.TargetName, strings.Join(index.Expressions, ", "), matches.formatSamples()))
+	}
+	return result
+}
+
+// newConflictProblem returns a problem that --on-collision isolate resolves.
+func (r *run) newConflictProblem(checkName, description string) *problem {
+	isolateCommand := "`" + r.formatMoveCommand("isolate") + "`"
+	switch r.OnCollision {
+	case cellshiftv1.CollisionPolicy_COLLISION_POLICY_ISOLATE:
+		return newAdvisory(checkName, description, "none needed: the tenant moves into a new database on the target's servers")
+	case cellshiftv1.CollisionPolicy_COLLISION_POLICY_REMAP:
+		return newBlocker(checkName, description, "remap only shifts the integer keys of tables marked `remap: true`: mark the table, change the conflicting values, or run "+isolateCommand)
+	default:
+		return newBlocker(checkName, description, "run "+isolateCommand+" to keep every ID in a new database, or mark the tables `remap: true` and run `"+
+			r.formatMoveCommand("remap")+"` to shift their IDs")
+	}
+}

@@ -1,0 +1,107 @@
+package preflight
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+)
+
+func TestConflicts(t *testing.T) {
+	t.Parallel()
+	const (
+		itemsDDL    = `CREATE TABLE items (id bigint PRIMARY KEY, org int, name text UNIQUE);`
+		uploadsDDL  = itemsDDL + `CREATE TABLE uploads (kind text, model bigint);`
+		uploadsRule = `uploads: {any_of: [{parent: {column: model, table: items}, when: {kind: Item}}]}`
+		uploadsSQL  = `INSERT INTO uploads VALUES ('Item', 1), ('User', 2), ('Item', 3)`
+	)
+	for name, testCase := range map[string]struct {
+		scenario
+		expected []string
+	}{
+		"primary key and path": {scenario{ddl: itemsDDL,
+			sourceSQL: `INSERT INTO items VALUES (1, 1, 'a'), (2, 1, 'n"e,w'), (3, 2, 'c'), (4, 1, NULL)`,
+			targetSQL: `INSERT INTO items VALUES (1, 9, 'z'), (99, 9, 'n"e,w'), (3, 9, 'c'), (5, 9, NULL)`},
+			[]string{"items_pkey of table public.items: 1 key of tenant 1 already in use on cell cell-2, such as (id) = (1)", `(name) = (n"e,w)`}},
+		"retained copy": {scenario{ddl: itemsDDL,
+			sourceSQL: `INSERT INTO items VALUES (1, 1, 'a')`, targetSQL: `INSERT INTO orgs VALUES (1); INSERT INTO items VALUES (1, 1, 'a')`}, nil},
+		"row without an owner": {scenario{ddl: itemsDDL,
+			sourceSQL: `INSERT INTO items VALUES (1, 1, 'a')`, targetSQL: `INSERT INTO items VALUES (1, NULL, 'b')`}, []string{"items_pkey"}},
+		"partial expression index": {scenario{ddl: `CREATE TABLE t (org int, path varchar(9), n int, live bool); CREATE UNIQUE INDEX ON t (lower(path), (6 / n)) WHERE live`,
+			sourceSQL: `INSERT INTO t VALUES (1, 'A', 1, true), (1, 'B', 1, true), (1, 'C', 1, false), (1, 'D', 0, false)`,
+			targetSQL: `INSERT INTO t VALUES (9, 'a', 1, true), (9, 'b', 1, false), (9, 'c', 1, true)`}, []string{"1 key of tenant 1"}},
+		"nulls not distinct": {scenario{ddl: `CREATE TABLE t (org int, a int, b char(3), UNIQUE NULLS NOT DISTINCT (a, b))`,
+			sourceSQL: `INSERT INTO t VALUES (1, NULL, 'xy'), (1, 1, NULL), (1, NULL, NULL), (1, 2, NULL)`,
+			targetSQL: `INSERT INTO t VALUES (9, NULL, 'xy'), (9, 1, NULL), (9, NULL, NULL), (9, 2, 'x')`}, []string{"3 keys"}},
+		"citext, collation, enum domain and array": {scenario{ddl: `CREATE SCHEMA x; CREATE EXTENSION citext SCHEMA x;
+			CREATE COLLATION folded (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+			CREATE TYPE e AS ENUM ('on'); CREATE DOMAIN d AS e;
+			CREATE TABLE t (org int, a x.citext UNIQUE, b text, c d UNIQUE, "D d" int[] UNIQUE); CREATE UNIQUE INDEX folded_b ON t (b COLLATE folded)`,
+			sourceSQL: `INSERT INTO t VALUES (1, 'A', 'B', 'on', '{1,NULL}')`, targetSQL: `INSERT INTO t VALUES (9, 'a', 'b', 'on', '{1,NULL}')`},
+			[]string{"t_a_key", "folded_b", "t_c_key", "t_D d_key"}},
+		"exclusion": {scenario{ddl: `CREATE EXTENSION btree_gist; CREATE TABLE t (org int, room int, during int4range,
+			CONSTRAINT global EXCLUDE USING gist (room WITH =, during WITH &&), CONSTRAINT scoped EXCLUDE USING gist (org WITH =, during WITH &&))`,
+			sourceSQL: `INSERT INTO t VALUES (1, 1, '[1,5)'), (1, 2, '[5,9)')`, targetSQL: `INSERT INTO t VALUES (9, 1, '[4,7)')`},
+			[]string{"global of table public.t: 1 key"}},
+		"partitions": {scenario{ddl: `CREATE TABLE t (org int, id int, m int, code text, PRIMARY KEY (id, m)) PARTITION BY LIST (m);
+			CREATE TABLE t1 PARTITION OF t FOR VALUES IN (1); CREATE TABLE t2 PARTITION OF t FOR VALUES IN (2); CREATE UNIQUE INDEX leaf ON t2 (code)`,
+			sourceSQL: `INSERT INTO t VALUES (1, 1, 1, 'a'), (1, 2, 2, 'b'), (1, 3, 2, 'c')`,
+			targetSQL: `INSERT INTO t VALUES (9, 1, 1, 'c'), (9, 2, 1, 'x'), (9, 7, 2, 'a'), (9, 8, 2, 'b')`},
+			[]string{"(id, m) = (1, 1)", "leaf of table public.t: 1 key"}},
+		"dangling reference": {scenario{ddl: uploadsDDL, rules: uploadsRule,
+			sourceSQL: `INSERT INTO items VALUES (1, 1), (2, 1), (3, 2)`, targetSQL: uploadsSQL}, []string{"has 1 reference to missing rows of public.items"}},
+		"indexed dangling reference": {scenario{ddl: uploadsDDL + `CREATE INDEX ON uploads (model)`, rules: uploadsRule,
+			sourceSQL: `INSERT INTO items VALUES (1, 1), (2, 1), (3, 2)`, targetSQL: uploadsSQL}, []string{"has 1 reference to missing rows of public.items"}},
+		"reference rows": {scenario{ddl: `CREATE TABLE plans (id int PRIMARY KEY); CREATE TABLE t (org int, plan int REFERENCES plans)`, rules: `plans: reference`,
+			sourceSQL: `INSERT INTO plans SELECT generate_series(1, 25000); INSERT INTO t VALUES (1, 1), (1, 24000), (2, 3), (1, NULL)`, targetSQL: `INSERT INTO plans VALUES (1)`},
+			[]string{"references 1 row of public.plans missing on cell cell-2, such as (24000)"}},
+		"shared rows": {scenario{ddl: `CREATE TABLE users (id int PRIMARY KEY, login text UNIQUE); CREATE TABLE t (org int, author int REFERENCES users)`, rules: `users: shared`,
+			sourceSQL: `INSERT INTO users VALUES (1, 'same'), (2, 'taken'), (3, 'unused'); INSERT INTO t VALUES (1, 1), (1, 2), (2, 3)`,
+			targetSQL: `INSERT INTO users VALUES (1, 'same'), (7, 'taken'), (8, 'unused')`}, []string{"1 key of tenant 1 already in use on cell cell-2, such as (login) = (taken)"}},
+		"large, interleaved": {scenario{ddl: itemsDDL,
+			sourceSQL: `INSERT INTO items SELECT 2 * g, 1 + g % 2, 's' || g FROM generate_series(1, 30000) g`,
+			targetSQL: `INSERT INTO items SELECT 2 * g + 1, 9, 't' || g FROM generate_series(1, 40000) g; INSERT INTO items VALUES (40000, 9, 's30000'), (40002, 9, 's1'), (60000, 9, NULL)`},
+			[]string{"items_pkey of table public.items: 2 keys", "items_name_key of table public.items: 1 key"}},
+		"large, small target": {scenario{ddl: itemsDDL,
+			sourceSQL: `INSERT INTO items SELECT g, 1 + g % 2, 's' || g FROM generate_series(1, 30000) g`,
+			targetSQL: `INSERT INTO items VALUES (-5, 9, 's2'), (29999, 9, 's1'), (30000, 9, 'x')`}, []string{"(id) = (30000)", "(name) = (s2)"}},
+		"large, alternating ranges": {scenario{ddl: itemsDDL,
+			sourceSQL: `INSERT INTO items SELECT (b << 33) + g, 1 FROM generate_series(1, 5000) g, generate_series(0::int8, 4, 2) b`,
+			targetSQL: `INSERT INTO items SELECT (b << 33) + g, 9 FROM generate_series(1, 5000) g, generate_series(1::int8, 5, 2) b`}, nil},
+		"count limit": {scenario{ddl: itemsDDL,
+			sourceSQL: `INSERT INTO items SELECT g, 1 FROM generate_series(1, 120000) g`,
+			targetSQL: `INSERT INTO items SELECT g, 9 FROM generate_series(1, 120000) g`}, []string{"at least 100,000 keys"}},
+		"heap ranges": {scenario{ddl: `CREATE UNLOGGED TABLE t (org int, code text UNIQUE) WITH (fillfactor = 10); ALTER TABLE t ADD padding char(700) DEFAULT ''`,
+			sourceSQL: `INSERT INTO t SELECT 1, 's' || g FROM generate_series(1, 17000) g; ANALYZE t`,
+			targetSQL: `ALTER TABLE t SET (fillfactor = 100); INSERT INTO t SELECT 9, CASE WHEN g % 1000 IN (0, 97) THEN 's' ELSE 't' END || g, NULL FROM generate_series(1, 60000) g; ANALYZE t`},
+			[]string{"34 keys"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			requireBlockers(t, runPlan(t, testCase.createRequest(t)), testCase.expected...)
+		})
+	}
+}
+
+func TestCollisionPolicies(t *testing.T) {
+	t.Parallel()
+	request := scenario{
+		ddl: `CREATE TABLE items (id bigint PRIMARY KEY, org int); CREATE TABLE fixed (id int PRIMARY KEY, org int);
+			CREATE TABLE notes (org int, item bigint REFERENCES items); CREATE UNIQUE INDEX ON notes (COALESCE(item, 0))`,
+		rules:     `items: {column: org, remap: true}`,
+		sourceSQL: `INSERT INTO items VALUES (1, 1); INSERT INTO notes VALUES (1, 1); INSERT INTO fixed VALUES (1, 1)`,
+		targetSQL: `INSERT INTO items VALUES (1, 9); INSERT INTO notes VALUES (9, 1); INSERT INTO fixed VALUES (1, 9)`,
+	}.createRequest(t)
+	plan := runPlan(t, request)
+	requireBlockers(t, plan, "items_pkey", "notes_coalesce_idx", "fixed_pkey")
+	require.ErrorContains(t, GetBlockingError(plan), "cellshift move start 1 --to cell-2 --on-collision isolate")
+
+	request.OnCollision = cellshiftv1.CollisionPolicy_COLLISION_POLICY_REMAP
+	requireBlockers(t, runPlan(t, request), "fixed_pkey")
+
+	request.OnCollision = cellshiftv1.CollisionPolicy_COLLISION_POLICY_ISOLATE
+	plan = runPlan(t, request)
+	require.Len(t, plan.Problems, 3)
+	require.NoError(t, GetBlockingError(plan))
+}

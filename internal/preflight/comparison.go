@@ -1,0 +1,229 @@
+package preflight
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/cellshift/cellshift/internal/tenancy"
+	"github.com/cellshift/cellshift/internal/textformat"
+)
+
+const (
+	// rowAlias names the table in every generated statement.
+	rowAlias = "t"
+	// maxCountedMatches ends a comparison early, since the answer is already "no".
+	maxCountedMatches = 100_000
+	sampleKeyCount    = 5
+	maxSampleLength   = 80
+	probeBatchSize    = 10_000
+)
+
+// key holds one value per expression, as text.
+type key []pgtype.Text
+
+// keySet is a set of keys that are stored on one cell.
+type keySet struct {
+	table *tenancy.Table
+	// relation is the table or one of its partitions.
+	relation    string
+	expressions []string
+	// predicate is a cheap condition on a row, such as that of a partial index.
+	predicate string
+	// rowFilter selects the rows by owner, for a row that was found by key.
+	rowFilter string
+	// getScanFilter, if not nil, is an equivalent of rowFilter AND the argument that suits a scan.
+	getScanFilter func(tenancy.RowFilter) string
+	// isIndexed is true if a row can be looked up by key.
+	isIndexed bool
+}
+
+// comparison finds the keys that are in both sets.
+type comparison struct {
+	source, target keySet
+	// operators has one infix operator per expression; all are commutative.
+	operators        []string
+	nullsNotDistinct bool
+	// types has the type of each expression, or "" until describeTypes has run.
+	types []string
+	// isMergeable is true if the first expression is an integer column of a B-tree on both cells.
+	isMergeable bool
+	// report describes the matches. It is called only if there are some.
+	report func(matches *matchSummary) *problem
+
+	matches matchSummary
+}
+
+// matchSummary counts keys and keeps the first few. It is safe for concurrent use.
+type matchSummary struct {
+	mutex   sync.Mutex
+	count   int64
+	samples []string
+	// hiddenValueCount is the number of trailing values of a key that samples omit.
+	hiddenValueCount int
+}
+
+func (m *matchSummary) addKey(found key) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.count++
+	if len(m.samples) == sampleKeyCount {
+		return
+	}
+	found = found[:len(found)-m.hiddenValueCount]
+	values := make([]string, len(found))
+	for index, value := range found {
+		values[index] = "NULL"
+		if value.Valid {
+			values[index] = fmt.Sprintf("%.*s", maxSampleLength, value.String)
+		}
+	}
+	m.samples = append(m.samples, "("+strings.Join(values, ", ")+")")
+}
+
+func (m *matchSummary) addRows(rows pgx.Rows) error {
+	for rows.Next() {
+		m.addKey(copyKey(rows.RawValues()))
+	}
+	return rows.Err()
+}
+
+func (m *matchSummary) isComplete() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.count >= maxCountedMatches
+}
+
+func (m *matchSummary) formatCount(noun string) string {
+	switch {
+	case m.count >= maxCountedMatches:
+		return "at least " + textformat.FormatCount(maxCountedMatches) + " " + noun + "s"
+	case m.count == 1:
+		return "1 " + noun
+	}
+	return textformat.FormatCount(m.count) + " " + noun + "s"
+}
+
+func (m *matchSummary) formatSamples() string {
+	return strings.Join(m.samples, ", ")
+}
+
+// getScanSQL returns the query for the set's keys among the rows that filter accepts.
+func (set keySet) getScanSQL(filter tenancy.RowFilter) string {
+	ownerFilter := joinConditions(filter(rowAlias), set.rowFilter)
+	if set.getScanFilter != nil {
+		ownerFilter = set.getScanFilter(filter)
+	}
+	return fmt.Sprintf("SELECT %s FROM %s AS %s WHERE %s",
+		strings.Join(set.expressions, ", "), set.relation, rowAlias, joinConditions(set.predicate, ownerFilter))
+}
+
+func acceptAllRows(string) string { return "true" }
+
+func joinConditions(conditions ...string) string {
+	conditions = slices.DeleteFunc(conditions, func(condition string) bool { return condition == "" || condition == "true" })
+	if len(conditions) == 0 {
+		return "true"
+	}
+	return "(" + strings.Join(conditions, ") AND (") + ")"
+}
+
+// scanKeys streams the result of sql to handle, in batches.
+func scanKeys(ctx context.Context, conn *pgx.Conn, sql string, handle func([]key) error) error {
+	rows, _ := conn.Query(ctx, sql)
+	defer rows.Close()
+	var keys []key
+	for rows.Next() {
+		if keys = append(keys, copyKey(rows.RawValues())); len(keys) == probeBatchSize {
+			if err := handle(keys); err != nil {
+				return err
+			}
+			keys = keys[:0]
+		}
+	}
+	if rows.Err() != nil || len(keys) == 0 {
+		return rows.Err()
+	}
+	return handle(keys)
+}
+
+func copyKey(values [][]byte) key {
+	copied := make(key, len(values))
+	for index, value := range values {
+		copied[index] = pgtype.Text{String: string(value), Valid: value != nil}
+	}
+	return copied
+}
+
+// describeTypes asks the source for the types of the expressions that are not columns.
+func (c *comparison) describeTypes(ctx context.Context, source *pgx.Conn) error {
+	for index, expression := range c.source.expressions {
+		if c.types[index] != "" {
+			continue
+		}
+		if err := source.QueryRow(ctx, fmt.Sprintf(`SELECT format_type(pg_typeof(%s), -1) FROM (SELECT) AS cellshift_row LEFT JOIN %s AS %s ON false`,
+			expression, c.source.relation, rowAlias)).Scan(&c.types[index]); err != nil {
+			return fmt.Errorf("describe %s of %s: %w", expression, c.source.table.Name, err)
+		}
+	}
+	return nil
+}
+
+// queueProbes adds the statements that look keys up in set, and record the matches.
+func (c *comparison) queueProbes(batch *pgx.Batch, set keySet, keys []key) {
+	// IS NOT DISTINCT FROM cannot use an index, so each pattern of NULLs has its own statement.
+	keysByPattern := map[uint64][]key{}
+	for _, current := range keys {
+		var nullPattern uint64
+		for index, value := range current {
+			if !value.Valid {
+				nullPattern |= 1 << index
+			}
+		}
+		if nullPattern == 0 || c.nullsNotDistinct {
+			keysByPattern[nullPattern] = append(keysByPattern[nullPattern], current)
+		}
+	}
+	for _, group := range keysByPattern {
+		conditions := []string{set.predicate, set.rowFilter}
+		for index, expression := range set.expressions {
+			if group[0][index].Valid {
+				conditions = append(conditions, fmt.Sprintf("(%s) %s %s::%s", expression, c.operators[index], getKeyColumn(index), c.types[index]))
+			} else {
+				conditions = append(conditions, "("+expression+") IS NULL")
+			}
+		}
+		keyRelation, arguments := buildKeyRelation(group)
+		// LIMIT forces one index lookup per key; a hash join would scan the table for every batch.
+		batch.Queue(fmt.Sprintf(`SELECT cellshift_keys.* FROM %s, LATERAL (SELECT FROM %s AS %s WHERE %s LIMIT 1) AS cellshift_match`,
+			keyRelation, set.relation, rowAlias, joinConditions(conditions...)), arguments...,
+		).Query(func(rows pgx.Rows) error {
+			if err := c.matches.addRows(rows); err != nil {
+				return fmt.Errorf("look up keys in %s: %w", set.table.Name, err)
+			}
+			return nil
+		})
+	}
+}
+
+func getKeyColumn(index int) string { return fmt.Sprintf("cellshift_key_%d", index) }
+
+// buildKeyRelation returns a FROM item called cellshift_keys that yields keys, and its arguments.
+func buildKeyRelation(keys []key) (fromItem string, arguments []any) {
+	var parameters, names []string
+	for index := range keys[0] {
+		values := make([]pgtype.Text, len(keys))
+		for row, current := range keys {
+			values[row] = current[index]
+		}
+		arguments = append(arguments, values)
+		parameters = append(parameters, fmt.Sprintf("$%d::text[]", index+1))
+		names = append(names, getKeyColumn(index))
+	}
+	return fmt.Sprintf("unnest(%s) AS cellshift_keys(%s)", strings.Join(parameters, ", "), strings.Join(names, ", ")), arguments
+}

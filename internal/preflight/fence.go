@@ -1,0 +1,39 @@
+package preflight
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// checkFence requires current fence triggers on both cells.
+func (r *run) checkFence(ctx context.Context) ([]*problem, error) {
+	return collectProblems(ctx, []bool{true, false}, func(ctx context.Context, isSource bool) (problems []*problem, err error) {
+		err = r.sessions.use(ctx, func(current session) (err error) {
+			if isSource {
+				problems, err = checkCellFence(ctx, current.source, r.SourceName, r.SourceSchema)
+			} else {
+				problems, err = checkCellFence(ctx, current.target, r.TargetName, r.TargetSchema)
+			}
+			return err
+		})
+		return problems, err
+	})
+}
+
+func checkCellFence(ctx context.Context, q cell.Querier, name domain.CellName, schema *tenancy.Schema) ([]*problem, error) {
+	fenceErr := fence.CheckInstalled(ctx, q, schema)
+	if fenceErr == nil {
+		return nil, nil
+	}
+	// A lost connection says nothing about the fence.
+	if _, err := q.Exec(ctx, "SELECT"); err != nil {
+		return nil, fmt.Errorf("check the fence on cell %s: %w", name, fenceErr)
+	}
+	return []*problem{newBlocker("fence", fmt.Sprintf("cell %s: %v", name, fenceErr),
+		"run `cellshift tenancy apply` with the current tenancy file, which reinstalls the fence, and start the move again")}, nil
+}

@@ -1,0 +1,64 @@
+package preflight
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/pgtest"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+func TestMain(m *testing.M) { pgtest.Main(m) }
+
+// scenario describes two cells. Tenant 1 moves, 2 stays on the source, and 9 lives on the target.
+type scenario struct {
+	ddl, rules, sourceSQL, targetSQL string
+}
+
+func (s scenario) createRequest(t testing.TB) Request {
+	config, err := tenancy.Parse([]byte("root: {table: orgs, key: id}\ndefault_columns: [org]\ntables: {" + s.rules + "}"))
+	require.NoError(t, err)
+	request := Request{Tenant: "1", SourceName: "cell-1", TargetName: "cell-2"}
+	request.Source, request.SourceSchema = createCell(t, config, request.SourceName, s.ddl, "INSERT INTO orgs VALUES (1), (2);"+s.sourceSQL)
+	request.Target, request.TargetSchema = createCell(t, config, request.TargetName, s.ddl, "INSERT INTO orgs VALUES (9);"+s.targetSQL)
+	return request
+}
+
+func createCell(t testing.TB, config *tenancy.Config, name domain.CellName, ddl, seedSQL string) (domain.DSN, *tenancy.Schema) {
+	dsn := pgtest.NewDatabase(t).AdminDSN
+	pgtest.Exec(t, dsn, "CREATE TABLE orgs (id int PRIMARY KEY);"+ddl+";"+seedSQL)
+	conn, err := cell.Connect(t.Context(), dsn)
+	require.NoError(t, err)
+	defer cell.Close(conn)
+	schema, err := tenancy.LoadSchema(t.Context(), conn, config)
+	require.NoError(t, err)
+	require.NoError(t, fence.Install(t.Context(), conn, schema, name))
+	return dsn, schema
+}
+
+func runPlan(t testing.TB, request Request) *cellshiftv1.Plan {
+	plan, err := Run(t.Context(), request)
+	require.NoError(t, err)
+	return plan
+}
+
+// requireBlockers requires exactly one blocking problem per element of expected, which it contains.
+func requireBlockers(t *testing.T, plan *cellshiftv1.Plan, expected ...string) {
+	var descriptions []string
+	for _, found := range plan.Problems {
+		require.NotEmpty(t, found.Remedy)
+		if found.Blocking {
+			descriptions = append(descriptions, found.Description)
+		}
+	}
+	require.Len(t, descriptions, len(expected))
+	for _, text := range expected {
+		require.Contains(t, strings.Join(descriptions, "\n"), text)
+	}
+}

@@ -1,0 +1,111 @@
+// Package preflight finds out, without changing anything, whether a tenant can move between
+// two cells. Each file holds one check or one mechanism that checks share.
+package preflight
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/remap"
+	"github.com/cellshift/cellshift/internal/tenancy"
+	"github.com/cellshift/cellshift/internal/textformat"
+)
+
+// Request describes a move.
+type Request struct {
+	Tenant                     domain.TenantKey
+	SourceName, TargetName     domain.CellName
+	Source, Target             domain.DSN
+	SourceSchema, TargetSchema *tenancy.Schema
+	OnCollision                cellshiftv1.CollisionPolicy
+	// Thorough adds the advisory checks of `move plan`.
+	Thorough bool
+}
+
+type problem = cellshiftv1.Problem
+
+// run is the state of one call of Run.
+type run struct {
+	Request
+	sessions *sessionPool
+	catalog  *targetCatalog
+	// mapping is nil unless the policy is remap.
+	mapping *remap.Mapping
+	// sizes has an entry for every owned table of the source.
+	sizes map[*tenancy.Table]*tenantSize
+}
+
+type check func(*run, context.Context) ([]*problem, error)
+
+// Run returns the problems and the size of a move. It returns an error only if a check could not run.
+func Run(ctx context.Context, request Request) (*cellshiftv1.Plan, error) {
+	sessions, err := openSessionPool(ctx, request.Source, request.Target)
+	if err != nil {
+		return nil, fmt.Errorf("preflight: %w", err)
+	}
+	defer sessions.close()
+	current := &run{Request: request, sessions: sessions}
+
+	// Each stage relies on the one before it: the row checks need equal schemas and the fence's functions.
+	stages := [][]check{
+		{(*run).checkSettings, (*run).checkSchemas, (*run).checkFence, (*run).checkUnsupported, (*run).checkTenant, (*run).loadTargetCatalog},
+		{(*run).checkRemap},
+		{(*run).checkConflicts, (*run).checkReferenceRows},
+	}
+	if request.Thorough {
+		stages[2] = append(stages[2], (*run).checkIndexes, (*run).checkCrossTenantReferences)
+	}
+	plan := &cellshiftv1.Plan{}
+	for _, checks := range stages {
+		problems, err := collectProblems(ctx, checks, func(ctx context.Context, runCheck check) ([]*problem, error) { return runCheck(current, ctx) })
+		if err != nil {
+			return nil, fmt.Errorf("preflight: %w", err)
+		}
+		plan.Problems = append(plan.Problems, problems...)
+		if slices.ContainsFunc(problems, (*problem).GetBlocking) {
+			break
+		}
+	}
+	current.addSizes(plan)
+	return plan, nil
+}
+
+// GetBlockingError returns nil, or an error that lists every blocking problem with its remedy.
+func GetBlockingError(plan *cellshiftv1.Plan) error {
+	var lines []string
+	blocking := slices.DeleteFunc(slices.Clone(plan.GetProblems()), func(found *problem) bool { return !found.Blocking })
+	for index, found := range blocking {
+		lines = append(lines, found.Check+": "+found.Description)
+		// Consecutive problems with one remedy state it once.
+		if index == len(blocking)-1 || blocking[index+1].Remedy != found.Remedy {
+			lines = append(lines, "  remedy: "+found.Remedy)
+		}
+	}
+	if len(lines) == 0 {
+		return nil
+	}
+	return errors.New("preflight refused the move:\n" + strings.Join(lines, "\n"))
+}
+
+func newBlocker(checkName, description, remedy string) *problem {
+	return &problem{Blocking: true, Check: checkName, Description: description, Remedy: remedy}
+}
+
+func newAdvisory(checkName, description, remedy string) *problem {
+	return &problem{Check: checkName, Description: description, Remedy: remedy}
+}
+
+// formatMoveCommand returns the command that starts this move with a collision policy.
+func (r *run) formatMoveCommand(policy string) string {
+	return fmt.Sprintf("cellshift move start %s --to %s --on-collision %s",
+		textformat.QuoteArgument(string(r.Tenant)), textformat.QuoteArgument(string(r.TargetName)), policy)
+}
+
+func listTables(schema *tenancy.Schema, kinds ...tenancy.Kind) []*tenancy.Table {
+	return slices.DeleteFunc(slices.Clone(schema.Tables), func(table *tenancy.Table) bool { return !slices.Contains(kinds, table.Kind) })
+}

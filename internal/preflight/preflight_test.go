@@ -1,0 +1,83 @@
+package preflight
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cellshift/cellshift/internal/pgtest"
+)
+
+func TestSchemaProblems(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		scenario
+		expected []string
+	}{
+		"unclassified table": {scenario{ddl: `CREATE TABLE stray (x int)`}, []string{"table public.stray on cell cell-1 has no tenancy rule"}},
+		"schema difference":  {scenario{ddl: `CREATE TABLE t (org int)`, sourceSQL: `ALTER TABLE t ADD x int`}, []string{"column x is missing on the target"}},
+		"missing tenant":     {scenario{sourceSQL: `DELETE FROM orgs WHERE id = 1`}, []string{`no row with id = "1"`}},
+		"large objects": {scenario{ddl: `CREATE EXTENSION lo; CREATE TABLE t (org int, a oid, b lo[])`},
+			[]string{"column a of table t on cell cell-1 can reference large objects", "column b"}},
+		"replica trigger": {scenario{ddl: `CREATE TABLE t (org int);
+			CREATE TRIGGER audit BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger(); ALTER TABLE t ENABLE ALWAYS TRIGGER audit`},
+			[]string{"trigger audit of table t on cell cell-2"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			requireBlockers(t, runPlan(t, testCase.createRequest(t)), testCase.expected...)
+		})
+	}
+}
+
+func TestMissingFence(t *testing.T) {
+	t.Parallel()
+	request := scenario{}.createRequest(t)
+	pgtest.Exec(t, request.Target, `DROP SCHEMA cellshift CASCADE`)
+	requireBlockers(t, runPlan(t, request), "cell cell-2: ")
+}
+
+func TestCheckCell(t *testing.T) {
+	t.Parallel()
+	database := pgtest.NewServer(t, pgtest.Options{Settings: map[string]string{"wal_level": "replica"}}).NewDatabase(t)
+	problems, err := CheckCell(t.Context(), pgtest.Connect(t, database.AppDSN))
+	require.NoError(t, err)
+	for _, remedy := range []string{"SET wal_level = logical", "ALTER ROLE app REPLICATION", "GRANT pg_read_all_stats TO app",
+		"GRANT SET ON PARAMETER session_replication_role, deadlock_timeout TO app"} {
+		require.Contains(t, fmt.Sprint(problems), remedy)
+	}
+}
+
+func TestSizesAndAdvisories(t *testing.T) {
+	t.Parallel()
+	request := scenario{
+		ddl: `CREATE TABLE projects (id int PRIMARY KEY, org int REFERENCES orgs, forked_from int REFERENCES projects); CREATE INDEX ON projects (org);
+			CREATE TABLE notes (id int PRIMARY KEY, project int REFERENCES projects)`,
+		rules: `notes: {parent: {column: project, table: projects}}`,
+		sourceSQL: `INSERT INTO projects SELECT g, 2 FROM generate_series(3, 500) g; INSERT INTO projects VALUES (1, 1, 3), (2, 2, 1);
+			INSERT INTO notes SELECT g, 1 + g % 2 FROM generate_series(1, 60000) g; ANALYZE`,
+	}.createRequest(t)
+	request.Thorough = true
+	plan := runPlan(t, request)
+	requireBlockers(t, plan)
+	rowCounts := map[string]int64{}
+	for _, table := range plan.Tables {
+		rowCounts[table.Table] = table.Rows
+	}
+	require.EqualValues(t, 1, rowCounts["public.projects"])
+	require.InEpsilon(t, 30000, rowCounts["public.notes"], 0.4, "the planner's estimate for one project of 500 is 120")
+	require.Positive(t, plan.Bytes)
+
+	var advisories []string
+	for _, found := range plan.Problems {
+		if found.Check != "settings" {
+			advisories = append(advisories, found.Description+"; "+found.Remedy)
+		}
+	}
+	require.Len(t, advisories, 3)
+	for _, expected := range []string{`CREATE INDEX CONCURRENTLY ON public.notes ("project")`, "from the tenant to rows of public.projects", "from other tenants"} {
+		require.Contains(t, strings.Join(advisories, "\n"), expected)
+	}
+}

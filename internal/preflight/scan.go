@@ -1,0 +1,113 @@
+package preflight
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+const (
+	pageBytes = 8192
+	// largeTableBytes is the size above which one statement must not read a whole table.
+	largeTableBytes = 128 << 20
+	// rangePageCount is the number of heap pages that one statement, and so one snapshot, reads.
+	rangePageCount = 4096
+)
+
+var errEnoughMatches = errors.New("enough matches")
+
+func (r *run) getSourceRowCount(c *comparison) int64 {
+	if size := r.sizes[c.source.table]; size != nil {
+		return size.rowCount
+	}
+	return c.source.table.EstimatedRows
+}
+
+// compareLargeSets merges the two indexes if that is cheap. Otherwise it scans the smaller set and
+// looks its keys up in the other. Memory is bounded by probeBatchSize.
+func (r *run) compareLargeSets(ctx context.Context, c *comparison) error {
+	sourceRowCount, targetRowCount := r.getSourceRowCount(c), c.target.table.EstimatedRows
+	scansTarget := !c.target.isIndexed || c.source.isIndexed && targetRowCount < sourceRowCount
+	var ranges []tenancy.RowFilter
+	err := r.sessions.use(ctx, func(current session) (err error) {
+		if err := c.describeTypes(ctx, current.source); err != nil {
+			return err
+		}
+		if c.isMergeable {
+			if isDecided, err := c.mergeIndexes(ctx, current, min(sourceRowCount, targetRowCount)); err != nil || isDecided {
+				return err
+			}
+		}
+		if scansTarget {
+			ranges, err = c.target.splitIntoRanges(ctx, current.target)
+		} else {
+			ranges, err = c.source.splitIntoRanges(ctx, current.source)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return runConcurrently(ctx, ranges, func(ctx context.Context, _ int, filter tenancy.RowFilter) error {
+		return r.sessions.use(ctx, func(current session) error {
+			if scansTarget {
+				return c.scanAndProbe(ctx, current.target, c.target.getScanSQL(filter), current.source, c.source)
+			}
+			return c.scanAndProbe(ctx, current.source, c.source.getScanSQL(filter), current.target, c.target)
+		})
+	})
+}
+
+func (c *comparison) scanAndProbe(ctx context.Context, scanned *pgx.Conn, scanSQL string, probed *pgx.Conn, probedSet keySet) error {
+	if c.matches.isComplete() {
+		return nil
+	}
+	err := scanKeys(ctx, scanned, scanSQL, func(keys []key) error {
+		if c.matches.isComplete() {
+			return errEnoughMatches
+		}
+		batch := &pgx.Batch{}
+		c.queueProbes(batch, probedSet, keys)
+		return probed.SendBatch(ctx, batch).Close()
+	})
+	if err != nil && !errors.Is(err, errEnoughMatches) {
+		return fmt.Errorf("compare the keys of %s: %w", c.source.table.Name, err)
+	}
+	return nil
+}
+
+// splitIntoRanges returns filters on heap pages that together cover the table. It returns one
+// filter if the table is small, or an index finds the set without reading most of the table.
+func (set keySet) splitIntoRanges(ctx context.Context, conn *pgx.Conn) ([]tenancy.RowFilter, error) {
+	whole := []tenancy.RowFilter{acceptAllRows}
+	if set.table.EstimatedBytes <= largeTableBytes {
+		return whole, nil
+	}
+	var maxPageCount, totalPageCount int64
+	if err := conn.QueryRow(ctx, `
+		SELECT max(size) / $2, sum(size)::int8 / $2 FROM (
+			SELECT pg_relation_size(relid) FROM pg_partition_tree($1::oid) UNION ALL SELECT pg_relation_size($1::oid)
+		) AS relation(size)`, set.table.OID, pageBytes).Scan(&maxPageCount, &totalPageCount); err != nil {
+		return nil, fmt.Errorf("read the size of %s: %w", set.table.Name, err)
+	}
+	plan, err := explainQuery(ctx, conn, set.getScanSQL(acceptAllRows))
+	if err != nil || plan.TotalCost < float64(totalPageCount)/2 || totalPageCount == 0 {
+		return whole, err
+	}
+	// A filter selects the same page numbers in every partition.
+	step := max(1, rangePageCount*maxPageCount/totalPageCount)
+	var ranges []tenancy.RowFilter
+	for first := int64(0); first < maxPageCount; first += step {
+		ranges = append(ranges, func(alias string) string {
+			if first+step >= maxPageCount {
+				return fmt.Sprintf("%s.ctid >= '(%d,0)'", alias, first)
+			}
+			return fmt.Sprintf("%[1]s.ctid >= '(%[2]d,0)' AND %[1]s.ctid < '(%[3]d,0)'", alias, first, first+step)
+		})
+	}
+	return ranges, nil
+}

@@ -1,0 +1,163 @@
+package preflight
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/textformat"
+)
+
+const (
+	minMajorVersion      = 15
+	minAdvisedWALBuffers = 64 << 20
+)
+
+var requiredParameters = []string{"session_replication_role", "deadlock_timeout"}
+
+const readSettingsSQL = `
+SELECT current_setting('server_version_num')::int / 10000, current_setting('wal_level'),
+       current_setting('max_wal_senders')::int, current_setting('max_replication_slots')::int,
+       (SELECT count(*) FROM pg_replication_slots WHERE NOT (slot_name = 'cellshift_' || d.oid)),
+       COALESCE(current_setting('output_plugin_libraries', true) ~ '\mpgoutput\M', true),
+       current_setting('max_slot_wal_keep_size') = '-1', pg_size_bytes(current_setting('wal_buffers')),
+       pg_encoding_to_char(d.encoding),
+       concat_ws(' ', d.datcollate, COALESCE(to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticulocale')),
+       quote_ident(current_user),
+       r.rolsuper OR r.rolreplication OR EXISTS (SELECT FROM pg_roles WHERE rolname = 'rds_replication' AND pg_has_role(oid, 'USAGE')),
+       has_database_privilege(d.oid, 'CREATE'), pg_has_role('pg_read_all_stats', 'USAGE')
+FROM pg_database d, pg_roles r WHERE d.datname = current_database() AND r.rolname = current_user`
+
+// cellSettings are the server parameters and privileges that a move depends on.
+type cellSettings struct {
+	majorVersion                            int
+	walLevel                                string
+	maxWALSenders, maxSlots, otherSlotCount int
+	allowsPgoutput, isWALRetentionUnlimited bool
+	walBufferBytes                          int64
+	encoding, collation, role               string
+	canReplicate, canCreate, canReadStats   bool
+	// deniedParameters are those of requiredParameters that the role cannot set.
+	deniedParameters []string
+}
+
+// CheckCell returns the problems of a database's version, settings and privileges.
+func CheckCell(ctx context.Context, q cell.Querier) ([]*cellshiftv1.Problem, error) {
+	settings, err := readSettings(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	const subject = "the cell"
+	return slices.Concat(settings.listBlockers(subject), settings.adviseOnRetention(subject), settings.adviseOnWALBuffers(subject)), nil
+}
+
+func readSettings(ctx context.Context, q cell.Querier) (cellSettings, error) {
+	var s cellSettings
+	err := q.QueryRow(ctx, readSettingsSQL).Scan(&s.majorVersion, &s.walLevel, &s.maxWALSenders, &s.maxSlots, &s.otherSlotCount,
+		&s.allowsPgoutput, &s.isWALRetentionUnlimited, &s.walBufferBytes, &s.encoding, &s.collation, &s.role, &s.canReplicate, &s.canCreate, &s.canReadStats)
+	for _, name := range requiredParameters {
+		if err != nil {
+			break
+		}
+		// Managed services allow parameters without a grant that the catalog shows, so try each.
+		if _, err = q.Exec(ctx, `SELECT set_config($1, current_setting($1), true)`, name); cell.HasCode(err, pgerrcode.InsufficientPrivilege) {
+			s.deniedParameters, err = append(s.deniedParameters, name), nil
+		}
+	}
+	if err != nil {
+		return s, fmt.Errorf("read settings: %w", err)
+	}
+	return s, nil
+}
+
+func (r *run) checkSettings(ctx context.Context) (problems []*problem, err error) {
+	var source, target cellSettings
+	if err := r.sessions.use(ctx, func(current session) (err error) {
+		if source, err = readSettings(ctx, current.source); err == nil {
+			target, err = readSettings(ctx, current.target)
+		}
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	sourceSubject, targetSubject := "cell "+string(r.SourceName), "cell "+string(r.TargetName)
+	problems = slices.Concat(source.listBlockers(sourceSubject), target.listBlockers(targetSubject))
+	if target.majorVersion < source.majorVersion {
+		problems = append(problems, newBlocker("version",
+			fmt.Sprintf("%s runs PostgreSQL %d, which is older than PostgreSQL %d on %s", targetSubject, target.majorVersion, source.majorVersion, sourceSubject),
+			fmt.Sprintf("choose a target that runs PostgreSQL %d or later", source.majorVersion)))
+	}
+	if target.encoding != source.encoding {
+		problems = append(problems, newBlocker("encoding",
+			fmt.Sprintf("%s has encoding %s and %s has encoding %s", sourceSubject, source.encoding, targetSubject, target.encoding),
+			fmt.Sprintf("choose a target database that was created with ENCODING '%s'", source.encoding)))
+	}
+	if !r.Thorough {
+		return problems, nil
+	}
+	if target.collation != source.collation {
+		problems = append(problems, newAdvisory("collation",
+			fmt.Sprintf("the default collation is %q on %s and %q on %s, so ORDER BY on text can change", source.collation, sourceSubject, target.collation, targetSubject),
+			"choose a target database with the source's locale if the application depends on the order"))
+	}
+	return slices.Concat(problems, source.adviseOnRetention(sourceSubject), target.adviseOnWALBuffers(targetSubject)), nil
+}
+
+// listBlockers applies to targets too, since a target is the source of the reverse move.
+func (s cellSettings) listBlockers(subject string) []*problem {
+	if s.majorVersion < minMajorVersion {
+		return []*problem{newBlocker("version", fmt.Sprintf("%s runs PostgreSQL %d", subject, s.majorVersion),
+			fmt.Sprintf("upgrade it to PostgreSQL %d or later", minMajorVersion))}
+	}
+	requirements := []struct {
+		isMet                          bool
+		checkName, description, remedy string
+	}{
+		{s.walLevel == "logical", "settings", "has wal_level = " + s.walLevel,
+			"run ALTER SYSTEM SET wal_level = logical and restart the server"},
+		{s.maxWALSenders > 0, "settings", "has max_wal_senders = 0",
+			"run ALTER SYSTEM SET max_wal_senders = 10 and restart the server"},
+		{s.maxSlots > s.otherSlotCount, "settings", fmt.Sprintf("has no free replication slot (max_replication_slots = %d)", s.maxSlots),
+			"drop an unused slot, or raise max_replication_slots and restart the server"},
+		{s.allowsPgoutput, "settings", "does not list pgoutput in output_plugin_libraries",
+			"add pgoutput to output_plugin_libraries"},
+		{s.canReplicate, "privileges", "does not allow role " + s.role + " to use replication slots",
+			"run ALTER ROLE " + s.role + " REPLICATION"},
+		{len(s.deniedParameters) == 0, "privileges", "does not allow role " + s.role + " to set " + strings.Join(s.deniedParameters, ", "),
+			"run GRANT SET ON PARAMETER " + strings.Join(s.deniedParameters, ", ") + " TO " + s.role},
+		{s.canReadStats, "privileges", "does not allow role " + s.role + " to see the transactions of other roles",
+			"run GRANT pg_read_all_stats TO " + s.role},
+		{s.canCreate, "privileges", "does not allow role " + s.role + " to create schemas and publications",
+			"grant CREATE on the database to " + s.role},
+	}
+	var problems []*problem
+	for _, requirement := range requirements {
+		if !requirement.isMet {
+			problems = append(problems, newBlocker(requirement.checkName, subject+" "+requirement.description, requirement.remedy))
+		}
+	}
+	return problems
+}
+
+func (s cellSettings) adviseOnRetention(subject string) []*problem {
+	if !s.isWALRetentionUnlimited {
+		return nil
+	}
+	return []*problem{newAdvisory("settings",
+		subject+" has no max_slot_wal_keep_size, so retained WAL is unbounded while all movers and controllers are down",
+		"run ALTER SYSTEM SET max_slot_wal_keep_size = '16GB' (above the WAL budget, below the free disk space) and SELECT pg_reload_conf()")}
+}
+
+func (s cellSettings) adviseOnWALBuffers(subject string) []*problem {
+	if s.walBufferBytes >= minAdvisedWALBuffers {
+		return nil
+	}
+	return []*problem{newAdvisory("settings",
+		fmt.Sprintf("%s has wal_buffers = %s, which slows down a parallel copy into it", subject, textformat.FormatBytes(s.walBufferBytes)),
+		"run ALTER SYSTEM SET wal_buffers = '256MB' and restart the server")}
+}

@@ -1,0 +1,93 @@
+package preflight
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// Each query returns (root table, object name) for the tables in $1 and their partitions.
+const (
+	largeObjectColumnsSQL = `
+		WITH RECURSIVE reference_type(oid) AS (
+			SELECT 'oid'::regtype::oid
+			UNION SELECT t.oid FROM pg_type t JOIN reference_type r ON r.oid IN (t.typbasetype, t.typelem) WHERE t.typtype = 'd' OR t.typcategory = 'A'
+		)
+		SELECT attrelid::regclass::text, quote_ident(attname) FROM pg_attribute
+		WHERE attrelid = ANY ($1::oid[]) AND attnum > 0 AND NOT attisdropped AND atttypid = ANY (ARRAY(SELECT oid FROM reference_type))`
+	foreignPartitionsSQL = `
+		SELECT pg_partition_root(ftrelid)::text, ftrelid::regclass::text FROM pg_foreign_table WHERE pg_partition_root(ftrelid) = ANY ($1::oid[])`
+	replicaTriggersSQL = `
+		SELECT tgrelid::regclass::text, quote_ident(tgname) FROM pg_trigger
+		WHERE tgenabled IN ('A', 'R') AND tgparentid = 0 AND NOT tgisinternal AND tgtype & 28 <> 0
+		  AND COALESCE(pg_partition_root(tgrelid), tgrelid) = ANY ($1::oid[])
+		  AND tgfoid NOT IN (SELECT oid FROM pg_proc WHERE pronamespace = to_regnamespace('cellshift'))`
+	replicaRulesSQL = `
+		SELECT ev_class::regclass::text, quote_ident(rulename) FROM pg_rewrite WHERE ev_enabled IN ('A', 'R') AND ev_class = ANY ($1::oid[])`
+	rowSecuritySQL = `
+		SELECT oid::regclass::text, quote_ident(current_user) FROM pg_class WHERE relrowsecurity AND oid = ANY ($1::oid[]) AND row_security_active(oid)`
+)
+
+// unsupportedFeatures are refused, because a move would lose or change data.
+// description is formatted with the table, the object and the cell.
+var unsupportedFeatures = []struct {
+	sql, description, remedy string
+	onSource, onTarget       bool
+}{
+	{largeObjectColumnsSQL, "column %[2]s of table %[1]s on cell %[3]s can reference large objects, which are not moved",
+		"store the content in a bytea column, or change the column's type to bigint if it does not reference large objects", true, false},
+	{foreignPartitionsSQL, "partition %[2]s of table %[1]s on cell %[3]s is a foreign table, whose rows cannot be fenced",
+		"detach the partition", true, true},
+	{replicaTriggersSQL, "trigger %[2]s of table %[1]s on cell %[3]s is enabled for replica sessions, so it would fire for copied rows",
+		"run ALTER TABLE ... ENABLE TRIGGER ..., which restores the default firing mode", false, true},
+	{replicaRulesSQL, "rule %[2]s of table %[1]s on cell %[3]s is enabled for replica sessions, so it would rewrite the mover's statements",
+		"run ALTER TABLE ... ENABLE RULE ..., which restores the default firing mode", false, true},
+	{rowSecuritySQL, "row security of table %[1]s on cell %[3]s hides rows from role %[2]s",
+		"run ALTER ROLE ... BYPASSRLS for the role in the cell's DSN", true, true},
+}
+
+func (r *run) checkUnsupported(ctx context.Context) (problems []*problem, err error) {
+	err = r.sessions.use(ctx, func(current session) error {
+		sourceProblems, err := findUnsupported(ctx, current.source, r.SourceName, r.SourceSchema, true)
+		if err != nil {
+			return err
+		}
+		targetProblems, err := findUnsupported(ctx, current.target, r.TargetName, r.TargetSchema, false)
+		problems = slices.Concat(sourceProblems, targetProblems)
+		return err
+	})
+	return problems, err
+}
+
+func findUnsupported(ctx context.Context, q cell.Querier, name domain.CellName, schema *tenancy.Schema, isSource bool) ([]*problem, error) {
+	var problems []*problem
+	oids := listMovedOIDs(schema)
+	for _, feature := range unsupportedFeatures {
+		if isSource && !feature.onSource || !isSource && !feature.onTarget {
+			continue
+		}
+		rows, _ := q.Query(ctx, feature.sql, oids)
+		var table, object string
+		if _, err := pgx.ForEachRow(rows, []any{&table, &object}, func() error {
+			problems = append(problems, newBlocker("unsupported", fmt.Sprintf(feature.description, table, object, name), feature.remedy))
+			return nil
+		}); err != nil {
+			return nil, fmt.Errorf("read the catalog of cell %s: %w", name, err)
+		}
+	}
+	return problems, nil
+}
+
+func listMovedOIDs(schema *tenancy.Schema) []uint32 {
+	var oids []uint32
+	for _, table := range listTables(schema, tenancy.KindOwned, tenancy.KindShared) {
+		oids = append(oids, table.OID)
+	}
+	return oids
+}

@@ -1,0 +1,152 @@
+package remap
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+var integerLimits = map[string]int64{"smallint": math.MaxInt16, "integer": math.MaxInt32, "bigint": math.MaxInt64}
+
+type columnID struct {
+	table tenancy.TableName
+	name  string
+}
+
+func (id columnID) String() string { return id.table.String() + "." + id.name }
+
+// dependency says that a column holds values of origin, the key column of a remapped table.
+type dependency struct {
+	origin columnID
+	// link is set if the column is polymorphic or not an integer; it gives the condition and the value.
+	link  *tenancy.ParentLink
+	isKey bool
+}
+
+// edge leads from a referenced column to one that references it.
+type edge struct {
+	table  *tenancy.Table
+	column tenancy.Column
+	link   *tenancy.ParentLink
+}
+
+// columnGraph holds the declared foreign keys and the parent rules of the tables that a move copies.
+type columnGraph struct {
+	schema      *tenancy.Schema
+	edges       map[columnID][]edge
+	isReference map[columnID]bool
+}
+
+func isInteger(column tenancy.Column) bool { return integerLimits[column.GetBaseType()] != 0 }
+
+func newColumnGraph(schema *tenancy.Schema) columnGraph {
+	graph := columnGraph{schema, map[columnID][]edge{}, map[columnID]bool{}}
+	addEdge := func(parent *tenancy.Table, parentColumn tenancy.Column, added edge) {
+		id := columnID{parent.Name, parentColumn.Name}
+		graph.edges[id] = append(graph.edges[id], added)
+		graph.isReference[columnID{added.table.Name, added.column.Name}] = true
+	}
+	for _, table := range schema.Tables {
+		if table.Kind != tenancy.KindOwned && table.Kind != tenancy.KindShared {
+			continue
+		}
+		for _, foreignKey := range table.ForeignKeys {
+			for index, column := range foreignKey.Columns {
+				addEdge(foreignKey.Referenced, foreignKey.ReferencedColumns[index], edge{table: table, column: column})
+			}
+		}
+		for _, link := range table.Parents {
+			added := edge{table: table, column: link.Column}
+			if link.GetCondition("t") != "true" || !isInteger(link.Column) {
+				added.link = link
+			}
+			addEdge(link.Parent, link.ParentColumn, added)
+		}
+	}
+	return graph
+}
+
+// listOriginCandidates returns the integer key columns that the table itself defines.
+func (g columnGraph) listOriginCandidates(table *tenancy.Table) []tenancy.Column {
+	if !table.Remap || !table.KeyIsUnique {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(table.Key), func(column tenancy.Column) bool {
+		return !isInteger(column) || column.Generated || g.isReference[columnID{table.Name, column.Name}] || slices.Contains(table.OwnerColumns, column)
+	})
+}
+
+// visitReferences calls visit for origin and for each column that references it, directly or not.
+func (g columnGraph) visitReferences(origin columnID, visit func(edge)) {
+	table := g.schema.GetTable(origin.table)
+	if table == nil {
+		return
+	}
+	column, exists := table.GetColumn(origin.name)
+	if !exists {
+		return
+	}
+	visited := map[edge]bool{}
+	for pending := []edge{{table: table, column: column}}; len(pending) > 0; pending = pending[1:] {
+		if current := pending[0]; !visited[current] {
+			visited[current] = true
+			visit(current)
+			pending = append(pending, g.edges[columnID{current.table.Name, current.column.Name}]...)
+		}
+	}
+}
+
+// getValueLimit returns the largest value that origin and all references to it can hold.
+func (g columnGraph) getValueLimit(origin columnID) int64 {
+	limit := int64(math.MaxInt64)
+	g.visitReferences(origin, func(current edge) {
+		if isInteger(current.column) {
+			limit = min(limit, integerLimits[current.column.GetBaseType()])
+		}
+	})
+	return limit
+}
+
+// buildMapping propagates the shifts to every reference. It returns nil if nothing is shifted.
+func (g columnGraph) buildMapping(shifts map[columnID]shift) (*Mapping, error) {
+	mapping := &Mapping{columns: map[columnID][]dependency{}, shifts: shifts}
+	var problems []error
+	for _, origin := range sortColumnIDs(shifts) {
+		if shifts[origin].offset == 0 {
+			continue
+		}
+		g.visitReferences(origin, func(current edge) {
+			if reason := g.addDependency(mapping, origin, current); reason != "" {
+				problems = append(problems, fmt.Errorf("%w: column %s references %s and %s", ErrImpossible, columnID{current.table.Name, current.column.Name}, origin, reason))
+			}
+		})
+	}
+	if len(problems) > 0 || len(mapping.columns) == 0 {
+		return nil, errors.Join(problems...)
+	}
+	return mapping, nil
+}
+
+// addDependency returns the reason why the column cannot be shifted, or "".
+func (g columnGraph) addDependency(mapping *Mapping, origin columnID, current edge) string {
+	id := columnID{current.table.Name, current.column.Name}
+	added := dependency{origin, current.link, slices.Contains(current.table.Key, current.column)}
+	switch {
+	case current.table.Kind == tenancy.KindShared:
+		return "belongs to a shared table, whose rows must be equal on all cells"
+	case current.column.Generated:
+		return "is a generated column"
+	case (current.link != nil || !isInteger(current.column)) && (added.isKey || len(g.edges[id]) > 0):
+		return "is a polymorphic or non-integer column that identifies its own rows; give the table a primary key without it"
+	}
+	for _, existing := range mapping.columns[id] {
+		if existing.origin != origin && (existing.link == nil || added.link == nil) {
+			return "also " + existing.origin.String()
+		}
+	}
+	mapping.columns[id] = append(mapping.columns[id], added)
+	return ""
+}

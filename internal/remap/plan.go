@@ -1,0 +1,147 @@
+package remap
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/idrange"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+const (
+	maxSafeInteger = 1<<53 - 1
+	// minUnsharedHeadroom is the room for IDs that the application assigns during the move, in a table with no sequence share.
+	minUnsharedHeadroom = 100_000_000
+	headroomDivisor     = 16
+)
+
+// Move names the two cells of a move, with a session and the schema of each.
+type Move struct {
+	Tenant                     domain.TenantKey
+	SourceName                 domain.CellName
+	Source, Target             *pgx.Conn
+	SourceSchema, TargetSchema *tenancy.Schema
+}
+
+// keyRange describes the IDs of one key column that are not from a share.
+type keyRange struct {
+	id columnID
+	// ceiling is the highest value below all shares that every referencing column can hold.
+	ceiling               int64
+	hasShare              bool
+	sourceLow, sourceHigh *int64
+	targetLow, targetHigh *int64
+}
+
+// Plan returns the mapping that Reserve would choose now, and changes nothing. It is nil if no key is shifted.
+func Plan(ctx context.Context, move Move) (*Mapping, error) {
+	graph := newColumnGraph(move.SourceSchema)
+	shifts, err := chooseShifts(ctx, move, graph)
+	if err != nil {
+		return nil, err
+	}
+	return graph.buildMapping(shifts)
+}
+
+func chooseShifts(ctx context.Context, move Move, graph columnGraph) (map[columnID]shift, error) {
+	ranges, err := readKeyRanges(ctx, move, graph)
+	if err != nil {
+		return nil, fmt.Errorf("read key ranges: %w", err)
+	}
+	reservations, err := listReservations(ctx, move.Target)
+	if err != nil {
+		return nil, err
+	}
+	shifts := map[columnID]shift{}
+	for _, current := range ranges {
+		if shifts[current.id], err = current.chooseShift(move.SourceName, reservations[current.id]); err != nil {
+			return nil, err
+		}
+	}
+	return shifts, nil
+}
+
+func readKeyRanges(ctx context.Context, move Move, graph columnGraph) ([]*keyRange, error) {
+	sourceBases, err := idrange.ListShareBases(ctx, move.Source)
+	if err != nil {
+		return nil, err
+	}
+	targetBases, err := idrange.ListShareBases(ctx, move.Target)
+	if err != nil {
+		return nil, err
+	}
+	var ranges []*keyRange
+	sourceBatch, targetBatch := &pgx.Batch{}, &pgx.Batch{}
+	for _, table := range move.SourceSchema.Tables {
+		candidates := graph.listOriginCandidates(table)
+		if len(candidates) == 0 || move.TargetSchema.GetTable(table.Name) == nil {
+			continue
+		}
+		// The other integer columns of a composite key are, for example, partition keys.
+		column := candidates[max(0, slices.IndexFunc(candidates, func(column tenancy.Column) bool { return column.Name == "id" }))]
+		for _, candidate := range candidates {
+			if _, hasShare := sourceBases[idrange.Column{Table: table.Name, Name: candidate.Name}]; hasShare {
+				column = candidate
+			}
+		}
+		current := &keyRange{id: columnID{table.Name, column.Name}}
+		current.ceiling = min(graph.getValueLimit(current.id), maxSafeInteger)
+		shared := idrange.Column{Table: table.Name, Name: column.Name}
+		if base := max(sourceBases[shared], targetBases[shared]); base > 0 {
+			current.ceiling, current.hasShare = min(current.ceiling, base), true
+		}
+		sql := fmt.Sprintf("SELECT min(%[1]s)::int8, max(%[1]s)::int8 FROM %[2]s WHERE %[1]s BETWEEN %[3]d AND %[4]d",
+			column.Quote(), table.GetRelation(), -maxSafeInteger, current.ceiling)
+		sourceBatch.Queue(sql).QueryRow(func(row pgx.Row) error { return row.Scan(&current.sourceLow, &current.sourceHigh) })
+		targetBatch.Queue(sql).QueryRow(func(row pgx.Row) error { return row.Scan(&current.targetLow, &current.targetHigh) })
+		ranges = append(ranges, current)
+	}
+	if err := move.Source.SendBatch(ctx, sourceBatch).Close(); err != nil {
+		return nil, err
+	}
+	return ranges, move.Target.SendBatch(ctx, targetBatch).Close()
+}
+
+// chooseShift covers the IDs of all of the source's tenants. They differ from each other, so later
+// moves from the same cell use the same shift, and need no further room on the target.
+func (r *keyRange) chooseShift(sourceName domain.CellName, reservations []reservation) (shift, error) {
+	if r.sourceLow == nil || r.targetLow == nil {
+		return shift{}, nil
+	}
+	low, high := *r.sourceLow, *r.sourceHigh
+	isOverlapping := low <= *r.targetHigh && *r.targetLow <= high
+	headroom := (max(high, *r.targetHigh)-low)/headroomDivisor + 1
+	if !r.hasShare {
+		headroom = max(headroom, min(minUnsharedHeadroom, (r.ceiling-max(high, *r.targetHigh))/headroomDivisor))
+	}
+	used := max(high, *r.targetHigh) + headroom
+	for _, reserved := range reservations {
+		end := reserved.last + reserved.offset
+		if reserved.sourceName == sourceName && reserved.first <= low && high <= reserved.last && end <= r.ceiling {
+			return reserved.shift, nil
+		}
+		used = max(used, end)
+		isOverlapping = isOverlapping || low <= end && reserved.first+reserved.offset <= high
+	}
+	if !isOverlapping && r.hasShare {
+		return shift{}, nil
+	}
+
+	// A round offset leaves the old ID readable in the new one.
+	minOffset := used + 1 - low
+	for unit := int64(math.Pow10(int(math.Log10(float64(high + headroom - low + 1))))); unit >= 1; unit /= 10 {
+		if chosen := (shift{low, high + headroom, (minOffset + unit - 1) / unit * unit}); chosen.last+chosen.offset <= r.ceiling {
+			return chosen, nil
+		}
+	}
+	if !isOverlapping {
+		return shift{}, nil
+	}
+	return shift{}, fmt.Errorf("%w: the %d IDs from %d to %d of %s do not fit between %d, the highest one in use, and %d",
+		ErrImpossible, high-low+1, low, high, r.id, used, r.ceiling)
+}
