@@ -69,7 +69,9 @@ Exit status: 0 success, 1 failure, 2 usage error.`
 		newAuditCommand(),
 		newVersionCommand(),
 	)
-	addCommandGroup(root, "Server roles:")
+	addCommandGroup(root, "Server roles:",
+		newMoverCommand(),
+	)
 	return root
 }
 

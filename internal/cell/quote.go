@@ -22,3 +22,21 @@ func QuoteLiteral[Text ~string](value Text) string {
 func QuoteIdentifier(parts ...string) string {
 	return pgx.Identifier(parts).Sanitize()
 }
+
+var arrayElementEscaper = strings.NewReplacer(`"`, `\"`, `\`, `\\`)
+
+// QuoteArray returns values as an SQL string constant that can be cast to an array type.
+func QuoteArray(values []string) string {
+	var array strings.Builder
+	array.WriteByte('{')
+	for index, value := range values {
+		if index > 0 {
+			array.WriteByte(',')
+		}
+		array.WriteByte('"')
+		array.WriteString(arrayElementEscaper.Replace(value))
+		array.WriteByte('"')
+	}
+	array.WriteByte('}')
+	return QuoteLiteral(array.String())
+}

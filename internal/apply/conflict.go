@@ -1,0 +1,88 @@
+package apply
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/changelog"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+func getStagingName(itemIndex int) string {
+	return fmt.Sprintf("pg_temp.cellshift_staging_%d", itemIndex)
+}
+
+// hasDeferrableIndex reports whether the replica role would let a duplicate into the table.
+func (table *Table) hasDeferrableIndex() bool {
+	return slices.ContainsFunc(table.Target.UniqueIndexes, func(index tenancy.UniqueIndex) bool { return index.Deferrable })
+}
+
+// insertStagedRows moves staged rows into their tables. A conflicting row of the tenant
+// comes from another snapshot: it is evicted, and copied again by a later round.
+// Any other conflicting row is a collision.
+func (applier *Applier) insertStagedRows(ctx context.Context, target *pgx.Conn, items []item) error {
+	for itemIndex, item := range items {
+		table, staging := item.table, getStagingName(itemIndex)
+		if _, err := target.Exec(ctx, "ANALYZE "+staging); err != nil {
+			return err
+		}
+		var evicted []changelog.Change
+		for _, index := range table.Target.UniqueIndexes {
+			conflictSQL := table.Target.getFromSQL(getConflictPredicate(index, staging))
+			keys, err := collectKeys(ctx, target, table.Target.GetDeleteSQL(
+				conflictSQL+" AND coalesce("+table.Target.getImportedPredicate()+", false)", table.Target.GetKeySQL(table.Target.Key)))
+			if err != nil {
+				return fmt.Errorf("evict stale rows of %s: %w", table.GetName(), err)
+			}
+			for _, key := range keys {
+				evicted = append(evicted, changelog.Change{Kind: changelog.KindRow, TableOID: table.Source.OID, Key: key})
+			}
+			// A row of the tenant that has committed since the DELETE fails the INSERT, which is retried.
+			var value string
+			err = target.QueryRow(ctx, fmt.Sprintf("SELECT ROW(%s)::text %s AND %s IS NOT TRUE LIMIT 1",
+				strings.Join(index.Expressions, ", "), conflictSQL, "("+table.Target.getImportedPredicate()+")"), pgx.QueryExecModeExec).Scan(&value)
+			if err == nil {
+				return fmt.Errorf("%w: collision on constraint %s of %s: (%s) = %s belongs to a row on the target that is not the tenant's; change one of the rows, or start again with --on-collision isolate",
+					ErrUnmovable, index.Name, table.GetName(), strings.Join(index.Expressions, ", "), value)
+			} else if !errors.Is(err, pgx.ErrNoRows) {
+				return fmt.Errorf("check constraint %s: %w", index.Name, err)
+			}
+		}
+		columns := JoinColumns(table.copyColumns, tenancy.Column.Quote)
+		_, err := target.Exec(ctx, fmt.Sprintf("INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %[2]s FROM %s", table.Target.Name.Quote(), columns, staging))
+		if err != nil {
+			return fmt.Errorf("insert into %s: %w", table.GetName(), err)
+		}
+		if err := applier.Spool(ctx, evicted); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// getConflictPredicate is true for a row that conflicts on index with a row of staging.
+// The index's unqualified expressions bind to staging inside the innermost query, and to
+// the selected table outside it.
+func getConflictPredicate(index tenancy.UniqueIndex, staging string) string {
+	isIndexed := "true"
+	if index.Predicate != "" {
+		isIndexed = "(" + index.Predicate + ")"
+	}
+	var values, comparisons []string
+	for position, expression := range index.Expressions {
+		name := fmt.Sprintf("cellshift_value_%d", position)
+		values = append(values, fmt.Sprintf("(%s) AS %s", expression, name))
+		comparison := fmt.Sprintf("(%s) %s %s", expression, index.Operators[position], name)
+		if index.NullsNotDistinct {
+			comparison = fmt.Sprintf("(%s OR (%s) IS NULL AND %s IS NULL)", comparison, expression, name)
+		}
+		comparisons = append(comparisons, comparison)
+	}
+	return fmt.Sprintf("%s AND EXISTS (SELECT FROM (SELECT %s FROM %s WHERE %[1]s) staged WHERE %[4]s)",
+		isIndexed, strings.Join(values, ", "), staging, strings.Join(comparisons, " AND "))
+}

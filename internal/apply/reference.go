@@ -1,0 +1,125 @@
+package apply
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// reference leads from a moved table to its parent, or to a shared or reference table.
+// The target's sessions check no foreign keys, so each transfer checks these.
+type reference struct {
+	child, parent          *Table
+	columns, parentColumns []tenancy.Column
+	// link is nil for a foreign key to a shared or reference table.
+	link       *tenancy.ParentLink
+	isRequired bool
+}
+
+func (catalog *Catalog) addReferences(table *Table) {
+	for _, link := range table.Source.Parents {
+		table.references = append(table.references, &reference{
+			child: table, parent: catalog.byOID[link.Parent.OID], link: link,
+			columns: []tenancy.Column{link.Column}, parentColumns: []tenancy.Column{link.ParentColumn},
+		})
+	}
+	for _, key := range table.Source.ForeignKeys {
+		if kind := key.Referenced.Kind; kind == tenancy.KindShared || kind == tenancy.KindReference {
+			added := &reference{child: table, parent: catalog.byOID[key.Referenced.OID], columns: key.Columns, parentColumns: key.ReferencedColumns, isRequired: key.Validated}
+			table.references = append(table.references, added)
+			catalog.references = append(catalog.references, added)
+		}
+	}
+}
+
+// getColumnName returns the reference's parent_column in cellshift.detached_parent.
+func (reference *reference) getColumnName() string {
+	return JoinColumns(reference.parentColumns, func(column tenancy.Column) string { return column.Name })
+}
+
+// getValuesSQL returns a source query for the distinct keys that the selected rows
+// reference: plain text for a parent, and the text of an array otherwise.
+func (reference *reference) getValuesSQL(sourceSQL string) string {
+	link := reference.link
+	switch {
+	case link == nil:
+		return fmt.Sprintf("SELECT %s::text FROM (SELECT DISTINCT %s %s AND num_nulls(%[2]s) = 0) %[4]s;",
+			reference.child.Source.GetKeySQL(reference.columns), JoinColumns(reference.columns, qualifyColumn), sourceSQL, Alias)
+	case len(link.Child.OwnerColumns) == 1 && len(link.Child.Parents) == 1 && link.Column.Type == link.ParentColumn.Type && link.Column.NotNull:
+		// Every selected row is the tenant's through this parent.
+		return fmt.Sprintf("SELECT value::text FROM (SELECT DISTINCT %s %s) k(value);", reference.child.Source.GetValueSQL(link.Column), sourceSQL)
+	}
+	parent := reference.parent.Source
+	return fmt.Sprintf("SELECT %s::text FROM (SELECT DISTINCT %s %s AND %s) c JOIN %s %s ON %s WHERE %s = %s;",
+		parent.GetValueSQL(link.ParentColumn), qualifyColumn(link.Column), sourceSQL, link.GetCondition(Alias),
+		parent.GetRelation(), Alias, link.GetJoinCondition("c", Alias), parent.GetOwnerExpression(Alias), cell.QuoteLiteral(parent.Tenant))
+}
+
+// getMatchSQL returns the condition that columns of the selected row equal keySQL, which
+// has the form that getValuesSQL yields.
+func (reference *reference) getMatchSQL(columns []tenancy.Column, keySQL string) string {
+	terms := make([]string, len(columns))
+	for index, column := range columns {
+		value := keySQL
+		if reference.link == nil {
+			value = fmt.Sprintf("(%s::text[])[%d]", keySQL, index+1)
+		}
+		terms[index] = fmt.Sprintf("%s = %s::%s", qualifyColumn(column), value, reference.parentColumns[index].GetBaseType())
+	}
+	return strings.Join(terms, " AND ")
+}
+
+// checkReferences records each referenced key that the target lacks, and reports whether
+// one is of a shared or reference table. A parent that exists must be the tenant's.
+func checkReferences(ctx context.Context, target *pgx.Conn, items []item, sent []copyOutput) (hasMissingReference bool, err error) {
+	var script strings.Builder
+	var checked []*reference
+	for itemIndex, item := range items {
+		for index, reference := range item.table.references {
+			values := sent[itemIndex].results[index]
+			if len(values) == 0 {
+				continue
+			}
+			parent, isUsable := reference.parent.Target, "true"
+			if reference.link != nil {
+				isUsable = "coalesce(" + parent.getImportedPredicate() + ", false)"
+			}
+			fmt.Fprintf(&script, `WITH referenced AS MATERIALIZED (SELECT k.key, (SELECT %s %s LIMIT 1) AS is_usable FROM unnest(%s::text[]) k(key)),
+				detached AS (%s) SELECT min(key) FILTER (WHERE NOT is_usable), min(key) FILTER (WHERE is_usable IS NULL) FROM referenced;`,
+				isUsable, parent.getFromSQL(reference.getMatchSQL(reference.parentColumns, "k.key")), cell.QuoteArray(values),
+				parent.getDetachSQL(reference.getColumnName(), "SELECT key FROM referenced WHERE is_usable IS NULL"))
+			checked = append(checked, reference)
+		}
+	}
+	if len(checked) == 0 {
+		return false, nil
+	}
+	results, err := target.PgConn().Exec(ctx, script.String()).ReadAll()
+	if err != nil {
+		return false, fmt.Errorf("check references on target: %w", err)
+	}
+	for index, reference := range checked {
+		foreignKey, missingKey := results[index].Rows[0][0], results[index].Rows[0][1]
+		if foreignKey != nil {
+			return false, fmt.Errorf("%w: collision on %s: (%s) = (%s), the parent of rows in %s, belongs to a row on the target that is not the tenant's; change one of the rows, or start again with --on-collision isolate",
+				ErrUnmovable, reference.parent.getConstraintLabel(reference.parentColumns[0]), reference.getColumnName(), foreignKey, reference.child.GetName())
+		}
+		hasMissingReference = hasMissingReference || missingKey != nil && reference.link == nil
+	}
+	return hasMissingReference, nil
+}
+
+// getConstraintLabel names the table, and its unique constraint on column if there is one.
+func (table *Table) getConstraintLabel(column tenancy.Column) string {
+	for _, index := range table.Target.UniqueIndexes {
+		if len(index.Expressions) == 1 && (index.Expressions[0] == column.Name || index.Expressions[0] == column.Quote()) {
+			return fmt.Sprintf("constraint %s of %s", index.Name, table.GetName())
+		}
+	}
+	return table.GetName()
+}

@@ -1,0 +1,132 @@
+package mover
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/changelog"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/failpoint"
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/purge"
+)
+
+// cleanUp is one try of an abort or a purge. Neither cell waits for the other.
+func (job *job) cleanUp(ctx context.Context, current *assignment) error {
+	if current.GetPaused() {
+		return job.waitWhilePaused(ctx)
+	}
+	var exportErr error
+	if current.GetCleanup().GetEndExport() {
+		exportErr = job.endExport(ctx, domain.DSN(current.GetSource().GetDsn()), false)
+	}
+	if err := errors.Join(exportErr, job.endImport(ctx, current)); err != nil || !current.GetCleanup().GetEndExport() {
+		return err
+	}
+	// By now the replication job's reader has disconnected.
+	return job.endExport(ctx, domain.DSN(current.GetSource().GetDsn()), true)
+}
+
+func (job *job) endExport(ctx context.Context, dsn domain.DSN, releasesLog bool) error {
+	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
+	defer cancel()
+	conn, err := cell.Connect(ctx, dsn)
+	if err != nil {
+		return err
+	}
+	defer cell.Close(conn)
+	failpoint.Reach("cleanup/before-end-export")
+	if err := fence.EndExport(ctx, conn, job.lease); err != nil {
+		return fmt.Errorf("end export: %w", err)
+	}
+	failpoint.Reach("cleanup/after-end-export")
+	if !releasesLog {
+		return nil
+	}
+	if err := changelog.ClearSpool(ctx, conn, job.lease.Tenant); err != nil {
+		return fmt.Errorf("clear spool: %w", err)
+	}
+	exporting, err := fence.ListStatuses(ctx, conn, fence.StateExporting)
+	if err != nil || len(exporting) > 0 {
+		return err
+	}
+	return changelog.DropIdleSlot(ctx, conn)
+}
+
+func (job *job) endImport(ctx context.Context, current *assignment) error {
+	target, err := job.openEndpoint(ctx, current.GetTarget(), current.tenancyFile)
+	if err != nil {
+		return err
+	}
+	defer target.close()
+	defer target.releaseOrigins()
+	status, err := fence.GetStatus(ctx, target.control, job.lease.Tenant)
+	if err != nil {
+		return err
+	}
+	if status.State == fence.StateForeign {
+		// Nothing was imported, so no row here is the move's to delete. Taking the
+		// generation stops a delayed import, unless that has just begun.
+		if err := fence.EndImport(ctx, target.control, job.lease, false); err != nil {
+			return fmt.Errorf("end import: %w", err)
+		}
+		return nil
+	}
+	hasRetainedRows, err := fence.BeginImport(ctx, target.control, job.lease)
+	if err != nil {
+		return fmt.Errorf("take over import: %w", err)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	ctx, cancel := context.WithCancel(ctx)
+	group.Go(func() error {
+		if err := target.watchCatalog(ctx); ctx.Err() == nil {
+			return err
+		}
+		return nil
+	})
+	group.Go(func() error {
+		defer cancel()
+		return job.removeCopy(ctx, target, current.GetCleanup().GetDeleteRows(), hasRetainedRows)
+	})
+	return group.Wait()
+}
+
+func (job *job) removeCopy(ctx context.Context, target *endpoint, deletesRows, hasRetainedRows bool) error {
+	deletion := purge.Purge{Lease: job.lease, Schema: target.catalog.Schema, Pool: target.writes, Throttle: job.startThrottle(target), RowsDeleted: &job.status.rowsDeleted}
+	job.status.setWaitingFor("")
+	if err := deletion.ForgetChunks(ctx); err != nil {
+		return err
+	}
+	if deletesRows {
+		if hasRetainedRows {
+			if err := job.waitForOldReaders(ctx, target); err != nil {
+				return err
+			}
+		}
+		if err := deletion.DeleteRows(ctx); err != nil {
+			return err
+		}
+	}
+	if err := changelog.ClearSpool(ctx, target.control, job.lease.Tenant); err != nil {
+		return fmt.Errorf("clear spool: %w", err)
+	}
+	failpoint.Reach("cleanup/before-end-import")
+	if err := fence.EndImport(ctx, target.control, job.lease, !deletesRows); err != nil {
+		return fmt.Errorf("end import: %w", err)
+	}
+	failpoint.Reach("cleanup/after-end-import")
+	return nil
+}
+
+// waitForOldReaders must precede any write to a former owner's rows: a transaction that
+// passed the read guard before the seal may still be reading them.
+func (job *job) waitForOldReaders(ctx context.Context, former *endpoint) error {
+	defer job.status.setWaitingFor("")
+	return fence.WaitForSnapshots(ctx, former.control, func(description string) {
+		job.status.setWaitingFor(fmt.Sprintf("a transaction on %s that may still read the tenant's rows: %s", former.name, description))
+	})
+}

@@ -1,0 +1,126 @@
+package mover
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/tenancy"
+	"github.com/cellshift/cellshift/internal/throttle"
+	"github.com/cellshift/cellshift/internal/verify"
+)
+
+const (
+	healthInterval = 500 * time.Millisecond
+	// healthTimeout is how long a cell may be silent before a job reconnects.
+	healthTimeout = 10 * time.Second
+)
+
+// endpoint is one try's view of a cell: one primary, and one version of its schema.
+type endpoint struct {
+	*cellPools
+	name domain.CellName
+	dsn  domain.DSN
+	// control changes the fence's state. It is never replaced, so it cannot follow a failover.
+	control *pgx.Conn
+	catalog *verify.Catalog
+}
+
+func (job *job) openEndpoint(ctx context.Context, access *cellshiftv1.CellAccess, tenancyFile []byte) (_ *endpoint, err error) {
+	opened := &endpoint{name: domain.CellName(access.GetName()), dsn: domain.DSN(access.GetDsn())}
+	defer func() {
+		if err != nil {
+			opened.close()
+			err = fmt.Errorf("cell %s: %w", opened.name, err)
+		}
+	}()
+	config, err := tenancy.Parse(tenancyFile)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
+	defer cancel()
+	if opened.control, err = cell.Connect(ctx, opened.dsn); err != nil {
+		return nil, err
+	}
+	if opened.cellPools, err = job.mover.cells.getPools(ctx, opened.dsn, opened.control); err != nil {
+		return nil, err
+	}
+	err = pgx.BeginTxFunc(ctx, opened.control, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(transaction pgx.Tx) (err error) {
+		opened.catalog, err = verify.ReadCatalog(ctx, transaction, config)
+		return err
+	})
+	return opened, err
+}
+
+// openEndpoints opens the source and the target. Close both unless it fails.
+func (job *job) openEndpoints(ctx context.Context, current *assignment) (source, target *endpoint, err error) {
+	var group errgroup.Group
+	group.Go(func() (err error) {
+		source, err = job.openEndpoint(ctx, current.GetSource(), current.tenancyFile)
+		return err
+	})
+	group.Go(func() (err error) {
+		target, err = job.openEndpoint(ctx, current.GetTarget(), current.tenancyFile)
+		return err
+	})
+	if err := group.Wait(); err != nil {
+		source.close()
+		target.close()
+		return nil, nil, err
+	}
+	return source, target, nil
+}
+
+func (endpoint *endpoint) close() {
+	if endpoint != nil && endpoint.control != nil {
+		cell.Close(endpoint.control)
+	}
+}
+
+// checkCatalog fails if the schema has changed or the cell does not answer.
+func (endpoint *endpoint) checkCatalog(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
+	defer cancel()
+	if err := endpoint.snapshots.Use(ctx, func(conn *pgx.Conn) error { return endpoint.catalog.CheckUnchanged(ctx, conn) }); err != nil {
+		return fmt.Errorf("cell %s: %w", endpoint.name, err)
+	}
+	return nil
+}
+
+// watchCatalog runs checkCatalog until it fails.
+func (endpoint *endpoint) watchCatalog(ctx context.Context) error {
+	for {
+		if err := cell.Sleep(ctx, healthInterval); err != nil {
+			return err
+		}
+		if err := endpoint.checkCatalog(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// startThrottle returns a throttle for bulk work on the endpoints that follows the job's limits.
+func (job *job) startThrottle(endpoints ...*endpoint) *throttle.Throttle {
+	// One order for all jobs prevents a deadlock between moves in opposite directions.
+	slices.SortFunc(endpoints, func(left, right *endpoint) int { return cmp.Compare(left.name, right.name) })
+	var streams []*semaphore.Weighted
+	for _, endpoint := range endpoints {
+		streams = append(streams, endpoint.streams)
+	}
+	job.mutex.Lock()
+	defer job.mutex.Unlock()
+	started := throttle.New(job.assignment.Load().GetLimits(), streams...)
+	job.applyLimits = started.SetLimits
+	job.status.update(func() { job.status.throttle = started })
+	return started
+}

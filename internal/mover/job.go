@@ -1,0 +1,156 @@
+package mover
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/apply"
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/failpoint"
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/verify"
+)
+
+const (
+	minRetryDelay = 50 * time.Millisecond
+	maxRetryDelay = time.Second
+)
+
+// errReassigned restarts a job's work under its new description.
+var errReassigned = errors.New("the job's description changed")
+
+// job is one lease. It retries its work after any error that is not permanent, and each
+// try starts from what the cells have recorded.
+type job struct {
+	mover    *Mover
+	lease    fence.Lease
+	jobLease *cellshiftv1.JobLease
+	logger   *slog.Logger
+	cancel   context.CancelFunc
+	// updated is signalled when the assignment changes.
+	updated    chan struct{}
+	assignment atomic.Pointer[assignment]
+	status     status
+
+	mutex sync.Mutex
+	// interrupt cancels the current try, and applyLimits updates its throttle.
+	interrupt   context.CancelCauseFunc
+	applyLimits func(*cellshiftv1.Limits)
+}
+
+func newJob(mover *Mover, first *assignment, cancel context.CancelFunc) *job {
+	job := &job{
+		mover: mover, cancel: cancel, updated: make(chan struct{}, 1),
+		lease:    fence.Lease{Tenant: domain.TenantKey(first.GetTenant()), Epoch: domain.Epoch(first.GetEpoch()), Generation: domain.Generation(first.GetGeneration())},
+		jobLease: &cellshiftv1.JobLease{JobId: first.GetId(), Generation: first.GetGeneration()},
+		logger:   slog.With("tenant", first.GetTenant(), "job", first.GetId(), "generation", first.GetGeneration()),
+	}
+	job.assignment.Store(first)
+	return job
+}
+
+func (job *job) update(next *assignment) {
+	job.mutex.Lock()
+	defer job.mutex.Unlock()
+	previous := job.assignment.Swap(next)
+	if job.interrupt != nil && next.requiresRestart(previous) {
+		job.interrupt(errReassigned)
+	}
+	if !proto.Equal(next.Job, previous.Job) {
+		if job.applyLimits != nil {
+			job.applyLimits(next.GetLimits())
+		}
+		signal(job.updated)
+	}
+}
+
+func (job *job) getProgress() *cellshiftv1.Progress {
+	progress := job.status.getProgress()
+	progress.JobId, progress.Generation = job.jobLease.GetJobId(), job.jobLease.GetGeneration()
+	return progress
+}
+
+func (job *job) run(ctx context.Context) {
+	finish := &cellshiftv1.FinishJobRequest{Lease: job.jobLease}
+	var err error
+	switch first := job.assignment.Load(); first.GetAction().(type) {
+	case *cellshiftv1.Job_Replication:
+		if err = newReplication(job).run(ctx); err == nil {
+			return // The cutover has ended the job.
+		}
+	case *cellshiftv1.Job_Cleanup:
+		err = job.retry(ctx, job.cleanUp)
+	case *cellshiftv1.Job_Planning:
+		finish.Plan, err = job.planMove(ctx, first)
+	default:
+		err = errors.New("the job has an action that this mover does not know; upgrade the mover")
+	}
+	if ctx.Err() != nil {
+		return
+	}
+	if err != nil {
+		job.logger.Error("job failed", "error", err)
+		finish.Error = err.Error()
+	}
+	finish.Progress = job.getProgress()
+	failpoint.Reach("job/before-finish")
+	for ctx.Err() == nil {
+		_, err := job.mover.config.Authority.FinishJob(ctx, finish)
+		if err == nil || connect.CodeOf(err) == connect.CodeFailedPrecondition {
+			return
+		}
+		_ = cell.Sleep(ctx, maxRetryDelay) // The loop's condition handles cancellation.
+	}
+}
+
+// retry runs work until it succeeds or fails permanently. Meanwhile the status shows the last error.
+func (job *job) retry(ctx context.Context, work func(context.Context, *assignment) error) error {
+	delay := minRetryDelay
+	for {
+		tryContext, interrupt := context.WithCancelCause(ctx)
+		job.mutex.Lock()
+		job.interrupt = interrupt
+		current := job.assignment.Load()
+		job.mutex.Unlock()
+		start := time.Now()
+		err := work(tryContext, current)
+		isReassigned := errors.Is(context.Cause(tryContext), errReassigned)
+		interrupt(nil)
+		job.status.freeze()
+		switch {
+		case err == nil || errors.Is(err, apply.ErrUnmovable) || ctx.Err() != nil:
+			return err
+		case isReassigned:
+			continue
+		case time.Since(start) > 10*maxRetryDelay:
+			delay = minRetryDelay
+		}
+		level := slog.LevelWarn
+		if errors.Is(err, verify.ErrCatalogChanged) {
+			level = slog.LevelInfo
+		}
+		job.logger.Log(ctx, level, "job will resume", "delay", delay, "error", err)
+		retriesCounter.Inc()
+		job.status.setWaitingFor("a retry: " + err.Error())
+		if err := cell.Sleep(ctx, delay); err != nil {
+			return err
+		}
+		delay = min(2*delay, maxRetryDelay)
+	}
+}
+
+// waitWhilePaused returns when the assignment changes or ctx ends.
+func (job *job) waitWhilePaused(ctx context.Context) error {
+	job.status.setWaitingFor("the operator to resume the move")
+	<-ctx.Done()
+	return context.Cause(ctx)
+}

@@ -1,0 +1,166 @@
+// Package mover is the data plane. A mover leases jobs from the controllers and runs
+// them: replication up to a cutover, cleanup, and planning. It stores nothing itself,
+// so any mover can resume any job.
+package mover
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/api/cellshift/v1/cellshiftv1connect"
+	"github.com/cellshift/cellshift/internal/cell"
+)
+
+const (
+	heartbeatInterval = 250 * time.Millisecond
+	heartbeatTimeout  = time.Second
+	reconnectDelay    = 50 * time.Millisecond
+)
+
+// Config configures a Mover.
+type Config struct {
+	Name      string
+	Authority cellshiftv1connect.WorkServiceClient
+	// ChunkBytes is the size of the key ranges in which tables are copied.
+	ChunkBytes int64
+}
+
+// Mover runs the jobs that the controllers assign to it.
+type Mover struct {
+	config      Config
+	incarnation string
+	cells       *cellResources
+	isReady     atomic.Bool
+	// reportNow requests a heartbeat before the next interval.
+	reportNow chan struct{}
+
+	mutex sync.Mutex
+	jobs  map[jobKey]*job
+}
+
+type jobKey struct {
+	id         string
+	generation int64
+}
+
+// New returns a mover that has not contacted the controllers yet.
+func New(config Config) *Mover {
+	return &Mover{config: config, incarnation: rand.Text(), cells: newCellResources(), jobs: map[jobKey]*job{}, reportNow: make(chan struct{}, 1)}
+}
+
+// IsReady reports whether the controllers accepted the latest heartbeat.
+func (mover *Mover) IsReady() bool { return mover.isReady.Load() }
+
+// Run works until ctx ends, then stops its jobs and returns them to the controllers.
+// Jobs continue while the controllers are unreachable: the cells fence a superseded lease.
+func (mover *Mover) Run(ctx context.Context) error {
+	var running sync.WaitGroup
+	running.Go(func() { mover.sendHeartbeats(ctx) })
+	for ctx.Err() == nil {
+		if err := mover.watchJobs(ctx, &running); ctx.Err() == nil {
+			slog.Debug("job stream ended", "error", err)
+			_ = cell.Sleep(ctx, reconnectDelay) // The loop's condition handles cancellation.
+		}
+	}
+	running.Wait()
+	mover.cells.close()
+	return mover.sendHeartbeat(context.WithoutCancel(ctx), true)
+}
+
+func (mover *Mover) watchJobs(ctx context.Context, running *sync.WaitGroup) error {
+	stream, err := mover.config.Authority.WatchJobs(ctx, &cellshiftv1.WatchJobsRequest{Mover: mover.config.Name, Incarnation: mover.incarnation})
+	if err != nil {
+		return err
+	}
+	for stream.Receive() {
+		mover.reconcileJobs(ctx, stream.Msg(), running)
+	}
+	return errors.Join(stream.Err(), stream.Close())
+}
+
+// reconcileJobs starts, updates and stops jobs to match the assigned list.
+func (mover *Mover) reconcileJobs(ctx context.Context, assigned *cellshiftv1.WatchJobsResponse, running *sync.WaitGroup) {
+	mover.mutex.Lock()
+	defer mover.mutex.Unlock()
+	previous := mover.jobs
+	mover.jobs = map[jobKey]*job{}
+	for _, specification := range assigned.GetJobs() {
+		key, next := jobKey{specification.GetId(), specification.GetGeneration()}, &assignment{Job: specification, tenancyFile: assigned.GetTenancyFile()}
+		current := previous[key]
+		delete(previous, key)
+		if current == nil {
+			jobContext, cancel := context.WithCancel(ctx)
+			current = newJob(mover, next, cancel)
+			running.Go(func() { current.run(jobContext) })
+		} else {
+			current.update(next)
+		}
+		mover.jobs[key] = current
+	}
+	for _, revoked := range previous {
+		revoked.cancel()
+	}
+	jobsGauge.Set(float64(len(mover.jobs)))
+}
+
+func (mover *Mover) getJobCount() int {
+	mover.mutex.Lock()
+	defer mover.mutex.Unlock()
+	return len(mover.jobs)
+}
+
+func (mover *Mover) sendHeartbeats(ctx context.Context) {
+	for ctx.Err() == nil {
+		err := mover.sendHeartbeat(ctx, false)
+		if wasReady := mover.isReady.Swap(err == nil); wasReady && err != nil && ctx.Err() == nil {
+			slog.Warn("heartbeat failed", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+		case <-mover.reportNow:
+		case <-time.After(heartbeatInterval):
+		}
+	}
+}
+
+func (mover *Mover) sendHeartbeat(ctx context.Context, isStopping bool) error {
+	request := &cellshiftv1.HeartbeatRequest{Mover: mover.config.Name, Incarnation: mover.incarnation, Stopping: isStopping}
+	mover.mutex.Lock()
+	for _, job := range mover.jobs {
+		request.Progress = append(request.Progress, job.getProgress())
+	}
+	mover.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	defer cancel()
+	_, err := mover.config.Authority.Heartbeat(ctx, request)
+	return err
+}
+
+// assignment is the latest description of a job. It is immutable.
+type assignment struct {
+	*cellshiftv1.Job
+	tenancyFile []byte
+}
+
+// requiresRestart reports whether work that began under previous must start again.
+func (next *assignment) requiresRestart(previous *assignment) bool {
+	return next.GetPaused() != previous.GetPaused() ||
+		next.GetReplication().GetVerificationRequest() != previous.GetReplication().GetVerificationRequest() ||
+		next.GetSource().GetDsn() != previous.GetSource().GetDsn() || next.GetTarget().GetDsn() != previous.GetTarget().GetDsn() ||
+		!bytes.Equal(next.tenancyFile, previous.tenancyFile)
+}
+
+// signal wakes the receiver of a channel with capacity 1, without blocking.
+func signal(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

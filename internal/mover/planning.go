@@ -1,0 +1,29 @@
+package mover
+
+import (
+	"context"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/preflight"
+)
+
+// planMove runs every preflight check, and changes nothing.
+func (job *job) planMove(ctx context.Context, current *assignment) (*cellshiftv1.Plan, error) {
+	source, target, err := job.openEndpoints(ctx, current)
+	if err != nil {
+		return nil, err
+	}
+	defer source.close()
+	defer target.close()
+	request := job.newPreflightRequest(source, target, current.GetPlanning().GetOnCollision())
+	request.Thorough = true
+	return preflight.Run(ctx, request)
+}
+
+func (job *job) newPreflightRequest(source, target *endpoint, policy cellshiftv1.CollisionPolicy) preflight.Request {
+	return preflight.Request{
+		Tenant: job.lease.Tenant, OnCollision: policy,
+		SourceName: source.name, Source: source.dsn, SourceSchema: source.catalog.Schema,
+		TargetName: target.name, Target: target.dsn, TargetSchema: target.catalog.Schema,
+	}
+}

@@ -1,0 +1,200 @@
+package mover
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/changelog"
+	"github.com/cellshift/cellshift/internal/cutover"
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/idrange"
+	"github.com/cellshift/cellshift/internal/verify"
+)
+
+const (
+	// A cutover first waits for a round as short as initialDrainBudget, and for writers
+	// that finish within initialLockTimeout. Both limits relax if they prevent it.
+	initialDrainBudget = 15 * time.Millisecond
+	initialLockTimeout = 30 * time.Millisecond
+	maxLockTimeout     = 240 * time.Millisecond
+	// After each aborted attempt the delay doubles, so the tenant is not frozen again and again.
+	initialAttemptDelay = 250 * time.Millisecond
+	maxAttemptDelay     = time.Minute
+	orphanSearchDelay   = 2 * time.Second
+)
+
+// errNotDrained aborts an attempt without ending the session.
+var errNotDrained = errors.New("the target is not complete")
+
+// cutoverSchedule decides when the next attempt may start.
+type cutoverSchedule struct {
+	// waitingSince is when the move began to wait for a short round.
+	waitingSince time.Time
+	failureCount int
+	notBefore    time.Time
+	lastFailure  error
+}
+
+// getDrainBudget doubles every half second of waiting, up to half the drain's timeout.
+func (schedule *cutoverSchedule) getDrainBudget() time.Duration {
+	if schedule.waitingSince.IsZero() {
+		schedule.waitingSince = time.Now()
+	}
+	return min(cutover.DrainTimeout/2, initialDrainBudget<<min(8, time.Since(schedule.waitingSince)/(500*time.Millisecond)))
+}
+
+func (schedule *cutoverSchedule) getLockTimeout() time.Duration {
+	return min(maxLockTimeout, initialLockTimeout<<min(8, schedule.failureCount/2))
+}
+
+func (schedule *cutoverSchedule) recordFailure(cause error) {
+	schedule.notBefore = time.Now().Add(min(maxAttemptDelay, initialAttemptDelay<<min(10, schedule.failureCount)))
+	schedule.failureCount++
+	schedule.waitingSince, schedule.lastFailure = time.Time{}, cause
+}
+
+// advanceToCutover follows a round once every chunk is verified. It returns what the move
+// waits for, or "" if another round should follow at once. After a commit the error is errMoved.
+func (session *session) advanceToCutover(ctx context.Context, latest *round) (waitingFor string, err error) {
+	if waitingFor = cmp.Or(latest.obstacle, latest.missingReference); waitingFor != "" {
+		return waitingFor, nil
+	}
+	if isClean, waitingFor, err := session.checkOrphans(ctx); !isClean {
+		return waitingFor, err
+	}
+	session.status.publishVerification()
+	if err := session.setPhase(ctx, cellshiftv1.Phase_PHASE_READY); err != nil {
+		return "", err
+	}
+	specification, schedule := session.assignment.Load().GetReplication(), &session.schedule
+	switch {
+	case !specification.GetCutoverAllowed():
+		schedule.waitingSince, session.isTargetPrepared = time.Time{}, false
+		return "the cutover to be requested, or its window to open", nil
+	case time.Now().Before(schedule.notBefore):
+		return fmt.Sprintf("the next cutover attempt; the last one was aborted: %v", schedule.lastFailure), nil
+	}
+	writers, err := fence.ListLongWriters(ctx, session.source.control, session.lease.Tenant, schedule.getLockTimeout())
+	switch {
+	case err != nil:
+		return "", err
+	case len(writers) > 0:
+		schedule.waitingSince = time.Time{}
+		return "a long write transaction of the tenant to end: " + writers[0], nil
+	case !session.isTargetPrepared:
+		return "", session.prepareTarget(ctx, specification)
+	}
+	if budget := schedule.getDrainBudget(); latest.duration > budget {
+		if budget < cutover.DrainTimeout/2 {
+			return "", nil
+		}
+		return fmt.Sprintf("the changes to converge: applying them takes %s per round, and a cutover needs less than %s", latest.duration.Round(time.Millisecond), budget), nil
+	}
+	return "", session.attemptCutover(ctx, specification)
+}
+
+// checkOrphans finds the target rows that no comparison can, because they resolve to no tenant.
+func (session *session) checkOrphans(ctx context.Context) (isClean bool, waitingFor string, err error) {
+	if session.needsSweep {
+		orphans := session.backlog.NewSpoolWriter()
+		err := session.applier.ListOrphans(ctx, func(change changelog.Change) error { return orphans.Add(ctx, change) })
+		if err := errors.Join(err, orphans.Flush(ctx)); err != nil || orphans.Count > 0 {
+			return false, "", err
+		}
+		session.needsSweep = false
+		session.needsOrphanSearch = session.needsOrphanSearch || session.status.hasMismatches()
+	}
+	if !session.needsOrphanSearch {
+		return true, "", nil
+	}
+	if time.Now().After(session.nextOrphanSearch) {
+		orphan, err := verify.FindForeignOrphan(ctx, session.target.reads, session.applier.Catalog)
+		if session.needsOrphanSearch = orphan != "" || err != nil; orphan == "" {
+			return err == nil, "", err
+		}
+		if orphan != session.foreignOrphan {
+			session.status.addMismatch(func() string { return orphan })
+			session.status.publishVerification()
+		}
+		session.foreignOrphan, session.nextOrphanSearch = orphan, time.Now().Add(orphanSearchDelay)
+	}
+	// Nothing proves that the row is the tenant's, so only the operator may delete it.
+	return false, "the operator to delete a row that fails verification: " + session.foreignOrphan, session.setPhase(ctx, cellshiftv1.Phase_PHASE_VERIFYING)
+}
+
+// prepareTarget does the slow steps of a cutover before its pause.
+func (session *session) prepareTarget(ctx context.Context, specification *cellshiftv1.Replication) error {
+	session.status.setWaitingFor("the target's sequences and replication slot to be prepared")
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		if _, err := session.mover.config.Authority.PrepareSequences(ctx, &cellshiftv1.PrepareSequencesRequest{Lease: session.jobLease}); err != nil {
+			return fmt.Errorf("prepare sequences: %w", err)
+		}
+		return session.checkSequences(ctx) // This also warms the connections for the check in the pause.
+	})
+	if specification.GetReverseAfterCutover() {
+		group.Go(func() error {
+			_, err := changelog.EnsureSlot(ctx, session.target.control)
+			return err
+		})
+	}
+	err := group.Wait()
+	session.isTargetPrepared = err == nil
+	return err
+}
+
+func (session *session) checkSequences(ctx context.Context) error {
+	return session.source.snapshots.Use(ctx, func(source *pgx.Conn) error {
+		return session.target.snapshots.Use(ctx, func(target *pgx.Conn) error { return idrange.CheckOrder(ctx, source, target) })
+	})
+}
+
+func (session *session) attemptCutover(ctx context.Context, specification *cellshiftv1.Replication) error {
+	defer session.reader.Expedite()()
+	session.status.setWaitingFor("")
+	attempt := &cutover.Cutover{
+		Authority: session.mover.config.Authority, JobLease: session.jobLease, Lease: session.lease,
+		Source: session.source.control, Target: session.target.control, TargetName: session.target.name,
+		ExportsAfterwards: specification.GetReverseAfterCutover(), LockTimeout: session.schedule.getLockTimeout(),
+		Drain: session.drain, Progress: session.getProgress(),
+	}
+	err := attempt.Run(ctx)
+	if err == nil {
+		session.logger.Info("cutover committed", "timeline", attempt.GetTimeline())
+		return errMoved
+	}
+	session.logger.Warn("cutover attempt did not complete", "timeline", attempt.GetTimeline(), "error", err)
+	session.schedule.recordFailure(err)
+	session.isTargetPrepared = false
+	if errors.Is(err, fence.ErrFreezeTimeout) || errors.Is(err, errNotDrained) || errors.Is(err, idrange.ErrOutOfOrder) {
+		return nil
+	}
+	return fmt.Errorf("cutover: %w", err)
+}
+
+// drain runs while the tenant is frozen: one last round, and the checks that verification still holds.
+func (session *session) drain(ctx context.Context) error {
+	var group errgroup.Group
+	group.Go(func() error { return session.source.checkCatalog(ctx) })
+	group.Go(func() error { return session.target.checkCatalog(ctx) })
+	group.Go(func() error { return session.checkSequences(ctx) })
+	group.Go(func() error {
+		final, err := session.runRound(ctx)
+		if err != nil {
+			return err
+		}
+		final.batch.Snapshot.Close()
+		if obstacle := cmp.Or(final.obstacle, final.missingReference); obstacle != "" || session.needsSweep {
+			return fmt.Errorf("%w: waiting for %s", errNotDrained, cmp.Or(obstacle, "a search for orphans"))
+		}
+		return nil
+	})
+	return group.Wait()
+}

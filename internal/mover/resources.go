@@ -1,0 +1,154 @@
+package mover
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/cellshift/cellshift/internal/apply"
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/changelog"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/throttle"
+)
+
+const (
+	poolSize = 32
+	// snapshotPoolSize is never reached: a job holds a few snapshots, for a short time.
+	snapshotPoolSize = 512
+	// reservedWriters are the write sessions that bulk streams leave to the apply rounds.
+	reservedWriters = 2
+	// originIdleTime exceeds the time after which a pool closes an unused connection.
+	originIdleTime = 15 * time.Second
+)
+
+// cellResources shares pools and change log readers between a mover's jobs.
+type cellResources struct {
+	mutex   sync.Mutex
+	pools   map[domain.DSN]*cellPools
+	readers map[domain.DSN]*sharedReader
+}
+
+func newCellResources() *cellResources {
+	return &cellResources{pools: map[domain.DSN]*cellPools{}, readers: map[domain.DSN]*sharedReader{}}
+}
+
+// cellPools are the connections to one primary. A task that holds several takes them in
+// the order snapshots, reads, writes, so that tasks cannot deadlock.
+type cellPools struct {
+	identity                 cell.Identity
+	snapshots, reads, writes *cell.Pool
+	streams                  *semaphore.Weighted
+	originTimer              *time.Timer
+}
+
+// getPools returns the pools of the primary that conn is connected to.
+func (resources *cellResources) getPools(ctx context.Context, dsn domain.DSN, conn *pgx.Conn) (*cellPools, error) {
+	identity, err := cell.GetIdentity(ctx, conn)
+	if err != nil {
+		return nil, err
+	}
+	writerCount, err := apply.GetOriginCapacity(ctx, conn)
+	if err != nil {
+		return nil, err
+	}
+	resources.mutex.Lock()
+	defer resources.mutex.Unlock()
+	previous := resources.pools[dsn]
+	if previous != nil && previous.identity == identity {
+		return previous, nil
+	}
+	if previous != nil {
+		go previous.close()
+	}
+	pools := &cellPools{identity: identity, streams: semaphore.NewWeighted(int64(max(1, min(throttle.DefaultStreams, writerCount-reservedWriters))))}
+	if pools.snapshots, err = cell.NewPool(dsn, identity, snapshotPoolSize, nil); err != nil {
+		return nil, err
+	}
+	if pools.reads, err = cell.NewPool(dsn, identity, poolSize, apply.SetUpReadSession); err != nil {
+		return nil, err
+	}
+	if pools.writes, err = cell.NewPool(dsn, identity, min(poolSize, writerCount), apply.SetUpWriteSession); err != nil {
+		return nil, err
+	}
+	pools.originTimer = time.AfterFunc(originIdleTime, pools.dropIdleOrigins)
+	pools.originTimer.Stop()
+	resources.pools[dsn] = pools
+	return pools, nil
+}
+
+// releaseOrigins schedules the removal of the origins that a finished job has used.
+func (pools *cellPools) releaseOrigins() { pools.originTimer.Reset(originIdleTime) }
+
+func (pools *cellPools) dropIdleOrigins() {
+	ctx, cancel := context.WithTimeout(context.Background(), healthTimeout)
+	defer cancel()
+	if err := pools.reads.Use(ctx, func(conn *pgx.Conn) error { return apply.DropIdleOrigins(ctx, conn) }); err != nil {
+		slog.Debug("idle replication origins were not dropped", "error", err)
+	}
+}
+
+func (pools *cellPools) close() {
+	pools.originTimer.Stop()
+	pools.writes.Close()
+	pools.reads.Close()
+	pools.snapshots.Close()
+}
+
+func (resources *cellResources) close() {
+	for _, pools := range resources.pools {
+		pools.close()
+	}
+}
+
+// sharedReader is the change log reader of one source, open while any job uses it.
+type sharedReader struct {
+	dsn domain.DSN
+	// userCount is guarded by cellResources.mutex, and reader by lock.
+	userCount int
+	lock      *semaphore.Weighted
+	reader    *changelog.Reader
+}
+
+// retainReader registers a user of the source's reader, until release is called.
+func (resources *cellResources) retainReader(dsn domain.DSN) (shared *sharedReader, release func()) {
+	resources.mutex.Lock()
+	defer resources.mutex.Unlock()
+	if shared = resources.readers[dsn]; shared == nil {
+		shared = &sharedReader{dsn: dsn, lock: semaphore.NewWeighted(1)}
+		resources.readers[dsn] = shared
+	}
+	shared.userCount++
+	return shared, func() {
+		resources.mutex.Lock()
+		shared.userCount--
+		isUnused := shared.userCount == 0
+		if isUnused {
+			delete(resources.readers, dsn)
+		}
+		resources.mutex.Unlock()
+		if isUnused && shared.reader != nil {
+			shared.reader.Close()
+		}
+	}
+}
+
+// getReader returns the reader, opening a new one if there is none or it has failed.
+func (shared *sharedReader) getReader(ctx context.Context) (_ *changelog.Reader, err error) {
+	if err := shared.lock.Acquire(ctx, 1); err != nil {
+		return nil, context.Cause(ctx)
+	}
+	defer shared.lock.Release(1)
+	if shared.reader != nil && shared.reader.GetLifetime().Err() != nil {
+		go shared.reader.Close()
+		shared.reader = nil
+	}
+	if shared.reader == nil {
+		shared.reader, err = changelog.OpenReader(ctx, shared.dsn)
+	}
+	return shared.reader, err
+}

@@ -1,0 +1,143 @@
+package mover
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/changelog"
+	"github.com/cellshift/cellshift/internal/snapshot"
+	"github.com/cellshift/cellshift/internal/throttle"
+)
+
+const (
+	maxMismatchSamples = 20
+	// rateWindow is the period over which rates are averaged.
+	rateWindow = 5 * time.Second
+)
+
+// status collects a job's progress for the heartbeats. It is safe for concurrent use.
+type status struct {
+	changesApplied, rowsDeleted atomic.Int64
+
+	mutex      sync.Mutex
+	waitingFor string
+	// syncedAt is when the snapshot of the last complete round was taken.
+	syncedAt time.Time
+	reader   *changelog.Reader
+	tracker  *snapshot.Tracker
+	throttle *throttle.Throttle
+	// counts has the tracker's last counts while there is none.
+	counts  *cellshiftv1.Progress
+	samples []rateSample
+	// pendingVerification collects the pass in progress, and verification has the last complete one.
+	pendingVerification, verification *cellshiftv1.Verification
+}
+
+type rateSample struct {
+	at                                  time.Time
+	rowCount, byteCount, verifiedChunks int64
+}
+
+func (status *status) update(change func()) {
+	status.mutex.Lock()
+	defer status.mutex.Unlock()
+	change()
+}
+
+func (status *status) setWaitingFor(description string) {
+	status.update(func() { status.waitingFor = description })
+}
+
+// freeze keeps the counts of a try that has ended.
+func (status *status) freeze() {
+	status.update(func() {
+		if status.tracker != nil {
+			status.counts = &cellshiftv1.Progress{}
+			status.tracker.AddProgress(status.counts)
+		}
+		status.tracker, status.throttle, status.samples = nil, nil, nil
+	})
+}
+
+// beginVerification starts to collect the mismatches for request, unless it already has.
+func (status *status) beginVerification(request int64) {
+	status.update(func() {
+		if status.pendingVerification == nil || status.pendingVerification.GetRequest() != request {
+			status.pendingVerification = &cellshiftv1.Verification{Request: request}
+		}
+	})
+}
+
+func (status *status) addMismatch(description func() string) {
+	mismatchesCounter.Inc()
+	status.update(func() {
+		pending := status.pendingVerification
+		if pending.MismatchCount++; len(pending.GetMismatches()) < maxMismatchSamples {
+			pending.Mismatches = append(pending.Mismatches, description())
+		}
+	})
+}
+
+func (status *status) hasMismatches() (found bool) {
+	status.update(func() { found = status.pendingVerification.GetMismatchCount() > 0 })
+	return found
+}
+
+func (status *status) publishVerification() {
+	status.update(func() { status.verification = proto.CloneOf(status.pendingVerification) })
+}
+
+func (status *status) getProgress() *cellshiftv1.Progress {
+	status.mutex.Lock()
+	defer status.mutex.Unlock()
+	progress := &cellshiftv1.Progress{}
+	if status.tracker != nil {
+		status.tracker.AddProgress(progress)
+		status.addRates(progress)
+	} else if status.counts != nil {
+		progress = proto.CloneOf(status.counts)
+	}
+	progress.ChangesApplied, progress.RowsDeleted = status.changesApplied.Load(), status.rowsDeleted.Load()
+	progress.WaitingFor, progress.Verification = status.waitingFor, status.verification
+	if !status.syncedAt.IsZero() {
+		progress.LagMs = time.Since(status.syncedAt).Seconds() * 1000
+	}
+	if status.reader != nil {
+		progress.RetainedWalBytes = status.reader.GetRetainedWAL()
+	}
+	if status.throttle != nil {
+		streams, reason := status.throttle.GetStatus()
+		progress.Streams = int32(streams) //nolint:gosec // The stream limit is an int32.
+		if progress.GetWaitingFor() == "" {
+			progress.WaitingFor = reason
+		}
+	}
+	return progress
+}
+
+// addRates sets the rates and the estimated time left. It requires the mutex.
+func (status *status) addRates(progress *cellshiftv1.Progress) {
+	now := time.Now()
+	for len(status.samples) > 1 && now.Sub(status.samples[1].at) > rateWindow {
+		status.samples = status.samples[1:]
+	}
+	status.samples = append(status.samples, rateSample{now, progress.GetRowsCopied(), progress.GetBytesCopied(), progress.GetChunksVerified()})
+	oldest := status.samples[0]
+	seconds := now.Sub(oldest.at).Seconds()
+	if seconds == 0 {
+		return
+	}
+	progress.RowsPerSecond = float64(progress.GetRowsCopied()-oldest.rowCount) / seconds
+	progress.BytesPerSecond = float64(progress.GetBytesCopied()-oldest.byteCount) / seconds
+	if progress.GetChunksCopied() < progress.GetChunksTotal() {
+		if progress.GetRowsPerSecond() > 0 {
+			progress.EtaSeconds = float64(progress.GetRowsEstimated()-progress.GetRowsCopied()) / progress.GetRowsPerSecond()
+		}
+	} else if verified := progress.GetChunksVerified() - oldest.verifiedChunks; verified > 0 {
+		progress.EtaSeconds = float64(progress.GetChunksTotal()-progress.GetChunksVerified()) * seconds / float64(verified)
+	}
+}

@@ -1,0 +1,156 @@
+package snapshot
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/apply"
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/changelog"
+	"github.com/cellshift/cellshift/internal/failpoint"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// streamsPerTable limits the contention on one table's indexes while other tables have work.
+const streamsPerTable = 3
+
+// WaitForCopy blocks until ClaimCopy has a chunk, or returns false when none is left.
+func (tracker *Tracker) WaitForCopy(ctx context.Context) (hasChunk bool, err error) {
+	err = tracker.waitUntil(ctx, func() bool {
+		hasChunk = tracker.selectCopy() != nil
+		return hasChunk || tracker.isCopied()
+	})
+	return hasChunk, err
+}
+
+// ClaimCopy marks the next chunk as in flight. It must follow WaitForCopy, in the same goroutine.
+func (tracker *Tracker) ClaimCopy() (chunk *Chunk) {
+	tracker.update(func() {
+		state := tracker.selectCopy()
+		chunk = state.chunks[slices.IndexFunc(state.chunks, func(chunk *Chunk) bool { return chunk.state == statePending })]
+		chunk.setState(stateCopying)
+	})
+	return chunk
+}
+
+// selectCopy prefers a table that would otherwise finish last, alone.
+func (tracker *Tracker) selectCopy() *tableState {
+	var selected *tableState
+	for _, state := range tracker.tables {
+		if state.counts[statePending] == 0 || slices.ContainsFunc(state.prerequisites, func(parent *tableState) bool { return !parent.isCopied }) {
+			continue
+		}
+		if state.counts[stateCopying] < streamsPerTable {
+			return state
+		}
+		if selected == nil || state.counts[statePending] > selected.counts[statePending] {
+			selected = state
+		}
+	}
+	return selected
+}
+
+// Copy copies a claimed chunk. After an error the tracker must be discarded.
+func (tracker *Tracker) Copy(ctx context.Context, chunk *Chunk, pace func(byteCount int) error) error {
+	failpoint.Reach("copy/before-chunk")
+	volume, err := tracker.applier.CopyRange(ctx, chunk.Table, chunk.Range, pace, func(volume apply.Volume) string {
+		return chunk.getUpdateSQL(fmt.Sprintf("copied = true, row_count = %d, byte_count = %d", volume.RowCount, volume.ByteCount))
+	})
+	if err != nil {
+		return fmt.Errorf("copy %s: %w", chunk.Table.GetName(), err)
+	}
+	failpoint.Reach("copy/after-chunk")
+	state, isLast := chunk.owner, false
+	tracker.update(func() {
+		chunk.setState(stateCopied)
+		state.volume.RowCount += volume.RowCount
+		state.volume.ByteCount += volume.ByteCount
+		isLast = state.counts[stateCopied] == len(state.chunks)
+	})
+	if !isLast {
+		return nil
+	}
+	if len(state.chunks) > 1 {
+		if err := tracker.analyze(ctx, chunk.Table.Target); err != nil {
+			return fmt.Errorf("analyze %s: %w", chunk.Table.GetName(), err)
+		}
+	}
+	tracker.update(func() { state.isCopied, state.copiedAt = true, tracker.clock })
+	return nil
+}
+
+// analyze makes the target's planner aware of the tenant. Otherwise verification, and
+// the application after the cutover, would read a large tenant as if it had no rows.
+func (tracker *Tracker) analyze(ctx context.Context, table apply.Side) error {
+	columns := slices.Clone(table.Key)
+	for _, column := range table.OwnerColumns {
+		if !slices.ContainsFunc(columns, func(other tenancy.Column) bool { return other.Name == column.Name }) {
+			columns = append(columns, column)
+		}
+	}
+	err := tracker.applier.Target.Use(ctx, func(conn *pgx.Conn) error {
+		_, err := conn.Exec(ctx, fmt.Sprintf("SET LOCAL lock_timeout = '3s'; SET LOCAL default_statistics_target = 25; ANALYZE %s (%s)",
+			table.Name.Quote(), apply.JoinColumns(columns, tenancy.Column.Quote)))
+		return err
+	})
+	if cell.HasCode(err, pgerrcode.LockNotAvailable) {
+		return nil // A vacuum or a migration holds the table; statistics affect only speed.
+	}
+	return err
+}
+
+// ClassifyKeys divides a round's changed keys. Keys of copied chunks are applicable. Keys
+// of a chunk in flight are deferred, because its snapshot may predate them. The others are
+// dropped: their chunk's snapshot will follow the round's, which must be open already.
+func (tracker *Tracker) ClassifyKeys(ctx context.Context, table *apply.Table, keys []changelog.Key) (applicable, deferred []changelog.Key, err error) {
+	state := tracker.byTable[table]
+	tracker.mutex.Lock()
+	runs := state.getRuns()
+	tracker.mutex.Unlock()
+	byState := map[chunkState][]changelog.Key{}
+	if len(runs) == 1 {
+		byState[runs[0].state] = keys
+		return byState[stateCopied], byState[stateCopying], nil
+	}
+	// Only the server can order keys of every type and collation.
+	var cases strings.Builder
+	for _, run := range runs {
+		fmt.Fprintf(&cases, " WHEN %s THEN %d", run.keyRange.GetPredicate(table.Source, apply.Alias), run.state)
+	}
+	err = tracker.applier.Source.Use(ctx, func(conn *pgx.Conn) error {
+		rows, _ := conn.Query(ctx, fmt.Sprintf("SELECT cellshift_ordinal, CASE%s END FROM %s", cases.String(), apply.GetKeyRelationSQL(table.Source.Key, keys)), pgx.QueryExecModeExec)
+		var ordinal, keyState int
+		_, err := pgx.ForEachRow(rows, []any{&ordinal, &keyState}, func() error {
+			byState[chunkState(keyState)] = append(byState[chunkState(keyState)], keys[ordinal-1])
+			return nil
+		})
+		return err
+	})
+	return byState[stateCopied], byState[stateCopying], err
+}
+
+// chunkRun is a maximal sequence of chunks that are pending, in flight, or copied.
+type chunkRun struct {
+	state    chunkState
+	keyRange apply.Range
+}
+
+func (state *tableState) getRuns() []chunkRun {
+	if state.isCopied {
+		return []chunkRun{{state: stateCopied}}
+	}
+	var runs []chunkRun
+	for _, chunk := range state.chunks {
+		if last := len(runs) - 1; last >= 0 && runs[last].state == chunk.state {
+			runs[last].keyRange.Upper = chunk.Range.Upper
+		} else {
+			runs = append(runs, chunkRun{state: chunk.state, keyRange: chunk.Range})
+		}
+	}
+	return runs
+}

@@ -1,0 +1,65 @@
+// Package snapshot divides a tenant's tables into key ranges, called chunks, and tracks
+// each chunk from its copy to its verification. The record of a chunk lives on the target
+// and commits with its rows, so a crash loses only the chunks in flight.
+package snapshot
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/apply"
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/changelog"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+const (
+	// DefaultChunkBytes keeps a chunk's snapshot, and the changes that wait for it, below a second.
+	DefaultChunkBytes = 16 << 20
+	// samplesPerChunk is the number of sampled rows between two chunk boundaries.
+	samplesPerChunk = 200
+	defaultRowBytes = 512
+)
+
+// PlanRanges returns ranges that cover the whole key space of a table, each holding about
+// chunkBytes of the tenant's rows, and the estimated number of those rows if there are several.
+func PlanRanges(ctx context.Context, pool *cell.Pool, table apply.Side, chunkBytes int64) (ranges []apply.Range, rowCount int64, err error) {
+	ranges = []apply.Range{{}}
+	// Without a unique index, each range would scan the table.
+	if !table.KeyIsUnique || table.EstimatedBytes <= chunkBytes {
+		return ranges, 0, nil
+	}
+	rowBytes := int64(defaultRowBytes)
+	if table.EstimatedRows > 0 {
+		rowBytes = max(1, table.EstimatedBytes/table.EstimatedRows)
+	}
+	chunkRows := max(samplesPerChunk, chunkBytes/rowBytes)
+	err = pool.Use(ctx, func(conn *pgx.Conn) error {
+		// A sample reads a share of the whole table, which a small tenant does not justify.
+		var isLarge bool
+		err := conn.QueryRow(ctx, fmt.Sprintf("SELECT EXISTS (SELECT %s OFFSET %d)", table.GetRangeSQL(apply.Range{}), chunkRows), pgx.QueryExecModeExec).Scan(&isLarge)
+		if err != nil || !isLarge {
+			return err
+		}
+		key := apply.JoinColumns(table.Key, func(column tenancy.Column) string { return apply.Alias + "." + column.Quote() })
+		return apply.ForEachKey(ctx, conn, fmt.Sprintf(`SELECT bound FROM (
+				SELECT %s AS bound, row_number() OVER (ORDER BY %s) AS position FROM %s %s TABLESAMPLE SYSTEM (%g) WHERE %s = %s
+			) sample WHERE position %% %d = 0 ORDER BY position`,
+			table.GetKeySQL(table.Key), key, table.GetRelation(), apply.Alias, 100*float64(samplesPerChunk)/float64(chunkRows),
+			table.GetOwnerExpression(apply.Alias), cell.QuoteLiteral(table.Tenant), samplesPerChunk),
+			func(bound changelog.Key) error {
+				ranges[len(ranges)-1].Upper = bound.GetValues()
+				ranges = append(ranges, apply.Range{Lower: bound.GetValues()})
+				return nil
+			})
+	})
+	if err != nil {
+		return nil, 0, fmt.Errorf("plan chunks of %s: %w", table.Name, err)
+	}
+	if len(ranges) > 1 {
+		rowCount = int64(len(ranges))*chunkRows - chunkRows/2
+	}
+	return ranges, rowCount, nil
+}

@@ -1,0 +1,151 @@
+package snapshot
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cellshift/cellshift/internal/apply"
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+const planningConcurrency = 8
+
+// Signature summarizes everything that a table's verification relies on.
+// A chunk that was verified under another signature is verified again.
+type Signature string
+
+// LoadOptions configures Load.
+type LoadOptions struct {
+	ChunkBytes int64
+	// HasRetainedRows says that the target holds an old copy of the tenant. It is then
+	// verified and repaired instead of copied.
+	HasRetainedRows bool
+	GetSignature    func(*apply.Table) Signature
+	// EstimatedRows maps table names to the tenant's row count, for the progress report.
+	EstimatedRows map[string]int64
+}
+
+type chunkRecord struct {
+	Relation, KeySignature string
+	LowerBound, UpperBound []string
+	Copied                 bool
+	RowCount, ByteCount    int64
+	VerifiedSignature      Signature
+}
+
+// Load reads the import's chunks from the target, and plans those of tables that have none.
+func Load(ctx context.Context, applier *apply.Applier, options LoadOptions) (*Tracker, error) {
+	records, err := readRecords(ctx, applier)
+	if err != nil {
+		return nil, fmt.Errorf("read chunks: %w", err)
+	}
+	tracker := newTracker(applier)
+	var planned []*tableState
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(planningConcurrency)
+	for _, state := range tracker.tables {
+		table := state.table
+		state.signature, state.estimatedRows = options.GetSignature(table), options.EstimatedRows[table.GetName()]
+		stored := records[table.GetName()]
+		if len(stored) > 0 && stored[0].KeySignature == getKeySignature(table) {
+			tracker.restoreChunks(state, stored)
+			continue
+		}
+		planned = append(planned, state)
+		group.Go(func() error {
+			ranges, rowCount, err := PlanRanges(groupContext, applier.Source, table.Source, options.ChunkBytes)
+			for _, keyRange := range ranges {
+				// Chunks of another key say nothing about which rows the target has.
+				state.addChunk(keyRange, options.HasRetainedRows || len(stored) > 0)
+			}
+			if rowCount > 0 {
+				state.estimatedRows = rowCount
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	if err := writeRecords(ctx, applier, planned); err != nil {
+		return nil, fmt.Errorf("record chunks: %w", err)
+	}
+	for _, state := range tracker.tables {
+		state.isCopied = state.counts[statePending] == 0
+	}
+	return tracker, nil
+}
+
+func getKeySignature(table *apply.Table) string {
+	return apply.JoinColumns(table.Source.Key, func(column tenancy.Column) string { return column.Quote() + " " + column.Type + column.Collation })
+}
+
+func (tracker *Tracker) restoreChunks(state *tableState, records []chunkRecord) {
+	for _, record := range records {
+		chunk := state.addChunk(apply.Range{Lower: record.LowerBound, Upper: record.UpperBound}, record.Copied)
+		state.volume.RowCount += record.RowCount
+		state.volume.ByteCount += record.ByteCount
+		switch record.VerifiedSignature {
+		case state.signature:
+			chunk.setState(stateVerified)
+		case "":
+		default:
+			tracker.HasVoidedVerification = true
+		}
+	}
+}
+
+func readRecords(ctx context.Context, applier *apply.Applier) (map[string][]chunkRecord, error) {
+	records := map[string][]chunkRecord{}
+	return records, applier.UseTarget(ctx, func(conn *pgx.Conn) error {
+		tenant := applier.Lease.Tenant
+		if _, err := conn.Exec(ctx, `DELETE FROM cellshift.chunk WHERE tenant = $1 AND epoch <> $2`, tenant, applier.Lease.Epoch); err != nil {
+			return err
+		}
+		hasChanged, err := fence.ClearCascadedChanges(ctx, conn, tenant)
+		if err == nil && hasChanged {
+			_, err = conn.Exec(ctx, `UPDATE cellshift.chunk SET verified_signature = 'void' WHERE tenant = $1`, tenant)
+		}
+		if err != nil {
+			return err
+		}
+		rows, _ := conn.Query(ctx, `SELECT relation, key_signature, lower_bound, upper_bound, copied, row_count, byte_count, verified_signature
+			FROM cellshift.chunk WHERE tenant = $1 ORDER BY chunk_index`, tenant)
+		stored, err := pgx.CollectRows(rows, pgx.RowToStructByPos[chunkRecord])
+		for _, record := range stored {
+			records[record.Relation] = append(records[record.Relation], record)
+		}
+		return err
+	})
+}
+
+func writeRecords(ctx context.Context, applier *apply.Applier, planned []*tableState) error {
+	var names []string
+	var rows [][]any
+	for _, state := range planned {
+		names = append(names, state.table.GetName())
+		for _, chunk := range state.chunks {
+			rows = append(rows, []any{applier.Lease.Tenant, state.table.GetName(), chunk.index, applier.Lease.Epoch, getKeySignature(state.table),
+				chunk.Range.Lower, chunk.Range.Upper, chunk.state == stateCopied})
+		}
+	}
+	return applier.UseTarget(ctx, func(conn *pgx.Conn) error {
+		if _, err := conn.Exec(ctx, `DELETE FROM cellshift.chunk WHERE tenant = $1 AND relation = ANY ($2)`, applier.Lease.Tenant, names); err != nil {
+			return err
+		}
+		_, err := conn.CopyFrom(ctx, pgx.Identifier{"cellshift", "chunk"},
+			[]string{"tenant", "relation", "chunk_index", "epoch", "key_signature", "lower_bound", "upper_bound", "copied"}, pgx.CopyFromRows(rows))
+		return err
+	})
+}
+
+// getUpdateSQL returns the statement that applies assignments to the chunk's record.
+func (chunk *Chunk) getUpdateSQL(assignments string) string {
+	return fmt.Sprintf("UPDATE cellshift.chunk SET %s WHERE tenant = %s AND relation = %s AND chunk_index = %d",
+		assignments, cell.QuoteLiteral(chunk.Table.Source.Tenant), cell.QuoteLiteral(chunk.Table.GetName()), chunk.index)
+}

@@ -1,0 +1,91 @@
+package verify
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// ErrCatalogChanged means that DDL has run since a Catalog was read.
+var ErrCatalogChanged = errors.New("the schema changed")
+
+// Catalog is a cell's schema, with the means to tell whether it is still current.
+// DDL can change or remove rows, or disable the fence, without logging any key.
+type Catalog struct {
+	Schema *tenancy.Schema
+	// Fingerprints has, for each table's OID, a value that changes when the table is
+	// rewritten or truncated, or when its columns, partitions or fence triggers change.
+	Fingerprints map[uint32]string
+
+	localOIDs []uint32
+	digest    string
+}
+
+// digestSQL changes with any DDL on a table other than those in $1, since that writes a
+// new version of a catalog row.
+const digestSQL = `
+	WITH tables AS MATERIALIZED (
+		SELECT oid, xmin FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p') AND relpersistence <> 't' AND oid <> ALL ($1))
+	SELECT count(*) || '/' || sum(xmin::text::bigint) FROM (
+		SELECT xmin FROM tables
+		UNION ALL SELECT xmin FROM pg_attribute WHERE attrelid >= 16384 AND attnum > 0 AND attrelid IN (SELECT oid FROM tables)
+		UNION ALL SELECT xmin FROM pg_trigger WHERE NOT tgisinternal AND tgrelid IN (SELECT oid FROM tables)
+		UNION ALL SELECT xmin FROM pg_index WHERE (indisunique OR indisexclusion) AND indrelid IN (SELECT oid FROM tables)
+		UNION ALL SELECT xmin FROM pg_constraint WHERE contype = 'f' AND conrelid IN (SELECT oid FROM tables)
+		UNION ALL SELECT xmin FROM pg_inherits WHERE inhrelid IN (SELECT oid FROM tables)
+		UNION ALL SELECT xmin FROM pg_proc WHERE oid >= 16384 AND pronamespace = 'cellshift'::regnamespace
+		UNION ALL SELECT xmin FROM pg_enum
+	) versions`
+
+const fingerprintSQL = `
+	SELECT coalesce(pg_partition_root(c.oid), c.oid)::oid, md5(string_agg(concat_ws('/', c.oid, c.relfilenode,
+		(SELECT string_agg(concat_ws(' ', attnum, attname, atttypid, atttypmod), ',' ORDER BY attnum) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0),
+		(SELECT string_agg(xmin::text, ',' ORDER BY inhparent) FROM pg_inherits WHERE inhrelid = c.oid),
+		(SELECT string_agg(t.xmin || ' ' || (SELECT xmin FROM pg_proc WHERE oid = t.tgfoid), ',' ORDER BY t.tgname)
+			FROM pg_trigger t WHERE t.tgrelid = c.oid AND starts_with(t.tgname, 'cellshift_'))), ';' ORDER BY c.oid))
+	FROM pg_class c WHERE c.oid >= 16384 AND c.relkind IN ('r', 'p') AND c.relpersistence <> 't' GROUP BY 1`
+
+// ReadCatalog reads the schema and its fingerprints. querier must be a REPEATABLE READ transaction.
+func ReadCatalog(ctx context.Context, querier cell.Querier, config *tenancy.Config) (*Catalog, error) {
+	schema, err := tenancy.LoadSchema(ctx, querier, config)
+	if err != nil {
+		return nil, err
+	}
+	catalog := &Catalog{Schema: schema, Fingerprints: map[uint32]string{}, localOIDs: []uint32{}}
+	for _, table := range schema.Tables {
+		if table.Kind == tenancy.KindLocal {
+			catalog.localOIDs = append(catalog.localOIDs, table.OID)
+		}
+	}
+	if err := querier.QueryRow(ctx, digestSQL, catalog.localOIDs).Scan(&catalog.digest); err != nil {
+		return nil, fmt.Errorf("read catalog digest: %w", err)
+	}
+	rows, _ := querier.Query(ctx, fingerprintSQL)
+	var oid uint32
+	var fingerprint string
+	_, err = pgx.ForEachRow(rows, []any{&oid, &fingerprint}, func() error {
+		catalog.Fingerprints[oid] = fingerprint
+		return nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read table fingerprints: %w", err)
+	}
+	return catalog, nil
+}
+
+// CheckUnchanged returns ErrCatalogChanged if DDL has committed since ReadCatalog.
+func (catalog *Catalog) CheckUnchanged(ctx context.Context, querier cell.Querier) error {
+	var digest string
+	if err := querier.QueryRow(ctx, digestSQL, catalog.localOIDs).Scan(&digest); err != nil {
+		return fmt.Errorf("read catalog digest: %w", err)
+	}
+	if digest != catalog.digest {
+		return ErrCatalogChanged
+	}
+	return nil
+}

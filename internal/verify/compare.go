@@ -1,0 +1,141 @@
+// Package verify compares the tenant's rows on two cells, and detects the catalog
+// changes that void a comparison.
+//
+// Hashes are computed in the servers, over the text form of each row. Unlike a binary
+// image or an equality operator, that form is the same on every cell and major version,
+// and differs for any two values that a client can tell apart.
+package verify
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cellshift/cellshift/internal/apply"
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/changelog"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// View is one cell as of one snapshot.
+type View struct {
+	Pool     *cell.Pool
+	Snapshot cell.SnapshotID
+}
+
+// Pair is a source snapshot and the target snapshot taken right after its round.
+type Pair struct {
+	Source, Target View
+}
+
+type checksum struct {
+	rowCount int64
+	hashSum  string
+}
+
+func getRowHashSQL(table *apply.Table, side apply.Side) string {
+	values := apply.JoinColumns(table.Source.Columns, func(column tenancy.Column) string {
+		if baseType := column.GetBaseType(); baseType == "text" || baseType == "varchar" || baseType == "character varying" {
+			// Hashing a string is much faster than quoting it into the row's text.
+			return getTextHashSQL(side.GetValueSQL(column))
+		}
+		return side.GetValueSQL(column)
+	})
+	return getTextHashSQL("ROW(" + values + ")::text")
+}
+
+func getTextHashSQL(text string) string { return "hashtextextended((" + text + `) COLLATE "C", 0)` }
+
+// CompareRange reports whether the tenant's rows in keyRange are equal on both cells.
+func (pair Pair) CompareRange(ctx context.Context, table *apply.Table, keyRange apply.Range) (bool, error) {
+	var source, target checksum
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return pair.Source.computeChecksum(ctx, table, table.Source, keyRange, &source) })
+	group.Go(func() error { return pair.Target.computeChecksum(ctx, table, table.Target, keyRange, &target) })
+	if err := group.Wait(); err != nil {
+		return false, fmt.Errorf("compare %s: %w", table.GetName(), err)
+	}
+	return source == target, nil
+}
+
+func (view View) computeChecksum(ctx context.Context, table *apply.Table, side apply.Side, keyRange apply.Range, result *checksum) error {
+	return view.Pool.UseSnapshot(ctx, view.Snapshot, func(conn *pgx.Conn) error {
+		query := fmt.Sprintf("SELECT count(*), coalesce(sum(%s), 0)::text %s", getRowHashSQL(table, side), side.GetRangeSQL(keyRange))
+		return conn.QueryRow(ctx, query, pgx.QueryExecModeExec).Scan(&result.rowCount, &result.hashSum)
+	})
+}
+
+// DifferenceKind says how a key differs on the target.
+type DifferenceKind string
+
+// The values of DifferenceKind.
+const (
+	DifferenceMissing DifferenceKind = "is missing on the target"
+	DifferenceExtra   DifferenceKind = "exists only on the target"
+	DifferenceChanged DifferenceKind = "has other values on the target"
+)
+
+type keyChecksum struct {
+	// sortKey is the text of the key, which both cells and Go order bytewise.
+	sortKey string
+	values  []string
+	checksum
+}
+
+// ListDifferences visits each key in keyRange whose rows differ. It merges two sorted
+// streams, so its memory does not depend on the size of the range.
+func (pair Pair) ListDifferences(ctx context.Context, table *apply.Table, keyRange apply.Range, visit func(changelog.Key, DifferenceKind) error) error {
+	var sourceErr, targetErr error
+	nextSource, stopSource := iter.Pull(pair.Source.listChecksums(ctx, table, table.Source, keyRange, &sourceErr))
+	defer stopSource()
+	nextTarget, stopTarget := iter.Pull(pair.Target.listChecksums(ctx, table, table.Target, keyRange, &targetErr))
+	defer stopTarget()
+	source, hasSource := nextSource()
+	target, hasTarget := nextTarget()
+	for (hasSource || hasTarget) && sourceErr == nil && targetErr == nil {
+		var err error
+		switch {
+		case !hasTarget || hasSource && source.sortKey < target.sortKey:
+			err = visit(changelog.NewKey(source.values...), DifferenceMissing)
+			source, hasSource = nextSource()
+		case !hasSource || target.sortKey < source.sortKey:
+			err = visit(changelog.NewKey(target.values...), DifferenceExtra)
+			target, hasTarget = nextTarget()
+		default:
+			if source.checksum != target.checksum {
+				err = visit(changelog.NewKey(source.values...), DifferenceChanged)
+			}
+			source, hasSource = nextSource()
+			target, hasTarget = nextTarget()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(sourceErr, targetErr); err != nil {
+		return fmt.Errorf("list differences in %s: %w", table.GetName(), err)
+	}
+	return nil
+}
+
+func (view View) listChecksums(ctx context.Context, table *apply.Table, side apply.Side, keyRange apply.Range, failure *error) iter.Seq[keyChecksum] {
+	query := fmt.Sprintf(`SELECT encode(convert_to(key, 'UTF8'), 'hex') COLLATE "C", key::text[], count(*), sum(hash)::text
+		FROM (SELECT (%s)::text COLLATE "C", %s %s) rows(key, hash) GROUP BY key ORDER BY 1`, side.GetKeySQL(side.Key), getRowHashSQL(table, side), side.GetRangeSQL(keyRange))
+	return func(yield func(keyChecksum) bool) {
+		*failure = view.Pool.UseSnapshot(ctx, view.Snapshot, func(conn *pgx.Conn) error {
+			rows, _ := conn.Query(ctx, query, pgx.QueryExecModeExec)
+			defer rows.Close()
+			for rows.Next() {
+				var row keyChecksum
+				if err := rows.Scan(&row.sortKey, &row.values, &row.rowCount, &row.hashSum); err != nil || !yield(row) {
+					return err
+				}
+			}
+			return rows.Err()
+		})
+	}
+}
