@@ -3,12 +3,12 @@ package idrange
 import (
 	"context"
 	"fmt"
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/idrange/idrangetest"
 	"github.com/cellshift/cellshift/internal/pgtest"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
@@ -26,39 +26,17 @@ tables:
 `
 )
 
-type memoryStore struct {
-	mutex sync.Mutex
-	value []byte
-	// afterUpdate, if set, runs once after the next update. Its error stands for a crash.
-	afterUpdate func() error
-}
-
-func (s *memoryStore) Update(_ context.Context, compute func([]byte) ([]byte, error)) error {
-	s.mutex.Lock()
-	next, err := compute(s.value)
-	if err == nil {
-		s.value = next
-	}
-	hook := s.afterUpdate
-	s.afterUpdate = nil
-	s.mutex.Unlock()
-	if err == nil && hook != nil {
-		return hook()
-	}
-	return err
-}
-
 // fleet is a set of databases with one schema.
 type fleet struct {
 	t     *testing.T
-	store *memoryStore
+	store *idrangetest.Store
 	cells map[domain.CellName]domain.DSN
 	// registered has the cells for which assignShares was called.
 	registered map[domain.CellName]domain.DSN
 }
 
 func newFleet(t *testing.T, ddl string, names ...domain.CellName) *fleet {
-	f := &fleet{t: t, store: &memoryStore{}, cells: map[domain.CellName]domain.DSN{}, registered: map[domain.CellName]domain.DSN{}}
+	f := &fleet{t: t, store: &idrangetest.Store{}, cells: map[domain.CellName]domain.DSN{}, registered: map[domain.CellName]domain.DSN{}}
 	for _, name := range names {
 		f.addDatabase(name, pgtest.NewDatabase(t), ddl)
 	}

@@ -54,10 +54,10 @@ func TestEveryKindOfSequenceIsShared(t *testing.T) {
 	require.EqualValues(t, 1, f.insertRow("a", "cached")%50, "the residue of the increment")
 	require.EqualValues(t, 1, f.queryInteger("c", `INSERT INTO plans DEFAULT VALUES RETURNING id::int8`), "a reference table's sequence")
 
-	settled := string(f.store.value)
+	settled := string(f.store.Value)
 	f.assignShares("a", "b", "c")
 	f.prepareMove("c", "a")
-	require.Equal(t, settled, string(f.store.value), "valid shares were replaced")
+	require.Equal(t, settled, string(f.store.Value), "valid shares were replaced")
 }
 
 func TestCachedValuesAreDiscardedByPrepareMove(t *testing.T) {
@@ -165,12 +165,12 @@ func TestCrashAndDelayedCall(t *testing.T) {
 	f := newFleet(t, wideDDL, "a", "b")
 	f.assignShares("b", "a")
 	errCrash := errors.New("crash")
-	f.store.afterUpdate = func() error { return errCrash }
+	f.store.AfterUpdate = func() error { return errCrash }
 	require.ErrorIs(t, PrepareMove(t.Context(), f.store, "a", "b", f.cells, f.loadSchema("a")), errCrash)
 
 	// The call pauses between the ledger and the cell, while two more moves happen.
 	var latestID int64
-	f.store.afterUpdate = func() error {
+	f.store.AfterUpdate = func() error {
 		f.prepareMove("a", "b")
 		f.requireDisjointIDs("items", 10)
 		f.prepareMove("b", "a")
@@ -186,7 +186,7 @@ func TestLostLedgerIsRebuiltFromCells(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, wideDDL, "a", "b", "c")
 	f.assignShares("a", "b")
-	f.store.value = nil
+	f.store.Value = nil
 	f.assignShares("a", "b", "c")
 	f.requireDisjointIDs("items", 100)
 }

@@ -1,7 +1,6 @@
 package isolate
 
 import (
-	"context"
 	"fmt"
 	"testing"
 
@@ -12,6 +11,7 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/idrange"
+	"github.com/cellshift/cellshift/internal/idrange/idrangetest"
 	"github.com/cellshift/cellshift/internal/pgtest"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
@@ -45,7 +45,7 @@ func TestCreateDatabase(t *testing.T) {
 	defer cell.Close(conn)
 	schema := loadSchema(t, database.AdminDSN)
 	require.NoError(t, fence.Install(t.Context(), conn, schema, "cell-2"))
-	require.NoError(t, idrange.AssignShares(t.Context(), emptyStore{}, "cell-2", map[domain.CellName]domain.DSN{"cell-2": database.AdminDSN}, schema))
+	require.NoError(t, idrange.AssignShares(t.Context(), &idrangetest.Store{}, "cell-2", map[domain.CellName]domain.DSN{"cell-2": database.AdminDSN}, schema))
 
 	const tenant = "Jiva's Systems"
 	name := getDatabaseName(database.Name, tenant)
@@ -86,13 +86,6 @@ func TestCreateDatabase(t *testing.T) {
 	pgtest.Exec(t, database.AdminDSN, "CREATE DATABASE "+getDatabaseName(database.Name, "7"))
 	_, err = CreateDatabase(t.Context(), database.AdminDSN, "7")
 	require.ErrorContains(t, err, "was not created by Cellshift")
-}
-
-type emptyStore struct{}
-
-func (emptyStore) Update(_ context.Context, compute func([]byte) ([]byte, error)) error {
-	_, err := compute(nil)
-	return err
 }
 
 func TestDSNForms(t *testing.T) {

@@ -10,6 +10,8 @@ import (
 	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/idrange"
+	"github.com/cellshift/cellshift/internal/idrange/idrangetest"
 	"github.com/cellshift/cellshift/internal/pgtest"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
@@ -27,19 +29,25 @@ func (s scenario) createRequest(t testing.TB) Request {
 	request := Request{Tenant: "1", SourceName: "cell-1", TargetName: "cell-2"}
 	request.Source, request.SourceSchema = createCell(t, config, request.SourceName, s.ddl, "INSERT INTO orgs VALUES (1), (2);"+s.sourceSQL)
 	request.Target, request.TargetSchema = createCell(t, config, request.TargetName, s.ddl, "INSERT INTO orgs VALUES (9);"+s.targetSQL)
+	cells := map[domain.CellName]domain.DSN{request.SourceName: request.Source, request.TargetName: request.Target}
+	require.NoError(t, idrange.PrepareMove(t.Context(), &idrangetest.Store{}, request.SourceName, request.TargetName, cells, request.SourceSchema))
 	return request
 }
 
 func createCell(t testing.TB, config *tenancy.Config, name domain.CellName, ddl, seedSQL string) (domain.DSN, *tenancy.Schema) {
 	dsn := pgtest.NewDatabase(t).AdminDSN
 	pgtest.Exec(t, dsn, "CREATE TABLE orgs (id int PRIMARY KEY);"+ddl+";"+seedSQL)
+	return dsn, installFence(t, config, name, dsn)
+}
+
+func installFence(t testing.TB, config *tenancy.Config, name domain.CellName, dsn domain.DSN) *tenancy.Schema {
 	conn, err := cell.Connect(t.Context(), dsn)
 	require.NoError(t, err)
 	defer cell.Close(conn)
 	schema, err := tenancy.LoadSchema(t.Context(), conn, config)
 	require.NoError(t, err)
 	require.NoError(t, fence.Install(t.Context(), conn, schema, name))
-	return dsn, schema
+	return schema
 }
 
 func runPlan(t testing.TB, request Request) *cellshiftv1.Plan {
