@@ -41,7 +41,7 @@ func Freeze(ctx context.Context, conn *pgx.Conn, lease Lease, attempt domain.Att
 	if err == nil {
 		return frozen, nil
 	}
-	if code := getErrorCode(err); code == codeLockNotAvailable || code == codeDeadlock {
+	if cell.HasCode(err, codeLockNotAvailable, codeDeadlock) {
 		err = fmt.Errorf("%w after %v", ErrFreezeTimeout, options.LockTimeout)
 	}
 	return nil, errors.Join(wrapError("freeze", lease.Tenant, err), frozen.Release(ctx))

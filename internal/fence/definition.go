@@ -39,9 +39,9 @@ type tableDefinition struct {
 	// Successor is NULL, or an array with the owner of a row that has a deleted row's link value.
 	Successor string `json:"successor"`
 
-	// LinkColumns, the columns that children reference, and LinkEnforced are array constants.
-	LinkColumns  string `json:"link_columns"`
-	LinkEnforced string `json:"link_enforced"`
+	// LinkColumns are the columns that children reference.
+	LinkColumns  []string `json:"link_columns"`
+	LinkEnforced []bool   `json:"link_enforced"`
 }
 
 func isFenced(table *tenancy.Table) bool {
@@ -51,9 +51,9 @@ func isFenced(table *tenancy.Table) bool {
 // encodeDefinition returns the JSON definition of a fenced table.
 func encodeDefinition(schema *tenancy.Schema, table *tenancy.Table) string {
 	links := listDistinctLinks(table)
-	linkColumns := make([]tenancy.Column, len(links))
+	linkColumns, linkEnforced := make([]tenancy.Column, len(links)), make([]bool, len(links))
 	for index, link := range links {
-		linkColumns[index] = link.ParentColumn
+		linkColumns[index], linkEnforced[index] = link.ParentColumn, link.Enforced
 	}
 	definition := tableDefinition{
 		Name:             table.Name.Quote(),
@@ -66,8 +66,8 @@ func encodeDefinition(schema *tenancy.Schema, table *tenancy.Table) string {
 		Key:              formatValues(table.Key),
 		Links:            formatValues(linkColumns),
 		Successor:        formatSuccessor(table, links),
-		LinkColumns:      formatArray(links, func(link tenancy.ParentLink) string { return link.ParentColumn.Name }),
-		LinkEnforced:     formatArray(links, func(link tenancy.ParentLink) string { return formatBoolean(link.Enforced) }),
+		LinkColumns:      formatEach(linkColumns, func(column tenancy.Column) string { return column.Name }),
+		LinkEnforced:     linkEnforced,
 	}
 	if !definition.IsShared {
 		definition.Owner, definition.IsDangling = table.GetOwnerExpression(imageAlias), table.GetDanglingPredicate(imageAlias)
@@ -138,7 +138,7 @@ func qualifyColumn(column tenancy.Column) string { return imageAlias + "." + col
 
 // formatValues returns a text array of the columns' values.
 func formatValues(columns []tenancy.Column) string {
-	return "ARRAY[" + joinMapped(columns, func(column tenancy.Column) string {
+	return "ARRAY[" + formatList(columns, func(column tenancy.Column) string {
 		if hasPlainType(column) {
 			return qualifyColumn(column) + `::pg_catalog.text COLLATE pg_catalog."default"`
 		}
@@ -150,7 +150,7 @@ func formatOwnerColumns(columns []tenancy.Column) string {
 	if len(columns) == 1 {
 		return qualifyColumn(columns[0]) + "::pg_catalog.text"
 	}
-	return "ROW(" + joinMapped(columns, qualifyColumn) + ")::pg_catalog.text"
+	return "ROW(" + formatList(columns, qualifyColumn) + ")::pg_catalog.text"
 }
 
 func formatSuccessor(table *tenancy.Table, links []tenancy.ParentLink) string {
@@ -158,7 +158,7 @@ func formatSuccessor(table *tenancy.Table, links []tenancy.ParentLink) string {
 	if len(links) == 0 {
 		return nullArray
 	}
-	return "COALESCE(" + joinMapped(links, func(link tenancy.ParentLink) string {
+	return "COALESCE(" + formatList(links, func(link tenancy.ParentLink) string {
 		link.Column = link.ParentColumn // The copy compares the referenced column with itself.
 		return fmt.Sprintf("(SELECT ARRAY[%s] FROM %s AS %s WHERE %s LIMIT 1)",
 			table.GetOwnerExpression(alias), table.GetRelation(), alias, link.GetJoinCondition(imageAlias, alias))

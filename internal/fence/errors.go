@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
 )
 
@@ -48,14 +49,7 @@ var errorsByCode = map[string]error{
 
 // IsSuperseded reports whether err is ErrSuperseded or the failure of GetLeaseCheckSQL.
 func IsSuperseded(err error) bool {
-	return errors.Is(err, ErrSuperseded) || getErrorCode(err) == codeSuperseded
-}
-
-func getErrorCode(err error) string {
-	if serverError, ok := errors.AsType[*pgconn.PgError](err); ok {
-		return serverError.Code
-	}
-	return ""
+	return errors.Is(err, ErrSuperseded) || cell.HasCode(err, codeSuperseded)
 }
 
 // wrapError names the operation, and adds the sentinel error of err's SQLSTATE. It returns nil for nil.
@@ -63,8 +57,10 @@ func wrapError(operation string, tenant domain.TenantKey, err error) error {
 	if err == nil {
 		return nil
 	}
-	if sentinel, ok := errorsByCode[getErrorCode(err)]; ok {
-		err = fmt.Errorf("%w: %w", sentinel, err)
+	for code, sentinel := range errorsByCode {
+		if cell.HasCode(err, code) {
+			err = fmt.Errorf("%w: %w", sentinel, err)
+		}
 	}
 	return fmt.Errorf("%s of tenant %s: %w", operation, tenant, err)
 }

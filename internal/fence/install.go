@@ -76,9 +76,8 @@ func listUnfencedTables(schema *tenancy.Schema) []uint32 {
 // triggers if the role may.
 func saveSettings(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name domain.CellName) error {
 	const columns = "(cell_name, key_type, default_columns, unfenced_tables)"
-	values := "(" + joinMapped([]string{
-		string(name), schema.RootKey.GetBaseType(), formatArray(schema.DefaultColumns, formatText), formatArray(listUnfencedTables(schema), formatInteger),
-	}, cell.QuoteLiteral) + ")"
+	values := fmt.Sprintf("(%s, %s, %s, %s)", cell.QuoteLiteral(name), cell.QuoteLiteral(schema.RootKey.GetBaseType()),
+		cell.QuoteArray(schema.DefaultColumns), quoteOIDs(listUnfencedTables(schema)))
 	err := executeDDL(ctx, conn, fmt.Sprintf(`UPDATE cellshift.installation SET %[1]s = %[2]s WHERE %[1]s <> %[2]s;
 		DO 'BEGIN PERFORM cellshift.create_event_triggers(); EXCEPTION WHEN insufficient_privilege THEN NULL; END'`, columns, values))
 	if err != nil {
@@ -104,7 +103,7 @@ func listRepairs(ctx context.Context, querier cell.Querier, schema *tenancy.Sche
 		if digest := getDigest(statement); !functionDigests[digest] {
 			repairs = append(repairs, repair{
 				problem: "a function that resolves a tree is missing",
-				sql:     "SELECT cellshift.install_owner_function(" + joinMapped([]string{statement, digest}, cell.QuoteLiteral) + ")",
+				sql:     "SELECT cellshift.install_owner_function(" + formatList([]string{statement, digest}, cell.QuoteLiteral) + ")",
 			})
 		}
 	}
@@ -121,7 +120,7 @@ func listRepairs(ctx context.Context, querier cell.Querier, schema *tenancy.Sche
 		if problem != "" {
 			repairs = append(repairs, repair{
 				problem: fmt.Sprintf("table %s: %s", table.Name, problem),
-				sql:     "SELECT cellshift.install_table(" + joinMapped([]string{formatInteger(table.OID), definition, digest}, cell.QuoteLiteral) + ")",
+				sql:     "SELECT cellshift.install_table(" + formatList([]string{formatInteger(table.OID), definition, digest}, cell.QuoteLiteral) + ")",
 			})
 		}
 	}
@@ -130,7 +129,7 @@ func listRepairs(ctx context.Context, querier cell.Querier, schema *tenancy.Sche
 
 // removeObsolete removes the fence of unfencedTables, and what dropped or attached tables have left.
 func removeObsolete(ctx context.Context, conn *pgx.Conn, unfencedTables []uint32) error {
-	removal := "SELECT cellshift.remove_obsolete_tables(" + cell.QuoteLiteral(formatArray(unfencedTables, formatInteger)) + ")"
+	removal := "SELECT cellshift.remove_obsolete_tables(" + quoteOIDs(unfencedTables) + ")"
 	if err := executeDDL(ctx, conn, removal); err != nil {
 		return fmt.Errorf("remove obsolete fence functions: %w", err)
 	}

@@ -107,16 +107,14 @@ func executeDDL(ctx context.Context, conn *pgx.Conn, sql string) error {
 	deadline := time.Now().Add(ddlRetryTimeout)
 	for backoff := ddlLockTimeout; ; backoff = min(2*backoff, maxDDLBackoff) {
 		err := executeSQL(ctx, conn, script)
-		if code := getErrorCode(err); code != codeLockNotAvailable && code != codeDeadlock {
+		if !cell.HasCode(err, codeLockNotAvailable, codeDeadlock) {
 			return err
 		}
 		if time.Now().After(deadline) {
 			return fmt.Errorf("another transaction has held a conflicting lock for %v: %w", ddlRetryTimeout, err)
 		}
-		select {
-		case <-ctx.Done():
-			return errors.Join(context.Cause(ctx), err)
-		case <-time.After(backoff/2 + rand.N(backoff)):
+		if sleepError := cell.Sleep(ctx, backoff/2+rand.N(backoff)); sleepError != nil {
+			return errors.Join(sleepError, err)
 		}
 	}
 }

@@ -28,20 +28,19 @@ func formatInteger[Integer ~int64 | ~uint32](value Integer) string {
 
 func formatBoolean(value bool) string { return strconv.FormatBool(value) }
 
-// joinMapped returns the formatted items, separated by commas.
-func joinMapped[Item any](items []Item, format func(Item) string) string {
+func formatEach[Item any](items []Item, format func(Item) string) []string {
 	formatted := make([]string, len(items))
 	for index, item := range items {
 		formatted[index] = format(item)
 	}
-	return strings.Join(formatted, ", ")
+	return formatted
 }
 
-var arrayElementEscaper = strings.NewReplacer(`"`, `\"`, `\`, `\\`)
-
-// formatArray returns the input text of a PostgreSQL array.
-func formatArray[Item any](items []Item, format func(Item) string) string {
-	return "{" + joinMapped(items, func(item Item) string { return `"` + arrayElementEscaper.Replace(format(item)) + `"` }) + "}"
+// formatList returns the formatted items, separated by commas.
+func formatList[Item any](items []Item, format func(Item) string) string {
+	return strings.Join(formatEach(items, format), ", ")
 }
 
-func formatText(text string) string { return text }
+func quoteOIDs(relations []uint32) string {
+	return cell.QuoteArray(formatEach(relations, formatInteger))
+}

@@ -79,7 +79,7 @@ func ListStatuses(ctx context.Context, querier cell.Querier, states ...State) ([
 	condition := ""
 	if len(states) > 0 {
 		// Constants let the planner use the partial index on state.
-		condition = "WHERE state IN (" + joinMapped(states, cell.QuoteLiteral) + ")"
+		condition = "WHERE state IN (" + formatList(states, cell.QuoteLiteral) + ")"
 	}
 	rows, _ := querier.Query(ctx, selectStatusSQL+condition+" ORDER BY tenant")
 	statuses, err := pgx.CollectRows(rows, pgx.RowToStructByPos[Status])

@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/cell"
 )
 
 const codeObjectInUse = "55006"
@@ -40,7 +42,7 @@ func dropReplicationObjects(ctx context.Context, conn *pgx.Conn) error {
 	const slots = "FROM pg_replication_slots WHERE database = current_database() AND starts_with(slot_name, 'cellshift_')"
 	err := pollUntil(ctx, func() (bool, error) {
 		err := executeSQL(ctx, conn, "SELECT pg_terminate_backend(active_pid) "+slots+"; SELECT pg_drop_replication_slot(slot_name) "+slots)
-		if getErrorCode(err) == codeObjectInUse {
+		if cell.HasCode(err, codeObjectInUse) {
 			return false, nil
 		}
 		return true, err
@@ -51,7 +53,7 @@ func dropReplicationObjects(ctx context.Context, conn *pgx.Conn) error {
 	// Origins belong to the server, so their names contain the OID of their database. The
 	// privilege to drop one is needed only if there is one.
 	rows, _ := conn.Query(ctx, `SELECT roname FROM pg_replication_origin, pg_database
-		WHERE datname = current_database() AND roname ~ ('^cellshift_(.*_)?' || pg_database.oid || '(_|$)')`)
+		WHERE datname = current_database() AND starts_with(roname, 'cellshift_' || pg_database.oid || '_')`)
 	origins, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	for _, origin := range origins {
 		if _, err := conn.Exec(ctx, "SELECT pg_replication_origin_drop($1)", origin); err != nil {

@@ -90,10 +90,8 @@ func pollUntil(ctx context.Context, check func() (bool, error)) error {
 		if isDone, err := check(); isDone || err != nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-time.After(min(max(time.Since(start)/4, minPollInterval), maxPollInterval)):
+		if err := cell.Sleep(ctx, min(max(time.Since(start)/4, minPollInterval), maxPollInterval)); err != nil {
+			return err
 		}
 	}
 }

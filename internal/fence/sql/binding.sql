@@ -11,6 +11,9 @@ LANGUAGE sql STABLE AS $$
     FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace WHERE pg_class.oid = relation
 $$;
 
+CREATE OR REPLACE FUNCTION cellshift.get_array(definition jsonb, field text) RETURNS text[]
+LANGUAGE sql IMMUTABLE RETURN ARRAY(SELECT jsonb_array_elements_text(definition -> field));
+
 -- How each registered column of fenced is spelled in relation now.
 CREATE OR REPLACE FUNCTION cellshift.bind_columns(fenced cellshift.fenced_table, relation oid)
 RETURNS TABLE (quoted_name text, bound_name text, registered_type text, bound_type text)
@@ -149,7 +152,7 @@ BEGIN
         RETURN;
     END IF;
     fenced := cellshift.guard_change(root, leaf, new_tid, false, old_owner, old_is_dangling, old_key, old_links,
-        new_owner, new_is_dangling, new_key, new_links, (bound ->> 'link_columns')::text[], (bound ->> 'link_enforced')::boolean[]);
+        new_owner, new_is_dangling, new_key, new_links, cellshift.get_array(bound, 'link_columns'), cellshift.get_array(bound, 'link_enforced')::boolean[]);
     IF fenced IS NOT NULL THEN
         PERFORM cellshift.admit_cascade(fenced, leaf, operation, old_tid, old_row, new_row);
     END IF;

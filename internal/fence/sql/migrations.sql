@@ -30,7 +30,7 @@ BEGIN
             'owner_columns', format('concat(cellshift_image.%s)', cellshift.quote_name(owner_column)),
             'key', (SELECT format('ARRAY[%s]::text[]', string_agg(format('cellshift.format_value(cellshift_image.%s) COLLATE "C"', cellshift.quote_name(name)), ', '))
                     FROM unnest(key_columns) AS name),
-            'is_dangling', 'false', 'links', 'NULL::text[]', 'successor', 'NULL::text[]', 'link_columns', '{}', 'link_enforced', '{}');
+            'is_dangling', 'false', 'links', 'NULL::text[]', 'successor', 'NULL::text[]', 'link_columns', '[]'::jsonb, 'link_enforced', '[]'::jsonb);
     END IF;
     IF NOT EXISTS (SELECT FROM cellshift.fenced_table WHERE relation = root AND definition = new_definition) THEN
         PERFORM cellshift.register_table(root, new_definition, '');

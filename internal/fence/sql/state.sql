@@ -24,7 +24,7 @@ END $$;
 -- NULL on a standby that is not connected to its primary.
 CREATE OR REPLACE FUNCTION cellshift.get_timeline() RETURNS integer
 LANGUAGE sql RETURN CASE WHEN pg_is_in_recovery() THEN cellshift.get_standby_timeline()
-    ELSE ('x' || left(pg_walfile_name('0/1'), 8))::bit(32)::integer END;
+    ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::integer END;
 
 -- The 64-bit form of an xid that is less than 2^31 away from the current snapshot.
 CREATE OR REPLACE FUNCTION cellshift.widen_xid(short_xid xid) RETURNS xid8

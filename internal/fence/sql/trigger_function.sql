@@ -73,7 +73,7 @@ $template$, cellshift.substitute_image(bound, 'key', 'OLD'), cellshift.substitut
         old_owner, old_is_dangling, old_key, old_links, new_owner, new_is_dangling, new_key, new_links, %L, %L);
     IF fenced IS NOT NULL THEN
         PERFORM cellshift.admit_cascade(fenced, TG_RELID, TG_OP, OLD.ctid, OLD, NEW);
-    END IF;$template$, root, bound ->> 'link_columns', bound ->> 'link_enforced');
+    END IF;$template$, root, cellshift.get_array(bound, 'link_columns'), cellshift.get_array(bound, 'link_enforced'));
     END IF;
     IF has_handler THEN
         statements := format($template$

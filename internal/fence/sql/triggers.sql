@@ -96,7 +96,7 @@ BEGIN
     END IF;
     DELETE FROM cellshift.fenced_table WHERE relation = root;
     INSERT INTO cellshift.fenced_table VALUES (root, new_definition, digest, new_definition ->> 'name',
-        ARRAY(SELECT jsonb_array_elements_text(new_definition -> 'ancestors')::oid), fenced.column_names, fenced.column_numbers, fenced.column_types);
+        cellshift.get_array(new_definition, 'ancestors')::oid[], fenced.column_names, fenced.column_numbers, fenced.column_types);
 END $$;
 
 -- Replaces the trigger function of root if its source is not current.

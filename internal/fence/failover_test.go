@@ -1,0 +1,96 @@
+package fence_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/pgtest"
+)
+
+// newReplicatedFixture has one asynchronous standby, to which it returns a session.
+func newReplicatedFixture(t *testing.T) (*fixture, *pgtest.Server, *pgx.Conn) {
+	t.Helper()
+	server := pgtest.NewServer(t, pgtest.Options{Standbys: 1})
+	f := newFixtureIn(t, server.NewDatabase(t), "", "")
+	f.waitUntil("EXISTS (SELECT FROM pg_stat_replication WHERE state = 'streaming' AND replay_lsn IS NOT NULL)")
+	f.beginExport()
+	require.NoError(t, fence.WaitForStandbys(f.ctx, f.admin))
+	return f, server, pgtest.Connect(t, server.ListStandbys()[0].GetAdminDSN(f.Name))
+}
+
+func TestStandbyRefusesReadsAfterSeal(t *testing.T) {
+	t.Parallel()
+	f, server, standby := newReplicatedFixture(t)
+	frozen := f.freeze(1)
+	// The snapshot is taken while the sealing transaction is in progress.
+	oldSnapshot := pgtest.Connect(t, server.ListStandbys()[0].GetAdminDSN(f.Name))
+	f.execute(oldSnapshot, "SET ROLE app; BEGIN ISOLATION LEVEL REPEATABLE READ; "+tenantCheck)
+
+	f.execute(standby, tenantCheck+"; SELECT pg_wal_replay_pause()")
+	for f.queryText(standby, "pg_get_wal_replay_pause_state()") != "paused" {
+		time.Sleep(time.Millisecond)
+	}
+	require.NoError(t, frozen.Seal(f.ctx, "cell-2"))
+	ctx, cancel := context.WithTimeout(f.ctx, 200*time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, fence.WaitForStandbys(ctx, f.connectAdmin()), context.DeadlineExceeded)
+
+	f.execute(standby, "SELECT pg_wal_replay_resume()")
+	require.NoError(t, fence.WaitForStandbys(f.ctx, f.admin))
+	f.requireRefusal(f.try(standby, tenantCheck), fence.StateSealed)
+	f.requireRefusal(f.try(oldSnapshot, tenantCheck), fence.StateStale)
+	f.execute(standby, "SELECT cellshift.check_owner('2')")
+}
+
+func TestPromotedStandbyThatMissedSealRefusesTenant(t *testing.T) {
+	t.Parallel()
+	f, server, standby := newReplicatedFixture(t)
+	neighbourLease := fence.Lease{Tenant: "2", Epoch: 1, Generation: 1}
+	require.NoError(t, fence.BeginExport(f.ctx, f.admin, neighbourLease))
+	f.execute(f.app, "INSERT INTO org VALUES (3)")
+	require.NoError(t, fence.WaitForStandbys(f.ctx, f.admin))
+
+	f.execute(standby, "ALTER SYSTEM SET primary_conninfo = ''")
+	f.execute(standby, "SELECT pg_reload_conf()")
+	f.waitUntil("NOT EXISTS (SELECT FROM pg_stat_replication)")
+	for f.queryText(standby, "SELECT count(*) FROM pg_stat_wal_receiver") != "0" {
+		time.Sleep(time.Millisecond)
+	}
+	f.moveAway()
+	require.NoError(t, fence.WaitForStandbys(f.ctx, f.admin))
+	f.requireRefusal(f.try(standby, tenantCheck), fence.StateUnconfirmed)
+
+	_, err := server.Promote(f.ctx)
+	require.NoError(t, err)
+	cell.Close(f.admin)
+	f.admin, f.app = f.connectAdmin(), f.connectApp("SELECT")
+	status := f.getStatus()
+	require.Equal(t, fence.StateExporting, status.State)
+	require.False(t, status.TimelineConfirmed)
+
+	// No call of a mover confirms the timeline.
+	f.beginExport()
+	require.ErrorIs(t, fence.EndExport(f.ctx, f.admin, lease), fence.ErrUnconfirmed)
+	_, err = fence.Freeze(f.ctx, f.admin, lease, 2, freezeOptions)
+	require.ErrorIs(t, err, fence.ErrUnconfirmed)
+	require.NoError(t, fence.Unseal(f.ctx, f.admin, "1", 1, 0))
+	f.requireRefused(fence.StateUnconfirmed, tenantCheck, tenantWrite, neighbourWrite, "TRUNCATE attachment")
+	f.execute(f.app, "INSERT INTO project VALUES (30, 3)")
+
+	require.ErrorIs(t, fence.ForceSeal(f.ctx, f.admin, "1", 1, "cell-2"), fence.ErrSuperseded)
+	for range 2 {
+		require.NoError(t, fence.ForceSeal(f.ctx, f.admin, "1", 2, "cell-2"))
+		require.NoError(t, fence.ConfirmTimeline(f.ctx, f.admin, "2", 1))
+	}
+	require.ErrorIs(t, fence.ConfirmTimeline(f.ctx, f.admin, "1", 1), fence.ErrSuperseded)
+	require.NoError(t, fence.Unseal(f.ctx, f.admin, "1", 1, 1))
+	f.requireRefused(fence.StateSealed, tenantCheck, tenantWrite)
+	f.execute(f.app, neighbourWrite)
+	require.True(t, f.beginImport(fence.Lease{Tenant: "1", Epoch: 2, Generation: 2}))
+}

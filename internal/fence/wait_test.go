@@ -1,0 +1,66 @@
+package fence_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/pgtest"
+)
+
+type waitFunction func(context.Context, *pgx.Conn, func(string)) error
+
+// blocker is a transaction that a wait must report, and the statement that ends it.
+type blocker struct {
+	conn        *pgx.Conn
+	description string
+	endSQL      string
+}
+
+func newBlocker(conn *pgx.Conn, endSQL string) blocker {
+	return blocker{conn: conn, description: fmt.Sprintf("pid %d ", conn.PgConn().PID()), endSQL: endSQL}
+}
+
+// requireWaitsFor checks that wait reports exactly the blockers, in order, and ends each in turn.
+func (f *fixture) requireWaitsFor(wait waitFunction, blockers ...blocker) {
+	f.t.Helper()
+	require.NoError(f.t, wait(f.ctx, f.admin, func(description string) {
+		require.NotEmpty(f.t, blockers, "unexpected wait for %s", description)
+		require.True(f.t, strings.Contains(description, blockers[0].description), "waits for %s, expected %s", description, blockers[0].description)
+		f.execute(blockers[0].conn, blockers[0].endSQL)
+		blockers = blockers[1:]
+	}))
+	require.Empty(f.t, blockers)
+}
+
+// The server is private, because the transactions of other tests would lower each snapshot's xmin.
+func TestWaitsForOlderTransactions(t *testing.T) {
+	t.Parallel()
+	server := pgtest.NewServer(t, pgtest.Options{})
+	otherDatabase := server.NewDatabase(t)
+	f := newFixtureIn(t, server.NewDatabase(t), "", "")
+	reader, dump := f.openSnapshot("REPEATABLE READ"), f.connectApp("SET application_name = pg_dump")
+	f.execute(dump, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+	idle := f.connectApp("BEGIN")
+	f.execute(f.connectAdmin(), "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+	writer := f.connectApp("BEGIN; " + tenantWrite)
+	f.execute(pgtest.Connect(t, otherDatabase.AppDSN), "BEGIN; CREATE TABLE other (id int)")
+
+	f.beginExport()
+	f.requireWaitsFor(fence.WaitForWriters, newBlocker(writer, "PREPARE TRANSACTION 'older'"), blocker{writer, "'older'", "COMMIT PREPARED 'older'"})
+	f.requireWaitsFor(fence.WaitForSnapshots, newBlocker(reader, "COMMIT; BEGIN; SELECT 1"), newBlocker(idle, "COMMIT"))
+
+	// This snapshot has no row for tenant 3, so it cannot list it as exporting.
+	beforeRegistration := f.openSnapshot("REPEATABLE READ")
+	require.NoError(t, fence.Register(f.ctx, f.admin, []fence.Status{{Tenant: "3", State: fence.StateActive, Epoch: 1}}))
+	require.NoError(t, fence.BeginExport(f.ctx, f.admin, fence.Lease{Tenant: "3", Epoch: 1, Generation: 1}))
+	f.requireWaitsFor(fence.WaitForWriters, newBlocker(beforeRegistration, "COMMIT"))
+
+	ctx, cancel := context.WithCancel(f.ctx)
+	require.ErrorIs(t, fence.WaitForSnapshots(ctx, f.admin, func(string) { cancel() }), context.Canceled)
+}
