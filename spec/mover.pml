@@ -1,0 +1,123 @@
+/* The mover's two jobs. A process holds one lease, and does not learn that it was superseded until a step fails. */
+
+/* One round (internal/apply): read the logged keys from the source, then write them to the target. */
+inline read_source() {
+    snapshot_is_current[lease] = primary[source].complete && log_is_complete[lease]
+}
+
+inline write_target() {
+    ok = HOLDS_IMPORT_LEASE(OTHER(source), route_epoch, lease);
+    primary[OTHER(source)].complete = (ok -> snapshot_is_current[lease] : primary[OTHER(source)].complete);
+    snapshot_is_current[lease] = false
+}
+
+/* A forward or reverse replication job (internal/mover), with its attempts (internal/cutover). */
+proctype replicate(byte lease; byte route_epoch; bit source) provided (!halted) {
+    byte own_attempt;
+    byte target_timeline;
+    bool succeeded;
+
+start:
+    atomic {
+        begin_export(source, route_epoch, lease);
+        succeeded = ok;
+        if
+        :: ok && REMOVED != SOURCE_STANDBY -> replay_log(source)
+        :: else
+        fi
+    }
+    d_step { succeeded -> begin_import(OTHER(source), route_epoch, lease); succeeded = ok }
+    d_step { succeeded && GUARD(WAIT_FOR_WRITERS, !writer_is_open[source] || writer_has_lock[source]) -> log_is_complete[lease] = true }
+
+    do
+    :: d_step { succeeded -> read_source() }
+        d_step { write_target() }
+    :: /* After an error the job starts again, under the same lease. */
+        atomic { succeeded = false; log_is_complete[lease] = false; goto start }
+    :: /* 1 Prepare. A repeated request gets the attempt that is still undecided. */
+        d_step {
+            succeeded && generation == lease && epoch == route_epoch && (decision == COMPLETED && attempt < MAX_ATTEMPTS || decision == UNDECIDED) ->
+            attempt = (decision == COMPLETED -> attempt + 1 : attempt);
+            decision = UNDECIDED;
+            own_attempt = attempt
+        }
+        /* 2 Freeze */
+        d_step {
+            succeeded = MAY_SEAL(source, route_epoch, lease, own_attempt) &&
+                freeze_holder[source] == 0 && GUARD(FREEZE_WAITS, !writer_has_lock[source]);
+            if
+            :: succeeded -> freeze_holder[source] = lease; freeze_attempt[source] = own_attempt; read_source()
+            :: else
+            fi
+        }
+        /* 3 Drain */
+        d_step {
+            if
+            :: succeeded -> write_target(); succeeded = ok; target_timeline = timeline[OTHER(source)]
+            :: else
+            fi
+        }
+        d_step {
+            succeeded = succeeded && HOLDS_IMPORT_LEASE(OTHER(source), route_epoch, lease) &&
+                GUARD(DRAIN_SESSION, target_timeline == timeline[OTHER(source)]);
+            target_timeline = 0;
+            if
+            :: succeeded ->
+                primary[OTHER(source)].drained_attempt = MAX(primary[OTHER(source)].drained_attempt, own_attempt);
+                if
+                :: REMOVED != TARGET_STANDBY -> replay_log(OTHER(source))
+                :: else
+                fi
+            :: else
+            fi
+        }
+        /* 4 Seal. The source's standby may be disconnected, and then does not replay it. */
+        d_step {
+            succeeded = succeeded && MAY_SEAL(source, route_epoch, lease, own_attempt) && GUARD(SEAL_IN_FREEZE, freeze_holder[source] == lease);
+            if
+            :: succeeded -> write_seal(source, route_epoch, own_attempt)
+            :: else
+            fi;
+            if
+            :: freeze_holder[source] == lease -> end_freeze(source)
+            :: else
+            fi
+        }
+        /* 5 Commit. A mover that gives up on a seal which is still in flight behaves like recover_attempts. */
+        d_step {
+            if
+            :: generation == lease -> decide(own_attempt, GUARD(COMMIT_AFTER_SEAL, succeeded))
+            :: else
+            fi;
+            succeeded = (committed_attempt == own_attempt)
+        }
+        /* 6 Activate, or unseal. */
+        if
+        :: /* The authority's answer is lost. */
+            atomic { succeeded = false; own_attempt = 0; log_is_complete[lease] = false; goto start }
+        :: succeeded ->
+            if
+            :: d_step { activate(OTHER(source), route_epoch, own_attempt, true); succeeded = ok }
+            :: d_step { activate(OTHER(source), route_epoch, own_attempt, false); succeeded = ok }
+            fi;
+            d_step { succeeded -> complete_attempt(own_attempt) }
+            break
+        :: !succeeded ->
+            d_step { unseal(source, route_epoch, own_attempt) }
+            d_step { complete_attempt(own_attempt); own_attempt = 0; succeeded = true }
+        fi
+    od
+}
+
+/* An abort, a purge, or the end of reverse replication. */
+proctype clean_up(byte lease; byte route_epoch; bit source) provided (!halted) {
+    bool succeeded;
+
+    d_step { end_export(source, route_epoch, lease) }
+    d_step { begin_import(OTHER(source), route_epoch, lease); succeeded = ok }
+    if
+    :: d_step { succeeded && HOLDS_IMPORT_LEASE(OTHER(source), route_epoch, lease) -> primary[OTHER(source)].complete = false }
+        d_step { end_import(OTHER(source), route_epoch, lease, false) }
+    :: d_step { end_import(OTHER(source), route_epoch, lease, true) }
+    fi
+}

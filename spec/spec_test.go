@@ -1,0 +1,119 @@
+package spec
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// bounds limits one exhaustive search.
+type bounds struct{ generations, attempts, failovers int }
+
+func (b bounds) String() string {
+	return fmt.Sprintf("generations=%d,attempts=%d,failovers=%d", b.generations, b.attempts, b.failovers)
+}
+
+var (
+	verifiedBounds = []bounds{{3, 2, 0}, {2, 2, 1}, {1, 2, 2}}
+
+	// counterexampleBounds has small bounds that need each guard. Each is within one of verifiedBounds.
+	counterexampleBounds = map[string]bounds{
+		"WAIT_FOR_WRITERS":         {1, 1, 0},
+		"FREEZE_WAITS":             {1, 1, 0},
+		"WRITERS_WAIT":             {1, 1, 0},
+		"SEAL_IN_FREEZE":           {1, 1, 0},
+		"COMMIT_AFTER_SEAL":        {1, 1, 0},
+		"FIRST_DECISION":           {1, 1, 0},
+		"ABORTED_ATTEMPT":          {1, 1, 0},
+		"UNSEAL_ATTEMPT":           {1, 2, 0},
+		"ACTIVATE_ATTEMPT":         {3, 2, 0},
+		"GENERATION_ORDER":         {3, 1, 0},
+		"LEASE_CHECK":              {2, 1, 0},
+		"LEASE_AFTER_COMPLETION":   {2, 2, 0},
+		"TIMELINE_CHECK":           {1, 1, 1},
+		"CONFIRM_ONLY_FROM_ACTIVE": {1, 1, 1},
+		"ABORT_BEFORE_CONFIRM":     {1, 1, 1},
+		"CORRECTION_SESSION":       {1, 1, 2},
+		"FORCE_SEAL_EPOCH":         {2, 2, 1},
+		"DRAIN_SESSION":            {1, 1, 1},
+		"TARGET_STANDBY":           {1, 1, 1},
+		"SOURCE_STANDBY":           {1, 1, 1},
+	}
+
+	guardPattern      = regexp.MustCompile(`(?m)^#define ([A-Z_]+) [1-9]\d* `)
+	stateCountPattern = regexp.MustCompile(`\d+ states, stored`)
+)
+
+// searchModel generates, compiles and runs Spin's verifier, and returns its report.
+func searchModel(t *testing.T, limits bounds, defines ...string) string {
+	t.Helper()
+	for _, program := range []string{"spin", "gcc"} {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skipf("%s is not installed", program)
+		}
+	}
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS(".")))
+	runProgram := func(name string, arguments ...string) string {
+		cmd := exec.CommandContext(t.Context(), name, arguments...)
+		cmd.Dir = directory
+		output, err := cmd.CombinedOutput()
+		require.NoError(t, err, "%s: %s", name, output)
+		return string(output)
+	}
+	runProgram("spin", append(defines, fmt.Sprint("-DMAX_GENERATIONS=", limits.generations),
+		fmt.Sprint("-DMAX_ATTEMPTS=", limits.attempts), fmt.Sprint("-DMAX_FAILOVERS=", limits.failovers), "-a", "cutover.pml")...)
+	// Optimizing takes longer than a small search.
+	optimization := "-O0"
+	if limits.generations+limits.attempts+limits.failovers >= 5 {
+		optimization = "-O2"
+	}
+	runProgram("gcc", optimization, "-w", "-DSAFETY", "-DNOREDUCE", "-DCOLLAPSE", "-o", "pan", "pan.c")
+	// -E: a process may stop anywhere. -b: exceeding the depth limit is an error. -n: no coverage listing.
+	return runProgram("./pan", "-E", "-b", "-m1000000", "-n")
+}
+
+func TestProtocolKeepsItsInvariants(t *testing.T) {
+	t.Parallel()
+	for _, limits := range verifiedBounds {
+		t.Run(limits.String(), func(t *testing.T) {
+			t.Parallel()
+			report := searchModel(t, limits)
+			require.Contains(t, report, "errors: 0\n")
+			require.NotContains(t, report, "Search not completed")
+			t.Log(stateCountPattern.FindString(report))
+		})
+	}
+}
+
+func TestRemovingAnyGuardGivesCounterexample(t *testing.T) {
+	t.Parallel()
+	model, err := os.ReadFile("cutover.pml")
+	require.NoError(t, err)
+	var guards []string
+	for _, match := range guardPattern.FindAllSubmatch(model, -1) {
+		if name := string(match[1]); !strings.HasPrefix(name, "MAX_") {
+			guards = append(guards, name)
+		}
+	}
+	require.ElementsMatch(t, guards, slices.Collect(maps.Keys(counterexampleBounds)))
+	for _, guard := range guards {
+		t.Run(guard, func(t *testing.T) {
+			t.Parallel()
+			require.Contains(t, searchModel(t, counterexampleBounds[guard], "-DREMOVED="+guard), "pan:1: assertion violated")
+		})
+	}
+}
+
+// A model in which no cutover can commit would keep the invariants too.
+func TestModelReachesMoveBack(t *testing.T) {
+	t.Parallel()
+	require.Contains(t, searchModel(t, bounds{2, 2, 0}, "-DFINAL_EPOCH=3"), "assertion violated (epoch<3)")
+}
