@@ -139,7 +139,7 @@ func (forwarder *forwarder) forward(message pgproto3.BackendMessage) (err error)
 
 func (forwarder *forwarder) finishMessage() {
 	if start := forwarder.messageStart; start >= 0 {
-		binary.BigEndian.PutUint32(forwarder.buffer[start+1:], uint32(len(forwarder.buffer)-start-1)) //nolint:gosec // A row is below 1 GiB.
+		binary.BigEndian.PutUint32(forwarder.buffer[start+1:], uint32(len(forwarder.buffer)-start-1)) // A row is below 1 GiB.
 		forwarder.messageStart = -1
 	}
 }

@@ -18,7 +18,8 @@ type Range struct {
 func (keyRange Range) GetPredicate(side Side, alias string) string {
 	terms := []string{"true"}
 	key := JoinColumns(side.Key, func(column tenancy.Column) string { return alias + "." + column.Quote() })
-	for operator, bound := range map[string][]string{">=": keyRange.Lower, "<": keyRange.Upper} {
+	operators := []string{">=", "<"}
+	for boundIndex, bound := range [][]string{keyRange.Lower, keyRange.Upper} {
 		if bound == nil {
 			continue
 		}
@@ -26,7 +27,7 @@ func (keyRange Range) GetPredicate(side Side, alias string) string {
 		for index, value := range bound {
 			values[index] = cell.QuoteLiteral(value) + "::" + side.Key[index].GetBaseType()
 		}
-		terms = append(terms, fmt.Sprintf("(%s) %s (%s)", key, operator, strings.Join(values, ", ")))
+		terms = append(terms, fmt.Sprintf("(%s) %s (%s)", key, operators[boundIndex], strings.Join(values, ", ")))
 	}
 	return strings.Join(terms, " AND ")
 }

@@ -27,7 +27,7 @@ func GetIdentity(ctx context.Context, querier Querier) (Identity, error) {
 	return identity, nil
 }
 
-// ErrSessionLimit, from a pool's setUp function, makes the caller wait for another connection.
+// ErrSessionLimit is the error by which a pool's setUp function makes the caller wait for another connection.
 var ErrSessionLimit = errors.New("the server has no capacity for another session")
 
 // Pool is a connection pool that is bound to one primary: it refuses to follow a failover.

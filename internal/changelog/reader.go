@@ -34,7 +34,7 @@ type Reader struct {
 	Incarnation Incarnation
 	Identity    cell.Identity
 
-	lifetime    context.Context //nolint:containedctx // Subscribers derive their contexts from it.
+	lifetime    context.Context // Subscribers derive their contexts from it.
 	stop        context.CancelCauseFunc
 	goroutines  sync.WaitGroup
 	pool        *cell.Pool

@@ -24,7 +24,7 @@ func parseVisibility(text string) (visibility, error) {
 		if err != nil {
 			return visibility{}, fmt.Errorf("parse snapshot %q: %w", text, err)
 		}
-		ids[index] = uint32(id) //nolint:gosec // The epoch is discarded on purpose.
+		ids[index] = uint32(id) // The epoch is discarded on purpose.
 	}
 	if len(ids) < 2 {
 		return visibility{}, fmt.Errorf("snapshot %q has no xmax", text)
@@ -34,6 +34,6 @@ func parseVisibility(text string) (visibility, error) {
 
 // containsCommit reports whether the snapshot sees the committed transaction.
 func (snapshot visibility) containsCommit(transactionID uint32) bool {
-	precedes := int32(transactionID-snapshot.nextID) < 0 //nolint:gosec // IDs compare modulo 2^32.
+	precedes := int32(transactionID-snapshot.nextID) < 0 // IDs compare modulo 2^32.
 	return precedes && !slices.Contains(snapshot.inProgress, transactionID)
 }

@@ -1,15 +1,12 @@
 package mover
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/cell"
@@ -52,7 +49,7 @@ func (job *job) openEndpoint(ctx context.Context, access *cellshiftv1.CellAccess
 	if opened.control, err = cell.Connect(ctx, opened.dsn); err != nil {
 		return nil, err
 	}
-	if opened.cellPools, err = job.mover.cells.getPools(ctx, opened.dsn, opened.control); err != nil {
+	if opened.cellPools, err = job.mover.cells.getPools(ctx, opened.name, opened.dsn, opened.control); err != nil {
 		return nil, err
 	}
 	err = pgx.BeginTxFunc(ctx, opened.control, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(transaction pgx.Tx) (err error) {
@@ -111,15 +108,13 @@ func (endpoint *endpoint) watchCatalog(ctx context.Context) error {
 
 // startThrottle returns a throttle for bulk work on the endpoints that follows the job's limits.
 func (job *job) startThrottle(endpoints ...*endpoint) *throttle.Throttle {
-	// One order for all jobs prevents a deadlock between moves in opposite directions.
-	slices.SortFunc(endpoints, func(left, right *endpoint) int { return cmp.Compare(left.name, right.name) })
-	var streams []*semaphore.Weighted
+	var governors []*throttle.Governor
 	for _, endpoint := range endpoints {
-		streams = append(streams, endpoint.streams)
+		governors = append(governors, endpoint.governor)
 	}
 	job.mutex.Lock()
 	defer job.mutex.Unlock()
-	started := throttle.New(job.assignment.Load().GetLimits(), streams...)
+	started := throttle.New(job.assignment.Load().GetLimits(), governors...)
 	job.applyLimits = started.SetLimits
 	job.status.update(func() { job.status.throttle = started })
 	return started

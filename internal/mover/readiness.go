@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
@@ -133,12 +132,7 @@ func (session *session) checkOrphans(ctx context.Context) (isClean bool, waiting
 func (session *session) prepareTarget(ctx context.Context, specification *cellshiftv1.Replication) error {
 	session.status.setWaitingFor("the target's sequences and replication slot to be prepared")
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		if _, err := session.mover.config.Authority.PrepareSequences(ctx, &cellshiftv1.PrepareSequencesRequest{Lease: session.jobLease}); err != nil {
-			return fmt.Errorf("prepare sequences: %w", err)
-		}
-		return session.checkSequences(ctx) // This also warms the connections for the check in the pause.
-	})
+	group.Go(func() error { return session.prepareSequences(ctx) })
 	if specification.GetReverseAfterCutover() {
 		group.Go(func() error {
 			_, err := changelog.EnsureSlot(ctx, session.target.control)
@@ -148,12 +142,6 @@ func (session *session) prepareTarget(ctx context.Context, specification *cellsh
 	err := group.Wait()
 	session.isTargetPrepared = err == nil
 	return err
-}
-
-func (session *session) checkSequences(ctx context.Context) error {
-	return session.source.snapshots.Use(ctx, func(source *pgx.Conn) error {
-		return session.target.snapshots.Use(ctx, func(target *pgx.Conn) error { return idrange.CheckOrder(ctx, source, target) })
-	})
 }
 
 func (session *session) attemptCutover(ctx context.Context, specification *cellshiftv1.Replication) error {

@@ -101,6 +101,7 @@ type session struct {
 	tracker        *snapshot.Tracker
 	throttle       *throttle.Throttle
 	transfers      *transferBarriers
+	sequences      sequenceState
 	// pairRequests asks the round loop for the snapshots of its next consistent round.
 	pairRequests chan chan *snapshotPair
 	// wake starts the next round at once.
@@ -141,6 +142,10 @@ func (replication *replication) runSession(ctx context.Context, current *assignm
 		if err := session.start(ctx, current); err != nil {
 			return err
 		}
+		group.Go(func() error {
+			session.prepareSequencesEarly(ctx)
+			return nil
+		})
 		group.Go(func() error { return session.copyChunks(ctx) })
 		group.Go(func() error { return session.verifyChunks(ctx) })
 		group.Go(func() error { return session.transfers.run(ctx, source.snapshots) })
@@ -152,6 +157,7 @@ func (replication *replication) runSession(ctx context.Context, current *assignm
 // start checks the cells, takes over both fences and loads the chunks.
 func (session *session) start(ctx context.Context, current *assignment) error {
 	source, target := session.source, session.target
+	session.throttle = session.startThrottle(source, target)
 	if err := session.checkCells(ctx, current.GetReplication()); err != nil {
 		return err
 	}
@@ -183,14 +189,14 @@ func (session *session) start(ctx context.Context, current *assignment) error {
 		Lease:   session.lease, Source: source.reads, Target: target.writes, Spool: session.backlog.Spool,
 	}
 	session.tracker, err = snapshot.Load(ctx, session.applier, snapshot.LoadOptions{
-		ChunkBytes: session.mover.config.ChunkBytes, HasRetainedRows: hasRetainedRows, EstimatedRows: session.estimatedRows,
+		ChunkBytes: session.mover.config.ChunkBytes, HasRetainedRows: hasRetainedRows,
+		HasEqualCollation: source.catalog.Collation == target.catalog.Collation, EstimatedRows: session.estimatedRows,
 		GetSignature: func(table *apply.Table) snapshot.Signature { return session.getSignature(table, request) },
 	})
 	if err != nil {
 		return err
 	}
 	session.needsOrphanSearch = request > 0 || session.tracker.HasVoidedVerification
-	session.throttle = session.startThrottle(source, target)
 	session.status.beginVerification(request)
 	session.status.update(func() { session.status.tracker = session.tracker })
 	if err := session.setPhase(ctx, min(session.tracker.GetPhase(), max(session.phase, cellshiftv1.Phase_PHASE_VERIFYING))); err != nil {

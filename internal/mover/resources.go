@@ -18,6 +18,8 @@ import (
 
 const (
 	poolSize = 32
+	// maxCellStreams bounds the bulk streams of all jobs on one cell.
+	maxCellStreams = 24
 	// snapshotPoolSize is never reached: a job holds a few snapshots, for a short time.
 	snapshotPoolSize = 512
 	// reservedWriters are the write sessions that bulk streams leave to the apply rounds.
@@ -42,12 +44,12 @@ func newCellResources() *cellResources {
 type cellPools struct {
 	identity                 cell.Identity
 	snapshots, reads, writes *cell.Pool
-	streams                  *semaphore.Weighted
+	governor                 *throttle.Governor
 	originTimer              *time.Timer
 }
 
 // getPools returns the pools of the primary that conn is connected to.
-func (resources *cellResources) getPools(ctx context.Context, dsn domain.DSN, conn *pgx.Conn) (*cellPools, error) {
+func (resources *cellResources) getPools(ctx context.Context, name domain.CellName, dsn domain.DSN, conn *pgx.Conn) (*cellPools, error) {
 	identity, err := cell.GetIdentity(ctx, conn)
 	if err != nil {
 		return nil, err
@@ -65,7 +67,7 @@ func (resources *cellResources) getPools(ctx context.Context, dsn domain.DSN, co
 	if previous != nil {
 		go previous.close()
 	}
-	pools := &cellPools{identity: identity, streams: semaphore.NewWeighted(int64(max(1, min(throttle.DefaultStreams, writerCount-reservedWriters))))}
+	pools := &cellPools{identity: identity}
 	if pools.snapshots, err = cell.NewPool(dsn, identity, snapshotPoolSize, nil); err != nil {
 		return nil, err
 	}
@@ -75,6 +77,7 @@ func (resources *cellResources) getPools(ctx context.Context, dsn domain.DSN, co
 	if pools.writes, err = cell.NewPool(dsn, identity, min(poolSize, writerCount), apply.SetUpWriteSession); err != nil {
 		return nil, err
 	}
+	pools.governor = throttle.NewGovernor(name, pools.snapshots, int64(max(1, min(maxCellStreams, writerCount-reservedWriters))))
 	pools.originTimer = time.AfterFunc(originIdleTime, pools.dropIdleOrigins)
 	pools.originTimer.Stop()
 	resources.pools[dsn] = pools

@@ -111,7 +111,7 @@ func (status *status) getProgress() *cellshiftv1.Progress {
 	}
 	if status.throttle != nil {
 		streams, reason := status.throttle.GetStatus()
-		progress.Streams = int32(streams) //nolint:gosec // The stream limit is an int32.
+		progress.Streams = int32(streams) // The stream limit is an int32.
 		if progress.GetWaitingFor() == "" {
 			progress.WaitingFor = reason
 		}

@@ -3,6 +3,8 @@ package snapshot
 import (
 	"context"
 	"fmt"
+	"math"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
@@ -25,7 +27,9 @@ type LoadOptions struct {
 	// HasRetainedRows says that the target holds an old copy of the tenant. It is then
 	// verified and repaired instead of copied.
 	HasRetainedRows bool
-	GetSignature    func(*apply.Table) Signature
+	// HasEqualCollation is true if both cells order text alike.
+	HasEqualCollation bool
+	GetSignature      func(*apply.Table) Signature
 	// EstimatedRows maps table names to the tenant's row count, for the progress report.
 	EstimatedRows map[string]int64
 }
@@ -58,7 +62,11 @@ func Load(ctx context.Context, applier *apply.Applier, options LoadOptions) (*Tr
 		}
 		planned = append(planned, state)
 		group.Go(func() error {
-			ranges, rowCount, err := PlanRanges(groupContext, applier.Source, table.Source, options.ChunkBytes)
+			chunkBytes := options.ChunkBytes
+			if !options.HasEqualCollation && slices.ContainsFunc(table.Source.Key, isOrderedByCollation) {
+				chunkBytes = math.MaxInt64 // A range would select different rows on the two cells.
+			}
+			ranges, rowCount, err := PlanRanges(groupContext, applier.Source, table.Source, chunkBytes)
 			for _, keyRange := range ranges {
 				// Chunks of another key say nothing about which rows the target has.
 				state.addChunk(keyRange, options.HasRetainedRows || len(stored) > 0)
@@ -79,6 +87,12 @@ func Load(ctx context.Context, applier *apply.Applier, options LoadOptions) (*Tr
 		state.isCopied = state.counts[statePending] == 0
 	}
 	return tracker, nil
+}
+
+// isOrderedByCollation is false only for the common types that are known not to be.
+func isOrderedByCollation(column tenancy.Column) bool {
+	return !slices.Contains([]string{"smallint", "integer", "bigint", "numeric", "uuid", "bytea", "boolean", "date",
+		"timestamp with time zone", "timestamp without time zone"}, column.GetBaseType())
 }
 
 func getKeySignature(table *apply.Table) string {

@@ -184,7 +184,6 @@ func (tracker *Tracker) AddProgress(progress *cellshiftv1.Progress) {
 		progress.ChunksTotal += int64(total)
 		progress.ChunksCopied += int64(copied)
 		progress.ChunksVerified += int64(verified)
-		//nolint:gosec // A table has far fewer than 2^31 chunks.
 		progress.Tables = append(progress.Tables, &cellshiftv1.TableProgress{
 			Table: state.table.GetName(), RowsCopied: state.volume.RowCount, ChunksTotal: int32(total), ChunksCopied: int32(copied), ChunksVerified: int32(verified),
 		})

@@ -1,15 +1,17 @@
-// Package throttle limits the bulk work of a move: how many streams copy, verify or
-// delete at once, and how many bytes they write per second.
+// Package throttle limits the bulk work of moves: how many streams copy, verify or delete
+// at once, and how many bytes they write per second. A Throttle holds the operator's
+// limits for one job, and a Governor adapts to the load of one cell.
 package throttle
 
 import (
+	"cmp"
 	"context"
 	"math"
+	"slices"
 	"sync"
-	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
@@ -20,34 +22,36 @@ const (
 	DefaultStreams = 16
 	// streamBytesPerSecond is a low estimate of one stream's speed. A rate limit is spread
 	// over no more streams than it needs, since a slow stream holds its snapshot longer.
-	streamBytesPerSecond = 16 << 20
+	streamBytesPerSecond = 12 << 20
 	burstBytes           = 256 << 10
 )
 
 // Throttle is the limit of one job. It is safe for concurrent use.
 type Throttle struct {
-	// cellStreams are shared with the other jobs on the same cells, and acquired in order.
-	cellStreams []*semaphore.Weighted
-	limiter     *rate.Limiter
-	pacedBytes  atomic.Int64
+	governors []*Governor
+	limiter   *rate.Limiter
 
 	mutex         sync.Mutex
 	limits        *cellshiftv1.Limits
-	adaptiveRate  float64
-	reason        string
 	activeStreams int
 	changed       chan struct{}
 }
 
-// New returns a throttle whose streams also take one unit of each of cellStreams.
-func New(limits *cellshiftv1.Limits, cellStreams ...*semaphore.Weighted) *Throttle {
-	throttle := &Throttle{cellStreams: cellStreams, limiter: rate.NewLimiter(rate.Inf, burstBytes), adaptiveRate: math.Inf(1), changed: make(chan struct{})}
+// New returns a throttle for bulk work on the governors' cells.
+func New(limits *cellshiftv1.Limits, governors ...*Governor) *Throttle {
+	// One order for all jobs prevents a deadlock between moves in opposite directions.
+	slices.SortFunc(governors, func(left, right *Governor) int { return cmp.Compare(left.name, right.name) })
+	throttle := &Throttle{governors: governors, limiter: rate.NewLimiter(rate.Inf, burstBytes), changed: make(chan struct{})}
 	throttle.SetLimits(limits)
+	for _, governor := range throttle.getAdaptiveGovernors() {
+		governor.wake() // It measures its baseline while the job prepares.
+	}
 	return throttle
 }
 
 // SetLimits applies the operator's limits, also to streams in progress.
 func (throttle *Throttle) SetLimits(limits *cellshiftv1.Limits) {
+	throttle.limiter.SetLimit(cmp.Or(rate.Limit(limits.GetMaxBytesPerSecond()), rate.Inf))
 	throttle.update(func() { throttle.limits = limits })
 }
 
@@ -55,50 +59,69 @@ func (throttle *Throttle) update(change func()) {
 	throttle.mutex.Lock()
 	defer throttle.mutex.Unlock()
 	change()
-	throttle.limiter.SetLimit(rate.Limit(min(throttle.getRate(), math.MaxFloat64)))
 	close(throttle.changed)
 	throttle.changed = make(chan struct{})
 }
 
-// getRate returns the limit in bytes per second. It requires the mutex.
-func (throttle *Throttle) getRate() float64 {
-	limit := math.Inf(1)
-	if !throttle.limits.GetUnthrottled() {
-		limit = throttle.adaptiveRate
-	}
-	if operatorLimit := throttle.limits.GetMaxBytesPerSecond(); operatorLimit > 0 {
-		limit = min(limit, float64(operatorLimit))
-	}
-	return limit
-}
-
-func (throttle *Throttle) getStreamLimit() int {
-	limit := float64(DefaultStreams)
-	if operatorLimit := throttle.limits.GetMaxStreams(); operatorLimit > 0 {
-		limit = float64(operatorLimit)
-	}
-	return int(min(limit, math.Ceil(throttle.getRate()/streamBytesPerSecond)))
-}
-
-// GetStatus returns the number of running streams, and why the rate is reduced, if it is.
-func (throttle *Throttle) GetStatus() (streams int, reason string) {
+func (throttle *Throttle) getAdaptiveGovernors() []*Governor {
 	throttle.mutex.Lock()
 	defer throttle.mutex.Unlock()
-	if throttle.limits.GetUnthrottled() || throttle.activeStreams == 0 {
-		return throttle.activeStreams, ""
+	if throttle.limits.GetUnthrottled() {
+		return nil
 	}
-	return throttle.activeStreams, throttle.reason
+	return throttle.governors
 }
 
-// Pace blocks until byteCount bytes fit the rate limit.
+// GetStatus returns the number of running streams, and why the rate was last reduced, if it was.
+func (throttle *Throttle) GetStatus() (streams int, reason string) {
+	throttle.mutex.Lock()
+	streams = throttle.activeStreams
+	throttle.mutex.Unlock()
+	for _, governor := range throttle.getAdaptiveGovernors() {
+		if streams > 0 {
+			reason = cmp.Or(reason, governor.getReason())
+		}
+	}
+	return streams, reason
+}
+
+// Pace blocks until byteCount bytes fit the rate limits.
 func (throttle *Throttle) Pace(ctx context.Context, byteCount int) error {
 	for remaining := byteCount; remaining > 0; remaining -= burstBytes {
 		if err := throttle.limiter.WaitN(ctx, min(remaining, burstBytes)); err != nil {
 			return err
 		}
-		throttle.pacedBytes.Add(int64(min(remaining, burstBytes)))
+		for _, governor := range throttle.getAdaptiveGovernors() {
+			if err := governor.pace(ctx, min(remaining, burstBytes)); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
+}
+
+// tryStartStream counts one more stream if the limits allow it.
+func (throttle *Throttle) tryStartStream() (isStarted bool, changed <-chan struct{}) {
+	bytesPerSecond := throttle.limiter.Limit()
+	for _, governor := range throttle.getAdaptiveGovernors() {
+		governor.wake()
+		bytesPerSecond = min(bytesPerSecond, governor.limiter.Limit())
+	}
+	throttle.mutex.Lock()
+	defer throttle.mutex.Unlock()
+	limit := min(float64(cmp.Or(throttle.limits.GetMaxStreams(), DefaultStreams)), 1+math.Ceil(float64(bytesPerSecond)/streamBytesPerSecond))
+	if isStarted = float64(throttle.activeStreams) < limit; isStarted {
+		throttle.activeStreams++
+	}
+	return isStarted, throttle.changed
+}
+
+func (throttle *Throttle) endStream(governors []*Governor) {
+	for _, governor := range governors {
+		governor.activeStreams.Add(-1)
+		governor.streams.Release(1)
+	}
+	throttle.update(func() { throttle.activeStreams-- })
 }
 
 // Group runs streams under a throttle, and cancels all of them at the first error.
@@ -116,42 +139,28 @@ func (throttle *Throttle) NewGroup(ctx context.Context) (*Group, context.Context
 // Acquire waits for permission to run one stream. Exactly one call of Go must follow.
 func (group *Group) Acquire(ctx context.Context) error {
 	throttle := group.throttle
-	for {
-		throttle.mutex.Lock()
-		isAllowed, changed := throttle.activeStreams < throttle.getStreamLimit(), throttle.changed
-		if isAllowed {
-			throttle.activeStreams++
-		}
-		throttle.mutex.Unlock()
-		if isAllowed {
-			break
-		}
+	for isStarted, changed := throttle.tryStartStream(); !isStarted; isStarted, changed = throttle.tryStartStream() {
 		select {
 		case <-changed:
+		case <-time.After(controlWindow): // A governor may have raised its rate.
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
 	}
-	for index, streams := range throttle.cellStreams {
-		if err := streams.Acquire(ctx, 1); err != nil {
-			throttle.release(index)
+	for index, governor := range throttle.governors {
+		if err := governor.streams.Acquire(ctx, 1); err != nil {
+			throttle.endStream(throttle.governors[:index])
 			return context.Cause(ctx)
 		}
+		governor.activeStreams.Add(1)
 	}
 	return nil
-}
-
-func (throttle *Throttle) release(cellCount int) {
-	for _, streams := range throttle.cellStreams[:cellCount] {
-		streams.Release(1)
-	}
-	throttle.update(func() { throttle.activeStreams-- })
 }
 
 // Go runs the acquired stream.
 func (group *Group) Go(stream func() error) {
 	group.group.Go(func() error {
-		defer group.throttle.release(len(group.throttle.cellStreams))
+		defer group.throttle.endStream(group.throttle.governors)
 		return stream()
 	})
 }
@@ -159,7 +168,7 @@ func (group *Group) Go(stream func() error) {
 // Wait returns the first error, when all streams have ended.
 func (group *Group) Wait() error { return group.group.Wait() }
 
-// Abort cancels the streams, and returns the first error of theirs, or else cause.
+// Abort is Wait, but first cancels the streams with cause, unless that is nil.
 func (group *Group) Abort(cause error) error {
 	group.group.Go(func() error { return cause })
 	return group.Wait()

@@ -22,6 +22,9 @@ type Catalog struct {
 	// rewritten or truncated, or when its columns, partitions or fence triggers change.
 	Fingerprints map[uint32]string
 
+	// Collation identifies the database's default collation and its library's version.
+	Collation string
+
 	localOIDs []uint32
 	digest    string
 }
@@ -64,6 +67,11 @@ func ReadCatalog(ctx context.Context, querier cell.Querier, config *tenancy.Conf
 	}
 	if err := querier.QueryRow(ctx, digestSQL, catalog.localOIDs).Scan(&catalog.digest); err != nil {
 		return nil, fmt.Errorf("read catalog digest: %w", err)
+	}
+	err = querier.QueryRow(ctx, `SELECT concat_ws('/', datlocprovider, datcollate, pg_database_collation_actual_version(oid),
+		to_jsonb(d) ->> 'daticulocale', to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticurules') FROM pg_database d WHERE datname = current_database()`).Scan(&catalog.Collation)
+	if err != nil {
+		return nil, fmt.Errorf("read default collation: %w", err)
 	}
 	rows, _ := querier.Query(ctx, fingerprintSQL)
 	var oid uint32

@@ -1,0 +1,58 @@
+package mover
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/idrange"
+)
+
+const (
+	// sequenceLifetime is how long prepared sequences count as current.
+	sequenceLifetime = 10 * time.Second
+	// smallTenantRows is the size below which a move ends within sequenceLifetime.
+	smallTenantRows = 500_000
+)
+
+// sequenceState records when the target's sequences were last put above the source's.
+type sequenceState struct {
+	mutex      sync.Mutex
+	preparedAt time.Time
+}
+
+// prepareSequences makes the tenant's IDs keep increasing on the target. It also warms
+// the connections for the check in the pause.
+func (session *session) prepareSequences(ctx context.Context) error {
+	state := &session.sequences
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	if time.Since(state.preparedAt) < sequenceLifetime && session.checkSequences(ctx) == nil {
+		return nil
+	}
+	if _, err := session.mover.config.Authority.PrepareSequences(ctx, &cellshiftv1.PrepareSequencesRequest{Lease: session.jobLease}); err != nil {
+		return fmt.Errorf("prepare sequences: %w", err)
+	}
+	state.preparedAt = time.Now()
+	return session.checkSequences(ctx)
+}
+
+// prepareSequencesEarly overlaps prepareSequences with the copy of a small tenant.
+func (session *session) prepareSequencesEarly(ctx context.Context) {
+	if session.getProgress().GetRowsEstimated() > smallTenantRows || !session.assignment.Load().GetReplication().GetCutoverAllowed() {
+		return
+	}
+	if err := session.prepareSequences(ctx); err != nil {
+		session.logger.Debug("sequences will be prepared before the cutover", "error", err)
+	}
+}
+
+func (session *session) checkSequences(ctx context.Context) error {
+	return session.source.snapshots.Use(ctx, func(source *pgx.Conn) error {
+		return session.target.snapshots.Use(ctx, func(target *pgx.Conn) error { return idrange.CheckOrder(ctx, source, target) })
+	})
+}
