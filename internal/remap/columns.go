@@ -139,6 +139,8 @@ func (g columnGraph) addDependency(mapping *Mapping, origin columnID, current ed
 		return "belongs to a shared table, whose rows must be equal on all cells"
 	case current.column.Generated:
 		return "is a generated column"
+	case slices.ContainsFunc(current.table.Key, func(column tenancy.Column) bool { return column.Generated }):
+		return "belongs to a table whose key has a generated column, which may depend on it"
 	case (current.link != nil || !isInteger(current.column)) && (added.isKey || len(g.edges[id]) > 0):
 		return "is a polymorphic or non-integer column that identifies its own rows; give the table a primary key without it"
 	}

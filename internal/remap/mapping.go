@@ -82,32 +82,36 @@ func (m *Mapping) GetTargetSQL(table tenancy.TableName, column tenancy.Column, a
 	return fmt.Sprintf("(CASE%s ELSE %s END)", branches.String(), original)
 }
 
-// GetSourceSQL is the inverse of GetTargetSQL, for a key column or a referenced column.
+// GetSourceSQL is the inverse of MapValue, for the target row called alias.
 func (m *Mapping) GetSourceSQL(table tenancy.TableName, column tenancy.Column, alias string) string {
 	value := alias + "." + column.Quote()
 	dependencies := m.listDependencies(table, column.Name)
 	if len(dependencies) == 0 {
 		return value
 	}
-	return fmt.Sprintf("(CASE WHEN %s ELSE %s END)", formatBranch(value, m.shifts[dependencies[0].origin].invert(), column), value)
+	applied := m.shifts[dependencies[0].origin]
+	return fmt.Sprintf("(CASE WHEN %s WHEN %s ELSE %s END)", formatBranch(value, applied.invert(), column), formatBranch(value, applied, column), value)
 }
 
 func formatBranch(value string, applied shift, column tenancy.Column) string {
 	return fmt.Sprintf("%s BETWEEN %d AND %d THEN (%[1]s + (%[4]d)::int8)::%[5]s", value, applied.first, applied.last, applied.offset, column.GetBaseType())
 }
 
-// MapValue returns the target's value, as text, of a key column or a referenced column.
+// MapValue returns the target's value, as text, of a key column or a referenced column. It exchanges
+// the two ranges, so that every target row has a source key, even one from an old copy with unshifted keys.
 func (m *Mapping) MapValue(table tenancy.TableName, column tenancy.Column, sourceValue string) string {
 	dependencies := m.listDependencies(table, column.Name)
 	if len(dependencies) == 0 {
 		return sourceValue
 	}
-	applied := m.shifts[dependencies[0].origin]
+	forward := m.shifts[dependencies[0].origin]
 	value, err := strconv.ParseInt(sourceValue, 10, 64)
-	if err != nil || value < applied.first || value > applied.last {
-		return sourceValue
+	for _, applied := range []shift{forward, forward.invert()} {
+		if err == nil && applied.first <= value && value <= applied.last {
+			return strconv.FormatInt(value+applied.offset, 10)
+		}
 	}
-	return strconv.FormatInt(value+applied.offset, 10)
+	return sourceValue
 }
 
 // DescribeUnmappableKey returns an explanation if err comes from GetTargetSQL, and "" otherwise.

@@ -15,7 +15,9 @@ import (
 
 const (
 	maxSafeInteger = 1<<53 - 1
-	// minUnsharedHeadroom is the room for IDs that the application assigns during the move, in a table with no sequence share.
+	// The headroom is for IDs above the highest visible one: those of open transactions, and those
+	// that the application assigns during the move, which is the rule in a table with no sequence share.
+	minSharedHeadroom   = 10_000
 	minUnsharedHeadroom = 100_000_000
 	headroomDivisor     = 16
 )
@@ -115,11 +117,12 @@ func (r *keyRange) chooseShift(sourceName domain.CellName, reservations []reserv
 	}
 	low, high := *r.sourceLow, *r.sourceHigh
 	isOverlapping := low <= *r.targetHigh && *r.targetLow <= high
-	headroom := (max(high, *r.targetHigh)-low)/headroomDivisor + 1
-	if !r.hasShare {
-		headroom = max(headroom, min(minUnsharedHeadroom, (r.ceiling-max(high, *r.targetHigh))/headroomDivisor))
+	used, minHeadroom := max(high, *r.targetHigh), int64(minUnsharedHeadroom)
+	if r.hasShare {
+		minHeadroom = minSharedHeadroom
 	}
-	used := max(high, *r.targetHigh) + headroom
+	headroom := min(max(minHeadroom, (high-low)/headroomDivisor), (r.ceiling-used)/headroomDivisor)
+	used += headroom
 	for _, reserved := range reservations {
 		end := reserved.last + reserved.offset
 		if reserved.sourceName == sourceName && reserved.first <= low && high <= reserved.last && end <= r.ceiling {
