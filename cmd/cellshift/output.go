@@ -28,6 +28,8 @@ func newGroupCommand(name, summary, example string, subcommands ...*cobra.Comman
 		Example:                    example,
 		Args:                       cobra.ArbitraryArgs,
 		SuggestionsMinimumDistance: 2,
+		// The flags belong to the misspelled subcommand, which is the error to report.
+		FParseErrWhitelist: cobra.FParseErrWhitelist{UnknownFlags: true},
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) == 0 {
 				fmt.Fprintln(cmd.ErrOrStderr(), cmd.UsageString())

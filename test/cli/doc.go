@@ -1,0 +1,2 @@
+// Package cli tests the operator commands and the dashboard through the real binary.
+package cli

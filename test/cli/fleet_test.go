@@ -1,0 +1,70 @@
+package cli_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cellshift/cellshift/test/testcluster"
+)
+
+func TestBatchRebalanceAndDrain(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	type moveList struct{ Moves []moveStatus }
+	proposal := testcluster.RunJSON[moveList](cluster, "rebalance")
+	require.NotEmpty(t, proposal.Moves)
+	require.Equal(t, "cell-2", proposal.Moves[0].Target)
+	require.Len(t, testcluster.RunJSON[moveList](cluster, "cell", "drain", "cell-1", "--dry-run").Moves, 4)
+	requireFailure(t, cluster, "line 3", "move", "submit", cluster.WriteFile("invalid.csv", "tenant,to\nacme,cell-2\nglobex\n"))
+	require.JSONEq(t, `{"moves": []}`, cluster.MustRun("move", "list", "--json"))
+
+	batchFile := cluster.WriteFile("moves.csv", "tenant,to\nacme,cell-2\nunknown,cell-2\n")
+	results := parseJSON[moveList](t, requireFailure(t, cluster, "1 of 2 moves", "move", "submit", batchFile, "--wait", "--json").Stdout).Moves
+	require.Equal(t, "moved", results[0].Phase)
+	require.Contains(t, *results[1].Error, "unknown")
+
+	require.Contains(t, cluster.MustRun("cell", "drain", "cell-1", "--wait"), "Tenants moved: 3.")
+	require.Regexp(t, `cell-1 .* draining`, cluster.MustRun("cell", "list"))
+	require.Len(t, testcluster.RunJSON[struct{ Tenants []struct{ Route route } }](cluster, "tenant", "list", "--cell", "cell-2").Tenants, 4)
+	cluster.MustRun("cell", "drain", "cell-1", "--cancel")
+	require.NotContains(t, cluster.MustRun("cell", "list"), "draining")
+}
+
+func TestAdministrationCommands(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	require.Equal(t, tenancyFile, cluster.MustRun("tenancy", "get"))
+
+	cluster.MustRun("settings", "set", "--max-moves", "7", "--cutover-window", "Mon-Fri 22:00-04:00")
+	require.Regexp(t, `(?s)max-moves +7\n.*Mon-Fri 22:00-04:00.*wal-budget +1\.0 GiB`, cluster.MustRun("settings", "set", "--wal-budget", "1GiB"))
+	cluster.MustRun("settings", "set", "--cutover-window", "")
+	require.Contains(t, cluster.MustRun("settings", "get"), "any time")
+
+	cluster.MustRun("movers", "drain", "mover-1")
+	require.Regexp(t, `mover-1 +up, draining`, cluster.MustRun("movers", "list"))
+	cluster.MustRun("movers", "drain", "mover-1", "--cancel")
+	require.Regexp(t, `controller-1 .* leader`, cluster.MustRun("member", "list"))
+
+	backupPath := filepath.Join(t.TempDir(), "authority.backup")
+	cluster.MustRun("backup", backupPath)
+	info, err := os.Stat(backupPath)
+	require.NoError(t, err)
+	require.Equal(t, os.FileMode(0o600), info.Mode())
+	require.Positive(t, info.Size())
+	requireFailure(t, cluster, "empty", "restore", backupPath)
+
+	cluster.MustRun("cell", "remove", "cell-2")
+	cluster.MustRun("cell", "add", "cell-2", "--dsn-file", cluster.WriteFile("cell-2.dsn", string(cluster.GetAdminDSN(2))+"\n"))
+	audit := cluster.MustRun("audit")
+	require.Regexp(t, `(?s)UpdateSettings.*RemoveCell.*AddCell`, audit)
+	require.NotContains(t, audit, string(cluster.GetAdminDSN(2)))
+
+	wrongToken := cluster.NewCommand(t.Context(), "cell", "list")
+	wrongToken.Env = append(wrongToken.Env, "CELLSHIFT_TOKEN=wrong")
+	output, err := wrongToken.CombinedOutput()
+	require.EqualError(t, err, "exit status 1")
+	require.Contains(t, string(output), "Set CELLSHIFT_TOKEN")
+}
