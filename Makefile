@@ -9,10 +9,13 @@ RACE ?=
 CUTOVERS ?= 500
 SEED ?= 1
 
-.PHONY: build demo test test-faults lint generate postgres clean help
+.PHONY: build dist demo test test-faults lint generate postgres clean help
 
 build: ## Build ./cellshift
 	CGO_ENABLED=0 go build -o cellshift ./cmd/cellshift
+
+dist: ## Build release archives in dist/
+	scripts/dist.sh
 
 demo: build postgres ## Move a tenant under load on a temporary cluster, and check the promises
 	./cellshift demo

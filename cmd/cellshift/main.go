@@ -48,6 +48,7 @@ Exit status: 0 success, 1 failure, 2 usage error.`
 	}
 
 	addCommandGroup(root, "Local cluster:",
+		newDemoCommand(),
 		newLocalCommand(),
 	)
 	addCommandGroup(root, "Set-up:",
@@ -70,6 +71,8 @@ Exit status: 0 success, 1 failure, 2 usage error.`
 		newVersionCommand(),
 	)
 	addCommandGroup(root, "Server roles:",
+		newControllerCommand(),
+		newRouterCommand(),
 		newMoverCommand(),
 	)
 	return root

@@ -59,6 +59,13 @@ func WithSetting(name, value string) Option {
 	return func(options *localcluster.Options) { options.Settings[name] = value }
 }
 
+// WithArguments appends arguments to the command lines of a role.
+func WithArguments(role localcluster.Role, arguments ...string) Option {
+	return func(options *localcluster.Options) {
+		options.Arguments[role] = append(options.Arguments[role], arguments...)
+	}
+}
+
 // Cluster is a running cluster. The embedded cluster has the DSNs and the PostgreSQL servers.
 type Cluster struct {
 	*localcluster.Cluster
@@ -78,6 +85,7 @@ func Start(t testing.TB, changes ...Option) *Cluster {
 
 	options := localcluster.GetDefaultOptions(directory)
 	options.Executable, options.Settings = binary, pgtest.GetSettings(nil)
+	options.Arguments = map[localcluster.Role][]string{}
 	for _, change := range changes {
 		change(&options)
 	}
