@@ -1,0 +1,95 @@
+//go:build linux
+
+package faults
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/history"
+	"github.com/cellshift/cellshift/internal/pgtest"
+	"github.com/cellshift/cellshift/internal/workload"
+)
+
+// followRoute records each cutover as soon as it is committed, which makes the check of ownership strict.
+func (e *environment) followRoute() {
+	var follower sync.WaitGroup
+	follower.Go(func() {
+		e.API.FollowRoutes(e.t.Context(), func(response *cellshiftv1.WatchRoutesResponse) {
+			for _, route := range response.GetRoutes() {
+				if route.GetTenant() == string(e.tenant) {
+					e.recordRoute(route)
+				}
+			}
+		})
+	})
+	e.t.Cleanup(follower.Wait)
+}
+
+func (e *environment) recordRoute(route *cellshiftv1.Route) {
+	e.routeMutex.Lock()
+	defer e.routeMutex.Unlock()
+	owner := getOwnerOfEpoch(route.GetEpoch())
+	assert.EqualValues(e.t, e.GetCellName(owner), route.GetCell(), "owner at epoch %d", route.GetEpoch())
+	if route.GetEpoch() > e.epoch {
+		assert.Equal(e.t, e.epoch+1, route.GetEpoch(), "the route skipped an epoch")
+		e.epoch = route.GetEpoch()
+		e.traffic.Log.RecordMove(e.dataset.MovingTenants[0], history.CellIndex(owner-1))
+	}
+}
+
+func (e *environment) isOwnedBy(cellNumber int) bool {
+	return pgtest.QueryValue[bool](e.t, e.GetAppDSN(cellNumber), "SELECT cellshift.is_owned($1)", string(e.tenant))
+}
+
+// waitForService waits until clients complete new writes and reads.
+func (e *environment) waitForService(clients *workload.Group) {
+	const operationCount = 20
+	before := clients.GetSummary()
+	e.WaitUntil(func(context.Context) error {
+		summary := clients.GetSummary()
+		if summary.Writes.Count < before.Writes.Count+operationCount || summary.Reads.Count < before.Reads.Count+operationCount {
+			return fmt.Errorf("clients are not served: %d new writes and %d new reads, errors %v",
+				summary.Writes.Count-before.Writes.Count, summary.Reads.Count-before.Reads.Count, summary.ErrorCounts)
+		}
+		return nil
+	})
+}
+
+// checkModel purges the old copy under load, stops the clients, and checks the history
+// and that the moves left nothing behind. The last move must have finished.
+func (e *environment) checkModel() *history.Report {
+	owner := e.getOwner()
+	require.True(e.t, e.isOwnedBy(owner), "cell %d has the route but refuses the tenant", owner)
+	require.False(e.t, e.isOwnedBy(getOtherCell(owner)), "both cells accept the tenant")
+	e.requestChange(e.API.Operator.PurgeMove)
+	e.WaitForPhase(e.tenant, cellshiftv1.Phase_PHASE_DONE)
+
+	report, err := e.traffic.Check(e.t.Context(), e.listAppDSNs())
+	require.NoError(e.t, err)
+	require.NoError(e.t, report.GetError())
+	require.Zero(e.t, report.ForeignRowCount, "rows remain on the cell that does not own them")
+	for cellNumber := 1; cellNumber <= len(e.Cells); cellNumber++ {
+		e.WaitUntil(func(context.Context) error {
+			if slotCount := pgtest.QueryValue[int](e.t, e.GetAdminDSN(cellNumber), "SELECT count(*) FROM pg_replication_slots"); slotCount > 0 {
+				return fmt.Errorf("cell %d still has %d replication slots", cellNumber, slotCount)
+			}
+			return nil
+		})
+	}
+	return report
+}
+
+// requireWritesRefused sends a write that names no tenant straight to a cell.
+func (e *environment) requireWritesRefused(cellNumber int) {
+	conn := pgtest.Connect(e.t, e.GetAppDSN(cellNumber))
+	defer cell.Close(conn)
+	_, err := conn.Exec(e.t.Context(), "UPDATE organizations SET id = id WHERE id = $1", int64(e.dataset.MovingTenants[0]))
+	require.True(e.t, cell.HasCode(err, "40001"), "cell %d returned %v, expected SQLSTATE 40001", cellNumber, err)
+}

@@ -1,0 +1,72 @@
+//go:build linux
+
+package faults
+
+import (
+	"context"
+
+	"github.com/stretchr/testify/require"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/moveview"
+)
+
+// getOwner returns the number of the cell that owns the tenant. It starts on cell 1 and alternates.
+func (e *environment) getOwner() int {
+	e.routeMutex.Lock()
+	defer e.routeMutex.Unlock()
+	return getOwnerOfEpoch(e.epoch)
+}
+
+func getOwnerOfEpoch(epoch int64) int { return 2 - int(epoch%2) }
+
+func getOtherCell(cellNumber int) int { return 3 - cellNumber }
+
+// startMove starts a move to the other cell, and returns the epoch that its cutover will have.
+func (e *environment) startMove(options *cellshiftv1.MoveOptions) int64 {
+	route := e.GetRoute(e.tenant)
+	target := e.GetCellName(getOtherCell(getOwnerOfEpoch(route.GetEpoch())))
+	e.callUntilAvailable(func(ctx context.Context) error {
+		_, err := e.API.Operator.StartMove(ctx, &cellshiftv1.StartMoveRequest{Tenant: string(e.tenant), Target: string(target), Options: options})
+		return err
+	})
+	return route.GetEpoch() + 1
+}
+
+// prepareMove is startMove with a manual cutover. It returns when the move is ready.
+func (e *environment) prepareMove(limits *cellshiftv1.Limits) int64 {
+	epoch := e.startMove(&cellshiftv1.MoveOptions{Cutover: cellshiftv1.CutoverMode_CUTOVER_MODE_MANUAL, Limits: limits})
+	e.WaitForPhase(e.tenant, cellshiftv1.Phase_PHASE_READY)
+	return epoch
+}
+
+// requestChange calls a method of the operator API, such as CutoverMove, on the tenant's move.
+func (e *environment) requestChange(method func(context.Context, *cellshiftv1.MoveRequest) (*cellshiftv1.MoveResponse, error)) {
+	e.callUntilAvailable(func(ctx context.Context) error {
+		_, err := method(ctx, &cellshiftv1.MoveRequest{Tenant: string(e.tenant)})
+		return err
+	})
+}
+
+// callUntilAvailable repeats call while the authority is unavailable. Any other error fails the test.
+func (e *environment) callUntilAvailable(call func(context.Context) error) {
+	var result error
+	e.WaitUntil(func(ctx context.Context) error {
+		if result = call(ctx); result != nil && moveview.IsTransient(result) {
+			return result
+		}
+		return nil
+	})
+	require.NoError(e.t, result)
+}
+
+// waitForCutover waits until the move has finished, and requires that it committed exactly one cutover.
+func (e *environment) waitForCutover(expectedEpoch int64) *cellshiftv1.Move {
+	move := e.WaitForPhase(e.tenant, cellshiftv1.Phase_PHASE_MOVED)
+	route := e.GetRoute(e.tenant)
+	require.Equal(e.t, expectedEpoch, route.GetEpoch())
+	e.recordRoute(route)
+	return move
+}
+
+func (e *environment) completeMove() { e.waitForCutover(e.startMove(nil)) }

@@ -1,0 +1,236 @@
+//go:build linux
+
+package faults
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/failpoint"
+	"github.com/cellshift/cellshift/internal/localcluster"
+	"github.com/cellshift/cellshift/internal/workload"
+	"github.com/cellshift/cellshift/test/testcluster"
+)
+
+const (
+	// triggerAction holds a node at a failpoint while the test injects the fault.
+	triggerAction       = "sleep=200ms"
+	triggerPollInterval = 10 * time.Millisecond
+	maxTriggerDelay     = 1500 * time.Millisecond
+	maxFaultDuration    = 6 * time.Second
+)
+
+// operation is the operator's request that a step's faults interrupt.
+type operation string
+
+const (
+	operationMove           operation = "move onto the retained copy"
+	operationMoveAfterPurge operation = "move onto an empty target"
+	operationRevert         operation = "revert"
+	operationAbort          operation = "abort"
+	operationPurge          operation = "purge"
+)
+
+// step is one operation with its faults. Every step ends with a committed cutover.
+type step struct {
+	operation operation
+	faults    []fault
+	// The faults begin at point or, if that is empty, after delay.
+	point           failpoint.Name
+	delay, duration time.Duration
+	seed            uint64
+}
+
+func (s step) String() string {
+	var names []string
+	for _, fault := range s.faults {
+		names = append(names, fault.String())
+	}
+	trigger := "at " + string(s.point)
+	if s.point == "" {
+		trigger = "after " + s.delay.String()
+	}
+	return fmt.Sprintf("%s; %s, for %s: %s", s.operation, trigger, s.duration, strings.Join(names, " + "))
+}
+
+func (f fault) String() string { return string(f.component) + ": " + f.name }
+
+// drawStep depends only on random, so a seed gives the same schedule on every run.
+func drawStep(random *rand.Rand) step {
+	drawn := step{
+		operation: chooseElement(random, []operation{
+			operationMove, operationMove, operationMoveAfterPurge, operationMoveAfterPurge, operationMoveAfterPurge,
+			operationRevert, operationRevert, operationAbort, operationPurge,
+		}),
+		delay:    time.Duration(random.Int64N(int64(maxTriggerDelay))).Round(time.Millisecond),
+		duration: time.Duration(random.Int64N(int64(maxFaultDuration))).Round(time.Millisecond),
+		seed:     random.Uint64(),
+		faults:   []fault{chooseElement(random, listFaults())},
+	}
+	if random.IntN(5) > 0 {
+		drawn.point = chooseElement(random, listFailpoints(drawn.operation))
+	}
+	first, second := drawn.faults[0], chooseElement(random, listFaults())
+	if random.IntN(2) == 0 && second.component != first.component && !first.outlastsMove && !second.outlastsMove {
+		drawn.faults = append(drawn.faults, second)
+	}
+	return drawn
+}
+
+func TestRandomFaultsKeepThePromises(t *testing.T) {
+	t.Parallel()
+	clusters, cutovers := selectSize(2, *clusterCount), selectSize(12, *cutoverCount)
+	report := &counters{}
+	t.Cleanup(func() { t.Logf("seed %d:%s", *seed, report) })
+	for index := range clusters {
+		t.Run(fmt.Sprintf("cluster-%d", index), func(t *testing.T) {
+			t.Parallel()
+			runRandomSteps(t, rand.New(rand.NewPCG(*seed, uint64(index))), (cutovers+clusters-1)/clusters, report)
+		})
+	}
+}
+
+// randomRun is the state of one cluster's steps.
+type randomRun struct {
+	*environment
+	clock   *cellClock
+	clients *workload.Group
+	report  *counters
+}
+
+func runRandomSteps(t *testing.T, random *rand.Rand, stepCount int, report *counters) {
+	run := &randomRun{clock: newCellClock(t), report: report}
+	// An asynchronous failover loses acknowledged writes with or without a move.
+	options := []testcluster.Option{testcluster.WithStandby(true)}
+	if run.clock != nil {
+		options = append(options, run.clock.configureCluster)
+	}
+	run.environment = newEnvironment(t, environmentOptions{hasProxies: true, cluster: options})
+	run.prepareDisks()
+	run.clients = run.startTraffic(selectSize(60.0, 200.0))
+	run.completeMove()
+	for index := range stepCount {
+		drawn := drawStep(random)
+		t.Logf("%s step %d: %s", time.Now().UTC().Format("15:04:05.000"), index, drawn)
+		run.runStep(drawn)
+	}
+	result := run.checkModel()
+	report.add("history: operations checked", result.OperationCount)
+	report.add("history: rows checked", result.RowCount)
+	report.add("history: gaps checked only by count", result.UnresolvedGapCount)
+	report.add("cutovers committed in all", run.epoch-1)
+}
+
+func (r *randomRun) runStep(drawn step) {
+	state := injection{environment: r.environment, random: rand.New(rand.NewPCG(drawn.seed, 0)), clock: r.clock, source: r.getOwner()}
+	state.target = getOtherCell(state.source)
+	start, finalPhase := r.prepareOperation(drawn.operation)
+	state.leader = r.GetLeader()
+	epoch := r.GetRoute(r.tenant).GetEpoch() + 1
+	waitForOperation := func() {
+		if finalPhase == cellshiftv1.Phase_PHASE_MOVED {
+			r.waitForCutover(epoch)
+		} else {
+			r.WaitForPhase(r.tenant, finalPhase)
+		}
+	}
+
+	state.mover = r.startUntilTrigger(start, drawn, finalPhase)
+	for _, fault := range drawn.faults {
+		if fault.needsMount && !canMount() || fault.needsClock && r.clock == nil {
+			r.report.add("unavailable on this machine: "+fault.String(), 1)
+			continue
+		}
+		fault.inject(state)
+		r.report.add("fault: "+fault.String(), 1)
+	}
+	if drawn.faults[0].outlastsMove {
+		waitForOperation()
+		r.completeMove()
+		state.healFaults()
+		// Give the stale process time to do damage while no other move runs.
+		time.Sleep(drawn.duration / 2)
+	} else {
+		time.Sleep(drawn.duration)
+		state.healFaults()
+		waitForOperation()
+		if finalPhase != cellshiftv1.Phase_PHASE_MOVED {
+			r.completeMove()
+		}
+	}
+	r.waitForService(r.clients)
+	r.report.add("operation: "+string(drawn.operation), 1)
+	r.report.add("steps, each with faults and a cutover", 1)
+}
+
+// prepareOperation establishes the operation's precondition, starting from a finished move.
+func (r *randomRun) prepareOperation(selected operation) (start func(), finalPhase cellshiftv1.Phase) {
+	operator := r.API.Operator
+	switch selected {
+	case operationMoveAfterPurge:
+		r.requestChange(operator.PurgeMove)
+		r.WaitForPhase(r.tenant, cellshiftv1.Phase_PHASE_DONE)
+	case operationRevert:
+		return func() { r.requestChange(operator.RevertMove) }, cellshiftv1.Phase_PHASE_MOVED
+	case operationAbort:
+		r.requestChange(operator.PurgeMove)
+		r.WaitForPhase(r.tenant, cellshiftv1.Phase_PHASE_DONE)
+		r.prepareMove(nil)
+		return func() { r.requestChange(operator.AbortMove) }, cellshiftv1.Phase_PHASE_ABORTED
+	case operationPurge:
+		return func() { r.requestChange(operator.PurgeMove) }, cellshiftv1.Phase_PHASE_DONE
+	}
+	return func() { r.startMove(nil) }, cellshiftv1.Phase_PHASE_MOVED
+}
+
+// startUntilTrigger starts the operation, and returns when its faults are due or it has
+// ended. The result is the mover that works on it.
+func (r *randomRun) startUntilTrigger(start func(), drawn step, finalPhase cellshiftv1.Phase) string {
+	movers := r.listNames(localcluster.RoleMover)
+	var armed []string
+	if drawn.point != "" {
+		armed = slices.Concat(movers, r.listNames(localcluster.RoleController))
+	}
+	forEach(armed, func(name string) { r.ArmFailpoint(name, drawn.point, triggerAction) })
+	defer forEach(armed, func(name string) { r.DisarmFailpoint(name, drawn.point) })
+	start()
+
+	mover, startTime := movers[0], time.Now()
+	for ; time.Since(startTime) < testcluster.Timeout; time.Sleep(triggerPollInterval) {
+		for _, name := range armed {
+			if !r.hasTriggered(name, drawn.point) {
+				continue
+			}
+			r.report.add("trigger: "+string(drawn.point), 1)
+			if slices.Contains(movers, name) {
+				return name
+			}
+			return mover
+		}
+		move := r.GetMove(r.tenant)
+		if move.GetMover() != "" {
+			mover = move.GetMover()
+		}
+		if move.GetPhase() == finalPhase || move.GetPhase() == cellshiftv1.Phase_PHASE_FAILED {
+			r.report.add("trigger: the end of the operation", 1)
+			break
+		}
+		if drawn.point == "" && time.Since(startTime) >= drawn.delay {
+			r.report.add("trigger: a random delay", 1)
+			break
+		}
+	}
+	return mover
+}
+
+// hasTriggered reports whether a node has reached a failpoint since it was armed.
+func (e *environment) hasTriggered(name string, point failpoint.Name) bool {
+	return slices.ContainsFunc(e.ListFailpoints(name), func(status failpoint.Status) bool {
+		return status.Name == point && status.Action == ""
+	})
+}
