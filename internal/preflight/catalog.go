@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -43,15 +44,22 @@ type columnName struct {
 type targetCatalog struct {
 	partitionIndexes map[uint32][]partitionIndex
 	indexedColumns   map[columnName]bool
+	// mayHaveCopy is false if no move has left rows of the tenant, so that no owner needs to be resolved.
+	mayHaveCopy bool
 }
 
-// loadTargetCatalog has the form of a check so that it runs concurrently with the first ones.
+// loadTargetCatalog has the form of a check so that it runs concurrently with checkRemap.
 func (r *run) loadTargetCatalog(ctx context.Context) ([]*problem, error) {
 	r.catalog = &targetCatalog{partitionIndexes: map[uint32][]partitionIndex{}}
 	return nil, r.sessions.use(ctx, func(current session) (err error) {
 		if r.catalog.indexedColumns, err = listIndexedColumns(ctx, current.target); err != nil {
 			return err
 		}
+		status, err := fence.GetStatus(ctx, current.target, r.Tenant)
+		if err != nil {
+			return err
+		}
+		r.catalog.mayHaveCopy = status.State != fence.StateForeign || status.HasRetainedRows
 		rows, _ := current.target.Query(ctx, partitionIndexesSQL)
 		var rootOID uint32
 		var index partitionIndex

@@ -27,7 +27,7 @@ func (r *run) listCollisionComparisons(table *tenancy.Table) []*comparison {
 		current := r.newIndexComparison(r.newOwnedSet(table), r.newResidentSet(target), index.UniqueIndex)
 		current.source.predicate = joinConditions(current.source.predicate, fmt.Sprintf(
 			"%s.tableoid IN (SELECT relid FROM pg_partition_tree(%s))", rowAlias, cell.QuoteLiteral(index.partition.Quote())))
-		current.target.relation, current.isMergeable = index.partition.Quote(), false
+		current.target.relation, current.hasIntegerPrefix = index.partition.Quote(), false
 		// The source need not have the index.
 		current.source.isIndexed = false
 		comparisons = append(comparisons, current)
@@ -67,14 +67,16 @@ func (r *run) newOwnedSet(table *tenancy.Table) keySet {
 
 // newResidentSet returns the rows on the target that are not a retained or partial copy of the tenant.
 func (r *run) newResidentSet(table *tenancy.Table) keySet {
-	return keySet{
-		table: table, relation: table.GetRelation(), isIndexed: true,
-		rowFilter: "(" + table.GetImportedPredicate(rowAlias, r.Tenant) + ") IS NOT TRUE",
+	set := keySet{table: table, relation: table.GetRelation(), isIndexed: true}
+	if r.catalog.mayHaveCopy {
+		set.rowFilter = "(" + table.GetImportedPredicate(rowAlias, r.Tenant) + ") IS NOT TRUE"
 	}
+	return set
 }
 
 func (r *run) newIndexComparison(source, target keySet, index tenancy.UniqueIndex) *comparison {
-	result := &comparison{operators: slices.Clone(index.Operators), nullsNotDistinct: index.NullsNotDistinct, types: make([]string, len(index.Expressions))}
+	result := &comparison{operators: slices.Clone(index.Operators), nullsNotDistinct: index.NullsNotDistinct,
+		isUnique: !index.Exclusion, types: make([]string, len(index.Expressions))}
 	expressions := slices.Clone(index.Expressions)
 	for position, expression := range expressions {
 		columnIndex := slices.IndexFunc(source.table.Columns, func(column tenancy.Column) bool { return isColumn(expression, column) })
@@ -88,7 +90,7 @@ func (r *run) newIndexComparison(source, target keySet, index tenancy.UniqueInde
 			expressions[position] += "::" + column.GetBaseType()
 		}
 		if position == 0 && !index.Exclusion && (column.NotNull || !index.NullsNotDistinct) {
-			result.isMergeable = isInteger(column)
+			result.hasIntegerPrefix = isInteger(column)
 		}
 	}
 	source.expressions, source.predicate = expressions, index.Predicate

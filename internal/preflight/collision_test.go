@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/pgtest"
 )
 
 func TestConflicts(t *testing.T) {
@@ -24,8 +26,6 @@ func TestConflicts(t *testing.T) {
 			sourceSQL: `INSERT INTO items VALUES (1, 1, 'a'), (2, 1, 'n"e,w'), (3, 2, 'c'), (4, 1, NULL)`,
 			targetSQL: `INSERT INTO items VALUES (1, 9, 'z'), (99, 9, 'n"e,w'), (3, 9, 'c'), (5, 9, NULL)`},
 			[]string{"items_pkey of table public.items: 1 key of tenant 1 already in use on cell cell-2, such as (id) = (1)", `(name) = (n"e,w)`}},
-		"retained copy": {scenario{ddl: itemsDDL,
-			sourceSQL: `INSERT INTO items VALUES (1, 1, 'a')`, targetSQL: `INSERT INTO orgs VALUES (1); INSERT INTO items VALUES (1, 1, 'a')`}, nil},
 		"row without an owner": {scenario{ddl: itemsDDL,
 			sourceSQL: `INSERT INTO items VALUES (1, 1, 'a')`, targetSQL: `INSERT INTO items VALUES (1, NULL, 'b')`}, []string{"items_pkey"}},
 		"partial expression index": {scenario{ddl: `CREATE TABLE t (org int, path varchar(9), n int, live bool); CREATE UNIQUE INDEX ON t (lower(path), (6 / n)) WHERE live`,
@@ -82,6 +82,20 @@ func TestConflicts(t *testing.T) {
 			requireBlockers(t, runPlan(t, testCase.createRequest(t)), testCase.expected...)
 		})
 	}
+}
+
+func TestCopyOfTheTenantIsNoCollision(t *testing.T) {
+	t.Parallel()
+	request := scenario{
+		ddl:       `CREATE TABLE items (id int PRIMARY KEY, org int); CREATE TABLE notes (id int PRIMARY KEY, item int)`,
+		rules:     `notes: {parent: {column: item, table: items}}`,
+		sourceSQL: `INSERT INTO items VALUES (1, 1), (2, 1); INSERT INTO notes VALUES (1, 1), (2, 2), (3, 1)`,
+		targetSQL: `INSERT INTO orgs VALUES (1); INSERT INTO items VALUES (1, 1), (7, 9); INSERT INTO notes VALUES (1, 1), (2, 2), (3, 7)`,
+	}.createRequest(t)
+	_, err := fence.BeginImport(t.Context(), pgtest.Connect(t, request.Target), fence.Lease{Tenant: "1", Epoch: 1, Generation: 1})
+	require.NoError(t, err)
+	pgtest.Exec(t, request.Target, `INSERT INTO cellshift.detached_parent VALUES ('1', 'public.items', 'id', '2')`)
+	requireBlockers(t, runPlan(t, request), "notes_pkey of table public.notes: 1 key of tenant 1 already in use on cell cell-2, such as (id) = (3)")
 }
 
 func TestCollisionPolicies(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/tenancy"
 	"github.com/cellshift/cellshift/internal/textformat"
 )
@@ -49,10 +50,12 @@ type comparison struct {
 	// operators has one infix operator per expression; all are commutative.
 	operators        []string
 	nullsNotDistinct bool
+	// isUnique is true if the operators are the equality of a unique index.
+	isUnique bool
 	// types has the type of each expression, or "" until describeTypes has run.
 	types []string
-	// isMergeable is true if the first expression is an integer column of a B-tree on both cells.
-	isMergeable bool
+	// hasIntegerPrefix is true if the first expression is an integer column of a B-tree on both cells.
+	hasIntegerPrefix bool
 	// report describes the matches. It is called only if there are some.
 	report func(matches *matchSummary) *problem
 
@@ -190,25 +193,40 @@ func (c *comparison) queueProbes(batch *pgx.Batch, set keySet, keys []key) {
 		}
 	}
 	for _, group := range keysByPattern {
-		conditions := []string{set.predicate, set.rowFilter}
-		for index, expression := range set.expressions {
-			if group[0][index].Valid {
-				conditions = append(conditions, fmt.Sprintf("(%s) %s %s::%s", expression, c.operators[index], getKeyColumn(index), c.types[index]))
-			} else {
-				conditions = append(conditions, "("+expression+") IS NULL")
-			}
-		}
-		keyRelation, arguments := buildKeyRelation(group)
-		// LIMIT forces one index lookup per key; a hash join would scan the table for every batch.
-		batch.Queue(fmt.Sprintf(`SELECT cellshift_keys.* FROM %s, LATERAL (SELECT FROM %s AS %s WHERE %s LIMIT 1) AS cellshift_match`,
-			keyRelation, set.relation, rowAlias, joinConditions(conditions...)), arguments...,
-		).Query(func(rows pgx.Rows) error {
+		sql, arguments := c.getProbeSQL(set, group)
+		batch.Queue(sql, arguments...).Query(func(rows pgx.Rows) error {
 			if err := c.matches.addRows(rows); err != nil {
 				return fmt.Errorf("look up keys in %s: %w", set.table.Name, err)
 			}
 			return nil
 		})
 	}
+}
+
+// getProbeSQL returns the query for those of keys that are in set. All keys have the same pattern of NULLs.
+func (c *comparison) getProbeSQL(set keySet, keys []key) (sql string, arguments []any) {
+	conditions := []string{set.predicate, set.rowFilter}
+	if c.isUnique && len(set.expressions) == 1 && keys[0][0].Valid && !strings.HasSuffix(c.types[0], "]") {
+		values := make([]string, len(keys))
+		for index, current := range keys {
+			values[index] = current[0].String
+		}
+		// One index scan over a sorted array is faster than a scan per key. The subquery hides
+		// the array's length, which would make the planner read the table for every batch.
+		conditions = append(conditions, fmt.Sprintf("(%s) %s ANY ((SELECT %s::%s[])::%[4]s[])", set.expressions[0], c.operators[0], cell.QuoteArray(values), c.types[0]))
+		return fmt.Sprintf("SELECT %s FROM %s AS %s WHERE %s", set.expressions[0], set.relation, rowAlias, joinConditions(conditions...)), nil
+	}
+	for index, expression := range set.expressions {
+		if keys[0][index].Valid {
+			conditions = append(conditions, fmt.Sprintf("(%s) %s %s::%s", expression, c.operators[index], getKeyColumn(index), c.types[index]))
+		} else {
+			conditions = append(conditions, "("+expression+") IS NULL")
+		}
+	}
+	keyRelation, arguments := buildKeyRelation(keys)
+	// LIMIT forces one index lookup per key; a hash join would scan the table for every batch.
+	return fmt.Sprintf(`SELECT cellshift_keys.* FROM %s, LATERAL (SELECT FROM %s AS %s WHERE %s LIMIT 1) AS cellshift_match`,
+		keyRelation, set.relation, rowAlias, joinConditions(conditions...)), arguments
 }
 
 func getKeyColumn(index int) string { return fmt.Sprintf("cellshift_key_%d", index) }

@@ -16,6 +16,8 @@ const (
 	smallRowCount = 4000
 	// tablesPerBatch is the number of tables that share one round trip.
 	tablesPerBatch = 8
+	// largeTableBytes is the size above which the first pass consults the planner.
+	largeTableBytes = 128 << 20
 	// maxFirstPassCost, in planner units, keeps the first pass from scanning a large table.
 	maxFirstPassCost = 50_000
 )

@@ -53,8 +53,8 @@ func Run(ctx context.Context, request Request) (*cellshiftv1.Plan, error) {
 
 	// Each stage relies on the one before it: the row checks need equal schemas and the fence's functions.
 	stages := [][]check{
-		{(*run).checkSettings, (*run).checkSchemas, (*run).checkFence, (*run).checkUnsupported, (*run).checkTenant, (*run).loadTargetCatalog},
-		{(*run).checkRemap},
+		{(*run).checkSettings, (*run).checkSchemas, (*run).checkFence, (*run).checkUnsupported, (*run).checkTenant},
+		{(*run).checkRemap, (*run).loadTargetCatalog},
 		{(*run).checkConflicts, (*run).checkReferenceRows},
 	}
 	if request.Thorough {

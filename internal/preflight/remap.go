@@ -54,7 +54,7 @@ func (r *run) applyMapping(c *comparison) {
 	expressions := make([]string, len(c.source.expressions))
 	for index, expression := range c.source.expressions {
 		if expressions[index] = mapExpression(expression); expressions[index] != expression {
-			c.source.isIndexed, c.isMergeable = false, false
+			c.source.isIndexed, c.hasIntegerPrefix = false, false
 		}
 	}
 	c.source.expressions, c.source.predicate = expressions, mapExpression(c.source.predicate)

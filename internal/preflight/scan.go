@@ -12,10 +12,8 @@ import (
 
 const (
 	pageBytes = 8192
-	// largeTableBytes is the size above which one statement must not read a whole table.
-	largeTableBytes = 128 << 20
 	// rangePageCount is the number of heap pages that one statement, and so one snapshot, reads.
-	rangePageCount = 4096
+	rangePageCount = 1024
 )
 
 var errEnoughMatches = errors.New("enough matches")
@@ -27,8 +25,8 @@ func (r *run) getSourceRowCount(c *comparison) int64 {
 	return c.source.table.EstimatedRows
 }
 
-// compareLargeSets merges the two indexes if that is cheap. Otherwise it scans the smaller set and
-// looks its keys up in the other. Memory is bounded by probeBatchSize.
+// compareLargeSets scans the smaller set and looks its keys up in the other, unless the sets
+// lie in disjoint ranges. Memory is bounded by probeBatchSize.
 func (r *run) compareLargeSets(ctx context.Context, c *comparison) error {
 	sourceRowCount, targetRowCount := r.getSourceRowCount(c), c.target.table.EstimatedRows
 	scansTarget := !c.target.isIndexed || c.source.isIndexed && targetRowCount < sourceRowCount
@@ -37,8 +35,8 @@ func (r *run) compareLargeSets(ctx context.Context, c *comparison) error {
 		if err := c.describeTypes(ctx, current.source); err != nil {
 			return err
 		}
-		if c.isMergeable {
-			if isDecided, err := c.mergeIndexes(ctx, current, min(sourceRowCount, targetRowCount)); err != nil || isDecided {
+		if c.hasIntegerPrefix {
+			if isDisjoint, err := c.proveDisjoint(ctx, current); err != nil || isDisjoint {
 				return err
 			}
 		}
@@ -84,7 +82,7 @@ func (c *comparison) scanAndProbe(ctx context.Context, scanned *pgx.Conn, scanSQ
 // filter if the table is small, or an index finds the set without reading most of the table.
 func (set keySet) splitIntoRanges(ctx context.Context, conn *pgx.Conn) ([]tenancy.RowFilter, error) {
 	whole := []tenancy.RowFilter{acceptAllRows}
-	if set.table.EstimatedBytes <= largeTableBytes {
+	if set.table.EstimatedBytes <= 2*rangePageCount*pageBytes {
 		return whole, nil
 	}
 	var maxPageCount, totalPageCount int64

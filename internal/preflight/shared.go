@@ -35,7 +35,7 @@ func (r *run) listSharedComparisons(table *tenancy.Table) []*comparison {
 		current := r.newIndexComparison(
 			keySet{table: table, relation: table.GetRelation(), rowFilter: strings.Join(references, " OR ")},
 			keySet{table: target, relation: target.GetRelation(), isIndexed: true}, index)
-		current.isMergeable = false
+		current.hasIntegerPrefix = false
 		current.source.expressions = append(slices.Clone(current.source.expressions), "ROW("+strings.Join(keyColumns, ", ")+")::text")
 		current.target.expressions = current.source.expressions
 		current.operators, current.types = append(current.operators, "<>"), append(current.types, "text")
