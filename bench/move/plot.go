@@ -20,6 +20,7 @@ const plotRadius = 400 * time.Millisecond
 
 // plotCutover writes cutover.svg: the first moving tenant's highest latency in each
 // millisecond around the first write that its new owner acknowledged within a period.
+// It also adds the highest plotted latencies to the figures.
 func (run *run) plotCutover(within period) error {
 	tenant := run.dataset.MovingTenants[0]
 	firstWrites := [2]time.Duration{within.end, within.end} // By cell.
@@ -42,6 +43,11 @@ func (run *run) plotCutover(within period) error {
 			latencies[offset.Milliseconds()] = max(latencies[offset.Milliseconds()], operation.GetLatency())
 		}
 	})
+	for name, latencies := range map[string]map[int64]time.Duration{"write_stall_at_flip_ms": writes, "read_stall_at_flip_ms": reads} {
+		for _, latency := range latencies {
+			run.figures[name] = max(run.figures[name], toMilliseconds(latency))
+		}
+	}
 	figure := plot.New()
 	figure.Title.Text = "Client latency across a cutover"
 	figure.X.Label.Text = "Intended start, relative to the new owner's first write (ms)"

@@ -85,6 +85,9 @@ func runOnce(ctx context.Context, config config, methodName, outputDirectory str
 	if err := run.timeStep(ctx, "seed", run.seed); err != nil {
 		return nil, err
 	}
+	if err := run.preallocateWAL(ctx); err != nil {
+		return nil, err
+	}
 	defer run.method.close()
 	if err := run.timeStep(ctx, "install", run.method.install); err != nil {
 		return nil, err
@@ -102,6 +105,7 @@ func (run *run) createCluster(ctx context.Context, directory string) (err error)
 		return err
 	}
 	options.BinDirectories, options.Settings = []string{run.config.BinDirectory}, maps.Clone(run.config.Settings)
+	options.Settings["min_wal_size"] = options.Settings["max_wal_size"] // Keeps the recycled segments.
 	options.Routers, options.Standbys, options.Synchronous = run.config.RouterCount, run.config.StandbyCount, run.config.Synchronous
 	if err := run.method.configure(&options); err != nil {
 		return err
@@ -142,7 +146,18 @@ func (run *run) seed(ctx context.Context) error {
 		}
 		run.figures[name] = size / humanize.MByte
 	}
-	return errors.Join(run.execute(ctx, sourceCell, "CHECKPOINT"), run.execute(ctx, targetCell, "CHECKPOINT"))
+	return nil
+}
+
+// preallocateWAL gives the cells recycled WAL segments, as a server in production has.
+// A new server fills each new segment with zeros while every commit waits for it.
+func (run *run) preallocateWAL(ctx context.Context) error {
+	sql := fmt.Sprintf(`DO $$ BEGIN
+		WHILE (SELECT sum(size) FROM pg_ls_waldir()) < least(pg_size_bytes(current_setting('min_wal_size')), %d) LOOP
+			PERFORM pg_logical_emit_message(false, 'padding', ''), pg_switch_wal();
+		END LOOP;
+	END $$`, 2*run.config.Moving.Size)
+	return errors.Join(run.execute(ctx, sourceCell, sql, "CHECKPOINT"), run.execute(ctx, targetCell, sql, "CHECKPOINT"))
 }
 
 // measure runs the scenario under load, and then checks and analyzes the history.
