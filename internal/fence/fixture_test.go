@@ -136,9 +136,12 @@ func (f *fixture) connectApp(sql string) *pgx.Conn {
 }
 
 // openSnapshot returns a session whose transaction has a snapshot and has written nothing.
+// An earlier transaction has made the session cache the filter.
 func (f *fixture) openSnapshot(mode string) *pgx.Conn {
 	f.t.Helper()
-	return f.connectApp("BEGIN ISOLATION LEVEL " + mode + "; SELECT 1")
+	conn := f.connectApp("BEGIN; INSERT INTO project VALUES (-pg_backend_pid(), 2); ROLLBACK")
+	f.execute(conn, "BEGIN ISOLATION LEVEL "+mode+"; SELECT 1")
+	return conn
 }
 
 func (f *fixture) try(conn *pgx.Conn, sql string) error {

@@ -139,9 +139,12 @@ func TestOldSnapshotIsRefusedAfterMoveBack(t *testing.T) {
 	_, err := fence.BeginImport(f.ctx, f.admin, returnLease)
 	require.NoError(t, err)
 	duringImport := f.openSnapshot("REPEATABLE READ READ ONLY")
+	writerDuringImport := f.openSnapshot("REPEATABLE READ")
 	require.NoError(t, fence.MarkDrained(f.ctx, f.admin, returnLease, 2))
 	require.NoError(t, fence.Activate(f.ctx, f.admin, "1", 2, 2, false))
+	f.install()
 
+	f.requireRefusal(f.try(writerDuringImport, tenantWrite), fence.StateStale)
 	f.requireRefusal(f.try(beforeMove, tenantCheck), fence.StateStale)
 	f.requireRefusal(f.try(duringImport, tenantCheck), fence.StateStale)
 	f.execute(f.openSnapshot("REPEATABLE READ"), tenantCheck+"; "+tenantWrite)

@@ -72,13 +72,14 @@ func listUnfencedTables(schema *tenancy.Schema) []uint32 {
 	return relations
 }
 
-// saveSettings stores what the SQL functions need to know of schema, and creates the event
-// triggers if the role may.
+// saveSettings stores what the SQL functions need to know of schema, refreshes the filter,
+// and creates the event triggers if the role may.
 func saveSettings(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name domain.CellName) error {
 	const columns = "(cell_name, key_type, default_columns, unfenced_tables)"
 	values := fmt.Sprintf("(%s, %s, %s, %s)", cell.QuoteLiteral(name), cell.QuoteLiteral(schema.RootKey.GetBaseType()),
 		cell.QuoteArray(schema.DefaultColumns), quoteOIDs(listUnfencedTables(schema)))
 	err := executeDDL(ctx, conn, fmt.Sprintf(`UPDATE cellshift.installation SET %[1]s = %[2]s WHERE %[1]s <> %[2]s;
+		SELECT cellshift.refresh_filter();
 		DO 'BEGIN PERFORM cellshift.create_event_triggers(); EXCEPTION WHEN insufficient_privilege THEN NULL; END'`, columns, values))
 	if err != nil {
 		return fmt.Errorf("save fence settings: %w", err)
@@ -94,7 +95,7 @@ func listRepairs(ctx context.Context, querier cell.Querier, schema *tenancy.Sche
 	err := querier.QueryRow(ctx, `SELECT cellshift.has_event_triggers(),
 		(SELECT json_object_agg(statement_digest, true) FROM cellshift.owner_function),
 		(SELECT json_object_agg(relation, definition_digest) FROM cellshift.fenced_table),
-		(SELECT json_object_agg(relation, description) FROM cellshift.defective_table)`).Scan(&hasEventTriggers, &functionDigests, &tableDigests, &defects)
+		cellshift.list_defects()`).Scan(&hasEventTriggers, &functionDigests, &tableDigests, &defects)
 	if err != nil {
 		return nil, fmt.Errorf("read the installed fence: %w", err)
 	}

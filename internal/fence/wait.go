@@ -29,7 +29,7 @@ func WaitForWriters(ctx context.Context, conn *pgx.Conn, report func(description
 // WaitForSnapshots returns when every transaction that is now open in this database has ended,
 // except Cellshift's own and pg_dump's. report is as for WaitForWriters.
 func WaitForSnapshots(ctx context.Context, conn *pgx.Conn, report func(description string)) error {
-	return waitForTransactions(ctx, conn, openTransactions+" WHERE NOT is_cellshift AND (has_xid OR NOT is_dump)", report)
+	return waitForTransactions(ctx, conn, openTransactions+" WHERE NOT is_cellshift AND (is_writer OR NOT is_dump)", report)
 }
 
 // waitForTransactions waits for the open transactions that selection lists now. It lists the

@@ -3,7 +3,6 @@ package fence_test
 import (
 	"context"
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -31,7 +30,7 @@ func (f *fixture) requireWaitsFor(wait waitFunction, blockers ...blocker) {
 	f.t.Helper()
 	require.NoError(f.t, wait(f.ctx, f.admin, func(description string) {
 		require.NotEmpty(f.t, blockers, "unexpected wait for %s", description)
-		require.True(f.t, strings.Contains(description, blockers[0].description), "waits for %s, expected %s", description, blockers[0].description)
+		require.Contains(f.t, description, blockers[0].description)
 		f.execute(blockers[0].conn, blockers[0].endSQL)
 		blockers = blockers[1:]
 	}))
@@ -49,10 +48,12 @@ func TestWaitsForOlderTransactions(t *testing.T) {
 	idle := f.connectApp("BEGIN")
 	f.execute(f.connectAdmin(), "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
 	writer := f.connectApp("BEGIN; " + tenantWrite)
+	writerWithoutXID := f.connectApp("BEGIN; UPDATE project SET n = 1 WHERE id = 0")
 	f.execute(pgtest.Connect(t, otherDatabase.AppDSN), "BEGIN; CREATE TABLE other (id int)")
 
 	f.beginExport()
-	f.requireWaitsFor(fence.WaitForWriters, newBlocker(writer, "PREPARE TRANSACTION 'older'"), blocker{writer, "'older'", "COMMIT PREPARED 'older'"})
+	f.requireWaitsFor(fence.WaitForWriters, newBlocker(writer, "PREPARE TRANSACTION 'older'"), newBlocker(writerWithoutXID, "COMMIT"),
+		blocker{writer, "'older'", "COMMIT PREPARED 'older'"})
 	f.requireWaitsFor(fence.WaitForSnapshots, newBlocker(reader, "COMMIT; BEGIN; SELECT 1"), newBlocker(idle, "COMMIT"))
 
 	// This snapshot has no row for tenant 3, so it cannot list it as exporting.

@@ -151,7 +151,7 @@ BEGIN
         PERFORM cellshift.log_shared_change(root, old_key, new_key);
         RETURN;
     END IF;
-    fenced := cellshift.guard_change(root, leaf, new_tid, false, old_owner, old_is_dangling, old_key, old_links,
+    fenced := cellshift.guard_change(root, leaf, new_tid, old_owner, old_is_dangling, old_key, old_links,
         new_owner, new_is_dangling, new_key, new_links, cellshift.get_array(bound, 'link_columns'), cellshift.get_array(bound, 'link_enforced')::boolean[]);
     IF fenced IS NOT NULL THEN
         PERFORM cellshift.admit_cascade(fenced, leaf, operation, old_tid, old_row, new_row);

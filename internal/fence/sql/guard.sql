@@ -1,6 +1,7 @@
--- The path of a write that the first lookup of its trigger did not accept. Nothing is
+-- The path of a write that the filter did not accept. Nothing is
 -- cached per transaction: each row takes the lock and reads the state, so a rollback to
--- a savepoint discards a write together with its lock and its message.
+-- a savepoint discards a write together with its lock and its message. An assignment to FOUND
+-- stands for PERFORM, which would start the executor.
 
 -- Takes the tenant's lock in shared mode, or refuses the write at deadline.
 -- The caller already has row locks, for which a holder of the tenant's lock may wait.
@@ -38,12 +39,12 @@ BEGIN
         ELSE statement_timestamp() + interval '5 seconds' END;
 END $$;
 
--- Returns the tenant's state, holding its lock unless it is active. is_moving skips a
--- lookup. Without it, an unregistered key takes no lock: a bulk load can have many.
-CREATE OR REPLACE FUNCTION cellshift.lock_tenant(tenant_key text, is_moving boolean) RETURNS text
+-- Returns the tenant's state, holding its lock unless it is active. An active or unregistered
+-- key takes no lock, because one transaction can write more of them than the lock table holds.
+CREATE OR REPLACE FUNCTION cellshift.lock_tenant(tenant_key text) RETURNS text
 LANGUAGE plpgsql AS $$
 BEGIN
-    IF is_moving IS NOT TRUE AND coalesce(cellshift.get_state(tenant_key), 'active') = 'active' THEN
+    IF coalesce(cellshift.get_state(tenant_key), 'active') = 'active' THEN
         RETURN 'active';
     END IF;
     -- This succeeds for a transaction that has the lock, even while a freeze waits.
@@ -84,20 +85,45 @@ BEGIN
     RETURN concat(value);
 END $$;
 
--- Emits one message for each of tenant_keys.
-CREATE OR REPLACE FUNCTION cellshift.log_change(kind text, tenant_keys text[], root oid, fields text[]) RETURNS void
+CREATE OR REPLACE FUNCTION cellshift.encode_field(field text) RETURNS bytea
+LANGUAGE sql STABLE RETURN E'\\x00'::bytea || convert_to(field, 'UTF8');
+
+CREATE OR REPLACE FUNCTION cellshift.emit_message(kind text, tenant_key text, suffix bytea) RETURNS pg_lsn
+LANGUAGE sql RETURN pg_logical_emit_message(true, 'cellshift', convert_to(kind, 'UTF8') || cellshift.encode_field(tenant_key) || suffix);
+
+-- Emits one message for each of tenant_keys, and returns true.
+CREATE OR REPLACE FUNCTION cellshift.log_change(kind text, tenant_keys text[], root oid, fields text[]) RETURNS boolean
 LANGUAGE plpgsql AS $$
 DECLARE
-    item text;
-    suffix bytea := E'\\x00'::bytea || convert_to(root::text, 'UTF8');
-    ignored pg_lsn;
+    item pg_catalog.text;
+    suffix pg_catalog.bytea := cellshift.encode_field(root::pg_catalog.text);
 BEGIN
     FOREACH item IN ARRAY fields LOOP
-        suffix := suffix || E'\\x00'::bytea || convert_to(coalesce(item, ''), 'UTF8');
+        suffix := suffix OPERATOR(pg_catalog.||) cellshift.encode_field(COALESCE(item, ''));
     END LOOP;
     FOREACH item IN ARRAY tenant_keys LOOP
-        ignored := pg_logical_emit_message(true, 'cellshift', convert_to(kind, 'UTF8') || E'\\x00'::bytea || convert_to(item, 'UTF8') || suffix);
+        FOUND := cellshift.emit_message(kind, item, suffix) IS NULL;
     END LOOP;
+    RETURN true;
+END $$;
+
+-- The common case of guard_change: one tenant, one key, no effect on children. Returns false
+-- if the write needs the general case.
+CREATE OR REPLACE FUNCTION cellshift.admit_row(root oid, tenant_key text, row_key text[]) RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+    visible_state pg_catalog.text;
+BEGIN
+    SELECT state INTO visible_state FROM cellshift.ownership
+    WHERE tenant OPERATOR(pg_catalog.=) tenant_key COLLATE pg_catalog."C" AND xmax OPERATOR(pg_catalog.=) '0'::pg_catalog.xid;
+    IF (CASE WHEN visible_state OPERATOR(pg_catalog.=) 'exporting' THEN pg_catalog.pg_try_advisory_xact_lock_shared(cellshift.get_write_lock(tenant_key)) END) THEN
+        -- A seal can have committed since the first query.
+        PERFORM cellshift.log_change('r', ARRAY[tenant_key], root, row_key) FROM cellshift.ownership
+        WHERE tenant OPERATOR(pg_catalog.=) tenant_key COLLATE pg_catalog."C" AND xmax OPERATOR(pg_catalog.=) '0'::pg_catalog.xid
+            AND state OPERATOR(pg_catalog.=) 'exporting' AND timeline OPERATOR(pg_catalog.=) cellshift.get_timeline();
+        RETURN FOUND;
+    END IF;
+    RETURN visible_state OPERATOR(pg_catalog.=) 'active';
 END $$;
 
 -- Logs the parent keys whose children have changed without a message of their own.
@@ -119,7 +145,7 @@ END $$;
 
 -- Locks and logs a change of one row. The key of an absent row image is NULL. Returns NULL,
 -- or {tenant, state} if the row is fenced: the caller must then call admit_cascade.
-CREATE OR REPLACE FUNCTION cellshift.guard_change(root oid, leaf oid, new_tid tid, is_moving boolean,
+CREATE OR REPLACE FUNCTION cellshift.guard_change(root oid, leaf oid, new_tid tid,
     old_owner text, old_is_dangling boolean, old_key text[], old_links text[],
     new_owner text, new_is_dangling boolean, new_key text[], new_links text[],
     link_columns text[], link_enforced boolean[]) RETURNS text[]
@@ -131,7 +157,7 @@ DECLARE
     new_tenants text[];
 BEGIN
     IF old_owner IS NOT NULL THEN
-        current_state := cellshift.lock_tenant(old_owner, is_moving);
+        current_state := cellshift.lock_tenant(old_owner);
         IF current_state <> 'active' THEN
             old_tenants := ARRAY[old_owner];
             fenced := CASE WHEN current_state <> 'exporting' THEN ARRAY[old_owner, current_state] END;
@@ -143,7 +169,7 @@ BEGIN
     IF new_owner = old_owner THEN
         new_tenants := old_tenants;
     ELSIF new_owner IS NOT NULL THEN
-        current_state := cellshift.lock_tenant(new_owner, is_moving);
+        current_state := cellshift.lock_tenant(new_owner);
         IF current_state <> 'active' THEN
             new_tenants := ARRAY[new_owner];
             IF current_state <> 'exporting' THEN
@@ -161,10 +187,10 @@ BEGIN
     END IF;
 
     IF old_tenants IS NOT NULL THEN
-        FOUND := cellshift.log_change('r', old_tenants, root, old_key) IS NULL;
+        FOUND := cellshift.log_change('r', old_tenants, root, old_key);
     END IF;
     IF new_tenants IS NOT NULL AND (new_tenants IS DISTINCT FROM old_tenants OR new_key <> old_key) THEN
-        FOUND := cellshift.log_change('r', new_tenants, root, new_key) IS NULL;
+        FOUND := cellshift.log_change('r', new_tenants, root, new_key);
     END IF;
     IF link_columns <> '{}' AND (old_links IS DISTINCT FROM new_links OR old_owner IS DISTINCT FROM new_owner) THEN
         FOUND := cellshift.log_links(root,
@@ -262,7 +288,7 @@ BEGIN
     EXECUTE format('SELECT %s, %s FROM ONLY %s AS cellshift_image WHERE cellshift_image.ctid = $1',
         bound ->> 'owner', bound ->> 'is_dangling', NEW.leaf::regclass) INTO row_owner, is_dangling USING NEW.row_tid;
     IF row_owner IS NOT NULL THEN
-        current_state := cellshift.lock_tenant(row_owner, false);
+        current_state := cellshift.lock_tenant(row_owner);
         IF current_state NOT IN ('active', 'exporting') THEN
             PERFORM cellshift.raise_refusal(row_owner, current_state);
         END IF;

@@ -47,6 +47,12 @@ CREATE TABLE cellshift.move_counter (
     move_count bigint NOT NULL DEFAULT 0
 ) WITH (fillfactor = 80);
 
+-- The bitmap that the function get_filter returns, for the transactions that change it.
+CREATE TABLE cellshift.filter (
+    singleton boolean PRIMARY KEY DEFAULT true CHECK (singleton),
+    bits bytea NOT NULL
+);
+
 -- The values that change without affecting applications.
 CREATE TABLE cellshift.lease (
     tenant text COLLATE "C" PRIMARY KEY,

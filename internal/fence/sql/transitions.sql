@@ -19,16 +19,24 @@ CREATE OR REPLACE FUNCTION cellshift.get_attempt_lock(attempt bigint) RETURNS bi
 LANGUAGE sql IMMUTABLE RETURN (x'C5'::bigint << 56) + attempt;
 
 CREATE OR REPLACE FUNCTION cellshift.register_tenants(tenant_keys text[], states text[], epochs bigint[], owners text[]) RETURNS void
-LANGUAGE sql AS $$
+LANGUAGE plpgsql AS $$
+DECLARE
+    foreign_tenants text[];
+BEGIN
     WITH inserted AS (
         INSERT INTO cellshift.ownership (tenant, state, epoch, owner)
         SELECT * FROM unnest(tenant_keys, states, epochs, owners) ORDER BY 1
-        ON CONFLICT DO NOTHING RETURNING tenant
+        ON CONFLICT DO NOTHING RETURNING tenant, state
     ), counters AS (
         INSERT INTO cellshift.seal_counter (tenant) SELECT tenant FROM inserted
+    ), leases AS (
+        INSERT INTO cellshift.lease (tenant) SELECT tenant FROM inserted
     )
-    INSERT INTO cellshift.lease (tenant) SELECT tenant FROM inserted
-$$;
+    SELECT array_agg(tenant) INTO foreign_tenants FROM inserted WHERE state <> 'active';
+    IF foreign_tenants IS NOT NULL THEN
+        PERFORM cellshift.add_to_filter(foreign_tenants);
+    END IF;
+END $$;
 
 CREATE OR REPLACE FUNCTION cellshift.get_status(tenant_key text) RETURNS cellshift.status
 LANGUAGE plpgsql AS $$
@@ -130,6 +138,7 @@ BEGIN
     PERFORM cellshift.take_generation(status, new_generation, status.state IN ('active', 'exporting') AND status.epoch = route_epoch);
     IF status.state = 'active' THEN
         UPDATE cellshift.ownership SET state = 'exporting', timeline = cellshift.get_timeline() WHERE tenant = tenant_key;
+        PERFORM cellshift.add_to_filter(ARRAY[tenant_key]);
         PERFORM cellshift.count_move(tenant_key);
     END IF;
 END $$;
@@ -338,6 +347,7 @@ BEGIN
     IF status.state IN ('active', 'exporting') THEN
         PERFORM cellshift.require_status(status, status.epoch < owner_epoch);
         PERFORM cellshift.write_seal(tenant_key, owner_epoch, new_owner, NULL);
+        PERFORM cellshift.add_to_filter(ARRAY[tenant_key]);
         PERFORM cellshift.count_move(tenant_key);
     END IF;
 END $$;

@@ -3,47 +3,38 @@
 CREATE OR REPLACE FUNCTION cellshift.substitute_image(bound jsonb, field text, alias text) RETURNS text
 LANGUAGE sql IMMUTABLE RETURN replace(bound ->> field, 'cellshift_image."', alias || '."');
 
--- The statements that accept a write of an active tenant with one lookup, and otherwise
--- compute the arguments of guard_change. The xid exists before the lookup, so a writer that
--- sees the state active is among those that the start of an export waits for.
+-- The statements that accept a write if the filter allows it, and otherwise compute the
+-- arguments of admit_row and guard_change. They run after the write, when its xid exists.
 CREATE OR REPLACE FUNCTION cellshift.render_owned_statements(bound jsonb) RETURNS text
 LANGUAGE sql IMMUTABLE RETURN format($template$
-    IF %3$s OPERATOR(pg_catalog.=) %4$s COLLATE pg_catalog."C" OR TG_OP OPERATOR(pg_catalog.=) 'INSERT' THEN
-        SELECT state, xmax, tenant INTO visible_state, row_xmax, new_owner
-        FROM cellshift.ownership WHERE tenant OPERATOR(pg_catalog.=) %2$s COLLATE pg_catalog."C";
+    IF TG_OP OPERATOR(pg_catalog.=) 'INSERT' OR TG_OP OPERATOR(pg_catalog.=) 'UPDATE' AND %3$s OPERATOR(pg_catalog.=) %4$s COLLATE pg_catalog."C" THEN
+        new_owner := %2$s;
+        IF cellshift.is_unfiltered(new_owner) THEN RETURN NULL; END IF;
+        old_owner := CASE WHEN TG_OP OPERATOR(pg_catalog.=) 'UPDATE' THEN new_owner END;
     ELSIF TG_OP OPERATOR(pg_catalog.=) 'DELETE' THEN
+        old_owner := %1$s;
         -- One statement can delete a parent and insert its key again, for another tenant.
-        SELECT state, xmax, tenant INTO visible_state, row_xmax, old_owner
-        FROM cellshift.ownership WHERE tenant OPERATOR(pg_catalog.=) %1$s COLLATE pg_catalog."C" AND %11$s IS NULL;
-    END IF;
-    IF visible_state OPERATOR(pg_catalog.=) 'active' AND row_xmax OPERATOR(pg_catalog.=) '0'::pg_catalog.xid THEN
-        RETURN NULL;
-    END IF;
-
-    IF TG_OP OPERATOR(pg_catalog.<>) 'INSERT' THEN
-        IF visible_state IS NULL THEN
-            old_owner := %1$s;
-            IF old_owner IS NULL THEN old_is_dangling := %5$s; END IF;
-        ELSE
-            old_owner := COALESCE(old_owner, new_owner);
-        END IF;
-        old_key := %7$s;
-        old_links := %9$s;
-    END IF;
-    IF TG_OP OPERATOR(pg_catalog.<>) 'DELETE' THEN
-        IF visible_state IS NULL THEN
-            new_owner := %2$s;
-            IF new_owner IS NULL THEN new_is_dangling := %6$s; END IF;
-        END IF;
-        new_key := %8$s;
-        new_links := %10$s;
-    ELSIF visible_state IS NULL THEN
         successor := %11$s;
         IF successor IS NOT NULL THEN
             new_owner := successor[1];
-            new_key := old_key;
-            new_links := old_links;
+            new_key := %7$s;
+            new_links := %9$s;
+        ELSIF cellshift.is_unfiltered(old_owner) THEN
+            RETURN NULL;
         END IF;
+    ELSE
+        old_owner := %1$s;
+        new_owner := %2$s;
+    END IF;
+    IF TG_OP OPERATOR(pg_catalog.<>) 'INSERT' THEN
+        old_key := %7$s;
+        old_links := %9$s;
+        IF old_owner IS NULL THEN old_is_dangling := %5$s; END IF;
+    END IF;
+    IF TG_OP OPERATOR(pg_catalog.<>) 'DELETE' THEN
+        new_key := %8$s;
+        new_links := %10$s;
+        IF new_owner IS NULL THEN new_is_dangling := %6$s; END IF;
     END IF;
 $template$,
     cellshift.substitute_image(bound, 'owner', 'OLD'), cellshift.substitute_image(bound, 'owner', 'NEW'),
@@ -58,6 +49,7 @@ $template$,
 CREATE OR REPLACE FUNCTION cellshift.render_trigger_function(root oid, bound jsonb, has_handler boolean) RETURNS text
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
+    shortcut text;
     statements text;
     conclusion text;
 BEGIN
@@ -69,11 +61,23 @@ $template$, cellshift.substitute_image(bound, 'key', 'OLD'), cellshift.substitut
         conclusion := format('FOUND := cellshift.log_shared_change(%L, old_key, new_key) IS NULL;', root);
     ELSE
         statements := cellshift.render_owned_statements(bound);
-        conclusion := format($template$fenced := cellshift.guard_change(%L, TG_RELID, NEW.ctid, visible_state IS NOT NULL,
-        old_owner, old_is_dangling, old_key, old_links, new_owner, new_is_dangling, new_key, new_links, %L, %L);
+        -- Each PL/pgSQL statement costs about a microsecond, so a rule without parents tries a single one first.
+        IF NOT has_handler THEN
+            shortcut := format('IF cellshift.is_unfiltered(%1$s) AND (%1$s OPERATOR(pg_catalog.=) %2$s COLLATE pg_catalog."C") IS NOT FALSE THEN RETURN NULL; END IF;',
+                cellshift.substitute_image(bound, 'owner', 'NEW'), cellshift.substitute_image(bound, 'owner', 'OLD'));
+        END IF;
+        conclusion := format($template$IF (CASE
+        WHEN old_key IS NULL OR new_key IS NULL THEN %4$s
+        ELSE old_owner OPERATOR(pg_catalog.=) new_owner AND old_key OPERATOR(pg_catalog.=) new_key AND old_links OPERATOR(pg_catalog.=) new_links
+    END) THEN
+        IF cellshift.admit_row(%1$L, COALESCE(new_owner, old_owner), COALESCE(new_key, old_key)) THEN RETURN NULL; END IF;
+    END IF;
+    fenced := cellshift.guard_change(%1$L, TG_RELID, NEW.ctid,
+        old_owner, old_is_dangling, old_key, old_links, new_owner, new_is_dangling, new_key, new_links, %2$L, %3$L);
     IF fenced IS NOT NULL THEN
         PERFORM cellshift.admit_cascade(fenced, TG_RELID, TG_OP, OLD.ctid, OLD, NEW);
-    END IF;$template$, root, cellshift.get_array(bound, 'link_columns'), cellshift.get_array(bound, 'link_enforced'));
+    END IF;$template$, root, cellshift.get_array(bound, 'link_columns'), cellshift.get_array(bound, 'link_enforced'),
+            (bound -> 'link_columns' = '[]')::text);
     END IF;
     IF has_handler THEN
         statements := format($template$
@@ -86,13 +90,16 @@ $template$, statements, root);
     END IF;
     RETURN format($template$
 -- Generated by Cellshift. Definition %s.
+BEGIN
+    %s
 DECLARE
-    visible_state pg_catalog.text; row_xmax pg_catalog.xid; successor pg_catalog.text[]; fenced pg_catalog.text[];
+    successor pg_catalog.text[]; fenced pg_catalog.text[];
     old_owner pg_catalog.text; old_is_dangling boolean; old_key pg_catalog.text[]; old_links pg_catalog.text[];
     new_owner pg_catalog.text; new_is_dangling boolean; new_key pg_catalog.text[]; new_links pg_catalog.text[];
 BEGIN%s
     %s
     RETURN NULL;
+END;
 END
-$template$, left(encode(sha256(convert_to(bound::text, 'UTF8')), 'hex'), 16), statements, conclusion);
+$template$, left(encode(sha256(convert_to(bound::text, 'UTF8')), 'hex'), 16), shortcut, statements, conclusion);
 END $$;

@@ -69,6 +69,14 @@ FROM cellshift.fenced_table JOIN pg_class ON pg_class.oid = relation AND NOT rel
 LEFT JOIN pg_proc ON pg_proc.oid = to_regproc('cellshift.fence_' || relation)
 WHERE (prosecdef AND sha256(convert_to(prosrc, 'UTF8')) = source_digest AND has_function_privilege(relowner, pg_proc.oid, 'EXECUTE')) IS NOT TRUE;
 
+-- The catalog's statistics are outdated right after an installation, and a sequential scan
+-- per trigger would make the check quadratic.
+CREATE OR REPLACE FUNCTION cellshift.list_defects() RETURNS json
+LANGUAGE plpgsql SET enable_seqscan = off SET jit = off AS $$
+BEGIN
+    RETURN (SELECT json_object_agg(relation, description) FROM cellshift.defective_table);
+END $$;
+
 CREATE OR REPLACE FUNCTION cellshift.has_event_triggers() RETURNS boolean
 LANGUAGE sql STABLE RETURN (
     SELECT count(*) = 2 FROM pg_event_trigger WHERE evtname IN ('cellshift_ddl_command_end', 'cellshift_sql_drop') AND evtenabled = 'A');
@@ -156,7 +164,7 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE FUNCTION cellshift.install_table(root oid, new_definition jsonb, digest text) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
 BEGIN
     IF NOT EXISTS (SELECT FROM cellshift.fenced_table WHERE relation = root AND definition_digest = digest) THEN
         PERFORM cellshift.register_table(root, new_definition, digest);

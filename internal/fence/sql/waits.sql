@@ -3,14 +3,17 @@
 -- The open transactions of this database's other sessions. Vacuum and the server's own
 -- processes change no row.
 CREATE OR REPLACE VIEW cellshift.open_transaction AS
-SELECT locks.virtualxid AS identifier, activity.pid, activity.xact_start AS start_time,
-    activity.backend_xid IS NOT NULL AS has_xid, cellshift.widen_xid(activity.backend_xmin) AS snapshot_xmin,
+SELECT locks.virtualtransaction AS identifier, activity.pid, activity.xact_start AS start_time,
+    locks.is_writer, cellshift.widen_xid(activity.backend_xmin) AS snapshot_xmin,
     activity.application_name = 'pg_dump' AS is_dump,
     activity.application_name = 'cellshift' AND activity.usename = SESSION_USER AS is_cellshift,
     format('transaction of pid %s (role %s, application "%s"), open for %s', activity.pid, activity.usename, activity.application_name,
         coalesce(date_trunc('second', clock_timestamp() - activity.xact_start)::text, 'an unknown time')) AS description
-FROM pg_locks AS locks JOIN pg_stat_activity AS activity USING (pid)
-WHERE locks.locktype = 'virtualxid' AND locks.virtualxid = locks.virtualtransaction AND activity.datname = current_database()
+FROM (
+    SELECT pid, virtualtransaction, bool_or(locktype = 'transactionid' OR locktype = 'relation' AND mode = 'RowExclusiveLock') AS is_writer
+    FROM pg_locks GROUP BY pid, virtualtransaction HAVING bool_or(virtualxid = virtualtransaction)
+) AS locks JOIN pg_stat_activity AS activity USING (pid)
+WHERE activity.datname = current_database()
     AND activity.usesysid IS NOT NULL AND activity.pid <> pg_backend_pid()
     AND activity.pid NOT IN (SELECT pid FROM pg_stat_get_progress_info('VACUUM'));
 
@@ -19,15 +22,15 @@ SELECT transaction::text AS identifier, prepared AS start_time,
     format('prepared transaction %L of role %s, prepared %s ago', gid, owner, date_trunc('second', clock_timestamp() - prepared)) AS description
 FROM pg_prepared_xacts WHERE database = current_database();
 
--- The transactions that can have written, or can still write, without logging. Any other
+-- The transactions that have written, or can still write, without logging. Any other
 -- snapshot notices an export through xmax, unless it precedes the tenant's registration.
 -- A mover's transaction that holds the lease lock of an import writes only fenced rows.
 CREATE OR REPLACE VIEW cellshift.unlogged_writer AS
 SELECT * FROM cellshift.open_transaction
-WHERE CASE WHEN is_cellshift THEN has_xid AND pid NOT IN (
+WHERE CASE WHEN is_cellshift THEN is_writer AND pid NOT IN (
         SELECT pid FROM cellshift.advisory_lock WHERE pid IS NOT NULL
             AND key IN (SELECT cellshift.get_lease_lock(tenant) FROM cellshift.ownership WHERE state = 'importing'))
-    ELSE has_xid OR NOT is_dump AND snapshot_xmin <= (
+    ELSE is_writer OR NOT is_dump AND snapshot_xmin <= (
         SELECT max(registration_xid) FROM cellshift.ownership JOIN cellshift.lease USING (tenant)
         WHERE state = 'exporting' AND registration_xid < pg_snapshot_xmax(pg_current_snapshot())) END;
 

@@ -1,0 +1,79 @@
+package fence_test
+
+import (
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/fence"
+)
+
+func (f *fixture) requireCompleteFilter() {
+	f.t.Helper()
+	require.Equal(f.t, "0", f.queryText(f.admin, "SELECT count(*) FROM cellshift.ownership WHERE state <> 'active' AND cellshift.is_unfiltered(tenant)"))
+}
+
+func createStatuses(first, count int, state fence.State) []fence.Status {
+	statuses := make([]fence.Status, count)
+	for index := range statuses {
+		statuses[index] = fence.Status{Tenant: domain.TenantKey(strconv.Itoa(first + index)), State: state, Epoch: 1}
+	}
+	return statuses
+}
+
+func TestFilterHasEveryTenantThatIsNotActive(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "", "")
+	f.execute(f.app, tenantWrite)
+	require.NoError(t, fence.Register(f.ctx, f.admin, createStatuses(10, 2000, fence.StateActive)))
+	require.NoError(t, fence.Register(f.ctx, f.admin, createStatuses(10000, 100000, fence.StateForeign)))
+	f.requireCompleteFilter()
+	f.requireRefused(fence.StateForeign, "INSERT INTO org VALUES (10000)", "INSERT INTO org VALUES (109999)")
+
+	// Some active tenants share a bit with a foreign one. They are accepted, and take no lock.
+	require.Equal(t, "true", f.queryText(f.admin,
+		"SELECT count(*) BETWEEN 1 AND 500 FROM cellshift.ownership WHERE state = 'active' AND NOT cellshift.is_unfiltered(tenant)"))
+	f.execute(f.app, "BEGIN; INSERT INTO org SELECT generate_series(10, 2009); INSERT INTO project SELECT id + 100, id FROM org")
+	require.Equal(t, "0", f.queryText(f.app, "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()"))
+	f.execute(f.app, "COMMIT")
+
+	require.NoError(t, fence.ForceSeal(f.ctx, f.admin, "1", 2, "cell-2"))
+	f.requireRefused(fence.StateSealed, tenantWrite)
+}
+
+func TestFilterKeepsBitsUnderConcurrentChanges(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "", "")
+	var group errgroup.Group
+	for index := range 4 {
+		conn := f.connectAdmin()
+		statuses := createStatuses(100*(index+1), 10, fence.StateActive)
+		require.NoError(t, fence.Register(f.ctx, conn, statuses))
+		group.Go(func() error {
+			for _, status := range statuses {
+				exportLease := fence.Lease{Tenant: status.Tenant, Epoch: 1, Generation: 1}
+				for _, change := range []func() error{
+					func() error { return fence.BeginExport(f.ctx, conn, exportLease) },
+					func() error { return fence.EndExport(f.ctx, conn, exportLease) },
+					func() error { return fence.BeginExport(f.ctx, conn, exportLease) },
+					func() error { return fence.Install(f.ctx, conn, f.schema, "cell-1") },
+				} {
+					if err := change(); err != nil {
+						return err
+					}
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, group.Wait())
+	f.requireCompleteFilter()
+
+	f.beginExport()
+	require.NoError(t, fence.EndExport(f.ctx, f.admin, lease))
+	f.install()
+	require.Equal(t, "true", f.queryText(f.admin, "cellshift.is_unfiltered('1')"))
+}
