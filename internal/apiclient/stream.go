@@ -1,6 +1,7 @@
 package apiclient
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"log/slog"
@@ -71,7 +72,7 @@ func (c *Client) FollowRoutes(ctx context.Context, apply func(*cellshiftv1.Watch
 		stream, err := c.Routes.WatchRoutes(ctx, &cellshiftv1.WatchRoutesRequest{Cursor: cursor})
 		if err == nil {
 			for stream.Receive() {
-				cursor, delay = stream.Msg().GetCursor(), 0
+				cursor, delay = cmp.Or(stream.Msg().GetCursor(), cursor), 0
 				apply(stream.Msg())
 			}
 			err = stream.Err()

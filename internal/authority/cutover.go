@@ -12,7 +12,7 @@ import (
 // IsCutoverAllowed reports whether the job may start an attempt.
 func (t Tenant) IsCutoverAllowed(isWindowOpen bool) bool {
 	move := t.GetMove()
-	if t.GetJob().GetKind() != authorityv1.JobKind_JOB_KIND_FORWARD || !isBeforeFlip(move) {
+	if t.GetJob().GetKind() != authorityv1.JobKind_JOB_KIND_FORWARD || !IsBeforeFlip(move) {
 		return false
 	}
 	isAutomatic := move.GetOptions().GetCutover() != cellshiftv1.CutoverMode_CUTOVER_MODE_MANUAL
@@ -118,4 +118,20 @@ func (t Tenant) CompleteCutover(attempt int64, completion Completion) {
 		t.createJob(authorityv1.JobKind_JOB_KIND_REVERSE, job.GetSource())
 		move.Reverse = &cellshiftv1.ReverseStatus{Running: true, ExpireTime: timestamppb.New(time.Now().Add(completion.ReverseDuration))}
 	}
+}
+
+// ReportCompletion is CompleteCutover for a mover, whose timeline is kept even if recovery was faster.
+func (t Tenant) ReportCompletion(attempt int64, completion Completion) error {
+	if t.Cutover != nil && t.Cutover.GetAttempt() == attempt && t.Cutover.GetDecision() == authorityv1.Decision_DECISION_UNSPECIFIED {
+		return NewError(ErrInvalidArgument, "attempt %d of tenant %q is undecided: call DecideCutover first", attempt, t.Key)
+	}
+	t.CompleteCutover(attempt, completion)
+	for _, result := range t.Move.GetAttempts() {
+		if result.GetAttempt() == attempt && result.Timeline == nil {
+			if result.Timeline = completion.Timeline; result.GetCommitted() {
+				t.Move.PauseMs = completion.Timeline.GetPauseMs()
+			}
+		}
+	}
+	return nil
 }

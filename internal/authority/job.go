@@ -50,12 +50,6 @@ func (t Tenant) DequeueMove() {
 	t.setPhase(cellshiftv1.Phase_PHASE_PREFLIGHT)
 }
 
-// RequeueMove restarts an unfinished move whose lease cannot be trusted, after a restore.
-func (t Tenant) RequeueMove() {
-	t.Job, t.Cutover = nil, nil
-	t.setPhase(cellshiftv1.Phase_PHASE_QUEUED)
-}
-
 // AdmitJob makes a job assignable. A non-empty isolatedCell replaces its target.
 func (t Tenant) AdmitJob(jobID, isolatedCell string) {
 	job := t.Job
@@ -135,7 +129,7 @@ func (t Tenant) FinishJob(lease *cellshiftv1.JobLease, failure string, progress 
 		t.EndReverseJob(job.GetId(), failure)
 	case job.GetKind() == authorityv1.JobKind_JOB_KIND_FORWARD:
 		// After the commit, recovery completes the move without the mover.
-		if t.Cutover.GetDecision() != authorityv1.Decision_DECISION_COMMIT && isBeforeFlip(t.Move) {
+		if t.Cutover.GetDecision() != authorityv1.Decision_DECISION_COMMIT && IsBeforeFlip(t.Move) {
 			t.Move.Error = failure
 			t.endMove(true)
 		}

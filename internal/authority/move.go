@@ -25,8 +25,8 @@ func IsActive(move *cellshiftv1.Move) bool {
 	}
 }
 
-// isBeforeFlip reports whether the move is queued, replicating or in its cutover.
-func isBeforeFlip(move *cellshiftv1.Move) bool {
+// IsBeforeFlip reports whether the move is queued, replicating or in its cutover.
+func IsBeforeFlip(move *cellshiftv1.Move) bool {
 	return move.GetPhase() >= cellshiftv1.Phase_PHASE_QUEUED && move.GetPhase() <= cellshiftv1.Phase_PHASE_CUTOVER
 }
 
@@ -125,7 +125,7 @@ func (t Tenant) AbortMove() error {
 	switch phase := t.Move.GetPhase(); {
 	case phase == cellshiftv1.Phase_PHASE_ABORTING, phase == cellshiftv1.Phase_PHASE_ABORTED, phase == cellshiftv1.Phase_PHASE_FAILED:
 		return nil
-	case !isBeforeFlip(t.Move), t.Cutover.GetDecision() == authorityv1.Decision_DECISION_COMMIT:
+	case !IsBeforeFlip(t.Move), t.Cutover.GetDecision() == authorityv1.Decision_DECISION_COMMIT:
 		return NewError(ErrInvalidState, "the move of tenant %q to %s has committed and cannot be aborted: use `cellshift move revert`",
 			t.Key, t.Move.GetTarget())
 	}
@@ -205,7 +205,7 @@ func (t Tenant) checkBeforeFlip(action string) error {
 	if err := t.CheckMove(); err != nil {
 		return err
 	}
-	if !isBeforeFlip(t.Move) {
+	if !IsBeforeFlip(t.Move) {
 		return NewError(ErrInvalidState, "the move of tenant %q is in phase %s and cannot be %s", t.Key, GetPhaseName(t.Move.GetPhase()), action)
 	}
 	return nil

@@ -40,3 +40,10 @@ func (l LedgerStore) Update(ctx context.Context, compute func(current []byte) ([
 	})
 	return err
 }
+
+// GetLimits returns a move's limits, with the fleet's WAL budget unless it has its own.
+func (s *Store) GetLimits(move *cellshiftv1.Move) *cellshiftv1.Limits {
+	limits := &cellshiftv1.Limits{WalBudgetBytes: s.GetSettings().GetWalBudgetBytes()}
+	proto.Merge(limits, move.GetOptions().GetLimits())
+	return limits
+}

@@ -317,7 +317,7 @@ type WatchRoutesResponse struct {
 	// True on the first message of a complete listing: once it is synchronized,
 	// a cell or route that it did not include no longer exists.
 	FullListing bool `protobuf:"varint,6,opt,name=full_listing,json=fullListing,proto3" json:"full_listing,omitempty"`
-	// Set on each message from the synchronized one on.
+	// Set on a message after which the client has every change up to some revision.
 	Cursor        string `protobuf:"bytes,7,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

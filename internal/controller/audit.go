@@ -1,0 +1,100 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net/url"
+	"path"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/api/cellshift/v1/cellshiftv1connect"
+	"github.com/cellshift/cellshift/internal/authority"
+)
+
+const (
+	maxAuditTextBytes      = 2048
+	defaultAuditEventCount = 100
+)
+
+// interceptOperator brings the mirror up to date, so that an operator reads their own
+// writes on every controller, and records each call that can change something.
+func (c *controller) interceptOperator(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
+		procedure := request.Spec().Procedure
+		call := func() error {
+			if err = c.store.Synchronize(ctx); err == nil {
+				response, err = next(ctx, request)
+			}
+			return err
+		}
+		if isReadOnly(procedure) || procedure == cellshiftv1connect.OperatorServicePlanMoveProcedure {
+			err = call()
+		} else {
+			message, _ := request.Any().(proto.Message)
+			err = c.audit(ctx, procedure, message, call)
+		}
+		return response, err
+	}
+}
+
+// audit stores the event before call runs, so that a crash cannot hide an action.
+func (c *controller) audit(ctx context.Context, procedure string, request proto.Message, call func() error) error {
+	key := authority.NewTimeKey(time.Now(), authority.NewID())
+	event := &cellshiftv1.AuditEvent{Time: timestamppb.Now(), Actor: getCaller(ctx).description, Action: path.Base(procedure), Request: formatRequest(request)}
+	if err := c.store.AuditEvents.Put(ctx, key, event); err != nil {
+		return err
+	}
+	err := call()
+	if err != nil {
+		event.Error = truncateText(err.Error())
+		_ = c.store.AuditEvents.Put(context.WithoutCancel(ctx), key, event) // The log below has the error too.
+	}
+	slog.Info("operator action", "action", event.GetAction(), "actor", event.GetActor(), "request", event.GetRequest(), "error", event.GetError())
+	return err
+}
+
+// formatRequest returns request as JSON without its secrets.
+func formatRequest(request proto.Message) string {
+	switch typed := request.(type) {
+	case *cellshiftv1.AddCellRequest:
+		request = &cellshiftv1.AddCellRequest{Name: typed.GetName()}
+	case *cellshiftv1.RestoreRequest, *cellshiftv1.ApplyTenancyRequest:
+		return "{}"
+	case *cellshiftv1.UpdateSettingsRequest:
+		if typed.WebhookUrl != nil {
+			redacted := proto.CloneOf(typed)
+			redacted.WebhookUrl, request = new(redactURL(typed.GetWebhookUrl())), redacted
+		}
+	}
+	text, _ := protojson.MarshalOptions{UseProtoNames: true}.Marshal(request) // It was decoded, so it is valid.
+	return truncateText(string(text))
+}
+
+func truncateText(text string) string {
+	if len(text) > maxAuditTextBytes {
+		text = text[:maxAuditTextBytes] + "..."
+	}
+	return strings.ToValidUTF8(text, "")
+}
+
+// redactURL keeps the scheme and the host. The rest of a webhook's URL is usually a secret.
+func redactURL(text string) string {
+	parsed, err := url.Parse(text)
+	if err != nil || parsed.Host == "" {
+		return ""
+	}
+	return parsed.Scheme + "://" + parsed.Host
+}
+
+func (s operatorService) ListAuditEvents(ctx context.Context, request *cellshiftv1.ListAuditEventsRequest) (*cellshiftv1.ListAuditEventsResponse, error) {
+	events, err := s.store.AuditEvents.ReadLast(ctx, cmp.Or(max(0, int(request.GetLimit())), defaultAuditEventCount))
+	return &cellshiftv1.ListAuditEventsResponse{Events: events}, err
+}

@@ -1,0 +1,128 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/url"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
+	"github.com/cellshift/cellshift/internal/apiclient"
+	"github.com/cellshift/cellshift/internal/authority"
+	"github.com/cellshift/cellshift/internal/authority/member"
+)
+
+// DefaultCutoverTimeout leaves a second of the 2 s within which a tenant must be writable again.
+const DefaultCutoverTimeout = time.Second
+
+// Config configures one controller.
+type Config struct {
+	Name          string
+	ListenAddress string
+	// CutoverTimeout is how long a mover has to complete an attempt before the controllers do.
+	CutoverTimeout time.Duration
+	Tokens         Tokens
+	// BackupKey encrypts backups. The default is the operator token.
+	BackupKey string
+	TLS       apiclient.TLSFiles
+
+	// These configure the embedded etcd member.
+	DataDirectory     string
+	PeerListenAddress string
+	// Peers lists every member as name=URL. The default is this member alone.
+	Peers           types.URLsMap
+	ElectionTimeout time.Duration
+
+	// Etcd replaces the embedded member if it has endpoints.
+	Etcd ExternalEtcd
+}
+
+// Tokens holds the bearer token of each role.
+type Tokens struct {
+	// Operator is required. It also serves movers, unless Mover is set.
+	Operator string
+	// ReadOnly, if set, permits only reads of routes and status.
+	ReadOnly string
+	// Mover, if set, is the only token that receives the cells' DSNs.
+	Mover string
+}
+
+// ExternalEtcd locates an etcd cluster that the operator runs.
+type ExternalEtcd struct {
+	Endpoints []string
+	Prefix    string
+	TLS       apiclient.TLSFiles
+}
+
+func (config Config) validate() error {
+	tokens, hasTLS := config.Tokens, config.TLS != apiclient.TLSFiles{}
+	switch {
+	case tokens.Operator == "":
+		return errors.New("CELLSHIFT_TOKEN is not set: the API requires a token, such as the output of `openssl rand -hex 32`")
+	case tokens.Operator == tokens.ReadOnly, tokens.Operator == tokens.Mover, tokens.Mover != "" && tokens.Mover == tokens.ReadOnly:
+		return errors.New("CELLSHIFT_TOKEN, CELLSHIFT_READ_TOKEN and CELLSHIFT_MOVER_TOKEN must differ")
+	case hasTLS && (config.TLS.CA == "" || config.TLS.Certificate == "" || config.TLS.Key == ""):
+		return errors.New("mutual TLS needs all of CELLSHIFT_TLS_CA, CELLSHIFT_TLS_CERT and CELLSHIFT_TLS_KEY")
+	}
+	for _, address := range []string{config.ListenAddress, config.PeerListenAddress} {
+		if host, _, err := net.SplitHostPort(address); err == nil && !hasTLS && host != "localhost" && !net.ParseIP(host).IsLoopback() {
+			slog.Warn("listening beyond loopback without TLS: anyone on the network can read the tokens and the cells' passwords", "address", address)
+		}
+	}
+	return nil
+}
+
+func (config Config) getBackupKey() string {
+	return cmp.Or(config.BackupKey, config.Tokens.Operator)
+}
+
+func (config Config) getMemberConfig(apiAddress net.Addr) member.Config {
+	scheme := "http"
+	if config.TLS.Certificate != "" {
+		scheme = "https"
+	}
+	peers := config.Peers
+	if len(peers) == 0 {
+		peers = types.URLsMap{config.Name: {{Scheme: scheme, Host: config.PeerListenAddress}}}
+	}
+	// The peers reach the API on the host of the peer URL, which a certificate names.
+	host, port, _ := net.SplitHostPort(apiAddress.String())
+	if own := peers[config.Name]; len(own) > 0 && !net.ParseIP(host).IsLoopback() {
+		host = own[0].Hostname()
+	}
+	return member.Config{
+		Name: config.Name, DataDirectory: config.DataDirectory, PeerListenAddress: config.PeerListenAddress, Peers: peers,
+		APIURL:          (&url.URL{Scheme: scheme, Host: net.JoinHostPort(host, port)}).String(),
+		ElectionTimeout: config.ElectionTimeout, Token: config.Tokens.Operator, TLS: config.TLS,
+	}
+}
+
+func (etcd ExternalEtcd) open(ctx context.Context) (store *authority.Store, closeStore func(), err error) {
+	config := clientv3.Config{
+		Endpoints: etcd.Endpoints, DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 2 * time.Second, Logger: zap.NewNop(),
+	}
+	if etcd.TLS != (apiclient.TLSFiles{}) {
+		if config.TLS, err = (transport.TLSInfo{TrustedCAFile: etcd.TLS.CA, CertFile: etcd.TLS.Certificate, KeyFile: etcd.TLS.Key}).ClientConfig(); err != nil {
+			return nil, nil, fmt.Errorf("load the TLS files for etcd: %w", err)
+		}
+	}
+	client, err := clientv3.New(config)
+	if err != nil {
+		return nil, nil, fmt.Errorf("connect to etcd: %w", err)
+	}
+	if store, err = authority.Open(ctx, authority.Backend{Client: client, Prefix: etcd.Prefix}); err != nil {
+		return nil, nil, errors.Join(err, client.Close())
+	}
+	return store, func() {
+		store.Close()
+		_ = client.Close() // It reports the cancellation of its own context.
+	}, nil
+}

@@ -1,0 +1,197 @@
+// Package fleet is the controller's access to the cells. It installs the fence, registers
+// tenants, applies cutover decisions, and reconciles each cell's fence rows with the routes.
+//
+// Any controller can run any of it, at any time and with any delay: each change to a
+// cell is a compare-and-swap whose expected values come from a linearizable read.
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+	"sync"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	"github.com/cellshift/cellshift/internal/authority"
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/domain"
+)
+
+// cellConcurrency bounds the cells on which one bulk operation works at a time.
+const cellConcurrency = 8
+
+// ErrUnreachable means that no host of a cell accepts connections as a primary.
+var ErrUnreachable = errors.New("unreachable")
+
+// Fleet is safe for concurrent use.
+type Fleet struct {
+	store *authority.Store
+	// bulkSlots limits the monitors that copy every tenant's key, and lookupSlots the lookups of unknown keys.
+	bulkSlots, lookupSlots *semaphore.Weighted
+	tenants                *tenantIndex
+
+	mutex         sync.Mutex
+	installations map[string]installation
+	estimates     map[string]cachedEstimates
+}
+
+// New returns a Fleet for the cells of store.
+func New(store *authority.Store) *Fleet {
+	return &Fleet{
+		store: store, bulkSlots: semaphore.NewWeighted(cellConcurrency), lookupSlots: semaphore.NewWeighted(cellConcurrency),
+		tenants: newTenantIndex(store), installations: map[string]installation{}, estimates: map[string]cachedEstimates{},
+	}
+}
+
+// session is an administrator's connection to the primary of a registered cell.
+type session struct {
+	*pgx.Conn
+	name string
+}
+
+// GetReadyCell returns the mirrored record of a cell that can take part in a move.
+func (f *Fleet) GetReadyCell(name string) (*authorityv1.Cell, error) {
+	record := f.store.Cells.Get(name)
+	if record == nil {
+		return nil, newCellNotFoundError(name)
+	}
+	if record.GetState() != authorityv1.CellState_CELL_STATE_READY {
+		return nil, authority.NewError(authority.ErrInvalidState, "cell %s is being added or removed: finish `cellshift cell add` or `cellshift cell remove`", name)
+	}
+	return record, nil
+}
+
+func newCellNotFoundError(name string) error {
+	return authority.NewError(authority.ErrNotFound, "cell %q is not registered: see `cellshift cell list`", name)
+}
+
+// IsUnreachable reports whether the coordinator's last connection to a cell has failed.
+func (f *Fleet) IsUnreachable(name string) bool {
+	status := f.store.FleetStatus.Get().GetCells()[name]
+	return status != nil && !status.GetReachable()
+}
+
+func (f *Fleet) connect(ctx context.Context, name string) (session, error) {
+	record := f.store.Cells.Get(name)
+	if record == nil {
+		return session{}, newCellNotFoundError(name)
+	}
+	return openSession(ctx, name, domain.DSN(record.GetDsn()))
+}
+
+func (f *Fleet) useCell(ctx context.Context, name string, work func(session) error) error {
+	s, err := f.connect(ctx, name)
+	if err != nil {
+		return err
+	}
+	defer cell.Close(s.Conn)
+	if err := work(s); err != nil {
+		return fmt.Errorf("cell %s: %w", name, err)
+	}
+	return nil
+}
+
+// useReadyCells runs work on every ready cell, and joins the errors.
+func (f *Fleet) useReadyCells(ctx context.Context, work func(session) error) error {
+	var group errgroup.Group
+	group.SetLimit(cellConcurrency)
+	cells := f.listDSNs()
+	failures := make(chan error, len(cells))
+	for name := range cells {
+		group.Go(func() error {
+			failures <- f.useCell(ctx, string(name), work)
+			return nil
+		})
+	}
+	err := group.Wait()
+	for range cells {
+		err = errors.Join(err, <-failures)
+	}
+	return err
+}
+
+// listDSNs returns the DSN of every ready cell.
+func (f *Fleet) listDSNs() map[domain.CellName]domain.DSN {
+	cells := map[domain.CellName]domain.DSN{}
+	for name, entry := range f.store.Cells.List() {
+		if entry.Value.GetState() == authorityv1.CellState_CELL_STATE_READY {
+			cells[domain.CellName(name)] = domain.DSN(entry.Value.GetDsn())
+		}
+	}
+	return cells
+}
+
+// openSession tries all hosts of dsn at once, so that a deposed primary that hangs does not delay it.
+func openSession(ctx context.Context, name string, dsn domain.DSN) (session, error) {
+	config, err := cell.ParseConfig(dsn)
+	if err != nil {
+		return session{}, authority.NewError(authority.ErrInvalidArgument, "cell %s: %w", name, err)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	_, hostConfigs := splitHosts(config)
+	connections, failures := make(chan *pgx.Conn), make(chan error, len(hostConfigs))
+	for _, hostConfig := range hostConfigs {
+		go func() {
+			conn, err := pgx.ConnectConfig(ctx, hostConfig)
+			if err != nil {
+				failures <- err
+				return
+			}
+			select {
+			case connections <- conn:
+			case <-ctx.Done():
+				cell.Close(conn)
+				failures <- ctx.Err()
+			}
+		}()
+	}
+	for range hostConfigs {
+		select {
+		case conn := <-connections:
+			return session{Conn: conn, name: name}, nil
+		case failure := <-failures:
+			err = errors.Join(err, failure)
+		}
+	}
+	return session{}, fmt.Errorf("cell %s is %w: %w", name, ErrUnreachable, err)
+}
+
+// splitHosts returns each host:port of config, and a configuration for it alone.
+func splitHosts(config *pgx.ConnConfig) (hosts []string, configs []*pgx.ConnConfig) {
+	byHost := map[string]*pgx.ConnConfig{}
+	first := &pgconn.FallbackConfig{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}
+	for _, target := range append([]*pgconn.FallbackConfig{first}, config.Fallbacks...) {
+		host := net.JoinHostPort(target.Host, strconv.Itoa(int(target.Port)))
+		if existing := byHost[host]; existing != nil {
+			existing.Fallbacks = append(existing.Fallbacks, target) // The same host with another TLS mode.
+			continue
+		}
+		single := config.Copy()
+		single.Host, single.Port, single.TLSConfig, single.Fallbacks = target.Host, target.Port, target.TLSConfig, nil
+		byHost[host], hosts, configs = single, append(hosts, host), append(configs, single)
+	}
+	return hosts, configs
+}
+
+// forEach runs work concurrently on every element, and returns the first error.
+func forEach[Element any](ctx context.Context, elements []Element, work func(context.Context, Element) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(authority.WriteConcurrency)
+	for _, element := range elements {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return work(ctx, element)
+		})
+	}
+	return group.Wait()
+}

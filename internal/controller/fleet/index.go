@@ -1,0 +1,93 @@
+package fleet
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/authority"
+	"github.com/cellshift/cellshift/internal/domain"
+)
+
+// tenantIndex holds the subsets of the mirrored tenants that loops read, so that none of them scans every tenant.
+type tenantIndex struct {
+	// claimed is notified when a tenant gets a route.
+	claimed authority.Signal
+
+	mutex sync.Mutex
+	// claims lists the tenants in the order in which they got a route. It only grows.
+	claims                     []domain.TenantKey
+	withJob, queued, duplicate map[domain.TenantKey]authority.Tenant
+	countByCell                map[string]int64
+}
+
+func newTenantIndex(store *authority.Store) *tenantIndex {
+	index := &tenantIndex{
+		withJob: map[domain.TenantKey]authority.Tenant{}, queued: map[domain.TenantKey]authority.Tenant{},
+		duplicate: map[domain.TenantKey]authority.Tenant{}, countByCell: map[string]int64{},
+	}
+	store.Tenants.Observe(index.applyChanges)
+	return index
+}
+
+func (i *tenantIndex) applyChanges(changes []authority.Change[*authorityv1.Tenant]) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	for _, change := range changes {
+		tenant := authority.Tenant{Key: domain.TenantKey(change.Key), Tenant: change.Current.Value}
+		previousCell := change.Previous.Value.GetCell()
+		i.countByCell[previousCell]--
+		i.countByCell[tenant.GetCell()]++
+		if previousCell == "" && tenant.GetCell() != "" {
+			i.claims = append(i.claims, tenant.Key)
+			i.claimed.Notify()
+		}
+		setMembership(i.withJob, tenant, tenant.GetJob() != nil)
+		setMembership(i.queued, tenant, tenant.GetMove().GetPhase() == cellshiftv1.Phase_PHASE_QUEUED)
+		setMembership(i.duplicate, tenant, len(tenant.GetDuplicateCells()) > 0)
+	}
+}
+
+func setMembership(set map[domain.TenantKey]authority.Tenant, tenant authority.Tenant, isMember bool) {
+	if isMember {
+		set[tenant.Key] = tenant
+	} else {
+		delete(set, tenant.Key)
+	}
+}
+
+func (i *tenantIndex) list(set map[domain.TenantKey]authority.Tenant) []authority.Tenant {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return slices.Collect(maps.Values(set))
+}
+
+func (i *tenantIndex) listClaims() []domain.TenantKey {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.claims
+}
+
+// ListTenantsWithJob returns the mirrored tenants that have a job, in no order.
+func (f *Fleet) ListTenantsWithJob() []authority.Tenant {
+	return f.tenants.list(f.tenants.withJob)
+}
+
+// ListQueuedTenants returns the mirrored tenants whose move is queued, in no order.
+func (f *Fleet) ListQueuedTenants() []authority.Tenant {
+	return f.tenants.list(f.tenants.queued)
+}
+
+// ListDuplicateTenants returns the mirrored tenants whose key was found on two cells, in no order.
+func (f *Fleet) ListDuplicateTenants() []authority.Tenant {
+	return f.tenants.list(f.tenants.duplicate)
+}
+
+// CountTenants returns the number of tenants that a cell owns.
+func (f *Fleet) CountTenants(name string) int64 {
+	f.tenants.mutex.Lock()
+	defer f.tenants.mutex.Unlock()
+	return f.tenants.countByCell[name]
+}

@@ -1,0 +1,189 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/authority"
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// fingerprintSQL changes with any DDL on a permanent table, and is far cheaper than loading the schema.
+const fingerprintSQL = `
+	WITH relation AS MATERIALIZED (SELECT oid, xmin FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't' AND relkind <> 't')
+	SELECT count(*) || '/' || coalesce(sum(hashtext(xmin::text)), 0) FROM (
+		SELECT xmin FROM relation
+		UNION ALL SELECT xmin FROM pg_attribute WHERE attnum > 0 AND attrelid IN (SELECT oid FROM relation)
+		UNION ALL SELECT xmin FROM pg_trigger WHERE NOT tgisinternal AND tgrelid IN (SELECT oid FROM relation)
+		UNION ALL SELECT xmin FROM pg_constraint WHERE conrelid IN (SELECT oid FROM relation)) AS catalog_row`
+
+// The server ends the session of a paused controller that holds the installation lock.
+const (
+	lockInstallationSQL   = `SET idle_session_timeout = '15s'; SELECT pg_advisory_lock(hashtext('cellshift controller'), 1)`
+	unlockInstallationSQL = `SELECT pg_advisory_unlock(hashtext('cellshift controller'), 1); RESET idle_session_timeout`
+)
+
+// installation is the state in which this process last brought a cell's fence up to date.
+type installation struct {
+	version installationVersion
+	schema  *tenancy.Schema
+}
+
+type installationVersion struct {
+	catalog                       string
+	tenancyRevision, cellRevision int64
+}
+
+// lockInstallation orders the installations and the removal of one cell's fence, across controllers.
+func lockInstallation(ctx context.Context, s session, work func() error) error {
+	if _, err := s.Exec(ctx, lockInstallationSQL); err != nil {
+		return fmt.Errorf("take the installation lock: %w", err)
+	}
+	err := work()
+	if _, unlockError := s.Exec(ctx, unlockInstallationSQL); unlockError != nil {
+		cell.Close(s.Conn)
+	}
+	return err
+}
+
+// ensureInstalled returns the cell's schema, after it has updated the fence for any DDL or new tenancy file.
+func (f *Fleet) ensureInstalled(ctx context.Context, s session) (*tenancy.Schema, error) {
+	version := installationVersion{tenancyRevision: f.store.Tenancy.GetEntry().Revision, cellRevision: f.store.Cells.GetEntry(s.name).CreateRevision}
+	if err := s.QueryRow(ctx, fingerprintSQL).Scan(&version.catalog); err != nil {
+		return nil, fmt.Errorf("read the catalog's fingerprint: %w", err)
+	}
+	if current := f.getInstallation(s.name); current.version == version {
+		return current.schema, nil
+	}
+	var schema *tenancy.Schema
+	err := lockInstallation(ctx, s, func() error {
+		// Reading under the lock keeps a delayed call from undoing a removal or a newer file.
+		if _, err := f.readCellGuard(ctx, s.name); err != nil {
+			return err
+		}
+		config, err := f.readTenancy(ctx)
+		if err != nil {
+			return err
+		}
+		if schema, err = tenancy.LoadSchema(ctx, s, config); err != nil {
+			return authority.NewError(authority.ErrInvalidState, "the tenancy file does not match the schema: %w", err)
+		}
+		return fence.Install(ctx, s.Conn, schema, domain.CellName(s.name))
+	})
+	if err != nil {
+		return nil, err
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.installations[s.name] = installation{version: version, schema: schema}
+	return schema, nil
+}
+
+func (f *Fleet) getInstallation(name string) installation {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.installations[name]
+}
+
+// readCellGuard returns a guard that holds until the cell's removal starts, or earlier.
+func (f *Fleet) readCellGuard(ctx context.Context, name string) (authority.Guard, error) {
+	entry, err := f.store.Cells.Read(ctx, name)
+	if err == nil && (entry.Revision == 0 || entry.Value.GetState() == authorityv1.CellState_CELL_STATE_REMOVING) {
+		err = newCellNotFoundError(name)
+	}
+	return f.store.Cells.NewGuard(name, entry.Revision), err
+}
+
+func (f *Fleet) readTenancy(ctx context.Context) (*tenancy.Config, error) {
+	entry, err := f.store.Tenancy.Read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if len(entry.Value.GetContent()) == 0 {
+		return nil, authority.NewError(authority.ErrInvalidState, "there is no tenancy file: run `cellshift tenancy apply` first")
+	}
+	return tenancy.Parse(entry.Value.GetContent())
+}
+
+// ApplyTenancy stores a tenancy file that matches every reachable cell, and updates their fences.
+func (f *Fleet) ApplyTenancy(ctx context.Context, file []byte) (*cellshiftv1.ApplyTenancyResponse, error) {
+	config, err := tenancy.Parse(file)
+	if err != nil {
+		return nil, authority.NewError(authority.ErrInvalidArgument, "%w", err)
+	}
+	if err := f.checkTenancy(ctx, config); err != nil {
+		return nil, err
+	}
+	_, err = f.store.Tenancy.Update(ctx, func(document *authorityv1.Document) error {
+		document.Content = file
+		return nil
+	})
+	if err = errors.Join(err, f.store.Synchronize(ctx)); err != nil {
+		return nil, err
+	}
+	response := &cellshiftv1.ApplyTenancyResponse{}
+	var mutex sync.Mutex
+	err = f.useReadyCells(ctx, func(s session) error {
+		schema, err := f.ensureInstalled(ctx, s)
+		if err == nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			response.Cells = append(response.Cells, s.name)
+			response.Problems = append(response.Problems, listSchemaWarnings(s.name, schema)...)
+		}
+		return err
+	})
+	if err != nil {
+		response.Problems = append(response.Problems, &cellshiftv1.Problem{
+			Check: "fence", Description: err.Error(), Remedy: "the controllers keep trying; `cellshift cell list` shows the result",
+		})
+	}
+	slices.Sort(response.Cells)
+	return response, nil
+}
+
+// checkTenancy fails if config does not fit a reachable cell, or would give the registered keys another meaning.
+func (f *Fleet) checkTenancy(ctx context.Context, config *tenancy.Config) error {
+	if len(f.store.Cells.List()) == 0 {
+		return nil
+	}
+	current, err := f.readTenancy(ctx)
+	if err != nil {
+		return err
+	}
+	var mutex sync.Mutex
+	var mismatch error
+	_ = f.useReadyCells(ctx, func(s session) error { // An unreachable cell gets the file later.
+		schema, err := tenancy.LoadSchema(ctx, s, config)
+		if previous, _ := tenancy.LoadSchema(ctx, s, current); err == nil && previous != nil &&
+			(previous.Root.OID != schema.Root.OID || previous.RootKey.Name != schema.RootKey.Name) {
+			err = errors.New("the root table and its key cannot change while cells are registered")
+		}
+		if err != nil && !s.IsClosed() {
+			mutex.Lock()
+			defer mutex.Unlock()
+			mismatch = authority.NewError(authority.ErrInvalidArgument, "cell %s: %w", s.name, err)
+		}
+		return nil
+	})
+	return mismatch
+}
+
+func listSchemaWarnings(name string, schema *tenancy.Schema) []*cellshiftv1.Problem {
+	var problems []*cellshiftv1.Problem
+	for _, table := range schema.Unclassified {
+		problems = append(problems, &cellshiftv1.Problem{
+			Check: "tenancy", Description: fmt.Sprintf("table %s on cell %s has no rule, which blocks every move", table, name),
+			Remedy: "add a rule for it to the tenancy file and run `cellshift tenancy apply`",
+		})
+	}
+	return problems
+}

@@ -1,0 +1,29 @@
+package fleet
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/isolate"
+)
+
+// AddIsolatedCell creates a database for one tenant on the servers of target, and returns its cell's name.
+func (f *Fleet) AddIsolatedCell(ctx context.Context, target string, key domain.TenantKey) (string, error) {
+	record, err := f.GetReadyCell(target)
+	if err != nil {
+		return "", err
+	}
+	name := target + "-tenant-" + string(key)
+	if !cellNamePattern.MatchString(name) {
+		digest := sha256.Sum256([]byte(name))
+		name = fmt.Sprintf("%.100s-tenant-%x", target, digest[:8])
+	}
+	dsn, err := isolate.CreateDatabase(ctx, domain.DSN(record.GetDsn()), key)
+	if err != nil {
+		return "", fmt.Errorf("create a database for tenant %q beside cell %s: %w", key, target, err)
+	}
+	_, err = f.AddCell(ctx, name, dsn, true)
+	return name, err
+}

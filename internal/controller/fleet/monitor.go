@@ -1,0 +1,232 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	"github.com/cellshift/cellshift/internal/authority"
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/idrange"
+)
+
+const (
+	publishInterval = time.Second
+	// The fast loop notices a failover within checkInterval, or checkTimeout if the old primary hangs.
+	checkInterval    = 200 * time.Millisecond
+	checkTimeout     = 1500 * time.Millisecond
+	reconnectDelay   = 100 * time.Millisecond
+	reconcileTimeout = 10 * time.Second
+	// The intervals of periodic work. Each grows, up to sixfold, to dutyFactor times the work's duration.
+	reconcileInterval   = 5 * time.Second
+	maintenanceInterval = 500 * time.Millisecond
+	statisticsInterval  = 2 * time.Second
+	sharesInterval      = 10 * time.Second
+	dutyFactor          = 40
+	maintenanceTimeout  = 5 * time.Minute
+)
+
+// monitor holds two sessions on one cell: a fast loop for what a tenant or the source's disk
+// waits for, and a slow loop for everything that can block on an application's locks.
+type monitor struct {
+	fleet  *Fleet
+	name   string
+	dsn    domain.DSN
+	cancel context.CancelFunc
+
+	mutex    sync.Mutex
+	status   *authorityv1.CellStatus
+	failures map[string]string
+}
+
+// RunMonitors monitors every ready cell and publishes their status, until ctx ends. The coordinator runs it.
+func (f *Fleet) RunMonitors(ctx context.Context) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	monitors := map[string]*monitor{}
+	for {
+		changed := f.store.Cells.Changed.GetChannel()
+		cells := f.listDSNs()
+		for name, m := range monitors {
+			if cells[domain.CellName(name)] != m.dsn {
+				m.cancel()
+				delete(monitors, name)
+			}
+		}
+		fleetStatus := &authorityv1.FleetStatus{Cells: map[string]*authorityv1.CellStatus{}}
+		for name, dsn := range cells {
+			if monitors[string(name)] == nil {
+				monitors[string(name)] = f.startMonitor(ctx, string(name), dsn, &workers)
+			}
+			fleetStatus.Cells[string(name)] = monitors[string(name)].getStatus()
+		}
+		if !proto.Equal(fleetStatus, f.store.FleetStatus.Get()) {
+			_ = f.store.FleetStatus.Put(ctx, fleetStatus) // The next pass repeats it.
+		}
+		if !authority.Wait(ctx, changed, publishInterval) {
+			return
+		}
+	}
+}
+
+func (f *Fleet) startMonitor(ctx context.Context, name string, dsn domain.DSN, workers *sync.WaitGroup) *monitor {
+	m := &monitor{fleet: f, name: name, dsn: dsn, status: &authorityv1.CellStatus{Reachable: true}, failures: map[string]string{}}
+	ctx, m.cancel = context.WithCancel(ctx)
+	workers.Go(func() { m.keepSession(ctx, m.runFastLoop) })
+	workers.Go(func() { m.keepSession(ctx, m.runSlowLoop) })
+	return m
+}
+
+// keepSession runs loop again on a new session each time that it loses one.
+func (m *monitor) keepSession(ctx context.Context, loop func(context.Context, session)) {
+	for ; ctx.Err() == nil; authority.Sleep(ctx, reconnectDelay) {
+		connectContext, cancel := context.WithTimeout(ctx, checkTimeout)
+		s, err := openSession(connectContext, m.name, m.dsn)
+		cancel()
+		m.updateStatus(func(status *authorityv1.CellStatus) { status.Reachable = err == nil })
+		m.report(ctx, "connect", err)
+		if err == nil {
+			loop(ctx, s)
+			cell.Close(s.Conn)
+		}
+	}
+}
+
+func (m *monitor) runFastLoop(ctx context.Context, s session) {
+	slot := &slotGuard{fleet: m.fleet, neededTime: time.Now()}
+	// A failover ends the session, so each session starts with a reconciliation.
+	var reconciliation schedule
+	for !s.IsClosed() {
+		if reconciliation.isDue() && m.fleet.store.IsAvailable() {
+			var isSettled bool
+			m.runStep(ctx, "reconcile", reconcileTimeout, func(ctx context.Context) (err error) {
+				defer reconciliation.postpone(time.Now(), reconcileInterval)
+				isSettled, err = m.fleet.reconcileCell(ctx, s)
+				return err
+			})
+			if !isSettled {
+				reconciliation = schedule{}
+			}
+		}
+		m.runStep(ctx, "slot", checkTimeout, func(ctx context.Context) error {
+			retainedBytes, err := slot.enforce(ctx, s)
+			m.updateStatus(func(status *authorityv1.CellStatus) { status.RetainedWalBytes = retainedBytes })
+			return err
+		})
+		if s.IsClosed() || !authority.Sleep(ctx, checkInterval) {
+			return
+		}
+	}
+}
+
+func (m *monitor) runSlowLoop(ctx context.Context, s session) {
+	var maintenance, sampling, shares schedule
+	var activity activityMeter
+	// A promoted standby can lack fence rows, so each session registers every tenant again.
+	registeredCount := 0
+	for !s.IsClosed() {
+		claimed := m.fleet.tenants.claimed.GetChannel()
+		if sampling.isDue() {
+			m.runStep(ctx, "statistics", reconcileTimeout, func(ctx context.Context) error {
+				defer sampling.postpone(time.Now(), statisticsInterval)
+				return activity.sample(ctx, s, m.updateStatus)
+			})
+		}
+		if claims := m.fleet.tenants.listClaims(); m.fleet.store.IsAvailable() && (maintenance.isDue() || len(claims) > registeredCount) {
+			start := time.Now()
+			if m.runStep(ctx, "register", maintenanceTimeout, func(ctx context.Context) error { return m.registerTenants(ctx, s, claims[registeredCount:]) }) {
+				registeredCount = len(claims)
+			}
+			maintenance.postpone(start, maintenanceInterval)
+		}
+		if schema := m.fleet.getInstallation(m.name).schema; schema != nil && shares.isDue() && m.fleet.store.IsAvailable() {
+			m.runStep(ctx, "sequences", time.Minute, func(ctx context.Context) error {
+				defer shares.postpone(time.Now(), sharesInterval)
+				return idrange.AssignShares(ctx, authority.LedgerStore{Store: m.fleet.store}, domain.CellName(m.name), m.fleet.listDSNs(), schema)
+			})
+		}
+		// The sleep merges a burst of claims into one pass.
+		if !authority.Wait(ctx, claimed, maintenanceInterval) || !authority.Sleep(ctx, 5*time.Millisecond) {
+			return
+		}
+	}
+}
+
+// registerTenants looks for root rows first, so that a duplicate key does not get a foreign row.
+func (m *monitor) registerTenants(ctx context.Context, s session, claims []domain.TenantKey) error {
+	schema, installError := m.fleet.ensureInstalled(ctx, s)
+	if installError != nil {
+		// A tenancy file that a migration has outdated must not stop sign-ups.
+		if schema = m.fleet.getInstallation(m.name).schema; schema == nil || s.IsClosed() {
+			return installError
+		}
+	}
+	if len(claims) > rowsPerRegistration {
+		if err := m.fleet.bulkSlots.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer m.fleet.bulkSlots.Release(1)
+	}
+	if err := m.fleet.claimRootRows(ctx, s, schema); err != nil {
+		return errors.Join(installError, err)
+	}
+	return errors.Join(installError, m.fleet.insertFenceRows(ctx, s, claims))
+}
+
+// runStep reports whether work has succeeded.
+func (m *monitor) runStep(ctx context.Context, step string, timeout time.Duration, work func(context.Context) error) bool {
+	stepContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	err := work(stepContext)
+	m.report(ctx, step, err)
+	return err == nil
+}
+
+// report logs a step's failure once, and keeps it for the cell's status until the step succeeds.
+func (m *monitor) report(ctx context.Context, step string, err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if err == nil || ctx.Err() != nil {
+		delete(m.failures, step)
+		return
+	}
+	if m.failures[step] == "" {
+		slog.Warn("cell maintenance failed", "cell", m.name, "step", step, "error", err)
+	}
+	m.failures[step] = err.Error()
+}
+
+func (m *monitor) updateStatus(change func(*authorityv1.CellStatus)) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	change(m.status)
+}
+
+func (m *monitor) getStatus() *authorityv1.CellStatus {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	status := proto.CloneOf(m.status)
+	for _, step := range []string{"connect", "reconcile", "register", "slot", "sequences", "statistics"} {
+		status.Error = cmp.Or(status.GetError(), m.failures[step])
+	}
+	return status
+}
+
+// schedule is the next time of a periodic step. Its zero value is due.
+type schedule struct{ next time.Time }
+
+func (s *schedule) isDue() bool {
+	return !time.Now().Before(s.next)
+}
+
+// postpone keeps an expensive step from using more than a small fraction of a core of the cell.
+func (s *schedule) postpone(start time.Time, interval time.Duration) {
+	s.next = time.Now().Add(min(max(interval, dutyFactor*time.Since(start)), 6*interval))
+}

@@ -1,0 +1,252 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	"github.com/cellshift/cellshift/internal/authority"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/failpoint"
+	"github.com/cellshift/cellshift/internal/fence"
+)
+
+// errInconsistent means that the owner has lost a move that nothing can repeat.
+var errInconsistent = errors.New("the cell has lost a committed move")
+
+// correction is the step that brings a fence row and the tenant's record closer together.
+type correction string
+
+const (
+	correctionNone correction = ""
+	// correctionWait defers to the recovery of the attempt in progress.
+	correctionWait correction = "wait"
+	// correctionAdopt brings the record up to the row: the authority was restored, or is newer than the cell.
+	correctionAdopt correction = "adopt"
+	// These repeat what a promoted standby has missed.
+	correctionConfirmTimeline correction = "confirm timeline"
+	correctionSeal            correction = "seal"
+	correctionUnseal          correction = "unseal"
+	correctionActivate        correction = "activate"
+	// These end what a job has left behind.
+	correctionEndExport correction = "end export"
+	correctionEndImport correction = "end import"
+	// These record a fact about the cell.
+	correctionRecordCopy      correction = "record copy"
+	correctionRecordDuplicate correction = "record duplicate"
+	correctionReportLoss      correction = "report loss"
+)
+
+// readFenceRow returns a foreign row for a tenant that has none.
+func readFenceRow(ctx context.Context, s session, key domain.TenantKey) (fence.Status, error) {
+	row, err := fence.GetStatus(ctx, s, key)
+	if errors.Is(err, fence.ErrNotRegistered) {
+		return fence.Status{Tenant: key, State: fence.StateForeign}, nil
+	}
+	return row, err
+}
+
+func isOwning(row fence.Status) bool {
+	return row.State == fence.StateActive || row.State == fence.StateExporting
+}
+
+// getCorrection compares the fence row on cell name with the record.
+func getCorrection(name string, row fence.Status, tenant authority.Tenant) correction {
+	epoch, isRouted := int64(row.Epoch), tenant.GetCell() != ""
+	switch {
+	case isOwning(row) && (epoch > tenant.GetEpoch() || (epoch == tenant.GetEpoch() && !isRouted)),
+		int64(row.Generation) > tenant.GetGeneration(), int64(row.Attempt) > tenant.GetAttempt():
+		return correctionAdopt
+	case !isRouted:
+		return correctionNone
+	case tenant.GetCell() == name:
+		return getOwnerCorrection(row, tenant)
+	case isOwning(row) && epoch < tenant.GetEpoch():
+		return correctionSeal
+	case isOwning(row) && !slices.Contains(tenant.GetDuplicateCells(), name):
+		return correctionRecordDuplicate
+	case tenant.GetJob().GetTarget() == name:
+		return correctionNone
+	case row.State == fence.StateImporting:
+		return correctionEndImport
+	case row.State == fence.StateSealed && !slices.Contains(tenant.GetRetainedCells(), name):
+		return correctionRecordCopy
+	default:
+		return correctionNone
+	}
+}
+
+func getOwnerCorrection(row fence.Status, tenant authority.Tenant) correction {
+	isCurrent := int64(row.Epoch) == tenant.GetEpoch()
+	switch {
+	case isCurrent && row.State == fence.StateExporting && !row.TimelineConfirmed:
+		return correctionConfirmTimeline
+	case isCurrent && row.State == fence.StateExporting && tenant.GetJob() == nil:
+		return correctionEndExport
+	case tenant.GetCutover() != nil:
+		return correctionWait
+	case isCurrent && isOwning(row):
+		return correctionNone
+	case isCurrent && row.State == fence.StateSealed && int64(row.Attempt) <= tenant.GetAbortedAttempt():
+		return correctionUnseal
+	case row.State == fence.StateImporting && int64(row.Epoch) == tenant.GetEpoch()-1:
+		return correctionActivate
+	default:
+		return correctionReportLoss
+	}
+}
+
+// reconcileCell corrects the fence rows that disagree with the records. isSettled is true if there was none.
+func (f *Fleet) reconcileCell(ctx context.Context, s session) (isSettled bool, err error) {
+	rows, err := fence.ListStatuses(ctx, s, fence.StateActive, fence.StateExporting, fence.StateImporting, fence.StateSealed)
+	if err != nil {
+		return false, err
+	}
+	var adoptions, urgent, others []fence.Status
+	for _, row := range rows {
+		switch getCorrection(s.name, row, f.store.GetTenant(row.Tenant)) {
+		case correctionNone:
+		case correctionAdopt:
+			adoptions = append(adoptions, row)
+		case correctionConfirmTimeline, correctionSeal, correctionUnseal, correctionActivate:
+			urgent = append(urgent, row)
+		default:
+			others = append(others, row)
+		}
+	}
+	var failures []error
+	for _, row := range slices.Concat(urgent, others) {
+		if err := f.reconcileTenant(ctx, s, row.Tenant); err != nil && !errors.Is(err, authority.ErrSuperseded) {
+			if err = fmt.Errorf("tenant %q: %w", row.Tenant, err); s.IsClosed() || ctx.Err() != nil {
+				return false, err
+			}
+			failures = append(failures, err)
+		}
+	}
+	if err := f.adoptRows(ctx, s.name, adoptions); err != nil {
+		return false, err
+	}
+	const maxReportedFailures = 3
+	return len(adoptions)+len(urgent)+len(others) == len(failures), errors.Join(failures[:min(len(failures), maxReportedFailures)]...)
+}
+
+// adoptRows needs no second read of the rows: they are older than each record that it changes.
+func (f *Fleet) adoptRows(ctx context.Context, name string, rows []fence.Status) error {
+	if len(rows) == 0 {
+		return nil
+	}
+	guard, err := f.readCellGuard(ctx, name)
+	if err != nil {
+		return err
+	}
+	return forEach(ctx, rows, func(ctx context.Context, row fence.Status) error {
+		_, err := f.store.UpdateTenant(ctx, row.Tenant, func(tenant authority.Tenant) error {
+			if getCorrection(name, row, tenant) == correctionAdopt {
+				adoptRow(name, row, tenant)
+			}
+			return nil
+		}, guard)
+		return err
+	})
+}
+
+func adoptRow(name string, row fence.Status, tenant authority.Tenant) {
+	if isOwning(row) {
+		tenant.Adopt(name, int64(row.Epoch), int64(row.Attempt))
+	}
+	tenant.RaiseCounters(int64(row.Generation), int64(row.Attempt))
+}
+
+// reconcileTenant applies one correction. It reads the record, then the row, then requires the same
+// revision of the record, so both held at one instant. The row is written on the connection on
+// which it was read, so a correction never reaches a server that was promoted after the read.
+func (f *Fleet) reconcileTenant(ctx context.Context, s session, key domain.TenantKey) error {
+	before, err := f.store.Tenants.Read(ctx, string(key))
+	if err != nil {
+		return err
+	}
+	row, err := readFenceRow(ctx, s, key)
+	if err != nil {
+		return err
+	}
+	step := getCorrection(s.name, row, authority.Tenant{Key: key, Tenant: before.Value})
+	if step == correctionNone || step == correctionWait || step == correctionAdopt {
+		return nil
+	}
+	after, err := f.store.Tenants.Read(ctx, string(key))
+	if err != nil || after.Revision != before.Revision {
+		return err
+	}
+	tenant, err := f.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
+		recordCorrection(step, s.name, tenant)
+		return nil
+	}, f.store.Tenants.NewGuard(string(key), before.Revision))
+	if err != nil || tenant.GetEpoch() != before.Value.GetEpoch() || getCorrection(s.name, row, tenant) != step {
+		return err
+	}
+	if step != correctionReportLoss {
+		slog.Warn("correcting a fence row", "cell", s.name, "tenant", key, "correction", step, "state", row.State, "epoch", row.Epoch)
+	}
+	failpoint.Reach("controller/before-correction")
+	defer failpoint.Reach("controller/after-correction")
+	return applyCorrection(ctx, s, step, row, tenant)
+}
+
+// recordCorrection makes the change to the record that must precede the change to the cell.
+func recordCorrection(step correction, name string, tenant authority.Tenant) {
+	switch step {
+	case correctionConfirmTimeline:
+		// The deposed primary may hold this attempt's seal.
+		tenant.AbortCutover(tenant.GetCutover().GetAttempt())
+	case correctionEndExport:
+		tenant.Generation++
+	case correctionEndImport, correctionRecordCopy:
+		if step == correctionEndImport {
+			tenant.Generation++
+		}
+		if !slices.Contains(tenant.RetainedCells, name) {
+			tenant.RetainedCells = slices.Insert(tenant.RetainedCells, 0, name)
+		}
+	case correctionRecordDuplicate:
+		tenant.DuplicateCells = authority.SetMembership(tenant.DuplicateCells, name, true)
+	default:
+	}
+}
+
+func applyCorrection(ctx context.Context, s session, step correction, row fence.Status, tenant authority.Tenant) error {
+	lease := getLease(tenant)
+	switch step {
+	case correctionConfirmTimeline:
+		return fence.ConfirmTimeline(ctx, s.Conn, lease.Tenant, lease.Epoch)
+	case correctionSeal:
+		return fence.ForceSeal(ctx, s.Conn, lease.Tenant, lease.Epoch, domain.CellName(tenant.GetCell()))
+	case correctionUnseal:
+		return fence.Unseal(ctx, s.Conn, lease.Tenant, lease.Epoch, row.Attempt)
+	case correctionActivate:
+		isExporting := tenant.GetJob().GetKind() == authorityv1.JobKind_JOB_KIND_REVERSE
+		return fence.Activate(ctx, s.Conn, lease.Tenant, row.Epoch, domain.Attempt(tenant.GetCommittedAttempt()), isExporting)
+	case correctionEndExport:
+		return fence.EndExport(ctx, s.Conn, lease)
+	case correctionEndImport:
+		return endImport(ctx, s, lease)
+	case correctionReportLoss:
+		return fmt.Errorf("%w: its fence row is %s at epoch %d, expected active at epoch %d", errInconsistent, row.State, row.Epoch, lease.Epoch)
+	default:
+		return nil
+	}
+}
+
+func getLease(tenant authority.Tenant) fence.Lease {
+	return fence.Lease{Tenant: tenant.Key, Epoch: domain.Epoch(tenant.GetEpoch()), Generation: domain.Generation(tenant.GetGeneration())}
+}
+
+// endImport takes an import over and ends it. The rows stay, for a purge or another move.
+func endImport(ctx context.Context, s session, lease fence.Lease) error {
+	if _, err := fence.BeginImport(ctx, s.Conn, lease); err != nil {
+		return err
+	}
+	return fence.EndImport(ctx, s.Conn, lease, true)
+}

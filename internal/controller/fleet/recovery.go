@@ -1,0 +1,111 @@
+package fleet
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	"github.com/cellshift/cellshift/internal/authority"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/failpoint"
+	"github.com/cellshift/cellshift/internal/fence"
+)
+
+const (
+	recoveryTimeout    = 5 * time.Second
+	recoveryRetryDelay = 100 * time.Millisecond
+)
+
+// RunRecovery finishes every attempt that is not completed cutoverTimeout after this process
+// learned of it. Every controller runs it, so it depends on no election. It returns when ctx ends.
+func (f *Fleet) RunRecovery(ctx context.Context, cutoverTimeout time.Duration, onRecovered func(isCommitted bool)) {
+	type attemptKey struct {
+		tenant  domain.TenantKey
+		attempt int64
+	}
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	cancels := map[attemptKey]context.CancelFunc{}
+	for {
+		changed := f.store.Tenants.Changed.GetChannel()
+		pending := map[attemptKey]context.CancelFunc{}
+		for _, tenant := range f.ListTenantsWithJob() {
+			if tenant.GetCutover() == nil {
+				continue
+			}
+			key := attemptKey{tenant.Key, tenant.GetCutover().GetAttempt()}
+			if pending[key] = cancels[key]; pending[key] == nil {
+				timerContext, cancel := context.WithCancel(ctx)
+				pending[key] = cancel
+				workers.Go(func() {
+					for delay := cutoverTimeout; authority.Sleep(timerContext, delay); delay = recoveryRetryDelay {
+						f.tryRecovery(ctx, key.tenant, key.attempt, onRecovered)
+					}
+				})
+			}
+			delete(cancels, key)
+		}
+		for _, cancel := range cancels {
+			cancel()
+		}
+		cancels = pending
+		if !authority.Wait(ctx, changed, time.Second) {
+			return
+		}
+	}
+}
+
+// tryRecovery records a failure in the job, where operators see it.
+func (f *Fleet) tryRecovery(ctx context.Context, key domain.TenantKey, attempt int64, onRecovered func(isCommitted bool)) {
+	tryContext, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	failure := f.recoverAttempt(tryContext, key, attempt, onRecovered)
+	if failure == nil || ctx.Err() != nil {
+		return
+	}
+	_, _ = f.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error { // The next try reports again.
+		if tenant.GetCutover().GetAttempt() == attempt && tenant.Job.GetFailure() == "" {
+			slog.Warn("cannot recover a cutover yet", "tenant", key, "attempt", attempt, "error", failure)
+			tenant.Job.Failure = failure.Error()
+		}
+		return nil
+	})
+}
+
+func (f *Fleet) recoverAttempt(ctx context.Context, key domain.TenantKey, attempt int64, onRecovered func(isCommitted bool)) error {
+	failpoint.Reach("controller/before-recovery-decide")
+	tenant, err := f.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
+		tenant.AbortCutover(attempt)
+		return nil
+	})
+	if err != nil || tenant.GetCutover().GetAttempt() != attempt {
+		return err
+	}
+	failpoint.Reach("controller/after-recovery-decide")
+	job, isCommitted := tenant.GetJob(), tenant.GetCutover().GetDecision() == authorityv1.Decision_DECISION_COMMIT
+	epoch := domain.Epoch(job.GetEpoch())
+	err = f.useCell(ctx, tenant.GetCell(), func(owner session) error {
+		if isCommitted {
+			return fence.Activate(ctx, owner.Conn, key, epoch, domain.Attempt(attempt), tenant.GetCutover().GetReverse())
+		}
+		return fence.Unseal(ctx, owner.Conn, key, epoch, domain.Attempt(attempt))
+	})
+	if err != nil {
+		return err
+	}
+	failpoint.Reach("controller/after-recovery-apply")
+	if _, err := f.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
+		tenant.CompleteCutover(attempt, authority.Completion{
+			Cause: "the mover did not finish the attempt in time", ReverseDuration: f.store.GetSettings().GetReverseDuration().AsDuration(),
+		})
+		return nil
+	}); err != nil {
+		return err
+	}
+	failpoint.Reach("controller/after-recovery-complete")
+	slog.Warn("recovered a cutover", "tenant", key, "attempt", attempt, "committed", isCommitted)
+	onRecovered(isCommitted)
+	return nil
+}

@@ -1,0 +1,253 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/cellshift/cellshift/internal/authority"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/failpoint"
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+const (
+	rowsPerRegistration = 20000
+	lookupTimeout       = 2 * time.Second
+	discoveryTimeout    = 10 * time.Second
+)
+
+// claimRootRows registers the root rows that have no fence row. A key that another cell owns
+// is recorded as a duplicate and gets no fence row, so that the rows here stay writable.
+func (f *Fleet) claimRootRows(ctx context.Context, s session, schema *tenancy.Schema) error {
+	keys, err := fence.ListUnregistered(ctx, s, schema)
+	if err != nil {
+		return err
+	}
+	if err := f.clearDuplicates(ctx, s, schema, keys); err != nil {
+		return err
+	}
+	keys = slices.DeleteFunc(keys, func(key domain.TenantKey) bool {
+		return slices.Contains(f.store.GetTenant(key).GetDuplicateCells(), s.name)
+	})
+	if len(keys) == 0 {
+		return nil
+	}
+	guard, err := f.readCellGuard(ctx, s.name)
+	if err != nil {
+		return err
+	}
+	err = forEach(ctx, keys, func(ctx context.Context, key domain.TenantKey) error {
+		tenant, err := f.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
+			tenant.Claim(s.name)
+			if tenant.Cell != s.name && !slices.Contains(tenant.RetainedCells, s.name) {
+				tenant.DuplicateCells = authority.SetMembership(tenant.DuplicateCells, s.name, true)
+			}
+			return nil
+		}, guard)
+		if slices.Contains(tenant.GetDuplicateCells(), s.name) {
+			slog.Warn("a tenant key exists on two cells and cannot move", "tenant", key, "owner", tenant.GetCell(), "cell", s.name)
+		}
+		return err
+	})
+	failpoint.Reach("controller/after-claim")
+	if err = errors.Join(err, f.store.Synchronize(ctx)); err != nil {
+		return err
+	}
+	return f.insertFenceRows(ctx, s, keys)
+}
+
+// clearDuplicates lets a tenant move again once the second root row with its key is gone.
+func (f *Fleet) clearDuplicates(ctx context.Context, s session, schema *tenancy.Schema, unregistered []domain.TenantKey) error {
+	isUnregistered := map[domain.TenantKey]bool{}
+	for _, key := range unregistered {
+		isUnregistered[key] = true
+	}
+	for _, tenant := range f.ListDuplicateTenants() {
+		if isUnregistered[tenant.Key] || !slices.Contains(tenant.GetDuplicateCells(), s.name) {
+			continue
+		}
+		status, err := readFenceRow(ctx, s, tenant.Key)
+		if err != nil {
+			return err
+		}
+		hasRow, err := hasRootRow(ctx, s, schema, tenant.Key)
+		if err != nil {
+			return err
+		}
+		if hasRow || status.State != fence.StateForeign {
+			continue
+		}
+		if err := fence.Register(ctx, s.Conn, []fence.Status{newFenceRow(s.name, tenant)}); err != nil {
+			return err
+		}
+		if _, err := f.store.UpdateTenant(ctx, tenant.Key, func(tenant authority.Tenant) error {
+			tenant.DuplicateCells = authority.SetMembership(tenant.DuplicateCells, s.name, false)
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// insertFenceRows gives the cell a row for each of keys that has none. A stale mirror is harmless:
+// a cell that a tenant has moved to or from has a row, and fence.Register never changes one.
+func (f *Fleet) insertFenceRows(ctx context.Context, s session, keys []domain.TenantKey) error {
+	for batch := range slices.Chunk(keys, rowsPerRegistration) {
+		var rows []fence.Status
+		for _, key := range batch {
+			tenant := f.store.GetTenant(key)
+			// If the tenant has moved here, a missing row means that the cell has lost its data.
+			hasMovedHere := tenant.GetCell() == s.name && tenant.GetCommittedAttempt() != 0
+			if tenant.GetCell() != "" && !hasMovedHere && !slices.Contains(tenant.GetDuplicateCells(), s.name) {
+				rows = append(rows, newFenceRow(s.name, tenant))
+			}
+		}
+		if err := fence.Register(ctx, s.Conn, rows); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func newFenceRow(name string, tenant authority.Tenant) fence.Status {
+	row := fence.Status{Tenant: tenant.Key, State: fence.StateForeign, Epoch: domain.Epoch(tenant.GetEpoch()), Owner: domain.CellName(tenant.GetCell())}
+	if tenant.GetCell() == name {
+		row.State = fence.StateActive
+	}
+	return row
+}
+
+func hasRootRow(ctx context.Context, s session, schema *tenancy.Schema, key domain.TenantKey) (exists bool, err error) {
+	query := fmt.Sprintf(`SELECT EXISTS (SELECT FROM %s root WHERE %s)`, schema.Root.GetRelation(), schema.Root.GetOwnedPredicate("root", key))
+	if err := s.QueryRow(ctx, query).Scan(&exists); err != nil {
+		return false, fmt.Errorf("look up the root row of tenant %q: %w", key, err)
+	}
+	return exists, nil
+}
+
+// DiscoverTenants registers now what the coordinator would register within a second. It skips unreachable cells.
+func (f *Fleet) DiscoverTenants(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
+	defer cancel()
+	if err := f.useReadyCells(ctx, func(s session) error {
+		schema, err := f.ensureInstalled(ctx, s)
+		if err != nil {
+			return err
+		}
+		return f.claimRootRows(ctx, s, schema)
+	}); err != nil {
+		slog.Warn("cannot look for new tenants", "error", err)
+	}
+}
+
+// NormalizeKey returns the canonical spelling of text, such as 7 for 007, or text if no cell can tell.
+func (f *Fleet) NormalizeKey(ctx context.Context, text string) domain.TenantKey {
+	key := domain.TenantKey(text)
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	if f.lookupSlots.Acquire(ctx, 1) != nil {
+		return key
+	}
+	defer f.lookupSlots.Release(1)
+	for name := range f.listDSNs() {
+		if f.IsUnreachable(string(name)) {
+			continue
+		}
+		_ = f.useCell(ctx, string(name), func(s session) error { // An invalid key stays as it is, and is not found.
+			normalized, err := f.normalizeKey(ctx, s, text)
+			if err == nil {
+				key = normalized
+			}
+			return err
+		})
+		break
+	}
+	return key
+}
+
+func (f *Fleet) normalizeKey(ctx context.Context, s session, text string) (domain.TenantKey, error) {
+	schema := f.getInstallation(s.name).schema
+	if schema == nil {
+		var err error
+		if schema, err = f.ensureInstalled(ctx, s); err != nil {
+			return "", err
+		}
+	}
+	key, err := schema.NormalizeTenantKey(ctx, s, text)
+	if err != nil && !s.IsClosed() {
+		return "", authority.NewError(authority.ErrInvalidArgument, "%w", err)
+	}
+	return key, err
+}
+
+// CreateTenant claims a key for a cell, and returns when the cell accepts the tenant's writes.
+// The coordinator adds the other cells' rows.
+func (f *Fleet) CreateTenant(ctx context.Context, text, name string) (tenant authority.Tenant, err error) {
+	record, err := f.GetReadyCell(name)
+	if err != nil {
+		return tenant, err
+	}
+	if record.GetDraining() {
+		return tenant, authority.NewError(authority.ErrInvalidState, "cell %s is draining and accepts no tenants", name)
+	}
+	err = f.useCell(ctx, name, func(s session) error {
+		key, err := f.normalizeKey(ctx, s, text)
+		if err != nil {
+			return err
+		}
+		guard, err := f.readCellGuard(ctx, name)
+		if err != nil {
+			return err
+		}
+		if tenant, err = f.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
+			// Other cells still fence the key of a tenant whose cell was removed.
+			if tenant.Cell == "" && tenant.Epoch > 0 {
+				return authority.NewError(authority.ErrInvalidState, "tenant %q belongs to a cell that is not registered: add that cell again", key)
+			}
+			if tenant.Claim(name); tenant.Cell != name {
+				return authority.NewError(authority.ErrInvalidState, "tenant %q already exists on cell %s", key, tenant.Cell)
+			}
+			return nil
+		}, guard); err != nil {
+			return err
+		}
+		failpoint.Reach("controller/after-claim")
+		if tenant.GetCommittedAttempt() != 0 {
+			return nil
+		}
+		return fence.Register(ctx, s.Conn, []fence.Status{newFenceRow(name, tenant)})
+	})
+	return tenant, err
+}
+
+// CheckCells brings the fence of both cells of a move up to date, and fails if target
+// holds an unrelated root row with the tenant's key, which a mover would take for an old copy.
+func (f *Fleet) CheckCells(ctx context.Context, tenant authority.Tenant, target string) error {
+	return forEach(ctx, []string{tenant.GetCell(), target}, func(ctx context.Context, name string) error {
+		return f.useCell(ctx, name, func(s session) error {
+			schema, err := f.ensureInstalled(ctx, s)
+			if err != nil {
+				return err
+			}
+			if name != target {
+				return f.insertFenceRows(ctx, s, []domain.TenantKey{tenant.Key})
+			}
+			status, err := readFenceRow(ctx, s, tenant.Key)
+			if err != nil || status.State != fence.StateForeign {
+				return err
+			}
+			hasRow, err := hasRootRow(ctx, s, schema, tenant.Key)
+			if hasRow {
+				return authority.NewError(authority.ErrInvalidState,
+					"tenant %q cannot move: its key is a duplicate, found on %s and on %s; change or delete one of the root rows", tenant.Key, tenant.GetCell(), target)
+			}
+			return err
+		})
+	})
+}

@@ -1,0 +1,181 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/jackc/pgerrcode"
+	"golang.org/x/sync/errgroup"
+
+	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/authority"
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/failpoint"
+	"github.com/cellshift/cellshift/internal/fence"
+)
+
+// evidence is what the cells record about one tenant.
+type evidence struct {
+	// rows holds the rows that are not foreign, by cell.
+	rows                       map[string]fence.Status
+	epoch, generation, attempt int64
+}
+
+// restoration brings a backup up to date with the cells, before any of it is stored.
+type restoration struct {
+	backup   *authorityv1.Backup
+	evidence map[domain.TenantKey]*evidence
+}
+
+// Restore stores backup in an authority that has no cells. Every cell of the backup must be
+// reachable, because any of them may have become a tenant's owner since.
+func (f *Fleet) Restore(ctx context.Context, backup *authorityv1.Backup) (*cellshiftv1.RestoreResponse, error) {
+	if count := len(f.store.Cells.List()); count > 0 {
+		return nil, authority.NewError(authority.ErrInvalidState, "the authority has %d cells, expected none: restore into controllers with empty data directories", count)
+	}
+	r := &restoration{backup: backup, evidence: map[domain.TenantKey]*evidence{}}
+	if err := r.collectEvidence(ctx); err != nil {
+		return nil, fmt.Errorf("read every cell's fence: %w", err)
+	}
+	if backup.Tenants == nil {
+		backup.Tenants = map[string]*authorityv1.Tenant{}
+	}
+	response := &cellshiftv1.RestoreResponse{CellCount: int64(len(backup.GetCells()))}
+	for _, key := range slices.Sorted(maps.Keys(r.evidence)) {
+		previous := authority.Tenant{Key: key, Tenant: backup.Tenants[string(key)]}
+		tenant := previous.Clone()
+		if err := r.reconcileTenant(ctx, tenant); err != nil {
+			return nil, fmt.Errorf("reconcile tenant %q: %w", key, err)
+		}
+		backup.Tenants[string(key)] = tenant.Tenant
+		if tenant.Cell != "" {
+			response.TenantCount++
+		}
+		if tenant.Cell != "" && tenant.Epoch > previous.GetEpoch() {
+			response.AdvancedRoutes = append(response.AdvancedRoutes, tenant.GetRoute())
+		} else if tenant.Cell == "" && previous.GetCell() != "" {
+			response.Warnings = append(response.Warnings, fmt.Sprintf(
+				"tenant %q has left cell %s for a cell that the backup does not know, and has no route until `cellshift cell add` registers that cell", key, previous.GetCell()))
+		}
+	}
+	failpoint.Reach("controller/before-restore-write")
+	return response, f.store.WriteBackup(ctx, backup)
+}
+
+func (r *restoration) useCell(ctx context.Context, name string, work func(session) error) error {
+	s, err := openSession(ctx, name, domain.DSN(r.backup.GetCells()[name].GetDsn()))
+	if err != nil {
+		return err
+	}
+	defer cell.Close(s.Conn)
+	return work(s)
+}
+
+func (r *restoration) collectEvidence(ctx context.Context) error {
+	for key, tenant := range r.backup.GetTenants() {
+		r.evidence[domain.TenantKey(key)] = &evidence{epoch: tenant.GetEpoch(), generation: tenant.GetGeneration(), attempt: tenant.GetAttempt()}
+	}
+	var mutex sync.Mutex
+	var removed []string
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(cellConcurrency)
+	for name := range r.backup.GetCells() {
+		group.Go(func() error {
+			return r.useCell(ctx, name, func(s session) error {
+				rows, err := fence.ListStatuses(ctx, s)
+				mutex.Lock()
+				defer mutex.Unlock()
+				if cell.HasCode(err, pgerrcode.UndefinedTable) {
+					removed = append(removed, name) // The cell was removed after the backup.
+					return nil
+				}
+				for _, row := range rows {
+					r.addRow(name, row)
+				}
+				return err
+			})
+		})
+	}
+	err := group.Wait()
+	for _, name := range removed {
+		delete(r.backup.Cells, name)
+	}
+	return err
+}
+
+func (r *restoration) addRow(name string, row fence.Status) {
+	known := r.evidence[row.Tenant]
+	if known == nil {
+		known = &evidence{}
+		r.evidence[row.Tenant] = known
+	}
+	known.epoch = max(known.epoch, int64(row.Epoch))
+	known.generation, known.attempt = max(known.generation, int64(row.Generation)), max(known.attempt, int64(row.Attempt))
+	if row.State != fence.StateForeign {
+		if known.rows == nil {
+			known.rows = map[string]fence.Status{}
+		}
+		known.rows[name] = row
+	}
+}
+
+func (r *restoration) reconcileTenant(ctx context.Context, tenant authority.Tenant) error {
+	known := r.evidence[tenant.Key]
+	tenant.RaiseCounters(known.generation, known.attempt)
+	for name, row := range known.rows {
+		if isOwning(row) {
+			tenant.Adopt(name, int64(row.Epoch), int64(row.Attempt))
+		}
+	}
+	if !isOwning(known.rows[tenant.Cell]) || tenant.Epoch < known.epoch {
+		if err := r.finishCutover(ctx, tenant, known); err != nil {
+			return err
+		}
+	}
+	owner := known.rows[tenant.Cell]
+	hasLeft := owner.State == fence.StateSealed && int64(owner.Attempt) > tenant.AbortedAttempt
+	if tenant.Epoch < known.epoch || hasLeft || r.backup.GetCells()[tenant.Cell] == nil {
+		tenant.Cell, tenant.Epoch = "", max(tenant.Epoch, known.epoch)
+	}
+	tenant.RetainedCells = slices.DeleteFunc(tenant.RetainedCells, func(name string) bool { return known.rows[name].State == "" })
+	// No lease survives, and a move that an operator may have aborted since the backup must not continue.
+	tenant.DropJob("the authority was restored from a backup: check the route, and start the move again if it is still needed")
+	return nil
+}
+
+// finishCutover commits an attempt whose source is sealed and whose target is drained. The lost
+// authority may have committed it, and routers may have seen that, so it must not be aborted.
+func (r *restoration) finishCutover(ctx context.Context, tenant authority.Tenant, known *evidence) error {
+	for sourceName, source := range known.rows {
+		targetName := string(source.Owner)
+		target := known.rows[targetName]
+		if isOwning(source) || target.State != fence.StateImporting || int64(target.Epoch)+1 < known.epoch {
+			continue
+		}
+		// A cleanup would have given the target another generation.
+		isUndecided := source.State == fence.StateSealed && source.Epoch == target.Epoch &&
+			source.Attempt == target.Attempt && source.Generation == target.Generation
+		if !isUndecided && source.Epoch != target.Epoch+1 {
+			continue
+		}
+		// This fails if a delayed Unseal has arrived, and makes any later one fail.
+		lease := fence.Lease{Tenant: tenant.Key, Epoch: target.Epoch + 1, Generation: domain.Generation(tenant.Generation)}
+		if err := r.useCell(ctx, sourceName, func(s session) error { return endImport(ctx, s, lease) }); err != nil {
+			return err
+		}
+		failpoint.Reach("controller/after-restore-seal")
+		if err := r.useCell(ctx, targetName, func(s session) error {
+			return fence.Activate(ctx, s.Conn, tenant.Key, target.Epoch, target.Attempt, false)
+		}); err != nil {
+			return err
+		}
+		tenant.Adopt(targetName, int64(lease.Epoch), int64(target.Attempt))
+		return nil
+	}
+	return nil
+}

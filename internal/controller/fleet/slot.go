@@ -1,0 +1,77 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	"github.com/cellshift/cellshift/internal/authority"
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/changelog"
+)
+
+const (
+	// A slot outlives its last job by this long, because the next move can reuse it.
+	idleSlotTimeout = 3 * time.Second
+	// The slot is dropped at this fraction of the budget, so that the log stays within it between two checks.
+	budgetFraction = 0.9
+)
+
+// slotGuard drops a cell's replication slot when no job needs it or it exceeds the WAL budget.
+// That is always safe: a mover notices the gap, compares the copy and repairs it.
+type slotGuard struct {
+	fleet      *Fleet
+	neededTime time.Time
+}
+
+// enforce returns the number of bytes that the slot retains.
+func (g *slotGuard) enforce(ctx context.Context, s session) (int64, error) {
+	var databaseOID uint32
+	var retainedBytes *int64
+	if err := s.QueryRow(ctx, `SELECT oid FROM pg_database WHERE datname = current_database()`).Scan(&databaseOID); err != nil {
+		return 0, fmt.Errorf("read the database's OID: %w", err)
+	}
+	slotName := changelog.GetSlotName(databaseOID)
+	if err := s.QueryRow(ctx, `SELECT max(coalesce(pg_current_wal_lsn() - restart_lsn, 0))::bigint FROM pg_replication_slots WHERE slot_name = $1`,
+		slotName).Scan(&retainedBytes); err != nil {
+		return 0, fmt.Errorf("read the replication slot: %w", err)
+	}
+	budget, isNeeded := g.fleet.getWALBudget(s.name)
+	// Without a quorum the mirror may lack a job, so only the budget applies.
+	if isNeeded || retainedBytes == nil || !g.fleet.store.IsAvailable() {
+		g.neededTime = time.Now()
+	}
+	switch {
+	case retainedBytes == nil:
+		return 0, nil
+	case float64(*retainedBytes) > budgetFraction*float64(budget):
+		slog.Warn("dropping a replication slot at its WAL budget", "cell", s.name, "retained_bytes", *retainedBytes, "budget_bytes", budget)
+	case time.Since(g.neededTime) < idleSlotTimeout:
+		return *retainedBytes, nil
+	}
+	_, err := s.Exec(ctx, `SELECT pg_terminate_backend(active_pid, 500), pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1`, slotName)
+	if err != nil && !cell.HasCode(err, pgerrcode.ObjectInUse, pgerrcode.UndefinedObject) {
+		return *retainedBytes, fmt.Errorf("drop the replication slot: %w", err)
+	}
+	return *retainedBytes, nil
+}
+
+// getWALBudget returns the smallest budget of the jobs that need the cell's slot, or the fleet's if there is none.
+func (f *Fleet) getWALBudget(name string) (budget int64, isNeeded bool) {
+	budget = f.store.GetSettings().GetWalBudgetBytes()
+	for _, tenant := range f.ListTenantsWithJob() {
+		job := tenant.GetJob()
+		awaitsReverse := job.GetKind() == authorityv1.JobKind_JOB_KIND_FORWARD && job.GetTarget() == name && authority.HasReverse(tenant.GetMove())
+		if awaitsReverse || (authority.IsReplication(job) && job.GetSource() == name) {
+			if jobBudget := f.store.GetLimits(tenant.GetMove()).GetWalBudgetBytes(); !isNeeded || jobBudget < budget {
+				budget = jobBudget
+			}
+			isNeeded = true
+		}
+	}
+	return budget, isNeeded
+}

@@ -1,0 +1,141 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+const (
+	activityWindow = time.Minute
+	// samplePages bounds the pages of one table that an estimate reads.
+	samplePages      = 400
+	estimateLifetime = 10 * time.Second
+)
+
+type activitySample struct {
+	time                        time.Time
+	writeCount, nextTransaction int64
+}
+
+// activityMeter measures a cell's write rate over the last activityWindow.
+type activityMeter struct{ samples []activitySample }
+
+func (a *activityMeter) sample(ctx context.Context, s session, updateStatus func(func(*authorityv1.CellStatus))) error {
+	current := activitySample{time: time.Now()}
+	var sizeBytes int64
+	if err := s.QueryRow(ctx, `
+		SELECT tup_inserted + tup_updated + tup_deleted, pg_snapshot_xmax(pg_current_snapshot())::text::bigint, pg_database_size(datid)
+		FROM pg_stat_database WHERE datname = current_database()`).Scan(&current.writeCount, &current.nextTransaction, &sizeBytes); err != nil {
+		return fmt.Errorf("read the database's statistics: %w", err)
+	}
+	a.samples = append(a.samples, current)
+	for current.time.Sub(a.samples[0].time) > activityWindow {
+		a.samples = a.samples[1:]
+	}
+	first := a.samples[0]
+	updateStatus(func(status *authorityv1.CellStatus) {
+		status.SizeBytes, status.ServerVersion = sizeBytes, s.PgConn().ParameterStatus("server_version")
+		status.RecentTransactionCount = current.nextTransaction - first.nextTransaction
+		status.WritesPerSecond = float64(max(0, current.writeCount-first.writeCount)) / max(1, current.time.Sub(first.time).Seconds())
+	})
+	return nil
+}
+
+// Estimate is a tenant's share of its cell.
+type Estimate struct {
+	Rows, SizeBytes, WritesPerSecond float64
+}
+
+type cachedEstimates struct {
+	time     time.Time
+	byTenant map[domain.TenantKey]Estimate
+}
+
+// EstimateTenants samples each owned table of a cell. A tenant's size is its share of the sampled bytes. Its
+// write rate is its share of the rows written in the last minute, which counts a frequently updated row once.
+// The caller must not modify the result.
+func (f *Fleet) EstimateTenants(ctx context.Context, name string) (map[domain.TenantKey]Estimate, error) {
+	f.mutex.Lock()
+	cached := f.estimates[name]
+	f.mutex.Unlock()
+	if time.Since(cached.time) < estimateLifetime {
+		return cached.byTenant, nil
+	}
+	status := f.store.FleetStatus.Get().GetCells()[name]
+	start, estimates := time.Now(), map[domain.TenantKey]Estimate{}
+	err := f.useCell(ctx, name, func(s session) error {
+		schema, err := f.ensureInstalled(ctx, s)
+		if err != nil {
+			return err
+		}
+		for _, table := range schema.Tables {
+			if table.Kind == tenancy.KindOwned {
+				if err := sampleTable(ctx, s, table, status.GetRecentTransactionCount(), estimates); err != nil {
+					return fmt.Errorf("sample table %s: %w", table.Name, err)
+				}
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	var recentRows float64
+	for _, estimate := range estimates {
+		recentRows += estimate.WritesPerSecond
+	}
+	for key, estimate := range estimates {
+		estimate.WritesPerSecond *= status.GetWritesPerSecond() / max(1, recentRows)
+		estimates[key] = estimate
+	}
+	// A cheap estimate is not cached, so that a small cell always shows current figures.
+	if time.Since(start) > 250*time.Millisecond {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.estimates[name] = cachedEstimates{time: time.Now(), byTenant: estimates}
+	}
+	return estimates, nil
+}
+
+// sampleTable adds one table to estimates, with the count of recently written rows as WritesPerSecond.
+func sampleTable(ctx context.Context, s session, table *tenancy.Table, recentTransactions int64, estimates map[domain.TenantKey]Estimate) error {
+	var pageCount, totalBytes float64
+	if err := s.QueryRow(ctx, `
+		SELECT coalesce(sum(pg_relation_size(relid)), 0) / current_setting('block_size')::float8, coalesce(sum(pg_total_relation_size(relid)), 0)::float8
+		FROM (SELECT relid FROM pg_partition_tree($1::oid) UNION SELECT $1::oid) AS relation`, table.OID).Scan(&pageCount, &totalBytes); err != nil || pageCount == 0 {
+		return err
+	}
+	fraction := min(1, samplePages/pageCount)
+	rows, _ := s.Query(ctx, fmt.Sprintf(`
+		SELECT coalesce(%s, ''), count(*)::float8, (count(*) FILTER (WHERE age(sampled.xmin) <= $2::bigint))::float8,
+			(sum(%s) / sum(sum(%[2]s)) OVER ())::float8
+		FROM %s sampled TABLESAMPLE SYSTEM ($1) GROUP BY 1`,
+		table.GetOwnerExpression("sampled"), getRowSizeExpression(table), table.GetRelation()), 100*fraction, recentTransactions)
+	var key domain.TenantKey
+	var rowCount, recentCount, share float64
+	_, err := pgx.ForEachRow(rows, []any{&key, &rowCount, &recentCount, &share}, func() error {
+		estimate := estimates[key]
+		estimates[key] = Estimate{
+			Rows: estimate.Rows + rowCount/fraction, SizeBytes: estimate.SizeBytes + share*totalBytes,
+			WritesPerSecond: estimate.WritesPerSecond + recentCount/fraction,
+		}
+		return nil
+	})
+	return err
+}
+
+// getRowSizeExpression adds the columns' stored sizes, which include TOAST values without reading them.
+func getRowSizeExpression(table *tenancy.Table) string {
+	expression := "24::bigint" // The tuple header.
+	for _, column := range table.Columns {
+		expression += " + coalesce(pg_column_size(sampled." + column.Quote() + "), 0)"
+	}
+	return expression
+}

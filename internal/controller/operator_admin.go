@@ -1,0 +1,137 @@
+package controller
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/api/cellshift/v1/cellshiftv1connect"
+	"github.com/cellshift/cellshift/internal/authority"
+	"github.com/cellshift/cellshift/internal/controller/scheduler"
+)
+
+const backupChunkBytes = 1 << 20
+
+var errExternalEtcd = authority.NewError(authority.ErrInvalidState, "the controllers use an external etcd: manage its members with etcdctl")
+
+func describeSettings(stored *cellshiftv1.Settings) *cellshiftv1.SettingsResponse {
+	settings := authority.ApplyDefaults(stored)
+	settings.WebhookUrl = redactURL(settings.GetWebhookUrl())
+	return &cellshiftv1.SettingsResponse{Settings: settings}
+}
+
+func (s operatorService) GetSettings(context.Context, *cellshiftv1.GetSettingsRequest) (*cellshiftv1.SettingsResponse, error) {
+	return describeSettings(s.store.Settings.Get()), nil
+}
+
+func (s operatorService) UpdateSettings(ctx context.Context, request *cellshiftv1.UpdateSettingsRequest) (*cellshiftv1.SettingsResponse, error) {
+	settings, err := s.store.Settings.Update(ctx, func(settings *cellshiftv1.Settings) error {
+		assignIfPresent(&settings.MaxMoves, request.MaxMoves)
+		assignIfPresent(&settings.MaxMovesPerSource, request.MaxMovesPerSource)
+		assignIfPresent(&settings.MaxMovesPerTarget, request.MaxMovesPerTarget)
+		assignIfPresent(&settings.MaxReverseJobs, request.MaxReverseJobs)
+		assignIfPresent(&settings.WalBudgetBytes, request.WalBudgetBytes)
+		assignIfPresent(&settings.WebhookUrl, request.WebhookUrl)
+		if request.CutoverWindows != nil {
+			settings.CutoverWindows = request.GetCutoverWindows().GetWindows()
+		}
+		if request.ReverseDuration != nil {
+			settings.ReverseDuration = request.GetReverseDuration()
+		}
+		return checkSettings(settings)
+	})
+	return describeSettings(settings), err
+}
+
+func checkSettings(settings *cellshiftv1.Settings) error {
+	if min(settings.GetMaxMoves(), settings.GetMaxMovesPerSource(), settings.GetMaxMovesPerTarget(), settings.GetMaxReverseJobs()) < 0 ||
+		settings.GetWalBudgetBytes() < 0 || settings.GetReverseDuration().AsDuration() < 0 {
+		return authority.NewError(authority.ErrInvalidArgument, "a limit, a budget or a duration is negative")
+	}
+	for _, text := range settings.GetCutoverWindows() {
+		if _, err := scheduler.ParseWindow(text); err != nil {
+			return authority.NewError(authority.ErrInvalidArgument, "%w", err)
+		}
+	}
+	origin := redactURL(settings.GetWebhookUrl())
+	if settings.GetWebhookUrl() != "" && !strings.HasPrefix(origin, "http://") && !strings.HasPrefix(origin, "https://") {
+		return authority.NewError(authority.ErrInvalidArgument, "the webhook's URL must start with http:// or https:// and name a host")
+	}
+	return nil
+}
+
+func (s operatorService) ListMovers(context.Context, *cellshiftv1.ListMoversRequest) (*cellshiftv1.ListMoversResponse, error) {
+	return &cellshiftv1.ListMoversResponse{Movers: s.scheduler.ListMovers()}, nil
+}
+
+func (s operatorService) DrainMover(ctx context.Context, request *cellshiftv1.DrainMoverRequest) (*cellshiftv1.DrainMoverResponse, error) {
+	name, movers := request.GetName(), s.scheduler.ListMovers()
+	index := slices.IndexFunc(movers, func(mover *cellshiftv1.Mover) bool { return mover.GetName() == name })
+	hasOther := slices.ContainsFunc(movers, func(mover *cellshiftv1.Mover) bool {
+		return mover.GetName() != name && mover.GetAlive() && !mover.GetDraining()
+	})
+	switch {
+	case index < 0:
+		return nil, authority.NewError(authority.ErrNotFound, "mover %q is not running", name)
+	case request.GetCancel():
+		return &cellshiftv1.DrainMoverResponse{}, s.store.MoverDrains.Delete(ctx, name)
+	case movers[index].GetJobCount() > 0 && !hasOther:
+		return nil, authority.NewError(authority.ErrInvalidState, "no other mover can take the jobs of mover %s: start one first", name)
+	default:
+		return &cellshiftv1.DrainMoverResponse{}, s.store.MoverDrains.Put(ctx, name, &authorityv1.MoverDrain{Draining: true})
+	}
+}
+
+func (s operatorService) ListMembers(ctx context.Context, _ *cellshiftv1.ListMembersRequest) (*cellshiftv1.ListMembersResponse, error) {
+	if s.member == nil {
+		return nil, errExternalEtcd
+	}
+	members, err := s.member.ListMembers(ctx)
+	return &cellshiftv1.ListMembersResponse{Members: members}, err
+}
+
+func (s operatorService) AddMember(ctx context.Context, request *cellshiftv1.AddMemberRequest) (*cellshiftv1.AddMemberResponse, error) {
+	if s.member == nil {
+		return nil, errExternalEtcd
+	}
+	peers, err := s.member.AddMember(ctx, request.GetName(), request.GetPeerUrl())
+	return &cellshiftv1.AddMemberResponse{Peers: peers}, err
+}
+
+func (s operatorService) RemoveMember(ctx context.Context, request *cellshiftv1.RemoveMemberRequest) (*cellshiftv1.RemoveMemberResponse, error) {
+	if s.member == nil {
+		return nil, errExternalEtcd
+	}
+	return &cellshiftv1.RemoveMemberResponse{}, s.member.RemoveMember(ctx, request.GetName())
+}
+
+func (s operatorService) Backup(ctx context.Context, request *cellshiftv1.BackupRequest, stream *connect.ServerStream[cellshiftv1.BackupResponse]) error {
+	return s.audit(ctx, cellshiftv1connect.OperatorServiceBackupProcedure, request, func() error {
+		backup, err := s.store.ReadBackup(ctx)
+		if err != nil {
+			return err
+		}
+		file, err := authority.EncodeBackup(backup, s.config.getBackupKey())
+		if err != nil {
+			return err
+		}
+		for chunk := range slices.Chunk(file, backupChunkBytes) {
+			if err := stream.Send(&cellshiftv1.BackupResponse{Chunk: chunk}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (s operatorService) Restore(ctx context.Context, request *cellshiftv1.RestoreRequest) (*cellshiftv1.RestoreResponse, error) {
+	backup, err := authority.DecodeBackup(request.GetBackup(), s.config.getBackupKey())
+	if err != nil {
+		return nil, err
+	}
+	return s.fleet.Restore(ctx, backup)
+}

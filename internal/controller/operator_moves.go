@@ -1,0 +1,258 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/authority"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/failpoint"
+)
+
+const maxListedMoves = 100_000
+
+type operatorService struct{ *controller }
+
+// findTenant is readTenant for a command that may follow the insertion of a root row at once.
+func (s operatorService) findTenant(ctx context.Context, text string) (authority.Tenant, error) {
+	tenant, err := s.readTenant(ctx, text)
+	if err == nil && tenant.GetCell() == "" {
+		s.fleet.DiscoverTenants(ctx)
+		tenant, err = s.store.ReadTenant(ctx, tenant.Key)
+	}
+	return tenant, cmp.Or(err, tenant.CheckRoute())
+}
+
+func (s operatorService) PlanMove(ctx context.Context, request *cellshiftv1.PlanMoveRequest) (*cellshiftv1.PlanMoveResponse, error) {
+	tenant, err := s.findTenant(ctx, request.GetTenant())
+	if err != nil {
+		return nil, err
+	}
+	plan, err := s.scheduler.PlanMove(ctx, tenant, request.GetTarget(), request.GetOnCollision())
+	return &cellshiftv1.PlanMoveResponse{Source: tenant.GetCell(), Target: request.GetTarget(), Plan: plan}, err
+}
+
+func (s operatorService) StartMove(ctx context.Context, request *cellshiftv1.StartMoveRequest) (*cellshiftv1.MoveResponse, error) {
+	tenant, err := s.findTenant(ctx, request.GetTenant())
+	if err != nil {
+		return nil, err
+	}
+	if tenant, err = s.queueMove(ctx, tenant.Key, request, time.Now()); err != nil {
+		return nil, err
+	}
+	return s.describeMove(tenant), nil
+}
+
+// queueMove starts a move. createTime decides its position among the queued moves of its priority.
+func (s operatorService) queueMove(ctx context.Context, key domain.TenantKey, request *cellshiftv1.StartMoveRequest, createTime time.Time) (authority.Tenant, error) {
+	target, err := s.fleet.GetReadyCell(request.GetTarget())
+	if err = cmp.Or(err, checkLimits(request.GetOptions().GetLimits())); err != nil {
+		return authority.Tenant{}, err
+	}
+	if target.GetDraining() {
+		return authority.Tenant{}, authority.NewError(authority.ErrInvalidState, "cell %s is draining and accepts no tenants", request.GetTarget())
+	}
+	failpoint.Reach("controller/before-start-move")
+	defer failpoint.Reach("controller/after-start-move")
+	return s.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
+		previous := tenant.Move
+		err := tenant.StartMove(getCaller(ctx).requestID, request.GetTarget(), request.GetOptions())
+		if tenant.Move != previous {
+			tenant.Move.CreateTime = timestamppb.New(createTime)
+		}
+		return err
+	})
+}
+
+func checkLimits(limits *cellshiftv1.Limits) error {
+	if limits.GetMaxStreams() < 0 || limits.GetMaxBytesPerSecond() < 0 || limits.GetWalBudgetBytes() < 0 {
+		return authority.NewError(authority.ErrInvalidArgument, "limits must not be negative: %v", limits)
+	}
+	return nil
+}
+
+func (s operatorService) StartMoves(ctx context.Context, request *cellshiftv1.StartMovesRequest) (*cellshiftv1.StartMovesResponse, error) {
+	moves := request.GetMoves()
+	if slices.ContainsFunc(moves, func(move *cellshiftv1.StartMoveRequest) bool { return s.store.Tenants.Get(move.GetTenant()) == nil }) {
+		s.fleet.DiscoverTenants(ctx)
+	}
+	results := make([]*cellshiftv1.StartMoveResult, len(moves))
+	isListed := map[domain.TenantKey]bool{}
+	start, view := time.Now(), s.scheduler.NewStatusView()
+	var group errgroup.Group
+	group.SetLimit(authority.WriteConcurrency)
+	// The scheduler starts moves while the rest are being queued, so the highest priority goes first.
+	for _, index := range getPriorityOrder(moves) {
+		move := moves[index]
+		results[index] = &cellshiftv1.StartMoveResult{Tenant: move.GetTenant()}
+		key := domain.TenantKey(move.GetTenant())
+		if s.store.GetTenant(key).Tenant == nil {
+			key = s.fleet.NormalizeKey(ctx, move.GetTenant())
+		}
+		if isListed[key] {
+			results[index].Error = "the batch lists this tenant more than once"
+			continue
+		}
+		isListed[key] = true
+		group.Go(func() error {
+			if tenant, err := s.queueMove(ctx, key, move, start.Add(time.Duration(index))); err != nil {
+				results[index].Error = err.Error()
+			} else {
+				results[index].Move = view.GetMove(tenant, false)
+			}
+			return nil
+		})
+	}
+	return &cellshiftv1.StartMovesResponse{Results: results}, group.Wait()
+}
+
+func getPriorityOrder(moves []*cellshiftv1.StartMoveRequest) []int {
+	order := make([]int, len(moves))
+	for index := range order {
+		order[index] = index
+	}
+	slices.SortStableFunc(order, func(a, b int) int {
+		return cmp.Compare(moves[b].GetOptions().GetPriority(), moves[a].GetOptions().GetPriority())
+	})
+	return order
+}
+
+func (s operatorService) describeMove(tenant authority.Tenant) *cellshiftv1.MoveResponse {
+	return &cellshiftv1.MoveResponse{Move: s.scheduler.NewStatusView().GetMove(tenant, true)}
+}
+
+func (s operatorService) readMove(ctx context.Context, text string) (authority.Tenant, error) {
+	tenant, err := s.readTenant(ctx, text)
+	return tenant, cmp.Or(err, tenant.CheckMove())
+}
+
+func (s operatorService) GetMove(ctx context.Context, request *cellshiftv1.MoveRequest) (*cellshiftv1.MoveResponse, error) {
+	tenant, err := s.readMove(ctx, request.GetTenant())
+	if err != nil {
+		return nil, err
+	}
+	return s.describeMove(tenant), nil
+}
+
+func (s operatorService) WatchMove(ctx context.Context, request *cellshiftv1.MoveRequest, stream *connect.ServerStream[cellshiftv1.MoveResponse]) error {
+	sent, err := s.readMove(ctx, request.GetTenant())
+	if err = cmp.Or(err, s.store.Synchronize(ctx)); err != nil {
+		return err
+	}
+	var sendTime time.Time
+	for {
+		changed := s.store.Tenants.Changed.GetChannel()
+		if current := s.store.GetTenant(sent.Key); current.Tenant != sent.Tenant || time.Since(sendTime) >= streamInterval {
+			if s.store.IsAvailable() {
+				if err := stream.Send(s.describeMove(current)); err != nil {
+					return err
+				}
+			}
+			sent, sendTime = current, time.Now()
+		}
+		if !authority.Wait(ctx, changed, streamInterval-time.Since(sendTime)) {
+			return nil
+		}
+	}
+}
+
+func (s operatorService) ListMoves(ctx context.Context, request *cellshiftv1.ListMovesRequest) (*cellshiftv1.ListMovesResponse, error) {
+	limit := cmp.Or(max(0, int(request.GetLimit())), maxListedMoves)
+	var tenants []authority.Tenant
+	for key, entry := range s.store.Tenants.List() {
+		if move := entry.Value.GetMove(); move != nil && (!request.GetActiveOnly() || authority.IsActive(move)) {
+			tenants = append(tenants, authority.Tenant{Key: domain.TenantKey(key), Tenant: entry.Value})
+		}
+	}
+	compare := func(a, b *cellshiftv1.Move) int {
+		return a.GetCreateTime().AsTime().Compare(b.GetCreateTime().AsTime())
+	}
+	slices.SortFunc(tenants, func(a, b authority.Tenant) int { return compare(a.GetMove(), b.GetMove()) })
+	var moves []*cellshiftv1.Move
+	if request.GetIncludeEarlier() && !request.GetActiveOnly() {
+		var err error
+		if moves, err = s.store.EarlierMoves.ReadLast(ctx, limit); err != nil {
+			return nil, err
+		}
+	}
+	view := s.scheduler.NewStatusView()
+	for _, tenant := range tenants[max(0, len(tenants)-limit):] {
+		moves = append(moves, view.GetMove(tenant, false))
+	}
+	slices.SortStableFunc(moves, compare)
+	return &cellshiftv1.ListMovesResponse{Moves: moves[max(0, len(moves)-limit):]}, nil
+}
+
+func (s operatorService) GetMoveHistory(ctx context.Context, request *cellshiftv1.MoveRequest) (*cellshiftv1.GetMoveHistoryResponse, error) {
+	tenant, err := s.readMove(ctx, request.GetTenant())
+	return &cellshiftv1.GetMoveHistoryResponse{Samples: s.history.listSamples(tenant.GetMove().GetId())}, err
+}
+
+func (s operatorService) updateMove(ctx context.Context, text string, change func(authority.Tenant) error) (*cellshiftv1.MoveResponse, error) {
+	tenant, err := s.readTenant(ctx, text)
+	if err != nil {
+		return nil, err
+	}
+	failpoint.Reach("controller/before-update-move")
+	defer failpoint.Reach("controller/after-update-move")
+	if tenant, err = s.store.UpdateTenant(ctx, tenant.Key, change); err != nil {
+		return nil, err
+	}
+	return s.describeMove(tenant), nil
+}
+
+func (s operatorService) PauseMove(ctx context.Context, request *cellshiftv1.MoveRequest) (*cellshiftv1.MoveResponse, error) {
+	return s.updateMove(ctx, request.GetTenant(), func(tenant authority.Tenant) error { return tenant.SetPaused(true) })
+}
+
+func (s operatorService) ResumeMove(ctx context.Context, request *cellshiftv1.MoveRequest) (*cellshiftv1.MoveResponse, error) {
+	return s.updateMove(ctx, request.GetTenant(), func(tenant authority.Tenant) error { return tenant.SetPaused(false) })
+}
+
+func (s operatorService) VerifyMove(ctx context.Context, request *cellshiftv1.MoveRequest) (*cellshiftv1.MoveResponse, error) {
+	return s.updateMove(ctx, request.GetTenant(), authority.Tenant.RequestVerification)
+}
+
+func (s operatorService) AbortMove(ctx context.Context, request *cellshiftv1.MoveRequest) (*cellshiftv1.MoveResponse, error) {
+	return s.updateMove(ctx, request.GetTenant(), authority.Tenant.AbortMove)
+}
+
+func (s operatorService) CutoverMove(ctx context.Context, request *cellshiftv1.MoveRequest) (*cellshiftv1.MoveResponse, error) {
+	return s.updateMove(ctx, request.GetTenant(), authority.Tenant.RequestCutover)
+}
+
+func (s operatorService) RevertMove(ctx context.Context, request *cellshiftv1.MoveRequest) (*cellshiftv1.MoveResponse, error) {
+	return s.updateMove(ctx, request.GetTenant(), func(tenant authority.Tenant) error { return tenant.RevertMove(getCaller(ctx).requestID) })
+}
+
+func (s operatorService) PurgeMove(ctx context.Context, request *cellshiftv1.MoveRequest) (*cellshiftv1.MoveResponse, error) {
+	return s.updateMove(ctx, request.GetTenant(), authority.Tenant.PurgeCopies)
+}
+
+func (s operatorService) SetMoveLimits(ctx context.Context, request *cellshiftv1.SetMoveLimitsRequest) (*cellshiftv1.MoveResponse, error) {
+	return s.updateMove(ctx, request.GetTenant(), func(tenant authority.Tenant) error {
+		if err := tenant.CheckMove(); err != nil {
+			return err
+		}
+		limits := cmp.Or(tenant.Move.GetOptions().GetLimits(), &cellshiftv1.Limits{})
+		assignIfPresent(&limits.MaxStreams, request.MaxStreams)
+		assignIfPresent(&limits.MaxBytesPerSecond, request.MaxBytesPerSecond)
+		assignIfPresent(&limits.Unthrottled, request.Unthrottled)
+		assignIfPresent(&limits.WalBudgetBytes, request.WalBudgetBytes)
+		tenant.Move.Options.Limits = limits
+		return checkLimits(limits)
+	})
+}
+
+func assignIfPresent[Value any](field, value *Value) {
+	if value != nil {
+		*field = *value
+	}
+}

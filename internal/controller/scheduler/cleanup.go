@@ -1,0 +1,53 @@
+package scheduler
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cellshift/cellshift/internal/authority"
+)
+
+const (
+	cleanupInterval = time.Second
+	trimInterval    = time.Hour
+	// The number of audit events and of earlier moves that are kept.
+	historyLength = 100_000
+	// The number of finished jobs whose per-table progress is kept.
+	tableProgressCount = 128
+	// A plan's controller deletes it, unless that controller has died.
+	finishedPlanTimeout, planTimeout = time.Minute, 24 * time.Hour
+)
+
+// RemoveExpiredRecords bounds the size of the authority, until ctx ends. The coordinator runs it.
+// It ignores errors, because the next pass repeats each deletion.
+func (s *Scheduler) RemoveExpiredRecords(ctx context.Context) {
+	var trimTime time.Time
+	for authority.Sleep(ctx, cleanupInterval) {
+		for key, entry := range s.store.Movers.List() {
+			if s.store.GetAge(entry.ObserveTime) > 2*LeaseTimeout {
+				_ = s.store.Movers.Delete(ctx, key, s.store.Movers.NewGuard(key, entry.Revision))
+			}
+		}
+		for key, entry := range s.store.Plans.List() {
+			if age := time.Since(entry.ObserveTime); age > planTimeout || (entry.Value.GetFinished() && age > finishedPlanTimeout) {
+				_ = s.store.Plans.Delete(ctx, key)
+			}
+		}
+		tables := s.store.TableProgress.List()
+		for _, tenant := range s.fleet.ListTenantsWithJob() {
+			delete(tables, tenant.GetJob().GetId())
+		}
+		oldestFirst := slices.SortedFunc(maps.Keys(tables), func(a, b string) int { return cmp.Compare(tables[a].Revision, tables[b].Revision) })
+		for _, key := range oldestFirst[:max(0, len(tables)-tableProgressCount)] {
+			_ = s.store.TableProgress.Delete(ctx, key)
+		}
+		if time.Since(trimTime) > trimInterval {
+			trimTime = time.Now()
+			_ = s.store.AuditEvents.Trim(ctx, historyLength)
+			_ = s.store.EarlierMoves.Trim(ctx, historyLength)
+		}
+	}
+}

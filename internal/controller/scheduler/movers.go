@@ -1,0 +1,201 @@
+package scheduler
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/authority"
+)
+
+const (
+	// LeaseTimeout is how long a mover's record may stay unchanged, by Store.GetAge, before its jobs are reassigned.
+	LeaseTimeout = 2 * time.Second
+	// A forward job counts as this many reverse jobs or cleanups.
+	forwardJobWeight = 8
+)
+
+// GetMoverKey returns the key of a mover's record.
+func GetMoverKey(id *authorityv1.MoverId) string {
+	return id.GetName() + "/" + id.GetIncarnation()
+}
+
+// moverState is a live mover.
+type moverState struct {
+	id             *authorityv1.MoverId
+	isDraining     bool
+	load           int
+	createRevision int64
+}
+
+// moverSet holds the live movers by name.
+type moverSet map[string]*moverState
+
+// listLiveMovers keeps the newest run of each name, so that a restart does not wait for the old run's lease.
+func (s *Scheduler) listLiveMovers(running []authority.Tenant) moverSet {
+	movers := moverSet{}
+	for _, entry := range s.store.Movers.List() {
+		name := entry.Value.GetId().GetName()
+		if other := movers[name]; s.store.GetAge(entry.ObserveTime) < LeaseTimeout && (other == nil || other.createRevision < entry.CreateRevision) {
+			movers[name] = &moverState{id: entry.Value.GetId(), isDraining: s.store.MoverDrains.Get(name).GetDraining(), createRevision: entry.CreateRevision}
+		}
+	}
+	for _, tenant := range running {
+		if mover := movers.find(tenant.GetJob().GetMover()); mover != nil {
+			mover.load += getWeight(tenant.GetJob())
+		}
+	}
+	return movers
+}
+
+func getWeight(job *authorityv1.Job) int {
+	if job.GetKind() == authorityv1.JobKind_JOB_KIND_FORWARD {
+		return forwardJobWeight
+	}
+	return 1
+}
+
+func (movers moverSet) find(id *authorityv1.MoverId) *moverState {
+	if mover := movers[id.GetName()]; mover != nil && mover.id.GetIncarnation() == id.GetIncarnation() {
+		return mover
+	}
+	return nil
+}
+
+// selectLeastLoaded returns nil if every mover is draining.
+func (movers moverSet) selectLeastLoaded() *moverState {
+	var best *moverState
+	for _, name := range slices.Sorted(maps.Keys(movers)) {
+		if mover := movers[name]; !mover.isDraining && (best == nil || mover.load < best.load) {
+			best = mover
+		}
+	}
+	return best
+}
+
+// assignJobs gives each job a live mover. The replication jobs of one source share one, because they share a slot.
+func (s *Scheduler) assignJobs(running []authority.Tenant) []transition {
+	movers := s.listLiveMovers(running)
+	bySource := map[string][]authority.Tenant{}
+	for _, tenant := range running {
+		if job := tenant.GetJob(); !job.GetNeedsAdmission() {
+			bySource[job.GetSource()] = append(bySource[job.GetSource()], tenant)
+		}
+	}
+	var transitions []transition
+	for _, source := range slices.Sorted(maps.Keys(bySource)) {
+		selected := movers.selectForSource(bySource[source])
+		for _, tenant := range bySource[source] {
+			job := tenant.GetJob()
+			current := movers.find(job.GetMover())
+			var next *authorityv1.MoverId
+			switch {
+			case tenant.GetCutover() != nil:
+				continue
+			case current != nil && (current == selected || selected == nil || (!authority.IsReplication(job) && !current.isDraining)):
+				continue
+			case job.GetMover() == nil && (selected == nil || !s.isRetryDue(tenant)):
+				continue
+			case selected != nil:
+				next = selected.id
+				selected.load += getWeight(job)
+			}
+			progress := s.getReportedProgress(job)
+			transitions = append(transitions, transition{tenant.Key, func(tenant authority.Tenant) { tenant.AssignJob(job, next, progress) }})
+		}
+	}
+	return transitions
+}
+
+// selectForSource prefers the mover that reads the source's slot. It stays with a draining one during a cutover.
+func (movers moverSet) selectForSource(tenants []authority.Tenant) *moverState {
+	var selected *moverState
+	for _, tenant := range tenants {
+		mover := movers.find(tenant.GetJob().GetMover())
+		if mover == nil || !authority.IsReplication(tenant.GetJob()) {
+			continue
+		}
+		if tenant.GetCutover() != nil {
+			return mover
+		}
+		if !mover.isDraining && (selected == nil || mover.id.GetName() < selected.id.GetName()) {
+			selected = mover
+		}
+	}
+	return cmp.Or(selected, movers.selectLeastLoaded())
+}
+
+// getReportedProgress returns the latest heartbeat's figures for the job's current lease, or nil.
+func (s *Scheduler) getReportedProgress(job *authorityv1.Job) *cellshiftv1.Progress {
+	for _, progress := range s.store.Movers.Get(GetMoverKey(job.GetMover())).GetProgress() {
+		if progress.GetJobId() == job.GetId() && progress.GetGeneration() == job.GetGeneration() {
+			return progress
+		}
+	}
+	return nil
+}
+
+// ListMovers returns the live movers, and the dead ones that are draining or still hold a job.
+func (s *Scheduler) ListMovers() []*cellshiftv1.Mover {
+	byName := map[string]*cellshiftv1.Mover{}
+	get := func(name string) *cellshiftv1.Mover {
+		if byName[name] == nil {
+			byName[name] = &cellshiftv1.Mover{Name: name}
+		}
+		return byName[name]
+	}
+	for name := range s.listLiveMovers(nil) {
+		get(name).Alive = true
+	}
+	for name := range s.store.MoverDrains.List() {
+		get(name).Draining = true
+	}
+	for _, tenant := range s.fleet.ListTenantsWithJob() {
+		if mover := tenant.GetJob().GetMover(); mover != nil {
+			get(mover.GetName()).JobCount++
+		}
+	}
+	return slices.SortedFunc(maps.Values(byName), func(a, b *cellshiftv1.Mover) int { return cmp.Compare(a.GetName(), b.GetName()) })
+}
+
+const (
+	// A heartbeat without new figures is stored only this often.
+	renewalInterval = 400 * time.Millisecond
+	// Per-table figures are large, so a heartbeat stores those of one job, if they are older than this.
+	tableProgressInterval = time.Second
+)
+
+// RecordHeartbeat renews a mover's lease and stores its progress, where every controller can read it.
+func (s *Scheduler) RecordHeartbeat(ctx context.Context, request *cellshiftv1.HeartbeatRequest) error {
+	record := &authorityv1.Mover{Id: &authorityv1.MoverId{Name: request.GetMover(), Incarnation: request.GetIncarnation()}}
+	key := GetMoverKey(record.GetId())
+	if request.GetStopping() {
+		return s.store.Movers.Delete(ctx, key)
+	}
+	var oldestJobID string
+	var oldestTables *authorityv1.TableProgressList
+	oldestTime := time.Now().Add(-tableProgressInterval)
+	for _, progress := range request.GetProgress() {
+		tables, stored := &authorityv1.TableProgressList{Tables: progress.GetTables()}, s.store.TableProgress.GetEntry(progress.GetJobId())
+		if len(tables.GetTables()) > 0 && stored.ObserveTime.Before(oldestTime) && !proto.Equal(tables, stored.Value) {
+			oldestJobID, oldestTables, oldestTime = progress.GetJobId(), tables, stored.ObserveTime
+		}
+		progress.Tables = nil
+		record.Progress = append(record.Progress, progress)
+	}
+	if stored := s.store.Movers.GetEntry(key); time.Since(stored.ObserveTime) > renewalInterval || !proto.Equal(stored.Value, record) {
+		if err := s.store.Movers.Put(ctx, key, record); err != nil {
+			return err
+		}
+	}
+	if oldestTables == nil {
+		return nil
+	}
+	return s.store.TableProgress.Put(ctx, oldestJobID, oldestTables)
+}

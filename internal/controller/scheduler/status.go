@@ -1,0 +1,75 @@
+package scheduler
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/authority"
+)
+
+// StatusView adds the movers' progress and the scheduler's state to stored moves.
+type StatusView struct {
+	scheduler *Scheduler
+	used      *usage
+	settings  *cellshiftv1.Settings
+	movers    moverSet
+}
+
+// NewStatusView returns a view of the present, for one response.
+func (s *Scheduler) NewStatusView() StatusView {
+	return StatusView{scheduler: s, used: s.countUsage(s.fleet.ListTenantsWithJob()), settings: s.store.GetSettings(), movers: s.listLiveMovers(nil)}
+}
+
+// GetMove returns a tenant's latest move as operators see it. The tenant must have one.
+func (v StatusView) GetMove(tenant authority.Tenant, includesTables bool) *cellshiftv1.Move {
+	move, job := proto.CloneOf(tenant.GetMove()), tenant.GetJob()
+	move.RetainedCells = slices.Clone(tenant.GetRetainedCells())
+	if move.Progress == nil {
+		move.Progress = &cellshiftv1.Progress{}
+	}
+	reported := proto.CloneOf(v.scheduler.getReportedProgress(job))
+	switch job.GetKind() {
+	case authorityv1.JobKind_JOB_KIND_FORWARD:
+		move.Progress = cmp.Or(reported, move.Progress)
+	case authorityv1.JobKind_JOB_KIND_REVERSE:
+		move.Reverse.Phase, move.Reverse.Progress = job.GetPhase(), reported
+	case authorityv1.JobKind_JOB_KIND_ABORT, authorityv1.JobKind_JOB_KIND_PURGE:
+		move.Progress.RowsDeleted += reported.GetRowsDeleted()
+	default:
+	}
+	if includesTables {
+		move.Progress.Tables = v.scheduler.store.TableProgress.Get(move.Progress.GetJobId()).GetTables()
+	}
+	if authority.IsActive(move) {
+		move.Mover, move.WaitingFor = job.GetMover().GetName(), v.getWaitingFor(tenant, reported)
+	}
+	return move
+}
+
+func (v StatusView) getWaitingFor(tenant authority.Tenant, reported *cellshiftv1.Progress) string {
+	s, move, job := v.scheduler, tenant.GetMove(), tenant.GetJob()
+	isReady := move.GetPhase() == cellshiftv1.Phase_PHASE_READY
+	switch {
+	case job.GetFailure() != "":
+		return "a retry after this failure: " + job.GetFailure()
+	case move.GetPhase() == cellshiftv1.Phase_PHASE_QUEUED, move.GetPaused():
+		return s.getObstacle(tenant, v.used, v.settings)
+	case s.getUnreachableCell(move) != "":
+		return "cell " + s.getUnreachableCell(move) + " to be reachable"
+	case v.movers.find(job.GetMover()) == nil && v.movers.selectLeastLoaded() == nil:
+		return "a running mover"
+	case job.GetNeedsAdmission() && time.Since(s.store.Tenants.GetEntry(string(tenant.Key)).ObserveTime) > time.Second:
+		return "the checks of both cells"
+	case isReady && !tenant.IsCutoverAllowed(true):
+		return "`cellshift move cutover`"
+	case isReady && !tenant.IsCutoverAllowed(s.IsWindowOpen()):
+		return "a cutover window"
+	default:
+		return reported.GetWaitingFor()
+	}
+}

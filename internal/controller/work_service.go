@@ -1,0 +1,190 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/authority"
+	"github.com/cellshift/cellshift/internal/failpoint"
+)
+
+// streamInterval is the longest silence on a stream. Clients probe a controller after twice as long.
+const streamInterval = 250 * time.Millisecond
+
+type workService struct{ *controller }
+
+func (s workService) WatchJobs(ctx context.Context, request *cellshiftv1.WatchJobsRequest, stream *connect.ServerStream[cellshiftv1.WatchJobsResponse]) error {
+	// The first list must not be older than what another controller has sent to this mover.
+	if err := s.store.Synchronize(ctx); err != nil {
+		return err
+	}
+	mover := &authorityv1.MoverId{Name: request.GetMover(), Incarnation: request.GetIncarnation()}
+	ticker := time.NewTicker(streamInterval)
+	defer ticker.Stop()
+	var sent *cellshiftv1.WatchJobsResponse
+	for {
+		tenantsChanged, plansChanged := s.store.Tenants.Changed.GetChannel(), s.store.Plans.Changed.GetChannel()
+		response := &cellshiftv1.WatchJobsResponse{Jobs: s.listJobs(mover), TenancyFile: s.store.Tenancy.Get().GetContent()}
+		if s.store.IsAvailable() && (sent == nil || !proto.Equal(response, sent)) {
+			if err := stream.Send(response); err != nil {
+				return err
+			}
+			sent = response
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-tenantsChanged:
+		case <-plansChanged:
+		case <-ticker.C:
+			sent = nil
+		}
+	}
+}
+
+func (s workService) listJobs(mover *authorityv1.MoverId) []*cellshiftv1.Job {
+	var jobs []*cellshiftv1.Job
+	for _, tenant := range s.fleet.ListTenantsWithJob() {
+		if proto.Equal(tenant.GetJob().GetMover(), mover) {
+			jobs = append(jobs, s.describeJob(tenant))
+		}
+	}
+	for id, entry := range s.store.Plans.List() {
+		if plan := entry.Value; !plan.GetFinished() && proto.Equal(plan.GetMover(), mover) {
+			jobs = append(jobs, &cellshiftv1.Job{
+				Id: id, Generation: plan.GetGeneration(), Tenant: plan.GetTenant(), Epoch: plan.GetEpoch(),
+				Source: s.getCellAccess(plan.GetSource()), Target: s.getCellAccess(plan.GetTarget()), Limits: s.store.GetLimits(nil),
+				Action: &cellshiftv1.Job_Planning{Planning: &cellshiftv1.Planning{OnCollision: plan.GetOnCollision()}},
+			})
+		}
+	}
+	slices.SortFunc(jobs, func(a, b *cellshiftv1.Job) int { return cmp.Compare(a.GetId(), b.GetId()) })
+	return jobs
+}
+
+func (s workService) getCellAccess(name string) *cellshiftv1.CellAccess {
+	return &cellshiftv1.CellAccess{Name: name, Dsn: s.store.Cells.Get(name).GetDsn()}
+}
+
+func (s workService) describeJob(tenant authority.Tenant) *cellshiftv1.Job {
+	record, move := tenant.GetJob(), tenant.GetMove()
+	job := &cellshiftv1.Job{
+		Id: record.GetId(), Generation: record.GetGeneration(), Tenant: string(tenant.Key), Epoch: record.GetEpoch(),
+		Source: s.getCellAccess(record.GetSource()), Target: s.getCellAccess(record.GetTarget()), Limits: s.store.GetLimits(move),
+		Paused: move.GetPaused() && record.GetKind() != authorityv1.JobKind_JOB_KIND_RELEASE,
+	}
+	if !authority.IsReplication(record) {
+		job.Action = &cellshiftv1.Job_Cleanup{Cleanup: &cellshiftv1.Cleanup{DeleteRows: tenant.IsDeletingRows(), EndExport: true}}
+		return job
+	}
+	replication := &cellshiftv1.Replication{
+		Phase: record.GetPhase(), OnCollision: cellshiftv1.CollisionPolicy_COLLISION_POLICY_REFUSE,
+		ReverseAfterCutover: authority.HasReverse(move), IsReverse: record.GetKind() == authorityv1.JobKind_JOB_KIND_REVERSE,
+	}
+	if !replication.GetIsReverse() {
+		replication.CutoverAllowed = tenant.IsCutoverAllowed(s.scheduler.IsWindowOpen())
+		replication.VerificationRequest = move.GetVerificationRequest()
+		// The admission has already resolved ISOLATE, so any collision that remains fails the move.
+		if policy := move.GetOptions().GetOnCollision(); policy == cellshiftv1.CollisionPolicy_COLLISION_POLICY_REMAP {
+			replication.OnCollision = policy
+		}
+	}
+	job.Action = &cellshiftv1.Job_Replication{Replication: replication}
+	return job
+}
+
+func (s workService) Heartbeat(ctx context.Context, request *cellshiftv1.HeartbeatRequest) (*cellshiftv1.HeartbeatResponse, error) {
+	if request.GetMover() == "" || request.GetIncarnation() == "" {
+		return nil, authority.NewError(authority.ErrInvalidArgument, "a heartbeat needs a mover and an incarnation")
+	}
+	return &cellshiftv1.HeartbeatResponse{}, s.scheduler.RecordHeartbeat(ctx, request)
+}
+
+// updateJob is one durable step, between the failpoints controller/before-STEP and controller/after-STEP.
+func (s workService) updateJob(ctx context.Context, step failpoint.Name, lease *cellshiftv1.JobLease, change func(authority.Tenant) error) (authority.Tenant, error) {
+	key, _ := authority.GetJobTenant(lease.GetJobId())
+	failpoint.Reach("controller/before-" + step)
+	tenant, err := s.store.UpdateTenant(ctx, key, change)
+	failpoint.Reach("controller/after-" + step)
+	return tenant, err
+}
+
+func (s workService) SetPhase(ctx context.Context, request *cellshiftv1.SetPhaseRequest) (*cellshiftv1.SetPhaseResponse, error) {
+	_, err := s.updateJob(ctx, "set-phase", request.GetLease(), func(tenant authority.Tenant) error {
+		return tenant.SetJobPhase(request.GetLease(), request.GetPhase())
+	})
+	return &cellshiftv1.SetPhaseResponse{}, err
+}
+
+// FinishJob succeeds for a superseded lease too: a repeated call finds its own lease gone.
+func (s workService) FinishJob(ctx context.Context, request *cellshiftv1.FinishJobRequest) (*cellshiftv1.FinishJobResponse, error) {
+	lease := request.GetLease()
+	var err error
+	if _, isTenantJob := authority.GetJobTenant(lease.GetJobId()); isTenantJob {
+		_, err = s.updateJob(ctx, "finish-job", lease, func(tenant authority.Tenant) error {
+			return tenant.FinishJob(lease, request.GetError(), request.GetProgress())
+		})
+	} else {
+		_, err = s.store.Plans.Update(ctx, lease.GetJobId(), func(plan *authorityv1.PlanJob) error {
+			if plan.GetMover() != nil && plan.GetGeneration() == lease.GetGeneration() {
+				plan.Finished, plan.Plan, plan.Error = true, request.GetPlan(), request.GetError()
+			}
+			return nil
+		})
+	}
+	if errors.Is(err, authority.ErrSuperseded) {
+		err = nil
+	}
+	return &cellshiftv1.FinishJobResponse{}, err
+}
+
+func (s workService) PrepareSequences(ctx context.Context, request *cellshiftv1.PrepareSequencesRequest) (*cellshiftv1.PrepareSequencesResponse, error) {
+	key, _ := authority.GetJobTenant(request.GetLease().GetJobId())
+	tenant, err := s.store.ReadTenant(ctx, key)
+	if err = cmp.Or(err, tenant.CheckLease(request.GetLease())); err != nil {
+		return nil, err
+	}
+	failpoint.Reach("controller/before-prepare-sequences")
+	defer failpoint.Reach("controller/after-prepare-sequences")
+	err = s.fleet.PrepareSequences(ctx, tenant.GetJob().GetSource(), tenant.GetJob().GetTarget())
+	if err != nil && !errors.Is(err, authority.ErrUnavailable) {
+		// FAILED_PRECONDITION would tell the mover that its lease is superseded.
+		return nil, connect.NewError(connect.CodeAborted, errors.New(err.Error()))
+	}
+	return &cellshiftv1.PrepareSequencesResponse{}, err
+}
+
+func (s workService) PrepareCutover(ctx context.Context, request *cellshiftv1.PrepareCutoverRequest) (*cellshiftv1.PrepareCutoverResponse, error) {
+	tenant, err := s.updateJob(ctx, "prepare", request.GetLease(), func(tenant authority.Tenant) error {
+		return tenant.PrepareCutover(getCaller(ctx).requestID, request, s.scheduler.IsWindowOpen())
+	})
+	return &cellshiftv1.PrepareCutoverResponse{Attempt: tenant.GetAttempt()}, err
+}
+
+func (s workService) DecideCutover(ctx context.Context, request *cellshiftv1.DecideCutoverRequest) (*cellshiftv1.DecideCutoverResponse, error) {
+	tenant, err := s.updateJob(ctx, "decide", request.GetLease(), func(tenant authority.Tenant) error {
+		return tenant.DecideCutover(request.GetLease(), request.GetAttempt(), request.GetCommit())
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &cellshiftv1.DecideCutoverResponse{Committed: tenant.IsCommitted(request.GetAttempt())}, nil
+}
+
+func (s workService) CompleteCutover(ctx context.Context, request *cellshiftv1.CompleteCutoverRequest) (*cellshiftv1.CompleteCutoverResponse, error) {
+	completion := authority.Completion{
+		Timeline: request.GetTimeline(), Cause: request.GetError(), ReverseDuration: s.store.GetSettings().GetReverseDuration().AsDuration(),
+	}
+	_, err := s.updateJob(ctx, "complete", request.GetLease(), func(tenant authority.Tenant) error {
+		return tenant.ReportCompletion(request.GetAttempt(), completion)
+	})
+	return &cellshiftv1.CompleteCutoverResponse{}, err
+}
