@@ -1,0 +1,108 @@
+package main
+
+import (
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cellshift/cellshift/internal/apiclient"
+	"github.com/cellshift/cellshift/internal/router"
+	"github.com/cellshift/cellshift/internal/telemetry"
+)
+
+type routerOptions struct {
+	config                        router.Config
+	listenAddress, metricsAddress string
+	usersFile                     string
+	certificateFile, keyFile      string
+}
+
+func newRouterCommand() *cobra.Command {
+	options := routerOptions{config: router.GetDefaultConfig()}
+	cmd := &cobra.Command{
+		Use:   "router",
+		Short: "Run a PostgreSQL proxy that routes each tenant to its cell",
+		Long: `Run a PostgreSQL proxy that routes each tenant to its cell, pools connections by
+transaction, and buffers statements during a cutover.
+
+A client names its tenant with the database name NAME@KEY, the startup option
+-c cellshift.tenant=KEY, or SET cellshift.tenant = 'KEY'.`,
+		Example: "  cellshift router --listen 127.0.0.1:6432 --users-file /etc/cellshift/users --metrics-listen 127.0.0.1:9432",
+		Args:    cobra.NoArgs,
+	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := options.completeConfig(cmd); err != nil {
+			return err
+		}
+		return runWithClient(options.runRouter)(cmd, args)
+	}
+	flags, config := cmd.Flags(), &options.config
+	flags.StringVar(&options.listenAddress, "listen", "127.0.0.1:6432", "address for PostgreSQL clients")
+	flags.StringVar(&options.metricsAddress, "metrics-listen", "", "address for /healthz, /readyz and /metrics (default: none)")
+	flags.StringVar(&options.usersFile, "users-file", "", "file with one user:password per line, for clients and for the cells")
+	flags.IntVar(&config.Pool.Size, "pool-size", config.Pool.Size, "most connections of one role to one server")
+	flags.IntVar(&config.Pool.TenantSize, "tenant-pool-size", 0, "most of a pool's connections that one tenant holds (default: three quarters)")
+	flags.IntVar(&config.MaxClientCount, "max-clients", config.MaxClientCount, "most client connections")
+	flags.IntVar(&config.MaxMessageSize, "max-message-bytes", config.MaxMessageSize, "largest protocol message of a client")
+	flags.DurationVar(&config.QueueTimeout, "queue-timeout", config.QueueTimeout, "longest wait for a connection of an exhausted pool")
+	flags.StringVar(&options.certificateFile, "tls-cert", "", "PEM certificate for clients; makes TLS mandatory")
+	flags.StringVar(&options.keyFile, "tls-key", "", "PEM key of --tls-cert")
+	flags.StringVar(&config.CellTLS.Mode, "cell-sslmode", config.CellTLS.Mode, "TLS to cells: disable, prefer, require, verify-ca or verify-full")
+	flags.StringVar(&config.CellTLS.RootCertificateFile, "cell-sslrootcert", "", "PEM certificates that sign those of the cells")
+	requireFlags(cmd, "users-file")
+	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
+	return cmd
+}
+
+// completeConfig validates the flags and reads the files that they name.
+func (o *routerOptions) completeConfig(cmd *cobra.Command) error {
+	config := &o.config
+	if !cmd.Flags().Changed("tenant-pool-size") {
+		config.Pool.TenantSize = max(1, config.Pool.Size*3/4)
+	}
+	if min(config.Pool.Size, config.Pool.TenantSize, config.MaxClientCount, config.MaxMessageSize) < 1 || config.QueueTimeout <= 0 {
+		return newUsageError("--pool-size, --tenant-pool-size, --max-clients, --max-message-bytes and --queue-timeout must be positive")
+	}
+	if !slices.Contains([]string{"disable", "prefer", "require", "verify-ca", "verify-full"}, config.CellTLS.Mode) {
+		return newUsageError("--cell-sslmode is %q, expected disable, prefer, require, verify-ca or verify-full", config.CellTLS.Mode)
+	}
+	content, err := os.ReadFile(o.usersFile)
+	if err != nil {
+		return fmt.Errorf("read users: %w", err)
+	}
+	if config.Users, err = router.ParseUsers(string(content)); err != nil {
+		return fmt.Errorf("%s: %w", o.usersFile, err)
+	}
+	if o.certificateFile != "" {
+		certificate, err := tls.LoadX509KeyPair(o.certificateFile, o.keyFile)
+		if err != nil {
+			return fmt.Errorf("load TLS certificate: %w", err)
+		}
+		config.ClientTLS = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}
+	}
+	return nil
+}
+
+func (o *routerOptions) runRouter(cmd *cobra.Command, client *apiclient.Client, _ []string) error {
+	server, err := router.New(o.config, client)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(cmd.Context())
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", o.listenAddress)
+	if err != nil {
+		return err
+	}
+	slog.Info("router started", "address", listener.Addr())
+	group.Go(func() error { return server.Serve(ctx, listener) })
+	if o.metricsAddress != "" {
+		group.Go(func() error { return telemetry.Serve(ctx, o.metricsAddress, server.IsReady) })
+	}
+	return group.Wait()
+}

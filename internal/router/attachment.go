@@ -1,0 +1,245 @@
+package router
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/router/pool"
+	"github.com/cellshift/cellshift/internal/router/routes"
+	"github.com/cellshift/cellshift/internal/router/sqlscan"
+	"github.com/cellshift/cellshift/internal/router/wire"
+)
+
+// attachment is a session's use of a backend.
+type attachment struct {
+	// backend is nil between transactions, and until a transaction needs one.
+	backend *pool.Backend
+	// group is that of backend, or of the last one.
+	group *pool.Group
+	// route is the one by which backend was chosen. It is nil without a tenant.
+	route *routes.Route
+	// standby is the backend's server, if that was chosen as a standby.
+	standby *pool.Server
+	// warmUp is not nil while the tenant is moving.
+	warmUp *warmUp
+	// isSynchronized means that the backend has been sent nothing since its last ReadyForQuery.
+	isSynchronized bool
+
+	backendWriter    sync.WaitGroup
+	hasBackendWriter bool
+	// copyDone is closed when the relay of COPY data has ended. It is nil if there is none.
+	copyDone  chan struct{}
+	hasCopied bool
+}
+
+// attachBackend gives the session a backend, if it has none, and queues the transaction's
+// prelude on it. info is the statement that needs it, or nil.
+func (s *session) attachBackend(info *sqlscan.Statement) error {
+	if s.backend != nil {
+		return nil
+	}
+	if err := s.requireUsableTransaction(); err != nil {
+		return err
+	}
+	group, route, err := s.selectGroup()
+	if err != nil {
+		return err
+	}
+	standby := s.selectStandby(group, info)
+	backend, err := s.acquireBackend(group, standby, route)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(backend.EvictPrepared(), backend.ApplySettings(s.settings)); err != nil {
+		backend.Discard()
+		if serverError, ok := errors.AsType[*pgconn.PgError](err); ok && !wire.IsFatal(serverError) && standby == nil {
+			return s.failStatement(serverError)
+		}
+		return s.retryUnavailable(group, standby, route, err)
+	}
+	s.backend, s.group, s.route, s.standby, s.isSynchronized = backend, group, route, standby, true
+	s.updateWarmUp()
+	for index, statement := range s.transaction.prelude {
+		source := originRouter
+		if index == 0 && s.transaction.isExplicit {
+			source = originBegin
+		}
+		s.sendInternal(statement, noArguments, source)
+	}
+	return s.waitForStandby()
+}
+
+// selectGroup returns the connections to the presumed owner. Without a tenant, any cell will do.
+func (s *session) selectGroup() (*pool.Group, *routes.Route, error) {
+	if s.wait.failure != nil {
+		return nil, nil, s.failStatement(s.wait.failure)
+	}
+	t := &s.transaction
+	if t.tenant == nil {
+		cells := s.router.routes.ListCells()
+		switch {
+		case len(cells) == 0 && s.router.IsReady():
+			return nil, nil, s.failStatement(newError(codeCannotConnectNow, "no cell is registered"))
+		case len(cells) == 0:
+			return nil, nil, s.scheduleRetry(retry{reason: retryUnavailable, cause: errors.New("the router has received no routes")})
+		}
+		return s.router.pools.GetGroup(cells[s.wait.retryCount%len(cells)], s.user), nil, nil
+	}
+	if t.tenant.IsRemoved() {
+		tenant, failure := s.findTenant(string(t.tenant.Key))
+		if failure != nil {
+			return nil, nil, s.failStatement(failure)
+		}
+		t.tenant = tenant
+	}
+	route := t.tenant.GetRoute()
+	name := route.Cell
+	if s.wait.cell != "" {
+		name = s.wait.cell
+	}
+	address := s.router.routes.GetCell(name)
+	switch {
+	case address == nil:
+		return nil, nil, s.scheduleRetry(retry{reason: retryUnavailable, route: route, cell: name, cause: errors.New("its address is unknown")})
+	case s.group != nil && s.group.Address == address:
+		return s.group, route, nil
+	default:
+		return s.router.pools.GetGroup(address, s.user), route, nil
+	}
+}
+
+// acquireBackend takes a backend of standby, or of the primary if standby is nil.
+func (s *session) acquireBackend(group *pool.Group, standby *pool.Server, route *routes.Route) (*pool.Backend, error) {
+	server := standby
+	if server == nil {
+		var err error
+		if server, err = group.GetPrimary(); err != nil {
+			return nil, s.retryUnavailable(group, nil, route, err)
+		}
+	}
+	var key domain.TenantKey
+	if s.transaction.tenant != nil {
+		key = s.transaction.tenant.Key
+	}
+	backend, waiter := server.Acquire(key, s.settings)
+	if waiter != nil {
+		interrupt := s.waitInQueue(waiter, route, standby != nil)
+		var err error
+		if backend, err = server.FinishWait(waiter); err != nil {
+			return nil, s.retryUnavailable(group, standby, route, err)
+		} else if interrupt != nil {
+			if backend != nil {
+				backend.Release()
+			}
+			return nil, interrupt()
+		}
+	}
+	if backend.IsStandby && standby == nil {
+		backend.Discard()
+		return nil, s.retryUnavailable(group, nil, route, errors.New("its server is a standby"))
+	}
+	return backend, nil
+}
+
+// waitInQueue returns nil when waiter is done, or else the action that ends the attempt.
+func (s *session) waitInQueue(waiter *pool.Waiter, route *routes.Route, isStandby bool) func() error {
+	queuedRequests.Inc()
+	defer queuedRequests.Dec()
+	timeout := s.router.config.QueueTimeout
+	if isStandby {
+		timeout = standbyQueueTimeout
+	} else if s.wait.hasWaited() {
+		timeout = min(timeout, s.getRemainingWait())
+	}
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	var changed chan struct{}
+	if route != nil {
+		changed = route.Changed
+	}
+	for {
+		select {
+		case <-waiter.Done:
+			return nil
+		case <-s.cancel.requests:
+			return func() error { return s.failStatement(newCancelError()) }
+		case <-timer.C:
+			if isStandby {
+				return func() error { return s.scheduleRetry(retry{reason: retryOnPrimary}) }
+			}
+			return func() error { return s.failStatement(s.newQueueTimeoutError(timeout)) }
+		case <-changed:
+			current := s.transaction.tenant.GetRoute()
+			if changed = current.Changed; current.Cell != route.Cell && s.round.isReplayable {
+				return func() error { return s.scheduleRetry(retry{reason: retryRerouted, route: route}) }
+			}
+		}
+	}
+}
+
+func (s *session) newQueueTimeoutError(timeout time.Duration) *pgconn.PgError {
+	if s.wait.isCutover {
+		return s.newBufferTimeoutError(retry{})
+	}
+	return newError(codeTooManyConnections, "no pooled connection became available in %v; the statement was not run", timeout.Round(time.Millisecond))
+}
+
+func (s *session) retryUnavailable(group *pool.Group, standby *pool.Server, route *routes.Route, cause error) error {
+	if standby != nil {
+		standby.MarkLagging()
+		return s.scheduleRetry(retry{reason: retryOnPrimary})
+	}
+	if cell.HasCode(cause, codeInvalidPassword, codeInvalidAuthorization, codeUnknownDatabase) {
+		serverError, _ := errors.AsType[*pgconn.PgError](cause)
+		return s.failStatement(newError(serverError.Code, "cell %q refused the router's login: %s", group.Address.Name, serverError.Message))
+	}
+	return s.scheduleRetry(retry{reason: retryUnavailable, route: route, cell: group.Address.Name, cause: cause})
+}
+
+func (s *session) releaseBackend() {
+	s.backend.Release()
+	s.backend, s.standby = nil, nil
+}
+
+func (s *session) discardBackend() {
+	if s.backend == nil {
+		return
+	}
+	s.backend.Discard()
+	s.stopCopy()
+	s.backend, s.standby, s.pending = nil, nil, s.pending[:0]
+}
+
+// abandonBackend rolls back the backend's transaction and gives the backend up.
+func (s *session) abandonBackend() {
+	if s.backend == nil {
+		return
+	}
+	// A rollback does not release every kind of session state.
+	if len(s.pending) > 0 || s.isPinned || s.transaction.effects.Has(sqlscan.FlagMayPin) || s.rollBack() != nil {
+		s.discardBackend()
+		return
+	}
+	if s.transaction.effects.Has(sqlscan.FlagChangesSettings) {
+		s.backend.InvalidateSettings()
+	}
+	s.releaseBackend()
+}
+
+func (s *session) rollBack() error {
+	if !s.isSynchronized {
+		if err := s.backend.AbortPipeline(); err != nil {
+			return err
+		}
+	}
+	if s.backend.Status == wire.StatusIdle {
+		return nil
+	}
+	_, err := s.backend.Query("ROLLBACK")
+	return err
+}

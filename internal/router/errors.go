@@ -1,0 +1,96 @@
+package router
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// SQLSTATE codes that the router reports or recognizes.
+const (
+	codeConnectionFailure     = "08006"
+	codeOutcomeUnknown        = "08007"
+	codeProtocolViolation     = "08P01"
+	codeFeatureNotSupported   = "0A000"
+	codeInvalidParameter      = "22023"
+	codeActiveTransaction     = "25001"
+	codeReadOnlyTransaction   = "25006"
+	codeFailedTransaction     = "25P02"
+	codeUnknownStatement      = "26000"
+	codeInvalidAuthorization  = "28000"
+	codeInvalidPassword       = "28P01"
+	codeUnknownDatabase       = "3D000"
+	codeSerializationFailure  = "40001"
+	codeSyntaxError           = "42601"
+	codeDuplicateStatement    = "42P05"
+	codeTooManyConnections    = "53300"
+	codeProgramLimitExceeded  = "54000"
+	codeObjectNotInValidState = "55000"
+	codeQueryCanceled         = "57014"
+	codeAdminShutdown         = "57P01"
+	codeCannotConnectNow      = "57P03"
+)
+
+const (
+	noTenantMessage = "the connection has no tenant, so it can only change settings and read the system catalogs"
+	noTenantHint    = "Run SET cellshift.tenant = 'KEY', or connect to the database NAME@KEY, or with the option -c cellshift.tenant=KEY."
+)
+
+// errInterrupted ends the translation of a message. The statement has failed and its
+// error is in the output, or the round is to be retried. Every other error ends the session.
+var errInterrupted = errors.New("statement interrupted")
+
+// backendError reports that the backend's connection is unusable.
+type backendError struct {
+	cause error
+	// isReported means that the server sent a FATAL error, and therefore every earlier response.
+	isReported bool
+}
+
+func (e *backendError) Error() string { return "backend connection lost: " + e.cause.Error() }
+
+func newError(code, format string, arguments ...any) *pgconn.PgError {
+	return &pgconn.PgError{Severity: "ERROR", Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func newFatalError(code, format string, arguments ...any) *pgconn.PgError {
+	return makeFatal(newError(code, format, arguments...))
+}
+
+func makeFatal(failure *pgconn.PgError) *pgconn.PgError {
+	fatal := *failure
+	fatal.Severity = "FATAL"
+	return &fatal
+}
+
+func addHint(failure *pgconn.PgError, hint string) *pgconn.PgError {
+	failure.Hint = hint
+	return failure
+}
+
+func newMalformedError(messageType byte) error {
+	return newFatalError(codeProtocolViolation, "malformed message of type %q", messageType)
+}
+
+func newCancelError() *pgconn.PgError {
+	return newError(codeQueryCanceled, "canceling statement due to user request")
+}
+
+// newLostBackendError never has a retryable code, and says whether the transaction can have committed.
+func newLostBackendError(cause error, mayHaveCommitted bool) *pgconn.PgError {
+	failure := newFatalError(codeConnectionFailure, "the connection to the cell was lost; an open transaction is rolled back")
+	if mayHaveCommitted {
+		failure = newFatalError(codeOutcomeUnknown, "the connection to the cell was lost; the transaction may or may not have committed")
+	}
+	// Drivers search the text of errors for SQLSTATE codes, so the cause's code is left out.
+	if serverError, ok := errors.AsType[*pgconn.PgError](cause); ok {
+		failure.Detail = serverError.Message
+	} else {
+		failure.Detail = cause.Error()
+	}
+	return failure
+}
+
+func isTimeout(err error) bool { return errors.Is(err, os.ErrDeadlineExceeded) }

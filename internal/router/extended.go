@@ -1,0 +1,216 @@
+package router
+
+import (
+	"encoding/binary"
+
+	"github.com/cellshift/cellshift/internal/router/sqlscan"
+	"github.com/cellshift/cellshift/internal/router/wire"
+)
+
+var (
+	parseCompleteReply = wire.AppendMessage(nil, wire.ParseComplete)
+	bindCompleteReply  = wire.AppendMessage(nil, wire.BindComplete)
+	closeCompleteReply = wire.AppendMessage(nil, wire.CloseComplete)
+	noDataReply        = wire.AppendMessage(nil, wire.NoData)
+	noParametersReply  = wire.AppendMessage(nil, wire.ParameterDescription, 0, 0)
+)
+
+// cursorStatement stands for a portal that Bind did not create, such as an SQL cursor.
+var cursorStatement = &statement{}
+
+func (s *session) translateParse(message wire.Message) error {
+	name, rest, _ := wire.CutString(message.GetBody())
+	sql, rest, ok := wire.CutString(rest)
+	if !ok || len(rest) < 2 || len(rest) != 2+4*int(binary.BigEndian.Uint16(rest)) {
+		return newMalformedError(wire.Parse)
+	}
+	var parameterTypes []uint32
+	for rest = rest[2:]; len(rest) > 0; rest = rest[4:] {
+		parameterTypes = append(parameterTypes, binary.BigEndian.Uint32(rest))
+	}
+	if len(name) > 0 && s.statements.find(name) != nil {
+		return s.failStatement(newError(codeDuplicateStatement, "prepared statement %q already exists", name))
+	}
+	parsed := s.newStatement(string(sql), parameterTypes, len(name) > 0)
+	if isLocal(&parsed.info) {
+		s.reply(parseCompleteReply)
+	} else {
+		if err := s.attachBackend(&parsed.info); err != nil {
+			return err
+		}
+		s.sendParse(parsed, originClient)
+	}
+	s.replaceStatement(string(name), parsed)
+	return nil
+}
+
+func (s *session) findStatement(name []byte) (*statement, error) {
+	if found := s.statements.find(name); found != nil {
+		return found, nil
+	}
+	return nil, s.failStatement(newError(codeUnknownStatement, "prepared statement %q does not exist", name))
+}
+
+func (s *session) translateBind(message wire.Message) error {
+	portal, rest, _ := wire.CutString(message.GetBody())
+	name, arguments, ok := wire.CutString(rest)
+	if !ok {
+		return newMalformedError(wire.Bind)
+	}
+	bound, err := s.findStatement(name)
+	if err != nil {
+		return err
+	}
+	if isLocal(&bound.info) {
+		s.portals.assign(string(portal), bound)
+		s.reply(bindCompleteReply)
+		return nil
+	}
+	if len(portal) == 0 {
+		s.portals.unnamed = nil
+	}
+	if bound.info.Flags.Has(sqlscan.FlagDynamicSetting) {
+		if err := s.recordDynamicSettings(arguments); err != nil {
+			return err
+		}
+	}
+	// Bind takes the statement's snapshot, so the guard must precede it.
+	if err := s.admitStatement(&bound.info); err != nil {
+		return err
+	}
+	if err := s.ensurePrepared(bound); err != nil {
+		return err
+	}
+	s.backend.Output = wire.AppendBind(s.backend.Output, portal, bound.Name, arguments)
+	s.expectResponse(wire.Bind, originClient)
+	s.portals.assign(string(portal), bound)
+	return nil
+}
+
+// recordDynamicSettings treats each argument of a call of set_config as a possible name of a setting.
+func (s *session) recordDynamicSettings(arguments []byte) error {
+	if len(arguments) < 2 {
+		return nil
+	}
+	valuesOffset := min(2+2*int(binary.BigEndian.Uint16(arguments)), len(arguments))
+	for value := range wire.IterateValues(arguments[valuesOffset:]) {
+		if string(value) == sqlscan.TenantSetting {
+			return s.failStatement(newSetConfigError())
+		}
+		if len(value) <= maxSettingNameLength {
+			s.transaction.customSettings = sqlscan.AppendSettingNames(s.transaction.customSettings, string(value))
+		}
+	}
+	return nil
+}
+
+func (s *session) findPortal(name []byte) *statement {
+	if bound := s.portals.find(name); bound != nil {
+		return bound
+	}
+	return cursorStatement
+}
+
+func cutTarget(message wire.Message) (target byte, name []byte, err error) {
+	body := message.GetBody()
+	if len(body) > 0 && (body[0] == wire.TargetPortal || body[0] == wire.TargetStatement) {
+		if name, rest, ok := wire.CutString(body[1:]); ok && len(rest) == 0 {
+			return body[0], name, nil
+		}
+	}
+	return 0, nil, newMalformedError(message.GetType())
+}
+
+func (s *session) translateDescribe(message wire.Message) error {
+	target, name, err := cutTarget(message)
+	if err != nil {
+		return err
+	}
+	described := s.findPortal(name)
+	if target == wire.TargetStatement {
+		if described, err = s.findStatement(name); err != nil {
+			return err
+		}
+	}
+	if isLocal(&described.info) {
+		if target == wire.TargetStatement {
+			s.reply(noParametersReply)
+		}
+		s.reply(noDataReply)
+		return nil
+	}
+	if err := s.attachBackend(&described.info); err != nil {
+		return err
+	}
+	if target == wire.TargetPortal {
+		s.forwardMessage(message)
+		return nil
+	}
+	if err := s.ensurePrepared(described); err != nil {
+		return err
+	}
+	s.backend.Output = wire.AppendTargeted(s.backend.Output, wire.Describe, wire.TargetStatement, described.Name)
+	s.expectResponse(wire.Describe, originClient)
+	return nil
+}
+
+func (s *session) translateExecute(message wire.Message) error {
+	portal, rest, ok := wire.CutString(message.GetBody())
+	if !ok || len(rest) != 4 {
+		return newMalformedError(wire.Execute)
+	}
+	executed := s.findPortal(portal)
+	info := &executed.info
+	if isLocal(info) {
+		return s.executeLocalPortal(executed)
+	}
+	// The portal can be from an earlier round.
+	if s.backend == nil || info.Kind.AccessesData() && !s.round.isGuarded {
+		if err := s.admitStatement(info); err != nil {
+			return err
+		}
+	}
+	s.recordExecution(info, executed.SQL)
+	s.forwardMessage(message).readsTypes = info.Flags.Has(sqlscan.FlagReadsTypes)
+	switch {
+	case s.needsTenantCheck(info):
+		s.sendInternal(tenantCheckStatement, noArguments, originTenantCheck)
+	case info.Kind == sqlscan.KindCopyIn:
+		return s.receiveCopyResponses()
+	case info.Flags.Has(sqlscan.FlagDeallocatesAll):
+		// Later messages must be translated with the knowledge of which statements remain.
+		return s.receiveResponses()
+	}
+	return nil
+}
+
+func (s *session) executeLocalPortal(executed *statement) error {
+	if isHandled, err := s.executeLocally(&executed.info, executed.SQL); isHandled {
+		return err
+	}
+	if err := s.admitStatement(&executed.info); err != nil {
+		return err
+	}
+	s.recordExecution(&executed.info, executed.SQL)
+	s.sendInternal(s.newInternalStatement(executed.SQL), noArguments, originClient)
+	return nil
+}
+
+func (s *session) translateClose(message wire.Message) error {
+	target, name, err := cutTarget(message)
+	switch {
+	case err != nil:
+		return err
+	case target == wire.TargetStatement:
+		// Backends keep the statement for other clients.
+		s.reply(closeCompleteReply)
+		s.replaceStatement(string(name), nil)
+	case s.backend == nil:
+		s.reply(closeCompleteReply)
+		s.portals.assign(string(name), nil)
+	default:
+		s.forwardMessage(message)
+		s.portals.assign(string(name), nil)
+	}
+	return nil
+}

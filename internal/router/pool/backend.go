@@ -1,0 +1,224 @@
+package pool
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"net"
+	"net/url"
+	"os"
+	"time"
+	"unique"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/router/wire"
+)
+
+const (
+	connectTimeout = 3 * time.Second
+	// queryTimeout bounds the router's own queries, which never wait for a lock.
+	queryTimeout = 5 * time.Second
+	// maxBackendMessageSize is the server's own limit.
+	maxBackendMessageSize = 1 << 30
+)
+
+// dialer detects a host that has disappeared within about 15 s.
+var dialer = net.Dialer{
+	Timeout:         connectTimeout,
+	KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: 3 * time.Second, Count: 3},
+}
+
+// User is a database role with its password.
+type User struct {
+	Name     string
+	Password string
+}
+
+// endpoint is everything that opening a backend needs.
+type endpoint struct {
+	host, database string
+	user           User
+	tls            TLSOptions
+}
+
+// Backend is a server session. Only its current holder may use it.
+type Backend struct {
+	*wire.Conn
+	// Status is the transaction status of the last ReadyForQuery.
+	Status byte
+	// Parameters are the values that the server has reported.
+	Parameters Parameters
+	// IsStandby reports that the server was in recovery when it last said so.
+	IsStandby bool
+	// Unnamed is the statement that the server's unnamed statement holds, or nil.
+	Unnamed *Statement
+	// Notifications are the messages that arrived during Query. The holder forwards and clears them.
+	Notifications []byte
+
+	pool       *Pool
+	host       string
+	cancel     pgproto3.CancelRequest
+	settings   unique.Handle[string]
+	prepared   map[string]*Prepared
+	useCount   uint64
+	tenant     domain.TenantKey
+	releasedAt time.Time
+}
+
+func openBackend(ctx context.Context, target endpoint) (*Backend, error) {
+	query := url.Values{"sslmode": {target.tls.Mode}, "application_name": {"cellshift-router"}}
+	if target.tls.RootCertificateFile != "" {
+		query.Set("sslrootcert", target.tls.RootCertificateFile)
+	}
+	address := url.URL{Scheme: "postgres", User: url.User(target.user.Name), Host: target.host, RawQuery: query.Encode()}
+	config, err := pgconn.ParseConfig(address.String())
+	if err != nil {
+		return nil, fmt.Errorf("configure connection to %s: %w", target.host, err)
+	}
+	config.Database, config.Password, config.DialFunc = target.database, target.user.Password, dialer.DialContext
+	// PGOPTIONS, PGTZ and PGTARGETSESSIONATTRS of the router's environment must not reach its clients.
+	config.RuntimeParams, config.ValidateConnect = map[string]string{"application_name": query.Get("application_name")}, nil
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	conn, err := pgconn.ConnectConfig(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	if err := conn.SyncConn(ctx); err != nil {
+		return nil, errors.Join(err, conn.Close(ctx))
+	}
+	hijacked, err := conn.Hijack()
+	if err != nil {
+		return nil, errors.Join(err, conn.Close(ctx))
+	}
+	backend := &Backend{
+		Conn: wire.NewConn(hijacked.Conn, maxBackendMessageSize), Status: hijacked.TxStatus, host: target.host,
+		cancel:   pgproto3.CancelRequest{ProcessID: hijacked.PID, SecretKey: hijacked.SecretKey},
+		settings: DefaultSettings.script, prepared: map[string]*Prepared{},
+	}
+	for name, value := range hijacked.ParameterStatuses {
+		backend.setParameter(name, value)
+	}
+	return backend, nil
+}
+
+// RecordParameter applies a ParameterStatus message.
+func (b *Backend) RecordParameter(message wire.Message) {
+	name, rest, _ := wire.CutString(message.GetBody())
+	value, _, _ := wire.CutString(rest)
+	b.setParameter(string(name), string(value))
+}
+
+func (b *Backend) setParameter(name, value string) {
+	if name == "in_hot_standby" {
+		// A client must see one primary, whichever server runs its statement.
+		b.IsStandby, value = value == "on", "off"
+	}
+	b.Parameters.Set(name, value)
+}
+
+// Query runs the router's own SQL and returns the text of all its rows. No other response may be outstanding.
+func (b *Backend) Query(sql string) ([][]string, error) {
+	b.Output, b.Unnamed = wire.AppendText(b.Output, wire.Query, sql), nil
+	return b.readUntilReady(nil)
+}
+
+// AbortPipeline ends a sequence of extended messages without committing their implicit transaction.
+func (b *Backend) AbortPipeline() error {
+	// The syntax error aborts the transaction. A server that is already skipping messages ignores it.
+	b.Output, b.Unnamed = wire.AppendParse(b.Output, "", "the Cellshift router abandoned a transaction", nil), nil
+	if err := b.synchronize(); !IsStatementError(err) {
+		return err
+	}
+	return nil
+}
+
+func (b *Backend) synchronize() error {
+	b.Output = wire.AppendMessage(b.Output, wire.Sync)
+	_, err := b.readUntilReady(nil)
+	return err
+}
+
+// readUntilReady also records the signature of described, if that is not nil.
+func (b *Backend) readUntilReady(described *Prepared) (rows [][]string, failure error) {
+	timeout := time.AfterFunc(queryTimeout, func() { _ = b.Close() })
+	defer timeout.Stop()
+	if err := b.Flush(); err != nil {
+		return nil, err
+	}
+	for {
+		message, err := b.ReadMessage()
+		if err != nil {
+			return nil, err
+		}
+		switch message.GetType() {
+		case wire.DataRow:
+			var row []string
+			for value := range wire.IterateValues(message.GetBody()) {
+				row = append(row, string(value))
+			}
+			rows = append(rows, row)
+		case wire.ParameterDescription, wire.RowDescription, wire.NoData:
+			if described != nil {
+				described.Signature = described.Signature.Extend(message)
+			}
+		case wire.ParameterStatus:
+			b.RecordParameter(message)
+		case wire.NotificationResponse:
+			b.Notifications = append(b.Notifications, message...)
+		case wire.ErrorResponse:
+			serverError := wire.DecodeError(message)
+			if failure = serverError; wire.IsFatal(serverError) {
+				return nil, failure
+			}
+		case wire.ReadyForQuery:
+			b.Status = message[len(message)-1]
+			return rows, failure
+		}
+	}
+}
+
+// Cancel asks the server to cancel the running statement, and waits until the server has acted on the request.
+func (b *Backend) Cancel(ctx context.Context) error {
+	conn, err := dialer.DialContext(ctx, "tcp", b.host)
+	if err != nil {
+		return fmt.Errorf("send cancel request: %w", err)
+	}
+	defer func() { _ = conn.Close() }()
+	if err := conn.SetDeadline(time.Now().Add(connectTimeout)); err != nil {
+		return err
+	}
+	if _, err := conn.Write(wire.AppendEncoded(nil, &b.cancel)); err != nil {
+		return fmt.Errorf("send cancel request: %w", err)
+	}
+	// The server's only response is to close the connection.
+	if _, err := conn.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
+		return fmt.Errorf("wait for cancel request: %w", err)
+	}
+	return nil
+}
+
+// Parameters are the settings that a server reports with ParameterStatus.
+type Parameters struct {
+	Values map[string]string
+	// Hash is equal for equal Values.
+	Hash uint64
+}
+
+var parameterSeed = maphash.MakeSeed()
+
+// Set assigns one value.
+func (p *Parameters) Set(name, value string) {
+	if p.Values == nil {
+		p.Values = map[string]string{}
+	}
+	if old, ok := p.Values[name]; ok {
+		p.Hash ^= maphash.Comparable(parameterSeed, [2]string{name, old})
+	}
+	p.Values[name] = value
+	p.Hash ^= maphash.Comparable(parameterSeed, [2]string{name, value})
+}

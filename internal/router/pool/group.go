@@ -1,0 +1,192 @@
+package pool
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/router/routes"
+)
+
+const (
+	monitorInterval = 200 * time.Millisecond
+	// primaryTimelineSQL is the primary's timeline, in hexadecimal.
+	primaryTimelineSQL = "pg_catalog.left(pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_lsn()), 8)"
+	// roleSQL reports a standby's timeline late, never early: the control file follows replay.
+	roleSQL = `SELECT pg_catalog.pg_is_in_recovery(), CASE WHEN pg_catalog.pg_is_in_recovery()
+		THEN pg_catalog.to_hex(GREATEST((pg_catalog.pg_control_checkpoint()).timeline_id, (pg_catalog.pg_control_recovery()).min_recovery_end_timeline))
+		ELSE ` + primaryTimelineSQL + ` END`
+)
+
+// Group holds one role's connections to the servers of one cell, and follows a promotion.
+type Group struct {
+	Address *routes.Cell
+	Types   TypeCatalog
+
+	cancel      context.CancelFunc
+	servers     []*Server
+	primary     atomic.Pointer[Server]
+	nextStandby atomic.Uint64
+
+	mutex           sync.Mutex
+	primaryTimeline uint64
+	loginParameters map[string]Parameters
+}
+
+// Server is one host of a cell.
+type Server struct {
+	*Pool
+	group *Group
+	// standbyTimeline is zero unless the server was last seen in recovery.
+	standbyTimeline atomic.Uint64
+	// laggingUntil is when reads may try the standby again after a failed barrier.
+	laggingUntil      atomic.Pointer[time.Time]
+	replayBarrier     barrier
+	visibilityBarrier barrier
+	monitorError      atomic.Pointer[error]
+}
+
+func newGroup(ctx context.Context, address *routes.Cell, user User, limits Limits, tls TLSOptions) *Group {
+	ctx, cancel := context.WithCancel(ctx)
+	group := &Group{Address: address, cancel: cancel, loginParameters: map[string]Parameters{}}
+	group.Types.group = group
+	for _, host := range address.Hosts {
+		target := endpoint{host: host, database: address.Database, user: user, tls: tls}
+		group.servers = append(group.servers, &Server{Pool: newPool(ctx, target, limits), group: group})
+	}
+	if len(group.servers) == 1 {
+		group.primary.Store(group.servers[0])
+		return group
+	}
+	for _, server := range group.servers {
+		go server.monitorRole()
+	}
+	return group
+}
+
+// GetPrimary returns the server that was last seen as the primary with the highest timeline.
+func (g *Group) GetPrimary() (*Server, error) {
+	if primary := g.primary.Load(); primary != nil {
+		return primary, nil
+	}
+	for _, server := range g.servers {
+		if err := server.monitorError.Load(); err != nil {
+			return nil, fmt.Errorf("no primary is known: %w", *err)
+		}
+	}
+	return nil, fmt.Errorf("no primary is known: %w", ErrUnavailable)
+}
+
+func (s *Server) monitorRole() {
+	var connection probe
+	defer connection.close()
+	for {
+		row, err := connection.queryRow(s, roleSQL)
+		if err != nil {
+			s.standbyTimeline.Store(0)
+			s.monitorError.Store(&err)
+		} else if s.monitorError.Store(nil); row[0] == "t" {
+			s.standbyTimeline.Store(parseTimeline(row[1]))
+		} else {
+			s.standbyTimeline.Store(0)
+			s.group.recordPrimary(s, parseTimeline(row[1]))
+		}
+		if cell.Sleep(s.ctx, monitorInterval) != nil {
+			return
+		}
+	}
+}
+
+func parseTimeline(hexadecimal string) uint64 {
+	timeline, _ := strconv.ParseUint(hexadecimal, 16, 32) // Zero, the result of a failure, is below every timeline.
+	return timeline
+}
+
+// recordPrimary ignores a deposed primary that is still running.
+func (g *Group) recordPrimary(server *Server, timeline uint64) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if timeline <= g.primaryTimeline {
+		return
+	}
+	g.primaryTimeline = timeline
+	if previous := g.primary.Swap(server); previous != nil && previous != server {
+		slog.Info("following promotion", "cell", g.Address.Name, "primary", server.target.host, "timeline", timeline)
+		previous.closeBackends()
+	}
+}
+
+// FindLoginParameters returns what a backend reported under the settings, if StoreLoginParameters saw them.
+func (g *Group) FindLoginParameters(settings *Settings) (Parameters, bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	parameters, ok := g.loginParameters[settings.script.Value()]
+	return parameters, ok
+}
+
+// StoreLoginParameters lets later clients with the same settings log in without a backend.
+func (g *Group) StoreLoginParameters(settings *Settings, parameters Parameters) {
+	const maxEntryCount = 256
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if len(g.loginParameters) == maxEntryCount {
+		clear(g.loginParameters)
+	}
+	g.loginParameters[settings.script.Value()] = Parameters{Values: maps.Clone(parameters.Values), Hash: parameters.Hash}
+}
+
+func (g *Group) closeIdle(timeout time.Duration) (openCount int) {
+	for _, server := range g.servers {
+		openCount += server.closeIdle(timeout)
+	}
+	return openCount
+}
+
+func (g *Group) close() {
+	g.cancel()
+	for _, server := range g.servers {
+		server.closeBackends()
+	}
+}
+
+// probe is a connection outside the pools, so that it never waits for clients.
+type probe struct {
+	backend *Backend
+	server  *Server
+}
+
+func (p *probe) query(server *Server, sql string) (rows [][]string, err error) {
+	if p.server != server {
+		p.close()
+		if p.backend, err = openBackend(server.ctx, server.target); err != nil {
+			return nil, err
+		}
+		p.server = server
+	}
+	if rows, err = p.backend.Query(sql); err != nil {
+		p.close()
+	}
+	return rows, err
+}
+
+// queryRow runs sql, which must return exactly one row.
+func (p *probe) queryRow(server *Server, sql string) ([]string, error) {
+	rows, err := p.query(server, sql)
+	if err != nil {
+		return nil, err
+	}
+	return rows[0], nil
+}
+
+func (p *probe) close() {
+	if p.backend != nil {
+		_ = p.backend.Close()
+	}
+	*p = probe{}
+}

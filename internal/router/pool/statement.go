@@ -1,0 +1,102 @@
+package pool
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/cellshift/cellshift/internal/router/wire"
+)
+
+// maxPreparedCount bounds the server memory that one backend's statements hold.
+const maxPreparedCount = 1000
+
+// Statement is a prepared statement that any backend can hold.
+type Statement struct {
+	// Name is the statement's name on backends. It is empty for the unnamed statement.
+	Name           string
+	SQL            string
+	ParameterTypes []uint32
+	// Signature is that of the first description, which is the one that the client relies on.
+	Signature wire.Signature
+}
+
+// AssignName derives Name from the content, so that clients share a backend's statement.
+// scope stands for everything else that affects the statement's meaning.
+func (s *Statement) AssignName(scope string) {
+	content := make([]byte, 0, 512)
+	content = append(append(append(append(content, scope...), 0), s.SQL...), 0)
+	for _, typeOID := range s.ParameterTypes {
+		content = binary.BigEndian.AppendUint32(content, typeOID)
+	}
+	digest := sha256.Sum256(content)
+	s.Name = "cellshift_" + base64.RawURLEncoding.EncodeToString(digest[:15])
+}
+
+// Prepared is a backend's instance of a named statement.
+type Prepared struct {
+	// Source is the statement for which Parse was sent.
+	Source *Statement
+	// Signature is zero until the server has described the instance.
+	Signature wire.Signature
+	lastUse   uint64
+}
+
+// FindPrepared returns the instance with the given name, or nil.
+func (b *Backend) FindPrepared(name string) *Prepared {
+	prepared := b.prepared[name]
+	if prepared != nil {
+		b.useCount++
+		prepared.lastUse = b.useCount
+	}
+	return prepared
+}
+
+// AppendPrepare queues Close and Parse for a named statement, and records the instance.
+func (b *Backend) AppendPrepare(statement *Statement, parameterTypes []uint32) *Prepared {
+	b.Output = wire.AppendTargeted(b.Output, wire.Close, wire.TargetStatement, statement.Name)
+	b.Output = wire.AppendParse(b.Output, statement.Name, statement.SQL, parameterTypes)
+	b.useCount++
+	prepared := &Prepared{Source: statement, lastUse: b.useCount}
+	b.prepared[statement.Name] = prepared
+	return prepared
+}
+
+// ForgetPrepared records that the Parse of a statement failed or was skipped.
+func (b *Backend) ForgetPrepared(name string) { delete(b.prepared, name) }
+
+// ForgetAllPrepared records a DEALLOCATE ALL.
+func (b *Backend) ForgetAllPrepared() { clear(b.prepared) }
+
+// EvictPrepared closes the least recently used statements of an idle backend that holds too many.
+func (b *Backend) EvictPrepared() error {
+	if len(b.prepared) <= maxPreparedCount {
+		return nil
+	}
+	names := slices.SortedFunc(maps.Keys(b.prepared), func(first, second string) int {
+		return cmp.Compare(b.prepared[first].lastUse, b.prepared[second].lastUse)
+	})
+	for _, name := range names[:min(len(names)-maxPreparedCount*9/10, maxPreparedCount)] {
+		b.Output = wire.AppendTargeted(b.Output, wire.Close, wire.TargetStatement, name)
+		delete(b.prepared, name)
+	}
+	return b.synchronize()
+}
+
+// prepareNow prepares and describes a statement on an idle backend, unless it is there already.
+func (b *Backend) prepareNow(statement *Statement) error {
+	if b.FindPrepared(statement.Name) != nil {
+		return nil
+	}
+	prepared := b.AppendPrepare(statement, statement.ParameterTypes)
+	b.Output = wire.AppendTargeted(b.Output, wire.Describe, wire.TargetStatement, statement.Name)
+	b.Output = wire.AppendMessage(b.Output, wire.Sync)
+	_, err := b.readUntilReady(prepared)
+	if err != nil {
+		b.ForgetPrepared(statement.Name)
+	}
+	return err
+}

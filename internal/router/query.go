@@ -1,0 +1,188 @@
+package router
+
+import (
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/cellshift/cellshift/internal/router/sqlscan"
+	"github.com/cellshift/cellshift/internal/router/wire"
+)
+
+// tenantPlaceholderSQL replaces SET cellshift.tenant in a text with several statements, to give it a response.
+const tenantPlaceholderSQL = "SET LOCAL " + sqlscan.TenantSetting + " = ''"
+
+// translateQuery serves Query or FunctionCall, each of which ends with an implied Sync.
+func (s *session) translateQuery(message wire.Message) error {
+	// After an error in earlier messages, the server would ignore this one.
+	if err := s.receiveResponses(); err != nil {
+		return err
+	}
+	s.portals.unnamed = nil
+	err := s.sendQuery(message)
+	if err == nil {
+		err = s.receiveResponses()
+	}
+	if ignoreInterruption(err) != nil {
+		return err
+	}
+	return s.translateSync()
+}
+
+func (s *session) sendQuery(message wire.Message) error {
+	if message.GetType() == wire.FunctionCall {
+		return s.forwardQuery(message, &sqlscan.Statement{}, "")
+	}
+	text, rest, ok := wire.CutString(message.GetBody())
+	if !ok || len(rest) > 0 {
+		return newMalformedError(wire.Query)
+	}
+	sql := string(text)
+	statements := s.scanStatements(sql)
+	if len(statements) > 1 || s.needsTenantCheck(&statements[0]) {
+		return s.sendScript(sql, statements)
+	}
+	if isLocal(&statements[0]) {
+		if isHandled, err := s.executeLocally(&statements[0], sql); isHandled {
+			return err
+		}
+	}
+	return s.forwardQuery(message, &statements[0], sql)
+}
+
+func (s *session) forwardQuery(message wire.Message, info *sqlscan.Statement, sql string) error {
+	if err := s.admitStatement(info); err != nil {
+		return err
+	}
+	s.recordExecution(info, sql)
+	s.backend.Unnamed = nil
+	s.forwardMessage(message).readsTypes = info.Flags.Has(sqlscan.FlagReadsTypes)
+	return nil
+}
+
+// script is the text of a Query with the router's statements inserted.
+type script struct {
+	original string
+	edits    []scriptEdit
+	// results has the origin of each statement up to the last inserted one.
+	results []origin
+}
+
+type scriptEdit struct {
+	start, end int
+	text       string
+}
+
+// sendScript sends a text with several statements. The guard goes into the text, after
+// BEGIN and SET, because those must precede the transaction's first snapshot.
+func (s *session) sendScript(sql string, statements []sqlscan.Statement) error {
+	s.request.hasOneStatement = false
+	err := s.admitScript(statements)
+	if err != nil {
+		if last := findLastControl(statements); last == sqlscan.KindBegin && s.backend == nil && s.round.failure != nil {
+			// The client's next statements must not commit by themselves.
+			s.transaction.isExplicit, s.transaction.isFailed = true, true
+		}
+		return err
+	}
+	edited := &script{original: sql}
+	needsGuard, readsTypes := s.transaction.tenant != nil, false
+	for index := range statements {
+		info := &statements[index]
+		if needsGuard && info.Kind.AccessesData() {
+			needsGuard = false
+			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, s.formatGuard(!hasCopyIn(statements))})
+			edited.results = append(edited.results, originGuard)
+		}
+		s.recordExecution(info, sql[info.Start:info.End])
+		edited.results = append(edited.results, originClient)
+		readsTypes = readsTypes || info.Flags.Has(sqlscan.FlagReadsTypes)
+		if info.Kind == sqlscan.KindSetTenant {
+			edited.edits = append(edited.edits, scriptEdit{info.Start, info.End, tenantPlaceholderSQL})
+		} else if s.needsTenantCheck(info) {
+			edited.edits = append(edited.edits, scriptEdit{info.End, info.End, "\n;" + tenantCheckStatement.SQL})
+			edited.results = append(edited.results, originTenantCheck)
+		}
+	}
+	s.backend.Output, s.backend.Unnamed = wire.AppendText(s.backend.Output, wire.Query, edited.getText()), nil
+	query := s.expectResponse(wire.Query, originClient)
+	query.script, query.readsTypes = edited, readsTypes
+	return nil
+}
+
+// admitScript applies the script's changes of tenant, checks its statements, and attaches a backend.
+func (s *session) admitScript(statements []sqlscan.Statement) error {
+	t := &s.transaction
+	if t.isFailed && s.backend == nil && statements[0].Kind == sqlscan.KindRollback {
+		s.endTransaction()
+	}
+	isPrelude, accessesData := true, false
+	for index := range statements {
+		info := &statements[index]
+		var err error
+		switch {
+		case info.Kind != sqlscan.KindSetTenant:
+			err = s.checkStatement(info, accessesData)
+		case isPrelude:
+			err = s.setTenant(info)
+		default:
+			t.pendingTenant, t.previousTenant = nil, nil
+			err = s.failStatement(newError(codeActiveTransaction, "SET %s must precede the queries and transaction ends of its query string", sqlscan.TenantSetting))
+		}
+		if err != nil {
+			return err
+		}
+		accessesData = accessesData || info.Kind.AccessesData()
+		isPrelude = isPrelude && !accessesData && info.Kind != sqlscan.KindCommit && info.Kind != sqlscan.KindRollback && info.Kind != sqlscan.KindLock
+	}
+	// Only a script that is certainly one short transaction can count on being replayed.
+	if accessesData && (t.isExplicit && !t.isReadOnly || findLastControl(statements) != sqlscan.KindOther || hasCopyIn(statements)) {
+		if err := s.holdDuringCutover(); err != nil {
+			return err
+		}
+	}
+	if err := s.attachBackend(nil); err != nil || !accessesData {
+		return err
+	}
+	return s.waitForStandby()
+}
+
+// findLastControl returns the kind of the last statement that begins or ends a transaction, or KindOther.
+func findLastControl(statements []sqlscan.Statement) sqlscan.Kind {
+	last := sqlscan.KindOther
+	for index := range statements {
+		if kind := statements[index].Kind; kind == sqlscan.KindBegin || kind == sqlscan.KindCommit || kind == sqlscan.KindRollback {
+			last = kind
+		}
+	}
+	return last
+}
+
+func hasCopyIn(statements []sqlscan.Statement) bool {
+	return slices.ContainsFunc(statements, func(info sqlscan.Statement) bool { return info.Kind == sqlscan.KindCopyIn })
+}
+
+func (e *script) getText() string {
+	var text strings.Builder
+	offset := 0
+	for _, edit := range e.edits {
+		text.WriteString(e.original[offset:edit.start])
+		text.WriteString(edit.text)
+		offset = edit.end
+	}
+	text.WriteString(e.original[offset:])
+	return text.String()
+}
+
+// getOriginalPosition converts an error's character position in the edited text to the client's text.
+func (e *script) getOriginalPosition(position int) int {
+	countCharacters := utf8.RuneCountInString
+	for _, edit := range e.edits {
+		start := countCharacters(e.original[:edit.start])
+		if position <= start {
+			break
+		}
+		position = max(start+1, position-len(edit.text)+countCharacters(e.original[edit.start:edit.end]))
+	}
+	return position
+}

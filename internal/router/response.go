@@ -1,0 +1,341 @@
+package router
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/router/pool"
+	"github.com/cellshift/cellshift/internal/router/wire"
+)
+
+const (
+	// maxBufferedOutput is the size of results beyond which they are streamed, and the request cannot be replayed.
+	maxBufferedOutput = 64 << 10
+	// maxUncheckedOutput limits the result of a client without a tenant, which cannot be streamed.
+	maxUncheckedOutput = 32 << 20
+	// maxDirectWriteSize fits the socket's buffers, so writing it cannot deadlock with the server's responses.
+	maxDirectWriteSize = 32 << 10
+)
+
+// origin says on whose behalf a message was sent. The client sees only its own responses, and every error.
+type origin uint8
+
+const (
+	originClient origin = iota
+	originRouter
+	originGuard
+	originBegin
+	originTenantCheck
+)
+
+// expectation is a response that is still to be given to the client or received from the backend.
+type expectation struct {
+	// requestType is the type of the message that was sent, or 0 for reply.
+	requestType byte
+	source      origin
+	readsTypes  bool
+	undoLength  int
+	// reply is a response of the router's own.
+	reply []byte
+	// parsed is the statement that the backend lacks if this message fails or is skipped.
+	parsed *pool.Statement
+	// statement and prepared receive the description of a new statement.
+	statement *statement
+	prepared  *pool.Prepared
+	script    *script
+	// replacement is the error that the client gets for a message that was made to fail.
+	replacement *pgconn.PgError
+}
+
+// expectResponse records a message in the backend's output. The result is valid until the next call.
+func (s *session) expectResponse(requestType byte, source origin) *expectation {
+	s.isSynchronized = false
+	s.pending = append(s.pending, expectation{requestType: requestType, source: source, undoLength: s.round.undoLength})
+	return &s.pending[len(s.pending)-1]
+}
+
+func (s *session) forwardMessage(message wire.Message) *expectation {
+	s.backend.Output = append(s.backend.Output, message...)
+	return s.expectResponse(message.GetType(), originClient)
+}
+
+func (s *session) sendSync() {
+	s.backend.Output = wire.AppendMessage(s.backend.Output, wire.Sync)
+	s.expectResponse(wire.Sync, originRouter)
+}
+
+// reply gives the client a response after those of its earlier messages, unless one of them fails.
+func (s *session) reply(response []byte) {
+	if len(s.pending) == 0 {
+		s.client.Output = append(s.client.Output, response...)
+	} else {
+		s.pending = append(s.pending, expectation{reply: response, undoLength: s.round.undoLength})
+	}
+}
+
+func (e *expectation) endsWithReadyForQuery() bool {
+	return e.requestType == wire.Sync || e.requestType == wire.Query || e.requestType == wire.FunctionCall
+}
+
+// getOrigin returns the origin of the statement that the next response belongs to.
+func (e *expectation) getOrigin() origin {
+	if e.script != nil && len(e.script.results) > 0 {
+		return e.script.results[0]
+	}
+	return e.source
+}
+
+// receiveResponses sends the backend's output and handles every expected response.
+// It returns errInterrupted if one of them was an error.
+func (s *session) receiveResponses() error {
+	if len(s.pending) == 0 {
+		return nil
+	}
+	backend := s.backend
+	if !s.pending[len(s.pending)-1].endsWithReadyForQuery() {
+		backend.Output = wire.AppendMessage(backend.Output, wire.Flush)
+	}
+	s.cancel.setTarget(backend)
+	err := s.startBackendWrite()
+	if err == nil {
+		err = s.handleResponses()
+	}
+	s.cancel.setTarget(nil)
+	s.pending = s.pending[:0]
+	if ignoreInterruption(err) != nil {
+		s.discardBackend()
+	}
+	s.finishBackendWrite()
+	return err
+}
+
+func (s *session) startBackendWrite() error {
+	backend := s.backend
+	if len(backend.Output) > maxDirectWriteSize {
+		// A failed write also fails the read.
+		s.backendWriter.Go(func() { _ = backend.Flush() })
+		s.hasBackendWriter = true
+	} else if err := backend.Flush(); err != nil {
+		return &backendError{cause: err}
+	}
+	return nil
+}
+
+func (s *session) finishBackendWrite() {
+	if s.hasBackendWriter {
+		s.backendWriter.Wait()
+		s.hasBackendWriter = false
+	}
+}
+
+func (s *session) handleResponses() error {
+	var result error
+	for index := 0; index < len(s.pending); {
+		current := &s.pending[index]
+		if current.reply != nil {
+			s.client.Output = append(s.client.Output, current.reply...)
+			index++
+			continue
+		}
+		message, err := s.backend.ReadMessage()
+		if err != nil {
+			return &backendError{cause: err}
+		}
+		isLast := false
+		switch message.GetType() {
+		case wire.ErrorResponse:
+			if err = s.handleError(current, message); err == nil {
+				index, result = s.skipExpectations(index), errInterrupted
+			}
+		case wire.ReadyForQuery:
+			s.backend.Status, s.isSynchronized, isLast = message[len(message)-1], true, true
+			s.transaction.recordStatus(s.backend.Status)
+		case wire.ParameterStatus:
+			s.recordParameter(message)
+		case wire.NoticeResponse:
+			err = s.handleNotice(current, message)
+		case wire.NotificationResponse:
+			s.client.Output = append(s.client.Output, message...)
+		case wire.CopyInResponse:
+			err = s.startCopy(message)
+		default:
+			isLast, err = s.handleResult(current, message)
+		}
+		if err != nil {
+			return err
+		}
+		if isLast {
+			index++
+		}
+	}
+	return result
+}
+
+// handleResult reports whether message is the last response to current.
+func (s *session) handleResult(current *expectation, message wire.Message) (isLast bool, err error) {
+	source := current.getOrigin()
+	switch message.GetType() {
+	case wire.DataRow:
+		if source == originClient && current.readsTypes {
+			s.types.recordRow(s.group, message)
+		}
+	case wire.ParameterDescription, wire.RowDescription, wire.NoData:
+		if current.prepared != nil {
+			current.statement.recordDescription(current.prepared, message)
+		} else if source == originClient {
+			s.types.translateDescription(s.group, message)
+		}
+		isLast = current.requestType == wire.Describe && message.GetType() != wire.ParameterDescription
+	case wire.CommandComplete:
+		s.stopCopy()
+		s.handleCompletion(source, message.GetBody())
+		if current.script != nil && len(current.script.results) > 0 {
+			current.script.results = current.script.results[1:]
+		}
+		isLast = current.requestType == wire.Execute
+	case wire.ParseComplete, wire.BindComplete, wire.CloseComplete, wire.EmptyQueryResponse, wire.PortalSuspended:
+		isLast = !current.endsWithReadyForQuery()
+	}
+	if source != originClient {
+		return isLast, nil
+	}
+	if s.transaction.tenant == nil && !s.round.hasUncheckedResult && isQueryResult(message) {
+		s.round.hasUncheckedResult, s.round.uncheckedOffset = true, len(s.client.Output)
+	}
+	if s.client.Output = append(s.client.Output, message...); len(s.client.Output) > maxBufferedOutput {
+		err = s.streamOutput()
+	}
+	return isLast, err
+}
+
+func isQueryResult(message wire.Message) bool {
+	return message.GetType() == wire.DataRow || message.GetType() == wire.CommandComplete && bytes.HasPrefix(message.GetBody(), []byte("SELECT"))
+}
+
+func (s *session) handleCompletion(source origin, tag []byte) {
+	switch source {
+	case originGuard:
+		s.recordGuardSuccess()
+	case originTenantCheck:
+		s.round.hasUncheckedResult = false
+	case originClient:
+		s.round.hasResult = true
+		switch string(tag) {
+		case "COMMIT\x00", "PREPARE TRANSACTION\x00":
+			s.round.hasCommitted, s.round.isReplayable = true, false
+			s.transaction.isAborted, s.transaction.previousTenant = false, s.transaction.pendingTenant
+		case "ROLLBACK\x00":
+			s.transaction.isAborted, s.transaction.isFailed = true, false
+		case "DEALLOCATE ALL\x00", "DISCARD ALL\x00":
+			s.round.isReplayable = false
+			s.backend.ForgetAllPrepared()
+			clear(s.statements.named)
+		}
+	default:
+	}
+}
+
+// streamOutput sends the responses so far, before the round has ended.
+func (s *session) streamOutput() error {
+	if s.round.hasUncheckedResult {
+		if len(s.client.Output) > maxUncheckedOutput {
+			return addHint(newFatalError(codeProgramLimitExceeded, "the result of a connection without a tenant exceeds %d bytes", maxUncheckedOutput), noTenantHint)
+		}
+		return nil
+	}
+	s.round.isReplayable = false
+	if err := s.confirmStandbyResults(); err != nil {
+		return err
+	}
+	return s.client.Flush()
+}
+
+// handleNotice delivers progress messages promptly, without giving up a replay.
+func (s *session) handleNotice(current *expectation, notice wire.Message) error {
+	switch {
+	case current.getOrigin() != originClient && current.requestType != wire.Sync:
+		return nil
+	case !s.round.hasResult:
+		_, err := s.client.Write(notice)
+		return err
+	}
+	if s.client.Output = append(s.client.Output, notice...); s.round.isReplayable && len(s.client.Output) <= maxBufferedOutput {
+		return nil
+	}
+	return s.streamOutput()
+}
+
+// handleError schedules a retry, or passes the error to the client.
+func (s *session) handleError(current *expectation, message wire.Message) error {
+	failure := wire.DecodeError(message)
+	if wire.IsFatal(failure) {
+		return &backendError{cause: failure, isReported: true}
+	}
+	s.stopCopy()
+	s.undoStatementChanges(current.undoLength)
+	refusal, isRefusal := fence.ParseRefusal(failure)
+	switch {
+	case current.replacement != nil && (failure.Code == codeSyntaxError || failure.Code == codeFailedTransaction):
+		failure, message = current.replacement, wire.AppendError(nil, current.replacement)
+	case s.round.isReplayable && s.standby != nil && failure.Code != codeQueryCanceled:
+		s.round.retry = retry{reason: retryOnPrimary}
+		return nil
+	case isRefusal && s.round.isReplayable && s.isWorthRetrying(refusal):
+		s.round.retry = retry{
+			reason: retryRefused, route: s.route, cell: s.group.Address.Name,
+			refusal: refusal, tenant: s.transaction.tenant, hasTenantLeft: s.hasTenantLeft(refusal),
+		}
+		return nil
+	case isRefusal && s.round.hasCommitted:
+		refusedRequests.Inc()
+		failure = addHint(newError(codeObjectNotInValidState, "the request was interrupted by a cutover, and an earlier part of it may have committed"),
+			"Check what has been applied before running it again.")
+		message = wire.AppendError(nil, failure)
+	case isRefusal:
+		refusedRequests.Inc()
+		if s.isPinned && s.hasTenantLeft(refusal) {
+			return s.newPinnedCutoverError()
+		}
+	case current.script != nil && failure.Position > 0:
+		message = replacePosition(message, current.script.getOriginalPosition(int(failure.Position)))
+	}
+	if s.round.hasUncheckedResult {
+		s.client.Output, s.round.hasUncheckedResult = s.client.Output[:s.round.uncheckedOffset], false
+	}
+	s.transaction.isBeginFailed = s.transaction.isBeginFailed || current.source == originBegin
+	s.recordFailure(failure)
+	s.client.Output = append(s.client.Output, message...)
+	return nil
+}
+
+func replacePosition(message wire.Message, position int) wire.Message {
+	var response pgproto3.ErrorResponse
+	if response.Decode(message.GetBody()) != nil {
+		return message
+	}
+	response.Position = int32(position)
+	return wire.AppendEncoded(nil, &response)
+}
+
+// skipExpectations drops the messages that the server ignores after the one at index
+// has failed, and returns the index of the next one that it answers.
+func (s *session) skipExpectations(index int) int {
+	if s.pending[index].endsWithReadyForQuery() {
+		return index
+	}
+	skipped := s.pending[index:]
+	if count := slices.IndexFunc(skipped, func(e expectation) bool { return e.requestType == wire.Sync }); count >= 0 {
+		skipped = skipped[:count]
+	}
+	for _, dropped := range skipped {
+		if dropped.parsed != nil {
+			s.backend.ForgetPrepared(dropped.parsed.Name)
+			s.backend.Unnamed = nil
+		}
+	}
+	return index + len(skipped)
+}

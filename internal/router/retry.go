@@ -1,0 +1,240 @@
+package router
+
+import (
+	"errors"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/router/routes"
+)
+
+const (
+	minBackoff = time.Millisecond
+	maxBackoff = 25 * time.Millisecond
+	// refreshDelay is the waiting time after which a refused request suspects the route stream.
+	refreshDelay = 100 * time.Millisecond
+	// hintRetryCount is how often a request polls a hinted cell before it asks the routed one again.
+	hintRetryCount = 8
+	// foreignRetryCount limits the retries of a write to a row of another tenant, which no route change cures.
+	foreignRetryCount = 3
+)
+
+// retryReason is a label of cellshift_router_retries_total.
+type retryReason string
+
+const (
+	retryHeld        retryReason = "held"
+	retryRefused     retryReason = "refused"
+	retryRerouted    retryReason = "rerouted"
+	retryUnavailable retryReason = "unavailable"
+	retryOnPrimary   retryReason = "standby"
+)
+
+// retry says why an attempt did not serve its request.
+type retry struct {
+	reason retryReason
+	route  *routes.Route
+	cell   domain.CellName
+	cause  error
+	// These describe a refusal. tenant is the session's.
+	refusal       fence.Refusal
+	tenant        *routes.Tenant
+	hasTenantLeft bool
+}
+
+func (r *retry) isScheduled() bool { return r.reason != "" }
+
+// waitState spans the attempts of one request.
+type waitState struct {
+	// start is the time of the first retry, or zero.
+	start time.Time
+	// inherited is how long the request was queued behind others that waited.
+	inherited  time.Duration
+	retryCount int
+	// cell, if not empty, is an owner that a refusal named.
+	cell         domain.CellName
+	isCutover    bool
+	needsPrimary bool
+	// failure ends the next attempt as soon as it needs a backend.
+	failure *pgconn.PgError
+}
+
+func (w *waitState) hasWaited() bool { return !w.start.IsZero() }
+
+func (w *waitState) getElapsed() time.Duration {
+	if !w.hasWaited() {
+		return w.inherited
+	}
+	return w.inherited + time.Since(w.start)
+}
+
+// getRemainingWait leaves a hundredth of the timeout for delivering the error.
+func (s *session) getRemainingWait() time.Duration {
+	return s.router.config.BufferTimeout*99/100 - s.wait.getElapsed()
+}
+
+// runWithRetries calls attempt until it ends without scheduling a retry. Between
+// attempts the session holds no backend, and is in the state in which the request found it.
+func (s *session) runWithRetries(attempt func() error) error {
+	saved := s.transaction
+	s.undoLog = s.undoLog[:0]
+	defer s.finishWait()
+	for {
+		s.round = round{isReplayable: !saved.isStarted && !s.isPinned, mayCommit: saved.isStarted && !saved.isExplicit}
+		if err := ignoreInterruption(attempt()); err != nil {
+			if err = s.handleLostBackend(err); err != nil {
+				return err
+			}
+		}
+		if !s.round.retry.isScheduled() {
+			return nil
+		}
+		s.abandonBackend()
+		s.undoStatementChanges(0)
+		s.transaction, s.client.Output = saved, s.client.Output[:0]
+		s.waitBeforeRetry(s.round.retry)
+	}
+}
+
+func (s *session) finishWait() {
+	if s.wait.hasWaited() {
+		bufferDuration.Observe(time.Since(s.wait.start).Seconds())
+	}
+	s.wait = waitState{inherited: s.wait.getElapsed()}
+}
+
+// handleLostBackend schedules a retry if err is the loss of a backend that certainly ran none of the request.
+func (s *session) handleLostBackend(err error) error {
+	lost, ok := errors.AsType[*backendError](err)
+	if !ok {
+		return err
+	}
+	wasStandby := s.round.hasStandbyBarrier
+	endedBeforeGuard := lost.isReported && s.round.hasSentGuard && !s.round.hasPassedGuard
+	switch {
+	case s.round.isReplayable && wasStandby:
+		s.round.retry = retry{reason: retryOnPrimary}
+	case s.round.isReplayable && (!s.transaction.isStarted || endedBeforeGuard):
+		s.round.retry = retry{reason: retryUnavailable, route: s.route, cell: s.group.Address.Name, cause: lost.cause}
+	default:
+		if s.round.mayCommit {
+			unknownOutcomes.Inc()
+		}
+		return newLostBackendError(lost.cause, s.round.mayCommit)
+	}
+	return nil
+}
+
+// scheduleRetry ends the attempt for a reason that arose in the router.
+func (s *session) scheduleRetry(next retry) error {
+	if err := s.receiveResponses(); err != nil {
+		return err
+	}
+	if !s.round.isReplayable {
+		return s.failStatement(newError(codeCannotConnectNow, "cell %q is unavailable; the statement was not run", next.cell))
+	}
+	s.round.retry = next
+	return errInterrupted
+}
+
+// holdDuringCutover keeps a transaction from starting while a cutover attempt is undecided.
+// This only avoids errors: it could not be replayed if the fence refused a later statement.
+func (s *session) holdDuringCutover() error {
+	t := &s.transaction
+	if t.tenant == nil || t.isStarted || !s.round.isReplayable || s.wait.failure != nil {
+		return nil
+	}
+	if route := t.tenant.GetRoute(); route.GetHoldDuration() > 0 {
+		return s.scheduleRetry(retry{reason: retryHeld, route: route, cell: route.Cell})
+	}
+	return nil
+}
+
+func (s *session) isOwnRefusal(refusal fence.Refusal) bool {
+	return s.transaction.tenant != nil && refusal.Tenant == s.transaction.tenant.Key
+}
+
+func (s *session) hasTenantLeft(refusal fence.Refusal) bool {
+	return s.isOwnRefusal(refusal) && (refusal.State == fence.StateSealed || refusal.State == fence.StateForeign)
+}
+
+func (s *session) isWorthRetrying(refusal fence.Refusal) bool {
+	return s.transaction.tenant != nil && (s.isOwnRefusal(refusal) || refusal.State == fence.StateFrozen || s.wait.retryCount < foreignRetryCount)
+}
+
+// waitBeforeRetry waits for a backoff or a change of route, and selects the next attempt's cell.
+func (s *session) waitBeforeRetry(failed retry) {
+	retryCount.WithLabelValues(string(failed.reason)).Inc()
+	if failed.reason == retryOnPrimary {
+		s.wait.needsPrimary = true
+		return
+	}
+	if !s.wait.hasWaited() {
+		s.wait.start = time.Now()
+	}
+	s.wait.retryCount++
+	s.wait.isCutover = s.wait.isCutover || failed.reason != retryUnavailable
+	remaining := s.getRemainingWait()
+	delay := s.selectNextCell(failed)
+	var changed chan struct{}
+	if failed.route != nil {
+		changed = failed.route.Changed
+	}
+	bufferedRequests.Inc()
+	defer bufferedRequests.Dec()
+	timer := time.NewTimer(min(delay, remaining))
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-changed:
+		s.wait.cell = ""
+	case <-s.cancel.requests:
+		s.wait.failure = newCancelError()
+		return
+	case <-s.router.ctx.Done():
+		remaining = 0
+	}
+	if remaining <= 0 || s.getRemainingWait() <= 0 {
+		s.wait.failure = s.newBufferTimeoutError(failed)
+	}
+}
+
+// selectNextCell returns the delay before the next attempt. Following a hint is safe, since the hinted cell's guard decides.
+func (s *session) selectNextCell(failed retry) time.Duration {
+	elapsed := s.wait.getElapsed()
+	backoff := min(max(minBackoff, elapsed/8), maxBackoff)
+	wasHinted, refusal := s.wait.cell != "", failed.refusal
+	if refusal.State != fence.StateImporting || s.wait.retryCount%hintRetryCount == 0 {
+		s.wait.cell = ""
+	}
+	switch {
+	case failed.reason == retryHeld:
+		return failed.route.GetHoldDuration()
+	case failed.route == nil:
+		return backoff
+	case refusal.State == fence.StateFrozen && failed.route.GetHoldDuration() > 0:
+		// A route event ends the wait. Polling only covers its loss.
+		return maxBackoff
+	case failed.tenant != nil && elapsed > refreshDelay && refusal.State != fence.StateFrozen:
+		s.router.routes.Refresh(s.router.ctx, failed.tenant)
+	}
+	if failed.hasTenantLeft && refusal.Owner != failed.cell && s.router.routes.GetCell(refusal.Owner) != nil {
+		if s.wait.cell = refusal.Owner; !wasHinted {
+			return 0
+		}
+	}
+	return backoff
+}
+
+func (s *session) newBufferTimeoutError(last retry) *pgconn.PgError {
+	bufferTimeouts.Inc()
+	timeout := s.router.config.BufferTimeout
+	if !s.wait.isCutover {
+		return newError(codeCannotConnectNow, "cell %q was unavailable for %v; the statement was not run: %v", last.cell, timeout, last.cause)
+	}
+	failure := newError(codeSerializationFailure, "the tenant's cutover did not finish in %v; the statement was not applied", timeout)
+	return addHint(failure, "Retry the transaction.")
+}

@@ -1,0 +1,121 @@
+// Package router is a PostgreSQL proxy that sends each transaction to the cell that
+// owns its tenant, over pooled connections, and hides cutovers from clients.
+//
+// One goroutine serves a client. It reads a request (the messages up to Sync, Flush or
+// Query), translates it for a backend with the read guard in front, and buffers the
+// responses. If the fence refuses the request before the client has seen a result or
+// anything has committed, the session rolls back, releases the backend, waits, and
+// translates the same request again. docs/router.md describes the behaviour.
+package router
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cellshift/cellshift/internal/apiclient"
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/router/pool"
+	"github.com/cellshift/cellshift/internal/router/routes"
+)
+
+// shutdownTimeout is how long running statements may continue after the router is told to stop.
+const shutdownTimeout = 5 * time.Second
+
+// Config holds a router's settings. GetDefaultConfig gives a value for all but Users.
+type Config struct {
+	// Users authenticate clients, and the router on the cells.
+	Users []pool.User
+	// Pool bounds the connections of one role to one server.
+	Pool pool.Limits
+	// MaxClientCount limits client connections, including those that have not authenticated.
+	MaxClientCount int
+	// MaxMessageSize limits one message of a client, in bytes.
+	MaxMessageSize int
+	// BufferTimeout limits how long a statement waits for a cutover or an unreachable cell.
+	BufferTimeout time.Duration
+	// QueueTimeout limits how long a statement waits for a connection of an exhausted pool.
+	QueueTimeout time.Duration
+	// ClientTLS, if not nil, is required of every client.
+	ClientTLS *tls.Config
+	CellTLS   pool.TLSOptions
+}
+
+// GetDefaultConfig returns the defaults of `cellshift router`.
+func GetDefaultConfig() Config {
+	return Config{
+		Pool:           pool.Limits{Size: 64, TenantSize: 48},
+		MaxClientCount: 10000,
+		MaxMessageSize: 256 << 20,
+		BufferTimeout:  5 * time.Second,
+		QueueTimeout:   30 * time.Second,
+		CellTLS:        pool.TLSOptions{Mode: "prefer"},
+	}
+}
+
+// Router accepts client connections.
+type Router struct {
+	config      Config
+	routes      *routes.Cache
+	credentials *credentialStore
+	cancelKeys  cancelRegistry
+	clientCount atomic.Int64
+
+	// Serve sets these.
+	ctx    context.Context
+	pools  *pool.Manager
+	warmer *warmer
+}
+
+// New returns a router that gets its routes from client.
+func New(config Config, client *apiclient.Client) (*Router, error) {
+	if config.Pool.TenantSize < 1 || config.Pool.TenantSize > config.Pool.Size {
+		return nil, fmt.Errorf("tenant pool size is %d, expected 1 to the pool size %d", config.Pool.TenantSize, config.Pool.Size)
+	}
+	credentials, err := newCredentialStore(config.Users)
+	if err != nil {
+		return nil, err
+	}
+	return &Router{config: config, routes: routes.NewCache(client), credentials: credentials}, nil
+}
+
+// IsReady reports whether the router has received the routes. It stays true while the authority is down.
+func (r *Router) IsReady() bool { return r.routes.IsSynchronized() }
+
+// Serve accepts connections until ctx ends. It then closes listener, lets running
+// statements finish, and ends every session. It may be called once.
+func (r *Router) Serve(ctx context.Context, listener net.Listener) error {
+	var background, sessions sync.WaitGroup
+	lifetime, endLifetime := context.WithCancel(context.WithoutCancel(ctx))
+	defer background.Wait()
+	defer endLifetime()
+	r.ctx, r.pools = lifetime, pool.NewManager(lifetime, r.routes, r.config.Pool, r.config.CellTLS)
+	r.warmer = newWarmer(r)
+	background.Go(func() { r.routes.Watch(lifetime) })
+	background.Go(r.pools.Run)
+
+	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+	var err error
+	for ctx.Err() == nil && !errors.Is(err, net.ErrClosed) {
+		var conn net.Conn
+		if conn, err = listener.Accept(); err == nil {
+			sessions.Go(func() { r.serveClient(ctx, conn) })
+		} else if !errors.Is(err, net.ErrClosed) {
+			// The usual cause is the limit on open files, which ending sessions relieve.
+			slog.Warn("accept failed", "error", err)
+			_ = cell.Sleep(ctx, 100*time.Millisecond)
+		}
+	}
+	defer time.AfterFunc(shutdownTimeout, endLifetime).Stop()
+	sessions.Wait()
+	if ctx.Err() != nil {
+		return nil
+	}
+	return fmt.Errorf("accept: %w", err)
+}

@@ -1,0 +1,202 @@
+// Package routes caches the authority's routes for a router. The cache only directs
+// traffic: the guard in each cell decides, so a stale entry costs time and nothing else.
+package routes
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/singleflight"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/apiclient"
+	"github.com/cellshift/cellshift/internal/domain"
+)
+
+const lookupTimeout = 3 * time.Second
+
+// ErrUnknownTenant reports that the authority has no route for a key.
+var ErrUnknownTenant = errors.New("tenant is not registered")
+
+// Cell is an immutable address. The cache replaces the pointer when the address changes.
+type Cell struct {
+	Name     domain.CellName
+	Hosts    []string
+	Database string
+}
+
+// Cache holds every route and cell. It is safe for concurrent use.
+type Cache struct {
+	client         *apiclient.Client
+	lookups        singleflight.Group
+	cells          atomic.Pointer[map[domain.CellName]*Cell]
+	isSynchronized atomic.Bool
+
+	mutex   sync.RWMutex
+	tenants map[domain.TenantKey]*Tenant
+}
+
+// NewCache returns an empty cache. Watch fills it.
+func NewCache(client *apiclient.Client) *Cache {
+	cache := &Cache{client: client, tenants: map[domain.TenantKey]*Tenant{}}
+	cache.cells.Store(&map[domain.CellName]*Cell{})
+	return cache
+}
+
+// IsSynchronized reports whether a complete listing has ever been received.
+func (c *Cache) IsSynchronized() bool { return c.isSynchronized.Load() }
+
+// GetCell returns a cell's address, or nil.
+func (c *Cache) GetCell(name domain.CellName) *Cell { return (*c.cells.Load())[name] }
+
+// ListCells returns the cells in the order of their names.
+func (c *Cache) ListCells() []*Cell {
+	var cells []*Cell
+	for _, cell := range *c.cells.Load() {
+		cells = append(cells, cell)
+	}
+	slices.SortFunc(cells, func(a, b *Cell) int { return strings.Compare(string(a.Name), string(b.Name)) })
+	return cells
+}
+
+// FindTenant returns the tenant with the given key, and asks the authority if it is not cached.
+func (c *Cache) FindTenant(ctx context.Context, key domain.TenantKey) (*Tenant, error) {
+	c.mutex.RLock()
+	tenant := c.tenants[key]
+	c.mutex.RUnlock()
+	if tenant != nil {
+		return tenant, nil
+	}
+	result := <-c.startLookup(ctx, key)
+	tenant, _ = result.Val.(*Tenant)
+	return tenant, result.Err
+}
+
+// Refresh asks the authority for a tenant's route in the background.
+func (c *Cache) Refresh(ctx context.Context, tenant *Tenant) { c.startLookup(ctx, tenant.Key) }
+
+func (c *Cache) startLookup(ctx context.Context, key domain.TenantKey) <-chan singleflight.Result {
+	name := strings.Clone(string(key))
+	return c.lookups.DoChan(name, func() (any, error) {
+		ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+		defer cancel()
+		response, err := c.client.Routes.GetRoute(ctx, &cellshiftv1.GetRouteRequest{Tenant: name})
+		if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodeInvalidArgument {
+			return nil, ErrUnknownTenant
+		} else if err != nil {
+			return nil, fmt.Errorf("get route: %w", err)
+		}
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if address := response.GetCell(); address != nil && c.GetCell(domain.CellName(address.GetName())) == nil {
+			c.updateCells([]*cellshiftv1.CellAddress{address}, nil)
+		}
+		route := response.GetRoute()
+		// The stream can have delivered a later state of the same epoch.
+		if tenant := c.tenants[domain.TenantKey(route.GetTenant())]; tenant != nil && tenant.GetRoute().Epoch >= domain.Epoch(route.GetEpoch()) {
+			return tenant, nil
+		}
+		return c.updateRoute(route), nil
+	})
+}
+
+// Watch follows the authority's stream until ctx ends. The cache keeps its content while the stream is down.
+func (c *Cache) Watch(ctx context.Context) {
+	// These are non-nil during a complete listing.
+	var listedTenants map[domain.TenantKey]bool
+	var listedCells map[domain.CellName]bool
+	c.client.FollowRoutes(ctx, func(update *cellshiftv1.WatchRoutesResponse) {
+		c.applyUpdate(update)
+		if update.GetFullListing() {
+			listedTenants, listedCells = map[domain.TenantKey]bool{}, map[domain.CellName]bool{}
+		}
+		if listedTenants != nil {
+			for _, route := range update.GetRoutes() {
+				listedTenants[domain.TenantKey(route.GetTenant())] = true
+			}
+			for _, address := range update.GetCells() {
+				listedCells[domain.CellName(address.GetName())] = true
+			}
+		}
+		if update.GetSynchronized() {
+			if listedTenants != nil {
+				c.removeUnlisted(listedTenants, listedCells)
+			}
+			listedTenants, listedCells = nil, nil
+			c.isSynchronized.Store(true)
+		}
+	})
+}
+
+func (c *Cache) applyUpdate(update *cellshiftv1.WatchRoutesResponse) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(update.GetCells())+len(update.GetRemovedCells()) > 0 {
+		c.updateCells(update.GetCells(), update.GetRemovedCells())
+	}
+	for _, route := range update.GetRoutes() {
+		c.updateRoute(route)
+	}
+	for _, key := range update.GetRemovedTenants() {
+		c.removeTenant(domain.TenantKey(key))
+	}
+}
+
+// removeUnlisted applies the removals that happened while the stream was down.
+func (c *Cache) removeUnlisted(tenants map[domain.TenantKey]bool, cells map[domain.CellName]bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for key := range c.tenants {
+		if !tenants[key] {
+			c.removeTenant(key)
+		}
+	}
+	var removedCells []string
+	for name := range *c.cells.Load() {
+		if !cells[name] {
+			removedCells = append(removedCells, string(name))
+		}
+	}
+	c.updateCells(nil, removedCells)
+}
+
+func (c *Cache) removeTenant(key domain.TenantKey) {
+	if tenant := c.tenants[key]; tenant != nil {
+		tenant.isRemoved.Store(true)
+		delete(c.tenants, key)
+	}
+}
+
+func (c *Cache) updateCells(addresses []*cellshiftv1.CellAddress, removed []string) {
+	cells := map[domain.CellName]*Cell{}
+	for name, cell := range *c.cells.Load() {
+		if !slices.Contains(removed, string(name)) {
+			cells[name] = cell
+		}
+	}
+	for _, address := range addresses {
+		name := domain.CellName(address.GetName())
+		if old := cells[name]; old == nil || old.Database != address.GetDatabase() || !slices.Equal(old.Hosts, address.GetHosts()) {
+			cells[name] = &Cell{Name: name, Hosts: address.GetHosts(), Database: address.GetDatabase()}
+		}
+	}
+	c.cells.Store(&cells)
+}
+
+func (c *Cache) updateRoute(route *cellshiftv1.Route) *Tenant {
+	key := domain.TenantKey(route.GetTenant())
+	tenant := c.tenants[key]
+	if tenant == nil {
+		tenant = &Tenant{Key: key}
+		c.tenants[key] = tenant
+	}
+	tenant.applyRoute(route)
+	return tenant
+}

@@ -1,0 +1,90 @@
+package routes
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/domain"
+)
+
+// holdTimeout bounds the effect of a buffering hint whose end never arrives. The
+// controllers abort an undecided attempt well before it.
+const holdTimeout = 2 * time.Second
+
+// Route is an immutable state of a tenant's route.
+type Route struct {
+	// Cell is the presumed owner: the authority's answer, or a cell whose guard has since accepted the tenant.
+	Cell domain.CellName
+	// NextCell is the target of a move in progress, or empty.
+	NextCell domain.CellName
+	Epoch    domain.Epoch
+	// Changed is closed when the route is replaced.
+	Changed chan struct{}
+
+	isBuffering  bool
+	holdDeadline time.Time
+}
+
+// GetHoldDuration returns how much longer new read-write transactions should wait
+// for an undecided cutover attempt. It is zero or negative if there is none.
+func (r *Route) GetHoldDuration() time.Duration {
+	if r.holdDeadline.IsZero() {
+		return 0
+	}
+	return time.Until(r.holdDeadline)
+}
+
+// Tenant is the cache entry of one tenant. Sessions keep it, so a statement needs no lookup.
+type Tenant struct {
+	Key domain.TenantKey
+
+	route     atomic.Pointer[Route]
+	isRemoved atomic.Bool
+	mutex     sync.Mutex
+}
+
+// GetRoute returns the current route.
+func (t *Tenant) GetRoute() *Route { return t.route.Load() }
+
+// IsRemoved reports that the entry no longer receives updates, and the key must be looked up again.
+func (t *Tenant) IsRemoved() bool { return t.isRemoved.Load() }
+
+// Redirect records that the guard of owner accepted the tenant, unless the route has changed since observed.
+func (t *Tenant) Redirect(observed *Route, owner domain.CellName) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.route.Load() == observed {
+		// The owner's epoch is at least one higher, so late updates of the observed epoch are ignored.
+		t.replaceRoute(&Route{Cell: owner, Epoch: observed.Epoch + 1})
+	}
+}
+
+func (t *Tenant) applyRoute(update *cellshiftv1.Route) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	route := &Route{
+		Cell: domain.CellName(update.GetCell()), NextCell: domain.CellName(update.GetNextCell()),
+		Epoch: domain.Epoch(update.GetEpoch()), isBuffering: update.GetBuffering(),
+	}
+	previous := t.route.Load()
+	switch {
+	case previous == nil || route.Epoch > previous.Epoch:
+		// The attempt, if any, is committed. Requests poll the new owner's guard, which opens before the next update.
+	case route.Epoch < previous.Epoch:
+		return
+	case route.isBuffering && previous.isBuffering:
+		route.holdDeadline = previous.holdDeadline
+	case route.isBuffering && route.NextCell != route.Cell && previous.NextCell != "":
+		route.holdDeadline = time.Now().Add(holdTimeout)
+	}
+	t.replaceRoute(route)
+}
+
+func (t *Tenant) replaceRoute(route *Route) {
+	route.Changed = make(chan struct{})
+	if previous := t.route.Swap(route); previous != nil {
+		close(previous.Changed)
+	}
+}

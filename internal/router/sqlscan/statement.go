@@ -1,0 +1,294 @@
+// Package sqlscan splits SQL text into statements and classifies them by their
+// keywords. It is not a parser: whatever it does not recognize is KindOther, which
+// the router guards like any read or write.
+package sqlscan
+
+import (
+	"strconv"
+	"strings"
+)
+
+// TenantSetting is the setting that names a session's tenant.
+const TenantSetting = "cellshift.tenant"
+
+// Kind says how a statement takes part in a transaction.
+type Kind uint8
+
+// Kinds of statements.
+const (
+	// KindOther can read or write tenant data.
+	KindOther Kind = iota
+	// KindSelect is a query. It can still write, through a function or a WITH clause.
+	KindSelect
+	// KindCopyIn is COPY FROM STDIN.
+	KindCopyIn
+	// KindStandalone can commit by itself, or cannot run in a transaction block.
+	KindStandalone
+	// KindLock is LOCK, which must be able to precede the transaction's snapshot.
+	KindLock
+	// KindBegin is BEGIN or START TRANSACTION.
+	KindBegin
+	// KindCommit is COMMIT, END or PREPARE TRANSACTION.
+	KindCommit
+	// KindRollback is ROLLBACK or ABORT of the whole transaction.
+	KindRollback
+	// KindSetup changes settings or savepoints, and can be repeated on another connection.
+	KindSetup
+	// KindSession inspects or releases session state, and touches no data. The empty statement is one.
+	KindSession
+	// KindSetTenant is SET or RESET of TenantSetting.
+	KindSetTenant
+	// KindDeallocate is DEALLOCATE of one statement.
+	KindDeallocate
+)
+
+// AccessesData reports whether statements of the kind need the read guard.
+func (k Kind) AccessesData() bool { return k <= KindStandalone }
+
+// Flags are properties of a statement.
+type Flags uint32
+
+// Flags of statements.
+const (
+	// FlagPlain marks transaction control whose syntax is certainly valid and has no AND CHAIN.
+	FlagPlain Flags = 1 << iota
+	// FlagStart marks the spelling START TRANSACTION.
+	FlagStart
+	// FlagReadOnly marks BEGIN or SET TRANSACTION with READ ONLY.
+	FlagReadOnly
+	// FlagLocal marks SET LOCAL.
+	FlagLocal
+	// FlagDefault marks RESET of TenantSetting, RESET ALL and DISCARD ALL.
+	FlagDefault
+	// FlagInvalidTenant marks an assignment to TenantSetting whose value the text does not give.
+	FlagInvalidTenant
+	// FlagChangesSettings marks a statement that can change settings beyond its transaction.
+	FlagChangesSettings
+	// FlagDynamicSetting marks a call of set_config whose first argument is not a literal.
+	FlagDynamicSetting
+	// FlagMayPin marks a statement that can create state that lives in one server session.
+	FlagMayPin
+	// FlagMayUnpin marks a statement that can release such state.
+	FlagMayUnpin
+	// FlagDeallocatesAll marks DEALLOCATE ALL and DISCARD ALL.
+	FlagDeallocatesAll
+	// FlagReadsSequenceState marks a call of currval or lastval.
+	FlagReadsSequenceState
+	// FlagNeedsPrimary marks a query that writes or locks.
+	FlagNeedsPrimary
+	// FlagReadsTypes marks a query that can return type OIDs as values.
+	FlagReadsTypes
+	// FlagMayReadRelation marks a statement with a FROM clause or a function call.
+	FlagMayReadRelation
+)
+
+// Has reports whether any of the flags in mask is set.
+func (f Flags) Has(mask Flags) bool { return f&mask != 0 }
+
+// Statement is the classification of one statement. Its strings can alias the scanned text.
+type Statement struct {
+	Kind  Kind
+	Flags Flags
+	// Start and End are byte offsets in the text. End is that of the semicolon, if there is one.
+	Start, End int
+	// Argument is the tenant key of KindSetTenant, or the statement name of KindDeallocate.
+	Argument string
+	// CustomSettings are the names with a dot that the statement can assign.
+	CustomSettings []string
+}
+
+// AppendStatements appends the non-empty statements of sql, or one empty statement if there is none.
+// hasBackslashEscapes is the negation of the session's standard_conforming_strings.
+func AppendStatements(statements []Statement, sql string, hasBackslashEscapes bool) []Statement {
+	initialCount := len(statements)
+	for offset := 0; offset < len(sql); {
+		tokens := lexer{sql: sql, offset: offset, hasBackslashEscapes: hasBackslashEscapes}
+		if first := tokens.readToken(); first.kind != tokenEnd {
+			statement := Statement{Start: offset}
+			statement.classify(first, &tokens)
+			for tokens.readToken().kind != tokenEnd {
+				continue
+			}
+			statement.End = tokens.offset
+			statements = append(statements, statement)
+		}
+		offset = tokens.offset + 1
+	}
+	if len(statements) == initialCount {
+		statements = append(statements, Statement{Kind: KindSession, End: len(sql)})
+	}
+	return statements
+}
+
+func (s *Statement) classify(first token, tokens *lexer) {
+	var buffer keywordBuffer
+	switch string(buffer.fold(first)) {
+	case "select", "with", "values":
+		s.Kind = KindSelect
+	case "table":
+		s.Kind, s.Flags = KindSelect, FlagMayReadRelation
+	case "begin":
+		tokens.acceptWord("work", "transaction")
+		s.Kind, s.Flags = KindBegin, scanTransactionModes(tokens)
+	case "start":
+		if tokens.acceptWord("transaction") {
+			s.Kind, s.Flags = KindBegin, FlagStart|scanTransactionModes(tokens)
+		}
+	case "commit", "end":
+		s.classifyEnd(KindCommit, tokens)
+	case "rollback", "abort":
+		s.classifyEnd(KindRollback, tokens)
+	case "savepoint", "release":
+		s.Kind = KindSetup
+	case "set":
+		s.classifySet(tokens)
+	case "reset":
+		s.classifyReset(tokens)
+	case "show":
+		// The guard assigns TenantSetting.
+		if s.Kind = KindSession; tokens.readDottedName() == TenantSetting {
+			s.Kind = KindSelect
+		}
+	case "lock":
+		s.Kind = KindLock
+	case "discard":
+		if s.Kind, s.Flags = KindSession, FlagMayUnpin; tokens.acceptWord("all") {
+			s.Flags |= FlagChangesSettings | FlagDefault | FlagDeallocatesAll
+		}
+	case "unlisten", "close":
+		s.Kind, s.Flags = KindSession, FlagMayUnpin
+	case "deallocate":
+		s.classifyDeallocate(tokens)
+	case "listen":
+		s.Flags = FlagMayPin
+	case "prepare":
+		if s.Flags = FlagMayPin; tokens.acceptWord("transaction") && tokens.peekToken().isString() {
+			s.Kind, s.Flags = KindCommit, 0
+		}
+	case "call", "vacuum", "cluster", "reindex":
+		s.Kind = KindStandalone
+	case "create", "alter", "drop":
+		if s.Flags = FlagMayUnpin; tokens.acceptWord("database", "tablespace", "subscription", "system") {
+			s.Kind = KindStandalone
+		}
+	case "do":
+		s.scanCodeBlock(*tokens)
+	default:
+		if first.isSymbol('(') {
+			s.Kind = KindSelect
+		}
+	}
+	if s.Kind.AccessesData() {
+		s.scanKeywords(first, tokens)
+	}
+}
+
+// scanTransactionModes consumes the list after BEGIN or SET TRANSACTION.
+func scanTransactionModes(tokens *lexer) Flags {
+	var flags Flags
+	for !tokens.isAtEnd() {
+		isValid := false
+		switch mode := tokens.readToken(); {
+		case mode.isWord("isolation") && tokens.acceptWord("level"):
+			level := tokens.readToken()
+			isValid = level.isWord("serializable") ||
+				level.isWord("repeatable") && tokens.acceptWord("read") ||
+				level.isWord("read") && tokens.acceptWord("committed", "uncommitted")
+		case mode.isWord("read") && tokens.acceptWord("only"):
+			isValid, flags = true, FlagReadOnly
+		case mode.isWord("read") && tokens.acceptWord("write"):
+			isValid, flags = true, 0
+		default:
+			isValid = mode.isWord("deferrable") || mode.isWord("not") && tokens.acceptWord("deferrable")
+		}
+		if tokens.peekToken().isSymbol(',') {
+			tokens.readToken()
+			isValid = isValid && !tokens.isAtEnd()
+		}
+		if !isValid {
+			return flags
+		}
+	}
+	return flags | FlagPlain
+}
+
+func (s *Statement) classifyEnd(kind Kind, tokens *lexer) {
+	tokens.acceptWord("work", "transaction")
+	switch {
+	case tokens.isAtEnd():
+		s.Kind, s.Flags = kind, FlagPlain
+	case tokens.acceptWord("prepared"):
+		s.Kind = KindStandalone
+	case tokens.acceptWord("to"):
+		s.Kind = KindSetup
+	default:
+		s.Kind = kind
+	}
+}
+
+func (s *Statement) classifySet(tokens *lexer) {
+	s.Kind = KindSetup
+	if tokens.acceptWord("local") {
+		s.Flags = FlagLocal
+	} else {
+		tokens.acceptWord("session")
+	}
+	switch name := tokens.readDottedName(); {
+	case name == "transaction":
+		s.Flags = scanTransactionModes(tokens) & FlagReadOnly
+	case name == "constraints":
+	case name == TenantSetting:
+		s.Kind = KindSetTenant
+		s.scanTenantValue(tokens)
+	case !s.Flags.Has(FlagLocal):
+		s.addSetting(name)
+	}
+}
+
+func (s *Statement) addSetting(name string) {
+	s.Flags |= FlagChangesSettings
+	if strings.Contains(name, ".") {
+		s.CustomSettings = append(s.CustomSettings, name)
+	}
+}
+
+func (s *Statement) scanTenantValue(tokens *lexer) {
+	operator, value, sign := tokens.readToken(), tokens.readToken(), ""
+	if value.isSymbol('-') && tokens.peekToken().kind == tokenNumber {
+		value, sign = tokens.readToken(), "-"
+	}
+	text, ok := value.decodeValue()
+	switch {
+	case !ok || !tokens.isAtEnd() || !operator.isSymbol('=') && !operator.isWord("to"):
+		s.Flags |= FlagInvalidTenant
+	case value.isWord("default"):
+		s.Flags |= FlagDefault
+	default:
+		s.Argument = sign + text
+		if number, err := strconv.ParseInt(s.Argument, 10, 64); err == nil && value.kind == tokenNumber {
+			s.Argument = strconv.FormatInt(number, 10)
+		}
+	}
+}
+
+func (s *Statement) classifyReset(tokens *lexer) {
+	s.Kind, s.Flags = KindSetup, FlagChangesSettings
+	switch name := tokens.readDottedName(); {
+	case name == "all":
+		s.Flags |= FlagDefault
+	case name == TenantSetting && tokens.isAtEnd():
+		s.Kind, s.Flags = KindSetTenant, FlagDefault
+	}
+}
+
+func (s *Statement) classifyDeallocate(tokens *lexer) {
+	s.Kind, s.Flags = KindSession, FlagMayUnpin
+	tokens.acceptWord("prepare")
+	switch name := tokens.readToken(); {
+	case name.isWord("all"):
+		s.Flags |= FlagDeallocatesAll
+	case name.isName() && tokens.isAtEnd():
+		s.Kind = KindDeallocate
+		s.Argument, _ = name.decodeValue()
+	}
+}

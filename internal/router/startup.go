@@ -1,0 +1,312 @@
+package router
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"io"
+	"log/slog"
+	"maps"
+	"net"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/xdg-go/scram"
+
+	"github.com/cellshift/cellshift/internal/router/pool"
+	"github.com/cellshift/cellshift/internal/router/sqlscan"
+	"github.com/cellshift/cellshift/internal/router/wire"
+)
+
+const (
+	loginTimeout = 15 * time.Second
+	// maxLoginMessageSize limits what a client that has not authenticated can make the router buffer.
+	maxLoginMessageSize = 10000
+
+	cancelRequestCode = 80877102
+	tlsRequestCode    = 80877103
+	gssRequestCode    = 80877104
+	scramMechanism    = "SCRAM-SHA-256"
+)
+
+// serveClient runs a connection to its end. When ctx ends, the session ends at its next read.
+func (r *Router) serveClient(ctx context.Context, conn net.Conn) {
+	clientConnections.Set(float64(r.clientCount.Add(1)))
+	s := newSession(r, conn)
+	defer func() {
+		// A defect that one client triggers must not end the others' sessions.
+		if cause := recover(); cause != nil {
+			sessionPanics.Inc()
+			slog.Error("session panicked", "cause", cause, "stack", string(debug.Stack()))
+			s.discardBackend()
+		}
+		r.cancelKeys.remove(s)
+		_ = s.client.Close()
+		clientConnections.Set(float64(r.clientCount.Add(-1)))
+	}()
+	defer context.AfterFunc(ctx, func() { _ = conn.SetReadDeadline(time.Now()) })()
+	defer context.AfterFunc(r.ctx, func() { _ = conn.Close() })()
+
+	timeout := time.AfterFunc(loginTimeout, func() { _ = conn.Close() })
+	err := s.logIn()
+	timeout.Stop()
+	if err == nil {
+		err = s.serveRequests()
+	}
+	if ctx.Err() != nil && isTimeout(err) {
+		err = newFatalError(codeAdminShutdown, "terminating connection because the router is shutting down")
+	}
+	s.endSession(err)
+}
+
+func (s *session) logIn() error {
+	parameters, err := s.readStartupParameters()
+	if err != nil {
+		return err
+	}
+	if limit := s.router.config.MaxClientCount; s.router.clientCount.Load() > int64(limit) {
+		return newFatalError(codeTooManyConnections, "the router has reached its limit of %d client connections", limit)
+	}
+	if err := s.authenticate(parameters["user"]); err != nil {
+		return err
+	}
+	s.client.MaxMessageSize = s.router.config.MaxMessageSize
+	key, settings, err := parseStartupParameters(parameters)
+	if err != nil {
+		return err
+	}
+	s.startupSettings = pool.NewSettings(settings)
+	s.settings = s.startupSettings
+	if key != "" {
+		var failure *pgconn.PgError
+		if s.startupTenant, failure = s.findTenant(key); failure != nil {
+			return makeFatal(failure)
+		}
+	}
+	s.transaction = newTransaction(s.startupTenant)
+	if err := s.runWithRetries(s.reportLoginParameters); err != nil {
+		return err
+	}
+	if s.round.failure != nil {
+		return makeFatal(s.round.failure)
+	}
+	s.client.Output = wire.AppendEncoded(s.client.Output, s.router.cancelKeys.add(s))
+	s.client.Output = wire.AppendMessage(s.client.Output, wire.ReadyForQuery, wire.StatusIdle)
+	return s.client.Flush()
+}
+
+// readStartupParameters negotiates encryption and the protocol version. It serves a cancel request, and then returns io.EOF.
+func (s *session) readStartupParameters() (map[string]string, error) {
+	tlsConfig, isEncrypted := s.router.config.ClientTLS, false
+	for {
+		// Reading no more than the packet keeps plaintext that precedes a TLS handshake out of the session.
+		var header [4]byte
+		if _, err := io.ReadFull(s.client, header[:]); err != nil {
+			return nil, err
+		}
+		length := binary.BigEndian.Uint32(header[:])
+		if length < 8 || length > maxLoginMessageSize {
+			return nil, newFatalError(codeProtocolViolation, "invalid length of startup packet: %d", length)
+		}
+		packet := make([]byte, length-4)
+		if _, err := io.ReadFull(s.client, packet); err != nil {
+			return nil, err
+		}
+		switch code := binary.BigEndian.Uint32(packet); {
+		case code == cancelRequestCode:
+			s.router.cancelKeys.cancelStatement(s.router.ctx, packet[4:])
+			return nil, io.EOF
+		case code == tlsRequestCode && tlsConfig != nil && !isEncrypted:
+			if _, err := s.client.Write([]byte{'S'}); err != nil {
+				return nil, err
+			}
+			s.client.Conn, isEncrypted = tls.Server(s.client.Conn, tlsConfig), true
+		case code == tlsRequestCode || code == gssRequestCode:
+			if _, err := s.client.Write([]byte{'N'}); err != nil {
+				return nil, err
+			}
+		case code>>16 != 3:
+			return nil, newFatalError(codeFeatureNotSupported, "unsupported frontend protocol %d.%d: the router supports 3.0", code>>16, code&0xffff)
+		case tlsConfig != nil && !isEncrypted:
+			return nil, newFatalError(codeInvalidAuthorization, "the router requires TLS")
+		default:
+			return s.decodeStartupMessage(code&0xffff, packet[4:])
+		}
+	}
+}
+
+func (s *session) decodeStartupMessage(minorVersion uint32, pairs []byte) (map[string]string, error) {
+	parameters, extensions := map[string]string{}, []string{}
+	for len(pairs) > 1 {
+		name, rest, _ := wire.CutString(pairs)
+		value, rest, ok := wire.CutString(rest)
+		if !ok {
+			return nil, newFatalError(codeProtocolViolation, "invalid startup packet layout")
+		}
+		if pairs = rest; strings.HasPrefix(string(name), "_pq_.") {
+			extensions = append(extensions, string(name))
+		} else {
+			parameters[strings.ToLower(string(name))] = string(value)
+		}
+	}
+	if minorVersion > 0 || len(extensions) > 0 {
+		s.client.Output = wire.AppendEncoded(s.client.Output,
+			&pgproto3.NegotiateProtocolVersion{NewestMinorProtocol: pgproto3.ProtocolVersion30, UnrecognizedOptions: extensions})
+	}
+	return parameters, nil
+}
+
+func (s *session) authenticate(userName string) error {
+	credential := s.router.credentials.findCredential(userName)
+	server, err := scram.SHA256.NewServer(func(string) (scram.StoredCredentials, error) { return credential.verifier, nil })
+	if err != nil {
+		return err
+	}
+	conversation := server.NewConversation()
+	body, err := s.exchangeLoginMessage(&pgproto3.AuthenticationSASL{AuthMechanisms: []string{scramMechanism}})
+	if err != nil {
+		return err
+	}
+	mechanism, rest, _ := wire.CutString(body)
+	if string(mechanism) != scramMechanism || len(rest) < 4 {
+		return newFatalError(codeProtocolViolation, "invalid SASL initial response: expected mechanism %s", scramMechanism)
+	}
+	challenge, err := conversation.Step(string(rest[4:]))
+	if err != nil {
+		return newFatalError(codeProtocolViolation, "malformed SCRAM message")
+	}
+	if body, err = s.exchangeLoginMessage(&pgproto3.AuthenticationSASLContinue{Data: []byte(challenge)}); err != nil {
+		return err
+	}
+	signature, err := conversation.Step(string(body))
+	if err != nil || !conversation.Valid() {
+		authenticationFailures.Inc()
+		return newFatalError(codeInvalidPassword, "password authentication failed for user %q", userName)
+	}
+	s.user = credential.user
+	s.client.Output = wire.AppendEncoded(s.client.Output, &pgproto3.AuthenticationSASLFinal{Data: []byte(signature)})
+	s.client.Output = wire.AppendEncoded(s.client.Output, &pgproto3.AuthenticationOk{})
+	return s.client.Flush()
+}
+
+func (s *session) exchangeLoginMessage(request pgproto3.BackendMessage) ([]byte, error) {
+	s.client.Output = wire.AppendEncoded(s.client.Output, request)
+	if err := s.client.Flush(); err != nil {
+		return nil, err
+	}
+	response, err := s.client.ReadMessage()
+	if err != nil {
+		return nil, err
+	}
+	if response.GetType() != wire.Password {
+		return nil, newFatalError(codeProtocolViolation, "expected a SASL response, got message type %q", response.GetType())
+	}
+	return response.GetBody(), nil
+}
+
+// parseStartupParameters returns the tenant key, which can be empty, and the session's settings.
+func parseStartupParameters(parameters map[string]string) (key string, settings map[string]string, err error) {
+	if settings, err = parseOptions(parameters["options"]); err != nil {
+		return "", nil, err
+	}
+	if value, ok := parameters["replication"]; ok && isEnabled(value) || value == "database" {
+		return "", nil, newFatalError(codeFeatureNotSupported, "the router does not support replication connections")
+	}
+	maps.Copy(settings, parameters)
+	key = settings[sqlscan.TenantSetting]
+	if _, suffix, ok := strings.Cut(parameters["database"], "@"); ok {
+		if key != "" && key != suffix {
+			return "", nil, newFatalError(codeInvalidParameter, "the database name has tenant %q, but %s is %q", suffix, sqlscan.TenantSetting, key)
+		}
+		key = suffix
+	}
+	for _, name := range []string{"user", "database", "options", "replication", sqlscan.TenantSetting} {
+		delete(settings, name)
+	}
+	return key, settings, nil
+}
+
+// parseOptions accepts -c name=value, -cname=value and --name=value.
+func parseOptions(options string) (map[string]string, error) {
+	settings := map[string]string{}
+	arguments := splitOptions(options)
+	for index := 0; index < len(arguments); index++ {
+		argument := arguments[index]
+		if argument == "-c" && index+1 < len(arguments) {
+			index++
+			argument += arguments[index]
+		}
+		name, value, ok := strings.Cut(argument, "=")
+		if !ok || !strings.HasPrefix(name, "-c") && !strings.HasPrefix(name, "--") {
+			return nil, newFatalError(codeInvalidParameter, "unsupported startup option %q: expected -c name=value", name)
+		}
+		settings[strings.ToLower(strings.ReplaceAll(name[2:], "-", "_"))] = value
+	}
+	return settings, nil
+}
+
+// splitOptions splits at white space. A backslash escapes the next byte.
+func splitOptions(options string) []string {
+	var arguments []string
+	var current []byte
+	for index := 0; index <= len(options); index++ {
+		switch {
+		case index == len(options) || options[index] <= ' ':
+			if len(current) > 0 {
+				arguments, current = append(arguments, string(current)), nil
+			}
+		case options[index] == '\\' && index+1 < len(options):
+			index++
+			fallthrough
+		default:
+			current = append(current, options[index])
+		}
+	}
+	return arguments
+}
+
+func isEnabled(value string) bool {
+	return slices.ContainsFunc([]string{"on", "true", "yes", "1"}, func(word string) bool { return strings.EqualFold(value, word) })
+}
+
+// reportLoginParameters validates the startup settings on a backend, unless an earlier client had the same.
+func (s *session) reportLoginParameters() error {
+	group, _, err := s.selectGroup()
+	if err != nil {
+		return err
+	}
+	if parameters, ok := group.FindLoginParameters(s.settings); ok {
+		s.reportParameters(parameters)
+		return nil
+	}
+	if err := s.attachBackend(nil); err != nil {
+		return err
+	}
+	s.group.StoreLoginParameters(s.settings, s.backend.Parameters)
+	s.reportParameters(s.backend.Parameters)
+	s.releaseBackend()
+	return nil
+}
+
+// endSession tells the client why the session ends, if it can still hear it, and gives up the backend.
+func (s *session) endSession(cause error) {
+	s.abandonBackend()
+	if s.isPinned {
+		pinnedSessions.Dec()
+	}
+	if errors.Is(cause, wire.ErrMessageLength) {
+		cause = newFatalError(codeProtocolViolation, "%v", cause)
+	}
+	if failure, ok := errors.AsType[*pgconn.PgError](cause); ok {
+		slog.Debug("session ended", "client", s.client.RemoteAddr(), "error", cause)
+		// Buffered responses could claim the success of a statement that is now rolled back.
+		s.client.Output = wire.AppendError(nil, makeFatal(failure))
+		_ = s.client.SetWriteDeadline(time.Now().Add(time.Second))
+		_ = s.client.Flush()
+	}
+}

@@ -1,0 +1,183 @@
+package router
+
+import (
+	"encoding/binary"
+	"slices"
+	"strconv"
+
+	"github.com/cellshift/cellshift/internal/router/pool"
+	"github.com/cellshift/cellshift/internal/router/sqlscan"
+	"github.com/cellshift/cellshift/internal/router/wire"
+)
+
+// statement is a client's prepared statement. Its parameter types have the OIDs that the client knows.
+type statement struct {
+	pool.Statement
+	info sqlscan.Statement
+	// settings are the session's at Parse, or nil if no other client may share the statement.
+	settings *pool.Settings
+	// warmedFor is the warm-up that already knows the statement.
+	warmedFor *warmUp
+}
+
+// namespace maps the names of statements, or of portals, to statements.
+type namespace struct {
+	unnamed *statement
+	named   map[string]*statement
+}
+
+func (n *namespace) find(name []byte) *statement {
+	if len(name) == 0 {
+		return n.unnamed
+	}
+	return n.named[string(name)]
+}
+
+// assign removes the name if value is nil.
+func (n *namespace) assign(name string, value *statement) {
+	switch {
+	case name == "":
+		n.unnamed = value
+	case value == nil:
+		delete(n.named, name)
+	case n.named == nil:
+		n.named = map[string]*statement{name: value}
+	default:
+		n.named[name] = value
+	}
+}
+
+func (n *namespace) clear() {
+	n.unnamed = nil
+	clear(n.named)
+}
+
+// statementChange is an entry of the undo log. Statements change when a message is
+// translated, since later messages refer to them, but the message can still fail or be replayed.
+type statementChange struct {
+	name     string
+	previous *statement
+}
+
+func (s *session) replaceStatement(name string, value *statement) {
+	s.undoLog = append(s.undoLog, statementChange{name, s.statements.find([]byte(name))})
+	s.statements.assign(name, value)
+}
+
+func (s *session) undoStatementChanges(length int) {
+	length = min(length, len(s.undoLog))
+	for _, change := range slices.Backward(s.undoLog[length:]) {
+		s.statements.assign(change.name, change.previous)
+	}
+	s.undoLog = s.undoLog[:length]
+}
+
+func (s *session) newStatement(sql string, parameterTypes []uint32, isNamed bool) *statement {
+	created := &statement{Statement: pool.Statement{SQL: sql, ParameterTypes: parameterTypes}}
+	// The server rejects a text with several statements.
+	if scanned := s.scanStatements(sql); len(scanned) == 1 {
+		created.info = scanned[0]
+	}
+	if isNamed {
+		scope := s.settings.Scope
+		// The OID of a user-defined type has a meaning only for this client, and uncommitted settings only on this backend.
+		if created.hasUserTypes() || s.isPinned || s.transaction.mayHaveChangedSettings() {
+			scope += strconv.FormatUint(uint64(s.cancel.processID), 10)
+		} else {
+			created.settings = s.settings
+		}
+		created.AssignName(scope)
+	}
+	return created
+}
+
+func (t *transaction) mayHaveChangedSettings() bool {
+	return t.effects.Has(sqlscan.FlagChangesSettings | sqlscan.FlagLocal)
+}
+
+func (c *statement) hasUserTypes() bool {
+	return slices.ContainsFunc(c.ParameterTypes, func(oid uint32) bool { return oid >= wire.FirstUserOID })
+}
+
+// newInternalStatement returns a statement without parameters that only the router binds.
+func (s *session) newInternalStatement(sql string) *pool.Statement {
+	created := &pool.Statement{SQL: sql}
+	created.AssignName(internalScope + s.settings.Scope)
+	return created
+}
+
+// sendParse prepares a client's statement on the backend. source says whether the client sees ParseComplete.
+func (s *session) sendParse(target *statement, source origin) *pool.Prepared {
+	parameterTypes := target.ParameterTypes
+	if target.hasUserTypes() {
+		parameterTypes = s.types.translateParameters(s.group, parameterTypes)
+	}
+	if target.Name == "" {
+		s.backend.Output, s.backend.Unnamed = wire.AppendParse(s.backend.Output, "", target.SQL, parameterTypes), &target.Statement
+		s.expectResponse(wire.Parse, source).parsed = &target.Statement
+		return nil
+	}
+	prepared := s.sendPrepare(&target.Statement, parameterTypes, source)
+	s.backend.Output = wire.AppendTargeted(s.backend.Output, wire.Describe, wire.TargetStatement, target.Name)
+	description := s.expectResponse(wire.Describe, originRouter)
+	description.statement, description.prepared, description.parsed = target, prepared, &target.Statement
+	return prepared
+}
+
+func (s *session) sendPrepare(target *pool.Statement, parameterTypes []uint32, source origin) *pool.Prepared {
+	prepared := s.backend.AppendPrepare(target, parameterTypes)
+	s.expectResponse(wire.Close, originRouter).parsed = target
+	s.expectResponse(wire.Parse, source).parsed = target
+	return prepared
+}
+
+// ensurePrepared makes the backend hold the statement, with the description that the client was given.
+func (s *session) ensurePrepared(target *statement) error {
+	if target.Name == "" {
+		if s.backend.Unnamed != &target.Statement {
+			s.sendParse(target, originRouter)
+		}
+		return nil
+	}
+	if s.warmUp != target.warmedFor {
+		s.addToWarmUp(target)
+	}
+	prepared := s.backend.FindPrepared(target.Name)
+	if prepared != nil && (prepared.Source == &target.Statement || prepared.Signature != 0 && prepared.Signature == target.Signature) {
+		return nil
+	}
+	prepared = s.sendParse(target, originRouter)
+	if err := s.receiveResponses(); err != nil {
+		return err
+	}
+	if prepared.Signature != target.Signature {
+		prepared.Source = nil
+		// Drivers recognize this error, which the server reports in the same case, and prepare the statement again.
+		failure := newError(codeFeatureNotSupported, "cached plan must not change result type")
+		failure.Routine = "RevalidateCachedQuery"
+		return s.failStatement(failure)
+	}
+	return nil
+}
+
+// recordDescription handles a response to the Describe that follows each named Parse.
+func (c *statement) recordDescription(prepared *pool.Prepared, description wire.Message) {
+	prepared.Signature = prepared.Signature.Extend(description)
+	switch {
+	case c.Signature != 0:
+	case description.GetType() != wire.ParameterDescription:
+		c.Signature = prepared.Signature
+	default:
+		// The client encodes its values for these types, so other backends must not infer different ones.
+		index := 0
+		for _, field := range description.IterateTypes() {
+			if index == len(c.ParameterTypes) {
+				c.ParameterTypes = append(c.ParameterTypes, 0)
+			}
+			if oid := binary.BigEndian.Uint32(field); c.ParameterTypes[index] == 0 && oid < wire.FirstUserOID {
+				c.ParameterTypes[index] = oid
+			}
+			index++
+		}
+	}
+}

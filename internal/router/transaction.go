@@ -1,0 +1,209 @@
+package router
+
+import (
+	"errors"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/router/pool"
+	"github.com/cellshift/cellshift/internal/router/routes"
+	"github.com/cellshift/cellshift/internal/router/sqlscan"
+	"github.com/cellshift/cellshift/internal/router/wire"
+)
+
+// maxPreludeLength bounds the statements that are kept for a replay.
+const maxPreludeLength = 64
+
+// transaction is the client's view of its transaction. A retry restores a copy of it.
+type transaction struct {
+	// tenant is in effect now. pendingTenant follows a commit, and previousTenant a rollback.
+	tenant, pendingTenant, previousTenant *routes.Tenant
+
+	// isExplicit follows the translated statements, and each ReadyForQuery corrects it.
+	isExplicit bool
+	isReadOnly bool
+	isFailed   bool
+	// isStarted means that the transaction cannot be rebuilt on another backend from prelude.
+	isStarted bool
+	// isAborted means that the transaction's last event was an error or a rollback.
+	isAborted bool
+	// isSkipping means that messages are ignored until Sync, after an error.
+	isSkipping bool
+	// isBeginFailed means that the BEGIN which the router acknowledged has failed on the backend.
+	isBeginFailed bool
+
+	// prelude holds BEGIN and the statements that followed it, as long as none has accessed data.
+	prelude []*pool.Statement
+	// effects and customSettings accumulate those of the transaction's statements.
+	effects        sqlscan.Flags
+	customSettings []string
+}
+
+func newTransaction(tenant *routes.Tenant) transaction {
+	return transaction{tenant: tenant, pendingTenant: tenant, previousTenant: tenant}
+}
+
+func (t *transaction) getStatus() byte {
+	switch {
+	case t.isFailed:
+		return wire.StatusFailed
+	case t.isExplicit:
+		return wire.StatusOpen
+	default:
+		return wire.StatusIdle
+	}
+}
+
+func (t *transaction) recordStatus(status byte) {
+	t.isExplicit = status != wire.StatusIdle || t.isBeginFailed
+	t.isFailed = status == wire.StatusFailed || t.isBeginFailed
+}
+
+func (s *session) endTransaction() {
+	tenant := s.transaction.pendingTenant
+	if s.transaction.isAborted {
+		tenant = s.transaction.previousTenant
+	}
+	s.transaction = newTransaction(tenant)
+	s.portals.clear()
+}
+
+// recordExecution updates the transaction for a statement that is about to run.
+func (s *session) recordExecution(info *sqlscan.Statement, sql string) {
+	t := &s.transaction
+	if info.Flags.Has(sqlscan.FlagDefault) && info.Kind != sqlscan.KindSetTenant {
+		t.pendingTenant = s.startupTenant
+	}
+	switch info.Kind {
+	case sqlscan.KindBegin, sqlscan.KindSetup:
+		t.isExplicit = t.isExplicit || info.Kind == sqlscan.KindBegin
+		t.isReadOnly = t.isReadOnly || info.Flags.Has(sqlscan.FlagReadOnly)
+		// ROLLBACK TO SAVEPOINT undoes the guard's settings.
+		s.round.isGuarded = false
+		if t.isStarted = t.isStarted || len(t.prelude) == maxPreludeLength; !t.isStarted {
+			t.prelude = append(t.prelude, s.newInternalStatement(sql))
+		}
+	case sqlscan.KindCommit, sqlscan.KindRollback:
+		s.round.mayCommit = s.round.mayCommit || info.Kind == sqlscan.KindCommit
+		t.isExplicit, t.isReadOnly, t.isStarted, s.round.isGuarded = false, false, true, false
+	case sqlscan.KindSession, sqlscan.KindSetTenant, sqlscan.KindDeallocate:
+	default:
+		t.isStarted = true
+		s.round.mayCommit = s.round.mayCommit || !t.isExplicit
+	}
+}
+
+// isLocal reports whether the router handles the statement's Parse, Bind and Describe without a backend.
+func isLocal(info *sqlscan.Statement) bool {
+	return info.Flags.Has(sqlscan.FlagPlain) || info.Kind == sqlscan.KindSetTenant || info.Kind == sqlscan.KindDeallocate
+}
+
+// executeLocally answers a local statement, if no backend needs to see it. Answering BEGIN
+// here saves a round trip, and a transaction that waits for a cutover then holds no backend.
+func (s *session) executeLocally(info *sqlscan.Statement, sql string) (isHandled bool, err error) {
+	t := &s.transaction
+	tag := ""
+	switch {
+	case info.Kind == sqlscan.KindSetTenant:
+		tag, err = "SET", s.setTenant(info)
+	case info.Kind == sqlscan.KindDeallocate:
+		if s.statements.find([]byte(info.Argument)) == nil {
+			return false, nil
+		}
+		if tag, err = "DEALLOCATE", s.requireUsableTransaction(); err == nil {
+			s.replaceStatement(info.Argument, nil)
+		}
+	case s.backend != nil:
+		return false, nil
+	case info.Kind == sqlscan.KindBegin && !t.isExplicit:
+		tag = "BEGIN"
+		if info.Flags.Has(sqlscan.FlagStart) {
+			tag = "START TRANSACTION"
+		}
+		s.recordExecution(info, sql)
+	case info.Kind != sqlscan.KindBegin && t.isExplicit && (t.isFailed || len(t.prelude) == 1):
+		if tag, t.isAborted = "COMMIT", t.isFailed || info.Kind == sqlscan.KindRollback; t.isAborted {
+			tag = "ROLLBACK"
+		}
+		s.endTransaction()
+	default:
+		return false, nil
+	}
+	if err == nil {
+		s.client.Output = wire.AppendText(s.client.Output, wire.CommandComplete, tag)
+	}
+	return true, err
+}
+
+// requireUsableTransaction waits for the earlier statements of a pipeline, and fails in a failed transaction.
+func (s *session) requireUsableTransaction() error {
+	if err := s.receiveResponses(); err != nil {
+		return err
+	}
+	if s.transaction.isFailed {
+		return s.failStatement(newError(codeFailedTransaction, "current transaction is aborted, commands ignored until end of transaction block"))
+	}
+	return nil
+}
+
+// setTenant serves SET cellshift.tenant. A transaction that has not accessed data follows to the new tenant's cell.
+func (s *session) setTenant(info *sqlscan.Statement) error {
+	if err := s.requireUsableTransaction(); err != nil {
+		return err
+	}
+	t := &s.transaction
+	var tenant *routes.Tenant
+	var failure *pgconn.PgError
+	switch {
+	case info.Flags.Has(sqlscan.FlagInvalidTenant):
+		failure = newError(codeSyntaxError, "SET %s takes one string, number or name", sqlscan.TenantSetting)
+	case info.Flags.Has(sqlscan.FlagDefault):
+		tenant = s.startupTenant
+	case info.Argument != "":
+		tenant, failure = s.findTenant(info.Argument)
+	}
+	if failure == nil && tenant != t.tenant {
+		failure = s.checkTenantChange(tenant)
+	}
+	if failure != nil {
+		// A client that ignores the error must not continue as the previous tenant.
+		if !info.Flags.Has(sqlscan.FlagLocal) {
+			t.pendingTenant, t.previousTenant = nil, nil
+		}
+		return s.failStatement(failure)
+	}
+	if tenant != t.tenant && !s.isPinned {
+		s.abandonBackend()
+		s.wait.cell = ""
+	}
+	if t.tenant, s.round.isGuarded = tenant, false; !info.Flags.Has(sqlscan.FlagLocal) {
+		t.pendingTenant = tenant
+	}
+	return nil
+}
+
+func (s *session) checkTenantChange(tenant *routes.Tenant) *pgconn.PgError {
+	switch {
+	case s.transaction.isStarted:
+		return newError(codeActiveTransaction, "%s cannot change in a transaction that has accessed data", sqlscan.TenantSetting)
+	case s.isPinned && tenant != nil && tenant.GetRoute().Cell != s.group.Address.Name:
+		return addHint(newError(codeObjectNotInValidState, "tenant %q is on another cell than the state of this session", tenant.Key),
+			"Run DISCARD ALL first.")
+	default:
+		return nil
+	}
+}
+
+func (s *session) findTenant(key string) (*routes.Tenant, *pgconn.PgError) {
+	tenant, err := s.router.routes.FindTenant(s.router.ctx, domain.TenantKey(key))
+	switch {
+	case errors.Is(err, routes.ErrUnknownTenant):
+		return nil, addHint(newError(codeUnknownDatabase, "tenant %q is not registered", key),
+			"Spell the key as PostgreSQL prints it. Register a new tenant with `cellshift tenant create`.")
+	case err != nil:
+		return nil, newError(codeCannotConnectNow, "the route of tenant %q is not cached, and the controllers are unreachable", key)
+	default:
+		return tenant, nil
+	}
+}

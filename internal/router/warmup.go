@@ -1,0 +1,127 @@
+package router
+
+import (
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/router/pool"
+	"github.com/cellshift/cellshift/internal/router/routes"
+)
+
+const (
+	warmUpInterval = 50 * time.Millisecond
+	// warmUpLifetime makes a long move collect its sessions and statements again.
+	warmUpLifetime = time.Minute
+	// maxWarmStatementCount bounds the statements that one tenant adds to the target's backends.
+	maxWarmStatementCount = 128
+)
+
+type warmUpKey struct {
+	tenant *routes.Tenant
+	user   string
+	cell   domain.CellName
+}
+
+// warmUp prepares the target of a move for one tenant's sessions, so that the first
+// statements after the cutover wait for neither a connection nor a Parse.
+type warmUp struct {
+	key     warmUpKey
+	isEnded atomic.Bool
+
+	mutex    sync.Mutex
+	workload pool.Workload
+	names    map[string]bool
+}
+
+// warmer runs the warm-ups of the moving tenants that this router serves.
+type warmer struct {
+	router  *Router
+	mutex   sync.Mutex
+	warmUps map[warmUpKey]*warmUp
+}
+
+func newWarmer(r *Router) *warmer { return &warmer{router: r, warmUps: map[warmUpKey]*warmUp{}} }
+
+// updateWarmUp enrolls the session if its tenant is moving.
+func (s *session) updateWarmUp() {
+	if s.route == nil || s.route.NextCell == "" {
+		s.warmUp = nil
+		return
+	}
+	key := warmUpKey{s.transaction.tenant, s.user.Name, s.route.NextCell}
+	if s.warmUp == nil || s.warmUp.key != key || s.warmUp.isEnded.Load() {
+		s.warmUp = s.router.warmer.enrollSession(key, s.user)
+		s.warmUp.addStatement(s.settings, guardStatement)
+	}
+}
+
+func (s *session) addToWarmUp(used *statement) {
+	// The signature is set last, after which the statement no longer changes.
+	if used.Signature == 0 {
+		return
+	}
+	if used.warmedFor = s.warmUp; s.warmUp != nil && used.settings != nil {
+		s.warmUp.addStatement(used.settings, &used.Statement)
+	}
+}
+
+func (w *warmer) enrollSession(key warmUpKey, user pool.User) *warmUp {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	current := w.warmUps[key]
+	if current == nil {
+		current = &warmUp{key: key, names: map[string]bool{}, workload: pool.Workload{Version: 1, Statements: map[*pool.Settings][]*pool.Statement{}}}
+		w.warmUps[key] = current
+		go w.runWarmUp(current, user)
+	}
+	current.mutex.Lock()
+	defer current.mutex.Unlock()
+	// Every session can be waiting when the cutover ends.
+	current.workload.BackendCount++
+	return current
+}
+
+func (u *warmUp) addStatement(settings *pool.Settings, statement *pool.Statement) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.names[statement.Name] || len(u.names) == maxWarmStatementCount {
+		return
+	}
+	u.names[statement.Name] = true
+	u.workload.Statements[settings] = append(u.workload.Statements[settings], statement)
+	u.workload.Version++
+}
+
+func (u *warmUp) getWorkload() pool.Workload {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	workload := u.workload
+	workload.Statements = maps.Clone(workload.Statements)
+	return workload
+}
+
+func (w *warmer) runWarmUp(current *warmUp, user pool.User) {
+	defer func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		delete(w.warmUps, current.key)
+		current.isEnded.Store(true)
+	}()
+	warmed := map[*pool.Backend]uint64{}
+	for start := time.Now(); time.Since(start) < warmUpLifetime && current.key.tenant.GetRoute().NextCell == current.key.cell; {
+		if address := w.router.routes.GetCell(current.key.cell); address != nil {
+			group := w.router.pools.GetGroup(address, user)
+			if primary, err := group.GetPrimary(); err == nil {
+				primary.Warm(current.getWorkload(), warmed)
+				group.Types.Preload()
+			}
+		}
+		if cell.Sleep(w.router.ctx, warmUpInterval) != nil {
+			return
+		}
+	}
+}

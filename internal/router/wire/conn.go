@@ -1,0 +1,112 @@
+// Package wire frames PostgreSQL protocol messages without decoding them, and
+// encodes the few messages that a router originates.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+)
+
+const (
+	headerSize = 5
+	// bufferSize is the input buffer's size while no larger message is being read.
+	bufferSize = 16 << 10
+	// maxRetainedSize is the largest buffer that is kept after its content is consumed.
+	maxRetainedSize = 256 << 10
+)
+
+// ErrMessageLength reports a length field that is negative or above the connection's limit.
+var ErrMessageLength = errors.New("invalid message length")
+
+// Conn is a buffered protocol connection. One goroutine may read while another writes.
+type Conn struct {
+	net.Conn
+	// Output holds the encoded messages that the next Flush sends.
+	Output []byte
+	// MaxMessageSize limits the length field of received messages.
+	MaxMessageSize int
+
+	input      []byte
+	start, end int
+}
+
+// NewConn wraps a TCP or TLS connection.
+func NewConn(conn net.Conn, maxMessageSize int) *Conn {
+	return &Conn{Conn: conn, MaxMessageSize: maxMessageSize, input: make([]byte, bufferSize)}
+}
+
+// HasInput reports whether received bytes are waiting in the buffer.
+func (c *Conn) HasInput() bool { return c.start < c.end }
+
+// PeekMessage returns the next message without consuming it. The result is valid
+// until the next read. After a deadline error, the call can be repeated.
+func (c *Conn) PeekMessage() (Message, error) {
+	if c.end-c.start < headerSize {
+		if err := c.fillInput(headerSize); err != nil {
+			return nil, err
+		}
+	}
+	length := int(binary.BigEndian.Uint32(c.input[c.start+1:]))
+	if length < 4 || length > c.MaxMessageSize {
+		return nil, fmt.Errorf("%w: %d bytes, limit %d", ErrMessageLength, length, c.MaxMessageSize)
+	}
+	if c.end-c.start <= length {
+		if err := c.fillInput(length + 1); err != nil {
+			return nil, err
+		}
+	}
+	return c.input[c.start : c.start+length+1], nil
+}
+
+// Consume advances past the message that PeekMessage returned.
+func (c *Conn) Consume(message Message) { c.start += len(message) }
+
+// ReadMessage returns and consumes the next message, which is valid until the next read.
+func (c *Conn) ReadMessage() (Message, error) {
+	message, err := c.PeekMessage()
+	c.start += len(message)
+	return message, err
+}
+
+// fillInput reads until size bytes are buffered. The buffer grows only as data
+// arrives, so a length field alone allocates nothing.
+func (c *Conn) fillInput(size int) error {
+	unread := c.input[c.start:c.end]
+	if len(c.input) > maxRetainedSize && size <= bufferSize {
+		c.input = make([]byte, bufferSize)
+	}
+	c.start, c.end = 0, copy(c.input, unread)
+	for c.end < size {
+		if c.end == len(c.input) {
+			grown := make([]byte, min(size, 4*len(c.input)))
+			copy(grown, c.input)
+			c.input = grown
+		}
+		count, err := c.Read(c.input[c.end:])
+		c.end += count
+		if err != nil && c.end < size {
+			return err
+		}
+	}
+	return nil
+}
+
+// Flush sends Output.
+func (c *Conn) Flush() error {
+	if len(c.Output) == 0 {
+		return nil
+	}
+	_, err := c.Write(c.Output)
+	c.Output = ResetBuffer(c.Output)
+	return err
+}
+
+// ResetBuffer empties buffer, and drops its storage if that is unusually large.
+func ResetBuffer(buffer []byte) []byte {
+	if cap(buffer) > maxRetainedSize {
+		return nil
+	}
+	return buffer[:0]
+}

@@ -1,0 +1,149 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/maphash"
+	"iter"
+)
+
+// Types of the messages that a client sends.
+const (
+	Bind         = 'B'
+	Close        = 'C'
+	CopyData     = 'd'
+	CopyDone     = 'c'
+	CopyFail     = 'f'
+	Describe     = 'D'
+	Execute      = 'E'
+	Flush        = 'H'
+	FunctionCall = 'F'
+	Parse        = 'P'
+	Password     = 'p'
+	Query        = 'Q'
+	Sync         = 'S'
+	Terminate    = 'X'
+)
+
+// Types of the messages that a server sends.
+const (
+	BindComplete         = '2'
+	CloseComplete        = '3'
+	CommandComplete      = 'C'
+	CopyInResponse       = 'G'
+	DataRow              = 'D'
+	EmptyQueryResponse   = 'I'
+	ErrorResponse        = 'E'
+	NoData               = 'n'
+	NoticeResponse       = 'N'
+	NotificationResponse = 'A'
+	ParameterDescription = 't'
+	ParameterStatus      = 'S'
+	ParseComplete        = '1'
+	PortalSuspended      = 's'
+	ReadyForQuery        = 'Z'
+	RowDescription       = 'T'
+)
+
+// Targets of Close and Describe.
+const (
+	TargetPortal    = 'P'
+	TargetStatement = 'S'
+)
+
+// Transaction statuses of ReadyForQuery.
+const (
+	StatusIdle   = 'I'
+	StatusOpen   = 'T'
+	StatusFailed = 'E'
+)
+
+// FirstUserOID is the lowest OID that can differ between two servers with the same schema.
+const FirstUserOID = 16384
+
+// Message is one complete frame: type, length and body.
+type Message []byte
+
+// GetType returns the type byte.
+func (m Message) GetType() byte { return m[0] }
+
+// GetBody returns the bytes after the length field.
+func (m Message) GetBody() []byte { return m[headerSize:] }
+
+// CutMessage splits a sequence of complete frames after the first.
+func CutMessage(frames []byte) (first Message, rest []byte) {
+	size := 1 + binary.BigEndian.Uint32(frames[1:])
+	return frames[:size], frames[size:]
+}
+
+// CutString splits data after its first NUL-terminated string.
+func CutString(data []byte) (text, rest []byte, ok bool) {
+	index := bytes.IndexByte(data, 0)
+	if index < 0 {
+		return nil, nil, false
+	}
+	return data[:index], data[index+1:], true
+}
+
+// IterateValues yields a counted list of length-prefixed values, as in DataRow and Bind. NULL is nil.
+func IterateValues(data []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		if len(data) < 2 {
+			return
+		}
+		count, rest := binary.BigEndian.Uint16(data), data[2:]
+		for ; count > 0 && len(rest) >= 4; count-- {
+			length := int(int32(binary.BigEndian.Uint32(rest)))
+			rest = rest[4:]
+			var value []byte
+			if length > len(rest) {
+				return
+			} else if length >= 0 {
+				value, rest = rest[:length], rest[length:]
+			}
+			if !yield(value) {
+				return
+			}
+		}
+	}
+}
+
+// IterateTypes yields the column name, and the four bytes of the type OID, of each
+// entry of a RowDescription or ParameterDescription. The OID can be changed in the message.
+func (m Message) IterateTypes() iter.Seq2[[]byte, []byte] {
+	const typeOffset, attributeSize = 6, 18
+	return func(yield func(name, typeOID []byte) bool) {
+		rest := m[min(len(m), headerSize+2):]
+		for m.GetType() == ParameterDescription && len(rest) >= 4 {
+			if !yield(nil, rest[:4]) {
+				return
+			}
+			rest = rest[4:]
+		}
+		for m.GetType() == RowDescription {
+			name, attributes, ok := CutString(rest)
+			if !ok || len(attributes) < attributeSize || !yield(name, attributes[typeOffset:typeOffset+4]) {
+				return
+			}
+			rest = attributes[attributeSize:]
+		}
+	}
+}
+
+// Signature is a hash of a prepared statement's parameter types, and of its result
+// columns' names and types. It is equal on cells with equal schemas, and zero if unknown.
+type Signature uint64
+
+var signatureSeed = maphash.MakeSeed()
+
+// Extend returns the signature after one more response to Describe.
+func (s Signature) Extend(description Message) Signature {
+	var hash maphash.Hash
+	hash.SetSeed(signatureSeed)
+	maphash.WriteComparable(&hash, s)
+	for name, typeOID := range description.IterateTypes() {
+		_, _ = hash.Write(name) // Never fails.
+		maphash.WriteComparable(&hash, min(binary.BigEndian.Uint32(typeOID), FirstUserOID))
+	}
+	return Signature(hash.Sum64() | 1)
+}
