@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/changelog"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
@@ -25,8 +26,8 @@ func (table *Table) hasDeferrableIndex() bool {
 // insertStagedRows moves staged rows into their tables. A conflicting row of the tenant
 // comes from another snapshot: it is evicted, and copied again by a later round.
 // Any other conflicting row is a collision.
-func (applier *Applier) insertStagedRows(ctx context.Context, target *pgx.Conn, items []item) error {
-	for itemIndex, item := range items {
+func (applier *Applier) insertStagedRows(ctx context.Context, source, target *pgx.Conn, transfer transfer) error {
+	for itemIndex, item := range transfer.items {
 		table, staging := item.table, getStagingName(itemIndex)
 		if _, err := target.Exec(ctx, "ANALYZE "+staging); err != nil {
 			return err
@@ -38,6 +39,9 @@ func (applier *Applier) insertStagedRows(ctx context.Context, target *pgx.Conn, 
 				conflictSQL+" AND coalesce("+table.Target.getImportedPredicate()+", false)", table.Target.GetKeySQL(table.Target.Key)))
 			if err != nil {
 				return fmt.Errorf("evict stale rows of %s: %w", table.GetName(), err)
+			}
+			if keys, err = table.filterExistingKeys(ctx, source, transfer.snapshot, keys); err != nil {
+				return fmt.Errorf("look up evicted rows of %s: %w", table.GetName(), err)
 			}
 			for _, key := range keys {
 				evicted = append(evicted, changelog.Change{Kind: changelog.KindRow, TableOID: table.Source.OID, Key: key})
@@ -63,6 +67,20 @@ func (applier *Applier) insertStagedRows(ctx context.Context, target *pgx.Conn, 
 		}
 	}
 	return nil
+}
+
+// filterExistingKeys returns the keys that the tenant has under a round's snapshot. Evicting any other
+// row is final. Spooling it anyway would make every round incomplete, and so starve verification,
+// for as long as the writes reach rows that an old copy holds under other keys.
+func (table *Table) filterExistingKeys(ctx context.Context, source *pgx.Conn, snapshot cell.SnapshotID, keys []changelog.Key) (existing []changelog.Key, err error) {
+	if snapshot == "" || len(keys) == 0 {
+		return keys, nil
+	}
+	err = pgx.BeginTxFunc(ctx, source, pgx.TxOptions{BeginQuery: snapshot.GetBeginSQL()}, func(transaction pgx.Tx) error {
+		existing, err = collectKeys(ctx, transaction, "SELECT "+table.Source.GetKeySQL(table.Source.Key)+" "+table.Source.getOwnedKeysSQL(keys))
+		return err
+	})
+	return existing, err
 }
 
 // getConflictPredicate is true for a row that conflicts on index with a row of staging.

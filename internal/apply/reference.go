@@ -3,9 +3,11 @@ package apply
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/tenancy"
@@ -100,6 +102,10 @@ func checkReferences(ctx context.Context, target *pgx.Conn, items []item, sent [
 		return false, nil
 	}
 	results, err := target.PgConn().Exec(ctx, script.String()).ReadAll()
+	if err == nil && slices.ContainsFunc(results, func(result *pgconn.Result) bool { return result.Rows[0][0] != nil }) {
+		// A parent from this transaction is the tenant's only once its own parent is recorded.
+		results, err = target.PgConn().Exec(ctx, script.String()).ReadAll()
+	}
 	if err != nil {
 		return false, fmt.Errorf("check references on target: %w", err)
 	}

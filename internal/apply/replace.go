@@ -135,7 +135,7 @@ func (applier *Applier) runOn(ctx context.Context, transfer transfer, source, ta
 
 	sent, stored, err := pipeline{sourceScript.String(), targetScript.String(), isByKey, transfer.pace}.run(ctx, source.PgConn(), target.PgConn())
 	if err == nil && transfer.evicts {
-		if err = applier.insertStagedRows(ctx, target, transfer.items); err == nil {
+		if err = applier.insertStagedRows(ctx, source, target, transfer); err == nil {
 			_, stored, err = pipeline{targetScript: readBackScript.String(), hashRows: true}.run(ctx, source.PgConn(), target.PgConn())
 		}
 	}

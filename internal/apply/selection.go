@@ -25,7 +25,7 @@ func (keyRange Range) GetPredicate(side Side, alias string) string {
 		}
 		values := make([]string, len(bound))
 		for index, value := range bound {
-			values[index] = cell.QuoteLiteral(value) + "::" + side.Key[index].GetBaseType()
+			values[index] = cell.QuoteLiteral(side.keyMapping.MapValue(side.Name, side.Key[index], value)) + "::" + side.Key[index].GetBaseType()
 		}
 		terms = append(terms, fmt.Sprintf("(%s) %s (%s)", key, operators[boundIndex], strings.Join(values, ", ")))
 	}
@@ -77,6 +77,7 @@ func getColumnArrays(columnCount int, keys []changelog.Key) []string {
 // getKeyPredicate returns the condition that columns of the selected row equal one of keys,
 // which hold source values.
 func (side Side) getKeyPredicate(columns []tenancy.Column, keys []changelog.Key) string {
+	keys = side.mapKeys(side.Table, columns, keys)
 	switch {
 	case len(columns) == 0:
 		return "true"

@@ -48,6 +48,7 @@ func (applier *Applier) ListChildren(ctx context.Context, snapshot cell.Snapshot
 
 // getChildPredicate selects the rows that name one of the parent keys through link.
 func (side Side) getChildPredicate(link *tenancy.ParentLink, keys []changelog.Key) string {
+	keys = side.mapKeys(link.Parent, []tenancy.Column{link.ParentColumn}, keys)
 	return fmt.Sprintf("%s AND %s = ANY (%s::%s[])", link.GetCondition(Alias), link.GetParentValue(Alias), getColumnArrays(1, keys)[0], link.ParentColumn.GetBaseType())
 }
 
@@ -82,7 +83,7 @@ func (side Side) getParentColumns() []tenancy.Column {
 }
 
 // GetOrphanSQL returns the FROM and WHERE clauses for the imported rows of link's child
-// table whose parent is not on the target.
+// table that do not resolve to the tenant, because their parent is not on the target.
 func (side Side) GetOrphanSQL(link *tenancy.ParentLink) string {
 	return side.getFromSQL(side.getOrphanPredicate(link))
 }
@@ -91,9 +92,9 @@ func (side Side) getOrphanPredicate(link *tenancy.ParentLink) string {
 	parent := Side{Table: link.Parent, Tenant: side.Tenant}
 	key := "d.key::" + link.ParentColumn.GetBaseType()
 	return fmt.Sprintf(`%s AND %s = ANY (ARRAY(SELECT %s FROM cellshift.detached_parent d WHERE %s AND d.parent_column = %s
-		AND NOT EXISTS (SELECT FROM %s p WHERE p.%s = %[3]s OFFSET 0))) AND %[8]s IS NULL`,
+		AND NOT EXISTS (SELECT FROM %s p WHERE p.%s = %[3]s OFFSET 0))) AND %[8]s IS DISTINCT FROM %s AND %s`,
 		link.GetCondition(Alias), link.GetParentValue(Alias), key, parent.getLedgerPredicate("d"), cell.QuoteLiteral(link.ParentColumn.Name),
-		parent.GetRelation(), link.ParentColumn.Quote(), side.GetOwnerExpression(Alias))
+		parent.GetRelation(), link.ParentColumn.Quote(), side.GetOwnerExpression(Alias), cell.QuoteLiteral(side.Tenant), side.getImportedPredicate())
 }
 
 // ListOrphans visits changes for the imported rows that have no parent on the target.

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/remap"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -23,6 +24,9 @@ const Alias = "t"
 type Side struct {
 	*tenancy.Table
 	Tenant domain.TenantKey
+
+	// Under a remap, the source side has valueMapping and the target side has keyMapping.
+	valueMapping, keyMapping *remap.Mapping
 }
 
 // Table pairs a source table with its counterpart on the target.
@@ -54,7 +58,7 @@ func NewCatalog(source, target *tenancy.Schema, tenant domain.TenantKey) *Catalo
 	catalog := &Catalog{targetSchema: target, byOID: map[uint32]*Table{}}
 	for _, sourceTable := range source.Tables {
 		if sourceTable.Kind != tenancy.KindLocal {
-			catalog.byOID[sourceTable.OID] = newTable(Side{sourceTable, tenant}, Side{target.GetTable(sourceTable.Name), tenant})
+			catalog.byOID[sourceTable.OID] = newTable(Side{Table: sourceTable, Tenant: tenant}, Side{Table: target.GetTable(sourceTable.Name), Tenant: tenant})
 		}
 	}
 	for _, sourceTable := range source.Tables {
@@ -112,11 +116,15 @@ func JoinColumns(columns []tenancy.Column, format func(tenancy.Column) string) s
 }
 
 // GetValueSQL returns the value that a column of the selected row has, or will have, on the target.
-func (side Side) GetValueSQL(column tenancy.Column) string { return qualifyColumn(column) }
+func (side Side) GetValueSQL(column tenancy.Column) string {
+	return side.valueMapping.GetTargetSQL(side.Name, column, Alias)
+}
 
 // GetKeySQL returns a text array of the values that columns of the selected row have on the source.
 func (side Side) GetKeySQL(columns []tenancy.Column) string {
-	return "ARRAY[" + JoinColumns(columns, func(column tenancy.Column) string { return qualifyColumn(column) + "::text" }) + "]::text[]"
+	return "ARRAY[" + JoinColumns(columns, func(column tenancy.Column) string {
+		return side.keyMapping.GetSourceSQL(side.Name, column, Alias) + "::text"
+	}) + "]::text[]"
 }
 
 func qualifyColumn(column tenancy.Column) string { return Alias + "." + column.Quote() }

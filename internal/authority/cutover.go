@@ -21,8 +21,7 @@ func (t Tenant) IsCutoverAllowed(isWindowOpen bool) bool {
 
 // HasReverse reports whether a reverse job follows the move's cutover.
 func HasReverse(move *cellshiftv1.Move) bool {
-	options := move.GetOptions()
-	return !options.GetNoReverse() && options.GetOnCollision() != cellshiftv1.CollisionPolicy_COLLISION_POLICY_REMAP
+	return !move.GetOptions().GetNoReverse()
 }
 
 // PrepareCutover starts an attempt, whose number is then t.Attempt.

@@ -122,7 +122,7 @@ func (job *job) retry(ctx context.Context, work func(context.Context, *assignmen
 		current := job.assignment.Load()
 		job.mutex.Unlock()
 		start := time.Now()
-		err := work(tryContext, current)
+		err := classifyRemapError(work(tryContext, current))
 		isReassigned := errors.Is(context.Cause(tryContext), errReassigned)
 		interrupt(nil)
 		job.status.freeze()

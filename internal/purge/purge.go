@@ -18,6 +18,7 @@ import (
 	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/remap"
 	"github.com/cellshift/cellshift/internal/snapshot"
 	"github.com/cellshift/cellshift/internal/tenancy"
 	"github.com/cellshift/cellshift/internal/throttle"
@@ -34,9 +35,12 @@ type Purge struct {
 	RowsDeleted *atomic.Int64
 }
 
-// ForgetChunks deletes the record of what was copied and verified.
+// ForgetChunks deletes the record of what was copied and verified, and the key mapping that it was copied with.
 func (purge Purge) ForgetChunks(ctx context.Context) error {
-	return purge.deleteRecords(ctx, "chunk")
+	if err := purge.deleteRecords(ctx, "chunk"); err != nil {
+		return err
+	}
+	return apply.UseLease(ctx, purge.Pool, purge.Lease, func(conn *pgx.Conn) error { return remap.Discard(ctx, conn, purge.Lease) })
 }
 
 func (purge Purge) deleteRecords(ctx context.Context, table string) error {

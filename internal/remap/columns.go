@@ -123,6 +123,9 @@ func (g columnGraph) buildMapping(shifts map[columnID]shift) (*Mapping, error) {
 				problems = append(problems, fmt.Errorf("%w: column %s references %s and %s", ErrImpossible, columnID{current.table.Name, current.column.Name}, origin, reason))
 			}
 		})
+		if len(mapping.columns[origin]) == 0 && len(problems) == 0 {
+			problems = append(problems, fmt.Errorf("%w: column %s was renamed or dropped during the move", ErrImpossible, origin))
+		}
 	}
 	if len(problems) > 0 || len(mapping.columns) == 0 {
 		return nil, errors.Join(problems...)

@@ -58,6 +58,17 @@ func (m *Mapping) IsShifted(table tenancy.TableName, column tenancy.Column) bool
 	return len(m.listDependencies(table, column.Name)) > 0
 }
 
+// GetFingerprint returns text that changes with the way in which the table's columns are shifted.
+func (m *Mapping) GetFingerprint(table *tenancy.Table) string {
+	var fingerprint strings.Builder
+	for _, column := range table.Columns {
+		if m.IsShifted(table.Name, column) {
+			fingerprint.WriteString(m.GetTargetSQL(table.Name, column, "t"))
+		}
+	}
+	return fingerprint.String()
+}
+
 // GetTargetSQL returns the target's value of a column of the source row called alias.
 // For a key that would be out of order, the expression fails; see DescribeUnmappableKey.
 func (m *Mapping) GetTargetSQL(table tenancy.TableName, column tenancy.Column, alias string) string {

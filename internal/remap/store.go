@@ -28,7 +28,7 @@ func Reserve(ctx context.Context, move Move, lease fence.Lease) (*Mapping, error
 	return storeMapping(ctx, move, lease, graph, func() (map[columnID]shift, error) { return chooseShifts(ctx, move, graph) })
 }
 
-// ReserveInverse is Reserve for a reverse job. It undoes the mapping, if any, of the move that
+// ReserveInverse is Reserve for a reverse job or a revert. It undoes the mapping, if any, of the move that
 // brought the tenant to the source, because the target's retained copy has the original keys.
 func ReserveInverse(ctx context.Context, move Move, lease fence.Lease) (*Mapping, error) {
 	return storeMapping(ctx, move, lease, newColumnGraph(move.SourceSchema), func() (map[columnID]shift, error) {
@@ -38,6 +38,15 @@ func ReserveInverse(ctx context.Context, move Move, lease fence.Lease) (*Mapping
 		}
 		return shifts, err
 	})
+}
+
+// Load returns the stored mapping of the import, if an earlier job left one, and chooses none.
+func Load(ctx context.Context, move Move, lease fence.Lease) (*Mapping, error) {
+	shifts, err := readShifts(ctx, move.Target, move.Tenant, lease.Epoch+1)
+	if err != nil || len(shifts) == 0 {
+		return nil, err
+	}
+	return newColumnGraph(move.SourceSchema).buildMapping(shifts)
 }
 
 // Discard deletes the mapping of an import that has ended without a cutover.
@@ -66,13 +75,6 @@ func storeMapping(ctx context.Context, move Move, lease fence.Lease, graph colum
 				batch.Queue(`INSERT INTO cellshift.key_mapping (tenant, epoch, source_cell, table_schema, table_name, column_name, first_id, last_id, id_offset)
 					VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9)`,
 					move.Tenant, lease.Epoch+1, move.SourceName, id.table.Schema, id.table.Name, id.name, chosen.first, chosen.last, chosen.offset)
-			}
-		}
-		for id, stored := range shifts {
-			if table := graph.schema.GetTable(id.table); stored.offset != 0 && table != nil {
-				if _, exists := table.GetColumn(id.name); !exists {
-					return fmt.Errorf("%w: column %s was renamed or dropped during the move", ErrImpossible, id)
-				}
 			}
 		}
 		if mapping, err = graph.buildMapping(shifts); err != nil {

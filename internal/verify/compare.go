@@ -38,7 +38,7 @@ type checksum struct {
 }
 
 func getRowHashSQL(table *apply.Table, side apply.Side) string {
-	values := apply.JoinColumns(table.Source.Columns, func(column tenancy.Column) string {
+	values := apply.JoinColumns(table.ListComparedColumns(), func(column tenancy.Column) string {
 		if baseType := column.GetBaseType(); baseType == "text" || baseType == "varchar" || baseType == "character varying" {
 			// Hashing a string is much faster than quoting it into the row's text.
 			return getTextHashSQL(side.GetValueSQL(column))

@@ -453,7 +453,9 @@ type Replication struct {
 	// The target is activated as exporting, for a reverse job.
 	ReverseAfterCutover bool `protobuf:"varint,5,opt,name=reverse_after_cutover,json=reverseAfterCutover,proto3" json:"reverse_after_cutover,omitempty"`
 	// The job keeps the previous owner's copy current.
-	IsReverse     bool `protobuf:"varint,6,opt,name=is_reverse,json=isReverse,proto3" json:"is_reverse,omitempty"`
+	IsReverse bool `protobuf:"varint,6,opt,name=is_reverse,json=isReverse,proto3" json:"is_reverse,omitempty"`
+	// The job returns the tenant to its previous owner, and so undoes a remap.
+	IsRevert      bool `protobuf:"varint,7,opt,name=is_revert,json=isRevert,proto3" json:"is_revert,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -526,6 +528,13 @@ func (x *Replication) GetReverseAfterCutover() bool {
 func (x *Replication) GetIsReverse() bool {
 	if x != nil {
 		return x.IsReverse
+	}
+	return false
+}
+
+func (x *Replication) GetIsRevert() bool {
+	if x != nil {
+		return x.IsRevert
 	}
 	return false
 }
@@ -2127,7 +2136,7 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\acleanup\x18\n" +
 	" \x01(\v2\x15.cellshift.v1.CleanupH\x00R\acleanup\x124\n" +
 	"\bplanning\x18\v \x01(\v2\x16.cellshift.v1.PlanningH\x00R\bplanningB\b\n" +
-	"\x06action\"\xa9\x02\n" +
+	"\x06action\"\xc6\x02\n" +
 	"\vReplication\x12)\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x13.cellshift.v1.PhaseR\x05phase\x12'\n" +
 	"\x0fcutover_allowed\x18\x02 \x01(\bR\x0ecutoverAllowed\x121\n" +
@@ -2135,7 +2144,8 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\fon_collision\x18\x04 \x01(\x0e2\x1d.cellshift.v1.CollisionPolicyR\vonCollision\x122\n" +
 	"\x15reverse_after_cutover\x18\x05 \x01(\bR\x13reverseAfterCutover\x12\x1d\n" +
 	"\n" +
-	"is_reverse\x18\x06 \x01(\bR\tisReverse\"I\n" +
+	"is_reverse\x18\x06 \x01(\bR\tisReverse\x12\x1b\n" +
+	"\tis_revert\x18\a \x01(\bR\bisRevert\"I\n" +
 	"\aCleanup\x12\x1f\n" +
 	"\vdelete_rows\x18\x01 \x01(\bR\n" +
 	"deleteRows\x12\x1d\n" +
