@@ -60,7 +60,7 @@ func (key Key) String() string {
 type Change struct {
 	Kind     Kind
 	TableOID uint32
-	// TransactionID distinguishes repeated transfers of one parent. Otherwise it is zero.
+	// TransactionID distinguishes repeated logged changes of one subtree. Otherwise it is zero.
 	TransactionID uint32
 	Key           Key
 }

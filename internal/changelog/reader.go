@@ -166,7 +166,7 @@ func (reader *Reader) collect(ctx context.Context, begin *pglogrepl.BeginMessage
 	case change.Kind == kindMarker:
 		reader.markers.observe(qualifier, change.Key)
 		return nil
-	case change.Kind == KindTransfer:
+	case change.Kind != KindRow:
 		change.TransactionID = begin.Xid
 	}
 	tenant := domain.TenantKey(qualifier)

@@ -194,16 +194,3 @@ func (batch *Batch) readSpool(ctx context.Context) error {
 	}
 	return err
 }
-
-// ClearSpool deletes the tenant's spooled changes, unless it is exporting. One snapshot
-// serves both statements, so a delayed call cannot delete the changes of a later export.
-func ClearSpool(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey) error {
-	return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(transaction pgx.Tx) error {
-		status, err := fence.GetStatus(ctx, transaction, tenant)
-		if err != nil || status.State == fence.StateExporting {
-			return err
-		}
-		_, err = transaction.Exec(ctx, `DELETE FROM cellshift.spooled_change WHERE tenant = $1`, tenant)
-		return err
-	})
-}

@@ -42,6 +42,8 @@ type tableDefinition struct {
 	// LinkColumns are the columns that children reference.
 	LinkColumns  []string `json:"link_columns"`
 	LinkEnforced []bool   `json:"link_enforced"`
+	// HasFallbackDescendants makes a change of any tenant's row matter to the exporting tenants.
+	HasFallbackDescendants bool `json:"has_fallback_descendants"`
 }
 
 func isFenced(table *tenancy.Table) bool {
@@ -72,6 +74,7 @@ func encodeDefinition(schema *tenancy.Schema, table *tenancy.Table) string {
 	if !definition.IsShared {
 		definition.Owner, definition.IsDangling = table.GetOwnerExpression(imageAlias), table.GetDanglingPredicate(imageAlias)
 		definition.OwnerColumns = formatOwnerColumns(table.OwnerColumns)
+		definition.HasFallbackDescendants = table.HasFallbackDescendants()
 	}
 	// Only a plain column rule has neither an operator nor a cast to an unqualified type.
 	definition.IsQualified = len(table.Parents) == 0 && len(table.OwnerColumns) <= 1 && !strings.Contains(definition.Owner, "CASE") &&

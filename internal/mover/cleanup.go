@@ -47,8 +47,8 @@ func (job *job) endExport(ctx context.Context, dsn domain.DSN, releasesLog bool)
 	if !releasesLog {
 		return nil
 	}
-	if err := changelog.ClearSpool(ctx, conn, job.lease.Tenant); err != nil {
-		return fmt.Errorf("clear spool: %w", err)
+	if err := purge.ClearRecords(ctx, conn, job.lease.Tenant); err != nil {
+		return err
 	}
 	exporting, err := fence.ListStatuses(ctx, conn, fence.StateExporting)
 	if err != nil || len(exporting) > 0 {
@@ -111,8 +111,8 @@ func (job *job) removeCopy(ctx context.Context, target *endpoint, deletesRows, h
 			return err
 		}
 	}
-	if err := changelog.ClearSpool(ctx, target.control, job.lease.Tenant); err != nil {
-		return fmt.Errorf("clear spool: %w", err)
+	if err := purge.ClearRecords(ctx, target.control, job.lease.Tenant); err != nil {
+		return err
 	}
 	failpoint.Reach("cleanup/before-end-import")
 	if err := fence.EndImport(ctx, target.control, job.lease, !deletesRows); err != nil {

@@ -10,10 +10,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/changelog"
 	"github.com/cellshift/cellshift/internal/cutover"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/idrange"
+	"github.com/cellshift/cellshift/internal/purge"
 	"github.com/cellshift/cellshift/internal/verify"
 )
 
@@ -88,7 +90,7 @@ func (session *session) advanceToCutover(ctx context.Context, latest *round) (wa
 		schedule.waitingSince = time.Time{}
 		return "a long write transaction of the tenant to end: " + writers[0], nil
 	case !session.isTargetPrepared:
-		return "", session.prepareTarget(ctx, specification)
+		return session.prepareTarget(ctx, specification)
 	}
 	if budget := schedule.getDrainBudget(); latest.duration > budget {
 		if budget < cutover.DrainTimeout/2 {
@@ -129,7 +131,13 @@ func (session *session) checkOrphans(ctx context.Context) (isClean bool, waiting
 }
 
 // prepareTarget does the slow steps of a cutover before its pause.
-func (session *session) prepareTarget(ctx context.Context, specification *cellshiftv1.Replication) error {
+func (session *session) prepareTarget(ctx context.Context, specification *cellshiftv1.Replication) (waitingFor string, err error) {
+	// The pause waits only for streaming standbys. Another one, if promoted, would know nothing of the cutover.
+	for _, endpoint := range []*endpoint{session.source, session.target} {
+		if address, err := cell.FindDetachedStandby(ctx, endpoint.dsn); address != "" || err != nil {
+			return fmt.Sprintf("standby %s of %s to stream from its primary, or to be stopped", address, endpoint.name), err
+		}
+	}
 	session.status.setWaitingFor("the target's sequences and replication slot to be prepared")
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return session.prepareSequences(ctx) })
@@ -139,9 +147,9 @@ func (session *session) prepareTarget(ctx context.Context, specification *cellsh
 			return err
 		})
 	}
-	err := group.Wait()
+	err = group.Wait()
 	session.isTargetPrepared = err == nil
-	return err
+	return "", err
 }
 
 func (session *session) attemptCutover(ctx context.Context, specification *cellshiftv1.Replication) error {
@@ -156,6 +164,7 @@ func (session *session) attemptCutover(ctx context.Context, specification *cells
 	err := attempt.Run(ctx)
 	if err == nil {
 		session.logger.Info("cutover committed", "timeline", attempt.GetTimeline())
+		session.clearRecords(ctx)
 		return errMoved
 	}
 	session.logger.Warn("cutover attempt did not complete", "timeline", attempt.GetTimeline(), "error", err)
@@ -167,6 +176,18 @@ func (session *session) attemptCutover(ctx context.Context, specification *cells
 	return fmt.Errorf("cutover: %w", err)
 }
 
+// clearRecords follows a committed cutover, which revokes the job. If it fails, the
+// tenant's next export or cleanup does the same.
+func (session *session) clearRecords(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), healthTimeout)
+	defer cancel()
+	for _, endpoint := range []*endpoint{session.source, session.target} {
+		if err := purge.ClearRecords(ctx, endpoint.control, session.lease.Tenant); err != nil {
+			session.logger.Debug("move records remain", "cell", endpoint.name, "error", err)
+		}
+	}
+}
+
 // drain runs while the tenant is frozen: one last round, and the checks that verification still holds.
 func (session *session) drain(ctx context.Context) error {
 	var group errgroup.Group
@@ -174,7 +195,7 @@ func (session *session) drain(ctx context.Context) error {
 	group.Go(func() error { return session.target.checkCatalog(ctx) })
 	group.Go(func() error { return session.checkSequences(ctx) })
 	group.Go(func() error {
-		final, err := session.runRound(ctx)
+		final, err := session.runRound(ctx, true)
 		if err != nil {
 			return err
 		}

@@ -19,6 +19,7 @@ import (
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/preflight"
+	"github.com/cellshift/cellshift/internal/purge"
 	"github.com/cellshift/cellshift/internal/snapshot"
 	"github.com/cellshift/cellshift/internal/tenancy"
 	"github.com/cellshift/cellshift/internal/throttle"
@@ -100,7 +101,7 @@ type session struct {
 	applier        *apply.Applier
 	tracker        *snapshot.Tracker
 	throttle       *throttle.Throttle
-	transfers      *transferBarriers
+	subtrees       *subtreeBarriers
 	sequences      sequenceState
 	// pairRequests asks the round loop for the snapshots of its next consistent round.
 	pairRequests chan chan *snapshotPair
@@ -131,7 +132,7 @@ func (replication *replication) runSession(ctx context.Context, current *assignm
 	}
 	session := &session{
 		replication: replication, source: source, target: target, reader: reader, backlog: reader.Attach(replication.lease.Tenant),
-		pairRequests: make(chan chan *snapshotPair, 1), wake: make(chan struct{}, 1), transfers: newTransferBarriers(), needsSweep: true,
+		pairRequests: make(chan chan *snapshotPair, 1), wake: make(chan struct{}, 1), subtrees: newSubtreeBarriers(), needsSweep: true,
 	}
 	defer session.backlog.Detach()
 
@@ -148,7 +149,7 @@ func (replication *replication) runSession(ctx context.Context, current *assignm
 		})
 		group.Go(func() error { return session.copyChunks(ctx) })
 		group.Go(func() error { return session.verifyChunks(ctx) })
-		group.Go(func() error { return session.transfers.run(ctx, source.snapshots) })
+		group.Go(func() error { return session.subtrees.run(ctx, source.snapshots) })
 		return session.runRounds(ctx)
 	})
 	return group.Wait()
@@ -167,6 +168,9 @@ func (session *session) start(ctx context.Context, current *assignment) error {
 		return fmt.Errorf("begin export on %s: %w", source.name, err)
 	}
 	failpoint.Reach("start/after-export")
+	if err := purge.ClearRecords(ctx, source.control, session.lease.Tenant); err != nil {
+		return err
+	}
 	hasRetainedRows, err := fence.BeginImport(ctx, target.control, session.lease)
 	if err != nil {
 		return fmt.Errorf("begin import on %s: %w", target.name, err)
@@ -183,11 +187,16 @@ func (session *session) start(ctx context.Context, current *assignment) error {
 	}
 	session.status.setWaitingFor("")
 
+	mapping, err := session.reserveMapping(ctx, current.GetReplication())
+	if err != nil {
+		return err
+	}
 	request := current.GetReplication().GetVerificationRequest()
 	session.applier = &apply.Applier{
 		Catalog: apply.NewCatalog(source.catalog.Schema, target.catalog.Schema, session.lease.Tenant),
 		Lease:   session.lease, Source: source.reads, Target: target.writes, Spool: session.backlog.Spool,
 	}
+	session.applier.Catalog.SetMapping(mapping)
 	session.tracker, err = snapshot.Load(ctx, session.applier, snapshot.LoadOptions{
 		ChunkBytes: session.mover.config.ChunkBytes, HasRetainedRows: hasRetainedRows,
 		HasEqualCollation: source.catalog.Collation == target.catalog.Collation, EstimatedRows: session.estimatedRows,
@@ -247,7 +256,7 @@ func (session *session) getSignature(table *apply.Table, verificationRequest int
 	hash := sha256.New()
 	fmt.Fprintln(hash, session.source.identity, session.target.identity, session.reader.Incarnation, verificationRequest)
 	for _, dependency := range append([]*apply.Table{table}, table.Ancestors...) {
-		fmt.Fprintln(hash, session.source.catalog.Fingerprints[dependency.Source.OID], session.target.catalog.Fingerprints[dependency.Target.OID])
+		fmt.Fprintln(hash, session.source.catalog.Fingerprints[dependency.Source.OID], session.target.catalog.Fingerprints[dependency.Target.OID], dependency.GetMappingFingerprint())
 		if dependency.Source.Unlogged || dependency.Target.Unlogged {
 			fmt.Fprintln(hash, rand.Text()) // A crash empties the table, and ends the session.
 		}

@@ -3,8 +3,6 @@ package mover
 import (
 	"context"
 	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
@@ -28,7 +26,7 @@ type round struct {
 	batch *changelog.Batch
 	// clock precedes the batch's snapshot.
 	clock snapshot.Clock
-	// passedBarrier is the last transfer barrier that was passed before the snapshot.
+	// passedBarrier is the last subtree barrier that was passed before the snapshot.
 	passedBarrier int64
 	duration      time.Duration
 	// obstacle says why the copied chunks may differ from the snapshot. It is empty if they do not.
@@ -41,7 +39,7 @@ type round struct {
 // snapshots, and advances the phase.
 func (session *session) runRounds(ctx context.Context) error {
 	for {
-		latest, err := session.runRound(ctx)
+		latest, err := session.runRound(ctx, false)
 		if err != nil {
 			return err
 		}
@@ -81,13 +79,13 @@ func (session *session) getRoundInterval(latest *round) time.Duration {
 
 // runRound brings every copied chunk to one source snapshot. The caller must close
 // the snapshot of the result's batch.
-func (session *session) runRound(ctx context.Context) (_ *round, err error) {
+func (session *session) runRound(ctx context.Context, isFinal bool) (_ *round, err error) {
 	start := time.Now()
-	result := &round{clock: session.tracker.GetClock(), passedBarrier: session.transfers.passed.Load()}
+	result := &round{clock: session.tracker.GetClock(), passedBarrier: session.subtrees.passed.Load()}
 	if result.batch, err = session.backlog.TakeBatch(ctx, session.source.snapshots); err != nil {
 		return nil, err
 	}
-	if err := session.applyBatch(ctx, result); err != nil {
+	if err := session.applyBatch(ctx, result, isFinal); err != nil {
 		result.batch.Snapshot.Close()
 		return nil, fmt.Errorf("apply changes: %w", err)
 	}
@@ -101,12 +99,11 @@ func (session *session) runRound(ctx context.Context) (_ *round, err error) {
 	return result, nil
 }
 
-func (session *session) applyBatch(ctx context.Context, result *round) error {
+func (session *session) applyBatch(ctx context.Context, result *round, isFinal bool) error {
 	batch, deferred := result.batch, changelog.Set{}
-	var hasTransfers bool
-	hasTransfers, result.obstacle = session.transfers.deferTransfers(batch.Changes, deferred, result.passedBarrier)
-	session.needsSweep = session.needsSweep || hasTransfers
-	descendants, err := session.listDescendants(ctx, batch, deferred)
+	subtrees := session.subtrees.planSubtrees(batch.Changes, deferred, result.passedBarrier, isFinal)
+	result.obstacle, session.needsSweep = subtrees.obstacle, session.needsSweep || subtrees.hasTransfers
+	descendants, err := session.listDescendants(ctx, batch, subtrees.expanded)
 	if err != nil {
 		return err
 	}
@@ -176,13 +173,9 @@ func (session *session) groupKeys(sets ...changelog.Set) (owned, shared map[*app
 	return owned, shared
 }
 
-// listDescendants returns the changes that the batch's subtree changes stand for, other
+// listDescendants returns the changes that the subtree changes in parents stand for, other
 // than those in the batch.
-func (session *session) listDescendants(ctx context.Context, batch *changelog.Batch, deferred changelog.Set) (changelog.Set, error) {
-	parents := slices.DeleteFunc(slices.Collect(maps.Keys(batch.Changes)), func(change changelog.Change) bool {
-		_, isDeferred := deferred[change]
-		return isDeferred || change.Kind == changelog.KindRow
-	})
+func (session *session) listDescendants(ctx context.Context, batch *changelog.Batch, parents []changelog.Change) (changelog.Set, error) {
 	descendants, overflow := changelog.Set{}, session.backlog.NewSpoolWriter()
 	for len(parents) > 0 {
 		var children []changelog.Change

@@ -23,15 +23,15 @@ func (table *Table) GetDanglingPredicate(alias string) string {
 }
 
 // GetImportedPredicate returns a per-row predicate for the target of a move. It is true for
-// tenant's rows, and for rows with no owner that descend from a key which
-// cellshift.detached_parent records for tenant. It can be NULL for other rows.
+// the rows that would be tenant's if every key that cellshift.detached_parent records for
+// tenant were one of its rows. It can be NULL for other rows.
 func (table *Table) GetImportedPredicate(alias string, tenant domain.TenantKey) string {
 	if len(table.Parents) == 0 {
 		return table.GetOwnedPredicate(alias, tenant)
 	}
 	key := cell.QuoteLiteral(tenant)
 	imported := newResolver(resolveImport, key).resolveAlternatives(table, table.alternatives, alias)
-	return "(" + coalesceValues(table.GetOwnerExpression(alias), imported) + " = " + key + ")"
+	return "(" + imported + " = " + key + ")"
 }
 
 // resolution selects what a walk from a row to its ancestors yields.

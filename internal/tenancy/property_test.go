@@ -87,9 +87,6 @@ func checkDetachedParents(database testDatabase, schema *tenancy.Schema, tables 
 	database.execute("INSERT INTO cellshift.detached_parent VALUES " + strings.Join(tuples, ", "))
 	for _, model := range tables {
 		expected := model.listRows(func(row *modelRow) bool {
-			if owner := new(oracle).findOwner(model, row); owner != 0 {
-				return owner == tenant
-			}
 			return (&oracle{detached: detached, detachedTenant: tenant}).findOwner(model, row) == tenant
 		})
 		table := getTable(database.t, schema, model.name)

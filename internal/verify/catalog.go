@@ -30,7 +30,7 @@ type Catalog struct {
 }
 
 // digestSQL changes with any DDL on a table other than those in $1, since that writes a
-// new version of a catalog row.
+// new version of a catalog row. get_filter is data: the fence replaces it for any tenant's move. The fence replaces get_filter whenever a tenant starts to move.
 const digestSQL = `
 	WITH tables AS MATERIALIZED (
 		SELECT oid, xmin FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p') AND relpersistence <> 't' AND oid <> ALL ($1))
@@ -41,7 +41,7 @@ const digestSQL = `
 		UNION ALL SELECT xmin FROM pg_index WHERE (indisunique OR indisexclusion) AND indrelid IN (SELECT oid FROM tables)
 		UNION ALL SELECT xmin FROM pg_constraint WHERE contype = 'f' AND conrelid IN (SELECT oid FROM tables)
 		UNION ALL SELECT xmin FROM pg_inherits WHERE inhrelid IN (SELECT oid FROM tables)
-		UNION ALL SELECT xmin FROM pg_proc WHERE oid >= 16384 AND pronamespace = 'cellshift'::regnamespace
+		UNION ALL SELECT xmin FROM pg_proc WHERE oid >= 16384 AND pronamespace = 'cellshift'::regnamespace AND proname <> 'get_filter' AND proname <> 'get_filter'
 		UNION ALL SELECT xmin FROM pg_enum
 	) versions`
 

@@ -143,6 +143,21 @@ BEGIN
     END LOOP;
 END $$;
 
+-- Logs a parent's keys for every exporting tenant, whoever owns the parent: its descendants
+-- can fall back to another any_of alternative, and so to any tenant. It takes no lock, because
+-- a neighbour's change that misses the drain is equivalent to one that follows the cutover.
+CREATE OR REPLACE FUNCTION cellshift.log_fallback_links(root oid, operation text,
+    link_columns text[], link_enforced boolean[], old_links text[], new_links text[]) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    tenant_keys text[] := cellshift.list_exporting_tenants();
+BEGIN
+    IF tenant_keys <> '{}' THEN
+        PERFORM cellshift.log_links(root, tenant_keys, false, true, link_columns, link_enforced, old_links, NULL);
+        PERFORM cellshift.log_links(root, tenant_keys, false, operation = 'UPDATE', link_columns, link_enforced, NULL, new_links);
+    END IF;
+END $$;
+
 -- Locks and logs a change of one row. The key of an absent row image is NULL. Returns NULL,
 -- or {tenant, state} if the row is fenced: the caller must then call admit_cascade.
 CREATE OR REPLACE FUNCTION cellshift.guard_change(root oid, leaf oid, new_tid tid,

@@ -61,8 +61,16 @@ $template$, cellshift.substitute_image(bound, 'key', 'OLD'), cellshift.substitut
         conclusion := format('FOUND := cellshift.log_shared_change(%L, old_key, new_key) IS NULL;', root);
     ELSE
         statements := cellshift.render_owned_statements(bound);
-        -- Each PL/pgSQL statement costs about a microsecond, so a rule without parents tries a single one first.
-        IF NOT has_handler THEN
+        IF (bound -> 'has_fallback_descendants')::boolean THEN
+            statements := format($template$
+    IF TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (%3$s OPERATOR(pg_catalog.=) %4$s COLLATE pg_catalog."C" AND %5$s OPERATOR(pg_catalog.=) %6$s) IS NOT TRUE THEN
+        FOUND := cellshift.log_fallback_links(%1$L, TG_OP, %2$L, %7$L, %5$s, %6$s) IS NULL;
+    END IF;$template$, root, cellshift.get_array(bound, 'link_columns'),
+                cellshift.substitute_image(bound, 'owner_columns', 'OLD'), cellshift.substitute_image(bound, 'owner_columns', 'NEW'),
+                cellshift.substitute_image(bound, 'links', 'OLD'), cellshift.substitute_image(bound, 'links', 'NEW'),
+                cellshift.get_array(bound, 'link_enforced')) || statements;
+        ELSIF NOT has_handler THEN
+            -- Each PL/pgSQL statement costs about a microsecond, so a rule without parents tries a single one first.
             shortcut := format('IF cellshift.is_unfiltered(%1$s) AND (%1$s OPERATOR(pg_catalog.=) %2$s COLLATE pg_catalog."C") IS NOT FALSE THEN RETURN NULL; END IF;',
                 cellshift.substitute_image(bound, 'owner', 'NEW'), cellshift.substitute_image(bound, 'owner', 'OLD'));
         END IF;
