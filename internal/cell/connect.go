@@ -57,7 +57,7 @@ func ParseConfig(dsn domain.DSN) (*pgx.ConnConfig, error) {
 		return nil, errors.New("DSN is not a valid PostgreSQL URL or keyword/value string")
 	}
 	maps.Copy(config.RuntimeParams, sessionSettings)
-	config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
+	selectPrimary(&config.Config)
 	if config.ConnectTimeout == 0 {
 		config.ConnectTimeout = connectTimeout
 	}
