@@ -5,6 +5,7 @@ package faults
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -47,10 +48,12 @@ type fault struct {
 	needsMount, needsClock bool
 }
 
+// listFaults returns the faults that the flag -faults selects.
 func listFaults() []fault {
-	return slices.Concat(moverFaults, controllerFaults, routerFaults, networkFaults, clockFaults,
+	all := slices.Concat(moverFaults, controllerFaults, routerFaults, networkFaults, clockFaults,
 		listCellFaults(componentSource, func(i injection) int { return i.source }),
 		listCellFaults(componentTarget, func(i injection) int { return i.target }))
+	return slices.DeleteFunc(all, func(candidate fault) bool { return !strings.Contains(candidate.String(), *faultFilter) })
 }
 
 func chooseElement[Element any](random *rand.Rand, elements []Element) Element {
@@ -152,6 +155,10 @@ func listCellFaults(side component, getCellNumber func(injection) int) []fault {
 		{name: "suspend the primary", component: side, inject: func(i injection) { i.Suspend(getPrimary(i)) }},
 		{name: "kill the synchronous standby", component: side, inject: func(i injection) { i.Kill(getStandby(i)) }},
 		{name: "fail over", component: side, inject: func(i injection) { i.FailOver(getCellNumber(i)) }},
+		{name: "fail over from a host that never answers again", component: side, outlastsMove: true, inject: func(i injection) {
+			i.network.Partition([]string{getPrimary(i)}, i.listAllNames())
+			i.FailOver(getCellNumber(i))
+		}},
 		{name: "fill the primary's disk", component: side, needsMount: true, inject: func(i injection) { i.fillDisk(getPrimary(i)) }},
 		{name: "isolate", component: side, inject: func(i injection) { i.network.Partition(listServers(i), i.listAllNames()) }},
 		{name: "block the mover's requests", component: side, inject: func(i injection) { i.network.Block([]string{i.mover}, listServers(i)) }},

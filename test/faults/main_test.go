@@ -18,6 +18,7 @@ var (
 	seed         = flag.Uint64("seed", 1, "seed of the random faults")
 	cutoverCount = flag.Int("cutovers", 500, "number of cutovers under random faults, with -long")
 	clusterCount = flag.Int("clusters", 8, "number of clusters that share those cutovers, with -long")
+	faultFilter  = flag.String("faults", "", "draw only the random faults whose names contain this text")
 	trialCount   = flag.Int("trials", 5, "number of cutovers for each step and fault, with -long")
 )
 

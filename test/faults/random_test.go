@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/localcluster"
@@ -23,6 +25,8 @@ const (
 	triggerPollInterval = 10 * time.Millisecond
 	maxTriggerDelay     = 1500 * time.Millisecond
 	maxFaultDuration    = 6 * time.Second
+	// longFaultDuration exceeds the timeouts after which the roles abandon a silent connection.
+	longFaultDuration = 12 * time.Second
 )
 
 // operation is the operator's request that a step's faults interrupt.
@@ -72,6 +76,9 @@ func drawStep(random *rand.Rand) step {
 		seed:     random.Uint64(),
 		faults:   []fault{chooseElement(random, listFaults())},
 	}
+	if random.IntN(10) == 0 {
+		drawn.duration += longFaultDuration
+	}
 	if random.IntN(5) > 0 {
 		drawn.point = chooseElement(random, listFailpoints(drawn.operation))
 	}
@@ -85,6 +92,7 @@ func drawStep(random *rand.Rand) step {
 func TestRandomFaultsKeepThePromises(t *testing.T) {
 	t.Parallel()
 	clusters, cutovers := selectSize(2, *clusterCount), selectSize(12, *cutoverCount)
+	require.NotEmpty(t, listFaults(), "-faults matches no fault")
 	report := &counters{}
 	t.Cleanup(func() { t.Logf("seed %d:%s", *seed, report) })
 	for index := range clusters {
