@@ -72,6 +72,9 @@ func (c *Client) FollowRoutes(ctx context.Context, apply func(*cellshiftv1.Watch
 		stream, err := c.Routes.WatchRoutes(ctx, &cellshiftv1.WatchRoutesRequest{Cursor: cursor})
 		if err == nil {
 			for stream.Receive() {
+				if stream.Msg().GetFullListing() {
+					cursor = "" // An interrupted listing must start again.
+				}
 				cursor, delay = cmp.Or(stream.Msg().GetCursor(), cursor), 0
 				apply(stream.Msg())
 			}

@@ -136,6 +136,14 @@ func (s *Store) IsAvailable() bool {
 	return time.Since(s.availability.Load().last) < availabilityTimeout
 }
 
+// CheckAvailableSince fails if this process has been paused or without a quorum since start.
+func (s *Store) CheckAvailableSince(start time.Time) error {
+	if !s.IsAvailable() || s.availability.Load().first.After(start) {
+		return ErrUnavailable
+	}
+	return nil
+}
+
 // GetAge returns for how long a record that the mirror received at observeTime has been
 // unchanged while it could have been changed. Leases expire by this measure, which
 // uses only the local monotonic clock, and restarts after a pause or a loss of quorum.

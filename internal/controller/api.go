@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"path"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -39,6 +40,7 @@ const (
 // caller describes the request that a context belongs to.
 type caller struct {
 	description, requestID string
+	arrivalTime            time.Time
 }
 
 type callerKey struct{}
@@ -76,7 +78,7 @@ func (c *controller) authorize(next http.Handler) http.Handler {
 		case request.TLS != nil:
 			description += " " + request.TLS.PeerCertificates[0].Subject.CommonName
 		}
-		current := caller{description: description + " " + request.RemoteAddr, requestID: request.Header.Get(apiclient.RequestIDHeader)}
+		current := caller{description: description + " " + request.RemoteAddr, requestID: request.Header.Get(apiclient.RequestIDHeader), arrivalTime: time.Now()}
 		next.ServeHTTP(response, request.WithContext(context.WithValue(request.Context(), callerKey{}, current)))
 	})
 }

@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -44,30 +45,40 @@ func (s operatorService) StartMove(ctx context.Context, request *cellshiftv1.Sta
 	if err != nil {
 		return nil, err
 	}
-	if tenant, err = s.queueMove(ctx, tenant.Key, request, time.Now()); err != nil {
+	if tenant, err = s.applyCommand(ctx, "start-move", tenant.Key, s.newStart(ctx, request, time.Now())); err != nil {
 		return nil, err
 	}
 	return s.describeMove(tenant), nil
 }
 
-// queueMove starts a move. createTime decides its position among the queued moves of its priority.
-func (s operatorService) queueMove(ctx context.Context, key domain.TenantKey, request *cellshiftv1.StartMoveRequest, createTime time.Time) (authority.Tenant, error) {
-	target, err := s.fleet.GetReadyCell(request.GetTarget())
-	if err = cmp.Or(err, checkLimits(request.GetOptions().GetLimits())); err != nil {
-		return authority.Tenant{}, err
-	}
-	if target.GetDraining() {
-		return authority.Tenant{}, authority.NewError(authority.ErrInvalidState, "cell %s is draining and accepts no tenants", request.GetTarget())
-	}
-	failpoint.Reach("controller/before-start-move")
-	defer failpoint.Reach("controller/after-start-move")
-	return s.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
+// newStart returns the transition that starts a move. createTime orders the queued moves of one priority.
+func (s operatorService) newStart(ctx context.Context, request *cellshiftv1.StartMoveRequest, createTime time.Time) func(authority.Tenant) error {
+	return func(tenant authority.Tenant) error {
+		target, err := s.fleet.GetReadyCell(request.GetTarget())
+		if err = cmp.Or(err, checkLimits(request.GetOptions().GetLimits())); err != nil {
+			return err
+		}
+		if target.GetDraining() {
+			return authority.NewError(authority.ErrInvalidState, "cell %s is draining and accepts no tenants", request.GetTarget())
+		}
 		previous := tenant.Move
-		err := tenant.StartMove(getCaller(ctx).requestID, request.GetTarget(), request.GetOptions())
-		if tenant.Move != previous {
+		if err = tenant.StartMove(getCaller(ctx).requestID, request.GetTarget(), request.GetOptions()); tenant.Move != previous {
 			tenant.Move.CreateTime = timestamppb.New(createTime)
 		}
 		return err
+	}
+}
+
+// applyCommand is one durable step of an operator's call. If this controller stalls during the call, the
+// client repeats it on another one. The stalled call must then not be applied, perhaps to a later move.
+func (s operatorService) applyCommand(ctx context.Context, step failpoint.Name, key domain.TenantKey, change func(authority.Tenant) error) (authority.Tenant, error) {
+	failpoint.Reach("controller/before-" + step)
+	defer failpoint.Reach("controller/after-" + step)
+	return s.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
+		if err := s.store.CheckAvailableSince(getCaller(ctx).arrivalTime); err != nil {
+			return err
+		}
+		return change(tenant)
 	})
 }
 
@@ -102,7 +113,11 @@ func (s operatorService) StartMoves(ctx context.Context, request *cellshiftv1.St
 		}
 		isListed[key] = true
 		group.Go(func() error {
-			if tenant, err := s.queueMove(ctx, key, move, start.Add(time.Duration(index))); err != nil {
+			tenant, err := s.applyCommand(ctx, "start-move", key, s.newStart(ctx, move, start.Add(time.Duration(index))))
+			if errors.Is(err, authority.ErrUnavailable) {
+				return err // The client repeats the batch, and each start is idempotent.
+			}
+			if err != nil {
 				results[index].Error = err.Error()
 			} else {
 				results[index].Move = view.GetMove(tenant, false)
@@ -200,9 +215,7 @@ func (s operatorService) updateMove(ctx context.Context, text string, change fun
 	if err != nil {
 		return nil, err
 	}
-	failpoint.Reach("controller/before-update-move")
-	defer failpoint.Reach("controller/after-update-move")
-	if tenant, err = s.store.UpdateTenant(ctx, tenant.Key, change); err != nil {
+	if tenant, err = s.applyCommand(ctx, "update-move", tenant.Key, change); err != nil {
 		return nil, err
 	}
 	return s.describeMove(tenant), nil

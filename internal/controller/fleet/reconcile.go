@@ -40,15 +40,6 @@ const (
 	correctionReportLoss      correction = "report loss"
 )
 
-// readFenceRow returns a foreign row for a tenant that has none.
-func readFenceRow(ctx context.Context, s session, key domain.TenantKey) (fence.Status, error) {
-	row, err := fence.GetStatus(ctx, s, key)
-	if errors.Is(err, fence.ErrNotRegistered) {
-		return fence.Status{Tenant: key, State: fence.StateForeign}, nil
-	}
-	return row, err
-}
-
 func isOwning(row fence.Status) bool {
 	return row.State == fence.StateActive || row.State == fence.StateExporting
 }
@@ -168,7 +159,7 @@ func (f *Fleet) reconcileTenant(ctx context.Context, s session, key domain.Tenan
 	if err != nil {
 		return err
 	}
-	row, err := readFenceRow(ctx, s, key)
+	row, err := fence.GetStatus(ctx, s, key)
 	if err != nil {
 		return err
 	}

@@ -71,7 +71,7 @@ func (f *Fleet) clearDuplicates(ctx context.Context, s session, schema *tenancy.
 		if isUnregistered[tenant.Key] || !slices.Contains(tenant.GetDuplicateCells(), s.name) {
 			continue
 		}
-		status, err := readFenceRow(ctx, s, tenant.Key)
+		status, err := fence.GetStatus(ctx, s, tenant.Key)
 		if err != nil {
 			return err
 		}
@@ -238,7 +238,7 @@ func (f *Fleet) CheckCells(ctx context.Context, tenant authority.Tenant, target 
 			if name != target {
 				return f.insertFenceRows(ctx, s, []domain.TenantKey{tenant.Key})
 			}
-			status, err := readFenceRow(ctx, s, tenant.Key)
+			status, err := fence.GetStatus(ctx, s, tenant.Key)
 			if err != nil || status.State != fence.StateForeign {
 				return err
 			}

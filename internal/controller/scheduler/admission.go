@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -17,8 +16,6 @@ import (
 
 const (
 	cellCheckTimeout = time.Minute
-	// collisionCheck is the Problem.check of keys that exist on both cells.
-	collisionCheck = "collision"
 )
 
 // startAdmission checks a move's cells in the background, so that a slow cell delays no other move.
@@ -66,7 +63,7 @@ func (s *Scheduler) prepareCells(ctx context.Context, tenant authority.Tenant) (
 	if err := preflight.GetBlockingError(plan); err != nil {
 		return "", authority.NewError(authority.ErrInvalidState, "%w", err)
 	}
-	if !slices.ContainsFunc(plan.GetProblems(), func(problem *cellshiftv1.Problem) bool { return problem.GetCheck() == collisionCheck }) {
+	if !preflight.NeedsIsolation(plan) {
 		return "", nil
 	}
 	if s.store.GetTenant(tenant.Key).GetJob().GetId() != tenant.GetJob().GetId() {

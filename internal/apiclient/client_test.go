@@ -1,0 +1,137 @@
+package apiclient
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/api/cellshift/v1/cellshiftv1connect"
+)
+
+// fakeController answers with its name, and stops answering anything once it is paused.
+type fakeController struct {
+	name      string
+	delay     time.Duration
+	isPaused  atomic.Bool
+	callCount atomic.Int32
+}
+
+func (f *fakeController) GetRoute(context.Context, *cellshiftv1.GetRouteRequest) (*cellshiftv1.GetRouteResponse, error) {
+	f.callCount.Add(1)
+	time.Sleep(f.delay)
+	return &cellshiftv1.GetRouteResponse{Route: &cellshiftv1.Route{Cell: f.name}}, nil
+}
+
+func (f *fakeController) WatchRoutes(ctx context.Context, request *cellshiftv1.WatchRoutesRequest, stream *connect.ServerStream[cellshiftv1.WatchRoutesResponse]) error {
+	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		if !f.isPaused.Load() {
+			if err := stream.Send(&cellshiftv1.WatchRoutesResponse{Cursor: request.GetCursor() + f.name}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (f *fakeController) start(t *testing.T) string {
+	mux, finished := http.NewServeMux(), make(chan struct{})
+	mux.Handle(cellshiftv1connect.NewRouteServiceHandler(f))
+	mux.HandleFunc("/readyz", func(http.ResponseWriter, *http.Request) {})
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if f.isPaused.Load() {
+			<-finished
+		} else {
+			mux.ServeHTTP(response, request)
+		}
+	}))
+	t.Cleanup(server.Close)
+	t.Cleanup(func() { close(finished) })
+	return server.URL
+}
+
+func newClient(t *testing.T, endpoints ...string) *Client {
+	client, err := New(Config{Endpoints: endpoints})
+	require.NoError(t, err)
+	t.Cleanup(client.Close)
+	return client
+}
+
+// startClosingListener returns an endpoint that closes each connection, like a controller that is exiting.
+func startClosingListener(t *testing.T) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	var accepting sync.WaitGroup
+	accepting.Go(func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			_ = conn.Close()
+		}
+	})
+	t.Cleanup(accepting.Wait)
+	t.Cleanup(func() { _ = listener.Close() })
+	return listener.Addr().String()
+}
+
+func TestCallPassesDeadPausedAndUnavailableControllers(t *testing.T) {
+	t.Parallel()
+	paused := &fakeController{name: "paused"}
+	paused.isPaused.Store(true)
+	unavailable := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		response.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	t.Cleanup(unavailable.Close)
+	endpoints := []string{startClosingListener(t), paused.start(t), unavailable.URL, (&fakeController{name: "healthy"}).start(t)}
+	// Each client starts at a random endpoint.
+	for range 12 {
+		response, err := newClient(t, endpoints...).Routes.GetRoute(t.Context(), &cellshiftv1.GetRouteRequest{})
+		require.NoError(t, err)
+		require.Equal(t, "healthy", response.GetRoute().GetCell())
+	}
+}
+
+func TestSlowCallIsSentOnceToItsController(t *testing.T) {
+	t.Parallel()
+	slow := &fakeController{delay: time.Second}
+	_, err := newClient(t, slow.start(t), startClosingListener(t)).Routes.GetRoute(t.Context(), &cellshiftv1.GetRouteRequest{})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, slow.callCount.Load())
+}
+
+func TestCallFailsWhenNoControllerIsReachable(t *testing.T) {
+	t.Parallel()
+	_, err := newClient(t, startClosingListener(t), startClosingListener(t)).Routes.GetRoute(t.Context(), &cellshiftv1.GetRouteRequest{})
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
+	require.ErrorContains(t, err, "no controller is reachable")
+}
+
+func TestFollowRoutesResumesOnAnotherControllerAfterAPause(t *testing.T) {
+	t.Parallel()
+	controllers := map[string]*fakeController{"a": {name: "a"}, "b": {name: "b"}}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var lastCursor string
+	newClient(t, controllers["a"].start(t), controllers["b"].start(t)).FollowRoutes(ctx, func(update *cellshiftv1.WatchRoutesResponse) {
+		if lastCursor = update.GetCursor(); controllers[lastCursor] != nil {
+			controllers[lastCursor].isPaused.Store(true)
+		} else {
+			cancel()
+		}
+	})
+	require.Contains(t, []string{"ab", "ba"}, lastCursor)
+}
+
+func TestInvalidEndpointsAreRefused(t *testing.T) {
+	t.Parallel()
+	_, err := parseEndpoint("ftp://127.0.0.1", TLSFiles{})
+	require.ErrorContains(t, err, "not an http or https URL")
+	_, err = parseEndpoint("http://127.0.0.1:7400", TLSFiles{CA: "ca.pem"})
+	require.ErrorContains(t, err, "must use https")
+}
