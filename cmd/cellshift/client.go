@@ -43,17 +43,14 @@ func runWithOperator(run func(*cobra.Command, operatorClient, []string) error) f
 	})
 }
 
-// explainAPIError removes the status code from the text of an API error, and adds a remedy where the code implies one.
+// explainAPIError removes the status code from the text of an API error, and adds a remedy if no controller answered.
 func explainAPIError(err error) error {
 	var apiError *connect.Error
 	if !errors.As(err, &apiError) || apiError.Message() == "" {
 		return err
 	}
 	message := strings.Replace(err.Error(), apiError.Error(), apiError.Message(), 1)
-	switch {
-	case apiError.Code() == connect.CodeUnauthenticated:
-		message += "\nSet CELLSHIFT_TOKEN to a token that the controllers accept."
-	case apiError.Code() == connect.CodeUnavailable && !connect.IsWireError(apiError):
+	if apiError.Code() == connect.CodeUnavailable && !connect.IsWireError(apiError) {
 		message += "\nCheck CELLSHIFT_ENDPOINTS, and that a majority of the controllers is running."
 	}
 	return errors.New(message)

@@ -66,5 +66,5 @@ func TestAdministrationCommands(t *testing.T) {
 	wrongToken.Env = append(wrongToken.Env, "CELLSHIFT_TOKEN=wrong")
 	output, err := wrongToken.CombinedOutput()
 	require.EqualError(t, err, "exit status 1")
-	require.Contains(t, string(output), "Set CELLSHIFT_TOKEN")
+	require.Contains(t, string(output), "CELLSHIFT_TOKEN")
 }

@@ -60,7 +60,7 @@ async function refreshPage() {
     renderPage();
   } catch (error) {
     if (number !== refreshNumber) return;
-    if (error.code === "unauthenticated") return showSignIn("The controller did not accept this token.");
+    if (error.code === "unauthenticated") return showSignIn(`The controller did not accept the sign-in: ${error.message}`);
     showConnection("stale", `${snapshot ? `No update since ${formatTime(snapshot.time)}` : "No connection"}: ${error.message}`);
   }
   if (!document.hidden) pollTimer = setTimeout(refreshPage, pollIntervalMilliseconds);

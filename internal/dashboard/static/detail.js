@@ -30,9 +30,9 @@ export function renderDetail(move, samples, actionError) {
 }
 
 function createHeading(move) {
-  const buttons = Object.entries(actions)
-    .filter(([, action]) => action.isAvailable(move))
-    .map(([method, action]) => createElement("button", { type: "button", class: action.className, "data-method": method }, action.label));
+  // Each action keeps its own button, so that a change of phase cannot give the focused button another meaning.
+  const buttons = Object.entries(actions).map(([method, action]) =>
+    createElement("button", { type: "button", class: action.className, "data-method": method, hidden: !action.isAvailable(move) }, action.label));
   return createElement("div", { class: "heading" },
     createElement("div", {},
       createElement("h3", {}, createElement("span", {}, "Tenant ", createElement("bdi", { class: "tenant" }, move.tenant)), createPhaseBadge(move)),

@@ -36,7 +36,7 @@ export function renderMoves(moves, filter, selectedTenant) {
 function createMoveRow(move, isSelected) {
   const progress = move.progress ?? {};
   const showsProgress = ["copying", "verifying"].includes(formatPhase(move.phase));
-  const note = move.error || move.waitingFor || (move.pauseMs && `write pause ${formatMilliseconds(move.pauseMs)}`);
+  const note = move.error || (move.waitingFor && `waiting for ${move.waitingFor}`) || (move.pauseMs && `write pause ${formatMilliseconds(move.pauseMs)}`);
   return createElement("a", { class: "move-row", href: `#${new URLSearchParams({ tenant: move.tenant })}`, "aria-current": isSelected && "true" },
     createElement("span", { class: "title-row" }, createElement("bdi", { class: "tenant" }, move.tenant), createPhaseBadge(move)),
     createElement("span", { class: "muted note" }, `${move.source} → ${move.target}`, note ? ` · ${note}` : ""),
