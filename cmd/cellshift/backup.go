@@ -22,8 +22,8 @@ func newBackupCommand() *cobra.Command {
 		Short: "Save the authority's routes, cells, moves and settings",
 		Long: `Save the authority's routes, cells, moves and settings.
 
-FILE holds the cells' passwords, so only its owner can read it. An existing FILE is replaced
-only by a complete backup.`,
+FILE holds the cells' passwords, and is encrypted with the controllers' CELLSHIFT_BACKUP_KEY, or
+without one with their CELLSHIFT_TOKEN. An existing FILE is replaced only by a complete backup.`,
 		Example: "  cellshift backup authority.backup",
 		Args:    requireArguments("FILE"),
 		RunE: runWithOperator(func(cmd *cobra.Command, client operatorClient, args []string) error {
@@ -32,7 +32,7 @@ only by a complete backup.`,
 				return fmt.Errorf("back up to %s: %w", args[0], err)
 			}
 			return printMessage(cmd, apijson.Object{"file": args[0], "bytes": byteCount},
-				"Saved %s (%s). It holds the cells' passwords.", args[0], textformat.FormatBytes(byteCount))
+				"Saved %s (%s). A restore needs the controllers' current backup key.", args[0], textformat.FormatBytes(byteCount))
 		}),
 	}
 }
@@ -85,6 +85,9 @@ A tenant that moved after the backup gets the route that the cells record, never
 			}
 			return printResponse(cmd, response, func(out io.Writer) {
 				fmt.Fprintf(out, "Restored %s. Cells: %d. Tenants: %s.\n", args[0], response.GetCellCount(), textformat.FormatCount(response.GetTenantCount()))
+				for _, warning := range response.GetWarnings() {
+					fmt.Fprintln(out, "Warning:", textformat.EscapeText(warning))
+				}
 				for _, route := range response.GetAdvancedRoutes() {
 					fmt.Fprintf(out, "Tenant %s moved after the backup and is on %s (epoch %d).\n",
 						textformat.EscapeLine(route.GetTenant()), route.GetCell(), route.GetEpoch())

@@ -43,7 +43,7 @@ func newSettingsSetCommand() *cobra.Command {
 	var reverseDuration time.Duration
 	cmd := &cobra.Command{
 		Use:   "set",
-		Short: "Change settings; a flag that is not given keeps its value",
+		Short: "Change settings; a flag that is not given keeps its value, and 0 selects the default",
 		Example: `  cellshift settings set --max-moves 16 --max-moves-per-source 4
   cellshift settings set --cutover-window 'Mon-Fri 22:00-04:00 Europe/Berlin' --cutover-window 'Sat 08:00-20:00'
   cellshift settings set --cutover-window '' --webhook-url ''`,
@@ -56,6 +56,7 @@ func newSettingsSetCommand() *cobra.Command {
 				MaxMovesPerTarget: getChangedFlag(cmd, "max-moves-per-target", &values.MaxMovesPerTarget),
 				CutoverWindows:    getChangedFlag(cmd, "cutover-window", &cellshiftv1.CutoverWindows{Windows: windows}),
 				ReverseDuration:   getChangedFlag(cmd, "reverse-duration", durationpb.New(reverseDuration)),
+				MaxReverseJobs:    getChangedFlag(cmd, "max-reverse-jobs", &values.MaxReverseJobs),
 				WalBudgetBytes:    getChangedFlag(cmd, "wal-budget", &values.WalBudgetBytes),
 				WebhookUrl:        getChangedFlag(cmd, "webhook-url", &values.WebhookUrl),
 			})
@@ -71,9 +72,11 @@ func newSettingsSetCommand() *cobra.Command {
 	flags.Var(countValue{&values.MaxMovesPerTarget}, "max-moves-per-target", "most concurrent moves into one cell")
 	flags.StringArrayVar(&values.CutoverWindows, "cutover-window", nil, "'[DAYS] HH:MM-HH:MM [ZONE]' for automatic cutovers; repeatable; '' allows any time")
 	flags.DurationVar(&reverseDuration, "reverse-duration", 0, "how long the old copy is kept current after a cutover")
+	flags.Var(countValue{&values.MaxReverseJobs}, "max-reverse-jobs", "most old copies kept current; those of the smallest tenants end first")
 	flags.Var(sizeValue{&values.WalBudgetBytes}, "wal-budget", "most WAL to retain on a source cell, such as 4GiB")
 	flags.StringVar(&values.WebhookUrl, "webhook-url", "", "URL that receives a POST for each change of phase; '' removes it")
-	cmd.MarkFlagsOneRequired("max-moves", "max-moves-per-source", "max-moves-per-target", "cutover-window", "reverse-duration", "wal-budget", "webhook-url")
+	cmd.MarkFlagsOneRequired("max-moves", "max-moves-per-source", "max-moves-per-target", "cutover-window",
+		"reverse-duration", "max-reverse-jobs", "wal-budget", "webhook-url")
 	return cmd
 }
 
@@ -85,6 +88,7 @@ func printSettings(cmd *cobra.Command, settings *cellshiftv1.Settings) error {
 			{"max-moves-per-target", strconv.Itoa(int(settings.GetMaxMovesPerTarget()))},
 			{"cutover-window", cmp.Or(strings.Join(settings.GetCutoverWindows(), "; "), "any time")},
 			{"reverse-duration", settings.GetReverseDuration().AsDuration().String()},
+			{"max-reverse-jobs", strconv.Itoa(int(settings.GetMaxReverseJobs()))},
 			{"wal-budget", textformat.FormatBytes(settings.GetWalBudgetBytes())},
 			{"webhook-url", cmp.Or(settings.GetWebhookUrl(), "none")},
 		})
