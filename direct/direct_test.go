@@ -1,0 +1,138 @@
+package direct_test
+
+import (
+	"context"
+	"errors"
+	"net/url"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cellshift/cellshift/direct"
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/pgtest"
+	"github.com/cellshift/cellshift/test/testcluster"
+)
+
+func TestMain(m *testing.M) { testcluster.Main(m) }
+
+const incrementSQL = "UPDATE counter SET n = n + 1 WHERE org_id = $1"
+
+func newClient(t *testing.T, cluster *testcluster.Cluster, retryTimeout time.Duration) *direct.Client {
+	t.Helper()
+	address, err := url.Parse(string(cluster.GetAppDSN(1)))
+	require.NoError(t, err)
+	password, _ := address.User.Password()
+	client, err := direct.New(direct.Config{
+		Endpoints: cluster.GetClientConfig().Endpoints, Token: cluster.Token, RetryTimeout: retryTimeout,
+		ConnectionSettings: "user=app sslmode=disable password=" + password,
+	})
+	require.NoError(t, err)
+	t.Cleanup(client.Close)
+	return client
+}
+
+func increment(ctx context.Context, client *direct.Client, tenant string) error {
+	return client.RunTransaction(ctx, tenant, pgx.TxOptions{}, func(tx pgx.Tx) error {
+		_, err := tx.Exec(ctx, incrementSQL, tenant)
+		return err
+	})
+}
+
+func TestClient(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.WithSingleNodes())
+	cluster.ExecOnCells("CREATE TABLE org (id int PRIMARY KEY); CREATE TABLE counter (id int PRIMARY KEY, org_id int, n int DEFAULT 0)")
+	pgtest.Exec(t, cluster.GetAppDSN(1), "INSERT INTO org SELECT generate_series(1, 5); INSERT INTO counter SELECT id, id FROM org")
+	cluster.RegisterCells("root: {table: public.org, key: id}\ndefault_columns: [org_id]")
+	client := newClient(t, cluster, testcluster.Timeout)
+	ctx := t.Context()
+	move := func(t *testing.T, tenant string) {
+		cluster.ForTest(t).MustRun("move", "start", tenant, "--to", "cell-2", "--wait")
+	}
+
+	t.Run("every acknowledged write exists once after a move", func(t *testing.T) {
+		var acknowledgedCount atomic.Int64
+		var isMoved atomic.Bool
+		var writers errgroup.Group
+		for range 3 {
+			writers.Go(func() error {
+				for isLast := false; !isLast; acknowledgedCount.Add(1) {
+					isLast = isMoved.Load()
+					if err := increment(ctx, client, "1"); err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+		}
+		defer isMoved.Store(true)
+		move(t, "1")
+		isMoved.Store(true)
+		require.NoError(t, writers.Wait())
+		require.Equal(t, acknowledgedCount.Load(), pgtest.QueryValue[int64](t, cluster.GetAppDSN(2), "SELECT n::bigint FROM counter WHERE org_id = 1"))
+	})
+
+	// The move waits for older transactions at its start, so these begin when it is ready.
+	for tenant, query := range map[string]string{"2": "SELECT sum(n) FROM counter WHERE org_id = 2", "3": "SELECT n FROM counter WHERE org_id = 3 AND n > 0"} {
+		t.Run("read that spans the cutover is repeated for tenant "+tenant, func(t *testing.T) {
+			cluster := cluster.ForTest(t)
+			cluster.MustRun("move", "start", tenant, "--to", "cell-2", "--cutover", "manual")
+			cluster.MustRun("move", "wait", tenant, "--phase", "ready")
+			var callCount, value int
+			require.NoError(t, client.RunTransaction(ctx, tenant, pgx.TxOptions{AccessMode: pgx.ReadOnly}, func(tx pgx.Tx) error {
+				if callCount++; callCount == 1 {
+					cluster.MustRun("move", "cutover", tenant)
+					require.NoError(t, increment(ctx, client, tenant))
+				}
+				return tx.QueryRow(ctx, query).Scan(&value)
+			}))
+			require.Equal(t, 2, callCount)
+			require.Equal(t, 1, value)
+		})
+	}
+
+	t.Run("errors are returned without a retry", func(t *testing.T) {
+		expected, callCount := errors.New("application error"), 0
+		require.ErrorIs(t, client.RunTransaction(ctx, "4", pgx.TxOptions{IsoLevel: pgx.Serializable}, func(tx pgx.Tx) error {
+			callCount++
+			_, err := tx.Exec(ctx, incrementSQL, 4)
+			return errors.Join(err, expected)
+		}), expected)
+		// The connection is lost before COMMIT, so the outcome is unknown to the client.
+		require.Error(t, client.RunTransaction(ctx, "4", pgx.TxOptions{}, func(tx pgx.Tx) error {
+			callCount++
+			return tx.Conn().PgConn().Conn().Close()
+		}))
+		require.Equal(t, 2, callCount)
+		require.Zero(t, pgtest.QueryValue[int](t, cluster.GetAppDSN(1), "SELECT n FROM counter WHERE org_id = 4"))
+		require.Equal(t, connect.CodeNotFound, connect.CodeOf(increment(ctx, client, "99")))
+	})
+
+	t.Run("cached route works without the controllers, and a refusal ends at the timeout", func(t *testing.T) {
+		client := newClient(t, cluster, 100*time.Millisecond)
+		require.NoError(t, increment(ctx, client, "5"))
+		cluster.ForTest(t).Kill("controller-1")
+		require.NoError(t, increment(ctx, client, "5"))
+
+		admin, err := cell.Connect(ctx, cluster.GetAdminDSN(1))
+		require.NoError(t, err)
+		defer cell.Close(admin)
+		require.NoError(t, fence.ForceSeal(ctx, admin, "5", 2, "cell-2"))
+		require.True(t, direct.IsRefused(increment(ctx, client, "5")))
+	})
+}
+
+func TestNewRejectsInvalidSettingsWithoutQuotingThem(t *testing.T) {
+	t.Parallel()
+	for _, settings := range []string{"postgres://app:secret@127.0.0.1/app", "password=secret invalid"} {
+		_, err := direct.New(direct.Config{Endpoints: []string{"127.0.0.1:1"}, ConnectionSettings: settings})
+		require.EqualError(t, err, "ConnectionSettings is not a valid keyword/value string")
+	}
+}

@@ -1,0 +1,102 @@
+package direct
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/fence"
+)
+
+const (
+	minRetryDelay = time.Millisecond
+	maxRetryDelay = 100 * time.Millisecond
+	// refreshTimeout bounds a lookup for which a cached route exists.
+	refreshTimeout = time.Second
+)
+
+// IsRefused reports whether err is a refusal by a cell's fence. Nothing of the
+// transaction was applied, and it can be run again.
+func IsRefused(err error) bool {
+	serverError, _ := errors.AsType[*pgconn.PgError](err)
+	_, isRefusal := fence.ParseRefusal(serverError)
+	return isRefusal
+}
+
+// RunTransaction calls work in a transaction on the tenant's cell, and commits if work returns
+// nil. It overrides options.BeginQuery and options.CommitQuery.
+//
+// If the cell refuses the tenant or cannot be reached, RunTransaction calls work again in a new
+// transaction, until Config.RetryTimeout. So work must have no effect outside the transaction,
+// and the caller must use what work has read only after RunTransaction returns. A commit whose
+// outcome is unknown is never repeated: its error is returned.
+func (client *Client) RunTransaction(ctx context.Context, tenant string, options pgx.TxOptions, work func(pgx.Tx) error) error {
+	deadline := time.Now().Add(client.config.RetryTimeout)
+	current, err := client.getRoute(ctx, tenant)
+	if err != nil {
+		return err
+	}
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		isRetryable, err := runAttempt(ctx, current, options, work)
+		if !isRetryable || ctx.Err() != nil || time.Now().After(deadline) {
+			return err
+		}
+		// Without the controllers the cached route remains, since an aborted cutover makes it valid again.
+		refreshContext, cancel := context.WithTimeout(ctx, refreshTimeout)
+		fetched, fetchError := client.fetchRoute(refreshContext, tenant)
+		cancel()
+		if fetchError == nil && fetched != current {
+			current, delay = fetched, minRetryDelay
+		} else if errors.Is(fetchError, errClosed) || cell.Sleep(ctx, delay) != nil {
+			return errors.Join(err, fetchError, ctx.Err())
+		}
+	}
+}
+
+// runAttempt checks ownership with BEGIN and again with COMMIT, which costs no round trip. The
+// second check covers a transaction that has only read while the tenant moved.
+func runAttempt(ctx context.Context, current route, options pgx.TxOptions, work func(pgx.Tx) error) (isRetryable bool, err error) {
+	check := "SELECT cellshift.check_owner(" + cell.QuoteLiteral(current.tenant) + ")"
+	options.BeginQuery, options.CommitQuery = formatBegin(options)+"; "+check, check+"; COMMIT"
+	tx, err := current.pool.BeginTx(ctx, options)
+	if err != nil {
+		return IsRefused(err) || isUnavailable(err), err
+	}
+	defer func() { _ = tx.Rollback(ctx) }() // Also if work panics. A failed rollback closes the connection.
+	if err = work(tx); err == nil {
+		err = tx.Commit(ctx)
+		return IsRefused(err), err
+	}
+	if IsRefused(err) {
+		return true, err
+	}
+	// An error such as "no rows" or a unique violation can be the result of the old cell's rows.
+	if errors.Is(tx.Rollback(ctx), pgx.ErrTxClosed) {
+		return false, err // work has ended the transaction itself, and may have committed.
+	}
+	if _, checkError := current.pool.Exec(ctx, check); checkError != nil {
+		return IsRefused(checkError) || isUnavailable(checkError), checkError
+	}
+	return false, err
+}
+
+func formatBegin(options pgx.TxOptions) string {
+	isolation := ""
+	if options.IsoLevel != "" {
+		isolation = "ISOLATION LEVEL " + string(options.IsoLevel)
+	}
+	return strings.Join([]string{"BEGIN", isolation, string(options.AccessMode), string(options.DeferrableMode)}, " ")
+}
+
+// isUnavailable reports whether err is a network error, or says that the server is stopping or
+// starting (class 57P) or that the database or the fence was removed. The route may have changed.
+func isUnavailable(err error) bool {
+	const invalidCatalogName, invalidSchemaName = "3D000", "3F000"
+	serverError, ok := errors.AsType[*pgconn.PgError](err)
+	return !ok || strings.HasPrefix(serverError.Code, "57P") || serverError.Code == invalidCatalogName || serverError.Code == invalidSchemaName
+}
