@@ -3,20 +3,29 @@ package fence_test
 import (
 	"fmt"
 	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/pgtest"
+	"github.com/cellshift/cellshift/internal/postgres"
 )
 
-// newUnprivilegedDatabase returns a database whose AdminDSN is the role of docs/fence.md.
 func newUnprivilegedDatabase(t *testing.T) pgtest.Database {
 	t.Helper()
-	database := pgtest.NewDatabase(t)
+	return useUnprivilegedRole(t, pgtest.NewDatabase(t))
+}
+
+// useUnprivilegedRole returns database with the role of docs/fence.md in AdminDSN.
+func useUnprivilegedRole(t *testing.T, database pgtest.Database) pgtest.Database {
+	t.Helper()
 	role := database.Name + "_installer"
 	// The lock serializes the tests' updates of pg_parameter_acl, which belongs to the server.
 	pgtest.Exec(t, database.AdminDSN, fmt.Sprintf(`LOCK pg_parameter_acl IN SHARE ROW EXCLUSIVE MODE;
@@ -114,6 +123,7 @@ func TestUninstallRemovesEverything(t *testing.T) {
 	f := newFixture(t, "CREATE TABLE event (org_id int) PARTITION BY LIST (org_id); CREATE TABLE event_1 PARTITION OF event DEFAULT", "")
 	name := "cellshift_" + f.queryText(f.admin, "SELECT oid FROM pg_database WHERE datname = current_database()")
 	f.execute(f.admin, fmt.Sprintf("SELECT pg_create_logical_replication_slot('%[1]s', 'pgoutput'); SELECT pg_replication_origin_create('%[1]s_1')", name))
+	f.execute(f.connectMover(), "SELECT pg_replication_origin_session_setup('"+name+"_1')")
 	f.moveAway()
 	for range 2 {
 		require.NoError(t, fence.Uninstall(f.ctx, f.admin))
@@ -124,6 +134,36 @@ func TestUninstallRemovesEverything(t *testing.T) {
 		UNION SELECT evtname FROM pg_event_trigger UNION SELECT slot_name FROM pg_replication_slots WHERE database = current_database()
 		UNION SELECT roname FROM pg_replication_origin WHERE roname = '`+name+`_1') AS objects(name) WHERE name LIKE 'cellshift%'`))
 	f.execute(f.app, tenantWrite+"; CREATE TABLE later (org_id int)")
+}
+
+func TestDumpRestoresFence(t *testing.T) {
+	t.Parallel()
+	original := newFixture(t, treeTable, treeRule)
+	original.moveAway()
+	installation, err := postgres.FindInstallation("")
+	require.NoError(t, err)
+	runClient := func(program string, dsn domain.DSN, arguments ...string) {
+		config, err := cell.ParseConfig(dsn)
+		require.NoError(t, err)
+		command := exec.CommandContext(t.Context(), filepath.Join(installation.BinDirectory, program), append(arguments, "--dbname="+config.Database)...)
+		command.Env = append(os.Environ(), "PGHOST="+config.Host, fmt.Sprintf("PGPORT=%d", config.Port), "PGUSER="+config.User, "PGPASSWORD="+config.Password)
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, string(output))
+	}
+	database, archive := pgtest.NewDatabase(t), filepath.Join(t.TempDir(), "archive")
+	runClient("pg_dump", original.AdminDSN, "--format=custom", "--file="+archive)
+	runClient("pg_restore", database.AdminDSN, "--exit-on-error", archive)
+
+	f := &fixture{Database: database, t: t, ctx: original.ctx, config: original.config, app: pgtest.Connect(t, database.AppDSN)}
+	f.admin = f.connectAdmin()
+	require.ErrorIs(t, fence.CheckInstalled(f.ctx, f.admin, f.loadSchema()), fence.ErrNotInstalled, "the tables have new OIDs")
+	for range 2 {
+		f.requireRefused(fence.StateSealed, tenantWrite, tenantCheck, "DELETE FROM folder WHERE id = 2")
+		f.execute(f.app, neighbourWrite)
+		f.install()
+	}
+	const countSQL = "SELECT (SELECT count(*) FROM pg_trigger) || ' ' || count(*) FROM pg_proc"
+	require.Equal(t, original.queryText(original.admin, countSQL), f.queryText(f.admin, countSQL))
 }
 
 func TestUnprivilegedRoleRunsWholeMove(t *testing.T) {

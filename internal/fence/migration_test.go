@@ -28,6 +28,18 @@ func TestNewTableIsFencedFromFirstRow(t *testing.T) {
 	}
 }
 
+func TestSuperuserCanAddEventTriggersForUnprivilegedRole(t *testing.T) {
+	t.Parallel()
+	database := pgtest.NewDatabase(t)
+	f := newFixtureIn(t, useUnprivilegedRole(t, database), "", "")
+	pgtest.Exec(t, database.AdminDSN, "SELECT cellshift.create_event_triggers()")
+	f.install()
+	f.moveAway()
+	f.execute(f.app, "CREATE TABLE label (org_id int)")
+	f.requireRefused(fence.StateSealed, "INSERT INTO label VALUES (1)")
+	require.NoError(t, fence.Uninstall(f.ctx, f.admin))
+}
+
 func TestInstallWithOlderSchemaKeepsFenceOfNewTable(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, "", "")

@@ -38,27 +38,23 @@ func Uninstall(ctx context.Context, conn *pgx.Conn) error {
 	return flushLog(ctx, conn)
 }
 
+// dropReplicationObjects terminates the movers' sessions that still use a slot or an origin.
 func dropReplicationObjects(ctx context.Context, conn *pgx.Conn) error {
-	const slots = "FROM pg_replication_slots WHERE database = current_database() AND starts_with(slot_name, 'cellshift_')"
-	err := pollUntil(ctx, func() (bool, error) {
-		err := executeSQL(ctx, conn, "SELECT pg_terminate_backend(active_pid) "+slots+"; SELECT pg_drop_replication_slot(slot_name) "+slots)
+	// Origins belong to the server, so their names contain the OID of their database. The
+	// privilege to drop one is needed only if there is one.
+	const dropSQL = `DO $$ DECLARE name text; BEGIN
+		PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE database = current_database() AND starts_with(slot_name, 'cellshift_');
+		FOR name IN SELECT roname FROM pg_replication_origin, pg_database
+			WHERE datname = current_database() AND starts_with(roname, 'cellshift_' || pg_database.oid || '_')
+		LOOP PERFORM pg_replication_origin_drop(name); END LOOP; END $$`
+	const terminateSQL = `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+		WHERE datname = current_database() AND pid <> pg_backend_pid() AND (application_name = 'cellshift' AND usename = SESSION_USER
+			OR pid IN (SELECT active_pid FROM pg_replication_slots WHERE starts_with(slot_name, 'cellshift_')))`
+	return pollUntil(ctx, func() (bool, error) {
+		err := executeSQL(ctx, conn, dropSQL)
 		if cell.HasCode(err, codeObjectInUse) {
-			return false, nil
+			return false, executeSQL(ctx, conn, terminateSQL)
 		}
 		return true, err
 	})
-	if err != nil {
-		return err
-	}
-	// Origins belong to the server, so their names contain the OID of their database. The
-	// privilege to drop one is needed only if there is one.
-	rows, _ := conn.Query(ctx, `SELECT roname FROM pg_replication_origin, pg_database
-		WHERE datname = current_database() AND starts_with(roname, 'cellshift_' || pg_database.oid || '_')`)
-	origins, err := pgx.CollectRows(rows, pgx.RowTo[string])
-	for _, origin := range origins {
-		if _, err := conn.Exec(ctx, "SELECT pg_replication_origin_drop($1)", origin); err != nil {
-			return err
-		}
-	}
-	return err
 }

@@ -130,19 +130,24 @@ BEGIN
     RETURN false;
 END $$;
 
+-- Does not use the filter: a reader takes no lock that would make it process invalidations.
 CREATE OR REPLACE FUNCTION cellshift.check_owner(tenant text, max_wait_ms integer DEFAULT NULL) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER AS $$
 DECLARE
-    ignored pg_catalog.text;
+    visible_state pg_catalog.text;
+    confirmed_timeline integer;
 BEGIN
-    PERFORM FROM cellshift.ownership AS o WHERE o.tenant OPERATOR(pg_catalog.=) $1 COLLATE pg_catalog."C"
-        AND o.state OPERATOR(pg_catalog.=) 'active' AND o.xmax OPERATOR(pg_catalog.=) '0'::pg_catalog.xid;
-    IF NOT FOUND THEN
-        FOUND := cellshift.resolve_ownership($1, true);
-    END IF;
     IF max_wait_ms IS NOT NULL THEN
-        ignored := pg_catalog.set_config('cellshift.max_wait_ms', max_wait_ms::pg_catalog.text, true);
+        FOUND := pg_catalog.set_config('cellshift.max_wait_ms', max_wait_ms::pg_catalog.text, true) IS NULL;
     END IF;
+    SELECT o.state, o.timeline INTO visible_state, confirmed_timeline FROM cellshift.ownership AS o
+    WHERE o.tenant OPERATOR(pg_catalog.=) $1 COLLATE pg_catalog."C" AND o.xmax OPERATOR(pg_catalog.=) '0'::pg_catalog.xid;
+    IF visible_state OPERATOR(pg_catalog.=) 'active' THEN
+        RETURN;
+    ELSIF visible_state OPERATOR(pg_catalog.=) 'exporting' AND confirmed_timeline OPERATOR(pg_catalog.=) cellshift.get_timeline() THEN
+        RETURN;
+    END IF;
+    FOUND := cellshift.resolve_ownership($1, true);
 END $$;
 
 CREATE OR REPLACE FUNCTION cellshift.is_owned(tenant text) RETURNS boolean
