@@ -148,10 +148,13 @@ func (cycle *cycle) defineFunctions() []string {
 		return fmt.Sprintf(functionBody, branches.String())
 	})
 	cycle.hash = fmt.Sprintf("%.8x", sha256.Sum256([]byte(strings.Join(bodies, ""))))
-	statements := make([]string, len(resolutions))
+	var statements []string
 	for index, resolution := range resolutions {
-		statements[index] = fmt.Sprintf("CREATE OR REPLACE FUNCTION %s(integer, pg_catalog.text, pg_catalog.text, pg_catalog.text) "+
-			"RETURNS pg_catalog.text LANGUAGE plpgsql STABLE PARALLEL SAFE COST 500 AS %s", cycle.getFunctionName(resolution), cell.QuoteLiteral(bodies[index]))
+		statements = append(statements, fmt.Sprintf("CREATE OR REPLACE FUNCTION %s(integer, pg_catalog.text, pg_catalog.text, pg_catalog.text) "+
+			"RETURNS pg_catalog.text LANGUAGE plpgsql STABLE PARALLEL SAFE COST 500 AS %s", cycle.getFunctionName(resolution), cell.QuoteLiteral(bodies[index])))
+	}
+	if cycle.hasRoot {
+		statements = append(statements, selectArrayDDL)
 	}
 	return statements
 }

@@ -13,7 +13,7 @@ type Confidence string
 
 // The values of Confidence.
 const (
-	// ConfidenceDeclared rules follow a foreign key on a NOT NULL column, or an option.
+	// ConfidenceDeclared rules follow the only foreign key on a NOT NULL column, or an option.
 	ConfidenceDeclared Confidence = "declared"
 	// ConfidenceGuessed rules depend on names or optional columns.
 	ConfidenceGuessed Confidence = "guessed"

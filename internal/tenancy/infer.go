@@ -172,6 +172,7 @@ func (inference *inference) chooseParents(current *node) {
 		return cmp.Or(
 			compareBooleans(right.isMandatory(), left.isMandatory()),
 			compareBooleans(left.guess != "" && left.guess != guessByName, right.guess != "" && right.guess != guessByName),
+			compareBooleans(current.endsWithNoun(left.column), current.endsWithNoun(right.column)),
 			cmp.Compare(inference.nodes[left.target].distance, inference.nodes[right.target].distance),
 			compareBooleans(left.guess != "", right.guess != ""),
 			compareBooleans(right.onDelete == ActionCascade, left.onDelete == ActionCascade),
@@ -182,8 +183,8 @@ func (inference *inference) chooseParents(current *node) {
 	if best := candidates[0]; best.isMandatory() {
 		current.parents = candidates[:1]
 		for _, other := range candidates[1:] {
-			if other.isMandatory() && other.target == best.target {
-				guesses = append(guesses, other.column.Name+" references the same table")
+			if other.isMandatory() && (other.target == best.target || !inference.holdsTenantKey(best)) {
+				guesses = append(guesses, other.column.Name+" could be the owner instead")
 			}
 		}
 	} else {
@@ -196,6 +197,11 @@ func (inference *inference) chooseParents(current *node) {
 		}
 	}
 	current.guess = strings.Join(guesses, "; ")
+}
+
+// endsWithNoun is true for group_id in rules_groups: by convention, a join table's owner comes first.
+func (node *node) endsWithNoun(column Column) bool {
+	return strings.HasSuffix(toSnakeCase(node.Name.Name), "s_"+strings.TrimSuffix(toSnakeCase(column.Name), "_id")+"s")
 }
 
 // reachesRoot reports whether parents lead from start to the root without passing through excluded.

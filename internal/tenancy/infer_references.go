@@ -156,10 +156,10 @@ func (finder *referenceFinder) guessTarget(source *relation, stem string) (*rela
 	return nil, ""
 }
 
-// findTable returns the table named after noun. It prefers source's schema and name prefix.
+// findTable returns the table named after noun, or else after a prefix of source's name and noun. It prefers source's schema.
 func (finder *referenceFinder) findTable(source *relation, noun string) *relation {
 	words := strings.Split(toSnakeCase(source.Name.Name), "_")
-	for prefixLength := len(words) - 1; prefixLength >= 0; prefixLength-- {
+	for prefixLength := range words {
 		name := strings.Join(append(slices.Clone(words[:prefixLength]), noun), "_")
 		for _, form := range []string{name + "s", name + "es", strings.TrimSuffix(name, "y") + "ies", name} {
 			matches := slices.DeleteFunc(slices.Clone(finder.byWords[form]), func(match *relation) bool { return match == source && prefixLength > 0 })

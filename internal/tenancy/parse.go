@@ -53,15 +53,21 @@ func decodeDocument(file []byte) (*yaml.Node, error) {
 	}
 }
 
-// describeSyntaxError names the two causes for which the YAML decoder's message is obscure.
+// describeSyntaxError names the causes for which the YAML decoder's message is obscure.
 func describeSyntaxError(file []byte, err error) error {
 	cause := strings.TrimPrefix(err.Error(), "yaml: ")
 	if strings.Contains(cause, "UTF-") || strings.Contains(cause, "control characters") {
 		return fmt.Errorf("%s: save the file as UTF-8 text", cause)
 	}
 	for index, line := range bytes.Split(file, []byte("\n")) {
-		if bytes.HasPrefix(bytes.TrimLeft(line, " "), []byte("\t")) {
+		content, _, _ := bytes.Cut(bytes.TrimLeft(line, " "), []byte("#"))
+		switch {
+		case bytes.HasPrefix(content, []byte("\t")):
 			return &RuleError{Line: index + 1, Cause: "the line is indented with a tab: YAML requires spaces"}
+		case bytes.HasPrefix(content, []byte("```")):
+			return &RuleError{Line: index + 1, Cause: "the line is a Markdown code fence: remove it"}
+		case bytes.ContainsRune(content, '\u00a0'):
+			return &RuleError{Line: index + 1, Cause: "the line has a no-break space (U+00A0): replace it with a space"}
 		}
 	}
 	return fmt.Errorf("invalid YAML: %s", cause)

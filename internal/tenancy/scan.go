@@ -28,11 +28,14 @@ func (table *Table) GetOwnedRangePredicate(alias string, tenant domain.TenantKey
 		filter = func(string) string { return "true" }
 	}
 	builder := &scanBuilder{tenant: tenant, isRange: filter(alias) != "true"}
-	if paths := builder.listPaths(table, alias); len(paths) <= 1 || len(table.Parents) == 0 {
-		return joinAnd(filter(alias), joinOr(paths...))
+	paths := builder.listPaths(table, alias)
+	needsInnerJoins := builder.isRange && slices.ContainsFunc(paths, func(path path) bool { return path.endsInMembers && len(path.ancestors) > 0 })
+	if len(table.Parents) == 0 || len(paths) <= 1 && !needsInnerJoins {
+		return joinAnd(filter(alias), joinOr(mapSlice(paths, path.formatPredicate)...))
 	}
-	// The planner cannot turn subqueries under OR into joins, so each path is a branch of a union.
-	builder.sharedMembers = map[*cycle]string{}
+	// The planner cannot turn subqueries under OR into joins, nor join a range with its parents first and
+	// with a tree's members last inside one semi-join. So each path becomes the inner joins of a union branch.
+	builder.sharedMembers = map[parentKey]string{}
 	const branchAlias, unionAlias = "cellshift_branch", "cellshift_owned"
 	var outputs, matches []string
 	addOutput := func(column, operator string) {
@@ -47,8 +50,10 @@ func (table *Table) GetOwnedRangePredicate(alias string, tenant domain.TenantKey
 		addOutput("ctid", "=")
 		addOutput("tableoid", "=")
 	}
-	branches := mapSlice(builder.listPaths(table, branchAlias), func(path string) string {
-		return fmt.Sprintf("SELECT %s FROM %s AS %s WHERE %s", strings.Join(outputs, ", "), table.GetRelation(), branchAlias, joinAnd(filter(branchAlias), path))
+	branches := mapSlice(builder.listPaths(table, branchAlias), func(path path) string {
+		relations := append([]string{table.GetRelation() + " AS " + branchAlias}, path.ancestors...)
+		return fmt.Sprintf("SELECT %s FROM %s WHERE %s", strings.Join(outputs, ", "), strings.Join(relations, ", "),
+			joinAnd(filter(branchAlias), path.rowCondition, joinAnd(path.joinConditions...)))
 	})
 	with := ""
 	if len(builder.commonTables) > 0 {
@@ -66,8 +71,8 @@ type scanBuilder struct {
 	tenant     domain.TenantKey
 	isRange    bool
 	aliasCount int
-	// sharedMembers names the element of commonTables for each cycle. If nil, the queries are inlined.
-	sharedMembers map[*cycle]string
+	// sharedMembers names the element of commonTables for each key of a cycle. If nil, the queries are inlined.
+	sharedMembers map[parentKey]string
 	commonTables  []string
 }
 
@@ -76,25 +81,41 @@ func (builder *scanBuilder) createAlias() string {
 	return fmt.Sprintf("cellshift_scan_%d", builder.aliasCount)
 }
 
-// listPaths returns one predicate for each chain of links from table to a tenant column or a
-// cycle. Each is a conjunction of semi-joins. The tenant owns a row if one of them is true.
-func (builder *scanBuilder) listPaths(table *Table, alias string) []string {
+// path is one chain of links from a row to a tenant column or to a cycle.
+type path struct {
+	rowCondition   string   // reads the row only
+	ancestors      []string // FROM items
+	joinConditions []string
+	endsInMembers  bool
+}
+
+func (path path) formatPredicate() string {
+	if len(path.ancestors) == 0 {
+		return path.rowCondition
+	}
+	return joinAnd(path.rowCondition, fmt.Sprintf("EXISTS (SELECT FROM %s WHERE %s)", strings.Join(path.ancestors, ", "), joinAnd(path.joinConditions...)))
+}
+
+// listPaths returns all paths of table. The tenant owns a row if one of them holds.
+func (builder *scanBuilder) listPaths(table *Table, alias string) []path {
 	if table.cycle != nil {
 		for _, key := range table.cycle.keys {
 			if key.table == table && key.column.NotNull && builder.usesMembers(table.cycle) {
-				return []string{builder.matchMember(key, func(member string) string { return member + " " + key.operator + " " + getBaseValue(key.column, alias) })}
+				compare := func(member string) string { return member + " " + key.operator + " " + getBaseValue(key.column, alias) }
+				return []path{{rowCondition: builder.matchMember(key, compare), endsInMembers: true}}
 			}
 		}
-		return []string{table.GetOwnerExpression(alias) + " = " + cell.QuoteLiteral(builder.tenant)}
+		return []path{{rowCondition: table.GetOwnerExpression(alias) + " = " + cell.QuoteLiteral(builder.tenant)}}
 	}
-	var paths []string
+	var paths []path
 	for index, alternative := range table.alternatives {
 		precedence := "true"
 		if preceding := table.listPrecedingAlternatives(index); len(preceding) > 0 {
 			precedence = newResolver(resolveOwner, "").resolveAlternatives(table, preceding, alias) + " IS NULL"
 		}
 		for _, path := range builder.listAlternativePaths(table, alternative, alias) {
-			paths = append(paths, joinAnd(path, precedence))
+			path.rowCondition = joinAnd(path.rowCondition, precedence)
+			paths = append(paths, path)
 		}
 	}
 	return paths
@@ -108,96 +129,22 @@ func (table *Table) listPrecedingAlternatives(index int) []*alternative {
 }
 
 // listAlternativePaths ignores the alternatives that precede alternative.
-func (builder *scanBuilder) listAlternativePaths(table *Table, alternative *alternative, alias string) []string {
+func (builder *scanBuilder) listAlternativePaths(table *Table, alternative *alternative, alias string) []path {
 	condition, link := alternative.getCondition(alias), alternative.link
 	switch {
 	case link == nil:
-		return []string{joinAnd(condition, compareWithTenant(alternative.column, table.rootKey, alias, builder.tenant))}
+		return []path{{rowCondition: joinAnd(condition, compareWithTenant(alternative.column, table.rootKey, alias, builder.tenant))}}
 	case link.Parent.cycle != nil && builder.usesMembers(link.Parent.cycle):
-		return []string{joinAnd(condition, builder.matchMember(link.getParentKey(), func(member string) string { return link.compareWithParent(member, alias) }))}
+		compare := func(member string) string { return link.compareWithParent(member, alias) }
+		return []path{{rowCondition: joinAnd(condition, builder.matchMember(link.getParentKey(), compare)), endsInMembers: true}}
 	}
 	parentAlias := builder.createAlias()
-	return mapSlice(builder.listPaths(link.Parent, parentAlias), func(path string) string {
-		return joinAnd(condition, fmt.Sprintf("EXISTS (SELECT FROM %s AS %s WHERE %s AND %s)", link.Parent.GetRelation(), parentAlias, link.GetJoinCondition(alias, parentAlias), path))
+	return mapSlice(builder.listPaths(link.Parent, parentAlias), func(parentPath path) path {
+		return path{
+			rowCondition:   condition,
+			ancestors:      append([]string{link.Parent.GetRelation() + " AS " + parentAlias}, parentPath.ancestors...),
+			joinConditions: append([]string{link.GetJoinCondition(alias, parentAlias), parentPath.rowCondition}, parentPath.joinConditions...),
+			endsInMembers:  parentPath.endsInMembers,
+		}
 	})
-}
-
-// usesMembers chooses between listing the tenant's rows of cycle, and walking up from each scanned row.
-// A tree other than the root's can be far larger than one range, so a range does not list it.
-func (builder *scanBuilder) usesMembers(cycle *cycle) bool { return cycle.hasRoot || !builder.isRange }
-
-// matchMember returns a predicate that is true if compare holds for key's value in one of the tenant's rows.
-func (builder *scanBuilder) matchMember(key parentKey, compare func(member string) string) string {
-	cycle := key.table.cycle
-	source := builder.sharedMembers[cycle]
-	if source == "" {
-		source = "(" + builder.selectCandidates(cycle) + ")"
-		if builder.sharedMembers != nil {
-			name := builder.createAlias()
-			builder.commonTables = append(builder.commonTables, name+" AS MATERIALIZED "+source)
-			builder.sharedMembers[cycle], source = name, name
-		}
-	}
-	alias := builder.createAlias()
-	member := fmt.Sprintf("%s.key_%d", alias, cycle.getKeyNumber(key))
-	owner := cycle.formatCall(newResolver(resolveOwner, ""), key, member, "NULL")
-	// The aggregate keeps the function from running once for each joined row.
-	return fmt.Sprintf("EXISTS (SELECT FROM (SELECT %[1]s FROM %[2]s AS %[3]s GROUP BY 1 HAVING CASE WHEN bool_or(%[3]s.is_certain) THEN true ELSE %[4]s = %[5]s END) AS %[3]s WHERE %[6]s)",
-		member, source, alias, owner, cell.QuoteLiteral(builder.tenant), compare(member))
-}
-
-// selectCandidates returns a query for the keys of all rows of cycle from which some chain of links
-// leads to the tenant. is_certain is true if no row on the chain has a preceding alternative that
-// applies; otherwise the row can belong to another tenant.
-func (builder *scanBuilder) selectCandidates(cycle *cycle) string {
-	recursive, previous := builder.createAlias(), builder.createAlias()
-	var seeds, steps []string
-	for _, table := range cycle.tables {
-		alias := builder.createAlias()
-		for index, current := range table.alternatives {
-			isFirst := joinAnd(mapSlice(table.listPrecedingAlternatives(index), func(preceding *alternative) string {
-				return preceding.isApplicable(alias) + " IS NOT TRUE"
-			})...)
-			if link := current.link; link != nil && link.Parent.cycle == cycle {
-				member := fmt.Sprintf("%s.key_%d", previous, cycle.getKeyNumber(link.getParentKey()))
-				steps = append(steps, fmt.Sprintf("%s, %s WHERE %s", cycle.selectKeys(table, alias, joinAnd(previous+".is_certain", isFirst)),
-					previous, joinAnd(link.GetCondition(alias), link.compareWithParent(member, alias))))
-				continue
-			}
-			for _, path := range builder.listAlternativePaths(table, current, alias) {
-				seeds = append(seeds, cycle.selectKeys(table, alias, isFirst)+" WHERE "+path)
-			}
-		}
-	}
-	if len(seeds) == 0 {
-		seeds = []string{cycle.selectKeys(cycle.tables[0], "cellshift_row", "true") + " WHERE false"}
-	}
-	// A recursive query may name itself once only, so the steps read it through a second WITH.
-	return fmt.Sprintf("WITH RECURSIVE %[1]s AS ((%[2]s) UNION (WITH %[3]s AS (TABLE %[1]s) %[4]s)) TABLE %[1]s",
-		recursive, strings.Join(seeds, " UNION ALL "), previous, strings.Join(steps, " UNION ALL "))
-}
-
-// selectKeys returns the SELECT and FROM clauses for one candidate. Other tables' keys are NULL.
-func (cycle *cycle) selectKeys(table *Table, alias, isCertain string) string {
-	outputs := []string{isCertain + " AS is_certain"}
-	for index, key := range cycle.keys {
-		value := "NULL"
-		if key.table == table {
-			value = key.column.qualify(alias)
-		}
-		value += "::" + key.column.GetBaseType()
-		if key.column.Collation != "" {
-			value += " COLLATE " + key.column.Collation
-		}
-		outputs = append(outputs, fmt.Sprintf("%s AS key_%d", value, index+1))
-	}
-	return fmt.Sprintf("SELECT %s FROM %s AS %s", strings.Join(outputs, ", "), table.GetRelation(), alias)
-}
-
-// isApplicable is true for every row for which the alternative can yield a tenant. It reads no other row.
-func (alternative *alternative) isApplicable(alias string) string {
-	if alternative.link != nil {
-		return alternative.link.namesParent(alias)
-	}
-	return joinAnd(alternative.getCondition(alias), alternative.column.qualify(alias)+" IS NOT NULL")
 }

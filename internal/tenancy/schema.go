@@ -50,7 +50,7 @@ type Schema struct {
 func (schema *Schema) GetTable(name TableName) *Table { return schema.tablesByName[name] }
 
 // GetFunctionDDL returns the CREATE OR REPLACE FUNCTION statements that the SQL of
-// trees and cycles needs. A function's name contains a hash of its definition.
+// trees and cycles needs. The name of a function that depends on the rules contains a hash of its definition.
 func (schema *Schema) GetFunctionDDL() []string { return schema.functionDDL }
 
 // Table is an application table and its rule.
