@@ -44,6 +44,25 @@ func PrepareMove(ctx context.Context, store Store, source, target domain.CellNam
 	return allocator{store, cells, schema}.reconcileFleet(ctx, source, target)
 }
 
+// RecordShares raises a ledger that was restored from a backup above a cell's shares and IDs, and
+// grants nothing. Call it for every cell before any other function uses that ledger.
+func RecordShares(ctx context.Context, store Store, cellName domain.CellName, dsn domain.DSN, schema *tenancy.Schema) error {
+	surveyed, err := openSurvey(ctx, cellName, dsn, schema)
+	if err != nil {
+		return fmt.Errorf("read sequences on cell %s: %w", cellName, err)
+	}
+	defer cell.Close(surveyed.conn)
+	return updateLedger(ctx, store, func(current *ledger) {
+		// The backup's latest grants may since have been used and replaced.
+		for _, entry := range current.Sequences {
+			entry.GrantRequest, entry.GrantFirst = 0, 0
+		}
+		for _, state := range surveyed.sequences {
+			current.getEntry(state).recordSequence(state)
+		}
+	})
+}
+
 // ReleaseCell removes this package's objects from a cell and forgets the cell. Its
 // sequences keep their positions, and its ranges are never granted again.
 func ReleaseCell(ctx context.Context, store Store, cellName domain.CellName, dsn domain.DSN) error {

@@ -191,6 +191,20 @@ func TestLostLedgerIsRebuiltFromCells(t *testing.T) {
 	f.requireDisjointIDs("items", 100)
 }
 
+func TestRestoredLedgerRecordsLaterGrants(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, wideDDL, "a", "b", "c")
+	f.assignShares("c", "b", "a")
+	backup := f.store.Value
+	f.prepareMove("a", "b")
+	f.store.Value = backup
+	for name, dsn := range f.cells {
+		require.NoError(t, RecordShares(t.Context(), f.store, name, dsn, f.loadSchema(name)))
+	}
+	f.prepareMove("a", "c")
+	f.requireDisjointIDs("items", 100)
+}
+
 func TestConcurrentCallsUnderInserts(t *testing.T) {
 	t.Parallel()
 	names := []domain.CellName{"a", "b", "c"}

@@ -158,7 +158,9 @@ func hashRequest(current *survey, state *sequence) uint64 {
 func (e *ledgerEntry) recordSequence(state *sequence) bool {
 	// A ledger that was restored from a backup learns of later grants here.
 	e.Base = max(e.Base, state.share.base)
-	e.High = max(e.High, state.share.last)
+	if state.share.last > e.High {
+		e.High, e.GrantRequest = state.share.last, 0
+	}
 
 	// Rows of other cells' shares arrive by moves, so a high ID alone does not prove an explicit one.
 	var unmanaged ordinal
@@ -174,7 +176,9 @@ func (e *ledgerEntry) recordSequence(state *sequence) bool {
 
 	hadGrants := e.High > e.Base
 	previousBase := e.Base
-	e.High = max(e.High, unmanaged)
+	if unmanaged > e.High {
+		e.High, e.GrantRequest = unmanaged, 0
+	}
 	remaining := getDistance(unmanaged, e.getLimit(state))
 	gap := remaining / narrowGapDivisor
 	if remaining > minWideSpace {

@@ -88,9 +88,15 @@ func (d isolatedDatabase) ensureExists(ctx context.Context) error {
 	return nil
 }
 
+// checkExists uses a session of its own, since a failed COPY closes the template's.
 func (d isolatedDatabase) checkExists(ctx context.Context) (bool, error) {
+	conn, err := cell.Connect(ctx, d.templateDSN)
+	if err != nil {
+		return false, err
+	}
+	defer cell.Close(conn)
 	var comment string
-	err := d.template.QueryRow(ctx, `SELECT COALESCE(shobj_description(oid, 'pg_database'), '') FROM pg_database WHERE datname = $1`, d.name).Scan(&comment)
+	err = conn.QueryRow(ctx, `SELECT COALESCE(shobj_description(oid, 'pg_database'), '') FROM pg_database WHERE datname = $1`, d.name).Scan(&comment)
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
 		return false, nil

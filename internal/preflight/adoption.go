@@ -30,7 +30,7 @@ func (r *run) listAdoptionComparisons(parent *tenancy.Table) []*comparison {
 		comparisons = append(comparisons, &comparison{
 			source: source, target: target, operators: []string{"="}, types: []string{keyType},
 			report: func(matches *matchSummary) *problem {
-				found := r.newConflictProblem("dangling-reference", fmt.Sprintf(
+				found := r.newConflictProblem(danglingReferenceCheck, fmt.Sprintf(
 					"column %s of table %s on cell %s has %s to missing rows of %s whose keys tenant %s uses, such as %s; the move would attach those rows to the tenant",
 					link.Column.Name, link.Child.Name, r.TargetName, matches.formatCount("reference"), parent.Name, r.Tenant, matches.formatSamples()))
 				if found.Blocking {

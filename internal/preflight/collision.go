@@ -10,6 +10,19 @@ import (
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
+// The names of the checks whose problems a new, empty database resolves.
+const (
+	collisionCheck         = "collision"
+	danglingReferenceCheck = "dangling-reference"
+)
+
+// NeedsIsolation reports whether the plan has a problem that --on-collision isolate resolves.
+func NeedsIsolation(plan *cellshiftv1.Plan) bool {
+	return slices.ContainsFunc(plan.GetProblems(), func(found *problem) bool {
+		return found.Check == collisionCheck || found.Check == danglingReferenceCheck
+	})
+}
+
 // listCollisionComparisons returns one comparison for each unique index and exclusion
 // constraint on which a row of the tenant can conflict with another tenant's row.
 func (r *run) listCollisionComparisons(table *tenancy.Table) []*comparison {
@@ -97,7 +110,7 @@ func (r *run) newIndexComparison(source, target keySet, index tenancy.UniqueInde
 	target.expressions, target.predicate = expressions, index.Predicate
 	result.source, result.target = source, target
 	result.report = func(matches *matchSummary) *problem {
-		return r.newConflictProblem("collision", fmt.Sprintf("constraint %s of table %s: %s of tenant %s already in use on cell %s, such as (%s) = %s",
+		return r.newConflictProblem(collisionCheck, fmt.Sprintf("constraint %s of table %s: %s of tenant %s already in use on cell %s, such as (%s) = %s",
 			index.Name, source.table.Name, matches.formatCount("key"), r.Tenant, r.TargetName, strings.Join(index.Expressions, ", "), matches.formatSamples()))
 	}
 	return result

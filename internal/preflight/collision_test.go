@@ -34,12 +34,11 @@ func TestConflicts(t *testing.T) {
 		"nulls not distinct": {scenario{ddl: `CREATE TABLE t (org int, a int, b char(3), UNIQUE NULLS NOT DISTINCT (a, b))`,
 			sourceSQL: `INSERT INTO t VALUES (1, NULL, 'xy'), (1, 1, NULL), (1, NULL, NULL), (1, 2, NULL)`,
 			targetSQL: `INSERT INTO t VALUES (9, NULL, 'xy'), (9, 1, NULL), (9, NULL, NULL), (9, 2, 'x')`}, []string{"3 keys"}},
-		"citext, collation, enum domain and array": {scenario{ddl: `CREATE SCHEMA x; CREATE EXTENSION citext SCHEMA x;
-			CREATE COLLATION folded (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+		"citext, enum domain and array": {scenario{ddl: `CREATE SCHEMA x; CREATE EXTENSION citext SCHEMA x;
 			CREATE TYPE e AS ENUM ('on'); CREATE DOMAIN d AS e;
-			CREATE TABLE t (org int, a x.citext UNIQUE, b text, c d UNIQUE, "D d" int[] UNIQUE); CREATE UNIQUE INDEX folded_b ON t (b COLLATE folded)`,
-			sourceSQL: `INSERT INTO t VALUES (1, 'A', 'B', 'on', '{1,NULL}')`, targetSQL: `INSERT INTO t VALUES (9, 'a', 'b', 'on', '{1,NULL}')`},
-			[]string{"t_a_key", "folded_b", "t_c_key", "t_D d_key"}},
+			CREATE TABLE t (org int, a x.citext UNIQUE, c d UNIQUE, "D d" int[] UNIQUE)`,
+			sourceSQL: `INSERT INTO t VALUES (1, 'A', 'on', '{1,NULL}')`, targetSQL: `INSERT INTO t VALUES (9, 'a', 'on', '{1,NULL}')`},
+			[]string{"t_a_key", "t_c_key", "t_D d_key"}},
 		"exclusion": {scenario{ddl: `CREATE EXTENSION btree_gist; CREATE TABLE t (org int, room int, during int4range,
 			CONSTRAINT global EXCLUDE USING gist (room WITH =, during WITH &&), CONSTRAINT scoped EXCLUDE USING gist (org WITH =, during WITH &&))`,
 			sourceSQL: `INSERT INTO t VALUES (1, 1, '[1,5)'), (1, 2, '[5,9)')`, targetSQL: `INSERT INTO t VALUES (9, 1, '[4,7)')`},
@@ -84,6 +83,19 @@ func TestConflicts(t *testing.T) {
 	}
 }
 
+func TestNondeterministicCollation(t *testing.T) {
+	t.Parallel()
+	if !pgtest.QueryValue[bool](t, pgtest.NewDatabase(t).AdminDSN, `SELECT EXISTS (SELECT FROM pg_collation WHERE collname = 'und-x-icu')`) {
+		t.Skip("this PostgreSQL build has no ICU")
+	}
+	request := scenario{
+		ddl: `CREATE COLLATION folded (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+			CREATE TABLE t (org int, exact text UNIQUE, a text COLLATE folded UNIQUE); CREATE UNIQUE INDEX folded_index ON t (exact COLLATE folded)`,
+		sourceSQL: `INSERT INTO t VALUES (1, 'A', 'B')`, targetSQL: `INSERT INTO t VALUES (9, 'a', 'b')`,
+	}.createRequest(t)
+	requireBlockers(t, runPlan(t, request), "folded_index", "t_a_key")
+}
+
 func TestCopyOfTheTenantIsNoCollision(t *testing.T) {
 	t.Parallel()
 	request := scenario{
@@ -117,5 +129,6 @@ func TestCollisionPolicies(t *testing.T) {
 	request.OnCollision = cellshiftv1.CollisionPolicy_COLLISION_POLICY_ISOLATE
 	plan = runPlan(t, request)
 	require.Len(t, plan.Problems, 3)
+	require.True(t, NeedsIsolation(plan))
 	require.NoError(t, GetBlockingError(plan))
 }

@@ -2,12 +2,16 @@ package preflight
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pgtest"
+	"github.com/cellshift/cellshift/internal/postgres"
+	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 func TestSchemaProblems(t *testing.T) {
@@ -39,12 +43,35 @@ func TestMissingFence(t *testing.T) {
 	requireBlockers(t, runPlan(t, request), "cell cell-2: ")
 }
 
+func TestVersionAndEncoding(t *testing.T) {
+	t.Parallel()
+	installations := postgres.ListInstallations()
+	slices.SortFunc(installations, func(left, right postgres.Installation) int { return left.MajorVersion - right.MajorVersion })
+	if len(installations) < 2 {
+		t.Skip("needs two major versions of PostgreSQL")
+	}
+	config, err := tenancy.Parse([]byte("root: {table: orgs, key: id}"))
+	require.NoError(t, err)
+	createServerCell := func(installation postgres.Installation, encoding string) (domain.DSN, *tenancy.Schema) {
+		database := pgtest.NewServer(t, pgtest.Options{BinDirectory: installation.BinDirectory}).NewDatabase(t)
+		pgtest.Exec(t, database.AdminDSN, "CREATE DATABASE encoded TEMPLATE template0 LOCALE 'C' ENCODING "+encoding)
+		dsn := domain.DSN(strings.Replace(string(database.AdminDSN), "/"+database.Name, "/encoded", 1))
+		pgtest.Exec(t, dsn, "CREATE TABLE orgs (id int PRIMARY KEY); INSERT INTO orgs VALUES (1)")
+		return dsn, installFence(t, config, "cell", dsn)
+	}
+	request := Request{Tenant: "1", SourceName: "newer", TargetName: "older"}
+	request.Source, request.SourceSchema = createServerCell(installations[len(installations)-1], "UTF8")
+	request.Target, request.TargetSchema = createServerCell(installations[0], "LATIN1")
+	requireBlockers(t, runPlan(t, request), "which is older than PostgreSQL", "cell older has encoding LATIN1")
+}
+
 func TestCheckCell(t *testing.T) {
 	t.Parallel()
 	database := pgtest.NewServer(t, pgtest.Options{Settings: map[string]string{"wal_level": "replica"}}).NewDatabase(t)
 	problems, err := CheckCell(t.Context(), pgtest.Connect(t, database.AppDSN))
 	require.NoError(t, err)
 	for _, remedy := range []string{"SET wal_level = logical", "ALTER ROLE app REPLICATION", "GRANT pg_read_all_stats TO app",
+		"GRANT EXECUTE ON FUNCTION pg_replication_origin_create, ",
 		"GRANT SET ON PARAMETER session_replication_role, deadlock_timeout TO app"} {
 		require.Contains(t, fmt.Sprint(problems), remedy)
 	}

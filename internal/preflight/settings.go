@@ -24,13 +24,15 @@ const readSettingsSQL = `
 SELECT current_setting('server_version_num')::int / 10000, current_setting('wal_level'),
        current_setting('max_wal_senders')::int, current_setting('max_replication_slots')::int,
        (SELECT count(*) FROM pg_replication_slots WHERE NOT (slot_name = 'cellshift_' || d.oid)),
-       COALESCE(current_setting('output_plugin_libraries', true) ~ '\mpgoutput\M', true),
+       COALESCE((SELECT setting ~ '\mpgoutput\M' FROM pg_settings WHERE name = 'output_plugin_libraries'), true),
        current_setting('max_slot_wal_keep_size') = '-1', pg_size_bytes(current_setting('wal_buffers')),
        pg_encoding_to_char(d.encoding),
        concat_ws(' ', d.datcollate, COALESCE(to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticulocale')),
        quote_ident(current_user),
        r.rolsuper OR r.rolreplication OR EXISTS (SELECT FROM pg_roles WHERE rolname = 'rds_replication' AND pg_has_role(oid, 'USAGE')),
-       has_database_privilege(d.oid, 'CREATE'), pg_has_role('pg_read_all_stats', 'USAGE')
+       has_database_privilege(d.oid, 'CREATE'), pg_has_role('pg_read_all_stats', 'USAGE'),
+       (SELECT COALESCE(string_agg(proname, ', ' ORDER BY proname), '') FROM pg_proc WHERE NOT has_function_privilege(oid, 'EXECUTE')
+        AND proname IN ('pg_replication_origin_create', 'pg_replication_origin_drop', 'pg_replication_origin_oid', 'pg_replication_origin_session_setup'))
 FROM pg_database d, pg_roles r WHERE d.datname = current_database() AND r.rolname = current_user`
 
 // cellSettings are the server parameters and privileges that a move depends on.
@@ -44,6 +46,7 @@ type cellSettings struct {
 	canReplicate, canCreate, canReadStats   bool
 	// deniedParameters are those of requiredParameters that the role cannot set.
 	deniedParameters []string
+	deniedFunctions  string
 }
 
 // CheckCell returns the problems of a database's version, settings and privileges.
@@ -59,7 +62,7 @@ func CheckCell(ctx context.Context, q cell.Querier) ([]*cellshiftv1.Problem, err
 func readSettings(ctx context.Context, q cell.Querier) (cellSettings, error) {
 	var s cellSettings
 	err := q.QueryRow(ctx, readSettingsSQL).Scan(&s.majorVersion, &s.walLevel, &s.maxWALSenders, &s.maxSlots, &s.otherSlotCount,
-		&s.allowsPgoutput, &s.isWALRetentionUnlimited, &s.walBufferBytes, &s.encoding, &s.collation, &s.role, &s.canReplicate, &s.canCreate, &s.canReadStats)
+		&s.allowsPgoutput, &s.isWALRetentionUnlimited, &s.walBufferBytes, &s.encoding, &s.collation, &s.role, &s.canReplicate, &s.canCreate, &s.canReadStats, &s.deniedFunctions)
 	for _, name := range requiredParameters {
 		if err != nil {
 			break
@@ -132,6 +135,8 @@ func (s cellSettings) listBlockers(subject string) []*problem {
 			"run GRANT SET ON PARAMETER " + strings.Join(s.deniedParameters, ", ") + " TO " + s.role},
 		{s.canReadStats, "privileges", "does not allow role " + s.role + " to see the transactions of other roles",
 			"run GRANT pg_read_all_stats TO " + s.role},
+		{s.deniedFunctions == "", "privileges", "does not allow role " + s.role + " to use replication origins",
+			"run GRANT EXECUTE ON FUNCTION " + s.deniedFunctions + " TO " + s.role},
 		{s.canCreate, "privileges", "does not allow role " + s.role + " to create schemas and publications",
 			"grant CREATE on the database to " + s.role},
 	}

@@ -31,6 +31,7 @@ func TestCollisionInMidMoveFailsTheMove(t *testing.T) {
 		c.MustRun("move", "start", "1", "--to", "cell-2", "--cutover", "manual")
 		c.WaitForPhase(movingTenant, cellshiftv1.Phase_PHASE_READY)
 		pgtest.Exec(t, c.GetTenantDSN(1, movingTenant), "INSERT INTO proj VALUES "+row)
+		require.Len(t, readRows(t, c.GetAdminDSN(1), `SELECT * FROM proj WHERE org = 1`), 3)
 		require.Contains(t, c.WaitForPhase(movingTenant, cellshiftv1.Phase_PHASE_FAILED).GetError(), constraint)
 		require.Equal(t, targetRows, readRows(t, c.GetAppDSN(2), allRowsSQL))
 		require.Equal(t, "cell-1", c.GetRoute(movingTenant).GetCell())
