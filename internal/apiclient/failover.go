@@ -157,7 +157,7 @@ func (c *call) transmit(index int) {
 	request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(c.body)), nil }
 	request.Body = io.NopCloser(bytes.NewReader(c.body))
 	go func() {
-		response, err := c.client.transport.RoundTrip(request) //nolint:bodyclose // Closed by the receiver.
+		response, err := c.client.transport.RoundTrip(request)
 		if err != nil {
 			c.outcomes <- outcome{index: index, err: fmt.Errorf("%s: %w", endpoint.Host, err)}
 			return

@@ -40,6 +40,8 @@ type Config struct {
 	// Peers lists every member as name=URL. The default is this member alone.
 	Peers           types.URLsMap
 	ElectionTimeout time.Duration
+	// PeerHosts limits the certificates that the peer listener admits. The default is any of the CA.
+	PeerHosts []string
 
 	// Etcd replaces the embedded member if it has endpoints.
 	Etcd ExternalEtcd
@@ -69,6 +71,8 @@ func (config Config) validate() error {
 		return errors.New("CELLSHIFT_TOKEN is not set: the API requires a token, such as the output of `openssl rand -hex 32`")
 	case tokens.Operator == tokens.ReadOnly, tokens.Operator == tokens.Mover, tokens.Mover != "" && tokens.Mover == tokens.ReadOnly:
 		return errors.New("CELLSHIFT_TOKEN, CELLSHIFT_READ_TOKEN and CELLSHIFT_MOVER_TOKEN must differ")
+	case !hasTLS && len(config.PeerHosts) > 0:
+		return errors.New("--peer-hosts needs mutual TLS: set CELLSHIFT_TLS_CA, CELLSHIFT_TLS_CERT and CELLSHIFT_TLS_KEY")
 	case hasTLS && (config.TLS.CA == "" || config.TLS.Certificate == "" || config.TLS.Key == ""):
 		return errors.New("mutual TLS needs all of CELLSHIFT_TLS_CA, CELLSHIFT_TLS_CERT and CELLSHIFT_TLS_KEY")
 	}
@@ -101,7 +105,7 @@ func (config Config) getMemberConfig(apiAddress net.Addr) member.Config {
 	return member.Config{
 		Name: config.Name, DataDirectory: config.DataDirectory, PeerListenAddress: config.PeerListenAddress, Peers: peers,
 		APIURL:          (&url.URL{Scheme: scheme, Host: net.JoinHostPort(host, port)}).String(),
-		ElectionTimeout: config.ElectionTimeout, Token: config.Tokens.Operator, TLS: config.TLS,
+		ElectionTimeout: config.ElectionTimeout, Token: config.Tokens.Operator, TLS: config.TLS, PeerHosts: config.PeerHosts,
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/authority"
+	"github.com/cellshift/cellshift/internal/controller/fleet"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/failpoint"
 )
@@ -234,6 +235,15 @@ func (s operatorService) VerifyMove(ctx context.Context, request *cellshiftv1.Mo
 }
 
 func (s operatorService) AbortMove(ctx context.Context, request *cellshiftv1.MoveRequest) (*cellshiftv1.MoveResponse, error) {
+	tenant, err := s.readMove(ctx, request.GetTenant())
+	if err != nil {
+		return nil, err
+	}
+	if fleet.HasFailedActivation(tenant) {
+		if err := s.fleet.ReturnToSource(ctx, tenant); err != nil {
+			return nil, err
+		}
+	}
 	return s.updateMove(ctx, request.GetTenant(), authority.Tenant.AbortMove)
 }
 

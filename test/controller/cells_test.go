@@ -3,11 +3,13 @@ package controller_test
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/localcluster"
 	"github.com/cellshift/cellshift/internal/pgtest"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
@@ -142,4 +144,28 @@ func TestReconciliationRepeatsLostTransitions(t *testing.T) {
 	requireOnlyOwner(t, c, "2", 1)
 	requireOnlyOwner(t, c, "1", 2)
 	waitForFenceState(t, c, 1, "1", "sealed")
+}
+
+func TestAbortReturnsATenantWhoseTargetHasLostTheFinalRound(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, testcluster.WithSingleNodes(), testcluster.WithArguments(localcluster.RoleController, "--cutover-timeout", "10m"))
+	c.ArmFailpoint("mover-1", "cutover/after-commit", "kill")
+	c.MustRun("move", "start", "1", "--to", "cell-2")
+	c.WaitForExit("mover-1")
+	requireFailure(t, c, "has committed", "move", "abort", "1")
+	// A promoted asynchronous standby that was not streaming holds this state.
+	pgtest.Exec(t, c.GetAdminDSN(2), `UPDATE cellshift.lease SET drained_attempt = NULL WHERE tenant = '1'`)
+	c.GetNode("controller-1").Arguments = nil
+	c.Restart("controller-1")
+	c.WaitForMove("1", func(move *cellshiftv1.Move) bool {
+		return strings.Contains(move.GetWaitingFor(), "lost the final round")
+	})
+
+	_, err := c.API.Operator.AbortMove(t.Context(), &cellshiftv1.MoveRequest{Tenant: "1"})
+	require.NoError(t, err)
+	requireOnlyOwner(t, c, "1", 1)
+	require.EqualValues(t, 3, c.GetRoute("1").GetEpoch())
+	c.StartAll()
+	c.MustRun("move", "start", "1", "--to", "cell-2", "--wait")
+	require.Equal(t, noteCount+1, pgtest.QueryValue[int](t, c.GetAppDSN(2), `SELECT count(*) FROM notes`))
 }

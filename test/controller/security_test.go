@@ -101,9 +101,9 @@ func TestOnlyTheMoverTokenReceivesPasswords(t *testing.T) {
 	}
 }
 
-// createCertificate returns a self-signed certificate for loopback, which is also its own CA.
-func createCertificate(t *testing.T) apiclient.TLSFiles {
-	info, err := transport.SelfCert(zap.NewNop(), t.TempDir(), []string{"127.0.0.1:0"}, 1, x509.ExtKeyUsageClientAuth)
+// createCertificate returns a self-signed certificate for loopback and host, which is also its own CA.
+func createCertificate(t *testing.T, host string) apiclient.TLSFiles {
+	info, err := transport.SelfCert(zap.NewNop(), t.TempDir(), []string{"127.0.0.1:0", host + ":0"}, 1, x509.ExtKeyUsageClientAuth)
 	require.NoError(t, err)
 	return apiclient.TLSFiles{CA: info.CertFile, Certificate: info.CertFile, Key: info.KeyFile}
 }
@@ -114,7 +114,16 @@ func TestMutualTLSOnTheAPIAndBetweenPeers(t *testing.T) {
 	ports, err := freeport.Reserve(2 * memberCount)
 	require.NoError(t, err)
 	t.Cleanup(ports.Release)
-	files, directory := createCertificate(t), t.TempDir()
+	files, routerFiles, stranger, directory := createCertificate(t, "controller.test"), createCertificate(t, "router.test"), createCertificate(t, "stranger.test"), t.TempDir()
+	var trusted []byte
+	for _, path := range []string{files.CA, routerFiles.CA} {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		trusted = append(trusted, content...)
+	}
+	files.CA = filepath.Join(directory, "ca.pem")
+	routerFiles.CA, stranger.CA = files.CA, files.CA
+	require.NoError(t, os.WriteFile(files.CA, trusted, 0o600))
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
 	defer cancel()
 	var peers, endpoints []string
@@ -124,7 +133,8 @@ func TestMutualTLSOnTheAPIAndBetweenPeers(t *testing.T) {
 	}
 	start := func(index int, dataDirectory string) process.Handle {
 		command := exec.Command(testcluster.GetBinary(t), "controller", "--name", fmt.Sprint("c", index), "--data-dir", filepath.Join(directory, dataDirectory),
-			"--listen", endpoints[index], "--peer-listen", freeport.FormatAddress(ports.First+memberCount+index), "--peers", strings.Join(peers, ","))
+			"--listen", endpoints[index], "--peer-listen", freeport.FormatAddress(ports.First+memberCount+index), "--peers", strings.Join(peers, ","),
+			"--peer-hosts", "controller.test")
 		command.Env = []string{"CELLSHIFT_TOKEN=token", "CELLSHIFT_TLS_CA=" + files.CA, "CELLSHIFT_TLS_CERT=" + files.Certificate, "CELLSHIFT_TLS_KEY=" + files.Key}
 		handle := process.NewHandle(filepath.Join(directory, dataDirectory))
 		require.NoError(t, handle.Start(command, false))
@@ -140,12 +150,14 @@ func TestMutualTLSOnTheAPIAndBetweenPeers(t *testing.T) {
 	start(2, "c2")
 	require.NoError(t, process.WaitUntil(ctx, func() error { return listMembers(endpoints[0], files) }))
 
-	stranger := createCertificate(t)
-	stranger.CA = files.CA
+	require.NoError(t, listMembers(endpoints[0], routerFiles))
 	require.ErrorContains(t, listMembers(endpoints[0], apiclient.TLSFiles{CA: files.CA}), "client certificate is required")
 	require.Error(t, listMembers(endpoints[0], stranger))
 	require.Error(t, listMembers(endpoints[0], apiclient.TLSFiles{}))
 	peerAddress := freeport.FormatAddress(ports.First + memberCount)
+	// The peer port completes the handshake only with a controller, and then has no such method.
+	require.Equal(t, connect.CodeUnimplemented, connect.CodeOf(listMembers(peerAddress, files)))
+	require.ErrorContains(t, listMembers(peerAddress, routerFiles), "no controller is reachable")
 	require.ErrorContains(t, listMembers(peerAddress, apiclient.TLSFiles{CA: files.CA}), "no controller is reachable")
 
 	require.NoError(t, first.Kill(ctx))

@@ -56,6 +56,8 @@ type Config struct {
 	// Token is the operator token, with which the member asks its peers to add it again.
 	Token string
 	TLS   apiclient.TLSFiles
+	// PeerHosts, if not empty, admits only peers whose certificate is valid for one of these hosts.
+	PeerHosts []string
 }
 
 // Member is an embedded etcd member.
@@ -80,7 +82,7 @@ func New(config Config) (*Member, error) {
 			return nil, fmt.Errorf("the URL of peer %s must use https if, and only if, TLS files are configured", name)
 		}
 	}
-	peerTransport, err := transport.NewTransport(getTLSInfo(config.TLS), peerTimeout)
+	peerTransport, err := transport.NewTransport(config.getTLSInfo(), peerTimeout)
 	if err != nil {
 		return nil, fmt.Errorf("load TLS files: %w", err)
 	}
@@ -92,8 +94,11 @@ func New(config Config) (*Member, error) {
 	return &Member{config: config, disk: disk, httpClient: &http.Client{Transport: peerTransport, Timeout: peerTimeout}, cancel: func() {}}, nil
 }
 
-func getTLSInfo(files apiclient.TLSFiles) transport.TLSInfo {
-	return transport.TLSInfo{TrustedCAFile: files.CA, CertFile: files.Certificate, KeyFile: files.Key, ClientCertAuth: files.CA != ""}
+func (config Config) getTLSInfo() transport.TLSInfo {
+	files := config.TLS
+	return transport.TLSInfo{
+		TrustedCAFile: files.CA, CertFile: files.Certificate, KeyFile: files.Key, ClientCertAuth: files.CA != "", AllowedHostnames: config.PeerHosts,
+	}
 }
 
 // Start returns the store once the member is a voter that has caught up. Call Close in every case.
@@ -189,7 +194,7 @@ func (m *Member) getEtcdConfig(cluster clusterPlan) *embed.Config {
 	if cluster.isExisting {
 		config.ClusterState = embed.ClusterStateFlagExisting
 	}
-	config.PeerTLSInfo = getTLSInfo(m.config.TLS)
+	config.PeerTLSInfo = m.config.getTLSInfo()
 	config.SocketOpts.ReuseAddress = true
 	config.TickMs = uint(m.config.ElectionTimeout.Milliseconds() / ticksPerElection)
 	config.ElectionMs = config.TickMs * ticksPerElection

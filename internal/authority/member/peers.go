@@ -50,7 +50,7 @@ func (m *Member) ServeHTTP(response http.ResponseWriter, _ *http.Request) {
 // serveWhileWaiting answers on the peer listener until etcd takes it over. Raft sees a member that is down.
 func (m *Member) serveWhileWaiting() (stop func(), err error) {
 	listener, err := transport.NewListenerWithOpts(m.config.PeerListenAddress, m.config.Peers[m.config.Name][0].Scheme,
-		transport.WithTLSInfo(new(getTLSInfo(m.config.TLS))))
+		transport.WithTLSInfo(new(m.config.getTLSInfo())))
 	if err != nil {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}

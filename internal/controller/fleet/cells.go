@@ -27,6 +27,10 @@ var cellNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
 const identitySQL = `SELECT (pg_control_system()).system_identifier || '/' || oid, pg_postmaster_start_time()::text
 	FROM pg_database WHERE datname = current_database()`
 
+// A mover's idle sessions hold replication origins, which cannot be dropped while they are in use.
+const endOtherSessionsSQL = `SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity
+	WHERE datname = current_database() AND usename = session_user AND application_name = 'cellshift' AND pid <> pg_backend_pid()`
+
 // AddCell registers a database as a cell. It can be repeated after any failure.
 func (f *Fleet) AddCell(ctx context.Context, name string, dsn domain.DSN, isIsolated bool) (*cellshiftv1.AddCellResponse, error) {
 	if !cellNamePattern.MatchString(name) {
@@ -189,6 +193,9 @@ func (f *Fleet) RemoveCell(ctx context.Context, name string, force bool) (int64,
 			}
 			if err := idrange.ReleaseCell(ctx, authority.LedgerStore{Store: f.store}, domain.CellName(name), domain.DSN(record.GetDsn())); err != nil {
 				return err
+			}
+			if _, err := s.Exec(ctx, endOtherSessionsSQL); err != nil {
+				return fmt.Errorf("end the movers' sessions: %w", err)
 			}
 			return fence.Uninstall(ctx, s.Conn)
 		})

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -65,9 +66,15 @@ func (f *Fleet) tryRecovery(ctx context.Context, key domain.TenantKey, attempt i
 	if failure == nil || ctx.Err() != nil {
 		return
 	}
+	isLost := isImportLost(failure)
+	if isLost {
+		failure = fmt.Errorf("the target has lost the final round, and `cellshift move abort` returns the tenant to the source: %w", failure)
+	}
 	_, _ = f.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error { // The next try reports again.
-		if tenant.GetCutover().GetAttempt() == attempt && tenant.Job.GetFailure() == "" {
-			slog.Warn("cannot recover a cutover yet", "tenant", key, "attempt", attempt, "error", failure)
+		if tenant.GetCutover().GetAttempt() == attempt && (tenant.Job.GetFailure() == "" || isLost) {
+			if tenant.Job.GetFailure() != failure.Error() {
+				slog.Warn("cannot recover a cutover yet", "tenant", key, "attempt", attempt, "error", failure)
+			}
 			tenant.Job.Failure = failure.Error()
 		}
 		return nil

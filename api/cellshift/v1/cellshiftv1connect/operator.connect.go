@@ -167,7 +167,8 @@ type OperatorServiceClient interface {
 	ResumeMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
 	// VerifyMove has finished when progress.verification.request >= the returned verification_request.
 	VerifyMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
-	// AbortMove has finished at ABORTED. It fails if the cutover has committed.
+	// AbortMove has finished at ABORTED. It fails if the cutover has committed, unless the target
+	// has lost the final round in a failover: the tenant then returns to the source, and the move is FAILED.
 	AbortMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
 	// CutoverMove allows the cutover now, also outside a cutover window. It has finished at MOVED.
 	CutoverMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
@@ -782,7 +783,8 @@ type OperatorServiceHandler interface {
 	ResumeMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
 	// VerifyMove has finished when progress.verification.request >= the returned verification_request.
 	VerifyMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
-	// AbortMove has finished at ABORTED. It fails if the cutover has committed.
+	// AbortMove has finished at ABORTED. It fails if the cutover has committed, unless the target
+	// has lost the final round in a failover: the tenant then returns to the source, and the move is FAILED.
 	AbortMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
 	// CutoverMove allows the cutover now, also outside a cutover window. It has finished at MOVED.
 	CutoverMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
