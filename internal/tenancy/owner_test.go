@@ -12,7 +12,13 @@ import (
 )
 
 const typesDDL = `CREATE SCHEMA extensions; CREATE EXTENSION citext SCHEMA extensions;
-	CREATE COLLATION folding (provider = icu, locale = 'und-u-ks-level2', deterministic = false);`
+	DO $$ BEGIN CREATE COLLATION folding (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+	EXCEPTION WHEN feature_not_supported THEN NULL; END $$;`
+
+// lacksCollation is true if columnType needs ICU and the server was built without it.
+func (database testDatabase) lacksCollation(columnType string) bool {
+	return strings.HasSuffix(columnType, "folding") && len(database.queryStrings("SELECT collname::text FROM pg_catalog.pg_collation WHERE collname = 'folding'")) == 0
+}
 
 func TestTenantKeysAreCanonical(t *testing.T) {
 	t.Parallel()
@@ -38,6 +44,9 @@ func TestTenantKeysAreCanonical(t *testing.T) {
 		{"char(8)", "char(6)", "acme  ", "acme", "acme", "a"},
 		{"char(8)", "text", "acme", "acme", "acme ", "a"},
 	} {
+		if database.lacksCollation(test.columnType) {
+			continue
+		}
 		t.Log(test)
 		database.execute(fmt.Sprintf(`BEGIN; CREATE TABLE public.organizations (id %s PRIMARY KEY); CREATE TABLE public.items (n integer, org %s);
 			INSERT INTO public.items VALUES (1, %s), (2, %s), (3, NULL)`, test.keyType, test.columnType, cell.QuoteLiteral(test.ownValue), cell.QuoteLiteral(test.otherValue)))
@@ -77,6 +86,9 @@ func TestParentKeysOfOtherTypes(t *testing.T) {
 		{"date", "date", "2020-01-02", "2020-01-02", "2020-02-01"},
 		{"public.kind", "public.kind_domain", "a", "a", "b"},
 	} {
+		if database.lacksCollation(test.keyType) {
+			continue
+		}
 		for _, parentRule := range []string{"{column: org}", "{any_of: [{parent: {column: parent_id, table: parents}}, {column: org}]}"} {
 			t.Log(test, parentRule)
 			database.execute(fmt.Sprintf(`BEGIN; CREATE TABLE public.parents (id %s PRIMARY KEY DEFERRABLE, parent_id %[2]s, org bigint);

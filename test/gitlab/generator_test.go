@@ -161,7 +161,8 @@ func (generator *generator) writeRandomRow(ctx context.Context, current *table) 
 		return errRejected
 	}
 	index := generator.random.IntN(len(rows))
-	id, statement := rows[index]["id"], ""
+	id := rows[index]["id"]
+	var statement string
 	switch choice := generator.random.IntN(3); {
 	case choice == 0 && id != "" && rows[index]["updated_at"] != "":
 		statement = "UPDATE " + current.Name + " SET updated_at = clock_timestamp() WHERE id = " + id

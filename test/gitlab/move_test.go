@@ -186,6 +186,7 @@ func (writer *writer) changeSubtree(ctx context.Context) error {
 		origin = writer.neighbour
 	}
 	var groupID string
+	//nolint:misspell // GitLab's column names
 	err := conn.QueryRow(ctx, `WITH subgroup AS (INSERT INTO namespaces (name, path, type, parent_id) VALUES ($1, $1, 'Group', $2::text::integer) RETURNING id),
 		project_namespace AS (INSERT INTO namespaces (name, path, type, parent_id) SELECT $1, $1, 'Project', id FROM subgroup RETURNING id, parent_id),
 		project AS (INSERT INTO projects (name, path, namespace_id, project_namespace_id) SELECT $1, $1, parent_id, id FROM project_namespace RETURNING id),
