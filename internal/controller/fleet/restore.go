@@ -17,6 +17,8 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/idrange"
+	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 // evidence is what the cells record about one tenant.
@@ -41,6 +43,9 @@ func (f *Fleet) Restore(ctx context.Context, backup *authorityv1.Backup) (*cells
 	r := &restoration{backup: backup, evidence: map[domain.TenantKey]*evidence{}}
 	if err := r.collectEvidence(ctx); err != nil {
 		return nil, fmt.Errorf("read every cell's fence: %w", err)
+	}
+	if err := r.recordShares(ctx); err != nil {
+		return nil, fmt.Errorf("read every cell's sequence shares: %w", err)
 	}
 	if backup.Tenants == nil {
 		backup.Tenants = map[string]*authorityv1.Tenant{}
@@ -104,6 +109,38 @@ func (r *restoration) collectEvidence(ctx context.Context) error {
 	err := group.Wait()
 	for _, name := range removed {
 		delete(r.backup.Cells, name)
+	}
+	return err
+}
+
+// recordShares adds the ranges granted since the backup to its ledger, so that none is granted again.
+func (r *restoration) recordShares(ctx context.Context) error {
+	for name, record := range r.backup.GetCells() {
+		if record.GetState() != authorityv1.CellState_CELL_STATE_READY {
+			continue
+		}
+		if err := r.useCell(ctx, name, func(s session) error {
+			config, err := tenancy.Parse(r.backup.GetTenancy().GetContent())
+			if err != nil {
+				return err
+			}
+			schema, err := tenancy.LoadSchema(ctx, s, config)
+			if err != nil {
+				return fmt.Errorf("the backup's tenancy file does not match cell %s: %w", name, err)
+			}
+			return idrange.RecordShares(ctx, r, domain.CellName(name), domain.DSN(record.GetDsn()), schema)
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Update implements idrange.Store on the backup's ledger.
+func (r *restoration) Update(_ context.Context, compute func(current []byte) ([]byte, error)) error {
+	content, err := compute(r.backup.GetLedger().GetContent())
+	if err == nil {
+		r.backup.Ledger = &authorityv1.Document{Content: content}
 	}
 	return err
 }
