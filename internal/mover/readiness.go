@@ -24,7 +24,7 @@ const (
 	// that finish within initialLockTimeout. Both limits relax if they prevent it.
 	initialDrainBudget = 15 * time.Millisecond
 	initialLockTimeout = 30 * time.Millisecond
-	maxLockTimeout     = 240 * time.Millisecond
+	maxLockTimeout     = 480 * time.Millisecond
 	// After each aborted attempt the delay doubles, so the tenant is not frozen again and again.
 	initialAttemptDelay = 250 * time.Millisecond
 	maxAttemptDelay     = time.Minute
@@ -38,6 +38,8 @@ var errNotDrained = errors.New("the target is not complete")
 type cutoverSchedule struct {
 	// waitingSince is when the move began to wait for a short round.
 	waitingSince time.Time
+	// blockedSince is when a long writer first delayed an attempt.
+	blockedSince time.Time
 	failureCount int
 	notBefore    time.Time
 	lastFailure  error
@@ -51,8 +53,13 @@ func (schedule *cutoverSchedule) getDrainBudget() time.Duration {
 	return min(cutover.DrainTimeout/2, initialDrainBudget<<min(8, time.Since(schedule.waitingSince)/(500*time.Millisecond)))
 }
 
+// getLockTimeout doubles with every second aborted attempt, and every two seconds after long writers first appeared.
 func (schedule *cutoverSchedule) getLockTimeout() time.Duration {
-	return min(maxLockTimeout, initialLockTimeout<<min(8, schedule.failureCount/2))
+	doublings := schedule.failureCount / 2
+	if !schedule.blockedSince.IsZero() {
+		doublings += int(time.Since(schedule.blockedSince) / (2 * time.Second))
+	}
+	return min(maxLockTimeout, initialLockTimeout<<min(8, doublings))
 }
 
 func (schedule *cutoverSchedule) recordFailure(cause error) {
@@ -77,7 +84,7 @@ func (session *session) advanceToCutover(ctx context.Context, latest *round) (wa
 	specification, schedule := session.assignment.Load().GetReplication(), &session.schedule
 	switch {
 	case !specification.GetCutoverAllowed():
-		schedule.waitingSince, session.isTargetPrepared = time.Time{}, false
+		*schedule, session.isTargetPrepared = cutoverSchedule{}, false
 		return "the cutover to be requested, or its window to open", nil
 	case time.Now().Before(schedule.notBefore):
 		return fmt.Sprintf("the next cutover attempt; the last one was aborted: %v", schedule.lastFailure), nil
@@ -87,7 +94,7 @@ func (session *session) advanceToCutover(ctx context.Context, latest *round) (wa
 	case err != nil:
 		return "", err
 	case len(writers) > 0:
-		schedule.waitingSince = time.Time{}
+		schedule.blockedSince = cmp.Or(schedule.blockedSince, time.Now())
 		return "a long write transaction of the tenant to end: " + writers[0], nil
 	case !session.isTargetPrepared:
 		return session.prepareTarget(ctx, specification)
