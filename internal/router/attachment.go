@@ -76,7 +76,7 @@ func (s *session) attachBackend(info *sqlscan.Statement) error {
 
 // selectGroup returns the connections to the presumed owner. Without a tenant, any cell will do.
 func (s *session) selectGroup() (*pool.Group, *routes.Route, error) {
-	if s.wait.failure != nil {
+	if s.wait.hasFailed() {
 		return nil, nil, s.failStatement(s.wait.failure)
 	}
 	t := &s.transaction
@@ -183,8 +183,8 @@ func (s *session) waitInQueue(waiter *pool.Waiter, route *routes.Route, isStandb
 }
 
 func (s *session) newQueueTimeoutError(timeout time.Duration) *pgconn.PgError {
-	if s.wait.isCutover {
-		return s.newBufferTimeoutError(retry{})
+	if s.wait.hasWaited() {
+		return s.newBufferTimeoutError()
 	}
 	return newError(codeTooManyConnections, "no pooled connection became available in %v; the statement was not run", timeout.Round(time.Millisecond))
 }

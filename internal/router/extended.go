@@ -28,20 +28,36 @@ func (s *session) translateParse(message wire.Message) error {
 	for rest = rest[2:]; len(rest) > 0; rest = rest[4:] {
 		parameterTypes = append(parameterTypes, binary.BigEndian.Uint32(rest))
 	}
-	if len(name) > 0 && s.statements.find(name) != nil {
-		return s.failStatement(newError(codeDuplicateStatement, "prepared statement %q already exists", name))
-	}
 	parsed := s.newStatement(string(sql), parameterTypes, len(name) > 0)
-	if isLocal(&parsed.info) {
-		s.reply(parseCompleteReply)
-	} else {
-		if err := s.attachBackend(&parsed.info); err != nil {
-			return err
+	if err := s.admitPreparation(parsed); err != nil {
+		return err
+	}
+	switch {
+	case len(name) > 0 && s.statements.find(name) != nil:
+		if !isLocal(&parsed.info) {
+			// The server reports an error in the text first.
+			s.sendParse(parsed, originRouter)
 		}
+		return s.failStatement(newError(codeDuplicateStatement, "prepared statement %q already exists", name))
+	case isLocal(&parsed.info):
+		s.reply(parseCompleteReply)
+	default:
 		s.sendParse(parsed, originClient)
 	}
 	s.replaceStatement(string(name), parsed)
 	return nil
+}
+
+// admitPreparation attaches a backend if the statement needs one, and otherwise applies the server's rule for failed transactions.
+func (s *session) admitPreparation(target *statement) error {
+	switch kind := target.info.Kind; {
+	case !isLocal(&target.info):
+		return s.attachBackend(&target.info)
+	case s.transaction.isFailed && kind != sqlscan.KindCommit && kind != sqlscan.KindRollback:
+		return s.requireUsableTransaction()
+	default:
+		return nil
+	}
 }
 
 func (s *session) findStatement(name []byte) (*statement, error) {
@@ -62,6 +78,9 @@ func (s *session) translateBind(message wire.Message) error {
 		return err
 	}
 	if isLocal(&bound.info) {
+		if err := s.admitPreparation(bound); err != nil {
+			return err
+		}
 		s.portals.assign(string(portal), bound)
 		s.reply(bindCompleteReply)
 		return nil
@@ -143,14 +162,14 @@ func (s *session) translateDescribe(message wire.Message) error {
 		return err
 	}
 	if target == wire.TargetPortal {
-		s.forwardMessage(message)
+		s.forwardMessage(message).statement = s.portals.find(name)
 		return nil
 	}
 	if err := s.ensurePrepared(described); err != nil {
 		return err
 	}
 	s.backend.Output = wire.AppendTargeted(s.backend.Output, wire.Describe, wire.TargetStatement, described.Name)
-	s.expectResponse(wire.Describe, originClient)
+	s.expectResponse(wire.Describe, originClient).statement = described
 	return nil
 }
 
@@ -171,7 +190,8 @@ func (s *session) translateExecute(message wire.Message) error {
 		}
 	}
 	s.recordExecution(info, executed.SQL)
-	s.forwardMessage(message).readsTypes = info.Flags.Has(sqlscan.FlagReadsTypes)
+	execution := s.forwardMessage(message)
+	execution.statement, execution.readsTypes = executed, info.Flags.Has(sqlscan.FlagReadsTypes)
 	switch {
 	case s.needsTenantCheck(info):
 		s.sendInternal(tenantCheckStatement, noArguments, originTenantCheck)

@@ -43,7 +43,7 @@ type expectation struct {
 	reply []byte
 	// parsed is the statement that the backend lacks if this message fails or is skipped.
 	parsed *pool.Statement
-	// statement and prepared receive the description of a new statement.
+	// statement is the subject of Describe or Execute. prepared is set if the statement is new on the backend.
 	statement *statement
 	prepared  *pool.Prepared
 	script    *script
@@ -183,7 +183,13 @@ func (s *session) handleResult(current *expectation, message wire.Message) (isLa
 		if source == originClient && current.readsTypes {
 			s.types.recordRow(s.group, message)
 		}
+		if current.statement != nil && current.statement.columns != nil {
+			s.types.translateRow(s.group, current.statement.columns, message)
+		}
 	case wire.ParameterDescription, wire.RowDescription, wire.NoData:
+		if current.statement != nil && message.GetType() == wire.RowDescription {
+			current.statement.columns = findEmbeddingColumns(s.group, message)
+		}
 		if current.prepared != nil {
 			current.statement.recordDescription(current.prepared, message)
 		} else if source == originClient {

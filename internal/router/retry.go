@@ -54,6 +54,7 @@ type waitState struct {
 	// inherited is how long the request was queued behind others that waited.
 	inherited  time.Duration
 	retryCount int
+	lastRetry  retry
 	// cell, if not empty, is an owner that a refusal named.
 	cell         domain.CellName
 	isCutover    bool
@@ -63,6 +64,8 @@ type waitState struct {
 }
 
 func (w *waitState) hasWaited() bool { return !w.start.IsZero() }
+
+func (w *waitState) hasFailed() bool { return w.failure != nil }
 
 func (w *waitState) getElapsed() time.Duration {
 	if !w.hasWaited() {
@@ -144,7 +147,7 @@ func (s *session) scheduleRetry(next retry) error {
 // This only avoids errors: it could not be replayed if the fence refused a later statement.
 func (s *session) holdDuringCutover() error {
 	t := &s.transaction
-	if t.tenant == nil || t.isStarted || !s.round.isReplayable || s.wait.failure != nil {
+	if t.tenant == nil || t.isStarted || !s.round.isReplayable || s.wait.hasFailed() {
 		return nil
 	}
 	if route := t.tenant.GetRoute(); route.GetHoldDuration() > 0 {
@@ -176,6 +179,7 @@ func (s *session) waitBeforeRetry(failed retry) {
 		s.wait.start = time.Now()
 	}
 	s.wait.retryCount++
+	s.wait.lastRetry = failed
 	s.wait.isCutover = s.wait.isCutover || failed.reason != retryUnavailable
 	remaining := s.getRemainingWait()
 	delay := s.selectNextCell(failed)
@@ -198,7 +202,7 @@ func (s *session) waitBeforeRetry(failed retry) {
 		remaining = 0
 	}
 	if remaining <= 0 || s.getRemainingWait() <= 0 {
-		s.wait.failure = s.newBufferTimeoutError(failed)
+		s.wait.failure = s.newBufferTimeoutError()
 	}
 }
 
@@ -229,9 +233,9 @@ func (s *session) selectNextCell(failed retry) time.Duration {
 	return backoff
 }
 
-func (s *session) newBufferTimeoutError(last retry) *pgconn.PgError {
+func (s *session) newBufferTimeoutError() *pgconn.PgError {
 	bufferTimeouts.Inc()
-	timeout := s.router.config.BufferTimeout
+	timeout, last := s.router.config.BufferTimeout, s.wait.lastRetry
 	if !s.wait.isCutover {
 		return newError(codeCannotConnectNow, "cell %q was unavailable for %v; the statement was not run: %v", last.cell, timeout, last.cause)
 	}

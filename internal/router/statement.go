@@ -16,6 +16,8 @@ type statement struct {
 	info sqlscan.Statement
 	// settings are the session's at Parse, or nil if no other client may share the statement.
 	settings *pool.Settings
+	// columns is nil unless a result column can embed the OID of a user-defined type.
+	columns *resultColumns
 	// warmedFor is the warm-up that already knows the statement.
 	warmedFor *warmUp
 }

@@ -103,7 +103,7 @@ func isLocal(info *sqlscan.Statement) bool {
 // here saves a round trip, and a transaction that waits for a cutover then holds no backend.
 func (s *session) executeLocally(info *sqlscan.Statement, sql string) (isHandled bool, err error) {
 	t := &s.transaction
-	tag := ""
+	var tag string
 	switch {
 	case info.Kind == sqlscan.KindSetTenant:
 		tag, err = "SET", s.setTenant(info)

@@ -52,9 +52,7 @@ func (t *typeTranslator) recordRow(group *pool.Group, row wire.Message) {
 // translateDescription rewrites the OIDs of a RowDescription or ParameterDescription from group.
 func (t *typeTranslator) translateDescription(group *pool.Group, description wire.Message) {
 	for _, field := range description.IterateTypes() {
-		if oid := binary.BigEndian.Uint32(field); oid >= wire.FirstUserOID {
-			binary.BigEndian.PutUint32(field, t.translateForClient(group, oid))
-		}
+		t.translateField(group, field)
 	}
 }
 
@@ -95,7 +93,7 @@ func convertOID(oid uint32, source, target *pool.Group) uint32 {
 	if source == target {
 		return oid
 	}
-	name := source.Types.FindName(oid)
+	name := source.Types.FindType(oid).Name
 	if name == "" {
 		return 0
 	}

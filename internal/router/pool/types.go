@@ -16,7 +16,15 @@ const typeReloadInterval = time.Second
 // TypeName is a type's qualified name, which is the same on every cell.
 type TypeName string
 
-// TypeCatalog maps the OIDs of a cell's user-defined types to their names. It loads on first use.
+// Type describes a user-defined type. Its Name is empty if the type is unknown.
+type Type struct {
+	Name TypeName
+	// BaseOID is not zero for a domain.
+	BaseOID              uint32
+	IsArray, IsComposite bool
+}
+
+// TypeCatalog describes a cell's user-defined types. It loads on first use.
 type TypeCatalog struct {
 	group    *Group
 	mutex    sync.Mutex
@@ -25,16 +33,16 @@ type TypeCatalog struct {
 
 type typeSnapshot struct {
 	loadedAt time.Time
-	names    map[uint32]TypeName
+	types    map[uint32]Type
 	oids     map[TypeName]uint32
 }
 
-// FindName returns the name of a type, or "".
-func (c *TypeCatalog) FindName(oid uint32) TypeName {
-	if snapshot := c.snapshot.Load(); snapshot != nil && snapshot.names[oid] != "" {
-		return snapshot.names[oid]
+// FindType returns the type with an OID.
+func (c *TypeCatalog) FindType(oid uint32) Type {
+	if snapshot := c.snapshot.Load(); snapshot != nil && snapshot.types[oid].Name != "" {
+		return snapshot.types[oid]
 	}
-	return c.reloadSnapshot().names[oid]
+	return c.reloadSnapshot().types[oid]
 }
 
 // FindOID returns the OID of a type, or 0.
@@ -63,15 +71,21 @@ func (c *TypeCatalog) reloadSnapshot() *typeSnapshot {
 		}
 	}
 	if rows, err := c.queryTypes(); err == nil {
-		snapshot.names, snapshot.oids = map[uint32]TypeName{}, map[TypeName]uint32{}
+		snapshot.types, snapshot.oids = map[uint32]Type{}, map[TypeName]uint32{}
 		for _, row := range rows {
-			oid, _ := strconv.ParseUint(row[0], 10, 32) // The column has type oid.
-			snapshot.names[uint32(oid)], snapshot.oids[TypeName(row[1])] = TypeName(row[1]), uint32(oid)
+			oid, name := parseOID(row[0]), TypeName(row[1])
+			snapshot.types[oid] = Type{Name: name, BaseOID: parseOID(row[2]), IsArray: row[3] == "t", IsComposite: row[4] == "t"}
+			snapshot.oids[name] = oid
 		}
 	}
 	snapshot.loadedAt = time.Now()
 	c.snapshot.Store(&snapshot)
 	return &snapshot
+}
+
+func parseOID(text string) uint32 {
+	oid, _ := strconv.ParseUint(text, 10, 32) // The server prints an oid in decimal.
+	return uint32(oid)
 }
 
 func (c *TypeCatalog) queryTypes() ([][]string, error) {
@@ -81,6 +95,7 @@ func (c *TypeCatalog) queryTypes() ([][]string, error) {
 	}
 	var connection probe
 	defer connection.close()
-	return connection.query(primary, fmt.Sprintf(`SELECT oid, pg_catalog.concat(typnamespace::pg_catalog.regnamespace, '.', typname)
+	return connection.query(primary, fmt.Sprintf(`SELECT oid, pg_catalog.concat(typnamespace::pg_catalog.regnamespace, '.', typname),
+			typbasetype, typsend = 'pg_catalog.array_send'::pg_catalog.regproc, typtype = 'c'
 		FROM pg_catalog.pg_type WHERE oid >= %d`, wire.FirstUserOID))
 }

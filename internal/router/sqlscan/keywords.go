@@ -85,12 +85,13 @@ func (s *Statement) scanSetConfig(arguments lexer) {
 	for current := arguments.readToken(); current.kind != tokenEnd && arguments.depth > outerDepth; current = arguments.readToken() {
 		beforeLast, last = last, current
 	}
-	switch {
-	case beforeLast.isSymbol(',') && last.isWord("true"):
-	case isLiteral:
+	if !isLiteral {
+		s.Flags, name = s.Flags|FlagDynamicSetting, ""
+	}
+	if beforeLast.isSymbol(',') && last.isWord("true") {
+		s.Flags |= FlagLocal
+	} else {
 		s.addSetting(name)
-	default:
-		s.Flags |= FlagChangesSettings | FlagDynamicSetting
 	}
 }
 

@@ -56,7 +56,7 @@ const (
 	FlagStart
 	// FlagReadOnly marks BEGIN or SET TRANSACTION with READ ONLY.
 	FlagReadOnly
-	// FlagLocal marks SET LOCAL.
+	// FlagLocal marks SET LOCAL, and set_config for the transaction only.
 	FlagLocal
 	// FlagDefault marks RESET of TenantSetting, RESET ALL and DISCARD ALL.
 	FlagDefault
@@ -187,7 +187,7 @@ func (s *Statement) classify(first token, tokens *lexer) {
 func scanTransactionModes(tokens *lexer) Flags {
 	var flags Flags
 	for !tokens.isAtEnd() {
-		isValid := false
+		var isValid bool
 		switch mode := tokens.readToken(); {
 		case mode.isWord("isolation") && tokens.acceptWord("level"):
 			level := tokens.readToken()

@@ -92,19 +92,29 @@ func IterateValues(data []byte) iter.Seq[[]byte] {
 			return
 		}
 		count, rest := binary.BigEndian.Uint16(data), data[2:]
-		for ; count > 0 && len(rest) >= 4; count-- {
-			length := int(int32(binary.BigEndian.Uint32(rest)))
-			rest = rest[4:]
-			var value []byte
-			if length > len(rest) {
-				return
-			} else if length >= 0 {
-				value, rest = rest[:length], rest[length:]
-			}
-			if !yield(value) {
+		for range count {
+			value, remainder, ok := CutValue(rest)
+			if !ok || !yield(value) {
 				return
 			}
+			rest = remainder
 		}
+	}
+}
+
+// CutValue splits data after its first length-prefixed value. NULL is nil.
+func CutValue(data []byte) (value, rest []byte, ok bool) {
+	if len(data) < 4 {
+		return nil, nil, false
+	}
+	length, rest := int(int32(binary.BigEndian.Uint32(data))), data[4:]
+	switch {
+	case length < 0:
+		return nil, rest, true
+	case length > len(rest):
+		return nil, nil, false
+	default:
+		return rest[:length], rest[length:], true
 	}
 }
 

@@ -1,0 +1,126 @@
+package router_test
+
+import (
+	"crypto/x509"
+	"encoding/pem"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cellshift/cellshift/internal/pgtest"
+	"github.com/cellshift/cellshift/internal/router"
+	"github.com/cellshift/cellshift/internal/router/pool"
+)
+
+const terminateBackendsSQL = "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE datname = current_database() AND usename = 'app'"
+
+// newServerFixture puts cell-1 on a private server.
+func newServerFixture(t *testing.T, serverOptions pgtest.Options, options ...func(*router.Config)) (*fixture, *pgtest.Server) {
+	t.Parallel()
+	server := pgtest.NewServer(t, serverOptions)
+	return newFixtureIn(t, [2]pgtest.Database{server.NewDatabase(t), pgtest.NewDatabase(t)}, options...), server
+}
+
+func TestLostBackendIsNeverRetryable(t *testing.T) {
+	const sleepSQL = "SELECT pg_sleep(100)"
+	cases := map[string]struct {
+		statements []string
+		code       string
+	}{
+		"autocommit":  {[]string{sleepSQL}, "08007"},
+		"script":      {[]string{"BEGIN; " + sleepSQL + "; COMMIT"}, "08007"},
+		"transaction": {[]string{"BEGIN", incrementSQL, sleepSQL}, "08006"},
+		"commit":      {[]string{"BEGIN", "DECLARE slow CURSOR WITH HOLD FOR " + sleepSQL, "COMMIT"}, "08007"},
+	}
+	for name, test := range cases {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			conn, last := f.connect("app@1"), len(test.statements)-1
+			f.execute(conn, test.statements[:last]...)
+			result := f.startSQL(conn, test.statements[last])
+			f.waitForActivity(0, "wait_event = 'PgSleep'")
+			f.execute(f.admins[0], terminateBackendsSQL)
+			f.requireCode(test.code, <-result)
+			require.Equal(t, "0", f.queryText(f.connect("app@1"), counterSQL))
+		})
+	}
+}
+
+func TestBackendLostBeforeTheStatementIsReplaced(t *testing.T) {
+	f := newFixture(t)
+	idle, begun := f.connect("app@1"), f.connect("app@1")
+	f.execute(begun, "BEGIN", "SET LOCAL work_mem = '5MB'")
+	f.execute(idle, incrementSQL)
+	f.execute(f.admins[0], terminateBackendsSQL)
+	f.execute(idle, incrementSQL)
+	f.execute(begun, incrementSQL)
+	require.Equal(t, "5MB", f.queryText(begun, "SHOW work_mem"))
+	f.execute(begun, "COMMIT")
+	require.Equal(t, "3", f.queryText(idle, counterSQL))
+}
+
+func TestStatementWaitsForRestartingCell(t *testing.T) {
+	f, server := newServerFixture(t, pgtest.Options{})
+	conn := f.connect("app@1")
+	f.startRouter(func(config *router.Config) { config.BufferTimeout = 200 * time.Millisecond })
+	expiring := f.connect("app@1")
+	require.NoError(t, server.Crash(f.ctx))
+	result := f.startSQL(conn, incrementSQL)
+	f.requireCode("57P03", f.try(expiring, incrementSQL))
+	f.requireCell(1, f.connect("app@3"))
+	require.NoError(t, server.Start(f.ctx))
+	require.NoError(t, <-result)
+	require.Equal(t, "1", f.queryText(conn, counterSQL))
+}
+
+func TestRouterFollowsPromotion(t *testing.T) {
+	f, server := newServerFixture(t, pgtest.Options{Standbys: 2, Synchronous: true})
+	conn := f.connect("app@1")
+	f.execute(conn, incrementSQL)
+	_, err := server.Promote(f.ctx)
+	require.NoError(t, err)
+	require.NoError(t, server.Reattach(f.ctx))
+	f.execute(conn, incrementSQL)
+	require.Equal(t, "2", f.queryText(conn, counterSQL))
+}
+
+func TestRouterLeavesDeposedPrimaryThatStillRuns(t *testing.T) {
+	f, server := newServerFixture(t, pgtest.Options{Standbys: 1})
+	conn := f.connect("app@1")
+	result := f.startSQL(conn, "SELECT pg_sleep(100)")
+	f.waitForActivity(0, "wait_event = 'PgSleep'")
+	standby := server.ListStandbys()[0]
+	standbyConn := pgtest.Connect(t, standby.GetAdminDSN("postgres"))
+	f.waitUntil(0, "(SELECT replay_lsn >= pg_current_wal_flush_lsn() FROM pg_stat_replication)")
+	f.execute(standbyConn, "SELECT pg_promote()")
+	f.requireCode("08007", <-result)
+	require.Equal(t, f.queryText(standbyConn, "SHOW port"), f.queryText(f.connect("app@1"), "SELECT inet_server_port()"))
+}
+
+func TestCellTLS(t *testing.T) {
+	certificate, certificatePath := createCertificate(t)
+	f, server := newServerFixture(t, pgtest.Options{}, func(config *router.Config) {
+		config.CellTLS, config.BufferTimeout = pool.TLSOptions{Mode: "require"}, 200*time.Millisecond
+	})
+	_, err := f.tryConnect("app@1")
+	require.ErrorContains(t, err, "server refused TLS")
+
+	directory := server.GetPrimary().GetDataDirectory()
+	info, err := os.Stat(directory)
+	require.NoError(t, err)
+	key, err := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
+	require.NoError(t, err)
+	for name, block := range map[string]*pem.Block{"server.key": {Type: "PRIVATE KEY", Bytes: key}, "server.crt": {Type: "CERTIFICATE", Bytes: certificate.Certificate[0]}} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), pem.EncodeToMemory(block), 0o600))
+		require.NoError(t, os.Chown(filepath.Join(directory, name), int(info.Sys().(*syscall.Stat_t).Uid), -1))
+	}
+	f.execute(f.admins[0], "ALTER SYSTEM SET ssl = on", "SELECT pg_reload_conf()")
+	f.startRouter(func(config *router.Config) {
+		config.CellTLS = pool.TLSOptions{Mode: "verify-full", RootCertificateFile: certificatePath}
+	})
+	require.Equal(t, "t", f.queryText(f.connect("app@1"), "SELECT ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid()"))
+}

@@ -1,0 +1,187 @@
+package router_test
+
+import (
+	"crypto/tls"
+	"encoding/pem"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/router"
+	"github.com/cellshift/cellshift/internal/router/pool"
+)
+
+func TestThreeWaysToNameTheTenant(t *testing.T) {
+	f := newFixture(t)
+	f.requireCell(0, f.connect("app@1"))
+	f.requireCell(1, f.connect("app@3"))
+	f.requireCell(1, f.connect("app", "options", "-c cellshift.tenant=3"))
+	f.requireCell(1, f.connect("app", "options", "--cellshift.tenant=3"))
+	f.requireCell(1, f.connect("app", "cellshift.tenant", "3"))
+
+	conn := f.connect("app@2")
+	f.execute(conn, "SET cellshift.tenant = '3'")
+	f.requireCell(1, conn)
+	require.Equal(t, "3", f.queryText(conn, "SHOW cellshift.tenant"))
+	_, err := conn.PgConn().ExecParams(f.ctx, "set session cellshift.tenant to 1", nil, nil, nil, nil).Close()
+	require.NoError(t, err)
+	require.Equal(t, "1", f.queryText(conn, "SELECT current_setting('cellshift.tenant')"))
+	require.Equal(t, "3", f.queryText(conn, "SET cellshift.tenant = '3'; SELECT org_id FROM item"))
+	f.execute(conn, "RESET cellshift.tenant")
+	require.Equal(t, "2", f.queryText(conn, "SHOW cellshift.tenant"))
+	f.execute(conn, "SET cellshift.tenant = '3'", "DISCARD ALL")
+	require.Equal(t, "2", f.queryText(conn, "SHOW cellshift.tenant"))
+}
+
+func TestTenantFollowsTransactionRules(t *testing.T) {
+	f := newFixture(t)
+	conn := f.connect("app@1")
+	f.execute(conn, "BEGIN ISOLATION LEVEL SERIALIZABLE", "SET LOCAL work_mem = '7MB'", "SET LOCAL cellshift.tenant = '3'")
+	f.requireCell(1, conn)
+	require.Equal(t, "serializable 7MB", f.queryText(conn, "SELECT current_setting('transaction_isolation') || ' ' || current_setting('work_mem')"))
+	f.execute(conn, "COMMIT")
+	f.requireCell(0, conn)
+
+	f.execute(conn, "BEGIN", "SET cellshift.tenant = '3'", "SELECT 1", "ROLLBACK")
+	f.requireCell(0, conn)
+	f.execute(conn, "BEGIN", "SET cellshift.tenant = '3'", "COMMIT")
+	f.requireCell(1, conn)
+
+	f.execute(conn, "BEGIN", "UPDATE item SET n = 5")
+	f.requireCode("25001", f.try(conn, "SET cellshift.tenant = '1'"))
+	f.requireCode("25P02", f.try(conn, "SELECT 1"))
+	f.execute(conn, "COMMIT")
+	require.Equal(t, "0", f.queryText(f.admins[1], "SELECT n FROM item"))
+}
+
+func TestFailedChangeOfTenantLeavesNoTenant(t *testing.T) {
+	f := newFixture(t)
+	conn := f.connect("app")
+	for sql, code := range map[string]string{
+		"SET cellshift.tenant = '404'":         "3D000",
+		"SET cellshift.tenant = 1, 2":          "42601",
+		"SELECT 1; SET cellshift.tenant = '3'": "25001",
+	} {
+		f.execute(conn, "SET cellshift.tenant = '1'")
+		f.requireCode(code, f.try(conn, sql))
+		f.requireCode("55000", f.try(conn, counterSQL))
+	}
+	f.requireCode("0A000", f.try(conn, "SELECT set_config('cellshift.tenant', '3', false)"))
+	_, err := conn.Exec(f.ctx, "SELECT set_config($1, $2, true)", "cellshift.tenant", "3")
+	f.requireCode("0A000", err)
+}
+
+func TestUnusualTenantKeys(t *testing.T) {
+	f := newFixture(t)
+	require.Equal(t, unusualKey, f.queryText(f.connect("app@"+unusualKey), "SHOW cellshift.tenant"))
+	conn := f.connect("app")
+	f.execute(conn, "SET cellshift.tenant = "+cell.QuoteLiteral(unusualKey), "SET client_encoding = 'LATIN1'")
+	for _, prefix := range []string{"", "SELECT 1; "} {
+		require.Equal(t, "1", f.queryText(conn, prefix+"SELECT count(*) FROM item WHERE org_id = current_setting('cellshift.tenant')"))
+	}
+
+	_, err := f.tryConnect("app@003")
+	f.requireCode("3D000", err)
+	f.authority.addUnlistedRoute("003", &cellshiftv1.Route{Tenant: "3", Cell: "cell-2", Epoch: 1})
+	require.Equal(t, "3", f.queryText(f.connect("app@003"), "SHOW cellshift.tenant"))
+	_, err = f.tryConnect("app@1", "options", "-c cellshift.tenant=2")
+	f.requireCode("22023", err)
+}
+
+func TestConnectionWithoutTenantReadsOnlyCatalogs(t *testing.T) {
+	f := newFixture(t)
+	f.execute(f.admins[0], "CREATE FUNCTION count_items() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN count(*) FROM item; END'")
+	conn := f.connect("app")
+	f.execute(conn, "SET application_name = 'setup'", "SELECT 1", ";", "SHOW search_path", "BEGIN", "SELECT version() -- comment", "COMMIT")
+	require.Equal(t, "mood", f.queryText(conn, "SELECT typname FROM pg_type WHERE typtype = 'e'"))
+
+	for _, sql := range []string{"SELECT * FROM item", "TABLE item", "SELECT count_items()", incrementSQL, "WITH u AS (" + incrementSQL + ") SELECT 1", "LISTEN a"} {
+		results, err := conn.PgConn().Exec(f.ctx, sql).ReadAll()
+		f.requireCode("55000", err)
+		for _, result := range results {
+			require.Empty(t, result.Rows, sql)
+		}
+		result := conn.PgConn().ExecParams(f.ctx, sql, nil, nil, nil, nil).Read()
+		f.requireCode("55000", result.Err)
+		require.Empty(t, result.Rows, sql)
+	}
+	f.execute(conn, "SET cellshift.tenant = 1")
+	require.Equal(t, "0", f.queryText(conn, counterSQL))
+}
+
+func TestAuthentication(t *testing.T) {
+	f := newFixture(t)
+	_, err := f.tryConnect("app@1", "password", "wrong")
+	f.requireCode("28P01", err)
+	_, err = f.tryConnect("app@1", "user", "nobody")
+	f.requireCode("28P01", err)
+	_, err = f.tryConnect("app@1", "options", "-c work_mem=banana")
+	f.requireCode("22023", err)
+	f.requireCell(0, f.connect("app@1", "max_protocol_version", "3.2"))
+
+	f.startRouter(func(config *router.Config) { config.Users[0].Password = "unknown to the cell" })
+	_, err = f.tryConnect("app@1", "password", "unknown to the cell")
+	require.ErrorContains(t, err, `cell "cell-1" refused the router's login`)
+}
+
+func TestParseUsers(t *testing.T) {
+	t.Parallel()
+	users, err := router.ParseUsers("# roles\napp:a:b c\r\n\nreport:x\n")
+	require.NoError(t, err)
+	require.Equal(t, []pool.User{{Name: "app", Password: "a:b c"}, {Name: "report", Password: "x"}}, users)
+	_, err = router.ParseUsers("app:x\nsecret\n")
+	require.EqualError(t, err, "line 2: expected user:password")
+}
+
+// createCertificate returns a certificate for 127.0.0.1, and the path of its PEM file.
+func createCertificate(t *testing.T) (tls.Certificate, string) {
+	server := httptest.NewTLSServer(nil)
+	defer server.Close()
+	path := filepath.Join(t.TempDir(), "server.crt")
+	require.NoError(t, os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
+	return server.TLS.Certificates[0], path
+}
+
+func TestClientTLS(t *testing.T) {
+	certificate, path := createCertificate(t)
+	f := newFixture(t, func(config *router.Config) {
+		config.ClientTLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
+	})
+	_, err := f.tryConnect("app@1")
+	f.requireCode("28000", err)
+	conn := f.connect("app@1", "sslmode", "verify-full", "sslrootcert", path)
+	// A failed COPY and a pinned session both interrupt reads of the TLS connection.
+	_, err = conn.PgConn().CopyFrom(f.ctx, strings.NewReader(strings.Repeat("invalid\n", 100000)), "COPY item FROM STDIN")
+	f.requireCode("22P04", err)
+	f.execute(conn, "LISTEN a")
+	f.requireCell(0, conn)
+}
+
+func TestLimits(t *testing.T) {
+	f := newFixture(t, func(config *router.Config) { config.MaxClientCount, config.MaxMessageSize = 2, 1000 })
+	conns := []*pgx.Conn{f.connect("app@1"), f.connect("app@1")}
+	_, err := f.tryConnect("app@1")
+	f.requireCode("53300", err)
+	f.requireCode("08P01", f.try(conns[0], "SELECT '"+strings.Repeat("x", 1000)+"'"))
+	f.requireCell(0, conns[1])
+}
+
+func TestShutdownLetsStatementsFinish(t *testing.T) {
+	f := newFixture(t)
+	idle := f.connect("app@1")
+	f.execute(f.admins[0], "SELECT pg_advisory_lock(1)")
+	result := f.startSQL(f.connect("app@1"), "SELECT pg_advisory_xact_lock(1); "+incrementSQL)
+	f.waitForActivity(0, "wait_event = 'advisory'")
+	go f.stopRouter()
+	f.requireCode("57P01", idle.PgConn().WaitForNotification(f.ctx))
+	f.execute(f.admins[0], "SELECT pg_advisory_unlock(1)")
+	require.NoError(t, <-result)
+	require.Equal(t, "1", f.queryText(f.admins[0], counterSQL))
+}

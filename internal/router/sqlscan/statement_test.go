@@ -1,0 +1,81 @@
+package sqlscan
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var classifications = map[string]Statement{
+	"":                                    {Kind: KindSession},
+	"/* a /* b */ */ select 1 -- ; drop":  {Kind: KindSelect},
+	"SELECT temp FROM t FOR UPDATE":       {Kind: KindSelect, Flags: FlagMayReadRelation | FlagNeedsPrimary},
+	"SELECT 'pg_advisory_lock', $$;$$":    {Kind: KindSelect},
+	"SELECT pg_advisory_lock(1)":          {Kind: KindSelect, Flags: FlagMayReadRelation | FlagMayPin},
+	"SELECT set_config('A.b', '1', true)": {Kind: KindSelect, Flags: FlagMayReadRelation | FlagLocal},
+	"SELECT set_config('A.b', f(1, true), false)": {
+		Kind: KindSelect, Flags: FlagMayReadRelation | FlagChangesSettings, CustomSettings: []string{"a.b"},
+	},
+	"begin work isolation level repeatable read, read only not deferrable": {Kind: KindBegin, Flags: FlagPlain | FlagReadOnly},
+	"START TRANSACTION":                       {Kind: KindBegin, Flags: FlagPlain | FlagStart},
+	"BEGIN ISOLATION LEVEL":                   {Kind: KindBegin},
+	"COMMIT AND CHAIN":                        {Kind: KindCommit},
+	"COMMIT PREPARED 'x'":                     {Kind: KindStandalone},
+	"PREPARE TRANSACTION 'x'":                 {Kind: KindCommit},
+	"PREPARE transaction AS SELECT 1":         {Kind: KindOther, Flags: FlagMayPin},
+	"ROLLBACK WORK TO s":                      {Kind: KindSetup},
+	"SET LOCAL work_mem = 1":                  {Kind: KindSetup, Flags: FlagLocal},
+	`SET "Shop".user_id TO 1`:                 {Kind: KindSetup, Flags: FlagChangesSettings, CustomSettings: []string{"shop.user_id"}},
+	"SET SESSION AUTHORIZATION a":             {Kind: KindSetup, Flags: FlagChangesSettings},
+	"SET cellshift.tenant = 'a''b'":           {Kind: KindSetTenant, Argument: "a'b"},
+	`SET "cellshift.tenant" TO E'a\\\'b'`:     {Kind: KindSetTenant, Argument: `a\'b`},
+	"SET LOCAL Cellshift . Tenant = Acme":     {Kind: KindSetTenant, Flags: FlagLocal, Argument: "acme"},
+	"SET cellshift.tenant = -007":             {Kind: KindSetTenant, Argument: "-7"},
+	"SET cellshift.tenant = '007'":            {Kind: KindSetTenant, Argument: "007"},
+	"SET cellshift.tenant TO DEFAULT":         {Kind: KindSetTenant, Flags: FlagDefault},
+	`SET cellshift.tenant = E'\x41'`:          {Kind: KindSetTenant, Flags: FlagInvalidTenant},
+	"SET cellshift.tenant = 'a":               {Kind: KindSetTenant, Flags: FlagInvalidTenant},
+	"DEALLOCATE PREPARE A1":                   {Kind: KindDeallocate, Flags: FlagMayUnpin, Argument: "a1"},
+	"COPY t FROM STDIN":                       {Kind: KindCopyIn, Flags: FlagMayReadRelation},
+	"COPY t TO STDOUT":                        {Kind: KindOther},
+	"DROP INDEX CONCURRENTLY i":               {Kind: KindStandalone, Flags: FlagMayUnpin},
+	"CREATE LOCAL TEMP VIEW v AS SELECT":      {Kind: KindOther, Flags: FlagMayPin | FlagMayUnpin},
+	"DO $$ BEGIN PERFORM 1; END $$":           {Kind: KindOther},
+	"DO LANGUAGE plpgsql 'BEGIN COMMIT; END'": {Kind: KindStandalone},
+}
+
+func TestClassification(t *testing.T) {
+	t.Parallel()
+	for sql, expected := range classifications {
+		expected.End = len(sql)
+		require.Equal(t, []Statement{expected}, AppendStatements(nil, sql, false), sql)
+	}
+}
+
+func TestSplitting(t *testing.T) {
+	t.Parallel()
+	split := func(sql string, hasBackslashEscapes bool) (texts []string) {
+		for _, statement := range AppendStatements(nil, sql, hasBackslashEscapes) {
+			texts = append(texts, sql[statement.Start:statement.End])
+		}
+		return texts
+	}
+	require.Equal(t, []string{"a$b$", ` "x;" $1`, "RULE (c; d)"}, split(`;a$b$; "x;" $1;;RULE (c; d); -- end`, false))
+	require.Equal(t, []string{`SET a = '\'`, ` b'`}, split(`SET a = '\'; b'`, false))
+	require.Equal(t, []string{`SET a = '\'; b'`}, split(`SET a = '\'; b'`, true))
+}
+
+func FuzzAppendStatements(f *testing.F) {
+	for sql := range classifications {
+		f.Add(sql, false)
+	}
+	f.Fuzz(func(t *testing.T, sql string, hasBackslashEscapes bool) {
+		statements := AppendStatements(nil, sql, hasBackslashEscapes)
+		require.NotEmpty(t, statements)
+		offset := 0
+		for _, statement := range statements {
+			require.True(t, offset <= statement.Start && statement.Start <= statement.End && statement.End <= len(sql), statement)
+			offset = statement.End + 1
+		}
+	})
+}

@@ -1,0 +1,136 @@
+package router_test
+
+import (
+	"fmt"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cellshift/cellshift/internal/pgtest"
+)
+
+const standbyCounterSQL = "SELECT n, pg_is_in_recovery() FROM item WHERE org_id = '1' AND id = 1"
+
+// connectForStandbyReads returns once a standby has served a read.
+func (f *fixture) connectForStandbyReads() *pgx.Conn {
+	conn := f.connect("app@1", "options", "-c cellshift.standby_reads=on")
+	f.waitForStandbyRead(conn)
+	return conn
+}
+
+func (f *fixture) waitForStandbyRead(conn *pgx.Conn) {
+	require.Eventually(f.t, func() bool { return f.queryText(conn, "SELECT pg_is_in_recovery()") == "t" }, testTimeout, 10*time.Millisecond)
+}
+
+func TestStandbyServesOnlyReadsOfClientsThatAsk(t *testing.T) {
+	f, _ := newServerFixture(t, pgtest.Options{Standbys: 1})
+	conn := f.connectForStandbyReads()
+	require.Equal(t, "f", f.queryText(f.connect("app@1"), "SELECT pg_is_in_recovery()"))
+	require.Equal(t, "f", f.queryText(conn, "BEGIN; SELECT pg_is_in_recovery()"))
+	f.execute(conn, "COMMIT", "CREATE FUNCTION increment() RETURNS int LANGUAGE sql AS $$ "+incrementSQL+" RETURNING n $$")
+	require.Equal(t, "1", f.queryText(conn, "SELECT increment()"))
+	f.execute(conn, "BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY", counterSQL, "COMMIT")
+	require.Eventually(t, func() bool {
+		defer f.execute(conn, "COMMIT")
+		f.execute(conn, "BEGIN READ ONLY")
+		return f.queryText(conn, "SELECT pg_is_in_recovery()") == "t"
+	}, testTimeout, 10*time.Millisecond)
+}
+
+func TestStandbyReadsNeverGoBackUnderLag(t *testing.T) {
+	f, _ := newServerFixture(t, pgtest.Options{Standbys: 2, Settings: map[string]string{"recovery_min_apply_delay": "10ms"}})
+	primaryReader, writer := f.connect("app@1"), f.connect("app@1", "synchronous_commit", "off")
+	readers := []*pgx.Conn{primaryReader, f.connectForStandbyReads()}
+	f.startRouter()
+	readers = append(readers, f.connectForStandbyReads(), f.connectForStandbyReads())
+
+	// floor is the highest value that any client has written or read.
+	var floor, standbyReadCount atomic.Int64
+	observe := func(conn *pgx.Conn, sql string) error {
+		expected, value, isStandby := floor.Load(), int64(0), false
+		if err := conn.QueryRow(f.ctx, sql).Scan(&value, &isStandby); err != nil {
+			return err
+		}
+		if value < expected {
+			return fmt.Errorf("read %d after %d, from a standby: %t", value, expected, isStandby)
+		}
+		for current := expected; current < value && !floor.CompareAndSwap(current, value); {
+			current = floor.Load()
+		}
+		if isStandby {
+			standbyReadCount.Add(1)
+		}
+		return nil
+	}
+	group, ctx := errgroup.WithContext(f.ctx)
+	repeat := func(conn *pgx.Conn, sql string) {
+		group.Go(func() (err error) {
+			for err == nil && standbyReadCount.Load() < 300 {
+				if err = ctx.Err(); err == nil {
+					err = observe(conn, sql)
+				}
+				time.Sleep(time.Millisecond)
+			}
+			return err
+		})
+	}
+	repeat(writer, incrementSQL+" RETURNING n, false")
+	for _, reader := range readers {
+		repeat(reader, standbyCounterSQL)
+	}
+	require.NoError(t, group.Wait())
+}
+
+func TestStalledStandbyIsAvoided(t *testing.T) {
+	f, server := newServerFixture(t, pgtest.Options{Standbys: 1})
+	conn := f.connectForStandbyReads()
+	standby := pgtest.Connect(t, server.ListStandbys()[0].GetAdminDSN("postgres"))
+	f.execute(standby, "SELECT pg_wal_replay_pause()")
+	f.execute(conn, incrementSQL)
+	require.Equal(t, "1", f.queryText(conn, counterSQL))
+	f.execute(standby, "SELECT pg_wal_replay_resume()")
+	f.waitForStandbyRead(conn)
+
+	require.NoError(t, server.ListStandbys()[0].Crash(f.ctx))
+	require.Equal(t, "1", f.queryText(conn, counterSQL))
+}
+
+// The standby misses the seal, and its own guard would accept the read.
+func TestStandbyOfOldCellServesNoStaleRead(t *testing.T) {
+	f, server := newServerFixture(t, pgtest.Options{Standbys: 1})
+	conn := f.connectForStandbyReads()
+	pgtest.Exec(t, server.ListStandbys()[0].GetAdminDSN("postgres"), "SELECT pg_wal_replay_pause()")
+	f.moveTenantUnannounced()
+	f.execute(f.admins[1], incrementSQL)
+	require.Equal(t, "1", f.queryText(conn, counterSQL))
+}
+
+// A commit that waits for an absent synchronous standby is visible on the other standby, but not on the primary.
+func TestCommitVisibleOnlyOnStandbyIsNotReturned(t *testing.T) {
+	f, server := newServerFixture(t, pgtest.Options{Standbys: 1})
+	conn := f.connectForStandbyReads()
+	f.execute(f.admins[0], "ALTER SYSTEM SET synchronous_standby_names = 'absent'", "SELECT pg_reload_conf()")
+	f.waitUntil(0, "current_setting('synchronous_standby_names') = 'absent'")
+	writer := pgtest.Connect(t, f.cells[0].AppDSN)
+	// The checkpointer enables the wait, some time after the reload.
+	var write <-chan error
+	committedCount := -1
+	for isWaiting := false; !isWaiting; committedCount++ {
+		write = f.startSQL(writer, incrementSQL)
+		for len(write) == 0 && !isWaiting {
+			isWaiting = f.queryText(f.admins[0], "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'") == "1"
+		}
+	}
+	standby := pgtest.Connect(t, server.ListStandbys()[0].GetAdminDSN(f.cells[0].Name))
+	require.Eventually(t, func() bool { return f.queryText(standby, counterSQL) == strconv.Itoa(committedCount+1) }, testTimeout, time.Millisecond)
+
+	require.Equal(t, strconv.Itoa(committedCount), f.queryText(conn, counterSQL))
+	f.execute(f.admins[0], "ALTER SYSTEM RESET synchronous_standby_names", "SELECT pg_reload_conf()")
+	require.NoError(t, <-write)
+	require.Equal(t, strconv.Itoa(committedCount+1), f.queryText(conn, counterSQL))
+}
