@@ -34,7 +34,12 @@ func (run *run) analyzeHistory() error {
 	if err != nil {
 		return err
 	}
+	run.figures["overloaded"] = 0
 	for group, prefix := range []string{movingGroup: "", sourceGroup: "source_neighbour_", targetGroup: "target_neighbour_"} {
+		if run.isOverloaded(run.config.getPopulations()[group], idle[group].GetSummary()) {
+			slog.Warn("the load is too high for this machine even without a move, so the latencies are not meaningful", "group", group)
+			run.figures["overloaded"] = 1
+		}
 		run.addGroupFigures(prefix, run.groups[group].GetSummary(), idle[group].GetSummary(), moving[group].GetSummary())
 	}
 	if len(run.cutovers) == 0 {
@@ -43,6 +48,13 @@ func (run *run) analyzeHistory() error {
 	run.figures.addDistribution("cutover_write_stall", writeStalls)
 	run.figures.addDistribution("cutover_read_stall", readStalls)
 	return run.plotCutover(run.cutovers[slices.Index(writeStalls, getPercentile(writeStalls, 50))])
+}
+
+// isOverloaded reports whether a group of clients fell behind its schedule before the move.
+func (run *run) isOverloaded(load population, idle history.Summary) bool {
+	const maxMedianLatency, minCompletedFraction = 100 * time.Millisecond, 0.8
+	expectedCount := (load.WritesPerSecond + load.ReadsPerSecond) * run.config.Window.Seconds()
+	return max(idle.Writes.P50, idle.Reads.P50) > maxMedianLatency || float64(idle.Writes.Count+idle.Reads.Count) < minCompletedFraction*expectedCount
 }
 
 func (run *run) addGroupFigures(prefix string, total, idle, moving history.Summary) {

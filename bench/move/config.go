@@ -84,8 +84,8 @@ func parseConfig(scenarioName string, arguments []string) (config, error) {
 	config.Moving.addFlags(flags, "", "the moving tenants")
 	config.Source.addFlags(flags, "source-", "the source's other tenants")
 	config.Target.addFlags(flags, "target-", "the target's tenants")
-	flags.BoolVar(&config.NativeSchema, "native-schema", false, "use the schema without parent rules; implied by any peer method")
-	flags.IntVar(&config.RouterCount, "routers", config.RouterCount, "router processes, each with its own cached routes")
+	flags.BoolVar(&config.NativeSchema, "native-schema", config.NativeSchema, "use the schema without parent rules; implied by any peer method")
+	flags.IntVar(&config.RouterCount, "routers", config.RouterCount, "router processes, each with its own cached routes; the peers run as many PgBouncers, up to 8")
 	flags.IntVar(&config.StandbyCount, "standbys", config.StandbyCount, "standbys of each cell")
 	flags.BoolVar(&config.Synchronous, "synchronous", false, "commits wait for a standby")
 	flags.BoolVar(&config.Unthrottled, "unthrottled", config.Unthrottled, "disable Cellshift's adaptive throttle")
@@ -124,6 +124,11 @@ func (population *population) addFlags(flags *flag.FlagSet, prefix, description 
 	flags.Var(&population.Size, prefix+"size", "total size of "+description)
 	flags.Float64Var(&population.WritesPerSecond, prefix+"writes", population.WritesPerSecond, "rows written per second by "+description)
 	flags.Float64Var(&population.ReadsPerSecond, prefix+"reads", population.ReadsPerSecond, "rows read per second by "+description)
+}
+
+// getPopulations returns the population of each group of clients.
+func (config *config) getPopulations() []population {
+	return []population{movingGroup: config.Moving, sourceGroup: config.Source, targetGroup: config.Target}
 }
 
 func (config *config) validate() error {

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/time/rate"
+
 	"github.com/cellshift/cellshift/internal/history"
 	"github.com/cellshift/cellshift/internal/localcluster"
 	"github.com/cellshift/cellshift/internal/workload"
@@ -37,7 +39,7 @@ type method interface {
 // newMethod checks that the method supports the configuration, and starts nothing.
 func newMethod(name string, run *run) (method, error) {
 	if name == cellshiftMethodName {
-		return &cellshiftMethod{run: run}, nil
+		return &cellshiftMethod{run: run, progressLog: rate.Sometimes{Interval: progressInterval}}, nil
 	}
 	kind, countText, _ := strings.Cut(name, "-")
 	workerCount, err := strconv.Atoi(countText)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/procfs"
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
@@ -26,8 +27,9 @@ const progressInterval = 10 * time.Second
 
 // cellshiftMethod drives Cellshift through its operator API.
 type cellshiftMethod struct {
-	run *run
-	api *apiclient.Client
+	run         *run
+	api         *apiclient.Client
+	progressLog rate.Sometimes
 
 	mutex            sync.Mutex
 	finishedMoves    []*cellshiftv1.Move
@@ -109,7 +111,6 @@ func (method *cellshiftMethod) setPaused(ctx context.Context, tenant history.Ten
 func (method *cellshiftMethod) waitForPhase(ctx context.Context, started *cellshiftv1.Move, phase cellshiftv1.Phase) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	loggedAt := time.Now()
 	for {
 		stream, err := method.api.Operator.WatchMove(ctx, &cellshiftv1.MoveRequest{Tenant: started.GetTenant()})
 		if err != nil {
@@ -127,11 +128,11 @@ func (method *cellshiftMethod) waitForPhase(ctx context.Context, started *cellsh
 			case cellshiftv1.Phase_PHASE_ABORTED, cellshiftv1.Phase_PHASE_FAILED:
 				return fmt.Errorf("move ended at %v: %s", move.GetPhase(), move.GetError())
 			}
-			if progress := move.GetProgress(); time.Since(loggedAt) > progressInterval {
-				loggedAt = time.Now()
+			method.progressLog.Do(func() {
+				progress := move.GetProgress()
 				slog.Info("move in progress", "tenant", move.GetTenant(), "phase", move.GetPhase(), "rows_copied", progress.GetRowsCopied(),
 					"streams", progress.GetStreams(), "lag_ms", int(progress.GetLagMs()), "waiting_for", move.GetWaitingFor())
-			}
+			})
 		}
 		slog.Warn("the stream of move updates ended", "error", errors.Join(stream.Err(), stream.Close()))
 	}

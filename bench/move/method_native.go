@@ -13,7 +13,6 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/cellshift/cellshift/internal/cell"
-	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/history"
 	"github.com/cellshift/cellshift/internal/localcluster"
 	"github.com/cellshift/cellshift/internal/postgres"
@@ -21,8 +20,10 @@ import (
 	"github.com/cellshift/cellshift/internal/workload"
 )
 
-// readyLag is the replication lag below which a cutover starts.
-const readyLag = 50 * time.Millisecond
+const (
+	readyLag       = 50 * time.Millisecond // A cutover starts only below this replication lag.
+	maxPoolerCount = 8                     // More processes would only make the cutover slower.
+)
 
 // nativeMethod is PostgreSQL's logical replication with row filters, and PgBouncer's
 // PAUSE and RESUME for the cutover. It verifies nothing and fences nothing.
@@ -34,9 +35,9 @@ type nativeMethod struct {
 	isHybrid bool
 
 	// These are set only for a single moving tenant.
-	pooler *pooler
-	probe  *probe // From the owner to the other cell.
-	owner  history.CellIndex
+	poolers []*pooler
+	probe   *probe // From the owner to the other cell.
+	owner   history.CellIndex
 }
 
 func (method *nativeMethod) configure(options *localcluster.Options) error {
@@ -61,20 +62,33 @@ func (method *nativeMethod) configure(options *localcluster.Options) error {
 }
 
 func (method *nativeMethod) install(ctx context.Context) (err error) {
-	if tenants := method.run.dataset.MovingTenants; len(tenants) == 1 {
-		if method.probe, err = method.run.openProbe(ctx, tenants[0]); err != nil {
+	tenants := method.run.dataset.MovingTenants
+	if len(tenants) > 1 {
+		return nil
+	}
+	for index := range min(method.run.config.RouterCount, maxPoolerCount) {
+		pooler, err := newPooler(method.run.cluster, index)
+		if err != nil {
 			return err
 		}
-		method.pooler, err = startPooler(ctx, method.run.cluster)
+		method.poolers = append(method.poolers, pooler)
+		if err := pooler.start(ctx); err != nil {
+			return err
+		}
 	}
+	method.probe, err = method.run.openProbe(ctx, tenants[0])
 	return err
 }
 
 func (method *nativeMethod) getClients() workload.Clients {
-	if method.pooler == nil {
+	if len(method.poolers) == 0 {
 		return workload.Clients{Access: workload.AccessUnguarded, DSNs: method.run.getAppDSNs()}
 	}
-	return workload.Clients{Access: workload.AccessUnguarded, DSNs: []domain.DSN{method.pooler.getClientDSN()}}
+	clients := workload.Clients{Access: workload.AccessProxy}
+	for _, pooler := range method.poolers {
+		clients.DSNs = append(clients.DSNs, pooler.getClientDSN())
+	}
+	return clients
 }
 
 func (method *nativeMethod) move(ctx context.Context, tenant history.TenantID) error {
@@ -85,12 +99,6 @@ func (method *nativeMethod) move(ctx context.Context, tenant history.TenantID) e
 }
 
 func (method *nativeMethod) replicate(ctx context.Context, tenant history.TenantID) error {
-	if method.run.config.CutoverCount > 1 {
-		// With origin = none, replication can run in both directions all the time.
-		if err := errors.Join(method.publish(ctx, tenant, targetCell), method.subscribe(ctx, tenant, sourceCell, "copy_data = false")); err != nil {
-			return err
-		}
-	}
 	if err := method.publish(ctx, tenant, sourceCell); err != nil {
 		return err
 	}
@@ -100,6 +108,12 @@ func (method *nativeMethod) replicate(ctx context.Context, tenant history.Tenant
 	}
 	if err := synchronize(ctx, tenant); err != nil {
 		return err
+	}
+	if method.run.config.CutoverCount > 1 {
+		// With origin = none, replication can run in both directions all the time.
+		if err := errors.Join(method.publish(ctx, tenant, targetCell), method.subscribe(ctx, tenant, sourceCell, "copy_data = false")); err != nil {
+			return err
+		}
 	}
 	for lag := time.Hour; method.probe != nil && lag > readyLag; {
 		start := time.Now()
@@ -164,13 +178,13 @@ func (method *nativeMethod) copySnapshot(ctx context.Context, tenant history.Ten
 }
 
 func (method *nativeMethod) cutOver(ctx context.Context, tenant history.TenantID) error {
-	if method.pooler == nil {
+	if len(method.poolers) == 0 {
 		// The tenant is idle. Its slot and worker are needed for the next one.
 		name := getReplicationName(tenant)
 		return errors.Join(method.run.execute(ctx, targetCell, "DROP SUBSCRIPTION "+name), method.run.execute(ctx, sourceCell, "DROP PUBLICATION "+name))
 	}
 	method.owner = targetCell - method.owner
-	err := method.pooler.switchServer(ctx, method.owner, func() error {
+	err := switchServer(ctx, method.poolers, method.owner, func() error {
 		if err := method.probe.waitForMarker(ctx, 0); err != nil {
 			return err
 		}
@@ -199,7 +213,7 @@ func (method *nativeMethod) close() {
 	if method.probe != nil {
 		method.probe.close()
 	}
-	if method.pooler != nil {
-		method.pooler.stop()
+	for _, pooler := range method.poolers {
+		pooler.stop()
 	}
 }

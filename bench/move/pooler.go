@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/freeport"
@@ -29,7 +30,7 @@ auth_type = scram-sha-256
 auth_file = %s
 admin_users = app
 pool_mode = transaction
-default_pool_size = 32
+default_pool_size = 16
 max_client_conn = 1000
 log_connections = 0
 log_disconnections = 0
@@ -37,41 +38,43 @@ log_disconnections = 0
 
 // pooler is a private PgBouncer in front of one of the cells.
 type pooler struct {
-	cluster *localcluster.Cluster
-	owner   *syscall.Credential
-	port    *freeport.Range
-	handle  process.Handle
-	console *pgconn.PgConn
+	cluster  *localcluster.Cluster
+	basePath string
+	owner    *syscall.Credential
+	port     *freeport.Range
+	handle   process.Handle
+	console  *pgconn.PgConn
 }
 
-// startPooler also returns the pooler with an error, once there is something to stop.
-func startPooler(ctx context.Context, cluster *localcluster.Cluster) (_ *pooler, err error) {
-	pooler := &pooler{cluster: cluster, handle: process.NewHandle(filepath.Join(cluster.Directory, "pgbouncer"))}
+func newPooler(cluster *localcluster.Cluster, index int) (_ *pooler, err error) {
+	pooler := &pooler{cluster: cluster, basePath: filepath.Join(cluster.Directory, fmt.Sprintf("pgbouncer-%d", index+1))}
+	pooler.handle = process.NewHandle(pooler.basePath)
 	if pooler.owner, err = getServerCredential(cluster); err != nil {
 		return nil, err
 	}
-	if err := os.Chmod(cluster.Directory, 0o711); err != nil { // The owner has to reach its files.
-		return nil, err
-	}
-	if pooler.port, err = freeport.Reserve(1); err != nil {
-		return nil, err
-	}
-	if err := errors.Join(pooler.writeFile("users", fmt.Sprintf("%q %q\n", postgres.AppRole, cluster.AppPassword)), pooler.writeConfiguration(sourceCell)); err != nil {
-		return pooler, err
+	pooler.port, err = freeport.Reserve(1)
+	return pooler, err
+}
+
+func (pooler *pooler) start(ctx context.Context) error {
+	if err := errors.Join(
+		os.Chmod(pooler.cluster.Directory, 0o711), // The owner has to reach its files.
+		pooler.writeFile("users", fmt.Sprintf("%q %q\n", postgres.AppRole, pooler.cluster.AppPassword)),
+		pooler.writeConfiguration(sourceCell),
+	); err != nil {
+		return err
 	}
 	command := exec.Command("pgbouncer", pooler.getPath("ini"))
 	if os.Geteuid() == 0 {
 		command.SysProcAttr = &syscall.SysProcAttr{Credential: pooler.owner} // PgBouncer refuses to run as root.
 	}
-	return pooler, pooler.handle.EnsureReady(ctx, func() error { return pooler.handle.Start(command, false) }, func(ctx context.Context) (err error) {
+	return pooler.handle.EnsureReady(ctx, func() error { return pooler.handle.Start(command, false) }, func(ctx context.Context) (err error) {
 		pooler.console, err = pgconn.Connect(ctx, string(pooler.getDSN("pgbouncer")))
 		return err
 	})
 }
 
-func (pooler *pooler) getPath(extension string) string {
-	return filepath.Join(pooler.cluster.Directory, "pgbouncer."+extension)
-}
+func (pooler *pooler) getPath(extension string) string { return pooler.basePath + "." + extension }
 
 func (pooler *pooler) writeFile(extension, content string) error {
 	path := pooler.getPath(extension)
@@ -92,17 +95,26 @@ func (pooler *pooler) getClientDSN() domain.DSN {
 }
 
 // switchServer holds all clients while drain runs, and then sends them to server.
-func (pooler *pooler) switchServer(ctx context.Context, server history.CellIndex, drain func() error) error {
-	if err := pooler.writeConfiguration(server); err != nil {
-		return err
+func switchServer(ctx context.Context, poolers []*pooler, server history.CellIndex, drain func() error) error {
+	for _, pooler := range poolers {
+		if err := pooler.writeConfiguration(server); err != nil {
+			return err
+		}
 	}
-	if err := pooler.console.Exec(ctx, "PAUSE app").Close(); err != nil {
+	runOnConsoles := func(command string) error {
+		var group errgroup.Group
+		for _, pooler := range poolers {
+			group.Go(func() error { return pooler.console.Exec(ctx, command).Close() })
+		}
+		return group.Wait()
+	}
+	if err := runOnConsoles("PAUSE app"); err != nil {
 		return fmt.Errorf("pause PgBouncer: %w", err)
 	}
-	if err := errors.Join(pooler.console.Exec(ctx, "RELOAD").Close(), drain()); err != nil {
+	if err := errors.Join(runOnConsoles("RELOAD"), drain()); err != nil {
 		return err
 	}
-	return pooler.console.Exec(ctx, "RESUME app").Close()
+	return runOnConsoles("RESUME app")
 }
 
 func (pooler *pooler) stop() {

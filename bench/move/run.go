@@ -196,10 +196,10 @@ func (run *run) startTraffic(ctx context.Context) error {
 		sourceGroup: {Tenants: run.dataset.Neighbours[sourceCell], Access: workload.AccessUnguarded, DSNs: run.getAppDSNs()},
 		targetGroup: {Tenants: run.dataset.Neighbours[targetCell], Access: workload.AccessUnguarded, DSNs: run.getAppDSNs()},
 	} {
-		load := []population{run.config.Moving, run.config.Source, run.config.Target}[index]
+		load := run.config.getPopulations()[index]
 		clients.WritesPerSecond, clients.ReadsPerSecond = load.WritesPerSecond, load.ReadsPerSecond
 		clients.WriterCount = max(len(clients.DSNs), min(16+int(load.WritesPerSecond/200), 128))
-		clients.ReaderCount = max(len(clients.DSNs), min(8+int(load.ReadsPerSecond/1000), 128))
+		clients.ReaderCount = max(len(clients.DSNs), min(16+int(load.ReadsPerSecond/500), 128))
 		group, err := run.traffic.Start(ctx, clients)
 		if err != nil {
 			return err

@@ -57,7 +57,7 @@ var scenarios = map[string]scenario{
 // tenants the same average rate as the source's 9,000.
 func setStandInLoad(config *config) {
 	config.Moving.ReadsPerSecond, config.Source.WritesPerSecond, config.Target.WritesPerSecond = 20000, 11333, 2500
-	config.WarmUp, config.Window = 30*time.Second, 30*time.Second
+	config.WarmUp, config.Window, config.RouterCount = 30*time.Second, 30*time.Second, 4
 }
 
 // forEachTenant calls action for Concurrency tenants at a time.

@@ -35,7 +35,7 @@ func newSession(group *Group, clientIndex int) *session {
 }
 
 func (session *session) getDSNIndex(tenant history.TenantID) int {
-	if session.group.clients.Access == AccessRouter {
+	if access := session.group.clients.Access; access == AccessRouter || access == AccessProxy {
 		return session.routerIndex
 	}
 	if index, isCached := session.routes[tenant]; isCached {

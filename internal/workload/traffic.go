@@ -28,6 +28,8 @@ const (
 	// AccessUnguarded always uses the element of Clients.DSNs for the cell on which the
 	// tenant was seeded. It works without Cellshift.
 	AccessUnguarded
+	// AccessProxy spreads the connections over Clients.DSNs and names no tenant, for proxies such as PgBouncer.
+	AccessProxy
 )
 
 // Clients describes a group of clients that share a schedule and statistics.
