@@ -77,7 +77,8 @@ func encodeDefinition(schema *tenancy.Schema, table *tenancy.Table) string {
 		definition.HasFallbackDescendants = table.HasFallbackDescendants()
 	}
 	// Only a plain column rule has neither an operator nor a cast to an unqualified type.
-	definition.IsQualified = len(table.Parents) == 0 && len(table.OwnerColumns) <= 1 && !strings.Contains(definition.Owner, "CASE") &&
+	definition.IsQualified = len(table.Parents) == 0 && len(table.OwnerColumns) <= 1 && !definition.HasFallbackDescendants &&
+		!strings.Contains(definition.Owner, "CASE") &&
 		!slices.ContainsFunc(slices.Concat(table.OwnerColumns, linkColumns), func(column tenancy.Column) bool { return !hasPlainType(column) })
 	for _, column := range slices.Concat(table.OwnerColumns, table.Key, linkColumns) {
 		if !slices.Contains(definition.Columns, column.Name) {

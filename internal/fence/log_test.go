@@ -99,10 +99,22 @@ func TestLogResolvesTreesAndAlternatives(t *testing.T) {
 		INSERT INTO folder VALUES (1, NULL, 1), (2, 1, NULL), (3, 2, NULL), (4, NULL, 2);`, `
   public.folder: {any_of: [{parent: {column: parent_id, table: public.folder}}, {column: org_id}]}`)
 	f.requireLogged("INSERT INTO folder VALUES (5, 3, NULL), (6, 4, NULL)", "r 1 folder 5")
-	f.requireLogged("UPDATE folder SET parent_id = 4 WHERE id = 3", "r 1 folder 3", "t 1 folder id 3")
+	f.requireLogged("UPDATE folder SET parent_id = 4 WHERE id = 3", "r 1 folder 3", "t 1 folder id 3", "c 1 folder id 3", "c 1 folder id 3")
 	require.NoError(t, f.freeze(1).Seal(f.ctx, "cell-2"))
 	f.requireRefused(fence.StateSealed, "INSERT INTO folder VALUES (7, 2, NULL)", "DELETE FROM folder WHERE id = 1", "UPDATE folder SET parent_id = 2 WHERE id = 6")
 	f.execute(f.app, "DELETE FROM folder WHERE id = 4")
+}
+
+// Without its project, the label belongs to tenant 1.
+func TestLogHasNeighboursParentOfRowThatFallsBack(t *testing.T) {
+	t.Parallel()
+	f := newFixtureIn(t, newUnprivilegedDatabase(t), "CREATE TABLE label (id int PRIMARY KEY, project_id bigint, org_id int); INSERT INTO label VALUES (1, 21, 1)",
+		"  public.label: {any_of: [{parent: {column: project_id, table: public.project}}, {column: org_id}]}")
+	f.startLog()
+	f.beginExport()
+	f.requireLogged(neighbourWrite)
+	f.requireLogged("INSERT INTO project VALUES (21, 2)", "c 1 project id 21")
+	f.requireLogged("ALTER TABLE project RENAME org_id TO owner_id; DELETE FROM project WHERE id = 21", "c 1 project id 21")
 }
 
 func TestLogIsWrittenBySnapshotOlderThanExport(t *testing.T) {

@@ -151,6 +151,11 @@ BEGIN
         PERFORM cellshift.log_shared_change(root, old_key, new_key);
         RETURN;
     END IF;
+    IF (bound -> 'has_fallback_descendants')::boolean
+        AND (old_links IS DISTINCT FROM new_links OR old_owner IS DISTINCT FROM new_owner) THEN
+        PERFORM cellshift.log_fallback_links(root, operation, cellshift.get_array(bound, 'link_columns'),
+            cellshift.get_array(bound, 'link_enforced')::boolean[], old_links, new_links);
+    END IF;
     fenced := cellshift.guard_change(root, leaf, new_tid, old_owner, old_is_dangling, old_key, old_links,
         new_owner, new_is_dangling, new_key, new_links, cellshift.get_array(bound, 'link_columns'), cellshift.get_array(bound, 'link_enforced')::boolean[]);
     IF fenced IS NOT NULL THEN

@@ -9,7 +9,7 @@ CREATE OR REPLACE FUNCTION cellshift.render_owned_statements(bound jsonb) RETURN
 LANGUAGE sql IMMUTABLE RETURN format($template$
     IF TG_OP OPERATOR(pg_catalog.=) 'INSERT' OR TG_OP OPERATOR(pg_catalog.=) 'UPDATE' AND %3$s OPERATOR(pg_catalog.=) %4$s COLLATE pg_catalog."C" THEN
         new_owner := %2$s;
-        IF cellshift.is_unfiltered(new_owner) THEN RETURN NULL; END IF;
+        IF cellshift.is_unfiltered(new_owner) AND logs_fallback IS NULL THEN RETURN NULL; END IF;
         old_owner := CASE WHEN TG_OP OPERATOR(pg_catalog.=) 'UPDATE' THEN new_owner END;
     ELSIF TG_OP OPERATOR(pg_catalog.=) 'DELETE' THEN
         old_owner := %1$s;
@@ -19,7 +19,7 @@ LANGUAGE sql IMMUTABLE RETURN format($template$
             new_owner := successor[1];
             new_key := %7$s;
             new_links := %9$s;
-        ELSIF cellshift.is_unfiltered(old_owner) THEN
+        ELSIF cellshift.is_unfiltered(old_owner) AND logs_fallback IS NULL THEN
             RETURN NULL;
         END IF;
     ELSE
@@ -50,6 +50,7 @@ CREATE OR REPLACE FUNCTION cellshift.render_trigger_function(root oid, bound jso
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
     shortcut text;
+    fallback_logging text;
     statements text;
     conclusion text;
 BEGIN
@@ -63,12 +64,12 @@ $template$, cellshift.substitute_image(bound, 'key', 'OLD'), cellshift.substitut
         statements := cellshift.render_owned_statements(bound);
         IF (bound -> 'has_fallback_descendants')::boolean THEN
             statements := format($template$
-    IF TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (%3$s OPERATOR(pg_catalog.=) %4$s COLLATE pg_catalog."C" AND %5$s OPERATOR(pg_catalog.=) %6$s) IS NOT TRUE THEN
-        FOUND := cellshift.log_fallback_links(%1$L, TG_OP, %2$L, %7$L, %5$s, %6$s) IS NULL;
-    END IF;$template$, root, cellshift.get_array(bound, 'link_columns'),
+    logs_fallback := CASE WHEN TG_OP = 'UPDATE' AND %s = %s COLLATE "C" AND %s = %s THEN NULL
+        WHEN cellshift.list_exporting_tenants() <> '{}' THEN true END;$template$,
                 cellshift.substitute_image(bound, 'owner_columns', 'OLD'), cellshift.substitute_image(bound, 'owner_columns', 'NEW'),
-                cellshift.substitute_image(bound, 'links', 'OLD'), cellshift.substitute_image(bound, 'links', 'NEW'),
-                cellshift.get_array(bound, 'link_enforced')) || statements;
+                cellshift.substitute_image(bound, 'links', 'OLD'), cellshift.substitute_image(bound, 'links', 'NEW')) || statements;
+            fallback_logging := format('IF logs_fallback THEN PERFORM cellshift.log_fallback_links(%L, TG_OP, %L, %L, old_links, new_links); END IF;',
+                root, cellshift.get_array(bound, 'link_columns'), cellshift.get_array(bound, 'link_enforced'));
         ELSIF NOT has_handler THEN
             -- Each PL/pgSQL statement costs about a microsecond, so a rule without parents tries a single one first.
             shortcut := format('IF cellshift.is_unfiltered(%1$s) AND (%1$s OPERATOR(pg_catalog.=) %2$s COLLATE pg_catalog."C") IS NOT FALSE THEN RETURN NULL; END IF;',
@@ -101,13 +102,14 @@ $template$, statements, root);
 BEGIN
     %s
 DECLARE
-    successor pg_catalog.text[]; fenced pg_catalog.text[];
+    logs_fallback boolean; successor pg_catalog.text[]; fenced pg_catalog.text[];
     old_owner pg_catalog.text; old_is_dangling boolean; old_key pg_catalog.text[]; old_links pg_catalog.text[];
     new_owner pg_catalog.text; new_is_dangling boolean; new_key pg_catalog.text[]; new_links pg_catalog.text[];
 BEGIN%s
     %s
+    %s
     RETURN NULL;
 END;
 END
-$template$, left(encode(sha256(convert_to(bound::text, 'UTF8')), 'hex'), 16), shortcut, statements, conclusion);
+$template$, left(encode(sha256(convert_to(bound::text, 'UTF8')), 'hex'), 16), shortcut, statements, fallback_logging, conclusion);
 END $$;
