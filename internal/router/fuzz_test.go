@@ -76,6 +76,8 @@ func FuzzClientBytes(f *testing.F) {
 
 // fuzzRequests is the alphabet of FuzzRequestSequence.
 var fuzzRequests = func() []messages {
+	// Whether a Query commits the transaction of an earlier Execute depends on the server's version, so Sync precedes it.
+	newQuery := func(sql string) messages { return append(messages{syncMessage}, newQuery(sql)...) }
 	requests := []messages{{syncMessage}, {syncMessage}, {syncMessage}, {flushMessage}, newQuery("BEGIN; " + incrementSQL), newQuery(incrementSQL + "; COMMIT; " + counterSQL)}
 	for _, sql := range []string{
 		"BEGIN", "BEGIN READ ONLY", "COMMIT", "ROLLBACK", incrementSQL, counterSQL, "SELECT 1 / 0", "SELEC", "",
@@ -115,7 +117,10 @@ func FuzzRequestSequence(f *testing.F) {
 func formatRequests(requests []messages) string {
 	var text strings.Builder
 	for _, request := range requests {
-		fmt.Fprintf(&text, "\n%T%v (%d messages)", request[0], request[0], len(request))
+		text.WriteString("\n")
+		for _, message := range request {
+			fmt.Fprintf(&text, "%T%v ", message, message)
+		}
 	}
 	return text.String()
 }

@@ -114,6 +114,10 @@ var protocolCases = map[string][]messages{
 		newQuery("VACUUM item"), newPipeline("CREATE INDEX CONCURRENTLY ON item (n)"), newPipeline("CALL insert_two(10)"),
 		newQuery("DO 'BEGIN " + strings.ReplaceAll(incrementSQL, "'", "''") + "; COMMIT; END'"), newQuery("BEGIN"), newQuery("CALL insert_two(20)"),
 	},
+	"simple COPY": {
+		newQuery("COPY item (org_id, id) FROM STDIN"), {&pgproto3.CopyData{Data: []byte("1\t2\n")}, &pgproto3.CopyDone{}},
+		newQuery("ROLLBACK"), newQuery("SELECT count(*) FROM item WHERE org_id = '1'"),
+	},
 	"extended COPY": {
 		newPipeline("COPY item (org_id, id) FROM STDIN"), {&pgproto3.CopyData{Data: []byte("1\t2\n")}, flushMessage, &pgproto3.CopyDone{}, syncMessage},
 		newPipeline("COPY item (org_id, id) FROM STDIN"), {&pgproto3.CopyFail{Message: "stop"}, syncMessage},

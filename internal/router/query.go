@@ -12,6 +12,9 @@ import (
 // tenantPlaceholderSQL replaces SET cellshift.tenant in a text with several statements, to give it a response.
 const tenantPlaceholderSQL = "SET LOCAL " + sqlscan.TenantSetting + " = ''"
 
+// implicitBlockVersion is the first major version on which a Query does not commit the transaction of an earlier Execute.
+const implicitBlockVersion = 18
+
 // translateQuery serves Query or FunctionCall, each of which ends with an implied Sync.
 func (s *session) translateQuery(message wire.Message) error {
 	// After an error in earlier messages, the server would ignore this one.
@@ -20,8 +23,13 @@ func (s *session) translateQuery(message wire.Message) error {
 	}
 	s.portals.unnamed = nil
 	err := s.sendQuery(message)
+	isExplicit := s.transaction.isExplicit
 	if err == nil {
 		err = s.receiveResponses()
+	}
+	// From PostgreSQL 18 on, the guard's Execute opens an implicit transaction block that only Sync commits.
+	if err == nil && !isExplicit && s.transaction.isExplicit {
+		s.isSynchronized = false
 	}
 	if ignoreInterruption(err) != nil {
 		return err
@@ -55,8 +63,13 @@ func (s *session) forwardQuery(message wire.Message, info *sqlscan.Statement, sq
 		return err
 	}
 	s.recordExecution(info, sql)
+	followsGuard := len(s.pending) > 0
 	s.backend.Unnamed = nil
 	s.forwardMessage(message).readsTypes = info.Flags.Has(sqlscan.FlagReadsTypes)
+	// This saves the round trip of translateQuery's Sync. During COPY the server would ignore it.
+	if followsGuard && s.backend.MajorVersion >= implicitBlockVersion && !s.transaction.isExplicit && info.Kind != sqlscan.KindCopyIn {
+		s.sendSync()
+	}
 	return nil
 }
 

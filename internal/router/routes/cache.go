@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/singleflight"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
@@ -24,6 +26,10 @@ const lookupTimeout = 3 * time.Second
 
 // ErrUnknownTenant reports that the authority has no route for a key.
 var ErrUnknownTenant = errors.New("tenant is not registered")
+
+var updateTime = promauto.NewGauge(prometheus.GaugeOpts{
+	Name: "cellshift_router_route_update_timestamp_seconds", Help: "Unix time at which the router last applied a route from the stream.",
+})
 
 // Cell is an immutable address. The cache replaces the pointer when the address changes.
 type Cell struct {
@@ -146,6 +152,9 @@ func (c *Cache) applyUpdate(update *cellshiftv1.WatchRoutesResponse) {
 	}
 	for _, key := range update.GetRemovedTenants() {
 		c.removeTenant(domain.TenantKey(key))
+	}
+	if len(update.GetRoutes()) > 0 {
+		updateTime.SetToCurrentTime()
 	}
 }
 
