@@ -149,10 +149,17 @@ func (s *session) runSessionGuard() error {
 }
 
 // formatGuard returns the guard as a statement for a script.
-func (s *session) formatGuard(canReplay bool) string {
+func (s *session) formatGuard(statements []sqlscan.Statement) string {
 	s.round.hasSentGuard = true
-	maxWait := strconv.FormatInt(s.getMaxWaitMilliseconds(canReplay), 10)
-	return fmt.Sprintf(guardFormat, pool.EncodeText(string(s.transaction.tenant.Key)), maxWait) + ";"
+	key, maxWait := string(s.transaction.tenant.Key), strconv.FormatInt(s.getMaxWaitMilliseconds(!hasCopyIn(statements)), 10)
+	// An earlier statement of the script could deallocate the prepared guard.
+	if len(statements) > 1 || !isASCII(key) {
+		return fmt.Sprintf(guardFormat, pool.EncodeText(key), maxWait) + ";"
+	}
+	if s.backend.FindPrepared(guardStatement.Name) == nil {
+		s.sendPrepare(guardStatement, nil, originRouter)
+	}
+	return `EXECUTE "` + guardStatement.Name + `"(` + cell.QuoteLiteral(key) + ", " + maxWait + "); "
 }
 
 // recordGuardSuccess also teaches the cache an owner that was found by a refusal's hint.

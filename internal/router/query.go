@@ -2,7 +2,6 @@ package router
 
 import (
 	"slices"
-	"strings"
 	"unicode/utf8"
 
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
@@ -12,9 +11,6 @@ import (
 // tenantPlaceholderSQL replaces SET cellshift.tenant in a text with several statements, to give it a response.
 const tenantPlaceholderSQL = "SET LOCAL " + sqlscan.TenantSetting + " = ''"
 
-// implicitBlockVersion is the first major version on which a Query does not commit the transaction of an earlier Execute.
-const implicitBlockVersion = 18
-
 // translateQuery serves Query or FunctionCall, each of which ends with an implied Sync.
 func (s *session) translateQuery(message wire.Message) error {
 	// After an error in earlier messages, the server would ignore this one.
@@ -23,13 +19,8 @@ func (s *session) translateQuery(message wire.Message) error {
 	}
 	s.portals.unnamed = nil
 	err := s.sendQuery(message)
-	isExplicit := s.transaction.isExplicit
 	if err == nil {
 		err = s.receiveResponses()
-	}
-	// From PostgreSQL 18 on, the guard's Execute opens an implicit transaction block that only Sync commits.
-	if err == nil && !isExplicit && s.transaction.isExplicit {
-		s.isSynchronized = false
 	}
 	if ignoreInterruption(err) != nil {
 		return err
@@ -39,7 +30,7 @@ func (s *session) translateQuery(message wire.Message) error {
 
 func (s *session) sendQuery(message wire.Message) error {
 	if message.GetType() == wire.FunctionCall {
-		return s.forwardQuery(message, &sqlscan.Statement{}, "")
+		return s.forwardQuery(message, &sqlscan.Statement{Kind: sqlscan.KindStandalone}, "")
 	}
 	text, rest, ok := wire.CutString(message.GetBody())
 	if !ok || len(rest) > 0 {
@@ -47,7 +38,10 @@ func (s *session) sendQuery(message wire.Message) error {
 	}
 	sql := string(text)
 	statements := s.scanStatements(sql)
-	if len(statements) > 1 || s.needsTenantCheck(&statements[0]) {
+	// Outside a transaction block the guard must be in the text. On PostgreSQL 18, neither a Query
+	// with one statement nor a Sync after it commits the transaction that an Execute has begun.
+	kind := statements[0].Kind
+	if len(statements) > 1 || s.needsTenantCheck(&statements[0]) || !s.transaction.isExplicit && kind.AccessesData() && kind != sqlscan.KindStandalone {
 		return s.sendScript(sql, statements)
 	}
 	if isLocal(&statements[0]) {
@@ -63,13 +57,8 @@ func (s *session) forwardQuery(message wire.Message, info *sqlscan.Statement, sq
 		return err
 	}
 	s.recordExecution(info, sql)
-	followsGuard := len(s.pending) > 0
 	s.backend.Unnamed = nil
 	s.forwardMessage(message).readsTypes = info.Flags.Has(sqlscan.FlagReadsTypes)
-	// This saves the round trip of translateQuery's Sync. During COPY the server would ignore it.
-	if followsGuard && s.backend.MajorVersion >= implicitBlockVersion && !s.transaction.isExplicit && info.Kind != sqlscan.KindCopyIn {
-		s.sendSync()
-	}
 	return nil
 }
 
@@ -77,8 +66,9 @@ func (s *session) forwardQuery(message wire.Message, info *sqlscan.Statement, sq
 type script struct {
 	original string
 	edits    []scriptEdit
-	// results has the origin of each statement up to the last inserted one.
-	results []origin
+	// results has the origin of each statement, and completedCount says how many have completed.
+	results        []origin
+	completedCount int
 }
 
 type scriptEdit struct {
@@ -86,10 +76,9 @@ type scriptEdit struct {
 	text       string
 }
 
-// sendScript sends a text with several statements. The guard goes into the text, after
-// BEGIN and SET, because those must precede the transaction's first snapshot.
+// sendScript sends a Query with the guard in its text. The guard follows BEGIN
+// and SET, because those must precede the transaction's first snapshot.
 func (s *session) sendScript(sql string, statements []sqlscan.Statement) error {
-	s.request.hasOneStatement = false
 	err := s.admitScript(statements)
 	if err != nil {
 		if last := findLastControl(statements); last == sqlscan.KindBegin && s.backend == nil && s.round.failure != nil {
@@ -98,13 +87,14 @@ func (s *session) sendScript(sql string, statements []sqlscan.Statement) error {
 		}
 		return err
 	}
-	edited := &script{original: sql}
+	edited := &s.script
+	*edited = script{original: sql, edits: edited.edits[:0], results: edited.results[:0]}
 	needsGuard, readsTypes := s.transaction.tenant != nil, false
 	for index := range statements {
 		info := &statements[index]
 		if needsGuard && info.Kind.AccessesData() {
 			needsGuard = false
-			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, s.formatGuard(!hasCopyIn(statements))})
+			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, s.formatGuard(statements)})
 			edited.results = append(edited.results, originGuard)
 		}
 		s.recordExecution(info, sql[info.Start:info.End])
@@ -117,7 +107,7 @@ func (s *session) sendScript(sql string, statements []sqlscan.Statement) error {
 			edited.results = append(edited.results, originTenantCheck)
 		}
 	}
-	s.backend.Output, s.backend.Unnamed = wire.AppendText(s.backend.Output, wire.Query, edited.getText()), nil
+	s.backend.Output, s.backend.Unnamed = edited.appendQuery(s.backend.Output), nil
 	query := s.expectResponse(wire.Query, originClient)
 	query.script, query.readsTypes = edited, readsTypes
 	return nil
@@ -154,7 +144,11 @@ func (s *session) admitScript(statements []sqlscan.Statement) error {
 			return err
 		}
 	}
-	if err := s.attachBackend(nil); err != nil || !accessesData {
+	var only *sqlscan.Statement
+	if len(statements) == 1 {
+		only = &statements[0]
+	}
+	if err := s.attachBackend(only); err != nil || !accessesData {
 		return err
 	}
 	return s.waitForStandby()
@@ -175,16 +169,16 @@ func hasCopyIn(statements []sqlscan.Statement) bool {
 	return slices.ContainsFunc(statements, func(info sqlscan.Statement) bool { return info.Kind == sqlscan.KindCopyIn })
 }
 
-func (e *script) getText() string {
-	var text strings.Builder
-	offset := 0
+func (e *script) appendQuery(output []byte) []byte {
+	start, offset := len(output), 0
+	output = wire.AppendMessage(output, wire.Query)
 	for _, edit := range e.edits {
-		text.WriteString(e.original[offset:edit.start])
-		text.WriteString(edit.text)
+		output = append(append(output, e.original[offset:edit.start]...), edit.text...)
 		offset = edit.end
 	}
-	text.WriteString(e.original[offset:])
-	return text.String()
+	output = append(append(output, e.original[offset:]...), 0)
+	wire.Message(output[start:]).UpdateLength()
+	return output
 }
 
 // getOriginalPosition converts an error's character position in the edited text to the client's text.

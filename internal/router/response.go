@@ -83,8 +83,8 @@ func (e *expectation) endsWithReadyForQuery() bool {
 
 // getOrigin returns the origin of the statement that the next response belongs to.
 func (e *expectation) getOrigin() origin {
-	if e.script != nil && len(e.script.results) > 0 {
-		return e.script.results[0]
+	if e.script != nil && e.script.completedCount < len(e.script.results) {
+		return e.script.results[e.script.completedCount]
 	}
 	return e.source
 }
@@ -199,8 +199,8 @@ func (s *session) handleResult(current *expectation, message wire.Message) (isLa
 	case wire.CommandComplete:
 		s.stopCopy()
 		s.handleCompletion(source, message.GetBody())
-		if current.script != nil && len(current.script.results) > 0 {
-			current.script.results = current.script.results[1:]
+		if current.script != nil {
+			current.script.completedCount++
 		}
 		isLast = current.requestType == wire.Execute
 	case wire.ParseComplete, wire.BindComplete, wire.CloseComplete, wire.EmptyQueryResponse, wire.PortalSuspended:

@@ -44,6 +44,7 @@ type session struct {
 	// These buffers are reused between rounds.
 	pending        []expectation
 	undoLog        []statementChange
+	script         script
 	scanned        []sqlscan.Statement
 	guardArguments []byte
 }

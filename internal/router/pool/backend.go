@@ -51,8 +51,7 @@ type Backend struct {
 	// Status is the transaction status of the last ReadyForQuery.
 	Status byte
 	// Parameters are the values that the server has reported.
-	Parameters   Parameters
-	MajorVersion int
+	Parameters Parameters
 	// IsStandby reports that the server was in recovery when it last said so.
 	IsStandby bool
 	// Unnamed is the statement that the server's unnamed statement holds, or nil.
@@ -104,7 +103,6 @@ func openBackend(ctx context.Context, target endpoint) (*Backend, error) {
 	for name, value := range hijacked.ParameterStatuses {
 		backend.setParameter(name, value)
 	}
-	_, _ = fmt.Sscanf(hijacked.ParameterStatuses["server_version"], "%d", &backend.MajorVersion) // Only an optimization uses it.
 	return backend, nil
 }
 

@@ -70,6 +70,9 @@ func (m Message) GetType() byte { return m[0] }
 // GetBody returns the bytes after the length field.
 func (m Message) GetBody() []byte { return m[headerSize:] }
 
+// UpdateLength sets the length field after the body has been appended.
+func (m Message) UpdateLength() { binary.BigEndian.PutUint32(m[1:], uint32(len(m)-1)) }
+
 // CutMessage splits a sequence of complete frames after the first.
 func CutMessage(frames []byte) (first Message, rest []byte) {
 	size := 1 + binary.BigEndian.Uint32(frames[1:])
