@@ -50,16 +50,10 @@ func NewPool(dsn domain.DSN, identity Identity, size int32, setUp func(context.C
 	config.ConnConfig.RuntimeParams["client_connection_check_interval"] = "1s"
 	config.MaxConns, config.MaxConnIdleTime, config.HealthCheckPeriod = size, 10*time.Second, time.Second
 	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
-		actual, err := GetIdentity(ctx, conn)
-		switch {
-		case err != nil:
+		if err := checkIdentity(ctx, conn, identity); err != nil || setUp == nil {
 			return err
-		case actual != identity:
-			return fmt.Errorf("the primary changed from timeline %s to %s", identity, actual)
-		case setUp != nil:
-			return setUp(ctx, conn)
 		}
-		return nil
+		return setUp(ctx, conn)
 	}
 	pool, err := pgxpool.NewWithConfig(context.Background(), config)
 	return &Pool{pool: pool}, err

@@ -60,7 +60,11 @@ func OpenReader(ctx context.Context, dsn domain.DSN) (*Reader, error) {
 		return nil, err
 	}
 	reader := &Reader{backlogs: map[domain.TenantKey]*Backlog{}, markers: newMarkers(rand.Text())}
-	if err := reader.connect(ctx, conn, dsn); err != nil {
+	err = cell.RunOnPrimary(ctx, dsn, conn, func(ctx context.Context, identity cell.Identity) error {
+		reader.Identity = identity
+		return reader.connect(ctx, conn, dsn)
+	})
+	if err != nil {
 		cell.Close(conn)
 		return nil, err
 	}
@@ -79,9 +83,6 @@ func OpenReader(ctx context.Context, dsn domain.DSN) (*Reader, error) {
 }
 
 func (reader *Reader) connect(ctx context.Context, conn *pgx.Conn, dsn domain.DSN) (err error) {
-	if reader.Identity, err = cell.GetIdentity(ctx, conn); err != nil {
-		return err
-	}
 	if _, err = EnsureSlot(ctx, conn); err != nil {
 		return err
 	}

@@ -64,6 +64,12 @@ func (job *job) endImport(ctx context.Context, current *assignment) error {
 	}
 	defer target.close()
 	defer target.releaseOrigins()
+	return cell.RunOnPrimary(ctx, target.dsn, target.control, func(ctx context.Context, _ cell.Identity) error {
+		return job.takeOverAndRemoveCopy(ctx, target, current)
+	})
+}
+
+func (job *job) takeOverAndRemoveCopy(ctx context.Context, target *endpoint, current *assignment) error {
 	status, err := fence.GetStatus(ctx, target.control, job.lease.Tenant)
 	if err != nil {
 		return err

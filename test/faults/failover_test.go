@@ -4,6 +4,7 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 
@@ -37,7 +38,7 @@ func (e *environment) stopStandby(cellNumber int) {
 	require.NoError(e.t, standby.Stop(e.t.Context()))
 }
 
-// In these tests only the moving tenant has clients: an asynchronous failover loses the
+// In the tests with an asynchronous standby only the moving tenant has clients: an asynchronous failover loses the
 // writes of a cell's other tenants, with or without a move.
 
 func TestPromotedSourceStandbyThatMissedTheSealStaysFenced(t *testing.T) {
@@ -87,5 +88,26 @@ func TestMoveRestartsWhenATargetFailoverLostTheWholeCopy(t *testing.T) {
 	e.requestChange(e.API.Operator.CutoverMove)
 	e.waitForCutover(epoch)
 	e.waitForService(clients)
+	e.checkModel()
+}
+
+func TestMoveSurvivesASourceHostThatDiesWhileTheSlotIsCreated(t *testing.T) {
+	t.Parallel()
+	e := newEnvironment(t, environmentOptions{hasProxies: true, cluster: []testcluster.Option{testcluster.WithStandby(true)}})
+	// The creation of a slot waits for this transaction.
+	_, err := pgtest.Connect(t, e.GetAppDSN(1)).Exec(t.Context(), "BEGIN; SELECT pg_current_xact_id()")
+	require.NoError(t, err)
+	epoch := e.startMove(nil)
+	e.WaitUntil(func(context.Context) error {
+		if !pgtest.QueryValue[bool](t, e.GetAdminDSN(1), "SELECT EXISTS (SELECT FROM pg_replication_slots)") {
+			return errors.New("the creation of the slot has not begun")
+		}
+		return nil
+	})
+	e.network.Partition([]string{"cell-1"}, e.listAllNames())
+	e.FailOver(1)
+	e.waitForCutover(epoch)
+	e.network.Heal()
+	e.waitForService(e.startTraffic(100))
 	e.checkModel()
 }

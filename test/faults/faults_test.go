@@ -66,9 +66,9 @@ func (i injection) chooseRouter() string {
 	return chooseElement(i.random, i.listNames(localcluster.RoleRouter))
 }
 
-func (i injection) listAllNames() []string {
+func (e *environment) listAllNames() []string {
 	names := []string{faultproxy.Client}
-	for _, status := range i.ListProcesses() {
+	for _, status := range e.ListProcesses() {
 		names = append(names, status.Name)
 	}
 	return names

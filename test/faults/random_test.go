@@ -114,7 +114,12 @@ type randomRun struct {
 func runRandomSteps(t *testing.T, random *rand.Rand, stepCount int, report *counters) {
 	run := &randomRun{clock: newCellClock(t), report: report}
 	// An asynchronous failover loses acknowledged writes with or without a move.
-	options := []testcluster.Option{testcluster.WithStandby(true)}
+	options := []testcluster.Option{
+		testcluster.WithStandby(true),
+		// A move waits for open application transactions, and a suspended router cannot end its own.
+		// The timeout exceeds the duration of every fault that does not outlast the move.
+		testcluster.WithSetting("idle_in_transaction_session_timeout", "20s"),
+	}
 	if run.clock != nil {
 		options = append(options, run.clock.configureCluster)
 	}
