@@ -1,0 +1,67 @@
+# The fence's cost for a neighbour
+
+## Problem
+
+Every write of every tenant fires the trigger, so its cost is paid with no move running. The target
+was 5% of pgbench-style throughput. **It is missed on loopback: 6% to 15% in latency for a column rule.**
+
+The first design looked the tenant up in `cellshift.ownership` for each row. It cost 11% of TPC-B
+throughput (8,762, 9,398, 9,189 tps against 7,817, 8,096, 8,149; alternating, asynchronous commit,
+8 clients, PostgreSQL 18, load average under 10).
+
+## Where the time goes
+
+One pgbench run that mixes eight tables with different triggers. One-row updates, 4 clients, mean
+latency in µs without the slowest 5%, three runs:
+
+| Trigger | Runs | Added |
+|---|---|---|
+| None | 140, 125, 126 | |
+| Empty PL/pgSQL function (the floor without a C extension) | 146, 130, 130 | 5 |
+| Lookup | 170, 151, 149 | 26 |
+| Lookup in a single statement | 167, 150, 147 | 24 |
+| Lookup with `SET search_path` | 175, 155, 153 | 30 |
+| Bitmap constant in the trigger's plan | 152, 135, 134 | 10 |
+| Bitmap behind one shared function | 155, 137, 137 | 12 |
+| The same function in a WHEN clause | 162, 145, 143 | 19 |
+
+Starting the executor is most of the cost, so tuning the query gains little. A WHEN clause avoids
+the trigger call and still loses, because it is parsed again for every statement.
+
+## Choices
+
+- **A bitmap in a cached plan.** Behind a shared function, which costs 2 µs and keeps one copy per
+  session instead of one per table. It has at most 64 KiB; with 100,000 foreign tenants about 17% of
+  the active ones share a bit and fall back to the lookup.
+- **No WHEN clause for ordinary sessions.** The mover's exemption is on a twin trigger that fires only in replica role.
+- **No `SET search_path`** for plain column rules; every name is qualified instead.
+- **One statement first** for rules without parents.
+- **A short path for the exporting tenant** (`admit_row`), committed together with the bitmap and not measured alone.
+
+The bitmap costs elsewhere: each start of an export or registration of a foreign tenant makes every
+session plan one expression again, and the export waits for transactions that have locked a table for writing.
+
+## Result
+
+Three builds of `bench/fence` in alternation, asynchronous commit, 4 clients. Median latency added in
+mixed runs, in percent. The load average was 60 to 170 from other work, which inflates the baseline of some runs.
+
+| Build | TPC-B, active | Update, active | Child update, active | Update, exporting |
+|---|---|---|---|---|
+| Lookup | 48, 26, 16 | 22, 29, 32 | 35, 53, 53 | 79, 119, 118 |
+| Bitmap | 16, 23, 12 | 17, 17, 10 | 49, 49, 48 | 96, 94, 59 |
+| Bitmap, one statement first | 14, 15, 8 | 15, 15, 6 | 43, 44, 20 | 100, 104, 49 |
+
+In the fastest runs a column rule went from 14 to 16 µs per row to 7 or 8. A parent rule gains little,
+because its own lookup starts the executor anyway. Under that load, separate runs of the variants were
+useless: the fenced one was anywhere from 24% slower to 14% faster than the unfenced one. That is why
+the benchmark also mixes them in one run.
+
+## Not done
+
+- `check_owner` still queries (10 µs). A reader takes no lock that would make it process invalidations,
+  and the bitmap would accept another spelling of a departed tenant's key.
+- The exporting tenant reads the state twice per row. Reading `xmax` again from the pinned buffer after
+  taking the lock would save one query, but depends on executor internals.
+- Even an empty trigger costs about 4% of a one-row update on loopback. Going below that means installing
+  triggers only for the duration of a move, and giving up the fence for foreign tenants.
