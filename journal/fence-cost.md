@@ -54,7 +54,7 @@ mixed runs, in percent. The load average was 60 to 170 from other work, which in
 
 In the fastest runs a column rule went from 14 to 16 µs per row to 7 or 8. A parent rule gains little,
 because its own lookup starts the executor anyway. Under that load, separate runs of the variants were
-useless: the fenced one was anywhere from 24% slower to 14% faster than the unfenced one. That is why
+useless: the median of fenced TPC-B runs was anywhere from 24% slower to 14% faster than the unfenced one. That is why
 the benchmark also mixes them in one run.
 
 ## Not done

@@ -34,6 +34,6 @@ on purpose. It takes the lock of every exporting tenant, so DDL cannot commit in
 
 ## Numbers
 
-With 615 tables, the event trigger adds 2 to 5 ms to an ALTER TABLE. The first check of an installation
+With 615 tables, the event trigger adds 2 to 5 ms to an ALTER TABLE. One of three checks of an installation
 took 636 ms instead of 40 ms. The likely cause is outdated catalog statistics; with `enable_seqscan = off`
 the worst of six checks took 132 ms, on a busier machine.
