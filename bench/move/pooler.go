@@ -32,6 +32,8 @@ admin_users = app
 pool_mode = transaction
 default_pool_size = 16
 max_client_conn = 1000
+; RELOAD interrupts logins in progress, which count as failures. The default delay is 15 s.
+server_login_retry = 0
 log_connections = 0
 log_disconnections = 0
 `

@@ -229,10 +229,14 @@ func (run *run) timeStep(ctx context.Context, name string, step func(context.Con
 	return nil
 }
 
-func (run *run) saveLogs() (err error) {
+func (run *run) saveLogs() error {
+	paths, err := filepath.Glob(filepath.Join(run.cluster.Directory, "pgbouncer-*.log"))
 	for _, status := range run.cluster.ListProcesses() {
-		content, readError := os.ReadFile(status.LogFile)
-		err = errors.Join(err, readError, os.WriteFile(filepath.Join(run.outputDirectory, status.Name+".log"), content, 0o600))
+		paths = append(paths, status.LogFile)
+	}
+	for _, path := range paths {
+		content, readError := os.ReadFile(path)
+		err = errors.Join(err, readError, os.WriteFile(filepath.Join(run.outputDirectory, filepath.Base(path)), content, 0o600))
 	}
 	return err
 }
