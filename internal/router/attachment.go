@@ -57,7 +57,8 @@ func (s *session) attachBackend(info *sqlscan.Statement) error {
 	}
 	if err := errors.Join(backend.EvictPrepared(), backend.ApplySettings(s.settings)); err != nil {
 		backend.Discard()
-		if serverError, ok := errors.AsType[*pgconn.PgError](err); ok && !wire.IsFatal(serverError) && standby == nil {
+		if serverError, ok := errors.AsType[*pgconn.PgError](err); ok && !wire.IsFatal(serverError) && standby == nil &&
+			serverError.Code != codeQueryCanceled { // The previous client's statement_timeout causes this one.
 			return s.failStatement(serverError)
 		}
 		return s.retryUnavailable(group, standby, route, err)
@@ -150,6 +151,10 @@ func (s *session) acquireBackend(group *pool.Group, standby *pool.Server, route 
 func (s *session) waitInQueue(waiter *pool.Waiter, route *routes.Route, isStandby bool) func() error {
 	queuedRequests.Inc()
 	defer queuedRequests.Dec()
+	if !s.wait.hasWaited() {
+		// The tenant's backends may be waiting in the fence, so this time counts towards the buffer timeout.
+		defer func(start time.Time) { s.wait.inherited += time.Since(start) }(time.Now())
+	}
 	timeout := s.router.config.QueueTimeout
 	if isStandby {
 		timeout = standbyQueueTimeout

@@ -183,6 +183,7 @@ func TestPartlyCommittedRequestIsNotRetryable(t *testing.T) {
 	for _, sql := range []string{
 		"CALL insert_two(10)",
 		"INSERT INTO item VALUES ('1', 10); COMMIT; SELECT pg_advisory_xact_lock(10); INSERT INTO item VALUES ('1', 11)",
+		"BEGIN; INSERT INTO item VALUES ('1', 10); COMMIT; SELECT pg_advisory_xact_lock(10); COMMIT; " + counterSQL,
 	} {
 		t.Run(sql[:4], func(t *testing.T) {
 			f := newFixture(t)

@@ -84,7 +84,7 @@ func (s *session) admitStatement(info *sqlscan.Statement) error {
 		if !isASCII(string(t.tenant.Key)) {
 			statement = encodedGuardStatement
 		}
-		s.sendGuard(statement, !isIrreversible)
+		s.sendGuard(statement, !isIrreversible && !s.round.mayCommit)
 	}
 	if t.isStarted = true; isIrreversible && info.Kind == sqlscan.KindStandalone {
 		s.round.hasCommitted, s.round.isReplayable = true, false
@@ -149,9 +149,9 @@ func (s *session) runSessionGuard() error {
 }
 
 // formatGuard returns the guard as a statement for a script.
-func (s *session) formatGuard(statements []sqlscan.Statement) string {
+func (s *session) formatGuard(statements []sqlscan.Statement, canReplay bool) string {
 	s.round.hasSentGuard = true
-	key, maxWait := string(s.transaction.tenant.Key), strconv.FormatInt(s.getMaxWaitMilliseconds(!hasCopyIn(statements)), 10)
+	key, maxWait := string(s.transaction.tenant.Key), strconv.FormatInt(s.getMaxWaitMilliseconds(canReplay), 10)
 	// An earlier statement of the script could deallocate the prepared guard.
 	if len(statements) > 1 || !isASCII(key) {
 		return fmt.Sprintf(guardFormat, pool.EncodeText(key), maxWait) + ";"

@@ -88,6 +88,8 @@ var protocolCases = map[string][]messages{
 		newQuery("BEGIN"), newQuery("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE"), newQuery("LOCK item"), newQuery("SHOW transaction_isolation"), newQuery("END"),
 		newQuery("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT current_setting('transaction_isolation')"),
 	},
+	"several transactions in a Query": {newQuery(incrementSQL + "; COMMIT; BEGIN ISOLATION LEVEL SERIALIZABLE; CREATE FUNCTION one() RETURNS int " +
+		"BEGIN ATOMIC SELECT 1; END; SELECT one(); ROLLBACK; " + counterSQL + "; SELECT missing")},
 	"empty queries":   {newQuery(""), newQuery(" ; -- nothing"), newPipeline("")},
 	"error positions": {newQuery("SELECT 'é'; SELECT missing"), newQuery("BEGIN; SELEC"), newQuery("SET cellshift.tenant = '1'; SELECT missing")},
 	"quoted text":     {newQuery(`SELECT ';', E'\';', $a$;$$;$a$ /* ; /* ; */ */; SELECT 1 AS ";"`)},

@@ -76,8 +76,8 @@ type scriptEdit struct {
 	text       string
 }
 
-// sendScript sends a Query with the guard in its text. The guard follows BEGIN
-// and SET, because those must precede the transaction's first snapshot.
+// sendScript sends a Query with a guard in its text for each transaction. The guard follows
+// BEGIN and SET, because those must precede the transaction's first snapshot.
 func (s *session) sendScript(sql string, statements []sqlscan.Statement) error {
 	err := s.admitScript(statements)
 	if err != nil {
@@ -89,13 +89,16 @@ func (s *session) sendScript(sql string, statements []sqlscan.Statement) error {
 	}
 	edited := &s.script
 	*edited = script{original: sql, edits: edited.edits[:0], results: edited.results[:0]}
-	needsGuard, readsTypes := s.transaction.tenant != nil, false
+	needsGuard, canReplay, readsTypes := s.transaction.tenant != nil, !hasCopyIn(statements), false
 	for index := range statements {
 		info := &statements[index]
 		if needsGuard && info.Kind.AccessesData() {
 			needsGuard = false
-			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, s.formatGuard(statements)})
+			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, s.formatGuard(statements, canReplay)})
 			edited.results = append(edited.results, originGuard)
+		}
+		if info.Kind == sqlscan.KindCommit || info.Kind == sqlscan.KindRollback {
+			needsGuard, canReplay = s.transaction.tenant != nil && s.hasScannableEncoding(), false
 		}
 		s.recordExecution(info, sql[info.Start:info.End])
 		edited.results = append(edited.results, originClient)
@@ -111,6 +114,12 @@ func (s *session) sendScript(sql string, statements []sqlscan.Statement) error {
 	query := s.expectResponse(wire.Query, originClient)
 	query.script, query.readsTypes = edited, readsTypes
 	return nil
+}
+
+// hasScannableEncoding is false if a byte of a multibyte character can equal a backslash. The
+// scanner could then take a part of a literal for a statement, and the guard would be inserted there.
+func (s *session) hasScannableEncoding() bool {
+	return !slices.Contains([]string{"SJIS", "SHIFT_JIS_2004", "BIG5", "GBK", "UHC", "GB18030", "JOHAB"}, s.parameters.Values["client_encoding"])
 }
 
 // admitScript applies the script's changes of tenant, checks its statements, and attaches a backend.

@@ -119,7 +119,7 @@ func (s *session) startBackendWrite() error {
 		// A failed write also fails the read.
 		s.backendWriter.Go(func() { _ = backend.Flush() })
 		s.hasBackendWriter = true
-	} else if err := backend.Flush(); err != nil {
+	} else if err := backend.FlushRequest(); err != nil {
 		return &backendError{cause: err}
 	}
 	return nil

@@ -51,7 +51,7 @@ func (r *retry) isScheduled() bool { return r.reason != "" }
 type waitState struct {
 	// start is the time of the first retry, or zero.
 	start time.Time
-	// inherited is how long the request was queued behind others that waited.
+	// inherited is how long the request has been queued, for a backend or behind pipelined requests that waited.
 	inherited  time.Duration
 	retryCount int
 	lastRetry  retry
@@ -105,6 +105,9 @@ func (s *session) runWithRetries(attempt func() error) error {
 func (s *session) finishWait() {
 	if s.wait.hasWaited() {
 		bufferDuration.Observe(time.Since(s.wait.start).Seconds())
+	}
+	if s.wait.retryCount == 0 && s.round.hasPassedGuard && s.round.failure == nil {
+		s.wait.inherited = 0
 	}
 	s.wait = waitState{inherited: s.wait.getElapsed()}
 }

@@ -40,6 +40,16 @@ func TestSettingsFollowTheirClientOnly(t *testing.T) {
 	require.Equal(t, "9MB|Asia/Tokyo|a, public|cellshift-router|app", f.queryText(conn, settingsSQL))
 }
 
+func TestStatementTimeoutBelongsToItsClient(t *testing.T) {
+	f := newFixture(t, withPoolSize(1, 1))
+	conn := f.connect("app@1", "statement_timeout", "1h")
+	f.execute(conn, "SET statement_timeout = 0")
+	require.Equal(t, "0", f.queryText(conn, "SHOW statement_timeout"))
+	f.execute(conn, "SET statement_timeout = '300ms'")
+	f.execute(f.connect("app@1"), "SELECT pg_sleep(0.4)")
+	f.requireCode("57014", f.try(conn, "SELECT pg_sleep(100)"))
+}
+
 func TestStatementKeepsTheMeaningOfItsClientsSettings(t *testing.T) {
 	f := newFixture(t, withPoolSize(1, 1))
 	const sql = "SELECT extract(epoch FROM '1970-01-01 00:00'::timestamptz)::int"

@@ -7,7 +7,11 @@ import (
 	"slices"
 	"strings"
 	"unique"
+
+	"github.com/cellshift/cellshift/internal/cell"
 )
+
+const codeQueryCanceled = "57014"
 
 // Settings is an immutable set of session-level values, by lower-case name.
 type Settings struct {
@@ -21,13 +25,13 @@ type Settings struct {
 // DefaultSettings are those of a new backend.
 var DefaultSettings = NewSettings(nil)
 
-// identitySettings are assigned last and in this order, since they can remove the privilege to assign others.
-var identitySettings = []string{"session_authorization", "role"}
+// finalSettings are assigned last and in this order, since they can make the assignment of others fail.
+var finalSettings = []string{"session_authorization", "role", "statement_timeout"}
 
 // NewSettings takes ownership of values, which must be in UTF-8.
 func NewSettings(values map[string]string) *Settings {
 	names := slices.SortedFunc(maps.Keys(values), func(first, second string) int {
-		if order := slices.Index(identitySettings, first) - slices.Index(identitySettings, second); order != 0 {
+		if order := slices.Index(finalSettings, first) - slices.Index(finalSettings, second); order != 0 {
 			return order
 		}
 		return strings.Compare(first, second)
@@ -69,6 +73,22 @@ func (b *Backend) InvalidateSettings() { b.settings = unique.Handle[string]{} }
 // ReadSettings returns the values that SET has assigned in an idle backend. The server
 // does not list custom settings, so customNames says which to read.
 func (b *Backend) ReadSettings(customNames []string) (map[string]string, error) {
+	values, err := b.querySettings(customNames)
+	if !cell.HasCode(err, codeQueryCanceled) {
+		return values, err
+	}
+	// The client has set a statement_timeout that is too short for the query.
+	rows, err := b.Query("SHOW statement_timeout; SET statement_timeout = 0")
+	if err != nil {
+		return nil, fmt.Errorf("read statement_timeout: %w", err)
+	}
+	if values, err = b.querySettings(customNames); err == nil {
+		values["statement_timeout"] = rows[0][0]
+	}
+	return values, err
+}
+
+func (b *Backend) querySettings(customNames []string) (map[string]string, error) {
 	var names strings.Builder
 	names.WriteString(`SELECT name FROM pg_catalog.pg_settings WHERE source = 'session' AND name NOT LIKE 'transaction%'
 		UNION ALL SELECT 'role' WHERE pg_catalog.current_setting('role') <> 'none'
@@ -95,7 +115,7 @@ func (b *Backend) ReadSettings(customNames []string) (map[string]string, error) 
 
 // HasSessionState reports whether an idle backend holds state that cannot be rebuilt on another.
 func (b *Backend) HasSessionState() (bool, error) {
-	rows, err := b.Query(`SELECT EXISTS (SELECT FROM pg_catalog.pg_listening_channels())
+	rows, err := b.Query(`SET LOCAL statement_timeout = 0; SELECT EXISTS (SELECT FROM pg_catalog.pg_listening_channels())
 		OR EXISTS (SELECT FROM pg_catalog.pg_depend
 			WHERE refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass AND refobjid = pg_catalog.pg_my_temp_schema())
 		OR EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable)

@@ -61,8 +61,26 @@ func (s *Statement) scanKeywords(first token, tokens *lexer) {
 			}
 		case "pg_type", "regtype", "to_regtype":
 			s.Flags |= FlagReadsTypes
+		case "atomic":
+			if first.isWord("create") && previous.isWord("begin") && tokens.depth == 0 {
+				skipRoutineBody(tokens)
+			}
 		case "set_config":
 			s.scanSetConfig(*tokens)
+		}
+	}
+}
+
+// skipRoutineBody consumes the statements of BEGIN ATOMIC, and its END.
+func skipRoutineBody(tokens *lexer) {
+	// A semicolon does not end the statement here, as inside parentheses.
+	tokens.depth++
+	defer func() { tokens.depth-- }()
+	var previous token
+	for current := tokens.readToken(); current.kind != tokenEnd; previous, current = current, tokens.readToken() {
+		// Each statement of the body ends with a semicolon.
+		if current.isWord("end") && (previous.kind == tokenEnd || previous.isSymbol(';')) {
+			return
 		}
 	}
 }

@@ -61,6 +61,8 @@ func TestSplitting(t *testing.T) {
 		return texts
 	}
 	require.Equal(t, []string{"a$b$", ` "x;" $1`, "RULE (c; d)"}, split(`;a$b$; "x;" $1;;RULE (c; d); -- end`, false))
+	const routine = "CREATE FUNCTION f() RETURNS int BEGIN ATOMIC SELECT CASE WHEN true THEN 1 END; SELECT 2; END"
+	require.Equal(t, []string{routine, " END"}, split(routine+"; END", false))
 	require.Equal(t, []string{`SET a = '\'`, ` b'`}, split(`SET a = '\'; b'`, false))
 	require.Equal(t, []string{`SET a = '\'; b'`}, split(`SET a = '\'; b'`, true))
 }

@@ -34,7 +34,7 @@ type Conn struct {
 
 // NewConn wraps a TCP or TLS connection.
 func NewConn(conn net.Conn, maxMessageSize int) *Conn {
-	return &Conn{Conn: conn, MaxMessageSize: maxMessageSize, input: make([]byte, bufferSize)}
+	return &Conn{Conn: optimizeSocket(conn), MaxMessageSize: maxMessageSize, input: make([]byte, bufferSize)}
 }
 
 // HasInput reports whether received bytes are waiting in the buffer.
@@ -73,11 +73,7 @@ func (c *Conn) ReadMessage() (Message, error) {
 // fillInput reads until size bytes are buffered. The buffer grows only as data
 // arrives, so a length field alone allocates nothing.
 func (c *Conn) fillInput(size int) error {
-	unread := c.input[c.start:c.end]
-	if len(c.input) > maxRetainedSize && size <= bufferSize {
-		c.input = make([]byte, bufferSize)
-	}
-	c.start, c.end = 0, copy(c.input, unread)
+	c.compactInput(size)
 	for c.end < size {
 		if c.end == len(c.input) {
 			grown := make([]byte, min(size, 4*len(c.input)))
@@ -93,12 +89,39 @@ func (c *Conn) fillInput(size int) error {
 	return nil
 }
 
+// compactInput moves the unread bytes, which are fewer than size, to the start of the buffer.
+func (c *Conn) compactInput(size int) {
+	unread := c.input[c.start:c.end]
+	if len(c.input) > maxRetainedSize && size <= bufferSize {
+		c.input = make([]byte, bufferSize)
+	}
+	c.start, c.end = 0, copy(c.input, unread)
+}
+
 // Flush sends Output.
 func (c *Conn) Flush() error {
 	if len(c.Output) == 0 {
 		return nil
 	}
 	_, err := c.Write(c.Output)
+	c.Output = ResetBuffer(c.Output)
+	return err
+}
+
+// exchanger is a connection that can send a request and read the start of its response more cheaply than Write and Read.
+type exchanger interface {
+	exchange(request, buffer []byte) (receivedCount int, err error)
+}
+
+// FlushRequest is Flush for an Output that the peer is certain to answer. It can wait for the answer to begin.
+func (c *Conn) FlushRequest() error {
+	fast, ok := c.Conn.(exchanger)
+	if !ok || c.HasInput() || len(c.Output) == 0 {
+		return c.Flush()
+	}
+	c.compactInput(0)
+	var err error
+	c.end, err = fast.exchange(c.Output, c.input)
 	c.Output = ResetBuffer(c.Output)
 	return err
 }

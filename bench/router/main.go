@@ -1,0 +1,74 @@
+// Command router compares the router with PgBouncer and with direct connections.
+//
+// pgbench reads one row per query by a Zipf-distributed key, and checks each value. The
+// targets alternate, so that a change in the machine's load affects all of them. CPU time per
+// query is the figure that survives a busy machine; its inverse is the throughput per core.
+//
+//	go run ./bench/router                  # PgBouncer, and the router on 1 to 8 cores
+//	go run ./bench/router -scenario standby
+//	go run ./bench/router -scenario guard  # the guard on every round trip, against registration
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+)
+
+type config struct {
+	scenario              string
+	duration              time.Duration
+	runCount, clientCount int
+	protocols, coreCounts []string
+	binaries              []string
+}
+
+var scenarios = map[string]func(*benchmark, context.Context) error{
+	"throughput": (*benchmark).compareProxies,
+	"standby":    (*benchmark).compareStandbyReads,
+	"guard":      (*benchmark).compareGuards,
+}
+
+func main() {
+	var c config
+	flag.StringVar(&c.scenario, "scenario", "throughput", "throughput, standby or guard")
+	flag.DurationVar(&c.duration, "duration", 5*time.Second, "length of one run, in whole seconds")
+	flag.IntVar(&c.runCount, "runs", 3, "runs of each target")
+	flag.IntVar(&c.clientCount, "clients", 64, "client connections, and the size of each pool")
+	protocols := flag.String("protocols", "simple,extended,prepared", "pgbench protocols")
+	coreCounts := flag.String("cores", "1,2,4,8", "values of the router's GOMAXPROCS")
+	binaries := flag.String("binaries", "", "cellshift binaries to compare, separated by commas (default: build the working tree)")
+	flag.Parse()
+	c.protocols, c.coreCounts = strings.Split(*protocols, ","), strings.Split(*coreCounts, ",")
+	if *binaries != "" {
+		c.binaries = strings.Split(*binaries, ",")
+	}
+	if scenarios[c.scenario] == nil || c.duration < time.Second || min(c.runCount, c.clientCount) < 1 {
+		flag.Usage()
+		os.Exit(2)
+	}
+	if err := run(c); err != nil {
+		fmt.Fprintln(os.Stderr, "Error:", err)
+		os.Exit(1)
+	}
+}
+
+func run(c config) (err error) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	b := &benchmark{config: c}
+	if b.directory, err = os.MkdirTemp("", "cellshift-router-"); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, b.deleteCluster(ctx)) }()
+	if err := b.createCluster(ctx); err != nil {
+		return err
+	}
+	return scenarios[c.scenario](b, ctx)
+}

@@ -1,0 +1,95 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// target is one row of the results.
+type target struct {
+	name string
+	// prepare returns the process of the proxy, or 0, and a function that runs the load and returns its query count.
+	prepare func(context.Context) (proxyPID int, runLoad func(time.Duration) (int64, error), err error)
+}
+
+// sample is one run. CPU times are microseconds per query.
+type sample struct{ rate, proxyTime, primaryTime float64 }
+
+// compareTargets runs every target once per round, and prints every run.
+func (b *benchmark) compareTargets(ctx context.Context, targets []target) error {
+	samples := make([][]sample, len(targets))
+	for range b.runCount {
+		for index, current := range targets {
+			result, err := b.measureTarget(ctx, current)
+			if err != nil {
+				return fmt.Errorf("%s: %w", current.name, err)
+			}
+			samples[index] = append(samples[index], result)
+			fmt.Fprint(os.Stderr, ".")
+		}
+	}
+	fmt.Fprintln(os.Stderr)
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 3, ' ', 0)
+	fmt.Fprintln(table, "TARGET\tTHOUSAND QUERIES/S\tPROXY CPU µs/QUERY\tPRIMARY CPU µs/QUERY")
+	for index, current := range targets {
+		var columns [3][]string
+		for _, result := range samples[index] {
+			for column, value := range []float64{result.rate / 1000, result.proxyTime, result.primaryTime} {
+				columns[column] = append(columns[column], fmt.Sprintf("%.1f", value))
+			}
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", current.name, strings.Join(columns[0], ", "), strings.Join(columns[1], ", "), strings.Join(columns[2], ", "))
+	}
+	return table.Flush()
+}
+
+func (b *benchmark) measureTarget(ctx context.Context, current target) (sample, error) {
+	proxyPID, runLoad, err := current.prepare(ctx)
+	if err != nil {
+		return sample{}, err
+	}
+	// This fills the pools.
+	if _, err := runLoad(time.Second); err != nil {
+		return sample{}, err
+	}
+	primaryPID := b.cluster.GetProcess(b.cluster.Cells[0].GetPrimary().Name).GetPID()
+	before, err := readCPUTimes(proxyPID, primaryPID)
+	if err != nil {
+		return sample{}, err
+	}
+	queryCount, err := runLoad(b.duration)
+	if err != nil {
+		return sample{}, err
+	}
+	after, err := readCPUTimes(proxyPID, primaryPID)
+	getTimePerQuery := func(pid int) float64 { return (after[pid] - before[pid]) * 1e6 / float64(queryCount) }
+	return sample{float64(queryCount) / b.duration.Seconds(), getTimePerQuery(proxyPID), getTimePerQuery(primaryPID)}, err
+}
+
+// readCPUTimes returns the CPU seconds of each process, with its running and ended children.
+func readCPUTimes(pids ...int) (map[int]float64, error) {
+	const ticksPerSecond = 100
+	// A backend's time passes to its parent only when it has exited.
+	time.Sleep(200 * time.Millisecond)
+	processes, err := procfs.AllProcs()
+	if err != nil {
+		return nil, fmt.Errorf("list processes: %w", err)
+	}
+	seconds := map[int]float64{}
+	for _, current := range processes {
+		// An error means that the process has ended.
+		stat, err := current.Stat()
+		for _, pid := range pids {
+			if err == nil && pid != 0 && (stat.PID == pid || stat.PPID == pid) {
+				seconds[pid] += stat.CPUTime() + float64(stat.CUTime+stat.CSTime)/ticksPerSecond
+			}
+		}
+	}
+	return seconds, nil
+}

@@ -1,0 +1,118 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/freeport"
+)
+
+var (
+	readScript = fmt.Sprintf(`\set id random_zipfian(1, %d, 1.1)
+SELECT value FROM items WHERE org_id = 1 AND id = :id \gset
+\if :value != :id * %d
+\set wrong_answer 1 / 0
+\endif
+`, rowCount, valueFactor)
+	writeScript = fmt.Sprintf("\\set id random_zipfian(1, %d, 1.1)\nUPDATE items SET value = value WHERE org_id = 1 AND id = %[1]d + 1 - :id\n", rowCount)
+
+	processedPattern = regexp.MustCompile(`transactions actually processed: (\d+)`)
+)
+
+func (b *benchmark) compareProxies(ctx context.Context) (err error) {
+	port, err := freeport.Reserve(1)
+	if err != nil {
+		return err
+	}
+	defer port.Release()
+	pooler, poolerDSN, err := b.startPgBouncer(ctx, port.First)
+	defer func() { err = errors.Join(err, pooler.Kill(context.WithoutCancel(ctx))) }()
+	if err != nil {
+		return err
+	}
+	var targets []target
+	for _, protocol := range b.protocols {
+		targets = append(targets, b.newPgbenchTarget(protocol+" direct", protocol, b.cluster.GetAppDSN(1), "", func(context.Context) (int, error) { return 0, nil }))
+		// PgBouncer carries named statements only from version 1.21 on.
+		if protocol != "prepared" {
+			targets = append(targets, b.newPgbenchTarget(protocol+" PgBouncer", protocol, poolerDSN, "", func(context.Context) (int, error) { return pooler.GetPID(), nil }))
+		}
+		for _, coreCount := range b.coreCounts {
+			for _, binary := range b.binaries {
+				targets = append(targets, b.newRouterTarget(protocol, binary, coreCount, ""))
+			}
+		}
+	}
+	return b.compareTargets(ctx, targets)
+}
+
+// compareStandbyReads runs the reads beside 2,000 writes per second, so that the barriers have commits to wait for.
+func (b *benchmark) compareStandbyReads(ctx context.Context) error {
+	writerContext, stopWriter := context.WithCancel(ctx)
+	defer stopWriter()
+	writerResult := make(chan error, 1)
+	go func() {
+		_, err := b.runPgbench(writerContext, b.cluster.GetAppDSN(1), "", writeScript, "--client=8", "--rate=2000", "--time=100000", "--protocol=prepared")
+		writerResult <- err
+	}()
+	coreCount := b.coreCounts[len(b.coreCounts)-1]
+	err := b.compareTargets(ctx, []target{
+		b.newRouterTarget("prepared", b.binaries[0], coreCount, ""),
+		b.newRouterTarget("prepared", b.binaries[0], coreCount, "-c cellshift.standby_reads=on"),
+	})
+	if len(writerResult) > 0 {
+		return errors.Join(err, <-writerResult)
+	}
+	return err
+}
+
+func (b *benchmark) newRouterTarget(protocol, binary, coreCount, options string) target {
+	name := fmt.Sprintf("%s %s GOMAXPROCS=%s %s", protocol, filepath.Base(binary), coreCount, options)
+	return b.newPgbenchTarget(name, protocol, b.cluster.GetTenantDSN(1, tenant), options, func(ctx context.Context) (int, error) {
+		handle, err := b.restartRouter(ctx, binary, coreCount)
+		return handle.GetPID(), err
+	})
+}
+
+func (b *benchmark) newPgbenchTarget(name, protocol string, dsn domain.DSN, options string, startProxy func(context.Context) (int, error)) target {
+	return target{name, func(ctx context.Context) (int, func(time.Duration) (int64, error), error) {
+		pid, err := startProxy(ctx)
+		return pid, func(duration time.Duration) (int64, error) {
+			return b.runPgbench(ctx, dsn, options, readScript, "--protocol="+protocol, fmt.Sprint("--time=", int(duration.Seconds())),
+				fmt.Sprint("--client=", b.clientCount), fmt.Sprint("--jobs=", min(8, b.clientCount)))
+		}, err
+	}}
+}
+
+// runPgbench returns the number of completed transactions. It connects to the first host of dsn.
+func (b *benchmark) runPgbench(ctx context.Context, dsn domain.DSN, options, script string, arguments ...string) (int64, error) {
+	connection, err := pgconn.ParseConfig(string(dsn))
+	if err != nil {
+		return 0, err
+	}
+	file, err := os.CreateTemp(b.directory, "*.sql")
+	if err != nil {
+		return 0, err
+	}
+	_, err = file.WriteString(script)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return 0, err
+	}
+	environment := []string{"PGUSER=" + connection.User, "PGPASSWORD=" + connection.Password, "PGDATABASE=" + connection.Database, "PGSSLMODE=disable", "PGOPTIONS=" + options}
+	arguments = append(arguments, "--no-vacuum", "--file="+file.Name(), "--host="+connection.Host, fmt.Sprint("--port=", connection.Port))
+	output, err := runCommand(ctx, environment, filepath.Join(b.cluster.Cells[0].GetPrimary().BinDirectory, "pgbench"), arguments...)
+	match := processedPattern.FindStringSubmatch(output)
+	if match == nil {
+		return 0, errors.Join(err, errors.New("pgbench printed no transaction count"))
+	}
+	return strconv.ParseInt(match[1], 10, 64)
+}
