@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/changelog"
@@ -28,20 +30,34 @@ func (applier *Applier) ListChildren(ctx context.Context, snapshot cell.Snapshot
 			}
 		}
 	}
+	var mutex sync.Mutex
+	visitExclusively := func(change changelog.Change) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return visit(change)
+	}
+	// A table such as projects can have hundreds of links.
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxTransfers)
 	for link, keys := range parentKeys {
-		child := applier.Catalog.GetTable(link.Child.OID)
-		// The source's children are listed whoever owns them now.
-		err := applier.Source.UseSnapshot(ctx, snapshot, func(conn *pgx.Conn) error {
-			return child.visitRows(ctx, conn, child.Source, child.Source.getChildPredicate(link, keys), visit)
+		group.Go(func() error { return applier.listLinkChildren(ctx, snapshot, link, keys, visitExclusively) })
+	}
+	return group.Wait()
+}
+
+func (applier *Applier) listLinkChildren(ctx context.Context, snapshot cell.SnapshotID, link *tenancy.ParentLink, keys []changelog.Key, visit func(changelog.Change) error) error {
+	child := applier.Catalog.GetTable(link.Child.OID)
+	// The source's children are listed whoever owns them now.
+	err := applier.Source.UseSnapshot(ctx, snapshot, func(conn *pgx.Conn) error {
+		return child.visitRows(ctx, conn, child.Source, child.Source.getChildPredicate(link, keys), visit)
+	})
+	if err == nil {
+		err = applier.Target.Use(ctx, func(conn *pgx.Conn) error {
+			return child.visitRows(ctx, conn, child.Target, child.Target.getChildPredicate(link, keys)+" AND coalesce("+child.Target.getImportedPredicate()+", false)", visit)
 		})
-		if err == nil {
-			err = applier.Target.Use(ctx, func(conn *pgx.Conn) error {
-				return child.visitRows(ctx, conn, child.Target, child.Target.getChildPredicate(link, keys)+" AND coalesce("+child.Target.getImportedPredicate()+", false)", visit)
-			})
-		}
-		if err != nil {
-			return fmt.Errorf("list children in %s: %w", child.GetName(), err)
-		}
+	}
+	if err != nil {
+		return fmt.Errorf("list children in %s: %w", child.GetName(), err)
 	}
 	return nil
 }
