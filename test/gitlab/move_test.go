@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -33,12 +34,15 @@ const partitionDDL = `DO $$ DECLARE name text; BEGIN
 const shiftSequencesSQL = `SELECT setval(seqrelid, 1000000) FROM pg_sequence WHERE seqmax > 1000000`
 
 // TestMoveNamespaceUnderWrites transfers 20 subgroups from a neighbour after the start, and 20 more once the move is ready.
-func TestMoveNamespaceUnderWrites(t *testing.T) { runMove(t, 20) }
+func TestMoveNamespaceUnderWrites(t *testing.T) { runMove(t, 20, 0) }
+
+// TestMoveNamespaceUnderPacedWrites is the same with at most 50 writes a second.
+func TestMoveNamespaceUnderPacedWrites(t *testing.T) { runMove(t, 20, 20*time.Millisecond) }
 
 // TestMoveNamespaceUnderContinuousTransfers transfers subgroups until the cutover.
-func TestMoveNamespaceUnderContinuousTransfers(t *testing.T) { runMove(t, math.MaxInt32) }
+func TestMoveNamespaceUnderContinuousTransfers(t *testing.T) { runMove(t, math.MaxInt32, 0) }
 
-func runMove(t *testing.T, transferCount int64) {
+func runMove(t *testing.T, transferCount int64, writeInterval time.Duration) {
 	path := os.Getenv("CELLSHIFT_GITLAB_STRUCTURE")
 	if path == "" {
 		t.Skip("CELLSHIFT_GITLAB_STRUCTURE does not name GitLab 15.3's db/structure.sql")
@@ -66,7 +70,7 @@ func runMove(t *testing.T, transferCount int64) {
 	generator, tenant := seeder.seedTenant(source)
 	cluster.RegisterCells(string(tenancyFile))
 
-	writer := &writer{generator: generator, tables: tables, tenant: tenant, neighbour: neighbour}
+	writer := &writer{generator: generator, tables: tables, tenant: tenant, neighbour: neighbour, interval: writeInterval}
 	writerResult := make(chan error, 1)
 	go func() { writerResult <- writer.writeUntilError(t.Context()) }()
 	waitForWrites := func() {
@@ -158,6 +162,7 @@ type writer struct {
 	tables                         []*table
 	tenant, neighbour              string
 	writeCount, remainingTransfers atomic.Int64
+	interval                       time.Duration
 }
 
 func (writer *writer) writeUntilError(ctx context.Context) error {
@@ -170,6 +175,7 @@ func (writer *writer) writeUntilError(ctx context.Context) error {
 		}
 		if err == nil {
 			writer.writeCount.Add(1)
+			time.Sleep(writer.interval)
 		} else if !errors.Is(err, errRejected) {
 			return err
 		}
