@@ -22,7 +22,7 @@ const (
 )
 
 // ReplaceKeys makes the tenant's target rows with the given keys equal to its source
-// rows under snapshot, durably, and compares what the target stored.
+// rows under snapshot, and compares what the target stored. Flush makes them durable.
 func (applier *Applier) ReplaceKeys(ctx context.Context, snapshot cell.SnapshotID, keys map[*Table][]changelog.Key) error {
 	transfers := distributeKeys(keys)
 	conflicted := make([]bool, len(transfers))

@@ -48,7 +48,8 @@ func (item item) getSourceSQL() string {
 	return item.table.Source.GetRangeSQL(item.keyRange)
 }
 
-// transfer is one transaction on the target.
+// transfer is one transaction on the target. It commits asynchronously: a crash loses a chunk
+// together with its record, and a round's changes stay in the backlog until Flush.
 type transfer struct {
 	snapshot cell.SnapshotID
 	items    []item
@@ -69,9 +70,7 @@ type Volume struct {
 // getEpilogue commit with them. pace is called before each write, and may block.
 func (applier *Applier) CopyRange(ctx context.Context, table *Table, keyRange Range, pace func(byteCount int) error, getEpilogue func(Volume) string) (Volume, error) {
 	return applier.runResolvingConflicts(ctx, transfer{
-		items: []item{{table: table, keyRange: keyRange}},
-		// A lost commit loses its progress record too, and every later durable commit flushes it.
-		prologue:    "SET LOCAL synchronous_commit = off;",
+		items:       []item{{table: table, keyRange: keyRange}},
 		getEpilogue: getEpilogue,
 		pace:        pace,
 	})
@@ -108,7 +107,7 @@ func (applier *Applier) run(ctx context.Context, transfer transfer) (volume Volu
 func (applier *Applier) runOn(ctx context.Context, transfer transfer, source, target *pgx.Conn) (Volume, error) {
 	var sourceScript, targetScript, readBackScript strings.Builder
 	sourceScript.WriteString(transfer.snapshot.GetBeginSQL())
-	fmt.Fprintf(&targetScript, "BEGIN;%s;%s", fence.GetLeaseCheckSQL(applier.Lease), transfer.prologue)
+	fmt.Fprintf(&targetScript, "BEGIN;%s;SET LOCAL synchronous_commit = off;%s", fence.GetLeaseCheckSQL(applier.Lease), transfer.prologue)
 	isByKey := transfer.items[0].keys != nil
 	for index, item := range transfer.items {
 		table, sourceSQL := item.table, item.getSourceSQL()
@@ -194,6 +193,15 @@ func (side Side) getDetachSQL(columnName, keysSQL string) string {
 		SELECT %s, %s, %s, k.key FROM (%s) k(key) WHERE k.key IS NOT NULL
 		AND NOT EXISTS (SELECT FROM cellshift.detached_parent d WHERE d.key = k.key AND d.relation = %[2]s AND d.tenant || '' = %[1]s AND d.parent_column = %[3]s OFFSET 0)`,
 		cell.QuoteLiteral(side.Tenant), cell.QuoteLiteral(side.Name.String()), cell.QuoteLiteral(columnName), keysSQL)
+}
+
+// Flush makes every transfer that has committed durable. conn must be older than those
+// transfers, so that a crash that lost one of them fails the call.
+func Flush(ctx context.Context, conn *pgx.Conn) error {
+	if _, err := conn.Exec(ctx, `SELECT pg_logical_emit_message(true, 'cellshift_flush', '')`); err != nil {
+		return fmt.Errorf("flush target: %w", err)
+	}
+	return nil
 }
 
 // UseLease runs work in a transaction that fails unless the cell is importing under lease.

@@ -1,12 +1,15 @@
 package cell
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/cellshift/cellshift/internal/domain"
@@ -30,6 +33,9 @@ func GetIdentity(ctx context.Context, querier Querier) (Identity, error) {
 // ErrSessionLimit is the error by which a pool's setUp function makes the caller wait for another connection.
 var ErrSessionLimit = errors.New("the server has no capacity for another session")
 
+// readBufferBytes lets one system call read many of the server's 8 KiB writes.
+const readBufferBytes = 128 << 10
+
 // Pool is a connection pool that is bound to one primary: it refuses to follow a failover.
 type Pool struct {
 	pool *pgxpool.Pool
@@ -48,6 +54,9 @@ func NewPool(dsn domain.DSN, identity Identity, size int32, setUp func(context.C
 	config.ConnConfig.RuntimeParams["idle_session_timeout"] = "20s"
 	config.ConnConfig.RuntimeParams["idle_in_transaction_session_timeout"] = "5min"
 	config.ConnConfig.RuntimeParams["client_connection_check_interval"] = "1s"
+	config.ConnConfig.BuildFrontend = func(input io.Reader, output io.Writer) *pgproto3.Frontend {
+		return pgproto3.NewFrontend(bufio.NewReaderSize(input, readBufferBytes), output)
+	}
 	config.MaxConns, config.MaxConnIdleTime, config.HealthCheckPeriod = size, 10*time.Second, time.Second
 	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
 		if err := checkIdentity(ctx, conn, identity); err != nil || setUp == nil {

@@ -72,3 +72,11 @@ func ClearCascadedChanges(ctx context.Context, querier cell.Querier, tenant doma
 	tag, err := querier.Exec(ctx, "DELETE FROM cellshift.cascaded_change WHERE tenant = $1", tenant)
 	return tag.RowsAffected() > 0, wrapError("clear cascaded changes", tenant, err)
 }
+
+// GetExportPredicate returns a condition that holds if the tenant is exporting under lease,
+// and keeps that true until the statement's transaction ends. Use it only outside a
+// transaction block: a paused holder would block every change of the tenant's state.
+func GetExportPredicate(lease Lease) string {
+	return fmt.Sprintf(`EXISTS (SELECT FROM cellshift.lease JOIN cellshift.ownership USING (tenant)
+		WHERE tenant = %s AND state = 'exporting' AND epoch = %d AND generation = %d FOR SHARE OF lease)`, cell.QuoteLiteral(lease.Tenant), lease.Epoch, lease.Generation)
+}

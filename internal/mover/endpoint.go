@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	healthInterval = 500 * time.Millisecond
+	healthInterval = time.Second
 	// healthTimeout is how long a cell may be silent before a job reconnects.
 	healthTimeout = 10 * time.Second
 )
@@ -88,7 +88,7 @@ func (endpoint *endpoint) close() {
 func (endpoint *endpoint) checkCatalog(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
 	defer cancel()
-	if err := endpoint.snapshots.Use(ctx, func(conn *pgx.Conn) error { return endpoint.catalog.CheckUnchanged(ctx, conn) }); err != nil {
+	if err := endpoint.catalogChecks.Use(ctx, func(conn *pgx.Conn) error { return endpoint.catalog.CheckUnchanged(ctx, conn) }); err != nil {
 		return fmt.Errorf("cell %s: %w", endpoint.name, err)
 	}
 	return nil

@@ -10,12 +10,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/apply"
 	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/changelog"
 	"github.com/cellshift/cellshift/internal/cutover"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/idrange"
 	"github.com/cellshift/cellshift/internal/purge"
+	"github.com/cellshift/cellshift/internal/snapshot"
 	"github.com/cellshift/cellshift/internal/verify"
 )
 
@@ -89,6 +91,9 @@ func (session *session) advanceToCutover(ctx context.Context, latest *round) (wa
 	case time.Now().Before(schedule.notBefore):
 		return fmt.Sprintf("the next cutover attempt; the last one was aborted: %v", schedule.lastFailure), nil
 	}
+	if waitingFor = session.subtrees.getObstacle(latest.subtrees); waitingFor != "" {
+		return waitingFor, nil
+	}
 	writers, err := fence.ListLongWriters(ctx, session.source.control, session.lease.Tenant, schedule.getLockTimeout())
 	switch {
 	case err != nil:
@@ -108,16 +113,27 @@ func (session *session) advanceToCutover(ctx context.Context, latest *round) (wa
 	return "", session.attemptCutover(ctx, specification)
 }
 
+// sweepOrphans schedules the deletion of imported rows whose parent has left the target.
+func (session *session) sweepOrphans(ctx context.Context) (isClean bool, err error) {
+	if !session.needsSweep {
+		return true, nil
+	}
+	orphans := session.backlog.NewSpoolWriter()
+	err = session.applier.ListOrphans(ctx, func(change changelog.Change) error { return orphans.Add(ctx, change) })
+	if err := errors.Join(err, orphans.Flush(ctx)); err != nil || orphans.Count > 0 {
+		return false, err
+	}
+	session.needsSweep = false
+	return true, nil
+}
+
 // checkOrphans finds the target rows that no comparison can, because they resolve to no tenant.
 func (session *session) checkOrphans(ctx context.Context) (isClean bool, waitingFor string, err error) {
-	if session.needsSweep {
-		orphans := session.backlog.NewSpoolWriter()
-		err := session.applier.ListOrphans(ctx, func(change changelog.Change) error { return orphans.Add(ctx, change) })
-		if err := errors.Join(err, orphans.Flush(ctx)); err != nil || orphans.Count > 0 {
-			return false, "", err
-		}
-		session.needsSweep = false
-		session.needsOrphanSearch = session.needsOrphanSearch || session.status.hasMismatches()
+	if isClean, err := session.sweepOrphans(ctx); !isClean {
+		return false, "", err
+	}
+	if session.hasRepaired.Swap(false) {
+		session.needsOrphanSearch = true
 	}
 	if !session.needsOrphanSearch {
 		return true, "", nil
@@ -150,8 +166,11 @@ func (session *session) prepareTarget(ctx context.Context, specification *cellsh
 	group.Go(func() error { return session.prepareSequences(ctx) })
 	if specification.GetReverseAfterCutover() {
 		group.Go(func() error {
-			_, err := changelog.EnsureSlot(ctx, session.target.control)
-			return err
+			incarnation, err := changelog.EnsureSlot(ctx, session.target.control)
+			if err != nil {
+				return err
+			}
+			return session.handOverVerification(ctx, incarnation)
 		})
 	}
 	err = group.Wait()
@@ -183,6 +202,19 @@ func (session *session) attemptCutover(ctx context.Context, specification *cells
 	return fmt.Errorf("cutover: %w", err)
 }
 
+// handOverVerification records the chunks on the source as copied and verified for the
+// reverse job, which then has nothing to compare. The records apply only if the cutover
+// commits, when the two copies are equal; otherwise the source's next session or cleanup deletes them.
+func (session *session) handOverVerification(ctx context.Context, incarnation changelog.Incarnation) error {
+	if session.isRemapped {
+		return nil // The bounds of the chunks would differ.
+	}
+	reversed := apply.NewCatalog(session.target.catalog.Schema, session.source.catalog.Schema, session.lease.Tenant)
+	return session.tracker.WriteReversed(ctx, session.source.control, func(table *apply.Table) snapshot.Signature {
+		return getSignature(reversed.GetTable(table.Target.OID), session.target, session.source, incarnation, &cellshiftv1.Replication{IsReverse: true})
+	})
+}
+
 // clearRecords follows a committed cutover, which revokes the job. If it fails, the
 // tenant's next export or cleanup does the same.
 func (session *session) clearRecords(ctx context.Context) {
@@ -201,16 +233,31 @@ func (session *session) drain(ctx context.Context) error {
 	group.Go(func() error { return session.source.checkCatalog(ctx) })
 	group.Go(func() error { return session.target.checkCatalog(ctx) })
 	group.Go(func() error { return session.checkSequences(ctx) })
-	group.Go(func() error {
+	group.Go(func() error { return session.runFinalRounds(ctx) })
+	return group.Wait()
+}
+
+// runFinalRounds runs one round, unless a row has just changed tenant.
+func (session *session) runFinalRounds(ctx context.Context) error {
+	for {
 		final, err := session.runRound(ctx, true)
 		if err != nil {
 			return err
 		}
 		final.batch.Snapshot.Close()
-		if obstacle := cmp.Or(final.obstacle, final.missingReference); obstacle != "" || session.needsSweep {
-			return fmt.Errorf("%w: waiting for %s", errNotDrained, cmp.Or(obstacle, "a search for orphans"))
+		if obstacle := cmp.Or(final.obstacle, final.missingReference); obstacle != "" {
+			return fmt.Errorf("%w: waiting for %s", errNotDrained, obstacle)
 		}
-		return nil
-	})
-	return group.Wait()
+		if !final.subtrees.hasWaitingTransfers {
+			break
+		}
+		if err := session.subtrees.waitForAll(ctx); err != nil {
+			return fmt.Errorf("%w: a row changed tenant while other transactions were open", errNotDrained)
+		}
+	}
+	isClean, err := session.sweepOrphans(ctx)
+	if err == nil && !isClean {
+		return fmt.Errorf("%w: it has orphans", errNotDrained)
+	}
+	return err
 }

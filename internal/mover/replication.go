@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -103,6 +104,8 @@ type session struct {
 	throttle       *throttle.Throttle
 	subtrees       *subtreeBarriers
 	sequences      sequenceState
+	isRemapped     bool
+	hasRepaired    atomic.Bool
 	// pairRequests asks the round loop for the snapshots of its next consistent round.
 	pairRequests chan chan *snapshotPair
 	// wake starts the next round at once.
@@ -197,10 +200,13 @@ func (session *session) start(ctx context.Context, current *assignment) error {
 		Lease:   session.lease, Source: source.reads, Target: target.writes, Spool: session.backlog.Spool,
 	}
 	session.applier.Catalog.SetMapping(mapping)
+	session.isRemapped = mapping != nil
 	session.tracker, err = snapshot.Load(ctx, session.applier, snapshot.LoadOptions{
 		ChunkBytes: session.mover.config.ChunkBytes, HasRetainedRows: hasRetainedRows,
 		HasEqualCollation: source.catalog.Collation == target.catalog.Collation, EstimatedRows: session.estimatedRows,
-		GetSignature: func(table *apply.Table) snapshot.Signature { return session.getSignature(table, request) },
+		GetSignature: func(table *apply.Table) snapshot.Signature {
+			return getSignature(table, source, target, session.reader.Incarnation, current.GetReplication())
+		},
 	})
 	if err != nil {
 		return err
@@ -230,6 +236,7 @@ func (session *session) checkCells(ctx context.Context, specification *cellshift
 		for _, table := range plan.GetTables() {
 			session.estimatedRows[table.GetTable()] = table.GetRows()
 		}
+		return nil // Preflight includes the checks below.
 	}
 	if differences := tenancy.CompareSchemas(source.catalog.Schema, target.catalog.Schema); len(differences) > 0 {
 		return fmt.Errorf("the cells' schemas must become equal: %s", differences[0])
@@ -252,11 +259,13 @@ func (session *session) checkCells(ctx context.Context, specification *cellshift
 
 // getSignature covers every event that can change a table's rows, or the meaning of its
 // rule, without a logged key reaching the target.
-func (session *session) getSignature(table *apply.Table, verificationRequest int64) snapshot.Signature {
+func getSignature(table *apply.Table, source, target *endpoint, incarnation changelog.Incarnation, specification *cellshiftv1.Replication) snapshot.Signature {
 	hash := sha256.New()
-	fmt.Fprintln(hash, session.source.identity, session.target.identity, session.reader.Incarnation, verificationRequest)
+	fmt.Fprintln(hash, source.identity, target.identity, incarnation, specification.GetVerificationRequest())
+	// Only a reverse job's export has run since the cutover, so only it can use what was handed over.
+	fmt.Fprintln(hash, specification.GetIsReverse() || specification.GetIsRevert())
 	for _, dependency := range append([]*apply.Table{table}, table.Ancestors...) {
-		fmt.Fprintln(hash, session.source.catalog.Fingerprints[dependency.Source.OID], session.target.catalog.Fingerprints[dependency.Target.OID], dependency.GetMappingFingerprint())
+		fmt.Fprintln(hash, source.catalog.Fingerprints[dependency.Source.OID], target.catalog.Fingerprints[dependency.Target.OID], dependency.GetMappingFingerprint())
 		if dependency.Source.Unlogged || dependency.Target.Unlogged {
 			fmt.Fprintln(hash, rand.Text()) // A crash empties the table, and ends the session.
 		}

@@ -2,6 +2,7 @@ package mover
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -20,8 +21,8 @@ const (
 	poolSize = 32
 	// maxCellStreams bounds the bulk streams of all jobs on one cell.
 	maxCellStreams = 24
-	// snapshotPoolSize is never reached: a job holds a few snapshots, for a short time.
-	snapshotPoolSize = 512
+	// unboundedPoolSize is never reached: a job holds a few such connections, for a short time.
+	unboundedPoolSize = 512
 	// reservedWriters are the write sessions that bulk streams leave to the apply rounds.
 	reservedWriters = 2
 	// originIdleTime exceeds the time after which a pool closes an unused connection.
@@ -44,8 +45,10 @@ func newCellResources() *cellResources {
 type cellPools struct {
 	identity                 cell.Identity
 	snapshots, reads, writes *cell.Pool
-	governor                 *throttle.Governor
-	originTimer              *time.Timer
+	// The checks in a cutover's pause have their own connections, whose caches are warm.
+	catalogChecks, sequenceChecks *cell.Pool
+	governor                      *throttle.Governor
+	originTimer                   *time.Timer
 }
 
 // getPools returns the pools of the primary that conn is connected to.
@@ -68,13 +71,14 @@ func (resources *cellResources) getPools(ctx context.Context, name domain.CellNa
 		go previous.close()
 	}
 	pools := &cellPools{identity: identity}
-	if pools.snapshots, err = cell.NewPool(dsn, identity, snapshotPoolSize, nil); err != nil {
-		return nil, err
+	openPool := func(size int32, setUp func(context.Context, *pgx.Conn) error) *cell.Pool {
+		pool, poolErr := cell.NewPool(dsn, identity, size, setUp)
+		err = errors.Join(err, poolErr)
+		return pool
 	}
-	if pools.reads, err = cell.NewPool(dsn, identity, poolSize, apply.SetUpReadSession); err != nil {
-		return nil, err
-	}
-	if pools.writes, err = cell.NewPool(dsn, identity, min(poolSize, writerCount), apply.SetUpWriteSession); err != nil {
+	pools.snapshots, pools.catalogChecks, pools.sequenceChecks = openPool(unboundedPoolSize, nil), openPool(unboundedPoolSize, nil), openPool(unboundedPoolSize, nil)
+	pools.reads, pools.writes = openPool(poolSize, apply.SetUpReadSession), openPool(min(poolSize, writerCount), apply.SetUpWriteSession)
+	if err != nil {
 		return nil, err
 	}
 	pools.governor = throttle.NewGovernor(name, pools.snapshots, int64(max(1, min(maxCellStreams, writerCount-reservedWriters))))
@@ -100,6 +104,8 @@ func (pools *cellPools) close() {
 	pools.writes.Close()
 	pools.reads.Close()
 	pools.snapshots.Close()
+	pools.catalogChecks.Close()
+	pools.sequenceChecks.Close()
 }
 
 func (resources *cellResources) close() {

@@ -29,6 +29,7 @@ type round struct {
 	// passedBarrier is the last subtree barrier that was passed before the snapshot.
 	passedBarrier int64
 	duration      time.Duration
+	subtrees      subtreePlan
 	// obstacle says why the copied chunks may differ from the snapshot. It is empty if they do not.
 	obstacle string
 	// missingReference describes a referenced row that the target lacks.
@@ -91,7 +92,7 @@ func (session *session) runRound(ctx context.Context, isFinal bool) (_ *round, e
 	}
 	if result.batch.IsComplete() {
 		session.status.update(func() { session.status.syncedAt = start })
-	} else if result.obstacle == "" {
+	} else {
 		result.obstacle = "spooled changes to be applied"
 	}
 	result.duration = time.Since(start)
@@ -101,9 +102,9 @@ func (session *session) runRound(ctx context.Context, isFinal bool) (_ *round, e
 
 func (session *session) applyBatch(ctx context.Context, result *round, isFinal bool) error {
 	batch, deferred := result.batch, changelog.Set{}
-	subtrees := session.subtrees.planSubtrees(batch.Changes, deferred, result.passedBarrier, isFinal)
-	result.obstacle, session.needsSweep = subtrees.obstacle, session.needsSweep || subtrees.hasTransfers
-	descendants, err := session.listDescendants(ctx, batch, subtrees.expanded)
+	result.subtrees = session.subtrees.planSubtrees(batch.Changes, deferred, result.passedBarrier, isFinal)
+	session.needsSweep = session.needsSweep || result.subtrees.hasTransfers
+	descendants, err := session.listDescendants(ctx, batch, result.subtrees.expanded)
 	if err != nil {
 		return err
 	}
@@ -145,6 +146,14 @@ func (session *session) applyBatch(ctx context.Context, result *round, isFinal b
 	}
 	if result.missingReference, err = session.applier.SettleReferences(ctx); err != nil {
 		return err
+	}
+	if isFinal {
+		return nil // The cutover's own commit flushes the round. If that fails, the next round repeats it.
+	}
+	if keyCount > 0 || len(shared) > 0 {
+		if err := apply.Flush(ctx, session.target.control); err != nil {
+			return err
+		}
 	}
 	session.status.changesApplied.Add(int64(keyCount))
 	appliedKeysCounter.Add(float64(keyCount))

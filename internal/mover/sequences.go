@@ -52,7 +52,7 @@ func (session *session) prepareSequencesEarly(ctx context.Context) {
 }
 
 func (session *session) checkSequences(ctx context.Context) error {
-	return session.source.snapshots.Use(ctx, func(source *pgx.Conn) error {
-		return session.target.snapshots.Use(ctx, func(target *pgx.Conn) error { return idrange.CheckOrder(ctx, source, target) })
+	return session.source.sequenceChecks.Use(ctx, func(source *pgx.Conn) error {
+		return session.target.sequenceChecks.Use(ctx, func(target *pgx.Conn) error { return idrange.CheckOrder(ctx, source, target) })
 	})
 }

@@ -82,11 +82,6 @@ func (status *status) addMismatch(description func() string) {
 	})
 }
 
-func (status *status) hasMismatches() (found bool) {
-	status.update(func() { found = status.pendingVerification.GetMismatchCount() > 0 })
-	return found
-}
-
 func (status *status) publishVerification() {
 	status.update(func() { status.verification = proto.CloneOf(status.pendingVerification) })
 }

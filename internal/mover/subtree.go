@@ -3,6 +3,7 @@ package mover
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -37,9 +38,13 @@ func (barriers *subtreeBarriers) run(ctx context.Context, source *cell.Pool) err
 			return context.Cause(ctx)
 		case <-barriers.requested:
 		}
-		number := barriers.started.Add(1)
+		number, start := barriers.started.Add(1), time.Now()
 		err := source.Use(ctx, func(conn *pgx.Conn) error {
-			return fence.WaitForSnapshots(ctx, conn, func(description string) { barriers.blocker.Store(&description) })
+			return fence.WaitForSnapshots(ctx, conn, func(description string) {
+				if time.Since(start) > initialLockTimeout {
+					barriers.blocker.Store(&description)
+				}
+			})
 		})
 		if err != nil {
 			return err
@@ -52,40 +57,63 @@ func (barriers *subtreeBarriers) run(ctx context.Context, source *cell.Pool) err
 // subtreePlan says what a round does with its subtree changes.
 type subtreePlan struct {
 	// expanded are applied in this round. Some of them are also deferred.
-	expanded     []changelog.Change
-	hasTransfers bool
-	obstacle     string
+	expanded                          []changelog.Change
+	hasTransfers, hasWaitingTransfers bool
+	waitingCount                      int
 }
 
 // planSubtrees adds to deferred the subtree changes whose wait had not ended before the
-// round's snapshot. A transfer is applied only after its wait, and blocks the cutover
-// until then. Other changes are too frequent for that: they are applied at once, after
-// their wait, and in the final round, which leaves only writes that follow the cutover.
+// round's snapshot. Each change is applied at once, after its wait, and in the final round.
+// Only a transfer must finish its wait before the cutover: a write that another kind of
+// change misses is equivalent to one that follows the cutover.
 func (barriers *subtreeBarriers) planSubtrees(changes, deferred changelog.Set, passed int64, isFinal bool) (plan subtreePlan) {
 	for change := range changes {
 		if change.Kind == changelog.KindRow {
 			continue
 		}
-		isTransfer := change.Kind == changelog.KindTransfer
-		plan.hasTransfers = plan.hasTransfers || isTransfer
 		required, isKnown := barriers.required[change]
 		if !isKnown && change.Kind != changelog.KindDescendants {
 			required = barriers.started.Load() + 1
 			barriers.required[change] = required
 			signal(barriers.requested)
 		}
-		isWaiting := required > passed
-		if !isWaiting || !isTransfer && (!isKnown || isFinal) {
+		isTransfer, isWaiting := change.Kind == changelog.KindTransfer, required > passed
+		plan.hasTransfers = plan.hasTransfers || isTransfer
+		if !isWaiting || !isKnown || isFinal {
 			plan.expanded = append(plan.expanded, change)
 		}
-		if !isWaiting {
+		if isWaiting {
+			deferred.Add(change)
+			plan.waitingCount++
+			plan.hasWaitingTransfers = plan.hasWaitingTransfers || isTransfer
+		} else if !isFinal { // A final round settles nothing, so the change will recur.
 			delete(barriers.required, change)
-		} else if deferred.Add(change); isTransfer || len(deferred) > maxWaitingSubtrees {
-			plan.obstacle = "the transactions that were open when rows changed tenant or parent"
 		}
 	}
-	if blocker := barriers.blocker.Load(); blocker != nil && plan.obstacle != "" {
-		plan.obstacle += ": " + *blocker
-	}
 	return plan
+}
+
+// getObstacle says why a cutover could not finish the plan's waits within its pause, or returns "".
+func (barriers *subtreeBarriers) getObstacle(plan subtreePlan) string {
+	const obstacle = "the transactions that were open when rows changed tenant or parent"
+	blocker := barriers.blocker.Load()
+	switch {
+	case blocker != nil && (plan.hasWaitingTransfers || plan.waitingCount > maxWaitingSubtrees):
+		return obstacle + ": " + *blocker
+	case plan.waitingCount > maxWaitingSubtrees:
+		return obstacle
+	}
+	return ""
+}
+
+// waitForAll returns when every wait that has been requested has ended.
+func (barriers *subtreeBarriers) waitForAll(ctx context.Context) error {
+	for _, required := range barriers.required {
+		for barriers.passed.Load() < required {
+			if err := cell.Sleep(ctx, time.Millisecond); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

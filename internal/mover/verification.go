@@ -141,6 +141,7 @@ func (session *session) verifyChunk(ctx context.Context, snapshots *snapshotPair
 	if err != nil {
 		return err
 	}
+	session.hasRepaired.Store(true)
 	session.logger.Warn("verification found differences; repairing", "keys", repairs.Count, "first", first)
 	if count := session.tracker.MarkRepaired(chunk); count > maxMismatches {
 		return fmt.Errorf("%w: verification failed again after %d repairs: %s", apply.ErrUnmovable, maxMismatches, first)

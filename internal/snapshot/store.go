@@ -35,6 +35,7 @@ type LoadOptions struct {
 }
 
 type chunkRecord struct {
+	Index                  int
 	Relation, KeySignature string
 	LowerBound, UpperBound []string
 	Copied                 bool
@@ -50,6 +51,7 @@ func Load(ctx context.Context, applier *apply.Applier, options LoadOptions) (*Tr
 	}
 	tracker := newTracker(applier)
 	var planned []*tableState
+	var plannedNames []string
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(planningConcurrency)
 	for _, state := range tracker.tables {
@@ -60,7 +62,7 @@ func Load(ctx context.Context, applier *apply.Applier, options LoadOptions) (*Tr
 			tracker.restoreChunks(state, stored)
 			continue
 		}
-		planned = append(planned, state)
+		planned, plannedNames = append(planned, state), append(plannedNames, table.GetName())
 		group.Go(func() error {
 			chunkBytes := options.ChunkBytes
 			if !options.HasEqualCollation && slices.ContainsFunc(table.Source.Key, isOrderedByCollation) {
@@ -80,7 +82,13 @@ func Load(ctx context.Context, applier *apply.Applier, options LoadOptions) (*Tr
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	if err := writeRecords(ctx, applier, planned); err != nil {
+	err = applier.UseTarget(ctx, func(conn *pgx.Conn) error {
+		if _, err := conn.Exec(ctx, `DELETE FROM cellshift.chunk WHERE tenant = $1 AND relation = ANY ($2)`, applier.Lease.Tenant, plannedNames); err != nil {
+			return err
+		}
+		return writeRecords(ctx, conn, applier.Lease, planned, func(*apply.Table) Signature { return "" }, "true")
+	})
+	if err != nil {
 		return nil, fmt.Errorf("record chunks: %w", err)
 	}
 	for _, state := range tracker.tables {
@@ -128,7 +136,7 @@ func readRecords(ctx context.Context, applier *apply.Applier) (map[string][]chun
 		if err != nil {
 			return err
 		}
-		rows, _ := conn.Query(ctx, `SELECT relation, key_signature, lower_bound, upper_bound, copied, row_count, byte_count, verified_signature
+		rows, _ := conn.Query(ctx, `SELECT chunk_index, relation, key_signature, lower_bound, upper_bound, copied, row_count, byte_count, verified_signature
 			FROM cellshift.chunk WHERE tenant = $1 ORDER BY chunk_index`, tenant)
 		stored, err := pgx.CollectRows(rows, pgx.RowToStructByPos[chunkRecord])
 		for _, record := range stored {
@@ -138,24 +146,33 @@ func readRecords(ctx context.Context, applier *apply.Applier) (map[string][]chun
 	})
 }
 
-func writeRecords(ctx context.Context, applier *apply.Applier, planned []*tableState) error {
-	var names []string
-	var rows [][]any
-	for _, state := range planned {
-		names = append(names, state.table.GetName())
+// writeRecords stores the chunks of tables for lease's epoch, in one statement, if condition holds.
+func writeRecords(ctx context.Context, conn *pgx.Conn, lease fence.Lease, tables []*tableState, getSignature func(*apply.Table) Signature, condition string) error {
+	records := []chunkRecord{}
+	for _, state := range tables {
+		record := chunkRecord{Relation: state.table.GetName(), KeySignature: getKeySignature(state.table), VerifiedSignature: getSignature(state.table)}
 		for _, chunk := range state.chunks {
-			rows = append(rows, []any{applier.Lease.Tenant, state.table.GetName(), chunk.index, applier.Lease.Epoch, getKeySignature(state.table),
-				chunk.Range.Lower, chunk.Range.Upper, chunk.state == stateCopied})
+			record.Index, record.LowerBound, record.UpperBound, record.Copied = chunk.index, chunk.Range.Lower, chunk.Range.Upper, chunk.state >= stateCopied
+			records = append(records, record)
 		}
 	}
-	return applier.UseTarget(ctx, func(conn *pgx.Conn) error {
-		if _, err := conn.Exec(ctx, `DELETE FROM cellshift.chunk WHERE tenant = $1 AND relation = ANY ($2)`, applier.Lease.Tenant, names); err != nil {
-			return err
-		}
-		_, err := conn.CopyFrom(ctx, pgx.Identifier{"cellshift", "chunk"},
-			[]string{"tenant", "relation", "chunk_index", "epoch", "key_signature", "lower_bound", "upper_bound", "copied"}, pgx.CopyFromRows(rows))
-		return err
-	})
+	_, err := conn.Exec(ctx, `
+		INSERT INTO cellshift.chunk (tenant, epoch, relation, chunk_index, key_signature, lower_bound, upper_bound, copied, verified_signature)
+		SELECT $1::text, $2::bigint, * FROM json_to_recordset($3) AS records("Relation" text, "Index" integer, "KeySignature" text,
+			"LowerBound" text[], "UpperBound" text[], "Copied" boolean, "VerifiedSignature" text) WHERE `+condition+`
+		ON CONFLICT (tenant, relation, chunk_index) DO UPDATE SET verified_signature = excluded.verified_signature`,
+		pgx.QueryExecModeDescribeExec, lease.Tenant, lease.Epoch, records)
+	return err
+}
+
+// WriteReversed records the chunks, which must all be verified, on the source for the next epoch.
+func (tracker *Tracker) WriteReversed(ctx context.Context, source *pgx.Conn, getSignature func(*apply.Table) Signature) error {
+	next := tracker.applier.Lease
+	next.Epoch++
+	if err := writeRecords(ctx, source, next, tracker.tables, getSignature, fence.GetExportPredicate(tracker.applier.Lease)); err != nil {
+		return fmt.Errorf("record chunks for reverse replication: %w", err)
+	}
+	return nil
 }
 
 // getUpdateSQL returns the statement that applies assignments to the chunk's record.

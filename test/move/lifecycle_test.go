@@ -66,6 +66,20 @@ func TestKilledMoverResumes(t *testing.T) {
 	}
 }
 
+func TestRevertComparesNoChunkAgain(t *testing.T) {
+	t.Parallel()
+	cluster := startLoadedCluster(t, testcluster.WithSingleNodes())
+	cluster.MustRun("move", "start", tenant, "--to", "cell-2", "--wait")
+	cluster.traffic.Log.RecordMove(tenantID, 1)
+	comparisonCount := countHits(cluster.Cluster, "verify/before-chunk")
+	require.Positive(t, comparisonCount)
+	cluster.waitForWrites()
+	cluster.MustRun("move", "revert", tenant)
+	cluster.traffic.Log.RecordMove(tenantID, 0)
+	require.Equal(t, comparisonCount, countHits(cluster.Cluster, "verify/before-chunk"))
+	cluster.checkHistory()
+}
+
 func countHits(cluster *testcluster.Cluster, point failpoint.Name) int {
 	for _, status := range cluster.ListFailpoints("mover-1") {
 		if status.Name == point {
