@@ -43,8 +43,8 @@ func (s *session) attachBackend(info *sqlscan.Statement) error {
 	if s.backend != nil {
 		return nil
 	}
-	if err := s.requireUsableTransaction(); err != nil {
-		return err
+	if s.transaction.isFailed && (len(s.transaction.prelude) == 0 || s.transaction.isBeginFailed) {
+		return s.requireUsableTransaction()
 	}
 	group, route, err := s.selectGroup()
 	if err != nil {
@@ -72,7 +72,23 @@ func (s *session) attachBackend(info *sqlscan.Statement) error {
 		}
 		s.sendInternal(statement, noArguments, source)
 	}
+	if s.transaction.isFailed {
+		return s.reproduceFailure()
+	}
 	return s.waitForStandby()
+}
+
+// reproduceFailure aborts the rebuilt transaction, which failed while it had no backend. The client can then roll back to a savepoint.
+func (s *session) reproduceFailure() error {
+	if err := s.receiveResponses(); err != nil {
+		return err
+	}
+	if err := s.backend.AbortPipeline(); err != nil {
+		s.discardBackend()
+		return &backendError{cause: err}
+	}
+	s.isSynchronized = true
+	return nil
 }
 
 // selectGroup returns the connections to the presumed owner. Without a tenant, any cell will do.

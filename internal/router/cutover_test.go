@@ -168,6 +168,9 @@ func TestBufferTimeout(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "ROLLBACK", tag.String())
 	}
+	f.execute(conn, "BEGIN", "SAVEPOINT first")
+	f.requireCode("40001", f.try(conn, incrementSQL))
+	f.execute(conn, "ROLLBACK TO first", counterSQL, "COMMIT")
 	// These wait in the fence.
 	f.execute(conn, "BEGIN", counterSQL)
 	f.requireCode("40001", f.try(conn, incrementSQL))

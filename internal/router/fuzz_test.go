@@ -89,7 +89,8 @@ var fuzzRequests = func() []messages {
 	for range 4 {
 		requests = append(requests, newExecution("a"), messages{&pgproto3.Close{ObjectType: 'S', Name: "a"}})
 	}
-	return append(requests, messages{&pgproto3.Describe{ObjectType: 'S', Name: "a"}})
+	// Describe alone can differ: in a failed transaction, a backend that lacks the statement cannot prepare it.
+	return append(requests, messages{&pgproto3.Parse{Name: "a", Query: counterSQL}, &pgproto3.Describe{ObjectType: 'S', Name: "a"}})
 }()
 
 // FuzzRequestSequence compares the router's responses to a sequence of requests with the server's own.
