@@ -159,7 +159,8 @@ func (c *call) transmit(index int) {
 	go func() {
 		response, err := c.client.transport.RoundTrip(request)
 		if err != nil {
-			c.outcomes <- outcome{index: index, err: fmt.Errorf("%s: %w", endpoint.Host, err)}
+			// The cause is not wrapped: Connect replaces an error that matches io.EOF with its own text.
+			c.outcomes <- outcome{index: index, err: errors.New(endpoint.Host + ": " + err.Error())}
 			return
 		}
 		if response.StatusCode == http.StatusServiceUnavailable {

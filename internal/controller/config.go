@@ -99,7 +99,7 @@ func (config Config) getMemberConfig(apiAddress net.Addr) member.Config {
 	}
 	// The peers reach the API on the host of the peer URL, which a certificate names.
 	host, port, _ := net.SplitHostPort(apiAddress.String())
-	if own := peers[config.Name]; len(own) > 0 && !net.ParseIP(host).IsLoopback() {
+	if own := peers[config.Name]; len(own) > 0 && (scheme == "https" || !net.ParseIP(host).IsLoopback()) {
 		host = own[0].Hostname()
 	}
 	return member.Config{

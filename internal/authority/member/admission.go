@@ -23,12 +23,14 @@ func (m *Member) waitForAdmission(ctx context.Context) (clusterPlan, error) {
 	}
 	defer stop()
 	for logTime := time.Now(); ; {
-		plan, err := m.tryAdmission(ctx)
+		peerURLs := m.getPeerURLs()
+		reports, peerErrors := m.queryPeers(ctx, peerURLs)
+		plan, err := m.tryAdmission(ctx, reports, len(peerURLs))
 		if err == nil {
 			return plan, nil
 		}
 		if time.Since(logTime) > 3*time.Second {
-			slog.Warn("waiting for peers", "cause", err)
+			slog.Warn("waiting for peers", "cause", err, "peer_errors", peerErrors)
 			logTime = time.Now()
 		}
 		if !authority.Sleep(ctx, pollInterval) {
@@ -37,9 +39,7 @@ func (m *Member) waitForAdmission(ctx context.Context) (clusterPlan, error) {
 	}
 }
 
-func (m *Member) tryAdmission(ctx context.Context) (clusterPlan, error) {
-	peerURLs := m.getPeerURLs()
-	reports := m.queryPeers(ctx, peerURLs)
+func (m *Member) tryAdmission(ctx context.Context, reports []*peerReport, peerCount int) (clusterPlan, error) {
 	var knownWatermark int64
 	var readyPeers []*peerReport
 	for _, report := range reports {
@@ -52,12 +52,12 @@ func (m *Member) tryAdmission(ctx context.Context) (clusterPlan, error) {
 	configured := clusterPlan{peers: m.config.Peers.String()}
 	if hasData && !state.IsOld && state.Watermarks[m.config.Name] >= knownWatermark {
 		// Without this many peers the member could not form a quorum anyway.
-		if required := (len(peerURLs) + 1) / 2; len(reports) < required {
+		if required := (peerCount + 1) / 2; len(reports) < required {
 			return configured, fmt.Errorf("%d peers have answered, and %d must confirm that the disk is current", len(reports), required)
 		}
 		return configured, nil
 	}
-	if !hasData && len(state.PeerURLs) == 0 && knownWatermark == 0 && m.isFirstStart(reports, len(peerURLs)) {
+	if !hasData && len(state.PeerURLs) == 0 && knownWatermark == 0 && m.isFirstStart(reports, peerCount) {
 		return configured, nil
 	}
 	if len(readyPeers) == 0 {

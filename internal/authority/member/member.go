@@ -70,6 +70,7 @@ type Member struct {
 	store      atomic.Pointer[authority.Store]
 	workers    sync.WaitGroup
 	cancel     context.CancelFunc
+	isClosing  atomic.Bool
 }
 
 // New locks the data directory and reads the member's state from it.
@@ -147,6 +148,7 @@ func (m *Member) Stopped() <-chan struct{} {
 
 // Close closes the store and stops etcd, after handing over the leadership.
 func (m *Member) Close() {
+	m.isClosing.Store(true)
 	m.cancel()
 	m.workers.Wait()
 	if store := m.store.Load(); store != nil {
@@ -206,7 +208,11 @@ func (m *Member) getEtcdConfig(cluster clusterPlan) *embed.Config {
 
 // newLogger passes etcd's errors to slog. Its warnings, about every slow request, are debug output.
 func (m *Member) newLogger() *zap.Logger {
-	return zap.New(&slogCore{LevelEnabler: zapcore.WarnLevel, onPanic: func(message string) {
+	// etcd reports the closing of its own listeners as errors.
+	isEnabled := zap.LevelEnablerFunc(func(level zapcore.Level) bool {
+		return level > zapcore.ErrorLevel || (level >= zapcore.WarnLevel && !m.isClosing.Load())
+	})
+	return zap.New(&slogCore{LevelEnabler: isEnabled, onPanic: func(message string) {
 		// Raft has found that the leader remembers an acknowledgment that this disk does not.
 		if strings.Contains(message, "Was the raft log corrupted, truncated, or lost") {
 			slog.Error("the disk is old: the next start joins the cluster again", "error", m.disk.markOld())

@@ -86,19 +86,21 @@ func (m *Member) getPeerURLs() []string {
 	return urls
 }
 
-// queryPeers returns the reports of the peers that answer.
-func (m *Member) queryPeers(ctx context.Context, peerURLs []string) []*peerReport {
-	reports := make([]*peerReport, len(peerURLs))
+// queryPeers returns the reports of the peers that answer, and the errors of the others.
+func (m *Member) queryPeers(ctx context.Context, peerURLs []string) ([]*peerReport, error) {
+	reports, failures := make([]*peerReport, len(peerURLs)), make([]error, len(peerURLs))
 	var queries sync.WaitGroup
 	for index, peerURL := range peerURLs {
 		queries.Go(func() {
 			if report, err := m.queryPeer(ctx, peerURL); err == nil {
 				reports[index] = report
+			} else {
+				failures[index] = fmt.Errorf("peer %s: %w", peerURL, err)
 			}
 		})
 	}
 	queries.Wait()
-	return slices.DeleteFunc(reports, func(report *peerReport) bool { return report == nil })
+	return slices.DeleteFunc(reports, func(report *peerReport) bool { return report == nil }), errors.Join(failures...)
 }
 
 func (m *Member) queryPeer(ctx context.Context, peerURL string) (*peerReport, error) {

@@ -17,6 +17,7 @@ import (
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/idrange"
+	"github.com/cellshift/cellshift/internal/indexbuild"
 	"github.com/cellshift/cellshift/internal/preflight"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
@@ -197,7 +198,11 @@ func (f *Fleet) RemoveCell(ctx context.Context, name string, force bool) (int64,
 			if _, err := s.Exec(ctx, endOtherSessionsSQL); err != nil {
 				return fmt.Errorf("end the movers' sessions: %w", err)
 			}
-			return fence.Uninstall(ctx, s.Conn)
+			if err := fence.Uninstall(ctx, s.Conn); err != nil {
+				return err
+			}
+			// Only now can no mover defer another index.
+			return indexbuild.BuildConcurrently(ctx, s.Conn)
 		})
 	})
 	if err != nil {
