@@ -1,0 +1,102 @@
+// Command remote seeds, loads, moves and checks a Cellshift installation that it did not
+// start, such as one on separate machines. It reads the variables of a local cluster's env
+// file: CELLSHIFT_ENDPOINTS, CELLSHIFT_TOKEN, CELL_n_APP_DSN, CELL_n_DSN and ROUTER_n_DSN.
+//
+//	remote seed -rows 1000000 > tenancy.yaml
+//	cellshift tenancy apply tenancy.yaml
+//	cellshift cell add cell-1 --dsn "$CELL_1_DSN"    # and cell-2, ...
+//	remote run -rows 1000000 -moves 30
+//
+// Both subcommands need the same dataset flags, and each run needs freshly seeded cells.
+// Cells 2n-1 and 2n are a pair, between which one tenant moves back and forth. The first
+// SIGINT or SIGTERM ends the moves and starts the check.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/workload"
+)
+
+type config struct {
+	tableCount, neighbourCount              int
+	rowCount, neighbourRowCount             int64
+	writeRate, readRate, neighbourWriteRate float64
+	writerCount, moveCount, purgeInterval   int
+	moveInterval                            time.Duration
+	maxBytesPerSecond                       int64
+	isUnthrottled                           bool
+	historyDirectory                        string
+}
+
+func main() {
+	var config config
+	flags := flag.NewFlagSet("remote seed|run", flag.ExitOnError)
+	flags.IntVar(&config.tableCount, "tables", 40, "dataset: number of tenant tables")
+	flags.Int64Var(&config.rowCount, "rows", 100_000, "dataset: rows of each moving tenant")
+	flags.IntVar(&config.neighbourCount, "neighbours", 50, "dataset: other tenants on each cell of the first pair")
+	flags.Int64Var(&config.neighbourRowCount, "neighbour-rows", 100_000, "dataset: rows of those tenants on each cell")
+	flags.Float64Var(&config.writeRate, "writes", 500, "rows that each moving tenant writes per second")
+	flags.Float64Var(&config.readRate, "reads", 500, "rows that each moving tenant reads per second")
+	flags.Float64Var(&config.neighbourWriteRate, "neighbour-writes", 200, "rows that the neighbours on each cell write per second")
+	flags.IntVar(&config.writerCount, "writers", 0, "writing connections of each group of clients; 0 derives it from the rate")
+	flags.IntVar(&config.moveCount, "moves", 0, "moves of each tenant; 0 only follows an operator's moves until a signal")
+	flags.IntVar(&config.purgeInterval, "purge-every", 0, "purge the old copy after this many moves, so that the next move copies every row")
+	flags.DurationVar(&config.moveInterval, "interval", 3*time.Second, "delay before each move")
+	flags.Int64Var(&config.maxBytesPerSecond, "max-rate", 0, "limit of each move in bytes per second")
+	flags.BoolVar(&config.isUnthrottled, "unthrottled", false, "disable the adaptive throttle")
+	flags.StringVar(&config.historyDirectory, "history-directory", os.TempDir(), "parent directory of the recorded operations")
+	if len(os.Args) < 2 || os.Args[1] != "seed" && os.Args[1] != "run" {
+		flags.Usage()
+		os.Exit(2)
+	}
+	_ = flags.Parse(os.Args[2:]) // It exits on an error.
+	if err := runSubcommand(context.Background(), os.Args[1], config); err != nil {
+		fmt.Fprintln(os.Stderr, "FAILED:", err)
+		os.Exit(1)
+	}
+}
+
+func runSubcommand(ctx context.Context, name string, config config) error {
+	cells := listDSNs("CELL_%d_APP_DSN")
+	if len(cells) == 0 || len(cells)%2 != 0 {
+		return errors.New("CELL_1_APP_DSN, CELL_2_APP_DSN, ... must name an even number of cells")
+	}
+	dataset := newDataset(config, len(cells))
+	if name == "run" {
+		return runLoad(ctx, config, dataset)
+	}
+	if err := dataset.Seed(ctx, cells); err != nil {
+		return err
+	}
+	_, err := os.Stdout.Write(dataset.GetTenancyFile())
+	return err
+}
+
+// listDSNs returns the variables whose names are format with 1, 2, ... up to the first that is unset.
+func listDSNs(format string) (dsns []domain.DSN) {
+	for {
+		dsn := os.Getenv(fmt.Sprintf(format, len(dsns)+1))
+		if dsn == "" {
+			return dsns
+		}
+		dsns = append(dsns, domain.DSN(dsn))
+	}
+}
+
+// newDataset gives each pair after the first a single tenant, which moves.
+func newDataset(config config, cellCount int) *workload.Dataset {
+	neighbours := make([]workload.Neighbours, cellCount)
+	neighbours[0] = workload.Neighbours{TenantCount: config.neighbourCount, RowCount: config.neighbourRowCount}
+	neighbours[1] = neighbours[0]
+	for index := 2; index < cellCount; index += 2 {
+		neighbours[index] = workload.Neighbours{TenantCount: 1, RowCount: config.rowCount}
+	}
+	return workload.NewDataset(workload.Options{TableCount: config.tableCount, MovingRowCount: config.rowCount, Neighbours: neighbours})
+}

@@ -1,0 +1,177 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"sync"
+	"syscall"
+	"time"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/apiclient"
+	"github.com/cellshift/cellshift/internal/history"
+	"github.com/cellshift/cellshift/internal/workload"
+)
+
+const (
+	// stallWindow is the time before and after a change of route whose writes count towards its stall.
+	stallWindow      = time.Second
+	progressInterval = 10 * time.Second
+)
+
+// result is the output of a run. Durations without a unit in their name are nanoseconds.
+type result struct {
+	Tenants    []tenantResult
+	Neighbours []history.Summary // By cell.
+	Check      *history.Report
+}
+
+type tenantResult struct {
+	Tenant                          history.TenantID
+	Clients                         history.Summary
+	StallsMS, PausesMS, MoveSeconds []float64 // By committed move.
+	BytesCopied                     int64
+	AbortedAttemptCount             int
+	FailedMoveCount                 int
+}
+
+// runLoad prints the result as JSON, and fails if the history is wrong or a move failed.
+func runLoad(ctx context.Context, config config, dataset *workload.Dataset) error {
+	clientConfig, err := apiclient.ConfigFromEnvironment()
+	if err != nil {
+		return err
+	}
+	api, err := apiclient.New(clientConfig)
+	if err != nil {
+		return err
+	}
+	defer api.Close()
+	traffic, err := workload.NewTraffic(dataset, config.historyDirectory)
+	if err != nil {
+		return err
+	}
+	startClients := func(tenants []history.TenantID, writeRate, readRate float64) (*workload.Group, error) {
+		return traffic.Start(ctx, workload.Clients{Tenants: tenants, DSNs: listDSNs("ROUTER_%d_DSN"),
+			WritesPerSecond: writeRate, ReadsPerSecond: readRate, WriterCount: config.writerCount})
+	}
+	var tenants []*movingTenant
+	for index := 0; index < len(dataset.Neighbours); index += 2 {
+		tenant := &movingTenant{id: dataset.MovingTenants[0], api: api, log: traffic.Log, owner: history.CellIndex(index)}
+		if index > 0 {
+			tenant.id = dataset.Neighbours[index][0]
+		}
+		if err := tenant.refreshRoute(ctx); err != nil {
+			return err
+		}
+		if tenant.clients, err = startClients([]history.TenantID{tenant.id}, config.writeRate, config.readRate); err != nil {
+			return err
+		}
+		tenants = append(tenants, tenant)
+	}
+	var neighbours []*workload.Group
+	for _, ids := range dataset.Neighbours[:2] {
+		group, err := startClients(ids, config.neighbourWriteRate, 0)
+		if err != nil {
+			return err
+		}
+		neighbours = append(neighbours, group)
+	}
+	if err := runMoves(ctx, config, tenants); err != nil {
+		return err
+	}
+	report, err := traffic.Check(ctx, listDSNs("CELL_%d_DSN"))
+	if err != nil {
+		return err
+	}
+	return printResult(tenants, neighbours, report)
+}
+
+// runMoves returns when the clients have stopped and every change of route is recorded.
+func runMoves(ctx context.Context, config config, tenants []*movingTenant) error {
+	var following, moving sync.WaitGroup
+	followContext, stopFollowing := context.WithCancel(ctx)
+	moveContext, stopMoving := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
+	for _, tenant := range tenants {
+		target := tenant.owner ^ 1
+		moving.Go(func() { tenant.moveRepeatedly(moveContext, config, target) })
+		following.Go(func() { tenant.followRoute(followContext) })
+		following.Go(func() {
+			for sleep(followContext, progressInterval) {
+				summary := tenant.clients.GetSummary()
+				slog.Info("clients", "tenant", tenant.id, "writes", summary.Writes.Count, "max_latency", summary.Writes.Max, "errors", summary.ErrorCounts)
+			}
+		})
+	}
+	if moving.Wait(); config.moveCount == 0 {
+		<-moveContext.Done()
+	}
+	stopMoving()
+	var err error
+	for _, tenant := range tenants {
+		// A move that a signal left running could change the owner during the check.
+		tenant.driveMove(ctx, func(_ context.Context, move *cellshiftv1.Move) (isFinished bool, err error) {
+			return move == nil || move.GetPhase() >= cellshiftv1.Phase_PHASE_MOVED, nil
+		})
+	}
+	sleep(ctx, 2*stallWindow)
+	stopFollowing()
+	following.Wait()
+	for _, tenant := range tenants {
+		tenant.clients.Stop()
+		err = errors.Join(err, tenant.refreshRoute(ctx))
+	}
+	return err
+}
+
+func printResult(tenants []*movingTenant, neighbours []*workload.Group, report *history.Report) error {
+	output, failure := result{Check: report}, report.GetError()
+	for _, group := range neighbours {
+		output.Neighbours = append(output.Neighbours, group.GetSummary())
+	}
+	for _, tenant := range tenants {
+		summary, err := summarizeTenant(tenant)
+		if err != nil {
+			return err
+		}
+		if output.Tenants = append(output.Tenants, summary); summary.FailedMoveCount > 0 {
+			failure = errors.Join(failure, fmt.Errorf("%d moves of tenant %d failed or were aborted", summary.FailedMoveCount, tenant.id))
+		}
+	}
+	return errors.Join(failure, json.NewEncoder(os.Stdout).Encode(output))
+}
+
+// summarizeTenant reads the closed log. A stall is the longest latency of a write that
+// was in progress within stallWindow of a change of route.
+func summarizeTenant(tenant *movingTenant) (tenantResult, error) {
+	summary := tenantResult{Tenant: tenant.id, Clients: tenant.clients.GetSummary(), StallsMS: make([]float64, len(tenant.flipTimes))}
+	for _, move := range tenant.finishedMoves {
+		for _, attempt := range move.GetAttempts() {
+			if !attempt.GetCommitted() {
+				summary.AbortedAttemptCount++
+			}
+		}
+		if move.GetPhase() != cellshiftv1.Phase_PHASE_MOVED {
+			summary.FailedMoveCount++
+			continue
+		}
+		summary.BytesCopied += move.GetProgress().GetBytesCopied()
+		summary.PausesMS = append(summary.PausesMS, move.GetPauseMs())
+		summary.MoveSeconds = append(summary.MoveSeconds, getMoveDuration(move).Seconds())
+	}
+	err := tenant.log.ForEach(func(operation history.Operation) {
+		if operation.Group != tenant.clients.Index || operation.Kind == history.KindRead {
+			return
+		}
+		for index, flipTime := range tenant.flipTimes {
+			if operation.End >= flipTime-stallWindow && operation.Intended <= flipTime+stallWindow {
+				summary.StallsMS[index] = max(summary.StallsMS[index], float64(operation.GetLatency().Microseconds())/1000)
+			}
+		}
+	})
+	return summary, err
+}
