@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -47,14 +48,8 @@ func (applier *Applier) insertStagedRows(ctx context.Context, source, target *pg
 				evicted = append(evicted, changelog.Change{Kind: changelog.KindRow, TableOID: table.Source.OID, Key: key})
 			}
 			// A row of the tenant that has committed since the DELETE fails the INSERT, which is retried.
-			var value string
-			err = target.QueryRow(ctx, fmt.Sprintf("SELECT ROW(%s)::text %s AND %s IS NOT TRUE LIMIT 1",
-				strings.Join(index.Expressions, ", "), conflictSQL, "("+table.Target.getImportedPredicate()+")"), pgx.QueryExecModeExec).Scan(&value)
-			if err == nil {
-				return fmt.Errorf("%w: collision on constraint %s of %s: (%s) = %s belongs to a row on the target that is not the tenant's; change one of the rows, or start again with --on-collision isolate",
-					ErrUnmovable, index.Name, table.GetName(), strings.Join(index.Expressions, ", "), value)
-			} else if !errors.Is(err, pgx.ErrNoRows) {
-				return fmt.Errorf("check constraint %s: %w", index.Name, err)
+			if err := table.checkCollision(ctx, target, index, conflictSQL); err != nil {
+				return err
 			}
 		}
 		columns := JoinColumns(table.copyColumns, tenancy.Column.Quote)
@@ -62,11 +57,70 @@ func (applier *Applier) insertStagedRows(ctx context.Context, source, target *pg
 		if err != nil {
 			return fmt.Errorf("insert into %s: %w", table.GetName(), err)
 		}
+		if err := table.recheckDeferrableIndexes(ctx, target, staging); err != nil {
+			return err
+		}
 		if err := applier.Spool(ctx, evicted); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// checkCollision fails if the FROM and WHERE clauses select a row that is not the move's own.
+func (table *Table) checkCollision(ctx context.Context, target *pgx.Conn, index tenancy.UniqueIndex, conflictSQL string) error {
+	expressions := strings.Join(index.Expressions, ", ")
+	var value string
+	err := target.QueryRow(ctx, fmt.Sprintf("SELECT ROW(%s)::text %s AND (%s) IS NOT TRUE LIMIT 1", expressions, conflictSQL, table.Target.getImportedPredicate()), pgx.QueryExecModeExec).Scan(&value)
+	switch {
+	case errors.Is(err, pgx.ErrNoRows):
+		return nil
+	case err != nil:
+		return fmt.Errorf("check constraint %s: %w", index.Name, err)
+	}
+	return fmt.Errorf("%w: collision on constraint %s of %s: (%s) = %s belongs to a row on the target that is not the tenant's; change one of the rows, or start again with --on-collision isolate",
+		ErrUnmovable, index.Name, table.GetName(), expressions, value)
+}
+
+// recheckDeferrableIndexes does, after the INSERT, the check that the replica role skips.
+// A neighbour's later insert sees the new index entries and checks itself. An earlier one
+// may be uncommitted, so the table's current writers are waited for.
+func (table *Table) recheckDeferrableIndexes(ctx context.Context, target *pgx.Conn, staging string) error {
+	for _, index := range table.Target.UniqueIndexes {
+		isTenantScoped := !index.Exclusion && len(table.Target.OwnerColumns) == 1 && table.Target.OwnerColumns[0].NotNull &&
+			slices.Contains(index.Expressions, table.Target.OwnerColumns[0].Name)
+		if !index.Deferrable || isTenantScoped {
+			continue
+		}
+		if err := table.waitForWriters(ctx, target); err != nil {
+			return fmt.Errorf("check deferrable constraint %s: %w", index.Name, err)
+		}
+		conflictSQL := table.Target.getFromSQL(getConflictPredicate(index, staging) + " AND NOT " + Alias + ".xmin = pg_current_xact_id()::xid")
+		if err := table.checkCollision(ctx, target, index, conflictSQL); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writerTimeout ends a wait for a neighbour that is itself waiting for the staged rows.
+const writerTimeout = 2 * time.Second
+
+func (table *Table) waitForWriters(ctx context.Context, target *pgx.Conn) error {
+	var writers []string
+	for start := time.Now(); time.Since(start) < writerTimeout; {
+		err := target.QueryRow(ctx, `SELECT array_agg(virtualtransaction) FROM pg_locks
+			WHERE mode = 'RowExclusiveLock' AND granted AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+				AND (relation = $1 OR relation IN (SELECT relid FROM pg_partition_tree($1))) AND coalesce(virtualtransaction = ANY ($2), true)
+				AND NOT EXISTS (SELECT FROM pg_stat_get_activity(pid) WHERE pg_locks.pid IS NOT NULL AND application_name = 'cellshift')`, table.Target.OID, writers).Scan(&writers)
+		if err != nil || len(writers) == 0 {
+			return err
+		}
+		if err := cell.Sleep(ctx, time.Millisecond); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("transaction %s on the target has been writing to %s for more than %s", writers[0], table.GetName(), writerTimeout)
 }
 
 // filterExistingKeys returns the keys that the tenant has under a round's snapshot. Evicting any other

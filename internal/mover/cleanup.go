@@ -12,6 +12,7 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/indexbuild"
 	"github.com/cellshift/cellshift/internal/purge"
 )
 
@@ -103,10 +104,10 @@ func (job *job) takeOverAndRemoveCopy(ctx context.Context, target *endpoint, cur
 
 func (job *job) removeCopy(ctx context.Context, target *endpoint, deletesRows, hasRetainedRows bool) error {
 	deletion := purge.Purge{Lease: job.lease, Schema: target.catalog.Schema, Pool: target.writes, Throttle: job.startThrottle(target), RowsDeleted: &job.status.rowsDeleted}
-	job.status.setWaitingFor("")
 	if err := deletion.ForgetChunks(ctx); err != nil {
 		return err
 	}
+	job.status.update(func() { job.status.waitingFor, job.status.retryReason = "", "" })
 	if deletesRows {
 		if hasRetainedRows {
 			if err := job.waitForOldReaders(ctx, target); err != nil {
@@ -116,6 +117,10 @@ func (job *job) removeCopy(ctx context.Context, target *endpoint, deletesRows, h
 		if err := deletion.DeleteRows(ctx); err != nil {
 			return err
 		}
+	}
+	if err := indexbuild.Build(ctx, target.reads, deletion.Throttle); err != nil {
+		// Unlike a move, a cleanup cannot fail: it retries, so the cause is not wrapped.
+		return fmt.Errorf("build deferred indexes: %s", err.Error())
 	}
 	if err := purge.ClearRecords(ctx, target.control, job.lease.Tenant); err != nil {
 		return err

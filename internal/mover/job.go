@@ -140,7 +140,7 @@ func (job *job) retry(ctx context.Context, work func(context.Context, *assignmen
 		}
 		job.logger.Log(ctx, level, "job will resume", "delay", delay, "error", err)
 		retriesCounter.Inc()
-		job.status.setWaitingFor("a retry: " + err.Error())
+		job.status.update(func() { job.status.waitingFor, job.status.retryReason = "", "a retry: "+err.Error() })
 		if err := cell.Sleep(ctx, delay); err != nil {
 			return err
 		}

@@ -30,6 +30,8 @@ type Config struct {
 	Authority cellshiftv1connect.WorkServiceClient
 	// ChunkBytes is the size of the key ranges in which tables are copied.
 	ChunkBytes int64
+	// DefersIndexes builds the secondary indexes of an empty target after the copy.
+	DefersIndexes bool
 }
 
 // Mover runs the jobs that the controllers assign to it.

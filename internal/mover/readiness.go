@@ -33,6 +33,9 @@ const (
 	orphanSearchDelay   = 2 * time.Second
 )
 
+// awaitingPermission is not reported: the controllers know whether a request or a window is missing.
+const awaitingPermission = "permission to cut over"
+
 // errNotDrained aborts an attempt without ending the session.
 var errNotDrained = errors.New("the target is not complete")
 
@@ -87,7 +90,7 @@ func (session *session) advanceToCutover(ctx context.Context, latest *round) (wa
 	switch {
 	case !specification.GetCutoverAllowed():
 		*schedule, session.isTargetPrepared = cutoverSchedule{}, false
-		return "the cutover to be requested, or its window to open", nil
+		return awaitingPermission, nil
 	case time.Now().Before(schedule.notBefore):
 		return fmt.Sprintf("the next cutover attempt; the last one was aborted: %v", schedule.lastFailure), nil
 	}

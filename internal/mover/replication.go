@@ -119,6 +119,7 @@ type session struct {
 	nextOrphanSearch  time.Time
 	foreignOrphan     string
 	isTargetPrepared  bool
+	indexes           indexState
 }
 
 func (replication *replication) runSession(ctx context.Context, current *assignment, reader *changelog.Reader) error {
@@ -209,6 +210,9 @@ func (session *session) start(ctx context.Context, current *assignment) error {
 		},
 	})
 	if err != nil {
+		return err
+	}
+	if err := session.deferIndexes(ctx); err != nil {
 		return err
 	}
 	session.needsOrphanSearch = request > 0 || session.tracker.HasVoidedVerification

@@ -48,7 +48,13 @@ func (session *session) runRounds(ctx context.Context) error {
 			return err
 		}
 		waitingFor, isUrgent := latest.obstacle, !latest.batch.IsComplete()
-		if phase := session.tracker.GetPhase(); phase != cellshiftv1.Phase_PHASE_READY {
+		phase := session.tracker.GetPhase()
+		if isOutdated, err := session.buildIndexes(ctx, phase); err != nil {
+			return err
+		} else if isOutdated {
+			continue
+		}
+		if phase != cellshiftv1.Phase_PHASE_READY {
 			err = session.setPhase(ctx, phase)
 		} else {
 			waitingFor, err = session.advanceToCutover(ctx, latest)
@@ -57,7 +63,10 @@ func (session *session) runRounds(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		session.status.setWaitingFor(waitingFor)
+		if waitingFor == awaitingPermission {
+			waitingFor = ""
+		}
+		session.status.update(func() { session.status.waitingFor, session.status.retryReason = waitingFor, "" })
 		if isUrgent {
 			continue
 		}

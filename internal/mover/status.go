@@ -1,6 +1,7 @@
 package mover
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,8 +24,9 @@ const (
 type status struct {
 	changesApplied, rowsDeleted atomic.Int64
 
-	mutex      sync.Mutex
-	waitingFor string
+	mutex sync.Mutex
+	// retryReason is the last error, until the work makes progress again.
+	waitingFor, retryReason string
 	// syncedAt is when the snapshot of the last complete round was taken.
 	syncedAt time.Time
 	reader   *changelog.Reader
@@ -97,7 +99,7 @@ func (status *status) getProgress() *cellshiftv1.Progress {
 		progress = proto.CloneOf(status.counts)
 	}
 	progress.ChangesApplied, progress.RowsDeleted = status.changesApplied.Load(), status.rowsDeleted.Load()
-	progress.WaitingFor, progress.Verification = status.waitingFor, status.verification
+	progress.WaitingFor, progress.Verification = cmp.Or(status.waitingFor, status.retryReason), status.verification
 	if !status.syncedAt.IsZero() {
 		progress.LagMs = time.Since(status.syncedAt).Seconds() * 1000
 	}

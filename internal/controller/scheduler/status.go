@@ -65,11 +65,13 @@ func (v StatusView) getWaitingFor(tenant authority.Tenant, reported *cellshiftv1
 		return "a running mover"
 	case job.GetNeedsAdmission() && time.Since(s.store.Tenants.GetEntry(string(tenant.Key)).ObserveTime) > time.Second:
 		return "the checks of both cells"
+	case reported.GetWaitingFor() != "":
+		return reported.GetWaitingFor()
 	case isReady && !tenant.IsCutoverAllowed(true):
 		return "`cellshift move cutover`"
 	case isReady && !tenant.IsCutoverAllowed(s.IsWindowOpen()):
 		return "a cutover window"
 	default:
-		return reported.GetWaitingFor()
+		return ""
 	}
 }
