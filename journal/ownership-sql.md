@@ -63,3 +63,14 @@ the same rule for 426 of 581 tables, but 26 differing rules carried no warning. 
 mandatory parents. Marking every such choice as a guess, and preferring the first noun of a join table's name, gave
 431 and left 9 unmarked. Eight of those are replication logs that reference a project and should stay on their cell.
 That second figure is tuned on the same schema, and the example began as the draft.
+
+## Moving GitLab's schema
+
+With at most 50 writes a second and 40 subgroup transfers, the move passed the independent comparison in about 440
+tables. Without pacing (several new projects a second, writes spread over all 457 tables) rounds took 2 s or more at a
+load average above 100: a new project made the mover list each child table in turn. Listing 8 at a time gave 0.7 s at
+best, which is still above the cutover's limit, and 1 of 3 later runs reached the flip. With a transfer in every round, no run did.
+
+That one run left 11 rows of two tables on the source, and the purge left them too. Both tables name `ci_builds`
+without a foreign key, and the generator deleted stages, which cascades to builds, so the rows probably had no owner.
+The generator now deletes nothing that can cascade to a parent. No unpaced run has completed since to confirm this.

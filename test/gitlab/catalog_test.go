@@ -17,7 +17,7 @@ type table struct {
 
 	kind     string // owned, shared, reference or local
 	rules    []rule
-	isParent bool
+	isParent bool // deleting one of its rows can remove a row that a rule names
 }
 
 type column struct {
@@ -70,8 +70,17 @@ func loadTables(t *testing.T, conn *pgx.Conn, tenancyFile []byte) []*table {
 			parentNames[current.rules[index].Parent.Table] = true
 		}
 	}
-	for _, current := range tables {
-		current.isParent = parentNames[current.Name]
+	// A delete can also cascade to a parent, as from ci_stages to ci_builds.
+	for previousCount := 0; previousCount < len(parentNames); {
+		previousCount = len(parentNames)
+		for _, current := range tables {
+			current.isParent = parentNames[current.Name]
+			for _, key := range current.ForeignKeys {
+				if current.isParent {
+					parentNames[key.Table] = true
+				}
+			}
+		}
 	}
 	return tables
 }
