@@ -1,7 +1,5 @@
-// Package faultproxy partitions the processes of a loopback cluster with TCP proxies.
-//
-// A blocked direction holds its bytes, and the end of its stream, as a network that
-// drops packets does. They arrive late when the partition heals.
+//go:build linux
+
 package faultproxy
 
 import (
@@ -23,9 +21,11 @@ type direction struct{ sender, receiver string }
 type Network struct {
 	owners socketOwners
 
-	mutex     sync.Mutex
-	changed   *sync.Cond
-	blocked   map[direction]bool
+	mutex   sync.Mutex
+	changed *sync.Cond
+	blocked map[direction]bool
+	// affected has the processes that blocked names. Connections to others skip the search for their client.
+	affected  map[string]bool
 	listeners []net.Listener
 	links     map[*link]struct{}
 }
@@ -40,7 +40,7 @@ type link struct {
 // NewNetwork returns a network without proxies. listPIDs returns the running processes
 // by name; it is called only while a partition exists.
 func NewNetwork(listPIDs func() map[string]int) *Network {
-	network := &Network{owners: socketOwners{listPIDs: listPIDs}, blocked: map[direction]bool{}, links: map[*link]struct{}{}}
+	network := &Network{owners: socketOwners{listPIDs: listPIDs}, blocked: map[direction]bool{}, affected: map[string]bool{}, links: map[*link]struct{}{}}
 	network.changed = sync.NewCond(&network.mutex)
 	return network
 }
@@ -105,9 +105,9 @@ func (n *Network) forward(connection *link, destination net.Conn, source io.Read
 
 func (n *Network) waitUntilUnblocked(connection *link, isFromClient bool) {
 	n.mutex.Lock()
-	hasPartition := len(n.blocked) > 0
+	isAffected := n.affected[connection.serverName]
 	n.mutex.Unlock()
-	if !hasPartition {
+	if !isAffected {
 		return
 	}
 	path := direction{sender: connection.getClientName(), receiver: connection.serverName}
@@ -129,6 +129,7 @@ func (n *Network) Block(senders, receivers []string) {
 		for _, receiver := range receivers {
 			if sender != receiver {
 				n.blocked[direction{sender, receiver}] = true
+				n.affected[sender], n.affected[receiver] = true, true
 			}
 		}
 	}
@@ -145,6 +146,7 @@ func (n *Network) Heal() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	clear(n.blocked)
+	clear(n.affected)
 	n.changed.Broadcast()
 }
 
