@@ -25,14 +25,14 @@ import (
 )
 
 type config struct {
-	tableCount, neighbourCount              int
-	rowCount, neighbourRowCount             int64
-	writeRate, readRate, neighbourWriteRate float64
-	writerCount, moveCount, purgeInterval   int
-	moveInterval                            time.Duration
-	maxBytesPerSecond                       int64
-	isUnthrottled                           bool
-	historyDirectory                        string
+	tableCount, neighbourCount                int
+	rowCount, neighbourRowCount               int64
+	writeRate, readRate, neighbourWriteRate   float64
+	connectionCount, moveCount, purgeInterval int
+	moveInterval                              time.Duration
+	maxBytesPerSecond                         int64
+	isUnthrottled                             bool
+	historyDirectory                          string
 }
 
 func main() {
@@ -45,7 +45,7 @@ func main() {
 	flags.Float64Var(&config.writeRate, "writes", 500, "rows that each moving tenant writes per second")
 	flags.Float64Var(&config.readRate, "reads", 500, "rows that each moving tenant reads per second")
 	flags.Float64Var(&config.neighbourWriteRate, "neighbour-writes", 200, "rows that the neighbours on each cell write per second")
-	flags.IntVar(&config.writerCount, "writers", 0, "writing connections of each group of clients; 0 derives it from the rate")
+	flags.IntVar(&config.connectionCount, "connections", 0, "writing, and reading, connections of each group of clients; 0 derives them from the rates")
 	flags.IntVar(&config.moveCount, "moves", 0, "moves of each tenant; 0 only follows an operator's moves until a signal")
 	flags.IntVar(&config.purgeInterval, "purge-every", 0, "purge the old copy after this many moves, so that the next move copies every row")
 	flags.DurationVar(&config.moveInterval, "interval", 3*time.Second, "delay before each move")

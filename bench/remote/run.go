@@ -57,7 +57,7 @@ func runLoad(ctx context.Context, config config, dataset *workload.Dataset) erro
 	}
 	startClients := func(tenants []history.TenantID, writeRate, readRate float64) (*workload.Group, error) {
 		return traffic.Start(ctx, workload.Clients{Tenants: tenants, DSNs: listDSNs("ROUTER_%d_DSN"),
-			WritesPerSecond: writeRate, ReadsPerSecond: readRate, WriterCount: config.writerCount})
+			WritesPerSecond: writeRate, ReadsPerSecond: readRate, WriterCount: config.connectionCount, ReaderCount: config.connectionCount})
 	}
 	var tenants []*movingTenant
 	for index := 0; index < len(dataset.Neighbours); index += 2 {
