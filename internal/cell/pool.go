@@ -57,6 +57,7 @@ func NewPool(dsn domain.DSN, identity Identity, size int32, setUp func(context.C
 	config.ConnConfig.BuildFrontend = func(input io.Reader, output io.Writer) *pgproto3.Frontend {
 		return pgproto3.NewFrontend(bufio.NewReaderSize(input, readBufferBytes), output)
 	}
+	config.ConnConfig.StatementCacheCapacity = 4096 // Some statements exist once per foreign key.
 	config.MaxConns, config.MaxConnIdleTime, config.HealthCheckPeriod = size, 10*time.Second, time.Second
 	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
 		if err := checkIdentity(ctx, conn, identity); err != nil || setUp == nil {

@@ -24,7 +24,7 @@ const (
 	KindLooseChildren Kind = 'c'
 	// KindTransfer names all descendants of a parent that changed tenant.
 	KindTransfer Kind = 't'
-	// KindDescendants names all descendants of a parent. Only movers produce it.
+	// KindDescendants names all descendants of a parent.
 	KindDescendants Kind = 'd'
 
 	kindMarker Kind = 'm'

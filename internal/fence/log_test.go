@@ -38,7 +38,7 @@ func TestLogHasChangesOfParents(t *testing.T) {
 	t.Parallel()
 	f := newExportingFixture(t, "", "")
 	f.requireLogged("INSERT INTO note VALUES (101, 10)", "r 1 note 101", "c 1 note id 101")
-	f.requireLogged("UPDATE note SET id = 102 WHERE id = 101", "r 1 note 101", "r 1 note 102", "c 1 note id 101", "c 1 note id 102")
+	f.requireLogged("UPDATE note SET id = 102 WHERE id = 101", "r 1 note 101", "r 1 note 102", "d 1 note id 101", "d 1 note id 102")
 	f.requireLogged("UPDATE note SET project_id = 11 WHERE id = 102", "r 1 note 102")
 	f.requireLogged("UPDATE project SET org_id = 2 WHERE id = 11", "r 1 project 11", "t 1 project id 11")
 	f.requireLogged("UPDATE project SET org_id = NULL WHERE id = 11")
@@ -99,7 +99,7 @@ func TestLogResolvesTreesAndAlternatives(t *testing.T) {
 		INSERT INTO folder VALUES (1, NULL, 1), (2, 1, NULL), (3, 2, NULL), (4, NULL, 2);`, `
   public.folder: {any_of: [{parent: {column: parent_id, table: public.folder}}, {column: org_id}]}`)
 	f.requireLogged("INSERT INTO folder VALUES (5, 3, NULL), (6, 4, NULL)", "r 1 folder 5")
-	f.requireLogged("UPDATE folder SET parent_id = 4 WHERE id = 3", "r 1 folder 3", "t 1 folder id 3", "c 1 folder id 3", "c 1 folder id 3")
+	f.requireLogged("UPDATE folder SET parent_id = 4 WHERE id = 3", "r 1 folder 3", "t 1 folder id 3", "d 1 folder id 3", "d 1 folder id 3")
 	require.NoError(t, f.freeze(1).Seal(f.ctx, "cell-2"))
 	f.requireRefused(fence.StateSealed, "INSERT INTO folder VALUES (7, 2, NULL)", "DELETE FROM folder WHERE id = 1", "UPDATE folder SET parent_id = 2 WHERE id = 6")
 	f.execute(f.app, "DELETE FROM folder WHERE id = 4")
@@ -114,7 +114,19 @@ func TestLogHasNeighboursParentOfRowThatFallsBack(t *testing.T) {
 	f.beginExport()
 	f.requireLogged(neighbourWrite)
 	f.requireLogged("INSERT INTO project VALUES (21, 2)", "c 1 project id 21")
-	f.requireLogged("ALTER TABLE project RENAME org_id TO owner_id; DELETE FROM project WHERE id = 21", "c 1 project id 21")
+	f.requireLogged("ALTER TABLE project RENAME org_id TO owner_id; DELETE FROM project WHERE id = 21", "d 1 project id 21")
+}
+
+// The comment loses its tenant although neither it nor any key changes.
+func TestLogHasParentWhoseReferenceIsSetToNull(t *testing.T) {
+	t.Parallel()
+	f := newExportingFixture(t, `
+		CREATE TABLE topic (id int PRIMARY KEY, project_id bigint REFERENCES project ON DELETE SET NULL);
+		CREATE TABLE comment (id int PRIMARY KEY, topic_id int REFERENCES topic);
+		INSERT INTO topic VALUES (1, 11); INSERT INTO comment VALUES (1, 1);`, `
+  public.topic: {parent: {column: project_id, table: public.project}}
+  public.comment: {parent: {column: topic_id, table: public.topic}}`)
+	f.requireLogged("DELETE FROM project WHERE id = 11", "r 1 project 11", "r 1 topic 1", "d 1 topic id 1")
 }
 
 func TestLogIsWrittenBySnapshotOlderThanExport(t *testing.T) {

@@ -212,7 +212,7 @@ func (session *session) start(ctx context.Context, current *assignment) error {
 	if err != nil {
 		return err
 	}
-	if err := session.deferIndexes(ctx); err != nil {
+	if err := session.prepareIndexes(ctx); err != nil {
 		return err
 	}
 	session.needsOrphanSearch = request > 0 || session.tracker.HasVoidedVerification

@@ -49,7 +49,7 @@ func (session *session) runRounds(ctx context.Context) error {
 		}
 		waitingFor, isUrgent := latest.obstacle, !latest.batch.IsComplete()
 		phase := session.tracker.GetPhase()
-		if isOutdated, err := session.buildIndexes(ctx, phase); err != nil {
+		if isOutdated, err := session.advanceIndexes(ctx, phase); err != nil {
 			return err
 		} else if isOutdated {
 			continue

@@ -72,7 +72,7 @@ func (barriers *subtreeBarriers) planSubtrees(changes, deferred changelog.Set, p
 			continue
 		}
 		required, isKnown := barriers.required[change]
-		if !isKnown && change.Kind != changelog.KindDescendants {
+		if !isKnown && change.TransactionID != 0 {
 			required = barriers.started.Load() + 1
 			barriers.required[change] = required
 			signal(barriers.requested)

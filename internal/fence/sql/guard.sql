@@ -132,13 +132,14 @@ CREATE OR REPLACE FUNCTION cellshift.log_links(root oid, tenant_keys text[], is_
 LANGUAGE plpgsql AS $$
 DECLARE
     link_value text;
+    -- A foreign key is not checked in replica role, and lets an update pass a key from row to row.
+    is_enforced boolean := NOT is_update AND current_setting('session_replication_role') <> 'replica';
 BEGIN
     FOR link_index IN 1 .. cardinality(link_columns) LOOP
-        -- A foreign key is not checked in replica role, and lets an update pass a key from row to row.
         CONTINUE WHEN NOT is_transfer AND (old_links[link_index] IS NOT DISTINCT FROM new_links[link_index]
-            OR link_enforced[link_index] AND NOT is_update AND current_setting('session_replication_role') <> 'replica');
+            OR link_enforced[link_index] AND is_enforced);
         FOREACH link_value IN ARRAY array_remove(ARRAY[old_links[link_index], nullif(new_links[link_index], old_links[link_index])], NULL) LOOP
-            PERFORM cellshift.log_change(CASE WHEN is_transfer THEN 't' ELSE 'c' END, tenant_keys, root, ARRAY[link_columns[link_index], link_value]);
+            PERFORM cellshift.log_change(CASE WHEN is_transfer THEN 't' WHEN is_enforced THEN 'c' ELSE 'd' END, tenant_keys, root, ARRAY[link_columns[link_index], link_value]);
         END LOOP;
     END LOOP;
 END $$;
@@ -212,6 +213,9 @@ BEGIN
             CASE WHEN new_tenants <@ old_tenants THEN old_tenants ELSE coalesce(old_tenants || new_tenants, '{}') END,
             old_key IS NOT NULL AND new_key IS NOT NULL AND old_owner IS DISTINCT FROM new_owner,
             old_key IS NOT NULL AND new_key IS NOT NULL, link_columns, link_enforced, old_links, new_links) IS NULL;
+    ELSIF old_is_dangling AND NOT new_is_dangling THEN
+        -- ON DELETE SET NULL: the row had a tenant before its parent was deleted, and so had its descendants.
+        FOUND := cellshift.log_links(root, old_tenants, false, true, link_columns, link_enforced, old_links, NULL) IS NULL;
     END IF;
     RETURN fenced;
 END $$;
