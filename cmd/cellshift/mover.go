@@ -26,6 +26,7 @@ itself, so movers can be added, stopped and restarted at any time.`,
 	name := command.Flags().String("name", hostname, "name that is unique among the movers")
 	listen := command.Flags().String("listen", "127.0.0.1:7420", "address of /healthz, /readyz and /metrics")
 	chunkSize := command.Flags().String("chunk-size", humanize.IBytes(snapshot.DefaultChunkBytes), "amount of a table that one transaction copies")
+	defersIndexes := command.Flags().Bool("defer-indexes", true, "on a target without tenants, build secondary indexes after the copy")
 	command.RunE = func(cmd *cobra.Command, _ []string) error {
 		chunkBytes, err := humanize.ParseBytes(*chunkSize)
 		if err != nil || chunkBytes < 8<<10 || chunkBytes > 1<<30 {
@@ -43,7 +44,7 @@ itself, so movers can be added, stopped and restarted at any time.`,
 			return err
 		}
 		defer client.Close()
-		process := mover.New(mover.Config{Name: *name, Authority: client.Work, ChunkBytes: int64(chunkBytes)})
+		process := mover.New(mover.Config{Name: *name, Authority: client.Work, ChunkBytes: int64(chunkBytes), DefersIndexes: *defersIndexes})
 		group, ctx := errgroup.WithContext(cmd.Context())
 		group.Go(func() error { return telemetry.Serve(ctx, *listen, process.IsReady) })
 		group.Go(func() error { return process.Run(ctx) })

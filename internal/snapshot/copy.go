@@ -19,6 +19,18 @@ import (
 // streamsPerTable limits the contention on one table's indexes while other tables have work.
 const streamsPerTable = 3
 
+// ListUncopiedTables returns the target tables that have at least minChunkCount chunks, all of them pending.
+func (tracker *Tracker) ListUncopiedTables(minChunkCount int) (tables []*tenancy.Table) {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	for _, state := range tracker.tables {
+		if len(state.chunks) >= minChunkCount && state.counts[statePending] == len(state.chunks) {
+			tables = append(tables, state.table.Target.Table)
+		}
+	}
+	return tables
+}
+
 // WaitForCopy blocks until ClaimCopy has a chunk, or returns false when none is left.
 func (tracker *Tracker) WaitForCopy(ctx context.Context) (hasChunk bool, err error) {
 	err = tracker.waitUntil(ctx, func() bool {

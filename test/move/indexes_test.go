@@ -122,8 +122,9 @@ func TestDeferredIndexesAreBuiltForNewTenant(t *testing.T) {
 	t.Parallel()
 	cluster := startIndexCluster(t)
 	cluster.killMoverAt("indexes/after-defer", "--max-rate", "16KB")
-	cluster.MustRun("tenant", "create", "3", "--cell", "cell-2")
 	cluster.Restart("mover-1")
+	cluster.WaitForPhase(tenant, cellshiftv1.Phase_PHASE_COPYING)
+	cluster.MustRun("tenant", "create", "3", "--cell", "cell-2")
 	cluster.WaitUntil(func(context.Context) error {
 		if count := cluster.countPlaceholders("%"); count > 0 {
 			return fmt.Errorf("cell 2 has %d placeholders", count)

@@ -1,0 +1,206 @@
+package indexbuild
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/cellshift/cellshift/internal/apply"
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/failpoint"
+	"github.com/cellshift/cellshift/internal/throttle"
+)
+
+const (
+	// buildLockSQL serializes the builders of a cell.
+	buildLockSQL = `hashtextextended('cellshift index build', 0)`
+	retryDelay   = 200 * time.Millisecond
+)
+
+// HasPlaceholders reports whether any index of the cell is deferred.
+func HasPlaceholders(ctx context.Context, querier cell.Querier) (bool, error) {
+	placeholders, err := listPlaceholders(ctx, querier)
+	return len(placeholders) > 0, err
+}
+
+// IsServing reports whether the cell owns a tenant.
+func IsServing(ctx context.Context, querier cell.Querier) (isServing bool, err error) {
+	err = querier.QueryRow(ctx, `SELECT EXISTS (SELECT FROM cellshift.ownership WHERE state IN ('active', 'exporting'))`).Scan(&isServing)
+	return isServing, err
+}
+
+func listPlaceholders(ctx context.Context, querier cell.Querier) ([]index, error) {
+	indexes, err := listIndexes(ctx, querier, markerCondition)
+	return slices.DeleteFunc(indexes, func(index index) bool {
+		_, isPlaceholder := index.getOriginalPredicate()
+		return !isPlaceholder
+	}), err
+}
+
+// Build replaces every placeholder of the cell, whichever move created it, and needs no lease.
+// Each build is one stream of limits and blocks writes to its table, unless the cell owns a tenant:
+// then it is BuildConcurrently. A row that an index rejects is apply.ErrUnmovable.
+func Build(ctx context.Context, pool *cell.Pool, limits *throttle.Throttle) error {
+	return pool.Use(ctx, func(conn *pgx.Conn) error {
+		return replacePlaceholders(ctx, conn, func(placeholders []index) error {
+			streams, ctx := limits.NewGroup(ctx)
+			for _, placeholder := range placeholders {
+				if err := streams.Acquire(ctx); err != nil {
+					return streams.Abort(err)
+				}
+				streams.Go(func() error {
+					return pool.Use(ctx, func(conn *pgx.Conn) error {
+						if isServing, err := IsServing(ctx, conn); isServing || err != nil {
+							return err
+						}
+						return createReplacement(ctx, conn, placeholder, "")
+					})
+				})
+			}
+			return streams.Wait()
+		})
+	})
+}
+
+// BuildConcurrently replaces every placeholder, one at a time, while the tables accept writes.
+// It does not need the fence.
+func BuildConcurrently(ctx context.Context, conn *pgx.Conn) error {
+	return replacePlaceholders(ctx, conn, func([]index) error { return nil })
+}
+
+// replacePlaceholders builds concurrently the replacements that createFirst does not create, and swaps all of them.
+func replacePlaceholders(ctx context.Context, conn *pgx.Conn, createFirst func([]index) error) error {
+	var hasWork bool
+	err := conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_index i WHERE "+markerCondition+") OR EXISTS (SELECT FROM pg_class WHERE relname ^@ $1)", replacementPrefix).Scan(&hasWork)
+	if err != nil || !hasWork {
+		return err
+	}
+	// A statement that waited for the lock would hold a snapshot, for which the other builder waits.
+	for isLocked := false; !isLocked; {
+		err := conn.QueryRow(ctx, "SELECT pg_try_advisory_lock("+buildLockSQL+")").Scan(&isLocked)
+		if err == nil && !isLocked {
+			err = cell.Sleep(ctx, retryDelay)
+		}
+		if err != nil {
+			return fmt.Errorf("lock index builds: %w", err)
+		}
+	}
+	err = replaceUnderLock(ctx, conn, createFirst)
+	if _, unlockErr := conn.Exec(ctx, "SELECT pg_advisory_unlock("+buildLockSQL+")"); unlockErr != nil {
+		cell.Close(conn)
+		return errors.Join(err, unlockErr)
+	}
+	return err
+}
+
+func replaceUnderLock(ctx context.Context, conn *pgx.Conn, createFirst func([]index) error) error {
+	for {
+		if err := dropUnusableReplacements(ctx, conn); err != nil {
+			return err
+		}
+		placeholders, err := listPlaceholders(ctx, conn)
+		if err != nil || len(placeholders) == 0 {
+			return err
+		}
+		if err := runWithKeepalive(ctx, conn, func() error { return createFirst(placeholders) }); err != nil {
+			return err
+		}
+		var expressionTables []string
+		for _, placeholder := range placeholders {
+			if err := createReplacement(ctx, conn, placeholder, "CONCURRENTLY"); err != nil {
+				return err
+			}
+			if err := swapReplacement(ctx, conn, placeholder); err != nil {
+				return fmt.Errorf("replace the placeholder of index %s: %w", placeholder.Name, err)
+			}
+			if slices.Contains(placeholder.Columns, "") && !slices.Contains(expressionTables, placeholder.Table) {
+				expressionTables = append(expressionTables, placeholder.Table)
+			}
+		}
+		// The statistics of an expression belong to its index.
+		for _, table := range expressionTables {
+			if _, err := conn.Exec(ctx, "ANALYZE (SKIP_LOCKED) "+table); err != nil {
+				return fmt.Errorf("analyze %s: %w", table, err)
+			}
+		}
+	}
+}
+
+// runWithKeepalive keeps conn, and so its lock, from the server's idle timeout while this process runs work.
+func runWithKeepalive(ctx context.Context, conn *pgx.Conn, work func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- work() }()
+	for {
+		select {
+		case err := <-result:
+			return err
+		case <-time.After(time.Second):
+			if err := conn.Ping(ctx); err != nil {
+				return errors.Join(err, <-result)
+			}
+		}
+	}
+}
+
+// dropUnusableReplacements drops those of an interrupted concurrent build, and those whose
+// placeholder a migration has dropped or rewritten.
+func dropUnusableReplacements(ctx context.Context, conn *pgx.Conn) error {
+	unusable, err := listIndexes(ctx, conn, fmt.Sprintf(`c.relname ~ '^%s[0-9]+$'
+		AND NOT (i.indisvalid AND EXISTS (SELECT FROM pg_index WHERE indrelid = i.indrelid AND '%[1]s' || indexrelid = c.relname))`, replacementPrefix))
+	for _, index := range unusable {
+		if _, err := conn.Exec(ctx, "DROP INDEX CONCURRENTLY IF EXISTS "+cell.QuoteIdentifier(index.Schema, index.Name)); err != nil {
+			return fmt.Errorf("drop index %s: %w", index.Name, err)
+		}
+	}
+	return err
+}
+
+// createReplacement does nothing if the replacement exists.
+func createReplacement(ctx context.Context, conn *pgx.Conn, placeholder index, modifier string) error {
+	var isNeeded bool
+	err := conn.QueryRow(ctx, "SELECT to_regclass($1) IS NULL", cell.QuoteIdentifier(placeholder.Schema, placeholder.getReplacementName())).Scan(&isNeeded)
+	if err != nil || !isNeeded {
+		return err
+	}
+	predicate, _ := placeholder.getOriginalPredicate()
+	if _, err = conn.Exec(ctx, placeholder.getCreateSQL(modifier, predicate)); err == nil {
+		failpoint.Reach("indexes/after-build")
+		return nil
+	}
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && (pgerrcode.IsDataException(failure.Code) || failure.Code == pgerrcode.ProgramLimitExceeded) {
+		err = fmt.Errorf("%w: %w", apply.ErrUnmovable, err)
+	}
+	return fmt.Errorf("build index %s of %s: %w", placeholder.Name, placeholder.Table, err)
+}
+
+// swapReplacement reads the placeholder again under the table's lock, since a migration may have changed it.
+func swapReplacement(ctx context.Context, conn *pgx.Conn, placeholder index) error {
+	for {
+		err := pgx.BeginFunc(ctx, conn, func(transaction pgx.Tx) error {
+			// The first lock blocks no reads or writes, and waits until autovacuum yields.
+			_, err := transaction.Exec(ctx, fmt.Sprintf(`SET LOCAL idle_in_transaction_session_timeout = '2s';
+				LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE; SET LOCAL lock_timeout = '100ms'`, placeholder.Table))
+			if err != nil {
+				return err
+			}
+			current, err := listIndexes(ctx, transaction, fmt.Sprintf("c.oid = %d", placeholder.OID))
+			if err != nil || len(current) == 0 {
+				return err
+			}
+			_, err = transaction.Exec(ctx, current[0].getSwapSQL())
+			return err
+		})
+		if !cell.HasCode(err, pgerrcode.LockNotAvailable) {
+			return err
+		}
+		if err := cell.Sleep(ctx, retryDelay); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,115 @@
+package indexbuild
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/apply"
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// MinChunkCount is the size of the smallest table whose indexes are worth deferring.
+const MinChunkCount = 3
+
+// isDedicatedSQL is true if the cell owns no tenant, and imports only tenant $1.
+const isDedicatedSQL = `NOT EXISTS (SELECT FROM cellshift.ownership WHERE state IN ('active', 'exporting', 'importing') AND tenant <> $1)`
+
+// Defer replaces with placeholders the indexes of tables that the move does not need. It skips
+// a table that has rows, is partitioned or is in use, and does nothing on a cell with another tenant.
+func Defer(ctx context.Context, pool *cell.Pool, lease fence.Lease, tables []*tenancy.Table) error {
+	for _, table := range tables {
+		isDedicated := true
+		err := apply.UseLease(ctx, pool, lease, func(conn *pgx.Conn) error {
+			err := conn.QueryRow(ctx, "SELECT "+isDedicatedSQL, lease.Tenant).Scan(&isDedicated)
+			if err != nil || !isDedicated || table.Partitioned {
+				return err
+			}
+			return deferTable(ctx, conn, lease, table)
+		})
+		if err != nil && !cell.HasCode(err, pgerrcode.LockNotAvailable, pgerrcode.InsufficientPrivilege) {
+			return fmt.Errorf("defer the indexes of %s: %w", table.Name, err)
+		}
+		if !isDedicated {
+			break
+		}
+	}
+	return nil
+}
+
+func deferTable(ctx context.Context, conn *pgx.Conn, lease fence.Lease, table *tenancy.Table) error {
+	_, err := conn.Exec(ctx, "SET LOCAL lock_timeout = '200ms'; SET LOCAL idle_in_transaction_session_timeout = '5s'; LOCK "+table.GetRelation())
+	if err != nil {
+		return err
+	}
+	// An import that begins after this check cannot verify the table before the commit, so it sees the placeholders.
+	var isEligible bool
+	err = conn.QueryRow(ctx, "SELECT "+isDedicatedSQL+" AND NOT EXISTS (SELECT FROM "+table.GetRelation()+")", lease.Tenant).Scan(&isEligible)
+	if err != nil || !isEligible {
+		return err
+	}
+	indexes, err := listIndexes(ctx, conn, fmt.Sprintf("i.indrelid = %d AND NOT starts_with(c.relname, '%s')", table.OID, replacementPrefix))
+	if err != nil {
+		return err
+	}
+	for _, index := range selectDeferred(indexes, listLookupColumns(table)) {
+		predicate := marker
+		if index.Predicate != "" {
+			predicate += " AND (" + index.Predicate + ")"
+		}
+		if _, err := conn.Exec(ctx, index.getCreateSQL("", predicate)+";"+index.getSwapSQL()); err != nil {
+			return fmt.Errorf("index %s: %w", index.Name, err)
+		}
+	}
+	return nil
+}
+
+// listLookupColumns returns the columns by which a move searches the table on its target.
+func listLookupColumns(table *tenancy.Table) []tenancy.Column {
+	columns := slices.Concat(table.Key, table.OwnerColumns)
+	for _, link := range table.Children {
+		columns = append(columns, link.ParentColumn)
+	}
+	for _, key := range table.ForeignKeys {
+		if key.Referenced.Kind == tenancy.KindShared {
+			columns = append(columns, key.Columns...)
+		}
+	}
+	return columns
+}
+
+// selectDeferred returns the deferrable indexes, except the narrowest one for each sequence
+// of leading lookup columns that no other index serves.
+func selectDeferred(indexes []index, lookupColumns []tenancy.Column) (deferred []index) {
+	getPrefix := func(index index) []string {
+		length := slices.IndexFunc(append(slices.Clone(index.Columns), ""), func(name string) bool {
+			return !slices.ContainsFunc(lookupColumns, func(column tenancy.Column) bool { return column.Name == name })
+		})
+		return index.Columns[:length]
+	}
+	retained := slices.DeleteFunc(slices.Clone(indexes), func(index index) bool { return index.IsDeferrable })
+	slices.SortStableFunc(indexes, func(left, right index) int {
+		return cmp.Or(len(getPrefix(right))-len(getPrefix(left)), len(left.Predicate)-len(right.Predicate), len(left.Columns)-len(right.Columns))
+	})
+	for _, candidate := range indexes {
+		prefix := getPrefix(candidate)
+		isServed := len(prefix) == 0 || slices.ContainsFunc(retained, func(other index) bool {
+			return other.ServesLookups && slices.Equal(other.Columns[:min(len(prefix), len(other.Columns))], prefix)
+		})
+		if _, isPlaceholder := candidate.getOriginalPredicate(); isPlaceholder || !candidate.IsDeferrable {
+			continue
+		}
+		if isServed {
+			deferred = append(deferred, candidate)
+		} else {
+			retained = append(retained, candidate)
+		}
+	}
+	return deferred
+}
