@@ -72,7 +72,8 @@ func (tenant *movingTenant) followRoute(ctx context.Context) {
 // moveRepeatedly returns after config.moveCount committed moves, or when ctx ends.
 func (tenant *movingTenant) moveRepeatedly(ctx context.Context, config config, target history.CellIndex) {
 	options := &cellshiftv1.MoveOptions{Limits: &cellshiftv1.Limits{MaxBytesPerSecond: config.maxBytesPerSecond, Unthrottled: config.isUnthrottled}}
-	previousID := ""
+	// The controllers keep the moves of an earlier run.
+	previousID := tenant.driveMove(ctx, func(context.Context, *cellshiftv1.Move) (isFinished bool, err error) { return true, nil }).GetId()
 	for committedCount := 0; committedCount < config.moveCount && sleep(ctx, config.moveInterval); {
 		request := &cellshiftv1.StartMoveRequest{Tenant: tenant.id.String(), Target: getCellName(target), Options: options}
 		move := tenant.driveMove(ctx, func(ctx context.Context, move *cellshiftv1.Move) (isFinished bool, err error) {
