@@ -1,6 +1,7 @@
 package mover
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"time"
@@ -18,6 +19,8 @@ import (
 
 const (
 	healthInterval = time.Second
+	// catalogLifetime bounds the age of the table sizes in a shared schema.
+	catalogLifetime = 5 * time.Second
 	// healthTimeout is how long a cell may be silent before a job reconnects.
 	healthTimeout = 10 * time.Second
 )
@@ -40,10 +43,6 @@ func (job *job) openEndpoint(ctx context.Context, access *cellshiftv1.CellAccess
 			err = fmt.Errorf("cell %s: %w", opened.name, err)
 		}
 	}()
-	config, err := tenancy.Parse(tenancyFile)
-	if err != nil {
-		return nil, err
-	}
 	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
 	defer cancel()
 	if opened.control, err = cell.Connect(ctx, opened.dsn); err != nil {
@@ -52,11 +51,35 @@ func (job *job) openEndpoint(ctx context.Context, access *cellshiftv1.CellAccess
 	if opened.cellPools, err = job.mover.cells.getPools(ctx, opened.name, opened.dsn, opened.control); err != nil {
 		return nil, err
 	}
-	err = pgx.BeginTxFunc(ctx, opened.control, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(transaction pgx.Tx) (err error) {
-		opened.catalog, err = verify.ReadCatalog(ctx, transaction, config)
+	opened.catalog, err = opened.readCatalog(ctx, tenancyFile)
+	return opened, err
+}
+
+// cachedCatalog lets jobs that start together share one schema.
+type cachedCatalog struct {
+	*verify.Catalog
+	tenancyFile []byte
+	readAt      time.Time
+}
+
+func (endpoint *endpoint) readCatalog(ctx context.Context, tenancyFile []byte) (catalog *verify.Catalog, err error) {
+	if cached := endpoint.latestCatalog.Load(); cached != nil && time.Since(cached.readAt) < catalogLifetime && bytes.Equal(cached.tenancyFile, tenancyFile) {
+		if endpoint.catalog = cached.Catalog; endpoint.checkCatalog(ctx) == nil {
+			return cached.Catalog, nil
+		}
+	}
+	config, err := tenancy.Parse(tenancyFile)
+	if err != nil {
+		return nil, err
+	}
+	err = pgx.BeginTxFunc(ctx, endpoint.control, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(transaction pgx.Tx) (err error) {
+		catalog, err = verify.ReadCatalog(ctx, transaction, config)
 		return err
 	})
-	return opened, err
+	if err == nil {
+		endpoint.latestCatalog.Store(&cachedCatalog{Catalog: catalog, tenancyFile: tenancyFile, readAt: time.Now()})
+	}
+	return catalog, err
 }
 
 // openEndpoints opens the source and the target. Close both unless it fails.

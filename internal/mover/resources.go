@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -48,6 +49,7 @@ type cellPools struct {
 	// The checks in a cutover's pause have their own connections, whose caches are warm.
 	catalogChecks, sequenceChecks *cell.Pool
 	governor                      *throttle.Governor
+	latestCatalog                 atomic.Pointer[cachedCatalog]
 	originTimer                   *time.Timer
 }
 

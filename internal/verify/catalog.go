@@ -42,6 +42,7 @@ const digestSQL = `
 		UNION ALL SELECT xmin FROM pg_constraint WHERE contype = 'f' AND conrelid IN (SELECT oid FROM tables)
 		UNION ALL SELECT xmin FROM pg_inherits WHERE inhrelid IN (SELECT oid FROM tables)
 		UNION ALL SELECT xmin FROM pg_proc WHERE oid >= 16384 AND pronamespace = 'cellshift'::regnamespace AND proname <> 'get_filter' AND proname <> 'get_filter'
+		UNION ALL SELECT xmin FROM pg_namespace WHERE NOT starts_with(nspname, 'pg_')
 		UNION ALL SELECT xmin FROM pg_enum
 	) versions`
 
