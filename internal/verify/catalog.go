@@ -19,7 +19,7 @@ var ErrCatalogChanged = errors.New("the schema changed")
 type Catalog struct {
 	Schema *tenancy.Schema
 	// Fingerprints has, for each table's OID, a value that changes when the table is
-	// rewritten or truncated, or when its columns, partitions or fence triggers change.
+	// rewritten or truncated, or when its columns, their types, its partitions or fence triggers change.
 	Fingerprints map[uint32]string
 
 	// Collation identifies the database's default collation and its library's version.
@@ -30,7 +30,7 @@ type Catalog struct {
 }
 
 // digestSQL changes with any DDL on a table other than those in $1, since that writes a
-// new version of a catalog row. get_filter is data: the fence replaces it for any tenant's move. The fence replaces get_filter whenever a tenant starts to move.
+// new version of a catalog row. get_filter is data: the fence replaces it for any tenant's move.
 const digestSQL = `
 	WITH tables AS MATERIALIZED (
 		SELECT oid, xmin FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p') AND relpersistence <> 't' AND oid <> ALL ($1))
@@ -41,18 +41,32 @@ const digestSQL = `
 		UNION ALL SELECT xmin FROM pg_index WHERE (indisunique OR indisexclusion) AND indrelid IN (SELECT oid FROM tables)
 		UNION ALL SELECT xmin FROM pg_constraint WHERE contype = 'f' AND conrelid IN (SELECT oid FROM tables)
 		UNION ALL SELECT xmin FROM pg_inherits WHERE inhrelid IN (SELECT oid FROM tables)
-		UNION ALL SELECT xmin FROM pg_proc WHERE oid >= 16384 AND pronamespace = 'cellshift'::regnamespace AND proname <> 'get_filter' AND proname <> 'get_filter'
+		UNION ALL SELECT xmin FROM pg_proc WHERE oid >= 16384 AND pronamespace = 'cellshift'::regnamespace AND proname <> 'get_filter'
 		UNION ALL SELECT xmin FROM pg_namespace WHERE NOT starts_with(nspname, 'pg_')
 		UNION ALL SELECT xmin FROM pg_enum
+		UNION ALL SELECT xmin FROM pg_attribute WHERE attrelid = ANY (ARRAY(SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind = 'c'))
 	) versions`
 
+// fingerprintSQL includes the user-defined types in a table's columns, at any depth: a renamed
+// enum label or a dropped attribute changes stored values without touching the table.
 const fingerprintSQL = `
-	SELECT coalesce(pg_partition_root(c.oid), c.oid)::oid, md5(string_agg(concat_ws('/', c.oid, c.relfilenode,
+	WITH RECURSIVE used_types(table_oid, type_oid) AS (
+		SELECT attrelid, atttypid FROM pg_attribute WHERE attrelid >= 16384 AND atttypid >= 16384
+		UNION SELECT table_oid, part FROM used_types JOIN pg_type t ON t.oid = type_oid, unnest(ARRAY[t.typelem, t.typbasetype]
+			|| ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid)
+			|| ARRAY(SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid))) part WHERE part >= 16384),
+	type_versions AS (
+		SELECT table_oid, string_agg(concat_ws(' ', t.oid,
+			(SELECT string_agg(xmin::text, ',' ORDER BY oid) FROM pg_enum WHERE enumtypid = t.oid),
+			(SELECT string_agg(xmin::text, ',' ORDER BY attnum) FROM pg_attribute WHERE attrelid = t.typrelid)), ';' ORDER BY t.oid) AS version
+		FROM used_types JOIN pg_type t ON t.oid = type_oid GROUP BY 1)
+	SELECT coalesce(pg_partition_root(c.oid), c.oid)::oid, md5(string_agg(concat_ws('/', c.oid, c.relfilenode, type_versions.version,
 		(SELECT string_agg(concat_ws(' ', attnum, attname, atttypid, atttypmod), ',' ORDER BY attnum) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0),
 		(SELECT string_agg(xmin::text, ',' ORDER BY inhparent) FROM pg_inherits WHERE inhrelid = c.oid),
 		(SELECT string_agg(t.xmin || ' ' || (SELECT xmin FROM pg_proc WHERE oid = t.tgfoid), ',' ORDER BY t.tgname)
 			FROM pg_trigger t WHERE t.tgrelid = c.oid AND starts_with(t.tgname, 'cellshift_'))), ';' ORDER BY c.oid))
-	FROM pg_class c WHERE c.oid >= 16384 AND c.relkind IN ('r', 'p') AND c.relpersistence <> 't' GROUP BY 1`
+	FROM pg_class c LEFT JOIN type_versions ON table_oid = c.oid
+	WHERE c.oid >= 16384 AND c.relkind IN ('r', 'p') AND c.relpersistence <> 't' GROUP BY 1`
 
 // ReadCatalog reads the schema and its fingerprints. querier must be a REPEATABLE READ transaction.
 func ReadCatalog(ctx context.Context, querier cell.Querier, config *tenancy.Config) (*Catalog, error) {
