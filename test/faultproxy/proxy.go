@@ -3,6 +3,8 @@
 package faultproxy
 
 import (
+	"errors"
+	"fmt"
 	"io"
 	"net"
 	"slices"
@@ -10,7 +12,10 @@ import (
 	"time"
 )
 
-const bufferSize = 32 << 10
+const (
+	bufferSize     = 32 << 10
+	connectTimeout = 5 * time.Second
+)
 
 // Client is the name of every process that the network does not know, such as the test.
 const Client = "client"
@@ -57,8 +62,10 @@ func (n *Network) AddProxy(listenAddress, serverName, serverAddress string) erro
 	go func() {
 		for {
 			client, err := listener.Accept()
-			if err != nil {
+			if errors.Is(err, net.ErrClosed) {
 				return
+			} else if err != nil {
+				panic(fmt.Errorf("proxy of %s: %w", serverName, err)) // A silent proxy would look like a fault of the server.
 			}
 			go n.serveConnection(client, serverName, serverAddress)
 		}
@@ -71,7 +78,12 @@ func (n *Network) serveConnection(client net.Conn, serverName, serverAddress str
 	connection := &link{serverName: serverName, client: client}
 	connection.getClientName = sync.OnceValue(func() string { return n.owners.findOwner(client, acceptTime) })
 	defer func() { _ = client.Close() }()
+	// Like dropped SYNs, a blocked attempt times out. Clients that retry would otherwise use up all descriptors.
+	timeout := time.AfterFunc(connectTimeout, func() { _ = client.Close() })
 	n.waitUntilUnblocked(connection, true)
+	if !timeout.Stop() {
+		return
+	}
 	server, err := net.Dial("tcp4", serverAddress)
 	if err != nil {
 		return
