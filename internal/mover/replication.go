@@ -279,10 +279,6 @@ func getSignature(table *apply.Table, source, target *endpoint, incarnation chan
 
 func (session *session) copyChunks(ctx context.Context) error {
 	streams, ctx := session.throttle.NewGroup(ctx)
-	pace := func(byteCount int) error {
-		copiedBytesCounter.Add(float64(byteCount))
-		return session.throttle.Pace(ctx, byteCount)
-	}
 	for {
 		hasChunk, err := session.tracker.WaitForCopy(ctx)
 		if err == nil && hasChunk {
@@ -292,6 +288,6 @@ func (session *session) copyChunks(ctx context.Context) error {
 			return streams.Abort(err)
 		}
 		chunk := session.tracker.ClaimCopy()
-		streams.Go(func() error { return session.tracker.Copy(ctx, chunk, pace) })
+		streams.Go(func() error { return session.copyChunk(ctx, chunk) })
 	}
 }
