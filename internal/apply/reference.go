@@ -76,6 +76,36 @@ func (reference *reference) getMatchSQL(columns []tenancy.Column, keySQL string)
 	return strings.Join(terms, " AND ")
 }
 
+// CheckRangeReferences does for rows that are already on the target what a transfer does
+// for those it writes: it records the shared and reference rows that they need and the target lacks.
+func (applier *Applier) CheckRangeReferences(ctx context.Context, table *Table, keyRange Range) error {
+	if !slices.ContainsFunc(table.references, func(reference *reference) bool { return reference.link == nil }) {
+		return nil
+	}
+	values := make([][]string, len(table.references))
+	err := applier.Source.Use(ctx, func(conn *pgx.Conn) (err error) {
+		for index, reference := range table.references {
+			if reference.link == nil && err == nil {
+				rows, _ := conn.Query(ctx, reference.getValuesSQL(table.Source.GetRangeSQL(keyRange)), pgx.QueryExecModeExec)
+				values[index], err = pgx.CollectRows(rows, pgx.RowTo[string])
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	var hasMissingReference bool
+	err = applier.UseTarget(ctx, func(conn *pgx.Conn) (err error) {
+		hasMissingReference, err = checkReferences(ctx, conn, []item{{table: table}}, []copyOutput{{results: values}})
+		return err
+	})
+	if hasMissingReference {
+		applier.referencesAreSettled.Store(false)
+	}
+	return err
+}
+
 // checkReferences records each referenced key that the target lacks, and reports whether
 // one is of a shared or reference table. A parent that exists must be the tenant's.
 func checkReferences(ctx context.Context, target *pgx.Conn, items []item, sent []copyOutput) (hasMissingReference bool, err error) {

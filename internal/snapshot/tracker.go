@@ -32,6 +32,8 @@ type Chunk struct {
 	owner *tableState
 	index int
 	state chunkState
+	// predatesSession is true if the target had the chunk's rows when the tracker was loaded.
+	predatesSession bool
 	// repairedAt is when the chunk's latest differences were scheduled for repair.
 	repairedAt    Clock
 	mismatchCount int
@@ -59,7 +61,7 @@ type tableState struct {
 }
 
 func (state *tableState) addChunk(keyRange apply.Range, isCopied bool) *Chunk {
-	chunk := &Chunk{Table: state.table, Range: keyRange, owner: state, index: len(state.chunks)}
+	chunk := &Chunk{Table: state.table, Range: keyRange, owner: state, index: len(state.chunks), predatesSession: isCopied}
 	state.chunks = append(state.chunks, chunk)
 	state.counts[statePending]++
 	if isCopied {

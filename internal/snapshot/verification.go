@@ -53,6 +53,12 @@ func (tracker *Tracker) selectVerification(clock Clock) *Chunk {
 
 // MarkVerified records that a claimed chunk matched.
 func (tracker *Tracker) MarkVerified(ctx context.Context, chunk *Chunk) error {
+	if chunk.predatesSession {
+		// The table may have gained a foreign key since its rows were copied.
+		if err := tracker.applier.CheckRangeReferences(ctx, chunk.Table, chunk.Range); err != nil {
+			return fmt.Errorf("check references of %s: %w", chunk.Table.GetName(), err)
+		}
+	}
 	err := tracker.applier.Target.Use(ctx, func(conn *pgx.Conn) error {
 		// A lost commit costs only another comparison.
 		_, err := conn.Exec(ctx, fence.GetLeaseCheckSQL(tracker.applier.Lease)+"; SET LOCAL synchronous_commit = off;"+

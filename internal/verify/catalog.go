@@ -19,7 +19,8 @@ var ErrCatalogChanged = errors.New("the schema changed")
 type Catalog struct {
 	Schema *tenancy.Schema
 	// Fingerprints has, for each table's OID, a value that changes when the table is
-	// rewritten or truncated, or when its columns, their types, its partitions or fence triggers change.
+	// rewritten or truncated, or when its columns, their types, its partitions, its fence triggers
+	// or its foreign keys to shared and reference tables change.
 	Fingerprints map[uint32]string
 
 	// Collation identifies the database's default collation and its library's version.
@@ -97,6 +98,13 @@ func ReadCatalog(ctx context.Context, querier cell.Querier, config *tenancy.Conf
 	})
 	if err != nil {
 		return nil, fmt.Errorf("read table fingerprints: %w", err)
+	}
+	for _, table := range schema.Tables {
+		for _, key := range table.ForeignKeys {
+			if kind := key.Referenced.Kind; kind == tenancy.KindShared || kind == tenancy.KindReference {
+				catalog.Fingerprints[table.OID] += fmt.Sprintln(key.Name, key.Referenced.OID, key.Validated)
+			}
+		}
 	}
 	return catalog, nil
 }
