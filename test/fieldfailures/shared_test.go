@@ -1,0 +1,94 @@
+package fieldfailures
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+)
+
+const allUsers = "SELECT id, name FROM users"
+
+// The tenant references users 1 to 3, and user 4 through user 3. The target has user 2 already.
+var sharedApplication = application{
+	schema: `CREATE TABLE plans (id int PRIMARY KEY); INSERT INTO plans VALUES (1);
+		CREATE TABLE users (id int PRIMARY KEY, name text UNIQUE, manager_id int REFERENCES users ON DELETE SET NULL);
+		CREATE TABLE memberships (id int PRIMARY KEY, organization_id bigint NOT NULL, user_id int NOT NULL REFERENCES users ON DELETE CASCADE, plan_id int REFERENCES plans)`,
+	rules: "  users: shared\n  plans: reference\n",
+	sourceRows: `INSERT INTO users VALUES (1, 'ann', NULL), (2, 'bob', NULL), (3, 'cy', 4), (4, 'di', NULL), (5, 'ed', NULL), (6, 'flo', NULL);
+		INSERT INTO memberships VALUES (1, 1, 1, 1), (2, 1, 2, 1), (3, 1, 3, NULL), (4, 2, 5, 1), (5, 2, 1, 1)`,
+	targetRows: "INSERT INTO users VALUES (2, 'bob on target', NULL)",
+}
+
+func TestSharedRowsFollowTheTenant(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, sharedApplication)
+	f.startReadyMove()
+	f.requireRows(target, allUsers, "(1,ann)", `(2,"bob on target")`, "(3,cy)", "(4,di)")
+	f.execSQL(source, "UPDATE users SET name = NULL WHERE id = 1; UPDATE users SET name = 'ann' WHERE id = 4; UPDATE users SET name = 'di' WHERE id = 1")
+	f.waitForRound()
+	f.execSQL(source, "UPDATE users SET name = 'bobby' WHERE id = 2; DELETE FROM users WHERE id = 3; INSERT INTO users VALUES (7, 'cy', NULL); INSERT INTO memberships VALUES (7, 1, 7)")
+	f.waitForRound()
+	f.suspendBeforeAttempt()
+	f.execSQL(source, "UPDATE users SET manager_id = 6 WHERE id = 1; INSERT INTO users VALUES (8, 'hal', NULL); INSERT INTO memberships VALUES (8, 1, 8)")
+	f.Resume(moverName)
+	f.waitForCutover()
+	expected := []string{"(1,di,6)", `(2,"bob on target",)`, "(4,ann,)", "(6,flo,)", "(7,cy,)", "(8,hal,)"}
+	f.requireRows(target, "TABLE users", expected...)
+	f.requireCopied("SELECT * FROM memberships WHERE organization_id = 1")
+
+	sourceUsers := f.listRows(source, allUsers)
+	f.runMoveCommand("purge")
+	f.requireRows(source, allUsers, sourceUsers...)
+	f.requireRows(source, "SELECT id FROM memberships", "(4)", "(5)")
+	f.requireRows(target, "TABLE users", expected...)
+}
+
+func TestAbortKeepsOnlyTheSharedRowsThatResidentsNeed(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, sharedApplication)
+	f.startReadyMove()
+	f.execSQL(target, "INSERT INTO memberships VALUES (900, 9, 3, 1)")
+	f.runMoveCommand("abort")
+	f.requireRows(target, allUsers, `(2,"bob on target")`, "(3,cy)", "(4,di)")
+	f.requireRows(target, "SELECT id FROM memberships", "(900)")
+
+	// A second move must not bring back a value from the first, or delete the resident's rows.
+	f.execSQL(source, "UPDATE users SET name = 'anne' WHERE id = 1; DELETE FROM users WHERE id = 3")
+	f.startReadyMove()
+	f.finishMove()
+	f.requireRows(target, allUsers, "(1,anne)", `(2,"bob on target")`, "(3,cy)", "(4,di)")
+	f.requireRows(target, "SELECT id FROM memberships", "(1)", "(2)", "(900)")
+}
+
+func TestMissingReferenceRowBlocksTheMove(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, sharedApplication)
+	f.execSQL(source, "INSERT INTO plans VALUES (2), (3); UPDATE memberships SET plan_id = 2 WHERE id = 1")
+	result := f.Run("move", "start", "1", "--to", "cell-2", "--wait")
+	require.Equal(t, 1, result.ExitCode)
+	require.Contains(t, result.Stderr, "plans")
+
+	f.execSQL(target, "INSERT INTO plans VALUES (2)")
+	f.startReadyMove()
+	f.execSQL(source, "UPDATE memberships SET plan_id = 3 WHERE id = 2")
+	f.requestCutover()
+	f.waitForReason("plans")
+	f.execSQL(target, "INSERT INTO plans VALUES (3)")
+	f.waitForPhase(cellshiftv1.Phase_PHASE_MOVED)
+	f.requireCopied("SELECT * FROM memberships WHERE organization_id = 1")
+}
+
+func TestForeignKeyThatIsAddedDuringTheMoveGetsItsSharedRows(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, sharedApplication)
+	f.ExecOnCells("ALTER TABLE projects ADD creator_id int")
+	f.execSQL(source, "UPDATE projects SET creator_id = 6 WHERE id = 1")
+	f.startReadyMove()
+	f.ExecOnCells("ALTER TABLE projects ADD CONSTRAINT creator FOREIGN KEY (creator_id) REFERENCES users NOT VALID")
+	f.execSQL(source, "ALTER TABLE projects VALIDATE CONSTRAINT creator")
+	f.finishMove()
+	f.requireRows(target, "SELECT name FROM users WHERE id = 6", "(flo)")
+	f.execSQL(target, "ALTER TABLE projects VALIDATE CONSTRAINT creator")
+}
