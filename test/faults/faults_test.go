@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/localcluster"
 	"github.com/cellshift/cellshift/test/faultproxy"
 )
@@ -36,6 +39,9 @@ type injection struct {
 	// mover has the tenant's job, if any mover has. leader led the authority when the step began.
 	mover, leader  string
 	source, target int
+	// lifetime ends when the faults are healed.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
 }
 
 // fault damages the cluster until healFaults runs.
@@ -116,10 +122,28 @@ var controllerFaults = []fault{
 
 var routerFaults = []fault{
 	{name: "kill", component: componentRouter, inject: func(i injection) { i.Kill(i.chooseRouter()) }},
-	{name: "suspend until after the move back", component: componentRouter, outlastsMove: true, inject: func(i injection) { i.Suspend(i.chooseRouter()) }},
+	{name: "suspend until after the move back", component: componentRouter, outlastsMove: true, inject: func(i injection) {
+		i.Suspend(i.chooseRouter())
+		for cellNumber := 1; cellNumber <= len(i.Cells); cellNumber++ {
+			go terminateAbandonedTransactions(i.lifetime, i.GetAdminDSN(cellNumber))
+		}
+	}},
 	{name: "cut off from the authority until after the move back", component: componentRouter, outlastsMove: true, inject: func(i injection) {
 		i.network.Partition([]string{i.chooseRouter()}, i.listControllers())
 	}},
+}
+
+// terminateAbandonedTransactions does what the operator must do. A move waits for open application
+// transactions, and a suspended router cannot end its own. idle_in_transaction_session_timeout is not
+// enough, because it does not run in the middle of a pipeline. A failure here shows as a move that never ends.
+func terminateAbandonedTransactions(ctx context.Context, dsn domain.DSN) {
+	for cell.Sleep(ctx, time.Second) == nil {
+		if conn, err := cell.Connect(ctx, dsn); err == nil {
+			_, _ = conn.Exec(ctx, `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+				WHERE application_name = 'cellshift-router' AND wait_event = 'ClientRead' AND xact_start < now() - interval '5s'`)
+			cell.Close(conn)
+		}
+	}
 }
 
 var networkFaults = []fault{
@@ -168,6 +192,7 @@ func listCellFaults(side component, getCellNumber func(injection) int) []fault {
 
 // healFaults undoes every fault, and returns when all processes are ready.
 func (i injection) healFaults() {
+	i.endLifetime()
 	i.network.Heal()
 	i.restoreDiskSizes()
 	if i.clock != nil {

@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -114,12 +115,7 @@ type randomRun struct {
 func runRandomSteps(t *testing.T, random *rand.Rand, stepCount int, report *counters) {
 	run := &randomRun{clock: newCellClock(t), report: report}
 	// An asynchronous failover loses acknowledged writes with or without a move.
-	options := []testcluster.Option{
-		testcluster.WithStandby(true),
-		// A move waits for open application transactions, and a suspended router cannot end its own.
-		// The timeout exceeds the duration of every fault that does not outlast the move.
-		testcluster.WithSetting("idle_in_transaction_session_timeout", "20s"),
-	}
+	options := []testcluster.Option{testcluster.WithStandby(true)}
 	if run.clock != nil {
 		options = append(options, run.clock.configureCluster)
 	}
@@ -141,6 +137,7 @@ func runRandomSteps(t *testing.T, random *rand.Rand, stepCount int, report *coun
 
 func (r *randomRun) runStep(drawn step) {
 	state := injection{environment: r.environment, random: rand.New(rand.NewPCG(drawn.seed, 0)), clock: r.clock, source: r.getOwner()}
+	state.lifetime, state.endLifetime = context.WithCancel(r.t.Context())
 	state.target = getOtherCell(state.source)
 	start, finalPhase := r.prepareOperation(drawn.operation)
 	state.leader = r.GetLeader()
