@@ -86,7 +86,7 @@ func (c *failoverClient) Do(request *http.Request) (*http.Response, error) {
 		outcomes: make(chan outcome, len(c.endpoints)), cancels: map[int]context.CancelCauseFunc{},
 	}
 	defer current.cancelTransmissions()
-	current.transmit(int(c.preferred.Load()))
+	current.transmitRequest(int(c.preferred.Load()))
 	return current.waitForResponse(request.Context())
 }
 
@@ -139,7 +139,7 @@ func (c *call) waitForResponse(ctx context.Context) (*http.Response, error) {
 func (c *call) transmitToNext() {
 	for offset := range c.client.endpoints {
 		if index := (c.latest + 1 + offset) % len(c.client.endpoints); c.cancels[index] == nil {
-			c.transmit(index)
+			c.transmitRequest(index)
 			return
 		}
 	}
@@ -147,7 +147,7 @@ func (c *call) transmitToNext() {
 	c.latest = (c.latest + 1) % len(c.client.endpoints)
 }
 
-func (c *call) transmit(index int) {
+func (c *call) transmitRequest(index int) {
 	ctx, cancel := context.WithCancelCause(c.request.Context())
 	c.cancels[index], c.latest = cancel, index
 	request := c.request.Clone(ctx)

@@ -83,7 +83,7 @@ func writeValues[M Record](ctx context.Context, table *Table[M], values map[stri
 	group.SetLimit(WriteConcurrency)
 	for key, value := range values {
 		group.Go(func() error {
-			_, isStored, err := table.swap(ctx, key, existing[key].Revision, value, value, nil)
+			_, isStored, err := table.swapRecord(ctx, key, existing[key].Revision, value, value, nil)
 			if err == nil && !isStored {
 				return NewError(ErrInvalidState, "record %q was changed during the restore", table.prefix+key)
 			}

@@ -18,8 +18,8 @@ const mirrorLagTimeout = 20 * time.Millisecond
 
 // mirroredTable is the part of a Table that does not depend on its record type.
 type mirroredTable interface {
-	load(ctx context.Context, revision int64) error
-	apply(pairs []*mvccpb.KeyValue) error
+	loadRecords(ctx context.Context, revision int64) error
+	applyRecords(pairs []*mvccpb.KeyValue) error
 }
 
 // Change is one update of the mirror. Current.Revision is 0 for a deletion, and Previous.Revision for a creation.
@@ -48,15 +48,15 @@ func (s *Store) Synchronize(ctx context.Context) error {
 }
 
 func (s *Store) readRevision(ctx context.Context) (int64, error) {
-	response, err := s.get(ctx, s.backend.Prefix, clientv3.WithCountOnly())
+	response, err := s.getRange(ctx, s.backend.Prefix, clientv3.WithCountOnly())
 	if err != nil {
 		return 0, err
 	}
 	return response.Header.GetRevision(), nil
 }
 
-func (s *Store) get(ctx context.Context, key string, options ...clientv3.OpOption) (response *clientv3.GetResponse, err error) {
-	err = s.retry(ctx, func(ctx context.Context) error {
+func (s *Store) getRange(ctx context.Context, key string, options ...clientv3.OpOption) (response *clientv3.GetResponse, err error) {
+	err = s.retryRequest(ctx, func(ctx context.Context) error {
 		response, err = s.backend.Client.Get(ctx, key, options...)
 		return err
 	})
@@ -82,7 +82,7 @@ func (s *Store) loadMirror(ctx context.Context) error {
 		return err
 	}
 	for _, table := range s.mirrors {
-		if err := table.load(ctx, revision); err != nil {
+		if err := table.loadRecords(ctx, revision); err != nil {
 			return err
 		}
 	}
@@ -97,7 +97,7 @@ func (s *Store) setRevision(revision int64) {
 
 func (s *Store) followChanges(ctx context.Context) {
 	for {
-		err := s.watch(ctx)
+		err := s.watchChanges(ctx)
 		for err != nil {
 			if !Sleep(ctx, probeInterval) {
 				return
@@ -108,7 +108,7 @@ func (s *Store) followChanges(ctx context.Context) {
 	}
 }
 
-func (s *Store) watch(ctx context.Context) error {
+func (s *Store) watchChanges(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	responses := s.backend.Client.Watch(ctx, s.backend.Prefix, clientv3.WithPrefix(), clientv3.WithRev(s.revision.Load()+1))
@@ -135,7 +135,7 @@ func (s *Store) applyEvents(events []*clientv3.Event) error {
 			continue
 		}
 		if table := s.mirrors[name]; table != nil {
-			if err := table.apply(pairs); err != nil {
+			if err := table.applyRecords(pairs); err != nil {
 				return err
 			}
 		}
@@ -184,7 +184,7 @@ func (t *Table[M]) Observe(observer func([]Change[M])) {
 	observer(changes)
 }
 
-func (t *Table[M]) load(ctx context.Context, revision int64) error {
+func (t *Table[M]) loadRecords(ctx context.Context, revision int64) error {
 	entries, err := t.readAll(ctx, revision)
 	if err != nil {
 		return err
@@ -204,7 +204,7 @@ func (t *Table[M]) load(ctx context.Context, revision int64) error {
 	return nil
 }
 
-func (t *Table[M]) apply(pairs []*mvccpb.KeyValue) error {
+func (t *Table[M]) applyRecords(pairs []*mvccpb.KeyValue) error {
 	changes := make([]Change[M], len(pairs))
 	for index, pair := range pairs {
 		changes[index].Key = t.getKey(pair)
@@ -212,7 +212,7 @@ func (t *Table[M]) apply(pairs []*mvccpb.KeyValue) error {
 			continue
 		}
 		var err error
-		if changes[index].Current, err = t.decode(pair); err != nil {
+		if changes[index].Current, err = t.decodeEntry(pair); err != nil {
 			return err
 		}
 	}

@@ -110,11 +110,11 @@ func Open(ctx context.Context, backend Backend) (*Store, error) {
 	}
 	background, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	s.cancel = cancel
-	s.probe(ctx)
+	s.probeQuorum(ctx)
 	s.workers.Go(func() { s.followChanges(background) })
 	s.workers.Go(func() {
 		for Sleep(background, probeInterval) {
-			s.probe(background)
+			s.probeQuorum(background)
 		}
 	})
 	return s, nil
@@ -169,9 +169,9 @@ func (s *Store) checkFormat(ctx context.Context) error {
 	return err
 }
 
-func (s *Store) probe(ctx context.Context) {
+func (s *Store) probeQuorum(ctx context.Context) {
 	start := time.Now()
-	err := s.try(ctx, firstTryTimeout, func(ctx context.Context) error {
+	err := s.tryRequest(ctx, firstTryTimeout, func(ctx context.Context) error {
 		_, err := s.backend.Client.Get(ctx, s.backend.Prefix, clientv3.WithCountOnly())
 		return err
 	})
@@ -185,12 +185,12 @@ func (s *Store) probe(ctx context.Context) {
 	s.availability.Store(next)
 }
 
-// retry repeats an idempotent request until it succeeds or requestTimeout has passed.
-func (s *Store) retry(ctx context.Context, request func(context.Context) error) error {
+// retryRequest repeats an idempotent request until it succeeds or requestTimeout has passed.
+func (s *Store) retryRequest(ctx context.Context, request func(context.Context) error) error {
 	start := time.Now()
 	for {
 		// The timeout grows with the elapsed time, so that a slow disk still makes progress.
-		err := s.try(ctx, max(firstTryTimeout, time.Since(start)), request)
+		err := s.tryRequest(ctx, max(firstTryTimeout, time.Since(start)), request)
 		switch {
 		case err == nil:
 			return nil
@@ -204,7 +204,7 @@ func (s *Store) retry(ctx context.Context, request func(context.Context) error) 
 	}
 }
 
-func (s *Store) try(ctx context.Context, timeout time.Duration, request func(context.Context) error) error {
+func (s *Store) tryRequest(ctx context.Context, timeout time.Duration, request func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if s.backend.LeaderChanged != nil {

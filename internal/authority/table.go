@@ -70,7 +70,7 @@ func (t *Table[M]) NewGuard(key string, revision int64) Guard {
 
 // Read is a linearizable read of one record.
 func (t *Table[M]) Read(ctx context.Context, key string) (Entry[M], error) {
-	response, err := t.store.get(ctx, t.prefix+key)
+	response, err := t.store.getRange(ctx, t.prefix+key)
 	if err != nil {
 		return Entry[M]{}, err
 	}
@@ -88,13 +88,13 @@ func (t *Table[M]) ReadLast(ctx context.Context, count int) ([]M, error) {
 	if err != nil {
 		return nil, err
 	}
-	response, err := t.store.get(ctx, start, clientv3.WithRange(clientv3.GetPrefixRangeEnd(t.prefix)))
+	response, err := t.store.getRange(ctx, start, clientv3.WithRange(clientv3.GetPrefixRangeEnd(t.prefix)))
 	if err != nil {
 		return nil, err
 	}
 	var records []M
 	for _, pair := range response.Kvs[max(0, len(response.Kvs)-count):] {
-		entry, err := t.decode(pair)
+		entry, err := t.decodeEntry(pair)
 		if err != nil {
 			return nil, err
 		}
@@ -109,12 +109,12 @@ func (t *Table[M]) Trim(ctx context.Context, count int) error {
 	if err != nil || start == t.prefix {
 		return err
 	}
-	return t.write(ctx, clientv3.OpDelete(t.prefix, clientv3.WithRange(start)))
+	return t.writeRecord(ctx, clientv3.OpDelete(t.prefix, clientv3.WithRange(start)))
 }
 
 // findLast returns an etcd key below which all but the last count records lie.
 func (t *Table[M]) findLast(ctx context.Context, count int) (string, error) {
-	response, err := t.store.get(ctx, t.prefix, clientv3.WithPrefix(), clientv3.WithKeysOnly())
+	response, err := t.store.getRange(ctx, t.prefix, clientv3.WithPrefix(), clientv3.WithKeysOnly())
 	if err != nil || len(response.Kvs) <= count {
 		return t.prefix, err
 	}
@@ -136,7 +136,7 @@ func (t *Table[M]) Update(ctx context.Context, key string, change func(M) error,
 		next := proto.CloneOf(previous)
 		changeError := change(next)
 		if changeError == nil && !proto.Equal(previous, next) {
-			latest, isStored, err := t.swap(ctx, key, current.Revision, previous, next, guards)
+			latest, isStored, err := t.swapRecord(ctx, key, current.Revision, previous, next, guards)
 			if err != nil {
 				return none, err
 			}
@@ -166,8 +166,8 @@ func (t *Table[M]) Update(ctx context.Context, key string, change func(M) error,
 	}
 }
 
-// swap stores next if the record still has revision. Otherwise it returns the latest version.
-func (t *Table[M]) swap(ctx context.Context, key string, revision int64, previous, next M, guards []Guard) (latest Entry[M], isStored bool, err error) {
+// swapRecord stores next if the record still has revision. Otherwise it returns the latest version.
+func (t *Table[M]) swapRecord(ctx context.Context, key string, revision int64, previous, next M, guards []Guard) (latest Entry[M], isStored bool, err error) {
 	put, err := t.newPut(key, next)
 	if err != nil {
 		return latest, false, err
@@ -184,7 +184,7 @@ func (t *Table[M]) swap(ctx context.Context, key string, revision int64, previou
 	for _, guard := range append([]Guard{t.NewGuard(key, revision)}, guards...) {
 		conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(guard.key), "=", guard.revision))
 	}
-	response, err := t.store.commit(ctx, conditions, writes, clientv3.OpGet(t.prefix+key))
+	response, err := t.store.commitTransaction(ctx, conditions, writes, clientv3.OpGet(t.prefix+key))
 	if err != nil || response.Succeeded {
 		return latest, err == nil, err
 	}
@@ -201,7 +201,7 @@ func (t *Table[M]) Put(ctx context.Context, key string, value M) error {
 	if err != nil {
 		return err
 	}
-	return t.write(ctx, put)
+	return t.writeRecord(ctx, put)
 }
 
 // Delete removes a record, if each of guards holds.
@@ -210,17 +210,17 @@ func (t *Table[M]) Delete(ctx context.Context, key string, guards ...Guard) erro
 	for _, guard := range guards {
 		conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(guard.key), "=", guard.revision))
 	}
-	_, err := t.store.commit(ctx, conditions, []clientv3.Op{clientv3.OpDelete(t.prefix + key)})
+	_, err := t.store.commitTransaction(ctx, conditions, []clientv3.Op{clientv3.OpDelete(t.prefix + key)})
 	return err
 }
 
-func (t *Table[M]) write(ctx context.Context, operation clientv3.Op) error {
-	_, err := t.store.commit(ctx, nil, []clientv3.Op{operation})
+func (t *Table[M]) writeRecord(ctx context.Context, operation clientv3.Op) error {
+	_, err := t.store.commitTransaction(ctx, nil, []clientv3.Op{operation})
 	return err
 }
 
-func (s *Store) commit(ctx context.Context, conditions []clientv3.Cmp, writes []clientv3.Op, otherwise ...clientv3.Op) (response *clientv3.TxnResponse, err error) {
-	err = s.retry(ctx, func(ctx context.Context) error {
+func (s *Store) commitTransaction(ctx context.Context, conditions []clientv3.Cmp, writes []clientv3.Op, otherwise ...clientv3.Op) (response *clientv3.TxnResponse, err error) {
+	err = s.retryRequest(ctx, func(ctx context.Context) error {
 		response, err = s.backend.Client.Txn(ctx).If(conditions...).Then(writes...).Else(otherwise...).Commit()
 		return err
 	})
@@ -243,13 +243,13 @@ func (t *Table[M]) newPut(key string, value M) (clientv3.Op, error) {
 func (t *Table[M]) readAll(ctx context.Context, revision int64) (map[string]Entry[M], error) {
 	entries := map[string]Entry[M]{}
 	for start := t.prefix; ; {
-		response, err := t.store.get(ctx, start,
+		response, err := t.store.getRange(ctx, start,
 			clientv3.WithRange(clientv3.GetPrefixRangeEnd(t.prefix)), clientv3.WithLimit(pageSize), clientv3.WithRev(revision))
 		if err != nil {
 			return nil, err
 		}
 		for _, pair := range response.Kvs {
-			if entries[t.getKey(pair)], err = t.decode(pair); err != nil {
+			if entries[t.getKey(pair)], err = t.decodeEntry(pair); err != nil {
 				return nil, err
 			}
 		}
@@ -271,10 +271,10 @@ func (t *Table[M]) decodeFirst(pairs []*mvccpb.KeyValue) (Entry[M], error) {
 	if len(pairs) == 0 {
 		return Entry[M]{}, nil
 	}
-	return t.decode(pairs[0])
+	return t.decodeEntry(pairs[0])
 }
 
-func (t *Table[M]) decode(pair *mvccpb.KeyValue) (Entry[M], error) {
+func (t *Table[M]) decodeEntry(pair *mvccpb.KeyValue) (Entry[M], error) {
 	value := newRecord[M]()
 	if err := proto.Unmarshal(pair.GetValue(), value); err != nil {
 		return Entry[M]{}, fmt.Errorf("decode record %q: %w", pair.GetKey(), err)

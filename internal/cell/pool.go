@@ -72,7 +72,7 @@ func NewPool(dsn domain.DSN, identity Identity, size int32, setUp func(context.C
 // Close waits for the connections in use and closes all of them.
 func (pool *Pool) Close() { pool.pool.Close() }
 
-func (pool *Pool) acquire(ctx context.Context) (*pgxpool.Conn, error) {
+func (pool *Pool) acquireConn(ctx context.Context) (*pgxpool.Conn, error) {
 	for {
 		conn, err := pool.pool.Acquire(ctx)
 		if !errors.Is(err, ErrSessionLimit) {
@@ -86,7 +86,7 @@ func (pool *Pool) acquire(ctx context.Context) (*pgxpool.Conn, error) {
 
 // Use runs work on a pooled connection. A connection left in a transaction is discarded.
 func (pool *Pool) Use(ctx context.Context, work func(*pgx.Conn) error) error {
-	conn, err := pool.acquire(ctx)
+	conn, err := pool.acquireConn(ctx)
 	if err != nil {
 		return err
 	}
@@ -123,7 +123,7 @@ type Snapshot struct {
 
 // ExportSnapshot opens a snapshot, in one round trip. The caller must close it.
 func (pool *Pool) ExportSnapshot(ctx context.Context) (*Snapshot, error) {
-	conn, err := pool.acquire(ctx)
+	conn, err := pool.acquireConn(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -54,14 +54,14 @@ func (c *controller) newAPIHandler() *http.ServeMux {
 	options := connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithInterceptors(errorInterceptor{}), connect.WithCompressMinBytes(1<<16))
 	mux := http.NewServeMux()
-	mount := func(path string, handler http.Handler) { mux.Handle(path, c.authorize(handler)) }
+	mount := func(path string, handler http.Handler) { mux.Handle(path, c.authorizeRequests(handler)) }
 	mount(cellshiftv1connect.NewRouteServiceHandler(routeService{c}, options))
 	mount(cellshiftv1connect.NewWorkServiceHandler(workService{c}, options))
 	mount(cellshiftv1connect.NewOperatorServiceHandler(operatorService{c}, options, connect.WithInterceptors(connect.UnaryInterceptorFunc(c.interceptOperator))))
 	return mux
 }
 
-func (c *controller) authorize(next http.Handler) http.Handler {
+func (c *controller) authorizeRequests(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		tokenRole := c.config.Tokens.getRole(request.Header.Get("Authorization"))
 		description := string(tokenRole)

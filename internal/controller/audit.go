@@ -39,14 +39,14 @@ func (c *controller) interceptOperator(next connect.UnaryFunc) connect.UnaryFunc
 			err = call()
 		} else {
 			message, _ := request.Any().(proto.Message)
-			err = c.audit(ctx, procedure, message, call)
+			err = c.auditCall(ctx, procedure, message, call)
 		}
 		return response, err
 	}
 }
 
-// audit stores the event before call runs, so that a crash cannot hide an action.
-func (c *controller) audit(ctx context.Context, procedure string, request proto.Message, call func() error) error {
+// auditCall stores the event before call runs, so that a crash cannot hide an action.
+func (c *controller) auditCall(ctx context.Context, procedure string, request proto.Message, call func() error) error {
 	key := authority.NewTimeKey(time.Now(), authority.NewID())
 	event := &cellshiftv1.AuditEvent{Time: timestamppb.Now(), Actor: getCaller(ctx).description, Action: path.Base(procedure), Request: formatRequest(request)}
 	if err := c.store.AuditEvents.Put(ctx, key, event); err != nil {

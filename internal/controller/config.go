@@ -109,7 +109,7 @@ func (config Config) getMemberConfig(apiAddress net.Addr) member.Config {
 	}
 }
 
-func (etcd ExternalEtcd) open(ctx context.Context) (store *authority.Store, closeStore func(), err error) {
+func (etcd ExternalEtcd) openStore(ctx context.Context) (store *authority.Store, closeStore func(), err error) {
 	config := clientv3.Config{
 		Endpoints: etcd.Endpoints, DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 2 * time.Second, Logger: zap.NewNop(),
 	}

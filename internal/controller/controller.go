@@ -107,7 +107,7 @@ func (c *controller) run(ctx context.Context, api *atomic.Pointer[http.ServeMux]
 		stopped = c.member.Stopped()
 	} else {
 		var closeStore func()
-		if c.store, closeStore, err = c.config.Etcd.open(ctx); err != nil {
+		if c.store, closeStore, err = c.config.Etcd.openStore(ctx); err != nil {
 			return err
 		}
 		defer closeStore()
@@ -115,7 +115,7 @@ func (c *controller) run(ctx context.Context, api *atomic.Pointer[http.ServeMux]
 	c.fleet, c.hub, c.history = fleet.New(c.store), routehub.New(c.store), &progressHistory{}
 	c.scheduler = scheduler.New(c.store, c.fleet)
 	c.metrics = registerMetrics(c)
-	defer c.metrics.unregister()
+	defer c.metrics.unregisterCollectors()
 	api.Store(c.newAPIHandler())
 	slog.Info("controller is ready", "name", c.config.Name, "address", c.config.ListenAddress)
 
@@ -126,7 +126,7 @@ func (c *controller) run(ctx context.Context, api *atomic.Pointer[http.ServeMux]
 	workers.Go(func() { c.fleet.RunRecovery(ctx, c.config.CutoverTimeout, c.metrics.countRecovery) })
 	workers.Go(func() { c.sampleProgress(ctx) })
 	workers.Go(func() {
-		c.coordinate(ctx, c.scheduler.Run, c.scheduler.RemoveExpiredRecords, c.fleet.RunMonitors, c.deliverPhaseEvents)
+		c.runCoordinator(ctx, c.scheduler.Run, c.scheduler.RemoveExpiredRecords, c.fleet.RunMonitors, c.deliverPhaseEvents)
 	})
 	select {
 	case <-ctx.Done():

@@ -16,9 +16,9 @@ const (
 	coordinatorTimeout         = 1200 * time.Millisecond
 )
 
-// coordinate runs duties while this controller holds the coordinator's record, until ctx ends.
+// runCoordinator runs duties while this controller holds the coordinator's record, until ctx ends.
 // It keeps them running without a quorum, so that the WAL budget is still enforced.
-func (c *controller) coordinate(ctx context.Context, duties ...func(context.Context)) {
+func (c *controller) runCoordinator(ctx context.Context, duties ...func(context.Context)) {
 	incarnation := c.config.Name + "/" + authority.NewID()
 	isHolder := func() bool { return c.store.Coordinator.Get().GetIncarnation() == incarnation }
 	for ctx.Err() == nil {

@@ -73,7 +73,7 @@ func registerMetrics(c *controller) *metrics {
 	return m
 }
 
-func (m *metrics) unregister() {
+func (m *metrics) unregisterCollectors() {
 	prometheus.Unregister(m)
 }
 

@@ -110,7 +110,7 @@ func (s operatorService) RemoveMember(ctx context.Context, request *cellshiftv1.
 }
 
 func (s operatorService) Backup(ctx context.Context, request *cellshiftv1.BackupRequest, stream *connect.ServerStream[cellshiftv1.BackupResponse]) error {
-	return s.audit(ctx, cellshiftv1connect.OperatorServiceBackupProcedure, request, func() error {
+	return s.auditCall(ctx, cellshiftv1connect.OperatorServiceBackupProcedure, request, func() error {
 		backup, err := s.store.ReadBackup(ctx)
 		if err != nil {
 			return err

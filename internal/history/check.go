@@ -89,7 +89,7 @@ func (checker *checker) checkTable(ctx context.Context, table TableIndex, name s
 	}
 	for key, row := range rows {
 		row.isSeeded = seeded[key.Tenant].contains(key.Number)
-		row.check()
+		row.checkHistory()
 	}
 	for tenant, numbers := range seeded {
 		for number := range numbers.count {

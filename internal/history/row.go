@@ -28,7 +28,7 @@ func (row *rowHistory) addViolation(kind ViolationKind, format string, arguments
 	row.report.addViolation(kind, fmt.Sprintf("table %s %v: ", row.tableName, row.key)+fmt.Sprintf(format, arguments...))
 }
 
-func (row *rowHistory) check() {
+func (row *rowHistory) checkHistory() {
 	var acknowledged, unknown []*Operation
 	for index := range row.operations {
 		switch operation := &row.operations[index]; {

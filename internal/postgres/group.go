@@ -108,23 +108,23 @@ func getReplicationSettings(options GroupOptions, serverIndex int, adminPassword
 // Initialize creates and starts the servers, with the ordinary role AppRole.
 func (g *Group) Initialize(ctx context.Context) error {
 	primary := g.Servers[0]
-	if err := primary.initialize(ctx); err != nil {
+	if err := primary.initializePrimary(ctx); err != nil {
 		return err
 	}
 	if err := g.Start(ctx); err != nil {
 		return err
 	}
-	return primary.exec(ctx, "CREATE ROLE "+AppRole+" LOGIN PASSWORD "+cell.QuoteLiteral(g.AppPassword))
+	return primary.executeSQL(ctx, "CREATE ROLE "+AppRole+" LOGIN PASSWORD "+cell.QuoteLiteral(g.AppPassword))
 }
 
 // CreateDatabase creates an empty database that AppRole owns.
 func (g *Group) CreateDatabase(ctx context.Context, name string) error {
-	return g.GetPrimary().exec(ctx, "CREATE DATABASE "+cell.QuoteIdentifier(name)+" OWNER "+AppRole)
+	return g.GetPrimary().executeSQL(ctx, "CREATE DATABASE "+cell.QuoteIdentifier(name)+" OWNER "+AppRole)
 }
 
 // DropDatabase ends the sessions of a database and drops it, with its inactive replication slots.
 func (g *Group) DropDatabase(ctx context.Context, name string) error {
-	return g.GetPrimary().exec(ctx, "DROP DATABASE IF EXISTS "+cell.QuoteIdentifier(name)+" WITH (FORCE)")
+	return g.GetPrimary().executeSQL(ctx, "DROP DATABASE IF EXISTS "+cell.QuoteIdentifier(name)+" WITH (FORCE)")
 }
 
 // GetAdminDSN returns the superuser's URL for database on whichever server is the primary.
@@ -179,7 +179,7 @@ func (g *Group) startStandbys(ctx context.Context, needsClone func(*Server) bool
 	for _, standby := range g.ListStandbys() {
 		tasks.Go(func() error {
 			if needsClone(standby) {
-				if err := standby.clone(ctx, primary); err != nil {
+				if err := standby.clonePrimary(ctx, primary); err != nil {
 					return err
 				}
 			}
@@ -194,7 +194,7 @@ func (g *Group) startStandbys(ctx context.Context, needsClone func(*Server) bool
 
 func checkStreaming(ctx context.Context, primary, standby *Server) error {
 	var isStreaming bool
-	err := primary.exec(ctx, `SELECT EXISTS (SELECT FROM pg_stat_replication
+	err := primary.executeSQL(ctx, `SELECT EXISTS (SELECT FROM pg_stat_replication
 		WHERE state = 'streaming' AND application_name = `+cell.QuoteLiteral(standby.Name)+")", &isStreaming)
 	if err == nil && !isStreaming {
 		return fmt.Errorf("%s is not streaming from %s; see %s", standby.Name, primary.Name, standby.GetProcess().LogFile)
@@ -219,7 +219,7 @@ func (g *Group) Promote(ctx context.Context) (*Server, error) {
 	maxPosition := int64(-1)
 	for _, candidate := range candidates {
 		var position int64
-		err := candidate.exec(ctx, "SELECT (greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0')::bigint", &position)
+		err := candidate.executeSQL(ctx, "SELECT (greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0')::bigint", &position)
 		if err != nil {
 			return nil, fmt.Errorf("read the WAL position of %s: %w", candidate.Name, err)
 		}
@@ -228,7 +228,7 @@ func (g *Group) Promote(ctx context.Context) (*Server, error) {
 		}
 	}
 	var isPromoted bool
-	if err := successor.exec(ctx, "SELECT pg_promote(true, 600)", &isPromoted); err != nil {
+	if err := successor.executeSQL(ctx, "SELECT pg_promote(true, 600)", &isPromoted); err != nil {
 		return nil, fmt.Errorf("promote %s: %w", successor.Name, err)
 	}
 	if !isPromoted {

@@ -135,8 +135,8 @@ func (s *Server) createDirectory() error {
 	return setServerOwner(s.Directory)
 }
 
-// initialize creates the data directory of a primary.
-func (s *Server) initialize(ctx context.Context) error {
+// initializePrimary creates the data directory of a primary.
+func (s *Server) initializePrimary(ctx context.Context) error {
 	if err := s.createDirectory(); err != nil {
 		return err
 	}
@@ -156,8 +156,8 @@ func (s *Server) initialize(ctx context.Context) error {
 	return s.writeFile("data/postgresql.conf", fmt.Sprintf("%s\ninclude '%s'\n", configuration, settingsFileName))
 }
 
-// clone replaces the data directory with a base backup of primary, configured as a standby.
-func (s *Server) clone(ctx context.Context, primary *Server) error {
+// clonePrimary replaces the data directory with a base backup of primary, configured as a standby.
+func (s *Server) clonePrimary(ctx context.Context, primary *Server) error {
 	if err := s.Crash(ctx); err != nil {
 		return err
 	}
@@ -188,7 +188,7 @@ func (s *Server) appendSyncOption(arguments ...string) []string {
 // Start starts the server with its current Settings unless it is running, and waits
 // until it accepts connections.
 func (s *Server) Start(ctx context.Context) error {
-	checkReady := func(ctx context.Context) error { return s.exec(ctx, "SELECT") }
+	checkReady := func(ctx context.Context) error { return s.executeSQL(ctx, "SELECT") }
 	if err := s.GetProcess().EnsureReady(ctx, s.startPostmaster, checkReady); err != nil {
 		return fmt.Errorf("start %s: %w", s.Name, err)
 	}
@@ -231,8 +231,8 @@ func (s *Server) Suspend() error { return s.GetProcess().SignalTree(syscall.SIGS
 // Resume sends SIGCONT to every process of the server.
 func (s *Server) Resume() error { return s.GetProcess().SignalTree(syscall.SIGCONT) }
 
-// exec runs sql as the superuser and scans its result row, if any, into destinations.
-func (s *Server) exec(ctx context.Context, sql string, destinations ...any) error {
+// executeSQL runs sql as the superuser and scans its result row, if any, into destinations.
+func (s *Server) executeSQL(ctx context.Context, sql string, destinations ...any) error {
 	connectCtx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	conn, err := pgx.Connect(connectCtx, string(s.GetAdminDSN("postgres"))+"&target_session_attrs=any")

@@ -51,7 +51,7 @@ type targetCatalog struct {
 // loadTargetCatalog has the form of a check so that it runs concurrently with checkRemap.
 func (r *run) loadTargetCatalog(ctx context.Context) ([]*problem, error) {
 	r.catalog = &targetCatalog{partitionIndexes: map[uint32][]partitionIndex{}}
-	return nil, r.sessions.use(ctx, func(current session) (err error) {
+	return nil, r.sessions.useSession(ctx, func(current session) (err error) {
 		if r.catalog.indexedColumns, err = listIndexedColumns(ctx, current.target); err != nil {
 			return err
 		}

@@ -51,7 +51,7 @@ func (r *run) checkConflicts(ctx context.Context) ([]*problem, error) {
 	}
 
 	err := runConcurrently(ctx, slices.Collect(slices.Chunk(owned, tablesPerBatch)), func(ctx context.Context, _ int, works []*tableWork) error {
-		return r.sessions.use(ctx, func(current session) error { return r.runFirstPass(ctx, current, works) })
+		return r.sessions.useSession(ctx, func(current session) error { return r.runFirstPass(ctx, current, works) })
 	})
 	if err != nil {
 		return nil, err

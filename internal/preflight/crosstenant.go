@@ -26,7 +26,7 @@ func (r *run) checkCrossTenantReferences(ctx context.Context) ([]*problem, error
 		references = append(references, slices.DeleteFunc(r.listReferences(table), r.isOwnershipReference)...)
 	}
 	return collectProblems(ctx, references, func(ctx context.Context, foreignKey reference) (problems []*problem, err error) {
-		err = r.sessions.use(ctx, func(current session) error {
+		err = r.sessions.useSession(ctx, func(current session) error {
 			for _, isOutgoing := range []bool{true, false} {
 				found, err := r.examineReference(ctx, current.source, foreignKey, isOutgoing)
 				if err != nil {

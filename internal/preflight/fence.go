@@ -13,7 +13,7 @@ import (
 // checkFence requires current fence triggers on both cells.
 func (r *run) checkFence(ctx context.Context) ([]*problem, error) {
 	return collectProblems(ctx, []bool{true, false}, func(ctx context.Context, isSource bool) (problems []*problem, err error) {
-		err = r.sessions.use(ctx, func(current session) (err error) {
+		err = r.sessions.useSession(ctx, func(current session) (err error) {
 			if isSource {
 				problems, err = checkCellFence(ctx, current.source, r.SourceName, r.SourceSchema)
 			} else {

@@ -12,7 +12,7 @@ import (
 // checkIndexes advises an index on each tenant column and parent column of the source that has none.
 func (r *run) checkIndexes(ctx context.Context) ([]*problem, error) {
 	var indexed map[columnName]bool
-	if err := r.sessions.use(ctx, func(current session) (err error) {
+	if err := r.sessions.useSession(ctx, func(current session) (err error) {
 		indexed, err = listIndexedColumns(ctx, current.source)
 		return err
 	}); err != nil {

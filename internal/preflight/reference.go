@@ -30,7 +30,7 @@ func (r *run) checkReferenceRows(ctx context.Context) ([]*problem, error) {
 		}
 	}
 	return collectProblems(ctx, groups, func(ctx context.Context, group []reference) (problems []*problem, err error) {
-		err = r.sessions.use(ctx, func(current session) (err error) {
+		err = r.sessions.useSession(ctx, func(current session) (err error) {
 			problems, err = r.findMissingReferenceRows(ctx, current, group)
 			return err
 		})

@@ -15,7 +15,7 @@ func (r *run) checkRemap(ctx context.Context) ([]*problem, error) {
 	if r.OnCollision != cellshiftv1.CollisionPolicy_COLLISION_POLICY_REMAP {
 		return nil, nil
 	}
-	err := r.sessions.use(ctx, func(current session) (err error) {
+	err := r.sessions.useSession(ctx, func(current session) (err error) {
 		r.mapping, err = remap.Plan(ctx, remap.Move{Tenant: r.Tenant, SourceName: r.SourceName,
 			Source: current.source, Target: current.target, SourceSchema: r.SourceSchema, TargetSchema: r.TargetSchema})
 		return err

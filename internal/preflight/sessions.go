@@ -93,8 +93,8 @@ func (s session) close() {
 	}
 }
 
-// use runs work when a session is free. work must not call use.
-func (p *sessionPool) use(ctx context.Context, work func(session) error) error {
+// useSession runs work when a session is free. work must not call useSession.
+func (p *sessionPool) useSession(ctx context.Context, work func(session) error) error {
 	select {
 	case acquired := <-p.idle:
 		defer func() { p.idle <- acquired }()

@@ -80,7 +80,7 @@ func readSettings(ctx context.Context, q cell.Querier) (cellSettings, error) {
 
 func (r *run) checkSettings(ctx context.Context) (problems []*problem, err error) {
 	var source, target cellSettings
-	if err := r.sessions.use(ctx, func(current session) (err error) {
+	if err := r.sessions.useSession(ctx, func(current session) (err error) {
 		if source, err = readSettings(ctx, current.source); err == nil {
 			target, err = readSettings(ctx, current.target)
 		}

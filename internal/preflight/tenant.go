@@ -11,7 +11,7 @@ import (
 func (r *run) checkTenant(ctx context.Context) ([]*problem, error) {
 	root := r.SourceSchema.Root
 	var exists bool
-	err := r.sessions.use(ctx, func(current session) error {
+	err := r.sessions.useSession(ctx, func(current session) error {
 		return current.source.QueryRow(ctx, fmt.Sprintf(`SELECT EXISTS (SELECT FROM %s AS t WHERE t.%s = %s)`,
 			root.GetRelation(), r.SourceSchema.RootKey.Quote(), cell.QuoteLiteral(r.Tenant))).Scan(&exists)
 	})

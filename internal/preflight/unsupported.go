@@ -53,7 +53,7 @@ var unsupportedFeatures = []struct {
 }
 
 func (r *run) checkUnsupported(ctx context.Context) (problems []*problem, err error) {
-	err = r.sessions.use(ctx, func(current session) error {
+	err = r.sessions.useSession(ctx, func(current session) error {
 		sourceProblems, err := findUnsupported(ctx, current.source, r.SourceName, r.SourceSchema, true)
 		if err != nil {
 			return err

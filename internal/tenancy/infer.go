@@ -50,7 +50,7 @@ func Infer(ctx context.Context, querier cell.Querier, options InferOptions) (*Dr
 		if relation == nil || relation == inference.root {
 			return nil, fmt.Errorf("shared table %s does not exist, or is the root table", name)
 		}
-		inference.nodes[relation].classify(KindShared, "")
+		inference.nodes[relation].setKind(KindShared, "")
 	}
 	inference.classifyByName()
 	inference.classifyOwned()
@@ -71,7 +71,7 @@ type node struct {
 	distance     int // links to the root
 }
 
-func (node *node) classify(kind Kind, guess string) {
+func (node *node) setKind(kind Kind, guess string) {
 	node.isClassified, node.kind, node.guess = true, kind, guess
 }
 
@@ -117,9 +117,9 @@ func (inference *inference) classifyByName() {
 		switch {
 		case current.isClassified || current.relation == inference.root:
 		case slices.Contains(migrationTableNames, name):
-			current.classify(KindLocal, "")
+			current.setKind(KindLocal, "")
 		case slices.Contains(userTableNames, name) && !requiresRoot:
-			current.classify(KindShared, "a user can belong to several tenants")
+			current.setKind(KindShared, "a user can belong to several tenants")
 		}
 	}
 }
@@ -127,7 +127,7 @@ func (inference *inference) classifyByName() {
 // classifyOwned marks the tables from which references lead to the root, nearest first, and chooses their rules.
 func (inference *inference) classifyOwned() {
 	root := inference.nodes[inference.root]
-	root.classify(KindOwned, "")
+	root.setKind(KindOwned, "")
 	if root.parents = root.listTreeReferences(); len(root.parents) > 0 {
 		root.guess = "a tenant is a top-level row with its descendants"
 	}
@@ -143,7 +143,7 @@ func (inference *inference) classifyOwned() {
 			break
 		}
 		for _, current := range level {
-			current.classify(KindOwned, "")
+			current.setKind(KindOwned, "")
 			current.distance = distance
 		}
 		owned = append(owned, level...)
@@ -225,9 +225,9 @@ func (inference *inference) classifyReferenced() {
 				continue
 			}
 			if len(target.references) == 0 && !slices.ContainsFunc(target.Columns, func(column Column) bool { return column.dataType.getClass() == classTime }) {
-				target.classify(KindReference, queue[0].Name.String()+" references it, and it looks like a lookup table; use shared if cells insert rows")
+				target.setKind(KindReference, queue[0].Name.String()+" references it, and it looks like a lookup table; use shared if cells insert rows")
 			} else {
-				target.classify(KindShared, queue[0].Name.String()+" references it; use reference if every cell has the same rows")
+				target.setKind(KindShared, queue[0].Name.String()+" references it; use reference if every cell has the same rows")
 			}
 			queue = append(queue, target)
 		}

@@ -39,7 +39,7 @@ func newClient(group *Group, index int, schedule *schedule, generate func(*gener
 	}
 }
 
-func (client *client) run(ctx context.Context) {
+func (client *client) runRequests(ctx context.Context) {
 	defer client.session.close()
 	log := client.group.traffic.Log
 	for {

@@ -51,7 +51,7 @@ func (session *session) prepareConnection(ctx context.Context, tenant history.Te
 		return nil, fmt.Errorf("Clients.DSNs has no element for cell %d of tenant %d", index, tenant)
 	}
 	if conn := session.connections[index]; conn == nil || conn.IsClosed() {
-		if err := session.connect(ctx, index); err != nil {
+		if err := session.openConnection(ctx, index); err != nil {
 			return nil, err
 		}
 	}
@@ -66,7 +66,7 @@ func (session *session) prepareConnection(ctx context.Context, tenant history.Te
 	return conn, nil
 }
 
-func (session *session) connect(ctx context.Context, index int) error {
+func (session *session) openConnection(ctx context.Context, index int) error {
 	clients := session.group.clients
 	config, err := pgx.ParseConfig(string(clients.DSNs[index]))
 	if err != nil {

@@ -106,7 +106,7 @@ func (traffic *Traffic) Start(ctx context.Context, clients Clients) (*Group, err
 	ctx, group.cancel = context.WithCancel(ctx)
 	writes.origin, reads.origin = traffic.Log.GetTime(), traffic.Log.GetTime()
 	for _, member := range members {
-		group.running.Go(func() { member.run(ctx) })
+		group.running.Go(func() { member.runRequests(ctx) })
 	}
 	return group, nil
 }

@@ -64,7 +64,7 @@ func (m *Member) tryAdmission(ctx context.Context, reports []*peerReport, peerCo
 		return configured, errors.New("the disk is empty or old: a new cluster needs every peer, and an existing one a quorum of the others")
 	}
 	slog.Warn("the disk is empty or old: joining as a learner", "watermark", state.Watermarks[m.config.Name], "known_watermark", knownWatermark)
-	return m.rejoin(ctx, readyPeers, knownWatermark)
+	return m.rejoinCluster(ctx, readyPeers, knownWatermark)
 }
 
 // isFirstStart reports whether this member is a founding member that has certainly never voted.
@@ -83,8 +83,8 @@ func (m *Member) isFirstStart(reports []*peerReport, peerCount int) bool {
 	return isConfirmed
 }
 
-// rejoin replaces this member's entry with a learner. Each step can be repeated after a crash.
-func (m *Member) rejoin(ctx context.Context, readyPeers []*peerReport, knownWatermark int64) (clusterPlan, error) {
+// rejoinCluster replaces this member's entry with a learner. Each step can be repeated after a crash.
+func (m *Member) rejoinCluster(ctx context.Context, readyPeers []*peerReport, knownWatermark int64) (clusterPlan, error) {
 	config := apiclient.Config{Token: m.config.Token, TLS: m.config.TLS}
 	for _, peer := range readyPeers {
 		config.Endpoints = append(config.Endpoints, peer.apiURL)

@@ -95,7 +95,7 @@ func (d *disk) getState() diskState {
 	return d.state
 }
 
-func (d *disk) update(change func(*diskState)) error {
+func (d *disk) updateState(change func(*diskState)) error {
 	d.writeMutex.Lock()
 	defer d.writeMutex.Unlock()
 	next := d.getState()
@@ -130,7 +130,7 @@ func (d *disk) syncDirectory() error {
 }
 
 func (d *disk) markOld() error {
-	return d.update(func(state *diskState) { state.IsOld = true })
+	return d.updateState(func(state *diskState) { state.IsOld = true })
 }
 
 // discardData sets etcd's data aside, and continues the watermark from the greatest one that a peer knows.
@@ -141,7 +141,7 @@ func (d *disk) discardData(watermark int64) error {
 			return fmt.Errorf("set the old data aside: %w", err)
 		}
 	}
-	return d.update(func(state *diskState) {
+	return d.updateState(func(state *diskState) {
 		state.IsOld = false
 		state.Watermarks[state.Name] = max(state.Watermarks[state.Name], watermark)
 	})
@@ -156,7 +156,7 @@ func (m *Member) maintainWatermarks(ctx context.Context, store *authority.Store)
 }
 
 func (m *Member) advanceWatermark(ctx context.Context, store *authority.Store) error {
-	err := m.disk.update(func(state *diskState) {
+	err := m.disk.updateState(func(state *diskState) {
 		state.Watermarks = m.getWatermarks()
 		state.Watermarks[state.Name]++
 		state.PeerURLs = map[string]string{}

@@ -120,7 +120,7 @@ func (m *Member) Start(ctx context.Context) (*authority.Store, error) {
 		return nil, ctx.Err()
 	}
 	m.backend = authority.Backend{Client: v3client.New(server), Prefix: "/cellshift/", LeaderChanged: server.LeaderChangedNotify}
-	if err := m.promote(ctx); err != nil {
+	if err := m.promoteLearner(ctx); err != nil {
 		return nil, err
 	}
 	store, err := authority.Open(ctx, m.backend)
@@ -163,8 +163,8 @@ func (m *Member) Close() {
 	m.disk.close()
 }
 
-// promote makes a learner a voter. The leader refuses until the learner has caught up.
-func (m *Member) promote(ctx context.Context) error {
+// promoteLearner makes a learner a voter. The leader refuses until the learner has caught up.
+func (m *Member) promoteLearner(ctx context.Context) error {
 	for server := m.etcd.Server; server.IsLearner(); {
 		tryContext, cancel := context.WithTimeout(ctx, 2*time.Second)
 		_, err := server.PromoteMember(tryContext, uint64(server.MemberID()))

@@ -43,7 +43,7 @@ func (m *Member) AddMember(ctx context.Context, name, peerURL string) (string, e
 		return "", authority.NewError(authority.ErrInvalidArgument, "member %q at %q: expected a name and a URL such as http://10.0.0.4:7401", name, peerURL)
 	}
 	var peers []string
-	err := m.reconfigure(ctx, func(ctx context.Context, members []*etcdserverpb.Member) error {
+	err := m.reconfigureCluster(ctx, func(ctx context.Context, members []*etcdserverpb.Member) error {
 		peers = []string{name + "=" + peerURL}
 		isPresent := false
 		for _, peer := range members {
@@ -69,7 +69,7 @@ func (m *Member) AddMember(ctx context.Context, name, peerURL string) (string, e
 // RemoveMember removes the member whose name or peer URL is identifier.
 func (m *Member) RemoveMember(ctx context.Context, identifier string) error {
 	isRequested := false
-	return m.reconfigure(ctx, func(ctx context.Context, members []*etcdserverpb.Member) error {
+	return m.reconfigureCluster(ctx, func(ctx context.Context, members []*etcdserverpb.Member) error {
 		for _, peer := range members {
 			if (identifier != "" && peer.GetName() == identifier) || slices.Contains(peer.GetPeerURLs(), identifier) {
 				if peer.GetID() == uint64(m.etcd.Server.MemberID()) && len(members) > 1 {
@@ -98,8 +98,8 @@ func (m *Member) readMembers(ctx context.Context) ([]*etcdserverpb.Member, error
 	return response.Members, nil
 }
 
-// reconfigure repeats change, with the current members, while etcd cannot confirm that it is safe.
-func (m *Member) reconfigure(ctx context.Context, change func(context.Context, []*etcdserverpb.Member) error) error {
+// reconfigureCluster repeats change, with the current members, while etcd cannot confirm that it is safe.
+func (m *Member) reconfigureCluster(ctx context.Context, change func(context.Context, []*etcdserverpb.Member) error) error {
 	for start := time.Now(); ; {
 		members, err := m.readMembers(ctx)
 		if err != nil {

@@ -104,7 +104,7 @@ func (m *Member) queryPeers(ctx context.Context, peerURLs []string) ([]*peerRepo
 }
 
 func (m *Member) queryPeer(ctx context.Context, peerURL string) (*peerReport, error) {
-	status, body, err := m.fetch(ctx, peerURL+membersPath)
+	status, body, err := m.fetchFromPeer(ctx, peerURL+membersPath)
 	if err != nil {
 		return nil, err
 	}
@@ -124,13 +124,13 @@ func (m *Member) queryPeer(ctx context.Context, peerURL string) (*peerReport, er
 		return report, nil
 	}
 	report.apiURL = peer.ClientURLs[0]
-	if _, body, err = m.fetch(ctx, report.apiURL+StatePath); err != nil {
+	if _, body, err = m.fetchFromPeer(ctx, report.apiURL+StatePath); err != nil {
 		return nil, err
 	}
 	return report, json.Unmarshal(body, &report.peerState)
 }
 
-func (m *Member) fetch(ctx context.Context, address string) (status int, body []byte, err error) {
+func (m *Member) fetchFromPeer(ctx context.Context, address string) (status int, body []byte, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	if err != nil {
 		return 0, nil, err

@@ -78,7 +78,7 @@ func (f *Fleet) IsUnreachable(name string) bool {
 	return status != nil && !status.GetReachable()
 }
 
-func (f *Fleet) connect(ctx context.Context, name string) (session, error) {
+func (f *Fleet) connectToCell(ctx context.Context, name string) (session, error) {
 	record := f.store.Cells.Get(name)
 	if record == nil {
 		return session{}, newCellNotFoundError(name)
@@ -87,7 +87,7 @@ func (f *Fleet) connect(ctx context.Context, name string) (session, error) {
 }
 
 func (f *Fleet) useCell(ctx context.Context, name string, work func(session) error) error {
-	s, err := f.connect(ctx, name)
+	s, err := f.connectToCell(ctx, name)
 	if err != nil {
 		return err
 	}

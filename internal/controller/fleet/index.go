@@ -58,7 +58,7 @@ func setMembership(set map[domain.TenantKey]authority.Tenant, tenant authority.T
 	}
 }
 
-func (i *tenantIndex) list(set map[domain.TenantKey]authority.Tenant) []authority.Tenant {
+func (i *tenantIndex) listTenants(set map[domain.TenantKey]authority.Tenant) []authority.Tenant {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	return slices.Collect(maps.Values(set))
@@ -72,17 +72,17 @@ func (i *tenantIndex) listClaims() []domain.TenantKey {
 
 // ListTenantsWithJob returns the mirrored tenants that have a job, in no order.
 func (f *Fleet) ListTenantsWithJob() []authority.Tenant {
-	return f.tenants.list(f.tenants.withJob)
+	return f.tenants.listTenants(f.tenants.withJob)
 }
 
 // ListQueuedTenants returns the mirrored tenants whose move is queued, in no order.
 func (f *Fleet) ListQueuedTenants() []authority.Tenant {
-	return f.tenants.list(f.tenants.queued)
+	return f.tenants.listTenants(f.tenants.queued)
 }
 
 // ListDuplicateTenants returns the mirrored tenants whose key was found on two cells, in no order.
 func (f *Fleet) ListDuplicateTenants() []authority.Tenant {
-	return f.tenants.list(f.tenants.duplicate)
+	return f.tenants.listTenants(f.tenants.duplicate)
 }
 
 // CountTenants returns the number of tenants that a cell owns.

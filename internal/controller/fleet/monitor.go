@@ -91,7 +91,7 @@ func (m *monitor) keepSession(ctx context.Context, loop func(context.Context, se
 		s, err := openSession(connectContext, m.name, m.dsn)
 		cancel()
 		m.updateStatus(func(status *authorityv1.CellStatus) { status.Reachable = err == nil })
-		m.report(ctx, "connect", err)
+		m.reportStep(ctx, "connect", err)
 		if err == nil {
 			loop(ctx, s)
 			cell.Close(s.Conn)
@@ -107,7 +107,7 @@ func (m *monitor) runFastLoop(ctx context.Context, s session) {
 		if reconciliation.isDue() && m.fleet.store.IsAvailable() {
 			var isSettled bool
 			m.runStep(ctx, "reconcile", reconcileTimeout, func(ctx context.Context) (err error) {
-				defer reconciliation.postpone(time.Now(), reconcileInterval)
+				defer reconciliation.postponeStep(time.Now(), reconcileInterval)
 				isSettled, err = m.fleet.reconcileCell(ctx, s)
 				return err
 			})
@@ -116,7 +116,7 @@ func (m *monitor) runFastLoop(ctx context.Context, s session) {
 			}
 		}
 		m.runStep(ctx, "slot", checkTimeout, func(ctx context.Context) error {
-			retainedBytes, err := slot.enforce(ctx, s)
+			retainedBytes, err := slot.enforceBudget(ctx, s)
 			m.updateStatus(func(status *authorityv1.CellStatus) { status.RetainedWalBytes = retainedBytes })
 			return err
 		})
@@ -135,8 +135,8 @@ func (m *monitor) runSlowLoop(ctx context.Context, s session) {
 		claimed := m.fleet.tenants.claimed.GetChannel()
 		if sampling.isDue() {
 			m.runStep(ctx, "statistics", reconcileTimeout, func(ctx context.Context) error {
-				defer sampling.postpone(time.Now(), statisticsInterval)
-				return activity.sample(ctx, s, m.updateStatus)
+				defer sampling.postponeStep(time.Now(), statisticsInterval)
+				return activity.sampleActivity(ctx, s, m.updateStatus)
 			})
 		}
 		if claims := m.fleet.tenants.listClaims(); m.fleet.store.IsAvailable() && (maintenance.isDue() || len(claims) > registeredCount) {
@@ -144,11 +144,11 @@ func (m *monitor) runSlowLoop(ctx context.Context, s session) {
 			if m.runStep(ctx, "register", maintenanceTimeout, func(ctx context.Context) error { return m.registerTenants(ctx, s, claims[registeredCount:]) }) {
 				registeredCount = len(claims)
 			}
-			maintenance.postpone(start, maintenanceInterval)
+			maintenance.postponeStep(start, maintenanceInterval)
 		}
 		if schema := m.fleet.getInstallation(m.name).schema; schema != nil && shares.isDue() && m.fleet.store.IsAvailable() {
 			m.runStep(ctx, "sequences", time.Minute, func(ctx context.Context) error {
-				defer shares.postpone(time.Now(), sharesInterval)
+				defer shares.postponeStep(time.Now(), sharesInterval)
 				return idrange.AssignShares(ctx, authority.LedgerStore{Store: m.fleet.store}, domain.CellName(m.name), m.fleet.listDSNs(), schema)
 			})
 		}
@@ -185,12 +185,12 @@ func (m *monitor) runStep(ctx context.Context, step string, timeout time.Duratio
 	stepContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	err := work(stepContext)
-	m.report(ctx, step, err)
+	m.reportStep(ctx, step, err)
 	return err == nil
 }
 
-// report logs a step's failure once, and keeps it for the cell's status until the step succeeds.
-func (m *monitor) report(ctx context.Context, step string, err error) {
+// reportStep logs a step's failure once, and keeps it for the cell's status until the step succeeds.
+func (m *monitor) reportStep(ctx context.Context, step string, err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if err == nil || ctx.Err() != nil {
@@ -226,7 +226,7 @@ func (s *schedule) isDue() bool {
 	return !time.Now().Before(s.next)
 }
 
-// postpone keeps an expensive step from using more than a small fraction of a core of the cell.
-func (s *schedule) postpone(start time.Time, interval time.Duration) {
+// postponeStep keeps an expensive step from using more than a small fraction of a core of the cell.
+func (s *schedule) postponeStep(start time.Time, interval time.Duration) {
 	s.next = time.Now().Add(min(max(interval, dutyFactor*time.Since(start)), 6*interval))
 }

@@ -28,8 +28,8 @@ type slotGuard struct {
 	neededTime time.Time
 }
 
-// enforce returns the number of bytes that the slot retains.
-func (g *slotGuard) enforce(ctx context.Context, s session) (int64, error) {
+// enforceBudget returns the number of bytes that the slot retains.
+func (g *slotGuard) enforceBudget(ctx context.Context, s session) (int64, error) {
 	var databaseOID uint32
 	var retainedBytes *int64
 	if err := s.QueryRow(ctx, `SELECT oid FROM pg_database WHERE datname = current_database()`).Scan(&databaseOID); err != nil {

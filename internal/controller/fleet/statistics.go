@@ -27,7 +27,7 @@ type activitySample struct {
 // activityMeter measures a cell's write rate over the last activityWindow.
 type activityMeter struct{ samples []activitySample }
 
-func (a *activityMeter) sample(ctx context.Context, s session, updateStatus func(func(*authorityv1.CellStatus))) error {
+func (a *activityMeter) sampleActivity(ctx context.Context, s session, updateStatus func(func(*authorityv1.CellStatus))) error {
 	current := activitySample{time: time.Now()}
 	var sizeBytes int64
 	if err := s.QueryRow(ctx, `

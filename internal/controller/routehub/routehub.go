@@ -85,7 +85,7 @@ func (h *Hub) applyTenantChanges(changes []authority.Change[*authorityv1.Tenant]
 		h.entries[change.Key], h.listing, h.revision = current, nil, max(h.revision, current.revision)
 		for subscriber := range h.subscribers {
 			subscriber.pending[change.Key] = current
-			subscriber.notify()
+			subscriber.signalUpdate()
 		}
 	}
 }
@@ -101,11 +101,11 @@ func (h *Hub) applyCellChanges([]authority.Change[*authorityv1.Cell]) {
 	h.cells, h.cellsHash = cells, hash.Sum64()
 	for subscriber := range h.subscribers {
 		subscriber.areCellsChanged = true
-		subscriber.notify()
+		subscriber.signalUpdate()
 	}
 }
 
-func (s *subscriber) notify() {
+func (s *subscriber) signalUpdate() {
 	select {
 	case s.wake <- struct{}{}:
 	default:
@@ -129,8 +129,8 @@ func (h *Hub) Stream(ctx context.Context, cursor string, send func(*cellshiftv1.
 		return err
 	}
 	self := &subscriber{wake: make(chan struct{}, 1), pending: map[string]*entry{}}
-	listing := h.subscribe(self)
-	defer h.unsubscribe(self)
+	listing := h.addSubscriber(self)
+	defer h.removeSubscriber(self)
 	if cursor != "" && !strings.HasPrefix(cursor, h.store.GetID()) && len(listing.cells) == 0 {
 		return authority.NewError(authority.ErrInvalidState, "the authority is new and has no cells: keep the cached routes until it is restored")
 	}
@@ -173,7 +173,7 @@ func selectNewer(entries []*entry, revision int64) []*entry {
 	return newer
 }
 
-func (h *Hub) subscribe(self *subscriber) update {
+func (h *Hub) addSubscriber(self *subscriber) update {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.subscribers[self] = struct{}{}
@@ -183,7 +183,7 @@ func (h *Hub) subscribe(self *subscriber) update {
 	return update{entries: h.listing, cells: h.cells, cursorPrefix: h.getCursorPrefix(), revision: h.revision}
 }
 
-func (h *Hub) unsubscribe(self *subscriber) {
+func (h *Hub) removeSubscriber(self *subscriber) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	delete(h.subscribers, self)

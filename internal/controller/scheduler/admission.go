@@ -106,7 +106,7 @@ func (s *Scheduler) relayPlan(ctx context.Context, tenant authority.Tenant, targ
 			return nil, errors.New(job.GetError())
 		case job.GetFinished():
 			return job.GetPlan(), nil
-		case movers.find(job.GetMover()) != nil:
+		case movers.findMover(job.GetMover()) != nil:
 			lastMoverTime = time.Now()
 		case mover != nil:
 			if err := s.store.Plans.Put(ctx, id, &authorityv1.PlanJob{

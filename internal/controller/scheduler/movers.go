@@ -47,7 +47,7 @@ func (s *Scheduler) listLiveMovers(running []authority.Tenant) moverSet {
 		}
 	}
 	for _, tenant := range running {
-		if mover := movers.find(tenant.GetJob().GetMover()); mover != nil {
+		if mover := movers.findMover(tenant.GetJob().GetMover()); mover != nil {
 			mover.load += getWeight(tenant.GetJob())
 		}
 	}
@@ -61,7 +61,7 @@ func getWeight(job *authorityv1.Job) int {
 	return 1
 }
 
-func (movers moverSet) find(id *authorityv1.MoverId) *moverState {
+func (movers moverSet) findMover(id *authorityv1.MoverId) *moverState {
 	if mover := movers[id.GetName()]; mover != nil && mover.id.GetIncarnation() == id.GetIncarnation() {
 		return mover
 	}
@@ -93,7 +93,7 @@ func (s *Scheduler) assignJobs(running []authority.Tenant) []transition {
 		selected := movers.selectForSource(bySource[source])
 		for _, tenant := range bySource[source] {
 			job := tenant.GetJob()
-			current := movers.find(job.GetMover())
+			current := movers.findMover(job.GetMover())
 			var next *authorityv1.MoverId
 			switch {
 			case tenant.GetCutover() != nil:
@@ -117,7 +117,7 @@ func (s *Scheduler) assignJobs(running []authority.Tenant) []transition {
 func (movers moverSet) selectForSource(tenants []authority.Tenant) *moverState {
 	var selected *moverState
 	for _, tenant := range tenants {
-		mover := movers.find(tenant.GetJob().GetMover())
+		mover := movers.findMover(tenant.GetJob().GetMover())
 		if mover == nil || !authority.IsReplication(tenant.GetJob()) {
 			continue
 		}

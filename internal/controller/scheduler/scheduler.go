@@ -106,7 +106,7 @@ type usage struct {
 	bySource, byTarget map[string]int32
 }
 
-func (u *usage) add(move *cellshiftv1.Move) {
+func (u *usage) addMove(move *cellshiftv1.Move) {
 	u.total++
 	u.bySource[move.GetSource()]++
 	u.byTarget[move.GetTarget()]++
@@ -117,7 +117,7 @@ func (s *Scheduler) countUsage(running []authority.Tenant) *usage {
 	used := &usage{bySource: map[string]int32{}, byTarget: map[string]int32{}}
 	for _, tenant := range running {
 		if move := tenant.GetMove(); tenant.GetJob().GetKind() == authorityv1.JobKind_JOB_KIND_FORWARD && !move.GetPaused() && s.getUnreachableCell(move) == "" {
-			used.add(move)
+			used.addMove(move)
 		}
 	}
 	return used
@@ -164,7 +164,7 @@ func (s *Scheduler) dequeueMoves(running []authority.Tenant) []transition {
 	var transitions []transition
 	for _, tenant := range queued {
 		if s.getObstacle(tenant, used, settings) == "" {
-			used.add(tenant.GetMove())
+			used.addMove(tenant.GetMove())
 			transitions = append(transitions, transition{tenant.Key, authority.Tenant.DequeueMove})
 		}
 	}

@@ -61,7 +61,7 @@ func (v StatusView) getWaitingFor(tenant authority.Tenant, reported *cellshiftv1
 		return s.getObstacle(tenant, v.used, v.settings)
 	case s.getUnreachableCell(move) != "":
 		return "cell " + s.getUnreachableCell(move) + " to be reachable"
-	case v.movers.find(job.GetMover()) == nil && v.movers.selectLeastLoaded() == nil:
+	case v.movers.findMover(job.GetMover()) == nil && v.movers.selectLeastLoaded() == nil:
 		return "a running mover"
 	case job.GetNeedsAdmission() && time.Since(s.store.Tenants.GetEntry(string(tenant.Key)).ObserveTime) > time.Second:
 		return "the checks of both cells"
