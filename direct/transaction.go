@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -96,7 +97,6 @@ func formatBegin(options pgx.TxOptions) string {
 // isUnavailable reports whether err is a network error, or says that the server is stopping or
 // starting (class 57P) or that the database or the fence was removed. The route may have changed.
 func isUnavailable(err error) bool {
-	const invalidCatalogName, invalidSchemaName = "3D000", "3F000"
 	serverError, ok := errors.AsType[*pgconn.PgError](err)
-	return !ok || strings.HasPrefix(serverError.Code, "57P") || serverError.Code == invalidCatalogName || serverError.Code == invalidSchemaName
+	return !ok || strings.HasPrefix(serverError.Code, "57P") || cell.HasCode(err, pgerrcode.InvalidCatalogName, pgerrcode.InvalidSchemaName)
 }

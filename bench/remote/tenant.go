@@ -11,6 +11,7 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/apiclient"
+	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/history"
 	"github.com/cellshift/cellshift/internal/workload"
 )
@@ -139,9 +140,5 @@ func getMoveDuration(move *cellshiftv1.Move) time.Duration {
 
 // sleep returns false if ctx has ended.
 func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err() == nil
+	return cell.Sleep(ctx, duration) == nil && ctx.Err() == nil
 }

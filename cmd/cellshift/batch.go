@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"log/slog"
@@ -11,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/moveview"
 	"github.com/cellshift/cellshift/internal/textformat"
 )
@@ -37,10 +37,8 @@ func waitForBatch(cmd *cobra.Command, client operatorClient, tenants []string) (
 	endings := make(map[string]moveEnding, len(tenants))
 	checkMoved := moveview.NewPhaseCondition(cellshiftv1.Phase_PHASE_MOVED)
 	for len(pending) > 0 {
-		select {
-		case <-cmd.Context().Done():
-			return nil, fmt.Errorf("%w; %d moves continue: see 'cellshift move list'", context.Cause(cmd.Context()), len(pending))
-		case <-time.After(batchPollInterval):
+		if err := cell.Sleep(cmd.Context(), batchPollInterval); err != nil {
+			return nil, fmt.Errorf("%w; %d moves continue: see 'cellshift move list'", err, len(pending))
 		}
 		listing, err := client.ListMoves(cmd.Context(), &cellshiftv1.ListMovesRequest{})
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/apijson"
+	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/moveview"
 )
 
@@ -86,10 +87,8 @@ func waitForIdleMover(ctx context.Context, client operatorClient, name string) e
 		if err == nil && !slices.ContainsFunc(response.GetMovers(), isBusy) {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-time.After(moverPollInterval):
+		if err := cell.Sleep(ctx, moverPollInterval); err != nil {
+			return err
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/cell"
@@ -41,7 +42,7 @@ func Freeze(ctx context.Context, conn *pgx.Conn, lease Lease, attempt domain.Att
 	if err == nil {
 		return frozen, nil
 	}
-	if cell.HasCode(err, codeLockNotAvailable, codeDeadlock) {
+	if cell.HasCode(err, pgerrcode.LockNotAvailable, pgerrcode.DeadlockDetected) {
 		err = fmt.Errorf("%w after %v", ErrFreezeTimeout, options.LockTimeout)
 	}
 	return nil, errors.Join(wrapError("freeze", lease.Tenant, err), frozen.Release(ctx))

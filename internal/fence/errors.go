@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/cellshift/cellshift/internal/cell"
@@ -29,10 +30,7 @@ var (
 )
 
 const (
-	codeSerializationFailure = "40001"
-	codeDeadlock             = "40P01"
-	codeLockNotAvailable     = "55P03"
-	codeSuperseded           = "CS001"
+	codeSuperseded = "CS001"
 
 	// RefusalConstraint is the CONSTRAINT field of every refusal.
 	RefusalConstraint = "cellshift_fence"
@@ -79,7 +77,7 @@ type Refusal struct {
 
 // ParseRefusal returns the refusal that serverError reports, if it is one.
 func ParseRefusal(serverError *pgconn.PgError) (Refusal, bool) {
-	if serverError == nil || serverError.Code != codeSerializationFailure || serverError.ConstraintName != RefusalConstraint {
+	if serverError == nil || serverError.Code != pgerrcode.SerializationFailure || serverError.ConstraintName != RefusalConstraint {
 		return Refusal{}, false
 	}
 	var refusal Refusal

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/cell"
@@ -107,7 +108,7 @@ func executeDDL(ctx context.Context, conn *pgx.Conn, sql string) error {
 	deadline := time.Now().Add(ddlRetryTimeout)
 	for backoff := ddlLockTimeout; ; backoff = min(2*backoff, maxDDLBackoff) {
 		err := executeSQL(ctx, conn, script)
-		if !cell.HasCode(err, codeLockNotAvailable, codeDeadlock) {
+		if !cell.HasCode(err, pgerrcode.LockNotAvailable, pgerrcode.DeadlockDetected) {
 			return err
 		}
 		if time.Now().After(deadline) {

@@ -4,12 +4,11 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/cell"
 )
-
-const codeObjectInUse = "55006"
 
 // Uninstall removes the triggers, the schema, the publication, and this database's replication
 // slots and origins whose names start with "cellshift_". The cell then accepts every write.
@@ -52,7 +51,7 @@ func dropReplicationObjects(ctx context.Context, conn *pgx.Conn) error {
 			OR pid IN (SELECT active_pid FROM pg_replication_slots WHERE starts_with(slot_name, 'cellshift_')))`
 	return pollUntil(ctx, func() (bool, error) {
 		err := executeSQL(ctx, conn, dropSQL)
-		if cell.HasCode(err, codeObjectInUse) {
+		if cell.HasCode(err, pgerrcode.ObjectInUse) {
 			return false, executeSQL(ctx, conn, terminateSQL)
 		}
 		return true, err

@@ -88,15 +88,10 @@ func getTypeLimit(column tenancy.Column) (limit int64, isInteger bool) {
 		digitCount, _ := strconv.Atoi(match[1]) // The pattern matches digits only.
 		return getDecimalLimit(digitCount), true
 	}
-	switch column.GetBaseType() {
-	case "smallint":
-		return math.MaxInt16, true
-	case "integer":
-		return math.MaxInt32, true
-	case "bigint", "numeric":
-		return math.MaxInt64, true
+	if column.IsInteger() {
+		return column.GetIntegerLimit(), true
 	}
-	return math.MaxInt64, false
+	return math.MaxInt64, column.GetBaseType() == "numeric"
 }
 
 // getReferenceLimit returns the smallest type limit among the direct and indirect references to column.

@@ -24,7 +24,7 @@ func (r *run) listAdoptionComparisons(parent *tenancy.Table) []*comparison {
 		target.isIndexed = r.catalog.indexedColumns[columnName{link.Child.OID, link.Column.Name}] && isLookupPossible(link)
 
 		keyType := link.ParentColumn.GetBaseType()
-		if isInteger(link.ParentColumn) {
+		if link.ParentColumn.IsInteger() {
 			keyType = "bigint" // The child's column can be wider than the parent's.
 		}
 		comparisons = append(comparisons, &comparison{
@@ -45,13 +45,5 @@ func (r *run) listAdoptionComparisons(parent *tenancy.Table) []*comparison {
 
 // isLookupPossible is false if the link converts the child's column, which an index on it cannot serve.
 func isLookupPossible(link *tenancy.ParentLink) bool {
-	return link.Column.GetBaseType() == link.ParentColumn.GetBaseType() || isInteger(link.Column) && isInteger(link.ParentColumn)
-}
-
-func isInteger(column tenancy.Column) bool {
-	switch column.GetBaseType() {
-	case "smallint", "integer", "bigint":
-		return true
-	}
-	return false
+	return link.Column.GetBaseType() == link.ParentColumn.GetBaseType() || link.Column.IsInteger() && link.ParentColumn.IsInteger()
 }

@@ -103,7 +103,7 @@ func (r *run) newIndexComparison(source, target keySet, index tenancy.UniqueInde
 			expressions[position] += "::" + column.GetBaseType()
 		}
 		if position == 0 && !index.Exclusion && (column.NotNull || !index.NullsNotDistinct) {
-			result.hasIntegerPrefix = isInteger(column)
+			result.hasIntegerPrefix = column.IsInteger()
 		}
 	}
 	source.expressions, source.predicate = expressions, index.Predicate

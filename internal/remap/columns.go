@@ -9,8 +9,6 @@ import (
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-var integerLimits = map[string]int64{"smallint": math.MaxInt16, "integer": math.MaxInt32, "bigint": math.MaxInt64}
-
 type columnID struct {
 	table tenancy.TableName
 	name  string
@@ -40,8 +38,6 @@ type columnGraph struct {
 	isReference map[columnID]bool
 }
 
-func isInteger(column tenancy.Column) bool { return integerLimits[column.GetBaseType()] != 0 }
-
 func newColumnGraph(schema *tenancy.Schema) columnGraph {
 	graph := columnGraph{schema, map[columnID][]edge{}, map[columnID]bool{}}
 	addEdge := func(parent *tenancy.Table, parentColumn tenancy.Column, added edge) {
@@ -60,7 +56,7 @@ func newColumnGraph(schema *tenancy.Schema) columnGraph {
 		}
 		for _, link := range table.Parents {
 			added := edge{table: table, column: link.Column}
-			if link.GetCondition("t") != "true" || !isInteger(link.Column) {
+			if link.GetCondition("t") != "true" || !link.Column.IsInteger() {
 				added.link = link
 			}
 			addEdge(link.Parent, link.ParentColumn, added)
@@ -75,7 +71,7 @@ func (g columnGraph) listOriginCandidates(table *tenancy.Table) []tenancy.Column
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(table.Key), func(column tenancy.Column) bool {
-		return !isInteger(column) || column.Generated || g.isReference[columnID{table.Name, column.Name}] || slices.Contains(table.OwnerColumns, column)
+		return !column.IsInteger() || column.Generated || g.isReference[columnID{table.Name, column.Name}] || slices.Contains(table.OwnerColumns, column)
 	})
 }
 
@@ -103,8 +99,8 @@ func (g columnGraph) visitReferences(origin columnID, visit func(edge)) {
 func (g columnGraph) getValueLimit(origin columnID) int64 {
 	limit := int64(math.MaxInt64)
 	g.visitReferences(origin, func(current edge) {
-		if isInteger(current.column) {
-			limit = min(limit, integerLimits[current.column.GetBaseType()])
+		if current.column.IsInteger() {
+			limit = min(limit, current.column.GetIntegerLimit())
 		}
 	})
 	return limit
@@ -144,7 +140,7 @@ func (g columnGraph) addDependency(mapping *Mapping, origin columnID, current ed
 		return "is a generated column"
 	case slices.ContainsFunc(current.table.Key, func(column tenancy.Column) bool { return column.Generated }):
 		return "belongs to a table whose key has a generated column, which may depend on it"
-	case (current.link != nil || !isInteger(current.column)) && (added.isKey || len(g.edges[id]) > 0):
+	case (current.link != nil || !current.column.IsInteger()) && (added.isKey || len(g.edges[id]) > 0):
 		return "is a polymorphic or non-integer column that identifies its own rows; give the table a primary key without it"
 	}
 	for _, existing := range mapping.columns[id] {

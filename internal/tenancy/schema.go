@@ -7,6 +7,7 @@ package tenancy
 
 import (
 	"github.com/cellshift/cellshift/internal/cell"
+	"math"
 )
 
 // Kind says how a move treats a table.
@@ -125,6 +126,14 @@ func (column Column) Quote() string { return cell.QuoteIdentifier(column.Name) }
 // GetBaseType returns the column's type without domains and modifiers. A cast to it
 // checks no constraint and truncates no value.
 func (column Column) GetBaseType() string { return column.dataType.base.Name }
+
+var integerLimits = map[string]int64{"smallint": math.MaxInt16, "integer": math.MaxInt32, "bigint": math.MaxInt64}
+
+// GetIntegerLimit returns the largest value of a smallint, integer or bigint column, and 0 for any other.
+func (column Column) GetIntegerLimit() int64 { return integerLimits[column.GetBaseType()] }
+
+// IsInteger reports whether the column's base type is smallint, integer or bigint.
+func (column Column) IsInteger() bool { return column.GetIntegerLimit() != 0 }
 
 func (column Column) qualify(alias string) string { return alias + "." + column.Quote() }
 

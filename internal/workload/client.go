@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -150,7 +151,6 @@ func (client *client) sendStep(ctx context.Context, conn *pgx.Conn, step step, o
 }
 
 func classifyError(err error, isCommitSent bool) (history.Outcome, history.ErrorCode) {
-	const statementCompletionUnknown = "40003"
 	var code history.ErrorCode
 	if err == nil {
 		return history.OutcomeAcknowledged, code
@@ -159,7 +159,7 @@ func classifyError(err error, isCommitSent bool) (history.Outcome, history.Error
 	if isFromServer {
 		copy(code[:], serverError.Code)
 	}
-	if !isCommitSent || slices.Contains(rollbackClasses, string(code[:2])) && code.String() != statementCompletionUnknown {
+	if !isCommitSent || slices.Contains(rollbackClasses, string(code[:2])) && code.String() != pgerrcode.StatementCompletionUnknown {
 		return history.OutcomeRefused, code
 	}
 	return history.OutcomeUnknown, code

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/history"
@@ -13,7 +14,6 @@ import (
 const (
 	connectTimeout         = 3 * time.Second
 	statementCacheCapacity = 4096 // Holds every statement of 400 tables.
-	serializationFailure   = "40001"
 )
 
 // session holds one client's connections and cached routes.
@@ -96,7 +96,7 @@ func (session *session) recoverFromError(ctx context.Context, tenant history.Ten
 	switch access := session.group.clients.Access; {
 	case access == AccessRouter && (conn == nil || conn.IsClosed()):
 		session.routerIndex = nextIndex
-	case access == AccessDirect && code.String() == serializationFailure:
+	case access == AccessDirect && code.String() == pgerrcode.SerializationFailure:
 		session.routes[tenant] = nextIndex
 	}
 }
