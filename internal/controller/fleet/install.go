@@ -163,9 +163,8 @@ func (f *Fleet) checkTenancy(ctx context.Context, config *tenancy.Config) error 
 	var mismatch error
 	_ = f.useReadyCells(ctx, func(s session) error { // An unreachable cell gets the file later.
 		schema, err := tenancy.LoadSchema(ctx, s, config)
-		if previous, _ := tenancy.LoadSchema(ctx, s, current); err == nil && previous != nil &&
-			(previous.Root.OID != schema.Root.OID || previous.RootKey.Name != schema.RootKey.Name) {
-			err = errors.New("the root table and its key cannot change while cells are registered")
+		if previous, _ := tenancy.LoadSchema(ctx, s, current); err == nil && previous != nil {
+			err = checkRuleChange(ctx, s, previous, schema)
 		}
 		if err != nil && !s.IsClosed() {
 			mutex.Lock()
@@ -175,6 +174,24 @@ func (f *Fleet) checkTenancy(ctx context.Context, config *tenancy.Config) error 
 		return nil
 	})
 	return mismatch
+}
+
+// checkRuleChange fails if next changes the root, or takes rows from a tenant while the cell holds
+// a fenced copy. No rule would select those rows of the copy again, so no move or purge would delete them.
+func checkRuleChange(ctx context.Context, querier cell.Querier, previous, next *tenancy.Schema) error {
+	if previous.Root.OID != next.Root.OID || previous.RootKey.Name != next.RootKey.Name {
+		return errors.New("the root table and its key cannot change while cells are registered")
+	}
+	table := tenancy.FindReassignedTable(previous, next)
+	if table == nil {
+		return nil
+	}
+	copies, err := fence.ListStatuses(ctx, querier, fence.StateImporting, fence.StateSealed)
+	if err != nil || len(copies) == 0 {
+		return err
+	}
+	return fmt.Errorf("the rule of table %s cannot change while the cell holds a copy of tenant %q (%d copies in all): run `cellshift move abort` or `cellshift move purge` first",
+		table.Name, copies[0].Tenant, len(copies))
 }
 
 func listSchemaWarnings(name string, schema *tenancy.Schema) []*cellshiftv1.Problem {
