@@ -235,6 +235,9 @@ func (session *session) checkCells(ctx context.Context, specification *cellshift
 			return fmt.Errorf("preflight: %w", err)
 		}
 		if err := preflight.GetBlockingError(plan); err != nil {
+			if preflight.IsBlockedOnlyByFence(plan) {
+				return err
+			}
 			return fmt.Errorf("%w: %w", apply.ErrUnmovable, err)
 		}
 		for _, table := range plan.GetTables() {

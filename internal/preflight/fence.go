@@ -3,12 +3,16 @@ package preflight
 import (
 	"context"
 	"fmt"
+	"slices"
 
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
+
+const fenceCheckName = "fence"
 
 // checkFence requires current fence triggers on both cells.
 func (r *run) checkFence(ctx context.Context) ([]*problem, error) {
@@ -34,6 +38,12 @@ func checkCellFence(ctx context.Context, q cell.Querier, name domain.CellName, s
 	if _, err := q.Exec(ctx, "SELECT"); err != nil {
 		return nil, fmt.Errorf("check the fence on cell %s: %w", name, fenceErr)
 	}
-	return []*problem{newBlocker("fence", fmt.Sprintf("cell %s: %v", name, fenceErr),
-		"run `cellshift tenancy apply` with the current tenancy file, which reinstalls the fence, and start the move again")}, nil
+	return []*problem{newBlocker(fenceCheckName, fmt.Sprintf("cell %s: %v", name, fenceErr),
+		"run `cellshift tenancy apply` with the current tenancy file, which reinstalls the fence")}, nil
+}
+
+// IsBlockedOnlyByFence reports whether plan has no blocking problem other than an outdated
+// fence, which the controllers repair within seconds of a migration.
+func IsBlockedOnlyByFence(plan *cellshiftv1.Plan) bool {
+	return !slices.ContainsFunc(plan.GetProblems(), func(found *problem) bool { return found.Blocking && found.Check != fenceCheckName })
 }
