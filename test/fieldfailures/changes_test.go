@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 )
 
 // scenario is a sequence of transactions that run on the source while the move is ready.
@@ -53,14 +55,6 @@ func runScenario(t *testing.T, s scenario) {
 				slices.Sorted(slices.Values(slices.Concat(f.listApplicationRows(source), targetRows))))
 		})
 	}
-}
-
-// listApplicationRows returns the table name and text of every row of a cell.
-func (f *fixture) listApplicationRows(cellNumber int) []string {
-	f.t.Helper()
-	return f.queryStrings(cellNumber, f.queryStrings(cellNumber, `
-		SELECT string_agg(format('SELECT %L || '' '' || table_row::text FROM ONLY %s table_row', oid::regclass, oid::regclass), ' UNION ALL ')
-		FROM pg_class WHERE relkind = 'r' AND oid >= 16384 AND relnamespace <> 'cellshift'::regnamespace`)[0]+" ORDER BY 1")
 }
 
 // Source: https://github.com/vitessio/vitess/issues/14296
@@ -257,4 +251,42 @@ func TestUnloggedInheritedAndPartitionedTables(t *testing.T) {
 			"TABLE sessions": {"(2,1)"}, "TABLE ONLY assets": {"(2,1)"}, "TABLE images": {"(2,1,5)"}, "TABLE events": {"(1,1,2)", "(4,1,1)"},
 		},
 	})
+}
+
+func TestGeneratedColumnsAsTenantKeyAndPrimaryKey(t *testing.T) {
+	runScenario(t, scenario{
+		application: application{
+			schema: `CREATE TABLE documents (content jsonb, id int GENERATED ALWAYS AS ((content ->> 'id')::int) STORED PRIMARY KEY,
+				organization_id bigint GENERATED ALWAYS AS ((content ->> 'owner')::bigint) STORED)`,
+			sourceRows: `INSERT INTO documents VALUES ('{"id": 1, "owner": 1}'), ('{"id": 2, "owner": 2}'), ('{"id": 3, "owner": 1}')`,
+		},
+		transactions: []string{
+			`UPDATE documents SET content = '{"id": 4, "owner": 1}' WHERE id = 1`,
+			`UPDATE documents SET content = jsonb_build_object('id', id, 'owner', 3 - organization_id) WHERE id IN (2, 3)`,
+		},
+		expected: map[string][]string{"SELECT id, organization_id FROM documents": {"(2,1)", "(4,1)"}},
+	})
+}
+
+func TestRowChangesOwnerBetweenTwoMovingTenants(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, application{sourceRows: "INSERT INTO notes VALUES (1, 1), (2, 2), (3, 3)"})
+	neighbour := &fixture{Cluster: f.Cluster, t: t, tenant: "2"}
+	f.startReadyMove()
+	neighbour.startReadyMove()
+	f.execSQL(source, "UPDATE projects SET organization_id = 3 - organization_id WHERE id IN (2, 3)")
+	// A move can meet the other's stale copy of a row. It must then fail safely, and succeed when it is repeated.
+	var failed []*fixture
+	for _, tenant := range []*fixture{f, neighbour} {
+		result := f.Run("move", "cutover", string(tenant.tenant))
+		if result.ExitCode != 0 {
+			require.Contains(t, f.WaitForPhase(tenant.tenant, cellshiftv1.Phase_PHASE_FAILED).GetError(), "collision")
+			failed = append(failed, tenant)
+		}
+	}
+	for _, tenant := range failed {
+		tenant.startReadyMove()
+		tenant.finishMove()
+	}
+	f.requireCopied("SELECT * FROM projects WHERE id < 900", allNotes)
 }

@@ -3,6 +3,7 @@ package fieldfailures
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -165,6 +166,26 @@ func (f *fixture) requireCopied(queries ...string) {
 		require.NotEmpty(f.t, expected, query)
 		require.Equal(f.t, expected, f.listRows(target, query), query)
 	}
+}
+
+// listApplicationRows returns the table name and text of every row of a cell.
+func (f *fixture) listApplicationRows(cellNumber int) []string {
+	f.t.Helper()
+	return f.queryStrings(cellNumber, f.queryStrings(cellNumber, `
+		SELECT string_agg(format('SELECT %L || '' '' || table_row::text FROM ONLY %s table_row', oid::regclass, oid::regclass), ' UNION ALL ')
+		FROM pg_class WHERE relkind = 'r' AND oid >= 16384 AND relnamespace <> 'cellshift'::regnamespace`)[0]+" ORDER BY 1")
+}
+
+// removeNeighbourRows removes the rows of tenants 2 and 9 that every fixture has from a result of listApplicationRows.
+func removeNeighbourRows(rows []string) []string {
+	return slices.DeleteFunc(rows, func(row string) bool {
+		return slices.Contains([]string{"organizations (2,0)", "organizations (9,0)", "projects (3,2,c,0,)", "projects (900,9,resident,0,)"}, row)
+	})
+}
+
+func (f *fixture) requireEqualTenantRows() {
+	f.t.Helper()
+	require.ElementsMatch(f.t, removeNeighbourRows(f.listApplicationRows(source)), removeNeighbourRows(f.listApplicationRows(target)))
 }
 
 func (f *fixture) waitForCondition(cellNumber int, condition string) {

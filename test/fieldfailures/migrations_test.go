@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/test/testcluster"
 )
 
 var partitionedApplication = application{
@@ -188,4 +189,33 @@ func TestRowThatViolatesAnUnvalidatedCheckBlocksTheMoveUntilItIsFixed(t *testing
 	f.execThroughRouter("UPDATE projects SET path = 'z' WHERE id = 1")
 	f.finishMove()
 	f.requireCopied(tenantProjects)
+}
+
+func TestTenancyFileChangesDuringTheMove(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, application{
+		schema:     `CREATE TABLE settings (id int PRIMARY KEY, organization_id bigint); CREATE TABLE invoices (id int PRIMARY KEY, issuer_id bigint, payer_id bigint)`,
+		rules:      "  settings: local\n  invoices: {column: issuer_id}\n",
+		sourceRows: "INSERT INTO settings VALUES (1, 1), (2, 2); INSERT INTO invoices VALUES (1, 1, 1), (2, 2, 1), (3, 1, 2), (4, NULL, 1)",
+	})
+	applyRule := func(rule string) testcluster.Result {
+		return f.Run("tenancy", "apply", f.WriteFile("changed.yaml", baseTenancyFile+"  invoices: "+rule+"\n"))
+	}
+	// Each of these would leave the copy of invoice 3 behind for ever.
+	requireRefusedChanges := func() {
+		for _, rule := range []string{"{column: payer_id}", "local", "{any_of: [{column: payer_id}, {column: issuer_id}]}"} {
+			require.Contains(t, applyRule(rule).Stderr, "the rule of table public.invoices cannot change", rule)
+		}
+	}
+	f.startReadyMove()
+	requireRefusedChanges()
+	require.Zero(t, applyRule("{any_of: [{column: issuer_id}, {column: payer_id}]}").ExitCode)
+	f.finishMoveWithRepairs()
+	f.requireRows(target, "TABLE settings", "(1,1)")
+	f.requireRows(target, "SELECT id FROM invoices", "(1)", "(3)", "(4)")
+
+	requireRefusedChanges()
+	f.runMoveCommand("purge")
+	f.requireRows(source, "SELECT id FROM invoices", "(2)")
+	require.Zero(t, applyRule("{column: payer_id}").ExitCode)
 }

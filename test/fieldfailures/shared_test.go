@@ -92,3 +92,14 @@ func TestForeignKeyThatIsAddedDuringTheMoveGetsItsSharedRows(t *testing.T) {
 	f.requireRows(target, "SELECT name FROM users WHERE id = 6", "(flo)")
 	f.execSQL(target, "ALTER TABLE projects VALIDATE CONSTRAINT creator")
 }
+
+func TestCascadeFromASharedRowOnTheTargetIsRepaired(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, sharedApplication)
+	f.startReadyMove()
+	f.suspendBeforeAttempt()
+	f.execSQL(target, "DELETE FROM users WHERE id IN (1, 2)")
+	f.Resume(moverName)
+	f.waitForPhase(cellshiftv1.Phase_PHASE_MOVED)
+	f.requireCopied("SELECT * FROM memberships WHERE organization_id = 1", "SELECT * FROM users WHERE id < 5")
+}

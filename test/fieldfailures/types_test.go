@@ -84,17 +84,6 @@ func formatSampleSQL(template string) string {
 	return sql.String()
 }
 
-// requireEqualTenantRows compares all rows of both cells, other than those of the base schema's neighbours.
-func (f *fixture) requireEqualTenantRows() {
-	f.t.Helper()
-	listTenantRows := func(cellNumber int) []string {
-		return slices.DeleteFunc(f.listApplicationRows(cellNumber), func(row string) bool {
-			return slices.Contains([]string{"organizations (2,0)", "organizations (9,0)", "projects (3,2,c,0,)", "projects (900,9,resident,0,)"}, row)
-		})
-	}
-	require.ElementsMatch(f.t, listTenantRows(source), listTenantRows(target))
-}
-
 func (f *fixture) moveEveryType() {
 	f.startReadyMove()
 	f.execSQL(source, unusualSettings+formatSampleSQL(`UPDATE values_{index} SET value = {other}, elements = ARRAY[{other}] WHERE id = 4;
