@@ -208,16 +208,22 @@ func (reader *Reader) sendFeedback(ctx context.Context) error {
 	return runPeriodically(ctx, feedbackInterval, func(ctx context.Context) error {
 		position := reader.getReleasablePosition()
 		var retainedBytes int64
+		var canDisplaceStandby bool
 		err := reader.pool.Use(ctx, func(conn *pgx.Conn) error {
-			// A synchronous standby adds nothing here: a failover starts a new incarnation.
+			// The record needs no standby, because a failover starts a new incarnation. But if the server
+			// counts this reader as a synchronous standby, the real ones must have the position first.
 			return conn.QueryRow(ctx, `
 				UPDATE cellshift.log_position SET acknowledged_lsn = greatest(acknowledged_lsn, $2::text::pg_lsn) WHERE incarnation = $1
-				RETURNING set_config('synchronous_commit', 'local', true),
+				RETURNING set_config('synchronous_commit', CASE WHEN `+cell.IsSynchronousCandidateSQL+` THEN 'on' ELSE 'local' END, true),
+					`+cell.CanDisplaceStandbySQL+`,
 					(SELECT coalesce(sum(pg_current_wal_lsn() - restart_lsn), 0)::bigint FROM pg_replication_slots WHERE slot_name = `+slotNameSQL+`)`,
-				reader.Incarnation, position.String()).Scan(nil, &retainedBytes)
+				reader.Incarnation, position.String()).Scan(nil, &canDisplaceStandby, &retainedBytes)
 		})
 		if err != nil {
 			return fmt.Errorf("record log position of incarnation %s: %w", reader.Incarnation, err)
+		}
+		if canDisplaceStandby {
+			return errors.New("synchronous_standby_names matches this reader: list the standbys by name, or use ANY")
 		}
 		reader.retainedWAL.Store(retainedBytes)
 		return reader.stream.acknowledge(position)

@@ -62,10 +62,7 @@ func NewGroup(options GroupOptions) (*Group, error) {
 	}
 	adminPassword := rand.Text()
 	for index := range options.Standbys + 1 {
-		name := options.Name
-		if index > 0 {
-			name += "-standby-" + strconv.Itoa(index)
-		}
+		name := options.getServerName(index)
 		settings := getReplicationSettings(options, index, adminPassword)
 		if installation.MajorVersion >= 18 {
 			// Before version 18, max_replication_slots is also the limit of origins.
@@ -80,16 +77,24 @@ func NewGroup(options GroupOptions) (*Group, error) {
 	return group, nil
 }
 
+func (o GroupOptions) getServerName(serverIndex int) string {
+	if serverIndex == 0 {
+		return o.Name
+	}
+	return o.Name + "-standby-" + strconv.Itoa(serverIndex)
+}
+
 // getReplicationSettings makes the server with serverIndex, whenever it is a standby,
 // follow whichever other server is the primary.
 func getReplicationSettings(options GroupOptions, serverIndex int, adminPassword string) Settings {
 	if options.Standbys == 0 {
 		return Settings{}
 	}
-	var hosts, ports []string
+	var hosts, ports, names []string
 	for index := range options.Standbys + 1 {
 		if index != serverIndex {
 			hosts, ports = append(hosts, freeport.Host), append(ports, strconv.Itoa(options.FirstPort+index))
+			names = append(names, cell.QuoteIdentifier(options.getServerName(index)))
 		}
 	}
 	settings := Settings{
@@ -100,7 +105,8 @@ func getReplicationSettings(options GroupOptions, serverIndex int, adminPassword
 		"hot_standby_feedback":        "on",
 	}
 	if options.Synchronous {
-		settings["synchronous_standby_names"] = "ANY 1 (*)"
+		// A wildcard would also match logical replication clients and pg_basebackup.
+		settings["synchronous_standby_names"] = "ANY 1 (" + strings.Join(names, ", ") + ")"
 	}
 	return settings
 }

@@ -32,7 +32,8 @@ SELECT current_setting('server_version_num')::int / 10000, current_setting('wal_
        r.rolsuper OR r.rolreplication OR EXISTS (SELECT FROM pg_roles WHERE rolname = 'rds_replication' AND pg_has_role(oid, 'USAGE')),
        has_database_privilege(d.oid, 'CREATE'), pg_has_role('pg_read_all_stats', 'USAGE'),
        (SELECT COALESCE(string_agg(proname, ', ' ORDER BY proname), '') FROM pg_proc WHERE NOT has_function_privilege(oid, 'EXECUTE')
-        AND proname IN ('pg_replication_origin_create', 'pg_replication_origin_drop', 'pg_replication_origin_oid', 'pg_replication_origin_session_setup'))
+        AND proname IN ('pg_replication_origin_create', 'pg_replication_origin_drop', 'pg_replication_origin_oid', 'pg_replication_origin_session_setup')),
+       ` + cell.CanDisplaceStandbySQL + `
 FROM pg_database d, pg_roles r WHERE d.datname = current_database() AND r.rolname = current_user`
 
 // cellSettings are the server parameters and privileges that a move depends on.
@@ -45,8 +46,9 @@ type cellSettings struct {
 	encoding, collation, role               string
 	canReplicate, canCreate, canReadStats   bool
 	// deniedParameters are those of requiredParameters that the role cannot set.
-	deniedParameters []string
-	deniedFunctions  string
+	deniedParameters   []string
+	deniedFunctions    string
+	canDisplaceStandby bool
 }
 
 // CheckCell returns the problems of a database's version, settings and privileges.
@@ -62,7 +64,7 @@ func CheckCell(ctx context.Context, q cell.Querier) ([]*cellshiftv1.Problem, err
 func readSettings(ctx context.Context, q cell.Querier) (cellSettings, error) {
 	var s cellSettings
 	err := q.QueryRow(ctx, readSettingsSQL).Scan(&s.majorVersion, &s.walLevel, &s.maxWALSenders, &s.maxSlots, &s.otherSlotCount,
-		&s.allowsPgoutput, &s.isWALRetentionUnlimited, &s.walBufferBytes, &s.encoding, &s.collation, &s.role, &s.canReplicate, &s.canCreate, &s.canReadStats, &s.deniedFunctions)
+		&s.allowsPgoutput, &s.isWALRetentionUnlimited, &s.walBufferBytes, &s.encoding, &s.collation, &s.role, &s.canReplicate, &s.canCreate, &s.canReadStats, &s.deniedFunctions, &s.canDisplaceStandby)
 	for _, name := range requiredParameters {
 		if err != nil {
 			break
@@ -127,6 +129,8 @@ func (s cellSettings) listBlockers(subject string) []*problem {
 			"run ALTER SYSTEM SET max_wal_senders = 10 and restart the server"},
 		{s.maxSlots > s.otherSlotCount, "settings", fmt.Sprintf("has no free replication slot (max_replication_slots = %d)", s.maxSlots),
 			"drop an unused slot, or raise max_replication_slots and restart the server"},
+		{!s.canDisplaceStandby, "settings", "has a synchronous_standby_names that lets a mover take the place of a synchronous standby",
+			"list the standbys by name, or use the quorum form, as in ALTER SYSTEM SET synchronous_standby_names = 'ANY 1 (*)', and reload the server"},
 		{s.allowsPgoutput, "settings", "does not list pgoutput in output_plugin_libraries",
 			"add pgoutput to output_plugin_libraries"},
 		{s.canReplicate, "privileges", "does not allow role " + s.role + " to use replication slots",
