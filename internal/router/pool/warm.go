@@ -51,7 +51,7 @@ func (p *Pool) takeCold(version uint64, warmed map[*Backend]uint64) *Backend {
 
 func (b *Backend) warm(workload Workload) error {
 	// This loads the fence's language handler and its catalog entries.
-	if _, err := b.Query("SELECT cellshift.is_owned('')"); err != nil && !IsStatementError(err) {
+	if _, err := b.Query("SELECT cellshift.is_owned(NULL)"); err != nil && !IsStatementError(err) {
 		return err
 	}
 	for settings, statements := range workload.Statements {
