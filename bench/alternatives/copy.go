@@ -35,7 +35,7 @@ func (run *copyRun) runRounds(ctx context.Context, applier *apply.Applier, backl
 		}
 		err = applyBatch(ctx, applier, batch, classify)
 		if err == nil && followsCopy && batch.IsComplete() && time.Since(start) < convergedRoundDuration {
-			defer batch.Snapshot.Close() //nolint:gocritic // The loop ends here.
+			defer batch.Snapshot.Close() // The loop ends here.
 			run.convergedAt = time.Now()
 			run.isConverged.Store(true)
 			return compareTables(ctx, applier, batch.Snapshot.ID)
