@@ -16,7 +16,7 @@ import (
 const (
 	itemTableCount = 4
 	// Each table has this many rows of the tenant, and as many of its neighbours.
-	itemRowCount = 25_000
+	itemRowCount = 10_000
 
 	captureTenancyFile = "root: {table: public.organizations, key: id}\ndefault_columns: [organization_id]\n"
 
@@ -54,8 +54,8 @@ type captureCase struct {
 }
 
 var captureCases = []captureCase{
-	{"narrow-15%", 0.15, 300_000, itemRowCount, 6}, {"narrow-hot", 1, 150_000, 2500, 6},
-	{"toast-15%", 0.15, 300_000, itemRowCount, 128}, {"toast-hot", 1, 150_000, 2500, 128},
+	{"narrow-15%", 0.15, 120_000, itemRowCount, 6}, {"narrow-hot", 1, 60_000, 1000, 6},
+	{"toast-15%", 0.15, 120_000, itemRowCount, 128}, {"toast-hot", 1, 60_000, 1000, 128},
 }
 
 // catchUp is the result of reading and applying a backlog.

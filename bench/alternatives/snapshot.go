@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	snapshotRowCount = 1_500_000
+	snapshotRowCount = 900_000
 	// copiedRowBytes is the approximate size of a workload row in binary COPY.
 	copiedRowBytes  = 385
 	writesPerSecond = 6000
