@@ -1,0 +1,66 @@
+# The fault harness
+
+The promises must hold while anything is killed, paused or cut off. `test/faults` follows etcd's robustness tests:
+traffic, faults, model and report. docs/testing.md describes it and has the figures.
+
+## How faults are made
+
+| Fault | Chosen | Not chosen |
+|---|---|---|
+| Partition | A TCP proxy on every advertised port, which holds bytes and delivers them late | Network namespaces, which need root |
+| Who is connecting? | The socket's inode from netlink, matched with the nodes' descriptors. All roles share a cell's DSN, so a port per client is impossible. | `/proc/net/tcp`: with 200 routers new connections timed out. |
+| Full disk | A tmpfs per process in a private mount namespace, remounted at its present usage | `RLIMIT_FSIZE`, which gives EFBIG instead of ENOSPC |
+| Position | A failpoint sleeps for 200 ms while the test injects, so any fault combines with any step | A failpoint action per fault |
+| Clock | libfaketime in PostgreSQL | Go reads the clock through the vDSO, so it cannot be faked that way |
+
+The proxy's kernel answers TCP keepalives, so a partition looks like a hung host. That is harsher than a dead one.
+The proxy also once ran out of descriptors, because 100 cut-off routers kept reconnecting; blocked attempts now time out.
+
+## Can it fail?
+
+Three guards were removed from commit c79007e, one at a time.
+
+| Removed | Test | Result |
+|---|---|---|
+| The final round of the cutover | Random faults, 6 steps | 16 lost writes, 45 stale reads |
+| The target's timeline in the verification signature | Target failover | 169 lost writes, 15 stale reads |
+| The router's read guard | Stale routes | **Passed** at first; 103 stale reads after the change below |
+
+The stale route test was blind. A refused write corrected each stale router within milliseconds, and reverse
+replication kept the old copy current. It now has cut-off routers that only read, and moves without reverse replication.
+
+## What it found
+
+1. **A mover could stand in for a synchronous standby.** With `synchronous_standby_names = 'ANY 1 (*)'`, PostgreSQL
+   counts the log reader, so commits were acknowledged while the only standby was down. No history showed it: a
+   server log line did. The first regression test passed on the broken code, because the tenant's own unapplied changes held
+   the acknowledged position back; it fails with an idle tenant. The reader now acknowledges only what real standbys hold,
+   and preflight refuses a wildcard in the priority form. The local cluster used that wildcard too, so the random runs
+   below had a weaker "kill the synchronous standby" than intended.
+2. **Opening the change log hung forever** after a failover from a host that never answers again. `cell.RunOnPrimary` now watches it.
+3. **Each new connection waited 3 s** for that host. The last known primary is now tried first. Four clusters with two such
+   steps each took 62 to 167 s before and 62 to 81 s after (one run each, on an overloaded machine).
+4. **A mover suspended in `purge.ClearRecords`** held row locks for which its successor waited forever. Thirty suspensions
+   at random times did not reproduce it; a failpoint did. The server now ends that transaction after 2 s.
+5. **The router's warm-up raised an error on purpose**: 90,000 log entries in 17 moves with 200 routers.
+
+## One expectation was wrong
+
+The test expected a move to finish while a router stayed suspended. A move waits for open application transactions and
+names the pid, by design. The first replacement set `idle_in_transaction_session_timeout` to 20 s, but one transaction
+outlived it by minutes; probably it was inside a pipeline, where that timer does not run. The test now terminates such
+transactions, as an operator would. That version has not yet been through a long run.
+
+## Runs
+
+Each binary was built from the named commit plus uncommitted work, and all precede fix 1.
+
+| Commit | Test | Result |
+|---|---|---|
+| 645b293 | Random, seed 1, 160 steps | Passed; 1,392,864 operations |
+| Before 7406828 | Random, seed 2 | Stopped after about 90 steps: finding 2 and the suspended router |
+| 7406828 | Random, seed 2, 500 steps | Stopped at 470 steps to free the machine. No step had failed. One cluster had finished, and its history of 125 steps passed. |
+| 55e0199 | Random, seed 3, 200 steps | Two clusters passed (100 steps, 872,009 operations). Two stalled: finding 4 and the suspended router. |
+| 28a0b74 | Each cutover step, 96 cutovers | Passed; longest write wait 1,216 ms |
+| dbbdd60 | Stale routes, 200 routers | Passed, after two runs that failed on the proxy's own limits |
+| 99f4be8 | WAL budget | Passed |
