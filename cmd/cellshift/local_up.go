@@ -67,7 +67,7 @@ DIR/env exports CELLSHIFT_ENDPOINTS, CELLSHIFT_TOKEN, CELL_n_DSN, CELL_n_APP_DSN
 }
 
 func parsePostgresSettings(assignments []string) (postgres.Settings, error) {
-	settings := postgres.Settings{}
+	settings := postgres.Settings{"wal_buffers": "64MB"} // `cell add` warns about a smaller value.
 	for _, assignment := range assignments {
 		name, value, hasValue := strings.Cut(assignment, "=")
 		if !hasValue || name == "" {
