@@ -2,11 +2,13 @@ package member
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"log"
+	"log/slog"
 	"net/http"
 	"slices"
 	"sync"
@@ -49,8 +51,12 @@ func (m *Member) ServeHTTP(response http.ResponseWriter, _ *http.Request) {
 
 // serveWhileWaiting answers on the peer listener until etcd takes it over. Raft sees a member that is down.
 func (m *Member) serveWhileWaiting() (stop func(), err error) {
-	listener, err := transport.NewListenerWithOpts(m.config.PeerListenAddress, m.config.Peers[m.config.Name][0].Scheme,
-		transport.WithTLSInfo(new(m.config.getTLSInfo())))
+	tlsInfo := m.config.getTLSInfo()
+	// The refused peer sees only a closed connection, so this log has the cause.
+	tlsInfo.HandshakeFailure = func(conn *tls.Conn, err error) {
+		slog.Warn("refused a connection to the peer port", "address", conn.RemoteAddr(), "error", err)
+	}
+	listener, err := transport.NewListenerWithOpts(m.config.PeerListenAddress, m.config.Peers[m.config.Name][0].Scheme, transport.WithTLSInfo(&tlsInfo))
 	if err != nil {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}
