@@ -48,6 +48,13 @@ var sessionSettings = map[string]string{
 	"synchronous_commit":                  "on",
 }
 
+// GetKeepaliveSettings returns the settings with which the server ends an idle session
+// within 15 s after its client's host has disappeared. By default such a session keeps its
+// locks for two hours. tcp_user_timeout is absent: it also ends a session whose client reads slowly.
+func GetKeepaliveSettings() map[string]string {
+	return map[string]string{"tcp_keepalives_idle": "5", "tcp_keepalives_interval": "3", "tcp_keepalives_count": "3"}
+}
+
 // ParseConfig returns the configuration of a session with pinned settings on
 // whichever host of dsn is the primary.
 func ParseConfig(dsn domain.DSN) (*pgx.ConnConfig, error) {
@@ -57,6 +64,7 @@ func ParseConfig(dsn domain.DSN) (*pgx.ConnConfig, error) {
 		return nil, errors.New("DSN is not a valid PostgreSQL URL or keyword/value string")
 	}
 	maps.Copy(config.RuntimeParams, sessionSettings)
+	maps.Copy(config.RuntimeParams, GetKeepaliveSettings())
 	selectPrimary(&config.Config)
 	if config.ConnectTimeout == 0 {
 		config.ConnectTimeout = connectTimeout

@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
@@ -81,7 +82,8 @@ func openBackend(ctx context.Context, target endpoint) (*Backend, error) {
 	}
 	config.Database, config.Password, config.DialFunc = target.database, target.user.Password, dialer.DialContext
 	// PGOPTIONS, PGTZ and PGTARGETSESSIONATTRS of the router's environment must not reach its clients.
-	config.RuntimeParams, config.ValidateConnect = map[string]string{"application_name": query.Get("application_name")}, nil
+	config.RuntimeParams, config.ValidateConnect = cell.GetKeepaliveSettings(), nil
+	config.RuntimeParams["application_name"] = query.Get("application_name")
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	conn, err := pgconn.ConnectConfig(ctx, config)
