@@ -9,6 +9,7 @@ import (
 	"io"
 	"log"
 	"log/slog"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -54,7 +55,9 @@ func (m *Member) serveWhileWaiting() (stop func(), err error) {
 	tlsInfo := m.config.getTLSInfo()
 	// The refused peer sees only a closed connection, so this log has the cause.
 	tlsInfo.HandshakeFailure = func(conn *tls.Conn, err error) {
-		slog.Warn("refused a connection to the peer port", "address", conn.RemoteAddr(), "error", err)
+		if !errors.Is(err, net.ErrClosed) { // stop closes the handshakes in progress.
+			slog.Warn("refused a connection to the peer port", "address", conn.RemoteAddr(), "error", err)
+		}
 	}
 	listener, err := transport.NewListenerWithOpts(m.config.PeerListenAddress, m.config.Peers[m.config.Name][0].Scheme, transport.WithTLSInfo(&tlsInfo))
 	if err != nil {
