@@ -21,6 +21,7 @@ func (f *fixture) suspendBeforeAttempt() {
 	f.ArmFailpoint(moverName, "cutover/before-prepare", "stop")
 	f.requestCutover()
 	f.WaitForFailpoint("cutover/before-prepare")
+	f.WaitForSuspension(moverName)
 }
 
 // Source: https://github.com/vitessio/vitess/issues/9400

@@ -25,6 +25,7 @@ func TestRevertReturnsChangesThatPrecedeTheReverseJob(t *testing.T) {
 			f.ArmFailpoint(moverName, "cutover/after-activate", "stop")
 			f.runMoveCommand("start", "--to", "cell-2")
 			f.WaitForFailpoint("cutover/after-activate")
+			f.WaitForSuspension(moverName)
 			f.execSQL(target, sql)
 			expected := f.listApplicationRows(target)
 			f.Resume(moverName)

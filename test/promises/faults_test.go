@@ -124,7 +124,7 @@ func (e *environment) suspendMoverAt(point failpoint.Name, start func()) (suspen
 		<-isResumed
 	}()
 	e.DisarmFailpoint(other, point)
-	time.Sleep(50 * time.Millisecond) // A failpoint is logged just before its signal is sent.
+	e.WaitForSuspension(suspended)
 	return suspended
 }
 
@@ -153,6 +153,9 @@ func (e *environment) runCycles(faults []fault) {
 			e.t.Logf("%s: %s at %s", step.name, selected.name, point)
 			selected.inject(e, e.suspendMoverAt(point, step.start))
 			e.StartAll()
+			for _, name := range moverNames {
+				e.Resume(name)
+			}
 			e.waitForMoves(step.phase)
 			if step.phase == cellshiftv1.Phase_PHASE_ABORTED || step.phase == cellshiftv1.Phase_PHASE_DONE {
 				e.requireNoCopies()

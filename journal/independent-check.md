@@ -1,0 +1,68 @@
+# An independent check of the promises
+
+The workload, its checker and the product were written together, so they can share a wrong
+assumption. `test/promises` has its own client and history check, written by a model that had
+written none of the product. `test/fieldfailures` has directed cases. The product's code was read
+to choose those cases; expected results come from the documents.
+
+## Promises and results
+
+| Promise | Document | Check | Result |
+|---|---|---|---|
+| An acknowledged write is on the owner exactly once | guarantees 1 | Each write increments a counter and appends an entry with no unique request ID. Entries are matched with requests, and numbered without gaps. | Held |
+| A refused write was not applied (any ERROR, 08006, FATAL 40001) | guarantees 2, router | No entry for it | Held |
+| One cell at a time accepts writes, also from direct connections | guarantees 2 | Unguarded writers on both cells. Ordered by server time, the cells that wrote a tenant's entries equal its sequence of routes. | Held |
+| A write waits up to 5 s, then gets 40001 | guarantees 2 | Source sealed, mover and controller suspended | Refused after 4.96 s and 4.97 s |
+| Reads never go back, also on standbys and across clients | guarantees 3, router | Each counter is linearizable in real time | Held |
+| A read sees whole, committed transactions | router | The counter equals its entry count, and its value survives | Held |
+| Routers return only documented errors | router | Any other SQLSTATE, or a read without its row, is a violation | Held |
+| Other tenants are unaffected | guarantees 4 | No error for them while movers and controllers fail. Their latency is not checked. | Held |
+| Abort and purge leave the tenant writable, and no copy | guarantees 4 | Rows of each cell after each one | Held |
+| Recovery needs no operator | operations | Every operation finishes after its fault. Killed processes are restarted. | Held |
+| A cutover follows verification | guarantees 4 | `test/fieldfailures` | **Broken three ways; fixed** |
+
+Three tenants move at once, one in the opposite direction, through abort, move, revert and purge.
+Each operation gets a fault while a mover is at a failpoint: a killed or suspended mover, controller
+leader or router, a lost quorum, a crashed cell, or a failover of either cell to a synchronous standby.
+Partitions, power loss and asynchronous failover under load are left to `test/faults`.
+
+| Code | Runs | Cutovers | Requests | Violations | Longest request |
+|---|---|---|---|---|---|
+| Commit 6c69689, `-race` | Seed 1 on PostgreSQL 18, seed 8 on 15 | 60 | 101,066 | 0 | 2.7 s |
+| Before the last two fixes below | Seeds 2 to 7 | 180 | 254,906 | 0 | 2.9 s |
+
+The faults last 2.5 s. The machine had 32 cores and a load average of 60 to 150. To repeat the check:
+
+```sh
+go test -race -v ./test/promises -seed 1 -cycles 1
+```
+
+## Defects found
+
+The histories found none. All came from asking what can change a row's meaning without a logged key.
+
+| Defect | Fix |
+|---|---|
+| Swapping two enum labels, or replacing a composite type's attribute, did not void verification. The move committed with other values than the source's. | A table's fingerprint covers its user-defined types, at any depth. |
+| A foreign key to a `shared` table that was added during a move never got its rows, since references were checked only when a row was written. | Such keys are in the fingerprint, and verifying a chunk from an earlier session checks its references. |
+| A changed owner rule left rows that no rule selected on the target, as a stale copy of another tenant's data. | `tenancy apply` refuses it while a cell holds a copy. Repair is impossible: the old rule is the only record of which rows were copied. |
+| A move that started within a second of a migration failed on the outdated fence. | It waits for the controllers' repair. |
+
+Two limits remain, and are in docs/tenancy.md. A row that passes between two tenants which are both
+being copied to one cell can fail a move with a collision; retrying instead would livelock when two
+rows are exchanged. A `shared` row that a cell already has is not updated, even by a revert.
+
+## Wrong guesses
+
+- The first enum test ran the migration between ordinary rounds, and passed. Running it just before
+  the freeze, where the final round copies a row before the catalog check ends the attempt, made it fail.
+- A test waited for `pg_stat_replication.reply_time` to advance. The mover sends no client time, so
+  it now waits for the slot's position.
+
+## Differences from the reported fixes
+
+- With its mover dead, a move loses its slot at the WAL budget but is not marked failed. A later mover repairs the gap.
+- A difference that verification finds is reported and repaired. It fails the move only if it recurs.
+- No minor version is refused for the publication race, because the publication is empty.
+
+A transaction of a million rows gave the mover a peak RSS of 226 MiB if it was the tenant's, and 47 MiB if a neighbour's (one run each).
