@@ -32,20 +32,20 @@ type Catalog struct {
 
 // digestSQL changes with any DDL on a table other than those in $1, since that writes a
 // new version of a catalog row. get_filter is data: the fence replaces it for any tenant's move.
+// It runs in the cutover's pause: IS TRUE selects one scan of each catalog, not one lookup per table.
 const digestSQL = `
-	WITH tables AS MATERIALIZED (
-		SELECT oid, xmin FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p') AND relpersistence <> 't' AND oid <> ALL ($1))
+	WITH relations AS MATERIALIZED (
+		SELECT oid, xmin FROM pg_class WHERE relkind IN ('r', 'p', 'c') AND oid::bigint >= 16384 AND relpersistence <> 't' AND oid <> ALL ($1))
 	SELECT count(*) || '/' || sum(xmin::text::bigint) FROM (
-		SELECT xmin FROM tables
-		UNION ALL SELECT xmin FROM pg_attribute WHERE attrelid >= 16384 AND attnum > 0 AND attrelid IN (SELECT oid FROM tables)
-		UNION ALL SELECT xmin FROM pg_trigger WHERE NOT tgisinternal AND tgrelid IN (SELECT oid FROM tables)
-		UNION ALL SELECT xmin FROM pg_index WHERE (indisunique OR indisexclusion) AND indrelid IN (SELECT oid FROM tables)
-		UNION ALL SELECT xmin FROM pg_constraint WHERE contype = 'f' AND conrelid IN (SELECT oid FROM tables)
-		UNION ALL SELECT xmin FROM pg_inherits WHERE inhrelid IN (SELECT oid FROM tables)
+		SELECT xmin FROM relations
+		UNION ALL SELECT xmin FROM pg_attribute WHERE attnum > 0 AND (attrelid IN (SELECT oid FROM relations)) IS TRUE
+		UNION ALL SELECT xmin FROM pg_trigger WHERE NOT tgisinternal AND (tgrelid IN (SELECT oid FROM relations)) IS TRUE
+		UNION ALL SELECT xmin FROM pg_index WHERE (indisunique OR indisexclusion) AND (indrelid IN (SELECT oid FROM relations)) IS TRUE
+		UNION ALL SELECT xmin FROM pg_constraint WHERE contype = 'f' AND (conrelid IN (SELECT oid FROM relations)) IS TRUE
+		UNION ALL SELECT xmin FROM pg_inherits WHERE (inhrelid IN (SELECT oid FROM relations)) IS TRUE
 		UNION ALL SELECT xmin FROM pg_proc WHERE oid >= 16384 AND pronamespace = 'cellshift'::regnamespace AND proname <> 'get_filter'
 		UNION ALL SELECT xmin FROM pg_namespace WHERE NOT starts_with(nspname, 'pg_')
 		UNION ALL SELECT xmin FROM pg_enum
-		UNION ALL SELECT xmin FROM pg_attribute WHERE attrelid = ANY (ARRAY(SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind = 'c'))
 	) versions`
 
 // fingerprintSQL includes the user-defined types in a table's columns, at any depth: a renamed
