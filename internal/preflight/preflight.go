@@ -89,7 +89,7 @@ func GetBlockingError(plan *cellshiftv1.Plan) error {
 	if len(lines) == 0 {
 		return nil
 	}
-	return errors.New("preflight refused the move:\n" + strings.Join(lines, "\n"))
+	return errors.New("preflight checks failed:\n" + strings.Join(lines, "\n"))
 }
 
 func newBlocker(checkName, description, remedy string) *problem {

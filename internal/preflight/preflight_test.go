@@ -67,10 +67,10 @@ func TestVersionAndEncoding(t *testing.T) {
 
 func TestCheckCell(t *testing.T) {
 	t.Parallel()
-	database := pgtest.NewServer(t, pgtest.Options{Settings: map[string]string{"wal_level": "replica"}}).NewDatabase(t)
+	database := pgtest.NewServer(t, pgtest.Options{Settings: map[string]string{"wal_level": "replica", "max_connections": "100"}}).NewDatabase(t)
 	problems, err := CheckCell(t.Context(), pgtest.Connect(t, database.AppDSN))
 	require.NoError(t, err)
-	for _, remedy := range []string{"SET wal_level = logical", "ALTER ROLE app REPLICATION", "GRANT pg_read_all_stats TO app",
+	for _, remedy := range []string{"SET wal_level = logical", "SET max_connections = 300", "ALTER ROLE app REPLICATION", "GRANT pg_read_all_stats TO app",
 		"GRANT EXECUTE ON FUNCTION pg_replication_origin_create, ",
 		"GRANT SET ON PARAMETER session_replication_role, deadlock_timeout TO app"} {
 		require.Contains(t, fmt.Sprint(problems), remedy)

@@ -16,6 +16,8 @@ import (
 const (
 	minMajorVersion      = 15
 	minAdvisedWALBuffers = 64 << 20
+	// minAdvisedConnections covers one router and one mover with the default limit of moves per cell.
+	minAdvisedConnections = 300
 )
 
 var requiredParameters = []string{"session_replication_role", "deadlock_timeout"}
@@ -26,7 +28,7 @@ SELECT current_setting('server_version_num')::int / 10000, current_setting('wal_
        (SELECT count(*) FROM pg_replication_slots WHERE NOT (slot_name = 'cellshift_' || d.oid)),
        COALESCE((SELECT setting ~ '\mpgoutput\M' FROM pg_settings WHERE name = 'output_plugin_libraries'), true),
        current_setting('max_slot_wal_keep_size') = '-1', pg_size_bytes(current_setting('wal_buffers')),
-       pg_encoding_to_char(d.encoding),
+       current_setting('max_connections')::int, pg_encoding_to_char(d.encoding),
        concat_ws(' ', d.datcollate, COALESCE(to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticulocale')),
        quote_ident(current_user),
        r.rolsuper OR r.rolreplication OR EXISTS (SELECT FROM pg_roles WHERE rolname = 'rds_replication' AND pg_has_role(oid, 'USAGE')),
@@ -43,6 +45,7 @@ type cellSettings struct {
 	maxWALSenders, maxSlots, otherSlotCount int
 	allowsPgoutput, isWALRetentionUnlimited bool
 	walBufferBytes                          int64
+	maxConnections                          int
 	encoding, collation, role               string
 	canReplicate, canCreate, canReadStats   bool
 	// deniedParameters are those of requiredParameters that the role cannot set.
@@ -58,13 +61,15 @@ func CheckCell(ctx context.Context, q cell.Querier) ([]*cellshiftv1.Problem, err
 		return nil, err
 	}
 	const subject = "the cell"
-	return slices.Concat(settings.listBlockers(subject), settings.adviseOnRetention(subject), settings.adviseOnWALBuffers(subject)), nil
+	return slices.Concat(settings.listBlockers(subject), settings.adviseOnRetention(subject), settings.adviseOnWALBuffers(subject),
+		settings.adviseOnConnections(subject)), nil
 }
 
 func readSettings(ctx context.Context, q cell.Querier) (cellSettings, error) {
 	var s cellSettings
 	err := q.QueryRow(ctx, readSettingsSQL).Scan(&s.majorVersion, &s.walLevel, &s.maxWALSenders, &s.maxSlots, &s.otherSlotCount,
-		&s.allowsPgoutput, &s.isWALRetentionUnlimited, &s.walBufferBytes, &s.encoding, &s.collation, &s.role, &s.canReplicate, &s.canCreate, &s.canReadStats, &s.deniedFunctions, &s.canDisplaceStandby)
+		&s.allowsPgoutput, &s.isWALRetentionUnlimited, &s.walBufferBytes, &s.maxConnections,
+		&s.encoding, &s.collation, &s.role, &s.canReplicate, &s.canCreate, &s.canReadStats, &s.deniedFunctions, &s.canDisplaceStandby)
 	for _, name := range requiredParameters {
 		if err != nil {
 			break
@@ -160,6 +165,15 @@ func (s cellSettings) adviseOnRetention(subject string) []*problem {
 	return []*problem{newAdvisory("settings",
 		subject+" has no max_slot_wal_keep_size, so retained WAL is unbounded while all movers and controllers are down",
 		"run ALTER SYSTEM SET max_slot_wal_keep_size = '16GB' (above the WAL budget, below the free disk space) and SELECT pg_reload_conf()")}
+}
+
+func (s cellSettings) adviseOnConnections(subject string) []*problem {
+	if s.maxConnections >= minAdvisedConnections {
+		return nil
+	}
+	return []*problem{newAdvisory("settings",
+		fmt.Sprintf("%s has max_connections = %d, which concurrent moves can exhaust", subject, s.maxConnections),
+		fmt.Sprintf("run ALTER SYSTEM SET max_connections = %d and restart the server", minAdvisedConnections))}
 }
 
 func (s cellSettings) adviseOnWALBuffers(subject string) []*problem {
