@@ -72,6 +72,10 @@ func (side *endpoint) getDSN() domain.DSN { return side.GetAdminDSN(database) }
 // resetDatabase replaces the database with an empty one.
 func (side *endpoint) resetDatabase(ctx context.Context) (err error) {
 	if side.conn != nil {
+		// Origins outlive their database, and the server has few.
+		if err := errors.Join(side.waitForSessions(ctx), apply.DropIdleOrigins(ctx, side.conn)); err != nil {
+			return err
+		}
 		cell.Close(side.conn)
 		if err := side.DropDatabase(ctx, database); err != nil {
 			return err
