@@ -59,6 +59,11 @@ func (job *job) endExport(ctx context.Context, dsn domain.DSN, releasesLog bool)
 }
 
 func (job *job) endImport(ctx context.Context, current *assignment) error {
+	release, err := job.waitForCapacity(ctx, current, current.GetTarget())
+	if err != nil {
+		return err
+	}
+	defer release()
 	target, err := job.openEndpoint(ctx, current.GetTarget(), current.tenancyFile)
 	if err != nil {
 		return err

@@ -40,6 +40,8 @@ type job struct {
 	updated    chan struct{}
 	assignment atomic.Pointer[assignment]
 	status     status
+	// isQueued is true while the job waits for capacity on a cell.
+	isQueued atomic.Bool
 
 	mutex sync.Mutex
 	// interrupt cancels the current try, and applyLimits updates its throttle.
@@ -62,7 +64,7 @@ func (job *job) update(next *assignment) {
 	job.mutex.Lock()
 	defer job.mutex.Unlock()
 	previous := job.assignment.Swap(next)
-	if job.interrupt != nil && next.requiresRestart(previous) {
+	if job.interrupt != nil && (next.requiresRestart(previous) || job.isQueued.Load() && getJobClass(next) != getJobClass(previous)) {
 		job.interrupt(errReassigned)
 	}
 	if !proto.Equal(next.Job, previous.Job) {

@@ -9,6 +9,11 @@ import (
 
 // planMove runs every preflight check, and changes nothing.
 func (job *job) planMove(ctx context.Context, current *assignment) (*cellshiftv1.Plan, error) {
+	release, err := job.waitForCapacity(ctx, current, current.GetSource(), current.GetTarget())
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	source, target, err := job.openEndpoints(ctx, current)
 	if err != nil {
 		return nil, err
@@ -22,7 +27,7 @@ func (job *job) planMove(ctx context.Context, current *assignment) (*cellshiftv1
 
 func (job *job) newPreflightRequest(source, target *endpoint, policy cellshiftv1.CollisionPolicy) preflight.Request {
 	return preflight.Request{
-		Tenant: job.lease.Tenant, OnCollision: policy,
+		Tenant: job.lease.Tenant, OnCollision: policy, MaxSessions: int(min(source.capacity.maxConnections, target.capacity.maxConnections) / 35),
 		SourceName: source.name, Source: source.dsn, SourceSchema: source.catalog.Schema,
 		TargetName: target.name, Target: target.dsn, TargetSchema: target.catalog.Schema,
 	}

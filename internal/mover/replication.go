@@ -123,6 +123,11 @@ type session struct {
 }
 
 func (replication *replication) runSession(ctx context.Context, current *assignment, reader *changelog.Reader) error {
+	release, err := replication.waitForCapacity(ctx, current, current.GetSource(), current.GetTarget())
+	if err != nil {
+		return err
+	}
+	defer release()
 	source, target, err := replication.openEndpoints(ctx, current)
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/cellshift/cellshift/internal/apply"
 	"github.com/cellshift/cellshift/internal/cell"
@@ -19,22 +20,18 @@ import (
 )
 
 const (
-	poolSize = 32
-	// maxCellStreams bounds the bulk streams of all jobs on one cell.
-	maxCellStreams = 24
 	// unboundedPoolSize is never reached: a job holds a few such connections, for a short time.
 	unboundedPoolSize = 512
-	// reservedWriters are the write sessions that bulk streams leave to the apply rounds.
-	reservedWriters = 2
 	// originIdleTime exceeds the time after which a pool closes an unused connection.
 	originIdleTime = 15 * time.Second
 )
 
 // cellResources shares pools and change log readers between a mover's jobs.
 type cellResources struct {
-	mutex   sync.Mutex
-	pools   map[domain.DSN]*cellPools
-	readers map[domain.DSN]*sharedReader
+	mutex     sync.Mutex
+	pools     map[domain.DSN]*cellPools
+	readers   map[domain.DSN]*sharedReader
+	creations singleflight.Group
 }
 
 func newCellResources() *cellResources {
@@ -45,6 +42,8 @@ func newCellResources() *cellResources {
 // the order snapshots, reads, writes, so that tasks cannot deadlock.
 type cellPools struct {
 	identity                 cell.Identity
+	capacity                 capacity
+	jobSlots                 [classCount]*semaphore.Weighted
 	snapshots, reads, writes *cell.Pool
 	// The checks in a cutover's pause have their own connections, whose caches are warm.
 	catalogChecks, sequenceChecks *cell.Pool
@@ -59,31 +58,34 @@ func (resources *cellResources) getPools(ctx context.Context, name domain.CellNa
 	if err != nil {
 		return nil, err
 	}
-	writerCount, err := apply.GetOriginCapacity(ctx, conn)
+	limit, err := readCapacity(ctx, conn)
 	if err != nil {
 		return nil, err
 	}
 	resources.mutex.Lock()
 	defer resources.mutex.Unlock()
 	previous := resources.pools[dsn]
-	if previous != nil && previous.identity == identity {
+	if previous != nil && previous.identity == identity && previous.capacity.maxConnections == limit.maxConnections {
 		return previous, nil
 	}
 	if previous != nil {
 		go previous.close()
 	}
-	pools := &cellPools{identity: identity}
+	pools := &cellPools{identity: identity, capacity: limit}
+	for class := range pools.jobSlots {
+		pools.jobSlots[class] = semaphore.NewWeighted(limit.getJobCount())
+	}
 	openPool := func(size int32, setUp func(context.Context, *pgx.Conn) error) *cell.Pool {
 		pool, poolErr := cell.NewPool(dsn, identity, size, setUp)
 		err = errors.Join(err, poolErr)
 		return pool
 	}
-	pools.snapshots, pools.catalogChecks, pools.sequenceChecks = openPool(unboundedPoolSize, nil), openPool(unboundedPoolSize, nil), openPool(unboundedPoolSize, nil)
-	pools.reads, pools.writes = openPool(poolSize, apply.SetUpReadSession), openPool(min(poolSize, writerCount), apply.SetUpWriteSession)
+	pools.snapshots, pools.catalogChecks, pools.sequenceChecks = openPool(unboundedPoolSize, nil), openPool(limit.getCheckerCount(), nil), openPool(unboundedPoolSize, nil)
+	pools.reads, pools.writes = openPool(limit.getReaderCount(), apply.SetUpReadSession), openPool(limit.getWriterCount(), apply.SetUpWriteSession)
 	if err != nil {
 		return nil, err
 	}
-	pools.governor = throttle.NewGovernor(name, pools.snapshots, int64(max(1, min(maxCellStreams, writerCount-reservedWriters))))
+	pools.governor = throttle.NewGovernor(name, pools.snapshots, limit.getStreamCount())
 	pools.originTimer = time.AfterFunc(originIdleTime, pools.dropIdleOrigins)
 	pools.originTimer.Stop()
 	resources.pools[dsn] = pools

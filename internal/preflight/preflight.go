@@ -3,6 +3,7 @@
 package preflight
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,8 @@ type Request struct {
 	OnCollision                cellshiftv1.CollisionPolicy
 	// Thorough adds the advisory checks of `move plan`.
 	Thorough bool
+	// MaxSessions bounds the connections to each cell. Zero selects the default.
+	MaxSessions int
 }
 
 type problem = cellshiftv1.Problem
@@ -44,7 +47,7 @@ type check func(*run, context.Context) ([]*problem, error)
 
 // Run returns the problems and the size of a move. It returns an error only if a check could not run.
 func Run(ctx context.Context, request Request) (*cellshiftv1.Plan, error) {
-	sessions, err := openSessionPool(ctx, request.Source, request.Target)
+	sessions, err := openSessionPool(ctx, request.Source, request.Target, cmp.Or(request.MaxSessions, maxSessionCount))
 	if err != nil {
 		return nil, fmt.Errorf("preflight: %w", err)
 	}

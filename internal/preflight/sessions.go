@@ -35,14 +35,14 @@ type sessionPool struct {
 }
 
 // openSessionPool returns when the first session is open. The others join as they connect.
-func openSessionPool(ctx context.Context, source, target domain.DSN) (*sessionPool, error) {
+func openSessionPool(ctx context.Context, source, target domain.DSN, sessionLimit int) (*sessionPool, error) {
 	pool := &sessionPool{idle: make(chan session, maxSessionCount)}
 	first, err := openSession(ctx, source, target)
 	if err != nil {
 		return nil, err
 	}
 	pool.idle <- first
-	for pool.extraCount+1 < int64(min(maxSessionCount, runtime.GOMAXPROCS(0))) && extraSessions.TryAcquire(1) {
+	for pool.extraCount+1 < int64(min(maxSessionCount, sessionLimit, runtime.GOMAXPROCS(0))) && extraSessions.TryAcquire(1) {
 		pool.extraCount++
 		pool.opening.Go(func() {
 			// The run is only slower without this session.

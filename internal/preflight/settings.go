@@ -172,7 +172,7 @@ func (s cellSettings) adviseOnConnections(subject string) []*problem {
 		return nil
 	}
 	return []*problem{newAdvisory("settings",
-		fmt.Sprintf("%s has max_connections = %d, which concurrent moves can exhaust", subject, s.maxConnections),
+		fmt.Sprintf("%s has max_connections = %d, which limits the number and the speed of concurrent moves", subject, s.maxConnections),
 		fmt.Sprintf("run ALTER SYSTEM SET max_connections = %d and restart the server", minAdvisedConnections))}
 }
 
