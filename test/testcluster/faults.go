@@ -82,7 +82,8 @@ func (c *Cluster) FailOver(cellNumber int) {
 		if _, err := group.Promote(ctx); err != nil {
 			return err
 		}
-		return group.Reattach(ctx)
+		// A clock jump makes the server end pg_basebackup with a replication timeout.
+		return process.WaitUntil(ctx, func() error { return group.Reattach(ctx) })
 	})
 }
 
