@@ -40,8 +40,8 @@ type Mover struct {
 	incarnation string
 	cells       *cellResources
 	isReady     atomic.Bool
-	// reportNow requests a heartbeat before the next interval.
-	reportNow chan struct{}
+	// heartbeatMutex keeps an older report from overwriting a newer one.
+	heartbeatMutex sync.Mutex
 
 	mutex sync.Mutex
 	jobs  map[jobKey]*job
@@ -54,7 +54,7 @@ type jobKey struct {
 
 // New returns a mover that has not contacted the controllers yet.
 func New(config Config) *Mover {
-	return &Mover{config: config, incarnation: rand.Text(), cells: newCellResources(), jobs: map[jobKey]*job{}, reportNow: make(chan struct{}, 1)}
+	return &Mover{config: config, incarnation: rand.Text(), cells: newCellResources(), jobs: map[jobKey]*job{}}
 }
 
 // IsReady reports whether the controllers accepted the latest heartbeat.
@@ -124,23 +124,21 @@ func (mover *Mover) sendHeartbeats(ctx context.Context) {
 		if wasReady := mover.isReady.Swap(err == nil); wasReady && err != nil && ctx.Err() == nil {
 			slog.Warn("heartbeat failed", "error", err)
 		}
-		select {
-		case <-ctx.Done():
-		case <-mover.reportNow:
-		case <-time.After(heartbeatInterval):
-		}
+		_ = cell.Sleep(ctx, heartbeatInterval) // The loop's condition handles cancellation.
 	}
 }
 
 func (mover *Mover) sendHeartbeat(ctx context.Context, isStopping bool) error {
+	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	defer cancel()
+	mover.heartbeatMutex.Lock()
+	defer mover.heartbeatMutex.Unlock()
 	request := &cellshiftv1.HeartbeatRequest{Mover: mover.config.Name, Incarnation: mover.incarnation, Stopping: isStopping}
 	mover.mutex.Lock()
 	for _, job := range mover.jobs {
 		request.Progress = append(request.Progress, job.getProgress())
 	}
 	mover.mutex.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
-	defer cancel()
 	_, err := mover.config.Authority.Heartbeat(ctx, request)
 	return err
 }

@@ -81,13 +81,16 @@ func (replication *replication) setPhase(ctx context.Context, phase cellshiftv1.
 		return nil
 	}
 	name := strings.ToLower(strings.TrimPrefix(phase.String(), "PHASE_"))
+	// The counts go first, so that no status shows a phase that is ahead of them.
+	if err := replication.mover.sendHeartbeat(ctx, false); err != nil {
+		replication.logger.Debug("progress was not reported", "error", err)
+	}
 	failpoint.Reach(failpoint.Name("phase/before-" + name))
 	if _, err := replication.mover.config.Authority.SetPhase(ctx, &cellshiftv1.SetPhaseRequest{Lease: replication.jobLease, Phase: phase}); err != nil {
 		return fmt.Errorf("record phase %s: %w", name, err)
 	}
 	replication.phase = phase
 	replication.logger.Info("phase changed", "phase", name)
-	signal(replication.mover.reportNow)
 	failpoint.Reach(failpoint.Name("phase/after-" + name))
 	return nil
 }

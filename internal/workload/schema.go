@@ -158,10 +158,10 @@ const contentColumns = "position, title, body, attachment"
 
 // getContentSQL returns the values of contentColumns as a function of SQL expressions of
 // type bigint. The positions of rows 2n and 2n+1 differ only in the lowest bit, and are
-// otherwise pseudorandom. One row in 500 has a TOAST value.
+// otherwise pseudorandom, but unique: a plain hash collides in 30 million rows. One row in 500 has a TOAST value.
 func getContentSQL(tenant, number, checksum string) string {
 	return strings.NewReplacer("TENANT", tenant, "NUMBER", number, "CHECKSUM", checksum).Replace(`
-		(hashint8extended(NUMBER >> 1, TENANT) & 9223372036854775806) | (NUMBER & 1),
+		(1::bigint << 62) | (((hashint8(NUMBER >> 1) & 1073741823) # TENANT) << 32) | NUMBER,
 		md5(CHECKSUM::text),
 		repeat(md5(((TENANT << 32) | NUMBER)::text), 8),
 		CASE WHEN (TENANT + NUMBER) % 500 = 1 THEN repeat(md5(NUMBER::text), 120) END`)
