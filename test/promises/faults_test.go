@@ -152,10 +152,12 @@ func (e *environment) runCycles(faults []fault) {
 			selected, point := faults[order[index%len(faults)]], step.points[random.IntN(len(step.points))]
 			e.t.Logf("%s: %s at %s", step.name, selected.name, point)
 			selected.inject(e, e.suspendMoverAt(point, step.start))
-			e.StartAll()
+			// The other mover can stop after it was disarmed, if it had already entered the
+			// failpoint. StartAll waits for every mover to be ready, so SIGCONT comes first.
 			for _, name := range moverNames {
-				e.Resume(name)
+				require.NoError(e.t, e.GetProcess(name).Signal(syscall.SIGCONT))
 			}
+			e.StartAll()
 			e.waitForMoves(step.phase)
 			if step.phase == cellshiftv1.Phase_PHASE_ABORTED || step.phase == cellshiftv1.Phase_PHASE_DONE {
 				e.requireNoCopies()
