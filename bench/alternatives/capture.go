@@ -150,7 +150,7 @@ func measureCapture(ctx context.Context, options options, cells cells, current c
 		{"src_cpu_s", source.cpuSeconds}, {"src_kblocks", source.blockCount / 1000},
 		{"apply_k/s", thousandChanges / result.applySeconds}, {"total_k/s", thousandChanges / (result.decodeSeconds + result.applySeconds)},
 		{"dst_cpu_s", target.cpuSeconds}, {"dst_wal_mb", toMegabytes(target.walBytes)},
-	}, errors.Join(err, execute(ctx, cells.source.conn, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots"))
+	}, errors.Join(err, executeSQL(ctx, cells.source.conn, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots"))
 }
 
 // usage is what a server's sessions have consumed, once they have exited.
@@ -158,7 +158,7 @@ type usage struct{ cpuSeconds, walBytes, blockCount float64 }
 
 func (side *endpoint) getUsage(ctx context.Context) (result usage, err error) {
 	const ticksPerSecond = 100
-	if err := errors.Join(execute(ctx, side.conn, "SELECT pg_stat_force_next_flush()"), side.waitForSessions(ctx)); err != nil {
+	if err := errors.Join(executeSQL(ctx, side.conn, "SELECT pg_stat_force_next_flush()"), side.waitForSessions(ctx)); err != nil {
 		return result, err
 	}
 	stat, statError := readProcessStat(side.GetPrimary().GetProcess().GetPID())

@@ -87,8 +87,8 @@ func (side *endpoint) resetDatabase(ctx context.Context) (err error) {
 	return err
 }
 
-// execute runs each statement in its own transaction.
-func execute(ctx context.Context, conn *pgx.Conn, statements ...string) error {
+// executeSQL runs each statement in its own transaction.
+func executeSQL(ctx context.Context, conn *pgx.Conn, statements ...string) error {
 	for _, statement := range statements {
 		if _, err := conn.Exec(ctx, statement); err != nil {
 			return fmt.Errorf("run %.60q: %w", statement, err)
@@ -107,7 +107,7 @@ func executeInParallel(ctx context.Context, dsn domain.DSN, lists [][]string) er
 				return err
 			}
 			defer cell.Close(conn)
-			return execute(ctx, conn, statements...)
+			return executeSQL(ctx, conn, statements...)
 		})
 	}
 	return group.Wait()

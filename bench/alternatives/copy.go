@@ -83,7 +83,7 @@ func copyWithChunkSnapshots(ctx context.Context, run *copyRun, applier *apply.Ap
 			}
 			chunk := tracker.ClaimCopy()
 			streams.Go(func() error {
-				return tracker.Copy(ctx, chunk, func(byteCount int) error { return run.pace(ctx, byteCount) })
+				return tracker.Copy(ctx, chunk, func(byteCount int) error { return run.paceBytes(ctx, byteCount) })
 			})
 		}
 		progress := &cellshiftv1.Progress{}
@@ -200,7 +200,7 @@ func (method *exportedCopy) copyRanges(ctx context.Context, run *copyRun, applie
 		streams.Go(func() error {
 			// CopyRange joins the transaction that its only session has already started.
 			source, err := cell.NewPool(run.source.getDSN(), identity, 1, func(ctx context.Context, conn *pgx.Conn) error {
-				return errors.Join(apply.SetUpReadSession(ctx, conn), execute(ctx, conn, exported.ID.GetBeginSQL()))
+				return errors.Join(apply.SetUpReadSession(ctx, conn), executeSQL(ctx, conn, exported.ID.GetBeginSQL()))
 			})
 			if err != nil {
 				return err
@@ -208,7 +208,7 @@ func (method *exportedCopy) copyRanges(ctx context.Context, run *copyRun, applie
 			defer source.Close()
 			bound := &apply.Applier{Catalog: applier.Catalog, Lease: lease, Source: source, Target: applier.Target, Spool: applier.Spool}
 			_, err = bound.CopyRange(streamContext, applier.Catalog.GetTable(current.tableOID), current.keyRange,
-				func(byteCount int) error { return run.pace(streamContext, byteCount) },
+				func(byteCount int) error { return run.paceBytes(streamContext, byteCount) },
 				func(volume apply.Volume) string {
 					return fmt.Sprintf("INSERT INTO cellshift.copied_range VALUES (%d, %d)", index, volume.ByteCount)
 				})

@@ -53,7 +53,7 @@ func (capture imageCapture) startCapture(ctx context.Context, source *endpoint) 
 	for number := range itemTableCount {
 		statements = append(statements, fmt.Sprintf("ALTER TABLE items_%[1]d REPLICA IDENTITY USING INDEX items_%[1]d_identity; ALTER PUBLICATION images ADD TABLE items_%[1]d %s", number, filter))
 	}
-	return execute(ctx, source.conn, append(statements, "SELECT pg_create_logical_replication_slot('images', 'pgoutput')")...)
+	return executeSQL(ctx, source.conn, append(statements, "SELECT pg_create_logical_replication_slot('images', 'pgoutput')")...)
 }
 
 // pausingReader sleeps after a short read, as the product's reader does.
@@ -86,7 +86,7 @@ func (imageCapture) applyBacklog(ctx context.Context, source *endpoint, applier 
 		return result, err
 	}
 	defer func() { _ = stream.Conn().Close() }()
-	err = errors.Join(execute(ctx, source.conn, "SELECT pg_logical_emit_message(true, '"+endMarker+"', '')"),
+	err = errors.Join(executeSQL(ctx, source.conn, "SELECT pg_logical_emit_message(true, '"+endMarker+"', '')"),
 		pglogrepl.StartReplication(ctx, stream, "images", 0, pglogrepl.StartReplicationOptions{
 			PluginArgs: []string{"proto_version '1'", "messages 'true'", "binary 'true'", "publication_names 'images'"},
 		}))

@@ -76,7 +76,7 @@ func compareSnapshots(ctx context.Context, options options, report *report) erro
 				for index, method := range []copyMethod{copyWithChunkSnapshots, (&exportedCopy{spools: true}).copyTenant, (&exportedCopy{}).copyTenant} {
 					name := current.name + "/" + []string{"chunk", "one-spool", "one-wal"}[index]
 					run := &copyRun{cells: cells, snapshotCase: current, expectedBytes: rowCount * copiedRowBytes}
-					figures, err := run.measure(ctx, dataset, method)
+					figures, err := run.measureCopy(ctx, dataset, method)
 					if err != nil {
 						return fmt.Errorf("%s: %w", name, err)
 					}
@@ -97,7 +97,7 @@ func startTraffic(ctx context.Context, options options, cells cells, dataset *wo
 		return nil, err
 	}
 	err := errors.Join(cells.installFences(ctx, dataset.GetTenancyFile()), fence.BeginExport(ctx, cells.source.conn, lease),
-		fence.EnableMoverSession(ctx, cells.target.conn), execute(ctx, cells.target.conn, "CREATE TABLE cellshift.copied_range (range_index int, byte_count bigint)"))
+		fence.EnableMoverSession(ctx, cells.target.conn), executeSQL(ctx, cells.target.conn, "CREATE TABLE cellshift.copied_range (range_index int, byte_count bigint)"))
 	if err != nil {
 		return nil, err
 	}
@@ -115,15 +115,15 @@ func startTraffic(ctx context.Context, options options, cells cells, dataset *wo
 	return traffic, nil
 }
 
-func (run *copyRun) measure(ctx context.Context, dataset *workload.Dataset, method copyMethod) ([]figure, error) {
+func (run *copyRun) measureCopy(ctx context.Context, dataset *workload.Dataset, method copyMethod) ([]figure, error) {
 	err := run.forEach(func(side *endpoint) error {
 		if side == run.target {
 			// The fence allows TRUNCATE only of tables without an importing tenant's rows.
 			tables := dataset.GetTableNames()
-			return execute(ctx, side.conn, "DELETE FROM "+strings.Join(tables, "; DELETE FROM "),
+			return executeSQL(ctx, side.conn, "DELETE FROM "+strings.Join(tables, "; DELETE FROM "),
 				"TRUNCATE cellshift.chunk, cellshift.copied_range, "+strings.Join(tables, ", "), "CHECKPOINT")
 		}
-		return errors.Join(side.waitForSessions(ctx), execute(ctx, side.conn,
+		return errors.Join(side.waitForSessions(ctx), executeSQL(ctx, side.conn,
 			"SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots", "TRUNCATE cellshift.spooled_change", "VACUUM"))
 	})
 	if err != nil {
@@ -149,8 +149,8 @@ func (run *copyRun) measure(ctx context.Context, dataset *workload.Dataset, meth
 	}, errors.Join(err, observers.Wait())
 }
 
-// pace limits the rate of the copy, and fails once at its middle if the case crashes.
-func (run *copyRun) pace(ctx context.Context, byteCount int) error {
+// paceBytes limits the rate of the copy, and fails once at its middle if the case crashes.
+func (run *copyRun) paceBytes(ctx context.Context, byteCount int) error {
 	if sent := run.sentBytes.Add(int64(byteCount)); run.crashes && sent > run.expectedBytes/2 && run.bytesAtCrash.CompareAndSwap(0, sent) {
 		return errSimulatedCrash
 	}
@@ -203,5 +203,5 @@ func (run *copyRun) countUnremovableTuples(ctx context.Context, count *float64) 
 		return err
 	}
 	defer cell.Close(conn)
-	return execute(ctx, conn, "VACUUM (VERBOSE, INDEX_CLEANUP off, PROCESS_TOAST off) notes")
+	return executeSQL(ctx, conn, "VACUUM (VERBOSE, INDEX_CLEANUP off, PROCESS_TOAST off) notes")
 }

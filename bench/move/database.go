@@ -17,14 +17,14 @@ import (
 	"github.com/cellshift/cellshift/internal/localcluster"
 )
 
-// connect opens an administrator's session, which the fence treats like any application's.
-func (run *run) connect(ctx context.Context, index history.CellIndex) (*pgx.Conn, error) {
+// connectCell opens an administrator's session, which the fence treats like any application's.
+func (run *run) connectCell(ctx context.Context, index history.CellIndex) (*pgx.Conn, error) {
 	return pgx.Connect(ctx, string(run.getAdminDSN(index)))
 }
 
-// execute runs each statement in its own transaction, in a new session.
-func (run *run) execute(ctx context.Context, index history.CellIndex, statements ...string) error {
-	conn, err := run.connect(ctx, index)
+// executeSQL runs each statement in its own transaction, in a new session.
+func (run *run) executeSQL(ctx context.Context, index history.CellIndex, statements ...string) error {
+	conn, err := run.connectCell(ctx, index)
 	if err != nil {
 		return err
 	}
@@ -38,7 +38,7 @@ func (run *run) execute(ctx context.Context, index history.CellIndex, statements
 }
 
 func (run *run) queryValue(ctx context.Context, index history.CellIndex, destination any, sql string) error {
-	conn, err := run.connect(ctx, index)
+	conn, err := run.connectCell(ctx, index)
 	if err != nil {
 		return err
 	}
@@ -85,10 +85,10 @@ type probe struct {
 
 func (run *run) openProbe(ctx context.Context, tenant history.TenantID) (_ *probe, err error) {
 	probe := &probe{tenant: tenant}
-	if probe.source, err = run.connect(ctx, sourceCell); err != nil {
+	if probe.source, err = run.connectCell(ctx, sourceCell); err != nil {
 		return nil, err
 	}
-	if probe.target, err = run.connect(ctx, targetCell); err != nil {
+	if probe.target, err = run.connectCell(ctx, targetCell); err != nil {
 		cell.Close(probe.source)
 		return nil, err
 	}

@@ -71,7 +71,7 @@ func (run *run) copyTenant(ctx context.Context, tenant history.TenantID, streamC
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return run.execute(context.WithoutCancel(ctx), targetCell, flushSQL)
+	return run.executeSQL(context.WithoutCancel(ctx), targetCell, flushSQL)
 }
 
 // flushSQL commits synchronously, which makes the earlier asynchronous commits durable.
@@ -80,7 +80,7 @@ const flushSQL = "SELECT pg_logical_emit_message(true, 'flush', '')"
 // planChunks splits the large tables by primary key. It alternates between the tables,
 // so that concurrent streams rarely insert into the same index.
 func (run *run) planChunks(ctx context.Context, tenant history.TenantID) ([]copyChunk, error) {
-	conn, err := run.connect(ctx, sourceCell)
+	conn, err := run.connectCell(ctx, sourceCell)
 	if err != nil {
 		return nil, err
 	}
@@ -113,12 +113,12 @@ func (run *run) planChunks(ctx context.Context, tenant history.TenantID) ([]copy
 }
 
 func (run *run) runCopyStream(ctx context.Context, queue <-chan copyChunk, snapshot string) error {
-	source, err := run.connect(ctx, sourceCell)
+	source, err := run.connectCell(ctx, sourceCell)
 	if err != nil {
 		return err
 	}
 	defer cell.Close(source)
-	target, err := run.connect(ctx, targetCell)
+	target, err := run.connectCell(ctx, targetCell)
 	if err != nil {
 		return err
 	}

@@ -99,7 +99,7 @@ func (method *nativeMethod) move(ctx context.Context, tenant history.TenantID) e
 }
 
 func (method *nativeMethod) replicate(ctx context.Context, tenant history.TenantID) error {
-	if err := method.publish(ctx, tenant, sourceCell); err != nil {
+	if err := method.createPublication(ctx, tenant, sourceCell); err != nil {
 		return err
 	}
 	synchronize := method.synchronizeTables
@@ -111,7 +111,7 @@ func (method *nativeMethod) replicate(ctx context.Context, tenant history.Tenant
 	}
 	if method.run.config.CutoverCount > 1 {
 		// With origin = none, replication can run in both directions all the time.
-		if err := errors.Join(method.publish(ctx, tenant, targetCell), method.subscribe(ctx, tenant, sourceCell, "copy_data = false")); err != nil {
+		if err := errors.Join(method.createPublication(ctx, tenant, targetCell), method.createSubscription(ctx, tenant, sourceCell, "copy_data = false")); err != nil {
 			return err
 		}
 	}
@@ -127,25 +127,25 @@ func (method *nativeMethod) replicate(ctx context.Context, tenant history.Tenant
 
 func getReplicationName(tenant history.TenantID) string { return "tenant_" + tenant.String() }
 
-func (method *nativeMethod) publish(ctx context.Context, tenant history.TenantID, publisher history.CellIndex) error {
+func (method *nativeMethod) createPublication(ctx context.Context, tenant history.TenantID, publisher history.CellIndex) error {
 	var tables []string
 	for _, name := range method.run.dataset.GetTableNames() {
 		tables = append(tables, fmt.Sprintf("%s WHERE (%s)", name, getRowFilter(name, tenant)))
 	}
-	return method.run.execute(ctx, publisher, fmt.Sprintf("CREATE PUBLICATION %s FOR TABLE %s", getReplicationName(tenant), strings.Join(tables, ", ")))
+	return method.run.executeSQL(ctx, publisher, fmt.Sprintf("CREATE PUBLICATION %s FOR TABLE %s", getReplicationName(tenant), strings.Join(tables, ", ")))
 }
 
-func (method *nativeMethod) subscribe(ctx context.Context, tenant history.TenantID, subscriber history.CellIndex, options string) error {
-	return method.run.execute(ctx, subscriber, fmt.Sprintf(
+func (method *nativeMethod) createSubscription(ctx context.Context, tenant history.TenantID, subscriber history.CellIndex, options string) error {
+	return method.run.executeSQL(ctx, subscriber, fmt.Sprintf(
 		"CREATE SUBSCRIPTION %s CONNECTION %s PUBLICATION %[1]s WITH (binary = true, origin = none, synchronous_commit = off, %[3]s)",
 		getReplicationName(tenant), cell.QuoteLiteral(method.run.getAdminDSN(targetCell-subscriber)), options))
 }
 
 func (method *nativeMethod) synchronizeTables(ctx context.Context, tenant history.TenantID) error {
-	if err := method.subscribe(ctx, tenant, targetCell, "copy_data = true"); err != nil {
+	if err := method.createSubscription(ctx, tenant, targetCell, "copy_data = true"); err != nil {
 		return err
 	}
-	conn, err := method.run.connect(ctx, targetCell)
+	conn, err := method.run.connectCell(ctx, targetCell)
 	if err != nil {
 		return err
 	}
@@ -174,14 +174,14 @@ func (method *nativeMethod) copySnapshot(ctx context.Context, tenant history.Ten
 	if err := method.run.copyTenant(ctx, tenant, method.workerCount, slot.SnapshotName); err != nil {
 		return err
 	}
-	return method.subscribe(ctx, tenant, targetCell, "copy_data = false, create_slot = false")
+	return method.createSubscription(ctx, tenant, targetCell, "copy_data = false, create_slot = false")
 }
 
 func (method *nativeMethod) cutOver(ctx context.Context, tenant history.TenantID) error {
 	if len(method.poolers) == 0 {
 		// The tenant is idle. Its slot and worker are needed for the next one.
 		name := getReplicationName(tenant)
-		return errors.Join(method.run.execute(ctx, targetCell, "DROP SUBSCRIPTION "+name), method.run.execute(ctx, sourceCell, "DROP PUBLICATION "+name))
+		return errors.Join(method.run.executeSQL(ctx, targetCell, "DROP SUBSCRIPTION "+name), method.run.executeSQL(ctx, sourceCell, "DROP PUBLICATION "+name))
 	}
 	method.owner = targetCell - method.owner
 	err := switchServer(ctx, method.poolers, method.owner, func() error {
@@ -204,7 +204,7 @@ func (method *nativeMethod) setPaused(ctx context.Context, tenant history.Tenant
 	if isPaused {
 		action = " DISABLE"
 	}
-	return method.run.execute(ctx, targetCell, "ALTER SUBSCRIPTION "+getReplicationName(tenant)+action)
+	return method.run.executeSQL(ctx, targetCell, "ALTER SUBSCRIPTION "+getReplicationName(tenant)+action)
 }
 
 func (*nativeMethod) addFigures(context.Context) error { return nil }

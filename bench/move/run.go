@@ -82,7 +82,7 @@ func runOnce(ctx context.Context, config config, methodName, outputDirectory str
 			return nil, err
 		}
 	}
-	if err := run.timeStep(ctx, "seed", run.seed); err != nil {
+	if err := run.timeStep(ctx, "seed", run.seedCells); err != nil {
 		return nil, err
 	}
 	if err := run.preallocateWAL(ctx); err != nil {
@@ -96,7 +96,7 @@ func runOnce(ctx context.Context, config config, methodName, outputDirectory str
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, run.traffic.Stop()) }()
-	return run.figures, run.measure(ctx)
+	return run.figures, run.measureScenario(ctx)
 }
 
 func (run *run) createCluster(ctx context.Context, directory string) (err error) {
@@ -122,11 +122,11 @@ func (run *run) createTargetTablespace(ctx context.Context, directory string) er
 	if err := errors.Join(os.Mkdir(directory, 0o700), os.Chown(directory, int(owner.Uid), int(owner.Gid))); err != nil {
 		return err
 	}
-	return run.execute(ctx, targetCell, "CREATE TABLESPACE target OWNER app LOCATION "+cell.QuoteLiteral(directory),
+	return run.executeSQL(ctx, targetCell, "CREATE TABLESPACE target OWNER app LOCATION "+cell.QuoteLiteral(directory),
 		"ALTER ROLE app SET default_tablespace = target")
 }
 
-func (run *run) seed(ctx context.Context) error {
+func (run *run) seedCells(ctx context.Context) error {
 	config := run.config
 	run.dataset = workload.NewDataset(workload.Options{
 		TableCount: config.TableCount, NativeReplication: config.NativeSchema,
@@ -157,11 +157,11 @@ func (run *run) preallocateWAL(ctx context.Context) error {
 			PERFORM pg_logical_emit_message(false, 'padding', ''), pg_switch_wal();
 		END LOOP;
 	END $$`, 2*run.config.Moving.Size)
-	return errors.Join(run.execute(ctx, sourceCell, sql, "CHECKPOINT"), run.execute(ctx, targetCell, sql, "CHECKPOINT"))
+	return errors.Join(run.executeSQL(ctx, sourceCell, sql, "CHECKPOINT"), run.executeSQL(ctx, targetCell, sql, "CHECKPOINT"))
 }
 
-// measure runs the scenario under load, and then checks and analyzes the history.
-func (run *run) measure(ctx context.Context) error {
+// measureScenario runs the scenario under load, and then checks and analyzes the history.
+func (run *run) measureScenario(ctx context.Context) error {
 	if err := run.startTraffic(ctx); err != nil {
 		return err
 	}
@@ -180,7 +180,7 @@ func (run *run) measure(ctx context.Context) error {
 	if err := errors.Join(run.traffic.Stop(), run.method.addFigures(ctx)); err != nil {
 		return err
 	}
-	if err := run.timeStep(ctx, "check", run.check); err != nil {
+	if err := run.timeStep(ctx, "check", run.checkHistory); err != nil {
 		return err
 	}
 	return run.analyzeHistory()
@@ -209,7 +209,7 @@ func (run *run) startTraffic(ctx context.Context) error {
 	return nil
 }
 
-func (run *run) check(ctx context.Context) error {
+func (run *run) checkHistory(ctx context.Context) error {
 	report, err := run.traffic.Check(ctx, run.getAppDSNs())
 	if err != nil {
 		return err

@@ -34,7 +34,7 @@ func (applier *Applier) ReplaceKeys(ctx context.Context, snapshot cell.SnapshotI
 				return nil
 			}
 			// Two parts of one table can wait for each other's unique values.
-			_, err := applier.run(groupContext, transfer{snapshot: snapshot, items: items, prologue: "SET LOCAL lock_timeout = '200ms';"})
+			_, err := applier.runTransfer(groupContext, transfer{snapshot: snapshot, items: items, prologue: "SET LOCAL lock_timeout = '200ms';"})
 			if conflicted[index] = isConflict(err); conflicted[index] {
 				return nil
 			}

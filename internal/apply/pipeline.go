@@ -44,9 +44,9 @@ type scriptReader struct {
 	hashRows bool
 }
 
-// read consumes messages up to ReadyForQuery, passes COPY messages to forward, and
+// readResponses consumes messages up to ReadyForQuery, passes COPY messages to forward, and
 // returns the server's error.
-func (script *scriptReader) read(conn *pgconn.PgConn, forward func(pgproto3.BackendMessage) error) error {
+func (script *scriptReader) readResponses(conn *pgconn.PgConn, forward func(pgproto3.BackendMessage) error) error {
 	var serverError error
 	for {
 		// The caller cancels by closing the socket, which costs nothing per message.
@@ -120,7 +120,7 @@ type forwarder struct {
 
 var errTargetFailed = errors.New("the target ended the COPY")
 
-func (forwarder *forwarder) forward(message pgproto3.BackendMessage) (err error) {
+func (forwarder *forwarder) forwardMessage(message pgproto3.BackendMessage) (err error) {
 	if data, isData := message.(*pgproto3.CopyData); isData {
 		if forwarder.messageStart < 0 {
 			forwarder.messageStart = len(forwarder.buffer)
@@ -134,7 +134,7 @@ func (forwarder *forwarder) forward(message pgproto3.BackendMessage) (err error)
 	if err != nil || len(forwarder.buffer) < forwardBufferBytes {
 		return err
 	}
-	return forwarder.flush()
+	return forwarder.flushBuffer()
 }
 
 func (forwarder *forwarder) finishMessage() {
@@ -144,7 +144,7 @@ func (forwarder *forwarder) finishMessage() {
 	}
 }
 
-func (forwarder *forwarder) flush() error {
+func (forwarder *forwarder) flushBuffer() error {
 	if forwarder.hasFailed.Load() {
 		return errTargetFailed
 	}
@@ -177,16 +177,16 @@ func (pipeline pipeline) run(ctx context.Context, source, target *pgconn.PgConn)
 
 	targetResult := make(chan error, 1)
 	go func() {
-		err := targetReader.read(target, func(pgproto3.BackendMessage) error { return nil })
+		err := targetReader.readResponses(target, func(pgproto3.BackendMessage) error { return nil })
 		rows.hasFailed.Store(err != nil)
 		targetResult <- err
 	}()
 	sourceErr := errors.Join(sendQuery(source, pipeline.sourceScript), sendQuery(target, pipeline.targetScript))
 	if sourceErr == nil {
-		sourceErr = sourceReader.read(source, rows.forward)
+		sourceErr = sourceReader.readResponses(source, rows.forwardMessage)
 	}
 	if sourceErr == nil {
-		sourceErr = rows.flush()
+		sourceErr = rows.flushBuffer()
 	}
 	isSourceAtFault := sourceErr != nil && !rows.hasFailed.Load()
 	if isSourceAtFault {

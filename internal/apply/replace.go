@@ -86,7 +86,7 @@ func isConflict(err error) bool {
 func (applier *Applier) runResolvingConflicts(ctx context.Context, transfer transfer) (volume Volume, err error) {
 	transfer.evicts = transfer.evicts || slices.ContainsFunc(transfer.items, func(item item) bool { return item.table.hasDeferrableIndex() })
 	for range maxConflictAttempts {
-		if volume, err = applier.run(ctx, transfer); !isConflict(err) {
+		if volume, err = applier.runTransfer(ctx, transfer); !isConflict(err) {
 			break
 		}
 		transfer.evicts = true
@@ -94,17 +94,17 @@ func (applier *Applier) runResolvingConflicts(ctx context.Context, transfer tran
 	return volume, err
 }
 
-func (applier *Applier) run(ctx context.Context, transfer transfer) (volume Volume, err error) {
+func (applier *Applier) runTransfer(ctx context.Context, transfer transfer) (volume Volume, err error) {
 	err = applier.Source.Use(ctx, func(source *pgx.Conn) error {
 		return applier.Target.Use(ctx, func(target *pgx.Conn) error {
-			volume, err = applier.runOn(ctx, transfer, source, target)
+			volume, err = applier.runTransferOn(ctx, transfer, source, target)
 			return err
 		})
 	})
 	return volume, err
 }
 
-func (applier *Applier) runOn(ctx context.Context, transfer transfer, source, target *pgx.Conn) (Volume, error) {
+func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, source, target *pgx.Conn) (Volume, error) {
 	var sourceScript, targetScript, readBackScript strings.Builder
 	sourceScript.WriteString(transfer.snapshot.GetBeginSQL())
 	fmt.Fprintf(&targetScript, "BEGIN;%s;SET LOCAL synchronous_commit = off;%s", fence.GetLeaseCheckSQL(applier.Lease), transfer.prologue)

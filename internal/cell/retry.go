@@ -15,12 +15,11 @@ func HasCode(err error, codes ...string) bool {
 	return ok && slices.Contains(codes, serverError.Code)
 }
 
-// Sleep waits for duration, or returns the cause if ctx ends first.
+// Sleep waits for duration or until ctx ends. It returns the cause if ctx has ended.
 func Sleep(ctx context.Context, duration time.Duration) error {
 	select {
 	case <-ctx.Done():
-		return context.Cause(ctx)
 	case <-time.After(duration):
-		return nil
 	}
+	return context.Cause(ctx)
 }

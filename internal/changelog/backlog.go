@@ -93,16 +93,16 @@ func (backlog *Backlog) TakeBatch(ctx context.Context, pool *cell.Pool) (*Batch,
 	if batch.Snapshot, err = pool.ExportSnapshot(ctx); err != nil {
 		return nil, err
 	}
-	if err := batch.fill(ctx); err != nil {
+	if err := batch.loadChanges(ctx); err != nil {
 		batch.Snapshot.Close()
 		return nil, err
 	}
 	return batch, nil
 }
 
-func (batch *Batch) fill(ctx context.Context) error {
+func (batch *Batch) loadChanges(ctx context.Context) error {
 	reader := batch.backlog.reader
-	marker := reader.markers.request()
+	marker := reader.markers.requestMarker()
 	visible, err := parseVisibility(batch.Snapshot.Visibility)
 	if err != nil {
 		return err

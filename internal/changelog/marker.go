@@ -28,8 +28,8 @@ func newMarkers(nonce string) *markers {
 	return &markers{nonce: nonce, requested: make(chan struct{}, 1), arrivals: map[uint64]chan struct{}{}}
 }
 
-// request returns a channel that is closed when a marker written after this call is read.
-func (markers *markers) request() <-chan struct{} {
+// requestMarker returns a channel that is closed when a marker written after this call is read.
+func (markers *markers) requestMarker() <-chan struct{} {
 	markers.mutex.Lock()
 	defer markers.mutex.Unlock()
 	arrival := markers.arrivals[markers.nextSequence]
@@ -63,7 +63,7 @@ func (markers *markers) emitRequested(ctx context.Context, conn *pgx.Conn) error
 	}
 }
 
-func (markers *markers) observe(nonce string, key Key) {
+func (markers *markers) recordArrival(nonce string, key Key) {
 	sequence, err := strconv.ParseUint(strings.TrimPrefix(string(key), separator), 10, 64)
 	if err != nil || nonce != markers.nonce {
 		return

@@ -62,7 +62,7 @@ func OpenReader(ctx context.Context, dsn domain.DSN) (*Reader, error) {
 	reader := &Reader{backlogs: map[domain.TenantKey]*Backlog{}, markers: newMarkers(rand.Text())}
 	err = cell.RunOnPrimary(ctx, dsn, conn, func(ctx context.Context, identity cell.Identity) error {
 		reader.Identity = identity
-		return reader.connect(ctx, conn, dsn)
+		return reader.openStream(ctx, conn, dsn)
 	})
 	if err != nil {
 		cell.Close(conn)
@@ -82,7 +82,7 @@ func OpenReader(ctx context.Context, dsn domain.DSN) (*Reader, error) {
 	return reader, nil
 }
 
-func (reader *Reader) connect(ctx context.Context, conn *pgx.Conn, dsn domain.DSN) (err error) {
+func (reader *Reader) openStream(ctx context.Context, conn *pgx.Conn, dsn domain.DSN) (err error) {
 	if _, err = EnsureSlot(ctx, conn); err != nil {
 		return err
 	}
@@ -126,29 +126,29 @@ func (reader *Reader) receiveMessages(ctx context.Context) error {
 	var begin *pglogrepl.BeginMessage
 	open := map[domain.TenantKey]*entry{}
 	for {
-		received, keepalive, err := reader.stream.receive()
+		received, keepalive, err := reader.stream.receiveMessage()
 		if err != nil {
 			return err
 		}
 		switch message := received.(type) {
 		case nil:
 			if begin == nil {
-				reader.advance(keepalive)
+				reader.advancePosition(keepalive)
 			}
 		case *pglogrepl.BeginMessage:
 			begin = message
 		case *pglogrepl.LogicalDecodingMessage:
 			if message.Transactional && message.Prefix == fence.MessagePrefix {
-				err = reader.collect(ctx, begin, open, string(message.Content))
+				err = reader.collectMessage(ctx, begin, open, string(message.Content))
 			}
 		case *pglogrepl.CommitMessage:
 			for tenant, last := range open {
-				err = errors.Join(err, reader.publish(ctx, tenant, last))
+				err = errors.Join(err, reader.publishEntry(ctx, tenant, last))
 			}
 			clear(open)
 			begin = nil
 			if err == nil {
-				reader.advance(message.TransactionEndLSN)
+				reader.advancePosition(message.TransactionEndLSN)
 			}
 		}
 		if err != nil {
@@ -157,15 +157,15 @@ func (reader *Reader) receiveMessages(ctx context.Context) error {
 	}
 }
 
-// collect adds one logged message to the open transaction. Any role can log a message,
+// collectMessage adds one logged message to the open transaction. Any role can log a message,
 // so one that is malformed is ignored.
-func (reader *Reader) collect(ctx context.Context, begin *pglogrepl.BeginMessage, open map[domain.TenantKey]*entry, content string) error {
+func (reader *Reader) collectMessage(ctx context.Context, begin *pglogrepl.BeginMessage, open map[domain.TenantKey]*entry, content string) error {
 	change, qualifier, ok := parseChange(content)
 	switch {
 	case !ok:
 		return nil
 	case change.Kind == kindMarker:
-		reader.markers.observe(qualifier, change.Key)
+		reader.markers.recordArrival(qualifier, change.Key)
 		return nil
 	case change.Kind != KindRow:
 		change.TransactionID = begin.Xid
@@ -182,10 +182,10 @@ func (reader *Reader) collect(ctx context.Context, begin *pglogrepl.BeginMessage
 		return nil
 	}
 	delete(open, tenant)
-	return reader.publish(ctx, tenant, current)
+	return reader.publishEntry(ctx, tenant, current)
 }
 
-func (reader *Reader) advance(position pglogrepl.LSN) {
+func (reader *Reader) advancePosition(position pglogrepl.LSN) {
 	reader.mutex.Lock()
 	defer reader.mutex.Unlock()
 	reader.received = max(reader.received, position)
@@ -226,7 +226,7 @@ func (reader *Reader) sendFeedback(ctx context.Context) error {
 			return errors.New("synchronous_standby_names matches this reader: list the standbys by name, or use ANY")
 		}
 		reader.retainedWAL.Store(retainedBytes)
-		return reader.stream.acknowledge(position)
+		return reader.stream.acknowledgePosition(position)
 	})
 }
 

@@ -24,8 +24,8 @@ const (
 	spoolPageSize = 100_000
 )
 
-// publish appends a committed entry to the tenant's backlog.
-func (reader *Reader) publish(ctx context.Context, tenant domain.TenantKey, committed *entry) error {
+// publishEntry appends a committed entry to the tenant's backlog.
+func (reader *Reader) publishEntry(ctx context.Context, tenant domain.TenantKey, committed *entry) error {
 	reader.mutex.Lock()
 	backlog := reader.getBacklog(tenant)
 	backlog.entries = append(backlog.entries, committed)

@@ -65,9 +65,9 @@ func startStream(ctx context.Context, dsn domain.DSN, slotName string, isUrgent 
 	return &stream{conn: conn.Conn(), frontend: conn.Frontend()}, nil
 }
 
-// receive returns the next pgoutput message, or nil and the position of a keepalive.
+// receiveMessage returns the next pgoutput message, or nil and the position of a keepalive.
 // The message is valid until the next call.
-func (stream *stream) receive() (pglogrepl.Message, pglogrepl.LSN, error) {
+func (stream *stream) receiveMessage() (pglogrepl.Message, pglogrepl.LSN, error) {
 	for {
 		received, err := stream.frontend.Receive()
 		if err != nil {
@@ -93,8 +93,8 @@ func (stream *stream) receive() (pglogrepl.Message, pglogrepl.LSN, error) {
 	}
 }
 
-// acknowledge releases the log before position. Zero only keeps the connection alive.
-func (stream *stream) acknowledge(position pglogrepl.LSN) error {
+// acknowledgePosition releases the log before position. Zero only keeps the connection alive.
+func (stream *stream) acknowledgePosition(position pglogrepl.LSN) error {
 	update := []byte{pglogrepl.StandbyStatusUpdateByteID}
 	for range 3 { // written, flushed, applied
 		update = binary.BigEndian.AppendUint64(update, uint64(position))

@@ -85,7 +85,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	go func() { cancel(serve(server, listener)) }()
+	go func() { cancel(serveRequests(server, listener)) }()
 	context.AfterFunc(ctx, func() { _ = server.Close() }) // Clients repeat their calls on another controller.
 
 	err = c.run(ctx, &api)
@@ -138,7 +138,7 @@ func (c *controller) run(ctx context.Context, api *atomic.Pointer[http.ServeMux]
 
 type serverError struct{ error }
 
-func serve(server *http.Server, listener net.Listener) error {
+func serveRequests(server *http.Server, listener net.Listener) error {
 	var err error
 	if server.TLSConfig != nil {
 		err = server.ServeTLS(listener, "", "")

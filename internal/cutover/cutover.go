@@ -60,14 +60,14 @@ func (cutover *Cutover) Run(ctx context.Context) error {
 	defer cancel()
 	timeline := &cutover.timeline
 
-	if err := runStep("prepare", &timeline.PrepareMs, func() error { return cutover.prepare(ctx) }); err != nil {
+	if err := runStep("prepare", &timeline.PrepareMs, func() error { return cutover.prepareAttempt(ctx) }); err != nil {
 		return err
 	}
 	pauseStart := time.Now()
 	cause := cutover.sealSource(ctx)
 	var isCommitted bool
 	err := runStep("commit", &timeline.CommitMs, func() (err error) {
-		isCommitted, err = cutover.decide(ctx, cause == nil)
+		isCommitted, err = cutover.decideAttempt(ctx, cause == nil)
 		return err
 	})
 	switch {
@@ -89,7 +89,7 @@ func (cutover *Cutover) Run(ctx context.Context) error {
 		return errors.Join(cause, err)
 	}
 	timeline.PauseMs = time.Since(pauseStart).Seconds() * 1000
-	return errors.Join(cause, runStep("complete", new(float64), func() error { return cutover.complete(ctx, cause) }))
+	return errors.Join(cause, runStep("complete", new(float64), func() error { return cutover.completeAttempt(ctx, cause) }))
 }
 
 // sealSource freezes the tenant's writes, drains the last changes and seals the source.
@@ -104,7 +104,7 @@ func (cutover *Cutover) sealSource(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := runStep("drain", &cutover.timeline.DrainMs, func() error { return cutover.drain(ctx) }); err != nil {
+	if err := runStep("drain", &cutover.timeline.DrainMs, func() error { return cutover.drainChanges(ctx) }); err != nil {
 		return errors.Join(err, frozen.Release(ctx))
 	}
 	return runStep("seal", &cutover.timeline.SealMs, func() error {
@@ -117,7 +117,7 @@ func (cutover *Cutover) sealSource(ctx context.Context) error {
 	})
 }
 
-func (cutover *Cutover) drain(ctx context.Context) error {
+func (cutover *Cutover) drainChanges(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, DrainTimeout)
 	defer cancel()
 	if err := cutover.Drain(ctx); err != nil {
@@ -129,18 +129,18 @@ func (cutover *Cutover) drain(ctx context.Context) error {
 	return fence.WaitForStandbys(ctx, cutover.Target)
 }
 
-func (cutover *Cutover) prepare(ctx context.Context) error {
+func (cutover *Cutover) prepareAttempt(ctx context.Context) error {
 	response, err := cutover.Authority.PrepareCutover(ctx, &cellshiftv1.PrepareCutoverRequest{Lease: cutover.JobLease, Progress: cutover.Progress})
 	cutover.attempt = domain.Attempt(response.GetAttempt())
 	return err
 }
 
-func (cutover *Cutover) decide(ctx context.Context, commit bool) (isCommitted bool, err error) {
+func (cutover *Cutover) decideAttempt(ctx context.Context, commit bool) (isCommitted bool, err error) {
 	response, err := cutover.Authority.DecideCutover(ctx, &cellshiftv1.DecideCutoverRequest{Lease: cutover.JobLease, Attempt: int64(cutover.attempt), Commit: commit})
 	return response.GetCommitted(), err
 }
 
-func (cutover *Cutover) complete(ctx context.Context, cause error) error {
+func (cutover *Cutover) completeAttempt(ctx context.Context, cause error) error {
 	request := &cellshiftv1.CompleteCutoverRequest{Lease: cutover.JobLease, Attempt: int64(cutover.attempt), Timeline: &cutover.timeline}
 	if cause != nil {
 		request.Error = cause.Error()

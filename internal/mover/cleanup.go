@@ -112,7 +112,7 @@ func (job *job) removeCopy(ctx context.Context, target *endpoint, deletesRows, h
 	if err := deletion.ForgetChunks(ctx); err != nil {
 		return err
 	}
-	job.status.update(func() { job.status.waitingFor, job.status.retryReason = "", "" })
+	job.status.updateFields(func() { job.status.waitingFor, job.status.retryReason = "", "" })
 	if deletesRows {
 		if hasRetainedRows {
 			if err := job.waitForOldReaders(ctx, target); err != nil {

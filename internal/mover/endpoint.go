@@ -139,6 +139,6 @@ func (job *job) startThrottle(endpoints ...*endpoint) *throttle.Throttle {
 	defer job.mutex.Unlock()
 	started := throttle.New(job.assignment.Load().GetLimits(), governors...)
 	job.applyLimits = started.SetLimits
-	job.status.update(func() { job.status.throttle = started })
+	job.status.updateFields(func() { job.status.throttle = started })
 	return started
 }

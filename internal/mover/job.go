@@ -60,7 +60,7 @@ func newJob(mover *Mover, first *assignment, cancel context.CancelFunc) *job {
 	return job
 }
 
-func (job *job) update(next *assignment) {
+func (job *job) setAssignment(next *assignment) {
 	job.mutex.Lock()
 	defer job.mutex.Unlock()
 	previous := job.assignment.Swap(next)
@@ -71,7 +71,7 @@ func (job *job) update(next *assignment) {
 		if job.applyLimits != nil {
 			job.applyLimits(next.GetLimits())
 		}
-		signal(job.updated)
+		sendSignal(job.updated)
 	}
 }
 
@@ -90,7 +90,7 @@ func (job *job) run(ctx context.Context) {
 			return // The cutover has ended the job.
 		}
 	case *cellshiftv1.Job_Cleanup:
-		err = job.retry(ctx, job.cleanUp)
+		err = job.retryWork(ctx, job.cleanUp)
 	case *cellshiftv1.Job_Planning:
 		finish.Plan, err = job.planMove(ctx, first)
 	default:
@@ -114,8 +114,8 @@ func (job *job) run(ctx context.Context) {
 	}
 }
 
-// retry runs work until it succeeds or fails permanently. Meanwhile the status shows the last error.
-func (job *job) retry(ctx context.Context, work func(context.Context, *assignment) error) error {
+// retryWork runs work until it succeeds or fails permanently. Meanwhile the status shows the last error.
+func (job *job) retryWork(ctx context.Context, work func(context.Context, *assignment) error) error {
 	delay := minRetryDelay
 	for {
 		tryContext, interrupt := context.WithCancelCause(ctx)
@@ -127,7 +127,7 @@ func (job *job) retry(ctx context.Context, work func(context.Context, *assignmen
 		err := classifyRemapError(work(tryContext, current))
 		isReassigned := errors.Is(context.Cause(tryContext), errReassigned)
 		interrupt(nil)
-		job.status.freeze()
+		job.status.retainCounts()
 		switch {
 		case err == nil || errors.Is(err, apply.ErrUnmovable) || ctx.Err() != nil:
 			return err
@@ -142,7 +142,7 @@ func (job *job) retry(ctx context.Context, work func(context.Context, *assignmen
 		}
 		job.logger.Log(ctx, level, "job will resume", "delay", delay, "error", err)
 		retriesCounter.Inc()
-		job.status.update(func() { job.status.waitingFor, job.status.retryReason = "", "a retry: "+err.Error() })
+		job.status.updateFields(func() { job.status.waitingFor, job.status.retryReason = "", "a retry: "+err.Error() })
 		if err := cell.Sleep(ctx, delay); err != nil {
 			return err
 		}

@@ -102,7 +102,7 @@ func (mover *Mover) reconcileJobs(ctx context.Context, assigned *cellshiftv1.Wat
 			current = newJob(mover, next, cancel)
 			running.Go(func() { current.run(jobContext) })
 		} else {
-			current.update(next)
+			current.setAssignment(next)
 		}
 		mover.jobs[key] = current
 	}
@@ -157,8 +157,8 @@ func (next *assignment) requiresRestart(previous *assignment) bool {
 		!bytes.Equal(next.tenancyFile, previous.tenancyFile)
 }
 
-// signal wakes the receiver of a channel with capacity 1, without blocking.
-func signal(channel chan struct{}) {
+// sendSignal wakes the receiver of a channel with capacity 1, without blocking.
+func sendSignal(channel chan struct{}) {
 	select {
 	case channel <- struct{}{}:
 	default:

@@ -188,7 +188,7 @@ func (session *session) attemptCutover(ctx context.Context, specification *cells
 		Authority: session.mover.config.Authority, JobLease: session.jobLease, Lease: session.lease,
 		Source: session.source.control, Target: session.target.control, TargetName: session.target.name,
 		ExportsAfterwards: specification.GetReverseAfterCutover(), LockTimeout: session.schedule.getLockTimeout(),
-		Drain: session.drain, Progress: session.getProgress(),
+		Drain: session.drainChanges, Progress: session.getProgress(),
 	}
 	err := attempt.Run(ctx)
 	if err == nil {
@@ -230,8 +230,8 @@ func (session *session) clearRecords(ctx context.Context) {
 	}
 }
 
-// drain runs while the tenant is frozen: one last round, and the checks that verification still holds.
-func (session *session) drain(ctx context.Context) error {
+// drainChanges runs while the tenant is frozen: one last round, and the checks that verification still holds.
+func (session *session) drainChanges(ctx context.Context) error {
 	var group errgroup.Group
 	group.Go(func() error { return session.source.checkCatalog(ctx) })
 	group.Go(func() error { return session.target.checkCatalog(ctx) })

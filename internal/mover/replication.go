@@ -47,7 +47,7 @@ func (replication *replication) run(ctx context.Context) error {
 	var shared *sharedReader
 	release := func() {}
 	defer func() { release() }()
-	return replication.retry(ctx, func(ctx context.Context, current *assignment) error {
+	return replication.retryWork(ctx, func(ctx context.Context, current *assignment) error {
 		if dsn := domain.DSN(current.GetSource().GetDsn()); shared == nil || shared.dsn != dsn {
 			release()
 			shared, release = replication.mover.cells.retainReader(dsn)
@@ -62,7 +62,7 @@ func (replication *replication) run(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("cell %s: %w", current.GetSource().GetName(), err)
 		}
-		replication.status.update(func() { replication.status.reader = reader })
+		replication.status.updateFields(func() { replication.status.reader = reader })
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
 		defer context.AfterFunc(reader.GetLifetime(), func() { cancel(context.Cause(reader.GetLifetime())) })()
@@ -152,7 +152,7 @@ func (replication *replication) runSession(ctx context.Context, current *assignm
 	group.Go(func() error { return source.watchCatalog(ctx) })
 	group.Go(func() error { return target.watchCatalog(ctx) })
 	group.Go(func() error {
-		if err := session.start(ctx, current); err != nil {
+		if err := session.startReplication(ctx, current); err != nil {
 			return err
 		}
 		group.Go(func() error {
@@ -167,8 +167,8 @@ func (replication *replication) runSession(ctx context.Context, current *assignm
 	return group.Wait()
 }
 
-// start checks the cells, takes over both fences and loads the chunks.
-func (session *session) start(ctx context.Context, current *assignment) error {
+// startReplication checks the cells, takes over both fences and loads the chunks.
+func (session *session) startReplication(ctx context.Context, current *assignment) error {
 	source, target := session.source, session.target
 	session.throttle = session.startThrottle(source, target)
 	if err := session.checkCells(ctx, current.GetReplication()); err != nil {
@@ -225,7 +225,7 @@ func (session *session) start(ctx context.Context, current *assignment) error {
 	}
 	session.needsOrphanSearch = request > 0 || session.tracker.HasVoidedVerification
 	session.status.beginVerification(request)
-	session.status.update(func() { session.status.tracker = session.tracker })
+	session.status.updateFields(func() { session.status.tracker = session.tracker })
 	if err := session.setPhase(ctx, min(session.tracker.GetPhase(), max(session.phase, cellshiftv1.Phase_PHASE_VERIFYING))); err != nil {
 		return err
 	}

@@ -66,7 +66,7 @@ func (session *session) runRounds(ctx context.Context) error {
 		if waitingFor == awaitingPermission {
 			waitingFor = ""
 		}
-		session.status.update(func() { session.status.waitingFor, session.status.retryReason = waitingFor, "" })
+		session.status.updateFields(func() { session.status.waitingFor, session.status.retryReason = waitingFor, "" })
 		if isUrgent {
 			continue
 		}
@@ -100,7 +100,7 @@ func (session *session) runRound(ctx context.Context, isFinal bool) (_ *round, e
 		return nil, fmt.Errorf("apply changes: %w", err)
 	}
 	if result.batch.IsComplete() {
-		session.status.update(func() { session.status.syncedAt = start })
+		session.status.updateFields(func() { session.status.syncedAt = start })
 	} else {
 		result.obstacle = "spooled changes to be applied"
 	}

@@ -44,19 +44,19 @@ type rateSample struct {
 	rowCount, byteCount, verifiedChunks int64
 }
 
-func (status *status) update(change func()) {
+func (status *status) updateFields(change func()) {
 	status.mutex.Lock()
 	defer status.mutex.Unlock()
 	change()
 }
 
 func (status *status) setWaitingFor(description string) {
-	status.update(func() { status.waitingFor = description })
+	status.updateFields(func() { status.waitingFor = description })
 }
 
-// freeze keeps the counts of a try that has ended.
-func (status *status) freeze() {
-	status.update(func() {
+// retainCounts keeps the counts of a try that has ended.
+func (status *status) retainCounts() {
+	status.updateFields(func() {
 		if status.tracker != nil {
 			status.counts = &cellshiftv1.Progress{}
 			status.tracker.AddProgress(status.counts)
@@ -67,7 +67,7 @@ func (status *status) freeze() {
 
 // beginVerification starts to collect the mismatches for request, unless it already has.
 func (status *status) beginVerification(request int64) {
-	status.update(func() {
+	status.updateFields(func() {
 		if status.pendingVerification == nil || status.pendingVerification.GetRequest() != request {
 			status.pendingVerification = &cellshiftv1.Verification{Request: request}
 		}
@@ -76,7 +76,7 @@ func (status *status) beginVerification(request int64) {
 
 func (status *status) addMismatch(description func() string) {
 	mismatchesCounter.Inc()
-	status.update(func() {
+	status.updateFields(func() {
 		pending := status.pendingVerification
 		if pending.MismatchCount++; len(pending.GetMismatches()) < maxMismatchSamples {
 			pending.Mismatches = append(pending.Mismatches, description())
@@ -85,7 +85,7 @@ func (status *status) addMismatch(description func() string) {
 }
 
 func (status *status) publishVerification() {
-	status.update(func() { status.verification = proto.CloneOf(status.pendingVerification) })
+	status.updateFields(func() { status.verification = proto.CloneOf(status.pendingVerification) })
 }
 
 func (status *status) getProgress() *cellshiftv1.Progress {

@@ -75,7 +75,7 @@ func (barriers *subtreeBarriers) planSubtrees(changes, deferred changelog.Set, p
 		if !isKnown && change.TransactionID != 0 {
 			required = barriers.started.Load() + 1
 			barriers.required[change] = required
-			signal(barriers.requested)
+			sendSignal(barriers.requested)
 		}
 		isTransfer, isWaiting := change.Kind == changelog.KindTransfer, required > passed
 		plan.hasTransfers = plan.hasTransfers || isTransfer

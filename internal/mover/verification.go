@@ -62,7 +62,7 @@ func (session *session) offerSnapshots(ctx context.Context, latest *round) error
 func (session *session) requestSnapshots(ctx context.Context) (*snapshotPair, error) {
 	response := make(chan *snapshotPair)
 	session.pairRequests <- response
-	signal(session.wake)
+	sendSignal(session.wake)
 	select {
 	case pair := <-response:
 		return pair, nil
@@ -73,7 +73,7 @@ func (session *session) requestSnapshots(ctx context.Context) (*snapshotPair, er
 
 // verifyChunks compares each chunk once its table is copied, while other tables are still being copied.
 func (session *session) verifyChunks(ctx context.Context) error {
-	defer signal(session.wake)
+	defer sendSignal(session.wake)
 	streams, ctx := session.throttle.NewGroup(ctx)
 	for {
 		hasChunk, err := session.tracker.WaitForVerification(ctx)

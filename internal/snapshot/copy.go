@@ -42,7 +42,7 @@ func (tracker *Tracker) WaitForCopy(ctx context.Context) (hasChunk bool, err err
 
 // ClaimCopy marks the next chunk as in flight. It must follow WaitForCopy, in the same goroutine.
 func (tracker *Tracker) ClaimCopy() (chunk *Chunk) {
-	tracker.update(func() {
+	tracker.updateState(func() {
 		state := tracker.selectCopy()
 		chunk = state.chunks[slices.IndexFunc(state.chunks, func(chunk *Chunk) bool { return chunk.state == statePending })]
 		chunk.setState(stateCopying)
@@ -78,7 +78,7 @@ func (tracker *Tracker) Copy(ctx context.Context, chunk *Chunk, pace func(byteCo
 	}
 	failpoint.Reach("copy/after-chunk")
 	state, isLast := chunk.owner, false
-	tracker.update(func() {
+	tracker.updateState(func() {
 		chunk.setState(stateCopied)
 		state.volume.RowCount += volume.RowCount
 		state.volume.ByteCount += volume.ByteCount
@@ -88,17 +88,17 @@ func (tracker *Tracker) Copy(ctx context.Context, chunk *Chunk, pace func(byteCo
 		return nil
 	}
 	if len(state.chunks) > 1 {
-		if err := tracker.analyze(ctx, chunk.Table.Target); err != nil {
+		if err := tracker.analyzeTable(ctx, chunk.Table.Target); err != nil {
 			return fmt.Errorf("analyze %s: %w", chunk.Table.GetName(), err)
 		}
 	}
-	tracker.update(func() { state.isCopied, state.copiedAt = true, tracker.clock })
+	tracker.updateState(func() { state.isCopied, state.copiedAt = true, tracker.clock })
 	return nil
 }
 
-// analyze makes the target's planner aware of the tenant. Otherwise verification, and
+// analyzeTable makes the target's planner aware of the tenant. Otherwise verification, and
 // the application after the cutover, would read a large tenant as if it had no rows.
-func (tracker *Tracker) analyze(ctx context.Context, table apply.Side) error {
+func (tracker *Tracker) analyzeTable(ctx context.Context, table apply.Side) error {
 	columns := slices.Clone(table.Key)
 	for _, column := range table.OwnerColumns {
 		if !slices.ContainsFunc(columns, func(other tenancy.Column) bool { return other.Name == column.Name }) {

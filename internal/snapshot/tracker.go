@@ -113,8 +113,8 @@ func newTracker(applier *apply.Applier) *Tracker {
 	return tracker
 }
 
-// update runs change under the mutex at a new Clock, and wakes the waiters.
-func (tracker *Tracker) update(change func()) {
+// updateState runs change under the mutex at a new Clock, and wakes the waiters.
+func (tracker *Tracker) updateState(change func()) {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	tracker.clock++

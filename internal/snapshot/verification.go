@@ -24,7 +24,7 @@ func (tracker *Tracker) WaitForVerification(ctx context.Context) (hasChunk bool,
 // ClaimVerification returns a chunk that must equal the source under a snapshot taken
 // after clock, once that snapshot's round is applied. It returns nil if there is none.
 func (tracker *Tracker) ClaimVerification(clock Clock) (chunk *Chunk) {
-	tracker.update(func() {
+	tracker.updateState(func() {
 		if chunk = tracker.selectVerification(clock); chunk != nil {
 			chunk.setState(stateVerifying)
 		}
@@ -68,14 +68,14 @@ func (tracker *Tracker) MarkVerified(ctx context.Context, chunk *Chunk) error {
 	if err != nil {
 		return fmt.Errorf("record verified chunk: %w", err)
 	}
-	tracker.update(func() { chunk.setState(stateVerified) })
+	tracker.updateState(func() { chunk.setState(stateVerified) })
 	return nil
 }
 
 // MarkRepaired returns a claimed chunk whose differences have been spooled, to be verified
 // again. The result is how often it has mismatched.
 func (tracker *Tracker) MarkRepaired(chunk *Chunk) (mismatchCount int) {
-	tracker.update(func() {
+	tracker.updateState(func() {
 		chunk.setState(stateCopied)
 		chunk.repairedAt = tracker.clock
 		chunk.mismatchCount++

@@ -62,14 +62,14 @@ func NewGovernor(name domain.CellName, pool *cell.Pool, streamCount int64) *Gove
 	return &Governor{name: name, pool: pool, streams: semaphore.NewWeighted(streamCount), limiter: rate.NewLimiter(initialRate, burstBytes)}
 }
 
-// wake keeps the control loop running. The loop ends by itself when the cell has no bulk work.
-func (governor *Governor) wake() {
+// startControlLoop keeps the control loop running. The loop ends by itself when the cell has no bulk work.
+func (governor *Governor) startControlLoop() {
 	governor.mutex.Lock()
 	defer governor.mutex.Unlock()
 	governor.lastUse = time.Now()
 	if !governor.isRunning {
 		governor.isRunning = true
-		go governor.control()
+		go governor.runControlLoop()
 	}
 }
 
@@ -86,18 +86,18 @@ func (governor *Governor) getReason() string {
 	return governor.reason
 }
 
-func (governor *Governor) pace(ctx context.Context, byteCount int) error {
-	governor.wake()
+func (governor *Governor) waitForBytes(ctx context.Context, byteCount int) error {
+	governor.startControlLoop()
 	governor.calibration.RLock()
 	governor.pacedBytes.Add(int64(byteCount))
 	governor.calibration.RUnlock()
 	return governor.limiter.WaitN(ctx, byteCount)
 }
 
-func (governor *Governor) control() {
+func (governor *Governor) runControlLoop() {
 	governor.lastCalibrated = time.Now()
 	for !governor.shouldStop() {
-		if err := governor.adjust(); err != nil {
+		if err := governor.adjustRate(); err != nil {
 			// The jobs detect a failed cell themselves; until then the rate stays.
 			slog.Debug("throttle probe failed", "cell", governor.name, "error", err)
 			time.Sleep(controlWindow)
@@ -105,13 +105,13 @@ func (governor *Governor) control() {
 	}
 }
 
-// adjust observes one window and changes the rate: down by a quarter on overload, and up
+// adjustRate observes one window and changes the rate: down by a quarter on overload, and up
 // by a tenth if the rate was the limit.
-func (governor *Governor) adjust() error {
+func (governor *Governor) adjustRate() error {
 	ctx, cancel := context.WithTimeout(context.Background(), 10*controlWindow)
 	defer cancel()
 	start, startBytes := time.Now(), governor.pacedBytes.Load()
-	latencies, err := governor.probe(ctx, controlWindow, false)
+	latencies, err := governor.measureLatencies(ctx, controlWindow, false)
 	if err != nil {
 		return err
 	}
@@ -148,13 +148,13 @@ func (governor *Governor) adjust() error {
 		governor.calibration.Lock()
 		defer governor.calibration.Unlock()
 		governor.lastCalibrated = time.Now()
-		_, err = governor.probe(ctx, calibrationPause, true)
+		_, err = governor.measureLatencies(ctx, calibrationPause, true)
 	}
 	return err
 }
 
-// probe returns the commit latencies of a period under bulk work, and adds the others to the baseline.
-func (governor *Governor) probe(ctx context.Context, period time.Duration, isPaused bool) (loaded []time.Duration, err error) {
+// measureLatencies returns the commit latencies of a period under bulk work, and adds the others to the baseline.
+func (governor *Governor) measureLatencies(ctx context.Context, period time.Duration, isPaused bool) (loaded []time.Duration, err error) {
 	err = measureCommits(ctx, governor.pool, period, func(latency time.Duration) {
 		if isPaused || governor.activeStreams.Load() == 0 {
 			governor.baseline = append(governor.baseline[max(0, len(governor.baseline)+1-baselineSampleCount):], latency)

@@ -44,7 +44,7 @@ func New(limits *cellshiftv1.Limits, governors ...*Governor) *Throttle {
 	throttle := &Throttle{governors: governors, limiter: rate.NewLimiter(rate.Inf, burstBytes), changed: make(chan struct{})}
 	throttle.SetLimits(limits)
 	for _, governor := range throttle.getAdaptiveGovernors() {
-		governor.wake() // It measures its baseline while the job prepares.
+		governor.startControlLoop() // It measures its baseline while the job prepares.
 	}
 	return throttle
 }
@@ -52,10 +52,10 @@ func New(limits *cellshiftv1.Limits, governors ...*Governor) *Throttle {
 // SetLimits applies the operator's limits, also to streams in progress.
 func (throttle *Throttle) SetLimits(limits *cellshiftv1.Limits) {
 	throttle.limiter.SetLimit(cmp.Or(rate.Limit(limits.GetMaxBytesPerSecond()), rate.Inf))
-	throttle.update(func() { throttle.limits = limits })
+	throttle.updateState(func() { throttle.limits = limits })
 }
 
-func (throttle *Throttle) update(change func()) {
+func (throttle *Throttle) updateState(change func()) {
 	throttle.mutex.Lock()
 	defer throttle.mutex.Unlock()
 	change()
@@ -92,7 +92,7 @@ func (throttle *Throttle) Pace(ctx context.Context, byteCount int) error {
 			return err
 		}
 		for _, governor := range throttle.getAdaptiveGovernors() {
-			if err := governor.pace(ctx, min(remaining, burstBytes)); err != nil {
+			if err := governor.waitForBytes(ctx, min(remaining, burstBytes)); err != nil {
 				return err
 			}
 		}
@@ -104,7 +104,7 @@ func (throttle *Throttle) Pace(ctx context.Context, byteCount int) error {
 func (throttle *Throttle) tryStartStream() (isStarted bool, changed <-chan struct{}) {
 	bytesPerSecond := throttle.limiter.Limit()
 	for _, governor := range throttle.getAdaptiveGovernors() {
-		governor.wake()
+		governor.startControlLoop()
 		bytesPerSecond = min(bytesPerSecond, governor.limiter.Limit())
 	}
 	throttle.mutex.Lock()
@@ -121,7 +121,7 @@ func (throttle *Throttle) endStream(governors []*Governor) {
 		governor.activeStreams.Add(-1)
 		governor.streams.Release(1)
 	}
-	throttle.update(func() { throttle.activeStreams-- })
+	throttle.updateState(func() { throttle.activeStreams-- })
 }
 
 // Group runs streams under a throttle, and cancels all of them at the first error.

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/history"
 )
 
@@ -47,7 +48,7 @@ func (client *client) runRequests(ctx context.Context) {
 		tenantIndex := chooseZipfRank(len(client.group.clients.Tenants))
 		request := client.generate(client.generator, tenantIndex)
 		intended := client.schedule.reserveTime(len(request.steps))
-		if !sleep(ctx, intended-log.GetTime()) {
+		if cell.Sleep(ctx, intended-log.GetTime()) != nil {
 			return
 		}
 		if request.steps[0].kind == history.KindRead {
@@ -55,23 +56,12 @@ func (client *client) runRequests(ctx context.Context) {
 			request = client.generate(client.generator, tenantIndex)
 		}
 		for delay := time.Duration(0); !client.runRequest(ctx, request, intended); delay = min(2*delay+time.Millisecond, maxRetryDelay) {
-			if !sleep(ctx, delay) {
+			if cell.Sleep(ctx, delay) != nil {
 				return
 			}
 			request = client.generate(client.generator, tenantIndex)
 		}
 	}
-}
-
-// sleep returns false if ctx has ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	if duration > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(duration):
-		}
-	}
-	return ctx.Err() == nil
 }
 
 // runRequest sends and records a request, and reports whether it was acknowledged.

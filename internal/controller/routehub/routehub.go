@@ -141,7 +141,7 @@ func (h *Hub) Stream(ctx context.Context, cursor string, send func(*cellshiftv1.
 		}
 	}
 	sentCells := map[string]*cellshiftv1.CellAddress{}
-	if err := listing.send(first, true, sentCells, send); err != nil {
+	if err := listing.sendBatches(first, true, sentCells, send); err != nil {
 		return err
 	}
 	keepalive := time.NewTicker(keepaliveInterval)
@@ -157,7 +157,7 @@ func (h *Hub) Stream(ctx context.Context, cursor string, send func(*cellshiftv1.
 				continue
 			}
 		}
-		if err := h.takePending(self).send(&cellshiftv1.WatchRoutesResponse{}, false, sentCells, send); err != nil {
+		if err := h.takePending(self).sendBatches(&cellshiftv1.WatchRoutesResponse{}, false, sentCells, send); err != nil {
 			return err
 		}
 	}
@@ -206,8 +206,8 @@ func (h *Hub) getCursorPrefix() string {
 	return fmt.Sprintf("%s/%x/", h.store.GetID(), h.cellsHash)
 }
 
-// send splits the update into messages, starting with message, and updates sentCells.
-func (u update) send(message *cellshiftv1.WatchRoutesResponse, isListing bool, sentCells map[string]*cellshiftv1.CellAddress,
+// sendBatches splits the update into messages, starting with message, and updates sentCells.
+func (u update) sendBatches(message *cellshiftv1.WatchRoutesResponse, isListing bool, sentCells map[string]*cellshiftv1.CellAddress,
 	send func(*cellshiftv1.WatchRoutesResponse) error,
 ) error {
 	for name, address := range u.cells {
