@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/cellshift/cellshift/internal/cell"
@@ -58,7 +59,7 @@ func (s *session) attachBackend(info *sqlscan.Statement) error {
 	if err := errors.Join(backend.EvictPrepared(), backend.ApplySettings(s.settings)); err != nil {
 		backend.Discard()
 		if serverError, ok := errors.AsType[*pgconn.PgError](err); ok && !wire.IsFatal(serverError) && standby == nil &&
-			serverError.Code != codeQueryCanceled { // The previous client's statement_timeout causes this one.
+			serverError.Code != pgerrcode.QueryCanceled { // The previous client's statement_timeout causes this one.
 			return s.failStatement(serverError)
 		}
 		return s.retryUnavailable(group, standby, route, err)
@@ -101,7 +102,7 @@ func (s *session) selectGroup() (*pool.Group, *routes.Route, error) {
 		cells := s.router.routes.ListCells()
 		switch {
 		case len(cells) == 0 && s.router.IsReady():
-			return nil, nil, s.failStatement(newError(codeCannotConnectNow, "no cell is registered"))
+			return nil, nil, s.failStatement(newError(pgerrcode.CannotConnectNow, "no cell is registered"))
 		case len(cells) == 0:
 			return nil, nil, s.scheduleRetry(retry{reason: retryUnavailable, cause: errors.New("the router has received no routes")})
 		}
@@ -207,7 +208,7 @@ func (s *session) newQueueTimeoutError(timeout time.Duration) *pgconn.PgError {
 	if s.wait.hasWaited() {
 		return s.newBufferTimeoutError()
 	}
-	return newError(codeTooManyConnections, "no pooled connection became available in %v; the statement was not run", timeout.Round(time.Millisecond))
+	return newError(pgerrcode.TooManyConnections, "no pooled connection became available in %v; the statement was not run", timeout.Round(time.Millisecond))
 }
 
 func (s *session) retryUnavailable(group *pool.Group, standby *pool.Server, route *routes.Route, cause error) error {
@@ -215,7 +216,7 @@ func (s *session) retryUnavailable(group *pool.Group, standby *pool.Server, rout
 		standby.MarkLagging()
 		return s.scheduleRetry(retry{reason: retryOnPrimary})
 	}
-	if cell.HasCode(cause, codeInvalidPassword, codeInvalidAuthorization, codeUnknownDatabase) {
+	if cell.HasCode(cause, pgerrcode.InvalidPassword, pgerrcode.InvalidAuthorizationSpecification, pgerrcode.InvalidCatalogName) {
 		serverError, _ := errors.AsType[*pgconn.PgError](cause)
 		return s.failStatement(newError(serverError.Code, "cell %q refused the router's login: %s", group.Address.Name, serverError.Message))
 	}

@@ -46,7 +46,7 @@ type cancelRegistry struct {
 	sessions map[uint32]*cancelState
 }
 
-func (r *cancelRegistry) add(s *session) *pgproto3.BackendKeyData {
+func (r *cancelRegistry) addSession(s *session) *pgproto3.BackendKeyData {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.sessions == nil {
@@ -61,7 +61,7 @@ func (r *cancelRegistry) add(s *session) *pgproto3.BackendKeyData {
 	return &pgproto3.BackendKeyData{ProcessID: r.lastID, SecretKey: s.cancel.secret[:]}
 }
 
-func (r *cancelRegistry) remove(s *session) {
+func (r *cancelRegistry) removeSession(s *session) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	delete(r.sessions, s.cancel.processID)

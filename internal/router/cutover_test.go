@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
@@ -125,7 +126,7 @@ func TestStaleRouterServesNoStaleRead(t *testing.T) {
 			f.moveTenantUnannounced()
 			f.execute(f.admins[1], incrementSQL)
 			if strings.HasSuffix(last, "refused") {
-				f.requireCode("40001", f.try(conn, last))
+				f.requireCode(pgerrcode.SerializationFailure, f.try(conn, last))
 				last = counterSQL
 			}
 			require.Equal(t, "1", f.queryText(conn, last))
@@ -143,7 +144,7 @@ func TestTransactionOpenAcrossTheFlipGetsRetryableError(t *testing.T) {
 	}
 	f.moveTenant()
 	for index, conn := range conns {
-		f.requireCode("40001", f.try(conn, statements[index]))
+		f.requireCode(pgerrcode.SerializationFailure, f.try(conn, statements[index]))
 		require.EqualValues(t, 'E', conn.PgConn().TxStatus())
 		f.execute(conn, "ROLLBACK")
 		f.requireCell(1, conn)
@@ -157,26 +158,26 @@ func TestBufferTimeout(t *testing.T) {
 	f.beginMove()
 	frozen := f.freeze()
 	for _, result := range f.startWrites() {
-		f.requireCode("40001", <-result)
+		f.requireCode(pgerrcode.SerializationFailure, <-result)
 	}
 	// A client that ignores the error must not commit the rest of its transaction.
 	for _, statements := range [][]string{{"BEGIN", incrementSQL}, {"BEGIN; " + incrementSQL}} {
 		f.execute(conn, statements[:len(statements)-1]...)
-		f.requireCode("40001", f.try(conn, statements[len(statements)-1]))
-		f.requireCode("25P02", f.try(conn, counterSQL))
+		f.requireCode(pgerrcode.SerializationFailure, f.try(conn, statements[len(statements)-1]))
+		f.requireCode(pgerrcode.InFailedSQLTransaction, f.try(conn, counterSQL))
 		tag, err := conn.Exec(f.ctx, "COMMIT")
 		require.NoError(t, err)
 		require.Equal(t, "ROLLBACK", tag.String())
 	}
 	f.execute(conn, "BEGIN", "SAVEPOINT first")
-	f.requireCode("40001", f.try(conn, incrementSQL))
+	f.requireCode(pgerrcode.SerializationFailure, f.try(conn, incrementSQL))
 	f.execute(conn, "ROLLBACK TO first", counterSQL, "COMMIT")
 	// These wait in the fence.
 	f.execute(conn, "BEGIN", counterSQL)
-	f.requireCode("40001", f.try(conn, incrementSQL))
+	f.requireCode(pgerrcode.SerializationFailure, f.try(conn, incrementSQL))
 	f.execute(conn, "ROLLBACK")
 	_, err := conn.PgConn().CopyFrom(f.ctx, strings.NewReader("1\t2\n"), "COPY item (org_id, id) FROM STDIN")
-	f.requireCode("40001", err)
+	f.requireCode(pgerrcode.SerializationFailure, err)
 
 	require.NoError(t, frozen.Release(f.ctx))
 	require.Equal(t, "0", f.queryText(conn, "SELECT sum(n) + count(*) - 1 FROM item WHERE org_id = '1'"))
@@ -197,7 +198,7 @@ func TestPartlyCommittedRequestIsNotRetryable(t *testing.T) {
 			f.waitForActivity(0, "wait_event = 'advisory'")
 			f.finishCutover(f.freeze())
 			f.execute(blocker, "SELECT pg_advisory_unlock(10)")
-			f.requireCode("55000", <-result)
+			f.requireCode(pgerrcode.ObjectNotInPrerequisiteState, <-result)
 			require.Equal(t, "{1,10}", f.queryText(f.admins[1], "SELECT array_agg(id ORDER BY id) FROM item WHERE org_id = '1'"))
 		})
 	}
@@ -227,7 +228,7 @@ func TestIrreversibleStatementsFindTheNewOwnerBeforeTheyStart(t *testing.T) {
 
 func TestWriteToAnotherTenantsFencedRowsIsRefused(t *testing.T) {
 	f := newFixture(t)
-	f.requireCode("40001", f.try(f.connect("app@1"), "INSERT INTO item VALUES ('3', 2)"))
+	f.requireCode(pgerrcode.SerializationFailure, f.try(f.connect("app@1"), "INSERT INTO item VALUES ('3', 2)"))
 }
 
 func TestPreparedStatementsAndTypesSurviveCutover(t *testing.T) {
@@ -286,7 +287,7 @@ func TestCancelEndsBufferedWrite(t *testing.T) {
 	conn := f.connect("app@1")
 	f.beginMove()
 	frozen := f.freeze()
-	f.requireCode("57014", f.cancelUntilDone(conn, f.startSQL(conn, incrementSQL)))
+	f.requireCode(pgerrcode.QueryCanceled, f.cancelUntilDone(conn, f.startSQL(conn, incrementSQL)))
 	f.finishCutover(frozen)
 	require.Equal(t, "0", f.queryText(conn, counterSQL))
 }

@@ -5,32 +5,8 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
-)
-
-// SQLSTATE codes that the router reports or recognizes.
-const (
-	codeConnectionFailure     = "08006"
-	codeOutcomeUnknown        = "08007"
-	codeProtocolViolation     = "08P01"
-	codeFeatureNotSupported   = "0A000"
-	codeInvalidParameter      = "22023"
-	codeActiveTransaction     = "25001"
-	codeReadOnlyTransaction   = "25006"
-	codeFailedTransaction     = "25P02"
-	codeUnknownStatement      = "26000"
-	codeInvalidAuthorization  = "28000"
-	codeInvalidPassword       = "28P01"
-	codeUnknownDatabase       = "3D000"
-	codeSerializationFailure  = "40001"
-	codeSyntaxError           = "42601"
-	codeDuplicateStatement    = "42P05"
-	codeTooManyConnections    = "53300"
-	codeProgramLimitExceeded  = "54000"
-	codeObjectNotInValidState = "55000"
-	codeQueryCanceled         = "57014"
-	codeAdminShutdown         = "57P01"
-	codeCannotConnectNow      = "57P03"
 )
 
 const (
@@ -71,18 +47,18 @@ func addHint(failure *pgconn.PgError, hint string) *pgconn.PgError {
 }
 
 func newMalformedError(messageType byte) error {
-	return newFatalError(codeProtocolViolation, "malformed message of type %q", messageType)
+	return newFatalError(pgerrcode.ProtocolViolation, "malformed message of type %q", messageType)
 }
 
 func newCancelError() *pgconn.PgError {
-	return newError(codeQueryCanceled, "canceling statement due to user request")
+	return newError(pgerrcode.QueryCanceled, "canceling statement due to user request")
 }
 
 // newLostBackendError never has a retryable code, and says whether the transaction can have committed.
 func newLostBackendError(cause error, mayHaveCommitted bool) *pgconn.PgError {
-	failure := newFatalError(codeConnectionFailure, "the connection to the cell was lost; an open transaction is rolled back")
+	failure := newFatalError(pgerrcode.ConnectionFailure, "the connection to the cell was lost; an open transaction is rolled back")
 	if mayHaveCommitted {
-		failure = newFatalError(codeOutcomeUnknown, "the connection to the cell was lost; the transaction may or may not have committed")
+		failure = newFatalError(pgerrcode.TransactionResolutionUnknown, "the connection to the cell was lost; the transaction may or may not have committed")
 	}
 	// Drivers search the text of errors for SQLSTATE codes, so the cause's code is left out.
 	if serverError, ok := errors.AsType[*pgconn.PgError](cause); ok {

@@ -3,6 +3,8 @@ package router
 import (
 	"encoding/binary"
 
+	"github.com/jackc/pgerrcode"
+
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
@@ -33,14 +35,14 @@ func (s *session) translateParse(message wire.Message) error {
 		return err
 	}
 	switch {
-	case len(name) > 0 && s.statements.find(name) != nil:
+	case len(name) > 0 && s.statements.getStatement(name) != nil:
 		if !isLocal(&parsed.info) {
 			// The server reports an error in the text first.
 			s.sendParse(parsed, originRouter)
 		}
-		return s.failStatement(newError(codeDuplicateStatement, "prepared statement %q already exists", name))
+		return s.failStatement(newError(pgerrcode.DuplicatePreparedStatement, "prepared statement %q already exists", name))
 	case isLocal(&parsed.info):
-		s.reply(parseCompleteReply)
+		s.queueReply(parseCompleteReply)
 	default:
 		s.sendParse(parsed, originClient)
 	}
@@ -61,10 +63,10 @@ func (s *session) admitPreparation(target *statement) error {
 }
 
 func (s *session) findStatement(name []byte) (*statement, error) {
-	if found := s.statements.find(name); found != nil {
+	if found := s.statements.getStatement(name); found != nil {
 		return found, nil
 	}
-	return nil, s.failStatement(newError(codeUnknownStatement, "prepared statement %q does not exist", name))
+	return nil, s.failStatement(newError(pgerrcode.InvalidSQLStatementName, "prepared statement %q does not exist", name))
 }
 
 func (s *session) translateBind(message wire.Message) error {
@@ -81,8 +83,8 @@ func (s *session) translateBind(message wire.Message) error {
 		if err := s.admitPreparation(bound); err != nil {
 			return err
 		}
-		s.portals.assign(string(portal), bound)
-		s.reply(bindCompleteReply)
+		s.portals.setStatement(string(portal), bound)
+		s.queueReply(bindCompleteReply)
 		return nil
 	}
 	if len(portal) == 0 {
@@ -102,7 +104,7 @@ func (s *session) translateBind(message wire.Message) error {
 	}
 	s.backend.Output = wire.AppendBind(s.backend.Output, portal, bound.Name, arguments)
 	s.expectResponse(wire.Bind, originClient)
-	s.portals.assign(string(portal), bound)
+	s.portals.setStatement(string(portal), bound)
 	return nil
 }
 
@@ -124,7 +126,7 @@ func (s *session) recordDynamicSettings(arguments []byte) error {
 }
 
 func (s *session) findPortal(name []byte) *statement {
-	if bound := s.portals.find(name); bound != nil {
+	if bound := s.portals.getStatement(name); bound != nil {
 		return bound
 	}
 	return cursorStatement
@@ -153,16 +155,16 @@ func (s *session) translateDescribe(message wire.Message) error {
 	}
 	if isLocal(&described.info) {
 		if target == wire.TargetStatement {
-			s.reply(noParametersReply)
+			s.queueReply(noParametersReply)
 		}
-		s.reply(noDataReply)
+		s.queueReply(noDataReply)
 		return nil
 	}
 	if err := s.attachBackend(&described.info); err != nil {
 		return err
 	}
 	if target == wire.TargetPortal {
-		s.forwardMessage(message).statement = s.portals.find(name)
+		s.forwardMessage(message).statement = s.portals.getStatement(name)
 		return nil
 	}
 	if err := s.ensurePrepared(described); err != nil {
@@ -223,14 +225,14 @@ func (s *session) translateClose(message wire.Message) error {
 		return err
 	case target == wire.TargetStatement:
 		// Backends keep the statement for other clients.
-		s.reply(closeCompleteReply)
+		s.queueReply(closeCompleteReply)
 		s.replaceStatement(string(name), nil)
 	case s.backend == nil:
-		s.reply(closeCompleteReply)
-		s.portals.assign(string(name), nil)
+		s.queueReply(closeCompleteReply)
+		s.portals.setStatement(string(name), nil)
 	default:
 		s.forwardMessage(message)
-		s.portals.assign(string(name), nil)
+		s.portals.setStatement(string(name), nil)
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cellshift/cellshift/internal/pgtest"
@@ -31,10 +32,10 @@ func TestLostBackendIsNeverRetryable(t *testing.T) {
 		statements []string
 		code       string
 	}{
-		"autocommit":  {[]string{sleepSQL}, "08007"},
-		"script":      {[]string{"BEGIN; " + sleepSQL + "; COMMIT"}, "08007"},
-		"transaction": {[]string{"BEGIN", incrementSQL, sleepSQL}, "08006"},
-		"commit":      {[]string{"BEGIN", "DECLARE slow CURSOR WITH HOLD FOR " + sleepSQL, "COMMIT"}, "08007"},
+		"autocommit":  {[]string{sleepSQL}, pgerrcode.TransactionResolutionUnknown},
+		"script":      {[]string{"BEGIN; " + sleepSQL + "; COMMIT"}, pgerrcode.TransactionResolutionUnknown},
+		"transaction": {[]string{"BEGIN", incrementSQL, sleepSQL}, pgerrcode.ConnectionFailure},
+		"commit":      {[]string{"BEGIN", "DECLARE slow CURSOR WITH HOLD FOR " + sleepSQL, "COMMIT"}, pgerrcode.TransactionResolutionUnknown},
 	}
 	for name, test := range cases {
 		t.Run(name, func(t *testing.T) {
@@ -70,7 +71,7 @@ func TestStatementWaitsForRestartingCell(t *testing.T) {
 	expiring := f.connect("app@1")
 	require.NoError(t, server.Crash(f.ctx))
 	result := f.startSQL(conn, incrementSQL)
-	f.requireCode("57P03", f.try(expiring, incrementSQL))
+	f.requireCode(pgerrcode.CannotConnectNow, f.try(expiring, incrementSQL))
 	f.requireCell(1, f.connect("app@3"))
 	require.NoError(t, server.Start(f.ctx))
 	require.NoError(t, <-result)
@@ -97,7 +98,7 @@ func TestRouterLeavesDeposedPrimaryThatStillRuns(t *testing.T) {
 	standbyConn := pgtest.Connect(t, standby.GetAdminDSN("postgres"))
 	f.waitUntil(0, "(SELECT replay_lsn >= pg_current_wal_flush_lsn() FROM pg_stat_replication)")
 	f.execute(standbyConn, "SELECT pg_promote()")
-	f.requireCode("08007", <-result)
+	f.requireCode(pgerrcode.TransactionResolutionUnknown, <-result)
 	require.Equal(t, f.queryText(standbyConn, "SHOW port"), f.queryText(f.connect("app@1"), "SELECT inet_server_port()"))
 }
 

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"unicode/utf8"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/cellshift/cellshift/internal/cell"
@@ -40,7 +41,7 @@ var (
 	tenantCheckStatement = newFixedStatement(fmt.Sprintf(`DO $$ BEGIN
 		IF EXISTS (SELECT FROM pg_catalog.pg_locks WHERE pid = pg_catalog.pg_backend_pid() AND relation >= %d) THEN
 			RAISE USING ERRCODE = '%s', MESSAGE = %s, HINT = %s;
-		END IF; END $$`, wire.FirstUserOID, codeObjectNotInValidState, cell.QuoteLiteral(noTenantMessage), cell.QuoteLiteral(noTenantHint)))
+		END IF; END $$`, wire.FirstUserOID, pgerrcode.ObjectNotInPrerequisiteState, cell.QuoteLiteral(noTenantMessage), cell.QuoteLiteral(noTenantHint)))
 	// failingStatement aborts the backend's transaction when the router itself fails a statement.
 	failingStatement = newFixedStatement("the Cellshift router failed a statement")
 )
@@ -101,12 +102,12 @@ func (s *session) checkStatement(info *sqlscan.Statement, followsDataAccess bool
 	case info.Flags.Has(sqlscan.FlagInvalidTenant):
 		return s.failStatement(newSetConfigError())
 	case t.tenant == nil && (mayPin || info.Kind == sqlscan.KindLock || info.Kind.AccessesData() && info.Kind != sqlscan.KindSelect):
-		return s.failStatement(addHint(newError(codeObjectNotInValidState, noTenantMessage), noTenantHint))
+		return s.failStatement(addHint(newError(pgerrcode.ObjectNotInPrerequisiteState, noTenantMessage), noTenantHint))
 	case mayPin && s.standby != nil:
-		return s.failStatement(newError(codeReadOnlyTransaction, "cannot create session state in a transaction that runs on a standby"))
+		return s.failStatement(newError(pgerrcode.ReadOnlySQLTransaction, "cannot create session state in a transaction that runs on a standby"))
 	case info.Kind == sqlscan.KindSelect && info.Flags.Has(sqlscan.FlagReadsSequenceState) && !info.Flags.Has(sqlscan.FlagNeedsPrimary) &&
 		!t.isStarted && !followsDataAccess && !s.isPinned:
-		return s.failStatement(addHint(newError(codeObjectNotInValidState, "currval and lastval work only in the transaction that called nextval"),
+		return s.failStatement(addHint(newError(pgerrcode.ObjectNotInPrerequisiteState, "currval and lastval work only in the transaction that called nextval"),
 			"Use INSERT ... RETURNING."))
 	}
 	t.effects |= info.Flags
@@ -115,7 +116,7 @@ func (s *session) checkStatement(info *sqlscan.Statement, followsDataAccess bool
 }
 
 func newSetConfigError() *pgconn.PgError {
-	return addHint(newError(codeFeatureNotSupported, "set_config cannot assign %s", sqlscan.TenantSetting), noTenantHint)
+	return addHint(newError(pgerrcode.FeatureNotSupported, "set_config cannot assign %s", sqlscan.TenantSetting), noTenantHint)
 }
 
 // needsTenantCheck reports whether the statement could read an application's table although the client has no tenant.

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
@@ -55,8 +56,8 @@ func TestTenantFollowsTransactionRules(t *testing.T) {
 	f.requireCell(1, conn)
 
 	f.execute(conn, "BEGIN", "UPDATE item SET n = 5")
-	f.requireCode("25001", f.try(conn, "SET cellshift.tenant = '1'"))
-	f.requireCode("25P02", f.try(conn, "SELECT 1"))
+	f.requireCode(pgerrcode.ActiveSQLTransaction, f.try(conn, "SET cellshift.tenant = '1'"))
+	f.requireCode(pgerrcode.InFailedSQLTransaction, f.try(conn, "SELECT 1"))
 	f.execute(conn, "COMMIT")
 	require.Equal(t, "0", f.queryText(f.admins[1], "SELECT n FROM item"))
 }
@@ -65,17 +66,17 @@ func TestFailedChangeOfTenantLeavesNoTenant(t *testing.T) {
 	f := newFixture(t)
 	conn := f.connect("app")
 	for sql, code := range map[string]string{
-		"SET cellshift.tenant = '404'":         "3D000",
-		"SET cellshift.tenant = 1, 2":          "42601",
-		"SELECT 1; SET cellshift.tenant = '3'": "25001",
+		"SET cellshift.tenant = '404'":         pgerrcode.InvalidCatalogName,
+		"SET cellshift.tenant = 1, 2":          pgerrcode.SyntaxError,
+		"SELECT 1; SET cellshift.tenant = '3'": pgerrcode.ActiveSQLTransaction,
 	} {
 		f.execute(conn, "SET cellshift.tenant = '1'")
 		f.requireCode(code, f.try(conn, sql))
-		f.requireCode("55000", f.try(conn, counterSQL))
+		f.requireCode(pgerrcode.ObjectNotInPrerequisiteState, f.try(conn, counterSQL))
 	}
-	f.requireCode("0A000", f.try(conn, "SELECT set_config('cellshift.tenant', '3', false)"))
+	f.requireCode(pgerrcode.FeatureNotSupported, f.try(conn, "SELECT set_config('cellshift.tenant', '3', false)"))
 	_, err := conn.Exec(f.ctx, "SELECT set_config($1, $2, true)", "cellshift.tenant", "3")
-	f.requireCode("0A000", err)
+	f.requireCode(pgerrcode.FeatureNotSupported, err)
 }
 
 func TestUnusualTenantKeys(t *testing.T) {
@@ -88,11 +89,11 @@ func TestUnusualTenantKeys(t *testing.T) {
 	}
 
 	_, err := f.tryConnect("app@003")
-	f.requireCode("3D000", err)
+	f.requireCode(pgerrcode.InvalidCatalogName, err)
 	f.authority.addUnlistedRoute("003", &cellshiftv1.Route{Tenant: "3", Cell: "cell-2", Epoch: 1})
 	require.Equal(t, "3", f.queryText(f.connect("app@003"), "SHOW cellshift.tenant"))
 	_, err = f.tryConnect("app@1", "options", "-c cellshift.tenant=2")
-	f.requireCode("22023", err)
+	f.requireCode(pgerrcode.InvalidParameterValue, err)
 }
 
 func TestConnectionWithoutTenantReadsOnlyCatalogs(t *testing.T) {
@@ -104,12 +105,12 @@ func TestConnectionWithoutTenantReadsOnlyCatalogs(t *testing.T) {
 
 	for _, sql := range []string{"SELECT * FROM item", "TABLE item", "SELECT count_items()", incrementSQL, "WITH u AS (" + incrementSQL + ") SELECT 1", "LISTEN a"} {
 		results, err := conn.PgConn().Exec(f.ctx, sql).ReadAll()
-		f.requireCode("55000", err)
+		f.requireCode(pgerrcode.ObjectNotInPrerequisiteState, err)
 		for _, result := range results {
 			require.Empty(t, result.Rows, sql)
 		}
 		result := conn.PgConn().ExecParams(f.ctx, sql, nil, nil, nil, nil).Read()
-		f.requireCode("55000", result.Err)
+		f.requireCode(pgerrcode.ObjectNotInPrerequisiteState, result.Err)
 		require.Empty(t, result.Rows, sql)
 	}
 	f.execute(conn, "SET cellshift.tenant = 1")
@@ -119,11 +120,11 @@ func TestConnectionWithoutTenantReadsOnlyCatalogs(t *testing.T) {
 func TestAuthentication(t *testing.T) {
 	f := newFixture(t)
 	_, err := f.tryConnect("app@1", "password", "wrong")
-	f.requireCode("28P01", err)
+	f.requireCode(pgerrcode.InvalidPassword, err)
 	_, err = f.tryConnect("app@1", "user", "nobody")
-	f.requireCode("28P01", err)
+	f.requireCode(pgerrcode.InvalidPassword, err)
 	_, err = f.tryConnect("app@1", "options", "-c work_mem=banana")
-	f.requireCode("22023", err)
+	f.requireCode(pgerrcode.InvalidParameterValue, err)
 	f.requireCell(0, f.connect("app@1", "max_protocol_version", "3.2"))
 
 	f.startRouter(func(config *router.Config) { config.Users[0].Password = "unknown to the cell" })
@@ -155,11 +156,11 @@ func TestClientTLS(t *testing.T) {
 		config.ClientTLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
 	})
 	_, err := f.tryConnect("app@1")
-	f.requireCode("28000", err)
+	f.requireCode(pgerrcode.InvalidAuthorizationSpecification, err)
 	conn := f.connect("app@1", "sslmode", "verify-full", "sslrootcert", path)
 	// A failed COPY and a pinned session both interrupt reads of the TLS connection.
 	_, err = conn.PgConn().CopyFrom(f.ctx, strings.NewReader(strings.Repeat("invalid\n", 100000)), "COPY item FROM STDIN")
-	f.requireCode("22P04", err)
+	f.requireCode(pgerrcode.BadCopyFileFormat, err)
 	f.execute(conn, "LISTEN a")
 	f.requireCell(0, conn)
 }
@@ -168,8 +169,8 @@ func TestLimits(t *testing.T) {
 	f := newFixture(t, func(config *router.Config) { config.MaxClientCount, config.MaxMessageSize = 2, 1000 })
 	conns := []*pgx.Conn{f.connect("app@1"), f.connect("app@1")}
 	_, err := f.tryConnect("app@1")
-	f.requireCode("53300", err)
-	f.requireCode("08P01", f.try(conns[0], "SELECT '"+strings.Repeat("x", 1000)+"'"))
+	f.requireCode(pgerrcode.TooManyConnections, err)
+	f.requireCode(pgerrcode.ProtocolViolation, f.try(conns[0], "SELECT '"+strings.Repeat("x", 1000)+"'"))
 	f.requireCell(0, conns[1])
 }
 
@@ -180,7 +181,7 @@ func TestShutdownLetsStatementsFinish(t *testing.T) {
 	result := f.startSQL(f.connect("app@1"), "SELECT pg_advisory_xact_lock(1); "+incrementSQL)
 	f.waitForActivity(0, "wait_event = 'advisory'")
 	go f.stopRouter()
-	f.requireCode("57P01", idle.PgConn().WaitForNotification(f.ctx))
+	f.requireCode(pgerrcode.AdminShutdown, idle.PgConn().WaitForNotification(f.ctx))
 	f.execute(f.admins[0], "SELECT pg_advisory_unlock(1)")
 	require.NoError(t, <-result)
 	require.Equal(t, "1", f.queryText(f.admins[0], counterSQL))

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
@@ -53,8 +54,8 @@ func recordResponses(t testing.TB, conn *pgx.Conn, requests []messages) []string
 		switch typed := message.(type) {
 		case *pgproto3.ErrorResponse:
 			// In a failed transaction the guard's error precedes the parsing of a Query.
-			if status == 'E' && typed.Code == "42601" {
-				typed.Code, typed.Position = "25P02", 0
+			if status == 'E' && typed.Code == pgerrcode.SyntaxError {
+				typed.Code, typed.Position = pgerrcode.InFailedSQLTransaction, 0
 			}
 			responses = append(responses, fmt.Sprint("error ", typed.Code, " at ", typed.Position))
 		case *pgproto3.RowDescription:
@@ -197,7 +198,7 @@ func TestChangedResultTypeIsReportedOnEveryBackend(t *testing.T) {
 	// This takes the backend that holds the statement, so the next one prepares it with the new type.
 	f.execute(holder, "BEGIN", "SELECT 1")
 	_, err = conn.Exec(f.ctx, sql, 1)
-	f.requireCode("0A000", err)
+	f.requireCode(pgerrcode.FeatureNotSupported, err)
 	f.execute(holder, "COMMIT")
 	for range 2 {
 		var value float32

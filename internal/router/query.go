@@ -4,6 +4,8 @@ import (
 	"slices"
 	"unicode/utf8"
 
+	"github.com/jackc/pgerrcode"
+
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
@@ -139,7 +141,7 @@ func (s *session) admitScript(statements []sqlscan.Statement) error {
 			err = s.setTenant(info)
 		default:
 			t.pendingTenant, t.previousTenant = nil, nil
-			err = s.failStatement(newError(codeActiveTransaction, "SET %s must precede the queries and transaction ends of its query string", sqlscan.TenantSetting))
+			err = s.failStatement(newError(pgerrcode.ActiveSQLTransaction, "SET %s must precede the queries and transaction ends of its query string", sqlscan.TenantSetting))
 		}
 		if err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -68,8 +69,8 @@ func (s *session) sendSync() {
 	s.expectResponse(wire.Sync, originRouter)
 }
 
-// reply gives the client a response after those of its earlier messages, unless one of them fails.
-func (s *session) reply(response []byte) {
+// queueReply gives the client a response after those of its earlier messages, unless one of them fails.
+func (s *session) queueReply(response []byte) {
 	if len(s.pending) == 0 {
 		s.client.Output = append(s.client.Output, response...)
 	} else {
@@ -249,7 +250,7 @@ func (s *session) handleCompletion(source origin, tag []byte) {
 func (s *session) streamOutput() error {
 	if s.round.hasUncheckedResult {
 		if len(s.client.Output) > maxUncheckedOutput {
-			return addHint(newFatalError(codeProgramLimitExceeded, "the result of a connection without a tenant exceeds %d bytes", maxUncheckedOutput), noTenantHint)
+			return addHint(newFatalError(pgerrcode.ProgramLimitExceeded, "the result of a connection without a tenant exceeds %d bytes", maxUncheckedOutput), noTenantHint)
 		}
 		return nil
 	}
@@ -285,9 +286,9 @@ func (s *session) handleError(current *expectation, message wire.Message) error 
 	s.undoStatementChanges(current.undoLength)
 	refusal, isRefusal := fence.ParseRefusal(failure)
 	switch {
-	case current.replacement != nil && (failure.Code == codeSyntaxError || failure.Code == codeFailedTransaction):
+	case current.replacement != nil && (failure.Code == pgerrcode.SyntaxError || failure.Code == pgerrcode.InFailedSQLTransaction):
 		failure, message = current.replacement, wire.AppendError(nil, current.replacement)
-	case s.round.isReplayable && s.standby != nil && failure.Code != codeQueryCanceled:
+	case s.round.isReplayable && s.standby != nil && failure.Code != pgerrcode.QueryCanceled:
 		s.round.retry = retry{reason: retryOnPrimary}
 		return nil
 	case isRefusal && s.round.isReplayable && s.isWorthRetrying(refusal):
@@ -298,7 +299,7 @@ func (s *session) handleError(current *expectation, message wire.Message) error 
 		return nil
 	case isRefusal && s.round.hasCommitted:
 		refusedRequests.Inc()
-		failure = addHint(newError(codeObjectNotInValidState, "the request was interrupted by a cutover, and an earlier part of it may have committed"),
+		failure = addHint(newError(pgerrcode.ObjectNotInPrerequisiteState, "the request was interrupted by a cutover, and an earlier part of it may have committed"),
 			"Check what has been applied before running it again.")
 		message = wire.AppendError(nil, failure)
 	case isRefusal:

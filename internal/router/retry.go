@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/cellshift/cellshift/internal/domain"
@@ -140,7 +141,7 @@ func (s *session) scheduleRetry(next retry) error {
 		return err
 	}
 	if !s.round.isReplayable {
-		return s.failStatement(newError(codeCannotConnectNow, "cell %q is unavailable; the statement was not run", next.cell))
+		return s.failStatement(newError(pgerrcode.CannotConnectNow, "cell %q is unavailable; the statement was not run", next.cell))
 	}
 	s.round.retry = next
 	return errInterrupted
@@ -240,8 +241,8 @@ func (s *session) newBufferTimeoutError() *pgconn.PgError {
 	bufferTimeouts.Inc()
 	timeout, last := s.router.config.BufferTimeout, s.wait.lastRetry
 	if !s.wait.isCutover {
-		return newError(codeCannotConnectNow, "cell %q was unavailable for %v; the statement was not run: %v", last.cell, timeout, last.cause)
+		return newError(pgerrcode.CannotConnectNow, "cell %q was unavailable for %v; the statement was not run: %v", last.cell, timeout, last.cause)
 	}
-	failure := newError(codeSerializationFailure, "the tenant's cutover did not finish in %v; the statement was not applied", timeout)
+	failure := newError(pgerrcode.SerializationFailure, "the tenant's cutover did not finish in %v; the statement was not applied", timeout)
 	return addHint(failure, "Retry the transaction.")
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/cellshift/cellshift/internal/router/pool"
@@ -146,7 +147,7 @@ func (s *session) readRequest() error {
 			// This is the remainder of a COPY that has failed.
 			s.client.Consume(message)
 		default:
-			return newFatalError(codeProtocolViolation, "invalid frontend message type %q", messageType)
+			return newFatalError(pgerrcode.ProtocolViolation, "invalid frontend message type %q", messageType)
 		}
 	}
 	return nil

@@ -3,6 +3,8 @@ package router
 import (
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
 )
@@ -42,7 +44,7 @@ func (s *session) waitForStandby() error {
 	if s.round.isReplayable {
 		return s.scheduleRetry(retry{reason: retryOnPrimary})
 	}
-	return s.failStatement(addHint(newError(codeSerializationFailure, "the standby that runs this transaction has fallen behind"), "Retry the transaction."))
+	return s.failStatement(addHint(newError(pgerrcode.SerializationFailure, "the standby that runs this transaction has fallen behind"), "Retry the transaction."))
 }
 
 // confirmStandbyResults delays results until a later read on the primary cannot return older data.
@@ -54,5 +56,5 @@ func (s *session) confirmStandbyResults() error {
 		s.round.retry = retry{reason: retryOnPrimary}
 		return nil
 	}
-	return addHint(newFatalError(codeSerializationFailure, "the primary did not confirm the results of a standby"), "Reconnect and retry the transaction.")
+	return addHint(newFatalError(pgerrcode.SerializationFailure, "the primary did not confirm the results of a standby"), "Reconnect and retry the transaction.")
 }

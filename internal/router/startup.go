@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/xdg-go/scram"
@@ -45,7 +46,7 @@ func (r *Router) serveClient(ctx context.Context, conn net.Conn) {
 			slog.Error("session panicked", "cause", cause, "stack", string(debug.Stack()))
 			s.discardBackend()
 		}
-		r.cancelKeys.remove(s)
+		r.cancelKeys.removeSession(s)
 		_ = s.client.Close()
 		clientConnections.Set(float64(r.clientCount.Add(-1)))
 	}()
@@ -59,7 +60,7 @@ func (r *Router) serveClient(ctx context.Context, conn net.Conn) {
 		err = s.serveRequests()
 	}
 	if ctx.Err() != nil && isTimeout(err) {
-		err = newFatalError(codeAdminShutdown, "terminating connection because the router is shutting down")
+		err = newFatalError(pgerrcode.AdminShutdown, "terminating connection because the router is shutting down")
 	}
 	s.endSession(err)
 }
@@ -70,9 +71,9 @@ func (s *session) logIn() error {
 		return err
 	}
 	if limit := s.router.config.MaxClientCount; s.router.clientCount.Load() > int64(limit) {
-		return newFatalError(codeTooManyConnections, "the router has reached its limit of %d client connections", limit)
+		return newFatalError(pgerrcode.TooManyConnections, "the router has reached its limit of %d client connections", limit)
 	}
-	if err := s.authenticate(parameters["user"]); err != nil {
+	if err := s.authenticateUser(parameters["user"]); err != nil {
 		return err
 	}
 	s.client.MaxMessageSize = s.router.config.MaxMessageSize
@@ -95,7 +96,7 @@ func (s *session) logIn() error {
 	if s.round.failure != nil {
 		return makeFatal(s.round.failure)
 	}
-	s.client.Output = wire.AppendEncoded(s.client.Output, s.router.cancelKeys.add(s))
+	s.client.Output = wire.AppendEncoded(s.client.Output, s.router.cancelKeys.addSession(s))
 	s.client.Output = wire.AppendMessage(s.client.Output, wire.ReadyForQuery, wire.StatusIdle)
 	return s.client.Flush()
 }
@@ -111,7 +112,7 @@ func (s *session) readStartupParameters() (map[string]string, error) {
 		}
 		length := binary.BigEndian.Uint32(header[:])
 		if length < 8 || length > maxLoginMessageSize {
-			return nil, newFatalError(codeProtocolViolation, "invalid length of startup packet: %d", length)
+			return nil, newFatalError(pgerrcode.ProtocolViolation, "invalid length of startup packet: %d", length)
 		}
 		packet := make([]byte, length-4)
 		if _, err := io.ReadFull(s.client, packet); err != nil {
@@ -131,9 +132,9 @@ func (s *session) readStartupParameters() (map[string]string, error) {
 				return nil, err
 			}
 		case code>>16 != 3:
-			return nil, newFatalError(codeFeatureNotSupported, "unsupported frontend protocol %d.%d: the router supports 3.0", code>>16, code&0xffff)
+			return nil, newFatalError(pgerrcode.FeatureNotSupported, "unsupported frontend protocol %d.%d: the router supports 3.0", code>>16, code&0xffff)
 		case tlsConfig != nil && !isEncrypted:
-			return nil, newFatalError(codeInvalidAuthorization, "the router requires TLS")
+			return nil, newFatalError(pgerrcode.InvalidAuthorizationSpecification, "the router requires TLS")
 		default:
 			return s.decodeStartupMessage(code&0xffff, packet[4:])
 		}
@@ -146,7 +147,7 @@ func (s *session) decodeStartupMessage(minorVersion uint32, pairs []byte) (map[s
 		name, rest, _ := wire.CutString(pairs)
 		value, rest, ok := wire.CutString(rest)
 		if !ok {
-			return nil, newFatalError(codeProtocolViolation, "invalid startup packet layout")
+			return nil, newFatalError(pgerrcode.ProtocolViolation, "invalid startup packet layout")
 		}
 		if pairs = rest; strings.HasPrefix(string(name), "_pq_.") {
 			extensions = append(extensions, string(name))
@@ -161,7 +162,7 @@ func (s *session) decodeStartupMessage(minorVersion uint32, pairs []byte) (map[s
 	return parameters, nil
 }
 
-func (s *session) authenticate(userName string) error {
+func (s *session) authenticateUser(userName string) error {
 	credential := s.router.credentials.findCredential(userName)
 	server, err := scram.SHA256.NewServer(func(string) (scram.StoredCredentials, error) { return credential.verifier, nil })
 	if err != nil {
@@ -174,11 +175,11 @@ func (s *session) authenticate(userName string) error {
 	}
 	mechanism, rest, _ := wire.CutString(body)
 	if string(mechanism) != scramMechanism || len(rest) < 4 {
-		return newFatalError(codeProtocolViolation, "invalid SASL initial response: expected mechanism %s", scramMechanism)
+		return newFatalError(pgerrcode.ProtocolViolation, "invalid SASL initial response: expected mechanism %s", scramMechanism)
 	}
 	challenge, err := conversation.Step(string(rest[4:]))
 	if err != nil {
-		return newFatalError(codeProtocolViolation, "malformed SCRAM message")
+		return newFatalError(pgerrcode.ProtocolViolation, "malformed SCRAM message")
 	}
 	if body, err = s.exchangeLoginMessage(&pgproto3.AuthenticationSASLContinue{Data: []byte(challenge)}); err != nil {
 		return err
@@ -186,7 +187,7 @@ func (s *session) authenticate(userName string) error {
 	signature, err := conversation.Step(string(body))
 	if err != nil || !conversation.Valid() {
 		authenticationFailures.Inc()
-		return newFatalError(codeInvalidPassword, "password authentication failed for user %q", userName)
+		return newFatalError(pgerrcode.InvalidPassword, "password authentication failed for user %q", userName)
 	}
 	s.user = credential.user
 	s.client.Output = wire.AppendEncoded(s.client.Output, &pgproto3.AuthenticationSASLFinal{Data: []byte(signature)})
@@ -204,7 +205,7 @@ func (s *session) exchangeLoginMessage(request pgproto3.BackendMessage) ([]byte,
 		return nil, err
 	}
 	if response.GetType() != wire.Password {
-		return nil, newFatalError(codeProtocolViolation, "expected a SASL response, got message type %q", response.GetType())
+		return nil, newFatalError(pgerrcode.ProtocolViolation, "expected a SASL response, got message type %q", response.GetType())
 	}
 	return response.GetBody(), nil
 }
@@ -215,13 +216,13 @@ func parseStartupParameters(parameters map[string]string) (key string, settings 
 		return "", nil, err
 	}
 	if value, ok := parameters["replication"]; ok && isEnabled(value) || value == "database" {
-		return "", nil, newFatalError(codeFeatureNotSupported, "the router does not support replication connections")
+		return "", nil, newFatalError(pgerrcode.FeatureNotSupported, "the router does not support replication connections")
 	}
 	maps.Copy(settings, parameters)
 	key = settings[sqlscan.TenantSetting]
 	if _, suffix, ok := strings.Cut(parameters["database"], "@"); ok {
 		if key != "" && key != suffix {
-			return "", nil, newFatalError(codeInvalidParameter, "the database name has tenant %q, but %s is %q", suffix, sqlscan.TenantSetting, key)
+			return "", nil, newFatalError(pgerrcode.InvalidParameterValue, "the database name has tenant %q, but %s is %q", suffix, sqlscan.TenantSetting, key)
 		}
 		key = suffix
 	}
@@ -243,7 +244,7 @@ func parseOptions(options string) (map[string]string, error) {
 		}
 		name, value, ok := strings.Cut(argument, "=")
 		if !ok || !strings.HasPrefix(name, "-c") && !strings.HasPrefix(name, "--") {
-			return nil, newFatalError(codeInvalidParameter, "unsupported startup option %q: expected -c name=value", name)
+			return nil, newFatalError(pgerrcode.InvalidParameterValue, "unsupported startup option %q: expected -c name=value", name)
 		}
 		settings[strings.ToLower(strings.ReplaceAll(name[2:], "-", "_"))] = value
 	}
@@ -300,7 +301,7 @@ func (s *session) endSession(cause error) {
 		pinnedSessions.Dec()
 	}
 	if errors.Is(cause, wire.ErrMessageLength) {
-		cause = newFatalError(codeProtocolViolation, "%v", cause)
+		cause = newFatalError(pgerrcode.ProtocolViolation, "%v", cause)
 	}
 	if failure, ok := errors.AsType[*pgconn.PgError](cause); ok {
 		slog.Debug("session ended", "client", s.client.RemoteAddr(), "error", cause)

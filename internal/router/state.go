@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/cellshift/cellshift/internal/router/pool"
@@ -141,7 +142,7 @@ func (s *session) checkPinnedRoute() error {
 }
 
 func (s *session) newPinnedCutoverError() *pgconn.PgError {
-	failure := newFatalError(codeSerializationFailure, "tenant %q has moved to another cell, and the state of this session cannot follow it", s.transaction.tenant.Key)
+	failure := newFatalError(pgerrcode.SerializationFailure, "tenant %q has moved to another cell, and the state of this session cannot follow it", s.transaction.tenant.Key)
 	failure.Detail = "The session uses LISTEN, temporary objects, session advisory locks, WITH HOLD cursors or PREPARE."
 	return addHint(failure, "Reconnect and retry.")
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
@@ -47,7 +48,7 @@ func TestStatementTimeoutBelongsToItsClient(t *testing.T) {
 	require.Equal(t, "0", f.queryText(conn, "SHOW statement_timeout"))
 	f.execute(conn, "SET statement_timeout = '300ms'")
 	f.execute(f.connect("app@1"), "SELECT pg_sleep(0.4)")
-	f.requireCode("57014", f.try(conn, "SELECT pg_sleep(100)"))
+	f.requireCode(pgerrcode.QueryCanceled, f.try(conn, "SELECT pg_sleep(100)"))
 }
 
 func TestStatementKeepsTheMeaningOfItsClientsSettings(t *testing.T) {
@@ -81,7 +82,7 @@ func TestSessionStatePinsTheBackend(t *testing.T) {
 			require.Equal(t, "1", f.queryText(pinned, state.use))
 
 			f.moveTenant()
-			f.requireCode("40001", pinned.PgConn().WaitForNotification(f.ctx))
+			f.requireCode(pgerrcode.SerializationFailure, pinned.PgConn().WaitForNotification(f.ctx))
 			f.requireCell(1, released)
 		})
 	}
@@ -92,7 +93,7 @@ func TestPinnedSessionOfStaleRouterEnds(t *testing.T) {
 	conn := f.connect("app@1")
 	f.execute(conn, "LISTEN a")
 	f.moveTenantUnannounced()
-	f.requireCode("40001", f.try(conn, counterSQL))
+	f.requireCode(pgerrcode.SerializationFailure, f.try(conn, counterSQL))
 	require.True(t, conn.IsClosed())
 }
 
@@ -122,7 +123,7 @@ func TestSequenceStateOfOtherClientsIsNotReturned(t *testing.T) {
 	f := newFixture(t, withPoolSize(1, 1))
 	conn := f.connect("app@1")
 	f.execute(conn, "CREATE SEQUENCE ids", "SELECT nextval('ids')")
-	f.requireCode("55000", f.try(f.connect("app@2"), "SELECT lastval()"))
+	f.requireCode(pgerrcode.ObjectNotInPrerequisiteState, f.try(f.connect("app@2"), "SELECT lastval()"))
 	f.execute(conn, "BEGIN", "SELECT nextval('ids')")
 	require.Equal(t, "2", f.queryText(conn, "SELECT currval('ids')"))
 }
@@ -143,7 +144,7 @@ func TestQueueTimeout(t *testing.T) {
 	f := newFixture(t, withPoolSize(1, 1), func(config *router.Config) { config.QueueTimeout = 2 * time.Second })
 	holder, conn := f.connect("app@1"), f.connect("app@1")
 	f.execute(holder, "BEGIN", "SELECT 1")
-	f.requireCode("53300", f.try(conn, incrementSQL))
+	f.requireCode(pgerrcode.TooManyConnections, f.try(conn, incrementSQL))
 	f.execute(holder, "COMMIT")
 	require.Equal(t, "0", f.queryText(conn, counterSQL))
 }
@@ -151,7 +152,7 @@ func TestQueueTimeout(t *testing.T) {
 func TestCancelReachesOnlyItsOwnStatement(t *testing.T) {
 	f := newFixture(t, withPoolSize(1, 1))
 	conn, other := f.connect("app@1"), f.connect("app@1")
-	f.requireCode("57014", f.cancelUntilDone(conn, f.startSQL(conn, "SELECT pg_sleep(100)")))
+	f.requireCode(pgerrcode.QueryCanceled, f.cancelUntilDone(conn, f.startSQL(conn, "SELECT pg_sleep(100)")))
 
 	blocker := pgtest.Connect(t, f.cells[0].AdminDSN)
 	f.execute(blocker, "SELECT pg_advisory_lock(1)")

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/jackc/pgerrcode"
+
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
@@ -28,15 +30,15 @@ type namespace struct {
 	named   map[string]*statement
 }
 
-func (n *namespace) find(name []byte) *statement {
+func (n *namespace) getStatement(name []byte) *statement {
 	if len(name) == 0 {
 		return n.unnamed
 	}
 	return n.named[string(name)]
 }
 
-// assign removes the name if value is nil.
-func (n *namespace) assign(name string, value *statement) {
+// setStatement removes the name if value is nil.
+func (n *namespace) setStatement(name string, value *statement) {
 	switch {
 	case name == "":
 		n.unnamed = value
@@ -49,7 +51,7 @@ func (n *namespace) assign(name string, value *statement) {
 	}
 }
 
-func (n *namespace) clear() {
+func (n *namespace) removeAll() {
 	n.unnamed = nil
 	clear(n.named)
 }
@@ -62,14 +64,14 @@ type statementChange struct {
 }
 
 func (s *session) replaceStatement(name string, value *statement) {
-	s.undoLog = append(s.undoLog, statementChange{name, s.statements.find([]byte(name))})
-	s.statements.assign(name, value)
+	s.undoLog = append(s.undoLog, statementChange{name, s.statements.getStatement([]byte(name))})
+	s.statements.setStatement(name, value)
 }
 
 func (s *session) undoStatementChanges(length int) {
 	length = min(length, len(s.undoLog))
 	for _, change := range slices.Backward(s.undoLog[length:]) {
-		s.statements.assign(change.name, change.previous)
+		s.statements.setStatement(change.name, change.previous)
 	}
 	s.undoLog = s.undoLog[:length]
 }
@@ -155,7 +157,7 @@ func (s *session) ensurePrepared(target *statement) error {
 	if prepared.Signature != target.Signature {
 		prepared.Source = nil
 		// Drivers recognize this error, which the server reports in the same case, and prepare the statement again.
-		failure := newError(codeFeatureNotSupported, "cached plan must not change result type")
+		failure := newError(pgerrcode.FeatureNotSupported, "cached plan must not change result type")
 		failure.Routine = "RevalidateCachedQuery"
 		return s.failStatement(failure)
 	}

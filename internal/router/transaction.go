@@ -3,6 +3,7 @@ package router
 import (
 	"errors"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/cellshift/cellshift/internal/domain"
@@ -66,7 +67,7 @@ func (s *session) endTransaction() {
 		tenant = s.transaction.previousTenant
 	}
 	s.transaction = newTransaction(tenant)
-	s.portals.clear()
+	s.portals.removeAll()
 }
 
 // recordExecution updates the transaction for a statement that is about to run.
@@ -108,7 +109,7 @@ func (s *session) executeLocally(info *sqlscan.Statement, sql string) (isHandled
 	case info.Kind == sqlscan.KindSetTenant:
 		tag, err = "SET", s.setTenant(info)
 	case info.Kind == sqlscan.KindDeallocate:
-		if s.statements.find([]byte(info.Argument)) == nil {
+		if s.statements.getStatement([]byte(info.Argument)) == nil {
 			return false, nil
 		}
 		if tag, err = "DEALLOCATE", s.requireUsableTransaction(); err == nil {
@@ -142,7 +143,7 @@ func (s *session) requireUsableTransaction() error {
 		return err
 	}
 	if s.transaction.isFailed {
-		return s.failStatement(newError(codeFailedTransaction, "current transaction is aborted, commands ignored until end of transaction block"))
+		return s.failStatement(newError(pgerrcode.InFailedSQLTransaction, "current transaction is aborted, commands ignored until end of transaction block"))
 	}
 	return nil
 }
@@ -157,7 +158,7 @@ func (s *session) setTenant(info *sqlscan.Statement) error {
 	var failure *pgconn.PgError
 	switch {
 	case info.Flags.Has(sqlscan.FlagInvalidTenant):
-		failure = newError(codeSyntaxError, "SET %s takes one string, number or name", sqlscan.TenantSetting)
+		failure = newError(pgerrcode.SyntaxError, "SET %s takes one string, number or name", sqlscan.TenantSetting)
 	case info.Flags.Has(sqlscan.FlagDefault):
 		tenant = s.startupTenant
 	case info.Argument != "":
@@ -186,9 +187,9 @@ func (s *session) setTenant(info *sqlscan.Statement) error {
 func (s *session) checkTenantChange(tenant *routes.Tenant) *pgconn.PgError {
 	switch {
 	case s.transaction.isStarted:
-		return newError(codeActiveTransaction, "%s cannot change in a transaction that has accessed data", sqlscan.TenantSetting)
+		return newError(pgerrcode.ActiveSQLTransaction, "%s cannot change in a transaction that has accessed data", sqlscan.TenantSetting)
 	case s.isPinned && tenant != nil && tenant.GetRoute().Cell != s.group.Address.Name:
-		return addHint(newError(codeObjectNotInValidState, "tenant %q is on another cell than the state of this session", tenant.Key),
+		return addHint(newError(pgerrcode.ObjectNotInPrerequisiteState, "tenant %q is on another cell than the state of this session", tenant.Key),
 			"Run DISCARD ALL first.")
 	default:
 		return nil
@@ -199,10 +200,10 @@ func (s *session) findTenant(key string) (*routes.Tenant, *pgconn.PgError) {
 	tenant, err := s.router.routes.FindTenant(s.router.ctx, domain.TenantKey(key))
 	switch {
 	case errors.Is(err, routes.ErrUnknownTenant):
-		return nil, addHint(newError(codeUnknownDatabase, "tenant %q is not registered", key),
+		return nil, addHint(newError(pgerrcode.InvalidCatalogName, "tenant %q is not registered", key),
 			"Spell the key as PostgreSQL prints it. Register a new tenant with `cellshift tenant create`.")
 	case err != nil:
-		return nil, newError(codeCannotConnectNow, "the route of tenant %q is not cached, and the controllers are unreachable", key)
+		return nil, newError(pgerrcode.CannotConnectNow, "the route of tenant %q is not cached, and the controllers are unreachable", key)
 	default:
 		return tenant, nil
 	}

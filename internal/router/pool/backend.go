@@ -133,13 +133,13 @@ func (b *Backend) Query(sql string) ([][]string, error) {
 func (b *Backend) AbortPipeline() error {
 	// The syntax error aborts the transaction. A server that is already skipping messages ignores it.
 	b.Output, b.Unnamed = wire.AppendParse(b.Output, "", "the Cellshift router abandoned a transaction", nil), nil
-	if err := b.synchronize(); !IsStatementError(err) {
+	if err := b.syncPipeline(); !IsStatementError(err) {
 		return err
 	}
 	return nil
 }
 
-func (b *Backend) synchronize() error {
+func (b *Backend) syncPipeline() error {
 	b.Output = wire.AppendMessage(b.Output, wire.Sync)
 	_, err := b.readUntilReady(nil)
 	return err

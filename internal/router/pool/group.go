@@ -85,7 +85,7 @@ func (g *Group) GetPrimary() (*Server, error) {
 
 func (s *Server) monitorRole() {
 	var connection probe
-	defer connection.close()
+	defer connection.closeConnection()
 	for {
 		row, err := connection.queryRow(s, roleSQL)
 		if err != nil {
@@ -148,7 +148,7 @@ func (g *Group) closeIdle(timeout time.Duration) (openCount int) {
 	return openCount
 }
 
-func (g *Group) close() {
+func (g *Group) closeServers() {
 	g.cancel()
 	for _, server := range g.servers {
 		server.closeBackends()
@@ -161,30 +161,30 @@ type probe struct {
 	server  *Server
 }
 
-func (p *probe) query(server *Server, sql string) (rows [][]string, err error) {
+func (p *probe) queryRows(server *Server, sql string) (rows [][]string, err error) {
 	if p.server != server {
-		p.close()
+		p.closeConnection()
 		if p.backend, err = openBackend(server.ctx, server.target); err != nil {
 			return nil, err
 		}
 		p.server = server
 	}
 	if rows, err = p.backend.Query(sql); err != nil {
-		p.close()
+		p.closeConnection()
 	}
 	return rows, err
 }
 
 // queryRow runs sql, which must return exactly one row.
 func (p *probe) queryRow(server *Server, sql string) ([]string, error) {
-	rows, err := p.query(server, sql)
+	rows, err := p.queryRows(server, sql)
 	if err != nil {
 		return nil, err
 	}
 	return rows[0], nil
 }
 
-func (p *probe) close() {
+func (p *probe) closeConnection() {
 	if p.backend != nil {
 		_ = p.backend.Close()
 	}

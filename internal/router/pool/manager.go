@@ -75,7 +75,7 @@ func (m *Manager) Run() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, group := range m.groups {
-		group.close()
+		group.closeServers()
 	}
 }
 
@@ -86,7 +86,7 @@ func (m *Manager) closeUnused() {
 		if m.routes.GetCell(key.address.Name) == key.address {
 			group.closeIdle(idleTimeout)
 		} else if group.closeIdle(0) == 0 {
-			group.close()
+			group.closeServers()
 			obsolete = append(obsolete, key)
 		}
 	}

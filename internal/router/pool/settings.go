@@ -8,10 +8,10 @@ import (
 	"strings"
 	"unique"
 
+	"github.com/jackc/pgerrcode"
+
 	"github.com/cellshift/cellshift/internal/cell"
 )
-
-const codeQueryCanceled = "57014"
 
 // Settings is an immutable set of session-level values, by lower-case name.
 type Settings struct {
@@ -74,7 +74,7 @@ func (b *Backend) InvalidateSettings() { b.settings = unique.Handle[string]{} }
 // does not list custom settings, so customNames says which to read.
 func (b *Backend) ReadSettings(customNames []string) (map[string]string, error) {
 	values, err := b.querySettings(customNames)
-	if !cell.HasCode(err, codeQueryCanceled) {
+	if !cell.HasCode(err, pgerrcode.QueryCanceled) {
 		return values, err
 	}
 	// The client has set a statement_timeout that is too short for the query.

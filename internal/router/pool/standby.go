@@ -40,12 +40,14 @@ func (g *Group) SelectStandby() *Server {
 
 // WaitForReplay returns once the standby has replayed all that the primary had written when the
 // call began. A statement that starts afterwards sees every earlier commit, and an earlier seal.
-func (s *Server) WaitForReplay() error { return s.replayBarrier.wait(s, (*Server).runReplayBarrier) }
+func (s *Server) WaitForReplay() error {
+	return s.replayBarrier.waitForCheck(s, (*Server).runReplayBarrier)
+}
 
 // WaitForVisibility returns once every commit that the standby showed when the call began is visible
 // on the primary, which sends a commit to its standbys before it makes the commit visible.
 func (s *Server) WaitForVisibility() error {
-	return s.visibilityBarrier.wait(s, (*Server).runVisibilityBarrier)
+	return s.visibilityBarrier.waitForCheck(s, (*Server).runVisibilityBarrier)
 }
 
 func (s *Server) runReplayBarrier(primary *Server, probes *barrierProbes) error {
@@ -62,7 +64,7 @@ func (s *Server) runReplayBarrier(primary *Server, probes *barrierProbes) error 
 		if !isFlushed && time.Since(start) > flushDelay {
 			isFlushed = true
 			// An idle primary leaves the last records of reads and open transactions unflushed.
-			if _, err := probes.primary.query(primary, `SET LOCAL synchronous_commit = local;
+			if _, err := probes.primary.queryRows(primary, `SET LOCAL synchronous_commit = local;
 				SELECT pg_catalog.pg_logical_emit_message(true, 'cellshift_barrier', '')
 				WHERE pg_catalog.pg_current_wal_flush_lsn() < '`+position+`'`); err != nil {
 				return nil, err
@@ -123,7 +125,7 @@ type barrierBatch struct {
 	err  error
 }
 
-func (b *barrier) wait(standby *Server, check barrierCheck) error {
+func (b *barrier) waitForCheck(standby *Server, check barrierCheck) error {
 	b.mutex.Lock()
 	if b.batches == nil {
 		b.batches = make(chan *barrierBatch, 1)
@@ -155,8 +157,8 @@ func (s *Server) MarkLagging() { s.laggingUntil.Store(new(time.Now().Add(lagging
 
 func (b *barrier) serveBatches(ctx context.Context, standby *Server, check barrierCheck) {
 	var probes barrierProbes
-	defer probes.primary.close()
-	defer probes.standby.close()
+	defer probes.primary.closeConnection()
+	defer probes.standby.closeConnection()
 	for {
 		select {
 		case batch := <-b.batches:

@@ -83,7 +83,7 @@ func (b *Backend) EvictPrepared() error {
 		b.Output = wire.AppendTargeted(b.Output, wire.Close, wire.TargetStatement, name)
 		delete(b.prepared, name)
 	}
-	return b.synchronize()
+	return b.syncPipeline()
 }
 
 // prepareNow prepares and describes a statement on an idle backend, unless it is there already.

@@ -94,8 +94,8 @@ func (c *TypeCatalog) queryTypes() ([][]string, error) {
 		return nil, err
 	}
 	var connection probe
-	defer connection.close()
-	return connection.query(primary, fmt.Sprintf(`SELECT oid, pg_catalog.concat(typnamespace::pg_catalog.regnamespace, '.', typname),
+	defer connection.closeConnection()
+	return connection.queryRows(primary, fmt.Sprintf(`SELECT oid, pg_catalog.concat(typnamespace::pg_catalog.regnamespace, '.', typname),
 			typbasetype, typsend = 'pg_catalog.array_send'::pg_catalog.regproc, typtype = 'c'
 		FROM pg_catalog.pg_type WHERE oid >= %d`, wire.FirstUserOID))
 }

@@ -31,7 +31,7 @@ func (p *Pool) Warm(workload Workload, warmed map[*Backend]uint64) {
 			return
 		}
 		warmed[backend] = workload.Version
-		if backend.warm(workload) != nil {
+		if backend.runWorkload(workload) != nil {
 			backend.Discard()
 		} else {
 			backend.Release()
@@ -49,7 +49,7 @@ func (p *Pool) takeCold(version uint64, warmed map[*Backend]uint64) *Backend {
 	return p.assignIdle(index, "")
 }
 
-func (b *Backend) warm(workload Workload) error {
+func (b *Backend) runWorkload(workload Workload) error {
 	// This loads the fence's language handler and its catalog entries.
 	if _, err := b.Query("SELECT cellshift.is_owned(NULL)"); err != nil && !IsStatementError(err) {
 		return err

@@ -5,8 +5,8 @@ import "strings"
 // keywordBuffer is large enough for every word that the package looks for.
 type keywordBuffer [32]byte
 
-// fold returns a word in lower case, and nil for any other token.
-func (b *keywordBuffer) fold(word token) []byte {
+// foldWord returns a word in lower case, and nil for any other token.
+func (b *keywordBuffer) foldWord(word token) []byte {
 	if word.kind != tokenWord || len(word.text) > len(b) {
 		return nil
 	}
@@ -29,7 +29,7 @@ func (s *Statement) scanKeywords(first token, tokens *lexer) {
 		if current.isSymbol('(') {
 			s.Flags |= FlagMayReadRelation
 		}
-		switch string(buffer.fold(current)) {
+		switch string(buffer.foldWord(current)) {
 		case "from", "table":
 			s.Flags |= FlagMayReadRelation
 		case "insert", "update", "delete", "merge", "share", "into", "nextval", "setval",

@@ -105,7 +105,7 @@ func AppendStatements(statements []Statement, sql string, hasBackslashEscapes bo
 		tokens := lexer{sql: sql, offset: offset, hasBackslashEscapes: hasBackslashEscapes}
 		if first := tokens.readToken(); first.kind != tokenEnd {
 			statement := Statement{Start: offset}
-			statement.classify(first, &tokens)
+			statement.classifyTokens(first, &tokens)
 			for tokens.readToken().kind != tokenEnd {
 				continue
 			}
@@ -120,9 +120,9 @@ func AppendStatements(statements []Statement, sql string, hasBackslashEscapes bo
 	return statements
 }
 
-func (s *Statement) classify(first token, tokens *lexer) {
+func (s *Statement) classifyTokens(first token, tokens *lexer) {
 	var buffer keywordBuffer
-	switch string(buffer.fold(first)) {
+	switch string(buffer.foldWord(first)) {
 	case "select", "with", "values":
 		s.Kind = KindSelect
 	case "table":

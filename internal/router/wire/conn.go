@@ -110,7 +110,7 @@ func (c *Conn) Flush() error {
 
 // exchanger is a connection that can send a request and read the start of its response more cheaply than Write and Read.
 type exchanger interface {
-	exchange(request, buffer []byte) (receivedCount int, err error)
+	exchangeBytes(request, buffer []byte) (receivedCount int, err error)
 }
 
 // FlushRequest is Flush for an Output that the peer is certain to answer. It can wait for the answer to begin.
@@ -121,7 +121,7 @@ func (c *Conn) FlushRequest() error {
 	}
 	c.compactInput(0)
 	var err error
-	c.end, err = fast.exchange(c.Output, c.input)
+	c.end, err = fast.exchangeBytes(c.Output, c.input)
 	c.Output = ResetBuffer(c.Output)
 	return err
 }

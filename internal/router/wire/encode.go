@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 )
@@ -88,7 +89,7 @@ func AppendError(output []byte, failure *pgconn.PgError) []byte {
 func DecodeError(message Message) *pgconn.PgError {
 	var response pgproto3.ErrorResponse
 	if err := response.Decode(message.GetBody()); err != nil {
-		return &pgconn.PgError{Severity: "FATAL", Code: "08P01", Message: "malformed ErrorResponse: " + err.Error()}
+		return &pgconn.PgError{Severity: "FATAL", Code: pgerrcode.ProtocolViolation, Message: "malformed ErrorResponse: " + err.Error()}
 	}
 	response.Severity = response.SeverityUnlocalized
 	return pgconn.ErrorResponseToPgError(&response)

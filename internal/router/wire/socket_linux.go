@@ -101,9 +101,9 @@ func (s *socket) Write(data []byte) (int, error) {
 	return count, err
 }
 
-// exchange implements exchanger. The request is sent after the poller has been reset, so the
+// exchangeBytes implements exchanger. The request is sent after the poller has been reset, so the
 // response's event cannot be missed, and the usual first read, which finds nothing, is saved.
-func (s *socket) exchange(request, buffer []byte) (int, error) {
+func (s *socket) exchangeBytes(request, buffer []byte) (int, error) {
 	s.output = request
 	count, err := s.readWith(s.sendThenReceive, buffer)
 	if unsent := s.output; len(unsent) > 0 {
