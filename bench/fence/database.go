@@ -46,11 +46,28 @@ tables:
   unfenced.tellers: local
   unfenced.accounts: local
   unfenced.history: local
-  unfenced.cards: local`
+  unfenced.cards: local
+  empty.branches: local
+  empty.tellers: local
+  empty.accounts: local
+  empty.history: local
+  empty.cards: local`
+
+	// emptyTriggersSQL gives the lower bound of any fence that is a PL/pgSQL row trigger.
+	emptyTriggersSQL = `
+CREATE FUNCTION empty.accept_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+DO $$
+DECLARE
+    relation regclass;
+BEGIN
+    FOR relation IN SELECT oid FROM pg_class WHERE relnamespace = 'empty'::regnamespace AND relkind = 'r' LOOP
+        EXECUTE format('CREATE TRIGGER accept_row AFTER INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW EXECUTE FUNCTION empty.accept_row()', relation);
+    END LOOP;
+END $$`
 )
 
 // variants are the schemas of the database. The first is the baseline.
-var variants = []string{"unfenced", "active", "exporting"}
+var variants = []string{"unfenced", "empty", "active", "exporting"}
 
 func getFirstTenant(variantIndex int) int { return 1 + variantIndex*busyTenantCount }
 
@@ -67,7 +84,7 @@ func createDatabase(ctx context.Context, group *postgres.Group, name string, sta
 	for index, variant := range variants {
 		statements = append(statements, fmt.Sprintf(tablesSQL, variant, getFirstTenant(index)))
 	}
-	for _, sql := range statements {
+	for _, sql := range append(statements, emptyTriggersSQL) {
 		if _, err := app.Exec(ctx, sql); err != nil {
 			return nil, fmt.Errorf("fill database %s: %w", name, err)
 		}

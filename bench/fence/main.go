@@ -1,5 +1,5 @@
 // Command fence measures what the fence costs: pgbench's throughput and latency without it,
-// for an active tenant and for an exporting tenant, and the duration of
+// with an empty trigger, for an active tenant and for an exporting tenant, and the duration of
 // an installation and of each cutover step.
 //
 //	go run ./bench/fence

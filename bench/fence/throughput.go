@@ -76,8 +76,8 @@ func writeScripts(directory, script string) ([]string, error) {
 	paths := make([]string, len(variants))
 	for index, variant := range variants {
 		guard := "cellshift.check_owner"
-		if index == 0 {
-			guard = "pg_catalog.length" // The baseline sends as many statements.
+		if variant == "unfenced" || variant == "empty" {
+			guard = "pg_catalog.length" // A baseline sends as many statements.
 		}
 		text := strings.NewReplacer("SCHEMA", variant, "FIRST_TENANT", fmt.Sprint(getFirstTenant(index)), "GUARD", guard).Replace(variablesScript + script + "\n")
 		paths[index] = filepath.Join(directory, variant+".pgbench")

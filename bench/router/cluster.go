@@ -63,7 +63,7 @@ func (b *benchmark) createCluster(ctx context.Context) (err error) {
 		return err
 	}
 	tenancyPath := filepath.Join(b.directory, "tenancy.yaml")
-	if err := errors.Join(execute(ctx, b.cluster.GetAppDSN(1), schemaSQL), os.WriteFile(tenancyPath, []byte(tenancyFile), 0o600)); err != nil {
+	if err := errors.Join(executeSQL(ctx, b.cluster.GetAppDSN(1), schemaSQL), os.WriteFile(tenancyPath, []byte(tenancyFile), 0o600)); err != nil {
 		return err
 	}
 	for _, arguments := range [][]string{{"tenancy", "apply", tenancyPath}, {"cell", "add", "cell-1", "--dsn", string(b.cluster.GetAdminDSN(1))}} {
@@ -71,7 +71,7 @@ func (b *benchmark) createCluster(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	return execute(ctx, b.cluster.GetAdminDSN(1), "VACUUM ANALYZE")
+	return executeSQL(ctx, b.cluster.GetAdminDSN(1), "VACUUM ANALYZE")
 }
 
 func (b *benchmark) deleteCluster(ctx context.Context) (err error) {
@@ -92,7 +92,8 @@ func (b *benchmark) restartRouter(ctx context.Context, binary, coreCount string)
 	return handle, b.cluster.StartNode(ctx, node)
 }
 
-// startPgBouncer starts PgBouncer in transaction mode, as the owner of the cell's files.
+// startPgBouncer starts PgBouncer in transaction mode, as the owner of the cell's files. Its clients send
+// a plain password, because it derives the SCRAM keys again for each login, which would count as query time.
 func (b *benchmark) startPgBouncer(ctx context.Context, port int) (process.Handle, domain.DSN, error) {
 	basePath, primary := filepath.Join(b.directory, "pgbouncer"), b.cluster.Cells[0].GetPrimary()
 	handle := process.NewHandle(basePath)
@@ -105,7 +106,7 @@ func (b *benchmark) startPgBouncer(ctx context.Context, port int) (process.Handl
 	for path, content := range map[string]string{
 		basePath + ".users": fmt.Sprintf("%q %q\n", postgres.AppRole, b.cluster.AppPassword),
 		basePath + ".ini": fmt.Sprintf("[databases]\n* = host=127.0.0.1 port=%d\n[pgbouncer]\nlisten_addr = 127.0.0.1\nlisten_port = %d\n"+
-			"unix_socket_dir =\nauth_type = scram-sha-256\nauth_file = %s.users\npool_mode = transaction\ndefault_pool_size = %d\n"+
+			"unix_socket_dir =\nauth_type = plain\nauth_file = %s.users\npool_mode = transaction\ndefault_pool_size = %d\n"+
 			"max_client_conn = 10000\n", primary.Port, port, basePath, b.clientCount),
 	} {
 		if err := errors.Join(os.WriteFile(path, []byte(content), 0o600), os.Chown(path, int(owner.Uid), -1)); err != nil {
@@ -117,10 +118,10 @@ func (b *benchmark) startPgBouncer(ctx context.Context, port int) (process.Handl
 		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: owner.Uid, Gid: owner.Gid}}
 	}
 	start := func() error { return handle.Start(command, false) }
-	return handle, dsn, handle.EnsureReady(ctx, start, func(ctx context.Context) error { return execute(ctx, dsn, "SELECT 1") })
+	return handle, dsn, handle.EnsureReady(ctx, start, func(ctx context.Context) error { return executeSQL(ctx, dsn, "SELECT 1") })
 }
 
-func execute(ctx context.Context, dsn domain.DSN, sql string) error {
+func executeSQL(ctx context.Context, dsn domain.DSN, sql string) error {
 	conn, err := pgconn.Connect(ctx, string(dsn))
 	if err != nil {
 		return err

@@ -41,7 +41,7 @@ type guardClient struct {
 	isRegistered bool
 }
 
-func (c *guardClient) register(ctx context.Context) error {
+func (c *guardClient) registerConnection(ctx context.Context) error {
 	var isMoving bool
 	// The check must follow the lock: a move that it misses then finds the lock.
 	if _, err := c.conn.Exec(ctx, registerSQL); err != nil {
@@ -75,7 +75,7 @@ func (b *benchmark) connectGuardClients(ctx context.Context, shouldRegister bool
 		client := &guardClient{keys: rand.NewZipf(rand.New(rand.NewPCG(rand.Uint64(), 0)), 1.1, 1, rowCount-1)}
 		if client.conn, err = pgx.Connect(ctx, string(b.cluster.GetAppDSN(1))); err == nil {
 			if clients = append(clients, client); shouldRegister {
-				err = client.register(ctx)
+				err = client.registerConnection(ctx)
 			}
 		}
 	}
@@ -89,7 +89,7 @@ func closeGuardClients(clients []*guardClient) {
 }
 
 func (b *benchmark) compareGuards(ctx context.Context) error {
-	if err := execute(ctx, b.cluster.GetAppDSN(1), registrationSchemaSQL); err != nil {
+	if err := executeSQL(ctx, b.cluster.GetAppDSN(1), registrationSchemaSQL); err != nil {
 		return err
 	}
 	var clients []*guardClient

@@ -25,6 +25,7 @@ type config struct {
 	scenario              string
 	duration              time.Duration
 	runCount, clientCount int
+	threadCount           int
 	protocols, coreCounts []string
 	binaries              []string
 }
@@ -41,6 +42,7 @@ func main() {
 	flag.DurationVar(&c.duration, "duration", 5*time.Second, "length of one run, in whole seconds")
 	flag.IntVar(&c.runCount, "runs", 3, "runs of each target")
 	flag.IntVar(&c.clientCount, "clients", 64, "client connections, and the size of each pool")
+	flag.IntVar(&c.threadCount, "threads", 8, "pgbench threads")
 	protocols := flag.String("protocols", "simple,extended,prepared", "pgbench protocols")
 	coreCounts := flag.String("cores", "1,2,4,8", "values of the router's GOMAXPROCS")
 	binaries := flag.String("binaries", "", "cellshift binaries to compare, separated by commas (default: build the working tree)")
@@ -49,17 +51,17 @@ func main() {
 	if *binaries != "" {
 		c.binaries = strings.Split(*binaries, ",")
 	}
-	if scenarios[c.scenario] == nil || c.duration < time.Second || min(c.runCount, c.clientCount) < 1 {
+	if scenarios[c.scenario] == nil || c.duration < time.Second || min(c.runCount, c.clientCount, c.threadCount) < 1 {
 		flag.Usage()
 		os.Exit(2)
 	}
-	if err := run(c); err != nil {
+	if err := runBenchmark(c); err != nil {
 		fmt.Fprintln(os.Stderr, "Error:", err)
 		os.Exit(1)
 	}
 }
 
-func run(c config) (err error) {
+func runBenchmark(c config) (err error) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	b := &benchmark{config: c}

@@ -88,7 +88,7 @@ func (b *benchmark) newPgbenchTarget(name, protocol string, dsn domain.DSN, opti
 		pid, err := startProxy(ctx)
 		return pid, func(duration time.Duration) (int64, error) {
 			return b.runPgbench(ctx, dsn, options, readScript, "--protocol="+protocol, fmt.Sprint("--time=", int(duration.Seconds())),
-				fmt.Sprint("--client=", b.clientCount), fmt.Sprint("--jobs=", min(8, b.clientCount)))
+				fmt.Sprint("--client=", b.clientCount), fmt.Sprint("--jobs=", min(b.threadCount, b.clientCount)))
 		}, err
 	}}
 }

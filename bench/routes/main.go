@@ -53,13 +53,13 @@ func main() {
 		fmt.Fprintln(os.Stderr, "expected at least 2 cells, a tenant per cell and per change, and a server, a router and a change")
 		os.Exit(2)
 	}
-	if err := run(c); err != nil {
+	if err := runBenchmark(c); err != nil {
 		fmt.Fprintln(os.Stderr, "Error:", err)
 		os.Exit(1)
 	}
 }
 
-func run(c config) (err error) {
+func runBenchmark(c config) (err error) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	directory, err := os.MkdirTemp("", "cellshift-routes-")
