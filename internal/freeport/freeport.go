@@ -10,6 +10,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 )
 
@@ -17,9 +18,13 @@ import (
 const Host = "127.0.0.1"
 
 const (
-	minPort     = 10000
-	maxPort     = 32000
-	maxAttempts = 1000
+	minPort           = 10000
+	defaultPortLimit  = 32000
+	minCandidateCount = 4000
+	maxAttempts       = 1000
+
+	// ephemeralRangeFile holds the first and the last ephemeral port on Linux.
+	ephemeralRangeFile = "/proc/sys/net/ipv4/ip_local_port_range"
 )
 
 // Range is a reservation of consecutive ports that starts at First.
@@ -30,15 +35,27 @@ type Range struct {
 
 // Reserve returns portCount consecutive ports on which nothing listens.
 func Reserve(portCount int) (*Range, error) {
+	ephemeralRange, _ := os.ReadFile(ephemeralRangeFile) // Other systems start above defaultPortLimit.
+	portLimit := getPortLimit(string(ephemeralRange), portCount)
 	var err error
 	for range maxAttempts {
-		ports := &Range{First: minPort + rand.IntN(maxPort-minPort-portCount)}
+		ports := &Range{First: minPort + rand.IntN(portLimit-minPort-portCount)}
 		if err = ports.bindSockets(portCount); err == nil {
 			return ports, nil
 		}
 		ports.Release()
 	}
-	return nil, fmt.Errorf("reserve %d consecutive ports between %d and %d: %w", portCount, minPort, maxPort, err)
+	return nil, fmt.Errorf("reserve %d consecutive ports between %d and %d: %w", portCount, minPort, portLimit, err)
+}
+
+// getPortLimit returns the exclusive upper bound of a reservation of portCount ports. It
+// ignores an ephemeralRange that leaves fewer than minCandidateCount first ports below it.
+func getPortLimit(ephemeralRange string, portCount int) int {
+	var firstEphemeralPort int
+	if _, err := fmt.Sscan(ephemeralRange, &firstEphemeralPort); err != nil || firstEphemeralPort < minPort+portCount+minCandidateCount {
+		return defaultPortLimit
+	}
+	return min(firstEphemeralPort, defaultPortLimit)
 }
 
 func (r *Range) bindSockets(portCount int) error {
