@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// stallWindow is the time before and after a change of route whose writes count towards its stall.
+	// stallWindow is the time before and after a change of route whose requests count towards its stall.
 	stallWindow      = time.Second
 	progressInterval = 10 * time.Second
 )
@@ -32,12 +32,13 @@ type result struct {
 }
 
 type tenantResult struct {
-	Tenant                          history.TenantID
-	Clients                         history.Summary
-	StallsMS, PausesMS, MoveSeconds []float64 // By committed move.
-	BytesCopied                     int64
-	AbortedAttemptCount             int
-	FailedMoveCount                 int
+	Tenant                      history.TenantID
+	Clients                     history.Summary
+	WriteStallsMS, ReadStallsMS []float64 // By committed move.
+	PausesMS, MoveSeconds       []float64 // By committed move.
+	BytesCopied                 int64
+	AbortedAttemptCount         int
+	FailedMoveCount             int
 }
 
 // runLoad prints the result as JSON, and fails if the history is wrong or a move failed.
@@ -145,10 +146,11 @@ func printResult(tenants []*movingTenant, neighbours []*workload.Group, report *
 	return errors.Join(failure, json.NewEncoder(os.Stdout).Encode(output))
 }
 
-// summarizeTenant reads the closed log. A stall is the longest latency of a write that
+// summarizeTenant reads the closed log. A stall is the longest latency of a request that
 // was in progress within stallWindow of a change of route.
 func summarizeTenant(tenant *movingTenant) (tenantResult, error) {
-	summary := tenantResult{Tenant: tenant.id, Clients: tenant.clients.GetSummary(), StallsMS: make([]float64, len(tenant.flipTimes))}
+	summary := tenantResult{Tenant: tenant.id, Clients: tenant.clients.GetSummary(),
+		WriteStallsMS: make([]float64, len(tenant.flipTimes)), ReadStallsMS: make([]float64, len(tenant.flipTimes))}
 	for _, move := range tenant.finishedMoves {
 		for _, attempt := range move.GetAttempts() {
 			if !attempt.GetCommitted() {
@@ -164,12 +166,16 @@ func summarizeTenant(tenant *movingTenant) (tenantResult, error) {
 		summary.MoveSeconds = append(summary.MoveSeconds, getMoveDuration(move).Seconds())
 	}
 	err := tenant.log.ForEach(func(operation history.Operation) {
-		if operation.Group != tenant.clients.Index || operation.Kind == history.KindRead {
+		if operation.Group != tenant.clients.Index {
 			return
+		}
+		stalls := summary.WriteStallsMS
+		if operation.Kind == history.KindRead {
+			stalls = summary.ReadStallsMS
 		}
 		for index, flipTime := range tenant.flipTimes {
 			if operation.End >= flipTime-stallWindow && operation.Intended <= flipTime+stallWindow {
-				summary.StallsMS[index] = max(summary.StallsMS[index], float64(operation.GetLatency().Microseconds())/1000)
+				stalls[index] = max(stalls[index], float64(operation.GetLatency().Microseconds())/1000)
 			}
 		}
 	})
