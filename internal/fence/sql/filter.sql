@@ -80,8 +80,16 @@ SELECT cellshift.lock_filter();
 SELECT cellshift.save_filter(cellshift.build_filter());
 
 -- A function of its own, so that a session has one copy of the bitmap instead of one per table.
-CREATE OR REPLACE FUNCTION cellshift.is_unfiltered(tenant text) RETURNS boolean
-LANGUAGE plpgsql STABLE AS $$
+-- A plan is built again whenever search_path differs from that of its last use. So the trigger
+-- functions that pin search_path call a second, identical function, which has its own plan.
+DO $$
+DECLARE
+    function_name text;
+BEGIN
+    FOREACH function_name IN ARRAY '{is_unfiltered, is_unfiltered_on_pinned_path}'::text[] LOOP
+        EXECUTE format('CREATE OR REPLACE FUNCTION cellshift.%I(tenant text) RETURNS boolean LANGUAGE plpgsql STABLE AS %L', function_name, $body$
 BEGIN
     RETURN pg_catalog.get_bit(cellshift.get_filter(), cellshift.get_filter_index(tenant, cellshift.get_filter())) OPERATOR(pg_catalog.=) 0;
+END $body$);
+    END LOOP;
 END $$;

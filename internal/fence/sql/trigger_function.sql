@@ -3,13 +3,16 @@
 CREATE OR REPLACE FUNCTION cellshift.substitute_image(bound jsonb, field text, alias text) RETURNS text
 LANGUAGE sql IMMUTABLE RETURN replace(bound ->> field, 'cellshift_image."', alias || '."');
 
+CREATE OR REPLACE FUNCTION cellshift.get_filter_function(bound jsonb) RETURNS text
+LANGUAGE sql IMMUTABLE RETURN CASE WHEN (bound -> 'is_qualified')::boolean THEN 'cellshift.is_unfiltered' ELSE 'cellshift.is_unfiltered_on_pinned_path' END;
+
 -- The statements that accept a write if the filter allows it, and otherwise compute the
 -- arguments of admit_row and guard_change. They run after the write, when its xid exists.
 CREATE OR REPLACE FUNCTION cellshift.render_owned_statements(bound jsonb) RETURNS text
 LANGUAGE sql IMMUTABLE RETURN format($template$
     IF TG_OP OPERATOR(pg_catalog.=) 'INSERT' OR TG_OP OPERATOR(pg_catalog.=) 'UPDATE' AND %3$s OPERATOR(pg_catalog.=) %4$s COLLATE pg_catalog."C" THEN
         new_owner := %2$s;
-        IF cellshift.is_unfiltered(new_owner) AND logs_fallback IS NULL THEN RETURN NULL; END IF;
+        IF %12$s(new_owner) AND logs_fallback IS NULL THEN RETURN NULL; END IF;
         old_owner := CASE WHEN TG_OP OPERATOR(pg_catalog.=) 'UPDATE' THEN new_owner END;
     ELSIF TG_OP OPERATOR(pg_catalog.=) 'DELETE' THEN
         old_owner := %1$s;
@@ -19,7 +22,7 @@ LANGUAGE sql IMMUTABLE RETURN format($template$
             new_owner := successor[1];
             new_key := %7$s;
             new_links := %9$s;
-        ELSIF cellshift.is_unfiltered(old_owner) AND logs_fallback IS NULL THEN
+        ELSIF %12$s(old_owner) AND logs_fallback IS NULL THEN
             RETURN NULL;
         END IF;
     ELSE
@@ -42,7 +45,7 @@ $template$,
     cellshift.substitute_image(bound, 'is_dangling', 'OLD'), cellshift.substitute_image(bound, 'is_dangling', 'NEW'),
     cellshift.substitute_image(bound, 'key', 'OLD'), cellshift.substitute_image(bound, 'key', 'NEW'),
     cellshift.substitute_image(bound, 'links', 'OLD'), cellshift.substitute_image(bound, 'links', 'NEW'),
-    cellshift.substitute_image(bound, 'successor', 'OLD'));
+    cellshift.substitute_image(bound, 'successor', 'OLD'), cellshift.get_filter_function(bound));
 
 -- has_handler makes the function survive SQL that no longer matches the catalog. The handler's
 -- block excludes the logging, which would assign an xid to its subtransaction.
@@ -72,8 +75,8 @@ $template$, cellshift.substitute_image(bound, 'key', 'OLD'), cellshift.substitut
                 root, cellshift.get_array(bound, 'link_columns'), cellshift.get_array(bound, 'link_enforced'));
         ELSIF NOT has_handler THEN
             -- Each PL/pgSQL statement costs about a microsecond, so a rule without parents tries a single one first.
-            shortcut := format('IF cellshift.is_unfiltered(%1$s) AND (%1$s OPERATOR(pg_catalog.=) %2$s COLLATE pg_catalog."C") IS NOT FALSE THEN RETURN NULL; END IF;',
-                cellshift.substitute_image(bound, 'owner', 'NEW'), cellshift.substitute_image(bound, 'owner', 'OLD'));
+            shortcut := format('IF %3$s(%1$s) AND (%1$s OPERATOR(pg_catalog.=) %2$s COLLATE pg_catalog."C") IS NOT FALSE THEN RETURN NULL; END IF;',
+                cellshift.substitute_image(bound, 'owner', 'NEW'), cellshift.substitute_image(bound, 'owner', 'OLD'), cellshift.get_filter_function(bound));
         END IF;
         conclusion := format($template$IF (CASE
         WHEN old_key IS NULL OR new_key IS NULL THEN %4$s
