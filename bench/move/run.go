@@ -152,11 +152,13 @@ func (run *run) seedCells(ctx context.Context) error {
 // preallocateWAL gives the cells recycled WAL segments, as a server in production has.
 // A new server fills each new segment with zeros while every commit waits for it.
 func (run *run) preallocateWAL(ctx context.Context) error {
+	const walBytesPerWrite, loadSeconds = 1000, 200
+	byteCount := 2*float64(run.config.Moving.Size) + walBytesPerWrite*loadSeconds*(run.config.Moving.WritesPerSecond+run.config.Source.WritesPerSecond)
 	sql := fmt.Sprintf(`DO $$ BEGIN
-		WHILE (SELECT sum(size) FROM pg_ls_waldir()) < least(pg_size_bytes(current_setting('min_wal_size')), %d) LOOP
+		WHILE (SELECT sum(size) FROM pg_ls_waldir()) < least(pg_size_bytes(current_setting('min_wal_size')), %.0f) LOOP
 			PERFORM pg_logical_emit_message(false, 'padding', ''), pg_switch_wal();
 		END LOOP;
-	END $$`, 2*run.config.Moving.Size)
+	END $$`, byteCount)
 	return errors.Join(run.executeSQL(ctx, sourceCell, sql, "CHECKPOINT"), run.executeSQL(ctx, targetCell, sql, "CHECKPOINT"))
 }
 
@@ -183,7 +185,7 @@ func (run *run) measureScenario(ctx context.Context) error {
 	if err := run.timeStep(ctx, "check", run.checkHistory); err != nil {
 		return err
 	}
-	return run.analyzeHistory()
+	return errors.Join(run.analyzeHistory(), run.saveTimeline())
 }
 
 // startTraffic connects the neighbours directly, so that their latency shows the cells'
