@@ -105,7 +105,7 @@ func getLease(tenant int) fence.Lease {
 }
 
 // installFence registers every tenant, and starts the export of those of the last variant.
-func installFence(ctx context.Context, conn *pgx.Conn) error {
+func installFence(ctx context.Context, conn *pgx.Conn, foreignTenantCount int) error {
 	schema, err := loadSchema(ctx, conn)
 	if err != nil {
 		return err
@@ -113,9 +113,12 @@ func installFence(ctx context.Context, conn *pgx.Conn) error {
 	if err := fence.Install(ctx, conn, schema, "cell-1"); err != nil {
 		return err
 	}
-	statuses := make([]fence.Status, registeredTenantCount)
+	statuses := make([]fence.Status, registeredTenantCount+foreignTenantCount)
 	for index := range statuses {
 		statuses[index] = fence.Status{Tenant: getLease(index + 1).Tenant, State: fence.StateActive, Epoch: 1}
+		if index >= registeredTenantCount {
+			statuses[index].State = fence.StateForeign
+		}
 	}
 	if err := fence.Register(ctx, conn, statuses); err != nil {
 		return err

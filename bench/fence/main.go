@@ -21,6 +21,7 @@ import (
 
 type options struct {
 	roundCount, clientCount, tableCount int
+	foreignTenantCount                  int
 	runDuration                         time.Duration
 	workloadPattern                     string
 	synchronousCommit                   string
@@ -31,6 +32,7 @@ func main() {
 	flag.IntVar(&options.roundCount, "rounds", 7, "alternating runs of each variant")
 	flag.IntVar(&options.clientCount, "clients", 8, "pgbench clients")
 	flag.IntVar(&options.tableCount, "tables", 600, "tables for the timing of the installation; 0 skips it and the cutover steps")
+	flag.IntVar(&options.foreignTenantCount, "foreign-tenants", 0, "tenants of other cells, which enlarge and fill the filter")
 	flag.DurationVar(&options.runDuration, "duration", 3*time.Second, "duration of one pgbench run, in whole seconds")
 	flag.StringVar(&options.workloadPattern, "workloads", ".", "regular expression that selects workloads by name")
 	flag.StringVar(&options.synchronousCommit, "synchronous-commit", "on", "off removes the wait for the disk, which hides part of the cost")

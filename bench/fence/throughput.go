@@ -31,6 +31,10 @@ INSERT INTO SCHEMA.history VALUES (:tid, :bid, :aid, :delta, CURRENT_TIMESTAMP);
 END;`},
 	{"update", "UPDATE SCHEMA.accounts SET filler = :delta WHERE aid = :aid;"},
 	{"child-update", "UPDATE SCHEMA.cards SET balance = balance + :delta WHERE cid = :aid;"},
+	{"both-rules", `BEGIN;
+UPDATE SCHEMA.accounts SET filler = :delta WHERE aid = :aid;
+UPDATE SCHEMA.cards SET balance = balance + :delta WHERE cid = :aid;
+END;`},
 	{"guarded-read", `\startpipeline
 SELECT GUARD(:bid);
 SELECT balance FROM SCHEMA.accounts WHERE aid = :aid;
@@ -47,7 +51,7 @@ func measureThroughput(ctx context.Context, group *postgres.Group, options optio
 		return err
 	}
 	defer cell.Close(conn)
-	if err := installFence(ctx, conn); err != nil {
+	if err := installFence(ctx, conn, options.foreignTenantCount); err != nil {
 		return err
 	}
 	for _, workload := range workloads {

@@ -2,11 +2,15 @@ package fence_test
 
 import (
 	"strconv"
+	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
 )
@@ -76,4 +80,31 @@ func TestFilterKeepsBitsUnderConcurrentChanges(t *testing.T) {
 	require.NoError(t, fence.EndExport(f.ctx, f.admin, lease))
 	f.install()
 	require.Equal(t, "true", f.queryText(f.admin, "cellshift.is_unfiltered('1')"))
+}
+
+// The trigger of a parent rule sets search_path, and that of a column rule does not. A function
+// that both call would be planned again at each change of caller.
+func TestAlternatingRulesReuseCachedPlans(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "", "")
+	f.beginExport()
+	config, err := pgx.ParseConfig(string(f.AppDSN))
+	require.NoError(t, err)
+	planCount := 0
+	config.RuntimeParams["client_min_messages"] = "log"
+	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) {
+		// Only a plan that is built inside a function has a context.
+		if notice.Message == "plan:" && strings.Contains(notice.Where, "PL/pgSQL") {
+			planCount++
+		}
+	}
+	conn, err := pgx.ConnectConfig(f.ctx, config)
+	require.NoError(t, err)
+	defer cell.Close(conn)
+
+	const writes = neighbourWrite + "; UPDATE note SET n = n + 1 WHERE id = 200;" + tenantWrite + "; UPDATE note SET n = n + 1 WHERE id = 100;"
+	// The first five executions of a query have custom plans.
+	f.execute(conn, strings.Repeat(writes, 10)+"SET debug_print_plan = on")
+	f.execute(conn, writes+"DO 'BEGIN PERFORM 1; END'")
+	require.Equal(t, 1, planCount, "expected only the plan of the DO block")
 }
