@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime"
 	"syscall"
 	"unsafe"
 
@@ -19,6 +20,10 @@ type socket struct {
 	// The callbacks are bound once, so that a call allocates nothing.
 	receive, send, sendThenReceive func(descriptor uintptr) (isDone bool)
 
+	// yieldsBeforeSend lets the other runnable goroutines prepare their output first, so that the sends,
+	// which wake other processes, run back to back. With more processors, a yield wakes a thread itself.
+	yieldsBeforeSend bool
+
 	input, output     []byte
 	receivedCount     int
 	readErr, writeErr syscall.Errno
@@ -33,7 +38,7 @@ func optimizeSocket(conn net.Conn) net.Conn {
 	if err != nil {
 		return conn
 	}
-	s := &socket{TCPConn: tcp, raw: raw}
+	s := &socket{TCPConn: tcp, raw: raw, yieldsBeforeSend: runtime.GOMAXPROCS(0) == 1}
 	s.receive, s.send, s.sendThenReceive = s.tryReceive, s.trySend, s.trySendThenReceive
 	return s
 }
@@ -55,6 +60,9 @@ func (s *socket) tryReceive(descriptor uintptr) bool {
 }
 
 func (s *socket) trySend(descriptor uintptr) bool {
+	if s.yieldsBeforeSend {
+		runtime.Gosched()
+	}
 	for s.writeErr = 0; len(s.output) > 0 && s.writeErr == 0; {
 		var count int
 		count, s.writeErr = transferBytes(unix.SYS_SENDTO, descriptor, s.output, unix.MSG_NOSIGNAL)
