@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,48 +17,64 @@ import (
 )
 
 const (
-	initialRate = 64 << 20
-	// minimumRate lets a move finish even if something else slows the cell.
-	minimumRate = 8 << 20
+	// A cell's budget is a number of streams. Each of them may write budgetBytesPerSecond, so
+	// that a fraction of a stream, and more jobs than streams, are limited as well.
+	budgetBytesPerSecond = 32 << 20
+	initialBudget        = 4
+	// minimumBudget lets a move finish even if something else slows the cell.
+	minimumBudget = 0.25
 	// latencyTolerance and latencySlack bound the rise of the probe's latency over its baseline.
 	latencyTolerance = 1.2
 	latencySlack     = 100 * time.Microsecond
 	latencyQuantile  = 0.9
 	maxStandbyLag    = 500 * time.Millisecond
 	controlWindow    = 500 * time.Millisecond
-	// Bulk work stops for calibrationPause in every calibrationInterval, to measure the baseline.
-	calibrationPause    = 300 * time.Millisecond
-	calibrationInterval = 10 * time.Second
-	baselineSampleCount = 300
-	minimumSampleCount  = 20
-	idleTimeout         = 2 * time.Second
+	// Bulk work stops once in every calibrationInterval, to measure the baseline. The first
+	// baseline overlaps a preflight, so the first pause comes sooner.
+	calibrationInterval   = 10 * time.Second
+	firstCalibrationDelay = 2500 * time.Millisecond
+	// calibrationSettleTime lets the statements in flight finish.
+	calibrationSettleTime = 80 * time.Millisecond
+	calibrationPeriod     = 320 * time.Millisecond
+	baselineSampleCount   = 300
+	minimumSampleCount    = 20
+	idleTimeout           = 2 * time.Second
 )
 
 // Governor adapts the bulk work of all of a mover's jobs on one cell to the latency that
 // the cell's other clients see, and to its standbys' lag.
 type Governor struct {
-	name    domain.CellName
-	pool    *cell.Pool
-	streams *semaphore.Weighted
-	limiter *rate.Limiter
+	name      domain.CellName
+	pool      *cell.Pool
+	streams   *semaphore.Weighted
+	maxBudget float64
+	limiter   *rate.Limiter
 
-	activeStreams, pacedBytes atomic.Int64
+	// activeJobs counts the throttles that have a stream.
+	activeJobs atomic.Int64
+	// isLimiting is set when bulk work has had to wait for the budget.
+	isLimiting atomic.Bool
 	// calibration is write-locked while bulk work must pause.
 	calibration sync.RWMutex
 
 	mutex     sync.Mutex
 	isRunning bool
 	lastUse   time.Time
+	budget    float64
 	reason    string
 
 	// baseline holds the latest latencies without bulk work. It belongs to the control loop.
-	baseline       []time.Duration
-	lastCalibrated time.Time
+	baseline        []time.Duration
+	isCalibrated    bool
+	nextCalibration time.Time
 }
 
 // NewGovernor returns a governor that probes through pool and allows streamCount streams.
 func NewGovernor(name domain.CellName, pool *cell.Pool, streamCount int64) *Governor {
-	return &Governor{name: name, pool: pool, streams: semaphore.NewWeighted(streamCount), limiter: rate.NewLimiter(initialRate, burstBytes)}
+	return &Governor{
+		name: name, pool: pool, streams: semaphore.NewWeighted(streamCount), maxBudget: float64(streamCount),
+		budget: initialBudget, limiter: rate.NewLimiter(initialBudget*budgetBytesPerSecond, burstBytes),
+	}
 }
 
 // startControlLoop keeps the control loop running. The loop ends by itself when the cell has no bulk work.
@@ -80,89 +95,115 @@ func (governor *Governor) shouldStop() bool {
 	return !governor.isRunning
 }
 
-func (governor *Governor) getReason() string {
+// getBudget also returns why the budget was reduced, if the last window reduced it.
+func (governor *Governor) getBudget() (budget float64, reason string) {
 	governor.mutex.Lock()
 	defer governor.mutex.Unlock()
-	return governor.reason
+	return governor.budget, governor.reason
 }
 
+// allowsStream reports whether a job with streamCount streams may start another one. Every
+// job may have one, so that a job that is stuck or slow delays no other.
+func (governor *Governor) allowsStream(streamCount int) bool {
+	governor.startControlLoop()
+	budget, _ := governor.getBudget()
+	if float64(streamCount)*float64(governor.activeJobs.Load()) < budget {
+		return true
+	}
+	governor.isLimiting.Store(true)
+	return false
+}
+
+// waitForBytes also waits for the end of a calibration.
 func (governor *Governor) waitForBytes(ctx context.Context, byteCount int) error {
 	governor.startControlLoop()
 	governor.calibration.RLock()
-	governor.pacedBytes.Add(int64(byteCount))
+	isAllowed := governor.limiter.AllowN(time.Now(), byteCount)
 	governor.calibration.RUnlock()
+	if isAllowed {
+		return nil
+	}
+	governor.isLimiting.Store(true)
 	return governor.limiter.WaitN(ctx, byteCount)
 }
 
 func (governor *Governor) runControlLoop() {
-	governor.lastCalibrated = time.Now()
+	governor.isCalibrated, governor.nextCalibration = false, time.Now().Add(firstCalibrationDelay)
 	for !governor.shouldStop() {
-		if err := governor.adjustRate(); err != nil {
-			// The jobs detect a failed cell themselves; until then the rate stays.
+		if err := governor.observeWindow(); err != nil {
+			// The jobs detect a failed cell themselves; until then the budget stays.
 			slog.Debug("throttle probe failed", "cell", governor.name, "error", err)
 			time.Sleep(controlWindow)
 		}
 	}
 }
 
-// adjustRate observes one window and changes the rate: down by a quarter on overload, and up
-// by a tenth if the rate was the limit.
-func (governor *Governor) adjustRate() error {
+// observeWindow probes the cell for one window, adjusts the budget, and calibrates if that is due.
+func (governor *Governor) observeWindow() error {
 	ctx, cancel := context.WithTimeout(context.Background(), 10*controlWindow)
 	defer cancel()
-	start, startBytes := time.Now(), governor.pacedBytes.Load()
-	latencies, err := governor.measureLatencies(ctx, controlWindow, false)
+	var latencies []time.Duration
+	err := measureCommits(ctx, governor.pool, controlWindow, func(latency time.Duration) {
+		if governor.activeJobs.Load() == 0 {
+			governor.addBaselineSample(latency)
+		} else {
+			latencies = append(latencies, latency)
+		}
+	})
 	if err != nil {
 		return err
 	}
-	throughput := float64(governor.pacedBytes.Load()-startBytes) / time.Since(start).Seconds()
 	load, err := readLoad(ctx, governor.pool)
-	if err != nil {
+	if err != nil || len(latencies) == 0 {
 		return err
 	}
-	current, reason := float64(governor.limiter.Limit()), ""
-	hasBaseline := len(governor.baseline) >= minimumSampleCount
-	latency, baseline := getQuantile(latencies), getQuantile(governor.baseline)
+	governor.adjustBudget(load, getQuantile(latencies))
+	if load.hasClients && time.Now().After(governor.nextCalibration) {
+		return governor.calibrateBaseline(ctx)
+	}
+	return nil
+}
+
+// adjustBudget lowers the budget by a quarter on overload, and raises it by a tenth if it was the limit.
+func (governor *Governor) adjustBudget(load load, latency time.Duration) {
+	budget, _ := governor.getBudget()
+	baseline, wasLimiting, reason := getQuantile(governor.baseline), governor.isLimiting.Swap(false), ""
 	switch {
 	case load.standbyLag > maxStandbyLag:
 		reason = fmt.Sprintf("a standby of %s, which is %s behind", governor.name, load.standbyLag.Round(time.Millisecond))
-	case load.hasClients && hasBaseline && len(latencies) > 0 && float64(latency) > latencyTolerance*float64(baseline)+float64(latencySlack):
+	case load.hasClients && len(governor.baseline) >= minimumSampleCount && float64(latency) > latencyTolerance*float64(baseline)+float64(latencySlack):
 		reason = fmt.Sprintf("the commit latency of %s, which rose from %s to %s", governor.name, baseline.Round(time.Microsecond), latency.Round(time.Microsecond))
 	}
 	switch {
-	case reason != "" && throughput > 0:
-		current = max(minimumRate, 0.75*min(current, 2*throughput))
-		reason = "the throttle, to protect " + reason
-	case !load.hasClients:
-		current = max(current, 4*throughput)
-	case throughput > 0.7*current:
-		current *= 1.1
+	case reason != "":
+		budget, reason = max(minimumBudget, 0.75*budget), "the throttle, to protect "+reason
+	case wasLimiting && !load.hasClients:
+		budget *= 4
+	case wasLimiting:
+		budget *= 1.1
 	}
-	governor.limiter.SetLimit(rate.Limit(current))
+	budget = min(budget, governor.maxBudget)
+	governor.limiter.SetLimit(rate.Limit(budget * budgetBytesPerSecond))
 	governor.mutex.Lock()
-	governor.reason = reason
+	governor.budget, governor.reason = budget, reason
 	governor.mutex.Unlock()
-	slog.Debug("throttle adjusted", "cell", governor.name, "rate", math.Round(current), "throughput", math.Round(throughput), "latency", latency, "baseline", baseline)
-
-	if load.hasClients && throughput > 0 && (!hasBaseline || time.Since(governor.lastCalibrated) > calibrationInterval) {
-		governor.calibration.Lock()
-		defer governor.calibration.Unlock()
-		governor.lastCalibrated = time.Now()
-		_, err = governor.measureLatencies(ctx, calibrationPause, true)
-	}
-	return err
+	slog.Debug("throttle adjusted", "cell", governor.name, "budget", budget, "latency", latency, "baseline", baseline)
 }
 
-// measureLatencies returns the commit latencies of a period under bulk work, and adds the others to the baseline.
-func (governor *Governor) measureLatencies(ctx context.Context, period time.Duration, isPaused bool) (loaded []time.Duration, err error) {
-	err = measureCommits(ctx, governor.pool, period, func(latency time.Duration) {
-		if isPaused || governor.activeStreams.Load() == 0 {
-			governor.baseline = append(governor.baseline[max(0, len(governor.baseline)+1-baselineSampleCount):], latency)
-		} else {
-			loaded = append(loaded, latency)
-		}
-	})
-	return loaded, err
+// calibrateBaseline pauses the bulk work and measures the latency without it.
+func (governor *Governor) calibrateBaseline(ctx context.Context) error {
+	governor.calibration.Lock()
+	defer governor.calibration.Unlock()
+	if !governor.isCalibrated {
+		governor.baseline = nil
+	}
+	governor.isCalibrated, governor.nextCalibration = true, time.Now().Add(calibrationInterval)
+	time.Sleep(calibrationSettleTime)
+	return measureCommits(ctx, governor.pool, calibrationPeriod, governor.addBaselineSample)
+}
+
+func (governor *Governor) addBaselineSample(latency time.Duration) {
+	governor.baseline = append(governor.baseline[max(0, len(governor.baseline)+1-baselineSampleCount):], latency)
 }
 
 func getQuantile(samples []time.Duration) time.Duration {

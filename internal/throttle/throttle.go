@@ -20,7 +20,7 @@ import (
 const (
 	// DefaultStreams is the stream limit unless the operator sets one.
 	DefaultStreams = 16
-	// streamBytesPerSecond is a low estimate of one stream's speed. A rate limit is spread
+	// streamBytesPerSecond is a low estimate of one stream's speed. An operator's rate limit is spread
 	// over no more streams than it needs, since a slow stream holds its snapshot longer.
 	streamBytesPerSecond = 12 << 20
 	burstBytes           = 256 << 10
@@ -79,7 +79,8 @@ func (throttle *Throttle) GetStatus() (streams int, reason string) {
 	throttle.mutex.Unlock()
 	for _, governor := range throttle.getAdaptiveGovernors() {
 		if streams > 0 {
-			reason = cmp.Or(reason, governor.getReason())
+			_, cellReason := governor.getBudget()
+			reason = cmp.Or(reason, cellReason)
 		}
 	}
 	return streams, reason
@@ -102,26 +103,31 @@ func (throttle *Throttle) Pace(ctx context.Context, byteCount int) error {
 
 // tryStartStream counts one more stream if the limits allow it.
 func (throttle *Throttle) tryStartStream() (isStarted bool, changed <-chan struct{}) {
-	bytesPerSecond := throttle.limiter.Limit()
-	for _, governor := range throttle.getAdaptiveGovernors() {
-		governor.startControlLoop()
-		bytesPerSecond = min(bytesPerSecond, governor.limiter.Limit())
-	}
+	governors := throttle.getAdaptiveGovernors()
 	throttle.mutex.Lock()
 	defer throttle.mutex.Unlock()
-	limit := min(float64(cmp.Or(throttle.limits.GetMaxStreams(), DefaultStreams)), 1+math.Ceil(float64(bytesPerSecond)/streamBytesPerSecond))
-	if isStarted = float64(throttle.activeStreams) < limit; isStarted {
-		throttle.activeStreams++
+	limit := min(float64(cmp.Or(throttle.limits.GetMaxStreams(), DefaultStreams)), 1+math.Ceil(float64(throttle.limiter.Limit())/streamBytesPerSecond))
+	if float64(throttle.activeStreams) >= limit || slices.ContainsFunc(governors, func(governor *Governor) bool { return !governor.allowsStream(throttle.activeStreams) }) {
+		return false, throttle.changed
 	}
-	return isStarted, throttle.changed
+	throttle.addStreams(1)
+	return true, throttle.changed
+}
+
+// addStreams requires throttle.mutex.
+func (throttle *Throttle) addStreams(delta int) {
+	previous := throttle.activeStreams
+	throttle.activeStreams += delta
+	for _, governor := range throttle.governors {
+		governor.activeJobs.Add(int64(min(throttle.activeStreams, 1) - min(previous, 1)))
+	}
 }
 
 func (throttle *Throttle) endStream(governors []*Governor) {
 	for _, governor := range governors {
-		governor.activeStreams.Add(-1)
 		governor.streams.Release(1)
 	}
-	throttle.updateState(func() { throttle.activeStreams-- })
+	throttle.updateState(func() { throttle.addStreams(-1) })
 }
 
 // Group runs streams under a throttle, and cancels all of them at the first error.
@@ -139,10 +145,16 @@ func (throttle *Throttle) NewGroup(ctx context.Context) (*Group, context.Context
 // Acquire waits for permission to run one stream. Exactly one call of Go must follow.
 func (group *Group) Acquire(ctx context.Context) error {
 	throttle := group.throttle
+	// A comparison writes no bytes, so a calibration can pause it only here.
+	for _, governor := range throttle.getAdaptiveGovernors() {
+		if err := governor.waitForBytes(ctx, 0); err != nil {
+			return context.Cause(ctx)
+		}
+	}
 	for isStarted, changed := throttle.tryStartStream(); !isStarted; isStarted, changed = throttle.tryStartStream() {
 		select {
 		case <-changed:
-		case <-time.After(controlWindow): // A governor may have raised its rate.
+		case <-time.After(controlWindow): // A governor may have raised its budget.
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
@@ -152,7 +164,6 @@ func (group *Group) Acquire(ctx context.Context) error {
 			throttle.endStream(throttle.governors[:index])
 			return context.Cause(ctx)
 		}
-		governor.activeStreams.Add(1)
 	}
 	return nil
 }
