@@ -30,6 +30,14 @@ type Frozen struct {
 	isSealed bool
 }
 
+// WarmCutoverPlans makes conn plan the statements of a cutover's steps. It changes nothing.
+func WarmCutoverPlans(ctx context.Context, conn *pgx.Conn) error {
+	if err := executeSQL(ctx, conn, "SELECT cellshift.warm_cutover_plans()"); err != nil {
+		return fmt.Errorf("warm the cutover's plans: %w", err)
+	}
+	return nil
+}
+
 // Freeze waits for the exporting tenant's writers in flight, and makes new ones wait. Reads
 // continue. It takes one round trip. After an error conn has no open transaction.
 func Freeze(ctx context.Context, conn *pgx.Conn, lease Lease, attempt domain.Attempt, options FreezeOptions) (*Frozen, error) {

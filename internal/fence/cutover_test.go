@@ -239,3 +239,17 @@ func TestNoWriteCommitsDuringFreeze(t *testing.T) {
 	require.Equal(t, counter, f.queryText(f.admin, counterSQL))
 	require.Equal(t, counter, fmt.Sprint(acknowledgedCount.Load()))
 }
+
+func TestWarmCutoverPlansChangesNothing(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "", "")
+	f.beginExport()
+	const state = `concat((SELECT array_agg(concat(o, o.xmax) ORDER BY tenant) FROM cellshift.ownership o), (SELECT array_agg(l ORDER BY tenant) FROM cellshift.lease l),
+		(SELECT count(*) FROM cellshift.seal_counter), (SELECT count(*) FROM cellshift.advisory_lock), md5(cellshift.get_filter()), current_setting('lock_timeout'))`
+	f.execute(f.app, "BEGIN; "+tenantWrite)
+	expected := f.queryText(f.admin, state)
+	require.NoError(t, fence.WarmCutoverPlans(f.ctx, f.admin))
+	require.Equal(t, expected, f.queryText(f.admin, state))
+	f.execute(f.app, "COMMIT")
+	f.moveAway()
+}

@@ -167,15 +167,14 @@ func (session *session) prepareTarget(ctx context.Context, specification *cellsh
 	session.status.setWaitingFor("the target's sequences and replication slot to be prepared")
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return session.prepareSequences(ctx) })
-	if specification.GetReverseAfterCutover() {
-		group.Go(func() error {
-			incarnation, err := changelog.EnsureSlot(ctx, session.target.control)
-			if err != nil {
+	group.Go(func() error {
+		if specification.GetReverseAfterCutover() {
+			if err := session.prepareReverseJob(ctx); err != nil {
 				return err
 			}
-			return session.handOverVerification(ctx, incarnation)
-		})
-	}
+		}
+		return errors.Join(fence.WarmCutoverPlans(ctx, session.source.control), fence.WarmCutoverPlans(ctx, session.target.control))
+	})
 	err = group.Wait()
 	session.isTargetPrepared = err == nil
 	return "", err
@@ -205,12 +204,13 @@ func (session *session) attemptCutover(ctx context.Context, specification *cells
 	return fmt.Errorf("cutover: %w", err)
 }
 
-// handOverVerification records the chunks on the source as copied and verified for the
-// reverse job, which then has nothing to compare. The records apply only if the cutover
+// prepareReverseJob creates the target's slot, and records the chunks on the source as copied and
+// verified for the reverse job, which then has nothing to compare. The records apply only if the cutover
 // commits, when the two copies are equal; otherwise the source's next session or cleanup deletes them.
-func (session *session) handOverVerification(ctx context.Context, incarnation changelog.Incarnation) error {
-	if session.isRemapped {
-		return nil // The bounds of the chunks would differ.
+func (session *session) prepareReverseJob(ctx context.Context) error {
+	incarnation, err := changelog.EnsureSlot(ctx, session.target.control)
+	if err != nil || session.isRemapped {
+		return err // Under a remap the bounds of the chunks would differ.
 	}
 	reversed := apply.NewCatalog(session.target.catalog.Schema, session.source.catalog.Schema, session.lease.Tenant)
 	return session.tracker.WriteReversed(ctx, session.source.control, func(table *apply.Table) snapshot.Signature {

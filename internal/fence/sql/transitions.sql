@@ -1,6 +1,7 @@
 -- The changes of state. Each is a compare-and-swap under the tenant's lease lock, an advisory
 -- lock that a mover's transactions on the target hold in shared mode.
--- SQLSTATEs: CS001 superseded, CS002 unregistered, CS003 not drained, CS004 import changed, CS005 unconfirmed timeline.
+-- SQLSTATEs: CS001 superseded, CS002 unregistered, CS003 not drained, CS004 import changed, CS005 unconfirmed timeline,
+-- CS006 internal rollback.
 
 CREATE OR REPLACE VIEW cellshift.status AS
 SELECT ownership.*, lease.generation, lease.has_retained_rows, lease.aborted_attempt, lease.sealed_attempt,
@@ -350,4 +351,28 @@ BEGIN
         PERFORM cellshift.add_to_filter(ARRAY[tenant_key]);
         PERFORM cellshift.count_move(tenant_key);
     END IF;
+END $$;
+
+-- Runs the steps of a cutover for a key that no other session sees, and rolls them back. The
+-- session then has the plans that it would otherwise build inside the pause. A statement is
+-- planned for each of its first five executions.
+CREATE OR REPLACE FUNCTION cellshift.warm_cutover_plans() RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    tenant_key text := 'cellshift/' || gen_random_uuid();
+BEGIN
+    PERFORM cellshift.register_tenants(ARRAY[tenant_key], '{active}', '{1}', '{""}');
+    UPDATE cellshift.ownership SET state = 'exporting', timeline = cellshift.get_timeline() WHERE tenant = tenant_key;
+    FOR attempt IN 1 .. 6 LOOP
+        PERFORM cellshift.freeze(tenant_key, attempt, 0, attempt, 1);
+        PERFORM cellshift.seal(tenant_key, attempt, 0, attempt, '');
+        UPDATE cellshift.ownership SET state = 'importing' WHERE tenant = tenant_key;
+        PERFORM cellshift.mark_drained(tenant_key, attempt, 0, attempt);
+        PERFORM cellshift.activate(tenant_key, attempt, attempt, false);
+        UPDATE cellshift.ownership SET state = 'exporting' WHERE tenant = tenant_key;
+    END LOOP;
+    PERFORM cellshift.request_replay_position();
+    RAISE SQLSTATE 'CS006';
+EXCEPTION WHEN SQLSTATE 'CS006' THEN
+    NULL;
 END $$;
