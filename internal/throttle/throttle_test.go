@@ -1,0 +1,116 @@
+package throttle
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/pgtest"
+)
+
+func TestMain(m *testing.M) { pgtest.Main(m) }
+
+// newFixedGovernor returns a governor without a control loop, so that only the test changes its budget.
+func newFixedGovernor() *Governor {
+	governor := NewGovernor("cell-1", nil, 24)
+	governor.isRunning = true
+	governor.baseline = slices.Repeat([]time.Duration{time.Millisecond}, minimumSampleCount)
+	return governor
+}
+
+// startStreams starts streams until the throttle refuses one, and returns their number.
+func startStreams(throttle *Throttle) (streamCount int) {
+	for isStarted, _ := throttle.tryStartStream(); isStarted; isStarted, _ = throttle.tryStartStream() {
+		streamCount++
+	}
+	return streamCount
+}
+
+func TestBudgetFollowsTheLoad(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		load           load
+		latency        time.Duration
+		isLimiting     bool
+		windowCount    int
+		expectedBudget float64
+		expectedReason string
+	}{
+		"slow commits":          {load{hasClients: true}, 2 * time.Millisecond, true, 1, 3, "the commit latency of cell-1, which rose from 1ms to 2ms"},
+		"lasting overload":      {load{hasClients: true}, 2 * time.Millisecond, true, 50, minimumBudget, "commit latency"},
+		"lagging standby":       {load{standbyLag: time.Second}, time.Millisecond, true, 1, 3, "a standby of cell-1, which is 1s behind"},
+		"spare capacity":        {load{hasClients: true}, time.Millisecond, true, 1, 4.4, ""},
+		"unused budget":         {load{hasClients: true}, time.Millisecond, false, 1, initialBudget, ""},
+		"slow, without clients": {load{}, time.Second, true, 2, 24, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			governor := newFixedGovernor()
+			for range test.windowCount {
+				governor.isLimiting.Store(test.isLimiting)
+				governor.adjustBudget(test.load, test.latency)
+			}
+			budget, reason := governor.getBudget()
+			require.InDelta(t, test.expectedBudget, budget, 1e-9)
+			require.InDelta(t, test.expectedBudget*budgetBytesPerSecond, float64(governor.limiter.Limit()), 1)
+			require.Contains(t, reason, test.expectedReason)
+			require.Equal(t, test.expectedReason == "", reason == "")
+		})
+	}
+}
+
+func TestJobsShareTheBudgetAndEachGetsAStream(t *testing.T) {
+	t.Parallel()
+	governor := newFixedGovernor()
+	var streamCounts []int
+	for range 6 {
+		streamCounts = append(streamCounts, startStreams(New(nil, governor)))
+	}
+	require.Equal(t, []int{4, 2, 2, 1, 1, 1}, streamCounts)
+}
+
+func TestOperatorLimitsApplyToARunningJob(t *testing.T) {
+	t.Parallel()
+	throttle := New(&cellshiftv1.Limits{MaxStreams: 2}, newFixedGovernor())
+	require.Equal(t, 2, startStreams(throttle))
+	throttle.SetLimits(&cellshiftv1.Limits{Unthrottled: true})
+	require.Equal(t, DefaultStreams-2, startStreams(throttle))
+
+	throttle.SetLimits(&cellshiftv1.Limits{MaxBytesPerSecond: 1000})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.ErrorContains(t, throttle.Pace(ctx, 2*burstBytes), "would exceed context deadline")
+}
+
+func TestProbeSeesOtherClientsAndCalibrates(t *testing.T) {
+	t.Parallel()
+	database := pgtest.NewServer(t, pgtest.Options{}).NewDatabase(t)
+	conn, err := cell.Connect(t.Context(), database.AdminDSN)
+	require.NoError(t, err)
+	defer cell.Close(conn)
+	identity, err := cell.GetIdentity(t.Context(), conn)
+	require.NoError(t, err)
+	pool, err := cell.NewPool(database.AdminDSN, identity, 2, nil)
+	require.NoError(t, err)
+	defer pool.Close()
+	hasClients := func(expected bool) func() bool {
+		return func() bool {
+			current, err := readLoad(t.Context(), pool)
+			return err == nil && current.hasClients == expected
+		}
+	}
+	require.Eventually(t, hasClients(false), time.Minute, 10*time.Millisecond)
+	client := pgtest.Connect(t, database.AppDSN)
+	require.Eventually(t, func() bool { return client.Ping(t.Context()) == nil && hasClients(true)() }, time.Minute, 10*time.Millisecond)
+
+	governor := NewGovernor("cell-1", pool, 24)
+	governor.baseline = []time.Duration{time.Hour}
+	require.NoError(t, governor.calibrateBaseline(t.Context()))
+	require.NotEmpty(t, governor.baseline)
+	require.NotContains(t, governor.baseline, time.Hour, "the first calibration replaces the samples that overlapped the preflight")
+}
