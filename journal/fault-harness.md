@@ -43,13 +43,15 @@ replication kept the old copy current. It now has cut-off routers that only read
 4. **A mover suspended in `purge.ClearRecords`** held row locks for which its successor waited forever. Thirty suspensions
    at random times did not reproduce it; a failpoint did. The server now ends that transaction after 2 s.
 5. **The router's warm-up raised an error on purpose**: 90,000 log entries in 17 moves with 200 routers.
+6. **Reserved ports were taken by outgoing connections.** `freeport` assumed that ephemeral ports start at 32768. On hosts where
+   they start at 16384, a standby could not start and a killed router could not restart. It now reads the host's range.
 
 ## One expectation was wrong
 
 The test expected a move to finish while a router stayed suspended. A move waits for open application transactions and
 names the pid, by design. The first replacement set `idle_in_transaction_session_timeout` to 20 s, but one transaction
 outlived it by minutes; probably it was inside a pipeline, where that timer does not run. The test now terminates such
-transactions, as an operator would. That version has not yet been through a long run.
+transactions, as an operator would.
 
 ## Runs
 
@@ -64,3 +66,11 @@ Each binary was built from the named commit plus uncommitted work, and all prece
 | 28a0b74 | Each cutover step, 96 cutovers | Passed; longest write wait 1,216 ms |
 | dbbdd60 | Stale routes, 200 routers | Passed, after two runs that failed on the proxy's own limits |
 | 99f4be8 | WAL budget | Passed |
+
+The later runs used committed code, on four idle 8-core virtual machines with two clusters each
+(`-cutovers=130 -clusters=2`). Odd seeds ran on PostgreSQL 18 and even seeds on 15. A machine needs 9 to 14 minutes.
+
+| Commit | Seeds | Result |
+|---|---|---|
+| 466607f | 11 to 14 | Six clusters passed (390 steps, 3,122,163 operations). One each of seeds 11 and 14 failed on finding 6. |
+| 30b2767, which fixes that | 11, 14, 22, 23 | Passed: 520 steps, 686 faults of all 41 kinds, 580 cutovers, 4,510,562 operations |
