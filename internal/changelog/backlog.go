@@ -34,6 +34,8 @@ type Backlog struct {
 	// spoolWrites counts commits to the spool. drainedSpoolWrites is its value when the
 	// spool was last known to be empty.
 	spoolWrites, drainedSpoolWrites int
+	// spoolAdditions counts those of the commits that did not just move entries there.
+	spoolAdditions int
 
 	// spoolCursor pages through the spool, so that deferred changes starve no others.
 	spoolCursor int64
@@ -73,11 +75,13 @@ type Batch struct {
 	Snapshot *cell.Snapshot
 	Changes  Set
 
-	backlog       *Backlog
-	entries       []*entry
-	spooled       map[Change]int64
-	spoolWrites   int
-	hasWholeSpool bool
+	backlog                     *Backlog
+	entries                     []*entry
+	spooled                     map[Change]int64
+	spoolWrites, spoolAdditions int
+	hasWholeSpool               bool
+	// hasAllEntries is false if an entry may have moved to the spool before the batch took it.
+	hasAllEntries bool
 }
 
 // TakeBatch opens a snapshot on a connection of pool, reads the log up to a marker written
@@ -121,6 +125,7 @@ func (batch *Batch) loadChanges(ctx context.Context) error {
 	}
 	reader.mutex.Lock()
 	defer reader.mutex.Unlock()
+	batch.hasAllEntries, batch.spoolAdditions = batch.spoolWrites == batch.backlog.spoolWrites, batch.backlog.spoolAdditions
 	for _, candidate := range batch.backlog.entries {
 		if visible.containsCommit(candidate.transactionID) {
 			batch.entries = append(batch.entries, candidate)
@@ -133,11 +138,11 @@ func (batch *Batch) loadChanges(ctx context.Context) error {
 }
 
 // IsComplete reports whether the batch holds every unsettled change of its snapshot.
-// It turns false when anything is spooled after the batch was started.
+// It turns false when Spool adds a change. Entries that age while the batch is applied do not affect it.
 func (batch *Batch) IsComplete() bool {
 	batch.backlog.reader.mutex.Lock()
 	defer batch.backlog.reader.mutex.Unlock()
-	return batch.hasWholeSpool && batch.spoolWrites == batch.backlog.spoolWrites
+	return batch.hasWholeSpool && batch.hasAllEntries && batch.spoolAdditions == batch.backlog.spoolAdditions
 }
 
 // Settle removes the batch's changes from the backlog, except those in deferred.

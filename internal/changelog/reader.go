@@ -70,7 +70,7 @@ func OpenReader(ctx context.Context, dsn domain.DSN) (*Reader, error) {
 	}
 	reader.lifetime, reader.stop = context.WithCancelCause(context.WithoutCancel(ctx))
 	for _, loop := range []func(context.Context) error{
-		reader.receiveMessages, reader.sendFeedback, reader.spoolOldEntries,
+		reader.receiveMessages, reader.sendFeedback, reader.spoolOldEntries, reader.requestRestartPoints,
 		func(ctx context.Context) error {
 			defer cell.Close(conn)
 			return reader.markers.emitRequested(ctx, conn)

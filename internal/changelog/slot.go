@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
@@ -11,7 +12,12 @@ import (
 	"github.com/cellshift/cellshift/internal/cell"
 )
 
-const slotPrefix = "cellshift_"
+const (
+	slotPrefix = "cellshift_"
+	// A restart point is requested once per restartPointInterval while the slot retains restartPointBytes.
+	restartPointInterval = time.Second
+	restartPointBytes    = 32 << 20
+)
 
 // slotNameSQL is GetSlotName for the current database.
 const slotNameSQL = `(SELECT '` + slotPrefix + `' || oid FROM pg_database WHERE datname = current_database())::name`
@@ -71,6 +77,23 @@ func DropIdleSlot(ctx context.Context, conn *pgx.Conn) error {
 		return fmt.Errorf("drop replication slot: %w", err)
 	}
 	return nil
+}
+
+// requestRestartPoints lets the slot follow the acknowledged position closely. A slot can restart
+// only at a record of the running transactions, which the server writes every 15 s, so a busy
+// cell would retain up to 30 s of log. PostgreSQL 15, and a role without the privilege, still do.
+func (reader *Reader) requestRestartPoints(ctx context.Context) error {
+	return runPeriodically(ctx, restartPointInterval, func(ctx context.Context) error {
+		if reader.GetRetainedWAL() < restartPointBytes {
+			return nil
+		}
+		return reader.pool.Use(ctx, func(conn *pgx.Conn) error {
+			_, err := conn.Exec(ctx, `DO $$ BEGIN
+				IF has_function_privilege(to_regproc('pg_catalog.pg_log_standby_snapshot'), 'EXECUTE') THEN PERFORM pg_log_standby_snapshot(); END IF;
+			END $$`)
+			return err
+		})
+	})
 }
 
 // takeOverSlot disconnects the previous reader, which may be paused, and returns the slot's name.

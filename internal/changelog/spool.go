@@ -94,7 +94,7 @@ func (backlog *Backlog) spoolEntries(ctx context.Context) error {
 		isEmpty := len(backlog.entries) == 0
 		reader.mutex.Unlock()
 		if len(entries) > 0 || isEmpty {
-			if err := backlog.Spool(ctx, slices.Collect(maps.Keys(changes))); err != nil {
+			if err := backlog.writeSpool(ctx, slices.Collect(maps.Keys(changes)), false); err != nil {
 				return err
 			}
 			reader.mutex.Lock()
@@ -111,6 +111,10 @@ func (backlog *Backlog) spoolEntries(ctx context.Context) error {
 
 // Spool durably adds changes to the backlog. It discards them if the tenant's export has ended.
 func (backlog *Backlog) Spool(ctx context.Context, changes []Change) error {
+	return backlog.writeSpool(ctx, changes, true)
+}
+
+func (backlog *Backlog) writeSpool(ctx context.Context, changes []Change, isAddition bool) error {
 	for page := range slices.Chunk(changes, spoolPageSize) {
 		encoded := make([][]byte, len(page))
 		for index, change := range page {
@@ -133,6 +137,9 @@ func (backlog *Backlog) Spool(ctx context.Context, changes []Change) error {
 		})
 		backlog.reader.mutex.Lock()
 		backlog.spoolWrites++
+		if isAddition {
+			backlog.spoolAdditions++
+		}
 		backlog.reader.mutex.Unlock()
 		if err != nil {
 			return fmt.Errorf("spool changes: %w", err)
