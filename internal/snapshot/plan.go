@@ -31,11 +31,7 @@ func PlanRanges(ctx context.Context, pool *cell.Pool, table apply.Side, chunkByt
 	if !table.KeyIsUnique || table.EstimatedBytes <= chunkBytes {
 		return ranges, 0, nil
 	}
-	rowBytes := int64(defaultRowBytes)
-	if table.EstimatedRows > 0 {
-		rowBytes = max(1, table.EstimatedBytes/table.EstimatedRows)
-	}
-	chunkRows := max(samplesPerChunk, chunkBytes/rowBytes)
+	chunkRows := getChunkRowCount(table, chunkBytes)
 	err = pool.Use(ctx, func(conn *pgx.Conn) error {
 		// A sample reads a share of the whole table, which a small tenant does not justify.
 		var isLarge bool
@@ -58,8 +54,22 @@ func PlanRanges(ctx context.Context, pool *cell.Pool, table apply.Side, chunkByt
 	if err != nil {
 		return nil, 0, fmt.Errorf("plan chunks of %s: %w", table.Name, err)
 	}
-	if len(ranges) > 1 {
-		rowCount = int64(len(ranges))*chunkRows - chunkRows/2
+	return ranges, estimateRowCount(table, chunkBytes, len(ranges)), nil
+}
+
+func getChunkRowCount(table apply.Side, chunkBytes int64) int64 {
+	rowBytes := int64(defaultRowBytes)
+	if table.EstimatedRows > 0 {
+		rowBytes = max(1, table.EstimatedBytes/table.EstimatedRows)
 	}
-	return ranges, rowCount, nil
+	return max(samplesPerChunk, chunkBytes/rowBytes)
+}
+
+// estimateRowCount returns the tenant's rows in a table of chunkCount chunks, or 0 for a single chunk.
+func estimateRowCount(table apply.Side, chunkBytes int64, chunkCount int) int64 {
+	if chunkCount <= 1 {
+		return 0
+	}
+	chunkRows := getChunkRowCount(table, chunkBytes)
+	return int64(chunkCount)*chunkRows - chunkRows/2
 }

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -60,6 +61,8 @@ func Load(ctx context.Context, applier *apply.Applier, options LoadOptions) (*Tr
 		stored := records[table.GetName()]
 		if len(stored) > 0 && stored[0].KeySignature == getKeySignature(table) {
 			tracker.restoreChunks(state, stored)
+			// Only the mover that ran the preflight has options.EstimatedRows.
+			state.estimatedRows = cmp.Or(estimateRowCount(table.Source, options.ChunkBytes, len(stored)), state.estimatedRows)
 			continue
 		}
 		planned, plannedNames = append(planned, state), append(plannedNames, table.GetName())

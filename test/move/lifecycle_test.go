@@ -66,6 +66,18 @@ func TestKilledMoverResumes(t *testing.T) {
 	}
 }
 
+func TestRowEstimateSurvivesAMoverRestart(t *testing.T) {
+	t.Parallel()
+	cluster := startLoadedCluster(t, testcluster.WithSingleNodes())
+	cluster.ArmFailpoint("mover-1", "copy/after-chunk", "kill")
+	cluster.MustRun("move", "start", tenant, "--to", "cell-2", "--max-rate", "50kB")
+	cluster.WaitForExit("mover-1")
+	recorded := pgtest.QueryValue[int64](t, cluster.GetAdminDSN(2), `SELECT count(*) FROM cellshift.chunk WHERE copied`)
+	cluster.Restart("mover-1")
+	move := cluster.WaitForMove(tenant, func(move *cellshiftv1.Move) bool { return move.GetProgress().GetChunksCopied() > recorded })
+	require.InEpsilon(t, movingRowCount, move.GetProgress().GetRowsEstimated(), 0.4)
+}
+
 func TestRevertComparesNoChunkAgain(t *testing.T) {
 	t.Parallel()
 	cluster := startLoadedCluster(t, testcluster.WithSingleNodes())

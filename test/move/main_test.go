@@ -20,6 +20,8 @@ import (
 const (
 	tenant   = "1"
 	tenantID = history.TenantID(1)
+
+	movingRowCount = 20_000
 )
 
 func TestMain(m *testing.M) { testcluster.Main(m) }
@@ -41,7 +43,7 @@ func startLoadedCluster(t *testing.T, options ...testcluster.Option) *loadedClus
 	t.Helper()
 	cluster := &loadedCluster{t: t, Cluster: testcluster.Start(t, append(options, withSmallChunks)...)}
 	neighbours := workload.Neighbours{TenantCount: 5, RowCount: 5000}
-	cluster.dataset = workload.NewDataset(workload.Options{TableCount: 12, MovingRowCount: 20_000, Neighbours: []workload.Neighbours{neighbours, neighbours}})
+	cluster.dataset = workload.NewDataset(workload.Options{TableCount: 12, MovingRowCount: movingRowCount, Neighbours: []workload.Neighbours{neighbours, neighbours}})
 	require.NoError(t, cluster.dataset.Seed(t.Context(), []domain.DSN{cluster.GetAppDSN(1), cluster.GetAppDSN(2)}))
 	cluster.RegisterCells(string(cluster.dataset.GetTenancyFile()))
 
