@@ -14,11 +14,7 @@ import (
 	"github.com/cellshift/cellshift/internal/throttle"
 )
 
-const (
-	maxMismatchSamples = 20
-	// rateWindow is the period over which rates are averaged.
-	rateWindow = 5 * time.Second
-)
+const maxMismatchSamples = 20
 
 // status collects a job's progress for the heartbeats. It is safe for concurrent use.
 type status struct {
@@ -33,15 +29,10 @@ type status struct {
 	tracker  *snapshot.Tracker
 	throttle *throttle.Throttle
 	// counts has the tracker's last counts while there is none.
-	counts  *cellshiftv1.Progress
-	samples []rateSample
+	counts *cellshiftv1.Progress
+	rates  rateMeter
 	// pendingVerification collects the pass in progress, and verification has the last complete one.
 	pendingVerification, verification *cellshiftv1.Verification
-}
-
-type rateSample struct {
-	at                                  time.Time
-	rowCount, byteCount, verifiedChunks int64
 }
 
 func (status *status) updateFields(change func()) {
@@ -61,7 +52,7 @@ func (status *status) retainCounts() {
 			status.counts = &cellshiftv1.Progress{}
 			status.tracker.AddProgress(status.counts)
 		}
-		status.tracker, status.throttle, status.samples = nil, nil, nil
+		status.tracker, status.throttle, status.rates = nil, nil, rateMeter{}
 	})
 }
 
@@ -94,7 +85,7 @@ func (status *status) getProgress() *cellshiftv1.Progress {
 	progress := &cellshiftv1.Progress{}
 	if status.tracker != nil {
 		status.tracker.AddProgress(progress)
-		status.addRates(progress)
+		status.rates.addRates(progress, time.Now())
 	} else if status.counts != nil {
 		progress = proto.CloneOf(status.counts)
 	}
@@ -114,27 +105,4 @@ func (status *status) getProgress() *cellshiftv1.Progress {
 		}
 	}
 	return progress
-}
-
-// addRates sets the rates and the estimated time left. It requires the mutex.
-func (status *status) addRates(progress *cellshiftv1.Progress) {
-	now := time.Now()
-	for len(status.samples) > 1 && now.Sub(status.samples[1].at) > rateWindow {
-		status.samples = status.samples[1:]
-	}
-	status.samples = append(status.samples, rateSample{now, progress.GetRowsCopied(), progress.GetBytesCopied(), progress.GetChunksVerified()})
-	oldest := status.samples[0]
-	seconds := now.Sub(oldest.at).Seconds()
-	if seconds == 0 {
-		return
-	}
-	progress.RowsPerSecond = float64(progress.GetRowsCopied()-oldest.rowCount) / seconds
-	progress.BytesPerSecond = float64(progress.GetBytesCopied()-oldest.byteCount) / seconds
-	if progress.GetChunksCopied() < progress.GetChunksTotal() {
-		if progress.GetRowsPerSecond() > 0 {
-			progress.EtaSeconds = float64(progress.GetRowsEstimated()-progress.GetRowsCopied()) / progress.GetRowsPerSecond()
-		}
-	} else if verified := progress.GetChunksVerified() - oldest.verifiedChunks; verified > 0 {
-		progress.EtaSeconds = float64(progress.GetChunksTotal()-progress.GetChunksVerified()) * seconds / float64(verified)
-	}
 }
