@@ -127,12 +127,19 @@ func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, so
 		}
 		fmt.Fprintf(&targetScript, "COPY %s (%s) FROM STDIN%s;", destination, JoinColumns(table.copyColumns, tenancy.Column.Quote), table.copyOptions)
 	}
+	if transfer.pace != nil {
+		// The source's session is idle as soon as the rest of the rows fits in the socket's buffers.
+		sourceScript.WriteString("SET idle_session_timeout = 0;")
+	}
 	sourceScript.WriteString("COMMIT")
 	if !transfer.evicts {
 		targetScript.WriteString(readBackScript.String())
 	}
 
 	sent, stored, err := pipeline{sourceScript.String(), targetScript.String(), isByKey, transfer.pace}.run(ctx, source.PgConn(), target.PgConn())
+	if err == nil && transfer.pace != nil {
+		_, err = source.Exec(ctx, "RESET idle_session_timeout")
+	}
 	if err == nil && transfer.evicts {
 		if err = applier.insertStagedRows(ctx, source, target, transfer); err == nil {
 			_, stored, err = pipeline{targetScript: readBackScript.String(), hashRows: true}.run(ctx, source.PgConn(), target.PgConn())

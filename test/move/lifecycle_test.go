@@ -78,6 +78,17 @@ func TestRowEstimateSurvivesAMoverRestart(t *testing.T) {
 	require.InEpsilon(t, movingRowCount, move.GetProgress().GetRowsEstimated(), 0.4)
 }
 
+func TestPacedChunkOutlastsTheIdleSessionTimeout(t *testing.T) {
+	t.Parallel()
+	cluster := startLoadedCluster(t, testcluster.WithSingleNodes())
+	// The first chunk has about 80 kB, which fit in the socket's buffers. The timeout is 20 s.
+	cluster.MustRun("move", "start", tenant, "--to", "cell-2", "--max-rate", "2kB", "--max-streams", "1")
+	cluster.WaitForMove(tenant, func(move *cellshiftv1.Move) bool { return move.GetProgress().GetBytesCopied() > 60_000 })
+	cluster.MustRun("move", "limits", tenant, "--max-rate", "100MB")
+	cluster.WaitForPhase(tenant, cellshiftv1.Phase_PHASE_MOVED)
+	require.NotContains(t, cluster.ReadLog("cell-1"), "idle-session timeout")
+}
+
 func TestRevertComparesNoChunkAgain(t *testing.T) {
 	t.Parallel()
 	cluster := startLoadedCluster(t, testcluster.WithSingleNodes())
