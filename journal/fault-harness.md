@@ -68,9 +68,10 @@ Each binary was built from the named commit plus uncommitted work, and all prece
 | 99f4be8 | WAL budget | Passed |
 
 The later runs used committed code, on four idle 8-core virtual machines with two clusters each
-(`-cutovers=130 -clusters=2`). Odd seeds ran on PostgreSQL 18 and even seeds on 15. A machine needs 9 to 14 minutes.
+(`-cutovers=130 -clusters=2`). Odd seeds ran on PostgreSQL 18 and even seeds on 15. A machine needs 8 to 20 minutes.
 
 | Commit | Seeds | Result |
 |---|---|---|
 | 466607f | 11 to 14 | Six clusters passed (390 steps, 3,122,163 operations). One each of seeds 11 and 14 failed on finding 6. |
 | 30b2767, which fixes that | 11, 14, 22, 23 | Passed: 520 steps, 686 faults of all 41 kinds, 580 cutovers, 4,510,562 operations |
+| 0d0a34c | 31 to 34 | Passed: 520 steps, 579 cutovers, 4,988,013 operations |

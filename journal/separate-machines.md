@@ -21,12 +21,13 @@ remote run -writes 200 -reads 300 -neighbour-writes 50 -connections 32 -moves 10
 |---|---|---|---|---|---|---|
 | Random times, 36 minutes | 466607f | 43 power losses, 32 partitions | 128 | 2 | 1,304,533 | 0 |
 | During cutovers, 9 minutes | 30b2767 | 23 | 25 | 18, of which 4 had committed | 313,452 | 0 |
+| During cutovers, 5 minutes | f96b79b | 10 | 16 | 7, of which 1 had committed | 171,011 | 0 |
 | Control: `synchronous_commit = off`, no move | 30b2767 | 1 power loss of both cells | 0 | | | 54 lost writes, 22 stale reads, 6 unexplained states |
 
 - The random power losses hit cells 12 times (both at once 5), controllers 7 (all at once 3), movers 18 (both 7) and a router 6.
   22 partitions were one-way. The partitions lasted 5 to 25 s, and gave the tenant's clients no error. 17 of the 36 minutes had no fault.
-- **Random times were a weak test.** A cutover is 0.4 s of a 10 s move, and 75 faults interrupted about two. The second run
-  (`-tables 8 -rows 30000 -purge-every 7`) waited for `move wait --phase cutover`, then for up to 350 ms, and then cut the power of a role or of
+- **Random times were a weak test.** A cutover is 0.4 s of a 10 s move, and 75 faults interrupted about two. The later runs
+  (`-tables 8 -rows 30000 -purge-every 7`) waited for `move wait --phase cutover`, mostly for up to 350 ms more, and then cut the power of a role or of
   all roles, or started a partition, or both.
 - The control shows that the power loss does drop data and that the checker sees it.
 - No move failed. The longest took 104 s, because fault after fault aborted its attempts.
