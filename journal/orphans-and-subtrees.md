@@ -46,3 +46,13 @@ A new GitLab project made a round list about 450 links on both cells, which took
 another, and 0.7 s on eight connections (both on an overloaded machine). An insert now lists only the
 links without a foreign key, with prepared statements in one pipeline per cell. After that change the
 unpaced GitLab test passed for the first time.
+
+## A transfer in the final round
+
+`TestMoveNamespaceUnderContinuousTransfers` still fails: ten attempts in three minutes each ended at the drain's
+timeout. The final round finds a transfer and starts its wait, which includes the test's own writer, blocked at the
+freeze. Routers roll such a write back, so only direct connections cause this. The tenant stays on the source.
+
+The blocked transaction cannot simply be ignored: it may hold a misattributed child, catch the refusal in a savepoint,
+and commit. A sound rule would exclude a transaction whose xid was assigned after the freeze and whose snapshot contains the
+transfer. It was not built, because two rounds of 260 to 470 ms on this schema exceed the drain's 500 ms anyway.

@@ -33,9 +33,9 @@ type config struct {
 	Moving, Source, Target population
 	NativeSchema           bool
 
-	RouterCount, StandbyCount, Concurrency, CutoverCount int
-	Synchronous, Unthrottled                             bool
-	WarmUp, Window, Interval, Timeout                    time.Duration
+	RouterCount, StandbyCount, Concurrency, CutoverCount, StreamCount int
+	Synchronous, Unthrottled                                          bool
+	WarmUp, Window, Interval, Timeout                                 time.Duration
 
 	Directory, TargetDirectory, OutputDirectory string
 	Binary, BinDirectory                        string
@@ -89,6 +89,7 @@ func parseConfig(scenarioName string, arguments []string) (config, error) {
 	flags.IntVar(&config.StandbyCount, "standbys", config.StandbyCount, "standbys of each cell")
 	flags.BoolVar(&config.Synchronous, "synchronous", false, "commits wait for a standby")
 	flags.BoolVar(&config.Unthrottled, "unthrottled", config.Unthrottled, "disable Cellshift's adaptive throttle")
+	flags.IntVar(&config.StreamCount, "streams", 0, "stream limit of each Cellshift move; 0 is its default")
 	flags.IntVar(&config.Concurrency, "concurrency", config.Concurrency, "simultaneous moves")
 	flags.IntVar(&config.CutoverCount, "cutovers", config.CutoverCount, "cutovers to measure in the scenario cutovers")
 	flags.DurationVar(&config.WarmUp, "warm-up", config.WarmUp, "load before any measurement")

@@ -73,7 +73,7 @@ func (method *cellshiftMethod) startMove(ctx context.Context, tenant history.Ten
 	config := method.run.config
 	response, err := method.api.Operator.StartMove(ctx, &cellshiftv1.StartMoveRequest{
 		Tenant: tenant.String(), Target: string(method.run.cluster.GetCellName(2)),
-		Options: &cellshiftv1.MoveOptions{Cutover: mode, Limits: &cellshiftv1.Limits{Unthrottled: config.Unthrottled}},
+		Options: &cellshiftv1.MoveOptions{Cutover: mode, Limits: &cellshiftv1.Limits{Unthrottled: config.Unthrottled, MaxStreams: int32(config.StreamCount)}},
 	})
 	if err != nil {
 		return err
