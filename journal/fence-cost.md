@@ -3,7 +3,7 @@
 ## Problem
 
 Every write of every tenant fires the trigger, so its cost is paid with no move running. The target
-was 5% of pgbench-style throughput. **It is missed on loopback: 6% to 15% in latency for a column rule.**
+was 5% of pgbench-style throughput. **It is missed on loopback**; docs/fence.md has the figures.
 
 The first design looked the tenant up in `cellshift.ownership` for each row. It cost 11% of TPC-B
 throughput (8,762, 9,398, 9,189 tps against 7,817, 8,096, 8,149; alternating, asynchronous commit,
@@ -57,8 +57,39 @@ because its own lookup starts the executor anyway. Under that load, separate run
 useless: the median of fenced TPC-B runs was anywhere from 24% slower to 14% faster than the unfenced one. That is why
 the benchmark also mixes them in one run.
 
+## On an idle machine
+
+Trigger variants in one mixed run, 8 clients, asynchronous commit, no foreign tenants. Median µs, three runs:
+
+| Trigger | Column rule | Parent rule |
+|---|---|---|
+| None | 185, 185, 184 | 187, 189, 191 |
+| Empty | 192, 193, 190 | 195, 197, 200 |
+| Only the new row's bit, with the bitmap in the trigger's own plan | 197, 197, 195 | 220, 222, 225 |
+| Only the new row's bit, through `is_unfiltered` | 199, 200, 198 | 259, 262, 265 |
+| The fence | 201, 201, 199 | 271, 273, 278 |
+
+For a column rule the fence is 4 µs above an incomplete best case, and even that costs over 6%. Nothing was tuned there.
+
+**The 40 µs between the third and fourth rows of the parent rule were a defect.** PostgreSQL rebuilds a cached plan
+when `search_path` differs from that of its last use. Triggers of parent rules set it and those of column rules do
+not, so each change between them planned `is_unfiltered` again, and decoded the bitmap. No workload had shown it,
+because each wrote tables of one rule, and the filter had its minimum size. Now each kind of trigger has its own copy of
+the function, and `admit_row` sets the path. `TestAlternatingRulesReuseCachedPlans` counts the plans.
+
+The workload `both-rules`, asynchronous commit, three alternating runs of each build. Change against no fence, in percent:
+
+| Foreign tenants | Build | `active` throughput | `active` latency | `exporting` latency |
+|---|---|---|---|---|
+| 0 | Before | -40, -28, -24 | +48, +43, +44 | +147, +190, +195 |
+| | After | -14, -10, -12 | +12, +13, +14 | +39, +40, +45 |
+| 91,000 | Before | -65, -70, -69 | +224, +210, +219 | +351, +354, +368 |
+| | After | -25, -9, -15 | +13, +15, +15 | +38, +44, +43 |
+
 ## Not done
 
+- A parent rule could skip its lookup while the cell holds rows of active tenants only. But an import does not wait
+  for writers whose plan has the old flag, so they could change imported rows.
 - `check_owner` still queries (10 µs). A reader takes no lock that would make it process invalidations,
   and the bitmap would accept another spelling of a departed tenant's key.
 - The exporting tenant reads the state twice per row. Reading `xmax` again from the pinned buffer after

@@ -27,7 +27,10 @@ unrelated tests too. Times are in ms from before the mover's call, so they inclu
 
 The second run misses the target by 4 ms. With 150 changes, p99 is the second worst one. The median router has a change 1 to 2 ms after the
 mover's call returns, and the last one 5 to 9 ms after, so most of the tail is the call itself, on a machine with three to four runnable
-threads per core. No tuning was tried, and no run on a quiet machine or on separate machines is recorded here.
+threads per core.
+
+On an otherwise idle machine of that kind, the unchanged design meets the target with a p99 of 12 to 17 ms (docs/router.md). The call is still
+most of it: its p99 was 8.5, 10.5 and 12.9 ms. So nothing was tuned. No run on separate machines is recorded here.
 
 Adding the cells took 149 to 167 s, for 10 million fence rows. A coordinator that takes over registers every tenant on every cell again,
 eight cells at a time, because it cannot know what a promoted standby lacks. That pass changes no row, and its duration was not measured.

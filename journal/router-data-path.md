@@ -50,5 +50,40 @@ calls, and its effect on time is below this noise. The client's empty first read
 readiness when a read begins, and a client may have sent its next request by then.
 
 In a profile of the last version, 61% of the samples were in the kernel, and no function of the router exceeded 1.1%.
-The router is level with PgBouncer for the simple protocol and 12% to 27% above it for the extended one
-(docs/router.md). No run on an idle machine exists yet, so scaling with cores is unmeasured.
+Those runs put the router level with PgBouncer for the simple protocol. That was wrong, as the next section shows.
+
+## On an idle machine
+
+**The benchmark was unfair to PgBouncer.** Its time per query rose from about 50 µs with 64 clients to 114 µs with 192.
+Each run includes its logins, and with a plain password in `auth_file`, a SCRAM login is expensive for version 1.18.
+With `auth_type = plain` it needs 32 to 36 µs for 64 to 256 clients, and the router needed 45 to 51.
+
+`perf` on one core, simple protocol. The shares are measured; the times apply them to 48 and 34 µs per query.
+
+| | Waking the receiver of a send | Rest of the kernel | User space |
+|---|---|---|---|
+| Router | 39%, 19 µs | 42%, 20 µs | 18%, 9 µs |
+| PgBouncer | 42%, 14 µs | 49%, 17 µs | 9%, 3 µs |
+
+So a router with no user-space time at all would still lose, and tuning its functions cannot meet the target.
+Four alternating runs of each variant, 64 clients:
+
+| Variant | CPU µs per query | Kept |
+|---|---|---|
+| PgBouncer | 35.5, 32.1, 35.4, 33.2 | |
+| Unchanged | 51.0, 48.7, 45.4, 51.4 | |
+| `runtime.Gosched` before each send, so that sends run back to back | 45.0, 44.7, 41.2, 43.5 | With one processor |
+| The client's empty read before the send of the response, not after it | 54.1, 44.4, 45.8, 41.2 | No |
+| Both | 53.7, 45.1, 42.3, 47.6 | No |
+| No empty read: unsafe with a pipelining client, run as a bound | 49.2, 47.0, 41.4, 46.5 | No |
+
+The yield was repeated in 12 more pairs. It was cheaper in 13 of all 16, by 9% at the median, but the ranges overlap,
+and one pair on a busy host was 31% worse. With 2 and 4 processors it gained nothing (73.6, 69.4, 72.7, 74.7 against
+75.1, 70.2, 72.5, 75.2 µs with 2). With 32, "both" lost 2% to 9% of throughput in four single runs.
+
+**Scaling.** The first runs stopped at 83,000 queries/s with 8 `pgbench` threads, which also limited direct
+connections to 106,000. With 32 threads, prepared statements reach 104,000 to 110,000 (docs/router.md); 256 clients
+add nothing. The guess was that Go's single network poller and its thread wake-ups are the limit. A profile with 32
+processors does not support it: sends take 60% of the samples, the scheduler 7%, receives 5%, and futexes, `epoll` and
+locks about 2% each. At that rate the primary takes 12 cores and the router 7. The limit was not identified.
+An event loop per core, and several router processes under one load, were not tried.

@@ -19,7 +19,11 @@ round trip guarantees that, but every tenant pays for it all the time.
 
 Revoking 32 registrations took 56 ms, and no unguarded read succeeded afterwards.
 
-Registration is faster. It halves the cost of the cheapest possible read, and saves about 35 µs: two cores of a
+On an idle machine of that kind the guard took 143, 144, 148 µs (54, 53, 53 thousand reads/s), and
+registration 92, 93, 91 µs (63, 62, 65 thousand). Revocation took 12 ms. CPU times are *higher* when the machine is
+idle, probably because each request then wakes a core.
+
+Registration is faster. It saves 35 to 50 µs of the cheapest possible read: two to three cores of a
 primary at 60,000 reads/s. The router keeps the guard all the same:
 
 - Revocation terminates pooled connections of a router that is merely cut off from the controllers. They may be
