@@ -36,11 +36,11 @@ func newFakeAuthority(t testing.TB, cells []*cellshiftv1.CellAddress) *fakeAutho
 	mux.Handle(cellshiftv1connect.NewRouteServiceHandler(authority))
 	mux.HandleFunc("/readyz", func(http.ResponseWriter, *http.Request) {})
 	authority.server = httptest.NewServer(mux)
-	t.Cleanup(authority.stop)
+	t.Cleanup(authority.stopServer)
 	return authority
 }
 
-func (a *fakeAuthority) stop() { _ = a.server.Config.Close() }
+func (a *fakeAuthority) stopServer() { _ = a.server.Config.Close() }
 
 func (a *fakeAuthority) publishRoute(route *cellshiftv1.Route) {
 	a.mutex.Lock()

@@ -24,11 +24,11 @@ func (f *fixture) startWrites() []<-chan error {
 	}
 	styles := []func(*pgx.Conn) error{
 		extended,
-		func(conn *pgx.Conn) error { return f.try(conn, incrementSQL) },
-		func(conn *pgx.Conn) error { return f.try(conn, "SELECT 1; "+incrementSQL) },
-		func(conn *pgx.Conn) error { return f.try(conn, "BEGIN; "+incrementSQL+"; COMMIT") },
+		func(conn *pgx.Conn) error { return f.trySQL(conn, incrementSQL) },
+		func(conn *pgx.Conn) error { return f.trySQL(conn, "SELECT 1; "+incrementSQL) },
+		func(conn *pgx.Conn) error { return f.trySQL(conn, "BEGIN; "+incrementSQL+"; COMMIT") },
 		func(conn *pgx.Conn) error {
-			return f.try(conn, "DO $$ BEGIN RAISE NOTICE 'starting'; "+incrementSQL+"; END $$")
+			return f.trySQL(conn, "DO $$ BEGIN RAISE NOTICE 'starting'; "+incrementSQL+"; END $$")
 		},
 		func(conn *pgx.Conn) error {
 			var batch pgx.Batch
@@ -38,19 +38,19 @@ func (f *fixture) startWrites() []<-chan error {
 		},
 		func(conn *pgx.Conn) error {
 			return pgx.BeginFunc(f.ctx, conn, func(tx pgx.Tx) error {
-				if err := f.try(conn, "SET LOCAL lock_timeout = '1min'; SAVEPOINT first"); err != nil {
+				if err := f.trySQL(conn, "SET LOCAL lock_timeout = '1min'; SAVEPOINT first"); err != nil {
 					return err
 				}
 				if err := extended(tx.Conn()); err != nil {
 					return err
 				}
-				return f.try(conn, "RELEASE first; SELECT 1 / (current_setting('lock_timeout') = '1min')::int")
+				return f.trySQL(conn, "RELEASE first; SELECT 1 / (current_setting('lock_timeout') = '1min')::int")
 			})
 		},
 	}
 	var results []<-chan error
 	for _, style := range styles {
-		conn := f.connect("app@1")
+		conn := f.connectClient("app@1")
 		results = append(results, runInBackground(func() error { return style(conn) }))
 	}
 	return results
@@ -71,15 +71,15 @@ func TestWritesAreReplayedOnceOnTheNewOwner(t *testing.T) {
 			if isAnnounced {
 				f.publishBuffering()
 			} else {
-				f.authority.stop()
+				f.authority.stopServer()
 			}
-			frozen := f.freeze()
+			frozen := f.freezeTenant()
 			results := f.startWrites()
 			f.requireWaiting(results...)
 			// The waiting writes hold no backend, or these would find none.
-			require.Equal(t, "0", f.queryText(f.connect("app@1"), counterSQL))
-			f.execute(f.connect("app@1"), "BEGIN READ ONLY", counterSQL, "COMMIT")
-			f.execute(f.connect("app@2"), "UPDATE item SET n = 1 WHERE org_id = '2'")
+			require.Equal(t, "0", f.queryText(f.connectClient("app@1"), counterSQL))
+			f.executeSQL(f.connectClient("app@1"), "BEGIN READ ONLY", counterSQL, "COMMIT")
+			f.executeSQL(f.connectClient("app@2"), "UPDATE item SET n = 1 WHERE org_id = '2'")
 
 			f.finishCutover(frozen)
 			f.requireWritesApplied(1, results)
@@ -93,7 +93,7 @@ func TestWritesResumeAfterAnAbortedAttempt(t *testing.T) {
 	f.beginMove()
 	// The end of buffering is never published.
 	f.publishBuffering()
-	frozen := f.freeze()
+	frozen := f.freezeTenant()
 	results := f.startWrites()
 	f.requireWaiting(results...)
 	require.NoError(t, frozen.Release(f.ctx))
@@ -102,12 +102,12 @@ func TestWritesResumeAfterAnAbortedAttempt(t *testing.T) {
 
 func TestReadsWaitBetweenSealAndActivation(t *testing.T) {
 	f := newFixture(t)
-	conn := f.connect("app@1")
+	conn := f.connectClient("app@1")
 	f.beginMove()
-	f.seal(f.freeze())
+	f.sealTenant(f.freezeTenant())
 	result := f.startSQL(conn, counterSQL)
 	f.requireWaiting(result)
-	f.activate()
+	f.activateTenant()
 	require.NoError(t, <-result)
 }
 
@@ -121,12 +121,12 @@ func TestStaleRouterServesNoStaleRead(t *testing.T) {
 	for name, statements := range reads {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			conn, last := f.connect("app@1"), statements[len(statements)-1]
-			f.execute(conn, statements[:len(statements)-1]...)
+			conn, last := f.connectClient("app@1"), statements[len(statements)-1]
+			f.executeSQL(conn, statements[:len(statements)-1]...)
 			f.moveTenantUnannounced()
-			f.execute(f.admins[1], incrementSQL)
+			f.executeSQL(f.admins[1], incrementSQL)
 			if strings.HasSuffix(last, "refused") {
-				f.requireCode(pgerrcode.SerializationFailure, f.try(conn, last))
+				f.requireCode(pgerrcode.SerializationFailure, f.trySQL(conn, last))
 				last = counterSQL
 			}
 			require.Equal(t, "1", f.queryText(conn, last))
@@ -139,14 +139,14 @@ func TestTransactionOpenAcrossTheFlipGetsRetryableError(t *testing.T) {
 	statements := []string{counterSQL, incrementSQL, "UPDATE item SET n = 1 WHERE false"}
 	var conns []*pgx.Conn
 	for range statements {
-		conns = append(conns, f.connect("app@1"))
-		f.execute(conns[len(conns)-1], "BEGIN", counterSQL)
+		conns = append(conns, f.connectClient("app@1"))
+		f.executeSQL(conns[len(conns)-1], "BEGIN", counterSQL)
 	}
 	f.moveTenant()
 	for index, conn := range conns {
-		f.requireCode(pgerrcode.SerializationFailure, f.try(conn, statements[index]))
+		f.requireCode(pgerrcode.SerializationFailure, f.trySQL(conn, statements[index]))
 		require.EqualValues(t, 'E', conn.PgConn().TxStatus())
-		f.execute(conn, "ROLLBACK")
+		f.executeSQL(conn, "ROLLBACK")
 		f.requireCell(1, conn)
 	}
 	require.Equal(t, "0", f.queryText(f.admins[1], counterSQL))
@@ -154,28 +154,28 @@ func TestTransactionOpenAcrossTheFlipGetsRetryableError(t *testing.T) {
 
 func TestBufferTimeout(t *testing.T) {
 	f := newFixture(t, func(config *router.Config) { config.BufferTimeout = 300 * time.Millisecond })
-	conn := f.connect("app@1")
+	conn := f.connectClient("app@1")
 	f.beginMove()
-	frozen := f.freeze()
+	frozen := f.freezeTenant()
 	for _, result := range f.startWrites() {
 		f.requireCode(pgerrcode.SerializationFailure, <-result)
 	}
 	// A client that ignores the error must not commit the rest of its transaction.
 	for _, statements := range [][]string{{"BEGIN", incrementSQL}, {"BEGIN; " + incrementSQL}} {
-		f.execute(conn, statements[:len(statements)-1]...)
-		f.requireCode(pgerrcode.SerializationFailure, f.try(conn, statements[len(statements)-1]))
-		f.requireCode(pgerrcode.InFailedSQLTransaction, f.try(conn, counterSQL))
+		f.executeSQL(conn, statements[:len(statements)-1]...)
+		f.requireCode(pgerrcode.SerializationFailure, f.trySQL(conn, statements[len(statements)-1]))
+		f.requireCode(pgerrcode.InFailedSQLTransaction, f.trySQL(conn, counterSQL))
 		tag, err := conn.Exec(f.ctx, "COMMIT")
 		require.NoError(t, err)
 		require.Equal(t, "ROLLBACK", tag.String())
 	}
-	f.execute(conn, "BEGIN", "SAVEPOINT first")
-	f.requireCode(pgerrcode.SerializationFailure, f.try(conn, incrementSQL))
-	f.execute(conn, "ROLLBACK TO first", counterSQL, "COMMIT")
+	f.executeSQL(conn, "BEGIN", "SAVEPOINT first")
+	f.requireCode(pgerrcode.SerializationFailure, f.trySQL(conn, incrementSQL))
+	f.executeSQL(conn, "ROLLBACK TO first", counterSQL, "COMMIT")
 	// These wait in the fence.
-	f.execute(conn, "BEGIN", counterSQL)
-	f.requireCode(pgerrcode.SerializationFailure, f.try(conn, incrementSQL))
-	f.execute(conn, "ROLLBACK")
+	f.executeSQL(conn, "BEGIN", counterSQL)
+	f.requireCode(pgerrcode.SerializationFailure, f.trySQL(conn, incrementSQL))
+	f.executeSQL(conn, "ROLLBACK")
 	_, err := conn.PgConn().CopyFrom(f.ctx, strings.NewReader("1\t2\n"), "COPY item (org_id, id) FROM STDIN")
 	f.requireCode(pgerrcode.SerializationFailure, err)
 
@@ -193,11 +193,11 @@ func TestPartlyCommittedRequestIsNotRetryable(t *testing.T) {
 			f := newFixture(t)
 			f.beginMove()
 			blocker := pgtest.Connect(t, f.cells[0].AdminDSN)
-			f.execute(blocker, "SELECT pg_advisory_lock(10)")
-			result := f.startSQL(f.connect("app@1"), sql)
+			f.executeSQL(blocker, "SELECT pg_advisory_lock(10)")
+			result := f.startSQL(f.connectClient("app@1"), sql)
 			f.waitForActivity(0, "wait_event = 'advisory'")
-			f.finishCutover(f.freeze())
-			f.execute(blocker, "SELECT pg_advisory_unlock(10)")
+			f.finishCutover(f.freezeTenant())
+			f.executeSQL(blocker, "SELECT pg_advisory_unlock(10)")
 			f.requireCode(pgerrcode.ObjectNotInPrerequisiteState, <-result)
 			require.Equal(t, "{1,10}", f.queryText(f.admins[1], "SELECT array_agg(id ORDER BY id) FROM item WHERE org_id = '1'"))
 		})
@@ -206,10 +206,10 @@ func TestPartlyCommittedRequestIsNotRetryable(t *testing.T) {
 
 func TestIrreversibleStatementsFindTheNewOwnerBeforeTheyStart(t *testing.T) {
 	f := newFixture(t)
-	f.authority.stop()
+	f.authority.stopServer()
 	f.beginMove()
-	f.seal(f.freeze())
-	simple, extended, copier := f.connect("app@1"), f.connect("app@1"), f.connect("app@1")
+	f.sealTenant(f.freezeTenant())
+	simple, extended, copier := f.connectClient("app@1"), f.connectClient("app@1"), f.connectClient("app@1")
 	results := []<-chan error{
 		f.startSQL(simple, "CALL insert_two(10)"),
 		runInBackground(func() error { _, err := extended.Exec(f.ctx, "CALL insert_two($1)", 20); return err }),
@@ -219,7 +219,7 @@ func TestIrreversibleStatementsFindTheNewOwnerBeforeTheyStart(t *testing.T) {
 		}),
 	}
 	f.requireWaiting(results...)
-	f.activate()
+	f.activateTenant()
 	for _, result := range results {
 		require.NoError(t, <-result)
 	}
@@ -228,12 +228,12 @@ func TestIrreversibleStatementsFindTheNewOwnerBeforeTheyStart(t *testing.T) {
 
 func TestWriteToAnotherTenantsFencedRowsIsRefused(t *testing.T) {
 	f := newFixture(t)
-	f.requireCode(pgerrcode.SerializationFailure, f.try(f.connect("app@1"), "INSERT INTO item VALUES ('3', 2)"))
+	f.requireCode(pgerrcode.SerializationFailure, f.trySQL(f.connectClient("app@1"), "INSERT INTO item VALUES ('3', 2)"))
 }
 
 func TestPreparedStatementsAndTypesSurviveCutover(t *testing.T) {
 	f := newFixture(t)
-	conn := f.connect("app@1")
+	conn := f.connectClient("app@1")
 	types, err := conn.LoadTypes(f.ctx, []string{"mood", "_mood"})
 	require.NoError(t, err)
 	conn.TypeMap().RegisterTypes(types)
@@ -258,7 +258,7 @@ func TestPreparedStatementsAndTypesSurviveCutover(t *testing.T) {
 		}
 	}
 	requireQueries("")
-	uninformed := f.connect("app@1")
+	uninformed := f.connectClient("app@1")
 	f.requireCell(0, uninformed)
 	f.moveTenant()
 	requireQueries("")
@@ -273,7 +273,7 @@ func TestPreparedStatementsAndTypesSurviveCutover(t *testing.T) {
 
 func TestTargetIsWarmedBeforeCutover(t *testing.T) {
 	f := newFixture(t, withPoolSize(1, 1))
-	conn, neighbour := f.connect("app@1"), f.connect("app@3")
+	conn, neighbour := f.connectClient("app@1"), f.connectClient("app@3")
 	f.beginMove()
 	require.Eventually(t, func() bool {
 		_, err := conn.Exec(f.ctx, incrementSQL+" AND $1", true)
@@ -284,9 +284,9 @@ func TestTargetIsWarmedBeforeCutover(t *testing.T) {
 
 func TestCancelEndsBufferedWrite(t *testing.T) {
 	f := newFixture(t)
-	conn := f.connect("app@1")
+	conn := f.connectClient("app@1")
 	f.beginMove()
-	frozen := f.freeze()
+	frozen := f.freezeTenant()
 	f.requireCode(pgerrcode.QueryCanceled, f.cancelUntilDone(conn, f.startSQL(conn, incrementSQL)))
 	f.finishCutover(frozen)
 	require.Equal(t, "0", f.queryText(conn, counterSQL))

@@ -40,39 +40,39 @@ func TestLostBackendIsNeverRetryable(t *testing.T) {
 	for name, test := range cases {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			conn, last := f.connect("app@1"), len(test.statements)-1
-			f.execute(conn, test.statements[:last]...)
+			conn, last := f.connectClient("app@1"), len(test.statements)-1
+			f.executeSQL(conn, test.statements[:last]...)
 			result := f.startSQL(conn, test.statements[last])
 			f.waitForActivity(0, "wait_event = 'PgSleep'")
-			f.execute(f.admins[0], terminateBackendsSQL)
+			f.executeSQL(f.admins[0], terminateBackendsSQL)
 			f.requireCode(test.code, <-result)
-			require.Equal(t, "0", f.queryText(f.connect("app@1"), counterSQL))
+			require.Equal(t, "0", f.queryText(f.connectClient("app@1"), counterSQL))
 		})
 	}
 }
 
 func TestBackendLostBeforeTheStatementIsReplaced(t *testing.T) {
 	f := newFixture(t)
-	idle, begun := f.connect("app@1"), f.connect("app@1")
-	f.execute(begun, "BEGIN", "SET LOCAL work_mem = '5MB'")
-	f.execute(idle, incrementSQL)
-	f.execute(f.admins[0], terminateBackendsSQL)
-	f.execute(idle, incrementSQL)
-	f.execute(begun, incrementSQL)
+	idle, begun := f.connectClient("app@1"), f.connectClient("app@1")
+	f.executeSQL(begun, "BEGIN", "SET LOCAL work_mem = '5MB'")
+	f.executeSQL(idle, incrementSQL)
+	f.executeSQL(f.admins[0], terminateBackendsSQL)
+	f.executeSQL(idle, incrementSQL)
+	f.executeSQL(begun, incrementSQL)
 	require.Equal(t, "5MB", f.queryText(begun, "SHOW work_mem"))
-	f.execute(begun, "COMMIT")
+	f.executeSQL(begun, "COMMIT")
 	require.Equal(t, "3", f.queryText(idle, counterSQL))
 }
 
 func TestStatementWaitsForRestartingCell(t *testing.T) {
 	f, server := newServerFixture(t, pgtest.Options{})
-	conn := f.connect("app@1")
+	conn := f.connectClient("app@1")
 	f.startRouter(func(config *router.Config) { config.BufferTimeout = 200 * time.Millisecond })
-	expiring := f.connect("app@1")
+	expiring := f.connectClient("app@1")
 	require.NoError(t, server.Crash(f.ctx))
 	result := f.startSQL(conn, incrementSQL)
-	f.requireCode(pgerrcode.CannotConnectNow, f.try(expiring, incrementSQL))
-	f.requireCell(1, f.connect("app@3"))
+	f.requireCode(pgerrcode.CannotConnectNow, f.trySQL(expiring, incrementSQL))
+	f.requireCell(1, f.connectClient("app@3"))
 	require.NoError(t, server.Start(f.ctx))
 	require.NoError(t, <-result)
 	require.Equal(t, "1", f.queryText(conn, counterSQL))
@@ -80,26 +80,26 @@ func TestStatementWaitsForRestartingCell(t *testing.T) {
 
 func TestRouterFollowsPromotion(t *testing.T) {
 	f, server := newServerFixture(t, pgtest.Options{Standbys: 2, Synchronous: true})
-	conn := f.connect("app@1")
-	f.execute(conn, incrementSQL)
+	conn := f.connectClient("app@1")
+	f.executeSQL(conn, incrementSQL)
 	_, err := server.Promote(f.ctx)
 	require.NoError(t, err)
 	require.NoError(t, server.Reattach(f.ctx))
-	f.execute(conn, incrementSQL)
+	f.executeSQL(conn, incrementSQL)
 	require.Equal(t, "2", f.queryText(conn, counterSQL))
 }
 
 func TestRouterLeavesDeposedPrimaryThatStillRuns(t *testing.T) {
 	f, server := newServerFixture(t, pgtest.Options{Standbys: 1})
-	conn := f.connect("app@1")
+	conn := f.connectClient("app@1")
 	result := f.startSQL(conn, "SELECT pg_sleep(100)")
 	f.waitForActivity(0, "wait_event = 'PgSleep'")
 	standby := server.ListStandbys()[0]
 	standbyConn := pgtest.Connect(t, standby.GetAdminDSN("postgres"))
 	f.waitUntil(0, "(SELECT replay_lsn >= pg_current_wal_flush_lsn() FROM pg_stat_replication)")
-	f.execute(standbyConn, "SELECT pg_promote()")
+	f.executeSQL(standbyConn, "SELECT pg_promote()")
 	f.requireCode(pgerrcode.TransactionResolutionUnknown, <-result)
-	require.Equal(t, f.queryText(standbyConn, "SHOW port"), f.queryText(f.connect("app@1"), "SELECT inet_server_port()"))
+	require.Equal(t, f.queryText(standbyConn, "SHOW port"), f.queryText(f.connectClient("app@1"), "SELECT inet_server_port()"))
 }
 
 func TestCellTLS(t *testing.T) {
@@ -119,9 +119,9 @@ func TestCellTLS(t *testing.T) {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), pem.EncodeToMemory(block), 0o600))
 		require.NoError(t, os.Chown(filepath.Join(directory, name), int(info.Sys().(*syscall.Stat_t).Uid), -1))
 	}
-	f.execute(f.admins[0], "ALTER SYSTEM SET ssl = on", "SELECT pg_reload_conf()")
+	f.executeSQL(f.admins[0], "ALTER SYSTEM SET ssl = on", "SELECT pg_reload_conf()")
 	f.startRouter(func(config *router.Config) {
 		config.CellTLS = pool.TLSOptions{Mode: "verify-full", RootCertificateFile: certificatePath}
 	})
-	require.Equal(t, "t", f.queryText(f.connect("app@1"), "SELECT ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid()"))
+	require.Equal(t, "t", f.queryText(f.connectClient("app@1"), "SELECT ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid()"))
 }

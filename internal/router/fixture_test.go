@@ -104,7 +104,7 @@ func (f *fixture) setUpCell(index int) *cellshiftv1.CellAddress {
 			status := fence.Status{Tenant: tenant, State: fence.StateForeign, Epoch: 1, Owner: cellNames[owner]}
 			if owner == index {
 				status.State = fence.StateActive
-				f.execute(admin, fmt.Sprintf("INSERT INTO org VALUES (%[1]s); INSERT INTO item VALUES (%[1]s, 1, 0, 'calm')", cell.QuoteLiteral(tenant)))
+				f.executeSQL(admin, fmt.Sprintf("INSERT INTO org VALUES (%[1]s); INSERT INTO item VALUES (%[1]s, 1, 0, 'calm')", cell.QuoteLiteral(tenant)))
 			}
 			statuses = append(statuses, status)
 		}
@@ -168,22 +168,22 @@ func (f *fixture) tryConnect(database string, parameters ...string) (*pgx.Conn, 
 	return conn, err
 }
 
-func (f *fixture) connect(database string, parameters ...string) *pgx.Conn {
+func (f *fixture) connectClient(database string, parameters ...string) *pgx.Conn {
 	f.t.Helper()
 	conn, err := f.tryConnect(database, parameters...)
 	require.NoError(f.t, err)
 	return conn
 }
 
-// try runs sql with the simple protocol.
-func (f *fixture) try(conn *pgx.Conn, sql string) error {
+// trySQL runs sql with the simple protocol.
+func (f *fixture) trySQL(conn *pgx.Conn, sql string) error {
 	return conn.PgConn().Exec(f.ctx, sql).Close()
 }
 
-func (f *fixture) execute(conn *pgx.Conn, statements ...string) {
+func (f *fixture) executeSQL(conn *pgx.Conn, statements ...string) {
 	f.t.Helper()
 	for _, sql := range statements {
-		require.NoError(f.t, f.try(conn, sql), sql)
+		require.NoError(f.t, f.trySQL(conn, sql), sql)
 	}
 }
 
@@ -230,7 +230,7 @@ func runInBackground(run func() error) <-chan error {
 }
 
 func (f *fixture) startSQL(conn *pgx.Conn, sql string) <-chan error {
-	return runInBackground(func() error { return f.try(conn, sql) })
+	return runInBackground(func() error { return f.trySQL(conn, sql) })
 }
 
 // requireWaiting gives the requests time to finish wrongly. A slow machine can only hide a failure.
@@ -253,14 +253,14 @@ func (f *fixture) publishBuffering() {
 	f.authority.publishRoute(&cellshiftv1.Route{Tenant: "1", Cell: "cell-1", Epoch: 1, NextCell: "cell-2", Buffering: true})
 }
 
-func (f *fixture) freeze() *fence.Frozen {
+func (f *fixture) freezeTenant() *fence.Frozen {
 	frozen, err := fence.Freeze(f.ctx, f.admins[0], lease, 1, fence.FreezeOptions{LockTimeout: testTimeout, IdleTimeout: testTimeout})
 	require.NoError(f.t, err)
 	return frozen
 }
 
-// seal copies the tenant's rows, and leaves it without an active cell.
-func (f *fixture) seal(frozen *fence.Frozen) {
+// sealTenant copies the tenant's rows, and leaves it without an active cell.
+func (f *fixture) sealTenant(frozen *fence.Frozen) {
 	var rows bytes.Buffer
 	_, err := pgtest.Connect(f.t, f.cells[0].AdminDSN).PgConn().CopyTo(f.ctx, &rows, "COPY (SELECT * FROM item WHERE org_id = '1') TO STDOUT")
 	require.NoError(f.t, err)
@@ -272,27 +272,27 @@ func (f *fixture) seal(frozen *fence.Frozen) {
 	require.NoError(f.t, frozen.Seal(f.ctx, "cell-2"))
 }
 
-func (f *fixture) activate() {
+func (f *fixture) activateTenant() {
 	require.NoError(f.t, fence.Activate(f.ctx, f.admins[1], "1", 1, 1, false))
 }
 
 func (f *fixture) finishCutover(frozen *fence.Frozen) {
-	f.seal(frozen)
+	f.sealTenant(frozen)
 	f.authority.publishRoute(&cellshiftv1.Route{Tenant: "1", Cell: "cell-2", Epoch: 2, Buffering: true})
-	f.activate()
+	f.activateTenant()
 	f.authority.publishRoute(&cellshiftv1.Route{Tenant: "1", Cell: "cell-2", Epoch: 2})
 }
 
 func (f *fixture) moveTenant() {
 	f.beginMove()
 	f.publishBuffering()
-	f.finishCutover(f.freeze())
+	f.finishCutover(f.freezeTenant())
 }
 
 // moveTenantUnannounced moves the tenant while the router is cut off from the authority.
 func (f *fixture) moveTenantUnannounced() {
-	f.authority.stop()
+	f.authority.stopServer()
 	f.beginMove()
-	f.seal(f.freeze())
-	f.activate()
+	f.sealTenant(f.freezeTenant())
+	f.activateTenant()
 }

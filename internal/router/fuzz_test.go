@@ -30,7 +30,7 @@ func (f *fixture) bindToInput(t *testing.T) *fixture {
 }
 
 func (f *fixture) requireUnharmed() {
-	conn := f.connect("app@2")
+	conn := f.connectClient("app@2")
 	require.Equal(f.t, "4MB 2", f.queryText(conn, "SELECT current_setting('work_mem') || ' ' || current_setting('cellshift.tenant')"))
 	require.EqualValues(f.t, 'I', conn.PgConn().TxStatus())
 	families, err := prometheus.DefaultGatherer.Gather()
@@ -61,7 +61,7 @@ func FuzzClientBytes(f *testing.F) {
 		f := shared.bindToInput(t)
 		unauthenticated, err := net.Dial("tcp", f.address)
 		require.NoError(t, err)
-		for _, conn := range []net.Conn{unauthenticated, f.connect("app@1").PgConn().Conn()} {
+		for _, conn := range []net.Conn{unauthenticated, f.connectClient("app@1").PgConn().Conn()} {
 			require.NoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))
 			// The router may close the connection at any point.
 			_, _ = conn.Write(input)
@@ -110,7 +110,7 @@ func FuzzRequestSequence(f *testing.F) {
 			requests = append(requests, fuzzRequests[int(index)%len(fuzzRequests)])
 		}
 		expected := recordResponses(t, pgtest.Connect(t, reference.AppDSN), requests)
-		require.Equal(t, expected, recordResponses(t, f.connect("app@1"), requests), "requests: %s", formatRequests(requests))
+		require.Equal(t, expected, recordResponses(t, f.connectClient("app@1"), requests), "requests: %s", formatRequests(requests))
 		f.requireUnharmed()
 	})
 }

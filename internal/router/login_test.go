@@ -21,69 +21,69 @@ import (
 
 func TestThreeWaysToNameTheTenant(t *testing.T) {
 	f := newFixture(t)
-	f.requireCell(0, f.connect("app@1"))
-	f.requireCell(1, f.connect("app@3"))
-	f.requireCell(1, f.connect("app", "options", "-c cellshift.tenant=3"))
-	f.requireCell(1, f.connect("app", "options", "--cellshift.tenant=3"))
-	f.requireCell(1, f.connect("app", "cellshift.tenant", "3"))
+	f.requireCell(0, f.connectClient("app@1"))
+	f.requireCell(1, f.connectClient("app@3"))
+	f.requireCell(1, f.connectClient("app", "options", "-c cellshift.tenant=3"))
+	f.requireCell(1, f.connectClient("app", "options", "--cellshift.tenant=3"))
+	f.requireCell(1, f.connectClient("app", "cellshift.tenant", "3"))
 
-	conn := f.connect("app@2")
-	f.execute(conn, "SET cellshift.tenant = '3'")
+	conn := f.connectClient("app@2")
+	f.executeSQL(conn, "SET cellshift.tenant = '3'")
 	f.requireCell(1, conn)
 	require.Equal(t, "3", f.queryText(conn, "SHOW cellshift.tenant"))
 	_, err := conn.PgConn().ExecParams(f.ctx, "set session cellshift.tenant to 1", nil, nil, nil, nil).Close()
 	require.NoError(t, err)
 	require.Equal(t, "1", f.queryText(conn, "SELECT current_setting('cellshift.tenant')"))
 	require.Equal(t, "3", f.queryText(conn, "SET cellshift.tenant = '3'; SELECT org_id FROM item"))
-	f.execute(conn, "RESET cellshift.tenant")
+	f.executeSQL(conn, "RESET cellshift.tenant")
 	require.Equal(t, "2", f.queryText(conn, "SHOW cellshift.tenant"))
-	f.execute(conn, "SET cellshift.tenant = '3'", "DISCARD ALL")
+	f.executeSQL(conn, "SET cellshift.tenant = '3'", "DISCARD ALL")
 	require.Equal(t, "2", f.queryText(conn, "SHOW cellshift.tenant"))
 }
 
 func TestTenantFollowsTransactionRules(t *testing.T) {
 	f := newFixture(t)
-	conn := f.connect("app@1")
-	f.execute(conn, "BEGIN ISOLATION LEVEL SERIALIZABLE", "SET LOCAL work_mem = '7MB'", "SET LOCAL cellshift.tenant = '3'")
+	conn := f.connectClient("app@1")
+	f.executeSQL(conn, "BEGIN ISOLATION LEVEL SERIALIZABLE", "SET LOCAL work_mem = '7MB'", "SET LOCAL cellshift.tenant = '3'")
 	f.requireCell(1, conn)
 	require.Equal(t, "serializable 7MB", f.queryText(conn, "SELECT current_setting('transaction_isolation') || ' ' || current_setting('work_mem')"))
-	f.execute(conn, "COMMIT")
+	f.executeSQL(conn, "COMMIT")
 	f.requireCell(0, conn)
 
-	f.execute(conn, "BEGIN", "SET cellshift.tenant = '3'", "SELECT 1", "ROLLBACK")
+	f.executeSQL(conn, "BEGIN", "SET cellshift.tenant = '3'", "SELECT 1", "ROLLBACK")
 	f.requireCell(0, conn)
-	f.execute(conn, "BEGIN", "SET cellshift.tenant = '3'", "COMMIT")
+	f.executeSQL(conn, "BEGIN", "SET cellshift.tenant = '3'", "COMMIT")
 	f.requireCell(1, conn)
 
-	f.execute(conn, "BEGIN", "UPDATE item SET n = 5")
-	f.requireCode(pgerrcode.ActiveSQLTransaction, f.try(conn, "SET cellshift.tenant = '1'"))
-	f.requireCode(pgerrcode.InFailedSQLTransaction, f.try(conn, "SELECT 1"))
-	f.execute(conn, "COMMIT")
+	f.executeSQL(conn, "BEGIN", "UPDATE item SET n = 5")
+	f.requireCode(pgerrcode.ActiveSQLTransaction, f.trySQL(conn, "SET cellshift.tenant = '1'"))
+	f.requireCode(pgerrcode.InFailedSQLTransaction, f.trySQL(conn, "SELECT 1"))
+	f.executeSQL(conn, "COMMIT")
 	require.Equal(t, "0", f.queryText(f.admins[1], "SELECT n FROM item"))
 }
 
 func TestFailedChangeOfTenantLeavesNoTenant(t *testing.T) {
 	f := newFixture(t)
-	conn := f.connect("app")
+	conn := f.connectClient("app")
 	for sql, code := range map[string]string{
 		"SET cellshift.tenant = '404'":         pgerrcode.InvalidCatalogName,
 		"SET cellshift.tenant = 1, 2":          pgerrcode.SyntaxError,
 		"SELECT 1; SET cellshift.tenant = '3'": pgerrcode.ActiveSQLTransaction,
 	} {
-		f.execute(conn, "SET cellshift.tenant = '1'")
-		f.requireCode(code, f.try(conn, sql))
-		f.requireCode(pgerrcode.ObjectNotInPrerequisiteState, f.try(conn, counterSQL))
+		f.executeSQL(conn, "SET cellshift.tenant = '1'")
+		f.requireCode(code, f.trySQL(conn, sql))
+		f.requireCode(pgerrcode.ObjectNotInPrerequisiteState, f.trySQL(conn, counterSQL))
 	}
-	f.requireCode(pgerrcode.FeatureNotSupported, f.try(conn, "SELECT set_config('cellshift.tenant', '3', false)"))
+	f.requireCode(pgerrcode.FeatureNotSupported, f.trySQL(conn, "SELECT set_config('cellshift.tenant', '3', false)"))
 	_, err := conn.Exec(f.ctx, "SELECT set_config($1, $2, true)", "cellshift.tenant", "3")
 	f.requireCode(pgerrcode.FeatureNotSupported, err)
 }
 
 func TestUnusualTenantKeys(t *testing.T) {
 	f := newFixture(t)
-	require.Equal(t, unusualKey, f.queryText(f.connect("app@"+unusualKey), "SHOW cellshift.tenant"))
-	conn := f.connect("app")
-	f.execute(conn, "SET cellshift.tenant = "+cell.QuoteLiteral(unusualKey), "SET client_encoding = 'LATIN1'")
+	require.Equal(t, unusualKey, f.queryText(f.connectClient("app@"+unusualKey), "SHOW cellshift.tenant"))
+	conn := f.connectClient("app")
+	f.executeSQL(conn, "SET cellshift.tenant = "+cell.QuoteLiteral(unusualKey), "SET client_encoding = 'LATIN1'")
 	for _, prefix := range []string{"", "SELECT 1; "} {
 		require.Equal(t, "1", f.queryText(conn, prefix+"SELECT count(*) FROM item WHERE org_id = current_setting('cellshift.tenant')"))
 	}
@@ -91,16 +91,16 @@ func TestUnusualTenantKeys(t *testing.T) {
 	_, err := f.tryConnect("app@003")
 	f.requireCode(pgerrcode.InvalidCatalogName, err)
 	f.authority.addUnlistedRoute("003", &cellshiftv1.Route{Tenant: "3", Cell: "cell-2", Epoch: 1})
-	require.Equal(t, "3", f.queryText(f.connect("app@003"), "SHOW cellshift.tenant"))
+	require.Equal(t, "3", f.queryText(f.connectClient("app@003"), "SHOW cellshift.tenant"))
 	_, err = f.tryConnect("app@1", "options", "-c cellshift.tenant=2")
 	f.requireCode(pgerrcode.InvalidParameterValue, err)
 }
 
 func TestConnectionWithoutTenantReadsOnlyCatalogs(t *testing.T) {
 	f := newFixture(t)
-	f.execute(f.admins[0], "CREATE FUNCTION count_items() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN count(*) FROM item; END'")
-	conn := f.connect("app")
-	f.execute(conn, "SET application_name = 'setup'", "SELECT 1", ";", "SHOW search_path", "BEGIN", "SELECT version() -- comment", "COMMIT")
+	f.executeSQL(f.admins[0], "CREATE FUNCTION count_items() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN count(*) FROM item; END'")
+	conn := f.connectClient("app")
+	f.executeSQL(conn, "SET application_name = 'setup'", "SELECT 1", ";", "SHOW search_path", "BEGIN", "SELECT version() -- comment", "COMMIT")
 	require.Equal(t, "mood", f.queryText(conn, "SELECT typname FROM pg_type WHERE typtype = 'e'"))
 
 	for _, sql := range []string{"SELECT * FROM item", "TABLE item", "SELECT count_items()", incrementSQL, "WITH u AS (" + incrementSQL + ") SELECT 1", "LISTEN a"} {
@@ -113,7 +113,7 @@ func TestConnectionWithoutTenantReadsOnlyCatalogs(t *testing.T) {
 		f.requireCode(pgerrcode.ObjectNotInPrerequisiteState, result.Err)
 		require.Empty(t, result.Rows, sql)
 	}
-	f.execute(conn, "SET cellshift.tenant = 1")
+	f.executeSQL(conn, "SET cellshift.tenant = 1")
 	require.Equal(t, "0", f.queryText(conn, counterSQL))
 }
 
@@ -125,7 +125,7 @@ func TestAuthentication(t *testing.T) {
 	f.requireCode(pgerrcode.InvalidPassword, err)
 	_, err = f.tryConnect("app@1", "options", "-c work_mem=banana")
 	f.requireCode(pgerrcode.InvalidParameterValue, err)
-	f.requireCell(0, f.connect("app@1", "max_protocol_version", "3.2"))
+	f.requireCell(0, f.connectClient("app@1", "max_protocol_version", "3.2"))
 
 	f.startRouter(func(config *router.Config) { config.Users[0].Password = "unknown to the cell" })
 	_, err = f.tryConnect("app@1", "password", "unknown to the cell")
@@ -157,32 +157,32 @@ func TestClientTLS(t *testing.T) {
 	})
 	_, err := f.tryConnect("app@1")
 	f.requireCode(pgerrcode.InvalidAuthorizationSpecification, err)
-	conn := f.connect("app@1", "sslmode", "verify-full", "sslrootcert", path)
+	conn := f.connectClient("app@1", "sslmode", "verify-full", "sslrootcert", path)
 	// A failed COPY and a pinned session both interrupt reads of the TLS connection.
 	_, err = conn.PgConn().CopyFrom(f.ctx, strings.NewReader(strings.Repeat("invalid\n", 100000)), "COPY item FROM STDIN")
 	f.requireCode(pgerrcode.BadCopyFileFormat, err)
-	f.execute(conn, "LISTEN a")
+	f.executeSQL(conn, "LISTEN a")
 	f.requireCell(0, conn)
 }
 
 func TestLimits(t *testing.T) {
 	f := newFixture(t, func(config *router.Config) { config.MaxClientCount, config.MaxMessageSize = 2, 1000 })
-	conns := []*pgx.Conn{f.connect("app@1"), f.connect("app@1")}
+	conns := []*pgx.Conn{f.connectClient("app@1"), f.connectClient("app@1")}
 	_, err := f.tryConnect("app@1")
 	f.requireCode(pgerrcode.TooManyConnections, err)
-	f.requireCode(pgerrcode.ProtocolViolation, f.try(conns[0], "SELECT '"+strings.Repeat("x", 1000)+"'"))
+	f.requireCode(pgerrcode.ProtocolViolation, f.trySQL(conns[0], "SELECT '"+strings.Repeat("x", 1000)+"'"))
 	f.requireCell(0, conns[1])
 }
 
 func TestShutdownLetsStatementsFinish(t *testing.T) {
 	f := newFixture(t)
-	idle := f.connect("app@1")
-	f.execute(f.admins[0], "SELECT pg_advisory_lock(1)")
-	result := f.startSQL(f.connect("app@1"), "SELECT pg_advisory_xact_lock(1); "+incrementSQL)
+	idle := f.connectClient("app@1")
+	f.executeSQL(f.admins[0], "SELECT pg_advisory_lock(1)")
+	result := f.startSQL(f.connectClient("app@1"), "SELECT pg_advisory_xact_lock(1); "+incrementSQL)
 	f.waitForActivity(0, "wait_event = 'advisory'")
 	go f.stopRouter()
 	f.requireCode(pgerrcode.AdminShutdown, idle.PgConn().WaitForNotification(f.ctx))
-	f.execute(f.admins[0], "SELECT pg_advisory_unlock(1)")
+	f.executeSQL(f.admins[0], "SELECT pg_advisory_unlock(1)")
 	require.NoError(t, <-result)
 	require.Equal(t, "1", f.queryText(f.admins[0], counterSQL))
 }

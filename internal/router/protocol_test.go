@@ -139,14 +139,14 @@ func TestResponsesEqualThoseOfTheServer(t *testing.T) {
 			reference := pgtest.NewDatabase(t)
 			pgtest.Exec(t, reference.AppDSN, schemaSQL+"; INSERT INTO item VALUES ('1', 1)")
 			expected := recordResponses(t, pgtest.Connect(t, reference.AppDSN), requests)
-			require.Equal(t, expected, recordResponses(t, f.connect("app@1"), requests))
+			require.Equal(t, expected, recordResponses(t, f.connectClient("app@1"), requests))
 		})
 	}
 }
 
 func TestLargeMessagesAndPipelines(t *testing.T) {
 	f := newFixture(t)
-	conn := f.connect("app@1")
+	conn := f.connectClient("app@1")
 	text := strings.Repeat("x", 5<<20)
 	var echoed string
 	require.NoError(t, conn.QueryRow(f.ctx, "SELECT $1::text", text).Scan(&echoed))
@@ -174,7 +174,7 @@ func TestLargeMessagesAndPipelines(t *testing.T) {
 
 func TestStatementsAreEvictedAndPreparedAgain(t *testing.T) {
 	f := newFixture(t, withPoolSize(1, 1))
-	conn := f.connect("app@1")
+	conn := f.connectClient("app@1")
 	const count = 1200
 	for index := range count {
 		_, err := conn.Prepare(f.ctx, fmt.Sprint("s", index), fmt.Sprint("SELECT ", index))
@@ -190,19 +190,19 @@ func TestStatementsAreEvictedAndPreparedAgain(t *testing.T) {
 
 func TestChangedResultTypeIsReportedOnEveryBackend(t *testing.T) {
 	f := newFixture(t)
-	conn, holder := f.connect("app@1"), f.connect("app@1")
+	conn, holder := f.connectClient("app@1"), f.connectClient("app@1")
 	const sql = "SELECT n FROM item WHERE id = $1"
 	_, err := conn.Exec(f.ctx, sql, 1)
 	require.NoError(t, err)
-	f.execute(f.admins[0], "ALTER TABLE item ALTER n TYPE real")
+	f.executeSQL(f.admins[0], "ALTER TABLE item ALTER n TYPE real")
 	// This takes the backend that holds the statement, so the next one prepares it with the new type.
-	f.execute(holder, "BEGIN", "SELECT 1")
+	f.executeSQL(holder, "BEGIN", "SELECT 1")
 	_, err = conn.Exec(f.ctx, sql, 1)
 	f.requireCode(pgerrcode.FeatureNotSupported, err)
-	f.execute(holder, "COMMIT")
+	f.executeSQL(holder, "COMMIT")
 	for range 2 {
 		var value float32
 		require.NoError(t, conn.QueryRow(f.ctx, sql, 1).Scan(&value))
-		f.execute(holder, "BEGIN", "SELECT 1")
+		f.executeSQL(holder, "BEGIN", "SELECT 1")
 	}
 }

@@ -18,7 +18,7 @@ const standbyCounterSQL = "SELECT n, pg_is_in_recovery() FROM item WHERE org_id 
 
 // connectForStandbyReads returns once a standby has served a read.
 func (f *fixture) connectForStandbyReads() *pgx.Conn {
-	conn := f.connect("app@1", "options", "-c cellshift.standby_reads=on")
+	conn := f.connectClient("app@1", "options", "-c cellshift.standby_reads=on")
 	f.waitForStandbyRead(conn)
 	return conn
 }
@@ -30,21 +30,21 @@ func (f *fixture) waitForStandbyRead(conn *pgx.Conn) {
 func TestStandbyServesOnlyReadsOfClientsThatAsk(t *testing.T) {
 	f, _ := newServerFixture(t, pgtest.Options{Standbys: 1})
 	conn := f.connectForStandbyReads()
-	require.Equal(t, "f", f.queryText(f.connect("app@1"), "SELECT pg_is_in_recovery()"))
+	require.Equal(t, "f", f.queryText(f.connectClient("app@1"), "SELECT pg_is_in_recovery()"))
 	require.Equal(t, "f", f.queryText(conn, "BEGIN; SELECT pg_is_in_recovery()"))
-	f.execute(conn, "COMMIT", "CREATE FUNCTION increment() RETURNS int LANGUAGE sql AS $$ "+incrementSQL+" RETURNING n $$")
+	f.executeSQL(conn, "COMMIT", "CREATE FUNCTION increment() RETURNS int LANGUAGE sql AS $$ "+incrementSQL+" RETURNING n $$")
 	require.Equal(t, "1", f.queryText(conn, "SELECT increment()"))
-	f.execute(conn, "BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY", counterSQL, "COMMIT")
+	f.executeSQL(conn, "BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY", counterSQL, "COMMIT")
 	require.Eventually(t, func() bool {
-		defer f.execute(conn, "COMMIT")
-		f.execute(conn, "BEGIN READ ONLY")
+		defer f.executeSQL(conn, "COMMIT")
+		f.executeSQL(conn, "BEGIN READ ONLY")
 		return f.queryText(conn, "SELECT pg_is_in_recovery()") == "t"
 	}, testTimeout, 10*time.Millisecond)
 }
 
 func TestStandbyReadsNeverGoBackUnderLag(t *testing.T) {
 	f, _ := newServerFixture(t, pgtest.Options{Standbys: 2, Settings: map[string]string{"recovery_min_apply_delay": "10ms"}})
-	primaryReader, writer := f.connect("app@1"), f.connect("app@1", "synchronous_commit", "off")
+	primaryReader, writer := f.connectClient("app@1"), f.connectClient("app@1", "synchronous_commit", "off")
 	readers := []*pgx.Conn{primaryReader, f.connectForStandbyReads()}
 	f.startRouter()
 	readers = append(readers, f.connectForStandbyReads(), f.connectForStandbyReads())
@@ -90,10 +90,10 @@ func TestStalledStandbyIsAvoided(t *testing.T) {
 	f, server := newServerFixture(t, pgtest.Options{Standbys: 1})
 	conn := f.connectForStandbyReads()
 	standby := pgtest.Connect(t, server.ListStandbys()[0].GetAdminDSN("postgres"))
-	f.execute(standby, "SELECT pg_wal_replay_pause()")
-	f.execute(conn, incrementSQL)
+	f.executeSQL(standby, "SELECT pg_wal_replay_pause()")
+	f.executeSQL(conn, incrementSQL)
 	require.Equal(t, "1", f.queryText(conn, counterSQL))
-	f.execute(standby, "SELECT pg_wal_replay_resume()")
+	f.executeSQL(standby, "SELECT pg_wal_replay_resume()")
 	f.waitForStandbyRead(conn)
 
 	require.NoError(t, server.ListStandbys()[0].Crash(f.ctx))
@@ -106,7 +106,7 @@ func TestStandbyOfOldCellServesNoStaleRead(t *testing.T) {
 	conn := f.connectForStandbyReads()
 	pgtest.Exec(t, server.ListStandbys()[0].GetAdminDSN("postgres"), "SELECT pg_wal_replay_pause()")
 	f.moveTenantUnannounced()
-	f.execute(f.admins[1], incrementSQL)
+	f.executeSQL(f.admins[1], incrementSQL)
 	require.Equal(t, "1", f.queryText(conn, counterSQL))
 }
 
@@ -114,7 +114,7 @@ func TestStandbyOfOldCellServesNoStaleRead(t *testing.T) {
 func TestCommitVisibleOnlyOnStandbyIsNotReturned(t *testing.T) {
 	f, server := newServerFixture(t, pgtest.Options{Standbys: 1})
 	conn := f.connectForStandbyReads()
-	f.execute(f.admins[0], "ALTER SYSTEM SET synchronous_standby_names = 'absent'", "SELECT pg_reload_conf()")
+	f.executeSQL(f.admins[0], "ALTER SYSTEM SET synchronous_standby_names = 'absent'", "SELECT pg_reload_conf()")
 	f.waitUntil(0, "current_setting('synchronous_standby_names') = 'absent'")
 	writer := pgtest.Connect(t, f.cells[0].AppDSN)
 	// The checkpointer enables the wait, some time after the reload.
@@ -130,7 +130,7 @@ func TestCommitVisibleOnlyOnStandbyIsNotReturned(t *testing.T) {
 	require.Eventually(t, func() bool { return f.queryText(standby, counterSQL) == strconv.Itoa(committedCount+1) }, testTimeout, time.Millisecond)
 
 	require.Equal(t, strconv.Itoa(committedCount), f.queryText(conn, counterSQL))
-	f.execute(f.admins[0], "ALTER SYSTEM RESET synchronous_standby_names", "SELECT pg_reload_conf()")
+	f.executeSQL(f.admins[0], "ALTER SYSTEM RESET synchronous_standby_names", "SELECT pg_reload_conf()")
 	require.NoError(t, <-write)
 	require.Equal(t, strconv.Itoa(committedCount+1), f.queryText(conn, counterSQL))
 }

@@ -1,0 +1,155 @@
+package router
+
+import (
+	"slices"
+	"unicode/utf8"
+
+	"github.com/jackc/pgerrcode"
+
+	"github.com/cellshift/cellshift/internal/router/sqlscan"
+	"github.com/cellshift/cellshift/internal/router/wire"
+)
+
+// tenantPlaceholderSQL replaces SET cellshift.tenant in a text with several statements, to give it a response.
+const tenantPlaceholderSQL = "SET LOCAL " + sqlscan.TenantSetting + " = ''"
+
+// script is the text of a Query with the router's statements inserted.
+type script struct {
+	original string
+	edits    []scriptEdit
+	// results has the origin of each statement, and completedCount says how many have completed.
+	results        []origin
+	completedCount int
+}
+
+type scriptEdit struct {
+	start, end int
+	text       string
+}
+
+// sendScript sends a Query with a guard in its text for each transaction. The guard follows
+// BEGIN and SET, because those must precede the transaction's first snapshot.
+func (s *session) sendScript(sql string, statements []sqlscan.Statement) error {
+	err := s.admitScript(statements)
+	if err != nil {
+		if last := findLastControl(statements); last == sqlscan.KindBegin && s.backend == nil && s.round.failure != nil {
+			// The client's next statements must not commit by themselves.
+			s.transaction.isExplicit, s.transaction.isFailed = true, true
+		}
+		return err
+	}
+	edited := &s.script
+	*edited = script{original: sql, edits: edited.edits[:0], results: edited.results[:0]}
+	needsGuard, canReplay, readsTypes := s.transaction.tenant != nil, !hasCopyIn(statements), false
+	for index := range statements {
+		info := &statements[index]
+		if needsGuard && info.Kind.AccessesData() {
+			needsGuard = false
+			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, s.formatGuard(statements, canReplay)})
+			edited.results = append(edited.results, originGuard)
+		}
+		if info.Kind == sqlscan.KindCommit || info.Kind == sqlscan.KindRollback {
+			needsGuard, canReplay = s.transaction.tenant != nil && s.hasScannableEncoding(), false
+		}
+		s.recordExecution(info, sql[info.Start:info.End])
+		edited.results = append(edited.results, originClient)
+		readsTypes = readsTypes || info.Flags.Has(sqlscan.FlagReadsTypes)
+		if info.Kind == sqlscan.KindSetTenant {
+			edited.edits = append(edited.edits, scriptEdit{info.Start, info.End, tenantPlaceholderSQL})
+		} else if s.needsTenantCheck(info) {
+			edited.edits = append(edited.edits, scriptEdit{info.End, info.End, "\n;" + tenantCheckStatement.SQL})
+			edited.results = append(edited.results, originTenantCheck)
+		}
+	}
+	s.backend.Output, s.backend.Unnamed = edited.appendQuery(s.backend.Output), nil
+	query := s.expectResponse(wire.Query, originClient)
+	query.script, query.readsTypes = edited, readsTypes
+	return nil
+}
+
+// hasScannableEncoding is false if a byte of a multibyte character can equal a backslash. The
+// scanner could then take a part of a literal for a statement, and the guard would be inserted there.
+func (s *session) hasScannableEncoding() bool {
+	return !slices.Contains([]string{"SJIS", "SHIFT_JIS_2004", "BIG5", "GBK", "UHC", "GB18030", "JOHAB"}, s.parameters.Values["client_encoding"])
+}
+
+// admitScript applies the script's changes of tenant, checks its statements, and attaches a backend.
+func (s *session) admitScript(statements []sqlscan.Statement) error {
+	t := &s.transaction
+	if t.isFailed && s.backend == nil && statements[0].Kind == sqlscan.KindRollback {
+		s.endTransaction()
+	}
+	isPrelude, accessesData := true, false
+	for index := range statements {
+		info := &statements[index]
+		var err error
+		switch {
+		case info.Kind != sqlscan.KindSetTenant:
+			err = s.checkStatement(info, accessesData)
+		case isPrelude:
+			err = s.setTenant(info)
+		default:
+			t.pendingTenant, t.previousTenant = nil, nil
+			err = s.failStatement(newError(pgerrcode.ActiveSQLTransaction, "SET %s must precede the queries and transaction ends of its query string", sqlscan.TenantSetting))
+		}
+		if err != nil {
+			return err
+		}
+		accessesData = accessesData || info.Kind.AccessesData()
+		isPrelude = isPrelude && !accessesData && info.Kind != sqlscan.KindCommit && info.Kind != sqlscan.KindRollback && info.Kind != sqlscan.KindLock
+	}
+	// Only a script that is certainly one short transaction can count on being replayed.
+	if accessesData && (t.isExplicit && !t.isReadOnly || findLastControl(statements) != sqlscan.KindOther || hasCopyIn(statements)) {
+		if err := s.holdDuringCutover(); err != nil {
+			return err
+		}
+	}
+	var only *sqlscan.Statement
+	if len(statements) == 1 {
+		only = &statements[0]
+	}
+	if err := s.attachBackend(only); err != nil || !accessesData {
+		return err
+	}
+	return s.waitForStandby()
+}
+
+// findLastControl returns the kind of the last statement that begins or ends a transaction, or KindOther.
+func findLastControl(statements []sqlscan.Statement) sqlscan.Kind {
+	last := sqlscan.KindOther
+	for index := range statements {
+		if kind := statements[index].Kind; kind == sqlscan.KindBegin || kind == sqlscan.KindCommit || kind == sqlscan.KindRollback {
+			last = kind
+		}
+	}
+	return last
+}
+
+func hasCopyIn(statements []sqlscan.Statement) bool {
+	return slices.ContainsFunc(statements, func(info sqlscan.Statement) bool { return info.Kind == sqlscan.KindCopyIn })
+}
+
+func (e *script) appendQuery(output []byte) []byte {
+	start, offset := len(output), 0
+	output = wire.AppendMessage(output, wire.Query)
+	for _, edit := range e.edits {
+		output = append(append(output, e.original[offset:edit.start]...), edit.text...)
+		offset = edit.end
+	}
+	output = append(append(output, e.original[offset:]...), 0)
+	wire.Message(output[start:]).UpdateLength()
+	return output
+}
+
+// getOriginalPosition converts an error's character position in the edited text to the client's text.
+func (e *script) getOriginalPosition(position int) int {
+	countCharacters := utf8.RuneCountInString
+	for _, edit := range e.edits {
+		start := countCharacters(e.original[:edit.start])
+		if position <= start {
+			break
+		}
+		position = max(start+1, position-len(edit.text)+countCharacters(e.original[edit.start:edit.end]))
+	}
+	return position
+}
