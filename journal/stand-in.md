@@ -1,0 +1,32 @@
+# Moving 50 GB on one machine
+
+The machine has 32 cores, 125 GB of memory and 75 GB of free disk, for both cells, all roles and the clients. One cell's tables must be on tmpfs.
+All three runs were unthrottled, with 2,000 writes/s and 5,000 reads/s for the tenant, and `max_wal_size` 4 GB.
+
+| Run | Commit | On disk | Source neighbours' writes/s | Routers | Result |
+|---|---|---|---|---|---|
+| 1 | 805eda9 | The source, both WALs | 11,333 | 200 | Copied in 290 s. Verification stalled, the slot was dropped at its budget, and memory ran out. |
+| 2 | 57821b7 | The target's tables | 5,000 | 200 | Verified after 460 s. No cutover: rounds took 0.5 to 2 s, and memory ran out. |
+| 3 | f96b79b | The target's tables | 5,000 | 20 | Moved in 396 s, and the history passed. |
+
+## What run 1 found
+
+No small run had shown either defect.
+
+1. **Slow rounds starved the verifier.** A change is spooled when it is 3 s old, and any write to the spool made the round in progress
+   count as incomplete. With rounds of 2 s or more that was nearly every round, so verification got no snapshot although the rounds kept up. An entry that is
+   spooled after the round has taken it is harmless, and no longer counts.
+2. **A healthy move lost its slot.** With a checkpoint every 35 s the source wrote 70 MB/s of WAL. A slot restarts only at a record of the running
+   transactions, which come 15 s apart, and it keeps one candidate at a time. That alone retains up to 2 GB, and overloaded clients' long transactions added the rest of
+   the 4 GB budget. The mover now writes that record every second. The peak in run 3 was 838 MB, at a lower write rate.
+
+Each has a test that fails on the earlier code.
+
+## What limits the machine
+
+- **Backends' caches.** 200 routers need at least 400 clients. After nine minutes on 400 tables, the source's 523 application backends had 37 GB of
+  private memory. The share of the fence's 400 trigger functions in that was not measured.
+- **MultiXacts.** Once 200 writers were behind their schedule, they all held key-share locks on the same parent rows at once, and
+  most waited for `MultiXactMemberSLRU`. The tenant never caught up. The mover said why it waited, and made no attempt.
+- **WAL writes.** In run 3 the target's neighbours queued behind the copy's WAL and fell up to 66 s behind. Later the tenant's clients fell 32 s behind, at a load average of 75.
+  A throttled run, which should prevent both, was not made at this size.
