@@ -88,12 +88,15 @@ func (throttle *Throttle) GetStatus() (streams int, reason string) {
 
 // Pace blocks until byteCount bytes fit the rate limits.
 func (throttle *Throttle) Pace(ctx context.Context, byteCount int) error {
-	for remaining := byteCount; remaining > 0; remaining -= burstBytes {
-		if err := throttle.limiter.WaitN(ctx, min(remaining, burstBytes)); err != nil {
+	for byteCount > 0 {
+		// A wait in progress ignores a new limit, so each covers the bytes of at most one second.
+		stepBytes := min(byteCount, int(min(burstBytes, math.Ceil(float64(throttle.limiter.Limit())))))
+		byteCount -= stepBytes
+		if err := throttle.limiter.WaitN(ctx, stepBytes); err != nil {
 			return err
 		}
 		for _, governor := range throttle.getAdaptiveGovernors() {
-			if err := governor.waitForBytes(ctx, min(remaining, burstBytes)); err != nil {
+			if err := governor.waitForBytes(ctx, stepBytes); err != nil {
 				return err
 			}
 		}

@@ -82,9 +82,9 @@ func TestOperatorLimitsApplyToARunningJob(t *testing.T) {
 	require.Equal(t, DefaultStreams-2, startStreams(throttle))
 
 	throttle.SetLimits(&cellshiftv1.Limits{MaxBytesPerSecond: 1000})
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
-	require.ErrorContains(t, throttle.Pace(ctx, 2*burstBytes), "would exceed context deadline")
+	require.ErrorContains(t, throttle.Pace(ctx, 2*burstBytes), "context deadline")
 }
 
 func TestProbeSeesOtherClientsAndCalibrates(t *testing.T) {
@@ -113,4 +113,14 @@ func TestProbeSeesOtherClientsAndCalibrates(t *testing.T) {
 	require.NoError(t, governor.calibrateBaseline(t.Context()))
 	require.NotEmpty(t, governor.baseline)
 	require.NotContains(t, governor.baseline, time.Hour, "the first calibration replaces the samples that overlapped the preflight")
+}
+
+func TestRaisedRateLimitEndsAWaitInProgress(t *testing.T) {
+	t.Parallel()
+	throttle := New(&cellshiftv1.Limits{MaxBytesPerSecond: 100})
+	time.AfterFunc(200*time.Millisecond, func() { throttle.SetLimits(nil) })
+	// At the first limit, the bytes beyond the burst take 43 minutes.
+	ctx, cancel := context.WithCancel(t.Context())
+	defer time.AfterFunc(time.Minute, cancel).Stop()
+	require.NoError(t, throttle.Pace(ctx, 2*burstBytes))
 }
