@@ -37,9 +37,18 @@ type environment struct {
 	*recorder
 	t      *testing.T
 	owners map[int][]string
+	// onCollision and limits apply to every move that starts.
+	onCollision cellshiftv1.CollisionPolicy
+	limits      *cellshiftv1.Limits
 }
 
 func newEnvironment(t *testing.T, options ...testcluster.Option) *environment {
+	e := newUnregisteredEnvironment(t, options...)
+	e.RegisterCells(tenancyFile)
+	return e
+}
+
+func newUnregisteredEnvironment(t *testing.T, options ...testcluster.Option) *environment {
 	e := &environment{Cluster: testcluster.Start(t, options...), recorder: &recorder{writeCounts: map[int]int{}}, t: t, owners: map[int][]string{}}
 	for cellNumber := 1; cellNumber <= 2; cellNumber++ {
 		pgtest.Exec(t, e.GetAdminDSN(cellNumber), fmt.Sprintf("ALTER DATABASE app SET app.cell = '%s'", e.GetCellName(cellNumber)))
@@ -50,7 +59,6 @@ func newEnvironment(t *testing.T, options ...testcluster.Option) *environment {
 			"INSERT INTO organizations VALUES (%d); INSERT INTO counters SELECT %[1]d * 100 + g - 1, %[1]d FROM generate_series(1, %d) g", tenantID, countersPerTenant))
 		e.owners[tenantID] = []string{string(e.GetCellName(cellNumber))}
 	}
-	e.RegisterCells(tenancyFile)
 	return e
 }
 
@@ -94,10 +102,15 @@ func (e *environment) getOwner(tenantID int) string {
 	return e.owners[tenantID][len(e.owners[tenantID])-1]
 }
 
+func (e *environment) getOwnerDSN(tenantID int) domain.DSN {
+	return e.GetAdminDSN(map[string]int{"cell-1": 1, "cell-2": 2}[e.getOwner(tenantID)])
+}
+
 func (e *environment) startMoves(mode cellshiftv1.CutoverMode) {
 	for _, tenantID := range movingTenantIDs {
 		_, err := e.API.Operator.StartMove(e.t.Context(), &cellshiftv1.StartMoveRequest{
-			Tenant: string(getTenantKey(tenantID)), Target: getOtherCell(e.getOwner(tenantID)), Options: &cellshiftv1.MoveOptions{Cutover: mode},
+			Tenant: string(getTenantKey(tenantID)), Target: getOtherCell(e.getOwner(tenantID)),
+			Options: &cellshiftv1.MoveOptions{Cutover: mode, OnCollision: e.onCollision, Limits: e.limits},
 		})
 		require.NoError(e.t, err)
 	}
@@ -143,7 +156,7 @@ func (e *environment) checkHistory(allowsConnectionErrors bool) history {
 	e.stopClients()
 	recorded := history{requests: e.requests, owners: e.owners, counterValues: map[int]int64{}, allowsConnectionErrors: allowsConnectionErrors}
 	for tenantID := range e.owners {
-		conn := pgtest.Connect(e.t, e.GetAdminDSN(map[string]int{"cell-1": 1, "cell-2": 2}[e.getOwner(tenantID)]))
+		conn := pgtest.Connect(e.t, e.getOwnerDSN(tenantID))
 		rows, _ := conn.Query(e.t.Context(), "SELECT counter_id, request_id, value, cell, written_at FROM entries WHERE counter_id / 100 = $1", tenantID)
 		entries, err := pgx.CollectRows(rows, pgx.RowToStructByPos[entry])
 		require.NoError(e.t, err)
