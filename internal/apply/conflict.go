@@ -126,10 +126,15 @@ func (table *Table) waitForWriters(ctx context.Context, target *pgx.Conn) error 
 // filterExistingKeys returns the keys that the tenant has under a round's snapshot. Evicting any other
 // row is final. Spooling it anyway would make every round incomplete, and so starve verification,
 // for as long as the writes reach rows that an old copy holds under other keys.
-func (table *Table) filterExistingKeys(ctx context.Context, source *pgx.Conn, snapshot cell.SnapshotID, keys []changelog.Key) (existing []changelog.Key, err error) {
+func (table *Table) filterExistingKeys(ctx context.Context, source *pgx.Conn, snapshot cell.SnapshotID, keys []changelog.Key) ([]changelog.Key, error) {
 	if snapshot == "" || len(keys) == 0 {
 		return keys, nil
 	}
+	return table.listOwnedKeys(ctx, source, snapshot, keys)
+}
+
+// listOwnedKeys returns those of keys that the tenant has on the source, under snapshot or else a new one.
+func (table *Table) listOwnedKeys(ctx context.Context, source *pgx.Conn, snapshot cell.SnapshotID, keys []changelog.Key) (existing []changelog.Key, err error) {
 	err = pgx.BeginTxFunc(ctx, source, pgx.TxOptions{BeginQuery: snapshot.GetBeginSQL()}, func(transaction pgx.Tx) error {
 		existing, err = collectKeys(ctx, transaction, "SELECT "+table.Source.GetKeySQL(table.Source.Key)+" "+table.Source.getOwnedKeysSQL(keys))
 		return err

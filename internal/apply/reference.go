@@ -97,7 +97,7 @@ func (applier *Applier) CheckRangeReferences(ctx context.Context, table *Table, 
 	}
 	var hasMissingReference bool
 	err = applier.UseTarget(ctx, func(conn *pgx.Conn) (err error) {
-		hasMissingReference, err = checkReferences(ctx, conn, []item{{table: table}}, []copyOutput{{results: values}})
+		hasMissingReference, err = checkReferences(ctx, conn, []item{{table: table}}, []copyOutput{{results: values}}, claims{})
 		return err
 	})
 	if hasMissingReference {
@@ -108,7 +108,8 @@ func (applier *Applier) CheckRangeReferences(ctx context.Context, table *Table, 
 
 // checkReferences records each referenced key that the target lacks, and reports whether
 // one is of a shared or reference table. A parent that exists must be the tenant's.
-func checkReferences(ctx context.Context, target *pgx.Conn, items []item, sent []copyOutput) (hasMissingReference bool, err error) {
+// The parent keys that it records are added to claimed.
+func checkReferences(ctx context.Context, target *pgx.Conn, items []item, sent []copyOutput, claimed claims) (hasMissingReference bool, err error) {
 	var script strings.Builder
 	var checked []*reference
 	for itemIndex, item := range items {
@@ -122,7 +123,8 @@ func checkReferences(ctx context.Context, target *pgx.Conn, items []item, sent [
 				isUsable = "coalesce(" + parent.getImportedPredicate() + ", false)"
 			}
 			fmt.Fprintf(&script, `WITH referenced AS MATERIALIZED (SELECT k.key, (SELECT %s %s LIMIT 1) AS is_usable FROM unnest(%s::text[]) k(key)),
-				detached AS (%s) SELECT min(key) FILTER (WHERE NOT is_usable), min(key) FILTER (WHERE is_usable IS NULL) FROM referenced;`,
+				detached AS (%s RETURNING key)
+				SELECT min(key) FILTER (WHERE NOT is_usable), min(key) FILTER (WHERE is_usable IS NULL), (SELECT array_agg(key) FROM detached) FROM referenced;`,
 				isUsable, parent.getFromSQL(reference.getMatchSQL(reference.parentColumns, "k.key")), cell.QuoteArray(values),
 				parent.getDetachSQL(reference.getColumnName(), "SELECT key FROM referenced WHERE is_usable IS NULL"))
 			checked = append(checked, reference)
@@ -132,6 +134,11 @@ func checkReferences(ctx context.Context, target *pgx.Conn, items []item, sent [
 		return false, nil
 	}
 	results, err := target.PgConn().Exec(ctx, script.String()).ReadAll()
+	for index := 0; err == nil && index < len(checked); index++ {
+		if reference := checked[index]; reference.link != nil {
+			claimed.addKeys(reference.parent, reference.link.ParentColumn, results[index].Rows[0][2])
+		}
+	}
 	if err == nil && slices.ContainsFunc(results, func(result *pgconn.Result) bool { return result.Rows[0][0] != nil }) {
 		// A parent from this transaction is the tenant's only once its own parent is recorded.
 		results, err = target.PgConn().Exec(ctx, script.String()).ReadAll()

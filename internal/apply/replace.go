@@ -158,8 +158,12 @@ func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, so
 				ErrUnmovable, item.table.GetName(), stored[index].rowCount, sent[index].rowCount)
 		}
 	}
-	hasMissingReference, err := checkReferences(ctx, target, transfer.items, sent)
+	claimed := claims{}
+	hasMissingReference, err := checkReferences(ctx, target, transfer.items, sent, claimed)
 	if err != nil {
+		return Volume{}, err
+	}
+	if err := applier.checkAdoptions(ctx, source, target, transfer, claimed); err != nil {
 		return Volume{}, err
 	}
 	epilogue := ""
@@ -194,7 +198,7 @@ func (side Side) GetDeleteSQL(fromSQL, resultSQL string) string {
 }
 
 // getDetachSQL returns a statement that records the values of keysSQL as keys of this
-// table that imported rows may reference in vain. A superset is harmless.
+// table that imported rows may reference in vain. They must be keys of the tenant's rows.
 func (side Side) getDetachSQL(columnName, keysSQL string) string {
 	return fmt.Sprintf(`INSERT INTO cellshift.detached_parent (tenant, relation, parent_column, key)
 		SELECT %s, %s, %s, k.key FROM (%s) k(key) WHERE k.key IS NOT NULL

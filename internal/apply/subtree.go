@@ -144,7 +144,7 @@ func (applier *Applier) ListOrphans(ctx context.Context, visit func(changelog.Ch
 					parent.Target.getLedgerPredicate("d"), cell.QuoteLiteral(column.Name), parent.Target.getPresenceSQL(column)))
 			}
 			for _, link := range parent.Target.Children {
-				child := applier.Catalog.Owned[slices.IndexFunc(applier.Catalog.Owned, func(table *Table) bool { return table.Target.Table == link.Child })]
+				child := applier.Catalog.getChild(link)
 				child.queueListing(&queries, child.Target, child.Target.getOrphanPredicate(link), func(change changelog.Change) error {
 					hasOrphans = true
 					return visit(change)

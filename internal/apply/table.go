@@ -103,6 +103,11 @@ func (catalog *Catalog) addAncestors(table *Table, descendant *tenancy.Table) {
 // GetTable returns the table with the source OID, or nil if a move ignores it.
 func (catalog *Catalog) GetTable(sourceOID uint32) *Table { return catalog.byOID[sourceOID] }
 
+// getChild returns the child table of a link of the target.
+func (catalog *Catalog) getChild(link *tenancy.ParentLink) *Table {
+	return catalog.Owned[slices.IndexFunc(catalog.Owned, func(table *Table) bool { return table.Target.Table == link.Child })]
+}
+
 // GetName returns the table's name, which is the same on both cells.
 func (table *Table) GetName() string { return table.Source.Name.String() }
 

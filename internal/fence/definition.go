@@ -72,7 +72,7 @@ func encodeDefinition(schema *tenancy.Schema, table *tenancy.Table) string {
 		LinkEnforced:     linkEnforced,
 	}
 	if !definition.IsShared {
-		definition.Owner, definition.IsDangling = table.GetOwnerExpression(imageAlias), table.GetDanglingPredicate(imageAlias)
+		definition.Owner, definition.IsDangling = table.GetFenceOwnerExpression(imageAlias), table.GetDanglingPredicate(imageAlias)
 		definition.OwnerColumns = formatOwnerColumns(table.OwnerColumns)
 		definition.HasFallbackDescendants = table.HasFallbackDescendants()
 	}

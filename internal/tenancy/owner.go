@@ -106,15 +106,22 @@ func (resolver *resolver) selectFromParent(link *ParentLink, childAlias string, 
 }
 
 func (resolver *resolver) selectDetachedTenant(key parentKey, value string) string {
-	const alias = "cellshift_detached"
+	return key.selectDetachedTenant(value, detachedAlias+".tenant = "+resolver.tenant)
+}
+
+const detachedAlias = "cellshift_detached"
+
+// selectDetachedTenant returns the tenant of a record of value in cellshift.detached_parent that satisfies predicate.
+func (key parentKey) selectDetachedTenant(value, predicate string) string {
+	const alias = detachedAlias
 	match := fmt.Sprintf("%s.key = ((%s)::pg_catalog.text COLLATE %s)", alias, value, defaultCollation)
 	if class := key.column.dataType.getClass(); key.column.nondeterministic || class == classCitext || class == classNumeric {
 		// Equal keys can differ as text. CASE keeps the cast away from other tables' keys.
 		isSameColumn := fmt.Sprintf("%s.relation = %s AND %[1]s.parent_column = %[3]s", alias, cell.QuoteLiteral(key.table.Name.String()), cell.QuoteLiteral(key.column.Name))
 		match = restrictValue(isSameColumn, key.compareWithText("("+value+")", alias+".key"))
 	}
-	return fmt.Sprintf("(SELECT %[1]s.tenant FROM cellshift.detached_parent AS %[1]s WHERE %[1]s.relation = %[2]s AND %[3]s AND %[1]s.parent_column = %[4]s AND %[1]s.tenant = %[5]s LIMIT 1)",
-		alias, cell.QuoteLiteral(key.table.Name.String()), match, cell.QuoteLiteral(key.column.Name), resolver.tenant)
+	return fmt.Sprintf("(SELECT %[1]s.tenant FROM cellshift.detached_parent AS %[1]s WHERE %[1]s.relation = %[2]s AND %[3]s AND %[1]s.parent_column = %[4]s AND %[5]s LIMIT 1)",
+		alias, cell.QuoteLiteral(key.table.Name.String()), match, cell.QuoteLiteral(key.column.Name), predicate)
 }
 
 // getCondition returns the predicate under which the alternative applies to the row called alias.

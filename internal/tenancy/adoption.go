@@ -1,0 +1,46 @@
+package tenancy
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/domain"
+)
+
+// GetFenceOwnerExpression is GetOwnerExpression, except that a parent key which an import has
+// recorded as absent yields that import's tenant. The mover would delete a row that names such
+// a key, so the fence must refuse it. A foreign key refuses it already.
+func (table *Table) GetFenceOwnerExpression(alias string) string {
+	const isFenced = "EXISTS (SELECT FROM cellshift.ownership AS cellshift_ownership WHERE cellshift_ownership.tenant = " + detachedAlias +
+		".tenant AND cellshift_ownership.state IN ('importing', 'sealed') OFFSET 0)"
+	resolver := newResolver(resolveOwner, "")
+	var values []string
+	for _, alternative := range table.alternatives {
+		values = append(values, resolver.resolveAlternative(table, alternative, alias))
+		if link := alternative.link; link != nil && !link.Enforced {
+			values = append(values, restrictValue(link.namesParent(alias), link.getParentKey().selectDetachedTenant(link.GetParentValue(alias), isFenced)))
+		}
+	}
+	return "(" + coalesceValues(values...) + ")"
+}
+
+// GetUnrecordedPredicate is true for a parent row whose key cellshift.detached_parent does not record for tenant.
+func (link *ParentLink) GetUnrecordedPredicate(parentAlias string, tenant domain.TenantKey) string {
+	resolver := newResolver(resolveImport, cell.QuoteLiteral(tenant))
+	return resolver.selectDetachedTenant(link.getParentKey(), getBaseValue(link.ParentColumn, parentAlias)) + " IS NULL"
+}
+
+// GetAdoptedPredicate is true for an older child row that is imported only because the current
+// transaction has inserted or recorded its parent. That transaction must not have deleted the parent.
+func (link *ParentLink) GetAdoptedPredicate(alias string, tenant domain.TenantKey) string {
+	const parentAlias = "cellshift_older_parent"
+	isOlder := func(alias string) string { return "NOT " + alias + ".xmin = pg_current_xact_id()::xid" }
+	key := cell.QuoteLiteral(tenant)
+	others := slices.DeleteFunc(slices.Clone(link.Child.alternatives), func(other *alternative) bool { return other.link == link })
+	return joinAnd(isOlder(alias),
+		fmt.Sprintf("NOT EXISTS (SELECT FROM %s AS %s WHERE %s AND %s OFFSET 0)", link.Parent.GetRelation(), parentAlias, link.GetJoinCondition(alias, parentAlias), isOlder(parentAlias)),
+		link.getParentKey().selectDetachedTenant(link.GetParentValue(alias), joinAnd(detachedAlias+".tenant = "+key, isOlder(detachedAlias)))+" IS NULL",
+		newResolver(resolveImport, key).resolveAlternatives(link.Child, others, alias)+" IS DISTINCT FROM "+key,
+		"coalesce("+link.Child.GetImportedPredicate(alias, tenant)+", false)")
+}
