@@ -75,3 +75,5 @@ The later runs used committed code, on four idle 8-core virtual machines with tw
 | 466607f | 11 to 14 | Six clusters passed (390 steps, 3,122,163 operations). One each of seeds 11 and 14 failed on finding 6. |
 | 30b2767, which fixes that | 11, 14, 22, 23 | Passed: 520 steps, 686 faults of all 41 kinds, 580 cutovers, 4,510,562 operations |
 | 0d0a34c | 31 to 34 | Passed: 520 steps, 579 cutovers, 4,988,013 operations |
+| f96b79b | 41 to 44 | Passed: 520 steps, 583 cutovers, 4,746,808 operations |
+| 2a46596 | 52 to 54, with `-cutovers=70` | Passed: 210 steps, 245 cutovers, 1,530,545 operations |

@@ -60,3 +60,10 @@ The checker and the three curves showed neither defect. The first was in `move s
    buffers. When the mover took over 20 s to read that rest, its own `idle_session_timeout` ended the session, the next user of the
    pooled connection failed, and the job reconnected and dropped its chunks in flight. The timeout is now off while a chunk is paced.
    The first regression test passed on the broken code, because its chunk took just under 20 s.
+
+## After the fixes
+
+Commit 87a5458 had the same events in 21 minutes, with 2.5 million rows, half the load and `-connections 12`. No job lost a session to the idle
+timeout. The history of 3,242,215 operations had no violation, and the tenant's longest write took 228 ms. The full hour was not repeated.
+RSS was at most 67 MiB for a mover, 78 for a controller and 52 for a router; retained WAL 21 / 125 MiB and the oldest
+snapshot 0 / 64 s (median / max).

@@ -54,3 +54,53 @@ The rate is all bytes divided by the time of the slowest move, from its start to
 The scheduler gave each mover one job. The third pair was the fastest in every run (18 to 23 s) and the second the slowest
 (30 to 35 s), which is the machines' own difference. The first pair took 26 to 33 s beside others and 23 to 28 s alone;
 the cause of that was not examined.
+
+## The stall with a real round trip
+
+Ten machines: two cells with 8 cores, and with 4 cores three controllers, two movers, two routers and the clients. The tenant has
+100,000 rows in 40 tables. The round trip is that of an empty `SELECT` from a mover to each cell, and applies between all machines.
+
+```sh
+remote run -writes 500 -reads 1000 -neighbour-writes 200 -moves 30 -interval 2s -connections 16    # 32 at 8 ms, 80 at 23 ms
+```
+
+A stall is the longest latency within 1 s of a flip, so it includes a request's own two or more round trips. Figures are
+median / maximum of 30 cutovers, in ms. No client got an error, and no history had a violation.
+
+| Round trip | Commit | Write stall | Read stall | Pause | Ordinary write, read (median) | Aborted attempts |
+|---|---|---|---|---|---|---|
+| 2.9 to 3.8 | 30b2767 | 91 / 166 | 30 / 45 | 66 / 98 | 9.4, 6.2 | 0 |
+| 3.8 | 0d0a34c | 83 / 118 | 27 / 36 | 61 / 77 | 8.2, 5.3 | 0 |
+| 2.8 to 3.2 | f96b79b | 84 / 168 | 28 / 77 | 60 / 87 | 10.2, 6.8 | 0 |
+| 2.6 to 3.5 | 87a5458 | 87 / 142 | 29 / 47 | 62 / 97 | 9.2, 6.3 | 0 |
+| 7.3 to 8.7 | 87a5458 | 218 / 340 | 63 / 116 | 136 / 201 | 21, 17 | 3 |
+| 22 to 23 | f96b79b | 673 / 863 | 186 / 274 | 440 / 543 | 50, 45 | 1 |
+
+| Median step, ms | Prepare | Freeze | Drain | Seal | Commit | Activate |
+|---|---|---|---|---|---|---|
+| 3 ms, 87a5458 | 10 | 9 | 28 | 7 | 10 | 6 |
+| 8 ms | 16 | 27 | 62 | 16 | 16 | 11 |
+| 23 ms | 43 | 121 | 178 | 43 | 43 | 30 |
+
+- **Round trips dominate.** The pause is 17 to 20 of them, the write stall about 28 and the read stall about 8. The drain alone is 8.
+  The freeze grows faster than the round trip, because it waits for the clients' transactions, which slow down too.
+- The goals of 50 ms for writes and 20 ms for reads are missed at 3 ms, the least round trip available here.
+- Planning the cutover's statements before the pause (between 30b2767 and 0d0a34c) took 4 to 8 ms off the median write stall, from one run of the older code.
+- A first try with 4-core cells, 2,000 writes/s, 4,000 reads/s and 1,000 neighbours' writes/s saturated the owning cell from the start, and was discarded.
+  With the load above, those cells gave 79 / 126 and 29 / 70 at 1.7 ms (30b2767).
+
+## The decode rate
+
+The same machines, commit 87a5458. With the move `ready` and both movers stopped, `pgbench` on the source committed 1,024,000
+single-row updates (570 MB of WAL), 15% of them on 250,000 uniformly chosen rows of the tenant. Times start when the restarted mover
+has acquired the slot. "Applied" is when the target shows the last write; the table's hashes on both cells were
+found equal at most 2.1 s later.
+
+| Round trip | Decoded, s | Transactions/s | Applied, s | Transactions/s |
+|---|---|---|---|---|
+| 3 ms, three runs | 8.5, 5.7, 6.2 | 121,000, 181,000, 164,000 | 9.0, 6.3, 6.6 | 113,000, 161,000, 154,000 |
+| 23 ms, one run | 6.3 | 164,000 | 7.8 | 132,000 |
+
+With the mover running, `pgbench` saturated the source before the mover fell behind. The lag that `move status` reported over 30 s was
+48 ms (median; at most 189) at 10,700 transactions/s and 3 ms, and 236 ms (at most 361) at 18,800 transactions/s and 23 ms.
+A full verification and a cutover followed, with no difference.
