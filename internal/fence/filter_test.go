@@ -108,3 +108,20 @@ func TestAlternatingRulesReuseCachedPlans(t *testing.T) {
 	f.execute(conn, writes+"DO 'BEGIN PERFORM 1; END'")
 	require.Equal(t, 1, planCount, "expected only the plan of the DO block")
 }
+
+// A session visits every cached plan whenever any table is analyzed, so on hundreds of tables
+// the triggers' plans decide what an autovacuum pass costs.
+func TestTriggerOfALeafTableCachesFewPlans(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, `CREATE TABLE first_item (id int PRIMARY KEY, org_id bigint NOT NULL, n int);
+		CREATE TABLE second_item (LIKE first_item INCLUDING ALL);`, "")
+	f.beginExport()
+	countPlansAfterWrites := func(table string) int {
+		f.execute(f.admin, strings.ReplaceAll(`INSERT INTO item VALUES (1, 1), (2, 2); UPDATE item SET n = 1; DELETE FROM item`, "item", table))
+		count, err := strconv.Atoi(f.queryText(f.admin, `SELECT count(*) FROM pg_backend_memory_contexts WHERE name = 'CachedPlanSource'`))
+		require.NoError(t, err)
+		return count
+	}
+	firstCount := countPlansAfterWrites("first_item")
+	require.LessOrEqual(t, countPlansAfterWrites("second_item")-firstCount, 2)
+}

@@ -108,10 +108,10 @@ BEGIN
 END $$;
 
 -- The common case of guard_change: one tenant, one key, no effect on children. Returns false
--- if the write needs the general case. Its callers differ in search_path, and without the SET
+-- or NULL if the write needs the general case. Its callers differ in search_path, and without the SET
 -- clause each change of caller would rebuild its plans and those of log_change.
 CREATE OR REPLACE FUNCTION cellshift.admit_row(root oid, tenant_key text, row_key text[]) RETURNS boolean
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     visible_state pg_catalog.text;
 BEGIN

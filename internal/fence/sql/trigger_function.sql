@@ -47,8 +47,54 @@ $template$,
     cellshift.substitute_image(bound, 'links', 'OLD'), cellshift.substitute_image(bound, 'links', 'NEW'),
     cellshift.substitute_image(bound, 'successor', 'OLD'), cellshift.get_filter_function(bound));
 
--- has_handler makes the function survive SQL that no longer matches the catalog. The handler's
--- block excludes the logging, which would assign an xid to its subtransaction.
+-- Makes statements survive SQL that no longer matches the catalog. They must not include
+-- the logging, which would assign an xid to the subtransaction.
+CREATE OR REPLACE FUNCTION cellshift.render_handler(root oid, statements text) RETURNS text
+LANGUAGE sql STABLE RETURN format($template$
+BEGIN%s
+EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception THEN
+    PERFORM cellshift.guard_unbound_change(%L, TG_RELID, TG_OP, OLD.ctid, NEW.ctid, OLD, NEW);
+    RETURN NULL;
+END;
+$template$, statements, root);
+
+-- The statements that accept the usual write to a table without children: one owner and one key.
+-- They are few, because a session caches a plan for each expression that it has run, and visits
+-- all of its plans whenever any table is vacuumed or analyzed. Returning a variable needs no plan.
+CREATE OR REPLACE FUNCTION cellshift.render_leaf_shortcut(root oid, bound jsonb, has_handler boolean) RETURNS text
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    is_delete constant text := $sql$TG_OP OPERATOR(pg_catalog.=) 'DELETE'$sql$;
+    is_insert constant text := $sql$TG_OP OPERATOR(pg_catalog.=) 'INSERT'$sql$;
+    old_owner text := cellshift.substitute_image(bound, 'owner', 'OLD');
+    new_owner text := cellshift.substitute_image(bound, 'owner', 'NEW');
+    -- NULL if an update changes the value.
+    key_expression text := format('CASE WHEN %1$s THEN %3$s WHEN %2$s OR %3$s OPERATOR(pg_catalog.=) %4$s THEN %4$s END',
+        is_delete, is_insert, cellshift.substitute_image(bound, 'key', 'OLD'), cellshift.substitute_image(bound, 'key', 'NEW'));
+    owner_expression text := format('CASE WHEN %1$s THEN %3$s WHEN %2$s OR %3$s OPERATOR(pg_catalog.=) %4$s COLLATE pg_catalog."C" THEN %4$s END',
+        is_delete, is_insert, old_owner, new_owner);
+    filter_check constant text := 'IF %s(%s) THEN RETURN no_row; END IF;';
+    statements text;
+BEGIN
+    IF has_handler THEN
+        statements := cellshift.render_handler(root, format($template$
+    IF %s THEN sole_owner := %s;
+    ELSIF %s OR %s OPERATOR(pg_catalog.=) %s COLLATE pg_catalog."C" THEN sole_owner := %s;
+    END IF;
+    %s
+    sole_key := %s;$template$, is_delete, old_owner, is_insert,
+            cellshift.substitute_image(bound, 'owner_columns', 'OLD'), cellshift.substitute_image(bound, 'owner_columns', 'NEW'), new_owner,
+            format(filter_check, cellshift.get_filter_function(bound), 'sole_owner'), key_expression));
+        owner_expression := 'sole_owner';
+        key_expression := 'sole_key';
+    ELSE
+        statements := format(filter_check, cellshift.get_filter_function(bound), owner_expression);
+    END IF;
+    RETURN statements || format($template$
+    IF cellshift.admit_row(%L, (%s) COLLATE pg_catalog."default", (%s) COLLATE pg_catalog."default") THEN RETURN no_row; END IF;$template$,
+        root, owner_expression, key_expression);
+END $$;
+
 CREATE OR REPLACE FUNCTION cellshift.render_trigger_function(root oid, bound jsonb, has_handler boolean) RETURNS text
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -73,35 +119,32 @@ $template$, cellshift.substitute_image(bound, 'key', 'OLD'), cellshift.substitut
                 cellshift.substitute_image(bound, 'links', 'OLD'), cellshift.substitute_image(bound, 'links', 'NEW')) || statements;
             fallback_logging := format('IF logs_fallback THEN PERFORM cellshift.log_fallback_links(%L, TG_OP, %L, %L, old_links, new_links); END IF;',
                 root, cellshift.get_array(bound, 'link_columns'), cellshift.get_array(bound, 'link_enforced'));
+        ELSIF bound -> 'link_columns' = '[]' THEN
+            shortcut := cellshift.render_leaf_shortcut(root, bound, has_handler);
         ELSIF NOT has_handler THEN
             -- Each PL/pgSQL statement costs about a microsecond, so a rule without parents tries a single one first.
             shortcut := format('IF %3$s(%1$s) AND (%1$s OPERATOR(pg_catalog.=) %2$s COLLATE pg_catalog."C") IS NOT FALSE THEN RETURN NULL; END IF;',
                 cellshift.substitute_image(bound, 'owner', 'NEW'), cellshift.substitute_image(bound, 'owner', 'OLD'), cellshift.get_filter_function(bound));
         END IF;
         conclusion := format($template$IF (CASE
-        WHEN old_key IS NULL OR new_key IS NULL THEN %4$s
-        ELSE old_owner OPERATOR(pg_catalog.=) new_owner AND old_key OPERATOR(pg_catalog.=) new_key AND old_links OPERATOR(pg_catalog.=) new_links
+        WHEN old_owner OPERATOR(pg_catalog.=) new_owner AND old_key OPERATOR(pg_catalog.=) new_key AND old_links OPERATOR(pg_catalog.=) new_links
+        THEN cellshift.admit_row(%1$L, new_owner, new_key)
     END) THEN
-        IF cellshift.admit_row(%1$L, COALESCE(new_owner, old_owner), COALESCE(new_key, old_key)) THEN RETURN NULL; END IF;
+        RETURN no_row;
     END IF;
     fenced := cellshift.guard_change(%1$L, TG_RELID, NEW.ctid,
         old_owner, old_is_dangling, old_key, old_links, new_owner, new_is_dangling, new_key, new_links, %2$L, %3$L);
     IF fenced IS NOT NULL THEN
         PERFORM cellshift.admit_cascade(fenced, TG_RELID, TG_OP, OLD.ctid, OLD, NEW);
-    END IF;$template$, root, cellshift.get_array(bound, 'link_columns'), cellshift.get_array(bound, 'link_enforced'),
-            (bound -> 'link_columns' = '[]')::text);
+    END IF;$template$, root, cellshift.get_array(bound, 'link_columns'), cellshift.get_array(bound, 'link_enforced'));
     END IF;
     IF has_handler THEN
-        statements := format($template$
-BEGIN%s
-EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception THEN
-    PERFORM cellshift.guard_unbound_change(%L, TG_RELID, TG_OP, OLD.ctid, NEW.ctid, OLD, NEW);
-    RETURN NULL;
-END;
-$template$, statements, root);
+        statements := cellshift.render_handler(root, statements);
     END IF;
     RETURN format($template$
 -- Generated by Cellshift. Definition %s.
+DECLARE
+    no_row pg_catalog.text; sole_owner pg_catalog.text; sole_key pg_catalog.text[];
 BEGIN
     %s
 DECLARE
