@@ -54,8 +54,8 @@ type Governor struct {
 	activeJobs atomic.Int64
 	// isLimiting is set when bulk work has had to wait for the budget.
 	isLimiting atomic.Bool
-	// calibration is write-locked while bulk work must pause.
-	calibration sync.RWMutex
+	// calibrationEnded is closed when the latest pause of bulk work has ended.
+	calibrationEnded atomic.Pointer[chan struct{}]
 
 	mutex     sync.Mutex
 	isRunning bool
@@ -63,9 +63,10 @@ type Governor struct {
 	budget    float64
 	reason    string
 
-	// baseline holds the latest latencies without bulk work. It belongs to the control loop.
+	// These fields belong to the control loop. baseline holds the latest latencies without bulk work.
 	baseline        []time.Duration
 	isCalibrated    bool
+	wasSlow         bool
 	nextCalibration time.Time
 }
 
@@ -114,13 +115,16 @@ func (governor *Governor) allowsStream(streamCount int) bool {
 	return false
 }
 
-// waitForBytes also waits for the end of a calibration.
+func (governor *Governor) waitForCalibration() {
+	if ended := governor.calibrationEnded.Load(); ended != nil {
+		<-*ended
+	}
+}
+
 func (governor *Governor) waitForBytes(ctx context.Context, byteCount int) error {
 	governor.startControlLoop()
-	governor.calibration.RLock()
-	isAllowed := governor.limiter.AllowN(time.Now(), byteCount)
-	governor.calibration.RUnlock()
-	if isAllowed {
+	governor.waitForCalibration()
+	if governor.limiter.AllowN(time.Now(), byteCount) {
 		return nil
 	}
 	governor.isLimiting.Store(true)
@@ -165,13 +169,17 @@ func (governor *Governor) observeWindow() error {
 }
 
 // adjustBudget lowers the budget by a quarter on overload, and raises it by a tenth if it was the limit.
+// One slow window only stops the increase: on a noisy host it occurs without any bulk work.
 func (governor *Governor) adjustBudget(load load, latency time.Duration) {
 	budget, _ := governor.getBudget()
 	baseline, wasLimiting, reason := getQuantile(governor.baseline), governor.isLimiting.Swap(false), ""
+	isSlow := load.hasClients && len(governor.baseline) >= minimumSampleCount && float64(latency) > latencyTolerance*float64(baseline)+float64(latencySlack)
+	wasSlow := governor.wasSlow
+	governor.wasSlow = isSlow
 	switch {
 	case load.standbyLag > maxStandbyLag:
 		reason = fmt.Sprintf("a standby of %s, which is %s behind", governor.name, load.standbyLag.Round(time.Millisecond))
-	case load.hasClients && len(governor.baseline) >= minimumSampleCount && float64(latency) > latencyTolerance*float64(baseline)+float64(latencySlack):
+	case isSlow && wasSlow:
 		reason = fmt.Sprintf("the commit latency of %s, which rose from %s to %s", governor.name, baseline.Round(time.Microsecond), latency.Round(time.Microsecond))
 	}
 	switch {
@@ -179,7 +187,7 @@ func (governor *Governor) adjustBudget(load load, latency time.Duration) {
 		budget, reason = max(minimumBudget, 0.75*budget), "the throttle, to protect "+reason
 	case wasLimiting && !load.hasClients:
 		budget *= 4
-	case wasLimiting:
+	case wasLimiting && !isSlow:
 		budget *= 1.1
 	}
 	budget = min(budget, governor.maxBudget)
@@ -192,8 +200,9 @@ func (governor *Governor) adjustBudget(load load, latency time.Duration) {
 
 // calibrateBaseline pauses the bulk work and measures the latency without it.
 func (governor *Governor) calibrateBaseline(ctx context.Context) error {
-	governor.calibration.Lock()
-	defer governor.calibration.Unlock()
+	ended := make(chan struct{})
+	governor.calibrationEnded.Store(&ended)
+	defer close(ended)
 	if !governor.isCalibrated {
 		governor.baseline = nil
 	}

@@ -150,9 +150,7 @@ func (group *Group) Acquire(ctx context.Context) error {
 	throttle := group.throttle
 	// A comparison writes no bytes, so a calibration can pause it only here.
 	for _, governor := range throttle.getAdaptiveGovernors() {
-		if err := governor.waitForBytes(ctx, 0); err != nil {
-			return context.Cause(ctx)
-		}
+		governor.waitForCalibration()
 	}
 	for isStarted, changed := throttle.tryStartStream(); !isStarted; isStarted, changed = throttle.tryStartStream() {
 		select {

@@ -41,7 +41,8 @@ func TestBudgetFollowsTheLoad(t *testing.T) {
 		expectedBudget float64
 		expectedReason string
 	}{
-		"slow commits":          {load{hasClients: true}, 2 * time.Millisecond, true, 1, 3, "the commit latency of cell-1, which rose from 1ms to 2ms"},
+		"slow commits":          {load{hasClients: true}, 2 * time.Millisecond, true, 2, 3, "the commit latency of cell-1, which rose from 1ms to 2ms"},
+		"one slow window":       {load{hasClients: true}, 2 * time.Millisecond, true, 1, initialBudget, ""},
 		"lasting overload":      {load{hasClients: true}, 2 * time.Millisecond, true, 50, minimumBudget, "commit latency"},
 		"lagging standby":       {load{standbyLag: time.Second}, time.Millisecond, true, 1, 3, "a standby of cell-1, which is 1s behind"},
 		"spare capacity":        {load{hasClients: true}, time.Millisecond, true, 1, 4.4, ""},
@@ -123,4 +124,21 @@ func TestRaisedRateLimitEndsAWaitInProgress(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer time.AfterFunc(time.Minute, cancel).Stop()
 	require.NoError(t, throttle.Pace(ctx, 2*burstBytes))
+}
+
+func TestStreamIsCountedWhileTheByteBudgetIsExhausted(t *testing.T) {
+	t.Parallel()
+	governor := newFixedGovernor()
+	governor.limiter.SetLimit(1)
+	governor.limiter.ReserveN(time.Now(), burstBytes)
+	governor.limiter.ReserveN(time.Now(), burstBytes)
+	throttle := New(nil, governor)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	streams, ctx := throttle.NewGroup(ctx)
+	require.NoError(t, streams.Acquire(ctx))
+	streamCount, _ := throttle.GetStatus()
+	require.Equal(t, 1, streamCount)
+	streams.Go(func() error { return nil })
+	require.NoError(t, streams.Wait())
 }
