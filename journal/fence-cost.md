@@ -96,3 +96,22 @@ The workload `both-rules`, asynchronous commit, three alternating runs of each b
   taking the lock would save one query, but depends on executor internals.
 - Even an empty trigger costs about 4% of a one-row update on loopback. Going below that means installing
   triggers only for the duration of a move, and giving up the fence for foreign tenants.
+
+## Cached plans and autovacuum
+
+In a run of 100 cutovers, every client of both cells stalled for up to 11 s, once a minute. The period matched both autovacuum and the
+controllers' check of the sequences. A profile of the stall settled it: 67% of the machine was in `PlanCacheRelCallback` and its callees.
+
+A session visits all of its cached plans for each invalidation of any relation, and vacuuming or analyzing a table sends several. PL/pgSQL caches a plan for
+each expression that it has run. An exporting tenant's writes ran about 23 in each table's trigger (counted in the source), so 400 tables gave
+several times the application's own 1,600 statements. A move provokes exactly this, since all of its target tables are due for analysis.
+
+Tables without children now accept the usual write in 2 expressions with a column rule, and 7 with a parent rule. `RETURN NULL` was one of the 23;
+returning a variable needs no plan.
+
+| 50 cutovers across an autovacuum pass, one run each | Write stall, median | Maximum | Read stall, maximum |
+|---|---|---|---|
+| Before | 50 ms | 3,246 ms | 3,529 ms |
+| After | 39 ms | 76 ms | 107 ms |
+
+The throughput figures in docs/fence.md precede this change. Tables with children keep the long path.

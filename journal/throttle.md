@@ -33,6 +33,21 @@ The first pause now replaces it.
 A strict limit per cell was rejected on paper. A chunk under an operator's low rate holds its stream for a minute, and would
 block other moves. Every job therefore gets one stream.
 
+## The stream budget was at first slower, and crashed
+
+Three alternating runs on an idle machine did not confirm the gain:
+
+| Design | Move, s | Source's p99 ratio | Target's |
+|---|---|---|---|
+| Byte rate (466607f) | 44, 37, 33 | 1.07, 1.50, 1.49 | 1.35, 1.41, 1.45 |
+| Stream budget (2a46596) | crashed, 96, 65 | 1.32, 2.31 | 1.43, 2.11 |
+
+With the true baseline, about three windows in ten exceed the threshold at any budget. A quarter down against a tenth up then drives the budget to its floor,
+for no benefit. The budget now falls only after two slow windows in a row.
+
+The crash needed that low budget. `rate.Limiter.WaitN` fails early when it predicts the deadline, `Acquire` then returned the context's
+cause, which was still nil, and releasing the stream that it had not taken panicked. The other mover finished the move.
+
 ## Wrong guesses
 
 - **Disk writeback.** A separate process that timed `fdatasync` and `sleep` saw the same 10 to 60 ms stalls in both, at the same
