@@ -29,7 +29,7 @@ var scenarios = map[string]scenario{
 	"ratio": {"a 4 GB tenant with 23% of its cell's data and 15% of its log; a standby for each cell", func(config *config) {
 		setStandInLoad(config)
 		config.Moving.Size, config.Source.Size, config.Target.Size = 4*humanize.GByte, 13140*humanize.MByte, 2920*humanize.MByte
-		config.StandbyCount = 1
+		config.StandbyCount, config.Settings["wal_keep_size"] = 1, "8GB" // The standbys fall behind during seeding.
 	}, measureMoves},
 	"peak": {"replication lag of a 2 GB tenant at 6,000 + 34,000 writes/s", func(config *config) {
 		config.Moving.WritesPerSecond, config.Source.WritesPerSecond = 6000, 34000

@@ -12,7 +12,12 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 )
 
-const standbyTimeout = time.Second
+const (
+	standbyTimeout = time.Second
+	// A standby whose primary has removed the WAL that it needs starts one receiver after
+	// another, and each streams for a moment. A working one outlasts receiverLifetime.
+	receiverLifetime = 100 * time.Millisecond
+)
 
 // FindDetachedStandby returns the address of a host of dsn that runs as a standby but
 // receives no WAL, or "". Hosts that do not answer are skipped.
@@ -40,7 +45,7 @@ func FindDetachedStandby(ctx context.Context, dsn domain.DSN) (string, error) {
 	return "", nil
 }
 
-func isDetachedStandby(ctx context.Context, config *pgx.ConnConfig) (isDetached bool) {
+func isDetachedStandby(ctx context.Context, config *pgx.ConnConfig) bool {
 	ctx, cancel := context.WithTimeout(ctx, standbyTimeout)
 	defer cancel()
 	conn, err := pgx.ConnectConfig(ctx, config)
@@ -48,6 +53,14 @@ func isDetachedStandby(ctx context.Context, config *pgx.ConnConfig) (isDetached 
 		return false
 	}
 	defer Close(conn)
-	err = conn.QueryRow(ctx, `SELECT pg_is_in_recovery() AND NOT EXISTS (SELECT FROM pg_stat_wal_receiver WHERE status = 'streaming')`).Scan(&isDetached)
-	return err == nil && isDetached
+	const receiverSQL = `SELECT pg_is_in_recovery(), coalesce((SELECT pid FROM pg_stat_wal_receiver WHERE status = 'streaming'), 0)`
+	var isStandby bool
+	var firstPID, secondPID int32
+	if conn.QueryRow(ctx, receiverSQL).Scan(&isStandby, &firstPID) != nil || !isStandby {
+		return false
+	}
+	if firstPID == 0 || Sleep(ctx, receiverLifetime) != nil || conn.QueryRow(ctx, receiverSQL).Scan(&isStandby, &secondPID) != nil {
+		return true
+	}
+	return isStandby && secondPID != firstPID
 }
