@@ -77,3 +77,4 @@ The later runs used committed code, on four idle 8-core virtual machines with tw
 | 0d0a34c | 31 to 34 | Passed: 520 steps, 579 cutovers, 4,988,013 operations |
 | f96b79b | 41 to 44 | Passed: 520 steps, 583 cutovers, 4,746,808 operations |
 | 2a46596 | 52 to 54, with `-cutovers=70` | Passed: 210 steps, 245 cutovers, 1,530,545 operations |
+| 01b16a3 | 51 to 56, with `-cutovers=88` | Passed: 528 steps, 600 cutovers, 3,674,964 operations |

@@ -23,7 +23,10 @@ import (
 	"github.com/cellshift/cellshift/internal/workload"
 )
 
-const progressInterval = 10 * time.Second
+const (
+	progressInterval = 10 * time.Second
+	reconnectDelay   = 100 * time.Millisecond
+)
 
 // cellshiftMethod drives Cellshift through its operator API.
 type cellshiftMethod struct {
@@ -135,6 +138,7 @@ func (method *cellshiftMethod) waitForPhase(ctx context.Context, started *cellsh
 			})
 		}
 		slog.Warn("the stream of move updates ended", "error", errors.Join(stream.Err(), stream.Close()))
+		sleep(ctx, reconnectDelay)
 	}
 }
 
