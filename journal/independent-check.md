@@ -66,3 +66,48 @@ rows are exchanged. A `shared` row that a cell already has is not updated, even 
 - No minor version is refused for the publication race, because the publication is empty.
 
 A transaction of a million rows gave the mover a peak RSS of 226 MiB if it was the tenant's, and 47 MiB if a neighbour's (one run each).
+
+## Second check: remap, throttling, standby faults and dangling rows
+
+A second model, which had also written none of the product, added two scenarios. Each tenant has 3,200 more rows, in 64 KiB
+chunks, and each write also updates one of them and replaces its child. At the end every row must match the history.
+
+| Promise | Scenario | Result |
+|---|---|---|
+| Remap keeps all four promises and every reference, and shifts only a moved tenant's IDs | Three remaps, one in the opposite direction, with killed movers and controllers, crashes and failovers | Held |
+| Throttled moves finish | Three moves, each reporting the throttle for a lagging standby; then a round of 4 s | Held; a raised limit applied late |
+| Standby reads never go back | Paused replay, crashed or suspended standbys, a suspended primary | Held |
+| A move deletes only the tenant's rows | Directed cases in `test/collisions` | **Broken five ways; three fixed** |
+
+| Commit, with `-race` | Seeds on PostgreSQL 15 | On 18 | Cutovers | Requests | Violations | Longest request |
+|---|---|---|---|---|---|---|
+| c2f082b | 8, 9 | 10, 12 | 252 | 437,199 | 0 | 3.9 s |
+| 01b16a3 | 1 to 4 | 1, 5 to 7 | 504 | 859,241 | 0 | 10.8 s |
+
+The load average was about 100 on 32 cores. The longest request is recorded, not checked, and the faults include cell failovers.
+At 01b16a3, a write during an undecided cutover was refused after 4.97 to 5.10 s, as its client timed it (8 runs).
+At 8788cd1, seed 11 also passed with `GOMAXPROCS=1`, where the router yields before each send.
+
+### Dangling rows
+
+Under a `parent` rule without a foreign key, a row on the target can name a missing parent. If the moving tenant has that key,
+the row becomes the tenant's, and a repair or an abort deletes it. Only preflight looked for such rows. Every case below lost
+the row: both one with no owner, and one that a fallback column gave to a neighbour.
+
+| Case | Now |
+|---|---|
+| The row is inserted after preflight, before its parent is copied | A transfer looks up each parent key that it first inserts or records, and fails the move. |
+| The row is older, and the tenant creates the parent during the move | The same. |
+| The row is inserted after the tenant has deleted the parent, whose key stays in `detached_parent` | The fence resolves a recorded key to the importing tenant, and refuses the write. |
+| The row is uncommitted while the mover brings its parent | **Open.** Neither transaction sees the other. |
+| The neighbour reuses a key that the tenant has deleted, then deletes that parent and keeps the child | **Open.** No trigger fires for the child. |
+
+Two designs for the open cases were considered and not built. A lock on the key, taken by both sides, lets a neighbour's long
+transaction block rounds and misses old snapshots. A marker that the fence commits with each dangling row has no race, but every
+delete would have to exclude the marked rows and their descendants. The cost of the two new lookups was not measured. Links with a
+validated, non-deferrable foreign key run neither.
+
+### A raised rate limit
+
+The throttled scenario first took 178 s. Its limit of 1 kB/s had been lifted, but streams still waited 100 s for the bytes that they
+had reserved at that rate. A wait now covers at most one second's bytes, and the scenario takes 46 s.
