@@ -114,4 +114,6 @@ returning a variable needs no plan.
 | Before | 50 ms | 3,246 ms | 3,529 ms |
 | After | 39 ms | 76 ms | 107 ms |
 
+Two later runs of 100 cutovers, beside other work, still had maxima of 696 and 825 ms at the same period. They were not profiled.
+
 The throughput figures in docs/fence.md precede this change. Tables with children keep the long path.

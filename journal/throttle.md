@@ -45,6 +45,14 @@ Three alternating runs on an idle machine did not confirm the gain:
 With the true baseline, about three windows in ten exceed the threshold at any budget. A quarter down against a tenth up then drives the budget to its floor,
 for no benefit. The budget now falls only after two slow windows in a row.
 
+| Three alternating runs, on a host with much other load | Move, s | Source's p99 ratio | Target's | Longest write stall, ms |
+|---|---|---|---|---|
+| Byte rate (466607f) | 41, 53, 21 | 1.22, 1.59, 5.01 | 1.44, 1.00, 2.18 | 92, 889, 341 |
+| Stream budget, two slow windows (420be58) | 19, 51, 19 | 0.88, 1.18, 0.87 | 0.93, 1.15, 1.41 | 62, 100, 81 |
+
+The second row also has the fence's plan changes, and the ranges overlap. Small moves became slower: `throughput` gave 12,674 tenants per hour with the byte rate and 5,785 with the
+budget (single runs, of 200 and 100 tenants), probably because eight jobs now get one stream each.
+
 The crash needed that low budget. `rate.Limiter.WaitN` fails early when it predicts the deadline, `Acquire` then returned the context's
 cause, which was still nil, and releasing the stream that it had not taken panicked. The other mover finished the move.
 
