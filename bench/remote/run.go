@@ -14,6 +14,7 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/apiclient"
+	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/history"
 	"github.com/cellshift/cellshift/internal/workload"
 )
@@ -102,7 +103,7 @@ func runMoves(ctx context.Context, config config, tenants []*movingTenant) error
 		moving.Go(func() { tenant.moveRepeatedly(moveContext, config, target) })
 		following.Go(func() { tenant.followRoute(followContext) })
 		following.Go(func() {
-			for sleep(followContext, progressInterval) {
+			for cell.Sleep(followContext, progressInterval) == nil {
 				summary := tenant.clients.GetSummary()
 				slog.Info("clients", "tenant", tenant.id, "writes", summary.Writes.Count, "max_latency", summary.Writes.Max, "errors", summary.ErrorCounts)
 			}
@@ -119,7 +120,7 @@ func runMoves(ctx context.Context, config config, tenants []*movingTenant) error
 			return move == nil || move.GetPhase() >= cellshiftv1.Phase_PHASE_MOVED, nil
 		})
 	}
-	sleep(ctx, 2*stallWindow)
+	_ = cell.Sleep(ctx, 2*stallWindow) // The next step reports a cancellation.
 	stopFollowing()
 	following.Wait()
 	for _, tenant := range tenants {
