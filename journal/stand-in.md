@@ -30,3 +30,16 @@ Each has a test that fails on the earlier code.
   most waited for `MultiXactMemberSLRU`. The tenant never caught up. The mover said why it waited, and made no attempt.
 - **WAL writes.** In run 3 the target's neighbours queued behind the copy's WAL and fell up to 66 s behind. Later the tenant's clients fell 32 s behind, at a load average of 75.
   A throttled run, which should prevent both, was not made at this size.
+
+## The ratios, with standbys
+
+| Machine | Tenant | Result |
+|---|---|---|
+| 32 cores, four servers on one disk | 2 GB | Moved in 109 s. The disk was saturated before the move: the neighbours' p99 was 82 to 117 ms. |
+| 32 cores, tmpfs | 2 GB | Moved in 68 s, but the source's standby had lost its WAL during seeding. |
+| 8 cores, with and without a cap of 5 GB | 1 GB, 400 tables | Neither finished: 24 GB of disk filled up. |
+| 8 cores, with and without a cap of 4 GB | 700 MB, 40 tables | The figures in docs/performance.md |
+
+The second run found a defect. The cutover waited about 10 s for that standby and then went ahead. Such a standby starts one WAL receiver
+after another, and each shows `streaming` for a moment, so one of the repeated checks passed. The check now requires the same receiver
+100 ms later, which adds that time for each standby before an attempt, outside the pause.
