@@ -77,7 +77,7 @@ chunks, and each write also updates one of them and replaces its child. At the e
 | Remap keeps all four promises and every reference, and shifts only a moved tenant's IDs | Three remaps, one in the opposite direction, with killed movers and controllers, crashes and failovers | Held |
 | Throttled moves finish | Three moves, each reporting the throttle for a lagging standby; then a round of 4 s | Held; a raised limit applied late |
 | Standby reads never go back | Paused replay, crashed or suspended standbys, a suspended primary | Held |
-| A move deletes only the tenant's rows | Directed cases in `test/collisions` | **Broken five ways; three fixed** |
+| A move deletes only the tenant's rows | Directed cases in `test/collisions` | **Broken five ways; fixed** |
 
 | Commit, with `-race` | Seeds on PostgreSQL 15 | On 18 | Cutovers | Requests | Violations | Longest request |
 |---|---|---|---|---|---|---|
@@ -99,8 +99,8 @@ the row: both one with no owner, and one that a fallback column gave to a neighb
 | The row is inserted after preflight, before its parent is copied | A transfer looks up each parent key that it first inserts or records, and fails the move. |
 | The row is older, and the tenant creates the parent during the move | The same. |
 | The row is inserted after the tenant has deleted the parent, whose key stays in `detached_parent` | The fence resolves a recorded key to the importing tenant, and refuses the write. |
-| The row is uncommitted while the mover brings its parent | **Open.** Neither transaction sees the other. |
-| The neighbour reuses a key that the tenant has deleted, then deletes that parent and keeps the child | **Open.** No trigger fires for the child. |
+| The row is uncommitted while the mover brings its parent | Neither transaction sees the other. Fixed later: [key claims](key-claims.md). |
+| The neighbour reuses a key that the tenant has deleted, then deletes that parent and keeps the child | No trigger fires for the child. The same. |
 
 Two designs for the open cases were considered and not built. A lock on the key, taken by both sides, lets a neighbour's long
 transaction block rounds and misses old snapshots. A marker that the fence commits with each dangling row has no race, but every

@@ -1,7 +1,9 @@
 package apply
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,12 +12,21 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 // claims holds, for each link of the target without a foreign key, the parent keys that
 // become the tenant's with one transfer. The values are array constants.
 type claims map[*tenancy.ParentLink][]string
+
+// releasedKeysError means that a neighbour has just deleted parents with keys that a transfer claims.
+// An open transaction that has seen one of them can still add a child.
+type releasedKeysError struct{ keyHashes []int64 }
+
+func (err *releasedKeysError) Error() string {
+	return fmt.Sprintf("%d parent keys were in use on the target until recently", len(err.keyHashes))
+}
 
 // addKeys adds the text of an array of column's values. It ignores nil.
 func (claimed claims) addKeys(parent *Table, column tenancy.Column, array []byte) {
@@ -72,15 +83,22 @@ func (applier *Applier) checkAdoptions(ctx context.Context, source, target *pgx.
 	// A table can have hundreds of links, so all are counted in one round trip.
 	links := slices.Collect(maps.Keys(claimed))
 	var script strings.Builder
+	script.WriteString(fence.LockClaimsSQL + ";")
 	for _, link := range links {
-		fmt.Fprintf(&script, "SELECT count(*) %s;", claimed.getAdoptedSQL(applier.Catalog.getChild(link).Target, link))
+		// One snapshot serves both parts, since a key is pruned as soon as its last child has committed.
+		fmt.Fprintf(&script, "SELECT count(*), (%s) %s;", claimed.getReleasedSQL(link), claimed.getAdoptedSQL(applier.Catalog.getChild(link).Target, link))
 	}
 	results, err := target.PgConn().Exec(ctx, script.String()).ReadAll()
 	if err != nil {
 		return fmt.Errorf("search for dangling references: %w", err)
 	}
 	for index, link := range links {
-		if string(results[index].Rows[0][0]) == "0" {
+		adoptedCount, releasedHashes := results[index+1].Rows[0][0], results[index+1].Rows[0][1]
+		if releasedHashes != nil {
+			var released releasedKeysError
+			return cmp.Or(json.Unmarshal(releasedHashes, &released.keyHashes), error(&released))
+		}
+		if string(adoptedCount) == "0" {
 			continue
 		}
 		child := applier.Catalog.getChild(link)
@@ -102,6 +120,12 @@ func (applier *Applier) checkAdoptions(ctx context.Context, source, target *pgx.
 		}
 	}
 	return nil
+}
+
+// getReleasedSQL returns a query for a JSON array with the hashes of the claims on link that are in cellshift.released_key.
+func (claimed claims) getReleasedSQL(link *tenancy.ParentLink) string {
+	return fmt.Sprintf(`SELECT json_agg(r.key_hash) FROM unnest(%s) k(key) JOIN cellshift.released_key r ON r.key_hash = %s
+		WHERE EXISTS (SELECT FROM cellshift.released_key)`, strings.Join(claimed[link], " || "), link.GetKeyHashExpression("k.key"))
 }
 
 // getAdoptedSQL returns the FROM and WHERE clauses for the rows of child that the claims on link would give to the tenant.

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/tenancy"
@@ -106,53 +105,63 @@ func (applier *Applier) CheckRangeReferences(ctx context.Context, table *Table, 
 	return err
 }
 
+// referenceCheck is the target's statement for the keys that one item references.
+type referenceCheck struct {
+	*reference
+	sql string
+}
+
+// getCheckSQL returns a statement that records the values which the target lacks. It yields a key
+// whose row is not the tenant's, a missing key, and the keys that it has recorded.
+func (reference *reference) getCheckSQL(values []string) string {
+	parent, isUsable := reference.parent.Target, "true"
+	if reference.link != nil {
+		isUsable = "coalesce(" + parent.getImportedPredicate() + ", false)"
+	}
+	return fmt.Sprintf(`WITH referenced AS MATERIALIZED (SELECT k.key, (SELECT %s %s LIMIT 1) AS is_usable FROM unnest(%s::text[]) k(key)),
+		detached AS (%s RETURNING key)
+		SELECT min(key) FILTER (WHERE NOT is_usable), min(key) FILTER (WHERE is_usable IS NULL), (SELECT array_agg(key) FROM detached) FROM referenced;`,
+		isUsable, parent.getFromSQL(reference.getMatchSQL(reference.parentColumns, "k.key")), cell.QuoteArray(values),
+		parent.getDetachSQL(reference.getColumnName(), "SELECT key FROM referenced WHERE is_usable IS NULL"))
+}
+
 // checkReferences records each referenced key that the target lacks, and reports whether
 // one is of a shared or reference table. A parent that exists must be the tenant's.
 // The parent keys that it records are added to claimed.
 func checkReferences(ctx context.Context, target *pgx.Conn, items []item, sent []copyOutput, claimed claims) (hasMissingReference bool, err error) {
-	var script strings.Builder
-	var checked []*reference
+	var checks []referenceCheck
 	for itemIndex, item := range items {
 		for index, reference := range item.table.references {
-			values := sent[itemIndex].results[index]
-			if len(values) == 0 {
-				continue
+			if values := sent[itemIndex].results[index]; len(values) > 0 {
+				checks = append(checks, referenceCheck{reference, reference.getCheckSQL(values)})
 			}
-			parent, isUsable := reference.parent.Target, "true"
-			if reference.link != nil {
-				isUsable = "coalesce(" + parent.getImportedPredicate() + ", false)"
+		}
+	}
+	for isFirstPass := true; len(checks) > 0; isFirstPass = false {
+		var script strings.Builder
+		for _, check := range checks {
+			script.WriteString(check.sql)
+		}
+		results, err := target.PgConn().Exec(ctx, script.String()).ReadAll()
+		if err != nil {
+			return false, fmt.Errorf("check references on target: %w", err)
+		}
+		var repeated []referenceCheck
+		for index, check := range checks {
+			switch foreignKey, missingKey, recordedKeys := results[index].Rows[0][0], results[index].Rows[0][1], results[index].Rows[0][2]; {
+			case check.link == nil:
+				hasMissingReference = hasMissingReference || missingKey != nil
+			case recordedKeys != nil || foreignKey != nil && isFirstPass:
+				// Recording a key waits for a neighbour that is inserting it, whose row only a later snapshot shows.
+				// And a parent from this transaction is the tenant's only once its own parent is recorded.
+				claimed.addKeys(check.parent, check.link.ParentColumn, recordedKeys)
+				repeated = append(repeated, check)
+			case foreignKey != nil:
+				return false, fmt.Errorf("%w: collision on %s: (%s) = (%s), the parent of rows in %s, belongs to a row on the target that is not the tenant's; change one of the rows, or start again with --on-collision isolate",
+					ErrUnmovable, check.parent.getConstraintLabel(check.parentColumns[0]), check.getColumnName(), foreignKey, check.child.GetName())
 			}
-			fmt.Fprintf(&script, `WITH referenced AS MATERIALIZED (SELECT k.key, (SELECT %s %s LIMIT 1) AS is_usable FROM unnest(%s::text[]) k(key)),
-				detached AS (%s RETURNING key)
-				SELECT min(key) FILTER (WHERE NOT is_usable), min(key) FILTER (WHERE is_usable IS NULL), (SELECT array_agg(key) FROM detached) FROM referenced;`,
-				isUsable, parent.getFromSQL(reference.getMatchSQL(reference.parentColumns, "k.key")), cell.QuoteArray(values),
-				parent.getDetachSQL(reference.getColumnName(), "SELECT key FROM referenced WHERE is_usable IS NULL"))
-			checked = append(checked, reference)
 		}
-	}
-	if len(checked) == 0 {
-		return false, nil
-	}
-	results, err := target.PgConn().Exec(ctx, script.String()).ReadAll()
-	for index := 0; err == nil && index < len(checked); index++ {
-		if reference := checked[index]; reference.link != nil {
-			claimed.addKeys(reference.parent, reference.link.ParentColumn, results[index].Rows[0][2])
-		}
-	}
-	if err == nil && slices.ContainsFunc(results, func(result *pgconn.Result) bool { return result.Rows[0][0] != nil }) {
-		// A parent from this transaction is the tenant's only once its own parent is recorded.
-		results, err = target.PgConn().Exec(ctx, script.String()).ReadAll()
-	}
-	if err != nil {
-		return false, fmt.Errorf("check references on target: %w", err)
-	}
-	for index, reference := range checked {
-		foreignKey, missingKey := results[index].Rows[0][0], results[index].Rows[0][1]
-		if foreignKey != nil {
-			return false, fmt.Errorf("%w: collision on %s: (%s) = (%s), the parent of rows in %s, belongs to a row on the target that is not the tenant's; change one of the rows, or start again with --on-collision isolate",
-				ErrUnmovable, reference.parent.getConstraintLabel(reference.parentColumns[0]), reference.getColumnName(), foreignKey, reference.child.GetName())
-		}
-		hasMissingReference = hasMissingReference || missingKey != nil && reference.link == nil
+		checks = repeated
 	}
 	return hasMissingReference, nil
 }

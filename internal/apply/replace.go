@@ -95,13 +95,21 @@ func (applier *Applier) runResolvingConflicts(ctx context.Context, transfer tran
 }
 
 func (applier *Applier) runTransfer(ctx context.Context, transfer transfer) (volume Volume, err error) {
-	err = applier.Source.Use(ctx, func(source *pgx.Conn) error {
-		return applier.Target.Use(ctx, func(target *pgx.Conn) error {
-			volume, err = applier.runTransferOn(ctx, transfer, source, target)
-			return err
+	for {
+		err = applier.Source.Use(ctx, func(source *pgx.Conn) error {
+			return applier.Target.Use(ctx, func(target *pgx.Conn) error {
+				volume, err = applier.runTransferOn(ctx, transfer, source, target)
+				return err
+			})
 		})
-	})
-	return volume, err
+		released, isReleased := errors.AsType[*releasedKeysError](err)
+		if !isReleased {
+			return volume, err
+		}
+		if err := applier.Target.Use(ctx, func(conn *pgx.Conn) error { return fence.WaitForReleasedKeys(ctx, conn, released.keyHashes) }); err != nil {
+			return Volume{}, err
+		}
+	}
 }
 
 func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, source, target *pgx.Conn) (Volume, error) {
@@ -170,6 +178,9 @@ func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, so
 	if transfer.getEpilogue != nil {
 		epilogue = transfer.getEpilogue(volume) + ";"
 	}
+	if len(claimed) > 0 {
+		epilogue += fence.CountClaimsSQL + ";"
+	}
 	if _, err := target.PgConn().Exec(ctx, epilogue+"COMMIT").ReadAll(); err != nil {
 		return Volume{}, fmt.Errorf("commit on target: %w", err)
 	}
@@ -200,10 +211,14 @@ func (side Side) GetDeleteSQL(fromSQL, resultSQL string) string {
 // getDetachSQL returns a statement that records the values of keysSQL as keys of this
 // table that imported rows may reference in vain. They must be keys of the tenant's rows.
 func (side Side) getDetachSQL(columnName, keysSQL string) string {
-	return fmt.Sprintf(`INSERT INTO cellshift.detached_parent (tenant, relation, parent_column, key)
-		SELECT %s, %s, %s, k.key FROM (%s) k(key) WHERE k.key IS NOT NULL
+	claim := "NULL"
+	if index := slices.IndexFunc(side.Children, func(link *tenancy.ParentLink) bool { return link.ParentColumn.Name == columnName }); index >= 0 {
+		claim = "cellshift.create_claim(" + side.Children[index].GetKeyHashExpression("k.key") + ")"
+	}
+	return fmt.Sprintf(`INSERT INTO cellshift.detached_parent (tenant, relation, parent_column, key, claim)
+		SELECT %s, %s, %s, k.key, %s FROM (%s) k(key) WHERE k.key IS NOT NULL
 		AND NOT EXISTS (SELECT FROM cellshift.detached_parent d WHERE d.key = k.key AND d.relation = %[2]s AND d.tenant || '' = %[1]s AND d.parent_column = %[3]s OFFSET 0)`,
-		cell.QuoteLiteral(side.Tenant), cell.QuoteLiteral(side.Name.String()), cell.QuoteLiteral(columnName), keysSQL)
+		cell.QuoteLiteral(side.Tenant), cell.QuoteLiteral(side.Name.String()), cell.QuoteLiteral(columnName), claim, keysSQL)
 }
 
 // Flush makes every transfer that has committed durable. conn must be older than those

@@ -38,6 +38,10 @@ type tableDefinition struct {
 	Links string `json:"links"`
 	// Successor is NULL, or an array with the owner of a row that has a deleted row's link value.
 	Successor string `json:"successor"`
+	// LinkHashes has the hashes of Links. It is absent if the table has no children.
+	LinkHashes string `json:"link_hashes,omitempty"`
+	// ParentOwners is the result of Table.GetParentOwnersExpression.
+	ParentOwners string `json:"parent_owners,omitempty"`
 
 	// LinkColumns are the columns that children reference.
 	LinkColumns  []string `json:"link_columns"`
@@ -74,6 +78,7 @@ func encodeDefinition(schema *tenancy.Schema, table *tenancy.Table) string {
 	if !definition.IsShared {
 		definition.Owner, definition.IsDangling = table.GetFenceOwnerExpression(imageAlias), table.GetDanglingPredicate(imageAlias)
 		definition.OwnerColumns = formatOwnerColumns(table.OwnerColumns)
+		definition.LinkHashes, definition.ParentOwners = formatLinkHashes(links), table.GetParentOwnersExpression(imageAlias)
 		definition.HasFallbackDescendants = table.HasFallbackDescendants()
 	}
 	// Only a plain column rule has neither an operator nor a cast to an unqualified type.
@@ -155,6 +160,15 @@ func formatOwnerColumns(columns []tenancy.Column) string {
 		return qualifyColumn(columns[0]) + "::pg_catalog.text"
 	}
 	return "ROW(" + formatList(columns, qualifyColumn) + ")::pg_catalog.text"
+}
+
+func formatLinkHashes(links []tenancy.ParentLink) string {
+	if len(links) == 0 {
+		return ""
+	}
+	return "ARRAY[" + formatList(links, func(link tenancy.ParentLink) string {
+		return link.GetKeyHashExpression(qualifyColumn(link.ParentColumn))
+	}) + "]"
 }
 
 func formatSuccessor(table *tenancy.Table, links []tenancy.ParentLink) string {

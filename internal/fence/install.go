@@ -42,7 +42,7 @@ func Install(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name d
 			}
 		}
 	}
-	failures = append(failures, removeObsolete(ctx, conn, listUnfencedTables(schema)))
+	failures = append(failures, removeObsolete(ctx, conn, listUnfencedTables(schema)), pruneReleasedKeys(ctx, conn))
 	if len(repairs) > 0 {
 		failures = append(failures, flushLog(ctx, conn))
 	}
@@ -79,7 +79,7 @@ func saveSettings(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, n
 	values := fmt.Sprintf("(%s, %s, %s, %s)", cell.QuoteLiteral(name), cell.QuoteLiteral(schema.RootKey.GetBaseType()),
 		cell.QuoteArray(schema.DefaultColumns), quoteOIDs(listUnfencedTables(schema)))
 	err := executeDDL(ctx, conn, fmt.Sprintf(`UPDATE cellshift.installation SET %[1]s = %[2]s WHERE %[1]s <> %[2]s;
-		SELECT cellshift.refresh_filter();
+		SELECT cellshift.refresh_filter(), cellshift.refresh_import_flag();
 		DO 'BEGIN PERFORM cellshift.create_event_triggers(); EXCEPTION WHEN insufficient_privilege THEN NULL; END'`, columns, values))
 	if err != nil {
 		return fmt.Errorf("save fence settings: %w", err)

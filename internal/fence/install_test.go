@@ -82,8 +82,8 @@ func TestInstallRepairsDefects(t *testing.T) {
 		f.requireRefused(fence.StateSealed, tenantWrite, "DELETE FROM event", "TRUNCATE event")
 		f.requireRefusal(f.try(f.admin, "SET LOCAL session_replication_role = replica; DELETE FROM event"), fence.StateSealed)
 	}
-	f.execute(f.admin, "UPDATE cellshift.installation SET format_version = 2")
-	require.ErrorContains(t, fence.Install(f.ctx, f.admin, f.schema, "cell-1"), "format version 2")
+	f.execute(f.admin, "UPDATE cellshift.installation SET format_version = 99")
+	require.ErrorContains(t, fence.Install(f.ctx, f.admin, f.schema, "cell-1"), "format version 99")
 }
 
 func TestInstallFollowsTenancyFile(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 
 const (
 	// formatVersion identifies the tables of the cellshift schema.
-	formatVersion = 1
+	formatVersion = 2
 
 	// A DDL statement that waits for a lock delays every later statement on its table,
 	// so it gives up quickly and tries again.
@@ -36,7 +36,7 @@ var sqlFiles embed.FS
 var (
 	tablesSQL = readSQL("tables", "mover")
 	// runtimeSQL has the functions and views, which a new release replaces.
-	runtimeSQL    = readSQL("state", "filter", "guard", "transitions", "waits", "binding", "trigger_function", "triggers", "migrations", "privileges")
+	runtimeSQL    = readSQL("state", "filter", "guard", "transitions", "waits", "claims", "binding", "trigger_function", "triggers", "migrations", "privileges")
 	runtimeDigest = getDigest(runtimeSQL)
 )
 
@@ -79,21 +79,21 @@ func checkRuntime(ctx context.Context, querier cell.Querier) error {
 		return fmt.Errorf("%w: table cellshift.installation is empty", ErrNotInstalled)
 	case err != nil:
 		return fmt.Errorf("read cellshift.installation: %w", err)
-	case version != formatVersion:
-		return fmt.Errorf("schema cellshift has format version %d, and this release supports version %d", version, formatVersion)
+	case version > formatVersion:
+		return fmt.Errorf("schema cellshift has format version %d, and this release supports versions up to %d", version, formatVersion)
 	case !isCurrent:
 		return fmt.Errorf("%w: the publication is missing, or the functions are from another release", ErrNotInstalled)
 	}
 	return nil
 }
 
-// installRuntime creates the schema, or replaces its functions, unless they are current.
+// installRuntime creates or migrates the schema and replaces its functions, unless they are current.
 func installRuntime(ctx context.Context, conn *pgx.Conn) error {
 	if err := checkRuntime(ctx, conn); !errors.Is(err, ErrNotInstalled) {
 		return err
 	}
 	block := fmt.Sprintf(readSQL("install"), cell.QuoteLiteral(tablesSQL), cell.QuoteLiteral(runtimeSQL),
-		formatVersion, cell.QuoteLiteral(runtimeDigest), cell.QuoteLiteral(Publication))
+		formatVersion, cell.QuoteLiteral(runtimeDigest), cell.QuoteLiteral(Publication), cell.QuoteLiteral(readSQL("version_2")))
 	if err := executeDDL(ctx, conn, "DO "+cell.QuoteLiteral(block)); err != nil {
 		return fmt.Errorf("create schema cellshift: %w", err)
 	}

@@ -193,6 +193,10 @@ func (session *session) startReplication(ctx context.Context, current *assignmen
 	})
 	if err == nil && hasRetainedRows {
 		err = session.waitForOldReaders(ctx, target)
+	} else if err == nil {
+		err = fence.WaitForLinkWriters(ctx, target.control, target.catalog.Schema, func(description string) {
+			session.status.setWaitingFor(fmt.Sprintf("a transaction on %s that began before the move: %s", target.name, description))
+		})
 	}
 	if err != nil {
 		return err

@@ -12,17 +12,22 @@ import (
 // recorded as absent yields that import's tenant. The mover would delete a row that names such
 // a key, so the fence must refuse it. A foreign key refuses it already.
 func (table *Table) GetFenceOwnerExpression(alias string) string {
-	const isFenced = "EXISTS (SELECT FROM cellshift.ownership AS cellshift_ownership WHERE cellshift_ownership.tenant = " + detachedAlias +
-		".tenant AND cellshift_ownership.state IN ('importing', 'sealed') OFFSET 0)"
 	resolver := newResolver(resolveOwner, "")
 	var values []string
 	for _, alternative := range table.alternatives {
 		values = append(values, resolver.resolveAlternative(table, alternative, alias))
 		if link := alternative.link; link != nil && !link.Enforced {
-			values = append(values, restrictValue(link.namesParent(alias), link.getParentKey().selectDetachedTenant(link.GetParentValue(alias), isFenced)))
+			values = append(values, restrictValue(link.namesParent(alias), link.selectClaimant(alias)))
 		}
 	}
 	return "(" + coalesceValues(values...) + ")"
+}
+
+// selectClaimant returns the fenced tenant that has recorded the parent key of the row called alias.
+func (link *ParentLink) selectClaimant(alias string) string {
+	const isFenced = "EXISTS (SELECT FROM cellshift.ownership AS cellshift_ownership WHERE cellshift_ownership.tenant = " + detachedAlias +
+		".tenant AND cellshift_ownership.state IN ('importing', 'sealed') OFFSET 0)"
+	return link.getParentKey().selectDetachedTenant(link.GetParentValue(alias), isFenced)
 }
 
 // GetUnrecordedPredicate is true for a parent row whose key cellshift.detached_parent does not record for tenant.
@@ -31,8 +36,8 @@ func (link *ParentLink) GetUnrecordedPredicate(parentAlias string, tenant domain
 	return resolver.selectDetachedTenant(link.getParentKey(), getBaseValue(link.ParentColumn, parentAlias)) + " IS NULL"
 }
 
-// GetAdoptedPredicate is true for an older child row that is imported only because the current
-// transaction has inserted or recorded its parent. That transaction must not have deleted the parent.
+// GetAdoptedPredicate is true for an older child row that is not imported through another alternative, and whose
+// parent was unknown until the current transaction inserted or recorded it. That transaction must not have deleted the parent.
 func (link *ParentLink) GetAdoptedPredicate(alias string, tenant domain.TenantKey) string {
 	const parentAlias = "cellshift_older_parent"
 	isOlder := func(alias string) string { return "NOT " + alias + ".xmin = pg_current_xact_id()::xid" }
@@ -41,6 +46,5 @@ func (link *ParentLink) GetAdoptedPredicate(alias string, tenant domain.TenantKe
 	return joinAnd(isOlder(alias),
 		fmt.Sprintf("NOT EXISTS (SELECT FROM %s AS %s WHERE %s AND %s OFFSET 0)", link.Parent.GetRelation(), parentAlias, link.GetJoinCondition(alias, parentAlias), isOlder(parentAlias)),
 		link.getParentKey().selectDetachedTenant(link.GetParentValue(alias), joinAnd(detachedAlias+".tenant = "+key, isOlder(detachedAlias)))+" IS NULL",
-		newResolver(resolveImport, key).resolveAlternatives(link.Child, others, alias)+" IS DISTINCT FROM "+key,
-		"coalesce("+link.Child.GetImportedPredicate(alias, tenant)+", false)")
+		newResolver(resolveImport, key).resolveAlternatives(link.Child, others, alias)+" IS DISTINCT FROM "+key)
 }

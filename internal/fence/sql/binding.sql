@@ -46,9 +46,9 @@ BEGIN
         IF is_renamed OR cellshift.quote_table(bound_relation) IS DISTINCT FROM fenced.quoted_name THEN
             sql := replace(replace(sql, 'FROM ONLY ' || fenced.quoted_name || ' AS ', 'FROM ' || fenced.quoted_name || ' AS '),
                 'FROM ' || fenced.quoted_name || ' AS ',
-                format('FROM (SELECT %s %s) AS ', select_list, coalesce((
-                    SELECT CASE relkind WHEN 'r' THEN 'FROM ONLY ' ELSE 'FROM ' END || cellshift.quote_table(oid)
-                    FROM pg_class WHERE oid = bound_relation), 'WHERE false')));
+                format('FROM (SELECT %s %s) AS ', select_list || ',', coalesce((
+                    SELECT CASE relkind WHEN 'r' THEN 'xmax FROM ONLY ' ELSE 'xmax FROM ' END || cellshift.quote_table(oid)
+                    FROM pg_class WHERE oid = bound_relation), 'NULL::xid AS xmax WHERE false')));
         END IF;
     END LOOP;
 END $$;
@@ -75,12 +75,13 @@ BEGIN
     -- A new type changes the source, because cached plans fail until the function is replaced.
     bound := fenced.definition || jsonb_strip_nulls(jsonb_build_object('changed_types', changed_columns.bound_types));
 
-    FOREACH field IN ARRAY '{owner, owner_columns, is_dangling, key, links, successor}'::text[] LOOP
+    FOREACH field IN ARRAY '{owner, owner_columns, is_dangling, key, links, successor, link_hashes, parent_owners}'::text[] LOOP
         expression := bound ->> field;
+        CONTINUE WHEN expression IS NULL;
         IF strpos(expression, ' AS ') > 0 THEN
             SELECT * INTO expression, is_complete FROM cellshift.bind_tables(expression, fenced.ancestors || root);
-            IF field = 'is_dangling' AND NOT is_complete THEN
-                expression := 'false'; -- Every row would be dangling.
+            IF NOT is_complete THEN -- Every row would be dangling.
+                expression := CASE field WHEN 'is_dangling' THEN 'false' WHEN 'parent_owners' THEN 'NULL::text[]' ELSE expression END;
             END IF;
         END IF;
         FOR column_index IN 1 .. coalesce(cardinality(changed_columns.quoted_names), 0) LOOP
@@ -113,11 +114,12 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE FUNCTION cellshift.evaluate_image(bound jsonb, image anyelement,
-    OUT owner text, OUT is_dangling boolean, OUT key text[], OUT links text[])
+    OUT owner text, OUT is_dangling boolean, OUT key text[], OUT links text[], OUT link_hashes bigint[], OUT parent_owners text[])
 LANGUAGE plpgsql AS $$
 BEGIN
-    EXECUTE format('SELECT %s, %s, %s, %s FROM (SELECT ($1).*) AS cellshift_image',
-        bound ->> 'owner', bound ->> 'is_dangling', bound ->> 'key', bound ->> 'links') INTO owner, is_dangling, key, links USING image;
+    EXECUTE format('SELECT %s, %s, %s, %s, %s, %s FROM (SELECT ($1).*) AS cellshift_image',
+        bound ->> 'owner', bound ->> 'is_dangling', bound ->> 'key', bound ->> 'links', coalesce(bound ->> 'link_hashes', 'NULL'), coalesce(bound ->> 'parent_owners', 'NULL'))
+    INTO owner, is_dangling, key, links, link_hashes, parent_owners USING image;
     is_dangling := is_dangling AND owner IS NULL;
 END $$;
 
@@ -130,15 +132,16 @@ DECLARE
     bound jsonb := cellshift.bind_definition(root);
     old_owner text; old_is_dangling boolean; old_key text[]; old_links text[];
     new_owner text; new_is_dangling boolean; new_key text[]; new_links text[];
+    old_hashes bigint[]; new_hashes bigint[]; parent_owners text[];
     fenced text[];
 BEGIN
     PERFORM cellshift.bind_owner_functions();
     BEGIN
         IF operation <> 'INSERT' THEN
-            SELECT * INTO old_owner, old_is_dangling, old_key, old_links FROM cellshift.evaluate_image(bound, old_row);
+            SELECT * INTO old_owner, old_is_dangling, old_key, old_links, old_hashes FROM cellshift.evaluate_image(bound, old_row);
         END IF;
         IF operation <> 'DELETE' THEN
-            SELECT * INTO new_owner, new_is_dangling, new_key, new_links FROM cellshift.evaluate_image(bound, new_row);
+            SELECT * INTO new_owner, new_is_dangling, new_key, new_links, new_hashes, parent_owners FROM cellshift.evaluate_image(bound, new_row);
         END IF;
     EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception THEN
         IF cellshift.list_exporting_tenants() = '{}' AND NOT EXISTS (SELECT FROM cellshift.ownership WHERE has_departed OR state = 'importing') THEN
@@ -150,6 +153,9 @@ BEGIN
     IF (bound -> 'is_shared')::boolean THEN
         PERFORM cellshift.log_shared_change(root, old_key, new_key);
         RETURN;
+    END IF;
+    IF cellshift.has_import() THEN
+        PERFORM cellshift.guard_claims(root, leaf, new_tid, cellshift.get_array(bound, 'link_enforced')::boolean[], old_hashes, new_hashes, parent_owners);
     END IF;
     IF (bound -> 'has_fallback_descendants')::boolean
         AND (old_links IS DISTINCT FROM new_links OR old_owner IS DISTINCT FROM new_owner) THEN

@@ -286,13 +286,14 @@ BEGIN
     PERFORM cellshift.raise_refusal(fenced[1], fenced[2]);
 END $$;
 
--- Runs at commit: a row that still has no parent may belong to a tenant that has left.
+-- Runs at commit: a row that still has no parent may belong to a tenant that has left, or name a key that an import claims.
 CREATE OR REPLACE FUNCTION cellshift.check_orphan() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     bound jsonb := cellshift.bind_definition(NEW.root);
     row_owner text;
     is_dangling boolean;
+    parent_owners text[];
     current_state text;
 BEGIN
     DELETE FROM cellshift.pending_orphan WHERE ctid = NEW.ctid;
@@ -305,14 +306,19 @@ BEGIN
     EXCEPTION WHEN invalid_parameter_value THEN
         RETURN NULL;
     END;
-    EXECUTE format('SELECT %s, %s FROM ONLY %s AS cellshift_image WHERE cellshift_image.ctid = $1',
-        bound ->> 'owner', bound ->> 'is_dangling', NEW.leaf::regclass) INTO row_owner, is_dangling USING NEW.row_tid;
+    FOR evaluation IN 1 .. 2 LOOP
+        EXECUTE format('SELECT %s, %s, %s FROM ONLY %s AS cellshift_image WHERE cellshift_image.ctid = $1',
+            bound ->> 'owner', bound ->> 'is_dangling', coalesce(bound ->> 'parent_owners', 'NULL'), NEW.leaf::regclass)
+        INTO row_owner, is_dangling, parent_owners USING NEW.row_tid;
+        EXIT WHEN NEW.needs_parent OR cellshift.check_parent_owners(NEW.root, parent_owners) IS NOT TRUE OR evaluation = 2;
+        PERFORM cellshift.exclude_claims(NEW.root);
+    END LOOP;
     IF row_owner IS NOT NULL THEN
         current_state := cellshift.lock_tenant(row_owner);
         IF current_state NOT IN ('active', 'exporting') THEN
             PERFORM cellshift.raise_refusal(row_owner, current_state);
         END IF;
-    ELSIF is_dangling THEN
+    ELSIF is_dangling AND NEW.needs_parent THEN
         PERFORM cellshift.raise_refusal('', 'foreign');
     END IF;
     RETURN NULL;

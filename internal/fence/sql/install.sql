@@ -1,13 +1,19 @@
 -- The body of a DO block, and a Go format string. Its operands are the script of the tables,
--- the script of the functions, the format version, the functions' digest and the publication.
+-- the script of the functions, the format version, the functions' digest, the publication
+-- and the migration to version 2.
 BEGIN
     PERFORM set_config('cellshift.is_installing', 'on', true);
     IF NOT EXISTS (SELECT FROM pg_namespace WHERE nspname = 'cellshift') THEN
         EXECUTE %[1]s;
     END IF;
+    -- A dump without data has no row with the version.
+    IF to_regclass('cellshift.claim_counter') IS NULL THEN
+        EXECUTE %[6]s;
+    END IF;
+    INSERT INTO cellshift.claim_counter DEFAULT VALUES ON CONFLICT DO NOTHING;
     INSERT INTO cellshift.move_counter (bucket) SELECT generate_series(0, 127) ON CONFLICT DO NOTHING;
     INSERT INTO cellshift.installation (format_version, runtime_digest) VALUES (%[3]d, '') ON CONFLICT DO NOTHING;
-    UPDATE cellshift.installation SET runtime_digest = %[4]s WHERE runtime_digest <> %[4]s;
+    UPDATE cellshift.installation SET format_version = %[3]d, runtime_digest = %[4]s WHERE runtime_digest <> %[4]s;
     IF FOUND THEN
         EXECUTE %[2]s;
     END IF;

@@ -177,6 +177,7 @@ BEGIN
     IF status.state <> 'importing' OR status.epoch < route_epoch THEN
         UPDATE cellshift.ownership SET state = 'importing', epoch = route_epoch WHERE tenant = tenant_key;
         UPDATE cellshift.lease SET sealed_attempt = NULL, drained_attempt = NULL, has_retained_rows = has_old_copy WHERE tenant = tenant_key;
+        PERFORM cellshift.refresh_import_flag();
         PERFORM cellshift.count_move(tenant_key);
     END IF;
     RETURN has_old_copy;

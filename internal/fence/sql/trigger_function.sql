@@ -95,6 +95,32 @@ BEGIN
         root, owner_expression, key_expression);
 END $$;
 
+-- The statements that keep a write away from the keys of an import, or NULL if the table needs none.
+CREATE OR REPLACE FUNCTION cellshift.render_claim_statements(root oid, bound jsonb, has_handler boolean) RETURNS text
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    statements text;
+BEGIN
+    IF bound ? 'link_hashes' THEN
+        statements := format(' old_hashes := %s; new_hashes := %s;',
+            cellshift.substitute_image(bound, 'link_hashes', 'OLD'), cellshift.substitute_image(bound, 'link_hashes', 'NEW'));
+    END IF;
+    IF bound ? 'parent_owners' THEN
+        statements := concat(statements, format(' IF TG_OP <> ''DELETE'' AND %s IS DISTINCT FROM %s COLLATE "C" THEN parent_owners := %s; END IF;',
+            cellshift.substitute_image(bound, 'owner_columns', 'OLD'), cellshift.substitute_image(bound, 'owner_columns', 'NEW'),
+            cellshift.substitute_image(bound, 'parent_owners', 'NEW')));
+    END IF;
+    IF statements IS NULL THEN
+        RETURN NULL;
+    END IF;
+    RETURN format($template$IF cellshift.has_import() THEN DECLARE
+    old_hashes bigint[]; new_hashes bigint[]; parent_owners pg_catalog.text[];
+BEGIN%s
+    FOUND := cellshift.guard_claims(%L, TG_RELID, NEW.ctid, %L, old_hashes, new_hashes, parent_owners) IS NULL;
+END; END IF;
+    $template$, CASE WHEN has_handler THEN cellshift.render_handler(root, statements) ELSE statements END, root, cellshift.get_array(bound, 'link_enforced'));
+END $$;
+
 CREATE OR REPLACE FUNCTION cellshift.render_trigger_function(root oid, bound jsonb, has_handler boolean) RETURNS text
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -157,5 +183,6 @@ BEGIN%s
     RETURN NULL;
 END;
 END
-$template$, left(encode(sha256(convert_to(bound::text, 'UTF8')), 'hex'), 16), shortcut, statements, fallback_logging, conclusion);
+$template$, left(encode(sha256(convert_to(bound::text, 'UTF8')), 'hex'), 16),
+        concat(cellshift.render_claim_statements(root, bound, has_handler), shortcut), statements, fallback_logging, conclusion);
 END $$;

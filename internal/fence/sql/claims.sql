@@ -1,0 +1,149 @@
+-- An import claims a parent key by inserting that parent or by recording it in detached_parent,
+-- and then treats every row that names the key as its own. So no other row may have or name a
+-- claimed key, also if the application's transaction and the mover's cannot see each other.
+--
+--   The application           Its trigger                            The mover
+--   inserts a parent          probes the exclusion constraint        waits for it at that constraint
+--   names an absent parent    checks again at commit, under a lock   searches for such rows under that lock
+--   deletes a parent          records the key in released_key        waits for all who have seen the parent
+
+-- Defines has_import, which is true while a key can be claimed. Like the filter, it is a constant in cached plans.
+CREATE OR REPLACE FUNCTION cellshift.refresh_import_flag() RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    source text;
+BEGIN
+    PERFORM cellshift.lock_filter();
+    source := 'SELECT ' || (EXISTS (SELECT FROM cellshift.ownership WHERE state = 'importing') OR EXISTS (
+        SELECT FROM cellshift.ownership WHERE state = 'sealed' AND EXISTS (SELECT FROM cellshift.detached_parent WHERE tenant = ownership.tenant COLLATE "default")));
+    IF NOT EXISTS (SELECT FROM pg_proc WHERE oid = to_regproc('cellshift.has_import') AND prosrc = source) THEN
+        EXECUTE format('CREATE OR REPLACE FUNCTION cellshift.has_import() RETURNS boolean LANGUAGE sql IMMUTABLE AS %L', source);
+    END IF;
+END $$;
+
+SELECT cellshift.refresh_import_flag();
+
+-- Has no data. Movers lock it in SHARE mode and applications in ROW EXCLUSIVE mode,
+-- so each group excludes the other but not itself.
+CREATE OR REPLACE VIEW cellshift.claim_lock AS SELECT;
+
+CREATE OR REPLACE FUNCTION cellshift.get_claim_range(key_hash bigint) RETURNS int8range
+LANGUAGE sql IMMUTABLE RETURN int8range(key_hash & ~65535, key_hash | 65535);
+
+-- One random element of the key's range, so that two claims of one key rarely conflict.
+CREATE OR REPLACE FUNCTION cellshift.create_claim(key_hash bigint) RETURNS int8range
+LANGUAGE plpgsql STRICT AS $$
+DECLARE
+    element bigint := lower(cellshift.get_claim_range(key_hash)) + floor(random() * 65535)::bigint;
+BEGIN
+    RETURN int8range(element, element + 1);
+END $$;
+
+CREATE OR REPLACE FUNCTION cellshift.raise_claim_refusal(tenant_key text, relation regclass) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    RAISE EXCEPTION 'a row of % has or names a key that is reserved for %, which is being copied to this cell',
+        relation, coalesce('tenant ' || tenant_key, 'a tenant') USING ERRCODE = '40001', HINT = 'Retry the transaction, or use another key.';
+END $$;
+
+-- Refuses a claimed key. Otherwise the deleted probe makes a claim wait until this transaction ends.
+CREATE OR REPLACE FUNCTION cellshift.reserve_key(root oid, key_hash bigint) RETURNS void
+LANGUAGE plpgsql SET enable_seqscan = off AS $$
+DECLARE
+    probe_tid tid;
+BEGIN
+    INSERT INTO cellshift.detached_parent VALUES ('', '', '', '', cellshift.get_claim_range(key_hash))
+    ON CONFLICT DO NOTHING RETURNING ctid INTO probe_tid;
+    IF FOUND THEN
+        DELETE FROM cellshift.detached_parent WHERE ctid = probe_tid;
+    ELSE
+        -- The records of a tenant outlive its activation.
+        PERFORM cellshift.raise_claim_refusal(tenant, root) FROM cellshift.detached_parent
+        WHERE claim && cellshift.get_claim_range(key_hash) AND cellshift.get_state(tenant) NOT IN ('active', 'exporting');
+    END IF;
+END $$;
+
+-- True if a row of the snapshot can have been deleted before the import, and so without a released key.
+CREATE OR REPLACE FUNCTION cellshift.may_be_deleted(row_xmax xid) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF NOT cellshift.is_replaced(row_xmax) THEN
+        RETURN false;
+    END IF;
+    RETURN EXISTS (SELECT FROM cellshift.move_counter WHERE cellshift.is_replaced(xmax));
+END $$;
+
+-- parent_owners has the other tenants whose rows a row names, and '' for an absent parent. A reference to a
+-- tenant that has never been here is a collision of keys, and would become decisive if the row lost its owner.
+CREATE OR REPLACE FUNCTION cellshift.check_parent_owners(root oid, parent_owners text[], OUT has_absent_parent boolean)
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF NOT parent_owners <@ '{""}' THEN
+        PERFORM cellshift.raise_claim_refusal(tenant, root) FROM cellshift.ownership
+        WHERE tenant = ANY (parent_owners) AND state IN ('importing', 'sealed') AND NOT has_departed;
+    END IF;
+    has_absent_parent := '' = ANY (parent_owners);
+END $$;
+
+-- The fence's work for one change during an import. The hashes are those of the columns that children name.
+CREATE OR REPLACE FUNCTION cellshift.guard_claims(root oid, leaf oid, new_tid tid, link_enforced boolean[],
+    old_hashes bigint[], new_hashes bigint[], parent_owners text[]) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    FOR link_index IN 1 .. cardinality(link_enforced) LOOP
+        CONTINUE WHEN old_hashes[link_index] IS NOT DISTINCT FROM new_hashes[link_index];
+        IF new_hashes[link_index] IS NOT NULL THEN
+            FOUND := cellshift.reserve_key(root, new_hashes[link_index]) IS NULL;
+        END IF;
+        IF old_hashes[link_index] IS NOT NULL AND NOT link_enforced[link_index] THEN
+            INSERT INTO cellshift.released_key VALUES (old_hashes[link_index]);
+        END IF;
+    END LOOP;
+    IF parent_owners <> '{}' AND cellshift.check_parent_owners(root, parent_owners) THEN
+        INSERT INTO cellshift.pending_orphan VALUES (root, leaf, new_tid, false);
+    END IF;
+END $$;
+
+-- Runs at the commit of a dangling row. Afterwards a query sees every claim that can miss the row.
+CREATE OR REPLACE FUNCTION cellshift.exclude_claims(root regclass) RETURNS void
+LANGUAGE plpgsql SET lock_timeout = '5s' AS $$
+BEGIN
+    LOCK TABLE cellshift.claim_lock IN ROW EXCLUSIVE MODE;
+    IF EXISTS (SELECT FROM cellshift.claim_counter WHERE cellshift.is_replaced(xmax)) THEN
+        RAISE lock_not_available;
+    END IF;
+EXCEPTION WHEN lock_not_available THEN
+    RAISE EXCEPTION 'a row of % names an absent parent, whose key a concurrent move may have copied to this cell', root
+        USING ERRCODE = '40001', HINT = 'Retry the transaction.';
+END $$;
+
+-- Runs before a mover searches for the rows that name its new claims. Afterwards a query sees every
+-- row that can miss them. The transaction must end with count_claims.
+CREATE OR REPLACE FUNCTION cellshift.lock_claims() RETURNS void
+LANGUAGE plpgsql SET lock_timeout = '1s' AS $$
+BEGIN
+    LOCK TABLE cellshift.claim_lock IN SHARE MODE;
+    PERFORM set_config('idle_in_transaction_session_timeout', '2s', true);
+END $$;
+
+CREATE OR REPLACE FUNCTION cellshift.count_claims() RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    -- An UPDATE that waits for another one would lock the row, and so set its xmax.
+    PERFORM pg_advisory_xact_lock(hashtextextended('claim counter', 4));
+    UPDATE cellshift.claim_counter SET claim_count = claim_count + 1;
+END $$;
+
+-- Deletes the released keys whose parent no open transaction can have seen. A transaction
+-- has an ID before its trigger looks up a parent.
+CREATE OR REPLACE FUNCTION cellshift.prune_released_keys() RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF EXISTS (SELECT FROM cellshift.released_key) AND pg_try_advisory_xact_lock(hashtextextended('released keys', 4)) THEN
+        -- This statement assigns the transaction's ID, which therefore follows the deletions' commits.
+        UPDATE cellshift.released_key SET horizon = pg_current_xact_id() WHERE horizon IS NULL;
+        PERFORM pg_stat_clear_snapshot();
+        DELETE FROM cellshift.released_key WHERE horizon <= (
+            SELECT least(pg_snapshot_xmin(pg_current_snapshot()), min(snapshot_xmin)) FROM cellshift.open_transaction WHERE NOT is_cellshift AND NOT is_dump);
+    END IF;
+END $$;

@@ -1,0 +1,35 @@
+# Keeping neighbours away from an import's parent keys
+
+## Problem
+
+The mover recognizes its rows on the target by their parent's key. The independent check lost a neighbour's row in two ways that no
+lookup can prevent, since each transaction's snapshot misses the other. Listing every event that can attach a foreign row to such a key gave four more:
+
+1. A dangling row is uncommitted while the mover inserts or records its parent.
+2. A neighbour reuses a key that the tenant has deleted, adds a child and deletes the parent.
+3. A neighbour's parent is uncommitted while the mover records its key. The tenant's children then become the neighbour's.
+4. A child is uncommitted while another session deletes its parent and the tenant takes the key.
+5. The same with a snapshot from before the import, which still shows the parent.
+6. A row is owned through its first `any_of` alternative, names an imported key in its second, and loses the first parent.
+
+## Options
+
+None of the first five was built.
+
+| Option | Why not |
+|---|---|
+| Record the key of every imported row | No race, but a second insert for most rows of a schema like GitLab's, and a revert has no such record. |
+| Record the mover's transaction IDs | A table rewrite or a cascade changes `xmin`, and the rows would then never be deleted. |
+| Refuse every dangling row during an import | One line, but it fails neighbours' valid writes for hours. |
+| An advisory lock per key | A chunk has more keys than the lock table. With buckets, any long transaction of a neighbour stops the rounds. |
+| `FOR KEY SHARE` on the parent, as a foreign key does | Covers 4 and 5, but adds waits and deadlocks to an application that has none. |
+| **Three checks, each on the rare side of its race** | Chosen; `internal/fence/sql/claims.sql` |
+
+- **Parents** (2, 3). A constraint sees uncommitted rows and ignores snapshots, so the neighbour inserts and deletes a probe in `detached_parent`.
+  With a unique index, two streams that record one key would wait for each other. So it is an exclusion constraint on ranges:
+  a mover takes one element of the key's range, and a probe all of it. Only a real collision waits.
+- **Dangling rows** (1, 5, 6). A probe would need a record of every imported parent. But few rows dangle at commit, so those take one lock
+  that the mover's search also takes. Table lock modes let each side share it. A counter's `xmax` tells an old snapshot that it is too old.
+- **Deleted parents** (4) leave a record, for which the mover waits instead of failing. An operator may delete a row precisely to avoid a collision.
+
+A cell without an import pays one constant expression in the triggers of these tables. The price is that an import first waits for the target's open writers of them.
