@@ -33,3 +33,28 @@ None of the first five was built.
 - **Deleted parents** (4) leave a record, for which the mover waits instead of failing. An operator may delete a row precisely to avoid a collision.
 
 A cell without an import pays one constant expression in the triggers of these tables. The price is that an import first waits for the target's open writers of them.
+
+## Independent check of c058444
+
+The claim does not hold at that commit. Each case was reproduced on a cluster with PostgreSQL 18.
+
+| Case | Result |
+|---|---|
+| Upgrade from c815d45 | No cell migrates, since `evaluate_image` has new OUT parameters. With that function dropped, a move paused in mid-copy finishes, also without superuser. |
+| The tenant's row dangles and is owned through a fallback column; a neighbour has or takes the key | The key is never recorded. The row becomes the neighbour's, and survives an abort or a purge. |
+| A second import brings such a row, with a key that the first has recorded | The first's abort deletes it, even after the second's cutover. |
+| A neighbour names an imported row whose own parent is not yet copied | Accepted, then deleted. |
+| The tenant takes a neighbour's key in a partitioned parent whose unique index has more columns | The neighbour's child is deleted. |
+| Event 6, when the tenant returns to a cell | Accepted, then deleted. |
+| Event 5, with a snapshot between the import's start and the commit of an older delete | The same. |
+| Event 2, with a key recorded before the upgrade | The same. |
+| A row names a recorded key right after its foreign key is dropped | The same. |
+| Event 1, if the transaction then rewrites the table | The same. |
+| A REPEATABLE READ snapshot shows a deleted parent and its own new one with that key | The child's insert fails with SQLSTATE `21000`, also without a move. |
+
+It held for text, `uuid`, `citext` and `numeric` keys, deferrable constraints, a parent partitioned by its key, savepoints, remapped keys
+and reverse replication, and unrelated writes committed at each isolation level: `test/collisions/claims_variants_test.go`.
+An open transaction with `SET CONSTRAINTS ALL IMMEDIATE` and any dangling row stops the rounds until it ends.
+
+Random races on 8 keys found the second case within 21 seeds. Without such rows of the tenant, 120 moves with 3,946 commits
+of neighbours lost no row and left none behind; 115 of those moves failed, and 5 were aborted.
