@@ -92,8 +92,8 @@ func createDatabase(ctx context.Context, group *postgres.Group, name string, sta
 	return cell.Connect(ctx, group.GetAdminDSN(name))
 }
 
-func loadSchema(ctx context.Context, conn *pgx.Conn) (*tenancy.Schema, error) {
-	config, err := tenancy.Parse([]byte(tenancyFile))
+func loadSchema(ctx context.Context, conn *pgx.Conn, extraRules string) (*tenancy.Schema, error) {
+	config, err := tenancy.Parse([]byte(tenancyFile + extraRules))
 	if err != nil {
 		return nil, err
 	}
@@ -105,8 +105,8 @@ func getLease(tenant int) fence.Lease {
 }
 
 // installFence registers every tenant, and starts the export of those of the last variant.
-func installFence(ctx context.Context, conn *pgx.Conn, foreignTenantCount int) error {
-	schema, err := loadSchema(ctx, conn)
+func installFence(ctx context.Context, conn *pgx.Conn, extraRules string, foreignTenantCount int) error {
+	schema, err := loadSchema(ctx, conn, extraRules)
 	if err != nil {
 		return err
 	}

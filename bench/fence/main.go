@@ -1,6 +1,6 @@
 // Command fence measures what the fence costs: pgbench's throughput and latency without it,
-// with an empty trigger, for an active tenant and for an exporting tenant, and the duration of
-// an installation and of each cutover step.
+// with an empty trigger, for an active tenant and for an exporting tenant, a session's cached plans
+// and first writes, and the duration of an installation and of each cutover step.
 //
 //	go run ./bench/fence
 package main
@@ -31,7 +31,7 @@ func main() {
 	var options options
 	flag.IntVar(&options.roundCount, "rounds", 7, "alternating runs of each variant")
 	flag.IntVar(&options.clientCount, "clients", 8, "pgbench clients")
-	flag.IntVar(&options.tableCount, "tables", 600, "tables for the timing of the installation; 0 skips it and the cutover steps")
+	flag.IntVar(&options.tableCount, "tables", 600, "tables for the timing of the installation; 0 skips it, the cached plans and the cutover steps")
 	flag.IntVar(&options.foreignTenantCount, "foreign-tenants", 0, "tenants of other cells, which enlarge and fill the filter")
 	flag.DurationVar(&options.runDuration, "duration", 3*time.Second, "duration of one pgbench run, in whole seconds")
 	flag.StringVar(&options.workloadPattern, "workloads", ".", "regular expression that selects workloads by name")
@@ -71,6 +71,9 @@ func runBenchmark(ctx context.Context, options options) (err error) {
 	fmt.Printf("PostgreSQL %d, %d clients, synchronous_commit=%s, %d runs of %v\n",
 		group.MajorVersion, options.clientCount, options.synchronousCommit, options.roundCount, options.runDuration)
 	if err := measureThroughput(ctx, group, options); err != nil || options.tableCount == 0 {
+		return err
+	}
+	if err := measurePlans(ctx, group, options.foreignTenantCount); err != nil {
 		return err
 	}
 	return measureSteps(ctx, group, options.tableCount)

@@ -28,7 +28,7 @@ func measureSteps(ctx context.Context, group *postgres.Group, tableCount int) er
 		return err
 	}
 	defer cell.Close(conn)
-	schema, err := loadSchema(ctx, conn)
+	schema, err := loadSchema(ctx, conn, "")
 	if err != nil {
 		return err
 	}
@@ -44,7 +44,7 @@ func measureSteps(ctx context.Context, group *postgres.Group, tableCount int) er
 	if err != nil {
 		return err
 	}
-	if err := installFence(ctx, conn, 0); err != nil {
+	if err := installFence(ctx, conn, "", 0); err != nil {
 		return err
 	}
 	// Each round moves another tenant away and back.

@@ -51,7 +51,7 @@ func measureThroughput(ctx context.Context, group *postgres.Group, options optio
 		return err
 	}
 	defer cell.Close(conn)
-	if err := installFence(ctx, conn, options.foreignTenantCount); err != nil {
+	if err := installFence(ctx, conn, "", options.foreignTenantCount); err != nil {
 		return err
 	}
 	for _, workload := range workloads {

@@ -245,7 +245,7 @@ func TestWarmCutoverPlansChangesNothing(t *testing.T) {
 	f := newFixture(t, "", "")
 	f.beginExport()
 	const state = `concat((SELECT array_agg(concat(o, o.xmax) ORDER BY tenant) FROM cellshift.ownership o), (SELECT array_agg(l ORDER BY tenant) FROM cellshift.lease l),
-		(SELECT count(*) FROM cellshift.seal_counter), (SELECT count(*) FROM cellshift.advisory_lock), md5(cellshift.get_filter()), current_setting('lock_timeout'))`
+		(SELECT count(*) FROM cellshift.seal_counter), (SELECT count(*) FROM cellshift.advisory_lock), md5(pg_get_functiondef('cellshift.probe_filter'::regproc)), current_setting('lock_timeout'))`
 	f.execute(f.app, "BEGIN; "+tenantWrite)
 	expected := f.queryText(f.admin, state)
 	require.NoError(t, fence.WarmCutoverPlans(f.ctx, f.admin))

@@ -3,6 +3,7 @@ package fence
 import (
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -15,12 +16,15 @@ const (
 	nullArray  = "NULL::pg_catalog.text[]"
 )
 
+// variablePattern matches a column with the name of a variable in the function that evaluates UsualOwner.
+var variablePattern = regexp.MustCompile(`"(root|tg_op|found|old|new|cellshift_\w*)"`)
+
 // tableDefinition is the input of sql/trigger_function.sql.
 type tableDefinition struct {
 	Name     string `json:"name"`
 	IsShared bool   `json:"is_shared"`
-	// IsQualified is true if no expression depends on search_path.
-	IsQualified bool `json:"is_qualified"`
+	// HasQualifiedOwner is true if UsualOwner does not depend on search_path.
+	HasQualifiedOwner bool `json:"has_qualified_owner,omitempty"`
 	// Columns has the columns of this table that any definition reads.
 	Columns     []string `json:"columns"`
 	ColumnTypes []string `json:"column_types"`
@@ -30,6 +34,8 @@ type tableDefinition struct {
 
 	// The following fields are SQL expressions.
 	Owner string `json:"owner"`
+	// UsualOwner is NULL or equals Owner, and can be cheaper.
+	UsualOwner string `json:"usual_owner"`
 	// OwnerColumns is text that changes if a column that Owner reads changes.
 	OwnerColumns string `json:"owner_columns"`
 	IsDangling   string `json:"is_dangling"`
@@ -80,11 +86,8 @@ func encodeDefinition(schema *tenancy.Schema, table *tenancy.Table) string {
 		definition.OwnerColumns = formatOwnerColumns(table.OwnerColumns)
 		definition.LinkHashes, definition.ParentOwners = formatLinkHashes(links), table.GetParentOwnersExpression(imageAlias)
 		definition.HasFallbackDescendants = table.HasFallbackDescendants()
+		definition.UsualOwner, definition.HasQualifiedOwner = formatUsualOwner(table)
 	}
-	// Only a plain column rule has neither an operator nor a cast to an unqualified type.
-	definition.IsQualified = len(table.Parents) == 0 && len(table.OwnerColumns) <= 1 && !definition.HasFallbackDescendants &&
-		!strings.Contains(definition.Owner, "CASE") &&
-		!slices.ContainsFunc(slices.Concat(table.OwnerColumns, linkColumns), func(column tenancy.Column) bool { return !hasPlainType(column) })
 	for _, column := range slices.Concat(table.OwnerColumns, table.Key, linkColumns) {
 		if !slices.Contains(definition.Columns, column.Name) {
 			definition.Columns = append(definition.Columns, column.Name)
@@ -134,6 +137,31 @@ func listOwnerForeignKeys(schema *tenancy.Schema, table *tenancy.Table) []string
 		}
 	}
 	return names
+}
+
+// formatUsualOwner omits the search for an import's claim on an absent parent, if no later alternative could apply instead.
+// Only a plain column of the row or of its parent needs no unqualified operator, function or cast.
+func formatUsualOwner(table *tenancy.Table) (owner string, isQualified bool) {
+	owner = table.GetOwnerExpression(imageAlias)
+	switch {
+	case strings.Contains(owner, "COALESCE"):
+		return table.GetFenceOwnerExpression(imageAlias), false
+	case strings.Contains(owner, "CASE") || !hasPlainOwnerColumn(table):
+		return owner, false
+	case len(table.Parents) == 0:
+		return owner, true
+	}
+	link := table.Parents[0]
+	hasCast := link.Column.GetBaseType() != link.ParentColumn.GetBaseType() && (!link.Column.IsInteger() || !link.ParentColumn.IsInteger())
+	if hasCast || len(link.Parent.Parents) > 0 || !hasPlainType(link.ParentColumn) || !hasPlainOwnerColumn(link.Parent) || variablePattern.MatchString(owner) {
+		return owner, false
+	}
+	// After a rename, alias.column would call a function of that name in the caller's search_path.
+	return strings.ReplaceAll(owner, `cellshift_parent_1."`, `"`), true
+}
+
+func hasPlainOwnerColumn(table *tenancy.Table) bool {
+	return len(table.OwnerColumns) == 1 && hasPlainType(table.OwnerColumns[0])
 }
 
 // hasPlainType reports whether the column has a built-in type whose text depends on no setting.

@@ -1,6 +1,7 @@
 package fence_test
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
 	"testing"
@@ -82,8 +83,8 @@ func TestFilterKeepsBitsUnderConcurrentChanges(t *testing.T) {
 	require.Equal(t, "true", f.queryText(f.admin, "cellshift.is_unfiltered('1')"))
 }
 
-// The trigger of a parent rule sets search_path, and that of a column rule does not. A function
-// that both call would be planned again at each change of caller.
+// Some of the fence's functions set search_path, and others do not. A function
+// that both kinds call would be planned again at each change of caller.
 func TestAlternatingRulesReuseCachedPlans(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, "", "")
@@ -111,17 +112,44 @@ func TestAlternatingRulesReuseCachedPlans(t *testing.T) {
 
 // A session visits every cached plan whenever any table is analyzed, so on hundreds of tables
 // the triggers' plans decide what an autovacuum pass costs.
-func TestTriggerOfALeafTableCachesFewPlans(t *testing.T) {
+func TestTriggerCachesFewPlansPerTable(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, `CREATE TABLE first_item (id int PRIMARY KEY, org_id bigint NOT NULL, n int);
-		CREATE TABLE second_item (LIKE first_item INCLUDING ALL);`, "")
-	f.beginExport()
-	countPlansAfterWrites := func(table string) int {
-		f.execute(f.admin, strings.ReplaceAll(`INSERT INTO item VALUES (1, 1), (2, 2); UPDATE item SET n = 1; DELETE FROM item`, "item", table))
-		count, err := strconv.Atoi(f.queryText(f.admin, `SELECT count(*) FROM pg_backend_memory_contexts WHERE name = 'CachedPlanSource'`))
-		require.NoError(t, err)
-		return count
+	const (
+		columnRule = "column: owner"
+		parentRule = "parent: {column: owner, table: public.project}"
+	)
+	for _, kind := range []struct {
+		name, rule         string
+		hasChildren        bool
+		expectedPlanCounts [2]int // Without and with an import.
+	}{
+		{"column leaf", columnRule, false, [2]int{1, 1}}, {"parent leaf", parentRule, false, [2]int{1, 1}},
+		{"column with children", columnRule, true, [2]int{4, 4}}, {"parent with children", parentRule, true, [2]int{5, 6}},
+	} {
+		t.Run(kind.name, func(t *testing.T) {
+			t.Parallel()
+			tables, rules := "INSERT INTO project VALUES (1, 1), (2, 2);", ""
+			for index := range 4 {
+				tables += fmt.Sprintf("CREATE TABLE item_%d (id int PRIMARY KEY, owner bigint, n int);", index)
+				rules += fmt.Sprintf("  public.item_%d: {%s}\n", index, kind.rule)
+				if kind.hasChildren {
+					tables += fmt.Sprintf("CREATE TABLE child_%d (item_id int);", index)
+					rules += fmt.Sprintf("  public.child_%d: {parent: {column: item_id, table: public.item_%[1]d}}\n", index)
+				}
+			}
+			f := newFixture(t, tables, rules)
+			f.beginExport()
+			countPlansAfterWrites := func(index int) int {
+				f.execute(f.admin, fmt.Sprintf("INSERT INTO item_%d VALUES (1, 1), (2, 2); UPDATE item_%[1]d SET n = 1; DELETE FROM item_%[1]d", index))
+				count, err := strconv.Atoi(f.queryText(f.admin, `SELECT count(*) FROM pg_backend_memory_contexts WHERE name = 'CachedPlanSource'`))
+				require.NoError(t, err)
+				return count
+			}
+			for phase, expected := range kind.expectedPlanCounts {
+				firstCount := countPlansAfterWrites(2 * phase)
+				require.Equal(t, expected, countPlansAfterWrites(2*phase+1)-firstCount)
+				f.beginImport(fence.Lease{Tenant: "3", Epoch: 1, Generation: 1})
+			}
+		})
 	}
-	firstCount := countPlansAfterWrites("first_item")
-	require.LessOrEqual(t, countPlansAfterWrites("second_item")-firstCount, 2)
 }

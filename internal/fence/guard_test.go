@@ -84,6 +84,15 @@ func TestSearchPathDoesNotAffectFence(t *testing.T) {
 	f.execute(f.app, neighbourWrite+"; UPDATE account SET name = 'c'; SELECT cellshift.check_owner('2', 10)")
 }
 
+// PostgreSQL reads parent.org_id as org_id(parent) if the column does not exist.
+func TestFunctionInSearchPathDoesNotReplaceRenamedColumn(t *testing.T) {
+	t.Parallel()
+	f := newFixtureIn(t, newUnprivilegedDatabase(t), "", "")
+	f.moveAway()
+	f.execute(f.app, "ALTER TABLE project RENAME org_id TO owner_id; CREATE FUNCTION org_id(project) RETURNS int LANGUAGE sql RETURN 2")
+	f.requireRefused(fence.StateSealed, tenantWrite, "UPDATE note SET n = 1 WHERE id = 100", "UPDATE attachment SET n = 1 WHERE id = 1000")
+}
+
 func TestRowSecurityDoesNotHideParent(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, "ALTER TABLE project ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY", "")

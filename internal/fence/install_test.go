@@ -72,6 +72,7 @@ func TestInstallRepairsDefects(t *testing.T) {
 		"DROP TRIGGER cellshift_truncate ON event_1",
 		"DROP FUNCTION cellshift.fence_" + oid + " CASCADE",
 		"CREATE OR REPLACE FUNCTION cellshift.fence_" + oid + "() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS 'BEGIN RETURN NULL; END'",
+		"DO 'BEGIN EXECUTE (SELECT ''DROP FUNCTION '' || min(name) FROM cellshift.generated_function); END'",
 		"DROP PUBLICATION cellshift",
 		"DROP EVENT TRIGGER cellshift_sql_drop",
 		"UPDATE cellshift.installation SET runtime_digest = 'earlier release'",

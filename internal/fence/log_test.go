@@ -114,6 +114,9 @@ func TestLogHasNeighboursParentOfRowThatFallsBack(t *testing.T) {
 	f.beginExport()
 	f.requireLogged(neighbourWrite)
 	f.requireLogged("INSERT INTO project VALUES (21, 2)", "c 1 project id 21")
+	f.requireLogged("UPDATE project SET id = 22 WHERE id = 21", "d 1 project id 21", "d 1 project id 22")
+	f.requireLogged("UPDATE project SET id = 21, org_id = NULL WHERE id = 22", "d 1 project id 22", "d 1 project id 21")
+	f.requireLogged("UPDATE project SET org_id = 2 WHERE id = 21", "d 1 project id 21", "d 1 project id 21")
 	f.requireLogged("ALTER TABLE project RENAME org_id TO owner_id; DELETE FROM project WHERE id = 21", "d 1 project id 21")
 }
 

@@ -36,7 +36,7 @@ var sqlFiles embed.FS
 var (
 	tablesSQL = readSQL("tables", "mover")
 	// runtimeSQL has the functions and views, which a new release replaces.
-	runtimeSQL    = readSQL("state", "filter", "guard", "transitions", "waits", "claims", "binding", "trigger_function", "triggers", "migrations", "privileges")
+	runtimeSQL    = readSQL("state", "filter", "guard", "transitions", "waits", "claims", "binding", "generated", "general_path", "trigger_function", "triggers", "migrations", "privileges")
 	runtimeDigest = getDigest(runtimeSQL)
 )
 

@@ -31,7 +31,7 @@ type Catalog struct {
 }
 
 // digestSQL changes with any DDL on a table other than those in $1, since that writes a
-// new version of a catalog row. get_filter and has_import are data: the fence replaces them for any tenant's move.
+// new version of a catalog row. The excluded functions are data: the fence replaces them for any tenant's move.
 // It runs in the cutover's pause: IS TRUE selects one scan of each catalog, not one lookup per table.
 const digestSQL = `
 	WITH relations AS MATERIALIZED (
@@ -43,7 +43,7 @@ const digestSQL = `
 		UNION ALL SELECT xmin FROM pg_index WHERE (indisunique OR indisexclusion) AND (indrelid IN (SELECT oid FROM relations)) IS TRUE
 		UNION ALL SELECT xmin FROM pg_constraint WHERE contype = 'f' AND (conrelid IN (SELECT oid FROM relations)) IS TRUE
 		UNION ALL SELECT xmin FROM pg_inherits WHERE (inhrelid IN (SELECT oid FROM relations)) IS TRUE
-		UNION ALL SELECT xmin FROM pg_proc WHERE oid >= 16384 AND pronamespace = 'cellshift'::regnamespace AND proname NOT IN ('get_filter', 'has_import')
+		UNION ALL SELECT xmin FROM pg_proc WHERE oid >= 16384 AND pronamespace = 'cellshift'::regnamespace AND proname NOT IN ('probe_filter', 'is_export_expected', 'has_import')
 		UNION ALL SELECT xmin FROM pg_namespace WHERE NOT starts_with(nspname, 'pg_')
 		UNION ALL SELECT xmin FROM pg_enum
 	) versions`

@@ -10,15 +10,11 @@
 -- Defines has_import, which is true while a key can be claimed. Like the filter, it is a constant in cached plans.
 CREATE OR REPLACE FUNCTION cellshift.refresh_import_flag() RETURNS void
 LANGUAGE plpgsql AS $$
-DECLARE
-    source text;
 BEGIN
     PERFORM cellshift.lock_filter();
-    source := 'SELECT ' || (EXISTS (SELECT FROM cellshift.ownership WHERE state = 'importing') OR EXISTS (
-        SELECT FROM cellshift.ownership WHERE state = 'sealed' AND EXISTS (SELECT FROM cellshift.detached_parent WHERE tenant = ownership.tenant COLLATE "default")));
-    IF NOT EXISTS (SELECT FROM pg_proc WHERE oid = to_regproc('cellshift.has_import') AND prosrc = source) THEN
-        EXECUTE format('CREATE OR REPLACE FUNCTION cellshift.has_import() RETURNS boolean LANGUAGE sql IMMUTABLE AS %L', source);
-    END IF;
+    PERFORM cellshift.define_predicate('cellshift.has_import()', (EXISTS (SELECT FROM cellshift.ownership WHERE state = 'importing') OR EXISTS (
+        SELECT FROM cellshift.ownership WHERE state = 'sealed' AND EXISTS (SELECT FROM cellshift.detached_parent WHERE tenant = ownership.tenant COLLATE "default")))::text);
+    PERFORM cellshift.refresh_export_hint();
 END $$;
 
 SELECT cellshift.refresh_import_flag();

@@ -107,24 +107,38 @@ BEGIN
     RETURN true;
 END $$;
 
--- The common case of guard_change: one tenant, one key, no effect on children. Returns false
--- or NULL if the write needs the general case. Its callers differ in search_path, and without the SET
--- clause each change of caller would rebuild its plans and those of log_change.
-CREATE OR REPLACE FUNCTION cellshift.admit_row(root oid, tenant_key text, row_key text[]) RETURNS boolean
-LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
+-- The common case of guard_change: one tenant and one key. links is NULL for an UPDATE. Returns false if the
+-- write needs the general path. Without the SET clause, each change of the caller's search_path would rebuild its plans.
+CREATE OR REPLACE FUNCTION cellshift.admit_row(root oid, tenant_key text, row_key text[], link_columns text[], link_enforced boolean[], links text[]) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    visible_state pg_catalog.text;
+    -- A state that is read after the lock needs no second query.
+    is_locked boolean := CASE WHEN cellshift.is_export_expected(tenant_key) THEN pg_try_advisory_xact_lock_shared(cellshift.get_write_lock(tenant_key)) END;
+    current_state text;
+    confirmed_timeline integer;
 BEGIN
-    SELECT state INTO visible_state FROM cellshift.ownership
-    WHERE tenant OPERATOR(pg_catalog.=) tenant_key COLLATE pg_catalog."C" AND xmax OPERATOR(pg_catalog.=) '0'::pg_catalog.xid;
-    IF (CASE WHEN visible_state OPERATOR(pg_catalog.=) 'exporting' THEN pg_catalog.pg_try_advisory_xact_lock_shared(cellshift.get_write_lock(tenant_key)) END) THEN
-        -- A seal can have committed since the first query.
-        PERFORM cellshift.log_change('r', ARRAY[tenant_key], root, row_key) FROM cellshift.ownership
-        WHERE tenant OPERATOR(pg_catalog.=) tenant_key COLLATE pg_catalog."C" AND xmax OPERATOR(pg_catalog.=) '0'::pg_catalog.xid
-            AND state OPERATOR(pg_catalog.=) 'exporting' AND timeline OPERATOR(pg_catalog.=) cellshift.get_timeline();
+    SELECT state, timeline INTO current_state, confirmed_timeline FROM cellshift.ownership WHERE tenant = tenant_key COLLATE "C" AND xmax = '0'::xid;
+    IF current_state = 'active' THEN
         RETURN FOUND;
+    ELSIF (is_locked AND current_state = 'exporting' AND confirmed_timeline = cellshift.get_timeline()) IS NOT TRUE THEN
+        IF tenant_key IS NULL THEN
+            RETURN false;
+        END IF;
+        current_state := cellshift.lock_tenant(tenant_key);
+        IF current_state = 'active' THEN
+            RETURN true;
+        ELSIF current_state <> 'exporting' THEN
+            IF current_setting('cellshift.nested_row', true) <> '' THEN
+                RETURN false;
+            END IF;
+            PERFORM cellshift.raise_refusal(tenant_key, current_state);
+        END IF;
     END IF;
-    RETURN visible_state OPERATOR(pg_catalog.=) 'active';
+    FOUND := cellshift.log_change('r', ARRAY[tenant_key], root, row_key);
+    IF links IS NOT NULL THEN
+        RETURN cellshift.log_links(root, ARRAY[tenant_key], false, false, link_columns, link_enforced, links, NULL) IS NOT NULL;
+    END IF;
+    RETURN FOUND;
 END $$;
 
 -- Logs the parent keys whose children have changed without a message of their own.

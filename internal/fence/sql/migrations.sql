@@ -24,7 +24,7 @@ BEGIN
             SELECT attname FROM pg_constraint CROSS JOIN unnest(conkey) WITH ORDINALITY AS key(number, key_index)
             JOIN pg_attribute ON attrelid = root AND attnum = number
             WHERE conrelid = root AND contype = 'p' ORDER BY key_index);
-        new_definition := jsonb_build_object('name', table_name, 'is_shared', false, 'is_qualified', false,
+        new_definition := jsonb_build_object('name', table_name, 'is_shared', false,
             'columns', ARRAY(SELECT DISTINCT unnest(key_columns || owner_column)), 'ancestors', '[]'::jsonb, 'owner_foreign_keys', '[]'::jsonb,
             'owner', format('cellshift.format_value(cellshift_image.%s)', cellshift.quote_name(owner_column)),
             'owner_columns', format('concat(cellshift_image.%s)', cellshift.quote_name(owner_column)),

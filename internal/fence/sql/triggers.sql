@@ -67,7 +67,8 @@ UNION ALL
 SELECT relation, 'its trigger function was changed, or its owner cannot execute it'
 FROM cellshift.fenced_table JOIN pg_class ON pg_class.oid = relation AND NOT relispartition
 LEFT JOIN pg_proc ON pg_proc.oid = to_regproc('cellshift.fence_' || relation)
-WHERE (prosecdef AND sha256(convert_to(prosrc, 'UTF8')) = source_digest AND has_function_privilege(relowner, pg_proc.oid, 'EXECUTE')) IS NOT TRUE;
+WHERE (prosecdef AND sha256(convert_to(prosrc, 'UTF8')) = source_digest AND has_function_privilege(relowner, pg_proc.oid, 'EXECUTE')
+    AND cellshift.list_called_functions(prosrc) <@ ARRAY(SELECT name FROM cellshift.generated_function WHERE is_intact)) IS NOT TRUE;
 
 -- The catalog's statistics are outdated right after an installation, and a sequential scan
 -- per trigger would make the check quadratic.
@@ -113,16 +114,15 @@ LANGUAGE plpgsql AS $$
 DECLARE
     function_name text := 'cellshift.fence_' || root;
     bound jsonb := cellshift.bind_definition(root);
-    is_rebound boolean := bound <> (SELECT definition FROM cellshift.fenced_table WHERE relation = root);
-    -- A write excludes concurrent DDL on its own table, but not on an ancestor.
-    source text := cellshift.render_trigger_function(root, bound, is_rebound OR bound -> 'ancestors' <> '[]' OR NOT cellshift.has_event_triggers());
+    fenced cellshift.fenced_table := (SELECT fenced_table FROM cellshift.fenced_table WHERE relation = root);
+    source text := cellshift.create_trigger_source(fenced, bound);
     table_owner regrole := (SELECT relowner FROM pg_class WHERE oid = root);
 BEGIN
     UPDATE cellshift.fenced_table SET source_digest = sha256(convert_to(source, 'UTF8'))
     WHERE relation = root AND source_digest IS DISTINCT FROM sha256(convert_to(source, 'UTF8'));
     IF NOT EXISTS (SELECT FROM pg_proc WHERE oid = to_regproc(function_name) AND prosrc = source AND prosecdef) THEN
         EXECUTE format('CREATE OR REPLACE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER %s AS %L', function_name,
-            CASE WHEN is_rebound OR NOT (bound -> 'is_qualified')::boolean THEN 'SET search_path = pg_catalog, pg_temp' END, source);
+            CASE WHEN bound <> fenced.definition THEN 'SET search_path = pg_catalog, pg_temp' END, source);
         EXECUTE format('REVOKE ALL ON FUNCTION %s() FROM PUBLIC', function_name);
     END IF;
     -- Creating a partition clones the trigger, with the privileges of the table's owner.
@@ -210,4 +210,5 @@ BEGIN
     LOOP
         PERFORM cellshift.execute_ddl('DROP FUNCTION ' || unused);
     END LOOP;
+    PERFORM cellshift.drop_unused_functions();
 END $$;

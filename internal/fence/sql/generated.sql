@@ -1,0 +1,49 @@
+-- The functions that trigger functions call. Each is named after its source, so tables with
+-- equal rules and column types share one, and with it its compilation and its cached plans.
+
+CREATE OR REPLACE FUNCTION cellshift.get_generated_name(prefix text, source text) RETURNS text
+LANGUAGE sql STABLE RETURN prefix || '_' || left(encode(sha256(convert_to(source, 'UTF8')), 'hex'), 24);
+
+CREATE OR REPLACE VIEW cellshift.generated_function AS
+SELECT oid, 'cellshift.' || proname AS name, proname = cellshift.get_generated_name(left(proname, -25), prosrc) AS is_intact
+FROM pg_proc WHERE oid >= 16384 AND pronamespace = 'cellshift'::regnamespace AND proname ~ '_[0-9a-f]{24}$';
+
+-- The first line of a trigger function is a comment with the generated functions that it needs.
+CREATE OR REPLACE FUNCTION cellshift.list_called_functions(trigger_source text) RETURNS text[]
+LANGUAGE sql IMMUTABLE RETURN (string_to_array(split_part(trigger_source, E'\n', 1), ' '))[2:];
+
+-- Creates the function unless it exists, and returns its qualified name.
+CREATE OR REPLACE FUNCTION cellshift.create_generated_function(prefix text, parameters text, result_type text, pins_path boolean, body text) RETURNS text
+LANGUAGE plpgsql AS $$
+DECLARE
+    header text := format('(%s) RETURNS %s%s', parameters, result_type, CASE WHEN pins_path THEN ' SET search_path = pg_catalog, pg_temp' END);
+    source text := '-- ' || header || body;
+    function_name text := 'cellshift.' || cellshift.get_generated_name(prefix, source);
+BEGIN
+    PERFORM pg_advisory_xact_lock_shared(hashtextextended('generated functions', 4));
+    IF NOT EXISTS (SELECT FROM pg_proc WHERE oid = to_regproc(function_name) AND prosrc = source) THEN
+        BEGIN
+            EXECUTE format('CREATE OR REPLACE FUNCTION %s%s LANGUAGE plpgsql AS %L', function_name, header, source);
+            EXECUTE format('REVOKE ALL ON FUNCTION %s FROM PUBLIC', function_name);
+        EXCEPTION WHEN unique_violation THEN
+            NULL; -- A concurrent transaction has created it.
+        END;
+    END IF;
+    RETURN function_name;
+END $$;
+
+-- Does nothing while an uncommitted trigger function may need one of them.
+CREATE OR REPLACE FUNCTION cellshift.drop_unused_functions() RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    unused text;
+BEGIN
+    IF pg_try_advisory_xact_lock(hashtextextended('generated functions', 4)) THEN
+        FOR unused IN
+            SELECT name FROM cellshift.generated_function
+            EXCEPT SELECT unnest(cellshift.list_called_functions(prosrc)) FROM pg_proc WHERE pronamespace = 'cellshift'::regnamespace AND proname ~ '^fence_[0-9]+$'
+        LOOP
+            PERFORM cellshift.execute_ddl('DROP FUNCTION ' || unused);
+        END LOOP;
+    END IF;
+END $$;
