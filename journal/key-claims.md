@@ -58,3 +58,18 @@ An open transaction with `SET CONSTRAINTS ALL IMMEDIATE` and any dangling row st
 
 Random races on 8 keys found the second case within 21 seeds. Without such rows of the tenant, 120 moves with 3,946 commits
 of neighbours lost no row and left none behind; 115 of those moves failed, and 5 were aborted.
+
+### Fixes
+
+The design had considered only the keys of the tenant's parents, one import, and direct links. The cases are now in `test/collisions`.
+
+| Case | Fix |
+|---|---|
+| Upgrade | The migration drops the function. Its test had installed only the old tables, and now has the old functions too. A mover completes old records. |
+| The tenant's dangling row; a second import | Such keys are reserved in `detached_parent`, without attributing rows: every tenant may use one sentinel such as 0. The transfer takes the lock against other movers too, and fails if the key yields another tenant. A new parent must not be in another import's records. |
+| An ancestor that is not yet copied; a dropped foreign key | During an import every new dangling row is checked at commit, with the records at every level. |
+| A parent key without a unique constraint | The mover searches for a duplicate, and reserves each key. That is one record per such parent. |
+| A returning tenant; the snapshot; the rewrite | The exemption needs retained rows. The counter advances again after the wait. The commit is refused. |
+| Two versions of a parent | SQLSTATE `40001`. Taking either version could leave a write of the moving tenant unlogged. |
+
+One case is the rule's own result, and stays: a neighbour on the *source* that creates the missing parent gets the tenant's dangling row, with or without a move.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -16,9 +15,24 @@ import (
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-// claims holds, for each link of the target without a foreign key, the parent keys that
-// become the tenant's with one transfer. The values are array constants.
-type claims map[*tenancy.ParentLink][]string
+// keyArrays holds parent keys for links of the target. Each value is an SQL expression for a text array.
+type keyArrays map[*tenancy.ParentLink]string
+
+func (arrays keyArrays) addConstant(link *tenancy.ParentLink, constant string) {
+	arrays[link] = strings.TrimPrefix(arrays[link]+" || "+constant+"::text[]", " || ")
+}
+
+// claims holds the parent keys that one transfer takes from the target's other tenants.
+type claims struct {
+	// owned become the tenant's. Only links without a foreign key are listed.
+	owned keyArrays
+	// skipped are named by the tenant's rows, and must go on yielding no tenant.
+	skipped keyArrays
+}
+
+func newClaims() claims { return claims{keyArrays{}, keyArrays{}} }
+
+func (claimed claims) isEmpty() bool { return len(claimed.owned)+len(claimed.skipped) == 0 }
 
 // releasedKeysError means that a neighbour has just deleted parents with keys that a transfer claims.
 // An open transaction that has seen one of them can still add a child.
@@ -32,104 +46,103 @@ func (err *releasedKeysError) Error() string {
 func (claimed claims) addKeys(parent *Table, column tenancy.Column, array []byte) {
 	for _, link := range parent.Target.Children {
 		if array != nil && !link.Enforced && link.ParentColumn.Name == column.Name {
-			claimed[link] = append(claimed[link], cell.QuoteLiteral(string(array))+"::text[]")
+			claimed.owned.addConstant(link, cell.QuoteLiteral(string(array)))
 		}
 	}
 }
 
 // addInsertedKeys adds the keys of the parents that the transaction has inserted, other than replacements.
-func (claimed claims) addInsertedKeys(ctx context.Context, target *pgx.Conn, items []item) error {
-	var script strings.Builder
-	var parents []*Table
-	var columns []tenancy.Column
+// It adds to checks the statements that fail if such a key is in use although no constraint has said so.
+func (claimed claims) addInsertedKeys(ctx context.Context, target *pgx.Conn, items []item, checks *checkScript) error {
+	var listing checkScript
 	for _, item := range items {
 		side := item.table.Target
 		for _, column := range side.getParentColumns() {
-			index := slices.IndexFunc(side.Children, func(link *tenancy.ParentLink) bool { return !link.Enforced && link.ParentColumn.Name == column.Name })
-			if index < 0 {
-				continue
-			}
 			selection := item.keyRange.GetPredicate(side, Alias)
 			if item.keys != nil {
 				selection = side.getKeyPredicate(side.Key, item.keys)
 			}
-			fmt.Fprintf(&script, "SELECT array_agg(%s::text) %s AND %s.xmin = pg_current_xact_id()::xid AND %s;",
-				qualifyColumn(column), side.getFromSQL(selection), Alias, side.Children[index].GetUnrecordedPredicate(Alias, side.Tenant))
-			parents, columns = append(parents, item.table), append(columns, column)
-		}
-	}
-	if len(parents) == 0 {
-		return nil
-	}
-	results, err := target.PgConn().Exec(ctx, script.String()).ReadAll()
-	if err != nil {
-		return fmt.Errorf("list inserted parents: %w", err)
-	}
-	for index, parent := range parents {
-		claimed.addKeys(parent, columns[index], results[index].Rows[0][0])
-	}
-	return nil
-}
-
-// checkAdoptions fails the transfer if one of its new parent keys is named by a dangling row of
-// the target. That row would become the tenant's, and a later repair or cleanup would delete it.
-func (applier *Applier) checkAdoptions(ctx context.Context, source, target *pgx.Conn, transfer transfer, claimed claims) error {
-	if err := claimed.addInsertedKeys(ctx, target, transfer.items); err != nil {
-		return err
-	}
-	if len(claimed) == 0 {
-		return nil
-	}
-	// A table can have hundreds of links, so all are counted in one round trip.
-	links := slices.Collect(maps.Keys(claimed))
-	var script strings.Builder
-	script.WriteString(fence.LockClaimsSQL + ";")
-	for _, link := range links {
-		// One snapshot serves both parts, since a key is pruned as soon as its last child has committed.
-		fmt.Fprintf(&script, "SELECT count(*), (%s) %s;", claimed.getReleasedSQL(link), claimed.getAdoptedSQL(applier.Catalog.getChild(link).Target, link))
-	}
-	results, err := target.PgConn().Exec(ctx, script.String()).ReadAll()
-	if err != nil {
-		return fmt.Errorf("search for dangling references: %w", err)
-	}
-	for index, link := range links {
-		adoptedCount, releasedHashes := results[index+1].Rows[0][0], results[index+1].Rows[0][1]
-		if releasedHashes != nil {
-			var released releasedKeysError
-			return cmp.Or(json.Unmarshal(releasedHashes, &released.keyHashes), error(&released))
-		}
-		if string(adoptedCount) == "0" {
-			continue
-		}
-		child := applier.Catalog.getChild(link)
-		adopted, err := collectKeys(ctx, target, "SELECT "+child.Target.GetKeySQL(child.Target.Key)+" "+claimed.getAdoptedSQL(child.Target, link))
-		if err != nil {
-			return fmt.Errorf("list the dangling rows of %s: %w", child.GetName(), err)
-		}
-		// The tenant's own rows dangle too, if something other than a mover has deleted their parent.
-		owned, err := child.listOwnedKeys(ctx, source, transfer.snapshot, adopted)
-		if err != nil {
-			return fmt.Errorf("look up the dangling rows of %s: %w", child.GetName(), err)
-		}
-		slices.Sort(owned)
-		for _, key := range adopted {
-			if _, isOwned := slices.BinarySearch(owned, key); !isOwned {
-				return fmt.Errorf("%w: dangling reference: column %s of row %v of %s on the target names a missing row whose key the tenant uses; change or delete that row, or start again with --on-collision isolate",
-					ErrUnmovable, link.Column.Name, key.GetValues(), child.GetName())
+			insertedSQL := side.getFromSQL(selection + " AND " + Alias + ".xmin = pg_current_xact_id()::xid")
+			links := slices.DeleteFunc(slices.Clone(side.Children), func(link *tenancy.ParentLink) bool { return link.ParentColumn.Name != column.Name })
+			checks.addStatement(fmt.Sprintf("SELECT %s::text %s AND %s LIMIT 1", qualifyColumn(column), insertedSQL, links[0].GetContestedPredicate(Alias, side.Tenant)),
+				func(row [][]byte) error { return newParentCollisionError(item.table, links[0], row[0]) })
+			if slices.ContainsFunc(links, func(link *tenancy.ParentLink) bool { return !link.Enforced }) {
+				listing.addStatement(fmt.Sprintf("SELECT array_agg(%s::text) %s AND %s", qualifyColumn(column), insertedSQL, links[0].GetUnrecordedPredicate(Alias, side.Tenant)),
+					func(row [][]byte) error {
+						claimed.addKeys(item.table, column, row[0])
+						return nil
+					})
 			}
 		}
 	}
+	return listing.run(ctx, target)
+}
+
+// checkAdoptions fails the transfer if it would attach a row to another tenant's parent, or the reverse.
+// A row that became the tenant's in that way would be deleted by a later repair or cleanup.
+func (applier *Applier) checkAdoptions(ctx context.Context, source, target *pgx.Conn, transfer transfer, claimed claims) error {
+	var locks, checks checkScript
+	if err := claimed.addInsertedKeys(ctx, target, transfer.items, &checks); err != nil {
+		return err
+	}
+	for link, keysSQL := range claimed.skipped {
+		child := applier.Catalog.getChild(link)
+		locks.addStatement(child.Target.getReserveSQL(link, keysSQL), nil)
+		checks.addStatement(fmt.Sprintf("SELECT k.key FROM unnest(%s) k(key) WHERE %s <> %s LIMIT 1", keysSQL, link.GetKeyClaimantExpression("k.key"), cell.QuoteLiteral(child.Target.Tenant)),
+			func(row [][]byte) error {
+				return fmt.Errorf("%w: dangling reference: column %s of %s names the missing parent %s, and on the target that key is another tenant's; change the tenant's rows, or start again with --on-collision isolate",
+					ErrUnmovable, link.Column.Name, child.GetName(), row[0])
+			})
+	}
+	for link, keysSQL := range claimed.owned {
+		child := applier.Catalog.getChild(link)
+		if !link.HasUniqueParent() {
+			locks.addStatement(child.Target.getReserveSQL(link, keysSQL), nil)
+		}
+		adoptedSQL := child.Target.getFromSQL(fmt.Sprintf("%s AND %s = ANY ((%s)::%s[]) AND %s", link.GetCondition(Alias), link.GetParentValue(Alias),
+			keysSQL, link.ParentColumn.GetBaseType(), link.GetAdoptedPredicate(Alias, child.Target.Tenant)))
+		// One snapshot serves both parts, since a key is pruned as soon as its last child has committed.
+		checks.addStatement(fmt.Sprintf(`SELECT count(*), (SELECT json_agg(r.key_hash) FROM unnest(%s) k(key) JOIN cellshift.released_key r ON r.key_hash = %s
+			WHERE EXISTS (SELECT FROM cellshift.released_key)) %s`, keysSQL, link.GetKeyHashExpression("k.key"), adoptedSQL),
+			func(row [][]byte) error {
+				switch adoptedCount, releasedHashes := row[0], row[1]; {
+				case releasedHashes != nil:
+					var released releasedKeysError
+					return cmp.Or(json.Unmarshal(releasedHashes, &released.keyHashes), error(&released))
+				case string(adoptedCount) != "0":
+					return child.requireOwnedRows(ctx, source, target, transfer.snapshot, link, adoptedSQL)
+				}
+				return nil
+			})
+	}
+	if !claimed.isEmpty() {
+		locks.addStatement(fence.GetLockClaimsSQL(len(claimed.skipped) > 0), nil)
+	}
+	return slices.Concat(locks, checks).run(ctx, target)
+}
+
+// requireOwnedRows fails unless the target rows of adoptedSQL are the tenant's on the source. Its own
+// rows dangle too, if something other than a mover has deleted their parent.
+func (table *Table) requireOwnedRows(ctx context.Context, source, target *pgx.Conn, snapshot cell.SnapshotID, link *tenancy.ParentLink, adoptedSQL string) error {
+	adopted, err := collectKeys(ctx, target, "SELECT "+table.Target.GetKeySQL(table.Target.Key)+" "+adoptedSQL)
+	if err != nil {
+		return fmt.Errorf("list the dangling rows of %s: %w", table.GetName(), err)
+	}
+	owned, err := table.listOwnedKeys(ctx, source, snapshot, adopted)
+	if err != nil {
+		return fmt.Errorf("look up the dangling rows of %s: %w", table.GetName(), err)
+	}
+	slices.Sort(owned)
+	for _, key := range adopted {
+		if _, isOwned := slices.BinarySearch(owned, key); !isOwned {
+			return fmt.Errorf("%w: dangling reference: column %s of row %v of %s on the target names a missing row whose key the tenant uses; change or delete that row, or start again with --on-collision isolate",
+				ErrUnmovable, link.Column.Name, key.GetValues(), table.GetName())
+		}
+	}
 	return nil
 }
 
-// getReleasedSQL returns a query for a JSON array with the hashes of the claims on link that are in cellshift.released_key.
-func (claimed claims) getReleasedSQL(link *tenancy.ParentLink) string {
-	return fmt.Sprintf(`SELECT json_agg(r.key_hash) FROM unnest(%s) k(key) JOIN cellshift.released_key r ON r.key_hash = %s
-		WHERE EXISTS (SELECT FROM cellshift.released_key)`, strings.Join(claimed[link], " || "), link.GetKeyHashExpression("k.key"))
-}
-
-// getAdoptedSQL returns the FROM and WHERE clauses for the rows of child that the claims on link would give to the tenant.
-func (claimed claims) getAdoptedSQL(child Side, link *tenancy.ParentLink) string {
-	return child.getFromSQL(fmt.Sprintf("%s AND %s = ANY ((%s)::%s[]) AND %s", link.GetCondition(Alias), link.GetParentValue(Alias),
-		strings.Join(claimed[link], " || "), link.ParentColumn.GetBaseType(), link.GetAdoptedPredicate(Alias, child.Tenant)))
+func newParentCollisionError(parent *Table, link *tenancy.ParentLink, key []byte) error {
+	return fmt.Errorf("%w: collision on %s: (%s) = (%s), the parent of rows in %s, belongs to a row on the target that is not the tenant's; change one of the rows, or start again with --on-collision isolate",
+		ErrUnmovable, parent.getConstraintLabel(link.ParentColumn), link.ParentColumn.Name, key, link.Child.Name)
 }

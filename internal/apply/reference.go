@@ -20,6 +20,8 @@ type reference struct {
 	// link is nil for a foreign key to a shared or reference table.
 	link       *tenancy.ParentLink
 	isRequired bool
+	// isSkipped selects the keys for which link yields no tenant, instead of those of the tenant's parents.
+	isSkipped bool
 }
 
 func (catalog *Catalog) addReferences(table *Table) {
@@ -28,6 +30,9 @@ func (catalog *Catalog) addReferences(table *Table) {
 			child: table, parent: catalog.byOID[link.Parent.OID], link: link,
 			columns: []tenancy.Column{link.Column}, parentColumns: []tenancy.Column{link.ParentColumn},
 		})
+		if link.HasFallback() {
+			table.references = append(table.references, &reference{child: table, link: link, isSkipped: true})
+		}
 	}
 	for _, key := range table.Source.ForeignKeys {
 		if kind := key.Referenced.Kind; kind == tenancy.KindShared || kind == tenancy.KindReference {
@@ -48,6 +53,8 @@ func (reference *reference) getColumnName() string {
 func (reference *reference) getValuesSQL(sourceSQL string) string {
 	link := reference.link
 	switch {
+	case reference.isSkipped:
+		return reference.child.Source.getSkippedKeysSQL(link, sourceSQL)
 	case link == nil:
 		return fmt.Sprintf("SELECT %s::text FROM (SELECT DISTINCT %s %s AND num_nulls(%[2]s) = 0) %[4]s;",
 			reference.child.Source.GetKeySQL(reference.columns), JoinColumns(reference.columns, qualifyColumn), sourceSQL, Alias)
@@ -96,7 +103,7 @@ func (applier *Applier) CheckRangeReferences(ctx context.Context, table *Table, 
 	}
 	var hasMissingReference bool
 	err = applier.UseTarget(ctx, func(conn *pgx.Conn) (err error) {
-		hasMissingReference, err = checkReferences(ctx, conn, []item{{table: table}}, []copyOutput{{results: values}}, claims{})
+		hasMissingReference, err = checkReferences(ctx, conn, []item{{table: table}}, []copyOutput{{results: values}}, newClaims())
 		return err
 	})
 	if hasMissingReference {
@@ -132,7 +139,11 @@ func checkReferences(ctx context.Context, target *pgx.Conn, items []item, sent [
 	var checks []referenceCheck
 	for itemIndex, item := range items {
 		for index, reference := range item.table.references {
-			if values := sent[itemIndex].results[index]; len(values) > 0 {
+			switch values := sent[itemIndex].results[index]; {
+			case len(values) == 0:
+			case reference.isSkipped:
+				claimed.skipped.addConstant(item.table.Target.Parents[slices.Index(item.table.Source.Parents, reference.link)], cell.QuoteArray(values))
+			default:
 				checks = append(checks, referenceCheck{reference, reference.getCheckSQL(values)})
 			}
 		}
@@ -157,8 +168,7 @@ func checkReferences(ctx context.Context, target *pgx.Conn, items []item, sent [
 				claimed.addKeys(check.parent, check.link.ParentColumn, recordedKeys)
 				repeated = append(repeated, check)
 			case foreignKey != nil:
-				return false, fmt.Errorf("%w: collision on %s: (%s) = (%s), the parent of rows in %s, belongs to a row on the target that is not the tenant's; change one of the rows, or start again with --on-collision isolate",
-					ErrUnmovable, check.parent.getConstraintLabel(check.parentColumns[0]), check.getColumnName(), foreignKey, check.child.GetName())
+				return false, newParentCollisionError(check.parent, check.link, foreignKey)
 			}
 		}
 		checks = repeated

@@ -166,7 +166,7 @@ func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, so
 				ErrUnmovable, item.table.GetName(), stored[index].rowCount, sent[index].rowCount)
 		}
 	}
-	claimed := claims{}
+	claimed := newClaims()
 	hasMissingReference, err := checkReferences(ctx, target, transfer.items, sent, claimed)
 	if err != nil {
 		return Volume{}, err
@@ -178,7 +178,7 @@ func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, so
 	if transfer.getEpilogue != nil {
 		epilogue = transfer.getEpilogue(volume) + ";"
 	}
-	if len(claimed) > 0 {
+	if !claimed.isEmpty() {
 		epilogue += fence.CountClaimsSQL + ";"
 	}
 	if _, err := target.PgConn().Exec(ctx, epilogue+"COMMIT").ReadAll(); err != nil {

@@ -6,15 +6,24 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-const (
-	// LockClaimsSQL must precede a transaction's search for the rows that name its new parent keys.
-	LockClaimsSQL = "SELECT cellshift.lock_claims()"
-	// CountClaimsSQL must be the last statement of a transaction that has run LockClaimsSQL.
-	CountClaimsSQL = "SELECT cellshift.count_claims()"
-)
+// CountClaimsSQL must be the last statement of a transaction that has run GetLockClaimsSQL.
+const CountClaimsSQL = "SELECT cellshift.count_claims()"
+
+// GetLockClaimsSQL returns the statement that must precede a transaction's search for the rows that name its
+// new parent keys. hasDanglingRows means that it also writes such rows, which other movers must find.
+func GetLockClaimsSQL(hasDanglingRows bool) string {
+	return "SELECT cellshift.lock_claims(" + formatBoolean(hasDanglingRows) + ")"
+}
+
+// OutdateSnapshots marks the existing snapshots as older than tenant's import. Call it after the wait for
+// older writers, since a snapshot from before their commit can show a parent that they have deleted.
+func OutdateSnapshots(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey) error {
+	return wrapError("outdate snapshots", tenant, executeSQL(ctx, conn, "SET LOCAL synchronous_commit = off;"+formatCall("count_move", tenant)))
+}
 
 // WaitForLinkWriters returns when every transaction that may write a parent or a child without
 // respecting an import's keys has ended. Call it after BeginImport. report is as for WaitForWriters.

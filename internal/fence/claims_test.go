@@ -1,7 +1,10 @@
 package fence_test
 
 import (
+	"bytes"
+	"compress/gzip"
 	"fmt"
+	"io"
 	"os"
 	"testing"
 
@@ -53,7 +56,7 @@ func TestDanglingRowCommitsAfterAClaimInProgress(t *testing.T) {
 	f := newFixture(t, "", "")
 	f.beginArrival()
 	mover := f.connectMover()
-	f.execute(mover, "BEGIN; INSERT INTO project VALUES (30, 3); INSERT INTO note VALUES (300, 30);"+fence.LockClaimsSQL)
+	f.execute(mover, "BEGIN; INSERT INTO project VALUES (30, 3); INSERT INTO note VALUES (300, 30);"+fence.GetLockClaimsSQL(false))
 	f.execute(f.app, "INSERT INTO attachment VALUES (1, 200); INSERT INTO attachment VALUES (2, 201); INSERT INTO note VALUES (201, 20)")
 	adopted := f.startBlockedSQL(f.connectApp(""), "INSERT INTO attachment VALUES (3, 300)")
 	unrelated := f.startBlockedSQL(f.connectApp(""), "INSERT INTO attachment VALUES (4, 400)")
@@ -68,7 +71,7 @@ func TestOldSnapshotCannotNameAReplacedParent(t *testing.T) {
 	stale, unaffected := f.openSnapshot("REPEATABLE READ"), f.openSnapshot("REPEATABLE READ")
 	f.execute(f.app, "DELETE FROM attachment WHERE note_id = 200; DELETE FROM note WHERE id = 200")
 	f.beginArrival()
-	f.execute(f.connectMover(), "INSERT INTO project VALUES (30, 3); INSERT INTO note VALUES (200, 30);"+fence.LockClaimsSQL+";"+fence.CountClaimsSQL)
+	f.execute(f.connectMover(), "INSERT INTO project VALUES (30, 3); INSERT INTO note VALUES (200, 30);"+fence.GetLockClaimsSQL(false)+";"+fence.CountClaimsSQL)
 	require.ErrorContains(t, f.try(stale, "INSERT INTO attachment VALUES (1, 200); COMMIT"), "SQLSTATE 40001")
 	f.execute(unaffected, "INSERT INTO attachment VALUES (2, 100); COMMIT")
 }
@@ -88,11 +91,14 @@ func TestSecondAlternativeCannotNameAnImportedParent(t *testing.T) {
 func TestInstallMigratesFormatVersion1(t *testing.T) {
 	t.Parallel()
 	database := pgtest.NewDatabase(t)
-	for _, name := range []string{"sql/tables.sql", "sql/mover.sql"} {
-		script, err := os.ReadFile(name)
-		require.NoError(t, err)
-		pgtest.Exec(t, database.AdminDSN, string(script))
-	}
+	// The file has the tables and functions of the first release.
+	compressed, err := os.ReadFile("testdata/format_1.sql.gz")
+	require.NoError(t, err)
+	reader, err := gzip.NewReader(bytes.NewReader(compressed))
+	require.NoError(t, err)
+	script, err := io.ReadAll(reader)
+	require.NoError(t, err)
+	pgtest.Exec(t, database.AdminDSN, string(script)+"; SELECT cellshift.create_event_triggers()")
 	pgtest.Exec(t, database.AdminDSN, `INSERT INTO cellshift.installation (format_version, runtime_digest) VALUES (1, 'earlier');
 		INSERT INTO cellshift.ownership (tenant, state, epoch) VALUES ('3', 'importing', 1); INSERT INTO cellshift.lease (tenant) VALUES ('3');
 		INSERT INTO cellshift.detached_parent VALUES ('3', 'public.note', 'id', '300')`)

@@ -48,6 +48,8 @@ type tableDefinition struct {
 	LinkHashes string `json:"link_hashes,omitempty"`
 	// ParentOwners is the result of Table.GetParentOwnersExpression.
 	ParentOwners string `json:"parent_owners,omitempty"`
+	// Claimant is the result of Table.GetClaimantExpression.
+	Claimant string `json:"claimant,omitempty"`
 
 	// LinkColumns are the columns that children reference.
 	LinkColumns  []string `json:"link_columns"`
@@ -83,6 +85,7 @@ func encodeDefinition(schema *tenancy.Schema, table *tenancy.Table) string {
 	}
 	if !definition.IsShared {
 		definition.Owner, definition.IsDangling = table.GetFenceOwnerExpression(imageAlias), table.GetDanglingPredicate(imageAlias)
+		definition.Claimant = table.GetClaimantExpression(imageAlias)
 		definition.OwnerColumns = formatOwnerColumns(table.OwnerColumns)
 		definition.LinkHashes, definition.ParentOwners = formatLinkHashes(links), table.GetParentOwnersExpression(imageAlias)
 		definition.HasFallbackDescendants = table.HasFallbackDescendants()

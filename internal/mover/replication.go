@@ -198,6 +198,9 @@ func (session *session) startReplication(ctx context.Context, current *assignmen
 			session.status.setWaitingFor(fmt.Sprintf("a transaction on %s that began before the move: %s", target.name, description))
 		})
 	}
+	if err == nil {
+		err = fence.OutdateSnapshots(ctx, target.control, session.lease.Tenant)
+	}
 	if err != nil {
 		return err
 	}
@@ -214,6 +217,9 @@ func (session *session) startReplication(ctx context.Context, current *assignmen
 	}
 	session.applier.Catalog.SetMapping(mapping)
 	session.isRemapped = mapping != nil
+	if err := session.applier.ClaimRecordedKeys(ctx); err != nil {
+		return fmt.Errorf("claim recorded keys: %w", err)
+	}
 	session.tracker, err = snapshot.Load(ctx, session.applier, snapshot.LoadOptions{
 		ChunkBytes: session.mover.config.ChunkBytes, HasRetainedRows: hasRetainedRows,
 		HasEqualCollation: source.catalog.Collation == target.catalog.Collation, EstimatedRows: session.estimatedRows,

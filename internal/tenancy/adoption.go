@@ -17,17 +17,10 @@ func (table *Table) GetFenceOwnerExpression(alias string) string {
 	for _, alternative := range table.alternatives {
 		values = append(values, resolver.resolveAlternative(table, alternative, alias))
 		if link := alternative.link; link != nil && !link.Enforced {
-			values = append(values, restrictValue(link.namesParent(alias), link.selectClaimant(alias)))
+			values = append(values, restrictValue(link.namesParent(alias), link.getParentKey().selectDetachedTenant(link.GetParentValue(alias), isFencedRecordSQL)))
 		}
 	}
 	return "(" + coalesceValues(values...) + ")"
-}
-
-// selectClaimant returns the fenced tenant that has recorded the parent key of the row called alias.
-func (link *ParentLink) selectClaimant(alias string) string {
-	const isFenced = "EXISTS (SELECT FROM cellshift.ownership AS cellshift_ownership WHERE cellshift_ownership.tenant = " + detachedAlias +
-		".tenant AND cellshift_ownership.state IN ('importing', 'sealed') OFFSET 0)"
-	return link.getParentKey().selectDetachedTenant(link.GetParentValue(alias), isFenced)
 }
 
 // GetUnrecordedPredicate is true for a parent row whose key cellshift.detached_parent does not record for tenant.

@@ -5,6 +5,9 @@ import (
 	"hash/crc32"
 	"slices"
 	"strings"
+
+	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/domain"
 )
 
 // GetKeyHashExpression returns a bigint expression that identifies value as a key of the link's
@@ -24,6 +27,48 @@ func (link *ParentLink) GetKeyHashExpression(value string) string {
 	return restrictValue("("+value+") IS NOT NULL", fmt.Sprintf("pg_catalog.hash_array_extended(ARRAY[%s], %d::bigint)", key, seed))
 }
 
+// GetClaimantExpression is GetOwnerExpression, except that a recorded key yields its import's tenant at every level.
+func (table *Table) GetClaimantExpression(alias string) string {
+	return "(" + newResolver(resolveImport, anyFencedTenant).resolveAlternatives(table, table.alternatives, alias) + ")"
+}
+
+// GetKeyClaimantExpression returns the tenant that link would yield for the parent key in text, as GetClaimantExpression finds it.
+func (link *ParentLink) GetKeyClaimantExpression(text string) string {
+	const alias = "cellshift_child"
+	// The copy stands for a child with no other column and no condition.
+	direct := *link
+	direct.Child, direct.Column, direct.conditions = &Table{}, link.ParentColumn, nil
+	return fmt.Sprintf("(SELECT %s FROM (SELECT %s AS %s) AS %s)", newResolver(resolveImport, anyFencedTenant).resolveAlternative(direct.Child, &alternative{link: &direct}, alias),
+		link.getParentKey().convertText(text), link.ParentColumn.Quote(), alias)
+}
+
+// GetSkippedPredicate is true for a row that names a parent through link, if neither that nor an earlier alternative yields a tenant.
+func (link *ParentLink) GetSkippedPredicate(alias string) string {
+	alternatives := link.Child.alternatives
+	count := 1 + slices.IndexFunc(alternatives, func(candidate *alternative) bool { return candidate.link == link })
+	return joinAnd(link.namesParent(alias), newResolver(resolveOwner, "").resolveAlternatives(link.Child, alternatives[:count], alias)+" IS NULL")
+}
+
+// HasUniqueParent is false if no immediate constraint keeps two parent rows from having one key.
+func (link *ParentLink) HasUniqueParent() bool { return link.parentIsUnique }
+
+// GetContestedPredicate is true for a parent row of tenant whose key another import has recorded, or another tenant's row has.
+func (link *ParentLink) GetContestedPredicate(parentAlias string, tenant domain.TenantKey) string {
+	const otherAlias = "cellshift_other"
+	key := cell.QuoteLiteral(tenant)
+	// The first term is evaluated once, and usually saves the scan.
+	isRecorded := joinAnd(fmt.Sprintf(`EXISTS (SELECT FROM cellshift.ownership o WHERE o.state IN ('importing', 'sealed') AND o.tenant <> %s
+		AND EXISTS (SELECT FROM cellshift.detached_parent d WHERE d.tenant = o.tenant COLLATE "default" AND d.relation = %s OFFSET 0))`, key, cell.QuoteLiteral(link.Parent.Name.String())),
+		link.getParentKey().selectDetachedTenant(getBaseValue(link.ParentColumn, parentAlias), joinAnd(detachedAlias+".tenant <> "+key, isFencedRecordSQL))+" IS NOT NULL")
+	if link.parentIsUnique {
+		return isRecorded
+	}
+	sameKey := *link
+	sameKey.Column = link.ParentColumn
+	return joinOr(isRecorded, fmt.Sprintf("EXISTS (SELECT FROM %s AS %s WHERE %s AND NOT %[2]s.xmin = pg_current_xact_id()::xid AND %[4]s IS NOT TRUE OFFSET 0)",
+		link.Parent.GetRelation(), otherAlias, sameKey.GetJoinCondition(parentAlias, otherAlias), "("+link.Parent.GetImportedPredicate(otherAlias, tenant)+")"))
+}
+
 // GetParentOwnersExpression returns a text array with the other tenants whose rows the row called
 // alias names, and with an empty string for each parent that may be absent. It returns "" if
 // the table's constraints exclude both.
@@ -31,19 +76,16 @@ func (table *Table) GetParentOwnersExpression(alias string) string {
 	if len(table.Parents) == 0 || len(table.alternatives) == 1 && table.Parents[0].Enforced {
 		return ""
 	}
-	resolver := newResolver(resolveOwner, "")
+	resolver := newResolver(resolveImport, anyFencedTenant)
 	var owners, absences []string
 	for _, link := range table.Parents {
 		if len(table.alternatives) > 1 {
-			owners = append(owners, restrictValue(link.namesParent(alias),
-				coalesceValues(resolver.resolveAlternative(table, &alternative{link: link}, alias), link.selectClaimant(alias))))
+			owners = append(owners, resolver.resolveAlternative(table, &alternative{link: link}, alias))
 		}
-		if !link.Enforced {
-			parentAlias := resolver.createAlias()
-			isAbsent := fmt.Sprintf("NOT EXISTS (SELECT FROM %s AS %s WHERE %s AND NOT cellshift.may_be_deleted(%[2]s.xmax))",
-				link.Parent.GetRelation(), parentAlias, link.GetJoinCondition(alias, parentAlias))
-			absences = append(absences, restrictValue(joinAnd(link.namesParent(alias), isAbsent), "''"))
-		}
+		parentAlias := resolver.createAlias()
+		isAbsent := fmt.Sprintf("NOT EXISTS (SELECT FROM %s AS %s WHERE %s AND NOT cellshift.may_be_deleted(%[2]s.xmax))",
+			link.Parent.GetRelation(), parentAlias, link.GetJoinCondition(alias, parentAlias))
+		absences = append(absences, restrictValue(joinAnd(link.namesParent(alias), isAbsent), "''"))
 	}
 	array := "ARRAY[" + strings.Join(slices.Concat(owners, absences), ", ") + "] COLLATE " + defaultCollation
 	if len(owners) > 0 {

@@ -143,7 +143,7 @@ func (cycle *cycle) defineFunctions() []string {
 	bodies := mapSlice(resolutions, func(resolution resolution) string {
 		var branches strings.Builder
 		for _, key := range cycle.keys {
-			branches.WriteString(cycle.formatBranch(newResolver(resolution, "$4"), key))
+			branches.WriteString(cycle.formatBranch(newResolver(resolution, tenantParameter), key))
 		}
 		return fmt.Sprintf(functionBody, branches.String())
 	})

@@ -9,7 +9,7 @@ func (table *Table) HasFallbackDescendants() bool {
 	visited := []*Table{table}
 	for index := 0; index < len(visited); index++ {
 		for _, link := range visited[index].Children {
-			if link.hasFallback() {
+			if link.HasFallback() {
 				return true
 			}
 			if !slices.Contains(visited, link.Child) {
@@ -20,7 +20,8 @@ func (table *Table) HasFallbackDescendants() bool {
 	return false
 }
 
-func (link *ParentLink) hasFallback() bool {
+// HasFallback reports whether a later alternative can apply to a row whose parent yields no tenant.
+func (link *ParentLink) HasFallback() bool {
 	alternatives := link.Child.alternatives
 	position := slices.IndexFunc(alternatives, func(candidate *alternative) bool { return candidate.link == link })
 	return slices.ContainsFunc(alternatives[position+1:], func(later *alternative) bool {

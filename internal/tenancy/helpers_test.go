@@ -18,6 +18,7 @@ func TestMain(m *testing.M) { pgtest.Main(m) }
 const supportDDL = `
 	CREATE SCHEMA cellshift;
 	CREATE TABLE cellshift.detached_parent (tenant text NOT NULL, relation text NOT NULL, parent_column text NOT NULL, key text NOT NULL);
+	CREATE TABLE cellshift.ownership (tenant text, state text);
 	CREATE INDEX ON cellshift.detached_parent (relation, key);`
 
 type testDatabase struct {

@@ -106,10 +106,26 @@ func (resolver *resolver) selectFromParent(link *ParentLink, childAlias string, 
 }
 
 func (resolver *resolver) selectDetachedTenant(key parentKey, value string) string {
-	return key.selectDetachedTenant(value, detachedAlias+".tenant = "+resolver.tenant)
+	predicate := detachedAlias + ".tenant = " + resolver.tenant
+	switch resolver.tenant {
+	case anyFencedTenant:
+		predicate = isFencedRecordSQL
+	case tenantParameter:
+		predicate = coalesceValues(predicate, isFencedRecordSQL)
+	}
+	return key.selectDetachedTenant(value, predicate)
 }
 
-const detachedAlias = "cellshift_detached"
+const (
+	detachedAlias = "cellshift_detached"
+	// isFencedRecordSQL excludes the records that have outlived their tenant's activation.
+	isFencedRecordSQL = "EXISTS (SELECT FROM cellshift.ownership AS cellshift_ownership WHERE cellshift_ownership.tenant = " + detachedAlias +
+		".tenant AND cellshift_ownership.state IN ('importing', 'sealed') OFFSET 0)"
+
+	// These are values of resolver.tenant. The parameter of a cycle's function can be anyFencedTenant too.
+	anyFencedTenant = "NULL"
+	tenantParameter = "$4"
+)
 
 // selectDetachedTenant returns the tenant of a record of value in cellshift.detached_parent that satisfies predicate.
 func (key parentKey) selectDetachedTenant(value, predicate string) string {

@@ -75,7 +75,7 @@ BEGIN
     -- A new type changes the source, because cached plans fail until the function is replaced.
     bound := fenced.definition || jsonb_strip_nulls(jsonb_build_object('changed_types', changed_columns.bound_types));
 
-    FOREACH field IN ARRAY '{owner, owner_columns, is_dangling, key, links, successor, link_hashes, parent_owners}'::text[] LOOP
+    FOREACH field IN ARRAY '{owner, owner_columns, is_dangling, key, links, successor, link_hashes, parent_owners, claimant}'::text[] LOOP
         expression := bound ->> field;
         CONTINUE WHEN expression IS NULL;
         IF strpos(expression, ' AS ') > 0 THEN

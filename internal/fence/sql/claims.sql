@@ -70,15 +70,21 @@ BEGIN
 END $$;
 
 -- parent_owners has the other tenants whose rows a row names, and '' for an absent parent. A reference to a
--- tenant that has never been here is a collision of keys, and would become decisive if the row lost its owner.
-CREATE OR REPLACE FUNCTION cellshift.check_parent_owners(root oid, parent_owners text[], OUT has_absent_parent boolean)
+-- tenant that had no rows here is a collision of keys, and would become decisive if the row lost its owner.
+CREATE OR REPLACE FUNCTION cellshift.check_parent_owners(root oid, parent_owners text[], OUT needs_commit_check boolean)
 LANGUAGE plpgsql AS $$
+DECLARE
+    fenced record;
 BEGIN
+    needs_commit_check := '' = ANY (parent_owners);
     IF NOT parent_owners <@ '{""}' THEN
-        PERFORM cellshift.raise_claim_refusal(tenant, root) FROM cellshift.ownership
-        WHERE tenant = ANY (parent_owners) AND state IN ('importing', 'sealed') AND NOT has_departed;
+        FOR fenced IN SELECT * FROM cellshift.ownership JOIN cellshift.lease USING (tenant) WHERE tenant = ANY (parent_owners) AND state IN ('importing', 'sealed') LOOP
+            IF NOT fenced.has_retained_rows THEN
+                PERFORM cellshift.raise_claim_refusal(fenced.tenant, root);
+            END IF;
+            needs_commit_check := true;
+        END LOOP;
     END IF;
-    has_absent_parent := '' = ANY (parent_owners);
 END $$;
 
 -- The fence's work for one change during an import. The hashes are those of the columns that children name.
@@ -96,7 +102,7 @@ BEGIN
         END IF;
     END LOOP;
     IF parent_owners <> '{}' AND cellshift.check_parent_owners(root, parent_owners) THEN
-        INSERT INTO cellshift.pending_orphan VALUES (root, leaf, new_tid, false);
+        INSERT INTO cellshift.pending_orphan VALUES (root, leaf, new_tid, false, pg_relation_filenode(leaf));
     END IF;
 END $$;
 
@@ -115,10 +121,10 @@ END $$;
 
 -- Runs before a mover searches for the rows that name its new claims. Afterwards a query sees every
 -- row that can miss them. The transaction must end with count_claims.
-CREATE OR REPLACE FUNCTION cellshift.lock_claims() RETURNS void
+CREATE OR REPLACE FUNCTION cellshift.lock_claims(has_dangling_rows boolean) RETURNS void
 LANGUAGE plpgsql SET lock_timeout = '1s' AS $$
 BEGIN
-    LOCK TABLE cellshift.claim_lock IN SHARE MODE;
+    EXECUTE format('LOCK TABLE cellshift.claim_lock IN SHARE %s MODE', CASE WHEN has_dangling_rows THEN 'ROW EXCLUSIVE' END);
     PERFORM set_config('idle_in_transaction_session_timeout', '2s', true);
 END $$;
 

@@ -50,8 +50,10 @@ $template$,
 CREATE OR REPLACE FUNCTION cellshift.render_handler(statements text, recovery text) RETURNS text
 LANGUAGE sql STABLE RETURN format($template$
 BEGIN %s
-EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception THEN
+EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception OR no_data_found OR too_many_rows THEN
     %s
+WHEN cardinality_violation THEN
+    RAISE serialization_failure USING MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
 END;
 $template$, statements, recovery);
 
@@ -69,9 +71,11 @@ BEGIN
         claims := format('old_hashes := %s; new_hashes := %s;',
             cellshift.substitute_image(bound, 'link_hashes', 'OLD'), cellshift.substitute_image(bound, 'link_hashes', 'NEW'));
     END IF;
-    IF bound ? 'parent_owners' THEN
+    IF bound -> 'ancestors' <> '[]' THEN
+        -- Under a foreign key, guard_change finds a new dangling row, but not one that has changed its parent.
         claims := format($sql$%s IF TG_OP <> 'DELETE' AND %s IS DISTINCT FROM %s COLLATE "C" THEN parent_owners := %s; END IF;$sql$,
-            claims, old_columns, new_columns, cellshift.substitute_image(bound, 'parent_owners', 'NEW'));
+            claims, old_columns, new_columns,
+            coalesce(cellshift.substitute_image(bound, 'parent_owners', 'NEW'), $sql$CASE TG_OP WHEN 'UPDATE' THEN ARRAY[''] END$sql$));
     END IF;
     IF claims IS NOT NULL THEN
         claims := format($template$

@@ -214,6 +214,9 @@ BEGIN
         new_tenants := cellshift.lock_exporting_tenants();
         IF old_is_dangling IS NOT TRUE AND cellshift.has_departed_tenant(new_tenants) THEN
             INSERT INTO cellshift.pending_orphan VALUES (root, leaf, new_tid);
+        ELSIF cellshift.has_import() AND old_is_dangling IS NOT TRUE THEN
+            -- A foreign key does not stop a row whose parent is present, and itself waits for an import.
+            INSERT INTO cellshift.pending_orphan VALUES (root, leaf, new_tid, false, pg_relation_filenode(leaf));
         END IF;
     END IF;
 
@@ -314,6 +317,10 @@ BEGIN
     IF bound IS NULL OR NOT EXISTS (SELECT FROM pg_class WHERE oid = NEW.leaf) THEN
         RETURN NULL;
     END IF;
+    IF NEW.file_node <> pg_relation_filenode(NEW.leaf) THEN
+        RAISE EXCEPTION 'table % was rewritten after a row with an absent parent was added, while a tenant is being copied to this cell', NEW.leaf::regclass
+            USING ERRCODE = '40001', HINT = 'Commit the row first.';
+    END IF;
     -- The transaction may have updated the row, or truncated or rewritten the table.
     BEGIN
         NEW.row_tid := currtid2(NEW.leaf::regclass::text, NEW.row_tid);
@@ -322,9 +329,9 @@ BEGIN
     END;
     FOR evaluation IN 1 .. 2 LOOP
         EXECUTE format('SELECT %s, %s, %s FROM ONLY %s AS cellshift_image WHERE cellshift_image.ctid = $1',
-            bound ->> 'owner', bound ->> 'is_dangling', coalesce(bound ->> 'parent_owners', 'NULL'), NEW.leaf::regclass)
+            coalesce(bound ->> 'claimant', bound ->> 'owner'), bound ->> 'is_dangling', coalesce(bound ->> 'parent_owners', 'NULL'), NEW.leaf::regclass)
         INTO row_owner, is_dangling, parent_owners USING NEW.row_tid;
-        EXIT WHEN NEW.needs_parent OR cellshift.check_parent_owners(NEW.root, parent_owners) IS NOT TRUE OR evaluation = 2;
+        EXIT WHEN NEW.needs_parent OR (cellshift.check_parent_owners(NEW.root, parent_owners) OR is_dangling) IS NOT TRUE OR evaluation = 2;
         PERFORM cellshift.exclude_claims(NEW.root);
     END LOOP;
     IF row_owner IS NOT NULL THEN

@@ -60,8 +60,8 @@ LANGUAGE plpgsql AS $$
 DECLARE
     binding record := cellshift.bind_parameters(root, ARRAY[coalesce(bound ->> 'usual_owner', bound ->> 'owner'), bound ->> 'key', bound ->> 'links']);
     owner_expression text := binding.expressions[1];
-    -- A query starts faster than a subquery.
-    assignment text := CASE WHEN owner_expression LIKE '((SELECT %' THEN left(substr(owner_expression, 3), -2) || ' INTO cellshift_owner;'
+    -- A query starts faster than a subquery. An old snapshot can have two parents with one key, of different tenants.
+    assignment text := CASE WHEN owner_expression LIKE '((SELECT %' THEN left(substr(owner_expression, 3), -2) || ' INTO STRICT cellshift_owner;'
         ELSE format('cellshift_owner := %s;', owner_expression) END;
     link_arguments text := 'NULL, NULL, NULL';
 BEGIN

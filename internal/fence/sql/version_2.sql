@@ -4,7 +4,10 @@
 ALTER TABLE cellshift.detached_parent ADD COLUMN claim int8range, ADD EXCLUDE USING gist (claim WITH &&) WHERE (claim IS NOT NULL);
 
 -- False if the row may dangle, and only must not name an imported key.
-ALTER TABLE cellshift.pending_orphan ADD COLUMN needs_parent boolean NOT NULL DEFAULT true;
+ALTER TABLE cellshift.pending_orphan ADD COLUMN needs_parent boolean NOT NULL DEFAULT true, ADD COLUMN file_node oid;
+
+-- Its result has more columns now.
+DROP FUNCTION IF EXISTS cellshift.evaluate_image;
 
 -- Updated by every transaction that has called lock_claims. Like move_counter, it is never locked.
 CREATE TABLE cellshift.claim_counter (

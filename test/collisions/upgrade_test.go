@@ -1,0 +1,110 @@
+package collisions
+
+import (
+	"net/url"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/localcluster"
+	"github.com/cellshift/cellshift/internal/pgtest"
+	"github.com/cellshift/cellshift/test/testcluster"
+)
+
+// startPreviousRelease needs CELLSHIFT_PREVIOUS_BINARY, a build of an earlier release.
+func startPreviousRelease(t *testing.T, sourceSQL string, isSuperuser bool) *testcluster.Cluster {
+	if os.Getenv("CELLSHIFT_PREVIOUS_BINARY") == "" {
+		t.Skip("CELLSHIFT_PREVIOUS_BINARY is not set")
+	}
+	c := testcluster.Start(t, testcluster.WithArguments(localcluster.RoleMover, "--chunk-size", "64kB"),
+		func(options *localcluster.Options) { options.Executable = os.Getenv("CELLSHIFT_PREVIOUS_BINARY") })
+	c.ExecOnCells(`CREATE TABLE org (id int PRIMARY KEY);` + danglingDDL)
+	pgtest.Exec(t, c.GetAppDSN(1), `INSERT INTO org VALUES (1), (2);`+sourceSQL)
+	pgtest.Exec(t, c.GetAppDSN(2), `INSERT INTO org VALUES (9)`)
+	if isSuperuser {
+		c.RegisterCells(danglingTenancy)
+		return c
+	}
+	c.MustRun("tenancy", "apply", c.WriteFile("tenancy.yaml", danglingTenancy))
+	for index, name := range []string{"cell-1", "cell-2"} {
+		pgtest.Exec(t, c.GetAdminDSN(index+1), `CREATE ROLE cellshift LOGIN REPLICATION BYPASSRLS PASSWORD 'unprivileged';
+			GRANT app, pg_read_all_stats TO cellshift; GRANT CREATE ON DATABASE app TO cellshift;
+			GRANT SET ON PARAMETER session_replication_role, deadlock_timeout TO cellshift;
+			GRANT EXECUTE ON FUNCTION pg_replication_origin_create, pg_replication_origin_drop, pg_replication_origin_oid, pg_replication_origin_session_setup TO cellshift`)
+		address, err := url.Parse(string(c.GetAdminDSN(index + 1)))
+		require.NoError(t, err)
+		address.User = url.UserPassword("cellshift", "unprivileged")
+		c.MustRun("cell", "add", name, "--dsn", address.String())
+	}
+	return c
+}
+
+func upgradeCluster(t *testing.T, c *testcluster.Cluster, afterStep func()) {
+	c.MustRun("backup", c.Directory+"/backup")
+	c.MustRun("move", "pause", "1")
+	c.Executable = testcluster.GetBinary(t)
+	leader := c.GetLeader()
+	for _, node := range c.ListNodes(localcluster.RoleController) {
+		if node.Name != leader {
+			c.Restart(node.Name)
+			afterStep()
+		}
+	}
+	c.Restart(leader)
+	for _, node := range c.ListNodes(localcluster.RoleMover) {
+		afterStep()
+		c.MustRun("movers", "drain", node.Name)
+		c.Restart(node.Name)
+		c.MustRun("movers", "drain", node.Name, "--cancel")
+	}
+	for _, node := range c.ListNodes(localcluster.RoleRouter) {
+		c.Restart(node.Name)
+		afterStep()
+	}
+	c.MustRun("move", "resume", "1")
+	waitForValue(t, c, c.GetAdminDSN(2), `SELECT bool_and(definition ? 'claimant') FROM cellshift.fenced_table`)
+}
+
+func TestUpgradeInMidCopy(t *testing.T) {
+	t.Parallel()
+	for name, isSuperuser := range map[string]bool{"superuser": true, "unprivileged": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startPreviousRelease(t, `INSERT INTO proj SELECT g, 1 FROM generate_series(10, 20000) g; INSERT INTO note SELECT id, id FROM proj; ANALYZE proj, note`, isSuperuser)
+			c.MustRun("move", "start", "1", "--to", "cell-2", "--cutover", "manual", "--max-rate", "50kB")
+			waitForValue(t, c, c.GetAdminDSN(2), hasImportedProjectSQL)
+			upgradeCluster(t, c, func() {
+				pgtest.Exec(t, c.GetTenantDSN(1, "1"), `INSERT INTO label SELECT count(*), 10, 1 FROM label; DELETE FROM note WHERE id = (SELECT min(id) FROM note)`)
+				pgtest.Exec(t, c.GetTenantDSN(1, "9"), `INSERT INTO proj VALUES (-1, 9); DELETE FROM proj WHERE id = -1`)
+			})
+			c.MustRun("move", "limits", "1", "--max-rate", "0")
+			c.WaitForPhase(movingTenant, cellshiftv1.Phase_PHASE_READY)
+			writer := connectNeighbour(t, c, `BEGIN; INSERT INTO label VALUES (900, 5, 9)`)
+			pgtest.Exec(t, c.GetAppDSN(1), `INSERT INTO proj VALUES (5, 1)`)
+			waitForValue(t, c, c.GetAdminDSN(2), `SELECT EXISTS (SELECT FROM proj WHERE id = 5)`)
+			require.ErrorContains(t, executeScript(t, writer, "COMMIT"), "40001")
+			queries := []string{"TABLE proj", "TABLE label", "TABLE note"}
+			expected := readRows(t, c.GetAdminDSN(1), queries...)
+			c.MustRun("move", "cutover", "1")
+			require.Equal(t, expected, readRows(t, c.GetAdminDSN(2), queries...))
+			c.MustRun("move", "revert", "1")
+			c.MustRun("move", "purge", "1")
+			require.Equal(t, expected, readRows(t, c.GetAdminDSN(1), queries...))
+			require.Empty(t, readRows(t, c.GetAdminDSN(2), queries...))
+		})
+	}
+}
+
+func TestUpgradeClaimsRecordedKeys(t *testing.T) {
+	t.Parallel()
+	c := startPreviousRelease(t, `INSERT INTO proj VALUES (5, 1)`, true)
+	startManualMove(c)
+	pgtest.Exec(t, c.GetAppDSN(1), `DELETE FROM proj`)
+	waitForValue(t, c, c.GetAdminDSN(2), `SELECT NOT EXISTS (SELECT FROM proj)`)
+	upgradeCluster(t, c, func() {})
+	pgtest.Exec(t, c.GetAppDSN(1), `INSERT INTO proj VALUES (6, 1)`)
+	waitForValue(t, c, c.GetAdminDSN(2), hasImportedProjectSQL)
+	requireRefusalOrSurvival(t, c, executeScript(t, connectNeighbour(t, c, ""), `INSERT INTO proj VALUES (5, 9); INSERT INTO label VALUES (900, 5, 9); DELETE FROM proj WHERE id = 5`))
+}
