@@ -113,8 +113,7 @@ BEGIN
     END LOOP;
 END $$;
 
-DROP FUNCTION IF EXISTS cellshift.evaluate_image; -- Its result had fewer columns in format version 1.
-CREATE FUNCTION cellshift.evaluate_image(bound jsonb, image anyelement,
+CREATE OR REPLACE FUNCTION cellshift.evaluate_image(bound jsonb, image anyelement,
     OUT owner text, OUT is_dangling boolean, OUT key text[], OUT links text[], OUT link_hashes bigint[], OUT parent_owners text[])
 LANGUAGE plpgsql AS $$
 BEGIN
