@@ -42,7 +42,8 @@ type Pool struct {
 }
 
 // NewPool returns a pool of up to size connections. setUp, if not nil, runs on each new one.
-func NewPool(dsn domain.DSN, identity Identity, size int32, setUp func(context.Context, *pgx.Conn) error) (*Pool, error) {
+// adjustments change the connections' configuration.
+func NewPool(dsn domain.DSN, identity Identity, size int32, setUp func(context.Context, *pgx.Conn) error, adjustments ...func(*pgx.ConnConfig)) (*Pool, error) {
 	config, err := pgxpool.ParseConfig("")
 	if err != nil {
 		return nil, err
@@ -58,6 +59,9 @@ func NewPool(dsn domain.DSN, identity Identity, size int32, setUp func(context.C
 		return pgproto3.NewFrontend(bufio.NewReaderSize(input, readBufferBytes), output)
 	}
 	config.ConnConfig.StatementCacheCapacity = 4096 // Some statements exist once per foreign key.
+	for _, adjust := range adjustments {
+		adjust(config.ConnConfig)
+	}
 	config.MaxConns, config.MaxConnIdleTime, config.HealthCheckPeriod = size, 10*time.Second, time.Second
 	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
 		if err := checkIdentity(ctx, conn, identity); err != nil || setUp == nil {

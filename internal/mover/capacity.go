@@ -88,6 +88,9 @@ func (job *job) waitForCapacity(ctx context.Context, current *assignment, cells 
 		if err == nil {
 			if err = job.acquireSlot(ctx, class, access, pools); err == nil {
 				held = append(held, pools.jobSlots[class])
+				if class == classMove && !current.GetLimits().GetUnthrottled() {
+					pools.governor.StartControlLoop() // It measures a baseline while the job reads the catalogs.
+				}
 				continue
 			}
 		}

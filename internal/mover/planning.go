@@ -28,7 +28,7 @@ func (job *job) planMove(ctx context.Context, current *assignment) (*cellshiftv1
 func (job *job) newPreflightRequest(source, target *endpoint, policy cellshiftv1.CollisionPolicy) preflight.Request {
 	return preflight.Request{
 		Tenant: job.lease.Tenant, OnCollision: policy, MaxSessions: int(min(source.capacity.maxConnections, target.capacity.maxConnections) / 35),
-		SourceName: source.name, Source: source.dsn, SourceSchema: source.catalog.Schema,
-		TargetName: target.name, Target: target.dsn, TargetSchema: target.catalog.Schema,
+		SourceName: source.name, Source: source.preflights, SourceSchema: source.catalog.Schema,
+		TargetName: target.name, Target: target.preflights, TargetSchema: target.catalog.Schema,
 	}
 }

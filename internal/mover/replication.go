@@ -248,7 +248,9 @@ func (session *session) checkCells(ctx context.Context, specification *cellshift
 	source, target := session.source, session.target
 	if session.phase <= cellshiftv1.Phase_PHASE_PREFLIGHT && !specification.GetIsReverse() {
 		session.status.setWaitingFor("")
-		plan, err := preflight.Run(ctx, session.newPreflightRequest(source, target, specification.GetOnCollision()))
+		request := session.newPreflightRequest(source, target, specification.GetOnCollision())
+		request.Throttle = session.throttle
+		plan, err := preflight.Run(ctx, request)
 		if err != nil {
 			return fmt.Errorf("preflight: %w", err)
 		}

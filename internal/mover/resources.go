@@ -16,6 +16,7 @@ import (
 	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/changelog"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/preflight"
 	"github.com/cellshift/cellshift/internal/throttle"
 )
 
@@ -47,9 +48,11 @@ type cellPools struct {
 	snapshots, reads, writes *cell.Pool
 	// The checks in a cutover's pause have their own connections, whose caches are warm.
 	catalogChecks, sequenceChecks *cell.Pool
-	governor                      *throttle.Governor
-	latestCatalog                 atomic.Pointer[cachedCatalog]
-	originTimer                   *time.Timer
+	// preflights keeps the servers' table caches warm from one move's checks to the next.
+	preflights    *cell.Pool
+	governor      *throttle.Governor
+	latestCatalog atomic.Pointer[cachedCatalog]
+	originTimer   *time.Timer
 }
 
 // getPools returns the pools of the primary that conn is connected to.
@@ -75,12 +78,13 @@ func (resources *cellResources) getPools(ctx context.Context, name domain.CellNa
 	for class := range pools.jobSlots {
 		pools.jobSlots[class] = semaphore.NewWeighted(limit.getJobCount())
 	}
-	openPool := func(size int32, setUp func(context.Context, *pgx.Conn) error) *cell.Pool {
-		pool, poolErr := cell.NewPool(dsn, identity, size, setUp)
+	openPool := func(size int32, setUp func(context.Context, *pgx.Conn) error, adjustments ...func(*pgx.ConnConfig)) *cell.Pool {
+		pool, poolErr := cell.NewPool(dsn, identity, size, setUp, adjustments...)
 		err = errors.Join(err, poolErr)
 		return pool
 	}
 	pools.snapshots, pools.catalogChecks, pools.sequenceChecks = openPool(unboundedPoolSize, nil), openPool(limit.getCheckerCount(), nil), openPool(unboundedPoolSize, nil)
+	pools.preflights = openPool(unboundedPoolSize, nil, preflight.ConfigureSession)
 	pools.reads, pools.writes = openPool(limit.getReaderCount(), apply.SetUpReadSession), openPool(limit.getWriterCount(), apply.SetUpWriteSession)
 	if err != nil {
 		return nil, err
@@ -107,6 +111,7 @@ func (pools *cellPools) close() {
 	pools.originTimer.Stop()
 	pools.writes.Close()
 	pools.reads.Close()
+	pools.preflights.Close()
 	pools.snapshots.Close()
 	pools.catalogChecks.Close()
 	pools.sequenceChecks.Close()

@@ -102,8 +102,12 @@ func (session *session) verifyUnder(ctx context.Context, streams *throttle.Group
 		}
 		comparisons.Add(1)
 		streams.Go(func() error {
-			defer comparisons.Done()
-			return session.verifyChunk(ctx, pair, chunk)
+			start := time.Now()
+			err := session.verifyChunk(ctx, pair, chunk)
+			if comparisons.Done(); err != nil {
+				return err
+			}
+			return session.throttle.PaceRead(ctx, start)
 		})
 	}
 	go func() {

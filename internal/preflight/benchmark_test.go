@@ -24,8 +24,8 @@ func BenchmarkMoveSetup(b *testing.B) {
 			require.NoError(b, dataset.Seed(b.Context(), []domain.DSN{source.AppDSN, target.AppDSN}))
 			config, err := tenancy.Parse(dataset.GetTenancyFile())
 			require.NoError(b, err)
-			request := Request{Tenant: "1", SourceName: "a", TargetName: "b", Source: source.AdminDSN, Target: target.AdminDSN,
-				SourceSchema: installFence(b, config, "a", source.AdminDSN), TargetSchema: installFence(b, config, "b", target.AdminDSN)}
+			request := testRequest{Source: source.AdminDSN, Target: target.AdminDSN, Request: Request{Tenant: "1", SourceName: "a", TargetName: "b",
+				SourceSchema: installFence(b, config, "a", source.AdminDSN), TargetSchema: installFence(b, config, "b", target.AdminDSN)}}
 			store, cells := &idrangetest.Store{}, map[domain.CellName]domain.DSN{"a": request.Source, "b": request.Target}
 
 			b.Run("preflight", func(b *testing.B) {

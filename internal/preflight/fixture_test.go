@@ -23,10 +23,16 @@ type scenario struct {
 	ddl, rules, sourceSQL, targetSQL string
 }
 
-func (s scenario) createRequest(t testing.TB) Request {
+// testRequest is a Request whose pools runPlan opens.
+type testRequest struct {
+	Request
+	Source, Target domain.DSN
+}
+
+func (s scenario) createRequest(t testing.TB) testRequest {
 	config, err := tenancy.Parse([]byte("root: {table: orgs, key: id}\ndefault_columns: [org]\ntables: {" + s.rules + "}"))
 	require.NoError(t, err)
-	request := Request{Tenant: "1", SourceName: "cell-1", TargetName: "cell-2"}
+	request := testRequest{Request: Request{Tenant: "1", SourceName: "cell-1", TargetName: "cell-2"}}
 	request.Source, request.SourceSchema = createCell(t, config, request.SourceName, s.ddl, "INSERT INTO orgs VALUES (1), (2);"+s.sourceSQL)
 	request.Target, request.TargetSchema = createCell(t, config, request.TargetName, s.ddl, "INSERT INTO orgs VALUES (9);"+s.targetSQL)
 	cells := map[domain.CellName]domain.DSN{request.SourceName: request.Source, request.TargetName: request.Target}
@@ -50,8 +56,18 @@ func installFence(t testing.TB, config *tenancy.Config, name domain.CellName, ds
 	return schema
 }
 
-func runPlan(t testing.TB, request Request) *cellshiftv1.Plan {
-	plan, err := Run(t.Context(), request)
+func openPool(t testing.TB, dsn domain.DSN) *cell.Pool {
+	pool, err := cell.NewPool(dsn, pgtest.QueryValue[cell.Identity](t, dsn, "SELECT "+cell.IdentitySQL), maxSessionCount, nil, ConfigureSession)
+	require.NoError(t, err)
+	return pool
+}
+
+func runPlan(t testing.TB, request testRequest) *cellshiftv1.Plan {
+	pooled := request.Request
+	pooled.Source, pooled.Target = openPool(t, request.Source), openPool(t, request.Target)
+	defer pooled.Source.Close()
+	defer pooled.Target.Close()
+	plan, err := Run(t.Context(), pooled)
 	require.NoError(t, err)
 	return plan
 }

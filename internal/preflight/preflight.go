@@ -3,7 +3,6 @@
 package preflight
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,23 +10,28 @@ import (
 	"strings"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/remap"
 	"github.com/cellshift/cellshift/internal/tenancy"
 	"github.com/cellshift/cellshift/internal/textformat"
+	"github.com/cellshift/cellshift/internal/throttle"
 )
 
 // Request describes a move.
 type Request struct {
-	Tenant                     domain.TenantKey
-	SourceName, TargetName     domain.CellName
-	Source, Target             domain.DSN
+	Tenant                 domain.TenantKey
+	SourceName, TargetName domain.CellName
+	// Source and Target have the connections of ConfigureSession, and must not make a caller wait for one.
+	Source, Target             *cell.Pool
 	SourceSchema, TargetSchema *tenancy.Schema
 	OnCollision                cellshiftv1.CollisionPolicy
 	// Thorough adds the advisory checks of `move plan`.
 	Thorough bool
 	// MaxSessions bounds the connections to each cell. Zero selects the default.
 	MaxSessions int
+	// Throttle, if not nil, limits the checks as streams.
+	Throttle *throttle.Throttle
 }
 
 type problem = cellshiftv1.Problem
@@ -47,10 +51,7 @@ type check func(*run, context.Context) ([]*problem, error)
 
 // Run returns the problems and the size of a move. It returns an error only if a check could not run.
 func Run(ctx context.Context, request Request) (*cellshiftv1.Plan, error) {
-	sessions, err := openSessionPool(ctx, request.Source, request.Target, cmp.Or(request.MaxSessions, maxSessionCount))
-	if err != nil {
-		return nil, fmt.Errorf("preflight: %w", err)
-	}
+	sessions := newSessionPool(request)
 	defer sessions.close()
 	current := &run{Request: request, sessions: sessions}
 

@@ -59,7 +59,7 @@ func TestVersionAndEncoding(t *testing.T) {
 		pgtest.Exec(t, dsn, "CREATE TABLE orgs (id int PRIMARY KEY); INSERT INTO orgs VALUES (1)")
 		return dsn, installFence(t, config, "cell", dsn)
 	}
-	request := Request{Tenant: "1", SourceName: "newer", TargetName: "older"}
+	request := testRequest{Request: Request{Tenant: "1", SourceName: "newer", TargetName: "older"}}
 	request.Source, request.SourceSchema = createServerCell(installations[len(installations)-1], "UTF8")
 	request.Target, request.TargetSchema = createServerCell(installations[0], "LATIN1")
 	requireBlockers(t, runPlan(t, request), "which is older than PostgreSQL", "cell older has encoding LATIN1")

@@ -1,19 +1,17 @@
 package preflight
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"runtime"
 	"slices"
-	"sync"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/cellshift/cellshift/internal/cell"
-	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/throttle"
 )
 
 const maxSessionCount = 8
@@ -27,91 +25,48 @@ type session struct {
 	source, target *pgx.Conn
 }
 
-// sessionPool bounds the concurrency of a run.
-type sessionPool struct {
-	idle       chan session
-	opening    sync.WaitGroup
-	extraCount int64
-}
-
-// openSessionPool returns when the first session is open. The others join as they connect.
-func openSessionPool(ctx context.Context, source, target domain.DSN, sessionLimit int) (*sessionPool, error) {
-	pool := &sessionPool{idle: make(chan session, maxSessionCount)}
-	first, err := openSession(ctx, source, target)
-	if err != nil {
-		return nil, err
-	}
-	pool.idle <- first
-	for pool.extraCount+1 < int64(min(maxSessionCount, sessionLimit, runtime.GOMAXPROCS(0))) && extraSessions.TryAcquire(1) {
-		pool.extraCount++
-		pool.opening.Go(func() {
-			// The run is only slower without this session.
-			if extra, err := openSession(ctx, source, target); err == nil {
-				pool.idle <- extra
-			}
-		})
-	}
-	return pool, nil
-}
-
-func openSession(ctx context.Context, source, target domain.DSN) (session, error) {
-	var opened session
-	var sourceErr, targetErr error
-	var group sync.WaitGroup
-	group.Go(func() { opened.source, sourceErr = connectReadOnly(ctx, source, "source") })
-	opened.target, targetErr = connectReadOnly(ctx, target, "target")
-	group.Wait()
-	if err := errors.Join(sourceErr, targetErr); err != nil {
-		opened.close()
-		return session{}, err
-	}
-	return opened, nil
-}
-
-func connectReadOnly(ctx context.Context, dsn domain.DSN, role string) (*pgx.Conn, error) {
-	config, err := cell.ParseConfig(dsn)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", role, err)
-	}
+// ConfigureSession adjusts the connections of the pools in a Request.
+func ConfigureSession(config *pgx.ConnConfig) {
 	// Almost every statement runs once, so preparing it would only add a round trip.
 	config.DefaultQueryExecMode = pgx.QueryExecModeExec
 	config.RuntimeParams["default_transaction_read_only"] = "on"
 	config.RuntimeParams["max_parallel_workers_per_gather"] = "0"
-	config.RuntimeParams["client_connection_check_interval"] = "1s"
-	conn, err := pgx.ConnectConfig(ctx, config)
-	if err != nil {
-		return nil, fmt.Errorf("connect to %s: %w", role, err)
-	}
-	return conn, nil
+	// One connection of a session is idle for as long as the other scans.
+	config.RuntimeParams["idle_session_timeout"] = "0"
 }
 
-func (s session) close() {
-	for _, conn := range []*pgx.Conn{s.source, s.target} {
-		if conn != nil {
-			cell.Close(conn)
-		}
+// sessionPool bounds the concurrency of a run.
+type sessionPool struct {
+	source, target *cell.Pool
+	throttle       *throttle.Throttle
+	sessions       *semaphore.Weighted
+	extraCount     int64
+}
+
+func newSessionPool(request Request) *sessionPool {
+	pool := &sessionPool{source: request.Source, target: request.Target, throttle: cmp.Or(request.Throttle, throttle.New(nil))}
+	sessionLimit := min(maxSessionCount, cmp.Or(request.MaxSessions, maxSessionCount), runtime.GOMAXPROCS(0))
+	for pool.extraCount+1 < int64(sessionLimit) && extraSessions.TryAcquire(1) {
+		pool.extraCount++
 	}
+	pool.sessions = semaphore.NewWeighted(1 + pool.extraCount)
+	return pool
 }
 
 // useSession runs work when a session is free. work must not call useSession.
 func (p *sessionPool) useSession(ctx context.Context, work func(session) error) error {
-	select {
-	case acquired := <-p.idle:
-		defer func() { p.idle <- acquired }()
-		return work(acquired)
-	case <-ctx.Done():
+	if err := p.sessions.Acquire(ctx, 1); err != nil {
 		return context.Cause(ctx)
 	}
+	defer p.sessions.Release(1)
+	return p.throttle.RunRead(ctx, func() error {
+		return p.source.Use(ctx, func(source *pgx.Conn) error {
+			return p.target.Use(ctx, func(target *pgx.Conn) error { return work(session{source, target}) })
+		})
+	})
 }
 
-func (p *sessionPool) close() {
-	p.opening.Wait()
-	close(p.idle)
-	for idle := range p.idle {
-		idle.close()
-	}
-	extraSessions.Release(p.extraCount)
-}
+func (p *sessionPool) close() { extraSessions.Release(p.extraCount) }
 
 // runConcurrently calls work for each item, and stops at the first error.
 func runConcurrently[Item any](ctx context.Context, items []Item, work func(ctx context.Context, index int, item Item) error) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,28 +31,36 @@ const (
 	maxStandbyLag    = 500 * time.Millisecond
 	controlWindow    = 500 * time.Millisecond
 	// Bulk work stops once in every calibrationInterval, to measure the baseline. The first
-	// baseline overlaps a preflight, so the first pause comes sooner.
+	// baseline overlaps the job's start, so the first pause comes sooner.
 	calibrationInterval   = 10 * time.Second
 	firstCalibrationDelay = 2500 * time.Millisecond
-	// calibrationSettleTime lets the statements in flight finish.
+	// calibrationSettleTime lets the statements in flight finish, and their WAL reach the disk.
 	calibrationSettleTime = 80 * time.Millisecond
 	calibrationPeriod     = 320 * time.Millisecond
-	baselineSampleCount   = 300
+	baselineCount         = 5
 	minimumSampleCount    = 20
-	idleTimeout           = 2 * time.Second
+	// A stream occupies its share of admissionWeight for at most admissionTimeout, which bounds
+	// the delay that a blocked or paced stream causes for other jobs.
+	admissionWeight  = 1 << 20
+	admissionTimeout = 200 * time.Millisecond
+	idleTimeout      = 2 * time.Second
 )
 
 // Governor adapts the bulk work of all of a mover's jobs on one cell to the latency that
 // the cell's other clients see, and to its standbys' lag.
 type Governor struct {
-	name      domain.CellName
-	pool      *cell.Pool
-	streams   *semaphore.Weighted
-	maxBudget float64
-	limiter   *rate.Limiter
+	name    domain.CellName
+	pool    *cell.Pool
+	streams *semaphore.Weighted
+	// admissions holds the short streams of all jobs to the budget, in order of arrival.
+	admissions *semaphore.Weighted
+	maxBudget  float64
+	limiter    *rate.Limiter
 
 	// activeJobs counts the throttles that have a stream.
 	activeJobs atomic.Int64
+	// streamCount counts the streams of all jobs, and peakStreamCount is its maximum in the current window.
+	streamCount, peakStreamCount atomic.Int64
 	// isLimiting is set when bulk work has had to wait for the budget.
 	isLimiting atomic.Bool
 	// calibrationEnded is closed when the latest pause of bulk work has ended.
@@ -63,9 +72,8 @@ type Governor struct {
 	budget    float64
 	reason    string
 
-	// These fields belong to the control loop. baseline holds the latest latencies without bulk work.
-	baseline        []time.Duration
-	isCalibrated    bool
+	// These fields belong to the control loop. baselines has the latency of each recent period without bulk work.
+	baselines       []time.Duration
 	wasSlow         bool
 	nextCalibration time.Time
 }
@@ -74,12 +82,13 @@ type Governor struct {
 func NewGovernor(name domain.CellName, pool *cell.Pool, streamCount int64) *Governor {
 	return &Governor{
 		name: name, pool: pool, streams: semaphore.NewWeighted(streamCount), maxBudget: float64(streamCount),
-		budget: initialBudget, limiter: rate.NewLimiter(initialBudget*budgetBytesPerSecond, burstBytes),
+		admissions: semaphore.NewWeighted(admissionWeight),
+		budget:     initialBudget, limiter: rate.NewLimiter(initialBudget*budgetBytesPerSecond, burstBytes),
 	}
 }
 
-// startControlLoop keeps the control loop running. The loop ends by itself when the cell has no bulk work.
-func (governor *Governor) startControlLoop() {
+// StartControlLoop keeps the control loop running. The loop ends by itself when the cell has no bulk work.
+func (governor *Governor) StartControlLoop() {
 	governor.mutex.Lock()
 	defer governor.mutex.Unlock()
 	governor.lastUse = time.Now()
@@ -106,13 +115,31 @@ func (governor *Governor) getBudget() (budget float64, reason string) {
 // allowsStream reports whether a job with streamCount streams may start another one. Every
 // job may have one, so that a job that is stuck or slow delays no other.
 func (governor *Governor) allowsStream(streamCount int) bool {
-	governor.startControlLoop()
+	governor.StartControlLoop()
 	budget, _ := governor.getBudget()
 	if float64(streamCount)*float64(governor.activeJobs.Load()) < budget {
 		return true
 	}
 	governor.isLimiting.Store(true)
 	return false
+}
+
+// admitStream waits until fewer streams than the budget have started within admissionTimeout and still run.
+func (governor *Governor) admitStream(ctx context.Context) (release func(), err error) {
+	budget, _ := governor.getBudget()
+	weight := int64(admissionWeight / math.Ceil(budget))
+	if !governor.admissions.TryAcquire(weight) {
+		governor.isLimiting.Store(true)
+		if err := governor.admissions.Acquire(ctx, weight); err != nil {
+			return nil, context.Cause(ctx)
+		}
+	}
+	timer := time.AfterFunc(admissionTimeout, func() { governor.admissions.Release(weight) })
+	return func() {
+		if timer.Stop() {
+			governor.admissions.Release(weight)
+		}
+	}, nil
 }
 
 func (governor *Governor) waitForCalibration() {
@@ -122,7 +149,7 @@ func (governor *Governor) waitForCalibration() {
 }
 
 func (governor *Governor) waitForBytes(ctx context.Context, byteCount int) error {
-	governor.startControlLoop()
+	governor.StartControlLoop()
 	governor.waitForCalibration()
 	if governor.limiter.AllowN(time.Now(), byteCount) {
 		return nil
@@ -132,7 +159,8 @@ func (governor *Governor) waitForBytes(ctx context.Context, byteCount int) error
 }
 
 func (governor *Governor) runControlLoop() {
-	governor.isCalibrated, governor.nextCalibration = false, time.Now().Add(firstCalibrationDelay)
+	// Nothing has confirmed the budget yet, so one slow window lowers it.
+	governor.baselines, governor.wasSlow, governor.nextCalibration = nil, true, time.Now().Add(firstCalibrationDelay)
 	for !governor.shouldStop() {
 		if err := governor.observeWindow(); err != nil {
 			// The jobs detect a failed cell themselves; until then the budget stays.
@@ -146,10 +174,10 @@ func (governor *Governor) runControlLoop() {
 func (governor *Governor) observeWindow() error {
 	ctx, cancel := context.WithTimeout(context.Background(), 10*controlWindow)
 	defer cancel()
-	var latencies []time.Duration
+	var idleLatencies, latencies []time.Duration
 	err := measureCommits(ctx, governor.pool, controlWindow, func(latency time.Duration) {
 		if governor.activeJobs.Load() == 0 {
-			governor.addBaselineSample(latency)
+			idleLatencies = append(idleLatencies, latency)
 		} else {
 			latencies = append(latencies, latency)
 		}
@@ -157,8 +185,9 @@ func (governor *Governor) observeWindow() error {
 	if err != nil {
 		return err
 	}
+	governor.addBaseline(idleLatencies)
 	load, err := readLoad(ctx, governor.pool)
-	if err != nil || len(latencies) == 0 {
+	if err != nil || len(latencies) < minimumSampleCount {
 		return err
 	}
 	governor.adjustBudget(load, getQuantile(latencies))
@@ -168,23 +197,26 @@ func (governor *Governor) observeWindow() error {
 	return nil
 }
 
-// adjustBudget lowers the budget by a quarter on overload, and raises it by a tenth if it was the limit.
+// adjustBudget lowers the budget on overload, and raises it by a tenth if it was the limit.
 // One slow window only stops the increase: on a noisy host it occurs without any bulk work.
 func (governor *Governor) adjustBudget(load load, latency time.Duration) {
 	budget, _ := governor.getBudget()
-	baseline, wasLimiting, reason := getQuantile(governor.baseline), governor.isLimiting.Swap(false), ""
-	isSlow := load.hasClients && len(governor.baseline) >= minimumSampleCount && float64(latency) > latencyTolerance*float64(baseline)+float64(latencySlack)
+	usedBudget := min(budget, float64(max(1, governor.peakStreamCount.Swap(governor.streamCount.Load()))))
+	baseline, wasLimiting, reason, reduction := governor.getBaseline(), governor.isLimiting.Swap(false), "", 0.75
+	maxLatency := latencyTolerance*float64(baseline) + float64(latencySlack)
+	isSlow := load.hasClients && baseline > 0 && float64(latency) > maxLatency
 	wasSlow := governor.wasSlow
 	governor.wasSlow = isSlow
 	switch {
 	case load.standbyLag > maxStandbyLag:
 		reason = fmt.Sprintf("a standby of %s, which is %s behind", governor.name, load.standbyLag.Round(time.Millisecond))
 	case isSlow && wasSlow:
+		reduction = max(0.5, min(reduction, maxLatency/float64(latency)))
 		reason = fmt.Sprintf("the commit latency of %s, which rose from %s to %s", governor.name, baseline.Round(time.Microsecond), latency.Round(time.Microsecond))
 	}
 	switch {
 	case reason != "":
-		budget, reason = max(minimumBudget, 0.75*budget), "the throttle, to protect "+reason
+		budget, reason = max(minimumBudget, reduction*usedBudget), "the throttle, to protect "+reason
 	case wasLimiting && !load.hasClients:
 		budget *= 4
 	case wasLimiting && !isSlow:
@@ -203,16 +235,28 @@ func (governor *Governor) calibrateBaseline(ctx context.Context) error {
 	ended := make(chan struct{})
 	governor.calibrationEnded.Store(&ended)
 	defer close(ended)
-	if !governor.isCalibrated {
-		governor.baseline = nil
+	governor.nextCalibration = time.Now().Add(calibrationInterval)
+	if err := measureCommits(ctx, governor.pool, calibrationSettleTime, func(time.Duration) {}); err != nil {
+		return err
 	}
-	governor.isCalibrated, governor.nextCalibration = true, time.Now().Add(calibrationInterval)
-	time.Sleep(calibrationSettleTime)
-	return measureCommits(ctx, governor.pool, calibrationPeriod, governor.addBaselineSample)
+	var latencies []time.Duration
+	err := measureCommits(ctx, governor.pool, calibrationPeriod, func(latency time.Duration) { latencies = append(latencies, latency) })
+	governor.addBaseline(latencies)
+	return err
 }
 
-func (governor *Governor) addBaselineSample(latency time.Duration) {
-	governor.baseline = append(governor.baseline[max(0, len(governor.baseline)+1-baselineSampleCount):], latency)
+func (governor *Governor) addBaseline(latencies []time.Duration) {
+	if len(latencies) >= minimumSampleCount {
+		governor.baselines = append(governor.baselines[max(0, len(governor.baselines)+1-baselineCount):], getQuantile(latencies))
+	}
+}
+
+// getBaseline returns the lower median, which a stall during one pause does not raise, or 0 if there is none.
+func (governor *Governor) getBaseline() time.Duration {
+	if len(governor.baselines) == 0 {
+		return 0
+	}
+	return slices.Sorted(slices.Values(governor.baselines))[(len(governor.baselines)-1)/2]
 }
 
 func getQuantile(samples []time.Duration) time.Duration {

@@ -9,7 +9,7 @@ import (
 	"github.com/cellshift/cellshift/internal/cell"
 )
 
-const probeInterval = 3 * time.Millisecond
+const probeInterval = 4 * time.Millisecond
 
 // measureCommits reports, for period, the latency of minimal write transactions. Like a
 // neighbour's write, they wait for a CPU, the WAL locks, the flush and any synchronous standby.
@@ -20,10 +20,18 @@ func measureCommits(ctx context.Context, pool *cell.Pool, period time.Duration, 
 			if _, err := conn.PgConn().Exec(ctx, `SELECT pg_logical_emit_message(true, 'cellshift_probe', '')`).ReadAll(); err != nil {
 				return err
 			}
-			report(time.Since(start))
+			reportWithOmitted(time.Since(start), report)
 		}
 		return nil
 	})
+}
+
+// reportWithOmitted also reports the latency of each probe that was due during a slow one.
+// Otherwise a stall of 150 ms, which delays every client, would be one sample in a hundred.
+func reportWithOmitted(latency time.Duration, report func(time.Duration)) {
+	for ; latency > 0; latency -= probeInterval {
+		report(latency)
+	}
 }
 
 // load is what else a cell has to do.

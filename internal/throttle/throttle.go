@@ -24,6 +24,10 @@ const (
 	// over no more streams than it needs, since a slow stream holds its snapshot longer.
 	streamBytesPerSecond = 12 << 20
 	burstBytes           = 256 << 10
+	// A read is charged for its time between these bounds. A shorter one is limited as a stream
+	// only, and a longer one has probably waited for a lock.
+	minChargedTime = 25 * time.Millisecond
+	maxChargedTime = 500 * time.Millisecond
 )
 
 // Throttle is the limit of one job. It is safe for concurrent use.
@@ -44,7 +48,7 @@ func New(limits *cellshiftv1.Limits, governors ...*Governor) *Throttle {
 	throttle := &Throttle{governors: governors, limiter: rate.NewLimiter(rate.Inf, burstBytes), changed: make(chan struct{})}
 	throttle.SetLimits(limits)
 	for _, governor := range throttle.getAdaptiveGovernors() {
-		governor.startControlLoop() // It measures its baseline while the job prepares.
+		governor.StartControlLoop() // It measures its baseline while the job prepares.
 	}
 	return throttle
 }
@@ -95,8 +99,22 @@ func (throttle *Throttle) Pace(ctx context.Context, byteCount int) error {
 		if err := throttle.limiter.WaitN(ctx, stepBytes); err != nil {
 			return err
 		}
+		if err := throttle.chargeGovernors(ctx, stepBytes); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// PaceRead blocks until a stream that began at start, and wrote nothing, fits the cells' budgets.
+func (throttle *Throttle) PaceRead(ctx context.Context, start time.Time) error {
+	return throttle.chargeGovernors(ctx, int((min(time.Since(start), maxChargedTime)-minChargedTime).Seconds()*budgetBytesPerSecond))
+}
+
+func (throttle *Throttle) chargeGovernors(ctx context.Context, byteCount int) error {
+	for ; byteCount > 0; byteCount -= burstBytes {
 		for _, governor := range throttle.getAdaptiveGovernors() {
-			if err := governor.waitForBytes(ctx, stepBytes); err != nil {
+			if err := governor.waitForBytes(ctx, min(byteCount, burstBytes)); err != nil {
 				return err
 			}
 		}
@@ -123,20 +141,69 @@ func (throttle *Throttle) addStreams(delta int) {
 	throttle.activeStreams += delta
 	for _, governor := range throttle.governors {
 		governor.activeJobs.Add(int64(min(throttle.activeStreams, 1) - min(previous, 1)))
+		if count := governor.streamCount.Add(int64(delta)); count > governor.peakStreamCount.Load() {
+			governor.peakStreamCount.Store(count)
+		}
 	}
 }
 
-func (throttle *Throttle) endStream(governors []*Governor) {
-	for _, governor := range governors {
-		governor.streams.Release(1)
+// startStream waits for permission to run one stream, which lasts until end is called.
+func (throttle *Throttle) startStream(ctx context.Context) (end func(), err error) {
+	for isStarted, changed := throttle.tryStartStream(); !isStarted; isStarted, changed = throttle.tryStartStream() {
+		select {
+		case <-changed:
+		case <-time.After(controlWindow): // A governor may have raised its budget.
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
 	}
-	throttle.updateState(func() { throttle.addStreams(-1) })
+	var releases []func()
+	end = func() {
+		for _, release := range releases {
+			release()
+		}
+		throttle.updateState(func() { throttle.addStreams(-1) })
+	}
+	for _, governor := range throttle.governors {
+		if err := governor.streams.Acquire(ctx, 1); err != nil {
+			end()
+			return nil, context.Cause(ctx)
+		}
+		releases = append(releases, func() { governor.streams.Release(1) })
+	}
+	for _, governor := range throttle.getAdaptiveGovernors() {
+		release, err := governor.admitStream(ctx)
+		if err != nil {
+			end()
+			return nil, err
+		}
+		releases = append(releases, release)
+		governor.waitForCalibration() // A read can be paused only before it starts.
+	}
+	return end, nil
+}
+
+// RunRead runs read as one stream, and charges its duration.
+func (throttle *Throttle) RunRead(ctx context.Context, read func() error) error {
+	end, err := throttle.startStream(ctx)
+	if err != nil {
+		return err
+	}
+	defer end()
+	start := time.Now()
+	if err := read(); err != nil {
+		return err
+	}
+	return throttle.PaceRead(ctx, start)
 }
 
 // Group runs streams under a throttle, and cancels all of them at the first error.
+// One goroutine starts its streams.
 type Group struct {
 	throttle *Throttle
 	group    *errgroup.Group
+	// endAcquired ends the stream of the latest Acquire.
+	endAcquired func()
 }
 
 // NewGroup returns a group and the context for its streams.
@@ -146,33 +213,16 @@ func (throttle *Throttle) NewGroup(ctx context.Context) (*Group, context.Context
 }
 
 // Acquire waits for permission to run one stream. Exactly one call of Go must follow.
-func (group *Group) Acquire(ctx context.Context) error {
-	throttle := group.throttle
-	// A comparison writes no bytes, so a calibration can pause it only here.
-	for _, governor := range throttle.getAdaptiveGovernors() {
-		governor.waitForCalibration()
-	}
-	for isStarted, changed := throttle.tryStartStream(); !isStarted; isStarted, changed = throttle.tryStartStream() {
-		select {
-		case <-changed:
-		case <-time.After(controlWindow): // A governor may have raised its budget.
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-	}
-	for index, governor := range throttle.governors {
-		if err := governor.streams.Acquire(ctx, 1); err != nil {
-			throttle.endStream(throttle.governors[:index])
-			return context.Cause(ctx)
-		}
-	}
-	return nil
+func (group *Group) Acquire(ctx context.Context) (err error) {
+	group.endAcquired, err = group.throttle.startStream(ctx)
+	return err
 }
 
 // Go runs the acquired stream.
 func (group *Group) Go(stream func() error) {
+	end := group.endAcquired
 	group.group.Go(func() error {
-		defer group.throttle.endStream(group.throttle.governors)
+		defer end()
 		return stream()
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -19,7 +20,7 @@ func TestMain(m *testing.M) { pgtest.Main(m) }
 func newFixedGovernor() *Governor {
 	governor := NewGovernor("cell-1", nil, 24)
 	governor.isRunning = true
-	governor.baseline = slices.Repeat([]time.Duration{time.Millisecond}, minimumSampleCount)
+	governor.baselines = []time.Duration{time.Millisecond}
 	return governor
 }
 
@@ -41,7 +42,9 @@ func TestBudgetFollowsTheLoad(t *testing.T) {
 		expectedBudget float64
 		expectedReason string
 	}{
-		"slow commits":          {load{hasClients: true}, 2 * time.Millisecond, true, 2, 3, "the commit latency of cell-1, which rose from 1ms to 2ms"},
+		"slow commits":          {load{hasClients: true}, 1500 * time.Microsecond, true, 2, 3, "the commit latency of cell-1, which rose from 1ms to 1.5ms"},
+		"stalled commits":       {load{hasClients: true}, time.Second, true, 2, 2, "commit latency"},
+		"slow, with one stream": {load{hasClients: true}, 1500 * time.Microsecond, false, 2, 0.75, "commit latency"},
 		"one slow window":       {load{hasClients: true}, 2 * time.Millisecond, true, 1, initialBudget, ""},
 		"lasting overload":      {load{hasClients: true}, 2 * time.Millisecond, true, 50, minimumBudget, "commit latency"},
 		"lagging standby":       {load{standbyLag: time.Second}, time.Millisecond, true, 1, 3, "a standby of cell-1, which is 1s behind"},
@@ -54,6 +57,9 @@ func TestBudgetFollowsTheLoad(t *testing.T) {
 			governor := newFixedGovernor()
 			for range test.windowCount {
 				governor.isLimiting.Store(test.isLimiting)
+				if test.isLimiting {
+					governor.peakStreamCount.Store(initialBudget)
+				}
 				governor.adjustBudget(test.load, test.latency)
 			}
 			budget, reason := governor.getBudget()
@@ -110,10 +116,44 @@ func TestProbeSeesOtherClientsAndCalibrates(t *testing.T) {
 	require.Eventually(t, func() bool { return client.Ping(t.Context()) == nil && hasClients(true)() }, time.Minute, 10*time.Millisecond)
 
 	governor := NewGovernor("cell-1", pool, 24)
-	governor.baseline = []time.Duration{time.Hour}
+	governor.baselines = []time.Duration{time.Hour}
 	require.NoError(t, governor.calibrateBaseline(t.Context()))
-	require.NotEmpty(t, governor.baseline)
-	require.NotContains(t, governor.baseline, time.Hour, "the first calibration replaces the samples that overlapped the preflight")
+	require.Positive(t, governor.getBaseline())
+	require.Less(t, governor.getBaseline(), time.Hour, "the first calibration supersedes a baseline that overlapped the job's start")
+}
+
+func TestOneLongStallRaisesTheQuantile(t *testing.T) {
+	t.Parallel()
+	latencies := slices.Repeat([]time.Duration{time.Millisecond}, 70)
+	reportWithOmitted(150*time.Millisecond, func(latency time.Duration) { latencies = append(latencies, latency) })
+	require.Greater(t, getQuantile(latencies), 100*time.Millisecond)
+}
+
+func TestBlockedStreamDelaysAnotherJobOnlyUntilTheAdmissionTimeout(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		governor := newFixedGovernor()
+		governor.budget = 1
+		endBlocked, err := New(nil, governor).startStream(t.Context())
+		require.NoError(t, err)
+		defer endBlocked()
+		start, other := time.Now(), New(nil, governor)
+		for range 3 {
+			require.NoError(t, other.RunRead(t.Context(), func() error { return nil }))
+		}
+		require.Equal(t, admissionTimeout, time.Since(start))
+	})
+}
+
+func TestReadsArePacedBelowOneStream(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		governor := newFixedGovernor()
+		governor.limiter.SetLimit(minimumBudget * budgetBytesPerSecond)
+		start := time.Now()
+		require.NoError(t, New(nil, governor).PaceRead(t.Context(), start.Add(-minChargedTime-100*time.Millisecond)))
+		require.InDelta(t, 0.4, time.Since(start).Seconds(), 0.05)
+	})
 }
 
 func TestRaisedRateLimitEndsAWaitInProgress(t *testing.T) {
