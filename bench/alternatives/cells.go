@@ -199,8 +199,8 @@ func compareTables(ctx context.Context, applier *apply.Applier, snapshot cell.Sn
 	group, ctx := errgroup.WithContext(ctx)
 	for _, table := range applier.Catalog.Owned {
 		group.Go(func() error {
-			isEqual, err := pair.CompareRange(ctx, table, apply.Range{})
-			if err == nil && !isEqual {
+			areEqual, err := pair.CompareRanges(ctx, []apply.TableRange{{Table: table}})
+			if err == nil && !areEqual[0] {
 				err = fmt.Errorf("table %s differs on the target", table.GetName())
 			}
 			return err

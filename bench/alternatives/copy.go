@@ -81,9 +81,9 @@ func copyWithChunkSnapshots(ctx context.Context, run *copyRun, applier *apply.Ap
 				}
 				break
 			}
-			chunk := tracker.ClaimCopy()
+			batch := tracker.ClaimCopy()
 			streams.Go(func() error {
-				return tracker.Copy(ctx, chunk, func(byteCount int) error { return run.paceBytes(ctx, byteCount) })
+				return tracker.Copy(ctx, batch, func(byteCount int) error { return run.paceBytes(ctx, byteCount) })
 			})
 		}
 		progress := &cellshiftv1.Progress{}
@@ -207,12 +207,11 @@ func (method *exportedCopy) copyRanges(ctx context.Context, run *copyRun, applie
 			}
 			defer source.Close()
 			bound := &apply.Applier{Catalog: applier.Catalog, Lease: lease, Source: source, Target: applier.Target, Spool: applier.Spool}
-			_, err = bound.CopyRange(streamContext, applier.Catalog.GetTable(current.tableOID), current.keyRange,
+			return bound.CopyRanges(streamContext, []apply.TableRange{{Table: applier.Catalog.GetTable(current.tableOID), Range: current.keyRange}},
 				func(byteCount int) error { return run.paceBytes(streamContext, byteCount) },
-				func(volume apply.Volume) string {
+				func(_ int, volume apply.Volume) string {
 					return fmt.Sprintf("INSERT INTO cellshift.copied_range VALUES (%d, %d)", index, volume.ByteCount)
 				})
-			return err
 		})
 	}
 	if err := streams.Wait(); err != nil {

@@ -55,8 +55,10 @@ type transfer struct {
 	items    []item
 	// prologue runs first, and getEpilogue's statements last, in the transaction.
 	prologue    string
-	getEpilogue func(Volume) string
+	getEpilogue func(itemIndex int, volume Volume) string
 	pace        func(byteCount int) error
+	// sourcePrologue runs first in the source's transaction.
+	sourcePrologue string
 	// evicts loads the rows through a staging table and resolves conflicts first.
 	evicts bool
 }
@@ -64,16 +66,6 @@ type transfer struct {
 // Volume is an amount of copied data.
 type Volume struct {
 	RowCount, ByteCount int64
-}
-
-// CopyRange copies the tenant's rows in keyRange under a new snapshot. The statements of
-// getEpilogue commit with them. pace is called before each write, and may block.
-func (applier *Applier) CopyRange(ctx context.Context, table *Table, keyRange Range, pace func(byteCount int) error, getEpilogue func(Volume) string) (Volume, error) {
-	return applier.runResolvingConflicts(ctx, transfer{
-		items:       []item{{table: table, keyRange: keyRange}},
-		getEpilogue: getEpilogue,
-		pace:        pace,
-	})
 }
 
 // maxConflictAttempts bounds the retries of a transfer that races with other writers of the move.
@@ -114,7 +106,7 @@ func (applier *Applier) runTransfer(ctx context.Context, transfer transfer) (vol
 
 func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, source, target *pgx.Conn) (Volume, error) {
 	var sourceScript, targetScript, readBackScript strings.Builder
-	sourceScript.WriteString(transfer.snapshot.GetBeginSQL())
+	sourceScript.WriteString(transfer.snapshot.GetBeginSQL() + transfer.sourcePrologue)
 	fmt.Fprintf(&targetScript, "BEGIN;%s;SET LOCAL synchronous_commit = off;%s", fence.GetLeaseCheckSQL(applier.Lease), transfer.prologue)
 	isByKey := transfer.items[0].keys != nil
 	for index, item := range transfer.items {
@@ -157,7 +149,11 @@ func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, so
 		return Volume{}, err
 	}
 	var volume Volume
+	epilogue := ""
 	for index, item := range transfer.items {
+		if transfer.getEpilogue != nil {
+			epilogue += transfer.getEpilogue(index, Volume{sent[index].rowCount, sent[index].byteCount}) + ";"
+		}
 		volume.RowCount += sent[index].rowCount
 		volume.ByteCount += sent[index].byteCount
 		// This verifies the keys that change after their chunk was verified.
@@ -173,10 +169,6 @@ func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, so
 	}
 	if err := applier.checkAdoptions(ctx, source, target, transfer, claimed); err != nil {
 		return Volume{}, err
-	}
-	epilogue := ""
-	if transfer.getEpilogue != nil {
-		epilogue = transfer.getEpilogue(volume) + ";"
 	}
 	if !claimed.isEmpty() {
 		epilogue += fence.CountClaimsSQL + ";"

@@ -150,7 +150,7 @@ func (applier *Applier) insertSharedRows(ctx context.Context, table *Table, colu
 	}
 	recordSQL := fmt.Sprintf("INSERT INTO cellshift.imported_shared_row SELECT %s, %s, %s FROM %s ON CONFLICT DO NOTHING",
 		cell.QuoteLiteral(source.Tenant), cell.QuoteLiteral(table.GetName()), table.Target.GetKeySQL(source.Key), GetKeyRelationSQL(source.Key, keys))
-	_, err = applier.runResolvingConflicts(ctx, transfer{items: []item{{table: table, keys: keys}}, getEpilogue: func(Volume) string { return recordSQL }})
+	_, err = applier.runResolvingConflicts(ctx, transfer{items: []item{{table: table, keys: keys}}, getEpilogue: func(int, Volume) string { return recordSQL }})
 	if err != nil {
 		// A concurrent move of another tenant may have inserted the same row.
 		present, queryErr := queryKeys(ctx, applier.Target, "SELECT "+table.Target.GetKeySQL(columns)+" "+table.Target.getFromSQL(table.Target.getKeyPredicate(columns, values)))

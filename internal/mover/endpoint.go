@@ -63,11 +63,20 @@ type cachedCatalog struct {
 }
 
 func (endpoint *endpoint) readCatalog(ctx context.Context, tenancyFile []byte) (catalog *verify.Catalog, err error) {
-	if cached := endpoint.latestCatalog.Load(); cached != nil && time.Since(cached.readAt) < catalogLifetime && bytes.Equal(cached.tenancyFile, tenancyFile) {
+	cached := endpoint.latestCatalog.Load()
+	if cached != nil && time.Since(cached.readAt) < catalogLifetime && bytes.Equal(cached.tenancyFile, tenancyFile) {
 		if endpoint.catalog = cached.Catalog; endpoint.checkCatalog(ctx) == nil {
 			return cached.Catalog, nil
 		}
 	}
+	if err := endpoint.catalogLock.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	if endpoint.latestCatalog.Load() != cached {
+		endpoint.catalogLock.Release(1)
+		return endpoint.readCatalog(ctx, tenancyFile)
+	}
+	defer endpoint.catalogLock.Release(1)
 	config, err := tenancy.Parse(tenancyFile)
 	if err != nil {
 		return nil, err

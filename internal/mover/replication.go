@@ -145,6 +145,7 @@ func (replication *replication) runSession(ctx context.Context, current *assignm
 	session := &session{
 		replication: replication, source: source, target: target, reader: reader, backlog: reader.Attach(replication.lease.Tenant),
 		pairRequests: make(chan chan *snapshotPair, 1), wake: make(chan struct{}, 1), subtrees: newSubtreeBarriers(), needsSweep: true,
+		sequences: sequenceState{requiredSince: time.Now()},
 	}
 	defer session.backlog.Detach()
 
@@ -310,7 +311,7 @@ func (session *session) copyChunks(ctx context.Context) error {
 		if err != nil || !hasChunk {
 			return streams.Abort(err)
 		}
-		chunk := session.tracker.ClaimCopy()
-		streams.Go(func() error { return session.copyChunk(ctx, chunk) })
+		batch := session.tracker.ClaimCopy()
+		streams.Go(func() error { return session.copyBatch(ctx, batch) })
 	}
 }

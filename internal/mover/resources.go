@@ -52,7 +52,12 @@ type cellPools struct {
 	preflights    *cell.Pool
 	governor      *throttle.Governor
 	latestCatalog atomic.Pointer[cachedCatalog]
-	originTimer   *time.Timer
+	// catalogLock makes jobs that start together wait for one read of the catalog.
+	catalogLock *semaphore.Weighted
+	lockCheck   lockCheck
+	// sequencePreparations maps a source's *cellPools to the start of the latest preparation of this cell's sequences for it.
+	sequencePreparations sync.Map
+	originTimer          *time.Timer
 }
 
 // getPools returns the pools of the primary that conn is connected to.
@@ -74,7 +79,7 @@ func (resources *cellResources) getPools(ctx context.Context, name domain.CellNa
 	if previous != nil {
 		go previous.close()
 	}
-	pools := &cellPools{identity: identity, capacity: limit}
+	pools := &cellPools{identity: identity, capacity: limit, catalogLock: semaphore.NewWeighted(1)}
 	for class := range pools.jobSlots {
 		pools.jobSlots[class] = semaphore.NewWeighted(limit.getJobCount())
 	}

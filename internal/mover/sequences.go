@@ -23,6 +23,8 @@ const (
 type sequenceState struct {
 	mutex      sync.Mutex
 	preparedAt time.Time
+	// requiredSince is the session's start. Another job's preparation counts if it began later.
+	requiredSince time.Time
 }
 
 // prepareSequences makes the tenant's IDs keep increasing on the target. It also warms
@@ -31,13 +33,18 @@ func (session *session) prepareSequences(ctx context.Context) error {
 	state := &session.sequences
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
+	if shared, _ := session.target.sequencePreparations.Load(session.source.cellPools); shared != nil && state.preparedAt.IsZero() && shared.(time.Time).After(state.requiredSince) {
+		state.preparedAt = shared.(time.Time)
+	}
 	if time.Since(state.preparedAt) < sequenceLifetime && session.checkSequences(ctx) == nil {
 		return nil
 	}
+	start := time.Now()
 	if _, err := session.mover.config.Authority.PrepareSequences(ctx, &cellshiftv1.PrepareSequencesRequest{Lease: session.jobLease}); err != nil {
 		return fmt.Errorf("prepare sequences: %w", err)
 	}
 	state.preparedAt = time.Now()
+	session.target.sequencePreparations.Store(session.source.cellPools, start)
 	return session.checkSequences(ctx)
 }
 

@@ -95,15 +95,15 @@ func (session *session) verifyUnder(ctx context.Context, streams *throttle.Group
 	deadline, cancel := context.WithTimeout(ctx, pairLifetime)
 	defer cancel()
 	for deadline.Err() == nil && streams.Acquire(deadline) == nil {
-		chunk := session.tracker.ClaimVerification(pair.clock)
-		if chunk == nil {
+		batch := session.tracker.ClaimVerification(pair.clock)
+		if batch == nil {
 			streams.Go(func() error { return nil })
 			break
 		}
 		comparisons.Add(1)
 		streams.Go(func() error {
 			start := time.Now()
-			err := session.verifyChunk(ctx, pair, chunk)
+			err := session.verifyBatch(ctx, pair, batch)
 			if comparisons.Done(); err != nil {
 				return err
 			}
@@ -116,23 +116,39 @@ func (session *session) verifyUnder(ctx context.Context, streams *throttle.Group
 	}()
 }
 
-// verifyChunk compares one chunk, and schedules the keys that differ for repair.
-func (session *session) verifyChunk(ctx context.Context, snapshots *snapshotPair, chunk *snapshot.Chunk) error {
-	failpoint.Reach("verify/before-chunk")
+// verifyBatch compares claimed chunks.
+func (session *session) verifyBatch(ctx context.Context, snapshots *snapshotPair, batch snapshot.Batch) error {
+	for range batch {
+		failpoint.Reach("verify/before-chunk")
+	}
+	// The sessions that wrote the rows have their tables cached and their pages mapped.
 	pair := verify.Pair{
 		Source: verify.View{Pool: session.source.reads, Snapshot: snapshots.source.ID},
-		Target: verify.View{Pool: session.target.reads, Snapshot: snapshots.target.ID},
+		Target: verify.View{Pool: session.target.writes, Snapshot: snapshots.target.ID},
 	}
-	isEqual, err := pair.CompareRange(ctx, chunk.Table, chunk.Range)
+	areEqual, err := pair.CompareRanges(ctx, batch.GetRanges())
 	if err != nil {
-		return err
+		return fmt.Errorf("compare %s: %w", batch, err)
 	}
-	if isEqual {
-		defer failpoint.Reach("verify/after-chunk")
-		return session.tracker.MarkVerified(ctx, chunk)
+	var matched snapshot.Batch
+	for index, chunk := range batch {
+		if areEqual[index] {
+			matched = append(matched, chunk)
+		} else if err := session.repairChunk(ctx, pair, chunk); err != nil {
+			return err
+		}
 	}
+	err = session.tracker.MarkVerified(ctx, matched)
+	for range matched {
+		failpoint.Reach("verify/after-chunk")
+	}
+	return err
+}
+
+// repairChunk schedules the keys that differ for repair.
+func (session *session) repairChunk(ctx context.Context, pair verify.Pair, chunk *snapshot.Chunk) error {
 	repairs, first := session.backlog.NewSpoolWriter(), ""
-	err = pair.ListDifferences(ctx, chunk.Table, chunk.Range, func(key changelog.Key, kind verify.DifferenceKind) error {
+	err := pair.ListDifferences(ctx, chunk.Table, chunk.Range, func(key changelog.Key, kind verify.DifferenceKind) error {
 		describe := func() string { return fmt.Sprintf("%s: key %s %s", chunk.Table.GetName(), key, kind) }
 		if session.status.addMismatch(describe); first == "" {
 			first = describe()

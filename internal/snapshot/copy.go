@@ -40,14 +40,15 @@ func (tracker *Tracker) WaitForCopy(ctx context.Context) (hasChunk bool, err err
 	return hasChunk, err
 }
 
-// ClaimCopy marks the next chunk as in flight. It must follow WaitForCopy, in the same goroutine.
-func (tracker *Tracker) ClaimCopy() (chunk *Chunk) {
-	tracker.updateState(func() {
+// ClaimCopy marks the next chunks as in flight. It must follow WaitForCopy, in the same goroutine.
+func (tracker *Tracker) ClaimCopy() Batch {
+	return tracker.claimBatch(stateCopying, func() *Chunk {
 		state := tracker.selectCopy()
-		chunk = state.chunks[slices.IndexFunc(state.chunks, func(chunk *Chunk) bool { return chunk.state == statePending })]
-		chunk.setState(stateCopying)
+		if state == nil {
+			return nil
+		}
+		return state.chunks[slices.IndexFunc(state.chunks, func(chunk *Chunk) bool { return chunk.state == statePending })]
 	})
-	return chunk
 }
 
 // selectCopy prefers a table that would otherwise finish last, alone.
@@ -67,16 +68,29 @@ func (tracker *Tracker) selectCopy() *tableState {
 	return selected
 }
 
-// Copy copies a claimed chunk. After an error the tracker must be discarded.
-func (tracker *Tracker) Copy(ctx context.Context, chunk *Chunk, pace func(byteCount int) error) error {
-	failpoint.Reach("copy/before-chunk")
-	volume, err := tracker.applier.CopyRange(ctx, chunk.Table, chunk.Range, pace, func(volume apply.Volume) string {
-		return chunk.getUpdateSQL(fmt.Sprintf("copied = true, row_count = %d, byte_count = %d", volume.RowCount, volume.ByteCount))
+// Copy copies a claimed batch. After an error the tracker must be discarded.
+func (tracker *Tracker) Copy(ctx context.Context, batch Batch, pace func(byteCount int) error) error {
+	for range batch {
+		failpoint.Reach("copy/before-chunk")
+	}
+	volumes := make([]apply.Volume, len(batch))
+	err := tracker.applier.CopyRanges(ctx, batch.GetRanges(), pace, func(index int, volume apply.Volume) string {
+		volumes[index] = volume
+		return batch[index].getUpdateSQL(fmt.Sprintf("copied = true, row_count = %d, byte_count = %d", volume.RowCount, volume.ByteCount))
 	})
 	if err != nil {
-		return fmt.Errorf("copy %s: %w", chunk.Table.GetName(), err)
+		return fmt.Errorf("copy %s: %w", batch, err)
 	}
-	failpoint.Reach("copy/after-chunk")
+	for index, chunk := range batch {
+		failpoint.Reach("copy/after-chunk")
+		if err := tracker.markCopied(ctx, chunk, volumes[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (tracker *Tracker) markCopied(ctx context.Context, chunk *Chunk, volume apply.Volume) error {
 	state, isLast := chunk.owner, false
 	tracker.updateState(func() {
 		chunk.setState(stateCopied)

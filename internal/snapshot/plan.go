@@ -57,12 +57,15 @@ func PlanRanges(ctx context.Context, pool *cell.Pool, table apply.Side, chunkByt
 	return ranges, estimateRowCount(table, chunkBytes, len(ranges)), nil
 }
 
-func getChunkRowCount(table apply.Side, chunkBytes int64) int64 {
-	rowBytes := int64(defaultRowBytes)
-	if table.EstimatedRows > 0 {
-		rowBytes = max(1, table.EstimatedBytes/table.EstimatedRows)
+func getRowBytes(table apply.Side) int64 {
+	if table.EstimatedRows <= 0 {
+		return defaultRowBytes
 	}
-	return max(samplesPerChunk, chunkBytes/rowBytes)
+	return max(1, table.EstimatedBytes/table.EstimatedRows)
+}
+
+func getChunkRowCount(table apply.Side, chunkBytes int64) int64 {
+	return max(samplesPerChunk, chunkBytes/getRowBytes(table))
 }
 
 // estimateRowCount returns the tenant's rows in a table of chunkCount chunks, or 0 for a single chunk.

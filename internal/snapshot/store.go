@@ -50,14 +50,15 @@ func Load(ctx context.Context, applier *apply.Applier, options LoadOptions) (*Tr
 	if err != nil {
 		return nil, fmt.Errorf("read chunks: %w", err)
 	}
-	tracker := newTracker(applier)
+	tracker := newTracker(applier, options.ChunkBytes)
 	var planned []*tableState
 	var plannedNames []string
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(planningConcurrency)
 	for _, state := range tracker.tables {
 		table := state.table
-		state.signature, state.estimatedRows = options.GetSignature(table), options.EstimatedRows[table.GetName()]
+		state.signature = options.GetSignature(table)
+		state.estimatedRows, state.hasEstimate = options.EstimatedRows[table.GetName()]
 		stored := records[table.GetName()]
 		if len(stored) > 0 && stored[0].KeySignature == getKeySignature(table) {
 			tracker.restoreChunks(state, stored)

@@ -26,8 +26,7 @@ type Clock int64
 
 // Chunk is one key range of one table.
 type Chunk struct {
-	Table *apply.Table
-	Range apply.Range
+	apply.TableRange
 
 	owner *tableState
 	index int
@@ -55,13 +54,15 @@ type tableState struct {
 	counts        [stateCount]int
 	volume        apply.Volume
 	estimatedRows int64
+	// hasEstimate is true if preflight has sized the tenant's part of the table.
+	hasEstimate bool
 	// isCopied is set, at copiedAt, once every chunk is copied and the table is analyzed.
 	isCopied bool
 	copiedAt Clock
 }
 
 func (state *tableState) addChunk(keyRange apply.Range, isCopied bool) *Chunk {
-	chunk := &Chunk{Table: state.table, Range: keyRange, owner: state, index: len(state.chunks), predatesSession: isCopied}
+	chunk := &Chunk{TableRange: apply.TableRange{Table: state.table, Range: keyRange}, owner: state, index: len(state.chunks), predatesSession: isCopied}
 	state.chunks = append(state.chunks, chunk)
 	state.counts[statePending]++
 	if isCopied {
@@ -77,17 +78,18 @@ type Tracker struct {
 	// HasVoidedVerification is true if a stored verification no longer applies.
 	HasVoidedVerification bool
 
-	applier *apply.Applier
-	tables  []*tableState
-	byTable map[*apply.Table]*tableState
+	applier    *apply.Applier
+	chunkBytes int64
+	tables     []*tableState
+	byTable    map[*apply.Table]*tableState
 
 	mutex   sync.Mutex
 	clock   Clock
 	changed chan struct{}
 }
 
-func newTracker(applier *apply.Applier) *Tracker {
-	tracker := &Tracker{applier: applier, byTable: map[*apply.Table]*tableState{}, changed: make(chan struct{})}
+func newTracker(applier *apply.Applier, chunkBytes int64) *Tracker {
+	tracker := &Tracker{applier: applier, chunkBytes: chunkBytes, byTable: map[*apply.Table]*tableState{}, changed: make(chan struct{})}
 	for _, table := range applier.Catalog.Owned {
 		state := &tableState{table: table}
 		for _, ancestor := range table.Ancestors {

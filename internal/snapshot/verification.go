@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -21,15 +22,10 @@ func (tracker *Tracker) WaitForVerification(ctx context.Context) (hasChunk bool,
 	return hasChunk, err
 }
 
-// ClaimVerification returns a chunk that must equal the source under a snapshot taken
-// after clock, once that snapshot's round is applied. It returns nil if there is none.
-func (tracker *Tracker) ClaimVerification(clock Clock) (chunk *Chunk) {
-	tracker.updateState(func() {
-		if chunk = tracker.selectVerification(clock); chunk != nil {
-			chunk.setState(stateVerifying)
-		}
-	})
-	return chunk
+// ClaimVerification returns chunks that must equal the source under a snapshot taken
+// after clock, once that snapshot's round is applied. It returns nil if there are none.
+func (tracker *Tracker) ClaimVerification(clock Clock) Batch {
+	return tracker.claimBatch(stateVerifying, func() *Chunk { return tracker.selectVerification(clock) })
 }
 
 func (tracker *Tracker) selectVerification(clock Clock) *Chunk {
@@ -51,24 +47,32 @@ func (tracker *Tracker) selectVerification(clock Clock) *Chunk {
 	return nil
 }
 
-// MarkVerified records that a claimed chunk matched.
-func (tracker *Tracker) MarkVerified(ctx context.Context, chunk *Chunk) error {
-	if chunk.predatesSession {
+// MarkVerified records that claimed chunks matched.
+func (tracker *Tracker) MarkVerified(ctx context.Context, batch Batch) error {
+	// A lost commit costs only another comparison.
+	statements := []string{fence.GetLeaseCheckSQL(tracker.applier.Lease), "SET LOCAL synchronous_commit = off"}
+	for _, chunk := range batch {
+		statements = append(statements, chunk.getUpdateSQL("verified_signature = "+cell.QuoteLiteral(chunk.owner.signature)))
+		if !chunk.predatesSession {
+			continue
+		}
 		// The table may have gained a foreign key since its rows were copied.
 		if err := tracker.applier.CheckRangeReferences(ctx, chunk.Table, chunk.Range); err != nil {
 			return fmt.Errorf("check references of %s: %w", chunk.Table.GetName(), err)
 		}
 	}
 	err := tracker.applier.Target.Use(ctx, func(conn *pgx.Conn) error {
-		// A lost commit costs only another comparison.
-		_, err := conn.Exec(ctx, fence.GetLeaseCheckSQL(tracker.applier.Lease)+"; SET LOCAL synchronous_commit = off;"+
-			chunk.getUpdateSQL("verified_signature = "+cell.QuoteLiteral(chunk.owner.signature)))
+		_, err := conn.Exec(ctx, strings.Join(statements, ";"))
 		return err
 	})
 	if err != nil {
 		return fmt.Errorf("record verified chunk: %w", err)
 	}
-	tracker.updateState(func() { chunk.setState(stateVerified) })
+	tracker.updateState(func() {
+		for _, chunk := range batch {
+			chunk.setState(stateVerified)
+		}
+	})
 	return nil
 }
 

@@ -50,23 +50,42 @@ func getRowHashSQL(table *apply.Table, side apply.Side) string {
 
 func getTextHashSQL(text string) string { return "hashtextextended((" + text + `) COLLATE "C", 0)` }
 
-// CompareRange reports whether the tenant's rows in keyRange are equal on both cells.
-func (pair Pair) CompareRange(ctx context.Context, table *apply.Table, keyRange apply.Range) (bool, error) {
-	var source, target checksum
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return pair.Source.computeChecksum(ctx, table, table.Source, keyRange, &source) })
-	group.Go(func() error { return pair.Target.computeChecksum(ctx, table, table.Target, keyRange, &target) })
-	if err := group.Wait(); err != nil {
-		return false, fmt.Errorf("compare %s: %w", table.GetName(), err)
+// CompareRanges reports, for each range, whether the tenant's rows in it are equal on both cells.
+func (pair Pair) CompareRanges(ctx context.Context, ranges []apply.TableRange) (areEqual []bool, err error) {
+	var sourceScript, targetScript string
+	for _, selected := range ranges {
+		sourceScript += pair.Source.getChecksumSQL(selected, selected.Table.Source)
+		targetScript += pair.Target.getChecksumSQL(selected, selected.Table.Target)
 	}
-	return source == target, nil
+	var source, target []string
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) { source, err = pair.Source.computeChecksums(ctx, sourceScript); return err })
+	group.Go(func() (err error) { target, err = pair.Target.computeChecksums(ctx, targetScript); return err })
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	for index := range ranges {
+		areEqual = append(areEqual, source[index] == target[index])
+	}
+	return areEqual, nil
 }
 
-func (view View) computeChecksum(ctx context.Context, table *apply.Table, side apply.Side, keyRange apply.Range, result *checksum) error {
-	return view.Pool.UseSnapshot(ctx, view.Snapshot, func(conn *pgx.Conn) error {
-		query := fmt.Sprintf("SELECT count(*), coalesce(sum(%s), 0)::text %s", getRowHashSQL(table, side), side.GetRangeSQL(keyRange))
-		return conn.QueryRow(ctx, query, pgx.QueryExecModeExec).Scan(&result.rowCount, &result.hashSum)
+// getChecksumSQL returns a whole transaction, so that a script holds no table's lock while it waits for the next.
+func (view View) getChecksumSQL(selected apply.TableRange, side apply.Side) string {
+	return fmt.Sprintf("%sSELECT concat(count(*), '/', sum(%s)) %s;COMMIT;", view.Snapshot.GetBeginSQL(), getRowHashSQL(selected.Table, side), side.GetRangeSQL(selected.Range))
+}
+
+func (view View) computeChecksums(ctx context.Context, script string) (checksums []string, err error) {
+	err = view.Pool.Use(ctx, func(conn *pgx.Conn) error {
+		results, err := conn.PgConn().Exec(ctx, script).ReadAll()
+		for _, result := range results {
+			for _, row := range result.Rows {
+				checksums = append(checksums, string(row[0]))
+			}
+		}
+		return err
 	})
+	return checksums, err
 }
 
 // DifferenceKind says how a key differs on the target.
