@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
@@ -276,7 +277,7 @@ func (session *session) checkCells(ctx context.Context, specification *cellshift
 			if len(schema.Unclassified) > 0 {
 				return fmt.Errorf("table %s on %s needs a rule in the tenancy file", schema.Unclassified[0], endpoint.name)
 			}
-			if err := fence.CheckInstalled(ctx, endpoint.control, schema); err != nil {
+			if err := endpoint.preflights.Use(ctx, func(conn *pgx.Conn) error { return fence.CheckInstalled(ctx, conn, schema) }); err != nil {
 				return fmt.Errorf("cell %s: %w", endpoint.name, err)
 			}
 			return nil

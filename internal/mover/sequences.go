@@ -9,14 +9,15 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/idrange"
 )
 
 const (
 	// sequenceLifetime is how long prepared sequences count as current.
 	sequenceLifetime = 10 * time.Second
-	// smallTenantRows is the size below which a move ends within sequenceLifetime.
-	smallTenantRows = 500_000
+	// finalRowCount is the rest of a copy that can end within sequenceLifetime.
+	finalRowCount = 500_000
 )
 
 // sequenceState records when the target's sequences were last put above the source's.
@@ -48,9 +49,17 @@ func (session *session) prepareSequences(ctx context.Context) error {
 	return session.checkSequences(ctx)
 }
 
-// prepareSequencesEarly overlaps prepareSequences with the copy of a small tenant.
+// prepareSequencesEarly overlaps prepareSequences with the end of the copy.
 func (session *session) prepareSequencesEarly(ctx context.Context) {
-	if session.getProgress().GetRowsEstimated() > smallTenantRows || !session.assignment.Load().GetReplication().GetCutoverAllowed() {
+	isEnding := func(progress *cellshiftv1.Progress) bool {
+		return progress.GetRowsEstimated()-progress.GetRowsCopied() <= finalRowCount && progress.GetEtaSeconds() < sequenceLifetime.Seconds()/4
+	}
+	for !isEnding(session.getProgress()) {
+		if cell.Sleep(ctx, heartbeatInterval) != nil {
+			return
+		}
+	}
+	if !session.assignment.Load().GetReplication().GetCutoverAllowed() {
 		return
 	}
 	if err := session.prepareSequences(ctx); err != nil {

@@ -39,6 +39,9 @@ const (
 	calibrationPeriod     = 320 * time.Millisecond
 	baselineCount         = 5
 	minimumSampleCount    = 20
+	// The baseline is at most the median of any windowGroupSize consecutive windows among the latest windowCount.
+	windowGroupSize = 7
+	windowCount     = 120
 	// A stream occupies its share of admissionWeight for at most admissionTimeout, which bounds
 	// the delay that a blocked or paced stream causes for other jobs.
 	admissionWeight  = 1 << 20
@@ -73,7 +76,9 @@ type Governor struct {
 	reason    string
 
 	// These fields belong to the control loop. baselines has the latency of each recent period without bulk work.
-	baselines       []time.Duration
+	baselines []time.Duration
+	// windows has the latency of each recent window with bulk work.
+	windows         []time.Duration
 	wasSlow         bool
 	nextCalibration time.Time
 }
@@ -160,7 +165,7 @@ func (governor *Governor) waitForBytes(ctx context.Context, byteCount int) error
 
 func (governor *Governor) runControlLoop() {
 	// Nothing has confirmed the budget yet, so one slow window lowers it.
-	governor.baselines, governor.wasSlow, governor.nextCalibration = nil, true, time.Now().Add(firstCalibrationDelay)
+	governor.baselines, governor.windows, governor.wasSlow, governor.nextCalibration = nil, nil, true, time.Now().Add(firstCalibrationDelay)
 	for !governor.shouldStop() {
 		if err := governor.observeWindow(); err != nil {
 			// The jobs detect a failed cell themselves; until then the budget stays.
@@ -175,7 +180,11 @@ func (governor *Governor) observeWindow() error {
 	ctx, cancel := context.WithTimeout(context.Background(), 10*controlWindow)
 	defer cancel()
 	var idleLatencies, latencies []time.Duration
-	err := measureCommits(ctx, governor.pool, controlWindow, func(latency time.Duration) {
+	period := controlWindow
+	if remaining := time.Until(governor.nextCalibration); remaining > 0 && remaining < 3*controlWindow/2 {
+		period = remaining
+	}
+	err := measureCommits(ctx, governor.pool, period, func(latency time.Duration) {
 		if governor.activeJobs.Load() == 0 {
 			idleLatencies = append(idleLatencies, latency)
 		} else {
@@ -190,7 +199,9 @@ func (governor *Governor) observeWindow() error {
 	if err != nil || len(latencies) < minimumSampleCount {
 		return err
 	}
-	governor.adjustBudget(load, getQuantile(latencies))
+	latency := getQuantile(latencies)
+	governor.windows = appendBounded(governor.windows, latency, windowCount)
+	governor.adjustBudget(load, latency)
 	if load.hasClients && time.Now().After(governor.nextCalibration) {
 		return governor.calibrateBaseline(ctx)
 	}
@@ -219,7 +230,7 @@ func (governor *Governor) adjustBudget(load load, latency time.Duration) {
 		budget, reason = max(minimumBudget, reduction*usedBudget), "the throttle, to protect "+reason
 	case wasLimiting && !load.hasClients:
 		budget *= 4
-	case wasLimiting && !isSlow:
+	case wasLimiting && !isSlow && baseline > 0:
 		budget *= 1.1
 	}
 	budget = min(budget, governor.maxBudget)
@@ -235,7 +246,8 @@ func (governor *Governor) calibrateBaseline(ctx context.Context) error {
 	ended := make(chan struct{})
 	governor.calibrationEnded.Store(&ended)
 	defer close(ended)
-	governor.nextCalibration = time.Now().Add(calibrationInterval)
+	// Movers that share a cell pause together, as far as their clocks agree.
+	governor.nextCalibration = time.Now().Add(time.Until(time.Now().Add(calibrationInterval).Round(calibrationInterval)))
 	if err := measureCommits(ctx, governor.pool, calibrationSettleTime, func(time.Duration) {}); err != nil {
 		return err
 	}
@@ -247,16 +259,29 @@ func (governor *Governor) calibrateBaseline(ctx context.Context) error {
 
 func (governor *Governor) addBaseline(latencies []time.Duration) {
 	if len(latencies) >= minimumSampleCount {
-		governor.baselines = append(governor.baselines[max(0, len(governor.baselines)+1-baselineCount):], getQuantile(latencies))
+		governor.baselines = appendBounded(governor.baselines, getQuantile(latencies), baselineCount)
 	}
 }
 
-// getBaseline returns the lower median, which a stall during one pause does not raise, or 0 if there is none.
+// getBaseline returns 0 if there is none. Jobs start and cut over during pauses too, so
+// a lower latency that has lasted under bulk work is the better estimate.
 func (governor *Governor) getBaseline() time.Duration {
-	if len(governor.baselines) == 0 {
+	baseline := getLowerMedian(governor.baselines)
+	for end := windowGroupSize; end <= len(governor.windows); end++ {
+		baseline = min(baseline, getLowerMedian(governor.windows[end-windowGroupSize:end]))
+	}
+	return baseline
+}
+
+func appendBounded(samples []time.Duration, sample time.Duration, maxCount int) []time.Duration {
+	return append(samples[max(0, len(samples)+1-maxCount):], sample)
+}
+
+func getLowerMedian(samples []time.Duration) time.Duration {
+	if len(samples) == 0 {
 		return 0
 	}
-	return slices.Sorted(slices.Values(governor.baselines))[(len(governor.baselines)-1)/2]
+	return slices.Sorted(slices.Values(samples))[(len(samples)-1)/2]
 }
 
 func getQuantile(samples []time.Duration) time.Duration {
