@@ -215,7 +215,7 @@ func (keyCapture) applyBacklog(ctx context.Context, source *endpoint, applier *a
 	backlog := reader.Attach(lease.Tenant)
 	applier.Spool = backlog.Spool
 	for isComplete := false; !isComplete; {
-		batch, err := backlog.TakeBatch(ctx, applier.Source)
+		batch, err := backlog.TakeBatch(ctx, applier.Source, false)
 		if err != nil {
 			return result, err
 		}

@@ -17,8 +17,6 @@ const (
 	minSplitKeys = 2000
 	// itemCost is the planning cost of one table, in keys.
 	itemCost = 20
-	// minTransferCost keeps a small round on few connections and commits.
-	minTransferCost = 3 * itemCost
 )
 
 // ReplaceKeys makes the tenant's target rows with the given keys equal to its source
@@ -82,7 +80,7 @@ func distributeKeys(keys map[*Table][]changelog.Key) [][]item {
 		}
 	}
 	slices.SortFunc(items, func(left, right item) int { return cmp.Compare(len(right.keys), len(left.keys)) })
-	costs := make([]int, min(len(items), maxTransfers, 1+totalCost/minTransferCost))
+	costs := make([]int, min(len(items), maxTransfers))
 	balanced := make([][]item, len(costs))
 	for _, next := range items {
 		cheapest := slices.Index(costs, slices.Min(costs))

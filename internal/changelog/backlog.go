@@ -86,27 +86,33 @@ type Batch struct {
 
 // TakeBatch opens a snapshot on a connection of pool, reads the log up to a marker written
 // after it, and returns the changes that the snapshot contains. They remain in the
-// backlog until Settle.
-func (backlog *Backlog) TakeBatch(ctx context.Context, pool *cell.Pool) (*Batch, error) {
+// backlog until Settle. If isFrozen, the tenant's writers have ended, and the marker need not follow the snapshot.
+func (backlog *Backlog) TakeBatch(ctx context.Context, pool *cell.Pool, isFrozen bool) (*Batch, error) {
 	reader := backlog.reader
 	reader.mutex.Lock()
 	batch := &Batch{backlog: backlog, Changes: Set{}, spoolWrites: backlog.spoolWrites, hasWholeSpool: backlog.spoolWrites == backlog.drainedSpoolWrites}
 	reader.mutex.Unlock()
 
+	var marker <-chan struct{}
+	if isFrozen {
+		marker = reader.markers.requestMarker()
+	}
 	var err error
 	if batch.Snapshot, err = pool.ExportSnapshot(ctx); err != nil {
 		return nil, err
 	}
-	if err := batch.loadChanges(ctx); err != nil {
+	if !isFrozen {
+		marker = reader.markers.requestMarker()
+	}
+	if err := batch.loadChanges(ctx, marker); err != nil {
 		batch.Snapshot.Close()
 		return nil, err
 	}
 	return batch, nil
 }
 
-func (batch *Batch) loadChanges(ctx context.Context) error {
+func (batch *Batch) loadChanges(ctx context.Context, marker <-chan struct{}) error {
 	reader := batch.backlog.reader
-	marker := reader.markers.requestMarker()
 	visible, err := parseVisibility(batch.Snapshot.Visibility)
 	if err != nil {
 		return err

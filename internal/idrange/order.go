@@ -35,8 +35,8 @@ func CheckOrder(ctx context.Context, source, target cell.Querier) error {
 }
 
 func readOrderedPositions(ctx context.Context, q cell.Querier) (map[sequenceKey]ordinal, error) {
-	rows, _ := q.Query(ctx, `SELECT sequence_name, is_descending, pg_sequence_last_value(to_regclass(sequence_name))
-		FROM cellshift.sequence_share WHERE is_ordered AND to_regclass(sequence_name) IS NOT NULL`)
+	rows, _ := q.Query(ctx, `SELECT sequence_name, is_descending, pg_sequence_last_value(sequence)
+		FROM cellshift.sequence_share, to_regclass(sequence_name) sequence WHERE is_ordered AND sequence IS NOT NULL`)
 	positions := map[sequenceKey]ordinal{}
 	var key sequenceKey
 	var value *int64

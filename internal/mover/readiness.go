@@ -183,13 +183,15 @@ func (session *session) prepareTarget(ctx context.Context, specification *cellsh
 func (session *session) attemptCutover(ctx context.Context, specification *cellshiftv1.Replication) error {
 	defer session.reader.Expedite()()
 	session.status.setWaitingFor("")
+	waitForRound := session.startBackgroundRound(ctx)
 	attempt := &cutover.Cutover{
 		Authority: session.mover.config.Authority, JobLease: session.jobLease, Lease: session.lease,
 		Source: session.source.control, Target: session.target.control, TargetName: session.target.name,
 		ExportsAfterwards: specification.GetReverseAfterCutover(), LockTimeout: session.schedule.getLockTimeout(),
-		Drain: session.drainChanges, Progress: session.getProgress(),
+		Drain: func(ctx context.Context) error { return session.drainChanges(ctx, waitForRound) }, Progress: session.getProgress(),
 	}
 	err := attempt.Run(ctx)
+	roundErr := waitForRound(context.WithoutCancel(ctx))
 	if err == nil {
 		session.logger.Info("cutover committed", "timeline", attempt.GetTimeline())
 		session.clearRecords(ctx)
@@ -199,7 +201,7 @@ func (session *session) attemptCutover(ctx context.Context, specification *cells
 	session.schedule.recordFailure(err)
 	session.isTargetPrepared = false
 	if errors.Is(err, fence.ErrFreezeTimeout) || errors.Is(err, errNotDrained) || errors.Is(err, idrange.ErrOutOfOrder) {
-		return nil
+		return roundErr
 	}
 	return fmt.Errorf("cutover: %w", err)
 }
@@ -228,39 +230,4 @@ func (session *session) clearRecords(ctx context.Context) {
 			session.logger.Debug("move records remain", "cell", endpoint.name, "error", err)
 		}
 	}
-}
-
-// drainChanges runs while the tenant is frozen: one last round, and the checks that verification still holds.
-func (session *session) drainChanges(ctx context.Context) error {
-	var group errgroup.Group
-	group.Go(func() error { return session.source.checkCatalog(ctx) })
-	group.Go(func() error { return session.target.checkCatalog(ctx) })
-	group.Go(func() error { return session.checkSequences(ctx) })
-	group.Go(func() error { return session.runFinalRounds(ctx) })
-	return group.Wait()
-}
-
-// runFinalRounds runs one round, unless a row has just changed tenant.
-func (session *session) runFinalRounds(ctx context.Context) error {
-	for {
-		final, err := session.runRound(ctx, true)
-		if err != nil {
-			return err
-		}
-		final.batch.Snapshot.Close()
-		if obstacle := cmp.Or(final.obstacle, final.missingReference); obstacle != "" {
-			return fmt.Errorf("%w: waiting for %s", errNotDrained, obstacle)
-		}
-		if !final.subtrees.hasWaitingTransfers {
-			break
-		}
-		if err := session.subtrees.waitForAll(ctx); err != nil {
-			return fmt.Errorf("%w: a row changed tenant while other transactions were open", errNotDrained)
-		}
-	}
-	isClean, err := session.sweepOrphans(ctx)
-	if err == nil && !isClean {
-		return fmt.Errorf("%w: it has orphans", errNotDrained)
-	}
-	return err
 }

@@ -92,7 +92,7 @@ func (session *session) getRoundInterval(latest *round) time.Duration {
 func (session *session) runRound(ctx context.Context, isFinal bool) (_ *round, err error) {
 	start := time.Now()
 	result := &round{clock: session.tracker.GetClock(), passedBarrier: session.subtrees.passed.Load()}
-	if result.batch, err = session.backlog.TakeBatch(ctx, session.source.snapshots); err != nil {
+	if result.batch, err = session.backlog.TakeBatch(ctx, session.source.snapshots, isFinal); err != nil {
 		return nil, err
 	}
 	if err := session.applyBatch(ctx, result, isFinal); err != nil {

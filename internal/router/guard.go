@@ -67,6 +67,8 @@ func (s *session) admitStatement(info *sqlscan.Statement) error {
 		if err := s.holdDuringCutover(); err != nil {
 			return err
 		}
+	} else if err := s.holdBeforeFreeze(info); err != nil {
+		return err
 	}
 	if err := s.attachBackend(info); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/router/routes"
+	"github.com/cellshift/cellshift/internal/router/sqlscan"
 )
 
 const (
@@ -18,7 +20,7 @@ const (
 	// refreshDelay is the waiting time after which a refused request suspects the route stream.
 	refreshDelay = 100 * time.Millisecond
 	// hintRetryCount is how often a request polls a hinted cell before it asks the routed one again.
-	hintRetryCount = 8
+	hintRetryCount = 2
 	// foreignRetryCount limits the retries of a write to a row of another tenant, which no route change cures.
 	foreignRetryCount = 3
 )
@@ -40,9 +42,11 @@ type retry struct {
 	route  *routes.Route
 	cell   domain.CellName
 	cause  error
-	// These describe a refusal. tenant is the session's.
+	// tenant is the session's, for a hold or a refusal.
+	tenant *routes.Tenant
+	// isBrief limits a hold to maxBackoff.
+	isBrief       bool
 	refusal       fence.Refusal
-	tenant        *routes.Tenant
 	hasTenantLeft bool
 }
 
@@ -155,9 +159,20 @@ func (s *session) holdDuringCutover() error {
 		return nil
 	}
 	if route := t.tenant.GetRoute(); route.GetHoldDuration() > 0 {
-		return s.scheduleRetry(retry{reason: retryHeld, route: route, cell: route.Cell})
+		return s.scheduleRetry(retry{reason: retryHeld, route: route, cell: route.Cell, tenant: t.tenant})
 	}
 	return nil
+}
+
+// holdBeforeFreeze delays a statement that will probably write, once, while an attempt is undecided.
+// The mover then applies the last changes while it waits for the open transactions, instead of afterwards.
+func (s *session) holdBeforeFreeze(info *sqlscan.Statement) error {
+	if info == nil || info.Kind != sqlscan.KindOther || s.transaction.isReadOnly || s.wait.hasWaited() {
+		return nil
+	}
+	err := s.holdDuringCutover()
+	s.round.retry.isBrief = s.round.retry.isScheduled()
+	return err
 }
 
 func (s *session) isOwnRefusal(refusal fence.Refusal) bool {
@@ -185,29 +200,38 @@ func (s *session) waitBeforeRetry(failed retry) {
 	s.wait.retryCount++
 	s.wait.lastRetry = failed
 	s.wait.isCutover = s.wait.isCutover || failed.reason != retryUnavailable
-	remaining := s.getRemainingWait()
-	delay := s.selectNextCell(failed)
+	bufferedRequests.Inc()
+	defer bufferedRequests.Dec()
 	var changed chan struct{}
 	if failed.route != nil {
 		changed = failed.route.Changed
 	}
-	bufferedRequests.Inc()
-	defer bufferedRequests.Dec()
-	timer := time.NewTimer(min(delay, remaining))
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-changed:
+	if s.waitForSignal(changed, s.selectNextCell(failed)) {
 		s.wait.cell = ""
+	}
+	if failed.tenant != nil && !s.wait.hasFailed() {
+		next := cmp.Or(s.wait.cell, failed.tenant.GetRoute().Cell)
+		if next != failed.cell || failed.refusal.State == fence.StateImporting {
+			s.waitForSignal(s.probeActivation(failed.tenant.Key, next), maxBackoff)
+		}
+	}
+}
+
+// waitForSignal reports whether signal was closed within timeout. It fails the request if that must not wait any longer.
+func (s *session) waitForSignal(signal <-chan struct{}, timeout time.Duration) (isSignalled bool) {
+	select {
+	case <-time.After(min(timeout, s.getRemainingWait())):
+	case <-signal:
+		isSignalled = true
 	case <-s.cancel.requests:
 		s.wait.failure = newCancelError()
-		return
+		return false
 	case <-s.router.ctx.Done():
-		remaining = 0
 	}
-	if remaining <= 0 || s.getRemainingWait() <= 0 {
+	if s.router.ctx.Err() != nil || s.getRemainingWait() <= 0 {
 		s.wait.failure = s.newBufferTimeoutError()
 	}
+	return isSignalled
 }
 
 // selectNextCell returns the delay before the next attempt. Following a hint is safe, since the hinted cell's guard decides.
@@ -219,6 +243,8 @@ func (s *session) selectNextCell(failed retry) time.Duration {
 		s.wait.cell = ""
 	}
 	switch {
+	case failed.isBrief:
+		return maxBackoff
 	case failed.reason == retryHeld:
 		return failed.route.GetHoldDuration()
 	case failed.route == nil:

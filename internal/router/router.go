@@ -68,9 +68,10 @@ type Router struct {
 	clientCount atomic.Int64
 
 	// Serve sets these.
-	ctx    context.Context
-	pools  *pool.Manager
-	warmer *warmer
+	ctx              context.Context
+	pools            *pool.Manager
+	warmer           *warmer
+	activationProbes activationProbes
 }
 
 // New returns a router that gets its routes from client.

@@ -108,6 +108,9 @@ func (s *session) admitScript(statements []sqlscan.Statement) error {
 	if len(statements) == 1 {
 		only = &statements[0]
 	}
+	if err := s.holdBeforeFreeze(only); err != nil {
+		return err
+	}
 	if err := s.attachBackend(only); err != nil || !accessesData {
 		return err
 	}

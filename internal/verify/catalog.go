@@ -26,27 +26,8 @@ type Catalog struct {
 	// Collation identifies the database's default collation and its library's version.
 	Collation string
 
-	localOIDs []uint32
-	digest    string
+	digest catalogDigest
 }
-
-// digestSQL changes with any DDL on a table other than those in $1, since that writes a
-// new version of a catalog row. The excluded functions are data: the fence replaces them for any tenant's move.
-// It runs in the cutover's pause: IS TRUE selects one scan of each catalog, not one lookup per table.
-const digestSQL = `
-	WITH relations AS MATERIALIZED (
-		SELECT oid, xmin FROM pg_class WHERE relkind IN ('r', 'p', 'c') AND oid::bigint >= 16384 AND relpersistence <> 't' AND oid <> ALL ($1))
-	SELECT count(*) || '/' || sum(xmin::text::bigint) FROM (
-		SELECT xmin FROM relations
-		UNION ALL SELECT xmin FROM pg_attribute WHERE attnum > 0 AND (attrelid IN (SELECT oid FROM relations)) IS TRUE
-		UNION ALL SELECT xmin FROM pg_trigger WHERE NOT tgisinternal AND (tgrelid IN (SELECT oid FROM relations)) IS TRUE
-		UNION ALL SELECT xmin FROM pg_index WHERE (indisunique OR indisexclusion) AND (indrelid IN (SELECT oid FROM relations)) IS TRUE
-		UNION ALL SELECT xmin FROM pg_constraint WHERE contype = 'f' AND (conrelid IN (SELECT oid FROM relations)) IS TRUE
-		UNION ALL SELECT xmin FROM pg_inherits WHERE (inhrelid IN (SELECT oid FROM relations)) IS TRUE
-		UNION ALL SELECT xmin FROM pg_proc WHERE oid >= 16384 AND pronamespace = 'cellshift'::regnamespace AND proname NOT IN ('probe_filter', 'is_export_expected', 'has_import')
-		UNION ALL SELECT xmin FROM pg_namespace WHERE NOT starts_with(nspname, 'pg_')
-		UNION ALL SELECT xmin FROM pg_enum
-	) versions`
 
 // fingerprintSQL includes the user-defined types in a table's columns, at any depth: a renamed
 // enum label or a dropped attribute changes stored values without touching the table.
@@ -75,13 +56,14 @@ func ReadCatalog(ctx context.Context, querier cell.Querier, config *tenancy.Conf
 	if err != nil {
 		return nil, err
 	}
-	catalog := &Catalog{Schema: schema, Fingerprints: map[uint32]string{}, localOIDs: []uint32{}}
+	catalog := &Catalog{Schema: schema, Fingerprints: map[uint32]string{}}
+	localOIDs := []uint32{}
 	for _, table := range schema.Tables {
 		if table.Kind == tenancy.KindLocal {
-			catalog.localOIDs = append(catalog.localOIDs, table.OID)
+			localOIDs = append(localOIDs, table.OID)
 		}
 	}
-	if err := querier.QueryRow(ctx, digestSQL, catalog.localOIDs).Scan(&catalog.digest); err != nil {
+	if catalog.digest, err = readDigest(ctx, querier, localOIDs); err != nil {
 		return nil, fmt.Errorf("read catalog digest: %w", err)
 	}
 	err = querier.QueryRow(ctx, `SELECT concat_ws('/', datlocprovider, datcollate, pg_database_collation_actual_version(oid),
@@ -107,16 +89,4 @@ func ReadCatalog(ctx context.Context, querier cell.Querier, config *tenancy.Conf
 		}
 	}
 	return catalog, nil
-}
-
-// CheckUnchanged returns ErrCatalogChanged if DDL has committed since ReadCatalog.
-func (catalog *Catalog) CheckUnchanged(ctx context.Context, querier cell.Querier) error {
-	var digest string
-	if err := querier.QueryRow(ctx, digestSQL, catalog.localOIDs).Scan(&digest); err != nil {
-		return fmt.Errorf("read catalog digest: %w", err)
-	}
-	if digest != catalog.digest {
-		return ErrCatalogChanged
-	}
-	return nil
 }
