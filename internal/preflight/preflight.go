@@ -3,11 +3,14 @@
 package preflight
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/cell"
@@ -55,28 +58,46 @@ func Run(ctx context.Context, request Request) (*cellshiftv1.Plan, error) {
 	defer sessions.close()
 	current := &run{Request: request, sessions: sessions}
 
-	// Each stage relies on the one before it: the row checks need equal schemas and the fence's functions.
-	stages := [][]check{
-		{(*run).checkSettings, (*run).checkSchemas, (*run).checkFence, (*run).checkUnsupported, (*run).checkTenant},
-		{(*run).checkRemap, (*run).loadTargetCatalog},
-		{(*run).checkConflicts, (*run).checkReferenceRows},
-	}
-	if request.Thorough {
-		stages[2] = append(stages[2], (*run).checkIndexes, (*run).checkCrossTenantReferences)
-	}
-	plan := &cellshiftv1.Plan{}
-	for _, checks := range stages {
-		problems, err := collectProblems(ctx, checks, func(ctx context.Context, runCheck check) ([]*problem, error) { return runCheck(current, ctx) })
-		if err != nil {
-			return nil, fmt.Errorf("preflight: %w", err)
+	// The row checks need the fence's functions. They start before the fence is checked, and count only if it passes.
+	rowContext, cancelRows := context.WithCancel(ctx)
+	defer cancelRows()
+	var fenceCheck errgroup.Group
+	var fenceProblems, rowProblems []*problem
+	fenceCheck.Go(func() (err error) {
+		if fenceProblems, err = current.checkFence(ctx); err != nil || len(fenceProblems) > 0 {
+			cancelRows()
 		}
-		plan.Problems = append(plan.Problems, problems...)
-		if slices.ContainsFunc(problems, (*problem).GetBlocking) {
-			break
+		return err
+	})
+	problems, err := current.runStages(ctx, []check{(*run).checkSettings, (*run).checkSchemas, (*run).checkUnsupported, (*run).checkTenant})
+	var rowErr error
+	if err == nil && !slices.ContainsFunc(problems, (*problem).GetBlocking) {
+		rowChecks := []check{(*run).checkConflicts, (*run).checkReferenceRows}
+		if request.Thorough {
+			rowChecks = append(rowChecks, (*run).checkIndexes, (*run).checkCrossTenantReferences)
 		}
+		rowProblems, rowErr = current.runStages(rowContext, []check{(*run).checkRemap, (*run).loadTargetCatalog}, rowChecks)
 	}
+	if err = cmp.Or(fenceCheck.Wait(), err); err == nil && len(fenceProblems) > 0 {
+		return &cellshiftv1.Plan{Problems: append(problems, fenceProblems...)}, nil
+	}
+	if err = cmp.Or(err, rowErr); err != nil {
+		return nil, fmt.Errorf("preflight: %w", err)
+	}
+	plan := &cellshiftv1.Plan{Problems: append(problems, rowProblems...)}
 	current.addSizes(plan)
 	return plan, nil
+}
+
+// runStages runs the checks of each stage concurrently, and stops after a stage with a blocking problem.
+func (r *run) runStages(ctx context.Context, stages ...[]check) (problems []*problem, err error) {
+	for _, checks := range stages {
+		found, err := collectProblems(ctx, checks, func(ctx context.Context, runCheck check) ([]*problem, error) { return runCheck(r, ctx) })
+		if problems = append(problems, found...); err != nil || slices.ContainsFunc(found, (*problem).GetBlocking) {
+			return problems, err
+		}
+	}
+	return problems, nil
 }
 
 // GetBlockingError returns nil, or an error that lists every blocking problem with its remedy.
