@@ -19,8 +19,10 @@ import (
 
 const (
 	healthInterval = time.Second
-	// catalogLifetime bounds the age of the table sizes in a shared schema.
-	catalogLifetime = 5 * time.Second
+	// catalogLifetime bounds the age of the table sizes in a shared schema. It grows with
+	// the number of jobs, up to maxCatalogLifetime.
+	catalogLifetime    = 5 * time.Second
+	maxCatalogLifetime = time.Minute
 	// healthTimeout is how long a cell may be silent before a job reconnects.
 	healthTimeout = 10 * time.Second
 )
@@ -51,7 +53,7 @@ func (job *job) openEndpoint(ctx context.Context, access *cellshiftv1.CellAccess
 	if opened.cellPools, err = job.mover.cells.getPools(ctx, opened.name, opened.dsn, opened.control); err != nil {
 		return nil, err
 	}
-	opened.catalog, err = opened.readCatalog(ctx, tenancyFile)
+	opened.catalog, err = opened.readCatalog(ctx, tenancyFile, min(maxCatalogLifetime, catalogLifetime*time.Duration(job.mover.getJobCount())))
 	return opened, err
 }
 
@@ -62,9 +64,9 @@ type cachedCatalog struct {
 	readAt      time.Time
 }
 
-func (endpoint *endpoint) readCatalog(ctx context.Context, tenancyFile []byte) (catalog *verify.Catalog, err error) {
+func (endpoint *endpoint) readCatalog(ctx context.Context, tenancyFile []byte, maxAge time.Duration) (catalog *verify.Catalog, err error) {
 	cached := endpoint.latestCatalog.Load()
-	if cached != nil && time.Since(cached.readAt) < catalogLifetime && bytes.Equal(cached.tenancyFile, tenancyFile) {
+	if cached != nil && time.Since(cached.readAt) < maxAge && bytes.Equal(cached.tenancyFile, tenancyFile) {
 		if endpoint.catalog = cached.Catalog; endpoint.checkCatalog(ctx) == nil {
 			return cached.Catalog, nil
 		}
@@ -74,7 +76,7 @@ func (endpoint *endpoint) readCatalog(ctx context.Context, tenancyFile []byte) (
 	}
 	if endpoint.latestCatalog.Load() != cached {
 		endpoint.catalogLock.Release(1)
-		return endpoint.readCatalog(ctx, tenancyFile)
+		return endpoint.readCatalog(ctx, tenancyFile, maxAge)
 	}
 	defer endpoint.catalogLock.Release(1)
 	config, err := tenancy.Parse(tenancyFile)

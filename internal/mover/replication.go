@@ -107,7 +107,7 @@ type session struct {
 	tracker        *snapshot.Tracker
 	throttle       *throttle.Throttle
 	subtrees       *subtreeBarriers
-	sequences      sequenceState
+	startedAt      time.Time
 	isRemapped     bool
 	hasRepaired    atomic.Bool
 	// pairRequests asks the round loop for the snapshots of its next consistent round.
@@ -146,7 +146,7 @@ func (replication *replication) runSession(ctx context.Context, current *assignm
 	session := &session{
 		replication: replication, source: source, target: target, reader: reader, backlog: reader.Attach(replication.lease.Tenant),
 		pairRequests: make(chan chan *snapshotPair, 1), wake: make(chan struct{}, 1), subtrees: newSubtreeBarriers(), needsSweep: true,
-		sequences: sequenceState{requiredSince: time.Now()},
+		startedAt: time.Now(),
 	}
 	defer session.backlog.Detach()
 

@@ -55,9 +55,9 @@ type cellPools struct {
 	// catalogLock makes jobs that start together wait for one read of the catalog.
 	catalogLock *semaphore.Weighted
 	lockCheck   lockCheck
-	// sequencePreparations maps a source's *cellPools to the start of the latest preparation of this cell's sequences for it.
-	sequencePreparations sync.Map
-	originTimer          *time.Timer
+	// sequenceStates maps the DSN of each source to its *sequenceState.
+	sequenceStates sync.Map
+	originTimer    *time.Timer
 }
 
 // getPools returns the pools of the primary that conn is connected to.

@@ -3,10 +3,10 @@ package mover
 import (
 	"context"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/semaphore"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/cell"
@@ -20,32 +20,31 @@ const (
 	finalRowCount = 500_000
 )
 
-// sequenceState records when the target's sequences were last put above the source's.
+// sequenceState records when a target's sequences were last put above one source's.
+// All jobs between the two cells share it.
 type sequenceState struct {
-	mutex      sync.Mutex
-	preparedAt time.Time
-	// requiredSince is the session's start. Another job's preparation counts if it began later.
-	requiredSince time.Time
+	lock                  *semaphore.Weighted
+	startedAt, preparedAt time.Time
 }
 
 // prepareSequences makes the tenant's IDs keep increasing on the target. It also warms
 // the connections for the check in the pause.
 func (session *session) prepareSequences(ctx context.Context) error {
-	state := &session.sequences
-	state.mutex.Lock()
-	defer state.mutex.Unlock()
-	if shared, _ := session.target.sequencePreparations.Load(session.source.cellPools); shared != nil && state.preparedAt.IsZero() && shared.(time.Time).After(state.requiredSince) {
-		state.preparedAt = shared.(time.Time)
+	shared, _ := session.target.sequenceStates.LoadOrStore(session.source.dsn, &sequenceState{lock: semaphore.NewWeighted(1)})
+	state := shared.(*sequenceState)
+	if err := state.lock.Acquire(ctx, 1); err != nil {
+		return context.Cause(ctx)
 	}
-	if time.Since(state.preparedAt) < sequenceLifetime && session.checkSequences(ctx) == nil {
+	defer state.lock.Release(1)
+	// A preparation that began before the session may have seen another schema or primary.
+	if state.startedAt.After(session.startedAt) && time.Since(state.preparedAt) < sequenceLifetime && session.checkSequences(ctx) == nil {
 		return nil
 	}
 	start := time.Now()
 	if _, err := session.mover.config.Authority.PrepareSequences(ctx, &cellshiftv1.PrepareSequencesRequest{Lease: session.jobLease}); err != nil {
 		return fmt.Errorf("prepare sequences: %w", err)
 	}
-	state.preparedAt = time.Now()
-	session.target.sequencePreparations.Store(session.source.cellPools, start)
+	state.startedAt, state.preparedAt = start, time.Now()
 	return session.checkSequences(ctx)
 }
 

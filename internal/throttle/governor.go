@@ -38,7 +38,7 @@ const (
 	calibrationSettleTime = 80 * time.Millisecond
 	calibrationPeriod     = 320 * time.Millisecond
 	baselineCount         = 5
-	minimumSampleCount    = 20
+	minimumSampleCount    = 15
 	// The baseline is at most the median of any windowGroupSize consecutive windows among the latest windowCount.
 	windowGroupSize = 7
 	windowCount     = 120

@@ -9,7 +9,7 @@ import (
 	"github.com/cellshift/cellshift/internal/cell"
 )
 
-const probeInterval = 4 * time.Millisecond
+const probeInterval = 7 * time.Millisecond
 
 // measureCommits reports, for period, the latency of minimal write transactions. Like a
 // neighbour's write, they wait for a CPU, the WAL locks, the flush and any synchronous standby.
