@@ -46,6 +46,8 @@ func (chunk *Chunk) setState(state chunkState) {
 
 type tableState struct {
 	table *apply.Table
+	// name is cached, because every heartbeat reports it.
+	name string
 	// prerequisites are the ancestors that precede the table. In a cycle, others follow it.
 	prerequisites []*tableState
 	ancestors     []*tableState
@@ -91,7 +93,7 @@ type Tracker struct {
 func newTracker(applier *apply.Applier, chunkBytes int64) *Tracker {
 	tracker := &Tracker{applier: applier, chunkBytes: chunkBytes, byTable: map[*apply.Table]*tableState{}, changed: make(chan struct{})}
 	for _, table := range applier.Catalog.Owned {
-		state := &tableState{table: table}
+		state := &tableState{table: table, name: table.GetName()}
 		for _, ancestor := range table.Ancestors {
 			if preceding := tracker.byTable[ancestor]; preceding != nil {
 				state.prerequisites = append(state.prerequisites, preceding)
@@ -189,7 +191,7 @@ func (tracker *Tracker) AddProgress(progress *cellshiftv1.Progress) {
 		progress.ChunksCopied += int64(copied)
 		progress.ChunksVerified += int64(verified)
 		progress.Tables = append(progress.Tables, &cellshiftv1.TableProgress{
-			Table: state.table.GetName(), RowsCopied: state.volume.RowCount, ChunksTotal: int32(total), ChunksCopied: int32(copied), ChunksVerified: int32(verified),
+			Table: state.name, RowsCopied: state.volume.RowCount, ChunksTotal: int32(total), ChunksCopied: int32(copied), ChunksVerified: int32(verified),
 		})
 	}
 }

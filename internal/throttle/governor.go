@@ -41,7 +41,7 @@ const (
 	minimumSampleCount    = 15
 	// The baseline is at most the median of any windowGroupSize consecutive windows among the latest windowCount.
 	windowGroupSize = 7
-	windowCount     = 120
+	windowCount     = 60
 	// A stream occupies its share of admissionWeight for at most admissionTimeout, which bounds
 	// the delay that a blocked or paced stream causes for other jobs.
 	admissionWeight  = 1 << 20
@@ -79,6 +79,7 @@ type Governor struct {
 	baselines []time.Duration
 	// windows has the latency of each recent window with bulk work.
 	windows         []time.Duration
+	isCalibrated    bool
 	wasSlow         bool
 	nextCalibration time.Time
 }
@@ -164,8 +165,9 @@ func (governor *Governor) waitForBytes(ctx context.Context, byteCount int) error
 }
 
 func (governor *Governor) runControlLoop() {
-	// Nothing has confirmed the budget yet, so one slow window lowers it.
-	governor.baselines, governor.windows, governor.wasSlow, governor.nextCalibration = nil, nil, true, time.Now().Add(firstCalibrationDelay)
+	governor.baselines, governor.windows = nil, nil
+	governor.isCalibrated, governor.nextCalibration = false, time.Now().Add(firstCalibrationDelay)
+	governor.wasSlow = true // Nothing has confirmed the budget yet, so one slow window lowers it.
 	for !governor.shouldStop() {
 		if err := governor.observeWindow(); err != nil {
 			// The jobs detect a failed cell themselves; until then the budget stays.
@@ -246,6 +248,10 @@ func (governor *Governor) calibrateBaseline(ctx context.Context) error {
 	ended := make(chan struct{})
 	governor.calibrationEnded.Store(&ended)
 	defer close(ended)
+	if !governor.isCalibrated && len(governor.baselines) > 0 {
+		governor.baselines = []time.Duration{slices.Min(governor.baselines)} // They overlapped the job's start.
+	}
+	governor.isCalibrated = true
 	// Movers that share a cell pause together, as far as their clocks agree.
 	governor.nextCalibration = time.Now().Add(time.Until(time.Now().Add(calibrationInterval).Round(calibrationInterval)))
 	if err := measureCommits(ctx, governor.pool, calibrationSettleTime, func(time.Duration) {}); err != nil {

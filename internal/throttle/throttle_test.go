@@ -124,8 +124,9 @@ func TestProbeSeesOtherClientsAndCalibrates(t *testing.T) {
 
 func TestOneLongStallRaisesTheQuantile(t *testing.T) {
 	t.Parallel()
-	latencies := slices.Repeat([]time.Duration{time.Millisecond}, 70)
-	reportWithOmitted(150*time.Millisecond, func(latency time.Duration) { latencies = append(latencies, latency) })
+	const stall = 150 * time.Millisecond
+	latencies := slices.Repeat([]time.Duration{time.Millisecond}, int((controlWindow-stall)/(probeInterval+time.Millisecond)))
+	reportWithOmitted(stall, func(latency time.Duration) { latencies = append(latencies, latency) })
 	require.Greater(t, getQuantile(latencies), 100*time.Millisecond)
 }
 

@@ -1,9 +1,9 @@
 // Package verify compares the tenant's rows on two cells, and detects the catalog
 // changes that void a comparison.
 //
-// Hashes are computed in the servers, over the text form of each row. Unlike a binary
-// image or an equality operator, that form is the same on every cell and major version,
-// and differs for any two values that a client can tell apart.
+// Hashes are computed in the servers, over the text form of each value unless its type has
+// a cheaper equivalent. Unlike a binary image or an equality operator, that form is the same on
+// every cell and major version, and differs for any two values that a client can tell apart.
 package verify
 
 import (
@@ -18,7 +18,6 @@ import (
 	"github.com/cellshift/cellshift/internal/apply"
 	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/changelog"
-	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 // View is one cell as of one snapshot.
@@ -36,19 +35,6 @@ type checksum struct {
 	rowCount int64
 	hashSum  string
 }
-
-func getRowHashSQL(table *apply.Table, side apply.Side) string {
-	values := apply.JoinColumns(table.ListComparedColumns(), func(column tenancy.Column) string {
-		if baseType := column.GetBaseType(); baseType == "text" || baseType == "varchar" || baseType == "character varying" {
-			// Hashing a string is much faster than quoting it into the row's text.
-			return getTextHashSQL(side.GetValueSQL(column))
-		}
-		return side.GetValueSQL(column)
-	})
-	return getTextHashSQL("ROW(" + values + ")::text")
-}
-
-func getTextHashSQL(text string) string { return "hashtextextended((" + text + `) COLLATE "C", 0)` }
 
 // CompareRanges reports, for each range, whether the tenant's rows in it are equal on both cells.
 func (pair Pair) CompareRanges(ctx context.Context, ranges []apply.TableRange) (areEqual []bool, err error) {
