@@ -38,6 +38,8 @@ type benchmark struct {
 	config
 	directory string
 	cluster   *localcluster.Cluster
+	// allowedCores is this program's affinity at its start.
+	allowedCores []string
 }
 
 func (b *benchmark) createCluster(ctx context.Context) (err error) {
@@ -54,7 +56,7 @@ func (b *benchmark) createCluster(ctx context.Context) (err error) {
 	options := localcluster.GetDefaultOptions(filepath.Join(b.directory, "cluster"))
 	options.Executable, options.Controllers, options.Movers, options.Routers, options.Cells = b.binaries[0], 1, 0, 1, 1
 	options.Settings = postgres.Settings{"max_connections": strconv.Itoa(3*b.clientCount + 50)}
-	size := strconv.Itoa(b.clientCount)
+	size := strconv.Itoa(b.poolSize)
 	options.Arguments = map[localcluster.Role][]string{localcluster.RoleRouter: {"--pool-size", size, "--tenant-pool-size", size}}
 	if b.scenario == "standby" {
 		options.Standbys = 1
@@ -81,14 +83,18 @@ func (b *benchmark) deleteCluster(ctx context.Context) (err error) {
 	return errors.Join(err, os.RemoveAll(b.directory))
 }
 
+func (b *benchmark) getPrimaryPID() int {
+	return b.cluster.GetProcess(b.cluster.Cells[0].GetPrimary().Name).GetPID()
+}
+
 // restartRouter runs the router from binary with GOMAXPROCS set to coreCount.
-func (b *benchmark) restartRouter(ctx context.Context, binary, coreCount string) (process.Handle, error) {
+func (b *benchmark) restartRouter(ctx context.Context, binary string, coreCount int) (process.Handle, error) {
 	node := b.cluster.ListNodes(localcluster.RoleRouter)[0]
 	handle := b.cluster.GetProcess(node.Name)
 	if err := handle.Kill(ctx); err != nil {
 		return handle, err
 	}
-	b.cluster.Executable, node.Environment = binary, []string{"GOMAXPROCS=" + coreCount}
+	b.cluster.Executable, node.Environment = binary, []string{fmt.Sprint("GOMAXPROCS=", coreCount)}
 	return handle, b.cluster.StartNode(ctx, node)
 }
 
@@ -107,7 +113,7 @@ func (b *benchmark) startPgBouncer(ctx context.Context, port int) (process.Handl
 		basePath + ".users": fmt.Sprintf("%q %q\n", postgres.AppRole, b.cluster.AppPassword),
 		basePath + ".ini": fmt.Sprintf("[databases]\n* = host=127.0.0.1 port=%d\n[pgbouncer]\nlisten_addr = 127.0.0.1\nlisten_port = %d\n"+
 			"unix_socket_dir =\nauth_type = plain\nauth_file = %s.users\npool_mode = transaction\ndefault_pool_size = %d\n"+
-			"max_client_conn = 10000\n", primary.Port, port, basePath, b.clientCount),
+			"max_client_conn = 10000\n", primary.Port, port, basePath, b.poolSize),
 	} {
 		if err := errors.Join(os.WriteFile(path, []byte(content), 0o600), os.Chown(path, int(owner.Uid), -1)); err != nil {
 			return handle, dsn, err

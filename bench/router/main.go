@@ -10,12 +10,15 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -25,9 +28,10 @@ type config struct {
 	scenario              string
 	duration              time.Duration
 	runCount, clientCount int
-	threadCount           int
-	protocols, coreCounts []string
-	binaries              []string
+	threadCount, poolSize int
+	coreCounts            []int
+	reservesCores         bool
+	protocols, binaries   []string
 }
 
 var scenarios = map[string]func(*benchmark, context.Context) error{
@@ -41,17 +45,23 @@ func main() {
 	flag.StringVar(&c.scenario, "scenario", "throughput", "throughput, standby or guard")
 	flag.DurationVar(&c.duration, "duration", 5*time.Second, "length of one run, in whole seconds")
 	flag.IntVar(&c.runCount, "runs", 3, "runs of each target")
-	flag.IntVar(&c.clientCount, "clients", 64, "client connections, and the size of each pool")
+	flag.IntVar(&c.clientCount, "clients", 64, "client connections")
+	flag.IntVar(&c.poolSize, "pool-size", 0, "size of each proxy's pool (default: -clients)")
+	flag.BoolVar(&c.reservesCores, "reserve-cores", true, "run each proxy on cores that the server and the clients do not use")
 	flag.IntVar(&c.threadCount, "threads", 8, "pgbench threads")
 	protocols := flag.String("protocols", "simple,extended,prepared", "pgbench protocols")
 	coreCounts := flag.String("cores", "1,2,4,8", "values of the router's GOMAXPROCS")
 	binaries := flag.String("binaries", "", "cellshift binaries to compare, separated by commas (default: build the working tree)")
 	flag.Parse()
-	c.protocols, c.coreCounts = strings.Split(*protocols, ","), strings.Split(*coreCounts, ",")
+	c.protocols, c.poolSize = strings.Split(*protocols, ","), cmp.Or(c.poolSize, c.clientCount)
+	for text := range strings.SplitSeq(*coreCounts, ",") {
+		coreCount, _ := strconv.Atoi(text) // Zero, the result of a failure, is rejected below.
+		c.coreCounts = append(c.coreCounts, coreCount)
+	}
 	if *binaries != "" {
 		c.binaries = strings.Split(*binaries, ",")
 	}
-	if scenarios[c.scenario] == nil || c.duration < time.Second || min(c.runCount, c.clientCount, c.threadCount) < 1 {
+	if scenarios[c.scenario] == nil || c.duration < time.Second || min(c.runCount, c.clientCount, c.threadCount, c.poolSize, slices.Min(c.coreCounts)) < 1 {
 		flag.Usage()
 		os.Exit(2)
 	}
@@ -65,6 +75,9 @@ func runBenchmark(c config) (err error) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	b := &benchmark{config: c}
+	if b.allowedCores, err = listAllowedCores(); err != nil {
+		return err
+	}
 	if b.directory, err = os.MkdirTemp("", "cellshift-router-"); err != nil {
 		return err
 	}

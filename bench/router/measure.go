@@ -58,7 +58,7 @@ func (b *benchmark) measureTarget(ctx context.Context, current target) (sample, 
 	if _, err := runLoad(time.Second); err != nil {
 		return sample{}, err
 	}
-	primaryPID := b.cluster.GetProcess(b.cluster.Cells[0].GetPrimary().Name).GetPID()
+	primaryPID := b.getPrimaryPID()
 	before, err := readCPUTimes(proxyPID, primaryPID)
 	if err != nil {
 		return sample{}, err

@@ -41,10 +41,14 @@ func (b *benchmark) compareProxies(ctx context.Context) (err error) {
 	}
 	var targets []target
 	for _, protocol := range b.protocols {
-		targets = append(targets, b.newPgbenchTarget(protocol+" direct", protocol, b.cluster.GetAppDSN(1), "", func(context.Context) (int, error) { return 0, nil }))
+		targets = append(targets, b.newPgbenchTarget(protocol+" direct", protocol, b.cluster.GetAppDSN(1), "", func(ctx context.Context) (int, error) {
+			return 0, b.reserveCores(ctx, 0, 0)
+		}))
 		// PgBouncer carries named statements only from version 1.21 on.
 		if protocol != "prepared" {
-			targets = append(targets, b.newPgbenchTarget(protocol+" PgBouncer", protocol, poolerDSN, "", func(context.Context) (int, error) { return pooler.GetPID(), nil }))
+			targets = append(targets, b.newPgbenchTarget(protocol+" PgBouncer", protocol, poolerDSN, "", func(ctx context.Context) (int, error) {
+				return pooler.GetPID(), b.reserveCores(ctx, pooler.GetPID(), 1)
+			}))
 		}
 		for _, coreCount := range b.coreCounts {
 			for _, binary := range b.binaries {
@@ -75,11 +79,14 @@ func (b *benchmark) compareStandbyReads(ctx context.Context) error {
 	return err
 }
 
-func (b *benchmark) newRouterTarget(protocol, binary, coreCount, options string) target {
-	name := fmt.Sprintf("%s %s GOMAXPROCS=%s %s", protocol, filepath.Base(binary), coreCount, options)
+func (b *benchmark) newRouterTarget(protocol, binary string, coreCount int, options string) target {
+	name := fmt.Sprintf("%s %s cores=%d %s", protocol, filepath.Base(binary), coreCount, options)
 	return b.newPgbenchTarget(name, protocol, b.cluster.GetTenantDSN(1, tenant), options, func(ctx context.Context) (int, error) {
 		handle, err := b.restartRouter(ctx, binary, coreCount)
-		return handle.GetPID(), err
+		if err != nil {
+			return 0, err
+		}
+		return handle.GetPID(), b.reserveCores(ctx, handle.GetPID(), coreCount)
 	})
 }
 
