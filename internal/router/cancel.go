@@ -11,6 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/cellshift/cellshift/internal/router/eventloop"
 	"github.com/cellshift/cellshift/internal/router/pool"
 )
 
@@ -20,6 +21,7 @@ type cancelState struct {
 	secret    [4]byte
 	// requests interrupts a wait in the router.
 	requests chan struct{}
+	task     *eventloop.Task
 
 	// mutex is held while a request is sent, so that the backend cannot pass to another client before it arrives.
 	mutex  sync.Mutex
@@ -27,7 +29,10 @@ type cancelState struct {
 }
 
 func (c *cancelState) setTarget(backend *pool.Backend) {
-	c.mutex.Lock()
+	if !c.mutex.TryLock() {
+		c.task.Detach()
+		c.mutex.Lock()
+	}
 	c.target = backend
 	c.mutex.Unlock()
 }
@@ -82,6 +87,7 @@ func (r *cancelRegistry) cancelStatement(ctx context.Context, key []byte) {
 	defer state.mutex.Unlock()
 	select {
 	case state.requests <- struct{}{}:
+		state.task.Wake()
 	default:
 	}
 	if state.target == nil {

@@ -19,6 +19,7 @@ func (s *session) relayNotifications() error {
 	if err := s.checkPinnedRoute(); err != nil || s.client.HasInput() {
 		return err
 	}
+	s.task.Detach()
 	backend := s.backend
 	var hasClientSpoken atomic.Bool
 	var watcher sync.WaitGroup

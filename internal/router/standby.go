@@ -38,6 +38,7 @@ func (s *session) waitForStandby() error {
 		return nil
 	}
 	s.round.hasStandbyBarrier = true
+	s.task.Detach()
 	if err := s.standby.WaitForReplay(); err == nil {
 		return nil
 	}
@@ -49,7 +50,11 @@ func (s *session) waitForStandby() error {
 
 // confirmStandbyResults delays results until a later read on the primary cannot return older data.
 func (s *session) confirmStandbyResults() error {
-	if s.standby == nil || !s.round.hasStandbyBarrier || !s.round.hasPassedGuard || s.standby.WaitForVisibility() == nil {
+	if s.standby == nil || !s.round.hasStandbyBarrier || !s.round.hasPassedGuard {
+		return nil
+	}
+	s.task.Detach()
+	if s.standby.WaitForVisibility() == nil {
 		return nil
 	}
 	if s.round.isReplayable {

@@ -197,6 +197,10 @@ func (s *session) checkTenantChange(tenant *routes.Tenant) *pgconn.PgError {
 }
 
 func (s *session) findTenant(key string) (*routes.Tenant, *pgconn.PgError) {
+	if tenant := s.router.routes.GetTenant(domain.TenantKey(key)); tenant != nil {
+		return tenant, nil
+	}
+	s.task.Detach()
 	tenant, err := s.router.routes.FindTenant(s.router.ctx, domain.TenantKey(key))
 	switch {
 	case errors.Is(err, routes.ErrUnknownTenant):

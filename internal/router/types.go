@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/cellshift/cellshift/internal/router/eventloop"
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
@@ -16,6 +17,7 @@ const maxKnownTypeCount = 100000
 // differ between cells. A type keeps the OID under which the client first saw it. A type that
 // is new to the client has the current cell's OID, so that the client can look it up in pg_type.
 type typeTranslator struct {
+	task *eventloop.Task
 	// origins has, for each OID that the client knows, the cell whose catalog defines it.
 	origins map[uint32]*pool.Group
 	groups  []*pool.Group
@@ -58,13 +60,13 @@ func (t *typeTranslator) translateDescription(group *pool.Group, description wir
 
 func (t *typeTranslator) translateForClient(group *pool.Group, oid uint32) uint32 {
 	for _, origin := range t.groups {
-		if known := convertOID(oid, group, origin); t.origins[known] == origin {
+		if known := t.convertOID(oid, group, origin); t.origins[known] == origin {
 			return known
 		}
 	}
 	// The client knows this number as another type, so the new type gets its OID from that type's cell.
 	if origin := t.origins[oid]; origin != nil {
-		if unused := convertOID(oid, group, origin); unused != 0 && t.origins[unused] == nil {
+		if unused := t.convertOID(oid, group, origin); unused != 0 && t.origins[unused] == nil {
 			oid, group = unused, origin
 		}
 	}
@@ -82,20 +84,20 @@ func (t *typeTranslator) translateParameters(group *pool.Group, parameterTypes [
 		t.recordOID(group, oid)
 		if origin := t.origins[oid]; origin != nil {
 			// The server infers the type for 0.
-			translated[index] = convertOID(oid, origin, group)
+			translated[index] = t.convertOID(oid, origin, group)
 		}
 	}
 	return translated
 }
 
 // convertOID returns the OID in target of the type with the same name, or 0.
-func convertOID(oid uint32, source, target *pool.Group) uint32 {
+func (t *typeTranslator) convertOID(oid uint32, source, target *pool.Group) uint32 {
 	if source == target {
 		return oid
 	}
-	name := source.Types.FindType(oid).Name
+	name := source.Types.FindType(oid, t.task).Name
 	if name == "" {
 		return 0
 	}
-	return target.Types.FindOID(name)
+	return target.Types.FindOID(name, t.task)
 }

@@ -47,7 +47,7 @@ func (t *typeTranslator) translateRow(group *pool.Group, columns *resultColumns,
 		if index < len(columns.oids) && len(value) > 0 && value[0] == 0 {
 			oid := columns.oids[index]
 			if oid >= wire.FirstUserOID {
-				oid = convertOID(oid, columns.group, group)
+				oid = t.convertOID(oid, columns.group, group)
 			}
 			t.translateValue(group, oid, value)
 		}
@@ -58,7 +58,7 @@ func (t *typeTranslator) translateRow(group *pool.Group, columns *resultColumns,
 func (t *typeTranslator) translateValue(group *pool.Group, oid uint32, value []byte) {
 	kind := pool.Type{IsArray: oid == pgtype.RecordArrayOID, IsComposite: oid == pgtype.RecordOID}
 	if oid >= wire.FirstUserOID {
-		kind = group.Types.FindType(oid)
+		kind = group.Types.FindType(oid, t.task)
 	}
 	const arrayHeaderSize, dimensionSize = 12, 8
 	switch {

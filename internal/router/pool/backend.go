@@ -16,6 +16,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/router/eventloop"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
 
@@ -70,7 +71,20 @@ type Backend struct {
 	releasedAt time.Time
 }
 
-func openBackend(ctx context.Context, target endpoint) (*Backend, error) {
+// dialSocket opens a connection that an event loop polls.
+func dialSocket(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := dialer.DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	socket, err := eventloop.NewSocket(conn, eventloop.PeerServer)
+	if err != nil {
+		return nil, err
+	}
+	return socket, nil
+}
+
+func openBackend(ctx context.Context, target endpoint, dial pgconn.DialFunc) (*Backend, error) {
 	query := url.Values{"sslmode": {target.tls.Mode}, "application_name": {"cellshift-router"}}
 	if target.tls.RootCertificateFile != "" {
 		query.Set("sslrootcert", target.tls.RootCertificateFile)
@@ -80,7 +94,7 @@ func openBackend(ctx context.Context, target endpoint) (*Backend, error) {
 	if err != nil {
 		return nil, fmt.Errorf("configure connection to %s: %w", target.host, err)
 	}
-	config.Database, config.Password, config.DialFunc = target.database, target.user.Password, dialer.DialContext
+	config.Database, config.Password, config.DialFunc = target.database, target.user.Password, dial
 	// PGOPTIONS, PGTZ and PGTARGETSESSIONATTRS of the router's environment must not reach its clients.
 	config.RuntimeParams, config.ValidateConnect = cell.GetKeepaliveSettings(), nil
 	config.RuntimeParams["application_name"] = query.Get("application_name")

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/router/eventloop"
 )
 
 const (
@@ -54,9 +55,17 @@ type Waiter struct {
 	// Done is closed when the request has succeeded or failed.
 	Done chan struct{}
 
+	task    *eventloop.Task
 	tenant  domain.TenantKey
 	backend *Backend
 	err     error
+}
+
+func (w *Waiter) signalDone() {
+	close(w.Done)
+	if w.task != nil {
+		w.task.Wake()
+	}
 }
 
 func newPool(ctx context.Context, target endpoint, limits Limits) *Pool {
@@ -64,10 +73,10 @@ func newPool(ctx context.Context, target endpoint, limits Limits) *Pool {
 }
 
 // Acquire returns an idle backend, preferably one with the settings. Otherwise it
-// returns a waiter, which the caller must pass to FinishWait.
-func (p *Pool) Acquire(tenant domain.TenantKey, settings *Settings) (*Backend, *Waiter) {
+// returns a waiter, which the caller must pass to FinishWait. task, unless nil, is woken when the waiter is done.
+func (p *Pool) Acquire(tenant domain.TenantKey, settings *Settings, task *eventloop.Task) (*Backend, *Waiter) {
 	for {
-		backend, waiter := p.takeIdle(tenant, settings)
+		backend, waiter := p.takeIdle(tenant, settings, task)
 		if backend == nil || time.Since(backend.releasedAt) < livenessCheckAge || backend.IsSilent() {
 			return backend, waiter
 		}
@@ -75,11 +84,11 @@ func (p *Pool) Acquire(tenant domain.TenantKey, settings *Settings) (*Backend, *
 	}
 }
 
-func (p *Pool) takeIdle(tenant domain.TenantKey, settings *Settings) (*Backend, *Waiter) {
+func (p *Pool) takeIdle(tenant domain.TenantKey, settings *Settings, task *eventloop.Task) (*Backend, *Waiter) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(p.idle) == 0 || p.tenantUsage[tenant] >= p.limits.TenantSize {
-		waiter := &Waiter{Done: make(chan struct{}), tenant: tenant}
+		waiter := &Waiter{Done: make(chan struct{}), tenant: tenant, task: task}
 		p.waiters = append(p.waiters, waiter)
 		p.startDials()
 		return nil, waiter
@@ -116,6 +125,7 @@ func (p *Pool) FinishWait(waiter *Waiter) (*Backend, error) {
 // Release returns an idle backend without session state to its pool.
 func (b *Backend) Release() {
 	p := b.pool
+	b.Socket.SetTask(nil)
 	b.releasedAt = time.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -168,7 +178,7 @@ func (p *Pool) serveWaiters() {
 			p.waiters = slices.Delete(p.waiters, index, index+1)
 		}
 		waiter.backend = p.assignIdle(len(p.idle)-1, waiter.tenant)
-		close(waiter.Done)
+		waiter.signalDone()
 	}
 }
 
@@ -190,7 +200,7 @@ func (p *Pool) startDials() {
 }
 
 func (p *Pool) dialBackend() {
-	backend, err := openBackend(p.ctx, p.target)
+	backend, err := openBackend(p.ctx, p.target, dialSocket)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.dialCount--
@@ -232,7 +242,7 @@ func (p *Pool) handleDialFailure(err error) {
 func (p *Pool) failWaiters(err error) {
 	for _, waiter := range p.waiters {
 		waiter.err = err
-		close(waiter.Done)
+		waiter.signalDone()
 	}
 	p.waiters = nil
 }

@@ -72,16 +72,20 @@ func (c *Cache) ListCells() []*Cell {
 	return cells
 }
 
+// GetTenant returns the tenant with the given key, or nil if it is not cached.
+func (c *Cache) GetTenant(key domain.TenantKey) *Tenant {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.tenants[key]
+}
+
 // FindTenant returns the tenant with the given key, and asks the authority if it is not cached.
 func (c *Cache) FindTenant(ctx context.Context, key domain.TenantKey) (*Tenant, error) {
-	c.mutex.RLock()
-	tenant := c.tenants[key]
-	c.mutex.RUnlock()
-	if tenant != nil {
+	if tenant := c.GetTenant(key); tenant != nil {
 		return tenant, nil
 	}
 	result := <-c.startLookup(ctx, key)
-	tenant, _ = result.Val.(*Tenant)
+	tenant, _ := result.Val.(*Tenant)
 	return tenant, result.Err
 }
 

@@ -3,10 +3,13 @@
 package wire
 
 import (
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
+
+	"github.com/cellshift/cellshift/internal/router/eventloop"
 )
 
 const (
@@ -23,6 +26,8 @@ var ErrMessageLength = errors.New("invalid message length")
 // Conn is a buffered protocol connection. One goroutine may read while another writes.
 type Conn struct {
 	net.Conn
+	// Socket is the transport, which Conn equals or encrypts. It is nil if no event loop polls the connection.
+	Socket *eventloop.Socket
 	// Output holds the encoded messages that the next Flush sends.
 	Output []byte
 	// MaxMessageSize limits the length field of received messages.
@@ -34,11 +39,19 @@ type Conn struct {
 
 // NewConn wraps a TCP or TLS connection.
 func NewConn(conn net.Conn, maxMessageSize int) *Conn {
-	return &Conn{Conn: optimizeSocket(conn), MaxMessageSize: maxMessageSize, input: make([]byte, bufferSize)}
+	transport := conn
+	if encrypted, ok := conn.(*tls.Conn); ok {
+		transport = encrypted.NetConn()
+	}
+	socket, _ := transport.(*eventloop.Socket)
+	return &Conn{Conn: conn, Socket: socket, MaxMessageSize: maxMessageSize, input: make([]byte, bufferSize)}
 }
 
 // HasInput reports whether received bytes are waiting in the buffer.
 func (c *Conn) HasInput() bool { return c.start < c.end }
+
+// IsSilent reports, without blocking, that the peer has neither sent data nor closed the connection. It requires Socket.
+func (c *Conn) IsSilent() bool { return !c.HasInput() && c.Socket.IsSilent() }
 
 // PeekMessage returns the next message without consuming it. The result is valid
 // until the next read. After a deadline error, the call can be repeated.
@@ -108,22 +121,15 @@ func (c *Conn) Flush() error {
 	return err
 }
 
-// exchanger is a connection that can send a request and read the start of its response more cheaply than Write and Read.
-type exchanger interface {
-	exchangeBytes(request, buffer []byte) (receivedCount int, err error)
-}
-
-// FlushRequest is Flush for an Output that the peer is certain to answer. It can wait for the answer to begin.
-func (c *Conn) FlushRequest() error {
-	fast, ok := c.Conn.(exchanger)
-	if !ok || c.HasInput() || len(c.Output) == 0 {
-		return c.Flush()
+// Write sends data ahead of Output. On an event loop, it can return before the kernel has accepted data.
+func (c *Conn) Write(data []byte) (int, error) {
+	if c.Socket == nil {
+		return c.Conn.Write(data)
 	}
-	c.compactInput(0)
-	var err error
-	c.end, err = fast.exchangeBytes(c.Output, c.input)
-	c.Output = ResetBuffer(c.Output)
-	return err
+	if err := c.Socket.WriteBatched(c.Conn, data); err != nil {
+		return 0, err
+	}
+	return len(data), nil
 }
 
 // ResetBuffer empties buffer, and drops its storage if that is unusually large.
