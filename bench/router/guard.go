@@ -94,10 +94,10 @@ func (b *benchmark) compareGuards(ctx context.Context) error {
 	}
 	var clients []*guardClient
 	newTarget := func(name string, shouldRegister bool) target {
-		return target{name, func(ctx context.Context) (_ int, _ func(time.Duration) (int64, error), err error) {
+		return target{name, func(ctx context.Context) (_ int, _ func(time.Duration) (loadResult, error), err error) {
 			closeGuardClients(clients)
 			clients, err = b.connectGuardClients(ctx, shouldRegister)
-			return 0, func(duration time.Duration) (int64, error) { return runGuardClients(ctx, clients, duration) }, err
+			return 0, func(duration time.Duration) (loadResult, error) { return runGuardClients(ctx, clients, duration) }, err
 		}}
 	}
 	err := b.compareTargets(ctx, []target{newTarget("guard on every round trip", false), newTarget("registration", true)})
@@ -108,7 +108,7 @@ func (b *benchmark) compareGuards(ctx context.Context) error {
 	return b.measureRevocation(ctx, clients)
 }
 
-func runGuardClients(ctx context.Context, clients []*guardClient, duration time.Duration) (int64, error) {
+func runGuardClients(ctx context.Context, clients []*guardClient, duration time.Duration) (loadResult, error) {
 	var group errgroup.Group
 	var queryCount atomic.Int64
 	deadline := time.Now().Add(duration)
@@ -121,7 +121,8 @@ func runGuardClients(ctx context.Context, clients []*guardClient, duration time.
 		})
 	}
 	err := group.Wait()
-	return queryCount.Load(), err
+	count := float64(queryCount.Load())
+	return loadResult{count, count / duration.Seconds()}, err
 }
 
 // measureRevocation starts a move that the registered clients never hear of, and checks that no unguarded read remains possible.

@@ -25,7 +25,7 @@ SELECT value FROM items WHERE org_id = 1 AND id = :id \gset
 `, rowCount, valueFactor)
 	writeScript = fmt.Sprintf("\\set id random_zipfian(1, %d, 1.1)\nUPDATE items SET value = value WHERE org_id = 1 AND id = %[1]d + 1 - :id\n", rowCount)
 
-	processedPattern = regexp.MustCompile(`transactions actually processed: (\d+)`)
+	resultPattern = regexp.MustCompile(`(?s)transactions actually processed: (\d+).*tps = ([\d.]+)`)
 )
 
 func (b *benchmark) compareProxies(ctx context.Context) (err error) {
@@ -91,35 +91,37 @@ func (b *benchmark) newRouterTarget(protocol, binary string, coreCount int, opti
 }
 
 func (b *benchmark) newPgbenchTarget(name, protocol string, dsn domain.DSN, options string, startProxy func(context.Context) (int, error)) target {
-	return target{name, func(ctx context.Context) (int, func(time.Duration) (int64, error), error) {
+	return target{name, func(ctx context.Context) (int, func(time.Duration) (loadResult, error), error) {
 		pid, err := startProxy(ctx)
-		return pid, func(duration time.Duration) (int64, error) {
+		return pid, func(duration time.Duration) (loadResult, error) {
 			return b.runPgbench(ctx, dsn, options, readScript, "--protocol="+protocol, fmt.Sprint("--time=", int(duration.Seconds())),
 				fmt.Sprint("--client=", b.clientCount), fmt.Sprint("--jobs=", min(b.threadCount, b.clientCount)))
 		}, err
 	}}
 }
 
-// runPgbench returns the number of completed transactions. It connects to the first host of dsn.
-func (b *benchmark) runPgbench(ctx context.Context, dsn domain.DSN, options, script string, arguments ...string) (int64, error) {
+// runPgbench connects to the first host of dsn.
+func (b *benchmark) runPgbench(ctx context.Context, dsn domain.DSN, options, script string, arguments ...string) (loadResult, error) {
 	connection, err := pgconn.ParseConfig(string(dsn))
 	if err != nil {
-		return 0, err
+		return loadResult{}, err
 	}
 	file, err := os.CreateTemp(b.directory, "*.sql")
 	if err != nil {
-		return 0, err
+		return loadResult{}, err
 	}
 	_, err = file.WriteString(script)
 	if err = errors.Join(err, file.Close()); err != nil {
-		return 0, err
+		return loadResult{}, err
 	}
 	environment := []string{"PGUSER=" + connection.User, "PGPASSWORD=" + connection.Password, "PGDATABASE=" + connection.Database, "PGSSLMODE=disable", "PGOPTIONS=" + options}
 	arguments = append(arguments, "--no-vacuum", "--file="+file.Name(), "--host="+connection.Host, fmt.Sprint("--port=", connection.Port))
 	output, err := runCommand(ctx, environment, filepath.Join(b.cluster.Cells[0].GetPrimary().BinDirectory, "pgbench"), arguments...)
-	match := processedPattern.FindStringSubmatch(output)
+	match := resultPattern.FindStringSubmatch(output)
 	if match == nil {
-		return 0, errors.Join(err, errors.New("pgbench printed no transaction count"))
+		return loadResult{}, errors.Join(err, errors.New("pgbench printed no transaction count"))
 	}
-	return strconv.ParseInt(match[1], 10, 64)
+	queryCount, countErr := strconv.ParseFloat(match[1], 64)
+	rate, rateErr := strconv.ParseFloat(match[2], 64)
+	return loadResult{queryCount, rate}, errors.Join(countErr, rateErr)
 }

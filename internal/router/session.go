@@ -28,6 +28,8 @@ type session struct {
 	startupTenant   *routes.Tenant
 	startupSettings *pool.Settings
 	settings        *pool.Settings
+	// allowsStandbyReads is the value of standbySetting in settings.
+	allowsStandbyReads bool
 	// parameters are the values that the client has been told.
 	parameters pool.Parameters
 	types      typeTranslator
@@ -247,6 +249,10 @@ func (s *session) finishRound() error {
 	return stateErr
 }
 
+func (s *session) setSettings(settings *pool.Settings) {
+	s.settings, s.allowsStandbyReads = settings, isEnabled(settings.Values[standbySetting])
+}
+
 // reportParameters tells the client the values that differ from those it knows.
 func (s *session) reportParameters(current pool.Parameters) {
 	if current.Hash == s.parameters.Hash {
@@ -262,6 +268,6 @@ func (s *session) reportParameters(current pool.Parameters) {
 
 // scanStatements classifies sql. The result is valid until the next call.
 func (s *session) scanStatements(sql string) []sqlscan.Statement {
-	s.scanned = sqlscan.AppendStatements(s.scanned[:0], sql, s.parameters.Values["standard_conforming_strings"] == "off")
+	s.scanned = sqlscan.AppendStatements(s.scanned[:0], sql, s.parameters.HasBackslashEscapes)
 	return s.scanned
 }

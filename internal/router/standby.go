@@ -22,7 +22,7 @@ const primaryFlags = sqlscan.FlagNeedsPrimary | sqlscan.FlagMayPin | sqlscan.Fla
 // selectStandby returns a standby for a read-only transaction or a single query, or nil for the primary.
 func (s *session) selectStandby(group *pool.Group, info *sqlscan.Statement) *pool.Server {
 	t := &s.transaction
-	if !isEnabled(s.settings.Values[standbySetting]) || t.tenant == nil || s.wait.needsPrimary || !s.round.isReplayable ||
+	if !s.allowsStandbyReads || t.tenant == nil || s.wait.needsPrimary || !s.round.isReplayable ||
 		info == nil || info.Kind != sqlscan.KindSelect || (t.effects | info.Flags).Has(primaryFlags) {
 		return nil
 	}
@@ -38,8 +38,7 @@ func (s *session) waitForStandby() error {
 		return nil
 	}
 	s.round.hasStandbyBarrier = true
-	s.task.Detach()
-	if err := s.standby.WaitForReplay(); err == nil {
+	if err := s.standby.WaitForReplay(s.task); err == nil {
 		return nil
 	}
 	if s.round.isReplayable {
@@ -50,11 +49,7 @@ func (s *session) waitForStandby() error {
 
 // confirmStandbyResults delays results until a later read on the primary cannot return older data.
 func (s *session) confirmStandbyResults() error {
-	if s.standby == nil || !s.round.hasStandbyBarrier || !s.round.hasPassedGuard {
-		return nil
-	}
-	s.task.Detach()
-	if s.standby.WaitForVisibility() == nil {
+	if s.standby == nil || !s.round.hasStandbyBarrier || !s.round.hasPassedGuard || s.standby.WaitForVisibility(s.task) == nil {
 		return nil
 	}
 	if s.round.isReplayable {

@@ -89,7 +89,7 @@ func (s *session) logIn() error {
 		return err
 	}
 	s.startupSettings = pool.NewSettings(settings)
-	s.settings = s.startupSettings
+	s.setSettings(s.startupSettings)
 	if key != "" {
 		var failure *pgconn.PgError
 		if s.startupTenant, failure = s.findTenant(key); failure != nil {

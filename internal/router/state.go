@@ -68,7 +68,7 @@ func (s *session) captureSettings() error {
 	// RESET returns a setting to its startup value, which the backend does not know.
 	values := maps.Clone(s.startupSettings.Values)
 	maps.Copy(values, assigned)
-	s.settings = pool.NewSettings(values)
+	s.setSettings(pool.NewSettings(values))
 	return s.backend.ApplySettings(s.settings)
 }
 

@@ -1,12 +1,12 @@
-// Package eventloop runs sequential code as coroutines of one epoll loop per core.
+// Package eventloop runs sequential code as coroutines of an epoll loop with up to GOMAXPROCS workers.
 //
-// A loop resumes the tasks whose sockets are readable, and then sends all their output. A task
-// continues on whichever loop receives its event, so a round trip wakes no other thread, and no
-// read finds an empty socket. journal/router-data-path.md has the measurements.
+// The workers resume the tasks whose sockets are readable, then send all output for servers, and then
+// all output for clients. That order wakes fewer idle cores than sending at once does, and no read
+// finds an empty socket. journal/router-data-path.md has the measurements.
 //
-// An attached task shares its thread with other tasks. It may wait only in Task.Park and in a
-// Socket's methods. Before any other wait or a long computation, and before another
-// goroutine uses one of its sockets, it must call Task.Detach.
+// An attached task occupies a worker. It may wait only in Task.Park and in a Socket's methods.
+// Before any other wait or a long computation, and before another goroutine uses one of its
+// sockets, it must call Task.Detach. With GOMAXPROCS=1, a missing call stops every task.
 //
 // On systems other than Linux, a task is a goroutine and a socket is a net.Conn.
 package eventloop

@@ -19,7 +19,7 @@ import (
 	"github.com/cellshift/cellshift/internal/router/eventloop"
 )
 
-// TestMain uses two loops, so that tasks both share a loop and migrate between loops.
+// TestMain uses two workers, so that tasks both share a worker and migrate between workers.
 func TestMain(m *testing.M) {
 	runtime.GOMAXPROCS(2)
 	m.Run()
@@ -75,16 +75,13 @@ func startRelay(source, target *eventloop.Socket, bufferSize int) <-chan error {
 	}, source, target)
 }
 
-// requireResponsiveLoops makes a round trip through each loop.
-func requireResponsiveLoops(t *testing.T) {
-	for range 2 {
-		socket, peer := newSocketPair(t)
-		startRelay(socket, socket, 16)
-		_, err := peer.Write([]byte{1})
-		require.NoError(t, err)
-		_, err = peer.Read(make([]byte, 1))
-		require.NoError(t, err)
-	}
+func requireRoundTrip(t *testing.T) {
+	socket, peer := newSocketPair(t)
+	startRelay(socket, socket, 16)
+	_, err := peer.Write([]byte{1})
+	require.NoError(t, err)
+	_, err = peer.Read(make([]byte, 1))
+	require.NoError(t, err)
 }
 
 func TestRelayDeliversEveryByteToSlowReader(t *testing.T) {
@@ -102,7 +99,7 @@ func TestRelayDeliversEveryByteToSlowReader(t *testing.T) {
 		}()
 		// The relay fills the kernel's buffers in this time.
 		time.Sleep(50 * time.Millisecond)
-		requireResponsiveLoops(t)
+		requireRoundTrip(t)
 		received, err := io.ReadAll(receiver)
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(expected, received), "bufferSize %d: received %d of %d bytes", bufferSize, len(received), len(expected))
@@ -154,21 +151,21 @@ func TestWaitsAreInterrupted(t *testing.T) {
 	}
 }
 
-func TestDetachedTaskDoesNotBlockItsLoop(t *testing.T) {
-	socket, _ := newSocketPair(t)
-	steps := make(chan struct{})
-	result := startTask(func(task *eventloop.Task) error {
-		task.Wake()
-		task.Park(nil)
-		task.Detach()
-		<-steps
-		<-steps
-		return nil
-	}, socket)
-	steps <- struct{}{}
-	requireResponsiveLoops(t)
-	steps <- struct{}{}
-	require.NoError(t, <-result)
+func TestDetachedTasksDoNotBlockTheWorkers(t *testing.T) {
+	requireRoundTrip(t)
+	detached := make(chan struct{})
+	for range 4 {
+		startTask(func(task *eventloop.Task) error {
+			task.Wake()
+			task.Park(nil)
+			task.Detach()
+			detached <- struct{}{}
+			<-t.Context().Done()
+			return nil
+		})
+		<-detached
+	}
+	requireRoundTrip(t)
 }
 
 func TestParkMissesNoWakeup(t *testing.T) {
@@ -198,4 +195,38 @@ func TestParkMissesNoWakeup(t *testing.T) {
 		tasks.Go(func() { assert.NoError(t, <-result) })
 	}
 	tasks.Wait()
+}
+
+// A burst makes one worker signal the other, and the first can then receive its own signal.
+func TestIdleWorkersRunEachBurstOfWakeups(t *testing.T) {
+	const taskCount = 8
+	socket, _ := newSocketPair(t)
+	require.True(t, socket.IsSilent())
+	var round atomic.Int64
+	defer round.Store(-1)
+	acknowledgements := make(chan *eventloop.Task, taskCount)
+	for range taskCount {
+		startTask(func(task *eventloop.Task) error {
+			for seen := int64(0); seen >= 0; seen = round.Load() {
+				for acknowledgements <- task; round.Load() == seen; {
+					task.Park(t.Context().Done())
+				}
+			}
+			return nil
+		})
+	}
+	for range 5000 {
+		var tasks [taskCount]*eventloop.Task
+		for index := range tasks {
+			select {
+			case tasks[index] = <-acknowledgements:
+			case <-time.After(20 * time.Second):
+				t.Fatalf("a woken task did not run in round %d", round.Load())
+			}
+		}
+		round.Add(1)
+		for _, task := range tasks {
+			task.Wake()
+		}
+	}
 }

@@ -7,7 +7,10 @@ import (
 	"syscall"
 )
 
-// Peer is the kind of program at the other end of a socket. A loop sends to one kind after the other, in this order.
+// ErrWouldBlock is the result of a non-blocking read without input. It is temporary, so a TLS connection stays usable.
+const ErrWouldBlock = syscall.EAGAIN
+
+// Peer is the kind of program at the other end of a socket. Workers send to one kind after the other, in this order.
 type Peer uint8
 
 // The kinds of peer.
@@ -24,12 +27,16 @@ func isPeerSilent(descriptor int) bool {
 	return errors.Is(err, syscall.EAGAIN)
 }
 
-func useDescriptor(conn net.Conn, use func(descriptor uintptr)) error {
+func getRawConn(conn net.Conn) (syscall.RawConn, error) {
 	socket, ok := conn.(syscall.Conn)
 	if !ok {
-		return fmt.Errorf("connection of type %T has no file descriptor", conn)
+		return nil, fmt.Errorf("connection of type %T has no file descriptor", conn)
 	}
-	raw, err := socket.SyscallConn()
+	return socket.SyscallConn()
+}
+
+func useDescriptor(conn net.Conn, use func(descriptor uintptr)) error {
+	raw, err := getRawConn(conn)
 	if err != nil {
 		return err
 	}

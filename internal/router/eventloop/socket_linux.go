@@ -6,7 +6,6 @@ import (
 	"net"
 	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -16,13 +15,13 @@ import (
 // exceptionEvents are the conditions under which a short read does not imply that nothing is left to read.
 const exceptionEvents = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR | unix.EPOLLPRI
 
-// Socket is a net.Conn that a loop polls. At most one Read may run at a time.
+// Socket is a net.Conn that the workers poll. At most one Read may run at a time.
 type Socket struct {
 	descriptor                  int
-	loop                        *loop
 	peer                        Peer
 	localAddress, remoteAddress net.Addr
 	task                        *Task
+	isNonblocking               bool
 
 	mutex sync.Mutex
 	// changed wakes the waiting goroutines. parked is the waiting task, or nil.
@@ -32,15 +31,13 @@ type Socket struct {
 	// isReadable is set by an event, and cleared by a read that empties the socket.
 	isReadable   bool
 	hasException bool
+	isClosed     bool
 
-	// outputMutex is locked before mutex. Setting isClosed takes both.
-	outputMutex sync.Mutex
-	output      []byte
-	isBatching  bool
-	isClosed    bool
-	sendErr     error
-	// isCongested means that the kernel has refused a part of output.
-	isCongested atomic.Bool
+	output  []byte
+	sendErr error
+	// isWritable is set by an event, and is false after the kernel has refused output.
+	isWritable                        bool
+	isBatching, isSending, isDraining bool
 }
 
 // deadlineTimer wakes the waiters of a socket at deadline, unless that is zero.
@@ -52,46 +49,44 @@ type deadlineTimer struct {
 // NewSocket takes over a stream connection from the Go runtime. It closes conn, also if it fails.
 func NewSocket(conn net.Conn, peer Peer) (_ *Socket, err error) {
 	defer func() { _ = conn.Close() }()
-	s := &Socket{peer: peer, localAddress: conn.LocalAddr(), remoteAddress: conn.RemoteAddr()}
+	s := &Socket{peer: peer, isWritable: true, localAddress: conn.LocalAddr(), remoteAddress: conn.RemoteAddr()}
 	s.changed.L = &s.mutex
-	if s.loop, err = selectLoop(peer); err != nil {
-		return nil, err
-	}
 	controlErr := useDescriptor(conn, func(descriptor uintptr) { s.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
 	if err := errors.Join(controlErr, os.NewSyscallError("fcntl", err)); err != nil {
 		return nil, err
 	}
-	if err := s.loop.addSocket(s); err != nil {
-		return nil, errors.Join(err, s.Close())
+	if err := shared.addSocket(s); err != nil {
+		return nil, errors.Join(err, unix.Close(s.descriptor))
 	}
 	return s, nil
 }
 
 // SetTask names the caller of Read, WriteBatched and Drain. With nil, or while task is detached, any goroutine can call them.
-func (s *Socket) SetTask(task *Task) {
-	if s.task = task; task != nil && task.previous == nil {
-		task.previous = s.loop
-	}
-}
+func (s *Socket) SetTask(task *Task) { s.task = task }
+
+// SetNonblocking makes Read return ErrWouldBlock instead of waiting. The socket's task is then woken when input arrives.
+func (s *Socket) SetNonblocking(isNonblocking bool) { s.isNonblocking = isNonblocking }
 
 // recordEvents returns the task that was waiting for the socket, or nil.
 func (s *Socket) recordEvents(events uint32) *Task {
-	if events&(unix.EPOLLOUT|exceptionEvents) != 0 && s.isCongested.Load() {
-		_ = s.sendOutput()
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.hasException = s.hasException || events&exceptionEvents != 0
 	s.isReadable = s.isReadable || events&(unix.EPOLLIN|exceptionEvents) != 0
+	if !s.isWritable && events&(unix.EPOLLOUT|exceptionEvents) != 0 {
+		s.isWritable = true
+		s.sendOutput()
+	}
 	s.changed.Broadcast()
 	task := s.parked
 	s.parked = nil
 	return task
 }
 
+// wakeWaiters is called with mutex held.
 func (s *Socket) wakeWaiters() {
-	if task := s.recordEvents(0); task != nil {
-		task.Wake()
+	if s.changed.Broadcast(); s.parked != nil {
+		s.parked.Wake()
 	}
 }
 
@@ -105,11 +100,15 @@ func (s *Socket) waitUntil(isReady func() bool, limit *deadlineTimer) error {
 			return os.ErrDeadlineExceeded
 		case isReady():
 			return nil
+		case s.isNonblocking:
+			s.parked = s.task
+			return ErrWouldBlock
 		case s.task != nil && s.task.isAttached:
 			s.parked = s.task
 			s.mutex.Unlock()
 			s.task.yield(suspensionPark)
 			s.mutex.Lock()
+			s.parked = nil
 		default:
 			s.changed.Wait()
 		}
@@ -165,19 +164,18 @@ func (s *Socket) IsSilent() bool {
 
 // Close sends as much of the batched output as the kernel accepts, and ends every wait.
 func (s *Socket) Close() error {
-	_ = s.sendOutput()
-	s.outputMutex.Lock()
 	s.mutex.Lock()
+	for s.sendOutput(); s.isSending; {
+		s.changed.Wait()
+	}
 	wasClosed := s.isClosed
 	s.isClosed, s.sendErr = true, net.ErrClosed
+	s.wakeWaiters()
 	s.mutex.Unlock()
-	s.outputMutex.Unlock()
 	if wasClosed {
 		return net.ErrClosed
 	}
-	s.wakeWaiters()
-	s.loop.removeSocket(s)
-	return errors.Join(s.SetDeadline(time.Time{}), os.NewSyscallError("close", unix.Close(s.descriptor)))
+	return errors.Join(shared.removeSocket(s), s.SetDeadline(time.Time{}), os.NewSyscallError("close", unix.Close(s.descriptor)))
 }
 
 // LocalAddr implements net.Conn.
@@ -208,7 +206,11 @@ func (s *Socket) setDeadline(target *deadlineTimer, deadline time.Time) error {
 		target.timer.Stop()
 	}
 	if target.deadline, target.timer = deadline, nil; !deadline.IsZero() {
-		target.timer = time.AfterFunc(time.Until(deadline), s.wakeWaiters)
+		target.timer = time.AfterFunc(time.Until(deadline), func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.wakeWaiters()
+		})
 	}
 	return nil
 }

@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 )
 
-// maxReadCount is the number of consecutive reads after which a task yields to the others of its loop.
-const maxReadCount = 4
+// maxReadCount is the number of consecutive reads after which a task is detached.
+const maxReadCount = 32
 
 // Values of Task.state.
 const (
@@ -33,9 +33,9 @@ type Task struct {
 	isAttached bool
 	// readCount counts the reads since the task was resumed.
 	readCount int
-	// current is the loop that is running the task, or nil. previous is the last one that did.
-	current, previous *loop
-	watched           <-chan struct{}
+	// current is the worker that is running the task, or nil.
+	current *worker
+	watched <-chan struct{}
 
 	// These are received by RunTask's goroutine. detachments is closed when the task has ended.
 	detachments chan struct{}
@@ -67,11 +67,8 @@ func RunTask(body func(*Task)) {
 }
 
 // runOn resumes the task until it yields. current is nil in RunTask's goroutine.
-func (t *Task) runOn(current *loop) {
-	if t.current = current; current != nil {
-		t.previous = current
-	}
-	t.readCount = 0
+func (t *Task) runOn(current *worker) {
+	t.current, t.readCount = current, 0
 	t.state.Store(stateRunning)
 	switch reason, isRunning := t.resume(); {
 	case !isRunning:
@@ -79,11 +76,11 @@ func (t *Task) runOn(current *loop) {
 	case reason == suspensionDetach:
 		t.detachments <- struct{}{}
 	case !t.state.CompareAndSwap(stateRunning, stateParked):
-		t.previous.submitTask(t)
+		shared.submitTask(t)
 	}
 }
 
-// Attach lets the task continue on a loop after its next wait.
+// Attach lets the task continue on a worker after its next wait.
 func (t *Task) Attach() { t.isAttached = true }
 
 // Detach continues the task as an ordinary goroutine, which may block, until Attach or Park. t can be nil.
@@ -97,7 +94,7 @@ func (t *Task) Detach() {
 }
 
 // Park attaches the task, and suspends it until Wake is called or done, which can be nil, is closed.
-// It can return early, so the caller must check its condition before each call. The task must have had a socket.
+// It can return early, so the caller must check its condition before each call. The process must have had a socket.
 func (t *Task) Park(done <-chan struct{}) {
 	if done != t.watched {
 		select {
@@ -111,21 +108,20 @@ func (t *Task) Park(done <-chan struct{}) {
 	t.yield(suspensionPark)
 }
 
-// limitReads keeps a task whose input never runs out from monopolizing its loop. t can be nil.
+// limitReads gives a task that transfers bulk data a thread of its own. t can be nil.
 func (t *Task) limitReads() {
 	if t == nil || t.current == nil {
 		return
 	}
 	if t.readCount++; t.readCount > maxReadCount {
-		t.Wake()
-		t.yield(suspensionPark)
+		t.Detach()
 	}
 }
 
 // Wake ends the task's current or next Park.
 func (t *Task) Wake() {
 	if t.markNotified() {
-		t.previous.submitTask(t)
+		shared.submitTask(t)
 	}
 }
 

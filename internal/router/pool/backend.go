@@ -223,6 +223,8 @@ type Parameters struct {
 	Values map[string]string
 	// Hash is equal for equal Values.
 	Hash uint64
+	// HasBackslashEscapes means that standard_conforming_strings is off.
+	HasBackslashEscapes bool
 }
 
 var parameterSeed = maphash.MakeSeed()
@@ -234,6 +236,9 @@ func (p *Parameters) Set(name, value string) {
 	}
 	if old, ok := p.Values[name]; ok {
 		p.Hash ^= maphash.Comparable(parameterSeed, [2]string{name, old})
+	}
+	if name == "standard_conforming_strings" {
+		p.HasBackslashEscapes = value == "off"
 	}
 	p.Values[name] = value
 	p.Hash ^= maphash.Comparable(parameterSeed, [2]string{name, value})

@@ -138,7 +138,8 @@ func (g *Group) StoreLoginParameters(settings *Settings, parameters Parameters) 
 	if len(g.loginParameters) == maxEntryCount {
 		clear(g.loginParameters)
 	}
-	g.loginParameters[settings.script.Value()] = Parameters{Values: maps.Clone(parameters.Values), Hash: parameters.Hash}
+	parameters.Values = maps.Clone(parameters.Values)
+	g.loginParameters[settings.script.Value()] = parameters
 }
 
 func (g *Group) closeIdle(timeout time.Duration) (openCount int) {

@@ -73,6 +73,13 @@ func (c *Conn) PeekMessage() (Message, error) {
 	return c.input[c.start : c.start+length+1], nil
 }
 
+// PollMessage is PeekMessage with eventloop.ErrWouldBlock instead of a wait. The task of Socket is then woken when input arrives.
+func (c *Conn) PollMessage() (Message, error) {
+	c.Socket.SetNonblocking(true)
+	defer c.Socket.SetNonblocking(false)
+	return c.PeekMessage()
+}
+
 // Consume advances past the message that PeekMessage returned.
 func (c *Conn) Consume(message Message) { c.start += len(message) }
 
