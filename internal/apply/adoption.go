@@ -64,7 +64,7 @@ func (claimed claims) addInsertedKeys(ctx context.Context, target *pgx.Conn, ite
 			}
 			insertedSQL := side.getFromSQL(selection + " AND " + Alias + ".xmin = pg_current_xact_id()::xid")
 			links := slices.DeleteFunc(slices.Clone(side.Children), func(link *tenancy.ParentLink) bool { return link.ParentColumn.Name != column.Name })
-			checks.addStatement(fmt.Sprintf("SELECT %s::text %s AND %s LIMIT 1", qualifyColumn(column), insertedSQL, links[0].GetContestedPredicate(Alias, side.Tenant)),
+			checks.addStatement(fmt.Sprintf("SELECT min(%s::text) %s AND %s HAVING count(*) > 0", qualifyColumn(column), insertedSQL, links[0].GetContestedPredicate(Alias, side.Tenant)),
 				func(row [][]byte) error { return newParentCollisionError(item.table, links[0], row[0]) })
 			if slices.ContainsFunc(links, func(link *tenancy.ParentLink) bool { return !link.Enforced }) {
 				listing.addStatement(fmt.Sprintf("SELECT array_agg(%s::text) %s AND %s", qualifyColumn(column), insertedSQL, links[0].GetUnrecordedPredicate(Alias, side.Tenant)),

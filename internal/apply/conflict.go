@@ -71,7 +71,8 @@ func (applier *Applier) insertStagedRows(ctx context.Context, source, target *pg
 func (table *Table) checkCollision(ctx context.Context, target *pgx.Conn, index tenancy.UniqueIndex, conflictSQL string) error {
 	expressions := strings.Join(index.Expressions, ", ")
 	var value string
-	err := target.QueryRow(ctx, fmt.Sprintf("SELECT ROW(%s)::text %s AND (%s) IS NOT TRUE LIMIT 1", expressions, conflictSQL, table.Target.getImportedPredicate()), pgx.QueryExecModeExec).Scan(&value)
+	// With LIMIT, the planner expects an early match and compares every pair of rows.
+	err := target.QueryRow(ctx, fmt.Sprintf("SELECT min(ROW(%s)::text) %s AND (%s) IS NOT TRUE HAVING count(*) > 0", expressions, conflictSQL, table.Target.getImportedPredicate()), pgx.QueryExecModeExec).Scan(&value)
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
 		return nil

@@ -42,17 +42,30 @@ func (applier *Applier) ReplaceKeys(ctx context.Context, snapshot cell.SnapshotI
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	remaining := map[*Table][]transfer{}
 	for index, items := range transfers {
-		if !conflicted[index] {
-			continue
-		}
 		for _, single := range items {
-			if _, err := applier.runResolvingConflicts(ctx, transfer{snapshot: snapshot, items: []item{single}}); err != nil {
-				return err
+			if conflicted[index] {
+				remaining[single.table] = append(remaining[single.table], transfer{snapshot: snapshot, items: []item{single}, evicts: len(items) == 1})
 			}
 		}
 	}
-	return nil
+	return applier.resolveConflicts(ctx, remaining)
+}
+
+// resolveConflicts runs the transfers of each table one after another.
+func (applier *Applier) resolveConflicts(ctx context.Context, transfers map[*Table][]transfer) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxTransfers)
+	for _, parts := range transfers {
+		group.Go(func() (err error) {
+			for index := 0; index < len(parts) && err == nil; index++ {
+				_, err = applier.runResolvingConflicts(ctx, parts[index])
+			}
+			return err
+		})
+	}
+	return group.Wait()
 }
 
 // distributeKeys divides the work into transactions of similar cost. A table stays in one

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -186,9 +187,11 @@ func (batch *Batch) readSpool(ctx context.Context) error {
 	var encoded []byte
 	_, err := pgx.ForEachRow(rows, []any{&version, &encoded}, func() error {
 		change, transactionID, ok := parseChange(string(encoded))
-		if _, err := fmt.Sscan(transactionID, &change.TransactionID); err != nil || !ok {
+		parsedID, err := strconv.ParseUint(transactionID, 10, 32)
+		if err != nil || !ok {
 			return fmt.Errorf("change %q is malformed", encoded)
 		}
+		change.TransactionID = uint32(parsedID)
 		batch.spooled[change] = version
 		batch.Changes.Add(change)
 		return nil

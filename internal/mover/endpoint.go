@@ -53,7 +53,11 @@ func (job *job) openEndpoint(ctx context.Context, access *cellshiftv1.CellAccess
 	if opened.cellPools, err = job.mover.cells.getPools(ctx, opened.name, opened.dsn, opened.control); err != nil {
 		return nil, err
 	}
-	opened.catalog, err = opened.readCatalog(ctx, tenancyFile, min(maxCatalogLifetime, catalogLifetime*time.Duration(job.mover.getJobCount())))
+	maxAge := min(maxCatalogLifetime, catalogLifetime*time.Duration(job.mover.getJobCount()))
+	if job.assignment.Load().GetReplication().GetPhase() >= cellshiftv1.Phase_PHASE_COPYING {
+		maxAge = time.Hour // The sizes have served their purpose: the chunks are planned.
+	}
+	opened.catalog, err = opened.readCatalog(ctx, tenancyFile, maxAge)
 	return opened, err
 }
 

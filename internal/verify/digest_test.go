@@ -9,8 +9,6 @@ import (
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-func TestMain(m *testing.M) { pgtest.Main(m) }
-
 func TestCheckUnchangedDetectsEachKindOfDDL(t *testing.T) {
 	dsn := pgtest.NewDatabase(t).AdminDSN
 	pgtest.Exec(t, dsn, `CREATE SCHEMA cellshift; CREATE TYPE pair AS (a int, b int); CREATE TYPE colour AS ENUM ('red');
