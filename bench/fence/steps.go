@@ -66,7 +66,7 @@ func measureSteps(ctx context.Context, group *postgres.Group, tableCount int) er
 		step{"Seal", func() error { return frozen.Seal(ctx, "cell-2") }},
 		step{"WaitForStandbys", func() error { return fence.WaitForStandbys(ctx, conn) }},
 		step{"", func() error { _, err := fence.BeginImport(ctx, conn, returnLease); return err }},
-		step{"MarkDrained", func() error { return fence.MarkDrained(ctx, conn, returnLease, 2) }},
+		step{"MarkDrained", func() error { return fence.MarkDrained(ctx, conn, returnLease, 2, 0) }},
 		step{"Activate", func() error { return fence.Activate(ctx, conn, lease.Tenant, 2, 2, true) }})
 }
 

@@ -148,7 +148,7 @@ func (b *benchmark) receiveJob(ctx context.Context) (*cellshiftv1.Job, error) {
 func sealSource(ctx context.Context, source, target *pgx.Conn, job *cellshiftv1.Job, attempt domain.Attempt) error {
 	lease := fence.Lease{Tenant: domain.TenantKey(job.GetTenant()), Epoch: domain.Epoch(job.GetEpoch()), Generation: domain.Generation(job.GetGeneration())}
 	_, err := fence.BeginImport(ctx, target, lease)
-	if err = errors.Join(err, fence.BeginExport(ctx, source, lease), fence.MarkDrained(ctx, target, lease, attempt)); err != nil {
+	if err = errors.Join(err, fence.BeginExport(ctx, source, lease), fence.MarkDrained(ctx, target, lease, attempt, 0)); err != nil {
 		return err
 	}
 	frozen, err := fence.Freeze(ctx, source, lease, attempt, fence.FreezeOptions{LockTimeout: time.Minute, IdleTimeout: time.Minute})

@@ -97,7 +97,8 @@ func (cutover *Cutover) sealSource(ctx context.Context) error {
 	var frozen *fence.Frozen
 	err := runStep("freeze", &cutover.timeline.FreezeMs, func() (err error) {
 		if err = cell.Sleep(ctx, routerGracePeriod); err == nil {
-			frozen, err = fence.Freeze(ctx, cutover.Source, cutover.Lease, cutover.attempt, fence.FreezeOptions{LockTimeout: cutover.LockTimeout, IdleTimeout: freezeIdleTimeout})
+			frozen, err = fence.Freeze(ctx, cutover.Source, cutover.Lease, cutover.attempt,
+				fence.FreezeOptions{LockTimeout: cutover.LockTimeout, IdleTimeout: freezeIdleTimeout, StandbyTimeout: DrainTimeout})
 		}
 		return err
 	})
@@ -107,14 +108,7 @@ func (cutover *Cutover) sealSource(ctx context.Context) error {
 	if err := runStep("drain", &cutover.timeline.DrainMs, func() error { return cutover.drainChanges(ctx) }); err != nil {
 		return errors.Join(err, frozen.Release(ctx))
 	}
-	return runStep("seal", &cutover.timeline.SealMs, func() error {
-		if err := frozen.Seal(ctx, cutover.TargetName); err != nil {
-			return err
-		}
-		standbyContext, cancel := context.WithTimeout(ctx, DrainTimeout)
-		defer cancel()
-		return fence.WaitForStandbys(standbyContext, cutover.Source)
-	})
+	return runStep("seal", &cutover.timeline.SealMs, func() error { return frozen.Seal(ctx, cutover.TargetName) })
 }
 
 func (cutover *Cutover) drainChanges(ctx context.Context) error {
@@ -123,10 +117,7 @@ func (cutover *Cutover) drainChanges(ctx context.Context) error {
 	if err := cutover.Drain(ctx); err != nil {
 		return err
 	}
-	if err := fence.MarkDrained(ctx, cutover.Target, cutover.Lease, cutover.attempt); err != nil {
-		return err
-	}
-	return fence.WaitForStandbys(ctx, cutover.Target)
+	return fence.MarkDrained(ctx, cutover.Target, cutover.Lease, cutover.attempt, DrainTimeout)
 }
 
 func (cutover *Cutover) prepareAttempt(ctx context.Context) error {

@@ -13,12 +13,14 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 )
 
-// FreezeOptions bound the time for which a freeze delays writers. Both must be at least 1 ms.
+// FreezeOptions bound the time for which a freeze delays writers. The first two must be at least 1 ms.
 type FreezeOptions struct {
 	// LockTimeout bounds the wait for the writers in flight.
 	LockTimeout time.Duration
 	// IdleTimeout makes the server end the freeze, and its session, if neither Seal nor Release arrives.
 	IdleTimeout time.Duration
+	// StandbyTimeout, if not zero, makes Seal wait that long for the standbys, as WaitForStandbys does.
+	StandbyTimeout time.Duration
 }
 
 // Frozen is an open transaction that holds a tenant's lock exclusively. Call Seal or Release.
@@ -26,6 +28,7 @@ type Frozen struct {
 	conn     *pgx.Conn
 	lease    Lease
 	attempt  domain.Attempt
+	options  FreezeOptions
 	isEnded  bool
 	isSealed bool
 }
@@ -44,7 +47,7 @@ func Freeze(ctx context.Context, conn *pgx.Conn, lease Lease, attempt domain.Att
 	if min(options.LockTimeout, options.IdleTimeout) < time.Millisecond {
 		return nil, fmt.Errorf("freeze with LockTimeout %v and IdleTimeout %v: both must be at least 1ms", options.LockTimeout, options.IdleTimeout)
 	}
-	frozen := &Frozen{conn: conn, lease: lease, attempt: attempt}
+	frozen := &Frozen{conn: conn, lease: lease, attempt: attempt, options: options}
 	err := executeSQL(ctx, conn, fmt.Sprintf("BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL idle_in_transaction_session_timeout = %d; %s",
 		options.IdleTimeout.Milliseconds(), lease.formatCall("freeze", formatInteger(attempt), formatInteger(options.LockTimeout.Milliseconds()))))
 	if err == nil {
@@ -65,7 +68,7 @@ func (frozen *Frozen) Seal(ctx context.Context, newOwner domain.CellName) error 
 	if frozen.isEnded {
 		return wrapError("seal", frozen.lease.Tenant, errors.New("the freeze has ended"))
 	}
-	err := executeSQL(ctx, frozen.conn, frozen.lease.formatCall("seal", formatInteger(frozen.attempt), cell.QuoteLiteral(newOwner))+"; COMMIT")
+	err := commitStep(ctx, frozen.conn, frozen.options.StandbyTimeout, frozen.lease.formatCall("seal", formatInteger(frozen.attempt), cell.QuoteLiteral(newOwner)), "COMMIT")
 	if err != nil {
 		return errors.Join(wrapError("seal", frozen.lease.Tenant, err), frozen.Release(ctx))
 	}
@@ -88,9 +91,9 @@ func (frozen *Frozen) Release(ctx context.Context) error {
 }
 
 // MarkDrained records durably on the target that attempt's final round is applied.
-// It returns ErrImportChanged if ClearCascadedChanges has something to report.
-func MarkDrained(ctx context.Context, conn *pgx.Conn, lease Lease, attempt domain.Attempt) error {
-	return wrapError("record drain", lease.Tenant, executeSQL(ctx, conn, lease.formatCall("mark_drained", formatInteger(attempt))))
+// It returns ErrImportChanged if ClearCascadedChanges has something to report. standbyTimeout is as in FreezeOptions.
+func MarkDrained(ctx context.Context, conn *pgx.Conn, lease Lease, attempt domain.Attempt, standbyTimeout time.Duration) error {
+	return wrapError("record drain", lease.Tenant, commitStep(ctx, conn, standbyTimeout, lease.formatCall("mark_drained", formatInteger(attempt))))
 }
 
 // Activate makes the target the owner at oldEpoch+1, after the authority has committed attempt.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/pgtest"
 )
@@ -46,6 +47,29 @@ func TestStandbyRefusesReadsAfterSeal(t *testing.T) {
 	f.requireRefusal(f.try(standby, tenantCheck), fence.StateSealed)
 	f.requireRefusal(f.try(oldSnapshot, tenantCheck), fence.StateStale)
 	f.execute(standby, "SELECT cellshift.check_owner('2')")
+}
+
+func TestSealFailsIfAStandbyDoesNotReplayIt(t *testing.T) {
+	t.Parallel()
+	f, _, standby := newReplicatedFixture(t)
+	f.beginExport()
+	sealWithin := func(attempt domain.Attempt, standbyTimeout time.Duration) error {
+		options := freezeOptions
+		options.StandbyTimeout = standbyTimeout
+		frozen, err := fence.Freeze(f.ctx, f.connectAdmin(), lease, attempt, options)
+		require.NoError(t, err)
+		return frozen.Seal(f.ctx, "cell-2")
+	}
+	f.execute(standby, "SELECT pg_wal_replay_pause()")
+	for f.queryText(standby, "pg_get_wal_replay_pause_state()") != "paused" {
+		time.Sleep(time.Millisecond)
+	}
+	require.ErrorContains(t, sealWithin(1, 200*time.Millisecond), "wait for standbys")
+
+	f.execute(standby, "SELECT pg_wal_replay_resume()")
+	require.NoError(t, fence.Unseal(f.ctx, f.admin, "1", 1, 1))
+	require.NoError(t, sealWithin(2, testTimeout))
+	f.requireRefusal(f.try(standby, tenantCheck), fence.StateSealed)
 }
 
 func TestPromotedStandbyThatMissedSealRefusesTenant(t *testing.T) {

@@ -149,7 +149,7 @@ func TestOldSnapshotIsRefusedAfterMoveBack(t *testing.T) {
 	require.NoError(t, err)
 	duringImport := f.openSnapshot("REPEATABLE READ READ ONLY")
 	writerDuringImport := f.openSnapshot("REPEATABLE READ")
-	require.NoError(t, fence.MarkDrained(f.ctx, f.admin, returnLease, 2))
+	require.NoError(t, fence.MarkDrained(f.ctx, f.admin, returnLease, 2, 0))
 	require.NoError(t, fence.Activate(f.ctx, f.admin, "1", 2, 2, false))
 	f.install()
 
@@ -227,13 +227,13 @@ func TestNeighbourCascadesIntoFencedCopy(t *testing.T) {
 	f.execute(f.app, "DELETE FROM org WHERE id = 2; DELETE FROM account WHERE id = 1; UPDATE account SET id = 5 WHERE id = 2")
 	require.Equal(t, "2: 3:5 4:", f.queryText(f.app, "SELECT string_agg(concat(id, ':', account_id), ' ' ORDER BY id) FROM star"))
 
-	require.ErrorIs(t, fence.MarkDrained(f.ctx, f.admin, returnLease, 2), fence.ErrImportChanged)
+	require.ErrorIs(t, fence.MarkDrained(f.ctx, f.admin, returnLease, 2, 0), fence.ErrImportChanged)
 	for _, expected := range []bool{true, false} {
 		found, err := fence.ClearCascadedChanges(f.ctx, f.admin, "1")
 		require.NoError(t, err)
 		require.Equal(t, expected, found)
 	}
-	require.NoError(t, fence.MarkDrained(f.ctx, f.admin, returnLease, 2))
+	require.NoError(t, fence.MarkDrained(f.ctx, f.admin, returnLease, 2, 0))
 }
 
 func TestTruncateIsAcceptedWithoutFencedRows(t *testing.T) {

@@ -195,7 +195,7 @@ func TestUnprivilegedRoleRunsWholeMove(t *testing.T) {
 	returnLease := fence.Lease{Tenant: "1", Epoch: 2, Generation: 2}
 	f.beginImport(returnLease)
 	f.execute(f.connectMover(), fence.GetLeaseCheckSQL(returnLease)+"; "+write)
-	require.NoError(t, fence.MarkDrained(f.ctx, f.admin, returnLease, 3))
+	require.NoError(t, fence.MarkDrained(f.ctx, f.admin, returnLease, 3, 0))
 	require.NoError(t, fence.Activate(f.ctx, f.admin, "1", 2, 3, false))
 	f.execute(f.app, write)
 	require.NoError(t, fence.Uninstall(f.ctx, f.admin))

@@ -25,9 +25,9 @@ func TestImportAndActivation(t *testing.T) {
 	f.requireRefused(fence.StateImporting, "SELECT cellshift.check_owner('3')", "DELETE FROM project WHERE id = 30", "TRUNCATE project CASCADE")
 
 	require.ErrorIs(t, fence.Activate(f.ctx, f.admin, "3", 4, 7, true), fence.ErrNotDrained)
-	require.NoError(t, fence.MarkDrained(f.ctx, mover, first, 7))
+	require.NoError(t, fence.MarkDrained(f.ctx, mover, first, 7, 0))
 	require.False(t, f.beginImport(second), "a takeover keeps the record of the drain")
-	require.ErrorIs(t, fence.MarkDrained(f.ctx, mover, first, 8), fence.ErrSuperseded)
+	require.ErrorIs(t, fence.MarkDrained(f.ctx, mover, first, 8, 0), fence.ErrSuperseded)
 	require.ErrorIs(t, fence.Activate(f.ctx, f.admin, "3", 4, 6, true), fence.ErrNotDrained)
 	require.ErrorIs(t, fence.Activate(f.ctx, f.admin, "3", 3, 7, true), fence.ErrSuperseded)
 
@@ -54,7 +54,7 @@ func TestConcurrentActivationsSucceed(t *testing.T) {
 	f := newFixture(t, "", "")
 	importLease := fence.Lease{Tenant: "3", Epoch: 1, Generation: 1}
 	f.beginImport(importLease)
-	require.NoError(t, fence.MarkDrained(f.ctx, f.admin, importLease, 1))
+	require.NoError(t, fence.MarkDrained(f.ctx, f.admin, importLease, 1, 0))
 	first, second := f.connectAdmin(), f.connectAdmin()
 	f.execute(first, "BEGIN; SELECT cellshift.activate('3', 1, 1, false)")
 	result := f.startBlocked(second, func() error { return fence.Activate(f.ctx, second, "3", 1, 1, false) })

@@ -66,23 +66,6 @@ func ListLongWriters(ctx context.Context, querier cell.Querier, tenant domain.Te
 	return descriptions, wrapError("list long writers", tenant, err)
 }
 
-// WaitForStandbys returns when every streaming physical standby has replayed what is committed
-// now. It takes one round trip if there is none. A standby that disconnects is no longer waited for.
-func WaitForStandbys(ctx context.Context, conn *pgx.Conn) error {
-	var position *string
-	err := conn.QueryRow(ctx, "SELECT cellshift.request_replay_position()::text", pgx.QueryExecModeExec).Scan(&position)
-	if err == nil && position != nil {
-		err = pollUntil(ctx, func() (isReplayed bool, err error) {
-			err = conn.QueryRow(ctx, "SELECT coalesce(cellshift.get_replay_position() >= $1::pg_lsn, true)", pgx.QueryExecModeExec, *position).Scan(&isReplayed)
-			return isReplayed, err
-		})
-	}
-	if err != nil {
-		return fmt.Errorf("wait for standbys: %w", err)
-	}
-	return nil
-}
-
 // pollUntil calls check until it returns true or an error. The interval is a quarter of the
 // elapsed time, within fixed bounds.
 func pollUntil(ctx context.Context, check func() (bool, error)) error {

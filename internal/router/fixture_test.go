@@ -268,7 +268,7 @@ func (f *fixture) sealTenant(frozen *fence.Frozen) {
 	require.NoError(f.t, fence.EnableMoverSession(f.ctx, mover))
 	_, err = mover.PgConn().CopyFrom(f.ctx, &rows, "COPY item FROM STDIN")
 	require.NoError(f.t, err)
-	require.NoError(f.t, fence.MarkDrained(f.ctx, f.admins[1], lease, 1))
+	require.NoError(f.t, fence.MarkDrained(f.ctx, f.admins[1], lease, 1, 0))
 	require.NoError(f.t, frozen.Seal(f.ctx, "cell-2"))
 }
 

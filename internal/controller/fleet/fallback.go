@@ -52,7 +52,7 @@ func (f *Fleet) ReturnToSource(ctx context.Context, stalled authority.Tenant) er
 		if _, err := fence.BeginImport(ctx, source.Conn, lease); err != nil {
 			return err
 		}
-		if err := fence.MarkDrained(ctx, source.Conn, lease, attempt); err != nil {
+		if err := fence.MarkDrained(ctx, source.Conn, lease, attempt, 0); err != nil {
 			return err
 		}
 		return fence.Activate(ctx, source.Conn, lease.Tenant, lease.Epoch, attempt, false)
