@@ -15,20 +15,16 @@ func (run *run) analyzeHistory() error {
 	for group := range idle {
 		idle[group], moving[group] = history.NewStatistics(), history.NewStatistics()
 	}
-	writeStalls, readStalls := make([]time.Duration, len(run.cutovers)), make([]time.Duration, len(run.cutovers))
+	cutovers, control := newStalls(run.cutovers), newStalls(run.splitIdlePeriod())
 	err := run.traffic.Log.ForEach(func(operation history.Operation) {
 		if run.idle.contains(operation.Intended) {
 			idle[operation.Group].Add(operation)
 		} else if run.moving.contains(operation.Intended) {
 			moving[operation.Group].Add(operation)
 		}
-		index := sort.Search(len(run.cutovers), func(index int) bool { return run.cutovers[index].end > operation.Intended })
-		if operation.Group == movingGroup && index < len(run.cutovers) && run.cutovers[index].contains(operation.Intended) {
-			stalls := writeStalls
-			if operation.Kind == history.KindRead {
-				stalls = readStalls
-			}
-			stalls[index] = max(stalls[index], operation.GetLatency())
+		if operation.Group == movingGroup {
+			cutovers.addOperation(operation)
+			control.addOperation(operation)
 		}
 	})
 	if err != nil {
@@ -45,9 +41,44 @@ func (run *run) analyzeHistory() error {
 	if len(run.cutovers) == 0 {
 		return run.plotCutover(run.moving)
 	}
-	run.figures.addDistribution("cutover_write_stall", writeStalls)
-	run.figures.addDistribution("cutover_read_stall", readStalls)
-	return run.plotCutover(run.cutovers[slices.Index(writeStalls, getPercentile(writeStalls, 50))])
+	for prefix, measured := range map[string]stalls{"cutover": cutovers, "control": control} {
+		run.figures.addDistribution(prefix+"_write_stall", measured.writes)
+		run.figures.addDistribution(prefix+"_read_stall", measured.reads)
+	}
+	return run.plotCutover(run.cutovers[slices.Index(cutovers.writes, getPercentile(cutovers.writes, 50))])
+}
+
+// stalls holds the highest latencies in each of periods.
+type stalls struct {
+	periods       []period
+	writes, reads []time.Duration
+}
+
+func newStalls(periods []period) stalls {
+	return stalls{periods, make([]time.Duration, len(periods)), make([]time.Duration, len(periods))}
+}
+
+func (stalls stalls) addOperation(operation history.Operation) {
+	index := sort.Search(len(stalls.periods), func(index int) bool { return stalls.periods[index].end > operation.Intended })
+	if index < len(stalls.periods) && stalls.periods[index].contains(operation.Intended) {
+		latencies := stalls.writes
+		if operation.Kind == history.KindRead {
+			latencies = stalls.reads
+		}
+		latencies[index] = max(latencies[index], operation.GetLatency())
+	}
+}
+
+// splitIdlePeriod divides the time without a move into periods of a cutover's mean length.
+func (run *run) splitIdlePeriod() (periods []period) {
+	if len(run.cutovers) == 0 {
+		return nil
+	}
+	length := (run.cutovers[len(run.cutovers)-1].end - run.cutovers[0].start) / time.Duration(len(run.cutovers))
+	for start := run.idle.start; start+length <= run.idle.end; start += length {
+		periods = append(periods, period{start, start + length})
+	}
+	return periods
 }
 
 // isOverloaded reports whether a group of clients fell behind its schedule before the move.

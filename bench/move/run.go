@@ -174,12 +174,16 @@ func (run *run) measureScenario(ctx context.Context) error {
 	run.idle.end = run.traffic.Log.GetTime()
 
 	slog.Info("running the scenario")
+	cpuTimes, err := readCPUTimes()
+	if err != nil {
+		return err
+	}
 	if err := scenarios[run.config.Scenario].measure(ctx, run); err != nil {
 		return err
 	}
 	sleep(ctx, run.config.Interval)
 	run.moving = period{run.idle.end, run.traffic.Log.GetTime()}
-	if err := errors.Join(run.traffic.Stop(), run.method.addFigures(ctx)); err != nil {
+	if err := errors.Join(run.addCPUFigures(cpuTimes), run.traffic.Stop(), run.method.addFigures(ctx)); err != nil {
 		return err
 	}
 	if err := run.timeStep(ctx, "check", run.checkHistory); err != nil {
