@@ -1,8 +1,8 @@
 // Package eventloop runs sequential code as coroutines of an epoll loop with up to GOMAXPROCS workers.
 //
-// The workers resume the tasks whose sockets are readable, then send all output for servers, and then
-// all output for clients. That order wakes fewer idle cores than sending at once does, and no read
-// finds an empty socket. journal/router-data-path.md has the measurements.
+// The workers resume the tasks whose sockets are readable, so no read finds an empty socket. When all
+// workers are busy, output is sent afterwards, first to all servers and then to all clients, which wakes
+// fewer idle cores. journal/router-data-path.md has the measurements.
 //
 // An attached task occupies a worker. It may wait only in Task.Park and in a Socket's methods.
 // Before any other wait or a long computation, and before another goroutine uses one of its

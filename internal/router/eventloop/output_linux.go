@@ -38,10 +38,10 @@ func (s *Socket) Write(data []byte) (int, error) {
 	return len(data), s.sendErr
 }
 
-// WriteBatched writes data to writer, which is s or a layer above it, such as TLS, and calls Drain. On a worker, a
+// WriteBatched writes data to writer, which is s or a layer above it, such as TLS, and calls Drain. If all workers are busy, a
 // small output is instead sent after the runnable tasks have run, and a failure to send it fails the next read or write.
 func (s *Socket) WriteBatched(writer io.Writer, data []byte) error {
-	if s.task != nil && s.task.current != nil && s.beginBatch(len(data)) {
+	if s.task != nil && s.task.current != nil && s.task.current.isSaturated && s.beginBatch(len(data)) {
 		defer s.endBatch(s.task.current)
 		_, err := writer.Write(data)
 		return err

@@ -24,6 +24,8 @@ type poller struct {
 	jobs    jobQueue
 	// isBlocked means that a worker is waiting in epoll_wait.
 	isBlocked bool
+	// isSpinning means that a worker is polling repeatedly without blocking. It counts as active.
+	isSpinning bool
 	// isActivating means that a worker has been woken, and has not yet looked for a job.
 	isActivating                           bool
 	activeCount, idleCount, unstartedCount int

@@ -12,8 +12,8 @@ import (
 const (
 	// maxEventCount limits the events of one poll, and so the delay of their first output.
 	maxEventCount = 128
-	// activationBacklog is the number of queued jobs that justifies waking another thread.
-	activationBacklog = 4
+	// spinDuration is about the time that blocking a thread and waking it again would take.
+	spinDuration = 60 * time.Microsecond
 	// yieldInterval is below the runtime's time slice. If that ends during a system call, the runtime
 	// takes the processor away, and its monitor thread then runs every 20 µs for a millisecond.
 	yieldInterval = 5 * time.Millisecond
@@ -24,9 +24,10 @@ const (
 type worker struct {
 	*poller
 	// written holds the sockets that the current job has left output in.
-	written   []*Socket
-	yieldedAt time.Time
-	events    [maxEventCount]unix.EpollEvent
+	written     []*Socket
+	isSaturated bool
+	yieldedAt   time.Time
+	events      [maxEventCount]unix.EpollEvent
 }
 
 func (w *worker) runJobs() {
@@ -38,7 +39,9 @@ func (w *worker) runJobs() {
 			w.waitForJobs()
 			continue
 		}
-		if backlog >= activationBacklog {
+		// Batching saves CPU time but adds latency, so it pays only when every worker is busy.
+		w.isSaturated = !w.isBlocked && w.idleCount+w.unstartedCount == 0
+		if backlog > 0 {
 			w.unlockAndActivate()
 		} else {
 			w.mutex.Unlock()
@@ -68,11 +71,20 @@ func (w *worker) runJob(next job) {
 
 // waitForJobs is called with mutex held, and releases it while it waits. It can return without a job.
 func (w *worker) waitForJobs() {
-	if w.pollEvents(false); w.jobs.length > 0 {
+	w.pollEvents(false)
+	// Another active worker indicates a load under which the next event arrives soon.
+	if w.jobs.length == 0 && w.activeCount > 1 && !w.isSpinning && !w.isBlocked {
+		w.isSpinning = true
+		for start := time.Now(); w.jobs.length == 0 && time.Since(start) < spinDuration; {
+			w.pollEvents(false)
+		}
+		w.isSpinning = false
+	}
+	if w.jobs.length > 0 {
 		return
 	}
 	w.activeCount--
-	if w.isBlocked {
+	if w.isBlocked || w.isSpinning {
 		w.waitForActivation()
 	} else {
 		w.isBlocked = true
