@@ -43,9 +43,9 @@ func (p *poller) startPolling() error {
 	}
 	workerCount := runtime.GOMAXPROCS(0)
 	p.sockets, p.unstartedCount = map[int32]*Socket{}, workerCount-1
-	// A busy worker never enters the Go scheduler. Without an additional processor, the
-	// timers and connections of other goroutines would be served only every 10 ms.
-	runtime.GOMAXPROCS(workerCount + 1)
+	// A worker keeps its processor for up to 10 ms, even while it waits. Detached tasks, and the
+	// timers and connections of other goroutines, need their own processors to avoid that delay.
+	runtime.GOMAXPROCS(2 * workerCount)
 	p.startWorker()
 	return nil
 }
