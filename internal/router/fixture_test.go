@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"os"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -27,7 +29,13 @@ import (
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-func TestMain(m *testing.M) { pgtest.Main(m) }
+// TestMain uses one worker unless GOMAXPROCS is set. Every small write is then batched, and a missing Detach blocks the test.
+func TestMain(m *testing.M) {
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(1)
+	}
+	pgtest.Main(m)
+}
 
 const (
 	testTimeout = time.Minute

@@ -85,6 +85,19 @@ func requireRoundTrip(t *testing.T) {
 }
 
 func TestRelayDeliversEveryByteToSlowReader(t *testing.T) {
+	t.Run("immediate", checkRelay)
+	t.Run("batched", func(t *testing.T) {
+		// These tasks keep both workers busy, so that output is batched.
+		for range 8 {
+			socket, peer := newSocketPair(t)
+			startRelay(socket, socket, 16)
+			go func() { _, _ = io.Copy(peer, io.MultiReader(bytes.NewReader([]byte{1}), peer)) }()
+		}
+		checkRelay(t)
+	})
+}
+
+func checkRelay(t *testing.T) {
 	for _, bufferSize := range []int{100, 16 << 10, 1 << 20} {
 		source, sender := newSocketPair(t)
 		target, receiver := newSocketPair(t)
