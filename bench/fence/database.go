@@ -30,6 +30,7 @@ CREATE TABLE tellers (tid int PRIMARY KEY, bid int, balance int NOT NULL DEFAULT
 CREATE TABLE accounts (aid int PRIMARY KEY, bid int, balance int NOT NULL DEFAULT 0, filler char(84) DEFAULT '') WITH (fillfactor = 90);
 CREATE TABLE history (tid int, bid int, aid int, delta int, mtime timestamp, filler char(22));
 CREATE TABLE cards (cid int PRIMARY KEY, aid int REFERENCES accounts, balance int NOT NULL DEFAULT 0) WITH (fillfactor = 90);
+CREATE SEQUENCE account_ids START 200001;
 INSERT INTO branches SELECT generate_series(1, 9000);
 INSERT INTO tellers SELECT tid, tid %% 100 + %[2]d FROM generate_series(1, 1000) AS tid;
 INSERT INTO accounts SELECT aid, aid %% 100 + %[2]d FROM generate_series(1, 200000) AS aid;

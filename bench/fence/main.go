@@ -25,6 +25,7 @@ type options struct {
 	runDuration                         time.Duration
 	workloadPattern                     string
 	synchronousCommit                   string
+	isLatencyOnly, hasImport            bool
 }
 
 func main() {
@@ -36,6 +37,8 @@ func main() {
 	flag.DurationVar(&options.runDuration, "duration", 3*time.Second, "duration of one pgbench run, in whole seconds")
 	flag.StringVar(&options.workloadPattern, "workloads", ".", "regular expression that selects workloads by name")
 	flag.StringVar(&options.synchronousCommit, "synchronous-commit", "on", "off removes the wait for the disk, which hides part of the cost")
+	flag.BoolVar(&options.isLatencyOnly, "latency-only", false, "skip the runs of single variants, which vary more than the mixed run")
+	flag.BoolVar(&options.hasImport, "import", false, "run the workloads while the cell imports another tenant")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := runBenchmark(ctx, options)

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/postgres"
 )
 
@@ -30,6 +31,7 @@ UPDATE SCHEMA.branches SET balance = balance + :delta WHERE bid = :bid;
 INSERT INTO SCHEMA.history VALUES (:tid, :bid, :aid, :delta, CURRENT_TIMESTAMP);
 END;`},
 	{"update", "UPDATE SCHEMA.accounts SET filler = :delta WHERE aid = :aid;"},
+	{"insert", "INSERT INTO SCHEMA.accounts VALUES (nextval('SCHEMA.account_ids'), :bid);"},
 	{"child-update", "UPDATE SCHEMA.cards SET balance = balance + :delta WHERE cid = :aid;"},
 	{"both-rules", `BEGIN;
 UPDATE SCHEMA.accounts SET filler = :delta WHERE aid = :aid;
@@ -53,6 +55,11 @@ func measureThroughput(ctx context.Context, group *postgres.Group, options optio
 	defer cell.Close(conn)
 	if err := installFence(ctx, conn, "", options.foreignTenantCount); err != nil {
 		return err
+	}
+	if options.hasImport {
+		if _, err := fence.BeginImport(ctx, conn, getLease(-1)); err != nil {
+			return err
+		}
 	}
 	for _, workload := range workloads {
 		if pattern.MatchString(workload.name) {
@@ -102,7 +109,7 @@ func measureWorkload(ctx context.Context, runner pgbench, name, script string) e
 	var rates, latencies [][]float64
 	for round := range runner.options.roundCount {
 		roundRates := make([]float64, len(variants))
-		for offset := range variants {
+		for offset := 0; offset < len(variants) && !runner.options.isLatencyOnly; offset++ {
 			index := (round + offset) % len(variants) // Each round starts with another variant.
 			if roundRates[index], err = runner.measureRate(ctx, paths[index]); err != nil {
 				return err
@@ -114,7 +121,9 @@ func measureWorkload(ctx context.Context, runner pgbench, name, script string) e
 		}
 		rates, latencies = append(rates, roundRates), append(latencies, roundLatencies)
 	}
-	printRounds(name, "tps alone", rates)
+	if !runner.options.isLatencyOnly {
+		printRounds(name, "tps alone", rates)
+	}
 	printRounds(name, "µs mixed", latencies)
 	return nil
 }

@@ -49,6 +49,29 @@ func TestInstallWithOlderSchemaKeepsFenceOfNewTable(t *testing.T) {
 	f.requireRefused(fence.StateSealed, "INSERT INTO label VALUES (1)")
 }
 
+func TestMigrationsOfEqualTablesDoNotWaitForEachOther(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "", "")
+	f.moveAway()
+	migration := f.connectApp("BEGIN; CREATE TABLE first_label (org_id int)")
+	f.execute(f.app, "SET LOCAL lock_timeout = '1s'; CREATE TABLE second_label (org_id int)")
+	f.install()
+	f.execute(migration, "COMMIT")
+	f.requireRefused(fence.StateSealed, "INSERT INTO first_label VALUES (1)", "INSERT INTO second_label VALUES (1)")
+}
+
+func TestFenceDoesNotDependOnApplicationTypes(t *testing.T) {
+	t.Parallel()
+	f := newExportingFixture(t, `CREATE DOMAIN org_key AS bigint NOT NULL; CREATE TYPE color AS ENUM ('red', 'blue');
+		CREATE TABLE label (color color PRIMARY KEY, org_id org_key, n int)`, "")
+	for _, migration := range []string{"", "ALTER TABLE label ALTER color TYPE text, ALTER org_id TYPE int; DROP TYPE color, org_key"} {
+		f.execute(f.app, migration)
+		f.requireLogged("INSERT INTO label VALUES ('red', 1), ('blue', 2); UPDATE label SET n = 1", "r 1 label red", "r 1 label red")
+		f.requireLogged("DELETE FROM label WHERE org_id = 2; UPDATE label SET color = 'blue'", "r 1 label red", "r 1 label blue")
+		f.requireLogged("DELETE FROM label", "r 1 label blue")
+	}
+}
+
 func TestMigrationWaitsForFreeze(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, "", "")
