@@ -92,8 +92,6 @@ The workload `both-rules`, asynchronous commit, three alternating runs of each b
   for writers whose plan has the old flag, so they could change imported rows.
 - `check_owner` still queries (10 µs). A reader takes no lock that would make it process invalidations,
   and the bitmap would accept another spelling of a departed tenant's key.
-- The exporting tenant reads the state twice per row. Reading `xmax` again from the pinned buffer after
-  taking the lock would save one query, but depends on executor internals.
 - Even an empty trigger costs about 4% of a one-row update on loopback. Going below that means installing
   triggers only for the duration of a move, and giving up the fence for foreign tenants.
 
@@ -116,4 +114,54 @@ returning a variable needs no plan.
 
 Two later runs of 100 cutovers, beside other work, still had maxima of 696 and 825 ms at the same period. They were not profiled.
 
-The throughput figures in docs/fence.md precede this change. Tables with children keep the long path.
+[fence-shared-plans.md](fence-shared-plans.md) continues this.
+
+## A second attempt at 5%
+
+An 8-core virtual machine, synchronous commit, 8 clients, 91,000 foreign tenants. Three changes were committed together, and not measured alone:
+
+- The shared functions of fence-shared-plans.md. A parent rule with one plain link no longer sets `search_path`.
+- Two bits per tenant in 128 KiB instead of one in 64 KiB: by calculation 2.5% false positives instead of 16%.
+- A constant list of the exporting tenants, as a hint. Such a tenant takes its lock first, and so reads its state once instead of twice.
+
+Latency added in mixed runs of 6 s, in percent, three alternating runs:
+
+| Transaction | `active`, before | After | `exporting`, before | After |
+|---|---|---|---|---|
+| TPC-B | 7.6, 10.3, 9.9 | 8.5, 8.6, 8.4 | 30, 36, 36 | 28, 31, 30 |
+| Update, column rule | 7.4, 6.6, 9.2 | 7.0, 5.8, 6.6 | 24, 27, 31 | 23, 24, 25 |
+| Insert of a parent | 9.2, 10.3, 10.5 | 6.2, 7.1, 7.4 | 34, 40, 43 | 28, 32, 32 |
+| Update, parent rule | 14.3, 16.2, 17.4 | 15.1, 14.9, 14.6 | 27, 31, 32 | 28, 29, 29 |
+| Both rules | 10.4, 11.6, 10.4 | 9.1, 9.3, 10.3 | 27, 31, 29 | 26, 25, 25 |
+| Update during an import | 9.4, 6.7, 7.2 | 3.7, 7.2, 2.7 | 22, 16, 14 | 10, 13, 8 |
+| Insert of a parent during an import | 25.6, 19.3, 15.5 | 19.1, 18.9, 19.1 | 40, 26, 25 | 25, 24, 29 |
+
+The last two rows had unfenced baselines of 2 to 4 ms instead of 1, probably from other load on the host. So had an earlier series, in which an active
+tenant's update went from 13.4, 6.2, 7.1 to 4.0, 4.1, 5.2, and its insert from 29.5, 18.9, 10.0 to 15.6, 15.8, 20.6.
+
+**The gain is one to three points for an active tenant, often within the noise, and the target is still missed.** The guess that `SET search_path`
+and the exception block dominate a parent rule was wrong. Stand-alone imitations of the trigger, in one mixed run, three times:
+
+| Trigger | Added latency, % |
+|---|---|
+| Empty | 2.5, 2.5, 1.5 |
+| SECURITY DEFINER, one constant condition | 3.3, 2.8, 1.3 |
+| Column rule as built | 5.5, 5.9, 5.1 |
+| Without the branch for exporting tenants, which would need a second plan | 4.9, 5.2, 3.8 |
+| Also with a copy of the filter in each table's plan | 4.4, 5.2, 2.9 |
+| Also with an integer key as the bit's index | 3.3, 3.6, 2.5 |
+| Parent rule as built | 16.5, 18.7, 15.6 |
+| Without the exception block | 15.2, 17.0, 14.1 |
+| Also STABLE, with its own copy of the filter and no comparison of keys | 12.9, 13.7, 10.9 |
+
+A copy of the filter per table is 50 MB per session with 400 tables. The parent's lookup is most of a parent rule's cost, so only skipping
+it would reach 5% (second row). That needs proof that the cell has no row of any filtered tenant. A `foreign` tenant can have rows, so
+the proof would rest on a chain of foreign keys to the root, and on serializing sign-ups with registrations. It was not built.
+
+Built and removed, because the four together changed nothing: a separate first statement for tables with children, a short circuit between the two bits, one
+statement less in the shared function, and logging a one-column key without loops. Column rule: 5.6, 5.2, 7.5 before and 5.8, 6.3, 5.7 after. Parent rule:
+11.8, 14.3, 15.6 and 14.4, 13.0, 10.3. Exporting, column rule: 23, 21, 26 and 22, 25, 25.
+
+`check_owner` could use the filter under READ COMMITTED, if it first locks some relation to process invalidations, and checks the key's spelling. An imitation
+added 10, 9, 8 µs to a point read of 37 µs, and the query 14, 13, 12. Exporting tenants would pay for both, and
+every reading session would decode the filter after each change, so it was not adopted.
