@@ -62,3 +62,38 @@ cause, which was still nil, and releasing the stream that it had not taken panic
   moments. They are stalls of the whole virtual machine, and no throttle prevents them. One of them doubles the p99 of a 20 s move.
 - **Sequence preparation.** In `cutovers`, neighbours stalled for 90 ms about once per cutover. All of them waited for `WALWrite`:
   the benchmark had preallocated too few WAL segments, and the server was filling a new one with zeros.
+
+## The probe did not see stalls
+
+In `ratio` on 8 cores, the target's neighbours had a p99 of 120 to 230 ms for 17 s while the budget rose from 4 to 14. They waited for
+`WALWrite`, behind a session in `WalInitWrite`. The probe was closed-loop, so a stall of 150 ms was one sample, which its 90th percentile ignored.
+
+| Defect | Change |
+|---|---|
+| A stall counted once | The probes that were due during it count too |
+| A stall in a pause, or other jobs' starts, raised the baseline: 12 to 27 ms, while windows with bulk work had 4 | The lower median of five pauses, capped by any median of seven recent windows |
+| One mover's pause measured the other's streams | Pauses follow the wall clock |
+| Preflight was not throttled, and a comparison always got a whole stream | Both are streams, and are charged for their time |
+| Eight jobs got eight streams at any budget | Streams younger than 200 ms share the budget strictly |
+| The budget fell from its value, not from its use | It falls from the streams in use, by up to half |
+
+These were measured together, and with [the cheaper moves](move-cost.md), where the recipes are. Three alternating runs on 8 cores with huge pages, against c058444:
+
+| Recipe | | Move | Source's p99 ratio | Target's |
+|---|---|---|---|---|
+| Throttled | Before | 33, 29, 47 s | 2.40, 2.36, 2.44 | 2.44, 2.28, 2.38 |
+| | After | 84, 46, 34 s | 1.45, 1.19, 1.29 | 1.48, 1.29, 1.27 |
+| Standbys | Before | 30, 38, 26 s | 9.4, 6.3, 6.5 | 12.1, 7.2, 15.3 |
+| | After | 96, 100, 96 s | 3.9, 2.9, 2.9 | 3.7, 2.9, 3.2 |
+| Many | Before | 3,081, 3,060, 3,569 per hour | 6.5, 5.3, 5.7 | 6.5, 5.2, 5.8 |
+| | After | 4,033, 4,377, 3,141 per hour | 3.6, 3.3, 2.6 | 3.7, 2.9, 2.8 |
+
+The goal of 1.2 is still missed, and large moves on a busy machine are slower. With standbys the budget is mostly at its floor, and the
+clients alone use more than half of the cores. With many moves the worst seconds are those of unthrottled steps: catalog reads, surveys of sequences and cutovers.
+
+What failed, in single runs unless two values are given:
+
+- **Any rate, against new WAL segments.** At the floor, the target stalled for 60 to 120 ms about once a second, and the ratios were 4.3 and 4.6. With `wal_init_zero = off` those stalls
+  vanished, and the ratios were 2.0 and 1.8. The recipe's `wal_keep_size` exceeds the preallocated WAL, so its servers do not recycle at first.
+- **`backend_flush_after = 512kB`**, against writeback bursts: ratios of 10.1 and 9.6, with the same stalls.
+- **A tenth more per window, with many jobs.** Their starts kept the budget at its floor: 2,569 and 1,817 tenants per hour, against 3,599 and 2,677 before. The step now grows with the number of jobs.

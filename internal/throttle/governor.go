@@ -233,7 +233,8 @@ func (governor *Governor) adjustBudget(load load, latency time.Duration) {
 	case wasLimiting && !load.hasClients:
 		budget *= 4
 	case wasLimiting && !isSlow && baseline > 0:
-		budget *= 1.1
+		// Each job's start and cutover cause slow windows, so with several jobs the budget must recover sooner.
+		budget += 0.1 * max(budget, min(initialBudget, float64(governor.activeJobs.Load()-1)))
 	}
 	budget = min(budget, governor.maxBudget)
 	governor.limiter.SetLimit(rate.Limit(budget * budgetBytesPerSecond))
