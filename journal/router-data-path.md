@@ -7,9 +7,9 @@ cost no more CPU per query than PgBouncer.
 
 | Option | Why not, or why |
 |---|---|
-| An event loop, like PgBouncer's | Fewest system calls, but TLS, waits and replay become callbacks. Not built. |
+| An event loop, like PgBouncer's | Fewest system calls, but TLS, waits and replay become callbacks. Later built with coroutines: see the last section. |
 | A goroutine per client and one per backend | Full duplex, but a replay needs both to agree on what was sent and seen. Not built. |
-| **One goroutine per client, one request at a time** | A replay is a loop around one function, from a copy of the request and of the transaction's state. A second goroutine runs only for COPY, for writes above 32 KiB and for an idle pinned session. The price is that a pipeline runs one Sync at a time. |
+| **One goroutine per client, one request at a time** | A replay is a loop around one function, from a copy of the request and of the transaction's state. A second goroutine runs only for COPY and for writes above 32 KiB. The price is that a pipeline runs one Sync at a time. |
 
 Rows are framed and copied, never decoded, except to rewrite type OIDs for a client that has changed cells.
 
@@ -86,4 +86,60 @@ connections to 106,000. With 32 threads, prepared statements reach 104,000 to 11
 add nothing. The guess was that Go's single network poller and its thread wake-ups are the limit. A profile with 32
 processors does not support it: sends take 60% of the samples, the scheduler 7%, receives 5%, and futexes, `epoll` and
 locks about 2% each. At that rate the primary takes 12 cores and the router 7. The limit was not identified.
-An event loop per core, and several router processes under one load, were not tried.
+Several router processes under one load were not tried.
+
+## An event loop with coroutines
+
+These runs are from an 8-core AMD EPYC virtual machine. Consecutive runs of one binary differ by 20% there, so most
+variants were compared with one proxy and one `pgbench` each, resumed in rotation for 150 or 300 ms over 10 to 70 s.
+Each figure is one such rotation, in thousand queries/s. Ratios repeat within about 5%.
+
+**Placement.** The kernel often runs a woken backend on the sender's core, so "one core" was 83% of a core for PgBouncer
+and 70% for the router, whose guard makes backends run longer. The benchmark now reserves cores for the proxy. That
+alone took the goroutine version from 74% to about 88% of PgBouncer.
+
+**Limit.** On a reserved core PgBouncer spends 87% of its time in `send`, 45% in waking the receiver's idle core, and
+4.5% in user space. The router had 15% in user space. It can make that up only by waking fewer cores.
+
+| One core, simple protocol, 64 clients | |
+|---|---|
+| PgBouncer | 22.2 |
+| Goroutines | 20.8 |
+| Sessions as `iter.Pull` coroutines of an epoll loop: no empty read | 20.0 |
+| + sends deferred to the end of the iteration, in arrival order | 21.7 |
+| + clients first, then servers | 21.2 |
+| **+ servers first, then clients** | 23.9 |
+
+The guess that the fifth system call and the Go scheduler were the cost was wrong: the loop alone gains nothing. The
+order does, and wake-ups fall from 41% to 33% of the samples. Presumably the backends keep the cores awake for the
+clients. Later rotations put this order at 95% to 104% of PgBouncer. These gained nothing: polling between the two
+groups, strict priority for either, interleaving them, 16 to 48 events per poll instead of 128, a 100 µs scheduler
+slice, removing two map lookups, and a guard that returns no row. io_uring was not tried: system call entry is about 3%.
+
+| Several cores, prepared statements | 4 reserved cores | 8 shared cores |
+|---|---|---|
+| A loop and an epoll instance per core (commit fc51b1f) | 40.1 against 44.1 for goroutines | 30.8 against 33.4 |
+| One epoll instance; a second worker starts for a batch of 8 | | 25.7 against 36.5 |
+| One queue of single jobs; another worker starts at a backlog of 4 | 39.6 against 43.0 | 50.1 against 53.3 |
+| + immediate sends while a worker is idle | 40.0 | 51.2 |
+| + one worker polls for 60 µs before it blocks | 41.3 | 52.1 |
+| **+ another worker starts at any backlog** | 44.3 | 54.1 |
+
+The guess that few, saturated workers would be cheapest was wrong too. A preempted worker delays all that it has taken.
+With 4 or more cores the server is the limit on this machine, so the ceiling of one router was not measured.
+
+What failed on the way:
+- Detaching a session to a goroutine for each wait cost pinned sessions 35% of their throughput. Detaching after 4
+  consecutive reads cost 100 KB results 25%. Pinned sessions and barriers now park, and the limit is 32 reads.
+  Standby reads still took more CPU time: 132 and 141 µs against 112 and 109.
+- With one client, CPU time per query rose from 129 to 179 µs. Yielding to the Go scheduler every 5 ms removed that.
+- A worker could consume the signal that it had sent to another, after which no task was woken.
+  `TestIdleWorkersRunEachBurstOfWakeups` reproduces it.
+
+**Open: tail latency on shared cores.** With a whole cluster on the 8 cores (`bench/move cutovers`, 8 cutovers, 10 MB,
+1,000 writes/s), the median write stall is 54, 60, 51 ms against 45, 51, 47 ms with goroutines, and the longest write
+without a move 17, 15, 13 ms against 11, 8, 9 ms. A second worker in `epoll_wait` did not help. The cause is unknown.
+
+**Result.** In the runs of docs/router.md, goroutines had means of 24.6 (simple) and 20.2 (extended) on one core, and the
+event loop 26.1 and 23.5. Without reserved cores, rotations put one worker at 78% to 82% of PgBouncer, and three
+ordinary runs gave 19.2, 30.4, 16.7 against 16.8, 25.8, 19.4.
