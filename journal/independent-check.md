@@ -111,3 +111,21 @@ validated, non-deferrable foreign key run neither.
 
 The throttled scenario first took 178 s. Its limit of 1 kB/s had been lifted, but streams still waited 100 s for the bytes that they
 had reserved at that rate. A wait now covers at most one second's bytes, and the scenario takes 46 s.
+
+## Third check: shared plans, the event loop, the shorter pause and batches
+
+| Check | Commit | Extent | Result |
+|---|---|---|---|
+| `test/promises -race`, odd seeds on PostgreSQL 18 and even ones on 15 | 8eb8028 | Seeds 21 to 26: 378 cutovers, 724,979 requests, the longest 3.2 s | Held |
+| The same | 13110b3 | Seeds 27 and 28: 126 cutovers, 234,200 requests, the longest 2.9 s | Held |
+| `TestRandomKeyRaces -race-seeds 40` | 8eb8028 | 80 moves, of which 77 failed and 3 were aborted; 2,590 commits of neighbours | No row lost or left |
+| Old and new row images: locked, logged, and refused after the seal | 8eb8028 | 144 statements, 5 sequences of column types, with and without event triggers. The test keeps 2 sequences. | Held |
+| Upgrade from c815d45 under direct writes | 8eb8028 | 6,681 attempts, with and without superuser | Held |
+| A mover killed after a batch's copy, and around its verification | 8eb8028 | 31 tables, 3 failpoints | Equal rows, no mismatch |
+| Unlogged changes to similar values, after Prepare | 8eb8028 | 20 pairs of values | The attempt aborted, and all were repaired |
+| Blocked clients on one worker; a suspended cell with 160 clients | 8eb8028 | 9 kinds of client | A neighbour's longest query took 69 ms; 469 ms, on a busy machine |
+| A tenant registered as foreign while the upgrade replaces the functions | 13110b3 | 5 runs | **Its write was accepted in 3** |
+
+In the last case the old `add_to_filter` waits for the filter's lock, and then sets a bit of the old layout in the new filter.
+The tenant is unfenced until the next installation. Dropping the old `get_filter_index` makes that call fail, and all 5 runs passed.
+`begin_export` was the first guess, but passed: the upgrade retries instead of committing ahead of it.

@@ -191,3 +191,15 @@ func TestOldSnapshotSeesTwoVersionsOfAParent(t *testing.T) {
 	require.ErrorContains(t, executeScript(t, writer, insertSQL), "SQLSTATE 40001")
 	require.NoError(t, executeScript(t, writer, "ROLLBACK AND CHAIN;"+insertSQL+"; COMMIT"))
 }
+
+func TestRowThatASourceNeighbourAdoptsIsNotMoved(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, danglingDDL, `INSERT INTO label VALUES (1, 5, 1), (2, 6, 1)`, "", danglingTenancy)
+	startManualMove(c)
+	pgtest.Exec(t, c.GetTenantDSN(1, "2"), `INSERT INTO proj VALUES (5, 2)`)
+	c.MustRun("move", "cutover", "1")
+	c.MustRun("move", "purge", "1")
+	c.WaitForPhase(movingTenant, cellshiftv1.Phase_PHASE_DONE)
+	require.Equal(t, []string{"0 (1,5,1)"}, readRows(t, c.GetAdminDSN(1), "TABLE label"))
+	require.Equal(t, []string{"0 (2,6,1)"}, readRows(t, c.GetAdminDSN(2), "TABLE label"))
+}
