@@ -135,6 +135,9 @@ What failed on the way:
 - With one client, CPU time per query rose from 129 to 179 µs. Yielding to the Go scheduler every 5 ms removed that.
 - A worker could consume the signal that it had sent to another, after which no task was woken.
   `TestIdleWorkersRunEachBurstOfWakeups` reproduces it.
+- `Park` attached a detached task. A standby read waits for its barrier while a second goroutine can still be sending a large
+  request, and that goroutine then yielded the session's coroutine, which ended the process. A detached task now blocks
+  its goroutine instead. `TestStandbyStreamsResultsDuringLargeRequest` reproduces it.
 
 **Open: tail latency on shared cores.** With a whole cluster on the 8 cores (`bench/move cutovers`, 8 cutovers, 10 MB,
 1,000 writes/s), the median write stall is 54, 60, 51 ms against 45, 51, 47 ms with goroutines, and the longest write

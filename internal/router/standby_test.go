@@ -3,14 +3,17 @@ package router_test
 import (
 	"fmt"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/pgtest"
 )
 
@@ -133,4 +136,25 @@ func TestCommitVisibleOnlyOnStandbyIsNotReturned(t *testing.T) {
 	f.executeSQL(f.admins[0], "ALTER SYSTEM RESET synchronous_standby_names", "SELECT pg_reload_conf()")
 	require.NoError(t, <-write)
 	require.Equal(t, strconv.Itoa(committedCount+1), f.queryText(conn, counterSQL))
+}
+
+// The session waits for the visibility barrier while a second goroutine is still sending the request.
+func TestStandbyStreamsResultsDuringLargeRequest(t *testing.T) {
+	const parameterSize = 32 << 20
+	f, _ := newServerFixture(t, pgtest.Options{Standbys: 1})
+	// A slow barrier sends the transaction to the primary, or ends it with a serialization failure.
+	for isStandby := false; !isStandby; {
+		var batch pgx.Batch
+		var length int
+		batch.Queue("SELECT repeat('x', 1000) FROM generate_series(1, 100)")
+		batch.Queue("SELECT length($1::text), pg_is_in_recovery()", strings.Repeat("y", parameterSize)).
+			QueryRow(func(row pgx.Row) error { return row.Scan(&length, &isStandby) })
+		conn := f.connectForStandbyReads()
+		f.executeSQL(conn, "BEGIN READ ONLY")
+		if err := conn.SendBatch(f.ctx, &batch).Close(); !cell.HasCode(err, pgerrcode.SerializationFailure) {
+			require.NoError(t, err)
+			require.Equal(t, parameterSize, length)
+			f.executeSQL(conn, "COMMIT")
+		}
+	}
 }

@@ -198,6 +198,8 @@ func TestParkMissesNoWakeup(t *testing.T) {
 				}()
 				if index%3 == 0 {
 					task.Detach()
+				} else {
+					task.Attach()
 				}
 				for !isSet.Load() {
 					task.Park(done)

@@ -14,6 +14,8 @@ const (
 	// stateNotified means that the task is queued, or will be as soon as it parks.
 	stateNotified
 	stateParked
+	// stateBlocked means that the task is detached, and waits in Park for wakeups.
+	stateBlocked
 )
 
 // suspension is the reason for which a task yields.
@@ -26,9 +28,10 @@ const (
 
 // Task is a coroutine. Only Wake may be called from outside it.
 type Task struct {
-	state  atomic.Int32
-	resume func() (suspension, bool)
-	yield  func(suspension) bool
+	state   atomic.Int32
+	wakeups chan struct{}
+	resume  func() (suspension, bool)
+	yield   func(suspension) bool
 
 	isAttached bool
 	// readCount counts the reads since the task was resumed.
@@ -44,7 +47,7 @@ type Task struct {
 
 // RunTask runs body as a task, which starts detached, and returns when body has returned.
 func RunTask(body func(*Task)) {
-	t := &Task{detachments: make(chan struct{}, 1), watches: make(chan (<-chan struct{}), 1)}
+	t := &Task{wakeups: make(chan struct{}, 1), detachments: make(chan struct{}, 1), watches: make(chan (<-chan struct{}), 1)}
 	t.resume, _ = iter.Pull(func(yield func(suspension) bool) {
 		t.yield = yield
 		body(t)
@@ -80,10 +83,10 @@ func (t *Task) runOn(current *worker) {
 	}
 }
 
-// Attach lets the task continue on a worker after its next wait.
+// Attach lets the task continue on a worker after its next wait. The process must have had a socket.
 func (t *Task) Attach() { t.isAttached = true }
 
-// Detach continues the task as an ordinary goroutine, which may block, until Attach or Park. t can be nil.
+// Detach continues the task as an ordinary goroutine, which may block, until Attach. t can be nil.
 func (t *Task) Detach() {
 	if t == nil || !t.isAttached {
 		return
@@ -93,9 +96,14 @@ func (t *Task) Detach() {
 	}
 }
 
-// Park attaches the task, and suspends it until Wake is called or done, which can be nil, is closed.
-// It can return early, so the caller must check its condition before each call. The process must have had a socket.
+// Park suspends the task until Wake is called or done, which can be nil, is closed.
+// It can return early, so the caller must check its condition before each call.
+// A detached task stays detached, because another goroutine can be using one of its sockets.
 func (t *Task) Park(done <-chan struct{}) {
+	if !t.isAttached {
+		t.blockGoroutine(done)
+		return
+	}
 	if done != t.watched {
 		select {
 		case <-t.watches:
@@ -104,8 +112,18 @@ func (t *Task) Park(done <-chan struct{}) {
 		t.watched = done
 		t.watches <- done
 	}
-	t.Attach()
 	t.yield(suspensionPark)
+}
+
+// blockGoroutine is Park for a detached task.
+func (t *Task) blockGoroutine(done <-chan struct{}) {
+	if t.state.CompareAndSwap(stateRunning, stateBlocked) {
+		select {
+		case <-t.wakeups:
+		case <-done:
+		}
+	}
+	t.state.Store(stateRunning)
 }
 
 // limitReads gives a task that transfers bulk data a thread of its own. t can be nil.
@@ -125,5 +143,14 @@ func (t *Task) Wake() {
 	}
 }
 
-// markNotified reports whether the task was parked, in which case the caller must queue it.
-func (t *Task) markNotified() bool { return t.state.Swap(stateNotified) == stateParked }
+// markNotified wakes a task in stateBlocked. It reports whether the task was in stateParked, in which case the caller must queue it.
+func (t *Task) markNotified() bool {
+	previous := t.state.Swap(stateNotified)
+	if previous == stateBlocked {
+		select {
+		case t.wakeups <- struct{}{}:
+		default:
+		}
+	}
+	return previous == stateParked
+}
