@@ -22,6 +22,18 @@ const (
 // slotNameSQL is GetSlotName for the current database.
 const slotNameSQL = `(SELECT '` + slotPrefix + `' || oid FROM pg_database WHERE datname = current_database())::name`
 
+const isSlotUsableSQL = `EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = ` + slotNameSQL + `
+	AND wal_status <> 'lost' AND confirmed_flush_lsn IS NOT NULL)`
+
+// createSlotSQL waits for a concurrent creation. It is one statement, so a paused client cannot hold the lock.
+const createSlotSQL = `DO $$ BEGIN
+	PERFORM pg_advisory_xact_lock(hashtextextended('replication slot', 4));
+	IF NOT ` + isSlotUsableSQL + ` THEN
+		PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ` + slotNameSQL + `;
+		PERFORM pg_create_logical_replication_slot(` + slotNameSQL + `, 'pgoutput');
+	END IF;
+END $$`
+
 // GetSlotName returns the name of a cell's replication slot.
 func GetSlotName(databaseOID uint32) string {
 	return fmt.Sprintf("%s%d", slotPrefix, databaseOID)
@@ -33,19 +45,16 @@ type Incarnation string
 
 // EnsureSlot creates the cell's slot if it is missing or invalidated. The incarnation
 // changes unless the slot has provably skipped nothing since its last acknowledgement.
+// Several sessions can call it concurrently.
 func EnsureSlot(ctx context.Context, conn *pgx.Conn) (Incarnation, error) {
 	var isUsable bool
-	err := conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = `+slotNameSQL+`
-		AND wal_status <> 'lost' AND confirmed_flush_lsn IS NOT NULL)`).Scan(&isUsable)
+	err := conn.QueryRow(ctx, `SELECT `+isSlotUsableSQL).Scan(&isUsable)
 	if err != nil {
 		return "", fmt.Errorf("read replication slot: %w", err)
 	}
 	if !isUsable {
-		for _, statement := range []string{
-			`DELETE FROM cellshift.log_position`,
-			`SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ` + slotNameSQL,
-			`SELECT pg_create_logical_replication_slot(` + slotNameSQL + `, 'pgoutput')`,
-		} {
+		// A transaction that has written cannot create a slot.
+		for _, statement := range []string{`DELETE FROM cellshift.log_position WHERE NOT ` + isSlotUsableSQL, createSlotSQL} {
 			if _, err := conn.Exec(ctx, statement); err != nil {
 				return "", fmt.Errorf("create replication slot: %w", err)
 			}
