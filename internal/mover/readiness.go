@@ -173,7 +173,9 @@ func (session *session) prepareTarget(ctx context.Context, specification *cellsh
 				return err
 			}
 		}
-		return errors.Join(fence.WarmCutoverPlans(ctx, session.source.control), fence.WarmCutoverPlans(ctx, session.target.control))
+		// prepareReverseJob uses both control connections, so these must follow it.
+		group.Go(func() error { return fence.WarmCutoverPlans(ctx, session.source.control) })
+		return fence.WarmCutoverPlans(ctx, session.target.control)
 	})
 	err = group.Wait()
 	session.isTargetPrepared = err == nil
