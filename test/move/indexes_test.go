@@ -3,6 +3,7 @@ package move_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -57,9 +58,12 @@ func (cluster indexCluster) killMoverAt(point failpoint.Name, arguments ...strin
 	require.Zero(cluster.t, cluster.countPlaceholders("retained%"))
 }
 
+// countPlaceholders searches the stored predicates, which list a constant's bytes in decimal.
+// Unlike pg_get_indexdef, that cannot fail while the mover drops an index.
 func (cluster indexCluster) countPlaceholders(pattern string) int {
+	markerBytes := strings.Trim(fmt.Sprintf("%d", []byte("cellshift deferred")), "[]")
 	return pgtest.QueryValue[int](cluster.t, cluster.GetAdminDSN(2),
-		`SELECT count(*) FROM pg_indexes WHERE indexdef LIKE '%cellshift deferred%' AND indexname LIKE '`+pattern+`'`)
+		`SELECT count(*) FROM pg_index JOIN pg_class ON pg_class.oid = indexrelid WHERE strpos(indpred::text, $1) > 0 AND relname LIKE $2`, markerBytes, pattern)
 }
 
 func (cluster indexCluster) requireEqualIndexes() {
