@@ -75,7 +75,7 @@ func (claimed claims) addInsertedKeys(ctx context.Context, target *pgx.Conn, ite
 			}
 		}
 	}
-	return listing.run(ctx, target)
+	return listing.executeStatements(ctx, target)
 }
 
 // checkAdoptions fails the transfer if it would attach a row to another tenant's parent, or the reverse.
@@ -118,7 +118,7 @@ func (applier *Applier) checkAdoptions(ctx context.Context, source, target *pgx.
 	if !claimed.isEmpty() {
 		locks.addStatement(fence.GetLockClaimsSQL(len(claimed.skipped) > 0), nil)
 	}
-	return slices.Concat(locks, checks).run(ctx, target)
+	return slices.Concat(locks, checks).executeStatements(ctx, target)
 }
 
 // requireOwnedRows fails unless the target rows of adoptedSQL are the tenant's on the source. Its own

@@ -44,10 +44,11 @@ func (applier *Applier) ReplaceKeys(ctx context.Context, snapshot cell.SnapshotI
 	}
 	remaining := map[*Table][]transfer{}
 	for index, items := range transfers {
+		if !conflicted[index] {
+			continue
+		}
 		for _, single := range items {
-			if conflicted[index] {
-				remaining[single.table] = append(remaining[single.table], transfer{snapshot: snapshot, items: []item{single}, evicts: len(items) == 1})
-			}
+			remaining[single.table] = append(remaining[single.table], transfer{snapshot: snapshot, items: []item{single}, evicts: len(items) == 1})
 		}
 	}
 	return applier.resolveConflicts(ctx, remaining)
@@ -58,11 +59,13 @@ func (applier *Applier) resolveConflicts(ctx context.Context, transfers map[*Tab
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxTransfers)
 	for _, parts := range transfers {
-		group.Go(func() (err error) {
-			for index := 0; index < len(parts) && err == nil; index++ {
-				_, err = applier.runResolvingConflicts(ctx, parts[index])
+		group.Go(func() error {
+			for _, part := range parts {
+				if _, err := applier.runResolvingConflicts(ctx, part); err != nil {
+					return err
+				}
 			}
-			return err
+			return nil
 		})
 	}
 	return group.Wait()

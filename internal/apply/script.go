@@ -21,7 +21,7 @@ func (script *checkScript) addStatement(sql string, handleRow func(row [][]byte)
 	*script = append(*script, checkStatement{sql, handleRow})
 }
 
-func (script checkScript) run(ctx context.Context, target *pgx.Conn) error {
+func (script checkScript) executeStatements(ctx context.Context, target *pgx.Conn) error {
 	if len(script) == 0 {
 		return nil
 	}

@@ -15,8 +15,8 @@ import (
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-// beginArrival starts an import of tenant 3.
-func (f *fixture) beginArrival() {
+// beginNewImport starts an import of tenant 3.
+func (f *fixture) beginNewImport() {
 	f.t.Helper()
 	_, err := fence.BeginImport(f.ctx, f.admin, fence.Lease{Tenant: "3", Epoch: 1, Generation: 1})
 	require.NoError(f.t, err)
@@ -36,7 +36,7 @@ func TestClaimAndParentWithEqualKeysExcludeEachOther(t *testing.T) {
 			f := newFixture(t, fmt.Sprintf(`CREATE COLLATION folded (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
 				CREATE TABLE page (id %s PRIMARY KEY, org_id bigint); CREATE TABLE line (id int PRIMARY KEY, page_id %[1]s)`, key.dataType),
 				"  public.line: {parent: {column: page_id, table: public.page}}\n")
-			f.beginArrival()
+			f.beginNewImport()
 			link := f.schema.GetTable(tenancy.TableName{Schema: "public", Name: "page"}).Children[0]
 			claimSQL := fmt.Sprintf("INSERT INTO cellshift.detached_parent VALUES ('3', 'public.page', 'id', '%s', cellshift.create_claim(%s))",
 				key.claimed, link.GetKeyHashExpression("'"+key.claimed+"'::text"))
@@ -54,7 +54,7 @@ func TestClaimAndParentWithEqualKeysExcludeEachOther(t *testing.T) {
 func TestDanglingRowCommitsAfterAClaimInProgress(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, "", "")
-	f.beginArrival()
+	f.beginNewImport()
 	mover := f.connectMover()
 	f.execute(mover, "BEGIN; INSERT INTO project VALUES (30, 3); INSERT INTO note VALUES (300, 30);"+fence.GetLockClaimsSQL(false))
 	f.execute(f.app, "INSERT INTO attachment VALUES (1, 200); INSERT INTO attachment VALUES (2, 201); INSERT INTO note VALUES (201, 20)")
@@ -70,7 +70,7 @@ func TestOldSnapshotCannotNameAReplacedParent(t *testing.T) {
 	f := newFixture(t, "", "")
 	stale, unaffected := f.openSnapshot("REPEATABLE READ"), f.openSnapshot("REPEATABLE READ")
 	f.execute(f.app, "DELETE FROM attachment WHERE note_id = 200; DELETE FROM note WHERE id = 200")
-	f.beginArrival()
+	f.beginNewImport()
 	f.execute(f.connectMover(), "INSERT INTO project VALUES (30, 3); INSERT INTO note VALUES (200, 30);"+fence.GetLockClaimsSQL(false)+";"+fence.CountClaimsSQL)
 	require.ErrorContains(t, f.try(stale, "INSERT INTO attachment VALUES (1, 200); COMMIT"), "SQLSTATE 40001")
 	f.execute(unaffected, "INSERT INTO attachment VALUES (2, 100); COMMIT")
@@ -80,7 +80,7 @@ func TestSecondAlternativeCannotNameAnImportedParent(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, "CREATE TABLE star (id int PRIMARY KEY, project_id bigint, note_id bigint)",
 		"  public.star: {any_of: [{parent: {column: project_id, table: public.project}}, {parent: {column: note_id, table: public.note}}]}\n")
-	f.beginArrival()
+	f.beginNewImport()
 	f.execute(f.connectMover(), "INSERT INTO project VALUES (30, 3); INSERT INTO note VALUES (300, 30)")
 	f.execute(f.app, "INSERT INTO star VALUES (1, 20, 100)")
 	require.ErrorContains(t, f.try(f.app, "INSERT INTO star VALUES (2, 20, 300)"), "reserved for tenant 3")

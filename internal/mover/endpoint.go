@@ -23,6 +23,8 @@ const (
 	// the number of jobs, up to maxCatalogLifetime.
 	catalogLifetime    = 5 * time.Second
 	maxCatalogLifetime = time.Minute
+	// plannedCatalogLifetime applies once a job's chunks are planned, after which it needs no table sizes.
+	plannedCatalogLifetime = time.Hour
 	// healthTimeout is how long a cell may be silent before a job reconnects.
 	healthTimeout = 10 * time.Second
 )
@@ -55,7 +57,7 @@ func (job *job) openEndpoint(ctx context.Context, access *cellshiftv1.CellAccess
 	}
 	maxAge := min(maxCatalogLifetime, catalogLifetime*time.Duration(job.mover.getJobCount()))
 	if job.assignment.Load().GetReplication().GetPhase() >= cellshiftv1.Phase_PHASE_COPYING {
-		maxAge = time.Hour // The sizes have served their purpose: the chunks are planned.
+		maxAge = plannedCatalogLifetime
 	}
 	opened.catalog, err = opened.readCatalog(ctx, tenancyFile, maxAge)
 	return opened, err

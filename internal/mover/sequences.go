@@ -16,7 +16,7 @@ import (
 const (
 	// sequenceLifetime is how long prepared sequences count as current.
 	sequenceLifetime = 10 * time.Second
-	// finalRowCount is the rest of a copy that can end within sequenceLifetime.
+	// finalRowCount is the highest number of remaining rows with which a copy is expected to end within sequenceLifetime.
 	finalRowCount = 500_000
 )
 

@@ -16,7 +16,7 @@ type activationKey struct {
 	group  *pool.Group
 }
 
-// activationProbes asks a tenant's next owner whether it has opened, once for all waiting sessions.
+// activationProbes polls a tenant's next owner until the tenant is active there, once for all waiting sessions.
 // If each retried by itself, their refusals would take the processors from the cutover's last steps.
 type activationProbes struct {
 	mutex   sync.Mutex

@@ -45,7 +45,8 @@ type retry struct {
 	// tenant is the session's, for a hold or a refusal.
 	tenant *routes.Tenant
 	// isBrief limits a hold to maxBackoff.
-	isBrief       bool
+	isBrief bool
+	// These describe a refusal.
 	refusal       fence.Refusal
 	hasTenantLeft bool
 }

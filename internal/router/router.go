@@ -61,17 +61,17 @@ func GetDefaultConfig() Config {
 
 // Router accepts client connections.
 type Router struct {
-	config      Config
-	routes      *routes.Cache
-	credentials *credentialStore
-	cancelKeys  cancelRegistry
-	clientCount atomic.Int64
+	config           Config
+	routes           *routes.Cache
+	credentials      *credentialStore
+	cancelKeys       cancelRegistry
+	clientCount      atomic.Int64
+	activationProbes activationProbes
 
 	// Serve sets these.
-	ctx              context.Context
-	pools            *pool.Manager
-	warmer           *warmer
-	activationProbes activationProbes
+	ctx    context.Context
+	pools  *pool.Manager
+	warmer *warmer
 }
 
 // New returns a router that gets its routes from client.
