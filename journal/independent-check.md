@@ -124,7 +124,7 @@ had reserved at that rate. A wait now covers at most one second's bytes, and the
 | A mover killed after a batch's copy, and around its verification | 8eb8028 | 31 tables, 3 failpoints | Equal rows, no mismatch |
 | Unlogged changes to similar values, after Prepare | 8eb8028 | 20 pairs of values | The attempt aborted, and all were repaired |
 | Blocked clients on one worker; a suspended cell with 160 clients | 8eb8028 | 9 kinds of client | A neighbour's longest query took 69 ms; 469 ms, on a busy machine |
-| A tenant registered as foreign while the upgrade replaces the functions | 13110b3 | 5 runs | **Its write was accepted in 3** |
+| A tenant registered as foreign while the upgrade replaces the functions | 13110b3 | 5 runs | **Its write was accepted in 3; fixed** |
 
 In the last case the old `add_to_filter` waits for the filter's lock, and then sets a bit of the old layout in the new filter.
 The tenant is unfenced until the next installation. Dropping the old `get_filter_index` makes that call fail, and all 5 runs passed.
