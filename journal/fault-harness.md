@@ -78,3 +78,25 @@ The later runs used committed code, on four idle 8-core virtual machines with tw
 | f96b79b | 41 to 44 | Passed: 520 steps, 583 cutovers, 4,746,808 operations |
 | 2a46596 | 52 to 54, with `-cutovers=70` | Passed: 210 steps, 245 cutovers, 1,530,545 operations |
 | 01b16a3 | 51 to 56, with `-cutovers=88` | Passed: 528 steps, 600 cutovers, 3,674,964 operations |
+| 13110b3 | 61 to 66, with `-cutovers=88` and libfaketime | Passed: 528 steps, 692 faults of all 41 kinds, 595 cutovers, 5,867,522 operations. The WAL budget test passed too. |
+
+## 200 routers on few cores
+
+The stale route test had passed on 32 cores (dbbdd60). With 13110b3 it failed on 8, before its first move: no controller answered for 10 s.
+The other runs below were made to find the cause. Only the last reached the history check.
+
+| Commit | Cores | Routers | Result | Cores that the routers used |
+|---|---|---|---|---|
+| 13110b3 | 8 | 200 | Failed as above | |
+| 13110b3 | 8 | 200 | Stopped; no cutover after 90 s | 4.3 |
+| c815d45 | 8 | 200 | Stopped; 2 cutovers after 105 s | 2.4 |
+| 13110b3 | 12 | 200 | Stopped; no cutover after 178 s | 6.1 |
+| c815d45 | 12 | 200 | Stopped; 15 cutovers after 75 s | 3.2 |
+| 13110b3 | 8 | 48 | Passed: 21 cutovers, 544,821 operations | |
+
+- **The harness needs spare cores.** During a partition, each new connection to a controller waits for the proxy's scan of all descriptors. On 8 saturated
+  cores a scan took 0.1 to 0.9 s, and a client's probe times out after 150 ms. That is the probable cause of the first failure, which did not recur.
+- **The event loop raised a lightly loaded router's CPU time.** The move on 12 cores stayed `ready`, and reported that rounds took 460 to 660 ms against a limit of 250.
+  In a profile, the Go runtime's `sysmon` thread had 39% of the samples of all Cellshift processes. It keeps polling while a worker blocks in `epoll_wait`.
+  In alternating runs, 48 routers used 0.90, 0.98 and 0.87 cores with c815d45, and 2.35, 2.21 and 2.34 with 13110b3.
+  A trial build that waits for the epoll descriptor in the runtime's poller used 1.04, 1.00 and 1.02.

@@ -89,6 +89,28 @@ median / maximum of 30 cutovers, in ms. No client got an error, and no history h
 - A first try with 4-core cells, 2,000 writes/s, 4,000 reads/s and 1,000 neighbours' writes/s saturated the owning cell from the start, and was discarded.
   With the load above, those cells gave 79 / 126 and 29 / 70 at 1.7 ms (30b2767).
 
+### After the pause was shortened
+
+The same command on ten other machines, with a new installation for each run, and `--pool-size 200`. The first six runs alternated. The round trip is the mean over both movers
+and both cells, sampled under load. No client got an error, and no history had a violation.
+
+| Round trip | Commit | Write stall | Read stall | Pause | In round trips | Freeze, drain, seal, commit, activate | Aborted attempts |
+|---|---|---|---|---|---|---|---|
+| 2.5 | c815d45 | 98 / 176 | 30 / 46 | 73 / 139 | 29 | 16, 33, 8, 7, 7 | 0 |
+| 2.6 | 13110b3 | 82 / 140 | 30 / 50 | 62 / 72 | 24 | 10, 31, 5, 8, 5 | 0 |
+| 2.6 | c815d45 | 97 / 135 | 28 / 71 | 64 / 98 | 25 | 9, 31, 8, 8, 6 | 0 |
+| 3.0 | 13110b3 | 73 / 96 | 32 / 65 | 56 / 77 | 19 | 9, 23, 4, 14, 4 | 0 |
+| 1.9 | c815d45 | 74 / 118 | 26 / 39 | 63 / 82 | 33 | 9, 31, 8, 9, 6 | 0 |
+| 3.4 | 13110b3 | 77 / 130 | 27 / 76 | 58 / 80 | 17 | 9, 29, 5, 8, 5 | 0 |
+| 12 | 13110b3 | 294 / 482 | 72 / 155 | 200 / 295 | 17 | 42, 100, 12, 21, 13 | 3 |
+| 25 | 13110b3, stopped after 15 cutovers | 759 / 1,022 | 178 / 306 | 481 / 671 | 20 | 207, 169, 28, 49, 30 | 0 |
+
+- The median pause is 5 to 11 ms shorter in each pair of runs. The seal now takes one round trip instead of two.
+- **At longer round trips the pause is still 17 to 20 of them.** At 25 ms the seal and the drain each save one, but the freeze takes 8 instead of 5.
+  The older commit was not run there on these machines, so the cause is unknown.
+- The run at 12 ms was configured for 8. Its samples ranged from 9.5 to 14 ms, and a cell and a router had 13% and 16% of steal time.
+- Each router used 0.21 to 0.27 cores with c815d45, and 0.30 to 0.44 with 13110b3; [the cause](fault-harness.md#200-routers-on-few-cores) is the event loop's blocking wait.
+
 ## The decode rate
 
 The same machines, commit 87a5458. With the move `ready` and both movers stopped, `pgbench` on the source committed 1,024,000

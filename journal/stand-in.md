@@ -38,8 +38,20 @@ Each has a test that fails on the earlier code.
 | 32 cores, four servers on one disk | 2 GB | Moved in 109 s. The disk was saturated before the move: the neighbours' p99 was 82 to 117 ms. |
 | 32 cores, tmpfs | 2 GB | Moved in 68 s, but the source's standby had lost its WAL during seeding. |
 | 8 cores, with and without a cap of 5 GB | 1 GB, 400 tables | Neither finished: 24 GB of disk filled up. |
-| 8 cores, with and without a cap of 4 GB | 700 MB, 40 tables | The figures in docs/performance.md |
+| 8 cores, with and without a cap of 4 GB | 700 MB, 40 tables | See below |
 
 The second run found a defect. The cutover waited about 10 s for that standby and then went ahead. Such a standby starts one WAL receiver
 after another, and each shows `streaming` for a moment, so one of the repeated checks passed. The check now requires the same receiver
 100 ms later, which adds that time for each standby before an attempt, outside the pause.
+
+The last recipe was repeated with 13110b3, which has [another throttle](throttle.md), and with `wal_init_zero = off`. The machines differed, and the two changes were not separated.
+
+| | Move, s | Source neighbours' p99, before / during the move, ms | Target's |
+|---|---|---|---|
+| Earlier, no cap | 59 | 79 / about 110 | 12 / about 130 |
+| 13110b3, no cap | 134, 151, 103, 135 | 17 / 184, 12 / 42, 9 / 60, 12 / 32 | 16 / 48, 11 / 27, 8 / 38, 11 / 33 |
+| Earlier, 4 GB | 43 | 20 / about 580 | 9 / about 90 |
+| 13110b3, 4 GB | 259, 239 | 25 / 758, 16 / 107 | 21 / 43, 14 / 39 |
+
+The target's neighbours gain, and the moves take longer. Under the cap the source's neighbours gain nothing; the cause was not examined.
+The fourth run without a cap was meant to have one, but the limit was written to a cgroup v2 path on a v1 host. Check `memory.failcnt` after such a run.
