@@ -55,3 +55,9 @@ The last recipe was repeated with 13110b3, which has [another throttle](throttle
 
 The target's neighbours gain, and the moves take longer. Under the cap the source's neighbours gain nothing; the cause was not examined.
 The fourth run without a cap was meant to have one, but the limit was written to a cgroup v2 path on a v1 host. Check `memory.failcnt` after such a run.
+
+## A backlog of more than one spool page
+
+`catchup -size 200MB -native-schema -writes 3000 -source-writes 0 -window 120s` on 8 cores leaves about 354,000 writes. A third of the workload are inserts,
+so the distinct keys exceed the page's 100,000. With 13110b3, which fixes a quadratic plan in the collision check, the catch-up took 9.8 and 7.6 s on one machine,
+against 21.7 s with c815d45. On another it took 9.7 s against 32.6 s.
