@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,13 +17,14 @@ var shared poller
 // poller holds the sockets and the queued jobs of all workers.
 type poller struct {
 	epollDescriptor int
-	// wakeDescriptor interrupts epoll_wait. Idle workers wait for semaphoreDescriptor.
+	epollConn       syscall.RawConn
+	// wakeDescriptor interrupts waitForEvents. Idle workers wait for semaphoreDescriptor.
 	wakeDescriptor, semaphoreDescriptor int
 
 	mutex   sync.Mutex
 	sockets map[int32]*Socket
 	jobs    jobQueue
-	// isBlocked means that a worker is waiting in epoll_wait.
+	// isBlocked means that a worker is in waitForEvents.
 	isBlocked bool
 	// isSpinning means that a worker is polling repeatedly without blocking. It counts as active.
 	isSpinning bool
@@ -37,9 +39,12 @@ func (p *poller) startPolling() error {
 	p.epollDescriptor, epollErr = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.wakeDescriptor, wakeErr = unix.Eventfd(0, unix.EFD_CLOEXEC)
 	p.semaphoreDescriptor, semaphoreErr = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_SEMAPHORE)
-	if err := errors.Join(epollErr, wakeErr, semaphoreErr, p.registerDescriptor(p.wakeDescriptor, unix.EPOLLIN)); err != nil {
+	if err := errors.Join(epollErr, wakeErr, semaphoreErr, unix.SetNonblock(p.epollDescriptor, true), p.registerDescriptor(p.wakeDescriptor, unix.EPOLLIN)); err != nil {
 		_, _, _ = unix.Close(p.epollDescriptor), unix.Close(p.wakeDescriptor), unix.Close(p.semaphoreDescriptor)
 		return err
+	}
+	if p.epollConn, epollErr = os.NewFile(uintptr(p.epollDescriptor), "epoll").SyscallConn(); epollErr != nil {
+		return epollErr
 	}
 	workerCount := runtime.GOMAXPROCS(0)
 	p.sockets, p.unstartedCount = map[int32]*Socket{}, workerCount-1

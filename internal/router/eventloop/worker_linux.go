@@ -2,7 +2,6 @@ package eventloop
 
 import (
 	"errors"
-	"runtime"
 	"time"
 	"unsafe"
 
@@ -14,9 +13,6 @@ const (
 	maxEventCount = 128
 	// spinDuration is about the time that blocking a thread and waking it again would take.
 	spinDuration = 60 * time.Microsecond
-	// yieldInterval is below the runtime's time slice. If that ends during a system call, the runtime
-	// takes the processor away, and its monitor thread then runs every 20 µs for a millisecond.
-	yieldInterval = 5 * time.Millisecond
 )
 
 // worker is a goroutine that runs jobs. It takes one at a time, because the kernel can
@@ -26,7 +22,6 @@ type worker struct {
 	// written holds the sockets that the current job has left output in.
 	written     []*Socket
 	isSaturated bool
-	yieldedAt   time.Time
 	events      [maxEventCount]unix.EpollEvent
 }
 
@@ -97,19 +92,14 @@ func (w *worker) waitForJobs() {
 
 func (w *worker) pollEvents(shouldBlock bool) {
 	w.mutex.Unlock()
-	// With valid arguments, the only error is EINTR.
-	eventCount := 0
+	var eventCount int
 	if shouldBlock {
-		if time.Since(w.yieldedAt) > yieldInterval {
-			runtime.Gosched()
-			w.yieldedAt = time.Now()
-		}
-		eventCount, _ = unix.EpollWait(w.epollDescriptor, w.events[:], -1)
-	} else if count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(w.epollDescriptor), uintptr(unsafe.Pointer(&w.events)), maxEventCount, 0, 0, 0); errno == 0 {
-		eventCount = int(count)
+		eventCount = w.waitForEvents()
+	} else {
+		eventCount = w.readEvents()
 	}
 	w.mutex.Lock()
-	for _, event := range w.events[:max(eventCount, 0)] {
+	for _, event := range w.events[:eventCount] {
 		// An event of a closed socket can reach another with the same descriptor, and costs it one empty read.
 		if socket := w.sockets[event.Fd]; socket != nil {
 			w.jobs.pushJob(stageRun, job{socket: socket, events: event.Events})
@@ -118,6 +108,22 @@ func (w *worker) pollEvents(shouldBlock bool) {
 			w.isActivating = false
 		}
 	}
+}
+
+// readEvents does not block, and so cannot fail with valid arguments.
+func (w *worker) readEvents() int {
+	count, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(w.epollDescriptor), uintptr(unsafe.Pointer(&w.events)), maxEventCount, 0, 0, 0)
+	return max(int(count), 0)
+}
+
+// waitForEvents waits in the runtime's poller. A goroutine that blocks in epoll_wait itself keeps
+// the runtime's monitor thread running, which doubles the CPU time of a lightly loaded process.
+func (w *worker) waitForEvents() (eventCount int) {
+	_ = w.epollConn.Read(func(uintptr) bool { // The file has no deadline, and is never closed.
+		eventCount = w.readEvents()
+		return eventCount > 0
+	})
+	return eventCount
 }
 
 func (w *worker) waitForActivation() {
