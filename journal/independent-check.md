@@ -129,3 +129,11 @@ had reserved at that rate. A wait now covers at most one second's bytes, and the
 In the last case the old `add_to_filter` waits for the filter's lock, and then sets a bit of the old layout in the new filter.
 The tenant is unfenced until the next installation. Dropping the old `get_filter_index` makes that call fail, and all 5 runs passed.
 `begin_export` was the first guess, but passed: the upgrade retries instead of committing ahead of it.
+
+## Fourth check: after the last fixes
+
+At ca14e63, each run once on its own 8-core virtual machine, with even seeds on PostgreSQL 15 and odd ones on 18:
+
+- `test/promises -race`, seeds 140 and 141: 126 cutovers, 282,838 requests, the longest 2.7 s. No violation or data race.
+- `test/faults -run Random -long -cutovers=60 -clusters=2`, seeds 142 and 143: 120 steps, 148 faults, 136 cutovers, 1,321,337 operations. No violation.
+- `taskset -c 0,1 cellshift demo` passed three times on 18, with write pauses of 26, 29 and 36 ms and slowest writes of 245, 271 and 230 ms.
