@@ -100,3 +100,5 @@ The other runs below were made to find the cause. Only the last reached the hist
   In a profile, the Go runtime's `sysmon` thread had 39% of the samples of all Cellshift processes. It keeps polling while a worker blocks in `epoll_wait`.
   In alternating runs, 48 routers used 0.90, 0.98 and 0.87 cores with c815d45, and 2.35, 2.21 and 2.34 with 13110b3.
   A trial build that waits for the epoll descriptor in the runtime's poller used 1.04, 1.00 and 1.02.
+
+Commit ca14e63 has that change, and passed with 200 routers on 32 cores in 33 s.

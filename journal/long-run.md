@@ -67,3 +67,9 @@ Commit 87a5458 had the same events in 21 minutes, with 2.5 million rows, half th
 timeout. The history of 3,242,215 operations had no violation, and the tenant's longest write took 228 ms. The full hour was not repeated.
 RSS was at most 67 MiB for a mover, 78 for a controller and 52 for a router; retained WAL 21 / 125 MiB and the oldest
 snapshot 0 / 64 s (median / max).
+
+## The full hour again
+
+Commit cf41aa7, with the first schedule, 500 writes/s, 1,000 reads/s and `-connections 12`. The limit rose to 30 MB/s after 60 minutes. The move took 62 min 33 s, with a
+pause of 22 ms. 9,298,512 operations had no violation, the tenant got no error, and its longest write took 419 ms. The new columns and tables had equal sums.
+docs/testing.md has the samples. The larger mover's RSS per ten minutes was 65, 63, 80, 79, 83 and 84 MiB.

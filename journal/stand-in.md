@@ -61,3 +61,8 @@ The fourth run without a cap was meant to have one, but the limit was written to
 `catchup -size 200MB -native-schema -writes 3000 -source-writes 0 -window 120s` on 8 cores leaves about 354,000 writes. A third of the workload are inserts,
 so the distinct keys exceed the page's 100,000. With 13110b3, which fixes a quadratic plan in the collision check, the catch-up took 9.8 and 7.6 s on one machine,
 against 21.7 s with c815d45. On another it took 9.7 s against 32.6 s.
+
+## 50 GB with the default throttle
+
+Commit e560d47, otherwise as run 3: 1,099 s instead of 396, and no client fell behind. docs/performance.md has the figures. The target's neighbours' p99 still
+tripled. The probe times commits, and that log was on tmpfs, while their tables shared the disk with the copy. That is a guess; it was not examined.
