@@ -146,3 +146,20 @@ without a move 17, 15, 13 ms against 11, 8, 9 ms. A second worker in `epoll_wait
 **Result.** In the runs of docs/router.md, goroutines had means of 24.6 (simple) and 20.2 (extended) on one core, and the
 event loop 26.1 and 23.5. Without reserved cores, rotations put one worker at 78% to 82% of PgBouncer, and three
 ordinary runs gave 19.2, 30.4, 16.7 against 16.8, 25.8, 19.4.
+
+## How the event loop waits
+
+The loop's figures above are from a version that blocked in `epoll_wait`. At a light load it used 2.4 times the CPU of the first release, and 200 routers
+starved a move (fault-harness.md). Eight alternating runs on one reserved core, extended protocol; and the CPU time of one router for 8 s at 200 queries/s:
+
+| Version | Thousand queries/s, mean (range) | Light load, ms |
+|---|---|---|
+| PgBouncer | 23.0 (17.2 to 28.4) | |
+| c815d45, a goroutine per session | 21.2 (18.3 to 24.9) | 500, 540, 600 |
+| e560d47, blocking in `epoll_wait` | 21.4 (16.7 to 27.8) | 770, 780, 900 |
+| **ca14e63, waiting in the runtime's poller** | 18.7 (15.2 to 22.6) | 530, 580, 630 |
+| Blocking only above 10,000 events/s; not kept | 15.7 (13.2 to 20.3) | 630, 680, 770 |
+
+A router per application server is lightly loaded, so the poller stays. But on one core **the event loop has then gained nothing**: it is about 12% behind
+the first release, with overlapping ranges. On 8 cores the blocking version reached 125,000 prepared queries/s, and the poller 112,000 on another machine.
+Whether the loop beats a goroutine per session on several reserved cores is unmeasured for the poller. If it does not, the loop should be removed.
