@@ -14,9 +14,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cellshift/cellshift/direct"
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/pgtest"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
@@ -121,9 +121,9 @@ func TestClient(t *testing.T) {
 		cluster.ForTest(t).Kill("controller-1")
 		require.NoError(t, increment(ctx, client, "5"))
 
-		admin, err := cell.Connect(ctx, cluster.GetAdminDSN(1))
+		admin, err := pg.Connect(ctx, cluster.GetAdminDSN(1))
 		require.NoError(t, err)
-		defer cell.Close(admin)
+		defer pg.Close(admin)
 		require.NoError(t, fence.ForceSeal(ctx, admin, "5", 2, "cell-2"))
 		require.True(t, direct.IsRefused(increment(ctx, client, "5")))
 	})

@@ -10,8 +10,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
@@ -53,7 +53,7 @@ func (client *Client) RunTransaction(ctx context.Context, tenant string, options
 		cancel()
 		if fetchError == nil && fetched != current {
 			current, delay = fetched, minRetryDelay
-		} else if errors.Is(fetchError, errClosed) || cell.Sleep(ctx, delay) != nil {
+		} else if errors.Is(fetchError, errClosed) || pg.Sleep(ctx, delay) != nil {
 			return errors.Join(err, fetchError, ctx.Err())
 		}
 	}
@@ -62,7 +62,7 @@ func (client *Client) RunTransaction(ctx context.Context, tenant string, options
 // runAttempt checks ownership with BEGIN and again with COMMIT, which costs no round trip. The
 // second check covers a transaction that has only read while the tenant moved.
 func runAttempt(ctx context.Context, current route, options pgx.TxOptions, work func(pgx.Tx) error) (isRetryable bool, err error) {
-	check := "SELECT cellshift.check_owner(" + cell.QuoteLiteral(current.tenant) + ")"
+	check := "SELECT cellshift.check_owner(" + pg.QuoteLiteral(current.tenant) + ")"
 	options.BeginQuery, options.CommitQuery = formatBegin(options)+"; "+check, check+"; COMMIT"
 	tx, err := current.pool.BeginTx(ctx, options)
 	if err != nil {
@@ -98,5 +98,5 @@ func formatBegin(options pgx.TxOptions) string {
 // starting (class 57P) or that the database or the fence was removed. The route may have changed.
 func isUnavailable(err error) bool {
 	serverError, ok := errors.AsType[*pgconn.PgError](err)
-	return !ok || strings.HasPrefix(serverError.Code, "57P") || cell.HasCode(err, pgerrcode.InvalidCatalogName, pgerrcode.InvalidSchemaName)
+	return !ok || strings.HasPrefix(serverError.Code, "57P") || pg.HasCode(err, pgerrcode.InvalidCatalogName, pgerrcode.InvalidSchemaName)
 }

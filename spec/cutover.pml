@@ -55,7 +55,7 @@ bool halted;        /* set by check_invariants, to end an execution */
 
 #include "fence.pml"
 
-/* The authority's record of the tenant (internal/authority). Each d_step on it is one compare-and-swap. */
+/* The authority's record of the tenant (internal/controller/authority). Each d_step on it is one compare-and-swap. */
 mtype = { COMPLETED, UNDECIDED, COMMITTED, ABORTED, REPLICATE, CLEAN_UP };
 byte owner = 0;
 byte epoch = 1;

@@ -1,6 +1,6 @@
 /* The mover's two jobs. A process holds one lease, and does not learn that it was superseded until a step fails. */
 
-/* One round (internal/apply): read the logged keys from the source, then write them to the target. */
+/* One round (internal/mover/transfer): read the logged keys from the source, then write them to the target. */
 inline read_source() {
     snapshot_is_current[lease] = primary[source].complete && log_is_complete[lease]
 }
@@ -11,7 +11,7 @@ inline write_target() {
     snapshot_is_current[lease] = false
 }
 
-/* A forward or reverse replication job (internal/mover), with its attempts (internal/cutover). */
+/* A forward or reverse replication job (internal/mover), with its attempts (internal/mover/cutover). */
 proctype replicate(byte lease; byte route_epoch; bit source) provided (!halted) {
     byte own_attempt;
     byte target_timeline;

@@ -8,9 +8,9 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/cellshift/cellshift/internal/apply"
-	"github.com/cellshift/cellshift/internal/changelog"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
 )
 
 const (
@@ -67,7 +67,7 @@ type catchUp struct {
 // captureMethod starts to capture before the backlog is written, and then applies it.
 type captureMethod interface {
 	startCapture(context.Context, *endpoint) error
-	applyBacklog(context.Context, *endpoint, *apply.Applier) (catchUp, error)
+	applyBacklog(context.Context, *endpoint, *transfer.Applier) (catchUp, error)
 }
 
 func compareCapture(ctx context.Context, options options, report *report) error {
@@ -134,7 +134,7 @@ func measureCapture(ctx context.Context, options options, cells cells, current c
 	}
 	var result catchUp
 	source, target, err := cells.measureUsage(ctx, func() error {
-		return cells.useApplier(ctx, func(applier *apply.Applier) (err error) {
+		return cells.useApplier(ctx, func(applier *transfer.Applier) (err error) {
 			result, err = method.applyBacklog(ctx, cells.source, applier)
 			return err
 		})
@@ -142,7 +142,7 @@ func measureCapture(ctx context.Context, options options, cells cells, current c
 	if err != nil {
 		return nil, err
 	}
-	err = cells.useApplier(ctx, func(applier *apply.Applier) error { return compareTables(ctx, applier, "") })
+	err = cells.useApplier(ctx, func(applier *transfer.Applier) error { return compareTables(ctx, applier, "") })
 	thousandChanges := 2 * float64(transactionCount) * current.tenantShare / 1000
 	return []figure{
 		{"rows", float64(result.rowCount) / 1000}, {"log_mb", toMegabytes(writing.walBytes)}, {"writer_cpu_s", writing.cpuSeconds},
@@ -205,7 +205,7 @@ func (keyCapture) startCapture(ctx context.Context, source *endpoint) error {
 	return errors.Join(err, fence.BeginExport(ctx, source.conn, lease))
 }
 
-func (keyCapture) applyBacklog(ctx context.Context, source *endpoint, applier *apply.Applier) (result catchUp, err error) {
+func (keyCapture) applyBacklog(ctx context.Context, source *endpoint, applier *transfer.Applier) (result catchUp, err error) {
 	start := time.Now()
 	reader, err := changelog.OpenReader(ctx, source.getDSN())
 	if err != nil {

@@ -9,15 +9,15 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cellshift/cellshift/internal/apply"
-	"github.com/cellshift/cellshift/internal/cell"
-	"github.com/cellshift/cellshift/internal/changelog"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/freeport"
-	"github.com/cellshift/cellshift/internal/postgres"
+	"github.com/cellshift/cellshift/internal/local/freeport"
+	"github.com/cellshift/cellshift/internal/local/postgres"
+	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/mover/verify"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
-	"github.com/cellshift/cellshift/internal/verify"
 )
 
 const (
@@ -73,16 +73,16 @@ func (side *endpoint) getDSN() domain.DSN { return side.GetAdminDSN(database) }
 func (side *endpoint) resetDatabase(ctx context.Context) (err error) {
 	if side.conn != nil {
 		// Origins outlive their database, and the server has few.
-		if err := errors.Join(side.waitForSessions(ctx), apply.DropIdleOrigins(ctx, side.conn)); err != nil {
+		if err := errors.Join(side.waitForSessions(ctx), transfer.DropIdleOrigins(ctx, side.conn)); err != nil {
 			return err
 		}
-		cell.Close(side.conn)
+		pg.Close(side.conn)
 		if err := side.DropDatabase(ctx, database); err != nil {
 			return err
 		}
 	}
 	if err = side.CreateDatabase(ctx, database); err == nil {
-		side.conn, err = cell.Connect(ctx, side.getDSN())
+		side.conn, err = pg.Connect(ctx, side.getDSN())
 	}
 	return err
 }
@@ -106,7 +106,7 @@ func executeInParallel(ctx context.Context, dsn domain.DSN, lists [][]string) er
 			if err != nil {
 				return err
 			}
-			defer cell.Close(conn)
+			defer pg.Close(conn)
 			return executeSQL(ctx, conn, statements...)
 		})
 	}
@@ -139,22 +139,22 @@ func (cells cells) installFences(ctx context.Context, tenancyFile []byte) error 
 	})
 }
 
-func (side *endpoint) newPool(ctx context.Context, setUp func(context.Context, *pgx.Conn) error) (*cell.Pool, error) {
-	identity, err := cell.GetIdentity(ctx, side.conn)
+func (side *endpoint) newPool(ctx context.Context, setUp func(context.Context, *pgx.Conn) error) (*pg.Pool, error) {
+	identity, err := pg.GetIdentity(ctx, side.conn)
 	if err != nil {
 		return nil, err
 	}
-	return cell.NewPool(side.getDSN(), identity, 4*streamCount, setUp)
+	return pg.NewPool(side.getDSN(), identity, 4*streamCount, setUp)
 }
 
 // useApplier runs work with the product's applier, and closes its sessions.
-func (cells cells) useApplier(ctx context.Context, work func(*apply.Applier) error) (err error) {
-	applier := &apply.Applier{Catalog: apply.NewCatalog(cells.source.schema, cells.target.schema, lease.Tenant), Lease: lease}
-	if applier.Source, err = cells.source.newPool(ctx, apply.SetUpReadSession); err != nil {
+func (cells cells) useApplier(ctx context.Context, work func(*transfer.Applier) error) (err error) {
+	applier := &transfer.Applier{Catalog: transfer.NewCatalog(cells.source.schema, cells.target.schema, lease.Tenant), Lease: lease}
+	if applier.Source, err = cells.source.newPool(ctx, transfer.SetUpReadSession); err != nil {
 		return err
 	}
 	defer applier.Source.Close()
-	if applier.Target, err = cells.target.newPool(ctx, apply.SetUpWriteSession); err != nil {
+	if applier.Target, err = cells.target.newPool(ctx, transfer.SetUpWriteSession); err != nil {
 		return err
 	}
 	defer applier.Target.Close()
@@ -162,15 +162,15 @@ func (cells cells) useApplier(ctx context.Context, work func(*apply.Applier) err
 }
 
 // keyClassifier divides a table's changed keys into those to apply and those to defer.
-type keyClassifier func(context.Context, *apply.Table, []changelog.Key) (applicable, deferred []changelog.Key, err error)
+type keyClassifier func(context.Context, *transfer.Table, []changelog.Key) (applicable, deferred []changelog.Key, err error)
 
-func applyAllKeys(_ context.Context, _ *apply.Table, keys []changelog.Key) (applicable, deferred []changelog.Key, err error) {
+func applyAllKeys(_ context.Context, _ *transfer.Table, keys []changelog.Key) (applicable, deferred []changelog.Key, err error) {
 	return keys, nil, nil
 }
 
 // applyBatch is the mover's round, for a schema without parent rules.
-func applyBatch(ctx context.Context, applier *apply.Applier, batch *changelog.Batch, classify keyClassifier) error {
-	changed, applicable, deferred := map[*apply.Table][]changelog.Key{}, map[*apply.Table][]changelog.Key{}, changelog.Set{}
+func applyBatch(ctx context.Context, applier *transfer.Applier, batch *changelog.Batch, classify keyClassifier) error {
+	changed, applicable, deferred := map[*transfer.Table][]changelog.Key{}, map[*transfer.Table][]changelog.Key{}, changelog.Set{}
 	for change := range batch.Changes {
 		table := applier.Catalog.GetTable(change.TableOID)
 		changed[table] = append(changed[table], change.Key)
@@ -194,12 +194,12 @@ func applyBatch(ctx context.Context, applier *apply.Applier, batch *changelog.Ba
 }
 
 // compareTables fails unless the target equals the source under snapshot.
-func compareTables(ctx context.Context, applier *apply.Applier, snapshot cell.SnapshotID) error {
+func compareTables(ctx context.Context, applier *transfer.Applier, snapshot pg.SnapshotID) error {
 	pair := verify.Pair{Source: verify.View{Pool: applier.Source, Snapshot: snapshot}, Target: verify.View{Pool: applier.Target}}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, table := range applier.Catalog.Owned {
 		group.Go(func() error {
-			areEqual, err := pair.CompareRanges(ctx, []apply.TableRange{{Table: table}})
+			areEqual, err := pair.CompareRanges(ctx, []transfer.TableRange{{Table: table}})
 			if err == nil && !areEqual[0] {
 				err = fmt.Errorf("table %s differs on the target", table.GetName())
 			}
@@ -213,7 +213,7 @@ func compareTables(ctx context.Context, applier *apply.Applier, snapshot cell.Sn
 func (side *endpoint) waitForSessions(ctx context.Context) error {
 	for isBusy := true; isBusy; {
 		err := side.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'cellshift' AND pid <> pg_backend_pid())`).Scan(&isBusy)
-		if err := errors.Join(err, cell.Sleep(ctx, 100*time.Millisecond)); err != nil {
+		if err := errors.Join(err, pg.Sleep(ctx, 100*time.Millisecond)); err != nil {
 			return err
 		}
 	}

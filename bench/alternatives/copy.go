@@ -13,10 +13,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/apply"
-	"github.com/cellshift/cellshift/internal/cell"
-	"github.com/cellshift/cellshift/internal/changelog"
-	"github.com/cellshift/cellshift/internal/snapshot"
+	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/mover/chunk"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
@@ -26,7 +26,7 @@ const (
 )
 
 // runRounds applies changes until a short and complete round follows the copy, and then compares the cells.
-func (run *copyRun) runRounds(ctx context.Context, applier *apply.Applier, backlog *changelog.Backlog, classify keyClassifier, isCopied func() bool) error {
+func (run *copyRun) runRounds(ctx context.Context, applier *transfer.Applier, backlog *changelog.Backlog, classify keyClassifier, isCopied func() bool) error {
 	for {
 		start, followsCopy := time.Now(), isCopied()
 		batch, err := backlog.TakeBatch(ctx, applier.Source, false)
@@ -42,7 +42,7 @@ func (run *copyRun) runRounds(ctx context.Context, applier *apply.Applier, backl
 		}
 		batch.Snapshot.Close()
 		if err == nil && !followsCopy {
-			err = cell.Sleep(ctx, roundInterval-time.Since(start))
+			err = pg.Sleep(ctx, roundInterval-time.Since(start))
 		}
 		if err != nil {
 			return err
@@ -51,7 +51,7 @@ func (run *copyRun) runRounds(ctx context.Context, applier *apply.Applier, backl
 }
 
 // copyWithChunkSnapshots is the product's method.
-func copyWithChunkSnapshots(ctx context.Context, run *copyRun, applier *apply.Applier) error {
+func copyWithChunkSnapshots(ctx context.Context, run *copyRun, applier *transfer.Applier) error {
 	reader, err := changelog.OpenReader(ctx, run.source.getDSN())
 	if err != nil {
 		return err
@@ -59,8 +59,8 @@ func copyWithChunkSnapshots(ctx context.Context, run *copyRun, applier *apply.Ap
 	defer reader.Close()
 	backlog := reader.Attach(lease.Tenant)
 	applier.Spool = backlog.Spool
-	tracker, err := snapshot.Load(ctx, applier, snapshot.LoadOptions{
-		ChunkBytes: snapshot.DefaultChunkBytes, HasEqualCollation: true, GetSignature: func(*apply.Table) snapshot.Signature { return "unused" },
+	tracker, err := chunk.Load(ctx, applier, chunk.LoadOptions{
+		ChunkBytes: chunk.DefaultChunkBytes, HasEqualCollation: true, GetSignature: func(*transfer.Table) chunk.Signature { return "unused" },
 	})
 	if err != nil {
 		return err
@@ -107,11 +107,11 @@ type exportedCopy struct {
 
 type tableRange struct {
 	tableOID uint32
-	keyRange apply.Range
+	keyRange transfer.Range
 	position float64 // From 0 to 1 in each table.
 }
 
-func (method *exportedCopy) copyTenant(ctx context.Context, run *copyRun, applier *apply.Applier) (err error) {
+func (method *exportedCopy) copyTenant(ctx context.Context, run *copyRun, applier *transfer.Applier) (err error) {
 	var backlog *changelog.Backlog
 	closeReader := func() {}
 	defer func() { closeReader() }()
@@ -154,7 +154,7 @@ func (method *exportedCopy) copyTenant(ctx context.Context, run *copyRun, applie
 }
 
 // planRanges interleaves the tables, so that the streams do not contend for one table's indexes.
-func (method *exportedCopy) planRanges(ctx context.Context, applier *apply.Applier) error {
+func (method *exportedCopy) planRanges(ctx context.Context, applier *transfer.Applier) error {
 	if method.ranges != nil {
 		return nil
 	}
@@ -162,7 +162,7 @@ func (method *exportedCopy) planRanges(ctx context.Context, applier *apply.Appli
 	byTable := make([][]tableRange, len(applier.Catalog.Owned))
 	for tableIndex, table := range applier.Catalog.Owned {
 		group.Go(func() error {
-			ranges, _, err := snapshot.PlanRanges(ctx, applier.Source, table.Source, snapshot.DefaultChunkBytes)
+			ranges, _, err := chunk.PlanRanges(ctx, applier.Source, table.Source, chunk.DefaultChunkBytes)
 			for index, keyRange := range ranges {
 				byTable[tableIndex] = append(byTable[tableIndex], tableRange{table.Source.OID, keyRange, float64(index) / float64(len(ranges))})
 			}
@@ -175,12 +175,12 @@ func (method *exportedCopy) planRanges(ctx context.Context, applier *apply.Appli
 	return err
 }
 
-func (method *exportedCopy) copyRanges(ctx context.Context, run *copyRun, applier *apply.Applier) error {
+func (method *exportedCopy) copyRanges(ctx context.Context, run *copyRun, applier *transfer.Applier) error {
 	var copied []int
 	if err := run.target.conn.QueryRow(ctx, "SELECT array_agg(range_index) FROM cellshift.copied_range").Scan(&copied); err != nil {
 		return err
 	}
-	identity, err := cell.GetIdentity(ctx, run.source.conn)
+	identity, err := pg.GetIdentity(ctx, run.source.conn)
 	if err != nil {
 		return err
 	}
@@ -199,17 +199,17 @@ func (method *exportedCopy) copyRanges(ctx context.Context, run *copyRun, applie
 		}
 		streams.Go(func() error {
 			// CopyRange joins the transaction that its only session has already started.
-			source, err := cell.NewPool(run.source.getDSN(), identity, 1, func(ctx context.Context, conn *pgx.Conn) error {
-				return errors.Join(apply.SetUpReadSession(ctx, conn), executeSQL(ctx, conn, exported.ID.GetBeginSQL()))
+			source, err := pg.NewPool(run.source.getDSN(), identity, 1, func(ctx context.Context, conn *pgx.Conn) error {
+				return errors.Join(transfer.SetUpReadSession(ctx, conn), executeSQL(ctx, conn, exported.ID.GetBeginSQL()))
 			})
 			if err != nil {
 				return err
 			}
 			defer source.Close()
-			bound := &apply.Applier{Catalog: applier.Catalog, Lease: lease, Source: source, Target: applier.Target, Spool: applier.Spool}
-			return bound.CopyRanges(streamContext, []apply.TableRange{{Table: applier.Catalog.GetTable(current.tableOID), Range: current.keyRange}},
+			bound := &transfer.Applier{Catalog: applier.Catalog, Lease: lease, Source: source, Target: applier.Target, Spool: applier.Spool}
+			return bound.CopyRanges(streamContext, []transfer.TableRange{{Table: applier.Catalog.GetTable(current.tableOID), Range: current.keyRange}},
 				func(byteCount int) error { return run.paceBytes(streamContext, byteCount) },
-				func(_ int, volume apply.Volume) string {
+				func(_ int, volume transfer.Volume) string {
 					return fmt.Sprintf("INSERT INTO cellshift.copied_range VALUES (%d, %d)", index, volume.ByteCount)
 				})
 		})

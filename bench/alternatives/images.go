@@ -16,8 +16,8 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cellshift/cellshift/internal/apply"
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
@@ -71,9 +71,9 @@ func (reader *pausingReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (imageCapture) applyBacklog(ctx context.Context, source *endpoint, applier *apply.Applier) (result catchUp, err error) {
+func (imageCapture) applyBacklog(ctx context.Context, source *endpoint, applier *transfer.Applier) (result catchUp, err error) {
 	start := time.Now()
-	config, err := cell.ParseConfig(source.getDSN())
+	config, err := pg.ParseConfig(source.getDSN())
 	if err != nil {
 		return result, err
 	}

@@ -13,10 +13,10 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/apiclient"
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/workload"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/workload"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const indexRowCount = 3_000_000
@@ -47,10 +47,10 @@ func measureIndexBuild(ctx context.Context, options options, binary, moverArgume
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	layout := localcluster.GetDefaultOptions(directory)
+	layout := local.GetDefaultOptions(directory)
 	layout.Executable, layout.Settings = binary, serverSettings
-	layout.Arguments = map[localcluster.Role][]string{localcluster.RoleMover: {moverArgument}}
-	cluster, err := localcluster.Create(ctx, layout)
+	layout.Arguments = map[local.Role][]string{local.RoleMover: {moverArgument}}
+	cluster, err := local.Create(ctx, layout)
 	if err != nil {
 		return nil, err
 	}
@@ -111,7 +111,7 @@ func moveTenant(ctx context.Context, api *apiclient.Client, target domain.CellNa
 	_, err := api.Operator.StartMove(ctx, &cellshiftv1.StartMoveRequest{
 		Tenant: request.GetTenant(), Target: string(target), Options: &cellshiftv1.MoveOptions{Limits: &cellshiftv1.Limits{Unthrottled: true}},
 	})
-	for ; err == nil; err = cell.Sleep(ctx, 20*time.Millisecond) {
+	for ; err == nil; err = pg.Sleep(ctx, 20*time.Millisecond) {
 		response, err := api.Operator.GetMove(ctx, request)
 		if err != nil {
 			return nil, err
@@ -135,11 +135,11 @@ type indexDescription struct {
 }
 
 func describeIndexes(ctx context.Context, dsn domain.DSN) (indexDescription, error) {
-	conn, err := cell.Connect(ctx, dsn)
+	conn, err := pg.Connect(ctx, dsn)
 	if err != nil {
 		return indexDescription{}, err
 	}
-	defer cell.Close(conn)
+	defer pg.Close(conn)
 	rows, _ := conn.Query(ctx, `SELECT string_agg(indexdef, ';' ORDER BY indexname), sum(pg_relation_size(indexname::text::regclass)), pg_current_wal_lsn() - '0/0'
 		FROM pg_indexes WHERE schemaname = 'public'`)
 	return pgx.CollectOneRow(rows, pgx.RowToStructByPos[indexDescription])

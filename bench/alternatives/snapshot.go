@@ -15,12 +15,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/apply"
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/throttle"
-	"github.com/cellshift/cellshift/internal/workload"
+	"github.com/cellshift/cellshift/internal/local/workload"
+	"github.com/cellshift/cellshift/internal/mover/throttle"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
@@ -55,7 +55,7 @@ type copyRun struct {
 }
 
 // copyMethod copies the tenant and applies its changes until they converge. It is called again after a crash.
-type copyMethod func(context.Context, *copyRun, *apply.Applier) error
+type copyMethod func(context.Context, *copyRun, *transfer.Applier) error
 
 func compareSnapshots(ctx context.Context, options options, report *report) error {
 	rowCount := int64(options.scaleCount(snapshotRowCount))
@@ -138,7 +138,7 @@ func (run *copyRun) measureCopy(ctx context.Context, dataset *workload.Dataset, 
 	observers.Go(func() error { return run.countUnremovableTuples(observing, &deadTupleCount) })
 	start := time.Now()
 	for err = errSimulatedCrash; errors.Is(err, errSimulatedCrash); {
-		err = run.useApplier(ctx, func(applier *apply.Applier) error { return method(ctx, run, applier) })
+		err = run.useApplier(ctx, func(applier *transfer.Applier) error { return method(ctx, run, applier) })
 	}
 	stopObserving()
 	return []figure{
@@ -161,12 +161,12 @@ type peaks struct{ snapshotSeconds, walBytes, spoolBytes float64 }
 
 // samplePeaks observes the source until ctx ends, or the final comparison starts.
 func (run *copyRun) samplePeaks(ctx context.Context, peak *peaks) error {
-	conn, err := cell.Connect(ctx, run.source.getDSN())
+	conn, err := pg.Connect(ctx, run.source.getDSN())
 	if err != nil {
 		return err
 	}
-	defer cell.Close(conn)
-	for cell.Sleep(ctx, 50*time.Millisecond) == nil && !run.isConverged.Load() {
+	defer pg.Close(conn)
+	for pg.Sleep(ctx, 50*time.Millisecond) == nil && !run.isConverged.Load() {
 		var current peaks
 		err := conn.QueryRow(context.WithoutCancel(ctx), `SELECT
 			(SELECT coalesce(max(extract(epoch FROM clock_timestamp() - xact_start)), 0) FROM pg_stat_activity
@@ -184,7 +184,7 @@ func (run *copyRun) samplePeaks(ctx context.Context, peak *peaks) error {
 // countUnremovableTuples vacuums the source's largest table when 80% of the tenant is sent.
 func (run *copyRun) countUnremovableTuples(ctx context.Context, count *float64) error {
 	for run.sentBytes.Load() < run.expectedBytes*8/10 {
-		if err := cell.Sleep(ctx, 10*time.Millisecond); err != nil {
+		if err := pg.Sleep(ctx, 10*time.Millisecond); err != nil {
 			return fmt.Errorf("the copy ended before the vacuum: %w", err)
 		}
 	}
@@ -202,6 +202,6 @@ func (run *copyRun) countUnremovableTuples(ctx context.Context, count *float64) 
 	if err != nil {
 		return err
 	}
-	defer cell.Close(conn)
+	defer pg.Close(conn)
 	return executeSQL(ctx, conn, "VACUUM (VERBOSE, INDEX_CLEANUP off, PROCESS_TOAST off) notes")
 }

@@ -7,10 +7,10 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/postgres"
+	"github.com/cellshift/cellshift/internal/local/postgres"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -81,7 +81,7 @@ func createDatabase(ctx context.Context, group *postgres.Group, name string, sta
 	if err != nil {
 		return nil, err
 	}
-	defer cell.Close(app)
+	defer pg.Close(app)
 	for index, variant := range variants {
 		statements = append(statements, fmt.Sprintf(tablesSQL, variant, getFirstTenant(index)))
 	}
@@ -90,7 +90,7 @@ func createDatabase(ctx context.Context, group *postgres.Group, name string, sta
 			return nil, fmt.Errorf("fill database %s: %w", name, err)
 		}
 	}
-	return cell.Connect(ctx, group.GetAdminDSN(name))
+	return pg.Connect(ctx, group.GetAdminDSN(name))
 }
 
 func loadSchema(ctx context.Context, conn *pgx.Conn, extraRules string) (*tenancy.Schema, error) {

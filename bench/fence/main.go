@@ -15,8 +15,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cellshift/cellshift/internal/freeport"
-	"github.com/cellshift/cellshift/internal/postgres"
+	"github.com/cellshift/cellshift/internal/local/freeport"
+	"github.com/cellshift/cellshift/internal/local/postgres"
 )
 
 type options struct {

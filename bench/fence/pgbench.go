@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/cellshift/cellshift/internal/postgres"
+	"github.com/cellshift/cellshift/internal/local/postgres"
 )
 
 // pgbench runs the program of that name against the benchmark's database.

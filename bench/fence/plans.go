@@ -8,10 +8,10 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/postgres"
+	"github.com/cellshift/cellshift/internal/local/postgres"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const tablesPerKind = 40
@@ -58,7 +58,7 @@ func measurePlans(ctx context.Context, group *postgres.Group, foreignTenantCount
 	if err != nil {
 		return err
 	}
-	defer cell.Close(conn)
+	defer pg.Close(conn)
 	active, exporting := 1, getFirstTenant(len(variants)-1)
 	for _, phase := range []struct {
 		name    string
@@ -92,7 +92,7 @@ func measureSession(ctx context.Context, dsn domain.DSN, kind tableKind, tenant 
 	if err != nil {
 		return err
 	}
-	defer cell.Close(conn)
+	defer pg.Close(conn)
 	if _, err := conn.Exec(ctx, "SET synchronous_commit = off"); err != nil {
 		return err
 	}

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/postgres"
+	"github.com/cellshift/cellshift/internal/local/postgres"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // step is a call to time. An empty name excludes it from the report.
@@ -27,7 +27,7 @@ func measureSteps(ctx context.Context, group *postgres.Group, tableCount int) er
 	if err != nil {
 		return err
 	}
-	defer cell.Close(conn)
+	defer pg.Close(conn)
 	schema, err := loadSchema(ctx, conn, "")
 	if err != nil {
 		return err

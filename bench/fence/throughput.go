@@ -9,9 +9,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/postgres"
+	"github.com/cellshift/cellshift/internal/local/postgres"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // variablesScript draws a skewed account: about 60% of the draws are among 10% of the accounts.
@@ -52,7 +52,7 @@ func measureThroughput(ctx context.Context, group *postgres.Group, options optio
 	if err != nil {
 		return err
 	}
-	defer cell.Close(conn)
+	defer pg.Close(conn)
 	if err := installFence(ctx, conn, "", options.foreignTenantCount); err != nil {
 		return err
 	}

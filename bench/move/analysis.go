@@ -6,7 +6,7 @@ import (
 	"sort"
 	"time"
 
-	"github.com/cellshift/cellshift/internal/history"
+	"github.com/cellshift/cellshift/internal/local/history"
 )
 
 // analyzeHistory adds the clients' figures. An operation belongs to the period of its intended start.

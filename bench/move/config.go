@@ -12,8 +12,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/cellshift/cellshift/internal/postgres"
-	"github.com/cellshift/cellshift/internal/workload"
+	"github.com/cellshift/cellshift/internal/local/postgres"
+	"github.com/cellshift/cellshift/internal/local/workload"
 )
 
 // population is the data and the load of a group of tenants.

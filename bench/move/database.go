@@ -12,9 +12,9 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/prometheus/procfs"
 
-	"github.com/cellshift/cellshift/internal/cell"
-	"github.com/cellshift/cellshift/internal/history"
-	"github.com/cellshift/cellshift/internal/localcluster"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/history"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // connectCell opens an administrator's session, which the fence treats like any application's.
@@ -28,7 +28,7 @@ func (run *run) executeSQL(ctx context.Context, index history.CellIndex, stateme
 	if err != nil {
 		return err
 	}
-	defer cell.Close(conn)
+	defer pg.Close(conn)
 	for _, statement := range statements {
 		if _, err := conn.Exec(ctx, statement); err != nil {
 			return fmt.Errorf("run %.40q on cell %d: %w", statement, index, err)
@@ -42,12 +42,12 @@ func (run *run) queryValue(ctx context.Context, index history.CellIndex, destina
 	if err != nil {
 		return err
 	}
-	defer cell.Close(conn)
+	defer pg.Close(conn)
 	return conn.QueryRow(ctx, sql).Scan(destination)
 }
 
 // getServerCredential returns the operating system user that runs PostgreSQL.
-func getServerCredential(cluster *localcluster.Cluster) (*syscall.Credential, error) {
+func getServerCredential(cluster *local.Cluster) (*syscall.Credential, error) {
 	info, err := os.Stat(cluster.Cells[0].GetPrimary().GetDataDirectory())
 	if err != nil {
 		return nil, err
@@ -89,15 +89,15 @@ func (run *run) openProbe(ctx context.Context, tenant history.TenantID) (_ *prob
 		return nil, err
 	}
 	if probe.target, err = run.connectCell(ctx, targetCell); err != nil {
-		cell.Close(probe.source)
+		pg.Close(probe.source)
 		return nil, err
 	}
 	return probe, nil
 }
 
 func (probe *probe) close() {
-	cell.Close(probe.source)
-	cell.Close(probe.target)
+	pg.Close(probe.source)
+	pg.Close(probe.target)
 }
 
 func (probe *probe) writeMarker(ctx context.Context) (marker time.Time, err error) {

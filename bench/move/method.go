@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/cellshift/cellshift/internal/history"
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/workload"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/history"
+	"github.com/cellshift/cellshift/internal/local/workload"
 )
 
 const cellshiftMethodName = "cellshift"
@@ -18,7 +18,7 @@ const cellshiftMethodName = "cellshift"
 // method is a way to move a tenant from the source to the target.
 type method interface {
 	// configure adjusts the cluster before its creation.
-	configure(*localcluster.Options) error
+	configure(*local.Options) error
 	// install prepares the seeded cells.
 	install(context.Context) error
 	// getClients returns the access mode and the DSNs for the moving tenants.

@@ -18,9 +18,9 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/apiclient"
-	"github.com/cellshift/cellshift/internal/history"
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/workload"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/history"
+	"github.com/cellshift/cellshift/internal/local/workload"
 )
 
 const (
@@ -39,7 +39,7 @@ type cellshiftMethod struct {
 	retainedWALBytes int64 // The maximum seen.
 }
 
-func (*cellshiftMethod) configure(*localcluster.Options) error { return nil }
+func (*cellshiftMethod) configure(*local.Options) error { return nil }
 
 func (method *cellshiftMethod) install(ctx context.Context) (err error) {
 	cluster := method.run.cluster
@@ -154,7 +154,7 @@ func (method *cellshiftMethod) recordMove(move *cellshiftv1.Move) {
 // addFigures adds the movers' peak memory, and what Cellshift reports about itself.
 func (method *cellshiftMethod) addFigures(context.Context) error {
 	figures, cluster := method.run.figures, method.run.cluster
-	for _, node := range cluster.ListNodes(localcluster.RoleMover) {
+	for _, node := range cluster.ListNodes(local.RoleMover) {
 		mover, findError := procfs.NewProc(cluster.GetProcess(node.Name).GetPID())
 		status, statusError := mover.NewStatus()
 		stat, statError := mover.Stat()

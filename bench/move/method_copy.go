@@ -13,10 +13,10 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cellshift/cellshift/internal/cell"
-	"github.com/cellshift/cellshift/internal/history"
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/workload"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/history"
+	"github.com/cellshift/cellshift/internal/local/workload"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const copyChunkRowCount = 50_000
@@ -29,7 +29,7 @@ type copyMethod struct {
 	streamCount int
 }
 
-func (*copyMethod) configure(options *localcluster.Options) error {
+func (*copyMethod) configure(options *local.Options) error {
 	options.Controllers, options.Movers, options.Routers = 1, 0, 0 // A cluster needs one controller.
 	return nil
 }
@@ -84,7 +84,7 @@ func (run *run) planChunks(ctx context.Context, tenant history.TenantID) ([]copy
 	if err != nil {
 		return nil, err
 	}
-	defer cell.Close(conn)
+	defer pg.Close(conn)
 	var chunks []copyChunk
 	progress := map[copyChunk]float64{}
 	for index, name := range run.dataset.GetTableNames() {
@@ -117,15 +117,15 @@ func (run *run) runCopyStream(ctx context.Context, queue <-chan copyChunk, snaps
 	if err != nil {
 		return err
 	}
-	defer cell.Close(source)
+	defer pg.Close(source)
 	target, err := run.connectCell(ctx, targetCell)
 	if err != nil {
 		return err
 	}
-	defer cell.Close(target)
+	defer pg.Close(target)
 	sourceSetup := "SET max_parallel_workers_per_gather = 0; SET jit = off"
 	if snapshot != "" {
-		sourceSetup = "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT " + cell.QuoteLiteral(snapshot) + "; " + sourceSetup
+		sourceSetup = "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT " + pg.QuoteLiteral(snapshot) + "; " + sourceSetup
 	}
 	_, sourceError := source.Exec(ctx, sourceSetup)
 	_, targetError := target.Exec(ctx, "SET session_replication_role = replica; SET synchronous_commit = off")

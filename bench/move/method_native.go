@@ -12,12 +12,12 @@ import (
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/cellshift/cellshift/internal/cell"
-	"github.com/cellshift/cellshift/internal/history"
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/postgres"
-	"github.com/cellshift/cellshift/internal/process"
-	"github.com/cellshift/cellshift/internal/workload"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/history"
+	"github.com/cellshift/cellshift/internal/local/postgres"
+	"github.com/cellshift/cellshift/internal/local/process"
+	"github.com/cellshift/cellshift/internal/local/workload"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
@@ -40,7 +40,7 @@ type nativeMethod struct {
 	owner   history.CellIndex
 }
 
-func (method *nativeMethod) configure(options *localcluster.Options) error {
+func (method *nativeMethod) configure(options *local.Options) error {
 	options.Controllers, options.Movers, options.Routers = 1, 0, 0 // A cluster needs one controller.
 	installation, err := postgres.FindInstallation(method.run.config.BinDirectory)
 	if err != nil {
@@ -138,7 +138,7 @@ func (method *nativeMethod) createPublication(ctx context.Context, tenant histor
 func (method *nativeMethod) createSubscription(ctx context.Context, tenant history.TenantID, subscriber history.CellIndex, options string) error {
 	return method.run.executeSQL(ctx, subscriber, fmt.Sprintf(
 		"CREATE SUBSCRIPTION %s CONNECTION %s PUBLICATION %[1]s WITH (binary = true, origin = none, synchronous_commit = off, %[3]s)",
-		getReplicationName(tenant), cell.QuoteLiteral(method.run.getAdminDSN(targetCell-subscriber)), options))
+		getReplicationName(tenant), pg.QuoteLiteral(method.run.getAdminDSN(targetCell-subscriber)), options))
 }
 
 func (method *nativeMethod) synchronizeTables(ctx context.Context, tenant history.TenantID) error {
@@ -149,7 +149,7 @@ func (method *nativeMethod) synchronizeTables(ctx context.Context, tenant histor
 	if err != nil {
 		return err
 	}
-	defer cell.Close(conn)
+	defer pg.Close(conn)
 	return process.WaitUntil(ctx, func() error {
 		var pendingCount int
 		err := conn.QueryRow(ctx, `SELECT count(*) FROM pg_subscription_rel JOIN pg_subscription s ON s.oid = srsubid

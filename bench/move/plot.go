@@ -13,7 +13,7 @@ import (
 	"gonum.org/v1/plot/vg"
 	"gonum.org/v1/plot/vg/draw"
 
-	"github.com/cellshift/cellshift/internal/history"
+	"github.com/cellshift/cellshift/internal/local/history"
 )
 
 const plotRadius = 400 * time.Millisecond

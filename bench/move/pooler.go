@@ -13,11 +13,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/freeport"
-	"github.com/cellshift/cellshift/internal/history"
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/postgres"
-	"github.com/cellshift/cellshift/internal/process"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/freeport"
+	"github.com/cellshift/cellshift/internal/local/history"
+	"github.com/cellshift/cellshift/internal/local/postgres"
+	"github.com/cellshift/cellshift/internal/local/process"
 )
 
 const poolerConfiguration = `[databases]
@@ -40,7 +40,7 @@ log_disconnections = 0
 
 // pooler is a private PgBouncer in front of one of the cells.
 type pooler struct {
-	cluster  *localcluster.Cluster
+	cluster  *local.Cluster
 	basePath string
 	owner    *syscall.Credential
 	port     *freeport.Range
@@ -48,7 +48,7 @@ type pooler struct {
 	console  *pgconn.PgConn
 }
 
-func newPooler(cluster *localcluster.Cluster, index int) (_ *pooler, err error) {
+func newPooler(cluster *local.Cluster, index int) (_ *pooler, err error) {
 	pooler := &pooler{cluster: cluster, basePath: filepath.Join(cluster.Directory, fmt.Sprintf("pgbouncer-%d", index+1))}
 	pooler.handle = process.NewHandle(pooler.basePath)
 	if pooler.owner, err = getServerCredential(cluster); err != nil {
@@ -93,7 +93,7 @@ func (pooler *pooler) getDSN(database string) domain.DSN {
 
 // getClientDSN selects unnamed statements, because PgBouncer pools named ones only since 1.21.
 func (pooler *pooler) getClientDSN() domain.DSN {
-	return pooler.getDSN(localcluster.Database) + "&default_query_exec_mode=exec"
+	return pooler.getDSN(local.Database) + "&default_query_exec_mode=exec"
 }
 
 // switchServer holds all clients while drain runs, and then sends them to server.

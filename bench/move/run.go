@@ -12,11 +12,11 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/history"
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/workload"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/history"
+	"github.com/cellshift/cellshift/internal/local/workload"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
@@ -35,7 +35,7 @@ const (
 type run struct {
 	config          config
 	outputDirectory string
-	cluster         *localcluster.Cluster
+	cluster         *local.Cluster
 	dataset         *workload.Dataset
 	traffic         *workload.Traffic
 	groups          []*workload.Group
@@ -100,7 +100,7 @@ func runOnce(ctx context.Context, config config, methodName, outputDirectory str
 }
 
 func (run *run) createCluster(ctx context.Context, directory string) (err error) {
-	options := localcluster.GetDefaultOptions(directory)
+	options := local.GetDefaultOptions(directory)
 	if options.Executable, err = filepath.Abs(run.config.Binary); err != nil {
 		return err
 	}
@@ -110,7 +110,7 @@ func (run *run) createCluster(ctx context.Context, directory string) (err error)
 	if err := run.method.configure(&options); err != nil {
 		return err
 	}
-	run.cluster, err = localcluster.Create(ctx, options)
+	run.cluster, err = local.Create(ctx, options)
 	return err
 }
 
@@ -122,7 +122,7 @@ func (run *run) createTargetTablespace(ctx context.Context, directory string) er
 	if err := errors.Join(os.Mkdir(directory, 0o700), os.Chown(directory, int(owner.Uid), int(owner.Gid))); err != nil {
 		return err
 	}
-	return run.executeSQL(ctx, targetCell, "CREATE TABLESPACE target OWNER app LOCATION "+cell.QuoteLiteral(directory),
+	return run.executeSQL(ctx, targetCell, "CREATE TABLESPACE target OWNER app LOCATION "+pg.QuoteLiteral(directory),
 		"ALTER ROLE app SET default_tablespace = target")
 }
 
@@ -256,4 +256,4 @@ func (run *run) getAdminDSN(index history.CellIndex) domain.DSN {
 }
 
 // sleep ends early with ctx, whose error the next step reports.
-func sleep(ctx context.Context, duration time.Duration) { _ = cell.Sleep(ctx, duration) }
+func sleep(ctx context.Context, duration time.Duration) { _ = pg.Sleep(ctx, duration) }

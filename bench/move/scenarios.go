@@ -9,7 +9,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cellshift/cellshift/internal/history"
+	"github.com/cellshift/cellshift/internal/local/history"
 )
 
 // scenario is a change to the default configuration and what to do under its load.

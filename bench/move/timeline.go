@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cellshift/cellshift/internal/history"
+	"github.com/cellshift/cellshift/internal/local/history"
 )
 
 // maxTimelineRows bounds the memory of the histograms.

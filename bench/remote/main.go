@@ -21,7 +21,7 @@ import (
 	"time"
 
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/workload"
+	"github.com/cellshift/cellshift/internal/local/workload"
 )
 
 type config struct {

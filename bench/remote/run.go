@@ -14,9 +14,9 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/apiclient"
-	"github.com/cellshift/cellshift/internal/cell"
-	"github.com/cellshift/cellshift/internal/history"
-	"github.com/cellshift/cellshift/internal/workload"
+	"github.com/cellshift/cellshift/internal/local/history"
+	"github.com/cellshift/cellshift/internal/local/workload"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
@@ -103,7 +103,7 @@ func runMoves(ctx context.Context, config config, tenants []*movingTenant) error
 		moving.Go(func() { tenant.moveRepeatedly(moveContext, config, target) })
 		following.Go(func() { tenant.followRoute(followContext) })
 		following.Go(func() {
-			for cell.Sleep(followContext, progressInterval) == nil {
+			for pg.Sleep(followContext, progressInterval) == nil {
 				summary := tenant.clients.GetSummary()
 				slog.Info("clients", "tenant", tenant.id, "writes", summary.Writes.Count, "max_latency", summary.Writes.Max, "errors", summary.ErrorCounts)
 			}
@@ -120,7 +120,7 @@ func runMoves(ctx context.Context, config config, tenants []*movingTenant) error
 			return move == nil || move.GetPhase() >= cellshiftv1.Phase_PHASE_MOVED, nil
 		})
 	}
-	_ = cell.Sleep(ctx, 2*stallWindow) // The next step reports a cancellation.
+	_ = pg.Sleep(ctx, 2*stallWindow) // The next step reports a cancellation.
 	stopFollowing()
 	following.Wait()
 	for _, tenant := range tenants {

@@ -11,9 +11,9 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/apiclient"
-	"github.com/cellshift/cellshift/internal/cell"
-	"github.com/cellshift/cellshift/internal/history"
-	"github.com/cellshift/cellshift/internal/workload"
+	"github.com/cellshift/cellshift/internal/local/history"
+	"github.com/cellshift/cellshift/internal/local/workload"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
@@ -65,7 +65,7 @@ func (tenant *movingTenant) refreshRoute(ctx context.Context) error {
 }
 
 func (tenant *movingTenant) followRoute(ctx context.Context) {
-	for cell.Sleep(ctx, pollInterval) == nil {
+	for pg.Sleep(ctx, pollInterval) == nil {
 		_ = tenant.refreshRoute(ctx) // The last call, before the check, reports a lasting error.
 	}
 }
@@ -75,7 +75,7 @@ func (tenant *movingTenant) moveRepeatedly(ctx context.Context, config config, t
 	options := &cellshiftv1.MoveOptions{Limits: &cellshiftv1.Limits{MaxBytesPerSecond: config.maxBytesPerSecond, Unthrottled: config.isUnthrottled}}
 	// The controllers keep the moves of an earlier run.
 	previousID := tenant.driveMove(ctx, func(context.Context, *cellshiftv1.Move) (isFinished bool, err error) { return true, nil }).GetId()
-	for committedCount := 0; committedCount < config.moveCount && cell.Sleep(ctx, config.moveInterval) == nil; {
+	for committedCount := 0; committedCount < config.moveCount && pg.Sleep(ctx, config.moveInterval) == nil; {
 		request := &cellshiftv1.StartMoveRequest{Tenant: tenant.id.String(), Target: getCellName(target), Options: options}
 		move := tenant.driveMove(ctx, func(ctx context.Context, move *cellshiftv1.Move) (isFinished bool, err error) {
 			if move.GetId() == previousID {
@@ -113,7 +113,7 @@ func (tenant *movingTenant) purgeOldCopy(ctx context.Context) {
 // driveMove calls step with the tenant's latest move, which is nil before the first, until
 // step reports that it is finished. It retries after errors, and returns nil if ctx ends.
 func (tenant *movingTenant) driveMove(ctx context.Context, step func(context.Context, *cellshiftv1.Move) (isFinished bool, err error)) *cellshiftv1.Move {
-	for delay := time.Duration(0); cell.Sleep(ctx, delay) == nil; {
+	for delay := time.Duration(0); pg.Sleep(ctx, delay) == nil; {
 		callContext, cancel := context.WithTimeout(ctx, callTimeout)
 		response, err := tenant.api.Operator.GetMove(callContext, &cellshiftv1.MoveRequest{Tenant: tenant.id.String()})
 		isFinished := false

@@ -13,10 +13,10 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/freeport"
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/postgres"
-	"github.com/cellshift/cellshift/internal/process"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/freeport"
+	"github.com/cellshift/cellshift/internal/local/postgres"
+	"github.com/cellshift/cellshift/internal/local/process"
 )
 
 const (
@@ -37,7 +37,7 @@ var schemaSQL = fmt.Sprintf(`
 type benchmark struct {
 	config
 	directory string
-	cluster   *localcluster.Cluster
+	cluster   *local.Cluster
 	// allowedCores is this program's affinity at its start.
 	allowedCores []string
 }
@@ -53,15 +53,15 @@ func (b *benchmark) createCluster(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	options := localcluster.GetDefaultOptions(filepath.Join(b.directory, "cluster"))
+	options := local.GetDefaultOptions(filepath.Join(b.directory, "cluster"))
 	options.Executable, options.Controllers, options.Movers, options.Routers, options.Cells = b.binaries[0], 1, 0, 1, 1
 	options.Settings = postgres.Settings{"max_connections": strconv.Itoa(3*b.clientCount + 50)}
 	size := strconv.Itoa(b.poolSize)
-	options.Arguments = map[localcluster.Role][]string{localcluster.RoleRouter: {"--pool-size", size, "--tenant-pool-size", size}}
+	options.Arguments = map[local.Role][]string{local.RoleRouter: {"--pool-size", size, "--tenant-pool-size", size}}
 	if b.scenario == "standby" {
 		options.Standbys = 1
 	}
-	if b.cluster, err = localcluster.Create(ctx, options); err != nil {
+	if b.cluster, err = local.Create(ctx, options); err != nil {
 		return err
 	}
 	tenancyPath := filepath.Join(b.directory, "tenancy.yaml")
@@ -89,7 +89,7 @@ func (b *benchmark) getPrimaryPID() int {
 
 // restartRouter runs the router from binary with GOMAXPROCS set to coreCount.
 func (b *benchmark) restartRouter(ctx context.Context, binary string, coreCount int) (process.Handle, error) {
-	node := b.cluster.ListNodes(localcluster.RoleRouter)[0]
+	node := b.cluster.ListNodes(local.RoleRouter)[0]
 	handle := b.cluster.GetProcess(node.Name)
 	if err := handle.Kill(ctx); err != nil {
 		return handle, err
@@ -103,7 +103,7 @@ func (b *benchmark) restartRouter(ctx context.Context, binary string, coreCount 
 func (b *benchmark) startPgBouncer(ctx context.Context, port int) (process.Handle, domain.DSN, error) {
 	basePath, primary := filepath.Join(b.directory, "pgbouncer"), b.cluster.Cells[0].GetPrimary()
 	handle := process.NewHandle(basePath)
-	dsn := postgres.FormatDSN(postgres.AppRole, b.cluster.AppPassword, localcluster.Database, freeport.FormatAddress(port))
+	dsn := postgres.FormatDSN(postgres.AppRole, b.cluster.AppPassword, local.Database, freeport.FormatAddress(port))
 	info, err := os.Stat(primary.GetDataDirectory())
 	if err != nil {
 		return handle, dsn, err

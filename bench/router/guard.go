@@ -12,7 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // This file is the prototype of a guard that runs only while a tenant moves. It is not in the
@@ -84,7 +84,7 @@ func (b *benchmark) connectGuardClients(ctx context.Context, shouldRegister bool
 
 func closeGuardClients(clients []*guardClient) {
 	for _, client := range clients {
-		cell.Close(client.conn)
+		pg.Close(client.conn)
 	}
 }
 
@@ -127,11 +127,11 @@ func runGuardClients(ctx context.Context, clients []*guardClient, duration time.
 
 // measureRevocation starts a move that the registered clients never hear of, and checks that no unguarded read remains possible.
 func (b *benchmark) measureRevocation(ctx context.Context, registered []*guardClient) error {
-	admin, err := cell.Connect(ctx, b.cluster.GetAdminDSN(1))
+	admin, err := pg.Connect(ctx, b.cluster.GetAdminDSN(1))
 	if err != nil {
 		return err
 	}
-	defer cell.Close(admin)
+	defer pg.Close(admin)
 	start := time.Now()
 	_, err = admin.Exec(ctx, "INSERT INTO moving_tenants VALUES (1)")
 	for holderCount := 1; err == nil && holderCount > 0; {

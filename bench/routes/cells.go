@@ -9,9 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/process"
+	"github.com/cellshift/cellshift/internal/local/process"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
@@ -33,11 +33,11 @@ func (b *benchmark) getCellDSN(index int) (domain.DSN, error) {
 }
 
 func useDatabase(ctx context.Context, dsn domain.DSN, work func(*pgx.Conn) error) error {
-	conn, err := cell.Connect(ctx, dsn)
+	conn, err := pg.Connect(ctx, dsn)
 	if err != nil {
 		return err
 	}
-	defer cell.Close(conn)
+	defer pg.Close(conn)
 	return work(conn)
 }
 

@@ -16,11 +16,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/process"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/process"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
@@ -44,7 +44,7 @@ func (b *benchmark) measureChanges(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		for cell.Sleep(ctx, heartbeatInterval) == nil {
+		for pg.Sleep(ctx, heartbeatInterval) == nil {
 			_, _ = b.client.Work.Heartbeat(ctx, &cellshiftv1.HeartbeatRequest{Mover: moverName, Incarnation: moverName}) // A lost lease fails a later call.
 		}
 	}()
@@ -73,11 +73,11 @@ func (b *benchmark) measureCutover(ctx context.Context, tenant int, results *lat
 	if err != nil {
 		return err
 	}
-	source, err := cell.Connect(ctx, domain.DSN(job.GetSource().GetDsn()))
+	source, err := pg.Connect(ctx, domain.DSN(job.GetSource().GetDsn()))
 	if err != nil {
 		return err
 	}
-	defer cell.Close(source)
+	defer pg.Close(source)
 	lease := &cellshiftv1.JobLease{JobId: job.GetId(), Generation: job.GetGeneration()}
 	var attempt int64
 	if err := b.measureChange(ctx, results, func() error {
@@ -174,7 +174,7 @@ func (b *benchmark) readDelays(ctx context.Context, start time.Time) ([]float64,
 	time.Sleep(scrapeDelay)
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	routers := b.cluster.ListNodes(localcluster.RoleRouter)
+	routers := b.cluster.ListNodes(local.RoleRouter)
 	delays := make([]float64, len(routers))
 	var group errgroup.Group
 	group.SetLimit(scrapeConcurrency)
@@ -194,7 +194,7 @@ func (b *benchmark) readDelays(ctx context.Context, start time.Time) ([]float64,
 
 var metricsClient = &http.Client{Transport: &http.Transport{DisableCompression: true}}
 
-func readUpdateTime(ctx context.Context, router *localcluster.Node) (float64, error) {
+func readUpdateTime(ctx context.Context, router *local.Node) (float64, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, router.GetTelemetryURL()+"/metrics", nil)
 	if err != nil {
 		return 0, err

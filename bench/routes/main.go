@@ -24,8 +24,8 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/cellshift/cellshift/internal/apiclient"
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/postgres"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/postgres"
 )
 
 type config struct {
@@ -36,7 +36,7 @@ type config struct {
 // benchmark is a running cluster.
 type benchmark struct {
 	config
-	cluster *localcluster.Cluster
+	cluster *local.Cluster
 	client  *apiclient.Client
 }
 
@@ -78,13 +78,13 @@ func runBenchmark(c config) (err error) {
 			return fmt.Errorf("build cellshift: %w\n%s", err, output)
 		}
 	}
-	options := localcluster.GetDefaultOptions(filepath.Join(directory, "cluster"))
+	options := local.GetDefaultOptions(filepath.Join(directory, "cluster"))
 	options.Executable, options.Movers, options.Routers, options.Cells = c.binary, 0, c.routerCount, c.serverCount
 	options.Settings = postgres.Settings{"max_connections": fmt.Sprint(100 + 5*c.cellCount/c.serverCount), "shared_buffers": "1GB"}
 	// Reading every router's metrics between two steps takes longer than a real attempt.
-	options.Arguments = map[localcluster.Role][]string{localcluster.RoleController: {"--cutover-timeout", "10m"}}
+	options.Arguments = map[local.Role][]string{local.RoleController: {"--cutover-timeout", "10m"}}
 	b := &benchmark{config: c}
-	if b.cluster, err = localcluster.Create(ctx, options); err != nil {
+	if b.cluster, err = local.Create(ctx, options); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, b.cluster.Delete(ctx)) }()
@@ -103,7 +103,7 @@ func runBenchmark(c config) (err error) {
 		}
 		printFigure(step.name+"_seconds", time.Since(start).Seconds())
 	}
-	return errors.Join(b.printMemory(localcluster.RoleController), b.printMemory(localcluster.RoleRouter))
+	return errors.Join(b.printMemory(local.RoleController), b.printMemory(local.RoleRouter))
 }
 
 func printFigure(name string, value float64) {
@@ -112,7 +112,7 @@ func printFigure(name string, value float64) {
 
 // restartRouters makes every router load the complete listing at the same time.
 func (b *benchmark) restartRouters(ctx context.Context) error {
-	for _, node := range b.cluster.ListNodes(localcluster.RoleRouter) {
+	for _, node := range b.cluster.ListNodes(local.RoleRouter) {
 		if err := b.cluster.GetProcess(node.Name).Kill(ctx); err != nil {
 			return err
 		}
@@ -121,7 +121,7 @@ func (b *benchmark) restartRouters(ctx context.Context) error {
 }
 
 // printMemory prints the greatest resident size of a process of role, now and at its peak.
-func (b *benchmark) printMemory(role localcluster.Role) error {
+func (b *benchmark) printMemory(role local.Role) error {
 	var residentBytes, peakBytes uint64
 	for _, node := range b.cluster.ListNodes(role) {
 		process, err := procfs.NewProc(b.cluster.GetProcess(node.Name).GetPID())

@@ -10,9 +10,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/cell"
-	"github.com/cellshift/cellshift/internal/moveview"
-	"github.com/cellshift/cellshift/internal/textformat"
+	"github.com/cellshift/cellshift/internal/cli/moveview"
+	"github.com/cellshift/cellshift/internal/cli/textformat"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const batchPollInterval = time.Second
@@ -37,7 +37,7 @@ func waitForBatch(cmd *cobra.Command, client operatorClient, tenants []string) (
 	endings := make(map[string]moveEnding, len(tenants))
 	checkMoved := moveview.NewPhaseCondition(cellshiftv1.Phase_PHASE_MOVED)
 	for len(pending) > 0 {
-		if err := cell.Sleep(cmd.Context(), batchPollInterval); err != nil {
+		if err := pg.Sleep(cmd.Context(), batchPollInterval); err != nil {
 			return nil, fmt.Errorf("%w; %d moves continue: see 'cellshift move list'", err, len(pending))
 		}
 		listing, err := client.ListMoves(cmd.Context(), &cellshiftv1.ListMovesRequest{})

@@ -14,8 +14,8 @@ import (
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/api/cellshift/v1/cellshiftv1connect"
 	"github.com/cellshift/cellshift/internal/apiclient"
-	"github.com/cellshift/cellshift/internal/apijson"
-	"github.com/cellshift/cellshift/internal/textformat"
+	"github.com/cellshift/cellshift/internal/cli/apijson"
+	"github.com/cellshift/cellshift/internal/cli/textformat"
 )
 
 type operatorClient = cellshiftv1connect.OperatorServiceClient

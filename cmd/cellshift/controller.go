@@ -8,8 +8,8 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 
 	"github.com/cellshift/cellshift/internal/apiclient"
-	"github.com/cellshift/cellshift/internal/authority/member"
 	"github.com/cellshift/cellshift/internal/controller"
+	"github.com/cellshift/cellshift/internal/controller/authority/member"
 )
 
 func newControllerCommand() *cobra.Command {

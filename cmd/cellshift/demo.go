@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cellshift/cellshift/internal/demo"
+	"github.com/cellshift/cellshift/internal/local/demo"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/apijson"
-	"github.com/cellshift/cellshift/internal/textformat"
+	"github.com/cellshift/cellshift/internal/cli/apijson"
+	"github.com/cellshift/cellshift/internal/cli/textformat"
 )
 
 // requireArguments accepts exactly one argument for each of names, and names those that are missing.

@@ -9,16 +9,16 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cellshift/cellshift/internal/cli/textformat"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/textformat"
+	"github.com/cellshift/cellshift/internal/local"
 )
 
 const defaultLocalTimeout = 5 * time.Minute
 
 type localStatusResult struct {
-	Processes       []localcluster.ProcessStatus `json:"processes"`
-	EnvironmentFile string                       `json:"environment_file"`
+	Processes       []local.ProcessStatus `json:"processes"`
+	EnvironmentFile string                `json:"environment_file"`
 }
 
 func newLocalCommand() *cobra.Command {
@@ -29,7 +29,7 @@ func newLocalCommand() *cobra.Command {
 }
 
 // withLocalCluster adds --dir and --timeout to cmd, and makes it call run with the stored cluster.
-func withLocalCluster(cmd *cobra.Command, run func(ctx context.Context, cluster *localcluster.Cluster, args []string) error) *cobra.Command {
+func withLocalCluster(cmd *cobra.Command, run func(ctx context.Context, cluster *local.Cluster, args []string) error) *cobra.Command {
 	directory := cmd.Flags().String("dir", "", "directory of the cluster")
 	timeout := cmd.Flags().Duration("timeout", defaultLocalTimeout, "fail after this long")
 	requireFlags(cmd, "dir")
@@ -37,7 +37,7 @@ func withLocalCluster(cmd *cobra.Command, run func(ctx context.Context, cluster 
 		cmd.Args = cobra.NoArgs
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		cluster, err := localcluster.Load(*directory)
+		cluster, err := local.Load(*directory)
 		if err != nil {
 			return err
 		}
@@ -54,7 +54,7 @@ func newLocalStatusCommand() *cobra.Command {
 		Short:   "List the processes of a local cluster",
 		Example: "  cellshift local status --dir /tmp/cluster --json",
 	}
-	return withLocalCluster(cmd, func(_ context.Context, cluster *localcluster.Cluster, _ []string) error {
+	return withLocalCluster(cmd, func(_ context.Context, cluster *local.Cluster, _ []string) error {
 		return printLocalStatus(cmd, cluster, "")
 	})
 }
@@ -66,7 +66,7 @@ func newLocalStartCommand() *cobra.Command {
 		Long:    "Start every process of a local cluster that is not running, and wait until all are ready.\nA deposed primary returns as a standby.",
 		Example: "  cellshift local start --dir /tmp/cluster",
 	}
-	return withLocalCluster(cmd, func(ctx context.Context, cluster *localcluster.Cluster, _ []string) error {
+	return withLocalCluster(cmd, func(ctx context.Context, cluster *local.Cluster, _ []string) error {
 		if err := cluster.Start(ctx); err != nil {
 			return err
 		}
@@ -83,7 +83,7 @@ The other servers then become standbys of the new primary.`,
 		Example: "  cellshift local promote cell-1 --dir /tmp/cluster",
 		Args:    cobra.ExactArgs(1),
 	}
-	return withLocalCluster(cmd, func(ctx context.Context, cluster *localcluster.Cluster, args []string) error {
+	return withLocalCluster(cmd, func(ctx context.Context, cluster *local.Cluster, args []string) error {
 		group, err := cluster.FindCell(domain.CellName(args[0]))
 		if err != nil {
 			return err
@@ -106,7 +106,7 @@ func newLocalDownCommand() *cobra.Command {
 		Example: "  cellshift local down --dir /tmp/cluster --delete",
 	}
 	deletesData := cmd.Flags().Bool("delete", false, "also delete the cluster's data and logs")
-	return withLocalCluster(cmd, func(ctx context.Context, cluster *localcluster.Cluster, _ []string) error {
+	return withLocalCluster(cmd, func(ctx context.Context, cluster *local.Cluster, _ []string) error {
 		stop, message := cluster.Stop, "Stopped the cluster in %s. `cellshift local start` resumes it."
 		if *deletesData {
 			stop, message = cluster.Delete, "Deleted the cluster in %s."
@@ -118,12 +118,12 @@ func newLocalDownCommand() *cobra.Command {
 	})
 }
 
-func getLocalStatus(cluster *localcluster.Cluster) localStatusResult {
+func getLocalStatus(cluster *local.Cluster) localStatusResult {
 	return localStatusResult{Processes: cluster.ListProcesses(), EnvironmentFile: cluster.GetEnvironmentFile()}
 }
 
 // printLocalStatus prints the processes. The text form ends with footer.
-func printLocalStatus(cmd *cobra.Command, cluster *localcluster.Cluster, footer string) error {
+func printLocalStatus(cmd *cobra.Command, cluster *local.Cluster, footer string) error {
 	result := getLocalStatus(cluster)
 	return printResult(cmd, result, func(out io.Writer) {
 		var rows [][]string

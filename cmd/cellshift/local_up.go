@@ -7,15 +7,15 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/postgres"
-	"github.com/cellshift/cellshift/internal/textformat"
+	"github.com/cellshift/cellshift/internal/cli/textformat"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/postgres"
 )
 
 const defaultBasePort = 7400
 
 func newLocalUpCommand() *cobra.Command {
-	options := localcluster.GetDefaultOptions("")
+	options := local.GetDefaultOptions("")
 	options.Detached = true
 	cmd := &cobra.Command{
 		Use:   "up",
@@ -56,7 +56,7 @@ DIR/env exports CELLSHIFT_ENDPOINTS, CELLSHIFT_TOKEN, CELL_n_DSN, CELL_n_APP_DSN
 		}
 		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
 		defer cancel()
-		cluster, err := localcluster.Create(ctx, options)
+		cluster, err := local.Create(ctx, options)
 		if err != nil {
 			return err
 		}

@@ -4,7 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/apijson"
+	"github.com/cellshift/cellshift/internal/cli/apijson"
 )
 
 func newMemberCommand() *cobra.Command {

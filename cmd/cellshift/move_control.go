@@ -4,7 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/moveview"
+	"github.com/cellshift/cellshift/internal/cli/moveview"
 )
 
 func newMovePauseCommand() *cobra.Command {

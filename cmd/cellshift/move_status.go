@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/apijson"
-	"github.com/cellshift/cellshift/internal/moveview"
-	"github.com/cellshift/cellshift/internal/textformat"
+	"github.com/cellshift/cellshift/internal/cli/apijson"
+	"github.com/cellshift/cellshift/internal/cli/moveview"
+	"github.com/cellshift/cellshift/internal/cli/textformat"
 )
 
 func newMoveStatusCommand() *cobra.Command {

@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/cobra"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/apijson"
-	"github.com/cellshift/cellshift/internal/batchfile"
-	"github.com/cellshift/cellshift/internal/moveview"
+	"github.com/cellshift/cellshift/internal/cli/apijson"
+	"github.com/cellshift/cellshift/internal/cli/batchfile"
+	"github.com/cellshift/cellshift/internal/cli/moveview"
 )
 
 func newMoveSubmitCommand() *cobra.Command {

@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/moveview"
-	"github.com/cellshift/cellshift/internal/textformat"
+	"github.com/cellshift/cellshift/internal/cli/moveview"
+	"github.com/cellshift/cellshift/internal/cli/textformat"
 )
 
 func newMoveVerifyCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/apiclient"
 	"github.com/cellshift/cellshift/internal/mover"
-	"github.com/cellshift/cellshift/internal/snapshot"
+	"github.com/cellshift/cellshift/internal/mover/chunk"
 	"github.com/cellshift/cellshift/internal/telemetry"
 )
 
@@ -25,7 +25,7 @@ itself, so movers can be added, stopped and restarted at any time.`,
 	hostname, _ := os.Hostname() // Without one, --name is required.
 	name := command.Flags().String("name", hostname, "name that is unique among the movers")
 	listen := command.Flags().String("listen", "127.0.0.1:7420", "address of /healthz, /readyz and /metrics")
-	chunkSize := command.Flags().String("chunk-size", humanize.IBytes(snapshot.DefaultChunkBytes), "amount of a table that one transaction copies")
+	chunkSize := command.Flags().String("chunk-size", humanize.IBytes(chunk.DefaultChunkBytes), "amount of a table that one transaction copies")
 	defersIndexes := command.Flags().Bool("defer-indexes", true, "on a target without tenants, build secondary indexes after the copy")
 	command.RunE = func(cmd *cobra.Command, _ []string) error {
 		chunkBytes, err := humanize.ParseBytes(*chunkSize)

@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/cobra"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/apijson"
-	"github.com/cellshift/cellshift/internal/cell"
-	"github.com/cellshift/cellshift/internal/moveview"
+	"github.com/cellshift/cellshift/internal/cli/apijson"
+	"github.com/cellshift/cellshift/internal/cli/moveview"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const moverPollInterval = 250 * time.Millisecond
@@ -87,7 +87,7 @@ func waitForIdleMover(ctx context.Context, client operatorClient, name string) e
 		if err == nil && !slices.ContainsFunc(response.GetMovers(), isBusy) {
 			return nil
 		}
-		if err := cell.Sleep(ctx, moverPollInterval); err != nil {
+		if err := pg.Sleep(ctx, moverPollInterval); err != nil {
 			return err
 		}
 	}

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -32,11 +32,11 @@ The command changes nothing, and needs no controller.`,
 				}
 				names = append(names, name)
 			}
-			conn, err := cell.Connect(cmd.Context(), domain.DSN(dsn))
+			conn, err := pg.Connect(cmd.Context(), domain.DSN(dsn))
 			if err != nil {
 				return err
 			}
-			defer cell.Close(conn)
+			defer pg.Close(conn)
 			draft, err := tenancy.Infer(cmd.Context(), conn, tenancy.InferOptions{Root: names[0], Key: key, Shared: names[1:]})
 			if err != nil {
 				return err

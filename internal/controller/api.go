@@ -14,7 +14,7 @@ import (
 
 	"github.com/cellshift/cellshift/api/cellshift/v1/cellshiftv1connect"
 	"github.com/cellshift/cellshift/internal/apiclient"
-	"github.com/cellshift/cellshift/internal/authority"
+	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/controller/fleet"
 )
 

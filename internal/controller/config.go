@@ -16,8 +16,8 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/cellshift/cellshift/internal/apiclient"
-	"github.com/cellshift/cellshift/internal/authority"
-	"github.com/cellshift/cellshift/internal/authority/member"
+	"github.com/cellshift/cellshift/internal/controller/authority"
+	"github.com/cellshift/cellshift/internal/controller/authority/member"
 )
 
 // DefaultCutoverTimeout leaves a second of the 2 s within which a tenant must be writable again.

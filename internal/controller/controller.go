@@ -20,12 +20,12 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
-	"github.com/cellshift/cellshift/internal/authority"
-	"github.com/cellshift/cellshift/internal/authority/member"
+	"github.com/cellshift/cellshift/internal/controller/authority"
+	"github.com/cellshift/cellshift/internal/controller/authority/member"
+	"github.com/cellshift/cellshift/internal/controller/dashboard"
 	"github.com/cellshift/cellshift/internal/controller/fleet"
 	"github.com/cellshift/cellshift/internal/controller/routehub"
 	"github.com/cellshift/cellshift/internal/controller/scheduler"
-	"github.com/cellshift/cellshift/internal/dashboard"
 	"github.com/cellshift/cellshift/internal/telemetry"
 )
 

@@ -10,7 +10,7 @@ import (
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/api/cellshift/v1/cellshiftv1connect"
-	"github.com/cellshift/cellshift/internal/authority"
+	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/controller/scheduler"
 )
 

@@ -9,8 +9,8 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // FreezeOptions bound the time for which a freeze delays writers. The first two must be at least 1 ms.
@@ -53,7 +53,7 @@ func Freeze(ctx context.Context, conn *pgx.Conn, lease Lease, attempt domain.Att
 	if err == nil {
 		return frozen, nil
 	}
-	if cell.HasCode(err, pgerrcode.LockNotAvailable, pgerrcode.DeadlockDetected) {
+	if pg.HasCode(err, pgerrcode.LockNotAvailable, pgerrcode.DeadlockDetected) {
 		err = fmt.Errorf("%w after %v", ErrFreezeTimeout, options.LockTimeout)
 	}
 	return nil, errors.Join(wrapError("freeze", lease.Tenant, err), frozen.Release(ctx))
@@ -68,7 +68,7 @@ func (frozen *Frozen) Seal(ctx context.Context, newOwner domain.CellName) error 
 	if frozen.isEnded {
 		return wrapError("seal", frozen.lease.Tenant, errors.New("the freeze has ended"))
 	}
-	err := commitStep(ctx, frozen.conn, frozen.options.StandbyTimeout, frozen.lease.formatCall("seal", formatInteger(frozen.attempt), cell.QuoteLiteral(newOwner)), "COMMIT")
+	err := commitStep(ctx, frozen.conn, frozen.options.StandbyTimeout, frozen.lease.formatCall("seal", formatInteger(frozen.attempt), pg.QuoteLiteral(newOwner)), "COMMIT")
 	if err != nil {
 		return errors.Join(wrapError("seal", frozen.lease.Tenant, err), frozen.Release(ctx))
 	}
@@ -85,7 +85,7 @@ func (frozen *Frozen) Release(ctx context.Context) error {
 	frozen.isEnded = true
 	err := executeSQL(ctx, frozen.conn, "ROLLBACK")
 	if err != nil {
-		cell.Close(frozen.conn)
+		pg.Close(frozen.conn)
 	}
 	return wrapError("release freeze", frozen.lease.Tenant, err)
 }
@@ -126,5 +126,5 @@ func ConfirmTimeline(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKe
 // ForceSeal seals a cell that has lost its seal in a failover or restore, given that the route
 // names owner at ownerEpoch. It returns ErrSuperseded if the cell owns the tenant at that epoch or a later one.
 func ForceSeal(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey, ownerEpoch domain.Epoch, owner domain.CellName) error {
-	return wrapError("forced seal", tenant, executeSQL(ctx, conn, formatCall("force_seal", tenant, formatInteger(ownerEpoch), cell.QuoteLiteral(owner))))
+	return wrapError("forced seal", tenant, executeSQL(ctx, conn, formatCall("force_seal", tenant, formatInteger(ownerEpoch), pg.QuoteLiteral(owner))))
 }

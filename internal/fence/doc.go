@@ -3,7 +3,7 @@
 // which an exporting tenant changes.
 //
 // The logic is in the embedded SQL files; docs/fence.md describes it. A conn
-// argument is a session from cell.Connect with no open transaction. Every call is
+// argument is a session from pg.Connect with no open transaction. Every call is
 // idempotent, and every change of state is a compare-and-swap, so a call that a
 // paused process delivers late is harmless.
 package fence

@@ -8,8 +8,8 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 var (
@@ -47,7 +47,7 @@ var errorsByCode = map[string]error{
 
 // IsSuperseded reports whether err is ErrSuperseded or the failure of GetLeaseCheckSQL.
 func IsSuperseded(err error) bool {
-	return errors.Is(err, ErrSuperseded) || cell.HasCode(err, codeSuperseded)
+	return errors.Is(err, ErrSuperseded) || pg.HasCode(err, codeSuperseded)
 }
 
 // wrapError names the operation, and adds the sentinel error of err's SQLSTATE. It returns nil for nil.
@@ -56,7 +56,7 @@ func wrapError(operation string, tenant domain.TenantKey, err error) error {
 		return nil
 	}
 	for code, sentinel := range errorsByCode {
-		if cell.HasCode(err, code) {
+		if pg.HasCode(err, code) {
 			err = fmt.Errorf("%w: %w", sentinel, err)
 		}
 	}

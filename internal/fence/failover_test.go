@@ -8,10 +8,10 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/pgtest"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // newReplicatedFixture has one asynchronous standby, to which it returns a session.
@@ -92,7 +92,7 @@ func TestPromotedStandbyThatMissedSealRefusesTenant(t *testing.T) {
 
 	_, err := server.Promote(f.ctx)
 	require.NoError(t, err)
-	cell.Close(f.admin)
+	pg.Close(f.admin)
 	f.admin, f.app = f.connectAdmin(), f.connectApp("SELECT")
 	status := f.getStatus()
 	require.Equal(t, fence.StateExporting, status.State)

@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 func (f *fixture) requireCompleteFilter() {
@@ -101,7 +101,7 @@ func TestAlternatingRulesReuseCachedPlans(t *testing.T) {
 	}
 	conn, err := pgx.ConnectConfig(f.ctx, config)
 	require.NoError(t, err)
-	defer cell.Close(conn)
+	defer pg.Close(conn)
 
 	const writes = neighbourWrite + "; UPDATE note SET n = n + 1 WHERE id = 200;" + tenantWrite + "; UPDATE note SET n = n + 1 WHERE id = 100;"
 	// The first five executions of a query have custom plans.

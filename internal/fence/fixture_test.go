@@ -13,10 +13,10 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/pgtest"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -114,9 +114,9 @@ func (f *fixture) install() {
 
 func (f *fixture) connectAdmin() *pgx.Conn {
 	f.t.Helper()
-	conn, err := cell.Connect(f.ctx, f.AdminDSN)
+	conn, err := pg.Connect(f.ctx, f.AdminDSN)
 	require.NoError(f.t, err)
-	f.t.Cleanup(func() { cell.Close(conn) })
+	f.t.Cleanup(func() { pg.Close(conn) })
 	return conn
 }
 

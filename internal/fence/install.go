@@ -7,8 +7,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -51,7 +51,7 @@ func Install(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name d
 
 // CheckInstalled returns ErrNotInstalled unless every owned and shared table of schema, with its
 // partitions, has current triggers that fire in every session but the mover's.
-func CheckInstalled(ctx context.Context, querier cell.Querier, schema *tenancy.Schema) error {
+func CheckInstalled(ctx context.Context, querier pg.Querier, schema *tenancy.Schema) error {
 	if err := checkRuntime(ctx, querier); err != nil {
 		return err
 	}
@@ -76,8 +76,8 @@ func listUnfencedTables(schema *tenancy.Schema) []uint32 {
 // and creates the event triggers if the role may.
 func saveSettings(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name domain.CellName) error {
 	const columns = "(cell_name, key_type, default_columns, unfenced_tables)"
-	values := fmt.Sprintf("(%s, %s, %s, %s)", cell.QuoteLiteral(name), cell.QuoteLiteral(schema.RootKey.GetBaseType()),
-		cell.QuoteArray(schema.DefaultColumns), quoteOIDs(listUnfencedTables(schema)))
+	values := fmt.Sprintf("(%s, %s, %s, %s)", pg.QuoteLiteral(name), pg.QuoteLiteral(schema.RootKey.GetBaseType()),
+		pg.QuoteArray(schema.DefaultColumns), quoteOIDs(listUnfencedTables(schema)))
 	err := executeDDL(ctx, conn, fmt.Sprintf(`UPDATE cellshift.installation SET %[1]s = %[2]s WHERE %[1]s <> %[2]s;
 		SELECT cellshift.refresh_filter(), cellshift.refresh_import_flag();
 		DO 'BEGIN PERFORM cellshift.create_event_triggers(); EXCEPTION WHEN insufficient_privilege THEN NULL; END'`, columns, values))
@@ -88,7 +88,7 @@ func saveSettings(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, n
 }
 
 // listRepairs compares the cell with schema.
-func listRepairs(ctx context.Context, querier cell.Querier, schema *tenancy.Schema) ([]repair, error) {
+func listRepairs(ctx context.Context, querier pg.Querier, schema *tenancy.Schema) ([]repair, error) {
 	var hasEventTriggers bool
 	var functionDigests map[string]bool
 	var tableDigests, defects map[uint32]string
@@ -104,7 +104,7 @@ func listRepairs(ctx context.Context, querier cell.Querier, schema *tenancy.Sche
 		if digest := getDigest(statement); !functionDigests[digest] {
 			repairs = append(repairs, repair{
 				problem: "a function that resolves a tree is missing",
-				sql:     "SELECT cellshift.install_owner_function(" + formatList([]string{statement, digest}, cell.QuoteLiteral) + ")",
+				sql:     "SELECT cellshift.install_owner_function(" + formatList([]string{statement, digest}, pg.QuoteLiteral) + ")",
 			})
 		}
 	}
@@ -121,7 +121,7 @@ func listRepairs(ctx context.Context, querier cell.Querier, schema *tenancy.Sche
 		if problem != "" {
 			repairs = append(repairs, repair{
 				problem: fmt.Sprintf("table %s: %s", table.Name, problem),
-				sql:     "SELECT cellshift.install_table(" + formatList([]string{formatInteger(table.OID), definition, digest}, cell.QuoteLiteral) + ")",
+				sql:     "SELECT cellshift.install_table(" + formatList([]string{formatInteger(table.OID), definition, digest}, pg.QuoteLiteral) + ")",
 			})
 		}
 	}

@@ -11,11 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/pgtest"
-	"github.com/cellshift/cellshift/internal/postgres"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/local/postgres"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 func newUnprivilegedDatabase(t *testing.T) pgtest.Database {
@@ -144,7 +144,7 @@ func TestDumpRestoresFence(t *testing.T) {
 	installation, err := postgres.FindInstallation("")
 	require.NoError(t, err)
 	runClient := func(program string, dsn domain.DSN, arguments ...string) {
-		config, err := cell.ParseConfig(dsn)
+		config, err := pg.ParseConfig(dsn)
 		require.NoError(t, err)
 		command := exec.CommandContext(t.Context(), filepath.Join(installation.BinDirectory, program), append(arguments, "--dbname="+config.Database)...)
 		command.Env = append(os.Environ(), "PGHOST="+config.Host, fmt.Sprintf("PGPORT=%d", config.Port), "PGUSER="+config.User, "PGPASSWORD="+config.Password)

@@ -6,8 +6,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // Lease is a mover's right to work on a tenant.
@@ -68,7 +68,7 @@ func EnableMoverSession(ctx context.Context, conn *pgx.Conn) error {
 // ClearCascadedChanges reports whether a neighbour's foreign key action has changed the cell's
 // fenced rows of tenant, and deletes that record. MarkDrained fails while the record exists.
 // The caller must discard its verification results in the same transaction.
-func ClearCascadedChanges(ctx context.Context, querier cell.Querier, tenant domain.TenantKey) (found bool, err error) {
+func ClearCascadedChanges(ctx context.Context, querier pg.Querier, tenant domain.TenantKey) (found bool, err error) {
 	tag, err := querier.Exec(ctx, "DELETE FROM cellshift.cascaded_change WHERE tenant = $1", tenant)
 	return tag.RowsAffected() > 0, wrapError("clear cascaded changes", tenant, err)
 }
@@ -78,5 +78,5 @@ func ClearCascadedChanges(ctx context.Context, querier cell.Querier, tenant doma
 // transaction block: a paused holder would block every change of the tenant's state.
 func GetExportPredicate(lease Lease) string {
 	return fmt.Sprintf(`EXISTS (SELECT FROM cellshift.lease JOIN cellshift.ownership USING (tenant)
-		WHERE tenant = %s AND state = 'exporting' AND epoch = %d AND generation = %d FOR SHARE OF lease)`, cell.QuoteLiteral(lease.Tenant), lease.Epoch, lease.Generation)
+		WHERE tenant = %s AND state = 'exporting' AND epoch = %d AND generation = %d FOR SHARE OF lease)`, pg.QuoteLiteral(lease.Tenant), lease.Epoch, lease.Generation)
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
@@ -56,13 +56,13 @@ func getDigest(parts ...string) string {
 	return fmt.Sprintf("%.16x", sha256.Sum256([]byte(strings.Join(parts, "\x00"))))
 }
 
-func hasSchema(ctx context.Context, querier cell.Querier) (exists bool, err error) {
+func hasSchema(ctx context.Context, querier pg.Querier) (exists bool, err error) {
 	err = querier.QueryRow(ctx, "SELECT to_regclass('cellshift.installation') IS NOT NULL").Scan(&exists)
 	return exists, err
 }
 
 // checkRuntime returns ErrNotInstalled unless the schema has this release's functions.
-func checkRuntime(ctx context.Context, querier cell.Querier) error {
+func checkRuntime(ctx context.Context, querier pg.Querier) error {
 	exists, err := hasSchema(ctx, querier)
 	if err != nil {
 		return fmt.Errorf("find schema cellshift: %w", err)
@@ -92,9 +92,9 @@ func installRuntime(ctx context.Context, conn *pgx.Conn) error {
 	if err := checkRuntime(ctx, conn); !errors.Is(err, ErrNotInstalled) {
 		return err
 	}
-	block := fmt.Sprintf(readSQL("install"), cell.QuoteLiteral(tablesSQL), cell.QuoteLiteral(runtimeSQL),
-		formatVersion, cell.QuoteLiteral(runtimeDigest), cell.QuoteLiteral(Publication), cell.QuoteLiteral(readSQL("version_2")))
-	if err := executeDDL(ctx, conn, "DO "+cell.QuoteLiteral(block)); err != nil {
+	block := fmt.Sprintf(readSQL("install"), pg.QuoteLiteral(tablesSQL), pg.QuoteLiteral(runtimeSQL),
+		formatVersion, pg.QuoteLiteral(runtimeDigest), pg.QuoteLiteral(Publication), pg.QuoteLiteral(readSQL("version_2")))
+	if err := executeDDL(ctx, conn, "DO "+pg.QuoteLiteral(block)); err != nil {
 		return fmt.Errorf("create schema cellshift: %w", err)
 	}
 	return nil
@@ -108,13 +108,13 @@ func executeDDL(ctx context.Context, conn *pgx.Conn, sql string) error {
 	deadline := time.Now().Add(ddlRetryTimeout)
 	for backoff := ddlLockTimeout; ; backoff = min(2*backoff, maxDDLBackoff) {
 		err := executeSQL(ctx, conn, script)
-		if !cell.HasCode(err, pgerrcode.LockNotAvailable, pgerrcode.DeadlockDetected) {
+		if !pg.HasCode(err, pgerrcode.LockNotAvailable, pgerrcode.DeadlockDetected) {
 			return err
 		}
 		if time.Now().After(deadline) {
 			return fmt.Errorf("another transaction has held a conflicting lock for %v: %w", ddlRetryTimeout, err)
 		}
-		if sleepError := cell.Sleep(ctx, backoff/2+rand.N(backoff)); sleepError != nil {
+		if sleepError := pg.Sleep(ctx, backoff/2+rand.N(backoff)); sleepError != nil {
 			return errors.Join(sleepError, err)
 		}
 	}

@@ -7,8 +7,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // executeSQL sends sql, which may have several statements, in one round trip. Without BEGIN
@@ -19,7 +19,7 @@ func executeSQL(ctx context.Context, conn *pgx.Conn, sql string) error {
 
 // formatCall returns a call of an SQL function whose first parameter is the tenant.
 func formatCall(function string, tenant domain.TenantKey, arguments ...string) string {
-	return "SELECT cellshift." + function + "(" + strings.Join(append([]string{cell.QuoteLiteral(tenant)}, arguments...), ", ") + ")"
+	return "SELECT cellshift." + function + "(" + strings.Join(append([]string{pg.QuoteLiteral(tenant)}, arguments...), ", ") + ")"
 }
 
 func formatInteger[Integer ~int64 | ~uint32](value Integer) string {
@@ -42,5 +42,5 @@ func formatList[Item any](items []Item, format func(Item) string) string {
 }
 
 func quoteOIDs(relations []uint32) string {
-	return cell.QuoteArray(formatEach(relations, formatInteger))
+	return pg.QuoteArray(formatEach(relations, formatInteger))
 }

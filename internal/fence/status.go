@@ -8,8 +8,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -65,7 +65,7 @@ const (
 )
 
 // GetStatus returns the cell's record of tenant. Without one, the state is StateForeign and the epoch is 0.
-func GetStatus(ctx context.Context, querier cell.Querier, tenant domain.TenantKey) (Status, error) {
+func GetStatus(ctx context.Context, querier pg.Querier, tenant domain.TenantKey) (Status, error) {
 	rows, _ := querier.Query(ctx, selectStatusSQL+"WHERE tenant = $1", tenant) // CollectOneRow reports the error.
 	status, err := pgx.CollectOneRow(rows, pgx.RowToStructByPos[Status])
 	if errors.Is(err, pgx.ErrNoRows) {
@@ -75,11 +75,11 @@ func GetStatus(ctx context.Context, querier cell.Querier, tenant domain.TenantKe
 }
 
 // ListStatuses returns the records that have one of states, or all records, ordered by tenant.
-func ListStatuses(ctx context.Context, querier cell.Querier, states ...State) ([]Status, error) {
+func ListStatuses(ctx context.Context, querier pg.Querier, states ...State) ([]Status, error) {
 	condition := ""
 	if len(states) > 0 {
 		// Constants let the planner use the partial index on state.
-		condition = "WHERE state IN (" + formatList(states, cell.QuoteLiteral) + ")"
+		condition = "WHERE state IN (" + formatList(states, pg.QuoteLiteral) + ")"
 	}
 	rows, _ := querier.Query(ctx, selectStatusSQL+condition+" ORDER BY tenant")
 	statuses, err := pgx.CollectRows(rows, pgx.RowToStructByPos[Status])
@@ -112,7 +112,7 @@ func Register(ctx context.Context, conn *pgx.Conn, statuses []Status) error {
 }
 
 // ListUnregistered returns the tenants that have a root row and no fence row.
-func ListUnregistered(ctx context.Context, querier cell.Querier, schema *tenancy.Schema) ([]domain.TenantKey, error) {
+func ListUnregistered(ctx context.Context, querier pg.Querier, schema *tenancy.Schema) ([]domain.TenantKey, error) {
 	rows, _ := querier.Query(ctx, fmt.Sprintf(`SELECT DISTINCT tenant_key
 		FROM (SELECT %s COLLATE "C" AS tenant_key FROM %s AS cellshift_root) AS roots
 		WHERE tenant_key IS NOT NULL AND NOT EXISTS (SELECT FROM cellshift.ownership WHERE tenant = tenant_key) ORDER BY 1`,

@@ -7,7 +7,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // Uninstall removes the triggers, the schema, the publication, and this database's replication
@@ -51,7 +51,7 @@ func dropReplicationObjects(ctx context.Context, conn *pgx.Conn) error {
 			OR pid IN (SELECT active_pid FROM pg_replication_slots WHERE starts_with(slot_name, 'cellshift_')))`
 	return pollUntil(ctx, func() (bool, error) {
 		err := executeSQL(ctx, conn, dropSQL)
-		if cell.HasCode(err, pgerrcode.ObjectInUse) {
+		if pg.HasCode(err, pgerrcode.ObjectInUse) {
 			return false, executeSQL(ctx, conn, terminateSQL)
 		}
 		return true, err

@@ -7,8 +7,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
@@ -60,7 +60,7 @@ func waitForTransactions(ctx context.Context, conn *pgx.Conn, selection string, 
 
 // ListLongWriters describes the open and prepared transactions that hold the exporting tenant's
 // lock and are at least age old, oldest first. Each would make a freeze wait.
-func ListLongWriters(ctx context.Context, querier cell.Querier, tenant domain.TenantKey, age time.Duration) ([]string, error) {
+func ListLongWriters(ctx context.Context, querier pg.Querier, tenant domain.TenantKey, age time.Duration) ([]string, error) {
 	rows, _ := querier.Query(ctx, "SELECT cellshift.list_long_writers($1, $2)", tenant, age) // CollectRows reports the error.
 	descriptions, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	return descriptions, wrapError("list long writers", tenant, err)
@@ -73,7 +73,7 @@ func pollUntil(ctx context.Context, check func() (bool, error)) error {
 		if isDone, err := check(); isDone || err != nil {
 			return err
 		}
-		if err := cell.Sleep(ctx, min(max(time.Since(start)/4, minPollInterval), maxPollInterval)); err != nil {
+		if err := pg.Sleep(ctx, min(max(time.Since(start)/4, minPollInterval), maxPollInterval)); err != nil {
 			return err
 		}
 	}

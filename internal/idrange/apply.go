@@ -12,7 +12,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 //go:embed install.sql
@@ -100,7 +100,7 @@ func applyLockedGrant(ctx context.Context, current *survey, granted grant) error
 		if err == nil {
 			return nil
 		}
-		if !cell.HasCode(err, pgerrcode.LockNotAvailable) || attempt == lockAttemptCount {
+		if !pg.HasCode(err, pgerrcode.LockNotAvailable) || attempt == lockAttemptCount {
 			return fmt.Errorf("lock sequence %s: %w", granted.sequence.name, err)
 		}
 		time.Sleep(lockRetryInterval)

@@ -6,7 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -18,7 +18,7 @@ type Column struct {
 
 // ListShareBases returns, for each column that an ascending sequence with a share supplies,
 // a value up to which no share will ever issue IDs.
-func ListShareBases(ctx context.Context, q cell.Querier) (map[Column]int64, error) {
+func ListShareBases(ctx context.Context, q pg.Querier) (map[Column]int64, error) {
 	rows, _ := q.Query(ctx, sequenceUseSQL+`
 		SELECT n.nspname, c.relname, a.attname, s.base_value
 		FROM cellshift.sequence_share s

@@ -7,7 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -49,7 +49,7 @@ var plainDefaultPattern = regexp.MustCompile(`^(nextval\('([^']|'')*'::regclass\
 // listSequences returns, sorted by name, the sequences that need shares. Those that only supply
 // reference, local or unclassified tables are left out: a migration that inserts a reference
 // row must get the same ID on every cell.
-func listSequences(ctx context.Context, q cell.Querier, schema *tenancy.Schema) ([]*sequence, error) {
+func listSequences(ctx context.Context, q pg.Querier, schema *tenancy.Schema) ([]*sequence, error) {
 	graph := buildReferenceGraph(schema)
 	var (
 		sequences                                       []*sequence

@@ -17,8 +17,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -51,7 +51,7 @@ func RecordShares(ctx context.Context, store Store, cellName domain.CellName, ds
 	if err != nil {
 		return fmt.Errorf("read sequences on cell %s: %w", cellName, err)
 	}
-	defer cell.Close(surveyed.conn)
+	defer pg.Close(surveyed.conn)
 	return updateLedger(ctx, store, func(current *ledger) {
 		// The backup's latest grants may since have been used and replaced.
 		for _, entry := range current.Sequences {
@@ -66,11 +66,11 @@ func RecordShares(ctx context.Context, store Store, cellName domain.CellName, ds
 // ReleaseCell removes this package's objects from a cell and forgets the cell. Its
 // sequences keep their positions, and its ranges are never granted again.
 func ReleaseCell(ctx context.Context, store Store, cellName domain.CellName, dsn domain.DSN) error {
-	conn, err := cell.Connect(ctx, dsn)
+	conn, err := pg.Connect(ctx, dsn)
 	if err != nil {
 		return fmt.Errorf("release sequence shares of cell %s: %w", cellName, err)
 	}
-	defer cell.Close(conn)
+	defer pg.Close(conn)
 	if _, err := conn.Exec(ctx, uninstallSQL); err != nil {
 		return fmt.Errorf("release sequence shares of cell %s: %w", cellName, err)
 	}
@@ -111,7 +111,7 @@ func (a allocator) reconcileCells(ctx context.Context, names []domain.CellName) 
 	defer func() {
 		for _, current := range surveys {
 			if current != nil {
-				cell.Close(current.conn)
+				pg.Close(current.conn)
 			}
 		}
 	}()

@@ -8,7 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // ErrOutOfOrder reports that the target would issue an int8 ID below one that the source has issued.
@@ -17,7 +17,7 @@ var ErrOutOfOrder = errors.New("target sequence is behind the source sequence")
 // CheckOrder proves, while the tenant is frozen, that its int8 IDs will keep increasing. That
 // can stop being true after PrepareMove: a move into the source lifts the source's shares, and a
 // promoted standby can lack the target's. On ErrOutOfOrder, call PrepareMove again.
-func CheckOrder(ctx context.Context, source, target cell.Querier) error {
+func CheckOrder(ctx context.Context, source, target pg.Querier) error {
 	var sourcePositions, targetPositions map[sequenceKey]ordinal
 	var group errgroup.Group
 	group.Go(func() (err error) { sourcePositions, err = readOrderedPositions(ctx, source); return err })
@@ -34,7 +34,7 @@ func CheckOrder(ctx context.Context, source, target cell.Querier) error {
 	return nil
 }
 
-func readOrderedPositions(ctx context.Context, q cell.Querier) (map[sequenceKey]ordinal, error) {
+func readOrderedPositions(ctx context.Context, q pg.Querier) (map[sequenceKey]ordinal, error) {
 	rows, _ := q.Query(ctx, `SELECT sequence_name, is_descending, pg_sequence_last_value(sequence)
 		FROM cellshift.sequence_share, to_regclass(sequence_name) sequence WHERE is_ordered AND sequence IS NOT NULL`)
 	positions := map[sequenceKey]ordinal{}

@@ -8,8 +8,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -32,7 +32,7 @@ type survey struct {
 
 // openSurvey reads a cell. The caller closes the survey's conn.
 func openSurvey(ctx context.Context, name domain.CellName, dsn domain.DSN, schema *tenancy.Schema) (*survey, error) {
-	config, err := cell.ParseConfig(dsn)
+	config, err := pg.ParseConfig(dsn)
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +45,7 @@ func openSurvey(ctx context.Context, name domain.CellName, dsn domain.DSN, schem
 	}
 	current := &survey{conn: conn, cellName: name}
 	if err := current.readCell(ctx, schema); err != nil {
-		cell.Close(conn)
+		pg.Close(conn)
 		return nil, err
 	}
 	return current, nil

@@ -11,10 +11,10 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/cellshift/cellshift/internal/apply"
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/failpoint"
-	"github.com/cellshift/cellshift/internal/throttle"
+	"github.com/cellshift/cellshift/internal/mover/throttle"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
@@ -24,18 +24,18 @@ const (
 )
 
 // HasPlaceholders reports whether any index of the cell is deferred.
-func HasPlaceholders(ctx context.Context, querier cell.Querier) (bool, error) {
+func HasPlaceholders(ctx context.Context, querier pg.Querier) (bool, error) {
 	placeholders, err := listPlaceholders(ctx, querier)
 	return len(placeholders) > 0, err
 }
 
 // IsServing reports whether the cell owns a tenant.
-func IsServing(ctx context.Context, querier cell.Querier) (isServing bool, err error) {
+func IsServing(ctx context.Context, querier pg.Querier) (isServing bool, err error) {
 	err = querier.QueryRow(ctx, `SELECT EXISTS (SELECT FROM cellshift.ownership WHERE state IN ('active', 'exporting'))`).Scan(&isServing)
 	return isServing, err
 }
 
-func listPlaceholders(ctx context.Context, querier cell.Querier) ([]index, error) {
+func listPlaceholders(ctx context.Context, querier pg.Querier) ([]index, error) {
 	indexes, err := listIndexes(ctx, querier, markerCondition)
 	return slices.DeleteFunc(indexes, func(index index) bool {
 		_, isPlaceholder := index.getOriginalPredicate()
@@ -45,8 +45,8 @@ func listPlaceholders(ctx context.Context, querier cell.Querier) ([]index, error
 
 // Build replaces every placeholder of the cell, whichever move created it, and needs no lease.
 // Each build is one stream of limits and blocks writes to its table, unless the cell owns a tenant:
-// then it is BuildConcurrently. A row that an index rejects is apply.ErrUnmovable.
-func Build(ctx context.Context, pool *cell.Pool, limits *throttle.Throttle) error {
+// then it is BuildConcurrently. A row that an index rejects is transfer.ErrUnmovable.
+func Build(ctx context.Context, pool *pg.Pool, limits *throttle.Throttle) error {
 	return pool.Use(ctx, func(conn *pgx.Conn) error {
 		return replacePlaceholders(ctx, conn, func(placeholders []index) error {
 			streams, ctx := limits.NewGroup(ctx)
@@ -85,7 +85,7 @@ func replacePlaceholders(ctx context.Context, conn *pgx.Conn, createFirst func([
 	for isLocked := false; !isLocked; {
 		err := conn.QueryRow(ctx, "SELECT pg_try_advisory_lock("+buildLockSQL+")").Scan(&isLocked)
 		if err == nil && !isLocked {
-			err = cell.Sleep(ctx, retryDelay)
+			err = pg.Sleep(ctx, retryDelay)
 		}
 		if err != nil {
 			return fmt.Errorf("lock index builds: %w", err)
@@ -93,7 +93,7 @@ func replacePlaceholders(ctx context.Context, conn *pgx.Conn, createFirst func([
 	}
 	err = replaceUnderLock(ctx, conn, createFirst)
 	if _, unlockErr := conn.Exec(ctx, "SELECT pg_advisory_unlock("+buildLockSQL+")"); unlockErr != nil {
-		cell.Close(conn)
+		pg.Close(conn)
 		return errors.Join(err, unlockErr)
 	}
 	return err
@@ -154,7 +154,7 @@ func dropUnusableReplacements(ctx context.Context, conn *pgx.Conn) error {
 	unusable, err := listIndexes(ctx, conn, fmt.Sprintf(`c.relname ~ '^%s[0-9]+$'
 		AND NOT (i.indisvalid AND EXISTS (SELECT FROM pg_index WHERE indrelid = i.indrelid AND '%[1]s' || indexrelid = c.relname))`, replacementPrefix))
 	for _, index := range unusable {
-		if _, err := conn.Exec(ctx, "DROP INDEX CONCURRENTLY IF EXISTS "+cell.QuoteIdentifier(index.Schema, index.Name)); err != nil {
+		if _, err := conn.Exec(ctx, "DROP INDEX CONCURRENTLY IF EXISTS "+pg.QuoteIdentifier(index.Schema, index.Name)); err != nil {
 			return fmt.Errorf("drop index %s: %w", index.Name, err)
 		}
 	}
@@ -164,7 +164,7 @@ func dropUnusableReplacements(ctx context.Context, conn *pgx.Conn) error {
 // createReplacement does nothing if the replacement exists.
 func createReplacement(ctx context.Context, conn *pgx.Conn, placeholder index, modifier string) error {
 	var isNeeded bool
-	err := conn.QueryRow(ctx, "SELECT to_regclass($1) IS NULL", cell.QuoteIdentifier(placeholder.Schema, placeholder.getReplacementName())).Scan(&isNeeded)
+	err := conn.QueryRow(ctx, "SELECT to_regclass($1) IS NULL", pg.QuoteIdentifier(placeholder.Schema, placeholder.getReplacementName())).Scan(&isNeeded)
 	if err != nil || !isNeeded {
 		return err
 	}
@@ -174,7 +174,7 @@ func createReplacement(ctx context.Context, conn *pgx.Conn, placeholder index, m
 		return nil
 	}
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && (pgerrcode.IsDataException(failure.Code) || failure.Code == pgerrcode.ProgramLimitExceeded) {
-		err = fmt.Errorf("%w: %w", apply.ErrUnmovable, err)
+		err = fmt.Errorf("%w: %w", transfer.ErrUnmovable, err)
 	}
 	return fmt.Errorf("build index %s of %s: %w", placeholder.Name, placeholder.Table, err)
 }
@@ -196,10 +196,10 @@ func swapReplacement(ctx context.Context, conn *pgx.Conn, placeholder index) err
 			_, err = transaction.Exec(ctx, current[0].getSwapSQL())
 			return err
 		})
-		if !cell.HasCode(err, pgerrcode.LockNotAvailable) {
+		if !pg.HasCode(err, pgerrcode.LockNotAvailable) {
 			return err
 		}
-		if err := cell.Sleep(ctx, retryDelay); err != nil {
+		if err := pg.Sleep(ctx, retryDelay); err != nil {
 			return err
 		}
 	}

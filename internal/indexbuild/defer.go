@@ -9,9 +9,9 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/apply"
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -23,17 +23,17 @@ const isDedicatedSQL = `NOT EXISTS (SELECT FROM cellshift.ownership WHERE state 
 
 // Defer replaces with placeholders the indexes of tables that the move does not need. It skips
 // a table that has rows, is partitioned or is in use, and does nothing on a cell with another tenant.
-func Defer(ctx context.Context, pool *cell.Pool, lease fence.Lease, tables []*tenancy.Table) error {
+func Defer(ctx context.Context, pool *pg.Pool, lease fence.Lease, tables []*tenancy.Table) error {
 	for _, table := range tables {
 		isDedicated := true
-		err := apply.UseLease(ctx, pool, lease, func(conn *pgx.Conn) error {
+		err := transfer.UseLease(ctx, pool, lease, func(conn *pgx.Conn) error {
 			err := conn.QueryRow(ctx, "SELECT "+isDedicatedSQL, lease.Tenant).Scan(&isDedicated)
 			if err != nil || !isDedicated || table.Partitioned {
 				return err
 			}
 			return deferTable(ctx, conn, lease, table)
 		})
-		if err != nil && !cell.HasCode(err, pgerrcode.LockNotAvailable, pgerrcode.InsufficientPrivilege) {
+		if err != nil && !pg.HasCode(err, pgerrcode.LockNotAvailable, pgerrcode.InsufficientPrivilege) {
 			return fmt.Errorf("defer the indexes of %s: %w", table.Name, err)
 		}
 		if !isDedicated {

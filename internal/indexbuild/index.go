@@ -13,7 +13,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
@@ -62,7 +62,7 @@ const indexSQL = `
 	WHERE `
 
 // listIndexes returns the indexes that satisfy condition, those of the largest tables first.
-func listIndexes(ctx context.Context, querier cell.Querier, condition string) ([]index, error) {
+func listIndexes(ctx context.Context, querier pg.Querier, condition string) ([]index, error) {
 	rows, _ := querier.Query(ctx, indexSQL+condition+" ORDER BY pg_relation_size(i.indrelid) DESC, c.oid", pgx.QueryExecModeExec)
 	indexes, err := pgx.CollectRows(rows, pgx.RowToStructByPos[index])
 	if err != nil {
@@ -87,7 +87,7 @@ func (index index) getReplacementName() string { return fmt.Sprint(replacementPr
 // getCreateSQL returns the statement that creates the replacement, which differs only in its predicate.
 func (index index) getCreateSQL(modifier, predicate string) string {
 	statement := fmt.Sprintf("CREATE INDEX %s %s %s TABLESPACE %s", modifier, index.getReplacementName(),
-		strings.TrimSuffix(index.Definition, " WHERE "+index.Predicate), cell.QuoteIdentifier(index.Tablespace))
+		strings.TrimSuffix(index.Definition, " WHERE "+index.Predicate), pg.QuoteIdentifier(index.Tablespace))
 	if predicate != "" {
 		statement += " WHERE " + predicate
 	}
@@ -96,6 +96,6 @@ func (index index) getCreateSQL(modifier, predicate string) string {
 
 // getSwapSQL returns the statements that give the replacement the index's name and attributes.
 func (index index) getSwapSQL() string {
-	return fmt.Sprintf("DROP INDEX %s; ALTER INDEX %s RENAME TO %s; %s", cell.QuoteIdentifier(index.Schema, index.Name),
-		cell.QuoteIdentifier(index.Schema, index.getReplacementName()), cell.QuoteIdentifier(index.Name), strings.Join(index.Attributes, ";"))
+	return fmt.Sprintf("DROP INDEX %s; ALTER INDEX %s RENAME TO %s; %s", pg.QuoteIdentifier(index.Schema, index.Name),
+		pg.QuoteIdentifier(index.Schema, index.getReplacementName()), pg.QuoteIdentifier(index.Name), strings.Join(index.Attributes, ";"))
 }

@@ -8,8 +8,8 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 var (
@@ -40,7 +40,7 @@ func replaceDatabaseName(dsn domain.DSN, name string) domain.DSN {
 
 // buildEnvironment passes dsn to a libpq program without a command-line argument, which other users could read.
 func buildEnvironment(dsn domain.DSN) ([]string, error) {
-	config, err := cell.ParseConfig(dsn)
+	config, err := pg.ParseConfig(dsn)
 	if err != nil {
 		return nil, err
 	}

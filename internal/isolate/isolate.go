@@ -15,8 +15,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
@@ -32,11 +32,11 @@ var unsafeNamePattern = regexp.MustCompile(`[^a-z0-9_]`)
 // must be installed. The database is built under a temporary name and then renamed, so a repeated,
 // concurrent or interrupted call never exposes an incomplete one.
 func CreateDatabase(ctx context.Context, target domain.DSN, tenant domain.TenantKey) (domain.DSN, error) {
-	template, err := cell.Connect(ctx, target)
+	template, err := pg.Connect(ctx, target)
 	if err != nil {
 		return "", fmt.Errorf("isolate tenant %s: %w", tenant, err)
 	}
-	defer cell.Close(template)
+	defer pg.Close(template)
 	var templateName string
 	if err := template.QueryRow(ctx, `SELECT current_database()`).Scan(&templateName); err != nil {
 		return "", fmt.Errorf("isolate tenant %s: %w", tenant, err)
@@ -90,11 +90,11 @@ func (d isolatedDatabase) ensureExists(ctx context.Context) error {
 
 // checkExists uses a session of its own, since a failed COPY closes the template's.
 func (d isolatedDatabase) checkExists(ctx context.Context) (bool, error) {
-	conn, err := cell.Connect(ctx, d.templateDSN)
+	conn, err := pg.Connect(ctx, d.templateDSN)
 	if err != nil {
 		return false, err
 	}
-	defer cell.Close(conn)
+	defer pg.Close(conn)
 	var comment string
 	err = conn.QueryRow(ctx, `SELECT COALESCE(shobj_description(oid, 'pg_database'), '') FROM pg_database WHERE datname = $1`, d.name).Scan(&comment)
 	switch {
@@ -125,7 +125,7 @@ func (d isolatedDatabase) buildDatabase(ctx context.Context, stagingName string)
 		return err
 	}
 	_, err = d.template.Exec(ctx, fmt.Sprintf("COMMENT ON DATABASE %[1]s IS %[2]s; ALTER DATABASE %[1]s RENAME TO %[3]s",
-		cell.QuoteIdentifier(stagingName), cell.QuoteLiteral(d.comment), cell.QuoteIdentifier(d.name)))
+		pg.QuoteIdentifier(stagingName), pg.QuoteLiteral(d.comment), pg.QuoteIdentifier(d.name)))
 	return err
 }
 
@@ -133,9 +133,9 @@ func (d isolatedDatabase) buildDatabase(ctx context.Context, stagingName string)
 func (d isolatedDatabase) dropStagingDatabases(ctx context.Context, namePrefix string) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 	defer cancel()
-	conn, err := cell.Connect(ctx, d.templateDSN)
+	conn, err := pg.Connect(ctx, d.templateDSN)
 	if err == nil {
-		defer cell.Close(conn)
+		defer pg.Close(conn)
 		err = executeGenerated(ctx, conn, conn, `SELECT format('DROP DATABASE IF EXISTS %I WITH (FORCE)', datname) FROM pg_database
 			WHERE starts_with(datname, $1) AND datname ~ '_staging_[a-z2-7]{8}$' AND COALESCE(shobj_description(oid, 'pg_database'), $2) = $2`,
 			namePrefix, d.comment)

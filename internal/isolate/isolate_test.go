@@ -7,12 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/idrange"
 	"github.com/cellshift/cellshift/internal/idrange/idrangetest"
-	"github.com/cellshift/cellshift/internal/pgtest"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -31,7 +31,7 @@ func TestCreateDatabase(t *testing.T) {
 	database := pgtest.NewDatabase(t)
 	pgtest.Exec(t, database.AdminDSN, fmt.Sprintf(`CREATE EXTENSION citext;
 		ALTER DATABASE %[1]s SET search_path = "Odd schema", public; ALTER ROLE app IN DATABASE %[1]s SET work_mem = '5MB'; REVOKE TEMPORARY ON DATABASE %[1]s FROM PUBLIC`,
-		cell.QuoteIdentifier(database.Name)))
+		pg.QuoteIdentifier(database.Name)))
 	pgtest.Exec(t, database.AppDSN, `
 		CREATE TABLE plans (id serial PRIMARY KEY, name citext, label text GENERATED ALWAYS AS (upper(name::text)) STORED); INSERT INTO plans (name) VALUES ('free'), ('gold');
 		CREATE TABLE orgs (id int PRIMARY KEY, plan int REFERENCES plans); INSERT INTO orgs VALUES (9, 1);
@@ -40,9 +40,9 @@ func TestCreateDatabase(t *testing.T) {
 		CREATE TABLE "My items" (id bigserial, org int) PARTITION BY LIST (org); CREATE TABLE items_default PARTITION OF "My items" DEFAULT; INSERT INTO "My items" (org) VALUES (9);
 		CREATE TRIGGER own BEFORE UPDATE ON orgs FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();
 		CREATE MATERIALIZED VIEW plan_names AS SELECT name FROM plans; GRANT SELECT ON plans TO PUBLIC`)
-	conn, err := cell.Connect(t.Context(), database.AdminDSN)
+	conn, err := pg.Connect(t.Context(), database.AdminDSN)
 	require.NoError(t, err)
-	defer cell.Close(conn)
+	defer pg.Close(conn)
 	schema := loadSchema(t, database.AdminDSN)
 	require.NoError(t, fence.Install(t.Context(), conn, schema, "cell-2"))
 	require.NoError(t, idrange.AssignShares(t.Context(), &idrangetest.Store{}, "cell-2", map[domain.CellName]domain.DSN{"cell-2": database.AdminDSN}, schema))

@@ -8,8 +8,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // listUnownedTablesSQL returns the tables without a fence trigger, which are the reference and
@@ -46,11 +46,11 @@ type unownedTable struct {
 
 // copyUnownedRows copies the rows of reference and local tables, under one snapshot.
 func copyUnownedRows(ctx context.Context, template *pgx.Conn, to domain.DSN) error {
-	writer, err := cell.Connect(ctx, to)
+	writer, err := pg.Connect(ctx, to)
 	if err != nil {
 		return err
 	}
-	defer cell.Close(writer)
+	defer pg.Close(writer)
 	if _, err := writer.Exec(ctx, `SET session_replication_role = replica`); err != nil {
 		return err
 	}

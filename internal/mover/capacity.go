@@ -10,9 +10,9 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/apply"
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
@@ -30,7 +30,7 @@ type capacity struct {
 }
 
 func readCapacity(ctx context.Context, conn *pgx.Conn) (result capacity, err error) {
-	if result.originCount, err = apply.GetOriginCapacity(ctx, conn); err != nil {
+	if result.originCount, err = transfer.GetOriginCapacity(ctx, conn); err != nil {
 		return capacity{}, err
 	}
 	err = conn.QueryRow(ctx, `SELECT current_setting('max_connections')::int`).Scan(&result.maxConnections)
@@ -127,11 +127,11 @@ func (resources *cellResources) findPools(ctx context.Context, name domain.CellN
 	created, err, _ := resources.creations.Do(string(dsn), func() (any, error) {
 		ctx, cancel := context.WithTimeout(ctx, healthTimeout)
 		defer cancel()
-		conn, err := cell.Connect(ctx, dsn)
+		conn, err := pg.Connect(ctx, dsn)
 		if err != nil {
 			return nil, err
 		}
-		defer cell.Close(conn)
+		defer pg.Close(conn)
 		return resources.getPools(ctx, name, dsn, conn)
 	})
 	pools, _ = created.(*cellPools)

@@ -7,13 +7,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cellshift/cellshift/internal/cell"
-	"github.com/cellshift/cellshift/internal/changelog"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/indexbuild"
-	"github.com/cellshift/cellshift/internal/purge"
+	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/mover/cleanup"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // cleanUp is one try of an abort or a purge. Neither cell waits for the other.
@@ -35,11 +35,11 @@ func (job *job) cleanUp(ctx context.Context, current *assignment) error {
 func (job *job) endExport(ctx context.Context, dsn domain.DSN, releasesLog bool) error {
 	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
 	defer cancel()
-	conn, err := cell.Connect(ctx, dsn)
+	conn, err := pg.Connect(ctx, dsn)
 	if err != nil {
 		return err
 	}
-	defer cell.Close(conn)
+	defer pg.Close(conn)
 	failpoint.Reach("cleanup/before-end-export")
 	if err := fence.EndExport(ctx, conn, job.lease); err != nil {
 		return fmt.Errorf("end export: %w", err)
@@ -48,7 +48,7 @@ func (job *job) endExport(ctx context.Context, dsn domain.DSN, releasesLog bool)
 	if !releasesLog {
 		return nil
 	}
-	if err := purge.ClearRecords(ctx, conn, job.lease.Tenant); err != nil {
+	if err := cleanup.ClearRecords(ctx, conn, job.lease.Tenant); err != nil {
 		return err
 	}
 	exporting, err := fence.ListStatuses(ctx, conn, fence.StateExporting)
@@ -70,7 +70,7 @@ func (job *job) endImport(ctx context.Context, current *assignment) error {
 	}
 	defer target.close()
 	defer target.releaseOrigins()
-	return cell.RunOnPrimary(ctx, target.dsn, target.control, func(ctx context.Context, _ cell.Identity) error {
+	return pg.RunOnPrimary(ctx, target.dsn, target.control, func(ctx context.Context, _ pg.Identity) error {
 		return job.takeOverAndRemoveCopy(ctx, target, current)
 	})
 }
@@ -108,7 +108,7 @@ func (job *job) takeOverAndRemoveCopy(ctx context.Context, target *endpoint, cur
 }
 
 func (job *job) removeCopy(ctx context.Context, target *endpoint, deletesRows, hasRetainedRows bool) error {
-	deletion := purge.Purge{Lease: job.lease, Schema: target.catalog.Schema, Pool: target.writes, Throttle: job.startThrottle(target), RowsDeleted: &job.status.rowsDeleted}
+	deletion := cleanup.Purge{Lease: job.lease, Schema: target.catalog.Schema, Pool: target.writes, Throttle: job.startThrottle(target), RowsDeleted: &job.status.rowsDeleted}
 	if err := deletion.ForgetChunks(ctx); err != nil {
 		return err
 	}
@@ -127,7 +127,7 @@ func (job *job) removeCopy(ctx context.Context, target *endpoint, deletesRows, h
 		// Unlike a move, a cleanup cannot fail: it retries, so the cause is not wrapped.
 		return fmt.Errorf("build deferred indexes: %s", err.Error())
 	}
-	if err := purge.ClearRecords(ctx, target.control, job.lease.Tenant); err != nil {
+	if err := cleanup.ClearRecords(ctx, target.control, job.lease.Tenant); err != nil {
 		return err
 	}
 	failpoint.Reach("cleanup/before-end-import")

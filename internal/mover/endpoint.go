@@ -10,11 +10,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/mover/throttle"
+	"github.com/cellshift/cellshift/internal/mover/verify"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
-	"github.com/cellshift/cellshift/internal/throttle"
-	"github.com/cellshift/cellshift/internal/verify"
 )
 
 const (
@@ -49,7 +49,7 @@ func (job *job) openEndpoint(ctx context.Context, access *cellshiftv1.CellAccess
 	}()
 	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
 	defer cancel()
-	if opened.control, err = cell.Connect(ctx, opened.dsn); err != nil {
+	if opened.control, err = pg.Connect(ctx, opened.dsn); err != nil {
 		return nil, err
 	}
 	if opened.cellPools, err = job.mover.cells.getPools(ctx, opened.name, opened.dsn, opened.control); err != nil {
@@ -120,7 +120,7 @@ func (job *job) openEndpoints(ctx context.Context, current *assignment) (source,
 
 func (endpoint *endpoint) close() {
 	if endpoint != nil && endpoint.control != nil {
-		cell.Close(endpoint.control)
+		pg.Close(endpoint.control)
 	}
 }
 
@@ -137,7 +137,7 @@ func (endpoint *endpoint) checkCatalog(ctx context.Context) error {
 // watchCatalog runs checkCatalog until it fails.
 func (endpoint *endpoint) watchCatalog(ctx context.Context) error {
 	for {
-		if err := cell.Sleep(ctx, healthInterval); err != nil {
+		if err := pg.Sleep(ctx, healthInterval); err != nil {
 			return err
 		}
 		if err := endpoint.checkCatalog(ctx); err != nil {

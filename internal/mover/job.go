@@ -12,12 +12,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/apply"
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/verify"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/mover/verify"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
@@ -110,7 +110,7 @@ func (job *job) run(ctx context.Context) {
 		if err == nil || connect.CodeOf(err) == connect.CodeFailedPrecondition {
 			return
 		}
-		_ = cell.Sleep(ctx, maxRetryDelay) // The loop's condition handles cancellation.
+		_ = pg.Sleep(ctx, maxRetryDelay) // The loop's condition handles cancellation.
 	}
 }
 
@@ -129,7 +129,7 @@ func (job *job) retryWork(ctx context.Context, work func(context.Context, *assig
 		interrupt(nil)
 		job.status.retainCounts()
 		switch {
-		case err == nil || errors.Is(err, apply.ErrUnmovable) || ctx.Err() != nil:
+		case err == nil || errors.Is(err, transfer.ErrUnmovable) || ctx.Err() != nil:
 			return err
 		case isReassigned:
 			continue
@@ -143,7 +143,7 @@ func (job *job) retryWork(ctx context.Context, work func(context.Context, *assig
 		job.logger.Log(ctx, level, "job will resume", "delay", delay, "error", err)
 		retriesCounter.Inc()
 		job.status.updateFields(func() { job.status.waitingFor, job.status.retryReason = "", "a retry: "+err.Error() })
-		if err := cell.Sleep(ctx, delay); err != nil {
+		if err := pg.Sleep(ctx, delay); err != nil {
 			return err
 		}
 		delay = min(2*delay, maxRetryDelay)

@@ -15,7 +15,7 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/api/cellshift/v1/cellshiftv1connect"
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
@@ -68,7 +68,7 @@ func (mover *Mover) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		if err := mover.watchJobs(ctx, &running); ctx.Err() == nil {
 			slog.Debug("job stream ended", "error", err)
-			_ = cell.Sleep(ctx, reconnectDelay) // The loop's condition handles cancellation.
+			_ = pg.Sleep(ctx, reconnectDelay) // The loop's condition handles cancellation.
 		}
 	}
 	running.Wait()
@@ -124,7 +124,7 @@ func (mover *Mover) sendHeartbeats(ctx context.Context) {
 		if wasReady := mover.isReady.Swap(err == nil); wasReady && err != nil && ctx.Err() == nil {
 			slog.Warn("heartbeat failed", "error", err)
 		}
-		_ = cell.Sleep(ctx, heartbeatInterval) // The loop's condition handles cancellation.
+		_ = pg.Sleep(ctx, heartbeatInterval) // The loop's condition handles cancellation.
 	}
 }
 

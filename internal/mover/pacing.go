@@ -7,8 +7,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/cell"
-	"github.com/cellshift/cellshift/internal/snapshot"
+	"github.com/cellshift/cellshift/internal/mover/chunk"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // lockCheckInterval bounds how long the throttle delays a migration.
@@ -18,11 +18,11 @@ const lockCheckInterval = 250 * time.Millisecond
 // cells, and the application queues behind a migration that waits for them. So once a
 // session waits for a table lock, the batch finishes at full speed, and its stream waits
 // for the deferred bytes after the commit. See journal/long-run.md.
-func (session *session) copyBatch(ctx context.Context, batch snapshot.Batch) error {
+func (session *session) copyBatch(ctx context.Context, batch chunk.Batch) error {
 	paceContext, stopPacing := context.WithCancel(ctx)
 	defer stopPacing()
 	go func() {
-		for cell.Sleep(paceContext, lockCheckInterval) == nil {
+		for pg.Sleep(paceContext, lockCheckInterval) == nil {
 			if session.source.hasTableLockWaiter(ctx) || session.target.hasTableLockWaiter(ctx) {
 				stopPacing()
 			}

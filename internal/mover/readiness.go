@@ -10,15 +10,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/apply"
-	"github.com/cellshift/cellshift/internal/cell"
-	"github.com/cellshift/cellshift/internal/changelog"
-	"github.com/cellshift/cellshift/internal/cutover"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/idrange"
-	"github.com/cellshift/cellshift/internal/purge"
-	"github.com/cellshift/cellshift/internal/snapshot"
-	"github.com/cellshift/cellshift/internal/verify"
+	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/mover/chunk"
+	"github.com/cellshift/cellshift/internal/mover/cleanup"
+	"github.com/cellshift/cellshift/internal/mover/cutover"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/mover/verify"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
@@ -160,7 +160,7 @@ func (session *session) checkOrphans(ctx context.Context) (isClean bool, waiting
 func (session *session) prepareTarget(ctx context.Context, specification *cellshiftv1.Replication) (waitingFor string, err error) {
 	// The pause waits only for streaming standbys. Another one, if promoted, would know nothing of the cutover.
 	for _, endpoint := range []*endpoint{session.source, session.target} {
-		if address, err := cell.FindDetachedStandby(ctx, endpoint.dsn); address != "" || err != nil {
+		if address, err := pg.FindDetachedStandby(ctx, endpoint.dsn); address != "" || err != nil {
 			return fmt.Sprintf("standby %s of %s to stream from its primary, or to be stopped", address, endpoint.name), err
 		}
 	}
@@ -216,8 +216,8 @@ func (session *session) prepareReverseJob(ctx context.Context) error {
 	if err != nil || session.isRemapped {
 		return err // Under a remap the bounds of the chunks would differ.
 	}
-	reversed := apply.NewCatalog(session.target.catalog.Schema, session.source.catalog.Schema, session.lease.Tenant)
-	return session.tracker.WriteReversed(ctx, session.source.control, func(table *apply.Table) snapshot.Signature {
+	reversed := transfer.NewCatalog(session.target.catalog.Schema, session.source.catalog.Schema, session.lease.Tenant)
+	return session.tracker.WriteReversed(ctx, session.source.control, func(table *transfer.Table) chunk.Signature {
 		return getSignature(reversed.GetTable(table.Target.OID), session.target, session.source, incarnation, &cellshiftv1.Replication{IsReverse: true})
 	})
 }
@@ -228,7 +228,7 @@ func (session *session) clearRecords(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), healthTimeout)
 	defer cancel()
 	for _, endpoint := range []*endpoint{session.source, session.target} {
-		if err := purge.ClearRecords(ctx, endpoint.control, session.lease.Tenant); err != nil {
+		if err := cleanup.ClearRecords(ctx, endpoint.control, session.lease.Tenant); err != nil {
 			session.logger.Debug("move records remain", "cell", endpoint.name, "error", err)
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/apply"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/remap"
 )
 
@@ -34,10 +34,10 @@ func (session *session) reserveMapping(ctx context.Context, specification *cells
 // classifyRemapError marks the errors of a remap that no retry can resolve.
 func classifyRemapError(err error) error {
 	if description := remap.DescribeUnmappableKey(err); description != "" {
-		return fmt.Errorf("%w: %s", apply.ErrUnmovable, description)
+		return fmt.Errorf("%w: %s", transfer.ErrUnmovable, description)
 	}
 	if errors.Is(err, remap.ErrImpossible) {
-		return fmt.Errorf("%w: %w", apply.ErrUnmovable, err)
+		return fmt.Errorf("%w: %w", transfer.ErrUnmovable, err)
 	}
 	return err
 }

@@ -15,16 +15,16 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/apply"
-	"github.com/cellshift/cellshift/internal/changelog"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/mover/chunk"
+	"github.com/cellshift/cellshift/internal/mover/cleanup"
+	"github.com/cellshift/cellshift/internal/mover/throttle"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/preflight"
-	"github.com/cellshift/cellshift/internal/purge"
-	"github.com/cellshift/cellshift/internal/snapshot"
 	"github.com/cellshift/cellshift/internal/tenancy"
-	"github.com/cellshift/cellshift/internal/throttle"
 )
 
 // errMoved ends a session's goroutines after a committed cutover.
@@ -103,8 +103,8 @@ type session struct {
 	source, target *endpoint
 	reader         *changelog.Reader
 	backlog        *changelog.Backlog
-	applier        *apply.Applier
-	tracker        *snapshot.Tracker
+	applier        *transfer.Applier
+	tracker        *chunk.Tracker
 	throttle       *throttle.Throttle
 	subtrees       *subtreeBarriers
 	startedAt      time.Time
@@ -182,7 +182,7 @@ func (session *session) startReplication(ctx context.Context, current *assignmen
 		return fmt.Errorf("begin export on %s: %w", source.name, err)
 	}
 	failpoint.Reach("start/after-export")
-	if err := purge.ClearRecords(ctx, source.control, session.lease.Tenant); err != nil {
+	if err := cleanup.ClearRecords(ctx, source.control, session.lease.Tenant); err != nil {
 		return err
 	}
 	hasRetainedRows, err := fence.BeginImport(ctx, target.control, session.lease)
@@ -213,8 +213,8 @@ func (session *session) startReplication(ctx context.Context, current *assignmen
 		return err
 	}
 	request := current.GetReplication().GetVerificationRequest()
-	session.applier = &apply.Applier{
-		Catalog: apply.NewCatalog(source.catalog.Schema, target.catalog.Schema, session.lease.Tenant),
+	session.applier = &transfer.Applier{
+		Catalog: transfer.NewCatalog(source.catalog.Schema, target.catalog.Schema, session.lease.Tenant),
 		Lease:   session.lease, Source: source.reads, Target: target.writes, Spool: session.backlog.Spool,
 	}
 	session.applier.Catalog.SetMapping(mapping)
@@ -222,10 +222,10 @@ func (session *session) startReplication(ctx context.Context, current *assignmen
 	if err := session.applier.ClaimRecordedKeys(ctx); err != nil {
 		return fmt.Errorf("claim recorded keys: %w", err)
 	}
-	session.tracker, err = snapshot.Load(ctx, session.applier, snapshot.LoadOptions{
+	session.tracker, err = chunk.Load(ctx, session.applier, chunk.LoadOptions{
 		ChunkBytes: session.mover.config.ChunkBytes, HasRetainedRows: hasRetainedRows,
 		HasEqualCollation: source.catalog.Collation == target.catalog.Collation, EstimatedRows: session.estimatedRows,
-		GetSignature: func(table *apply.Table) snapshot.Signature {
+		GetSignature: func(table *transfer.Table) chunk.Signature {
 			return getSignature(table, source, target, session.reader.Incarnation, current.GetReplication())
 		},
 	})
@@ -260,7 +260,7 @@ func (session *session) checkCells(ctx context.Context, specification *cellshift
 			if preflight.IsBlockedOnlyByFence(plan) {
 				return err
 			}
-			return fmt.Errorf("%w: %w", apply.ErrUnmovable, err)
+			return fmt.Errorf("%w: %w", transfer.ErrUnmovable, err)
 		}
 		for _, table := range plan.GetTables() {
 			session.estimatedRows[table.GetTable()] = table.GetRows()
@@ -288,18 +288,18 @@ func (session *session) checkCells(ctx context.Context, specification *cellshift
 
 // getSignature covers every event that can change a table's rows, or the meaning of its
 // rule, without a logged key reaching the target.
-func getSignature(table *apply.Table, source, target *endpoint, incarnation changelog.Incarnation, specification *cellshiftv1.Replication) snapshot.Signature {
+func getSignature(table *transfer.Table, source, target *endpoint, incarnation changelog.Incarnation, specification *cellshiftv1.Replication) chunk.Signature {
 	hash := sha256.New()
 	fmt.Fprintln(hash, source.identity, target.identity, incarnation, specification.GetVerificationRequest())
 	// Only a reverse job's export has run since the cutover, so only it can use what was handed over.
 	fmt.Fprintln(hash, specification.GetIsReverse() || specification.GetIsRevert())
-	for _, dependency := range append([]*apply.Table{table}, table.Ancestors...) {
+	for _, dependency := range append([]*transfer.Table{table}, table.Ancestors...) {
 		fmt.Fprintln(hash, source.catalog.Fingerprints[dependency.Source.OID], target.catalog.Fingerprints[dependency.Target.OID], dependency.GetMappingFingerprint())
 		if dependency.Source.Unlogged || dependency.Target.Unlogged {
 			fmt.Fprintln(hash, rand.Text()) // A crash empties the table, and ends the session.
 		}
 	}
-	return snapshot.Signature(fmt.Sprintf("%x", hash.Sum(nil)[:16]))
+	return chunk.Signature(fmt.Sprintf("%x", hash.Sum(nil)[:16]))
 }
 
 func (session *session) copyChunks(ctx context.Context) error {

@@ -12,12 +12,12 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
-	"github.com/cellshift/cellshift/internal/apply"
-	"github.com/cellshift/cellshift/internal/cell"
-	"github.com/cellshift/cellshift/internal/changelog"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/mover/throttle"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/preflight"
-	"github.com/cellshift/cellshift/internal/throttle"
 )
 
 const (
@@ -42,14 +42,14 @@ func newCellResources() *cellResources {
 // cellPools are the connections to one primary. A task that holds several takes them in
 // the order snapshots, reads, writes, so that tasks cannot deadlock.
 type cellPools struct {
-	identity                 cell.Identity
+	identity                 pg.Identity
 	capacity                 capacity
 	jobSlots                 [classCount]*semaphore.Weighted
-	snapshots, reads, writes *cell.Pool
+	snapshots, reads, writes *pg.Pool
 	// The checks in a cutover's pause have their own connections, whose caches are warm.
-	catalogChecks, sequenceChecks *cell.Pool
+	catalogChecks, sequenceChecks *pg.Pool
 	// preflights keeps the servers' table caches warm from one move's checks to the next.
-	preflights    *cell.Pool
+	preflights    *pg.Pool
 	governor      *throttle.Governor
 	latestCatalog atomic.Pointer[cachedCatalog]
 	// catalogLock makes jobs that start together wait for one read of the catalog.
@@ -62,7 +62,7 @@ type cellPools struct {
 
 // getPools returns the pools of the primary that conn is connected to.
 func (resources *cellResources) getPools(ctx context.Context, name domain.CellName, dsn domain.DSN, conn *pgx.Conn) (*cellPools, error) {
-	identity, err := cell.GetIdentity(ctx, conn)
+	identity, err := pg.GetIdentity(ctx, conn)
 	if err != nil {
 		return nil, err
 	}
@@ -83,14 +83,14 @@ func (resources *cellResources) getPools(ctx context.Context, name domain.CellNa
 	for class := range pools.jobSlots {
 		pools.jobSlots[class] = semaphore.NewWeighted(limit.getJobCount())
 	}
-	openPool := func(size int32, setUp func(context.Context, *pgx.Conn) error, adjustments ...func(*pgx.ConnConfig)) *cell.Pool {
-		pool, poolErr := cell.NewPool(dsn, identity, size, setUp, adjustments...)
+	openPool := func(size int32, setUp func(context.Context, *pgx.Conn) error, adjustments ...func(*pgx.ConnConfig)) *pg.Pool {
+		pool, poolErr := pg.NewPool(dsn, identity, size, setUp, adjustments...)
 		err = errors.Join(err, poolErr)
 		return pool
 	}
 	pools.snapshots, pools.catalogChecks, pools.sequenceChecks = openPool(unboundedPoolSize, nil), openPool(limit.getCheckerCount(), nil), openPool(unboundedPoolSize, nil)
 	pools.preflights = openPool(unboundedPoolSize, nil, preflight.ConfigureSession)
-	pools.reads, pools.writes = openPool(limit.getReaderCount(), apply.SetUpReadSession), openPool(limit.getWriterCount(), apply.SetUpWriteSession)
+	pools.reads, pools.writes = openPool(limit.getReaderCount(), transfer.SetUpReadSession), openPool(limit.getWriterCount(), transfer.SetUpWriteSession)
 	if err != nil {
 		return nil, err
 	}
@@ -107,7 +107,7 @@ func (pools *cellPools) releaseOrigins() { pools.originTimer.Reset(originIdleTim
 func (pools *cellPools) dropIdleOrigins() {
 	ctx, cancel := context.WithTimeout(context.Background(), healthTimeout)
 	defer cancel()
-	if err := pools.reads.Use(ctx, func(conn *pgx.Conn) error { return apply.DropIdleOrigins(ctx, conn) }); err != nil {
+	if err := pools.reads.Use(ctx, func(conn *pgx.Conn) error { return transfer.DropIdleOrigins(ctx, conn) }); err != nil {
 		slog.Debug("idle replication origins were not dropped", "error", err)
 	}
 }

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/apply"
-	"github.com/cellshift/cellshift/internal/changelog"
 	"github.com/cellshift/cellshift/internal/failpoint"
-	"github.com/cellshift/cellshift/internal/snapshot"
+	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/mover/chunk"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -25,7 +25,7 @@ const (
 type round struct {
 	batch *changelog.Batch
 	// clock precedes the batch's snapshot.
-	clock snapshot.Clock
+	clock chunk.Clock
 	// passedBarrier is the last subtree barrier that was passed before the snapshot.
 	passedBarrier int64
 	duration      time.Duration
@@ -160,7 +160,7 @@ func (session *session) applyBatch(ctx context.Context, result *round, isFinal b
 		return nil // The cutover's own commit flushes the round. If that fails, the next round repeats it.
 	}
 	if keyCount > 0 || len(shared) > 0 {
-		if err := apply.Flush(ctx, session.target.control); err != nil {
+		if err := transfer.Flush(ctx, session.target.control); err != nil {
 			return err
 		}
 	}
@@ -171,8 +171,8 @@ func (session *session) applyBatch(ctx context.Context, result *round, isFinal b
 
 // groupKeys returns the changed keys of each owned and each shared table. A key that does
 // not fit the session's schema was logged across DDL, after which its table is verified again.
-func (session *session) groupKeys(sets ...changelog.Set) (owned, shared map[*apply.Table][]changelog.Key) {
-	owned, shared = map[*apply.Table][]changelog.Key{}, map[*apply.Table][]changelog.Key{}
+func (session *session) groupKeys(sets ...changelog.Set) (owned, shared map[*transfer.Table][]changelog.Key) {
+	owned, shared = map[*transfer.Table][]changelog.Key{}, map[*transfer.Table][]changelog.Key{}
 	for _, changes := range sets {
 		for change := range changes {
 			table := session.applier.Catalog.GetTable(change.TableOID)

@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/idrange"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
@@ -54,7 +54,7 @@ func (session *session) prepareSequencesEarly(ctx context.Context) {
 		return progress.GetRowsEstimated()-progress.GetRowsCopied() <= finalRowCount && progress.GetEtaSeconds() < sequenceLifetime.Seconds()/4
 	}
 	for !isEnding(session.getProgress()) {
-		if cell.Sleep(ctx, heartbeatInterval) != nil {
+		if pg.Sleep(ctx, heartbeatInterval) != nil {
 			return
 		}
 	}

@@ -9,9 +9,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/changelog"
-	"github.com/cellshift/cellshift/internal/snapshot"
-	"github.com/cellshift/cellshift/internal/throttle"
+	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/mover/chunk"
+	"github.com/cellshift/cellshift/internal/mover/throttle"
 )
 
 const maxMismatchSamples = 20
@@ -26,7 +26,7 @@ type status struct {
 	// syncedAt is when the snapshot of the last complete round was taken.
 	syncedAt time.Time
 	reader   *changelog.Reader
-	tracker  *snapshot.Tracker
+	tracker  *chunk.Tracker
 	throttle *throttle.Throttle
 	// counts has the tracker's last counts while there is none.
 	counts *cellshiftv1.Progress

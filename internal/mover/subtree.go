@@ -7,9 +7,9 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/cell"
-	"github.com/cellshift/cellshift/internal/changelog"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // maxWaitingSubtrees bounds the subtrees that the final round has to list again.
@@ -31,7 +31,7 @@ func newSubtreeBarriers() *subtreeBarriers {
 	return &subtreeBarriers{requested: make(chan struct{}, 1), required: map[changelog.Change]int64{}}
 }
 
-func (barriers *subtreeBarriers) run(ctx context.Context, source *cell.Pool) error {
+func (barriers *subtreeBarriers) run(ctx context.Context, source *pg.Pool) error {
 	for {
 		select {
 		case <-ctx.Done():
@@ -110,7 +110,7 @@ func (barriers *subtreeBarriers) getObstacle(plan subtreePlan) string {
 func (barriers *subtreeBarriers) waitForAll(ctx context.Context) error {
 	for _, required := range barriers.required {
 		for barriers.passed.Load() < required {
-			if err := cell.Sleep(ctx, time.Millisecond); err != nil {
+			if err := pg.Sleep(ctx, time.Millisecond); err != nil {
 				return err
 			}
 		}

@@ -6,13 +6,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cellshift/cellshift/internal/apply"
-	"github.com/cellshift/cellshift/internal/cell"
-	"github.com/cellshift/cellshift/internal/changelog"
 	"github.com/cellshift/cellshift/internal/failpoint"
-	"github.com/cellshift/cellshift/internal/snapshot"
-	"github.com/cellshift/cellshift/internal/throttle"
-	"github.com/cellshift/cellshift/internal/verify"
+	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/mover/chunk"
+	"github.com/cellshift/cellshift/internal/mover/throttle"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/mover/verify"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
@@ -24,8 +24,8 @@ const (
 
 // snapshotPair holds a round's source snapshot and the target snapshot that follows it.
 type snapshotPair struct {
-	source, target *cell.Snapshot
-	clock          snapshot.Clock
+	source, target *pg.Snapshot
+	clock          chunk.Clock
 }
 
 func (pair *snapshotPair) close() {
@@ -117,7 +117,7 @@ func (session *session) verifyUnder(ctx context.Context, streams *throttle.Group
 }
 
 // verifyBatch compares claimed chunks.
-func (session *session) verifyBatch(ctx context.Context, snapshots *snapshotPair, batch snapshot.Batch) error {
+func (session *session) verifyBatch(ctx context.Context, snapshots *snapshotPair, batch chunk.Batch) error {
 	for range batch {
 		failpoint.Reach("verify/before-chunk")
 	}
@@ -130,7 +130,7 @@ func (session *session) verifyBatch(ctx context.Context, snapshots *snapshotPair
 	if err != nil {
 		return fmt.Errorf("compare %s: %w", batch, err)
 	}
-	var matched snapshot.Batch
+	var matched chunk.Batch
 	for index, chunk := range batch {
 		if areEqual[index] {
 			matched = append(matched, chunk)
@@ -146,7 +146,7 @@ func (session *session) verifyBatch(ctx context.Context, snapshots *snapshotPair
 }
 
 // repairChunk schedules the keys that differ for repair.
-func (session *session) repairChunk(ctx context.Context, pair verify.Pair, chunk *snapshot.Chunk) error {
+func (session *session) repairChunk(ctx context.Context, pair verify.Pair, chunk *chunk.Chunk) error {
 	repairs, first := session.backlog.NewSpoolWriter(), ""
 	err := pair.ListDifferences(ctx, chunk.Table, chunk.Range, func(key changelog.Key, kind verify.DifferenceKind) error {
 		describe := func() string { return fmt.Sprintf("%s: key %s %s", chunk.Table.GetName(), key, kind) }
@@ -164,7 +164,7 @@ func (session *session) repairChunk(ctx context.Context, pair verify.Pair, chunk
 	session.hasRepaired.Store(true)
 	session.logger.Warn("verification found differences; repairing", "keys", repairs.Count, "first", first)
 	if count := session.tracker.MarkRepaired(chunk); count > maxMismatches {
-		return fmt.Errorf("%w: verification failed again after %d repairs: %s", apply.ErrUnmovable, maxMismatches, first)
+		return fmt.Errorf("%w: verification failed again after %d repairs: %s", transfer.ErrUnmovable, maxMismatches, first)
 	}
 	return nil
 }

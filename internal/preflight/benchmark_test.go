@@ -9,9 +9,9 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/idrange"
 	"github.com/cellshift/cellshift/internal/idrange/idrangetest"
-	"github.com/cellshift/cellshift/internal/pgtest"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/local/workload"
 	"github.com/cellshift/cellshift/internal/tenancy"
-	"github.com/cellshift/cellshift/internal/workload"
 )
 
 // BenchmarkMoveSetup times the steps of a move that read all 400 tables but copy nothing.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -75,7 +75,7 @@ func (r *run) loadTargetCatalog(ctx context.Context) ([]*problem, error) {
 }
 
 // listIndexedColumns returns the columns that lead a valid index which covers all their non-NULL values.
-func listIndexedColumns(ctx context.Context, q cell.Querier) (map[columnName]bool, error) {
+func listIndexedColumns(ctx context.Context, q pg.Querier) (map[columnName]bool, error) {
 	rows, _ := q.Query(ctx, `
 		SELECT i.indrelid, (SELECT attname FROM pg_attribute WHERE attrelid = i.indrelid AND attnum = i.indkey[0])
 		FROM pg_index i

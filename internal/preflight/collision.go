@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -39,7 +39,7 @@ func (r *run) listCollisionComparisons(table *tenancy.Table) []*comparison {
 		}
 		current := r.newIndexComparison(r.newOwnedSet(table), r.newResidentSet(target), index.UniqueIndex)
 		current.source.predicate = joinConditions(current.source.predicate, fmt.Sprintf(
-			"%s.tableoid IN (SELECT relid FROM pg_partition_tree(%s))", rowAlias, cell.QuoteLiteral(index.partition.Quote())))
+			"%s.tableoid IN (SELECT relid FROM pg_partition_tree(%s))", rowAlias, pg.QuoteLiteral(index.partition.Quote())))
 		current.target.relation, current.hasIntegerPrefix = index.partition.Quote(), false
 		// The source need not have the index.
 		current.source.isIndexed = false
@@ -73,7 +73,7 @@ func isColumn(expression string, column tenancy.Column) bool {
 func (r *run) newOwnedSet(table *tenancy.Table) keySet {
 	return keySet{
 		table: table, relation: table.GetRelation(), isIndexed: true,
-		rowFilter:     table.GetOwnerExpression(rowAlias) + " = " + cell.QuoteLiteral(r.Tenant),
+		rowFilter:     table.GetOwnerExpression(rowAlias) + " = " + pg.QuoteLiteral(r.Tenant),
 		getScanFilter: func(filter tenancy.RowFilter) string { return table.GetOwnedRangePredicate(rowAlias, r.Tenant, filter) },
 	}
 }

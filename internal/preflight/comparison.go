@@ -10,9 +10,9 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
 
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/cli/textformat"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
-	"github.com/cellshift/cellshift/internal/textformat"
 )
 
 const (
@@ -213,7 +213,7 @@ func (c *comparison) getProbeSQL(set keySet, keys []key) (sql string, arguments 
 		}
 		// One index scan over a sorted array is faster than a scan per key. The subquery hides
 		// the array's length, which would make the planner read the table for every batch.
-		conditions = append(conditions, fmt.Sprintf("(%s) %s ANY ((SELECT %s::%s[])::%[4]s[])", set.expressions[0], c.operators[0], cell.QuoteArray(values), c.types[0]))
+		conditions = append(conditions, fmt.Sprintf("(%s) %s ANY ((SELECT %s::%s[])::%[4]s[])", set.expressions[0], c.operators[0], pg.QuoteArray(values), c.types[0]))
 		return fmt.Sprintf("SELECT %s FROM %s AS %s WHERE %s", set.expressions[0], set.relation, rowAlias, joinConditions(conditions...)), nil
 	}
 	for index, expression := range set.expressions {

@@ -8,7 +8,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -63,7 +63,7 @@ func (r *run) examineReference(ctx context.Context, conn *pgx.Conn, foreignKey r
 		remedy = "clear the references before `cellshift move purge`; until then they see the tenant's old, read-only rows"
 	}
 	const otherAlias = "cellshift_other"
-	conditions := []string{other.GetOwnerExpression(otherAlias) + " IS DISTINCT FROM " + cell.QuoteLiteral(r.Tenant)}
+	conditions := []string{other.GetOwnerExpression(otherAlias) + " IS DISTINCT FROM " + pg.QuoteLiteral(r.Tenant)}
 	for index, column := range ownColumns {
 		conditions = append(conditions, fmt.Sprintf("%s.%s = cellshift_own.%s", otherAlias, otherColumns[index].Quote(), column.Quote()))
 	}
@@ -75,7 +75,7 @@ func (r *run) examineReference(ctx context.Context, conn *pgx.Conn, foreignKey r
 		other.GetRelation(), otherAlias, joinConditions(conditions...), maxCountedMatches)).Query(summary.addRows)
 	err := pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error { return tx.SendBatch(ctx, batch).Close() })
 	switch {
-	case cell.HasCode(err, pgerrcode.QueryCanceled) && ctx.Err() == nil:
+	case pg.HasCode(err, pgerrcode.QueryCanceled) && ctx.Err() == nil:
 		return []*problem{newAdvisory("cross-tenant-reference",
 			fmt.Sprintf("foreign key %s of table %s could not be examined within %s", foreignKey.Name, foreignKey.child.Name, examinationTimeout),
 			"index the foreign key's columns, or look for references across tenants with a query of your own")}, nil

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -29,7 +29,7 @@ func (r *run) checkFence(ctx context.Context) ([]*problem, error) {
 	})
 }
 
-func checkCellFence(ctx context.Context, q cell.Querier, name domain.CellName, schema *tenancy.Schema) ([]*problem, error) {
+func checkCellFence(ctx context.Context, q pg.Querier, name domain.CellName, schema *tenancy.Schema) ([]*problem, error) {
 	fenceErr := fence.CheckInstalled(ctx, q, schema)
 	if fenceErr == nil {
 		return nil, nil

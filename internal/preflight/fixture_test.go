@@ -7,12 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/idrange"
 	"github.com/cellshift/cellshift/internal/idrange/idrangetest"
-	"github.com/cellshift/cellshift/internal/pgtest"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -47,17 +47,17 @@ func createCell(t testing.TB, config *tenancy.Config, name domain.CellName, ddl,
 }
 
 func installFence(t testing.TB, config *tenancy.Config, name domain.CellName, dsn domain.DSN) *tenancy.Schema {
-	conn, err := cell.Connect(t.Context(), dsn)
+	conn, err := pg.Connect(t.Context(), dsn)
 	require.NoError(t, err)
-	defer cell.Close(conn)
+	defer pg.Close(conn)
 	schema, err := tenancy.LoadSchema(t.Context(), conn, config)
 	require.NoError(t, err)
 	require.NoError(t, fence.Install(t.Context(), conn, schema, name))
 	return schema
 }
 
-func openPool(t testing.TB, dsn domain.DSN) *cell.Pool {
-	pool, err := cell.NewPool(dsn, pgtest.QueryValue[cell.Identity](t, dsn, "SELECT "+cell.IdentitySQL), maxSessionCount, nil, ConfigureSession)
+func openPool(t testing.TB, dsn domain.DSN) *pg.Pool {
+	pool, err := pg.NewPool(dsn, pgtest.QueryValue[pg.Identity](t, dsn, "SELECT "+pg.IdentitySQL), maxSessionCount, nil, ConfigureSession)
 	require.NoError(t, err)
 	return pool
 }

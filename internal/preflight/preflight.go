@@ -13,12 +13,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/cli/textformat"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/mover/throttle"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/remap"
 	"github.com/cellshift/cellshift/internal/tenancy"
-	"github.com/cellshift/cellshift/internal/textformat"
-	"github.com/cellshift/cellshift/internal/throttle"
 )
 
 // Request describes a move.
@@ -26,7 +26,7 @@ type Request struct {
 	Tenant                 domain.TenantKey
 	SourceName, TargetName domain.CellName
 	// Source and Target have the connections of ConfigureSession, and must not make a caller wait for one.
-	Source, Target             *cell.Pool
+	Source, Target             *pg.Pool
 	SourceSchema, TargetSchema *tenancy.Schema
 	OnCollision                cellshiftv1.CollisionPolicy
 	// Thorough adds the advisory checks of `move plan`.

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/pgtest"
-	"github.com/cellshift/cellshift/internal/postgres"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/local/postgres"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/cellshift/cellshift/internal/cell"
-	"github.com/cellshift/cellshift/internal/throttle"
+	"github.com/cellshift/cellshift/internal/mover/throttle"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const maxSessionCount = 8
@@ -37,7 +37,7 @@ func ConfigureSession(config *pgx.ConnConfig) {
 
 // sessionPool bounds the concurrency of a run.
 type sessionPool struct {
-	source, target *cell.Pool
+	source, target *pg.Pool
 	throttle       *throttle.Throttle
 	sessions       *semaphore.Weighted
 	extraCount     int64

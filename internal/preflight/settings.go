@@ -9,8 +9,8 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/cell"
-	"github.com/cellshift/cellshift/internal/textformat"
+	"github.com/cellshift/cellshift/internal/cli/textformat"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
@@ -35,7 +35,7 @@ SELECT current_setting('server_version_num')::int / 10000, current_setting('wal_
        has_database_privilege(d.oid, 'CREATE'), pg_has_role('pg_read_all_stats', 'USAGE'),
        (SELECT COALESCE(string_agg(proname, ', ' ORDER BY proname), '') FROM pg_proc WHERE NOT has_function_privilege(oid, 'EXECUTE')
         AND proname IN ('pg_replication_origin_create', 'pg_replication_origin_drop', 'pg_replication_origin_oid', 'pg_replication_origin_session_setup')),
-       ` + cell.CanDisplaceStandbySQL + `
+       ` + pg.CanDisplaceStandbySQL + `
 FROM pg_database d, pg_roles r WHERE d.datname = current_database() AND r.rolname = current_user`
 
 // cellSettings are the server parameters and privileges that a move depends on.
@@ -55,7 +55,7 @@ type cellSettings struct {
 }
 
 // CheckCell returns the problems of a database's version, settings and privileges.
-func CheckCell(ctx context.Context, q cell.Querier) ([]*cellshiftv1.Problem, error) {
+func CheckCell(ctx context.Context, q pg.Querier) ([]*cellshiftv1.Problem, error) {
 	settings, err := readSettings(ctx, q)
 	if err != nil {
 		return nil, err
@@ -65,7 +65,7 @@ func CheckCell(ctx context.Context, q cell.Querier) ([]*cellshiftv1.Problem, err
 		settings.adviseOnConnections(subject)), nil
 }
 
-func readSettings(ctx context.Context, q cell.Querier) (cellSettings, error) {
+func readSettings(ctx context.Context, q pg.Querier) (cellSettings, error) {
 	var s cellSettings
 	err := q.QueryRow(ctx, readSettingsSQL).Scan(&s.majorVersion, &s.walLevel, &s.maxWALSenders, &s.maxSlots, &s.otherSlotCount,
 		&s.allowsPgoutput, &s.isWALRetentionUnlimited, &s.walBufferBytes, &s.maxConnections,
@@ -75,7 +75,7 @@ func readSettings(ctx context.Context, q cell.Querier) (cellSettings, error) {
 			break
 		}
 		// Managed services allow parameters without a grant that the catalog shows, so try each.
-		if _, err = q.Exec(ctx, `SELECT set_config($1, current_setting($1), true)`, name); cell.HasCode(err, pgerrcode.InsufficientPrivilege) {
+		if _, err = q.Exec(ctx, `SELECT set_config($1, current_setting($1), true)`, name); pg.HasCode(err, pgerrcode.InsufficientPrivilege) {
 			s.deniedParameters, err = append(s.deniedParameters, name), nil
 		}
 	}

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // checkTenant requires the tenant's root row on the source.
@@ -13,7 +13,7 @@ func (r *run) checkTenant(ctx context.Context) ([]*problem, error) {
 	var exists bool
 	err := r.sessions.useSession(ctx, func(current session) error {
 		return current.source.QueryRow(ctx, fmt.Sprintf(`SELECT EXISTS (SELECT FROM %s AS t WHERE t.%s = %s)`,
-			root.GetRelation(), r.SourceSchema.RootKey.Quote(), cell.QuoteLiteral(r.Tenant))).Scan(&exists)
+			root.GetRelation(), r.SourceSchema.RootKey.Quote(), pg.QuoteLiteral(r.Tenant))).Scan(&exists)
 	})
 	if err != nil || exists {
 		return nil, err

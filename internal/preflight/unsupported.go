@@ -7,8 +7,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -65,7 +65,7 @@ func (r *run) checkUnsupported(ctx context.Context) (problems []*problem, err er
 	return problems, err
 }
 
-func findUnsupported(ctx context.Context, q cell.Querier, name domain.CellName, schema *tenancy.Schema, isSource bool) ([]*problem, error) {
+func findUnsupported(ctx context.Context, q pg.Querier, name domain.CellName, schema *tenancy.Schema, isSource bool) ([]*problem, error) {
 	var problems []*problem
 	oids := listMovedOIDs(schema)
 	for _, feature := range unsupportedFeatures {

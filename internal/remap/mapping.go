@@ -13,7 +13,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -87,7 +87,7 @@ func (m *Mapping) GetTargetSQL(table tenancy.TableName, column tenancy.Column, a
 		if current.isKey {
 			first, last := applied.getSkippedRange()
 			fmt.Fprintf(&branches, " WHEN %s BETWEEN %d AND %d THEN (%s || %[1]s)::%[5]s", value, first, last,
-				cell.QuoteLiteral(fmt.Sprintf("%s%s.%s = ", unmappableMarker, table, column.Name)), column.GetBaseType())
+				pg.QuoteLiteral(fmt.Sprintf("%s%s.%s = ", unmappableMarker, table, column.Name)), column.GetBaseType())
 		}
 	}
 	return fmt.Sprintf("(CASE%s ELSE %s END)", branches.String(), original)

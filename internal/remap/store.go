@@ -9,9 +9,9 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -50,7 +50,7 @@ func Load(ctx context.Context, move Move, lease fence.Lease) (*Mapping, error) {
 }
 
 // Discard deletes the mapping of an import that has ended without a cutover.
-func Discard(ctx context.Context, target cell.Querier, lease fence.Lease) error {
+func Discard(ctx context.Context, target pg.Querier, lease fence.Lease) error {
 	_, err := target.Exec(ctx, `DELETE FROM cellshift.key_mapping WHERE tenant = $1 AND epoch = $2`, lease.Tenant, lease.Epoch+1)
 	if err != nil {
 		return fmt.Errorf("delete key mapping: %w", err)
@@ -89,17 +89,17 @@ func storeMapping(ctx context.Context, move Move, lease fence.Lease, graph colum
 }
 
 // readShifts returns the mapping of the move that gives, or gave, the tenant's route the epoch.
-func readShifts(ctx context.Context, q cell.Querier, tenant domain.TenantKey, epoch domain.Epoch) (map[columnID]shift, error) {
+func readShifts(ctx context.Context, q pg.Querier, tenant domain.TenantKey, epoch domain.Epoch) (map[columnID]shift, error) {
 	shifts := map[columnID]shift{}
 	return shifts, visitMappingRows(ctx, q, `tenant = $1 AND epoch = $2`, []any{tenant, epoch}, func(id columnID, row reservation) { shifts[id] = row.shift })
 }
 
-func listReservations(ctx context.Context, q cell.Querier) (map[columnID][]reservation, error) {
+func listReservations(ctx context.Context, q pg.Querier) (map[columnID][]reservation, error) {
 	reservations := map[columnID][]reservation{}
 	return reservations, visitMappingRows(ctx, q, `id_offset > 0`, nil, func(id columnID, row reservation) { reservations[id] = append(reservations[id], row) })
 }
 
-func visitMappingRows(ctx context.Context, q cell.Querier, condition string, arguments []any, visit func(columnID, reservation)) error {
+func visitMappingRows(ctx context.Context, q pg.Querier, condition string, arguments []any, visit func(columnID, reservation)) error {
 	rows, _ := q.Query(ctx, `SELECT DISTINCT table_schema, table_name, column_name, first_id, last_id, id_offset, source_cell
 		FROM cellshift.key_mapping WHERE `+condition+` ORDER BY id_offset DESC`, arguments...)
 	var table tenancy.TableName

@@ -4,8 +4,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/pool"
 )
 
@@ -44,7 +44,7 @@ func (s *session) probeActivation(tenant domain.TenantKey, name domain.CellName)
 
 func (r *Router) runActivationProbe(key activationKey, settings *pool.Settings) {
 	isOwned := key.isOwned(settings)
-	for start := time.Now(); !isOwned && time.Since(start) < maxBackoff && cell.Sleep(r.ctx, activationPollInterval) == nil; {
+	for start := time.Now(); !isOwned && time.Since(start) < maxBackoff && pg.Sleep(r.ctx, activationPollInterval) == nil; {
 		isOwned = key.isOwned(settings)
 	}
 	probes := &r.activationProbes

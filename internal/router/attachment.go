@@ -8,8 +8,8 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/routes"
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
@@ -221,7 +221,7 @@ func (s *session) retryUnavailable(group *pool.Group, standby *pool.Server, rout
 		standby.MarkLagging()
 		return s.scheduleRetry(retry{reason: retryOnPrimary})
 	}
-	if cell.HasCode(cause, pgerrcode.InvalidPassword, pgerrcode.InvalidAuthorizationSpecification, pgerrcode.InvalidCatalogName) {
+	if pg.HasCode(cause, pgerrcode.InvalidPassword, pgerrcode.InvalidAuthorizationSpecification, pgerrcode.InvalidCatalogName) {
 		serverError, _ := errors.AsType[*pgconn.PgError](cause)
 		return s.failStatement(newError(serverError.Code, "cell %q refused the router's login: %s", group.Address.Name, serverError.Message))
 	}

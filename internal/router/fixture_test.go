@@ -19,11 +19,11 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/apiclient"
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/pgtest"
-	"github.com/cellshift/cellshift/internal/postgres"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/local/postgres"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router"
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/tenancy"
@@ -102,9 +102,9 @@ func (f *fixture) setUpCell(index int) *cellshiftv1.CellAddress {
 	database := f.cells[index]
 	// The types of the two cells must have different OIDs, also on different servers.
 	pgtest.Exec(f.t, database.AppDSN, strings.Repeat("CREATE TYPE unused AS ENUM (); DROP TYPE unused;", index)+schemaSQL)
-	admin, err := cell.Connect(f.ctx, database.AdminDSN)
+	admin, err := pg.Connect(f.ctx, database.AdminDSN)
 	require.NoError(f.t, err)
-	f.t.Cleanup(func() { cell.Close(admin) })
+	f.t.Cleanup(func() { pg.Close(admin) })
 	f.admins[index] = admin
 	var statuses []fence.Status
 	for owner, tenants := range cellTenants {
@@ -112,7 +112,7 @@ func (f *fixture) setUpCell(index int) *cellshiftv1.CellAddress {
 			status := fence.Status{Tenant: tenant, State: fence.StateForeign, Epoch: 1, Owner: cellNames[owner]}
 			if owner == index {
 				status.State = fence.StateActive
-				f.executeSQL(admin, fmt.Sprintf("INSERT INTO org VALUES (%[1]s); INSERT INTO item VALUES (%[1]s, 1, 0, 'calm')", cell.QuoteLiteral(tenant)))
+				f.executeSQL(admin, fmt.Sprintf("INSERT INTO org VALUES (%[1]s); INSERT INTO item VALUES (%[1]s, 1, 0, 'calm')", pg.QuoteLiteral(tenant)))
 			}
 			statuses = append(statuses, status)
 		}
@@ -171,7 +171,7 @@ func (f *fixture) tryConnect(database string, parameters ...string) (*pgx.Conn, 
 	}
 	conn, err := pgx.Connect(f.ctx, "postgres://"+f.address+"?"+strings.ReplaceAll(query.Encode(), "+", "%20"))
 	if err == nil {
-		f.t.Cleanup(func() { cell.Close(conn) })
+		f.t.Cleanup(func() { pg.Close(conn) })
 	}
 	return conn, err
 }
@@ -219,9 +219,9 @@ func (f *fixture) requireCell(index int, conn *pgx.Conn) {
 func (f *fixture) waitUntil(index int, condition string) {
 	f.t.Helper()
 	conn := pgtest.Connect(f.t, f.cells[index].AdminDSN)
-	defer cell.Close(conn)
+	defer pg.Close(conn)
 	for f.queryText(conn, "SELECT "+condition) != "t" {
-		require.NoError(f.t, cell.Sleep(f.ctx, 2*time.Millisecond), condition)
+		require.NoError(f.t, pg.Sleep(f.ctx, 2*time.Millisecond), condition)
 	}
 }
 

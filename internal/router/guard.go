@@ -9,7 +9,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
@@ -41,7 +41,7 @@ var (
 	tenantCheckStatement = newFixedStatement(fmt.Sprintf(`DO $$ BEGIN
 		IF EXISTS (SELECT FROM pg_catalog.pg_locks WHERE pid = pg_catalog.pg_backend_pid() AND relation >= %d) THEN
 			RAISE USING ERRCODE = '%s', MESSAGE = %s, HINT = %s;
-		END IF; END $$`, wire.FirstUserOID, pgerrcode.ObjectNotInPrerequisiteState, cell.QuoteLiteral(noTenantMessage), cell.QuoteLiteral(noTenantHint)))
+		END IF; END $$`, wire.FirstUserOID, pgerrcode.ObjectNotInPrerequisiteState, pg.QuoteLiteral(noTenantMessage), pg.QuoteLiteral(noTenantHint)))
 	// failingStatement aborts the backend's transaction when the router itself fails a statement.
 	failingStatement = newFixedStatement("the Cellshift router failed a statement")
 )
@@ -162,7 +162,7 @@ func (s *session) formatGuard(statements []sqlscan.Statement, canReplay bool) st
 	if s.backend.FindPrepared(guardStatement.Name) == nil {
 		s.sendPrepare(guardStatement, nil, originRouter)
 	}
-	return `EXECUTE "` + guardStatement.Name + `"(` + cell.QuoteLiteral(key) + ", " + maxWait + "); "
+	return `EXECUTE "` + guardStatement.Name + `"(` + pg.QuoteLiteral(key) + ", " + maxWait + "); "
 }
 
 // recordGuardSuccess also teaches the cache an owner that was found by a refusal's hint.

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router"
 	"github.com/cellshift/cellshift/internal/router/pool"
 )
@@ -83,7 +83,7 @@ func TestUnusualTenantKeys(t *testing.T) {
 	f := newFixture(t)
 	require.Equal(t, unusualKey, f.queryText(f.connectClient("app@"+unusualKey), "SHOW cellshift.tenant"))
 	conn := f.connectClient("app")
-	f.executeSQL(conn, "SET cellshift.tenant = "+cell.QuoteLiteral(unusualKey), "SET client_encoding = 'LATIN1'")
+	f.executeSQL(conn, "SET cellshift.tenant = "+pg.QuoteLiteral(unusualKey), "SET client_encoding = 'LATIN1'")
 	for _, prefix := range []string{"", "SELECT 1; "} {
 		require.Equal(t, "1", f.queryText(conn, prefix+"SELECT count(*) FROM item WHERE org_id = current_setting('cellshift.tenant')"))
 	}

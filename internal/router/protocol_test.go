@@ -12,7 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
-	"github.com/cellshift/cellshift/internal/pgtest"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
 )
 
 type messages = []pgproto3.FrontendMessage

@@ -20,7 +20,7 @@ import (
 	"time"
 
 	"github.com/cellshift/cellshift/internal/apiclient"
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/routes"
 )
@@ -110,7 +110,7 @@ func (r *Router) Serve(ctx context.Context, listener net.Listener) error {
 		} else if !errors.Is(err, net.ErrClosed) {
 			// The usual cause is the limit on open files, which ending sessions relieve.
 			slog.Warn("accept failed", "error", err)
-			_ = cell.Sleep(ctx, 100*time.Millisecond)
+			_ = pg.Sleep(ctx, 100*time.Millisecond)
 		}
 	}
 	defer time.AfterFunc(shutdownTimeout, endLifetime).Stop()

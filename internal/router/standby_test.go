@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cellshift/cellshift/internal/cell"
-	"github.com/cellshift/cellshift/internal/pgtest"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const standbyCounterSQL = "SELECT n, pg_is_in_recovery() FROM item WHERE org_id = '1' AND id = 1"
@@ -151,7 +151,7 @@ func TestStandbyStreamsResultsDuringLargeRequest(t *testing.T) {
 			QueryRow(func(row pgx.Row) error { return row.Scan(&length, &isStandby) })
 		conn := f.connectForStandbyReads()
 		f.executeSQL(conn, "BEGIN READ ONLY")
-		if err := conn.SendBatch(f.ctx, &batch).Close(); !cell.HasCode(err, pgerrcode.SerializationFailure) {
+		if err := conn.SendBatch(f.ctx, &batch).Close(); !pg.HasCode(err, pgerrcode.SerializationFailure) {
 			require.NoError(t, err)
 			require.Equal(t, parameterSize, length)
 			f.executeSQL(conn, "COMMIT")

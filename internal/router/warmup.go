@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/routes"
 )
@@ -120,7 +120,7 @@ func (w *warmer) runWarmUp(current *warmUp, user pool.User) {
 				group.Types.Preload()
 			}
 		}
-		if cell.Sleep(w.router.ctx, warmUpInterval) != nil {
+		if pg.Sleep(w.router.ctx, warmUpInterval) != nil {
 			return
 		}
 	}

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // GetFenceOwnerExpression is GetOwnerExpression, except that a parent key which an import has
@@ -25,7 +25,7 @@ func (table *Table) GetFenceOwnerExpression(alias string) string {
 
 // GetUnrecordedPredicate is true for a parent row whose key cellshift.detached_parent does not record for tenant.
 func (link *ParentLink) GetUnrecordedPredicate(parentAlias string, tenant domain.TenantKey) string {
-	resolver := newResolver(resolveImport, cell.QuoteLiteral(tenant))
+	resolver := newResolver(resolveImport, pg.QuoteLiteral(tenant))
 	return resolver.selectDetachedTenant(link.getParentKey(), getBaseValue(link.ParentColumn, parentAlias)) + " IS NULL"
 }
 
@@ -34,7 +34,7 @@ func (link *ParentLink) GetUnrecordedPredicate(parentAlias string, tenant domain
 func (link *ParentLink) GetAdoptedPredicate(alias string, tenant domain.TenantKey) string {
 	const parentAlias = "cellshift_older_parent"
 	isOlder := func(alias string) string { return "NOT " + alias + ".xmin = pg_current_xact_id()::xid" }
-	key := cell.QuoteLiteral(tenant)
+	key := pg.QuoteLiteral(tenant)
 	others := slices.DeleteFunc(slices.Clone(link.Child.alternatives), func(other *alternative) bool { return other.link == link })
 	return joinAnd(isOlder(alias),
 		fmt.Sprintf("NOT EXISTS (SELECT FROM %s AS %s WHERE %s AND %s OFFSET 0)", link.Parent.GetRelation(), parentAlias, link.GetJoinCondition(alias, parentAlias), isOlder(parentAlias)),

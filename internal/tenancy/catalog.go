@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 //go:embed catalog.sql
@@ -84,7 +84,7 @@ type candidateKey struct {
 	columns []Column
 }
 
-func loadCatalog(ctx context.Context, querier cell.Querier) (*catalog, error) {
+func loadCatalog(ctx context.Context, querier pg.Querier) (*catalog, error) {
 	var document catalogDocument
 	if err := querier.QueryRow(ctx, catalogQuery).Scan(&document, nil); err != nil {
 		return nil, fmt.Errorf("read the catalog: %w", err)
@@ -166,7 +166,7 @@ func (document *catalogDocument) buildColumn(record columnRecord) Column {
 		virtual:        strings.Contains(record.Flags, "v"),
 	}
 	if collation, found := document.Collations[record.Collation]; found {
-		column.Collation = cell.QuoteIdentifier(collation.Schema, collation.Name)
+		column.Collation = pg.QuoteIdentifier(collation.Schema, collation.Name)
 		column.nondeterministic = !collation.Deterministic
 	}
 	return column

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // GetKeyHashExpression returns a bigint expression that identifies value as a key of the link's
@@ -55,10 +55,10 @@ func (link *ParentLink) HasUniqueParent() bool { return link.parentIsUnique }
 // GetContestedPredicate is true for a parent row of tenant whose key another import has recorded, or another tenant's row has.
 func (link *ParentLink) GetContestedPredicate(parentAlias string, tenant domain.TenantKey) string {
 	const otherAlias = "cellshift_other"
-	key := cell.QuoteLiteral(tenant)
+	key := pg.QuoteLiteral(tenant)
 	// The first term is evaluated once, and usually saves the scan.
 	isRecorded := joinAnd(fmt.Sprintf(`EXISTS (SELECT FROM cellshift.ownership o WHERE o.state IN ('importing', 'sealed') AND o.tenant <> %s
-		AND EXISTS (SELECT FROM cellshift.detached_parent d WHERE d.tenant = o.tenant COLLATE "default" AND d.relation = %s OFFSET 0))`, key, cell.QuoteLiteral(link.Parent.Name.String())),
+		AND EXISTS (SELECT FROM cellshift.detached_parent d WHERE d.tenant = o.tenant COLLATE "default" AND d.relation = %s OFFSET 0))`, key, pg.QuoteLiteral(link.Parent.Name.String())),
 		link.getParentKey().selectDetachedTenant(getBaseValue(link.ParentColumn, parentAlias), joinAnd(detachedAlias+".tenant <> "+key, isFencedRecordSQL))+" IS NOT NULL")
 	if link.parentIsUnique {
 		return isRecorded

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // condition is a conditionRule bound to a column. Its values are in canonical form.
@@ -107,7 +107,7 @@ func compareWithConstant(column Column, alias, value string) string {
 		operator = "OPERATOR(" + column.dataType.base.Schema + ".=)"
 	default:
 	}
-	return fmt.Sprintf("%s %s %s::%s", getBaseValue(column, alias), operator, cell.QuoteLiteral(value), constantType)
+	return fmt.Sprintf("%s %s %s::%s", getBaseValue(column, alias), operator, pg.QuoteLiteral(value), constantType)
 }
 
 // joinAnd returns the conjunction of terms, as an operand of any operator.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // cycle is a set of tables that are each other's ancestors, or one table that is a tree.
@@ -151,7 +151,7 @@ func (cycle *cycle) defineFunctions() []string {
 	var statements []string
 	for index, resolution := range resolutions {
 		statements = append(statements, fmt.Sprintf("CREATE OR REPLACE FUNCTION %s(integer, pg_catalog.text, pg_catalog.text, pg_catalog.text) "+
-			"RETURNS pg_catalog.text LANGUAGE plpgsql STABLE PARALLEL SAFE COST 500 AS %s", cycle.getFunctionName(resolution), cell.QuoteLiteral(bodies[index])))
+			"RETURNS pg_catalog.text LANGUAGE plpgsql STABLE PARALLEL SAFE COST 500 AS %s", cycle.getFunctionName(resolution), pg.QuoteLiteral(bodies[index])))
 	}
 	if cycle.hasRoot {
 		statements = append(statements, selectArrayDDL)

@@ -7,9 +7,9 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/pgtest"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -28,9 +28,9 @@ type testDatabase struct {
 
 func createDatabase(t *testing.T, ddl string) testDatabase {
 	t.Helper()
-	conn, err := cell.Connect(t.Context(), pgtest.NewDatabase(t).AdminDSN)
+	conn, err := pg.Connect(t.Context(), pgtest.NewDatabase(t).AdminDSN)
 	require.NoError(t, err)
-	t.Cleanup(func() { cell.Close(conn) })
+	t.Cleanup(func() { pg.Close(conn) })
 	database := testDatabase{t: t, conn: conn}
 	database.execute(supportDDL + "SET search_path = public;" + ddl)
 	return database
@@ -79,7 +79,7 @@ func (database testDatabase) listRows(table *tenancy.Table, predicate string) []
 func (database testDatabase) requireOwnedRows(table *tenancy.Table, tenant domain.TenantKey, expected ...string) {
 	database.t.Helper()
 	for _, predicate := range []string{
-		table.GetOwnerExpression("t") + " = " + cell.QuoteLiteral(tenant),
+		table.GetOwnerExpression("t") + " = " + pg.QuoteLiteral(tenant),
 		table.GetOwnedPredicate("t", tenant),
 		table.GetOwnedRangePredicate("t", tenant, func(alias string) string { return alias + ".n >= 0" }),
 		table.GetImportedPredicate("t", tenant),

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // InferOptions are the facts that a catalog does not show.
@@ -28,7 +28,7 @@ var (
 
 // Infer drafts a tenancy file from the foreign keys and names in the catalog behind querier.
 // It reads no application data, except for a sample of each polymorphic type column.
-func Infer(ctx context.Context, querier cell.Querier, options InferOptions) (*Draft, error) {
+func Infer(ctx context.Context, querier pg.Querier, options InferOptions) (*Draft, error) {
 	catalog, err := loadCatalog(ctx, querier)
 	if err != nil {
 		return nil, err

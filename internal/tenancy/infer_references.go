@@ -10,7 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // typeSampleRowCount bounds the rows that are read to find the values of a polymorphic type column.
@@ -88,7 +88,7 @@ func (reference reference) isExpressible() bool {
 }
 
 // listReferences also returns a note for each polymorphic column that it cannot resolve completely.
-func (finder *referenceFinder) listReferences(ctx context.Context, querier cell.Querier, source *relation) ([]reference, []string, error) {
+func (finder *referenceFinder) listReferences(ctx context.Context, querier pg.Querier, source *relation) ([]reference, []string, error) {
 	references := finder.listDeclared(source)
 	var notes []string
 	for _, column := range source.Columns {
@@ -175,7 +175,7 @@ func (finder *referenceFinder) findTable(source *relation, noun string) *relatio
 }
 
 // sampleValues returns the distinct values of column in the table's first rows and in the planner's statistics.
-func sampleValues(ctx context.Context, querier cell.Querier, source *relation, column Column) ([]string, error) {
+func sampleValues(ctx context.Context, querier pg.Querier, source *relation, column Column) ([]string, error) {
 	if column.dataType.getClass() == classEnum {
 		return column.dataType.base.Labels, nil
 	}

@@ -8,8 +8,8 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
@@ -21,7 +21,7 @@ var uuidPattern = regexp.MustCompile(`^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}
 
 // NormalizeTenantKey returns text in the form that owner expressions yield: an integer
 // without leading zeros, a uuid or citext in lower case, a char(n) without padding.
-func (schema *Schema) NormalizeTenantKey(ctx context.Context, querier cell.Querier, text string) (domain.TenantKey, error) {
+func (schema *Schema) NormalizeTenantKey(ctx context.Context, querier pg.Querier, text string) (domain.TenantKey, error) {
 	key := schema.RootKey
 	query := fmt.Sprintf("SELECT %s FROM (SELECT $1::pg_catalog.text::%s AS %s) AS root", getTenantText(key, key, "root"), key.GetBaseType(), key.Quote())
 	var canonical string
@@ -87,7 +87,7 @@ func getTenantText(column, rootKey Column, alias string) string {
 // compareWithTenant is equivalent to getTenantText = tenant, and uses an index on column where the types allow it.
 func compareWithTenant(column, rootKey Column, alias string, tenant domain.TenantKey) string {
 	key := string(tenant)
-	exact := getTenantText(column, rootKey, alias) + " = " + cell.QuoteLiteral(key)
+	exact := getTenantText(column, rootKey, alias) + " = " + pg.QuoteLiteral(key)
 	indexable := compareWithConstant(column, alias, key)
 	switch class, fold := column.dataType.getClass(), getFoldFunction(column, rootKey); {
 	case class == classInteger || class == classNumeric:
@@ -101,7 +101,7 @@ func compareWithTenant(column, rootKey Column, alias string, tenant domain.Tenan
 	case class == classUUID && !uuidPattern.MatchString(key), class == classPadded && strings.HasSuffix(key, " "):
 		return "false"
 	case class == classCitext && fold == "pg_catalog.lower":
-		return joinAnd(indexable, fmt.Sprintf("%s(%s) = %[2]s", fold, cell.QuoteLiteral(key)))
+		return joinAnd(indexable, fmt.Sprintf("%s(%s) = %[2]s", fold, pg.QuoteLiteral(key)))
 	case fold != "":
 		return exact
 	case class == classCitext || column.nondeterministic:
@@ -123,7 +123,7 @@ func (link *ParentLink) GetParentValue(childAlias string) string {
 	case from == to:
 		return getBaseValue(link.Column, childAlias)
 	case to == classUUID:
-		return restrictValue(text+" ~* "+cell.QuoteLiteral(uuidPattern.String()), text+"::pg_catalog.uuid")
+		return restrictValue(text+" ~* "+pg.QuoteLiteral(uuidPattern.String()), text+"::pg_catalog.uuid")
 	case to == classInteger || to == classNumeric && from != classInteger:
 		inRange := text + "::numeric BETWEEN -9223372036854775808 AND 9223372036854775807"
 		return restrictValue(text+" ~ '^-?[0-9]{1,19}$'", restrictValue(inRange, text+"::bigint"))

@@ -5,12 +5,12 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // LoadSchema binds config to the catalog of the database behind querier, with one statement.
 // If a rule contradicts the catalog, the error wraps a *RuleError for each mistake.
-func LoadSchema(ctx context.Context, querier cell.Querier, config *Config) (*Schema, error) {
+func LoadSchema(ctx context.Context, querier pg.Querier, config *Config) (*Schema, error) {
 	catalog, err := loadCatalog(ctx, querier)
 	if err != nil {
 		return nil, err

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // selectArrayDDL defines a function that runs a query with the caller's privileges. The planner
@@ -47,7 +47,7 @@ func (builder *scanBuilder) matchMember(key parentKey, compare func(member strin
 func (builder *scanBuilder) selectCountedMembers(key parentKey) string {
 	query := (&scanBuilder{tenant: builder.tenant}).selectMembers(key)
 	array := fmt.Sprintf("SELECT array_agg(members.member::pg_catalog.text) FROM (%s) AS members", query)
-	return fmt.Sprintf("SELECT member FROM pg_catalog.unnest(cellshift.select_array(%s)) AS member", cell.QuoteLiteral(array))
+	return fmt.Sprintf("SELECT member FROM pg_catalog.unnest(cellshift.select_array(%s)) AS member", pg.QuoteLiteral(array))
 }
 
 // selectMembers returns a query for key's values in the tenant's rows.
@@ -57,7 +57,7 @@ func (builder *scanBuilder) selectMembers(key parentKey) string {
 	owner := cycle.formatCall(newResolver(resolveOwner, ""), key, member, "NULL")
 	// The aggregate keeps the function from running once for each joined row.
 	return fmt.Sprintf("SELECT %[1]s AS member FROM (%[2]s) AS %[3]s GROUP BY 1 HAVING CASE WHEN bool_or(%[3]s.is_certain) THEN true ELSE %[4]s = %[5]s END",
-		member, builder.selectCandidates(cycle), alias, owner, cell.QuoteLiteral(builder.tenant))
+		member, builder.selectCandidates(cycle), alias, owner, pg.QuoteLiteral(builder.tenant))
 }
 
 // selectCandidates returns a query for the keys of all rows of cycle from which some chain of links

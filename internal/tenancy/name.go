@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
@@ -49,7 +49,7 @@ func (name TableName) String() string {
 }
 
 // Quote returns the name as SQL, always quoted.
-func (name TableName) Quote() string { return cell.QuoteIdentifier(name.Schema, name.Name) }
+func (name TableName) Quote() string { return pg.QuoteIdentifier(name.Schema, name.Name) }
 
 func compareTableNames(left, right TableName) int {
 	return cmp.Or(cmp.Compare(left.Schema, right.Schema), cmp.Compare(left.Name, right.Name))
@@ -82,5 +82,5 @@ func formatIdentifier(name string) string {
 	if unquotedNamePattern.MatchString(name) && !slices.Contains(reservedWords, name) {
 		return name
 	}
-	return cell.QuoteIdentifier(name)
+	return pg.QuoteIdentifier(name)
 }

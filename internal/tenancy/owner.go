@@ -3,8 +3,8 @@ package tenancy
 import (
 	"fmt"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // GetOwnerExpression returns a text expression for the tenant key of the row called alias,
@@ -29,7 +29,7 @@ func (table *Table) GetImportedPredicate(alias string, tenant domain.TenantKey) 
 	if len(table.Parents) == 0 {
 		return table.GetOwnedPredicate(alias, tenant)
 	}
-	key := cell.QuoteLiteral(tenant)
+	key := pg.QuoteLiteral(tenant)
 	imported := newResolver(resolveImport, key).resolveAlternatives(table, table.alternatives, alias)
 	return "(" + imported + " = " + key + ")"
 }
@@ -133,11 +133,11 @@ func (key parentKey) selectDetachedTenant(value, predicate string) string {
 	match := fmt.Sprintf("%s.key = ((%s)::pg_catalog.text COLLATE %s)", alias, value, defaultCollation)
 	if class := key.column.dataType.getClass(); key.column.nondeterministic || class == classCitext || class == classNumeric {
 		// Equal keys can differ as text. CASE keeps the cast away from other tables' keys.
-		isSameColumn := fmt.Sprintf("%s.relation = %s AND %[1]s.parent_column = %[3]s", alias, cell.QuoteLiteral(key.table.Name.String()), cell.QuoteLiteral(key.column.Name))
+		isSameColumn := fmt.Sprintf("%s.relation = %s AND %[1]s.parent_column = %[3]s", alias, pg.QuoteLiteral(key.table.Name.String()), pg.QuoteLiteral(key.column.Name))
 		match = restrictValue(isSameColumn, key.compareWithText("("+value+")", alias+".key"))
 	}
 	return fmt.Sprintf("(SELECT %[1]s.tenant FROM cellshift.detached_parent AS %[1]s WHERE %[1]s.relation = %[2]s AND %[3]s AND %[1]s.parent_column = %[4]s AND %[5]s LIMIT 1)",
-		alias, cell.QuoteLiteral(key.table.Name.String()), match, cell.QuoteLiteral(key.column.Name), predicate)
+		alias, pg.QuoteLiteral(key.table.Name.String()), match, pg.QuoteLiteral(key.column.Name), predicate)
 }
 
 // getCondition returns the predicate under which the alternative applies to the row called alias.

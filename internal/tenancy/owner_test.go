@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const typesDDL = `CREATE SCHEMA extensions; CREATE EXTENSION citext SCHEMA extensions;
@@ -49,7 +49,7 @@ func TestTenantKeysAreCanonical(t *testing.T) {
 		}
 		t.Log(test)
 		database.execute(fmt.Sprintf(`BEGIN; CREATE TABLE public.organizations (id %s PRIMARY KEY); CREATE TABLE public.items (n integer, org %s);
-			INSERT INTO public.items VALUES (1, %s), (2, %s), (3, NULL)`, test.keyType, test.columnType, cell.QuoteLiteral(test.ownValue), cell.QuoteLiteral(test.otherValue)))
+			INSERT INTO public.items VALUES (1, %s), (2, %s), (3, NULL)`, test.keyType, test.columnType, pg.QuoteLiteral(test.ownValue), pg.QuoteLiteral(test.otherValue)))
 		schema := database.loadSchema(fileHeader + "  items: {column: org}")
 		tenant, err := schema.NormalizeTenantKey(t.Context(), database.conn, test.input)
 		require.NoError(t, err)

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -82,7 +82,7 @@ func checkDetachedParents(database testDatabase, schema *tenancy.Schema, tables 
 		if keyTenant == tenant {
 			detached = append(detached, key)
 		}
-		tuples = append(tuples, fmt.Sprintf("('%d', %s, '%s', '%d')", keyTenant, cell.QuoteLiteral(key.table.name), getKeyName(key.isSecondary), key.key))
+		tuples = append(tuples, fmt.Sprintf("('%d', %s, '%s', '%d')", keyTenant, pg.QuoteLiteral(key.table.name), getKeyName(key.isSecondary), key.key))
 	}
 	database.execute("INSERT INTO cellshift.detached_parent VALUES " + strings.Join(tuples, ", "))
 	for _, model := range tables {

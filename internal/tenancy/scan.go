@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // RowFilter returns a predicate, such as a key range, on the row called alias. Alias is a row of
@@ -105,7 +105,7 @@ func (builder *scanBuilder) listPaths(table *Table, alias string) []path {
 				return []path{{rowCondition: builder.matchMember(key, compare), endsInMembers: true}}
 			}
 		}
-		return []path{{rowCondition: table.GetOwnerExpression(alias) + " = " + cell.QuoteLiteral(builder.tenant)}}
+		return []path{{rowCondition: table.GetOwnerExpression(alias) + " = " + pg.QuoteLiteral(builder.tenant)}}
 	}
 	var paths []path
 	for index, alternative := range table.alternatives {

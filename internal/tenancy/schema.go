@@ -6,7 +6,7 @@
 package tenancy
 
 import (
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/pg"
 	"math"
 )
 
@@ -121,7 +121,7 @@ type Column struct {
 }
 
 // Quote returns the column's name as a quoted identifier.
-func (column Column) Quote() string { return cell.QuoteIdentifier(column.Name) }
+func (column Column) Quote() string { return pg.QuoteIdentifier(column.Name) }
 
 // GetBaseType returns the column's type without domains and modifiers. A cast to it
 // checks no constraint and truncates no value.

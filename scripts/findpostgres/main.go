@@ -7,7 +7,7 @@ import (
 	"os"
 	"strconv"
 
-	"github.com/cellshift/cellshift/internal/postgres"
+	"github.com/cellshift/cellshift/internal/local/postgres"
 )
 
 func main() {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cellshift/cellshift/internal/pgtest"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 

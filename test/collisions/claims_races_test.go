@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/pgtest"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
@@ -76,7 +76,7 @@ func TestDuplicateParentKey(t *testing.T) {
 
 func TestImportedParentWithoutItsAncestor(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.WithSingleNodes(), testcluster.WithArguments(localcluster.RoleMover, "--chunk-size", "64kB"))
+	c := testcluster.Start(t, testcluster.WithSingleNodes(), testcluster.WithArguments(local.RoleMover, "--chunk-size", "64kB"))
 	c.ExecOnCells(`CREATE TABLE org (id int PRIMARY KEY);` + danglingDDL + `; ALTER TABLE proj ALTER org DROP NOT NULL, ADD parent int; CREATE INDEX ON proj (parent)`)
 	pgtest.Exec(t, c.GetAppDSN(1), `INSERT INTO org VALUES (1); INSERT INTO proj SELECT g, NULL, 20000 FROM generate_series(1, 19999) g; INSERT INTO proj VALUES (20000, 1); ANALYZE proj`)
 	pgtest.Exec(t, c.GetAppDSN(2), `INSERT INTO org VALUES (9)`)

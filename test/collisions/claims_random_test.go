@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/cellshift/cellshift/internal/cell"
-	"github.com/cellshift/cellshift/internal/pgtest"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 var raceSeedCount = flag.Uint64("race-seeds", 3, "number of moves in each case of TestRandomKeyRaces")
@@ -40,7 +40,7 @@ func TestRandomKeyRaces(t *testing.T) {
 					random := rand.New(rand.NewPCG(seed, uint64(worker)))
 					conn := pgtest.Connect(t, c.GetAppDSN(min(worker+1, 2)))
 					group.Go(func() {
-						defer cell.Close(conn)
+						defer pg.Close(conn)
 						for step := range 12 {
 							key, id := random.IntN(8), worker*1000+step
 							delay := time.Duration(random.IntN(100)) * time.Millisecond

@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/history"
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/pgtest"
-	"github.com/cellshift/cellshift/internal/workload"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/history"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/local/workload"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
@@ -29,7 +29,7 @@ type loadedCluster struct {
 
 func startLoadedCluster(t *testing.T, cellCount int, options workload.Options) *loadedCluster {
 	c := &loadedCluster{Cluster: testcluster.Start(t, testcluster.WithSingleNodes(), testcluster.WithCells(cellCount),
-		testcluster.WithArguments(localcluster.RoleMover, "--chunk-size", "512KiB")), t: t}
+		testcluster.WithArguments(local.RoleMover, "--chunk-size", "512KiB")), t: t}
 	options.TableCount, options.MovingRowCount = 12, 60_000
 	for number := 1; number <= cellCount; number++ {
 		c.cells = append(c.cells, c.GetAppDSN(number))

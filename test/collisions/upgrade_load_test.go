@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/cellshift/cellshift/internal/pgtest"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
 )
 
 // The sessions have cached the previous release's functions and filter.

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/pgtest"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
@@ -18,8 +18,8 @@ func startPreviousRelease(t *testing.T, sourceSQL string, isSuperuser bool) *tes
 	if os.Getenv("CELLSHIFT_PREVIOUS_BINARY") == "" {
 		t.Skip("CELLSHIFT_PREVIOUS_BINARY is not set")
 	}
-	c := testcluster.Start(t, testcluster.WithArguments(localcluster.RoleMover, "--chunk-size", "64kB"),
-		func(options *localcluster.Options) { options.Executable = os.Getenv("CELLSHIFT_PREVIOUS_BINARY") })
+	c := testcluster.Start(t, testcluster.WithArguments(local.RoleMover, "--chunk-size", "64kB"),
+		func(options *local.Options) { options.Executable = os.Getenv("CELLSHIFT_PREVIOUS_BINARY") })
 	c.ExecOnCells(`CREATE TABLE org (id int PRIMARY KEY);` + danglingDDL)
 	pgtest.Exec(t, c.GetAppDSN(1), `INSERT INTO org VALUES (1), (2);`+sourceSQL)
 	pgtest.Exec(t, c.GetAppDSN(2), `INSERT INTO org VALUES (9)`)
@@ -46,20 +46,20 @@ func upgradeCluster(t *testing.T, c *testcluster.Cluster, afterStep func()) {
 	c.MustRun("move", "pause", "1")
 	c.Executable = testcluster.GetBinary(t)
 	leader := c.GetLeader()
-	for _, node := range c.ListNodes(localcluster.RoleController) {
+	for _, node := range c.ListNodes(local.RoleController) {
 		if node.Name != leader {
 			c.Restart(node.Name)
 			afterStep()
 		}
 	}
 	c.Restart(leader)
-	for _, node := range c.ListNodes(localcluster.RoleMover) {
+	for _, node := range c.ListNodes(local.RoleMover) {
 		afterStep()
 		c.MustRun("movers", "drain", node.Name)
 		c.Restart(node.Name)
 		c.MustRun("movers", "drain", node.Name, "--cancel")
 	}
-	for _, node := range c.ListNodes(localcluster.RoleRouter) {
+	for _, node := range c.ListNodes(local.RoleRouter) {
 		c.Restart(node.Name)
 		afterStep()
 	}

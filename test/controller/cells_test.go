@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/pgtest"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
@@ -148,7 +148,7 @@ func TestReconciliationRepeatsLostTransitions(t *testing.T) {
 
 func TestAbortReturnsATenantWhoseTargetHasLostTheFinalRound(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, testcluster.WithSingleNodes(), testcluster.WithArguments(localcluster.RoleController, "--cutover-timeout", "10m"))
+	c := startCluster(t, testcluster.WithSingleNodes(), testcluster.WithArguments(local.RoleController, "--cutover-timeout", "10m"))
 	c.ArmFailpoint("mover-1", "cutover/after-commit", "kill")
 	c.MustRun("move", "start", "1", "--to", "cell-2")
 	c.WaitForExit("mover-1")

@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/pgtest"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
@@ -45,15 +45,15 @@ func seedCells(t *testing.T, c *testcluster.Cluster) {
 		INSERT INTO notes (organization_id) SELECT id FROM organizations, generate_series(1, id * %d)`, tenantCount, noteCount))
 }
 
-func withOneRouter(options *localcluster.Options) { options.Routers = 1 }
+func withOneRouter(options *local.Options) { options.Routers = 1 }
 
 // insertNote writes for a tenant directly on a cell.
 func insertNote(ctx context.Context, dsn domain.DSN, tenant domain.TenantKey) error {
-	conn, err := cell.Connect(ctx, dsn)
+	conn, err := pg.Connect(ctx, dsn)
 	if err != nil {
 		return err
 	}
-	defer cell.Close(conn)
+	defer pg.Close(conn)
 	_, err = conn.Exec(ctx, `INSERT INTO notes (organization_id) VALUES ($1::text::bigint)`, tenant)
 	return err
 }
@@ -83,7 +83,7 @@ func waitForValue(t *testing.T, c *testcluster.Cluster, cellNumber int, query, e
 
 func waitForFenceState(t *testing.T, c *testcluster.Cluster, cellNumber int, tenant domain.TenantKey, expected string) {
 	t.Helper()
-	waitForValue(t, c, cellNumber, `SELECT state FROM cellshift.ownership WHERE tenant = `+cell.QuoteLiteral(tenant), expected)
+	waitForValue(t, c, cellNumber, `SELECT state FROM cellshift.ownership WHERE tenant = `+pg.QuoteLiteral(tenant), expected)
 }
 
 func waitForReason(c *testcluster.Cluster, tenant domain.TenantKey, expected string) {

@@ -13,13 +13,13 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/freeport"
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/pgtest"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/freeport"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
-func withOnlyControllers(options *localcluster.Options) {
+func withOnlyControllers(options *local.Options) {
 	options.Movers, options.Routers, options.Cells = 1, 1, 1
 }
 
@@ -91,14 +91,14 @@ func TestAllControllersRestartWithoutRejoining(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, withOnlyControllers)
 	storeValue(c, 5)
-	for _, node := range c.ListNodes(localcluster.RoleController) {
+	for _, node := range c.ListNodes(local.RoleController) {
 		c.Kill(node.Name)
 	}
 	require.NoError(t, c.LaunchNode(c.GetNode("controller-1")))
 	c.Restart("controller-2")
 	requireValue(t, c, 5)
 	c.StartAll()
-	for _, node := range c.ListNodes(localcluster.RoleController) {
+	for _, node := range c.ListNodes(local.RoleController) {
 		require.NotContains(t, c.ReadLog(node.Name), "joining as a learner")
 	}
 }
@@ -130,7 +130,7 @@ func TestMemberIsReplacedAtAnotherAddress(t *testing.T) {
 func TestRestoreNeverMovesARouteBackwards(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.WithSingleNodes(), testcluster.WithCells(3),
-		testcluster.WithArguments(localcluster.RoleController, "--cutover-timeout", "10m"))
+		testcluster.WithArguments(local.RoleController, "--cutover-timeout", "10m"))
 	seedCells(t, c)
 	c.RegisterCells(tenancyFile)
 	c.MustRun("cell", "remove", "cell-3")

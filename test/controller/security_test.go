@@ -24,10 +24,10 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/apiclient"
-	"github.com/cellshift/cellshift/internal/authority"
-	"github.com/cellshift/cellshift/internal/freeport"
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/process"
+	"github.com/cellshift/cellshift/internal/controller/authority"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/freeport"
+	"github.com/cellshift/cellshift/internal/local/process"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
@@ -50,11 +50,11 @@ func getWatchJobsCode(t *testing.T, client *apiclient.Client) connect.Code {
 
 func TestOnlyTheMoverTokenReceivesPasswords(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, testcluster.WithSingleNodes(), func(options *localcluster.Options) {
-		options.Environment = map[localcluster.Role][]string{
-			localcluster.RoleController: {"CELLSHIFT_READ_TOKEN=read", "CELLSHIFT_MOVER_TOKEN=mover"},
-			localcluster.RoleMover:      {"CELLSHIFT_TOKEN=mover"},
-			localcluster.RoleRouter:     {"CELLSHIFT_TOKEN=read"},
+	c := startCluster(t, testcluster.WithSingleNodes(), func(options *local.Options) {
+		options.Environment = map[local.Role][]string{
+			local.RoleController: {"CELLSHIFT_READ_TOKEN=read", "CELLSHIFT_MOVER_TOKEN=mover"},
+			local.RoleMover:      {"CELLSHIFT_TOKEN=mover"},
+			local.RoleRouter:     {"CELLSHIFT_TOKEN=read"},
 		}
 	})
 	c.MustRun("move", "start", "1", "--to", "cell-2", "--wait")
@@ -181,7 +181,7 @@ func TestControllersUseAnExternalEtcd(t *testing.T) {
 	t.Cleanup(etcd.Close)
 
 	c := startCluster(t, withOneRouter,
-		testcluster.WithArguments(localcluster.RoleController, "--data-dir=", "--etcd-endpoints", config.ListenClientUrls[0].String()))
+		testcluster.WithArguments(local.RoleController, "--data-dir=", "--etcd-endpoints", config.ListenClientUrls[0].String()))
 	// Another application's keys advance the revision without an event for the controllers.
 	other := v3client.New(etcd.Server)
 	var writer sync.WaitGroup

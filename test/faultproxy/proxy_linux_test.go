@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cellshift/cellshift/internal/freeport"
+	"github.com/cellshift/cellshift/internal/local/freeport"
 	"github.com/cellshift/cellshift/test/faultproxy"
 )
 

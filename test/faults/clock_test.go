@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/pgtest"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
@@ -41,8 +41,8 @@ func newCellClock(t *testing.T) *cellClock {
 	return clock
 }
 
-func (c *cellClock) configureCluster(options *localcluster.Options) {
-	options.Environment = map[localcluster.Role][]string{localcluster.RolePostgres: {
+func (c *cellClock) configureCluster(options *local.Options) {
+	options.Environment = map[local.Role][]string{local.RolePostgres: {
 		"LD_PRELOAD=" + c.library, "FAKETIME_TIMESTAMP_FILE=" + c.offsetFile, "FAKETIME_CACHE_DURATION=1",
 		"FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1", "FAKETIME_DISABLE_SHM=1",
 	}}

@@ -12,13 +12,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/cellshift/cellshift/internal/localcluster"
+	"github.com/cellshift/cellshift/internal/local"
 )
 
 const diskSizeOption = "size=16g"
 
 func (e *environment) listNamesWithDisks() []string {
-	return append(e.listNames(localcluster.RoleController), e.listNames(localcluster.RolePostgres)...)
+	return append(e.listNames(local.RoleController), e.listNames(local.RolePostgres)...)
 }
 
 // prepareDisks restarts the cluster. It keeps a backup of each controller's data and, if

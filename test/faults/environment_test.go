@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/freeport"
-	"github.com/cellshift/cellshift/internal/history"
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/workload"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/freeport"
+	"github.com/cellshift/cellshift/internal/local/history"
+	"github.com/cellshift/cellshift/internal/local/workload"
 	"github.com/cellshift/cellshift/test/faultproxy"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
@@ -46,7 +46,7 @@ func newEnvironment(t *testing.T, options environmentOptions) *environment {
 		t.Cleanup(e.network.Close)
 		options.cluster = append(options.cluster, e.addProxies)
 	}
-	e.Cluster = testcluster.Start(t, append(options.cluster, testcluster.WithArguments(localcluster.RoleMover, "--chunk-size", "512KiB"))...)
+	e.Cluster = testcluster.Start(t, append(options.cluster, testcluster.WithArguments(local.RoleMover, "--chunk-size", "512KiB"))...)
 	started.Store(e.Cluster)
 
 	neighbours := workload.Neighbours{TenantCount: 10, RowCount: 5_000}
@@ -66,7 +66,7 @@ func newEnvironment(t *testing.T, options environmentOptions) *environment {
 }
 
 // addProxies puts a proxy in front of every port of the cluster that options describes.
-func (e *environment) addProxies(options *localcluster.Options) {
+func (e *environment) addProxies(options *local.Options) {
 	portCount := options.GetPortCount()
 	ports, err := freeport.Reserve(2 * portCount)
 	require.NoError(e.t, err)
@@ -91,7 +91,7 @@ func listNodePIDs(cluster *testcluster.Cluster) map[string]int {
 
 func (e *environment) listAppDSNs() []domain.DSN { return []domain.DSN{e.GetAppDSN(1), e.GetAppDSN(2)} }
 
-func (e *environment) listNames(role localcluster.Role) []string {
+func (e *environment) listNames(role local.Role) []string {
 	var names []string
 	for _, status := range e.ListProcesses() {
 		if status.Role == role {

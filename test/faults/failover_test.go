@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/pgtest"
-	"github.com/cellshift/cellshift/internal/workload"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/local/workload"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
@@ -30,7 +30,7 @@ func (e *environment) stopStandby(cellNumber int) {
 	position := pgtest.QueryValue[string](e.t, e.GetAdminDSN(cellNumber), "SELECT pg_current_wal_flush_lsn()::text")
 	standby := group.ListStandbys()[0]
 	e.WaitUntil(func(context.Context) error {
-		if !pgtest.QueryValue[bool](e.t, standby.GetAdminDSN(localcluster.Database), "SELECT pg_last_wal_replay_lsn() >= $1::text::pg_lsn", position) {
+		if !pgtest.QueryValue[bool](e.t, standby.GetAdminDSN(local.Database), "SELECT pg_last_wal_replay_lsn() >= $1::text::pg_lsn", position) {
 			return fmt.Errorf("%s has not replayed position %s", standby.Name, position)
 		}
 		return nil
@@ -50,13 +50,13 @@ func TestPromotedSourceStandbyThatMissedTheSealStaysFenced(t *testing.T) {
 	e.requestChange(e.API.Operator.CutoverMove)
 	e.waitForCutover(epoch)
 
-	forEach(e.listNames(localcluster.RoleController), e.Suspend)
+	forEach(e.listNames(local.RoleController), e.Suspend)
 	e.promoteStaleStandby(1)
 	e.requireWritesRefused(1)
 	// These clients begin with the source as their route.
 	direct := e.startClients(e.dataset.MovingTenants, workload.AccessDirect, 50)
 	e.waitForService(direct)
-	forEach(e.listNames(localcluster.RoleController), e.Resume)
+	forEach(e.listNames(local.RoleController), e.Resume)
 
 	e.completeMove()
 	e.waitForService(clients)

@@ -11,9 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/localcluster"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/test/faultproxy"
 )
 
@@ -66,10 +66,10 @@ func chooseElement[Element any](random *rand.Rand, elements []Element) Element {
 	return elements[random.IntN(len(elements))]
 }
 
-func (i injection) listControllers() []string { return i.listNames(localcluster.RoleController) }
+func (i injection) listControllers() []string { return i.listNames(local.RoleController) }
 
 func (i injection) chooseRouter() string {
-	return chooseElement(i.random, i.listNames(localcluster.RoleRouter))
+	return chooseElement(i.random, i.listNames(local.RoleRouter))
 }
 
 func (e *environment) listAllNames() []string {
@@ -88,7 +88,7 @@ func forEach(names []string, apply func(name string)) {
 
 var moverFaults = []fault{
 	{name: "kill", component: componentMover, inject: func(i injection) { i.Kill(i.mover) }},
-	{name: "kill all", component: componentMover, inject: func(i injection) { forEach(i.listNames(localcluster.RoleMover), i.Kill) }},
+	{name: "kill all", component: componentMover, inject: func(i injection) { forEach(i.listNames(local.RoleMover), i.Kill) }},
 	{name: "suspend", component: componentMover, inject: func(i injection) { i.Suspend(i.mover) }},
 	{name: "suspend until after the move back", component: componentMover, outlastsMove: true, inject: func(i injection) { i.Suspend(i.mover) }},
 	{name: "isolate until after the move back", component: componentMover, outlastsMove: true, inject: func(i injection) {
@@ -137,11 +137,11 @@ var routerFaults = []fault{
 // transactions, and a suspended router cannot end its own. idle_in_transaction_session_timeout is not
 // enough, because it does not run in the middle of a pipeline. A failure here shows as a move that never ends.
 func terminateAbandonedTransactions(ctx context.Context, dsn domain.DSN) {
-	for cell.Sleep(ctx, time.Second) == nil {
-		if conn, err := cell.Connect(ctx, dsn); err == nil {
+	for pg.Sleep(ctx, time.Second) == nil {
+		if conn, err := pg.Connect(ctx, dsn); err == nil {
 			_, _ = conn.Exec(ctx, `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
 				WHERE application_name = 'cellshift-router' AND wait_event = 'ClientRead' AND xact_start < now() - interval '5s'`)
-			cell.Close(conn)
+			pg.Close(conn)
 		}
 	}
 }
@@ -160,7 +160,7 @@ var networkFaults = []fault{
 		i.network.Block(i.listControllers(), []string{i.mover})
 	}},
 	{name: "cut the authority off from the cells", component: componentNetwork, inject: func(i injection) {
-		i.network.Partition(i.listControllers(), i.listNames(localcluster.RolePostgres))
+		i.network.Partition(i.listControllers(), i.listNames(local.RolePostgres))
 	}},
 	{name: "reset all connections", component: componentNetwork, inject: func(i injection) { i.network.ResetConnections(i.listAllNames()) }},
 }

@@ -11,10 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/cell"
-	"github.com/cellshift/cellshift/internal/history"
-	"github.com/cellshift/cellshift/internal/pgtest"
-	"github.com/cellshift/cellshift/internal/workload"
+	"github.com/cellshift/cellshift/internal/local/history"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/local/workload"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // followRoute records each cutover as soon as it is committed, which makes the check of ownership strict.
@@ -89,7 +89,7 @@ func (e *environment) checkModel() *history.Report {
 // requireWritesRefused sends a write that names no tenant straight to a cell.
 func (e *environment) requireWritesRefused(cellNumber int) {
 	conn := pgtest.Connect(e.t, e.GetAppDSN(cellNumber))
-	defer cell.Close(conn)
+	defer pg.Close(conn)
 	_, err := conn.Exec(e.t.Context(), "UPDATE organizations SET id = id WHERE id = $1", int64(e.dataset.MovingTenants[0]))
-	require.True(e.t, cell.HasCode(err, "40001"), "cell %d returned %v, expected SQLSTATE 40001", cellNumber, err)
+	require.True(e.t, pg.HasCode(err, "40001"), "cell %d returned %v, expected SQLSTATE 40001", cellNumber, err)
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/moveview"
+	"github.com/cellshift/cellshift/internal/cli/moveview"
 )
 
 // getOwner returns the number of the cell that owns the tenant. It starts on cell 1 and alternates.

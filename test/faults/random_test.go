@@ -15,8 +15,8 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/failpoint"
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/workload"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/workload"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
@@ -201,10 +201,10 @@ func (r *randomRun) prepareOperation(selected operation) (start func(), finalPha
 // startUntilTrigger starts the operation, and returns when its faults are due or it has
 // ended. The result is the mover that works on it.
 func (r *randomRun) startUntilTrigger(start func(), drawn step, finalPhase cellshiftv1.Phase) string {
-	movers := r.listNames(localcluster.RoleMover)
+	movers := r.listNames(local.RoleMover)
 	var armed []string
 	if drawn.point != "" {
-		armed = slices.Concat(movers, r.listNames(localcluster.RoleController))
+		armed = slices.Concat(movers, r.listNames(local.RoleController))
 	}
 	forEach(armed, func(name string) { r.ArmFailpoint(name, drawn.point, triggerAction) })
 	defer forEach(armed, func(name string) { r.DisarmFailpoint(name, drawn.point) })

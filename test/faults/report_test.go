@@ -13,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cellshift/cellshift/internal/history"
-	"github.com/cellshift/cellshift/internal/textformat"
+	"github.com/cellshift/cellshift/internal/cli/textformat"
+	"github.com/cellshift/cellshift/internal/local/history"
 )
 
 // counters adds up events by name, across clusters.

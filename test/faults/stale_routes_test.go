@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/workload"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/workload"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
@@ -19,7 +19,7 @@ func TestStaleRoutesNeitherWriteToTheFencedCellNorReadOldData(t *testing.T) {
 	routerCount := selectSize(4, 200)
 	e := newEnvironment(t, environmentOptions{hasProxies: true, cluster: []testcluster.Option{
 		testcluster.WithSetting("max_connections", selectSize("400", "2000")),
-		func(options *localcluster.Options) { options.Routers = routerCount },
+		func(options *local.Options) { options.Routers = routerCount },
 	}})
 	writesPerRouter, readsPerRouter := selectSize(30.0, 10.0), selectSize(60.0, 20.0)
 	startRouterClients := func(first, last int, writeRate float64) *workload.Group {
@@ -36,7 +36,7 @@ func TestStaleRoutesNeitherWriteToTheFencedCellNorReadOldData(t *testing.T) {
 	current := startRouterClients(staleCount, routerCount, writesPerRouter)
 	direct := e.startClients(e.dataset.MovingTenants, workload.AccessDirect, selectSize(30.0, 200.0))
 	e.waitForService(staleWriters)
-	e.network.Partition(e.listNames(localcluster.RoleRouter)[:staleCount], e.listNames(localcluster.RoleController))
+	e.network.Partition(e.listNames(local.RoleRouter)[:staleCount], e.listNames(local.RoleController))
 
 	cutovers := selectSize(3, 21)
 	for index := range cutovers {

@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/pgtest"
-	"github.com/cellshift/cellshift/internal/textformat"
+	"github.com/cellshift/cellshift/internal/cli/textformat"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
 )
 
 const (
@@ -34,7 +34,7 @@ func TestSourceStaysWithinTheWALBudgetWhileTheTargetIsDown(t *testing.T) {
 			epoch := e.prepareMove(&cellshiftv1.Limits{WalBudgetBytes: budget})
 			e.Kill("cell-2")
 			if killsMovers {
-				forEach(e.listNames(localcluster.RoleMover), e.Kill)
+				forEach(e.listNames(local.RoleMover), e.Kill)
 			}
 
 			outageStart := time.Now()

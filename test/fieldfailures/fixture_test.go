@@ -14,8 +14,8 @@ import (
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/pgtest"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
@@ -68,7 +68,7 @@ type fixture struct {
 
 func startCluster(t *testing.T, options ...testcluster.Option) *fixture {
 	t.Helper()
-	defaults := []testcluster.Option{testcluster.WithSingleNodes(), testcluster.WithArguments(localcluster.RoleMover, "--chunk-size", "64KiB")}
+	defaults := []testcluster.Option{testcluster.WithSingleNodes(), testcluster.WithArguments(local.RoleMover, "--chunk-size", "64KiB")}
 	return &fixture{Cluster: testcluster.Start(t, append(defaults, options...)...), t: t, tenant: "1"}
 }
 

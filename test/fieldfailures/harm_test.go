@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cellshift/cellshift/internal/failpoint"
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/pgtest"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
@@ -41,7 +41,7 @@ func TestMillionRowTransactionPassesInBoundedMemory(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, application{schema: "CREATE TABLE events (id bigint PRIMARY KEY, organization_id bigint NOT NULL)"},
-				testcluster.WithSetting("wal_sender_timeout", "5s"), testcluster.WithArguments(localcluster.RoleMover, "--chunk-size", "16MiB"))
+				testcluster.WithSetting("wal_sender_timeout", "5s"), testcluster.WithArguments(local.RoleMover, "--chunk-size", "16MiB"))
 			f.startReadyMove()
 			f.execSQL(source, fmt.Sprintf("INSERT INTO events SELECT g, %d FROM generate_series(1, %d) g; %s", tenantID, rowCount, incrementSQL))
 			f.finishMove()
@@ -77,7 +77,7 @@ func TestMoverThatWakesAfterTheMoveChangesNothing(t *testing.T) {
 	for _, point := range []failpoint.Name{"copy/before-chunk", "round/before-apply"} {
 		t.Run(string(point), func(t *testing.T) {
 			t.Parallel()
-			f := newFixture(t, application{sourceRows: manyProjectsSQL}, func(options *localcluster.Options) { options.Movers = 2 })
+			f := newFixture(t, application{sourceRows: manyProjectsSQL}, func(options *local.Options) { options.Movers = 2 })
 			f.MustRun("movers", "drain", "mover-2")
 			f.ArmFailpoint(moverName, point, "stop")
 			f.startMove()

@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/freeport"
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/pgtest"
-	"github.com/cellshift/cellshift/internal/postgres"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/freeport"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/local/postgres"
 	"github.com/cellshift/cellshift/test/faultproxy"
 )
 
@@ -65,7 +65,7 @@ func (f *fixture) startDetachableRouter(network *faultproxy.Network) domain.DSN 
 	require.NoError(f.t, err)
 	f.t.Cleanup(ports.Release)
 	proxyAddress, routerAddress := freeport.FormatAddress(ports.First), freeport.FormatAddress(ports.First+1)
-	require.NoError(f.t, network.AddProxy(proxyAddress, "controller", f.ListNodes(localcluster.RoleController)[0].GetAddress()))
+	require.NoError(f.t, network.AddProxy(proxyAddress, "controller", f.ListNodes(local.RoleController)[0].GetAddress()))
 	command := f.NewCommand(f.t.Context(), "router", "--listen", routerAddress, "--metrics-listen", freeport.FormatAddress(ports.First+2),
 		"--users-file", f.WriteFile("users", postgres.AppRole+":"+f.AppPassword+"\n"))
 	command.Env = append(command.Env, "CELLSHIFT_ENDPOINTS=http://"+proxyAddress)

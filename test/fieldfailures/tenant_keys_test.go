@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 func TestTenantKeysOfOtherTypes(t *testing.T) {
@@ -25,7 +25,7 @@ func TestTenantKeysOfOtherTypes(t *testing.T) {
 				CREATE TABLE projects (id int PRIMARY KEY, organization_id %[1]s NOT NULL REFERENCES organizations);
 				CREATE TABLE notes (id int PRIMARY KEY, project_id int NOT NULL REFERENCES projects)`, keyType))
 			for index, key := range keys {
-				f.execSQL(source, fmt.Sprintf("INSERT INTO organizations VALUES (%s); INSERT INTO projects VALUES (%d, %[1]s)", cell.QuoteLiteral(key), index))
+				f.execSQL(source, fmt.Sprintf("INSERT INTO organizations VALUES (%s); INSERT INTO projects VALUES (%d, %[1]s)", pg.QuoteLiteral(key), index))
 			}
 			f.RegisterCells(baseTenancyFile)
 			var tenants []*fixture

@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cellshift/cellshift/internal/cell"
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/postgres"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/postgres"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // typeSample has two values that differ as little as their type allows. Many pairs are equal under the type's = operator.
@@ -78,8 +78,8 @@ func newTypesApplication() application {
 func formatSampleSQL(template string) string {
 	var sql strings.Builder
 	for index, sample := range typeSamples {
-		sql.WriteString(strings.NewReplacer("{index}", fmt.Sprint(index), "{value}", cell.QuoteLiteral(sample.value)+"::"+sample.typeName,
-			"{other}", cell.QuoteLiteral(sample.otherValue)+"::"+sample.typeName).Replace(template))
+		sql.WriteString(strings.NewReplacer("{index}", fmt.Sprint(index), "{value}", pg.QuoteLiteral(sample.value)+"::"+sample.typeName,
+			"{other}", pg.QuoteLiteral(sample.otherValue)+"::"+sample.typeName).Replace(template))
 	}
 	return sql.String()
 }
@@ -113,7 +113,7 @@ func TestMoveFromTheOldestToTheNewestMajorVersion(t *testing.T) {
 		}
 		directories = append(directories, installations[index].BinDirectory)
 	}
-	f := newFixture(t, newTypesApplication(), func(options *localcluster.Options) { options.BinDirectories = directories })
+	f := newFixture(t, newTypesApplication(), func(options *local.Options) { options.BinDirectories = directories })
 	const versionSQL = "SELECT current_setting('server_version_num')::int / 10000"
 	f.requireRows(source, versionSQL, "(15)")
 	f.requireRows(target, versionSQL, "(18)")

@@ -17,11 +17,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/cellshift/cellshift/internal/demo"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/freeport"
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/pgtest"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/demo"
+	"github.com/cellshift/cellshift/internal/local/freeport"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
@@ -39,13 +39,13 @@ func runCellshift(t *testing.T, arguments ...string) testcluster.Result {
 }
 
 // runLocal runs a subcommand of local that has to succeed, and returns the processes by name.
-func runLocal(t *testing.T, directory string, arguments ...string) map[string]localcluster.ProcessStatus {
+func runLocal(t *testing.T, directory string, arguments ...string) map[string]local.ProcessStatus {
 	t.Helper()
 	result := runCellshift(t, append([]string{"local", "--json", "--dir", directory}, arguments...)...)
 	require.Zero(t, result.ExitCode, result.Stderr)
-	var output struct{ Processes []localcluster.ProcessStatus }
+	var output struct{ Processes []local.ProcessStatus }
 	require.NoError(t, json.Unmarshal([]byte(result.Stdout), &output))
-	processes := map[string]localcluster.ProcessStatus{}
+	processes := map[string]local.ProcessStatus{}
 	for _, status := range output.Processes {
 		processes[status.Name] = status
 	}

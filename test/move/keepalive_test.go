@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cellshift/cellshift/internal/cell"
-	"github.com/cellshift/cellshift/internal/pgtest"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
@@ -14,13 +14,13 @@ import (
 func TestCellsProbeTheHostsOfRoutersAndMovers(t *testing.T) {
 	t.Parallel()
 	cluster := startLoadedCluster(t, testcluster.WithSingleNodes())
-	mover, err := cell.Connect(t.Context(), cluster.GetAdminDSN(1))
+	mover, err := pg.Connect(t.Context(), cluster.GetAdminDSN(1))
 	require.NoError(t, err)
-	defer cell.Close(mover)
+	defer pg.Close(mover)
 	routed := pgtest.Connect(t, cluster.GetTenantDSN(1, tenant))
 	_, err = routed.Exec(t.Context(), "DISCARD ALL")
 	require.NoError(t, err)
-	for name, session := range map[string]cell.Querier{"mover": mover, "router": routed} {
+	for name, session := range map[string]pg.Querier{"mover": mover, "router": routed} {
 		var detectionSeconds int
 		require.NoError(t, session.QueryRow(t.Context(), `SELECT current_setting('tcp_keepalives_idle')::int
 			+ current_setting('tcp_keepalives_interval')::int * current_setting('tcp_keepalives_count')::int`).Scan(&detectionSeconds))

@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/history"
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/pgtest"
-	"github.com/cellshift/cellshift/internal/workload"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/history"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/local/workload"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
@@ -27,7 +27,7 @@ const (
 func TestMain(m *testing.M) { testcluster.Main(m) }
 
 // withSmallChunks gives small tables many chunks.
-var withSmallChunks = testcluster.WithArguments(localcluster.RoleMover, "--chunk-size", "64KiB")
+var withSmallChunks = testcluster.WithArguments(local.RoleMover, "--chunk-size", "64KiB")
 
 // loadedCluster is a cluster on which the tenant and both cells' neighbours read and write.
 type loadedCluster struct {

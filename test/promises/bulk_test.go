@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/pgtest"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
@@ -41,7 +41,7 @@ const bulkTenancyFile = tenancyFile + `  documents: {parent: {column: counter_id
 
 // newBulkEnvironment starts each cell's document and revision IDs at its element of firstIDs.
 func newBulkEnvironment(t *testing.T, firstIDs [2]int, options ...testcluster.Option) *environment {
-	e := newUnregisteredEnvironment(t, append(options, testcluster.WithArguments(localcluster.RoleMover, "--chunk-size", "64KiB"))...)
+	e := newUnregisteredEnvironment(t, append(options, testcluster.WithArguments(local.RoleMover, "--chunk-size", "64KiB"))...)
 	e.ExecOnCells(bulkSchemaSQL)
 	for index, firstID := range firstIDs {
 		pgtest.Exec(t, e.GetAppDSN(index+1), fmt.Sprintf(`ALTER TABLE documents ALTER id RESTART %d; ALTER TABLE revisions ALTER id RESTART %[1]d;

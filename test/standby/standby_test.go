@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/workload"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/workload"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
@@ -22,7 +22,7 @@ func TestMain(m *testing.M) { testcluster.Main(m) }
 
 var standbyCountPattern = regexp.MustCompile(`(?m)^cellshift_router_standby_requests_total (\S+)`)
 
-func countStandbyRequests(t *testing.T, router *localcluster.Node) float64 {
+func countStandbyRequests(t *testing.T, router *local.Node) float64 {
 	response, err := http.Get(router.GetTelemetryURL() + "/metrics")
 	require.NoError(t, err)
 	defer func() { require.NoError(t, response.Body.Close()) }()
@@ -34,7 +34,7 @@ func countStandbyRequests(t *testing.T, router *localcluster.Node) float64 {
 }
 
 func waitForStandbyReads(t *testing.T, cluster *testcluster.Cluster) {
-	for _, router := range cluster.ListNodes(localcluster.RoleRouter) {
+	for _, router := range cluster.ListNodes(local.RoleRouter) {
 		expected := countStandbyRequests(t, router) + 100
 		cluster.WaitUntil(func(context.Context) error {
 			if count := countStandbyRequests(t, router); count < expected {

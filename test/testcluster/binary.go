@@ -15,7 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cellshift/cellshift/internal/process"
+	"github.com/cellshift/cellshift/internal/local/process"
 )
 
 // binaryVariable names a binary, built with the failpoints tag, to use instead of building one.

@@ -21,9 +21,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cellshift/cellshift/internal/apiclient"
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/pgtest"
-	"github.com/cellshift/cellshift/internal/process"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/local/process"
 )
 
 // Timeout bounds each command and wait. It detects a hang and is not a latency limit.
@@ -37,38 +37,38 @@ const (
 var crashPattern = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: )|http2?: panic serving`)
 
 // Option changes the default cluster: 3 controllers, 2 movers, 2 routers, and 2 cells without standbys.
-type Option func(*localcluster.Options)
+type Option func(*local.Options)
 
 // WithCells sets the number of cells.
 func WithCells(cellCount int) Option {
-	return func(options *localcluster.Options) { options.Cells = cellCount }
+	return func(options *local.Options) { options.Cells = cellCount }
 }
 
 // WithStandby gives each cell one standby.
 func WithStandby(synchronous bool) Option {
-	return func(options *localcluster.Options) { options.Standbys, options.Synchronous = 1, synchronous }
+	return func(options *local.Options) { options.Standbys, options.Synchronous = 1, synchronous }
 }
 
 // WithSingleNodes runs one controller, one mover and one router, which is the cheapest cluster.
 func WithSingleNodes() Option {
-	return func(options *localcluster.Options) { options.Controllers, options.Movers, options.Routers = 1, 1, 1 }
+	return func(options *local.Options) { options.Controllers, options.Movers, options.Routers = 1, 1, 1 }
 }
 
 // WithSetting overrides a PostgreSQL parameter on every server.
 func WithSetting(name, value string) Option {
-	return func(options *localcluster.Options) { options.Settings[name] = value }
+	return func(options *local.Options) { options.Settings[name] = value }
 }
 
 // WithArguments appends arguments to the command lines of a role.
-func WithArguments(role localcluster.Role, arguments ...string) Option {
-	return func(options *localcluster.Options) {
+func WithArguments(role local.Role, arguments ...string) Option {
+	return func(options *local.Options) {
 		options.Arguments[role] = append(options.Arguments[role], arguments...)
 	}
 }
 
 // Cluster is a running cluster. The embedded cluster has the DSNs and the PostgreSQL servers.
 type Cluster struct {
-	*localcluster.Cluster
+	*local.Cluster
 	// API calls the controllers.
 	API *apiclient.Client
 	t   testing.TB
@@ -83,16 +83,16 @@ func Start(t testing.TB, changes ...Option) *Cluster {
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, os.RemoveAll(directory)) })
 
-	options := localcluster.GetDefaultOptions(directory)
+	options := local.GetDefaultOptions(directory)
 	options.Executable, options.Settings = binary, pgtest.GetSettings(nil)
-	options.Arguments = map[localcluster.Role][]string{}
+	options.Arguments = map[local.Role][]string{}
 	for _, change := range changes {
 		change(&options)
 	}
 	cluster := &Cluster{t: t}
 	ctx, cancel := cluster.newContext()
 	defer cancel()
-	cluster.Cluster, err = localcluster.Create(ctx, options)
+	cluster.Cluster, err = local.Create(ctx, options)
 	require.NoError(t, err)
 	t.Cleanup(cluster.finishTest)
 	cluster.API, err = apiclient.New(cluster.GetClientConfig())

@@ -15,16 +15,16 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/failpoint"
-	"github.com/cellshift/cellshift/internal/localcluster"
-	"github.com/cellshift/cellshift/internal/process"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/process"
 )
 
 var failpointClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 
 // GetNode returns the controller, mover or router with name, such as "mover-1".
-func (c *Cluster) GetNode(name string) *localcluster.Node {
+func (c *Cluster) GetNode(name string) *local.Node {
 	c.t.Helper()
-	index := slices.IndexFunc(c.Nodes, func(node *localcluster.Node) bool { return node.Name == name })
+	index := slices.IndexFunc(c.Nodes, func(node *local.Node) bool { return node.Name == name })
 	require.NotEqual(c.t, -1, index, "the cluster has no node %q", name)
 	return c.Nodes[index]
 }

@@ -11,13 +11,13 @@ import (
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/authority"
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/idrange"
 	"github.com/cellshift/cellshift/internal/indexbuild"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/preflight"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
@@ -45,7 +45,7 @@ func (f *Fleet) AddCell(ctx context.Context, name string, dsn domain.DSN, isIsol
 	if err != nil {
 		return nil, err
 	}
-	defer cell.Close(s.Conn)
+	defer pg.Close(s.Conn)
 	problems, err := preflight.CheckCell(ctx, s)
 	if err != nil {
 		return nil, err
@@ -79,7 +79,7 @@ func (f *Fleet) recordCell(ctx context.Context, s session, dsn domain.DSN, isIso
 	if err != nil {
 		return err
 	}
-	config, err := cell.ParseConfig(dsn)
+	config, err := pg.ParseConfig(dsn)
 	if err != nil {
 		return err
 	}

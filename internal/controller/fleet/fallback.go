@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
-	"github.com/cellshift/cellshift/internal/authority"
+	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
 )

@@ -19,9 +19,9 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
-	"github.com/cellshift/cellshift/internal/authority"
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // cellConcurrency bounds the cells on which one bulk operation works at a time.
@@ -91,7 +91,7 @@ func (f *Fleet) useCell(ctx context.Context, name string, work func(session) err
 	if err != nil {
 		return err
 	}
-	defer cell.Close(s.Conn)
+	defer pg.Close(s.Conn)
 	if err := work(s); err != nil {
 		return fmt.Errorf("cell %s: %w", name, err)
 	}
@@ -130,7 +130,7 @@ func (f *Fleet) listDSNs() map[domain.CellName]domain.DSN {
 
 // openSession tries all hosts of dsn at once, so that a deposed primary that hangs does not delay it.
 func openSession(ctx context.Context, name string, dsn domain.DSN) (session, error) {
-	config, err := cell.ParseConfig(dsn)
+	config, err := pg.ParseConfig(dsn)
 	if err != nil {
 		return session{}, authority.NewError(authority.ErrInvalidArgument, "cell %s: %w", name, err)
 	}
@@ -148,7 +148,7 @@ func openSession(ctx context.Context, name string, dsn domain.DSN) (session, err
 			select {
 			case connections <- conn:
 			case <-ctx.Done():
-				cell.Close(conn)
+				pg.Close(conn)
 				failures <- ctx.Err()
 			}
 		}()

@@ -9,10 +9,10 @@ import (
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/authority"
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -49,7 +49,7 @@ func lockInstallation(ctx context.Context, s session, work func() error) error {
 	}
 	err := work()
 	if _, unlockError := s.Exec(ctx, unlockInstallationSQL); unlockError != nil {
-		cell.Close(s.Conn)
+		pg.Close(s.Conn)
 	}
 	return err
 }
@@ -178,7 +178,7 @@ func (f *Fleet) checkTenancy(ctx context.Context, config *tenancy.Config) error 
 
 // checkRuleChange fails if next changes the root, or takes rows from a tenant while the cell holds
 // a fenced copy. No rule would select those rows of the copy again, so no move or purge would delete them.
-func checkRuleChange(ctx context.Context, querier cell.Querier, previous, next *tenancy.Schema) error {
+func checkRuleChange(ctx context.Context, querier pg.Querier, previous, next *tenancy.Schema) error {
 	if previous.Root.OID != next.Root.OID || previous.RootKey.Name != next.RootKey.Name {
 		return errors.New("the root table and its key cannot change while cells are registered")
 	}

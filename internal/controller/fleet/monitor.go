@@ -11,10 +11,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
-	"github.com/cellshift/cellshift/internal/authority"
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/idrange"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
@@ -94,7 +94,7 @@ func (m *monitor) keepSession(ctx context.Context, loop func(context.Context, se
 		m.reportStep(ctx, "connect", err)
 		if err == nil {
 			loop(ctx, s)
-			cell.Close(s.Conn)
+			pg.Close(s.Conn)
 		}
 	}
 }

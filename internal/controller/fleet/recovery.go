@@ -8,7 +8,7 @@ import (
 	"time"
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
-	"github.com/cellshift/cellshift/internal/authority"
+	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"

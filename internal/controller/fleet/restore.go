@@ -12,12 +12,12 @@ import (
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/authority"
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/idrange"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -77,7 +77,7 @@ func (r *restoration) useCell(ctx context.Context, name string, work func(sessio
 	if err != nil {
 		return err
 	}
-	defer cell.Close(s.Conn)
+	defer pg.Close(s.Conn)
 	return work(s)
 }
 
@@ -95,7 +95,7 @@ func (r *restoration) collectEvidence(ctx context.Context) error {
 				rows, err := fence.ListStatuses(ctx, s)
 				mutex.Lock()
 				defer mutex.Unlock()
-				if cell.HasCode(err, pgerrcode.UndefinedTable) {
+				if pg.HasCode(err, pgerrcode.UndefinedTable) {
 					removed = append(removed, name) // The cell was removed after the backup.
 					return nil
 				}

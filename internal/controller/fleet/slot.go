@@ -9,9 +9,9 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
-	"github.com/cellshift/cellshift/internal/authority"
-	"github.com/cellshift/cellshift/internal/cell"
-	"github.com/cellshift/cellshift/internal/changelog"
+	"github.com/cellshift/cellshift/internal/controller/authority"
+	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
@@ -54,7 +54,7 @@ func (g *slotGuard) enforceBudget(ctx context.Context, s session) (int64, error)
 		return *retainedBytes, nil
 	}
 	_, err := s.Exec(ctx, `SELECT pg_terminate_backend(active_pid, 500), pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1`, slotName)
-	if err != nil && !cell.HasCode(err, pgerrcode.ObjectInUse, pgerrcode.UndefinedObject) {
+	if err != nil && !pg.HasCode(err, pgerrcode.ObjectInUse, pgerrcode.UndefinedObject) {
 		return *retainedBytes, fmt.Errorf("drop the replication slot: %w", err)
 	}
 	return *retainedBytes, nil

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cellshift/cellshift/internal/authority"
+	"github.com/cellshift/cellshift/internal/controller/authority"
 )
 
 const (

@@ -14,8 +14,8 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"github.com/cellshift/cellshift/internal/cell"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/eventloop"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
@@ -96,7 +96,7 @@ func openBackend(ctx context.Context, target endpoint, dial pgconn.DialFunc) (*B
 	}
 	config.Database, config.Password, config.DialFunc = target.database, target.user.Password, dial
 	// PGOPTIONS, PGTZ and PGTARGETSESSIONATTRS of the router's environment must not reach its clients.
-	config.RuntimeParams, config.ValidateConnect = cell.GetKeepaliveSettings(), nil
+	config.RuntimeParams, config.ValidateConnect = pg.GetKeepaliveSettings(), nil
 	config.RuntimeParams["application_name"] = query.Get("application_name")
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()

@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/routes"
 )
 
@@ -97,7 +97,7 @@ func (s *Server) monitorRole() {
 			s.standbyTimeline.Store(0)
 			s.group.recordPrimary(s, parseTimeline(row[1]))
 		}
-		if cell.Sleep(s.ctx, monitorInterval) != nil {
+		if pg.Sleep(s.ctx, monitorInterval) != nil {
 			return
 		}
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/routes"
 )
 
@@ -69,7 +69,7 @@ func (m *Manager) GetGroup(address *routes.Cell, user User) *Group {
 
 // Run closes unused connections until the manager's context ends, and then all of them.
 func (m *Manager) Run() {
-	for cell.Sleep(m.ctx, maintenanceInterval) == nil {
+	for pg.Sleep(m.ctx, maintenanceInterval) == nil {
 		m.closeUnused()
 	}
 	m.mutex.Lock()

@@ -10,7 +10,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"github.com/cellshift/cellshift/internal/cell"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // Settings is an immutable set of session-level values, by lower-case name.
@@ -74,7 +74,7 @@ func (b *Backend) InvalidateSettings() { b.settings = unique.Handle[string]{} }
 // does not list custom settings, so customNames says which to read.
 func (b *Backend) ReadSettings(customNames []string) (map[string]string, error) {
 	values, err := b.querySettings(customNames)
-	if !cell.HasCode(err, pgerrcode.QueryCanceled) {
+	if !pg.HasCode(err, pgerrcode.QueryCanceled) {
 		return values, err
 	}
 	// The client has set a statement_timeout that is too short for the query.

@@ -1,0 +1,190 @@
+package moveview
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/cli/apijson"
+	"github.com/cellshift/cellshift/internal/cli/textformat"
+)
+
+const progressBarWidth = 24
+
+// field is one labelled figure of a move.
+type field struct {
+	label string
+	value string
+	// bar is an optional progress bar, which only the multi-line form shows.
+	bar string
+}
+
+// FormatStatus describes move in several lines, ending with a newline.
+func FormatStatus(move *cellshiftv1.Move) string {
+	fields := listFields(move)
+	if move.GetError() != "" {
+		fields = append(fields, field{label: "error", value: move.GetError()})
+	}
+	return formatBlock(move, append(fields, listNextFields(move)...))
+}
+
+func formatBlock(move *cellshiftv1.Move, fields []field) string {
+	var block strings.Builder
+	fmt.Fprintln(&block, formatTitle(move))
+	fmt.Fprintf(&block, "  %-13s %s\n", "phase", FormatPhase(move))
+	for _, field := range fields {
+		value := strings.ReplaceAll(textformat.EscapeText(field.value), "\n", "\n"+strings.Repeat(" ", 16))
+		fmt.Fprintf(&block, "  %-13s %s%s\n", field.label, field.bar, value)
+	}
+	return block.String()
+}
+
+func formatTitle(move *cellshiftv1.Move) string {
+	return textformat.EscapeLine(fmt.Sprintf("Tenant %s: %s -> %s", move.GetTenant(), move.GetSource(), move.GetTarget()))
+}
+
+// formatLine describes move in one line, without its tenant.
+func formatLine(move *cellshiftv1.Move) string {
+	line := fmt.Sprintf("%-9s", FormatPhase(move))
+	for _, field := range listFields(move) {
+		line += "  " + field.label + ": " + textformat.EscapeLine(field.value)
+	}
+	return strings.TrimRight(line, " ")
+}
+
+// FormatPhase returns the phase's name, and says if the move is paused.
+func FormatPhase(move *cellshiftv1.Move) string {
+	if move.GetPaused() && isReplicating(move.GetPhase()) {
+		return apijson.FormatEnum(move.GetPhase()) + " (paused)"
+	}
+	return apijson.FormatEnum(move.GetPhase())
+}
+
+// isReplicating reports whether phase is before the commit or abort of the move.
+func isReplicating(phase cellshiftv1.Phase) bool {
+	return isOnSuccessPath(phase) && !isCommitted(phase)
+}
+
+// listFields returns the figures that matter in the move's phase.
+func listFields(move *cellshiftv1.Move) []field {
+	var fields []field
+	switch phase := move.GetPhase(); {
+	case phase >= cellshiftv1.Phase_PHASE_COPYING && isReplicating(phase):
+		fields = listReplicationFields(move)
+	case phase == cellshiftv1.Phase_PHASE_PURGING, phase == cellshiftv1.Phase_PHASE_ABORTING:
+		fields = []field{{label: "rows deleted", value: textformat.FormatCount(move.GetProgress().GetRowsDeleted())}}
+	case isCommitted(phase):
+		fields = listResultFields(move)
+	case isUnsuccessful(phase):
+		fields = []field{{label: "owner", value: move.GetSource()}}
+	}
+	if move.GetWaitingFor() != "" {
+		fields = append(fields, field{label: "waiting for", value: move.GetWaitingFor()})
+	}
+	return fields
+}
+
+func listReplicationFields(move *cellshiftv1.Move) []field {
+	progress := move.GetProgress()
+	copied := fmt.Sprintf("%s rows (%s)", textformat.FormatCount(progress.GetRowsCopied()), textformat.FormatBytes(progress.GetBytesCopied()))
+	fields := []field{{label: "copied", value: copied, bar: formatBar(progress.GetChunksCopied(), progress.GetChunksTotal())}}
+	if move.GetPhase() == cellshiftv1.Phase_PHASE_COPYING {
+		if progress.GetRowsEstimated() > progress.GetRowsCopied() {
+			fields[0].value += " of about " + textformat.FormatCount(progress.GetRowsEstimated())
+		}
+		fields = append(fields, field{label: "rate", value: fmt.Sprintf("%s rows/s, %s/s",
+			textformat.FormatCount(int64(progress.GetRowsPerSecond())), textformat.FormatBytes(int64(progress.GetBytesPerSecond())))})
+	}
+	fields = append(fields,
+		field{
+			label: "verified",
+			value: fmt.Sprintf("%s of %s chunks", textformat.FormatCount(progress.GetChunksVerified()), textformat.FormatCount(progress.GetChunksTotal())),
+			bar:   formatBar(progress.GetChunksVerified(), progress.GetChunksTotal()),
+		},
+		field{label: "lag", value: textformat.FormatMilliseconds(progress.GetLagMs())},
+		field{label: "retained WAL", value: textformat.FormatBytes(progress.GetRetainedWalBytes())},
+	)
+	if progress.GetEtaSeconds() > 0 {
+		fields = append(fields, field{label: "time left", value: "about " + textformat.FormatSeconds(progress.GetEtaSeconds())})
+	}
+	if attempts := move.GetAttempts(); len(attempts) > 0 && !attempts[len(attempts)-1].GetCommitted() {
+		last := attempts[len(attempts)-1]
+		fields = append(fields, field{label: "last cutover", value: fmt.Sprintf("attempt %d aborted: %s", last.GetAttempt(), last.GetError())})
+	}
+	return fields
+}
+
+func listResultFields(move *cellshiftv1.Move) []field {
+	fields := []field{
+		{label: "copied", value: fmt.Sprintf("%s rows in %s",
+			textformat.FormatCount(move.GetProgress().GetRowsCopied()), FormatElapsedTime(move))},
+		{label: "write pause", value: textformat.FormatMilliseconds(move.GetPauseMs())},
+	}
+	if reverse := move.GetReverse(); reverse.GetRunning() {
+		fields = append(fields, field{label: "reverse", value: fmt.Sprintf("replicating to %s until %s",
+			move.GetSource(), reverse.GetExpireTime().AsTime().Local().Format("2006-01-02 15:04 MST"))})
+	} else if reverse.GetError() != "" {
+		fields = append(fields, field{label: "reverse", value: "stopped: " + reverse.GetError()})
+	}
+	if cells := move.GetRetainedCells(); len(cells) > 0 {
+		fields = append(fields, field{label: "old copy on", value: strings.Join(cells, ", ")})
+	}
+	return fields
+}
+
+// FormatElapsedTime returns the time from the move's creation to its end, or to now.
+func FormatElapsedTime(move *cellshiftv1.Move) string {
+	end := time.Now()
+	if move.GetFinishTime() != nil {
+		end = move.GetFinishTime().AsTime()
+	}
+	return textformat.FormatSeconds(max(end.Sub(move.GetCreateTime().AsTime()).Seconds(), 0))
+}
+
+func formatBar(completed, total int64) string {
+	percent := int64(0)
+	if total > 0 {
+		percent = min(max(completed, 0), total) * 100 / total
+	}
+	filled := int(percent * progressBarWidth / 100)
+	return fmt.Sprintf("%s%s %3d%%  ", strings.Repeat("█", filled), strings.Repeat("░", progressBarWidth-filled), percent)
+}
+
+func listNextFields(move *cellshiftv1.Move) []field {
+	if commands := listNextCommands(move); len(commands) > 0 {
+		return []field{{label: "next", value: strings.Join(commands, "\n")}}
+	}
+	return nil
+}
+
+// listNextCommands returns the commands that continue a move which will not continue by itself.
+func listNextCommands(move *cellshiftv1.Move) []string {
+	tenant := move.GetTenant()
+	switch phase := move.GetPhase(); {
+	case move.GetPaused() && isReplicating(phase):
+		return []string{FormatCommand("resume", tenant)}
+	case phase == cellshiftv1.Phase_PHASE_READY && !move.GetCutoverRequested() &&
+		move.GetOptions().GetCutover() == cellshiftv1.CutoverMode_CUTOVER_MODE_MANUAL:
+		return []string{FormatCommand("cutover", tenant)}
+	case phase == cellshiftv1.Phase_PHASE_MOVED:
+		return []string{FormatCommand("purge", tenant), FormatCommand("revert", tenant)}
+	case phase == cellshiftv1.Phase_PHASE_FAILED:
+		return []string{FormatCommand("plan", tenant, "--to", move.GetTarget())}
+	default:
+		return nil
+	}
+}
+
+// FormatCommand returns the shell command `cellshift move verb tenant flags...`.
+func FormatCommand(verb, tenant string, flags ...string) string {
+	arguments := append([]string{verb, tenant}, flags...)
+	if strings.HasPrefix(tenant, "-") {
+		arguments = append(append([]string{verb}, flags...), "--", tenant)
+	}
+	command := "cellshift move"
+	for _, argument := range arguments {
+		command += " " + textformat.QuoteArgument(argument)
+	}
+	return textformat.EscapeLine(command)
+}

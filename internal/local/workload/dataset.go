@@ -1,0 +1,126 @@
+// Package workload is the code-hosting application of the demo, the tests and the
+// benchmarks: a schema with its tenancy file, seed data, and clients that record
+// their operations for package history.
+package workload
+
+import (
+	"math"
+	"math/rand/v2"
+
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/local/history"
+)
+
+// BytesPerRow is the approximate size of a seeded row on disk, with its index entries.
+const BytesPerRow = 470
+
+// Options describes a dataset.
+type Options struct {
+	// TableCount is the number of tenant tables, at least 8. The largest has 30% of the rows.
+	TableCount int
+	// MovingTenantCount tenants of MovingRowCount rows each start on cell 0. Their IDs
+	// count from 1. The default is one tenant.
+	MovingTenantCount int
+	MovingRowCount    int64
+	// Neighbours has one element for each cell.
+	Neighbours []Neighbours
+	// CollidingIDs starts the row IDs at 1 on every cell. By default they are disjoint.
+	CollidingIDs bool
+	// Remap marks the tables with `remap: true` in the tenancy file.
+	Remap bool
+	// NativeReplication puts organization_id in every table and its replica identity,
+	// as a publication with row filters requires.
+	NativeReplication bool
+}
+
+// Neighbours describes the tenants that stay on one cell. Their sizes follow Zipf's law.
+type Neighbours struct {
+	TenantCount int
+	RowCount    int64 // Of all these tenants together.
+}
+
+// Dataset determines the schema and every seeded row. It is immutable.
+type Dataset struct {
+	MovingTenants []history.TenantID
+	Neighbours    [][]history.TenantID // By cell, the largest first.
+
+	options Options
+	tables  []*table
+	tenants map[history.TenantID]tenant
+}
+
+type tenant struct {
+	cell     history.CellIndex
+	rowCount float64
+}
+
+// NewDataset computes the tables and the tenants' sizes. It touches no database.
+func NewDataset(options Options) *Dataset {
+	dataset := &Dataset{options: options, tables: newTables(options), tenants: map[history.TenantID]tenant{}}
+	addTenant := func(cell int, rowCount float64) history.TenantID {
+		id := history.TenantID(len(dataset.tenants) + 1)
+		dataset.tenants[id] = tenant{cell: history.CellIndex(cell), rowCount: rowCount}
+		return id
+	}
+	for range max(options.MovingTenantCount, 1) {
+		dataset.MovingTenants = append(dataset.MovingTenants, addTenant(0, float64(options.MovingRowCount)))
+	}
+	for cell, neighbours := range options.Neighbours {
+		var ids []history.TenantID
+		for _, share := range getZipfShares(neighbours.TenantCount, 1) {
+			ids = append(ids, addTenant(cell, share*float64(neighbours.RowCount)))
+		}
+		dataset.Neighbours = append(dataset.Neighbours, ids)
+	}
+	return dataset
+}
+
+// GetTenantKey returns the key by which Cellshift knows a tenant.
+func GetTenantKey(id history.TenantID) domain.TenantKey { return domain.TenantKey(id.String()) }
+
+// GetTableNames returns the unqualified names of the tenant tables, parents first.
+func (dataset *Dataset) GetTableNames() []string {
+	names := make([]string, len(dataset.tables))
+	for index, table := range dataset.tables {
+		names[index] = table.name
+	}
+	return names
+}
+
+// GetInitialOwners returns every tenant with the cell on which Seed puts it.
+func (dataset *Dataset) GetInitialOwners() map[history.TenantID]history.CellIndex {
+	owners := make(map[history.TenantID]history.CellIndex, len(dataset.tenants))
+	for id, tenant := range dataset.tenants {
+		owners[id] = tenant.cell
+	}
+	return owners
+}
+
+// GetSeededRowCount returns the number of rows that Seed gives a tenant in a table.
+// Every tenant has rows in the largest table.
+func (dataset *Dataset) GetSeededRowCount(index history.TableIndex, id history.TenantID) int32 {
+	table := dataset.tables[index]
+	if table.isParent() {
+		return table.fixedRowCount
+	}
+	// Rounding at random keeps the total right when most shares are below one row.
+	fraction := float64(rand.NewPCG(uint64(id), uint64(index)).Uint64()>>11) / (1 << 53)
+	count := int32(table.share*dataset.tenants[id].rowCount + fraction)
+	if index == largestTable {
+		return max(count, 2)
+	}
+	return count
+}
+
+// getZipfShares returns count shares with sum 1, proportional to 1/rank^exponent.
+func getZipfShares(count int, exponent float64) []float64 {
+	shares, sum := make([]float64, count), 0.0
+	for index := range shares {
+		shares[index] = math.Pow(float64(index+1), -exponent)
+		sum += shares[index]
+	}
+	for index := range shares {
+		shares[index] /= sum
+	}
+	return shares
+}

@@ -1,0 +1,167 @@
+package workload
+
+import (
+	"math"
+	"math/rand/v2"
+
+	"github.com/cellshift/cellshift/internal/local/history"
+)
+
+const (
+	firstInsertedNumber = 1 << 30 // Above the number of every seeded row.
+	tokenLimit          = 1 << 40 // A checksum holds the sum of 2^23 tokens.
+	maxRememberedRows   = 256
+
+	// Of each block of seeded rows, the first stableRowsPerBlock are updated and never
+	// deleted, so that hot rows stay hot.
+	rowsPerBlock       = 8
+	stableRowsPerBlock = 6
+)
+
+type rowReference struct {
+	table  *table
+	number int32
+}
+
+// step is one statement of a request.
+type step struct {
+	row        rowReference
+	sql        string
+	kind       history.Kind
+	isRecorded bool // False for the last step of a swap, which changes no version.
+}
+
+// request is an autocommit statement, or an explicit transaction if it has several steps.
+type request struct {
+	tenantIndex int // In Clients.Tenants.
+	steps       []step
+}
+
+// generator chooses one client's requests.
+type generator struct {
+	group        *Group
+	insertedRows map[int][]rowReference // By tenant index: candidates for deletion.
+}
+
+// generateWrite returns 45% updates, 25% inserts, 15% deletes, 12% transactions of an
+// update and an insert, 2% swaps of unique values and 1% updates of parent rows. No
+// two requests lock rows in opposite orders.
+func (generator *generator) generateWrite(tenantIndex int) request {
+	var steps []step
+	switch percentile := rand.IntN(100); {
+	case percentile < 42:
+		steps = []step{newUpdate(generator.chooseStableRow(tenantIndex))}
+	case percentile < 45:
+		steps = []step{newUpdate(generator.chooseLastWrittenRow(tenantIndex))}
+	case percentile < 70:
+		steps = []step{generator.generateInsert(tenantIndex)}
+	case percentile < 85:
+		steps = []step{generator.generateDelete(tenantIndex)}
+	case percentile < 97:
+		steps = []step{generator.generateInsert(tenantIndex), newUpdate(generator.chooseStableRow(tenantIndex))}
+	case percentile < 99:
+		steps = generator.generateSwap(tenantIndex)
+	default:
+		table := generator.group.traffic.dataset.tables[rand.N(largestTable)]
+		steps = []step{newUpdate(rowReference{table, rand.N(table.fixedRowCount)})}
+	}
+	return request{tenantIndex: tenantIndex, steps: steps}
+}
+
+// generateRead reads the tenant's most recently written row in a quarter of all cases.
+func (generator *generator) generateRead(tenantIndex int) request {
+	row := generator.chooseStableRow(tenantIndex)
+	if rand.IntN(4) == 0 {
+		row = generator.chooseLastWrittenRow(tenantIndex)
+	}
+	return request{tenantIndex: tenantIndex, steps: []step{{row, row.table.statements.read, history.KindRead, true}}}
+}
+
+func newUpdate(row rowReference) step {
+	return step{row, row.table.statements.update, history.KindUpdate, true}
+}
+
+func (generator *generator) generateInsert(tenantIndex int) step {
+	table, _ := generator.chooseTable(tenantIndex)
+	number := firstInsertedNumber + generator.group.traffic.insertedCount.Add(1)
+	return step{rowReference{table, number}, table.statements.insert, history.KindInsert, true}
+}
+
+// generateDelete prefers a row that this client inserted. If the chosen seeded row is
+// not deletable, it returns an insert.
+func (generator *generator) generateDelete(tenantIndex int) step {
+	table, rowCount := generator.chooseTable(tenantIndex)
+	row := rowReference{table, rand.N(rowCount)}
+	if inserted := generator.insertedRows[tenantIndex]; len(inserted) > 0 && rand.IntN(4) > 0 {
+		row, generator.insertedRows[tenantIndex] = inserted[0], inserted[1:]
+	} else if row.number%rowsPerBlock < stableRowsPerBlock {
+		return generator.generateInsert(tenantIndex)
+	}
+	return step{row, row.table.statements.delete, history.KindDelete, true}
+}
+
+func (generator *generator) generateSwap(tenantIndex int) []step {
+	first := generator.chooseStableRow(tenantIndex)
+	first.number &^= 1
+	second := rowReference{first.table, first.number + 1}
+	if second.number >= generator.getSeededRowCount(first.table, tenantIndex) {
+		return []step{newUpdate(first)}
+	}
+	return []step{
+		{first, first.table.statements.beginSwap, history.KindUpdate, true},
+		{second, first.table.statements.swap, history.KindUpdate, true},
+		{first, first.table.statements.endSwap, history.KindRead, false},
+	}
+}
+
+// rememberWrites makes the rows of an acknowledged request available to later requests.
+func (generator *generator) rememberWrites(request request) {
+	for _, step := range request.steps {
+		if step.kind != history.KindRead {
+			generator.group.lastWritten[request.tenantIndex].Store(new(step.row))
+		}
+		if inserted := generator.insertedRows[request.tenantIndex]; step.kind == history.KindInsert && len(inserted) < maxRememberedRows {
+			generator.insertedRows[request.tenantIndex] = append(inserted, step.row)
+		}
+	}
+}
+
+func (generator *generator) getSeededRowCount(table *table, tenantIndex int) int32 {
+	return generator.group.traffic.dataset.GetSeededRowCount(table.index, generator.group.clients.Tenants[tenantIndex])
+}
+
+// chooseTable returns a table in proportion to its size, and the tenant's positive
+// number of seeded rows in it.
+func (generator *generator) chooseTable(tenantIndex int) (*table, int32) {
+	tables, remainder := generator.group.traffic.dataset.tables, rand.Float64()
+	for _, table := range tables {
+		if remainder -= table.share; remainder < 0 {
+			if rowCount := generator.getSeededRowCount(table, tenantIndex); rowCount > 0 {
+				return table, rowCount
+			}
+			break
+		}
+	}
+	return tables[largestTable], generator.getSeededRowCount(tables[largestTable], tenantIndex)
+}
+
+func (generator *generator) chooseStableRow(tenantIndex int) rowReference {
+	const scatterPrime = 2_654_435_761 // Spreads the hot rows over the whole table.
+	table, rowCount := generator.chooseTable(tenantIndex)
+	stableCount := int(rowCount/rowsPerBlock*stableRowsPerBlock + min(rowCount%rowsPerBlock, stableRowsPerBlock))
+	index := int32(int64(chooseZipfRank(stableCount)) * scatterPrime % int64(stableCount))
+	return rowReference{table, index/stableRowsPerBlock*rowsPerBlock + index%stableRowsPerBlock}
+}
+
+func (generator *generator) chooseLastWrittenRow(tenantIndex int) rowReference {
+	if row := generator.group.lastWritten[tenantIndex].Load(); row != nil {
+		return *row
+	}
+	return generator.chooseStableRow(tenantIndex)
+}
+
+// chooseZipfRank returns a rank below count, with a probability proportional to
+// log((rank+2)/(rank+1)), which is the continuous form of Zipf's law with exponent 1.
+func chooseZipfRank(count int) int {
+	return min(int(math.Pow(float64(count+1), rand.Float64())), count) - 1
+}

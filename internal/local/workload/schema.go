@@ -1,0 +1,168 @@
+package workload
+
+import (
+	"fmt"
+	"sort"
+	"strings"
+
+	"github.com/cellshift/cellshift/internal/local/history"
+)
+
+const (
+	minTableCount     = 8
+	largestTableShare = 0.3
+	parentRowCount    = 4 // Projects, and pipelines, of each tenant.
+
+	// largestTable follows the parent tables organizations, projects and pipelines.
+	largestTable history.TableIndex = 3
+)
+
+var tableNames = []string{
+	"notes", "events", "issues", "audit_events", "builds", "merge_requests", "commits", "deployments",
+	"labels", "todos", "releases", "webhooks", "artifacts", "milestones", "snippets", "packages",
+}
+
+// table is a tenant table. All have the same columns apart from the one that names the owner.
+type table struct {
+	index         history.TableIndex
+	name          string
+	ownerColumn   string  // Holds the tenant's key, or the ID of a row of parent.
+	parent        *table  // nil if ownerColumn holds the tenant's key.
+	fixedRowCount int32   // Rows per tenant in a parent table, otherwise 0.
+	share         float64 // Of a tenant's rows, for the other tables.
+	statements    statements
+}
+
+func (table *table) isRoot() bool   { return table.index == 0 }
+func (table *table) isParent() bool { return table.fixedRowCount > 0 }
+
+func newTables(options Options) []*table {
+	projects := &table{name: "projects", ownerColumn: "organization_id", fixedRowCount: parentRowCount}
+	pipelines := &table{name: "pipelines", ownerColumn: "project_id", parent: projects, fixedRowCount: parentRowCount}
+	tables := []*table{{name: "organizations", ownerColumn: "id", fixedRowCount: 1}, projects, pipelines}
+	for rank, share := range getTableShares(max(options.TableCount, minTableCount) - len(tables)) {
+		next := &table{name: tableNames[rank%len(tableNames)], ownerColumn: "organization_id", share: share}
+		if rank >= len(tableNames) {
+			next.name += fmt.Sprintf("_%d", rank/len(tableNames))
+		}
+		switch rank % 8 {
+		case 2:
+			next.ownerColumn, next.parent = "project_id", projects
+		case 3:
+			next.ownerColumn = "org_id"
+		case 4:
+			next.ownerColumn, next.parent = "pipeline_id", pipelines
+		}
+		tables = append(tables, next)
+	}
+	for index, table := range tables {
+		table.index = history.TableIndex(index)
+		if options.NativeReplication && !table.isRoot() {
+			table.ownerColumn, table.parent = "organization_id", nil
+		}
+		table.statements = newStatements(table)
+	}
+	return tables
+}
+
+// getTableShares returns the Zipf distribution whose largest share is largestTableShare.
+func getTableShares(count int) []float64 {
+	hundredths := sort.Search(200, func(hundredths int) bool {
+		return getZipfShares(count, float64(hundredths)/100)[0] >= largestTableShare
+	})
+	return getZipfShares(count, float64(hundredths)/100)
+}
+
+// GetTenancyFile returns the tenancy file for the dataset's schema.
+func (dataset *Dataset) GetTenancyFile() []byte {
+	file := []byte(`root: {table: public.organizations, key: id}
+default_columns: [organization_id]
+tables:
+  public.plans: reference
+  public.schema_migrations: local
+`)
+	for _, table := range dataset.tables[1:] {
+		rule := "column: " + table.ownerColumn
+		if table.parent != nil {
+			rule = fmt.Sprintf("parent: {column: %s, table: public.%s}", table.ownerColumn, table.parent.name)
+		}
+		if dataset.options.Remap {
+			rule += ", remap: true"
+		}
+		if rule != "column: organization_id" {
+			file = fmt.Appendf(file, "  public.%s: {%s}\n", table.name, rule)
+		}
+	}
+	return file
+}
+
+// getCellDDL creates the objects that belong to no tenant. Responses name their cell
+// with get_cell_index, which is a function so that a copy of the schema includes it.
+func getCellDDL(cell history.CellIndex) string {
+	return fmt.Sprintf(`
+		CREATE FUNCTION get_cell_index() RETURNS smallint LANGUAGE sql STABLE AS 'SELECT %d::smallint';
+		CREATE TABLE plans (id integer PRIMARY KEY, name text NOT NULL);
+		INSERT INTO plans VALUES (1, 'free'), (2, 'premium'), (3, 'ultimate');
+		CREATE TABLE schema_migrations (version text PRIMARY KEY);
+		INSERT INTO schema_migrations VALUES ('cell-%[1]d')`, cell)
+}
+
+func (table *table) getCreateDDL() string {
+	keyColumns := fmt.Sprintf("id bigserial, %s bigint NOT NULL", table.ownerColumn)
+	if table.isRoot() {
+		keyColumns = "id bigint NOT NULL, plan_id integer NOT NULL DEFAULT 2 REFERENCES plans"
+	}
+	return fmt.Sprintf(`
+		CREATE TABLE %s (%s,
+			number bigint NOT NULL, position bigint NOT NULL, version bigint NOT NULL, checksum bigint NOT NULL,
+			updated_at timestamptz NOT NULL DEFAULT now(), title text NOT NULL, body text NOT NULL, attachment text);
+		ALTER TABLE %[1]s ALTER attachment SET STORAGE EXTERNAL`, table.name, keyColumns)
+}
+
+// getIndexDDL returns statements that can run concurrently.
+func (table *table) getIndexDDL() []string {
+	var statements []string
+	for suffix, columns := range map[string]string{"pkey": "id", "number_key": table.ownerColumn + ", number", "position_key": "position"} {
+		statements = append(statements, fmt.Sprintf("CREATE UNIQUE INDEX %s_%s ON %[1]s (%[3]s)", table.name, suffix, columns))
+	}
+	return statements
+}
+
+func (table *table) getPrimaryKeyDDL(options Options) string {
+	ddl := fmt.Sprintf("ALTER TABLE %s ADD PRIMARY KEY USING INDEX %[1]s_pkey", table.name)
+	if options.NativeReplication {
+		ddl += fmt.Sprintf(", REPLICA IDENTITY USING INDEX %s_number_key", table.name)
+	}
+	return ddl
+}
+
+// getForeignKeyDDL returns statements for separate transactions, so that the
+// validation holds no lock that serializes the children of one parent.
+func (table *table) getForeignKeyDDL() []string {
+	if table.isRoot() {
+		return nil
+	}
+	referenced := "organizations"
+	if table.parent != nil {
+		referenced = table.parent.name
+	}
+	return []string{
+		fmt.Sprintf("ALTER TABLE %s ADD CONSTRAINT %[1]s_owner_fkey FOREIGN KEY (%s) REFERENCES %s ON DELETE CASCADE NOT VALID",
+			table.name, table.ownerColumn, referenced),
+		fmt.Sprintf("ALTER TABLE %s VALIDATE CONSTRAINT %[1]s_owner_fkey", table.name),
+	}
+}
+
+// contentColumns are the columns whose values getContentSQL returns.
+const contentColumns = "position, title, body, attachment"
+
+// getContentSQL returns the values of contentColumns as a function of SQL expressions of
+// type bigint. The positions of rows 2n and 2n+1 differ only in the lowest bit, and are
+// otherwise pseudorandom, but unique: a plain hash collides in 30 million rows. One row in 500 has a TOAST value.
+func getContentSQL(tenant, number, checksum string) string {
+	return strings.NewReplacer("TENANT", tenant, "NUMBER", number, "CHECKSUM", checksum).Replace(`
+		(1::bigint << 62) | (((hashint8(NUMBER >> 1) & 1073741823) # TENANT) << 32) | NUMBER,
+		md5(CHECKSUM::text),
+		repeat(md5(((TENANT << 32) | NUMBER)::text), 8),
+		CASE WHEN (TENANT + NUMBER) % 500 = 1 THEN repeat(md5(NUMBER::text), 120) END`)
+}

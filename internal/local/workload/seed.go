@@ -1,0 +1,158 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/local/history"
+)
+
+const (
+	seedBatchRowCount = 100_000
+	disjointIDStride  = 1_000_000_000 // Between the first row IDs of two cells.
+)
+
+// Seed creates the schema and the rows in empty databases, one for each element of
+// Options.Neighbours. The role of the DSNs becomes the tables' owner.
+func (dataset *Dataset) Seed(ctx context.Context, cells []domain.DSN) error {
+	if len(cells) != len(dataset.Neighbours) {
+		return fmt.Errorf("got %d cell DSNs for a dataset with %d cells", len(cells), len(dataset.Neighbours))
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for index, dsn := range cells {
+		group.Go(func() error {
+			if err := dataset.seedCell(ctx, history.CellIndex(index), dsn); err != nil {
+				return fmt.Errorf("seed cell %d: %w", index, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// task is a sequence of statements that is independent of the other tasks of its stage.
+type task struct {
+	statements []string
+	arguments  []any
+}
+
+func (dataset *Dataset) seedCell(ctx context.Context, cell history.CellIndex, dsn domain.DSN) error {
+	pool, err := openPool(ctx, dsn)
+	if err != nil {
+		return err
+	}
+	defer pool.Close()
+	var create, load, index, primaryKey, finish []task
+	for _, table := range dataset.tables {
+		create = append(create, task{statements: []string{table.getCreateDDL()}})
+		load = append(load, dataset.getLoadTasks(cell, table)...)
+		for _, ddl := range table.getIndexDDL() {
+			index = append(index, task{statements: []string{ddl}})
+		}
+		primaryKey = append(primaryKey, task{statements: []string{table.getPrimaryKeyDDL(dataset.options), "VACUUM ANALYZE " + table.name}})
+		finish = append(finish, task{statements: table.getForeignKeyDDL()})
+	}
+	for _, stage := range [][]task{{{statements: []string{getCellDDL(cell)}}}, create, load, index, primaryKey, finish} {
+		if err := runTasks(ctx, pool, stage); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// openPool returns a pool for bulk work.
+func openPool(ctx context.Context, dsn domain.DSN) (*pgxpool.Pool, error) {
+	config, err := pgxpool.ParseConfig(string(dsn))
+	if err != nil {
+		return nil, errInvalidDSN
+	}
+	config.MaxConns = int32(min(runtime.GOMAXPROCS(0), 20))
+	config.ConnConfig.RuntimeParams["work_mem"] = "64MB"
+	config.ConnConfig.RuntimeParams["maintenance_work_mem"] = "512MB"
+	config.ConnConfig.RuntimeParams["jit"] = "off"
+	return pgxpool.NewWithConfig(ctx, config)
+}
+
+// errInvalidDSN replaces the parser's message, which can quote the password.
+var errInvalidDSN = errors.New("DSN is not a valid PostgreSQL connection string")
+
+func runTasks(ctx context.Context, pool *pgxpool.Pool, tasks []task) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(int(pool.Config().MaxConns))
+	for _, task := range tasks {
+		group.Go(func() error {
+			for _, statement := range task.statements {
+				if _, err := pool.Exec(ctx, statement, task.arguments...); err != nil {
+					return fmt.Errorf("run %.80q: %w", statement, err)
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// getLoadTasks generates a table's rows in the server. Each batch takes the same
+// fraction of every tenant's rows and shuffles them, so that tenants are interleaved
+// in both the heap and the primary key, as they are in a table that grew over time.
+func (dataset *Dataset) getLoadTasks(cell history.CellIndex, table *table) []task {
+	tenants := dataset.Neighbours[cell]
+	if cell == 0 {
+		tenants = slices.Concat(dataset.MovingTenants, tenants)
+	}
+	var firstID, totalRowCount int64 = 1, 0
+	if !dataset.options.CollidingIDs {
+		firstID += int64(cell) * disjointIDStride
+	}
+	ids, rowCounts := make([]int64, len(tenants)), make([]int64, len(tenants))
+	for index, tenant := range tenants {
+		ids[index], rowCounts[index] = int64(tenant), int64(dataset.GetSeededRowCount(table.index, tenant))
+		totalRowCount += rowCounts[index]
+	}
+	var tasks []task
+	nextID, batchCount := firstID, totalRowCount/seedBatchRowCount+1
+	for batch := range batchCount {
+		tasks = append(tasks, task{statements: []string{table.getLoadSQL(firstID, nextID, batch, batchCount)}, arguments: []any{ids, rowCounts}})
+		for _, rowCount := range rowCounts {
+			nextID += rowCount*(batch+1)/batchCount - rowCount*batch/batchCount
+		}
+	}
+	if !table.isRoot() {
+		tasks = append(tasks, task{statements: []string{fmt.Sprintf("SELECT setval('%s_id_seq', %d, false)", table.name, nextID)}})
+	}
+	return tasks
+}
+
+// getLoadSQL inserts one batch for the tenants $1 with the row counts $2.
+func (table *table) getLoadSQL(firstID, batchID, batch, batchCount int64) string {
+	// The IDs in parent tables are computable, so that children need no lookup.
+	parentID := fmt.Sprintf("%d + (ordinal - 1) * %d + number %% %[2]d", firstID, parentRowCount)
+	id, owner := fmt.Sprintf("%d + row_number() OVER () - 1", batchID), "tenant"
+	if table.isParent() {
+		id = parentID
+	}
+	if table.parent != nil {
+		owner = parentID
+	}
+	keyColumns, keyValues := "id, "+table.ownerColumn, id+", "+owner
+	if table.isRoot() {
+		keyColumns, keyValues = "id", "tenant"
+	}
+	return fmt.Sprintf(`
+		INSERT INTO %s (%s, number, version, checksum, %s)
+		SELECT %s, number, 0, 0, %s
+		FROM (
+			SELECT tenant, ordinal, number
+			FROM unnest($1::bigint[], $2::bigint[]) WITH ORDINALITY AS tenants (tenant, row_count, ordinal),
+				generate_series(row_count * %d / %d, row_count * (%[6]d + 1) / %[7]d - 1) AS number
+			ORDER BY (number + (hashint8(tenant) & 1023) / 1024::float8) / row_count
+		) batch`,
+		table.name, keyColumns, contentColumns, keyValues, getContentSQL("tenant", "number", "0"), batch, batchCount)
+}

@@ -1,0 +1,116 @@
+package changelog
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/pg"
+)
+
+const (
+	slotPrefix = "cellshift_"
+	// A restart point is requested once per restartPointInterval while the slot retains restartPointBytes.
+	restartPointInterval = time.Second
+	restartPointBytes    = 32 << 20
+)
+
+// slotNameSQL is GetSlotName for the current database.
+const slotNameSQL = `(SELECT '` + slotPrefix + `' || oid FROM pg_database WHERE datname = current_database())::name`
+
+const isSlotUsableSQL = `EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = ` + slotNameSQL + `
+	AND wal_status <> 'lost' AND confirmed_flush_lsn IS NOT NULL)`
+
+// createSlotSQL waits for a concurrent creation. It is one statement, so a paused client cannot hold the lock.
+const createSlotSQL = `DO $$ BEGIN
+	PERFORM pg_advisory_xact_lock(hashtextextended('replication slot', 4));
+	IF NOT ` + isSlotUsableSQL + ` THEN
+		PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ` + slotNameSQL + `;
+		PERFORM pg_create_logical_replication_slot(` + slotNameSQL + `, 'pgoutput');
+	END IF;
+END $$`
+
+// GetSlotName returns the name of a cell's replication slot.
+func GetSlotName(databaseOID uint32) string {
+	return fmt.Sprintf("%s%d", slotPrefix, databaseOID)
+}
+
+// Incarnation identifies one gapless run of a slot. What was verified under another
+// incarnation may have missed changes.
+type Incarnation string
+
+// EnsureSlot creates the cell's slot if it is missing or invalidated. The incarnation
+// changes unless the slot has provably skipped nothing since its last acknowledgement.
+// Several sessions can call it concurrently.
+func EnsureSlot(ctx context.Context, conn *pgx.Conn) (Incarnation, error) {
+	var isUsable bool
+	err := conn.QueryRow(ctx, `SELECT `+isSlotUsableSQL).Scan(&isUsable)
+	if err != nil {
+		return "", fmt.Errorf("read replication slot: %w", err)
+	}
+	if !isUsable {
+		// A transaction that has written cannot create a slot.
+		for _, statement := range []string{`DELETE FROM cellshift.log_position WHERE NOT ` + isSlotUsableSQL, createSlotSQL} {
+			if _, err := conn.Exec(ctx, statement); err != nil {
+				return "", fmt.Errorf("create replication slot: %w", err)
+			}
+		}
+	}
+	// ON CONFLICT reads the latest row version, after the slot: a concurrent reader
+	// records a position before it acknowledges it, so it cannot look like a gap.
+	var incarnation Incarnation
+	err = conn.QueryRow(ctx, `
+		INSERT INTO cellshift.log_position AS recorded (incarnation, timeline, acknowledged_lsn)
+		SELECT $1, `+pg.IdentitySQL+`, confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = `+slotNameSQL+`
+		ON CONFLICT (singleton) DO UPDATE SET
+			incarnation = CASE WHEN recorded.timeline = excluded.timeline AND recorded.acknowledged_lsn >= excluded.acknowledged_lsn
+				THEN recorded.incarnation ELSE excluded.incarnation END,
+			acknowledged_lsn = CASE WHEN recorded.timeline = excluded.timeline
+				THEN greatest(recorded.acknowledged_lsn, excluded.acknowledged_lsn) ELSE excluded.acknowledged_lsn END,
+			timeline = excluded.timeline
+		RETURNING incarnation`, rand.Text()).Scan(&incarnation)
+	if err != nil {
+		return "", fmt.Errorf("record replication slot: %w", err)
+	}
+	return incarnation, nil
+}
+
+// DropIdleSlot drops the cell's slot unless a reader is using it.
+func DropIdleSlot(ctx context.Context, conn *pgx.Conn) error {
+	_, err := conn.Exec(ctx, `SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE NOT active AND slot_name = `+slotNameSQL)
+	if err != nil && !pg.HasCode(err, pgerrcode.ObjectInUse, pgerrcode.UndefinedObject) {
+		return fmt.Errorf("drop replication slot: %w", err)
+	}
+	return nil
+}
+
+// requestRestartPoints lets the slot follow the acknowledged position closely. A slot can restart
+// only at a record of the running transactions, which the server writes every 15 s, so a busy
+// cell would retain up to 30 s of log. PostgreSQL 15, and a role without the privilege, still do.
+func (reader *Reader) requestRestartPoints(ctx context.Context) error {
+	return runPeriodically(ctx, restartPointInterval, func(ctx context.Context) error {
+		if reader.GetRetainedWAL() < restartPointBytes {
+			return nil
+		}
+		return reader.pool.Use(ctx, func(conn *pgx.Conn) error {
+			_, err := conn.Exec(ctx, `DO $$ BEGIN
+				IF has_function_privilege(to_regproc('pg_catalog.pg_log_standby_snapshot'), 'EXECUTE') THEN PERFORM pg_log_standby_snapshot(); END IF;
+			END $$`)
+			return err
+		})
+	})
+}
+
+// takeOverSlot disconnects the previous reader, which may be paused, and returns the slot's name.
+func takeOverSlot(ctx context.Context, conn *pgx.Conn) (string, error) {
+	var slotName string
+	err := conn.QueryRow(ctx, `SELECT slot_name, pg_terminate_backend(active_pid, 2000) FROM pg_replication_slots WHERE slot_name = `+slotNameSQL).Scan(&slotName, nil)
+	if err != nil {
+		return "", fmt.Errorf("take over replication slot: %w", err)
+	}
+	return slotName, nil
+}

@@ -1,0 +1,206 @@
+package changelog
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/failpoint"
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/pg"
+)
+
+const (
+	// maxBufferedBytes bounds the backlogs of one reader. Above it, reading waits for the spool.
+	maxBufferedBytes = 32 << 20
+	// maxEntryAge bounds how long an unsettled change holds back the slot.
+	maxEntryAge = 3 * time.Second
+	// spoolPageSize is the number of changes per spool statement and per batch.
+	spoolPageSize = 100_000
+)
+
+// publishEntry appends a committed entry to the tenant's backlog.
+func (reader *Reader) publishEntry(ctx context.Context, tenant domain.TenantKey, committed *entry) error {
+	reader.mutex.Lock()
+	backlog := reader.getBacklog(tenant)
+	backlog.entries = append(backlog.entries, committed)
+	reader.bufferedBytes += committed.size
+	isFull := reader.bufferedBytes > maxBufferedBytes
+	reader.mutex.Unlock()
+	if isFull {
+		return reader.spoolBacklogs(ctx, 0)
+	}
+	return nil
+}
+
+func (reader *Reader) spoolOldEntries(ctx context.Context) error {
+	for {
+		if err := pg.Sleep(ctx, feedbackInterval); err != nil {
+			return err
+		}
+		if err := reader.spoolBacklogs(ctx, maxEntryAge); err != nil {
+			return err
+		}
+	}
+}
+
+// spoolBacklogs spools each backlog that has no consumer or has an entry older than minimumAge.
+func (reader *Reader) spoolBacklogs(ctx context.Context, minimumAge time.Duration) error {
+	reader.spoolMutex.Lock()
+	defer reader.spoolMutex.Unlock()
+	reader.mutex.Lock()
+	maps.DeleteFunc(reader.backlogs, func(_ domain.TenantKey, backlog *Backlog) bool {
+		return !backlog.isAttached && len(backlog.entries) == 0
+	})
+	selected := slices.DeleteFunc(slices.Collect(maps.Values(reader.backlogs)), func(backlog *Backlog) bool {
+		return len(backlog.entries) == 0 || backlog.isAttached && time.Since(backlog.entries[0].receivedAt) < minimumAge
+	})
+	reader.mutex.Unlock()
+	for _, backlog := range selected {
+		if err := backlog.spoolEntries(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// spoolEntries moves the visible entries to the spool. A snapshot that sees a spooled
+// change therefore also sees the transaction that made it.
+func (backlog *Backlog) spoolEntries(ctx context.Context) error {
+	reader := backlog.reader
+	for {
+		snapshot, err := reader.pool.ExportSnapshot(ctx)
+		if err != nil {
+			return err
+		}
+		snapshot.Close()
+		visible, err := parseVisibility(snapshot.Visibility)
+		if err != nil {
+			return err
+		}
+		changes := Set{}
+		reader.mutex.Lock()
+		entries := slices.DeleteFunc(slices.Clone(backlog.entries), func(candidate *entry) bool { return !visible.containsCommit(candidate.transactionID) })
+		for _, current := range entries {
+			for _, change := range current.changes {
+				changes.Add(change)
+			}
+		}
+		isEmpty := len(backlog.entries) == 0
+		reader.mutex.Unlock()
+		if len(entries) > 0 || isEmpty {
+			if err := backlog.writeSpool(ctx, slices.Collect(maps.Keys(changes)), false); err != nil {
+				return err
+			}
+			reader.mutex.Lock()
+			backlog.retainChanges(entries, nil)
+			reader.mutex.Unlock()
+			return nil
+		}
+		// Every entry is waiting for a synchronous standby.
+		if err := pg.Sleep(ctx, 10*time.Millisecond); err != nil {
+			return err
+		}
+	}
+}
+
+// Spool durably adds changes to the backlog. It discards them if the tenant's export has ended.
+func (backlog *Backlog) Spool(ctx context.Context, changes []Change) error {
+	return backlog.writeSpool(ctx, changes, true)
+}
+
+func (backlog *Backlog) writeSpool(ctx context.Context, changes []Change, isAddition bool) error {
+	for page := range slices.Chunk(changes, spoolPageSize) {
+		encoded := make([][]byte, len(page))
+		for index, change := range page {
+			encoded[index] = change.encode()
+		}
+		err := backlog.reader.pool.Use(ctx, func(conn *pgx.Conn) error {
+			status, err := fence.GetStatus(ctx, conn, backlog.tenant)
+			if err != nil || status.State != fence.StateExporting && status.State != fence.StateSealed {
+				return err
+			}
+			failpoint.Reach("spool/before-write")
+			// A new version keeps a batch that has already read the change from deleting it.
+			// The order prevents deadlocks between concurrent writers.
+			_, err = conn.Exec(ctx, `
+				INSERT INTO cellshift.spooled_change (tenant, digest, change)
+				SELECT DISTINCT ON (2) $1::text, sha256(change), change FROM unnest($2::bytea[]) change ORDER BY 2
+				ON CONFLICT (tenant, digest) DO UPDATE SET version = excluded.version`, backlog.tenant, encoded)
+			failpoint.Reach("spool/after-write")
+			return err
+		})
+		backlog.reader.mutex.Lock()
+		backlog.spoolWrites++
+		if isAddition {
+			backlog.spoolAdditions++
+		}
+		backlog.reader.mutex.Unlock()
+		if err != nil {
+			return fmt.Errorf("spool changes: %w", err)
+		}
+	}
+	return nil
+}
+
+// SpoolWriter spools any number of changes in bounded memory.
+type SpoolWriter struct {
+	backlog *Backlog
+	page    []Change
+	// Count is the number of changes added.
+	Count int
+}
+
+// NewSpoolWriter returns a writer. Its changes are durable after Flush.
+func (backlog *Backlog) NewSpoolWriter() *SpoolWriter { return &SpoolWriter{backlog: backlog} }
+
+// Add buffers a change, and flushes a full page.
+func (writer *SpoolWriter) Add(ctx context.Context, change Change) error {
+	writer.Count++
+	if writer.page = append(writer.page, change); len(writer.page) < spoolPageSize {
+		return nil
+	}
+	return writer.Flush(ctx)
+}
+
+// Flush spools the buffered changes.
+func (writer *SpoolWriter) Flush(ctx context.Context) error {
+	page := writer.page
+	writer.page = nil
+	return writer.backlog.Spool(ctx, page)
+}
+
+// readSpool adds one page of the spool, as of the batch's snapshot.
+func (batch *Batch) readSpool(ctx context.Context) error {
+	backlog := batch.backlog
+	rows, _ := batch.Snapshot.GetConn().Query(ctx,
+		`SELECT version, change FROM cellshift.spooled_change WHERE tenant = $1 AND version > $2 ORDER BY version LIMIT $3`,
+		pgx.QueryExecModeDescribeExec, backlog.tenant, backlog.spoolCursor, spoolPageSize)
+	batch.spooled = map[Change]int64{}
+	var version int64
+	var encoded []byte
+	_, err := pgx.ForEachRow(rows, []any{&version, &encoded}, func() error {
+		change, transactionID, ok := parseChange(string(encoded))
+		parsedID, err := strconv.ParseUint(transactionID, 10, 32)
+		if err != nil || !ok {
+			return fmt.Errorf("change %q is malformed", encoded)
+		}
+		change.TransactionID = uint32(parsedID)
+		batch.spooled[change] = version
+		batch.Changes.Add(change)
+		return nil
+	})
+	isLastPage := len(batch.spooled) < spoolPageSize
+	batch.hasWholeSpool = isLastPage && backlog.spoolCursor == 0
+	backlog.spoolCursor = version
+	if isLastPage {
+		backlog.spoolCursor = 0
+	}
+	return err
+}

@@ -1,0 +1,59 @@
+package chunk
+
+import (
+	"fmt"
+
+	"github.com/cellshift/cellshift/internal/mover/transfer"
+)
+
+const (
+	maxBatchChunks = 12
+	// batchesPerChunk is the ratio of the chunk size to the size of a batch of small tables.
+	batchesPerChunk = 32
+)
+
+// Batch is the work of one stream: one chunk, or several small tables that share their round trips.
+type Batch []*Chunk
+
+// GetRanges returns the range of each chunk.
+func (batch Batch) GetRanges() []transfer.TableRange {
+	ranges := make([]transfer.TableRange, len(batch))
+	for index, chunk := range batch {
+		ranges[index] = chunk.TableRange
+	}
+	return ranges
+}
+
+func (batch Batch) String() string {
+	if len(batch) == 1 {
+		return batch[0].Table.GetName()
+	}
+	return fmt.Sprintf("%s and %d other tables", batch[0].Table.GetName(), len(batch)-1)
+}
+
+// claimBatch moves the results of selectChunk to state, for as long as they fit in one batch.
+func (tracker *Tracker) claimBatch(state chunkState, selectChunk func() *Chunk) (batch Batch) {
+	tracker.updateState(func() {
+		var byteCount int64
+		for chunk := selectChunk(); chunk != nil && len(batch) < maxBatchChunks; chunk = selectChunk() {
+			if byteCount += tracker.estimateChunkBytes(chunk.owner); len(batch) > 0 && byteCount > tracker.chunkBytes/batchesPerChunk {
+				break
+			}
+			chunk.setState(state)
+			batch = append(batch, chunk)
+		}
+	})
+	return batch
+}
+
+func (tracker *Tracker) estimateChunkBytes(state *tableState) int64 {
+	switch {
+	case len(state.chunks) > 1:
+		return tracker.chunkBytes
+	case state.isCopied && !state.chunks[0].predatesSession:
+		return state.volume.ByteCount
+	case state.hasEstimate:
+		return state.estimatedRows * getRowBytes(state.table.Source)
+	}
+	return state.table.Source.EstimatedBytes
+}

@@ -1,0 +1,182 @@
+package chunk
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/failpoint"
+	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// streamsPerTable limits the contention on one table's indexes while other tables have work.
+const streamsPerTable = 3
+
+// ListUncopiedTables returns the target tables that have at least minChunkCount chunks, all of them pending.
+func (tracker *Tracker) ListUncopiedTables(minChunkCount int) (tables []*tenancy.Table) {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	for _, state := range tracker.tables {
+		if len(state.chunks) >= minChunkCount && state.counts[statePending] == len(state.chunks) {
+			tables = append(tables, state.table.Target.Table)
+		}
+	}
+	return tables
+}
+
+// WaitForCopy blocks until ClaimCopy has a chunk, or returns false when none is left.
+func (tracker *Tracker) WaitForCopy(ctx context.Context) (hasChunk bool, err error) {
+	err = tracker.waitUntil(ctx, func() bool {
+		hasChunk = tracker.selectCopy() != nil
+		return hasChunk || tracker.isCopied()
+	})
+	return hasChunk, err
+}
+
+// ClaimCopy marks the next chunks as in flight. It must follow WaitForCopy, in the same goroutine.
+func (tracker *Tracker) ClaimCopy() Batch {
+	return tracker.claimBatch(stateCopying, func() *Chunk {
+		state := tracker.selectCopy()
+		if state == nil {
+			return nil
+		}
+		return state.chunks[slices.IndexFunc(state.chunks, func(chunk *Chunk) bool { return chunk.state == statePending })]
+	})
+}
+
+// selectCopy prefers a table that would otherwise finish last, alone.
+func (tracker *Tracker) selectCopy() *tableState {
+	var selected *tableState
+	for _, state := range tracker.tables {
+		if state.counts[statePending] == 0 || slices.ContainsFunc(state.prerequisites, func(parent *tableState) bool { return !parent.isCopied }) {
+			continue
+		}
+		if state.counts[stateCopying] < streamsPerTable {
+			return state
+		}
+		if selected == nil || state.counts[statePending] > selected.counts[statePending] {
+			selected = state
+		}
+	}
+	return selected
+}
+
+// Copy copies a claimed batch. After an error the tracker must be discarded.
+func (tracker *Tracker) Copy(ctx context.Context, batch Batch, pace func(byteCount int) error) error {
+	for range batch {
+		failpoint.Reach("copy/before-chunk")
+	}
+	volumes := make([]transfer.Volume, len(batch))
+	err := tracker.applier.CopyRanges(ctx, batch.GetRanges(), pace, func(index int, volume transfer.Volume) string {
+		volumes[index] = volume
+		return batch[index].getUpdateSQL(fmt.Sprintf("copied = true, row_count = %d, byte_count = %d", volume.RowCount, volume.ByteCount))
+	})
+	if err != nil {
+		return fmt.Errorf("copy %s: %w", batch, err)
+	}
+	for index, chunk := range batch {
+		failpoint.Reach("copy/after-chunk")
+		if err := tracker.markCopied(ctx, chunk, volumes[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (tracker *Tracker) markCopied(ctx context.Context, chunk *Chunk, volume transfer.Volume) error {
+	state, isLast := chunk.owner, false
+	tracker.updateState(func() {
+		chunk.setState(stateCopied)
+		state.volume.RowCount += volume.RowCount
+		state.volume.ByteCount += volume.ByteCount
+		isLast = state.counts[stateCopied] == len(state.chunks)
+	})
+	if !isLast {
+		return nil
+	}
+	if len(state.chunks) > 1 {
+		if err := tracker.analyzeTable(ctx, chunk.Table.Target); err != nil {
+			return fmt.Errorf("analyze %s: %w", chunk.Table.GetName(), err)
+		}
+	}
+	tracker.updateState(func() { state.isCopied, state.copiedAt = true, tracker.clock })
+	return nil
+}
+
+// analyzeTable makes the target's planner aware of the tenant. Otherwise verification, and
+// the application after the cutover, would read a large tenant as if it had no rows.
+func (tracker *Tracker) analyzeTable(ctx context.Context, table transfer.Side) error {
+	columns := slices.Clone(table.Key)
+	for _, column := range table.OwnerColumns {
+		if !slices.ContainsFunc(columns, func(other tenancy.Column) bool { return other.Name == column.Name }) {
+			columns = append(columns, column)
+		}
+	}
+	err := tracker.applier.Target.Use(ctx, func(conn *pgx.Conn) error {
+		_, err := conn.Exec(ctx, fmt.Sprintf("SET LOCAL lock_timeout = '3s'; SET LOCAL default_statistics_target = 25; ANALYZE %s (%s)",
+			table.Name.Quote(), transfer.JoinColumns(columns, tenancy.Column.Quote)))
+		return err
+	})
+	if pg.HasCode(err, pgerrcode.LockNotAvailable) {
+		return nil // A vacuum or a migration holds the table; statistics affect only speed.
+	}
+	return err
+}
+
+// ClassifyKeys divides a round's changed keys. Keys of copied chunks are applicable. Keys
+// of a chunk in flight are deferred, because its snapshot may predate them. The others are
+// dropped: their chunk's snapshot will follow the round's, which must be open already.
+func (tracker *Tracker) ClassifyKeys(ctx context.Context, table *transfer.Table, keys []changelog.Key) (applicable, deferred []changelog.Key, err error) {
+	state := tracker.byTable[table]
+	tracker.mutex.Lock()
+	runs := state.getRuns()
+	tracker.mutex.Unlock()
+	byState := map[chunkState][]changelog.Key{}
+	if len(runs) == 1 {
+		byState[runs[0].state] = keys
+		return byState[stateCopied], byState[stateCopying], nil
+	}
+	// Only the server can order keys of every type and collation.
+	var cases strings.Builder
+	for _, run := range runs {
+		fmt.Fprintf(&cases, " WHEN %s THEN %d", run.keyRange.GetPredicate(table.Source, transfer.Alias), run.state)
+	}
+	err = tracker.applier.Source.Use(ctx, func(conn *pgx.Conn) error {
+		rows, _ := conn.Query(ctx, fmt.Sprintf("SELECT cellshift_ordinal, CASE%s END FROM %s", cases.String(), transfer.GetKeyRelationSQL(table.Source.Key, keys)), pgx.QueryExecModeExec)
+		var ordinal, keyState int
+		_, err := pgx.ForEachRow(rows, []any{&ordinal, &keyState}, func() error {
+			byState[chunkState(keyState)] = append(byState[chunkState(keyState)], keys[ordinal-1])
+			return nil
+		})
+		return err
+	})
+	return byState[stateCopied], byState[stateCopying], err
+}
+
+// chunkRun is a maximal sequence of chunks that are pending, in flight, or copied.
+type chunkRun struct {
+	state    chunkState
+	keyRange transfer.Range
+}
+
+func (state *tableState) getRuns() []chunkRun {
+	if state.isCopied {
+		return []chunkRun{{state: stateCopied}}
+	}
+	var runs []chunkRun
+	for _, chunk := range state.chunks {
+		if last := len(runs) - 1; last >= 0 && runs[last].state == chunk.state {
+			runs[last].keyRange.Upper = chunk.Range.Upper
+		} else {
+			runs = append(runs, chunkRun{state: chunk.state, keyRange: chunk.Range})
+		}
+	}
+	return runs
+}

@@ -1,0 +1,186 @@
+package chunk
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+const planningConcurrency = 8
+
+// Signature summarizes everything that a table's verification relies on.
+// A chunk that was verified under another signature is verified again.
+type Signature string
+
+// LoadOptions configures Load.
+type LoadOptions struct {
+	ChunkBytes int64
+	// HasRetainedRows says that the target holds an old copy of the tenant. It is then
+	// verified and repaired instead of copied.
+	HasRetainedRows bool
+	// HasEqualCollation is true if both cells order text alike.
+	HasEqualCollation bool
+	GetSignature      func(*transfer.Table) Signature
+	// EstimatedRows maps table names to the tenant's row count, for the progress report.
+	EstimatedRows map[string]int64
+}
+
+type chunkRecord struct {
+	Index                  int
+	Relation, KeySignature string
+	LowerBound, UpperBound []string
+	Copied                 bool
+	RowCount, ByteCount    int64
+	VerifiedSignature      Signature
+}
+
+// Load reads the import's chunks from the target, and plans those of tables that have none.
+func Load(ctx context.Context, applier *transfer.Applier, options LoadOptions) (*Tracker, error) {
+	records, err := readRecords(ctx, applier)
+	if err != nil {
+		return nil, fmt.Errorf("read chunks: %w", err)
+	}
+	tracker := newTracker(applier, options.ChunkBytes)
+	var planned []*tableState
+	var plannedNames []string
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(planningConcurrency)
+	for _, state := range tracker.tables {
+		table := state.table
+		state.signature = options.GetSignature(table)
+		state.estimatedRows, state.hasEstimate = options.EstimatedRows[table.GetName()]
+		stored := records[table.GetName()]
+		if len(stored) > 0 && stored[0].KeySignature == getKeySignature(table) {
+			tracker.restoreChunks(state, stored)
+			// Only the mover that ran the preflight has options.EstimatedRows.
+			state.estimatedRows = cmp.Or(estimateRowCount(table.Source, options.ChunkBytes, len(stored)), state.estimatedRows)
+			continue
+		}
+		planned, plannedNames = append(planned, state), append(plannedNames, table.GetName())
+		group.Go(func() error {
+			chunkBytes := options.ChunkBytes
+			if !options.HasEqualCollation && slices.ContainsFunc(table.Source.Key, isOrderedByCollation) {
+				chunkBytes = math.MaxInt64 // A range would select different rows on the two cells.
+			}
+			ranges, rowCount, err := PlanRanges(groupContext, applier.Source, table.Source, chunkBytes)
+			for _, keyRange := range ranges {
+				// Chunks of another key say nothing about which rows the target has.
+				state.addChunk(keyRange, options.HasRetainedRows || len(stored) > 0)
+			}
+			if rowCount > 0 {
+				state.estimatedRows = rowCount
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	err = applier.UseTarget(ctx, func(conn *pgx.Conn) error {
+		if _, err := conn.Exec(ctx, `DELETE FROM cellshift.chunk WHERE tenant = $1 AND relation = ANY ($2)`, applier.Lease.Tenant, plannedNames); err != nil {
+			return err
+		}
+		return writeRecords(ctx, conn, applier.Lease, planned, func(*transfer.Table) Signature { return "" }, "true")
+	})
+	if err != nil {
+		return nil, fmt.Errorf("record chunks: %w", err)
+	}
+	for _, state := range tracker.tables {
+		state.isCopied = state.counts[statePending] == 0
+	}
+	return tracker, nil
+}
+
+// isOrderedByCollation is false only for the common types that are known not to be.
+func isOrderedByCollation(column tenancy.Column) bool {
+	return !slices.Contains([]string{"smallint", "integer", "bigint", "numeric", "uuid", "bytea", "boolean", "date",
+		"timestamp with time zone", "timestamp without time zone"}, column.GetBaseType())
+}
+
+func getKeySignature(table *transfer.Table) string {
+	return transfer.JoinColumns(table.Source.Key, func(column tenancy.Column) string { return column.Quote() + " " + column.Type + column.Collation })
+}
+
+func (tracker *Tracker) restoreChunks(state *tableState, records []chunkRecord) {
+	for _, record := range records {
+		chunk := state.addChunk(transfer.Range{Lower: record.LowerBound, Upper: record.UpperBound}, record.Copied)
+		state.volume.RowCount += record.RowCount
+		state.volume.ByteCount += record.ByteCount
+		switch record.VerifiedSignature {
+		case state.signature:
+			chunk.setState(stateVerified)
+		case "":
+		default:
+			tracker.HasVoidedVerification = true
+		}
+	}
+}
+
+func readRecords(ctx context.Context, applier *transfer.Applier) (map[string][]chunkRecord, error) {
+	records := map[string][]chunkRecord{}
+	return records, applier.UseTarget(ctx, func(conn *pgx.Conn) error {
+		tenant := applier.Lease.Tenant
+		if _, err := conn.Exec(ctx, `DELETE FROM cellshift.chunk WHERE tenant = $1 AND epoch <> $2`, tenant, applier.Lease.Epoch); err != nil {
+			return err
+		}
+		hasChanged, err := fence.ClearCascadedChanges(ctx, conn, tenant)
+		if err == nil && hasChanged {
+			_, err = conn.Exec(ctx, `UPDATE cellshift.chunk SET verified_signature = 'void' WHERE tenant = $1`, tenant)
+		}
+		if err != nil {
+			return err
+		}
+		rows, _ := conn.Query(ctx, `SELECT chunk_index, relation, key_signature, lower_bound, upper_bound, copied, row_count, byte_count, verified_signature
+			FROM cellshift.chunk WHERE tenant = $1 ORDER BY chunk_index`, tenant)
+		stored, err := pgx.CollectRows(rows, pgx.RowToStructByPos[chunkRecord])
+		for _, record := range stored {
+			records[record.Relation] = append(records[record.Relation], record)
+		}
+		return err
+	})
+}
+
+// writeRecords stores the chunks of tables for lease's epoch, in one statement, if condition holds.
+func writeRecords(ctx context.Context, conn *pgx.Conn, lease fence.Lease, tables []*tableState, getSignature func(*transfer.Table) Signature, condition string) error {
+	records := []chunkRecord{}
+	for _, state := range tables {
+		record := chunkRecord{Relation: state.table.GetName(), KeySignature: getKeySignature(state.table), VerifiedSignature: getSignature(state.table)}
+		for _, chunk := range state.chunks {
+			record.Index, record.LowerBound, record.UpperBound, record.Copied = chunk.index, chunk.Range.Lower, chunk.Range.Upper, chunk.state >= stateCopied
+			records = append(records, record)
+		}
+	}
+	_, err := conn.Exec(ctx, `
+		INSERT INTO cellshift.chunk (tenant, epoch, relation, chunk_index, key_signature, lower_bound, upper_bound, copied, verified_signature)
+		SELECT $1::text, $2::bigint, * FROM json_to_recordset($3) AS records("Relation" text, "Index" integer, "KeySignature" text,
+			"LowerBound" text[], "UpperBound" text[], "Copied" boolean, "VerifiedSignature" text) WHERE `+condition+`
+		ON CONFLICT (tenant, relation, chunk_index) DO UPDATE SET verified_signature = excluded.verified_signature`,
+		pgx.QueryExecModeDescribeExec, lease.Tenant, lease.Epoch, records)
+	return err
+}
+
+// WriteReversed records the chunks, which must all be verified, on the source for the next epoch.
+func (tracker *Tracker) WriteReversed(ctx context.Context, source *pgx.Conn, getSignature func(*transfer.Table) Signature) error {
+	next := tracker.applier.Lease
+	next.Epoch++
+	if err := writeRecords(ctx, source, next, tracker.tables, getSignature, fence.GetExportPredicate(tracker.applier.Lease)); err != nil {
+		return fmt.Errorf("record chunks for reverse replication: %w", err)
+	}
+	return nil
+}
+
+// getUpdateSQL returns the statement that applies assignments to the chunk's record.
+func (chunk *Chunk) getUpdateSQL(assignments string) string {
+	return fmt.Sprintf("UPDATE cellshift.chunk SET %s WHERE tenant = %s AND relation = %s AND chunk_index = %d",
+		assignments, pg.QuoteLiteral(chunk.Table.Source.Tenant), pg.QuoteLiteral(chunk.Table.GetName()), chunk.index)
+}

@@ -1,0 +1,197 @@
+package chunk
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
+)
+
+type chunkState int
+
+const (
+	statePending chunkState = iota
+	stateCopying
+	stateCopied
+	stateVerifying
+	stateVerified
+	stateCount
+)
+
+// Clock orders the tracker's events against the source snapshots of rounds.
+type Clock int64
+
+// Chunk is one key range of one table.
+type Chunk struct {
+	transfer.TableRange
+
+	owner *tableState
+	index int
+	state chunkState
+	// predatesSession is true if the target had the chunk's rows when the tracker was loaded.
+	predatesSession bool
+	// repairedAt is when the chunk's latest differences were scheduled for repair.
+	repairedAt    Clock
+	mismatchCount int
+}
+
+func (chunk *Chunk) setState(state chunkState) {
+	chunk.owner.counts[chunk.state]--
+	chunk.owner.counts[state]++
+	chunk.state = state
+}
+
+type tableState struct {
+	table *transfer.Table
+	// name is cached, because every heartbeat reports it.
+	name string
+	// prerequisites are the ancestors that precede the table. In a cycle, others follow it.
+	prerequisites []*tableState
+	ancestors     []*tableState
+	signature     Signature
+	chunks        []*Chunk
+	counts        [stateCount]int
+	volume        transfer.Volume
+	estimatedRows int64
+	// hasEstimate is true if preflight has sized the tenant's part of the table.
+	hasEstimate bool
+	// isCopied is set, at copiedAt, once every chunk is copied and the table is analyzed.
+	isCopied bool
+	copiedAt Clock
+}
+
+func (state *tableState) addChunk(keyRange transfer.Range, isCopied bool) *Chunk {
+	chunk := &Chunk{TableRange: transfer.TableRange{Table: state.table, Range: keyRange}, owner: state, index: len(state.chunks), predatesSession: isCopied}
+	state.chunks = append(state.chunks, chunk)
+	state.counts[statePending]++
+	if isCopied {
+		chunk.setState(stateCopied)
+	}
+	return chunk
+}
+
+func (state *tableState) isVerified() bool { return state.counts[stateVerified] == len(state.chunks) }
+
+// Tracker schedules the chunks of one import. It is safe for concurrent use.
+type Tracker struct {
+	// HasVoidedVerification is true if a stored verification no longer applies.
+	HasVoidedVerification bool
+
+	applier    *transfer.Applier
+	chunkBytes int64
+	tables     []*tableState
+	byTable    map[*transfer.Table]*tableState
+
+	mutex   sync.Mutex
+	clock   Clock
+	changed chan struct{}
+}
+
+func newTracker(applier *transfer.Applier, chunkBytes int64) *Tracker {
+	tracker := &Tracker{applier: applier, chunkBytes: chunkBytes, byTable: map[*transfer.Table]*tableState{}, changed: make(chan struct{})}
+	for _, table := range applier.Catalog.Owned {
+		state := &tableState{table: table, name: table.GetName()}
+		for _, ancestor := range table.Ancestors {
+			if preceding := tracker.byTable[ancestor]; preceding != nil {
+				state.prerequisites = append(state.prerequisites, preceding)
+			}
+		}
+		tracker.tables = append(tracker.tables, state)
+		tracker.byTable[table] = state
+	}
+	for _, state := range tracker.tables {
+		for _, ancestor := range state.table.Ancestors {
+			state.ancestors = append(state.ancestors, tracker.byTable[ancestor])
+		}
+	}
+	// Parents unblock other tables. Large tables go early, so that their verification
+	// overlaps the copy of the small ones.
+	slices.SortStableFunc(tracker.tables, func(left, right *tableState) int {
+		return cmp.Or(
+			cmp.Compare(min(1, len(right.table.Source.Children)), min(1, len(left.table.Source.Children))),
+			cmp.Compare(right.table.Source.EstimatedBytes, left.table.Source.EstimatedBytes))
+	})
+	return tracker
+}
+
+// updateState runs change under the mutex at a new Clock, and wakes the waiters.
+func (tracker *Tracker) updateState(change func()) {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	tracker.clock++
+	change()
+	close(tracker.changed)
+	tracker.changed = make(chan struct{})
+}
+
+// waitUntil blocks until condition, evaluated under the mutex, is true.
+func (tracker *Tracker) waitUntil(ctx context.Context, condition func() bool) error {
+	for {
+		tracker.mutex.Lock()
+		isMet, changed := condition(), tracker.changed
+		tracker.mutex.Unlock()
+		if isMet {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// GetClock returns the current Clock. A snapshot taken later sees what every chunk
+// copied up to then has seen.
+func (tracker *Tracker) GetClock() Clock {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	return tracker.clock
+}
+
+func (tracker *Tracker) isCopied() bool {
+	return !slices.ContainsFunc(tracker.tables, func(state *tableState) bool { return !state.isCopied })
+}
+
+func (tracker *Tracker) isVerified() bool {
+	return !slices.ContainsFunc(tracker.tables, func(state *tableState) bool { return !state.isVerified() })
+}
+
+// GetPhase returns COPYING, VERIFYING, or READY once every chunk is verified.
+func (tracker *Tracker) GetPhase() cellshiftv1.Phase {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	switch {
+	case !tracker.isCopied():
+		return cellshiftv1.Phase_PHASE_COPYING
+	case !tracker.isVerified():
+		return cellshiftv1.Phase_PHASE_VERIFYING
+	}
+	return cellshiftv1.Phase_PHASE_READY
+}
+
+// AddProgress adds the row, byte and chunk counts to progress.
+func (tracker *Tracker) AddProgress(progress *cellshiftv1.Progress) {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	for _, state := range tracker.tables {
+		total, verified := len(state.chunks), state.counts[stateVerified]
+		copied := total - state.counts[statePending] - state.counts[stateCopying]
+		estimatedRows := max(state.estimatedRows, state.volume.RowCount)
+		if copied > 0 {
+			estimatedRows = state.volume.RowCount * int64(total) / int64(copied)
+		}
+		progress.RowsCopied += state.volume.RowCount
+		progress.BytesCopied += state.volume.ByteCount
+		progress.RowsEstimated += estimatedRows
+		progress.ChunksTotal += int64(total)
+		progress.ChunksCopied += int64(copied)
+		progress.ChunksVerified += int64(verified)
+		progress.Tables = append(progress.Tables, &cellshiftv1.TableProgress{
+			Table: state.name, RowsCopied: state.volume.RowCount, ChunksTotal: int32(total), ChunksCopied: int32(copied), ChunksVerified: int32(verified),
+		})
+	}
+}

@@ -1,0 +1,89 @@
+package chunk
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/pg"
+)
+
+// WaitForVerification blocks until a chunk could be verified under a new snapshot, or
+// returns false when all are verified.
+func (tracker *Tracker) WaitForVerification(ctx context.Context) (hasChunk bool, err error) {
+	err = tracker.waitUntil(ctx, func() bool {
+		hasChunk = tracker.selectVerification(tracker.clock) != nil
+		return hasChunk || tracker.isVerified()
+	})
+	return hasChunk, err
+}
+
+// ClaimVerification returns chunks that must equal the source under a snapshot taken
+// after clock, once that snapshot's round is applied. It returns nil if there are none.
+func (tracker *Tracker) ClaimVerification(clock Clock) Batch {
+	return tracker.claimBatch(stateVerifying, func() *Chunk { return tracker.selectVerification(clock) })
+}
+
+func (tracker *Tracker) selectVerification(clock Clock) *Chunk {
+	isNewer := func(state *tableState) bool { return !state.isCopied || state.copiedAt > clock }
+	// A missing parent hides its children, so parents are repaired first.
+	isUnverified := func(state *tableState) bool {
+		return !state.isVerified() || slices.ContainsFunc(state.chunks, func(chunk *Chunk) bool { return chunk.repairedAt > clock })
+	}
+	for _, state := range tracker.tables {
+		if state.counts[stateCopied] == 0 || isNewer(state) || slices.ContainsFunc(state.ancestors, isNewer) || slices.ContainsFunc(state.prerequisites, isUnverified) {
+			continue
+		}
+		for _, chunk := range state.chunks {
+			if chunk.state == stateCopied && chunk.repairedAt <= clock {
+				return chunk
+			}
+		}
+	}
+	return nil
+}
+
+// MarkVerified records that claimed chunks matched.
+func (tracker *Tracker) MarkVerified(ctx context.Context, batch Batch) error {
+	// A lost commit costs only another comparison.
+	statements := []string{fence.GetLeaseCheckSQL(tracker.applier.Lease), "SET LOCAL synchronous_commit = off"}
+	for _, chunk := range batch {
+		statements = append(statements, chunk.getUpdateSQL("verified_signature = "+pg.QuoteLiteral(chunk.owner.signature)))
+		if !chunk.predatesSession {
+			continue
+		}
+		// The table may have gained a foreign key since its rows were copied.
+		if err := tracker.applier.CheckRangeReferences(ctx, chunk.Table, chunk.Range); err != nil {
+			return fmt.Errorf("check references of %s: %w", chunk.Table.GetName(), err)
+		}
+	}
+	err := tracker.applier.Target.Use(ctx, func(conn *pgx.Conn) error {
+		_, err := conn.Exec(ctx, strings.Join(statements, ";"))
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("record verified chunk: %w", err)
+	}
+	tracker.updateState(func() {
+		for _, chunk := range batch {
+			chunk.setState(stateVerified)
+		}
+	})
+	return nil
+}
+
+// MarkRepaired returns a claimed chunk whose differences have been spooled, to be verified
+// again. The result is how often it has mismatched.
+func (tracker *Tracker) MarkRepaired(chunk *Chunk) (mismatchCount int) {
+	tracker.updateState(func() {
+		chunk.setState(stateCopied)
+		chunk.repairedAt = tracker.clock
+		chunk.mismatchCount++
+		mismatchCount = chunk.mismatchCount
+	})
+	return mismatchCount
+}

@@ -1,0 +1,167 @@
+// Package cleanup deletes a tenant's rows from a cell that does not own it: the target of
+// an aborted move, or the source of a finished one.
+//
+// Every transaction first checks that the cell is importing the tenant under the caller's
+// lease, so a purge cannot run on the owning cell. Its sessions are in replica role, so
+// no foreign key cascades into a neighbour's rows.
+package cleanup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/failpoint"
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/mover/chunk"
+	"github.com/cellshift/cellshift/internal/mover/throttle"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/remap"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// Purge is one run of a deletion. A new run resumes an interrupted one, since the
+// remaining rows are its only state.
+type Purge struct {
+	Lease  fence.Lease
+	Schema *tenancy.Schema
+	// Pool has the sessions of transfer.SetUpWriteSession.
+	Pool        *pg.Pool
+	Throttle    *throttle.Throttle
+	RowsDeleted *atomic.Int64
+}
+
+// ForgetChunks deletes the record of what was copied and verified, and the key mapping that it was copied with.
+func (purge Purge) ForgetChunks(ctx context.Context) error {
+	if err := purge.deleteRecords(ctx, "chunk"); err != nil {
+		return err
+	}
+	return transfer.UseLease(ctx, purge.Pool, purge.Lease, func(conn *pgx.Conn) error { return remap.Discard(ctx, conn, purge.Lease) })
+}
+
+func (purge Purge) deleteRecords(ctx context.Context, table string) error {
+	return transfer.UseLease(ctx, purge.Pool, purge.Lease, func(conn *pgx.Conn) error {
+		_, err := conn.Exec(ctx, "DELETE FROM cellshift."+table+" WHERE tenant = $1", purge.Lease.Tenant)
+		return err
+	})
+}
+
+// DeleteRows deletes the tenant's rows, and the shared rows that only its import needed.
+func (purge Purge) DeleteRows(ctx context.Context) error {
+	for _, level := range slices.Backward(purge.getLevels()) {
+		if err := purge.deleteLevel(ctx, level); err != nil {
+			return err
+		}
+	}
+	// Each pass can turn the next generation into orphans, or leave a shared row unreferenced.
+	for _, pass := range []func(context.Context, transfer.Side) (int64, error){purge.deleteOrphans, purge.deleteSharedRows} {
+		for isDone := false; !isDone; {
+			isDone = true
+			for _, table := range purge.Schema.Tables {
+				rowCount, err := pass(ctx, transfer.Side{Table: table, Tenant: purge.Lease.Tenant})
+				if err != nil {
+					return fmt.Errorf("delete from %s: %w", table.Name, err)
+				}
+				isDone = isDone && rowCount == 0
+			}
+		}
+	}
+	if err := purge.deleteRecords(ctx, "imported_shared_row"); err != nil {
+		return err
+	}
+	return purge.deleteRecords(ctx, "detached_parent")
+}
+
+// getLevels groups the owned tables so that each follows its parents, except in a cycle.
+func (purge Purge) getLevels() [][]*tenancy.Table {
+	var levels [][]*tenancy.Table
+	depths := map[*tenancy.Table]int{}
+	for _, table := range purge.Schema.Tables {
+		if table.Kind != tenancy.KindOwned {
+			continue
+		}
+		depth := 0
+		for _, link := range table.Parents {
+			if parentDepth, precedes := depths[link.Parent]; precedes {
+				depth = max(depth, parentDepth+1)
+			}
+		}
+		if depths[table] = depth; depth == len(levels) {
+			levels = append(levels, nil)
+		}
+		levels[depth] = append(levels[depth], table)
+	}
+	return levels
+}
+
+func (purge Purge) deleteLevel(ctx context.Context, level []*tenancy.Table) error {
+	streams, ctx := purge.Throttle.NewGroup(ctx)
+	for _, table := range level {
+		side := transfer.Side{Table: table, Tenant: purge.Lease.Tenant}
+		ranges, _, err := chunk.PlanRanges(ctx, purge.Pool, side, chunk.DefaultChunkBytes)
+		if err != nil {
+			return streams.Abort(err)
+		}
+		// In a cycle, rows outlive their parents, and are found as orphans afterwards.
+		isCyclic := slices.ContainsFunc(table.Children, func(link *tenancy.ParentLink) bool {
+			return slices.Index(purge.Schema.Tables, link.Child) <= slices.Index(purge.Schema.Tables, table)
+		})
+		for _, keyRange := range ranges {
+			statement := "WITH deleted AS (DELETE " + side.GetRangeSQL(keyRange) + " RETURNING 1) SELECT count(*) FROM deleted"
+			if isCyclic {
+				statement = side.GetDeleteSQL(side.GetRangeSQL(keyRange), "count(*)")
+			}
+			if err := streams.Acquire(ctx); err != nil {
+				return streams.Abort(err)
+			}
+			streams.Go(func() error {
+				rowCount, err := purge.runDelete(ctx, statement)
+				if err != nil {
+					return fmt.Errorf("delete from %s: %w", table.Name, err)
+				}
+				return purge.Throttle.Pace(ctx, int(rowCount*table.EstimatedBytes/max(table.EstimatedRows, rowCount, 1)))
+			})
+		}
+	}
+	return streams.Wait()
+}
+
+func (purge Purge) runDelete(ctx context.Context, statement string) (rowCount int64, err error) {
+	failpoint.Reach("cleanup/before-delete")
+	err = transfer.UseLease(ctx, purge.Pool, purge.Lease, func(conn *pgx.Conn) error {
+		// The durable commit that ends the import flushes this one.
+		if _, err := conn.Exec(ctx, "SET LOCAL synchronous_commit = off"); err != nil {
+			return err
+		}
+		return conn.QueryRow(ctx, statement, pgx.QueryExecModeExec).Scan(&rowCount)
+	})
+	purge.RowsDeleted.Add(rowCount)
+	failpoint.Reach("cleanup/after-delete")
+	return rowCount, err
+}
+
+func (purge Purge) deleteOrphans(ctx context.Context, table transfer.Side) (total int64, err error) {
+	for _, link := range table.Parents {
+		rowCount, err := purge.runDelete(ctx, table.GetDeleteSQL(table.GetOrphanSQL(link), "count(*)"))
+		if err != nil {
+			return 0, err
+		}
+		total += rowCount
+	}
+	return total, nil
+}
+
+func (purge Purge) deleteSharedRows(ctx context.Context, table transfer.Side) (rowCount int64, err error) {
+	if table.Kind != tenancy.KindShared {
+		return 0, nil
+	}
+	err = transfer.UseLease(ctx, purge.Pool, purge.Lease, func(conn *pgx.Conn) error {
+		rowCount, err = transfer.DeleteUnreferencedRows(ctx, conn, table, purge.Schema, "true")
+		return err
+	})
+	return rowCount, err
+}

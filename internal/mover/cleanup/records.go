@@ -1,0 +1,45 @@
+package cleanup
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/failpoint"
+	"github.com/cellshift/cellshift/internal/fence"
+)
+
+// beginSQL lets the server release the row locks of a suspended mover, for which its successor would wait.
+const beginSQL = "BEGIN ISOLATION LEVEL REPEATABLE READ; SET LOCAL idle_in_transaction_session_timeout = '2s'"
+
+// ClearRecords deletes the tenant's move records that the cell's state makes obsolete:
+// the spool unless it is exporting, and those of the import if it owns the tenant. One
+// snapshot serves all statements, so a delayed call cannot touch a later move's records.
+func ClearRecords(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey) error {
+	err := pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{BeginQuery: beginSQL}, func(transaction pgx.Tx) error {
+		status, err := fence.GetStatus(ctx, transaction, tenant)
+		if err != nil {
+			return err
+		}
+		var tables []string
+		if status.State != fence.StateExporting {
+			tables = append(tables, "spooled_change")
+		}
+		if status.State == fence.StateActive || status.State == fence.StateExporting {
+			tables = append(tables, "chunk", "detached_parent", "imported_shared_row")
+		}
+		for _, table := range tables {
+			if _, err := transaction.Exec(ctx, "DELETE FROM cellshift."+table+" WHERE tenant = $1", tenant); err != nil {
+				return err
+			}
+		}
+		failpoint.Reach(failpoint.Name("records/before-commit-" + status.State))
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("clear obsolete move records: %w", err)
+	}
+	return nil
+}

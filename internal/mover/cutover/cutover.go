@@ -1,0 +1,157 @@
+// Package cutover runs one attempt to flip a tenant's ownership.
+//
+// The authority's decision is the only commit point. If the mover stops at any line,
+// the freeze ends with its connection or its idle timeout, and a controller aborts the
+// undecided attempt or finishes the committed one.
+package cutover
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/api/cellshift/v1/cellshiftv1connect"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/failpoint"
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/pg"
+)
+
+const (
+	// routerGracePeriod lets the short transactions that routers have admitted reach their
+	// first write. One that has only read when the freeze begins cannot be replayed.
+	routerGracePeriod = 5 * time.Millisecond
+	// DrainTimeout is the longest that an attempt keeps the tenant frozen for the drain.
+	DrainTimeout = 500 * time.Millisecond
+	// freezeIdleTimeout ends the freeze of a mover that hangs.
+	freezeIdleTimeout = time.Second
+	// attemptTimeout exceeds the time after which the controllers take over.
+	attemptTimeout = 3 * time.Second
+)
+
+// Cutover describes an attempt. Source and Target must have been connected before the
+// verification that it relies on, so that a failover in between fails the attempt.
+type Cutover struct {
+	Authority      cellshiftv1connect.WorkServiceClient
+	JobLease       *cellshiftv1.JobLease
+	Lease          fence.Lease
+	Source, Target *pgx.Conn
+	TargetName     domain.CellName
+	// ExportsAfterwards activates the tenant as exporting, for reverse replication.
+	ExportsAfterwards bool
+	// LockTimeout bounds the wait for the tenant's writers in flight.
+	LockTimeout time.Duration
+	// Drain makes the target durably equal to the frozen source, and verifies that.
+	Drain    func(context.Context) error
+	Progress *cellshiftv1.Progress
+
+	attempt  domain.Attempt
+	timeline cellshiftv1.CutoverTimeline
+}
+
+// Run returns nil if the target now owns the tenant. It does not stop when ctx is
+// cancelled, so that the tenant is never left waiting for recovery without need.
+func (cutover *Cutover) Run(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), attemptTimeout)
+	defer cancel()
+	timeline := &cutover.timeline
+
+	if err := runStep("prepare", &timeline.PrepareMs, func() error { return cutover.prepareAttempt(ctx) }); err != nil {
+		return err
+	}
+	pauseStart := time.Now()
+	cause := cutover.sealSource(ctx)
+	var isCommitted bool
+	err := runStep("commit", &timeline.CommitMs, func() (err error) {
+		isCommitted, err = cutover.decideAttempt(ctx, cause == nil)
+		return err
+	})
+	switch {
+	case err != nil:
+		return errors.Join(cause, err) // The outcome is unknown, so neither cell may open.
+	case isCommitted:
+		err = runStep("activate", &timeline.ActivateMs, func() error {
+			return fence.Activate(ctx, cutover.Target, cutover.Lease.Tenant, cutover.Lease.Epoch, cutover.attempt, cutover.ExportsAfterwards)
+		})
+	default:
+		if cause == nil {
+			cause = errors.New("the authority aborted the attempt")
+		}
+		err = runStep("unseal", new(float64), func() error {
+			return fence.Unseal(ctx, cutover.Source, cutover.Lease.Tenant, cutover.Lease.Epoch, cutover.attempt)
+		})
+	}
+	if err != nil {
+		return errors.Join(cause, err)
+	}
+	timeline.PauseMs = time.Since(pauseStart).Seconds() * 1000
+	return errors.Join(cause, runStep("complete", new(float64), func() error { return cutover.completeAttempt(ctx, cause) }))
+}
+
+// sealSource freezes the tenant's writes, drains the last changes and seals the source.
+func (cutover *Cutover) sealSource(ctx context.Context) error {
+	var frozen *fence.Frozen
+	err := runStep("freeze", &cutover.timeline.FreezeMs, func() (err error) {
+		if err = pg.Sleep(ctx, routerGracePeriod); err == nil {
+			frozen, err = fence.Freeze(ctx, cutover.Source, cutover.Lease, cutover.attempt,
+				fence.FreezeOptions{LockTimeout: cutover.LockTimeout, IdleTimeout: freezeIdleTimeout, StandbyTimeout: DrainTimeout})
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := runStep("drain", &cutover.timeline.DrainMs, func() error { return cutover.drainChanges(ctx) }); err != nil {
+		return errors.Join(err, frozen.Release(ctx))
+	}
+	return runStep("seal", &cutover.timeline.SealMs, func() error { return frozen.Seal(ctx, cutover.TargetName) })
+}
+
+func (cutover *Cutover) drainChanges(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, DrainTimeout)
+	defer cancel()
+	if err := cutover.Drain(ctx); err != nil {
+		return err
+	}
+	return fence.MarkDrained(ctx, cutover.Target, cutover.Lease, cutover.attempt, DrainTimeout)
+}
+
+func (cutover *Cutover) prepareAttempt(ctx context.Context) error {
+	response, err := cutover.Authority.PrepareCutover(ctx, &cellshiftv1.PrepareCutoverRequest{Lease: cutover.JobLease, Progress: cutover.Progress})
+	cutover.attempt = domain.Attempt(response.GetAttempt())
+	return err
+}
+
+func (cutover *Cutover) decideAttempt(ctx context.Context, commit bool) (isCommitted bool, err error) {
+	response, err := cutover.Authority.DecideCutover(ctx, &cellshiftv1.DecideCutoverRequest{Lease: cutover.JobLease, Attempt: int64(cutover.attempt), Commit: commit})
+	return response.GetCommitted(), err
+}
+
+func (cutover *Cutover) completeAttempt(ctx context.Context, cause error) error {
+	request := &cellshiftv1.CompleteCutoverRequest{Lease: cutover.JobLease, Attempt: int64(cutover.attempt), Timeline: &cutover.timeline}
+	if cause != nil {
+		request.Error = cause.Error()
+	}
+	_, err := cutover.Authority.CompleteCutover(ctx, request)
+	return err
+}
+
+// GetTimeline returns the duration of each step that has run.
+func (cutover *Cutover) GetTimeline() *cellshiftv1.CutoverTimeline { return &cutover.timeline }
+
+// runStep times a step, between the failpoints cutover/before-NAME and cutover/after-NAME.
+func runStep(name string, milliseconds *float64, step func() error) error {
+	failpoint.Reach(failpoint.Name("cutover/before-" + name))
+	start := time.Now()
+	err := step()
+	*milliseconds = time.Since(start).Seconds() * 1000
+	if err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	failpoint.Reach(failpoint.Name("cutover/after-" + name))
+	return nil
+}

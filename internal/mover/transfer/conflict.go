@@ -1,0 +1,166 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+func getStagingName(itemIndex int) string {
+	return fmt.Sprintf("pg_temp.cellshift_staging_%d", itemIndex)
+}
+
+// hasDeferrableIndex reports whether the replica role would let a duplicate into the table.
+func (table *Table) hasDeferrableIndex() bool {
+	return slices.ContainsFunc(table.Target.UniqueIndexes, func(index tenancy.UniqueIndex) bool { return index.Deferrable })
+}
+
+// insertStagedRows moves staged rows into their tables. A conflicting row of the tenant
+// comes from another snapshot: it is evicted, and copied again by a later round.
+// Any other conflicting row is a collision.
+func (applier *Applier) insertStagedRows(ctx context.Context, source, target *pgx.Conn, transfer transfer) error {
+	for itemIndex, item := range transfer.items {
+		table, staging := item.table, getStagingName(itemIndex)
+		if _, err := target.Exec(ctx, "ANALYZE "+staging); err != nil {
+			return err
+		}
+		var evicted []changelog.Change
+		for _, index := range table.Target.UniqueIndexes {
+			conflictSQL := table.Target.getFromSQL(getConflictPredicate(index, staging))
+			keys, err := collectKeys(ctx, target, table.Target.GetDeleteSQL(
+				conflictSQL+" AND coalesce("+table.Target.getImportedPredicate()+", false)", table.Target.GetKeySQL(table.Target.Key)))
+			if err != nil {
+				return fmt.Errorf("evict stale rows of %s: %w", table.GetName(), err)
+			}
+			if keys, err = table.filterExistingKeys(ctx, source, transfer.snapshot, keys); err != nil {
+				return fmt.Errorf("look up evicted rows of %s: %w", table.GetName(), err)
+			}
+			for _, key := range keys {
+				evicted = append(evicted, changelog.Change{Kind: changelog.KindRow, TableOID: table.Source.OID, Key: key})
+			}
+			// A row of the tenant that has committed since the DELETE fails the INSERT, which is retried.
+			if err := table.checkCollision(ctx, target, index, conflictSQL); err != nil {
+				return err
+			}
+		}
+		columns := JoinColumns(table.copyColumns, tenancy.Column.Quote)
+		_, err := target.Exec(ctx, fmt.Sprintf("INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %[2]s FROM %s", table.Target.Name.Quote(), columns, staging))
+		if err != nil {
+			return fmt.Errorf("insert into %s: %w", table.GetName(), err)
+		}
+		if err := table.recheckDeferrableIndexes(ctx, target, staging); err != nil {
+			return err
+		}
+		if err := applier.Spool(ctx, evicted); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkCollision fails if the FROM and WHERE clauses select a row that is not the move's own.
+func (table *Table) checkCollision(ctx context.Context, target *pgx.Conn, index tenancy.UniqueIndex, conflictSQL string) error {
+	expressions := strings.Join(index.Expressions, ", ")
+	var value string
+	// With LIMIT, the planner expects an early match and compares every pair of rows.
+	err := target.QueryRow(ctx, fmt.Sprintf("SELECT min(ROW(%s)::text) %s AND (%s) IS NOT TRUE HAVING count(*) > 0", expressions, conflictSQL, table.Target.getImportedPredicate()), pgx.QueryExecModeExec).Scan(&value)
+	switch {
+	case errors.Is(err, pgx.ErrNoRows):
+		return nil
+	case err != nil:
+		return fmt.Errorf("check constraint %s: %w", index.Name, err)
+	}
+	return fmt.Errorf("%w: collision on constraint %s of %s: (%s) = %s belongs to a row on the target that is not the tenant's; change one of the rows, or start again with --on-collision isolate",
+		ErrUnmovable, index.Name, table.GetName(), expressions, value)
+}
+
+// recheckDeferrableIndexes does, after the INSERT, the check that the replica role skips.
+// A neighbour's later insert sees the new index entries and checks itself. An earlier one
+// may be uncommitted, so the table's current writers are waited for.
+func (table *Table) recheckDeferrableIndexes(ctx context.Context, target *pgx.Conn, staging string) error {
+	for _, index := range table.Target.UniqueIndexes {
+		isTenantScoped := !index.Exclusion && len(table.Target.OwnerColumns) == 1 && table.Target.OwnerColumns[0].NotNull &&
+			slices.Contains(index.Expressions, table.Target.OwnerColumns[0].Name)
+		if !index.Deferrable || isTenantScoped {
+			continue
+		}
+		if err := table.waitForWriters(ctx, target); err != nil {
+			return fmt.Errorf("check deferrable constraint %s: %w", index.Name, err)
+		}
+		conflictSQL := table.Target.getFromSQL(getConflictPredicate(index, staging) + " AND NOT " + Alias + ".xmin = pg_current_xact_id()::xid")
+		if err := table.checkCollision(ctx, target, index, conflictSQL); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writerTimeout ends a wait for a neighbour that is itself waiting for the staged rows.
+const writerTimeout = 2 * time.Second
+
+func (table *Table) waitForWriters(ctx context.Context, target *pgx.Conn) error {
+	var writers []string
+	for start := time.Now(); time.Since(start) < writerTimeout; {
+		err := target.QueryRow(ctx, `SELECT array_agg(virtualtransaction) FROM pg_locks
+			WHERE mode = 'RowExclusiveLock' AND granted AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+				AND (relation = $1 OR relation IN (SELECT relid FROM pg_partition_tree($1))) AND coalesce(virtualtransaction = ANY ($2), true)
+				AND NOT EXISTS (SELECT FROM pg_stat_get_activity(pid) WHERE pg_locks.pid IS NOT NULL AND application_name = 'cellshift')`, table.Target.OID, writers).Scan(&writers)
+		if err != nil || len(writers) == 0 {
+			return err
+		}
+		if err := pg.Sleep(ctx, time.Millisecond); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("transaction %s on the target has been writing to %s for more than %s", writers[0], table.GetName(), writerTimeout)
+}
+
+// filterExistingKeys returns the keys that the tenant has under a round's snapshot. Evicting any other
+// row is final. Spooling it anyway would make every round incomplete, and so starve verification,
+// for as long as the writes reach rows that an old copy holds under other keys.
+func (table *Table) filterExistingKeys(ctx context.Context, source *pgx.Conn, snapshot pg.SnapshotID, keys []changelog.Key) ([]changelog.Key, error) {
+	if snapshot == "" || len(keys) == 0 {
+		return keys, nil
+	}
+	return table.listOwnedKeys(ctx, source, snapshot, keys)
+}
+
+// listOwnedKeys returns those of keys that the tenant has on the source, under snapshot or else a new one.
+func (table *Table) listOwnedKeys(ctx context.Context, source *pgx.Conn, snapshot pg.SnapshotID, keys []changelog.Key) (existing []changelog.Key, err error) {
+	err = pgx.BeginTxFunc(ctx, source, pgx.TxOptions{BeginQuery: snapshot.GetBeginSQL()}, func(transaction pgx.Tx) error {
+		existing, err = collectKeys(ctx, transaction, "SELECT "+table.Source.GetKeySQL(table.Source.Key)+" "+table.Source.getOwnedKeysSQL(keys))
+		return err
+	})
+	return existing, err
+}
+
+// getConflictPredicate is true for a row that conflicts on index with a row of staging.
+// The index's unqualified expressions bind to staging inside the innermost query, and to
+// the selected table outside it.
+func getConflictPredicate(index tenancy.UniqueIndex, staging string) string {
+	isIndexed := "true"
+	if index.Predicate != "" {
+		isIndexed = "(" + index.Predicate + ")"
+	}
+	var values, comparisons []string
+	for position, expression := range index.Expressions {
+		name := fmt.Sprintf("cellshift_value_%d", position)
+		values = append(values, fmt.Sprintf("(%s) AS %s", expression, name))
+		comparison := fmt.Sprintf("(%s) %s %s", expression, index.Operators[position], name)
+		if index.NullsNotDistinct {
+			comparison = fmt.Sprintf("(%s OR (%s) IS NULL AND %s IS NULL)", comparison, expression, name)
+		}
+		comparisons = append(comparisons, comparison)
+	}
+	return fmt.Sprintf("%s AND EXISTS (SELECT FROM (SELECT %s FROM %s WHERE %[1]s) staged WHERE %[4]s)",
+		isIndexed, strings.Join(values, ", "), staging, strings.Join(comparisons, " AND "))
+}

@@ -1,0 +1,107 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/pg"
+)
+
+const (
+	maxTransfers = 8
+	// minSplitKeys is the smallest part into which one table's keys are split.
+	minSplitKeys = 2000
+	// itemCost is the planning cost of one table, in keys.
+	itemCost = 20
+)
+
+// ReplaceKeys makes the tenant's target rows with the given keys equal to its source
+// rows under snapshot, and compares what the target stored. Flush makes them durable.
+func (applier *Applier) ReplaceKeys(ctx context.Context, snapshot pg.SnapshotID, keys map[*Table][]changelog.Key) error {
+	transfers := distributeKeys(keys)
+	conflicted := make([]bool, len(transfers))
+	group, groupContext := errgroup.WithContext(ctx)
+	for index, items := range transfers {
+		group.Go(func() error {
+			if slices.ContainsFunc(items, func(item item) bool { return item.table.hasDeferrableIndex() }) {
+				conflicted[index] = true
+				return nil
+			}
+			// Two parts of one table can wait for each other's unique values.
+			_, err := applier.runTransfer(groupContext, transfer{snapshot: snapshot, items: items, prologue: "SET LOCAL lock_timeout = '200ms';"})
+			if conflicted[index] = isConflict(err); conflicted[index] {
+				return nil
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	remaining := map[*Table][]transfer{}
+	for index, items := range transfers {
+		if !conflicted[index] {
+			continue
+		}
+		for _, single := range items {
+			remaining[single.table] = append(remaining[single.table], transfer{snapshot: snapshot, items: []item{single}, evicts: len(items) == 1})
+		}
+	}
+	return applier.resolveConflicts(ctx, remaining)
+}
+
+// resolveConflicts runs the transfers of each table one after another.
+func (applier *Applier) resolveConflicts(ctx context.Context, transfers map[*Table][]transfer) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxTransfers)
+	for _, parts := range transfers {
+		group.Go(func() error {
+			for _, part := range parts {
+				if _, err := applier.runResolvingConflicts(ctx, part); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// distributeKeys divides the work into transactions of similar cost. A table stays in one
+// transaction unless it is large, so that its deletes precede all of its inserts.
+func distributeKeys(keys map[*Table][]changelog.Key) [][]item {
+	totalCost := 0
+	for _, tableKeys := range keys {
+		totalCost += itemCost + len(tableKeys)
+	}
+	var items []item
+	var transfers [][]item
+	for table, tableKeys := range keys {
+		if table.hasDeferrableIndex() {
+			transfers = append(transfers, []item{{table: table, keys: tableKeys}})
+			continue
+		}
+		partSize := len(tableKeys)
+		if table.Source.KeyIsUnique {
+			partSize = max(minSplitKeys, totalCost/maxTransfers)
+		}
+		// Sorted keys give each part its own index pages, and concurrent lockers one order.
+		slices.Sort(tableKeys)
+		for part := range slices.Chunk(tableKeys, partSize) {
+			items = append(items, item{table: table, keys: part})
+		}
+	}
+	slices.SortFunc(items, func(left, right item) int { return cmp.Compare(len(right.keys), len(left.keys)) })
+	costs := make([]int, min(len(items), maxTransfers))
+	balanced := make([][]item, len(costs))
+	for _, next := range items {
+		cheapest := slices.Index(costs, slices.Min(costs))
+		balanced[cheapest] = append(balanced[cheapest], next)
+		costs[cheapest] += itemCost + len(next.keys)
+	}
+	return append(transfers, balanced...)
+}

@@ -1,0 +1,41 @@
+package transfer
+
+import (
+	"context"
+	"slices"
+)
+
+// TableRange is a key range of one table.
+type TableRange struct {
+	Table *Table
+	Range Range
+}
+
+// batchPrologue ends a transaction on several tables before it can deadlock with a migration.
+const batchPrologue = "SET LOCAL lock_timeout = '50ms';"
+
+// CopyRanges copies the tenant's rows in ranges under a new snapshot: in one transaction, or after a
+// conflict in one for each range. The statements of getEpilogue commit with the range at index.
+// pace is called before each write, and may block.
+func (applier *Applier) CopyRanges(ctx context.Context, ranges []TableRange, pace func(byteCount int) error, getEpilogue func(index int, volume Volume) string) error {
+	items := make([]item, len(ranges))
+	for index, selected := range ranges {
+		items[index] = item{table: selected.Table, keyRange: selected.Range}
+	}
+	if len(items) > 1 && !slices.ContainsFunc(items, func(item item) bool { return item.table.hasDeferrableIndex() }) {
+		_, err := applier.runTransfer(ctx, transfer{items: items, prologue: batchPrologue, sourcePrologue: batchPrologue, getEpilogue: getEpilogue, pace: pace})
+		if !isConflict(err) {
+			return err
+		}
+	}
+	for index := range items {
+		_, err := applier.runResolvingConflicts(ctx, transfer{
+			items: items[index : index+1], pace: pace,
+			getEpilogue: func(_ int, volume Volume) string { return getEpilogue(index, volume) },
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,187 @@
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// reference leads from a moved table to its parent, or to a shared or reference table.
+// The target's sessions check no foreign keys, so each transfer checks these.
+type reference struct {
+	child, parent          *Table
+	columns, parentColumns []tenancy.Column
+	// link is nil for a foreign key to a shared or reference table.
+	link       *tenancy.ParentLink
+	isRequired bool
+	// isSkipped selects the keys for which link yields no tenant, instead of those of the tenant's parents.
+	isSkipped bool
+}
+
+func (catalog *Catalog) addReferences(table *Table) {
+	for _, link := range table.Source.Parents {
+		table.references = append(table.references, &reference{
+			child: table, parent: catalog.byOID[link.Parent.OID], link: link,
+			columns: []tenancy.Column{link.Column}, parentColumns: []tenancy.Column{link.ParentColumn},
+		})
+		if link.HasFallback() {
+			table.references = append(table.references, &reference{child: table, link: link, isSkipped: true})
+		}
+	}
+	for _, key := range table.Source.ForeignKeys {
+		if kind := key.Referenced.Kind; kind == tenancy.KindShared || kind == tenancy.KindReference {
+			added := &reference{child: table, parent: catalog.byOID[key.Referenced.OID], columns: key.Columns, parentColumns: key.ReferencedColumns, isRequired: key.Validated}
+			table.references = append(table.references, added)
+			catalog.references = append(catalog.references, added)
+		}
+	}
+}
+
+// getColumnName returns the reference's parent_column in cellshift.detached_parent.
+func (reference *reference) getColumnName() string {
+	return JoinColumns(reference.parentColumns, func(column tenancy.Column) string { return column.Name })
+}
+
+// getValuesSQL returns a source query for the distinct keys that the selected rows
+// reference: plain text for a parent, and the text of an array otherwise.
+func (reference *reference) getValuesSQL(sourceSQL string) string {
+	link := reference.link
+	switch {
+	case reference.isSkipped:
+		return reference.child.Source.getSkippedKeysSQL(link, sourceSQL)
+	case link == nil:
+		return fmt.Sprintf("SELECT %s::text FROM (SELECT DISTINCT %s %s AND num_nulls(%[2]s) = 0) %[4]s;",
+			reference.child.Source.GetKeySQL(reference.columns), JoinColumns(reference.columns, qualifyColumn), sourceSQL, Alias)
+	case len(link.Child.OwnerColumns) == 1 && len(link.Child.Parents) == 1 && link.Column.Type == link.ParentColumn.Type && link.Column.NotNull:
+		// Every selected row is the tenant's through this parent.
+		return fmt.Sprintf("SELECT value::text FROM (SELECT DISTINCT %s %s) k(value);", reference.child.Source.GetValueSQL(link.Column), sourceSQL)
+	}
+	parent := reference.parent.Source
+	return fmt.Sprintf("SELECT %s::text FROM (SELECT DISTINCT %s %s AND %s) c JOIN %s %s ON %s WHERE %s = %s;",
+		parent.GetValueSQL(link.ParentColumn), qualifyColumn(link.Column), sourceSQL, link.GetCondition(Alias),
+		parent.GetRelation(), Alias, link.GetJoinCondition("c", Alias), parent.GetOwnerExpression(Alias), pg.QuoteLiteral(parent.Tenant))
+}
+
+// getMatchSQL returns the condition that columns of the selected row equal keySQL, which
+// has the form that getValuesSQL yields.
+func (reference *reference) getMatchSQL(columns []tenancy.Column, keySQL string) string {
+	terms := make([]string, len(columns))
+	for index, column := range columns {
+		value := keySQL
+		if reference.link == nil {
+			value = fmt.Sprintf("(%s::text[])[%d]", keySQL, index+1)
+		}
+		terms[index] = fmt.Sprintf("%s = %s::%s", qualifyColumn(column), value, reference.parentColumns[index].GetBaseType())
+	}
+	return strings.Join(terms, " AND ")
+}
+
+// CheckRangeReferences does for rows that are already on the target what a transfer does
+// for those it writes: it records the shared and reference rows that they need and the target lacks.
+func (applier *Applier) CheckRangeReferences(ctx context.Context, table *Table, keyRange Range) error {
+	if !slices.ContainsFunc(table.references, func(reference *reference) bool { return reference.link == nil }) {
+		return nil
+	}
+	values := make([][]string, len(table.references))
+	err := applier.Source.Use(ctx, func(conn *pgx.Conn) (err error) {
+		for index, reference := range table.references {
+			if reference.link == nil && err == nil {
+				rows, _ := conn.Query(ctx, reference.getValuesSQL(table.Source.GetRangeSQL(keyRange)), pgx.QueryExecModeExec)
+				values[index], err = pgx.CollectRows(rows, pgx.RowTo[string])
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	var hasMissingReference bool
+	err = applier.UseTarget(ctx, func(conn *pgx.Conn) (err error) {
+		hasMissingReference, err = checkReferences(ctx, conn, []item{{table: table}}, []copyOutput{{results: values}}, newClaims())
+		return err
+	})
+	if hasMissingReference {
+		applier.referencesAreSettled.Store(false)
+	}
+	return err
+}
+
+// referenceCheck is the target's statement for the keys that one item references.
+type referenceCheck struct {
+	*reference
+	sql string
+}
+
+// getCheckSQL returns a statement that records the values which the target lacks. It yields a key
+// whose row is not the tenant's, a missing key, and the keys that it has recorded.
+func (reference *reference) getCheckSQL(values []string) string {
+	parent, isUsable := reference.parent.Target, "true"
+	if reference.link != nil {
+		isUsable = "coalesce(" + parent.getImportedPredicate() + ", false)"
+	}
+	return fmt.Sprintf(`WITH referenced AS MATERIALIZED (SELECT k.key, (SELECT %s %s LIMIT 1) AS is_usable FROM unnest(%s::text[]) k(key)),
+		detached AS (%s RETURNING key)
+		SELECT min(key) FILTER (WHERE NOT is_usable), min(key) FILTER (WHERE is_usable IS NULL), (SELECT array_agg(key) FROM detached) FROM referenced;`,
+		isUsable, parent.getFromSQL(reference.getMatchSQL(reference.parentColumns, "k.key")), pg.QuoteArray(values),
+		parent.getDetachSQL(reference.getColumnName(), "SELECT key FROM referenced WHERE is_usable IS NULL"))
+}
+
+// checkReferences records each referenced key that the target lacks, and reports whether
+// one is of a shared or reference table. A parent that exists must be the tenant's.
+// The parent keys that it records are added to claimed.
+func checkReferences(ctx context.Context, target *pgx.Conn, items []item, sent []copyOutput, claimed claims) (hasMissingReference bool, err error) {
+	var checks []referenceCheck
+	for itemIndex, item := range items {
+		for index, reference := range item.table.references {
+			switch values := sent[itemIndex].results[index]; {
+			case len(values) == 0:
+			case reference.isSkipped:
+				claimed.skipped.addConstant(item.table.Target.Parents[slices.Index(item.table.Source.Parents, reference.link)], pg.QuoteArray(values))
+			default:
+				checks = append(checks, referenceCheck{reference, reference.getCheckSQL(values)})
+			}
+		}
+	}
+	for isFirstPass := true; len(checks) > 0; isFirstPass = false {
+		var script strings.Builder
+		for _, check := range checks {
+			script.WriteString(check.sql)
+		}
+		results, err := target.PgConn().Exec(ctx, script.String()).ReadAll()
+		if err != nil {
+			return false, fmt.Errorf("check references on target: %w", err)
+		}
+		var repeated []referenceCheck
+		for index, check := range checks {
+			switch foreignKey, missingKey, recordedKeys := results[index].Rows[0][0], results[index].Rows[0][1], results[index].Rows[0][2]; {
+			case check.link == nil:
+				hasMissingReference = hasMissingReference || missingKey != nil
+			case recordedKeys != nil || foreignKey != nil && isFirstPass:
+				// Recording a key waits for a neighbour that is inserting it, whose row only a later snapshot shows.
+				// And a parent from this transaction is the tenant's only once its own parent is recorded.
+				claimed.addKeys(check.parent, check.link.ParentColumn, recordedKeys)
+				repeated = append(repeated, check)
+			case foreignKey != nil:
+				return false, newParentCollisionError(check.parent, check.link, foreignKey)
+			}
+		}
+		checks = repeated
+	}
+	return hasMissingReference, nil
+}
+
+// getConstraintLabel names the table, and its unique constraint on column if there is one.
+func (table *Table) getConstraintLabel(column tenancy.Column) string {
+	for _, index := range table.Target.UniqueIndexes {
+		if len(index.Expressions) == 1 && (index.Expressions[0] == column.Name || index.Expressions[0] == column.Quote()) {
+			return fmt.Sprintf("constraint %s of %s", index.Name, table.GetName())
+		}
+	}
+	return table.GetName()
+}

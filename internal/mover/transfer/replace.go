@@ -1,0 +1,252 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// ErrUnmovable marks a failure that no retry can resolve, such as a collision with
+// another tenant's row.
+var ErrUnmovable = errors.New("the tenant cannot be moved")
+
+// Applier writes one tenant's rows to the target. It is safe for concurrent use.
+type Applier struct {
+	Catalog        *Catalog
+	Lease          fence.Lease
+	Source, Target *pg.Pool
+	// Spool durably schedules changes for a later round.
+	Spool func(context.Context, []changelog.Change) error
+
+	// referencesAreSettled is false when a shared or reference row may be missing on the target.
+	referencesAreSettled atomic.Bool
+}
+
+// item selects rows of one table: by keys if there are any, otherwise by keyRange.
+// A range must not have rows of the tenant on the target yet.
+type item struct {
+	table    *Table
+	keys     []changelog.Key
+	keyRange Range
+}
+
+func (item item) getSourceSQL() string {
+	if item.keys != nil {
+		return item.table.Source.getOwnedKeysSQL(item.keys)
+	}
+	return item.table.Source.GetRangeSQL(item.keyRange)
+}
+
+// transfer is one transaction on the target. It commits asynchronously: a crash loses a chunk
+// together with its record, and a round's changes stay in the backlog until Flush.
+type transfer struct {
+	snapshot pg.SnapshotID
+	items    []item
+	// prologue runs first, and getEpilogue's statements last, in the transaction.
+	prologue    string
+	getEpilogue func(itemIndex int, volume Volume) string
+	pace        func(byteCount int) error
+	// sourcePrologue runs first in the source's transaction.
+	sourcePrologue string
+	// evicts loads the rows through a staging table and resolves conflicts first.
+	evicts bool
+}
+
+// Volume is an amount of copied data.
+type Volume struct {
+	RowCount, ByteCount int64
+}
+
+// maxConflictAttempts bounds the retries of a transfer that races with other writers of the move.
+const maxConflictAttempts = 5
+
+func isConflict(err error) bool {
+	return pg.HasCode(err, pgerrcode.UniqueViolation, pgerrcode.ExclusionViolation, pgerrcode.DeadlockDetected, pgerrcode.LockNotAvailable)
+}
+
+func (applier *Applier) runResolvingConflicts(ctx context.Context, transfer transfer) (volume Volume, err error) {
+	transfer.evicts = transfer.evicts || slices.ContainsFunc(transfer.items, func(item item) bool { return item.table.hasDeferrableIndex() })
+	for range maxConflictAttempts {
+		if volume, err = applier.runTransfer(ctx, transfer); !isConflict(err) {
+			break
+		}
+		transfer.evicts = true
+	}
+	return volume, err
+}
+
+func (applier *Applier) runTransfer(ctx context.Context, transfer transfer) (volume Volume, err error) {
+	for {
+		err = applier.Source.Use(ctx, func(source *pgx.Conn) error {
+			return applier.Target.Use(ctx, func(target *pgx.Conn) error {
+				volume, err = applier.runTransferOn(ctx, transfer, source, target)
+				return err
+			})
+		})
+		released, isReleased := errors.AsType[*releasedKeysError](err)
+		if !isReleased {
+			return volume, err
+		}
+		if err := applier.Target.Use(ctx, func(conn *pgx.Conn) error { return fence.WaitForReleasedKeys(ctx, conn, released.keyHashes) }); err != nil {
+			return Volume{}, err
+		}
+	}
+}
+
+func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, source, target *pgx.Conn) (Volume, error) {
+	var sourceScript, targetScript, readBackScript strings.Builder
+	sourceScript.WriteString(transfer.snapshot.GetBeginSQL() + transfer.sourcePrologue)
+	fmt.Fprintf(&targetScript, "BEGIN;%s;SET LOCAL synchronous_commit = off;%s", fence.GetLeaseCheckSQL(applier.Lease), transfer.prologue)
+	isByKey := transfer.items[0].keys != nil
+	for index, item := range transfer.items {
+		table, sourceSQL := item.table, item.getSourceSQL()
+		fmt.Fprintf(&sourceScript, "COPY (SELECT %s %s) TO STDOUT%s;", JoinColumns(table.copyColumns, table.Source.GetValueSQL), sourceSQL, table.copyOptions)
+		for _, reference := range table.references {
+			sourceScript.WriteString(reference.getValuesSQL(sourceSQL))
+		}
+		destination := table.Target.Name.Quote()
+		if transfer.evicts {
+			destination = getStagingName(index)
+			fmt.Fprintf(&targetScript, "CREATE TEMPORARY TABLE %s (LIKE %s INCLUDING GENERATED) ON COMMIT DROP;", destination, table.Target.Name.Quote())
+		}
+		if isByKey {
+			targetScript.WriteString(table.Target.GetDeleteSQL(table.Target.getImportedKeysSQL(item.keys), "") + ";")
+			fmt.Fprintf(&readBackScript, "COPY (SELECT %s %s AND %s.xmin = pg_current_xact_id()::xid) TO STDOUT%s;", JoinColumns(table.copyColumns, qualifyColumn),
+				table.Target.getFromSQL(table.Target.getKeyPredicate(table.Target.Key, item.keys)), Alias, table.copyOptions)
+		}
+		fmt.Fprintf(&targetScript, "COPY %s (%s) FROM STDIN%s;", destination, JoinColumns(table.copyColumns, tenancy.Column.Quote), table.copyOptions)
+	}
+	if transfer.pace != nil {
+		// The source's session is idle as soon as the rest of the rows fits in the socket's buffers.
+		sourceScript.WriteString("SET idle_session_timeout = 0;")
+	}
+	sourceScript.WriteString("COMMIT")
+	if !transfer.evicts {
+		targetScript.WriteString(readBackScript.String())
+	}
+
+	sent, stored, err := pipeline{sourceScript.String(), targetScript.String(), isByKey, transfer.pace}.run(ctx, source.PgConn(), target.PgConn())
+	if err == nil && transfer.pace != nil {
+		_, err = source.Exec(ctx, "RESET idle_session_timeout")
+	}
+	if err == nil && transfer.evicts {
+		if err = applier.insertStagedRows(ctx, source, target, transfer); err == nil {
+			_, stored, err = pipeline{targetScript: readBackScript.String(), hashRows: true}.run(ctx, source.PgConn(), target.PgConn())
+		}
+	}
+	if err != nil {
+		return Volume{}, err
+	}
+	var volume Volume
+	epilogue := ""
+	for index, item := range transfer.items {
+		if transfer.getEpilogue != nil {
+			epilogue += transfer.getEpilogue(index, Volume{sent[index].rowCount, sent[index].byteCount}) + ";"
+		}
+		volume.RowCount += sent[index].rowCount
+		volume.ByteCount += sent[index].byteCount
+		// This verifies the keys that change after their chunk was verified.
+		if isByKey && sent[index].digest != stored[index].digest {
+			return Volume{}, fmt.Errorf("%w: verification failed in %s: the target stored %d rows that differ from the %d rows written to it; check its triggers and rules",
+				ErrUnmovable, item.table.GetName(), stored[index].rowCount, sent[index].rowCount)
+		}
+	}
+	claimed := newClaims()
+	hasMissingReference, err := checkReferences(ctx, target, transfer.items, sent, claimed)
+	if err != nil {
+		return Volume{}, err
+	}
+	if err := applier.checkAdoptions(ctx, source, target, transfer, claimed); err != nil {
+		return Volume{}, err
+	}
+	if !claimed.isEmpty() {
+		epilogue += fence.CountClaimsSQL + ";"
+	}
+	if _, err := target.PgConn().Exec(ctx, epilogue+"COMMIT").ReadAll(); err != nil {
+		return Volume{}, fmt.Errorf("commit on target: %w", err)
+	}
+	if hasMissingReference {
+		applier.referencesAreSettled.Store(false)
+	}
+	return volume, nil
+}
+
+// GetDeleteSQL returns a statement that deletes the rows of a FROM clause, and records
+// the keys by which their children name them. It yields the result columns, if given.
+func (side Side) GetDeleteSQL(fromSQL, resultSQL string) string {
+	parentColumns := side.getParentColumns()
+	if len(parentColumns) == 0 && resultSQL == "" {
+		return "DELETE " + fromSQL
+	}
+	var statement strings.Builder
+	fmt.Fprintf(&statement, "WITH deleted AS (DELETE %s RETURNING %s.*)", fromSQL, Alias)
+	for index, column := range parentColumns {
+		fmt.Fprintf(&statement, ", detached_%d AS (%s)", index, side.getDetachSQL(column.Name, "SELECT "+column.Quote()+"::text FROM deleted"))
+	}
+	if resultSQL == "" {
+		return statement.String() + " SELECT LIMIT 0"
+	}
+	return fmt.Sprintf("%s SELECT %s FROM deleted %s", statement.String(), resultSQL, Alias)
+}
+
+// getDetachSQL returns a statement that records the values of keysSQL as keys of this
+// table that imported rows may reference in vain. They must be keys of the tenant's rows.
+func (side Side) getDetachSQL(columnName, keysSQL string) string {
+	claim := "NULL"
+	if index := slices.IndexFunc(side.Children, func(link *tenancy.ParentLink) bool { return link.ParentColumn.Name == columnName }); index >= 0 {
+		claim = "cellshift.create_claim(" + side.Children[index].GetKeyHashExpression("k.key") + ")"
+	}
+	return fmt.Sprintf(`INSERT INTO cellshift.detached_parent (tenant, relation, parent_column, key, claim)
+		SELECT %s, %s, %s, k.key, %s FROM (%s) k(key) WHERE k.key IS NOT NULL
+		AND NOT EXISTS (SELECT FROM cellshift.detached_parent d WHERE d.key = k.key AND d.relation = %[2]s AND d.tenant || '' = %[1]s AND d.parent_column = %[3]s OFFSET 0)`,
+		pg.QuoteLiteral(side.Tenant), pg.QuoteLiteral(side.Name.String()), pg.QuoteLiteral(columnName), claim, keysSQL)
+}
+
+// Flush makes every transfer that has committed durable. conn must be older than those
+// transfers, so that a crash that lost one of them fails the call.
+func Flush(ctx context.Context, conn *pgx.Conn) error {
+	if _, err := conn.Exec(ctx, `SELECT pg_logical_emit_message(true, 'cellshift_flush', '')`); err != nil {
+		return fmt.Errorf("flush target: %w", err)
+	}
+	return nil
+}
+
+// UseLease runs work in a transaction that fails unless the cell is importing under lease.
+func UseLease(ctx context.Context, pool *pg.Pool, lease fence.Lease, work func(*pgx.Conn) error) error {
+	return pool.Use(ctx, func(conn *pgx.Conn) error {
+		return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{BeginQuery: "BEGIN;" + fence.GetLeaseCheckSQL(lease)}, func(pgx.Tx) error { return work(conn) })
+	})
+}
+
+// UseTarget is UseLease on the applier's target.
+func (applier *Applier) UseTarget(ctx context.Context, work func(*pgx.Conn) error) error {
+	return UseLease(ctx, applier.Target, applier.Lease, work)
+}
+
+// ForEachKey runs a generated query whose only column is a text array, and streams its rows.
+func ForEachKey(ctx context.Context, querier pg.Querier, query string, visit func(changelog.Key) error) error {
+	rows, _ := querier.Query(ctx, query, pgx.QueryExecModeExec)
+	var values []string
+	_, err := pgx.ForEachRow(rows, []any{&values}, func() error { return visit(changelog.NewKey(values...)) })
+	return err
+}
+
+// collectKeys returns the rows of a query for ForEachKey.
+func collectKeys(ctx context.Context, querier pg.Querier, query string) (keys []changelog.Key, err error) {
+	err = ForEachKey(ctx, querier, query, func(key changelog.Key) error {
+		keys = append(keys, key)
+		return nil
+	})
+	return keys, err
+}

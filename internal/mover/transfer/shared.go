@@ -1,0 +1,173 @@
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+const sharedPageSize = 10_000
+
+// RefreshSharedRows copies again those keys of a shared table that this move inserted on
+// the target. Rows that the target had before are never changed.
+func (applier *Applier) RefreshSharedRows(ctx context.Context, table *Table, changed []changelog.Key) error {
+	restriction := ""
+	if changed != nil {
+		restriction = fmt.Sprintf(" AND i.key IN (SELECT %s FROM %s)", table.Target.GetKeySQL(table.Target.Key), GetKeyRelationSQL(table.Target.Key, changed))
+	}
+	imported, err := queryKeys(ctx, applier.Target, "SELECT i.key FROM cellshift.imported_shared_row i WHERE "+table.Target.getLedgerPredicate("i")+restriction)
+	if err != nil {
+		return err
+	}
+	for page := range slices.Chunk(imported, sharedPageSize) {
+		existing, err := queryKeys(ctx, applier.Source, "SELECT "+table.Source.GetKeySQL(table.Source.Key)+" "+table.Source.getOwnedKeysSQL(page))
+		if err != nil {
+			return err
+		}
+		if len(existing) < len(page) {
+			// A row that the source has deleted stays while anything on the target references it.
+			err = applier.UseTarget(ctx, func(conn *pgx.Conn) error {
+				_, err := DeleteUnreferencedRows(ctx, conn, table.Target, applier.Catalog.targetSchema,
+					table.Target.getKeyPredicate(table.Target.Key, page)+" AND NOT "+table.Target.getKeyPredicate(table.Target.Key, existing))
+				return err
+			})
+		}
+		if err == nil && len(existing) > 0 {
+			_, err = applier.runResolvingConflicts(ctx, transfer{items: []item{{table: table, keys: existing}}})
+		}
+		if err != nil {
+			return fmt.Errorf("refresh shared rows of %s: %w", table.GetName(), err)
+		}
+	}
+	return nil
+}
+
+// RefreshAllSharedRows is RefreshSharedRows for every row, for when changes may have been missed.
+func (applier *Applier) RefreshAllSharedRows(ctx context.Context) error {
+	for _, table := range applier.Catalog.shared {
+		if err := applier.RefreshSharedRows(ctx, table, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// DeleteUnreferencedRows deletes the rows of a shared table that satisfy predicate, were
+// inserted by the tenant's import, and are referenced by no foreign key. conn must be in a transaction.
+func DeleteUnreferencedRows(ctx context.Context, conn *pgx.Conn, table Side, schema *tenancy.Schema, predicate string) (rowCount int64, err error) {
+	predicate += " AND " + table.getImportedPredicate()
+	// The row locks wait for, and then exclude, transactions that add a reference.
+	script := "SELECT count(*) FROM (SELECT " + table.getFromSQL(predicate) + " FOR UPDATE) locked;"
+	for _, child := range schema.Tables {
+		for _, key := range child.ForeignKeys {
+			if key.Referenced == table.Table {
+				predicate += fmt.Sprintf(" AND NOT EXISTS (SELECT FROM %s c WHERE (%s) = (%s))", child.GetRelation(),
+					JoinColumns(key.Columns, func(column tenancy.Column) string { return "c." + column.Quote() }), JoinColumns(key.ReferencedColumns, qualifyColumn))
+			}
+		}
+	}
+	tag, err := conn.Exec(ctx, script+fmt.Sprintf(`WITH deleted AS (DELETE %s RETURNING %s AS key)
+		DELETE FROM cellshift.imported_shared_row i USING deleted WHERE %s AND i.key = deleted.key`,
+		table.getFromSQL(predicate), table.GetKeySQL(table.Key), table.getLedgerPredicate("i")))
+	return tag.RowsAffected(), err
+}
+
+// SettleReferences copies the shared rows that imported rows reference and the target
+// lacks. It returns a description of a referenced row that is still missing, or "".
+func (applier *Applier) SettleReferences(ctx context.Context) (missing string, err error) {
+	// Copied shared rows can reference further ones.
+	for !applier.referencesAreSettled.Swap(true) {
+		groups := map[string][]*reference{}
+		for _, reference := range applier.Catalog.references {
+			name := reference.parent.GetName() + " (" + reference.getColumnName() + ")"
+			groups[name] = append(groups[name], reference)
+		}
+		for name, group := range groups {
+			missingKeys, err := applier.settleReferenceGroup(ctx, group)
+			if err != nil {
+				return "", fmt.Errorf("settle references to %s: %w", name, err)
+			}
+			if len(missingKeys) > 0 {
+				missing = fmt.Sprintf("%d rows of %s that the tenant references to exist on the target, such as %s", len(missingKeys), name, missingKeys[0])
+			}
+		}
+		if missing != "" {
+			applier.referencesAreSettled.Store(false)
+			break
+		}
+	}
+	return missing, nil
+}
+
+// settleReferenceGroup handles the references to one key of one table.
+func (applier *Applier) settleReferenceGroup(ctx context.Context, group []*reference) (missing []changelog.Key, err error) {
+	first := group[0]
+	table := first.parent
+	pendingSQL := fmt.Sprintf("FROM cellshift.detached_parent d WHERE %s AND d.parent_column = %s", table.Target.getLedgerPredicate("d"), pg.QuoteLiteral(first.getColumnName()))
+	isAbsent := "NOT EXISTS (SELECT " + table.Target.getFromSQL(first.getMatchSQL(first.parentColumns, "d.key")) + ")"
+	pending, err := queryKeys(ctx, applier.Target, "SELECT DISTINCT d.key::text[] "+pendingSQL+" AND "+isAbsent)
+	if err != nil || len(pending) == 0 {
+		return nil, err
+	}
+	if table.Source.Kind == tenancy.KindShared {
+		for page := range slices.Chunk(pending, sharedPageSize) {
+			if err := applier.insertSharedRows(ctx, table, first.parentColumns, page); err != nil {
+				return nil, err
+			}
+		}
+	}
+	isRequired := []string{"false"}
+	for _, reference := range group {
+		if reference.isRequired {
+			isRequired = append(isRequired, "EXISTS (SELECT "+reference.child.Target.getFromSQL(reference.getMatchSQL(reference.columns, "d.key"))+")")
+		}
+	}
+	// Only keys that this call has tried to copy are settled; a concurrent chunk may add others.
+	err = applier.UseTarget(ctx, func(conn *pgx.Conn) error {
+		attempted := fmt.Sprintf(" AND d.key::text[] IN (SELECT %s FROM %s)", table.Target.GetKeySQL(first.parentColumns), GetKeyRelationSQL(first.parentColumns, pending))
+		if _, err := conn.Exec(ctx, fmt.Sprintf("DELETE %s%s AND CASE WHEN %s THEN NOT (%s) ELSE true END", pendingSQL, attempted, isAbsent, strings.Join(isRequired, " OR "))); err != nil {
+			return err
+		}
+		missing, err = collectKeys(ctx, conn, "SELECT DISTINCT d.key::text[] "+pendingSQL+attempted)
+		return err
+	})
+	return missing, err
+}
+
+// insertSharedRows copies the source rows whose columns have the given values.
+func (applier *Applier) insertSharedRows(ctx context.Context, table *Table, columns []tenancy.Column, values []changelog.Key) error {
+	source := table.Source
+	keys, err := queryKeys(ctx, applier.Source, "SELECT "+source.GetKeySQL(source.Key)+" "+source.getFromSQL(source.getKeyPredicate(columns, values)))
+	if err != nil || len(keys) == 0 {
+		return err
+	}
+	recordSQL := fmt.Sprintf("INSERT INTO cellshift.imported_shared_row SELECT %s, %s, %s FROM %s ON CONFLICT DO NOTHING",
+		pg.QuoteLiteral(source.Tenant), pg.QuoteLiteral(table.GetName()), table.Target.GetKeySQL(source.Key), GetKeyRelationSQL(source.Key, keys))
+	_, err = applier.runResolvingConflicts(ctx, transfer{items: []item{{table: table, keys: keys}}, getEpilogue: func(int, Volume) string { return recordSQL }})
+	if err != nil {
+		// A concurrent move of another tenant may have inserted the same row.
+		present, queryErr := queryKeys(ctx, applier.Target, "SELECT "+table.Target.GetKeySQL(columns)+" "+table.Target.getFromSQL(table.Target.getKeyPredicate(columns, values)))
+		if queryErr == nil && len(present) > 0 {
+			remaining := slices.DeleteFunc(slices.Clone(values), func(key changelog.Key) bool { return slices.Contains(present, key) })
+			if len(remaining) < len(values) {
+				return applier.insertSharedRows(ctx, table, columns, remaining)
+			}
+		}
+	}
+	return err
+}
+
+func queryKeys(ctx context.Context, pool *pg.Pool, query string) (keys []changelog.Key, err error) {
+	err = pool.Use(ctx, func(conn *pgx.Conn) error {
+		keys, err = collectKeys(ctx, conn, query)
+		return err
+	})
+	return keys, err
+}

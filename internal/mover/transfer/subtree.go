@@ -1,0 +1,169 @@
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// ListChildren visits a change for each child of the parents that changes name, on the
+// source under snapshot and on the target. Children that are parents themselves yield
+// a KindDescendants change as well.
+func (applier *Applier) ListChildren(ctx context.Context, snapshot pg.SnapshotID, changes []changelog.Change, visit func(changelog.Change) error) error {
+	var mutex sync.Mutex
+	visitExclusively := func(change changelog.Change) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return visit(change)
+	}
+	// A table such as projects can have hundreds of links, so the queries are prepared and pipelined.
+	var sourceQueries, targetQueries pgx.Batch
+	for _, queries := range []*pgx.Batch{&sourceQueries, &targetQueries} {
+		queries.Queue(`SELECT set_config('plan_cache_mode', 'force_generic_plan', true), set_config('enable_seqscan', 'off', true)`)
+	}
+	for link, keys := range applier.groupParentKeys(changes) {
+		child := applier.Catalog.GetTable(link.Child.OID)
+		predicate := fmt.Sprintf("%s AND %s = ANY ($1::text[]::%s[])", link.GetCondition(Alias), link.GetParentValue(Alias), link.ParentColumn.GetBaseType())
+		// The source's children are listed whoever owns them now.
+		child.queueListing(&sourceQueries, child.Source, predicate, visitExclusively, child.Source.getParentValues(link, keys))
+		child.queueListing(&targetQueries, child.Target, predicate+" AND coalesce("+child.Target.getImportedPredicate()+", false)", visitExclusively, child.Target.getParentValues(link, keys))
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return applier.Source.UseSnapshot(ctx, snapshot, func(conn *pgx.Conn) error { return conn.SendBatch(ctx, &sourceQueries).Close() })
+	})
+	group.Go(func() error {
+		return applier.Target.Use(ctx, func(conn *pgx.Conn) error { return conn.SendBatch(ctx, &targetQueries).Close() })
+	})
+	if err := group.Wait(); err != nil {
+		return fmt.Errorf("list children: %w", err)
+	}
+	return nil
+}
+
+func (applier *Applier) groupParentKeys(changes []changelog.Change) map[*tenancy.ParentLink][]changelog.Key {
+	parentKeys := map[*tenancy.ParentLink][]changelog.Key{}
+	for _, change := range changes {
+		table, values := applier.Catalog.GetTable(change.TableOID), change.Key.GetValues()
+		if table == nil || len(values) != 2 {
+			continue
+		}
+		for _, link := range table.Source.Children {
+			if link.ParentColumn.Name == values[0] && (change.Kind != changelog.KindLooseChildren || !link.Enforced) {
+				parentKeys[link] = append(parentKeys[link], changelog.NewKey(values[1]))
+			}
+		}
+	}
+	return parentKeys
+}
+
+// getParentValues returns this side's values of keys, which are source values of link's parent column.
+func (side Side) getParentValues(link *tenancy.ParentLink, keys []changelog.Key) []string {
+	values := make([]string, len(keys))
+	for index, key := range side.mapKeys(link.Parent, []tenancy.Column{link.ParentColumn}, keys) {
+		values[index] = key.GetValues()[0]
+	}
+	return values
+}
+
+// queueListing adds a query that visits the changes which stand for the rows that satisfy predicate.
+func (table *Table) queueListing(queries *pgx.Batch, side Side, predicate string, visit func(changelog.Change) error, arguments ...any) {
+	parentColumns := side.getParentColumns()
+	query := fmt.Sprintf("SELECT %s, %s %s", side.GetKeySQL(side.Key), side.GetKeySQL(parentColumns), side.getFromSQL(predicate))
+	queries.Queue(query, arguments...).Query(func(rows pgx.Rows) error {
+		var key []string
+		var parentValues []*string
+		_, err := pgx.ForEachRow(rows, []any{&key, &parentValues}, func() error {
+			for index, value := range parentValues {
+				if value == nil {
+					continue
+				}
+				if err := visit(changelog.Change{Kind: changelog.KindDescendants, TableOID: table.Source.OID, Key: changelog.NewKey(parentColumns[index].Name, *value)}); err != nil {
+					return err
+				}
+			}
+			return visit(changelog.Change{Kind: changelog.KindRow, TableOID: table.Source.OID, Key: changelog.NewKey(key...)})
+		})
+		return err
+	})
+}
+
+// getParentColumns returns the columns by which children name the table's rows.
+func (side Side) getParentColumns() []tenancy.Column {
+	var columns []tenancy.Column
+	for _, link := range side.Children {
+		if !slices.ContainsFunc(columns, func(column tenancy.Column) bool { return column.Name == link.ParentColumn.Name }) {
+			columns = append(columns, link.ParentColumn)
+		}
+	}
+	return columns
+}
+
+// GetOrphanSQL returns the FROM and WHERE clauses for the imported rows of link's child
+// table that do not resolve to the tenant, because their parent is not on the target.
+func (side Side) GetOrphanSQL(link *tenancy.ParentLink) string {
+	return side.getFromSQL(side.getOrphanPredicate(link))
+}
+
+func (side Side) getOrphanPredicate(link *tenancy.ParentLink) string {
+	parent := Side{Table: link.Parent, Tenant: side.Tenant}
+	return fmt.Sprintf(`%s AND %s = ANY (ARRAY(SELECT d.key::%s FROM cellshift.detached_parent d WHERE %s AND d.parent_column = %s AND NOT %s)) AND %s IS DISTINCT FROM %s AND %s`,
+		link.GetCondition(Alias), link.GetParentValue(Alias), link.ParentColumn.GetBaseType(), parent.getLedgerPredicate("d"), pg.QuoteLiteral(link.ParentColumn.Name),
+		parent.getPresenceSQL(link.ParentColumn), side.GetOwnerExpression(Alias), pg.QuoteLiteral(side.Tenant), side.getImportedPredicate())
+}
+
+// ListOrphans visits changes for the imported rows that have no parent on the target. No
+// predicate on the tenant finds them, so chunk verification cannot. If there are none, it
+// deletes the recorded parent keys. No other transfer may be in progress.
+func (applier *Applier) ListOrphans(ctx context.Context, visit func(changelog.Change) error) error {
+	err := applier.UseTarget(ctx, func(conn *pgx.Conn) error {
+		rows, _ := conn.Query(ctx, `SELECT DISTINCT relation FROM cellshift.detached_parent WHERE tenant = $1`, applier.Lease.Tenant)
+		detachedTables, err := pgx.CollectRows(rows, pgx.RowTo[string])
+		if err != nil {
+			return err
+		}
+		var queries pgx.Batch
+		var parentTables []string
+		hasOrphans := false
+		for _, parent := range applier.Catalog.Owned {
+			if !slices.Contains(detachedTables, parent.GetName()) {
+				continue
+			}
+			parentTables = append(parentTables, parent.GetName())
+			// Most keys were recorded by updates, which have replaced their row.
+			for _, column := range parent.Target.getParentColumns() {
+				queries.Queue(fmt.Sprintf("DELETE FROM cellshift.detached_parent d WHERE %s AND d.parent_column = %s AND %s",
+					parent.Target.getLedgerPredicate("d"), pg.QuoteLiteral(column.Name), parent.Target.getPresenceSQL(column)))
+			}
+			for _, link := range parent.Target.Children {
+				child := applier.Catalog.getChild(link)
+				child.queueListing(&queries, child.Target, child.Target.getOrphanPredicate(link), func(change changelog.Change) error {
+					hasOrphans = true
+					return visit(change)
+				})
+			}
+		}
+		if err := conn.SendBatch(ctx, &queries).Close(); err != nil || hasOrphans {
+			return err
+		}
+		_, err = conn.Exec(ctx, `DELETE FROM cellshift.detached_parent WHERE tenant = $1 AND relation = ANY ($2)`, applier.Lease.Tenant, parentTables)
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("list orphans: %w", err)
+	}
+	return nil
+}
+
+// getPresenceSQL returns the condition that the table has the row which the recorded key d names.
+func (side Side) getPresenceSQL(column tenancy.Column) string {
+	return fmt.Sprintf("EXISTS (SELECT FROM %s p WHERE p.%s = d.key::%s OFFSET 0)", side.GetRelation(), column.Quote(), column.GetBaseType())
+}

@@ -1,0 +1,135 @@
+// Package transfer makes selected rows of the target equal to those of the source under a
+// snapshot. It is the only code that writes tenant rows: chunks, changed keys and repairs
+// all pass through one pipelined DELETE and COPY.
+//
+// Replacing rows is idempotent, and tables can be replaced in any order. A child row can
+// therefore be on the target without its parent. The key of such a parent is recorded in
+// cellshift.detached_parent, in the same transaction, so that the child remains
+// attributable to the tenant.
+package transfer
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/remap"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// Alias is the name of the selected table in generated statements.
+const Alias = "t"
+
+// Side is a table on one cell, restricted to one tenant.
+type Side struct {
+	*tenancy.Table
+	Tenant domain.TenantKey
+
+	// Under a remap, the source side has valueMapping and the target side has keyMapping.
+	valueMapping, keyMapping *remap.Mapping
+}
+
+// Table pairs a source table with its counterpart on the target.
+type Table struct {
+	Source, Target Side
+	// Ancestors has every table that the ownership rule reads, directly or not.
+	// A tree is its own ancestor.
+	Ancestors []*Table
+
+	copyColumns []tenancy.Column
+	copyOptions string
+	references  []*reference
+}
+
+// Catalog holds the owned and shared tables of a move.
+type Catalog struct {
+	// Owned has parents before their children.
+	Owned []*Table
+
+	targetSchema *tenancy.Schema
+	byOID        map[uint32]*Table
+	shared       []*Table
+	// references has every foreign key from a moved table to a shared or reference table.
+	references []*reference
+}
+
+// NewCatalog pairs the tables of two schemas in which tenancy.CompareSchemas finds no difference.
+func NewCatalog(source, target *tenancy.Schema, tenant domain.TenantKey) *Catalog {
+	catalog := &Catalog{targetSchema: target, byOID: map[uint32]*Table{}}
+	for _, sourceTable := range source.Tables {
+		if sourceTable.Kind != tenancy.KindLocal {
+			catalog.byOID[sourceTable.OID] = newTable(Side{Table: sourceTable, Tenant: tenant}, Side{Table: target.GetTable(sourceTable.Name), Tenant: tenant})
+		}
+	}
+	for _, sourceTable := range source.Tables {
+		table := catalog.byOID[sourceTable.OID]
+		switch sourceTable.Kind {
+		case tenancy.KindOwned:
+			catalog.Owned = append(catalog.Owned, table)
+			catalog.addAncestors(table, sourceTable)
+		case tenancy.KindShared:
+			catalog.shared = append(catalog.shared, table)
+		default:
+			continue
+		}
+		catalog.addReferences(table)
+	}
+	return catalog
+}
+
+func newTable(source, target Side) *Table {
+	table := &Table{Source: source, Target: target, copyOptions: " (FORMAT binary)"}
+	for _, column := range source.Columns {
+		if column.Generated {
+			continue
+		}
+		table.copyColumns = append(table.copyColumns, column)
+		if counterpart, _ := target.GetColumn(column.Name); !column.PortableBinary || !counterpart.PortableBinary {
+			table.copyOptions = ""
+		}
+	}
+	return table
+}
+
+func (catalog *Catalog) addAncestors(table *Table, descendant *tenancy.Table) {
+	for _, link := range descendant.Parents {
+		if parent := catalog.byOID[link.Parent.OID]; !slices.Contains(table.Ancestors, parent) {
+			table.Ancestors = append(table.Ancestors, parent)
+			catalog.addAncestors(table, link.Parent)
+		}
+	}
+}
+
+// GetTable returns the table with the source OID, or nil if a move ignores it.
+func (catalog *Catalog) GetTable(sourceOID uint32) *Table { return catalog.byOID[sourceOID] }
+
+// getChild returns the child table of a link of the target.
+func (catalog *Catalog) getChild(link *tenancy.ParentLink) *Table {
+	return catalog.Owned[slices.IndexFunc(catalog.Owned, func(table *Table) bool { return table.Target.Table == link.Child })]
+}
+
+// GetName returns the table's name, which is the same on both cells.
+func (table *Table) GetName() string { return table.Source.Name.String() }
+
+// JoinColumns formats each column and joins the results with commas.
+func JoinColumns(columns []tenancy.Column, format func(tenancy.Column) string) string {
+	formatted := make([]string, len(columns))
+	for index, column := range columns {
+		formatted[index] = format(column)
+	}
+	return strings.Join(formatted, ", ")
+}
+
+// GetValueSQL returns the value that a column of the selected row has, or will have, on the target.
+func (side Side) GetValueSQL(column tenancy.Column) string {
+	return side.valueMapping.GetTargetSQL(side.Name, column, Alias)
+}
+
+// GetKeySQL returns a text array of the values that columns of the selected row have on the source.
+func (side Side) GetKeySQL(columns []tenancy.Column) string {
+	return "ARRAY[" + JoinColumns(columns, func(column tenancy.Column) string {
+		return side.keyMapping.GetSourceSQL(side.Name, column, Alias) + "::text"
+	}) + "]::text[]"
+}
+
+func qualifyColumn(column tenancy.Column) string { return Alias + "." + column.Quote() }

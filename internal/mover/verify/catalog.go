@@ -1,0 +1,92 @@
+package verify
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// ErrCatalogChanged means that DDL has run since a Catalog was read.
+var ErrCatalogChanged = errors.New("the schema changed")
+
+// Catalog is a cell's schema, with the means to tell whether it is still current.
+// DDL can change or remove rows, or disable the fence, without logging any key.
+type Catalog struct {
+	Schema *tenancy.Schema
+	// Fingerprints has, for each table's OID, a value that changes when the table is
+	// rewritten or truncated, or when its columns, their types, its partitions, its fence triggers
+	// or its foreign keys to shared and reference tables change.
+	Fingerprints map[uint32]string
+
+	// Collation identifies the database's default collation and its library's version.
+	Collation string
+
+	digest catalogDigest
+}
+
+// fingerprintSQL includes the user-defined types in a table's columns, at any depth: a renamed
+// enum label or a dropped attribute changes stored values without touching the table.
+const fingerprintSQL = `
+	WITH RECURSIVE used_types(table_oid, type_oid) AS (
+		SELECT attrelid, atttypid FROM pg_attribute WHERE attrelid >= 16384 AND atttypid >= 16384
+		UNION SELECT table_oid, part FROM used_types JOIN pg_type t ON t.oid = type_oid, unnest(ARRAY[t.typelem, t.typbasetype]
+			|| ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid)
+			|| ARRAY(SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid))) part WHERE part >= 16384),
+	type_versions AS (
+		SELECT table_oid, string_agg(concat_ws(' ', t.oid,
+			(SELECT string_agg(xmin::text, ',' ORDER BY oid) FROM pg_enum WHERE enumtypid = t.oid),
+			(SELECT string_agg(xmin::text, ',' ORDER BY attnum) FROM pg_attribute WHERE attrelid = t.typrelid)), ';' ORDER BY t.oid) AS version
+		FROM used_types JOIN pg_type t ON t.oid = type_oid GROUP BY 1)
+	SELECT coalesce(pg_partition_root(c.oid), c.oid)::oid, md5(string_agg(concat_ws('/', c.oid, c.relfilenode, type_versions.version,
+		(SELECT string_agg(concat_ws(' ', attnum, attname, atttypid, atttypmod), ',' ORDER BY attnum) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0),
+		(SELECT string_agg(xmin::text, ',' ORDER BY inhparent) FROM pg_inherits WHERE inhrelid = c.oid),
+		(SELECT string_agg(t.xmin || ' ' || (SELECT xmin FROM pg_proc WHERE oid = t.tgfoid), ',' ORDER BY t.tgname)
+			FROM pg_trigger t WHERE t.tgrelid = c.oid AND starts_with(t.tgname, 'cellshift_'))), ';' ORDER BY c.oid))
+	FROM pg_class c LEFT JOIN type_versions ON table_oid = c.oid
+	WHERE c.oid >= 16384 AND c.relkind IN ('r', 'p') AND c.relpersistence <> 't' GROUP BY 1`
+
+// ReadCatalog reads the schema and its fingerprints. querier must be a REPEATABLE READ transaction.
+func ReadCatalog(ctx context.Context, querier pg.Querier, config *tenancy.Config) (*Catalog, error) {
+	schema, err := tenancy.LoadSchema(ctx, querier, config)
+	if err != nil {
+		return nil, err
+	}
+	catalog := &Catalog{Schema: schema, Fingerprints: map[uint32]string{}}
+	localOIDs := []uint32{}
+	for _, table := range schema.Tables {
+		if table.Kind == tenancy.KindLocal {
+			localOIDs = append(localOIDs, table.OID)
+		}
+	}
+	if catalog.digest, err = readDigest(ctx, querier, localOIDs); err != nil {
+		return nil, fmt.Errorf("read catalog digest: %w", err)
+	}
+	err = querier.QueryRow(ctx, `SELECT concat_ws('/', datlocprovider, datcollate, pg_database_collation_actual_version(oid),
+		to_jsonb(d) ->> 'daticulocale', to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticurules') FROM pg_database d WHERE datname = current_database()`).Scan(&catalog.Collation)
+	if err != nil {
+		return nil, fmt.Errorf("read default collation: %w", err)
+	}
+	rows, _ := querier.Query(ctx, fingerprintSQL)
+	var oid uint32
+	var fingerprint string
+	_, err = pgx.ForEachRow(rows, []any{&oid, &fingerprint}, func() error {
+		catalog.Fingerprints[oid] = fingerprint
+		return nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read table fingerprints: %w", err)
+	}
+	for _, table := range schema.Tables {
+		for _, key := range table.ForeignKeys {
+			if kind := key.Referenced.Kind; kind == tenancy.KindShared || kind == tenancy.KindReference {
+				catalog.Fingerprints[table.OID] += fmt.Sprintln(key.Name, key.Referenced.OID, key.Validated)
+			}
+		}
+	}
+	return catalog, nil
+}

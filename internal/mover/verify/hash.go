@@ -1,0 +1,48 @@
+package verify
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/cellshift/cellshift/internal/mover/transfer"
+)
+
+// maxHashTerms bounds the depth of the server's expression tree.
+const maxHashTerms = 200
+
+const (
+	textHashFormat = `hashtextextended((%s)::text COLLATE "C", %d)`
+	// The value is the seed, because hashint8extended folds its argument to 32 bits.
+	integerHashFormat = "hashint4extended(%[2]d, (%[1]s)::bigint)"
+)
+
+// hashFormats has, for common types, a hash of all bits of a value and its column's number
+// that needs no text form.
+var hashFormats = map[string]string{
+	"text":                        textHashFormat,
+	"character varying":           textHashFormat,
+	"smallint":                    integerHashFormat,
+	"integer":                     integerHashFormat,
+	"bigint":                      integerHashFormat,
+	"boolean":                     "hashint4extended(%[2]d, (%[1]s)::boolean::int)",
+	"uuid":                        "uuid_hash_extended((%s)::uuid, %d)",
+	"timestamp with time zone":    "hashint4extended(%[2]d, hash_array_extended(ARRAY[timestamptz_send((%[1]s)::timestamptz)], 0))",
+	"timestamp without time zone": "hashint4extended(%[2]d, hash_array_extended(ARRAY[timestamp_send((%[1]s)::timestamp)], 0))",
+}
+
+// getRowHashSQL hashes the combination of the columns' hashes again, so that the sum over
+// rows changes if two rows exchange a value.
+func getRowHashSQL(table *transfer.Table, side transfer.Side) string {
+	var terms, otherValues []string
+	for index, column := range table.ListComparedColumns() {
+		if format, isKnown := hashFormats[column.GetBaseType()]; isKnown && len(terms) < maxHashTerms {
+			terms = append(terms, "coalesce("+fmt.Sprintf(format, side.GetValueSQL(column), index+1)+", 0)")
+		} else {
+			otherValues = append(otherValues, side.GetValueSQL(column))
+		}
+	}
+	if len(otherValues) > 0 || len(terms) == 0 {
+		terms = append(terms, fmt.Sprintf(textHashFormat, "ROW("+strings.Join(otherValues, ", ")+")", 0))
+	}
+	return "hashint4extended(0, " + strings.Join(terms, " # ") + ")"
+}

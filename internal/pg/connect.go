@@ -1,0 +1,93 @@
+// Package pg opens administrator sessions on a cell's primary and quotes SQL text.
+package pg
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/cellshift/cellshift/internal/domain"
+)
+
+const connectTimeout = 3 * time.Second
+
+// Querier is the part of a connection, pool or transaction that runs statements.
+type Querier interface {
+	Exec(ctx context.Context, sql string, arguments ...any) (pgconn.CommandTag, error)
+	Query(ctx context.Context, sql string, arguments ...any) (pgx.Rows, error)
+	QueryRow(ctx context.Context, sql string, arguments ...any) pgx.Row
+}
+
+// sessionSettings make the text form of every value, and the meaning of every
+// generated statement, independent of server, database and role defaults.
+var sessionSettings = map[string]string{
+	"application_name":                    "cellshift",
+	"client_encoding":                     "UTF8",
+	"DateStyle":                           "ISO, YMD",
+	"IntervalStyle":                       "postgres",
+	"TimeZone":                            "UTC",
+	"bytea_output":                        "hex",
+	"extra_float_digits":                  "3",
+	"lc_monetary":                         "C",
+	"xmloption":                           "content",
+	"array_nulls":                         "on",
+	"standard_conforming_strings":         "on",
+	"search_path":                         "pg_catalog, public, pg_temp",
+	"row_security":                        "off",
+	"jit":                                 "off",
+	"statement_timeout":                   "0",
+	"lock_timeout":                        "0",
+	"idle_in_transaction_session_timeout": "0",
+	"idle_session_timeout":                "0",
+	"default_transaction_isolation":       "read committed",
+	"synchronous_commit":                  "on",
+}
+
+// GetKeepaliveSettings returns the settings with which the server ends an idle session
+// within 15 s after its client's host has disappeared. By default such a session keeps its
+// locks for two hours. tcp_user_timeout is absent: it also ends a session whose client reads slowly.
+func GetKeepaliveSettings() map[string]string {
+	return map[string]string{"tcp_keepalives_idle": "5", "tcp_keepalives_interval": "3", "tcp_keepalives_count": "3"}
+}
+
+// ParseConfig returns the configuration of a session with pinned settings on
+// whichever host of dsn is the primary.
+func ParseConfig(dsn domain.DSN) (*pgx.ConnConfig, error) {
+	config, err := pgx.ParseConfig(string(dsn))
+	if err != nil {
+		// The parser's message can quote the password.
+		return nil, errors.New("DSN is not a valid PostgreSQL URL or keyword/value string")
+	}
+	maps.Copy(config.RuntimeParams, sessionSettings)
+	maps.Copy(config.RuntimeParams, GetKeepaliveSettings())
+	selectPrimary(&config.Config)
+	if config.ConnectTimeout == 0 {
+		config.ConnectTimeout = connectTimeout
+	}
+	return config, nil
+}
+
+// Connect opens a session as ParseConfig describes.
+func Connect(ctx context.Context, dsn domain.DSN) (*pgx.Conn, error) {
+	config, err := ParseConfig(dsn)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := pgx.ConnectConfig(ctx, config)
+	if err != nil {
+		return nil, fmt.Errorf("connect to primary: %w", err)
+	}
+	return conn, nil
+}
+
+// Close ends a session, also when the context of its work is cancelled.
+func Close(conn *pgx.Conn) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	_ = conn.Close(ctx) // The socket is closed in every case.
+}

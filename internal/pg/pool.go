@@ -1,0 +1,154 @@
+package pg
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/cellshift/cellshift/internal/domain"
+)
+
+// Identity is a primary's system identifier and timeline. It changes with each failover.
+type Identity string
+
+// IdentitySQL is the expression that yields the server's Identity.
+const IdentitySQL = `((pg_control_system()).system_identifier || '/' || left(pg_walfile_name(pg_current_wal_lsn()), 8))`
+
+// GetIdentity returns the identity of the server behind querier.
+func GetIdentity(ctx context.Context, querier Querier) (Identity, error) {
+	var identity Identity
+	if err := querier.QueryRow(ctx, `SELECT `+IdentitySQL).Scan(&identity); err != nil {
+		return "", fmt.Errorf("read server identity: %w", err)
+	}
+	return identity, nil
+}
+
+// ErrSessionLimit is the error by which a pool's setUp function makes the caller wait for another connection.
+var ErrSessionLimit = errors.New("the server has no capacity for another session")
+
+// readBufferBytes lets one system call read many of the server's 8 KiB writes.
+const readBufferBytes = 128 << 10
+
+// Pool is a connection pool that is bound to one primary: it refuses to follow a failover.
+type Pool struct {
+	pool *pgxpool.Pool
+}
+
+// NewPool returns a pool of up to size connections. setUp, if not nil, runs on each new one.
+// adjustments change the connections' configuration.
+func NewPool(dsn domain.DSN, identity Identity, size int32, setUp func(context.Context, *pgx.Conn) error, adjustments ...func(*pgx.ConnConfig)) (*Pool, error) {
+	config, err := pgxpool.ParseConfig("")
+	if err != nil {
+		return nil, err
+	}
+	if config.ConnConfig, err = ParseConfig(dsn); err != nil {
+		return nil, err
+	}
+	// The server reclaims the sessions, snapshots and locks of a paused or unreachable process.
+	config.ConnConfig.RuntimeParams["idle_session_timeout"] = "20s"
+	config.ConnConfig.RuntimeParams["idle_in_transaction_session_timeout"] = "5min"
+	config.ConnConfig.RuntimeParams["client_connection_check_interval"] = "1s"
+	config.ConnConfig.BuildFrontend = func(input io.Reader, output io.Writer) *pgproto3.Frontend {
+		return pgproto3.NewFrontend(bufio.NewReaderSize(input, readBufferBytes), output)
+	}
+	config.ConnConfig.StatementCacheCapacity = 4096 // Some statements exist once per foreign key.
+	for _, adjust := range adjustments {
+		adjust(config.ConnConfig)
+	}
+	config.MaxConns, config.MaxConnIdleTime, config.HealthCheckPeriod = size, 10*time.Second, time.Second
+	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
+		if err := checkIdentity(ctx, conn, identity); err != nil || setUp == nil {
+			return err
+		}
+		return setUp(ctx, conn)
+	}
+	pool, err := pgxpool.NewWithConfig(context.Background(), config)
+	return &Pool{pool: pool}, err
+}
+
+// Close waits for the connections in use and closes all of them.
+func (pool *Pool) Close() { pool.pool.Close() }
+
+func (pool *Pool) acquireConn(ctx context.Context) (*pgxpool.Conn, error) {
+	for {
+		conn, err := pool.pool.Acquire(ctx)
+		if !errors.Is(err, ErrSessionLimit) {
+			return conn, err
+		}
+		if sleepErr := Sleep(ctx, 20*time.Millisecond); sleepErr != nil {
+			return nil, errors.Join(err, sleepErr)
+		}
+	}
+}
+
+// Use runs work on a pooled connection. A connection left in a transaction is discarded.
+func (pool *Pool) Use(ctx context.Context, work func(*pgx.Conn) error) error {
+	conn, err := pool.acquireConn(ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Release()
+	return work(conn.Conn())
+}
+
+// SnapshotID names an exported snapshot. The empty ID stands for a new snapshot.
+type SnapshotID string
+
+// GetBeginSQL returns the statements that start a read-only transaction under the snapshot.
+func (id SnapshotID) GetBeginSQL() string {
+	const begin = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;"
+	if id == "" {
+		return begin
+	}
+	return begin + "SET TRANSACTION SNAPSHOT " + QuoteLiteral(id) + ";"
+}
+
+// UseSnapshot runs work in a read-only transaction under the snapshot.
+func (pool *Pool) UseSnapshot(ctx context.Context, id SnapshotID, work func(*pgx.Conn) error) error {
+	return pool.Use(ctx, func(conn *pgx.Conn) error {
+		return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{BeginQuery: id.GetBeginSQL()}, func(pgx.Tx) error { return work(conn) })
+	})
+}
+
+// Snapshot is an open transaction whose snapshot other sessions can import.
+type Snapshot struct {
+	ID SnapshotID
+	// Visibility is the text of pg_current_snapshot().
+	Visibility string
+	conn       *pgxpool.Conn
+}
+
+// ExportSnapshot opens a snapshot, in one round trip. The caller must close it.
+func (pool *Pool) ExportSnapshot(ctx context.Context) (*Snapshot, error) {
+	conn, err := pool.acquireConn(ctx)
+	if err != nil {
+		return nil, err
+	}
+	results, err := conn.Conn().PgConn().Exec(ctx, SnapshotID("").GetBeginSQL()+"SELECT pg_export_snapshot(), pg_current_snapshot()").ReadAll()
+	if err != nil {
+		conn.Release()
+		return nil, fmt.Errorf("export snapshot: %w", err)
+	}
+	row := results[len(results)-1].Rows[0]
+	return &Snapshot{ID: SnapshotID(row[0]), Visibility: string(row[1]), conn: conn}, nil
+}
+
+// GetConn returns the connection that holds the snapshot.
+func (snapshot *Snapshot) GetConn() *pgx.Conn { return snapshot.conn.Conn() }
+
+// Close ends the transaction, without making the caller wait for the server.
+func (snapshot *Snapshot) Close() {
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		_, _ = snapshot.conn.Exec(ctx, "ROLLBACK") // On failure, Release discards the connection.
+		snapshot.conn.Release()
+	}()
+}
