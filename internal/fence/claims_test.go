@@ -104,7 +104,7 @@ func TestInstallMigratesFormatVersion1(t *testing.T) {
 		INSERT INTO cellshift.detached_parent VALUES ('3', 'public.note', 'id', '300')`)
 
 	f := newFixtureIn(t, database, "", "")
-	require.Equal(t, "2", f.queryText(f.admin, "SELECT format_version FROM cellshift.installation"))
+	require.Equal(t, "3", f.queryText(f.admin, "SELECT format_version FROM cellshift.installation"))
 	require.Equal(t, "true", f.queryText(f.admin, "cellshift.has_import()"))
 	f.requireRefused(fence.StateImporting, "INSERT INTO attachment VALUES (1, 300)")
 }

@@ -6,6 +6,7 @@ import (
 	"embed"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"strings"
 	"time"
@@ -18,7 +19,7 @@ import (
 
 const (
 	// formatVersion identifies the tables of the cellshift schema.
-	formatVersion = 2
+	formatVersion = 3
 
 	// A DDL statement that waits for a lock delays every later statement on its table,
 	// so it gives up quickly and tries again.
@@ -30,15 +31,40 @@ const (
 	installationLockSQL = "SELECT pg_advisory_xact_lock(hashtextextended('cellshift installation', 4))"
 )
 
-//go:embed sql/*.sql
+//go:embed sql
 var sqlFiles embed.FS
 
 var (
 	tablesSQL = readSQL("tables", "mover")
-	// runtimeSQL has the functions and views, which a new release replaces.
-	runtimeSQL    = readSQL("state", "filter", "guard", "transitions", "waits", "claims", "binding", "generated", "general_path", "trigger_function", "triggers", "migrations", "privileges")
+	// runtimeSQL has the migration to format version 3, and then the functions and views, which a new release replaces.
+	runtimeSQL = readSQLDirectory("version_3") + readSQL(
+		"state",
+		"filter",
+		"guard",
+		"transitions",
+		"waits",
+		"claims",
+		"binding",
+		"generated",
+		"general_path",
+		"trigger_function",
+		"triggers",
+		"migrations",
+		"privileges",
+	)
 	runtimeDigest = getDigest(runtimeSQL)
 )
+
+// readSQLDirectory returns the files of directory in the order of their names.
+func readSQLDirectory(directory string) string {
+	entries, err := sqlFiles.ReadDir("sql/" + directory)
+	if err != nil {
+		panic(err) // The files are compiled in.
+	}
+	return readSQL(formatEach(entries, func(entry fs.DirEntry) string {
+		return directory + "/" + strings.TrimSuffix(entry.Name(), ".sql")
+	})...)
+}
 
 func readSQL(names ...string) string {
 	var script strings.Builder
