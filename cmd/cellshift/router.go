@@ -2,17 +2,21 @@ package main
 
 import (
 	"crypto/tls"
-	"fmt"
+	"errors"
 	"log/slog"
 	"net"
 	"os"
+	"os/signal"
 	"slices"
+	"sync/atomic"
+	"syscall"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cellshift/cellshift/internal/apiclient"
 	"github.com/cellshift/cellshift/internal/router"
+	"github.com/cellshift/cellshift/internal/router/auth"
 	"github.com/cellshift/cellshift/internal/telemetry"
 )
 
@@ -21,6 +25,7 @@ type routerOptions struct {
 	listenAddress, metricsAddress string
 	usersFile                     string
 	certificateFile, keyFile      string
+	certificate                   atomic.Pointer[tls.Certificate]
 }
 
 func newRouterCommand() *cobra.Command {
@@ -32,7 +37,9 @@ func newRouterCommand() *cobra.Command {
 transaction, and buffers statements during a cutover.
 
 A client names its tenant with the database name NAME@KEY, the startup option
--c cellshift.tenant=KEY, or SET cellshift.tenant = 'KEY'.`,
+-c cellshift.tenant=KEY, or SET cellshift.tenant = 'KEY'.
+
+SIGHUP reloads the users file and the TLS certificate.`,
 		Example: "  cellshift router --listen 127.0.0.1:6432 --users-file /etc/cellshift/users --metrics-listen 127.0.0.1:9432",
 		Args:    cobra.NoArgs,
 	}
@@ -45,7 +52,7 @@ A client names its tenant with the database name NAME@KEY, the startup option
 	flags, config := cmd.Flags(), &options.config
 	flags.StringVar(&options.listenAddress, "listen", "127.0.0.1:6432", "address for PostgreSQL clients")
 	flags.StringVar(&options.metricsAddress, "metrics-listen", "", "address for /healthz, /readyz and /metrics (default: none)")
-	flags.StringVar(&options.usersFile, "users-file", "", "file with one user:password per line, for clients and for the cells")
+	flags.StringVar(&options.usersFile, "users-file", "", "file with one user:password or user:verifier per line, for clients and for the cells")
 	flags.IntVar(&config.Pool.Size, "pool-size", config.Pool.Size, "most connections of one role to one server")
 	flags.IntVar(&config.Pool.TenantSize, "tenant-pool-size", 0, "most of a pool's connections that one tenant holds (default: three quarters)")
 	flags.IntVar(&config.MaxClientCount, "max-clients", config.MaxClientCount, "most client connections")
@@ -72,21 +79,12 @@ func (o *routerOptions) completeConfig(cmd *cobra.Command) error {
 	if !slices.Contains([]string{"disable", "prefer", "require", "verify-ca", "verify-full"}, config.CellTLS.Mode) {
 		return newUsageError("--cell-sslmode is %q, expected disable, prefer, require, verify-ca or verify-full", config.CellTLS.Mode)
 	}
-	content, err := os.ReadFile(o.usersFile)
-	if err != nil {
-		return fmt.Errorf("read users: %w", err)
-	}
-	if config.Users, err = router.ParseUsers(string(content)); err != nil {
-		return fmt.Errorf("%s: %w", o.usersFile, err)
-	}
 	if o.certificateFile != "" {
-		certificate, err := tls.LoadX509KeyPair(o.certificateFile, o.keyFile)
-		if err != nil {
-			return fmt.Errorf("load TLS certificate: %w", err)
-		}
-		config.ClientTLS = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}
+		getCertificate := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return o.certificate.Load(), nil }
+		config.ClientTLS = &tls.Config{GetCertificate: getCertificate, MinVersion: tls.VersionTLS12}
 	}
-	return nil
+	config.Users = auth.NewStore()
+	return errors.Join(o.loadUsers(), o.loadCertificate())
 }
 
 func (o *routerOptions) runRouter(cmd *cobra.Command, client *apiclient.Client, _ []string) error {
@@ -94,6 +92,9 @@ func (o *routerOptions) runRouter(cmd *cobra.Command, client *apiclient.Client, 
 	if err != nil {
 		return err
 	}
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	defer signal.Stop(hangups)
 	group, ctx := errgroup.WithContext(cmd.Context())
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", o.listenAddress)
 	if err != nil {
@@ -101,6 +102,10 @@ func (o *routerOptions) runRouter(cmd *cobra.Command, client *apiclient.Client, 
 	}
 	slog.Info("router started", "address", listener.Addr())
 	group.Go(func() error { return server.Serve(ctx, listener) })
+	group.Go(func() error {
+		o.reloadOnSignal(ctx, hangups)
+		return nil
+	})
 	if o.metricsAddress != "" {
 		group.Go(func() error { return telemetry.Serve(ctx, o.metricsAddress, server.IsReady) })
 	}

@@ -137,7 +137,7 @@ func (f *fixture) setUpCell(index int) *cellshiftv1.CellAddress {
 // startRouter starts a router, to which later connections go. Its timeouts are long, so that a slow machine fails no test.
 func (f *fixture) startRouter(options ...func(*router.Config)) {
 	config := router.GetDefaultConfig()
-	config.Users, config.Pool = []pool.User{{Name: postgres.AppRole, Password: f.password}}, pool.Limits{Size: 4, TenantSize: 3}
+	config.Users, config.Pool = f.newUsers(f.password), pool.Limits{Size: 4, TenantSize: 3}
 	config.BufferTimeout, config.QueueTimeout = testTimeout, testTimeout
 	for _, option := range options {
 		option(&config)

@@ -16,7 +16,6 @@ import (
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router"
-	"github.com/cellshift/cellshift/internal/router/pool"
 )
 
 func TestThreeWaysToNameTheTenant(t *testing.T) {
@@ -127,18 +126,9 @@ func TestAuthentication(t *testing.T) {
 	f.requireCode(pgerrcode.InvalidParameterValue, err)
 	f.requireCell(0, f.connectClient("app@1", "max_protocol_version", "3.2"))
 
-	f.startRouter(func(config *router.Config) { config.Users[0].Password = "unknown to the cell" })
+	f.startRouter(func(config *router.Config) { config.Users = f.newUsers("unknown to the cell") })
 	_, err = f.tryConnect("app@1", "password", "unknown to the cell")
 	require.ErrorContains(t, err, `cell "cell-1" refused the router's login`)
-}
-
-func TestParseUsers(t *testing.T) {
-	t.Parallel()
-	users, err := router.ParseUsers("# roles\napp:a:b c\r\n\nreport:x\n")
-	require.NoError(t, err)
-	require.Equal(t, []pool.User{{Name: "app", Password: "a:b c"}, {Name: "report", Password: "x"}}, users)
-	_, err = router.ParseUsers("app:x\nsecret\n")
-	require.EqualError(t, err, "line 2: expected user:password")
 }
 
 // createCertificate returns a certificate for 127.0.0.1, and the path of its PEM file.

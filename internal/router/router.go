@@ -21,6 +21,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/apiclient"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/router/auth"
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/routes"
 )
@@ -31,7 +32,7 @@ const shutdownTimeout = 5 * time.Second
 // Config holds a router's settings. GetDefaultConfig gives a value for all but Users.
 type Config struct {
 	// Users authenticate clients, and the router on the cells.
-	Users []pool.User
+	Users *auth.Store
 	// Pool bounds the connections of one role to one server.
 	Pool pool.Limits
 	// MaxClientCount limits client connections, including those that have not authenticated.
@@ -63,7 +64,6 @@ func GetDefaultConfig() Config {
 type Router struct {
 	config           Config
 	routes           *routes.Cache
-	credentials      *credentialStore
 	cancelKeys       cancelRegistry
 	clientCount      atomic.Int64
 	activationProbes activationProbes
@@ -79,11 +79,7 @@ func New(config Config, client *apiclient.Client) (*Router, error) {
 	if config.Pool.TenantSize < 1 || config.Pool.TenantSize > config.Pool.Size {
 		return nil, fmt.Errorf("tenant pool size is %d, expected 1 to the pool size %d", config.Pool.TenantSize, config.Pool.Size)
 	}
-	credentials, err := newCredentialStore(config.Users)
-	if err != nil {
-		return nil, err
-	}
-	return &Router{config: config, routes: routes.NewCache(client), credentials: credentials}, nil
+	return &Router{config: config, routes: routes.NewCache(client)}, nil
 }
 
 // IsReady reports whether the router has received the routes. It stays true while the authority is down.

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/cellshift/cellshift/internal/router/auth"
 	"github.com/cellshift/cellshift/internal/router/eventloop"
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/routes"
@@ -22,7 +23,7 @@ type session struct {
 	router *Router
 	task   *eventloop.Task
 	client *wire.Conn
-	user   pool.User
+	user   *auth.User
 	cancel cancelState
 
 	startupTenant   *routes.Tenant

@@ -15,8 +15,8 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
-	"github.com/xdg-go/scram"
 
+	"github.com/cellshift/cellshift/internal/router/auth"
 	"github.com/cellshift/cellshift/internal/router/eventloop"
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/wire"
@@ -30,7 +30,6 @@ const (
 	cancelRequestCode = 80877102
 	tlsRequestCode    = 80877103
 	gssRequestCode    = 80877104
-	scramMechanism    = "SCRAM-SHA-256"
 )
 
 // serveClient runs a connection to its end. When ctx ends, the session ends at its next read.
@@ -170,33 +169,27 @@ func (s *session) decodeStartupMessage(minorVersion uint32, pairs []byte) (map[s
 }
 
 func (s *session) authenticateUser(userName string) error {
-	credential := s.router.credentials.findCredential(userName)
-	server, err := scram.SHA256.NewServer(func(string) (scram.StoredCredentials, error) { return credential.verifier, nil })
-	if err != nil {
-		return err
-	}
-	conversation := server.NewConversation()
-	body, err := s.exchangeLoginMessage(&pgproto3.AuthenticationSASL{AuthMechanisms: []string{scramMechanism}})
+	body, err := s.exchangeLoginMessage(&pgproto3.AuthenticationSASL{AuthMechanisms: []string{auth.Mechanism}})
 	if err != nil {
 		return err
 	}
 	mechanism, rest, _ := wire.CutString(body)
-	if string(mechanism) != scramMechanism || len(rest) < 4 {
-		return newFatalError(pgerrcode.ProtocolViolation, "invalid SASL initial response: expected mechanism %s", scramMechanism)
+	if string(mechanism) != auth.Mechanism || len(rest) < 4 {
+		return newFatalError(pgerrcode.ProtocolViolation, "invalid SASL initial response: expected mechanism %s", auth.Mechanism)
 	}
-	challenge, err := conversation.Step(string(rest[4:]))
+	login, err := s.router.config.Users.BeginLogin(userName, string(rest[4:]))
 	if err != nil {
 		return newFatalError(pgerrcode.ProtocolViolation, "malformed SCRAM message")
 	}
-	if body, err = s.exchangeLoginMessage(&pgproto3.AuthenticationSASLContinue{Data: []byte(challenge)}); err != nil {
+	if body, err = s.exchangeLoginMessage(&pgproto3.AuthenticationSASLContinue{Data: []byte(login.Challenge)}); err != nil {
 		return err
 	}
-	signature, err := conversation.Step(string(body))
-	if err != nil || !conversation.Valid() {
+	user, signature, err := login.Finish(string(body))
+	if err != nil {
 		authenticationFailures.Inc()
 		return newFatalError(pgerrcode.InvalidPassword, "password authentication failed for user %q", userName)
 	}
-	s.user = credential.user
+	s.user = user
 	s.client.Output = wire.AppendEncoded(s.client.Output, &pgproto3.AuthenticationSASLFinal{Data: []byte(signature)})
 	s.client.Output = wire.AppendEncoded(s.client.Output, &pgproto3.AuthenticationOk{})
 	return s.client.Flush()

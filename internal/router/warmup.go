@@ -8,6 +8,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/router/auth"
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/routes"
 )
@@ -69,7 +70,7 @@ func (s *session) addToWarmUp(used *statement) {
 	}
 }
 
-func (w *warmer) enrollSession(key warmUpKey, user pool.User) *warmUp {
+func (w *warmer) enrollSession(key warmUpKey, user *auth.User) *warmUp {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	current := w.warmUps[key]
@@ -104,7 +105,7 @@ func (u *warmUp) getWorkload() pool.Workload {
 	return workload
 }
 
-func (w *warmer) runWarmUp(current *warmUp, user pool.User) {
+func (w *warmer) runWarmUp(current *warmUp, user *auth.User) {
 	defer func() {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()

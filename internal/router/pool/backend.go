@@ -16,6 +16,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/router/auth"
 	"github.com/cellshift/cellshift/internal/router/eventloop"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
@@ -34,16 +35,10 @@ var dialer = net.Dialer{
 	KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: 3 * time.Second, Count: 3},
 }
 
-// User is a database role with its password.
-type User struct {
-	Name     string
-	Password string
-}
-
 // endpoint is everything that opening a backend needs.
 type endpoint struct {
 	host, database string
-	user           User
+	user           *auth.User
 	tls            TLSOptions
 }
 
@@ -94,7 +89,8 @@ func openBackend(ctx context.Context, target endpoint, dial pgconn.DialFunc) (*B
 	if err != nil {
 		return nil, fmt.Errorf("configure connection to %s: %w", target.host, err)
 	}
-	config.Database, config.Password, config.DialFunc = target.database, target.user.Password, dial
+	config.Database, config.DialFunc = target.database, dial
+	target.user.ConfigureLogin(config)
 	// PGOPTIONS, PGTZ and PGTARGETSESSIONATTRS of the router's environment must not reach its clients.
 	config.RuntimeParams, config.ValidateConnect = pg.GetKeepaliveSettings(), nil
 	config.RuntimeParams["application_name"] = query.Get("application_name")

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/router/auth"
 	"github.com/cellshift/cellshift/internal/router/routes"
 )
 
@@ -52,7 +53,7 @@ type Server struct {
 	monitorError      atomic.Pointer[error]
 }
 
-func newGroup(ctx context.Context, address *routes.Cell, user User, limits Limits, tls TLSOptions) *Group {
+func newGroup(ctx context.Context, address *routes.Cell, user *auth.User, limits Limits, tls TLSOptions) *Group {
 	ctx, cancel := context.WithCancel(ctx)
 	group := &Group{Address: address, cancel: cancel, loginParameters: map[string]Parameters{}}
 	group.Types.group = group

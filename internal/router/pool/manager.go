@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/router/auth"
 	"github.com/cellshift/cellshift/internal/router/routes"
 )
 
@@ -51,7 +52,7 @@ func NewManager(ctx context.Context, cache *routes.Cache, limits Limits, tls TLS
 }
 
 // GetGroup returns the connections of user to the cell at address.
-func (m *Manager) GetGroup(address *routes.Cell, user User) *Group {
+func (m *Manager) GetGroup(address *routes.Cell, user *auth.User) *Group {
 	key := groupKey{address, user.Name}
 	m.mutex.RLock()
 	group := m.groups[key]
