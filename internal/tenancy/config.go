@@ -13,6 +13,7 @@ type Config struct {
 	rootKey        columnReference
 	defaultColumns []columnReference
 	tables         map[TableName]*tableRule
+	references     []referenceRule
 }
 
 // GetRootTable returns the name of the table whose key identifies a tenant.
@@ -27,6 +28,7 @@ type tableRule struct {
 	line         int
 	kind         Kind
 	remap        bool
+	sharing      Sharing
 	alternatives []alternativeRule
 }
 
@@ -41,6 +43,20 @@ type parentRule struct {
 	line  int
 	table TableName
 	key   columnReference // the name is empty for the primary key
+}
+
+// referenceRule is one entry under `references`.
+type referenceRule struct {
+	line    int
+	child   TableName
+	columns []columnReference
+	// parent is the zero TableName for `to: none`.
+	parent TableName
+	key    []columnReference // empty for the primary key
+	when   []conditionRule
+	// compared is nil without `compare`, and empty for `compare: []`.
+	compared       []columnReference
+	allowsDangling bool
 }
 
 // conditionRule holds if column has one of values, or is NULL and matchesNull is set.

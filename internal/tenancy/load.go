@@ -19,6 +19,7 @@ func LoadSchema(ctx context.Context, querier pg.Querier, config *Config) (*Schem
 	binder.schema.DefaultColumns = mapSlice(config.defaultColumns, func(column columnReference) string { return column.name })
 	if binder.bindRoot() {
 		binder.bindTables()
+		binder.bindReferences()
 	}
 	if err := binder.joinErrors(); err != nil {
 		return nil, err
@@ -115,6 +116,7 @@ func (binder *binder) bindTables() {
 			schema.Tables = append(schema.Tables, relation.Table)
 			schema.tablesByName[relation.Name] = relation.Table
 		} else {
+			relation.Kind = KindLocal
 			schema.Unclassified = append(schema.Unclassified, relation.Name)
 		}
 	}
@@ -158,7 +160,7 @@ func (binder *binder) findListedRule(relation *relation) *tableRule {
 
 // bindTable reports whether the rule classifies the table on this cell.
 func (binder *binder) bindTable(relation *relation, rule *tableRule) bool {
-	relation.Kind, relation.Remap, relation.rootKey = rule.kind, rule.remap, binder.schema.RootKey
+	relation.Kind, relation.Remap, relation.Sharing, relation.rootKey = rule.kind, rule.remap, rule.sharing, binder.schema.RootKey
 	if relation.hasForeignPartition && (rule.kind == KindOwned || rule.kind == KindShared) {
 		binder.addError(rule.line, "table %s has a foreign table as a partition, whose writes cannot be fenced", relation.Name)
 	}
@@ -217,9 +219,7 @@ func (binder *binder) bindLink(child *relation, bound *alternative, rule *parent
 		binder.addError(rule.key.line, "column %s of parent table %s has no unique index, so it does not identify one row", parentColumn.Name, parent.Name)
 		return nil
 	}
-	if !areComparable(bound.column, parentColumn) {
-		binder.addError(rule.line, "column %s of table %s has type %s, which cannot reference %s.%s of type %s",
-			bound.column.Name, child.Name, bound.column.Type, parent.Name, parentColumn.Name, parentColumn.Type)
+	if !binder.checkComparable(rule.line, child, bound.column, parent, parentColumn) {
 		return nil
 	}
 	link := &ParentLink{
@@ -231,6 +231,16 @@ func (binder *binder) bindLink(child *relation, bound *alternative, rule *parent
 			slices.Equal(key.Columns, []Column{link.Column}) && slices.Equal(key.ReferencedColumns, []Column{parentColumn})
 	})
 	return link
+}
+
+// checkComparable reports whether a value of column can name a value of parentColumn.
+func (binder *binder) checkComparable(line int, child *relation, column Column, parent *relation, parentColumn Column) bool {
+	isComparable := areComparable(column, parentColumn)
+	if !isComparable {
+		binder.addError(line, "column %s of table %s has type %s, which cannot reference %s.%s of type %s",
+			column.Name, child.Name, column.Type, parent.Name, parentColumn.Name, parentColumn.Type)
+	}
+	return isComparable
 }
 
 // completeTables sets the fields that depend on other tables.

@@ -13,9 +13,15 @@ import (
 
 const fileVersion = "1"
 
+// MaxFileBytes is the size limit of a tenancy file. The authority stores the file in one etcd request.
+const MaxFileBytes = 1 << 20
+
 // Parse reads a tenancy file in UTF-8, or in UTF-16 with a byte order mark.
 // The error gives the line and the cause of every mistake.
 func Parse(file []byte) (*Config, error) {
+	if len(file) > MaxFileBytes {
+		return nil, fmt.Errorf("the file is larger than the limit of %d bytes (1 MiB): use default_columns instead of one rule for each table", MaxFileBytes)
+	}
 	document, err := decodeDocument(file)
 	if err != nil {
 		return nil, err
@@ -82,7 +88,7 @@ type parser struct {
 type fields map[string]*yaml.Node
 
 func (parser *parser) parseFile(document *yaml.Node) {
-	file := parser.parseFields(document, "the file", "version", "root", "default_columns", "tables")
+	file := parser.parseFields(document, "the file", "version", "root", "default_columns", "tables", "references")
 	if file == nil {
 		return
 	}
@@ -106,6 +112,9 @@ func (parser *parser) parseFile(document *yaml.Node) {
 			parser.parseTableEntry(entry)
 		}
 	}
+	if node := file["references"]; !isNull(node) {
+		parser.parseReferences(node)
+	}
 }
 
 func (parser *parser) parseTableEntry(entry mappingEntry) {
@@ -119,28 +128,69 @@ func (parser *parser) parseTableEntry(entry mappingEntry) {
 	}
 	rule := &tableRule{line: entry.key.Line}
 	parser.config.tables[name] = rule
-	if entry.value.Kind == yaml.MappingNode {
-		parser.parseOwnedRule(entry.value, "the rule of "+name.String(), rule)
+	if entry.value.Kind != yaml.MappingNode {
+		if rule.kind, isValid = parseKind(entry.value.Value); !isValid {
+			parser.addError(rule.line, "invalid rule %q for table %s: expected shared, reference, local, or a mapping with column, parent, any_of or kind", entry.value.Value, name)
+		}
 		return
 	}
-	for _, kind := range []Kind{KindShared, KindReference, KindLocal} {
-		if entry.value.Value == kind.String() {
-			rule.kind = kind
-			return
-		}
+	subject := "the rule of " + name.String()
+	values := parser.parseFields(entry.value, subject, "column", "parent", "any_of", "when", "remap", "kind", "immutable", "synchronized")
+	switch {
+	case values == nil:
+	case values["kind"] != nil:
+		parser.parseKindRule(values, subject, rule)
+	case values["immutable"] != nil || values["synchronized"] != nil:
+		parser.addError(entry.value.Line, "%s has immutable or synchronized without `kind: shared`", subject)
+	default:
+		parser.parseOwnedRule(entry.value, values, subject, rule)
 	}
-	parser.addError(rule.line, "invalid rule %q for table %s: expected shared, reference, local, or a mapping with column, parent or any_of", entry.value.Value, name)
 }
 
-func (parser *parser) parseOwnedRule(node *yaml.Node, subject string, rule *tableRule) {
-	values := parser.parseFields(node, subject, "column", "parent", "any_of", "when", "remap")
-	if values == nil {
-		return
-	}
-	if remap := values["remap"]; remap != nil {
-		if isNull(remap) || remap.Decode(&rule.remap) != nil {
-			parser.addError(remap.Line, "invalid remap %q: expected true or false", remap.Value)
+func parseKind(text string) (Kind, bool) {
+	for _, kind := range []Kind{KindShared, KindReference, KindLocal} {
+		if text == kind.String() {
+			return kind, true
 		}
+	}
+	return KindOwned, false
+}
+
+// parseKindRule reads the mapping form of shared, reference and local.
+func (parser *parser) parseKindRule(values fields, subject string, rule *tableRule) {
+	kindNode := values["kind"]
+	kind, isValid := parseKind(kindNode.Value)
+	rule.kind, rule.remap = kind, parser.parseBoolean(values, "remap")
+	isImmutable, isSynchronized := parser.parseBoolean(values, "immutable"), parser.parseBoolean(values, "synchronized")
+	switch {
+	case !isValid:
+		parser.addError(kindNode.Line, "invalid kind %q in %s: expected shared, reference or local", kindNode.Value, subject)
+	case values["column"] != nil || values["parent"] != nil || values["any_of"] != nil || values["when"] != nil:
+		parser.addError(kindNode.Line, "%s has column, parent, any_of or when beside kind: the rows of a %s table have no owner rule", subject, kind)
+	case kind != KindShared && (rule.remap || isImmutable || isSynchronized):
+		parser.addError(kindNode.Line, "%s has remap, immutable or synchronized, which need `kind: shared`", subject)
+	case isImmutable && isSynchronized:
+		parser.addError(kindNode.Line, "%s has both immutable and synchronized: expected at most one", subject)
+	case rule.remap && (isImmutable || isSynchronized):
+		parser.addError(kindNode.Line, "%s has remap beside immutable or synchronized: such rows have the same key on every cell", subject)
+	case isImmutable:
+		rule.sharing = SharingImmutable
+	case isSynchronized:
+		rule.sharing = SharingSynchronized
+	}
+}
+
+// parseBoolean returns false if values lacks key.
+func (parser *parser) parseBoolean(values fields, key string) (value bool) {
+	if node := values[key]; node != nil && (isNull(node) || node.Kind != yaml.ScalarNode || node.Decode(&value) != nil) {
+		parser.addError(node.Line, "invalid %s %q: expected true or false", key, node.Value)
+	}
+	return value
+}
+
+func (parser *parser) parseOwnedRule(node *yaml.Node, values fields, subject string, rule *tableRule) {
+	if values["remap"] != nil {
+		rule.remap = parser.parseBoolean(values, "remap")
 		if delete(values, "remap"); len(values) == 0 {
 			return
 		}
@@ -222,7 +272,7 @@ func (parser *parser) checkKinds() {
 			if alternative.parent == nil {
 				continue
 			}
-			if parent := tables[alternative.parent.table]; parent != nil && parent.kind != KindOwned {
+			if parent := tables[alternative.parent.table]; parent != nil && parent.kind != KindOwned && parent.kind != KindShared {
 				parser.addError(alternative.parent.line, "parent table %s is %s (line %d), so its rows have no tenant", alternative.parent.table, parent.kind, parent.line)
 			}
 		}

@@ -44,7 +44,21 @@ func TestParseReportsLineAndCause(t *testing.T) {
 		{fileHeader + "  a: {column: x, when: {y: {z: 1}}}", "line 3: when: y must have a value"},
 		{fileHeader + "  a: {column: x, when: {y: 1, Y: 2}}", "line 3: duplicate column Y in when"},
 		{fileHeader + "  organizations: local", "line 3: root table public.organizations cannot be local"},
-		{fileHeader + "  a: shared\n  b: {parent: {column: x, table: a}}", "line 4: parent table public.a is shared (line 3)"},
+		{fileHeader + "  a: local\n  b: {parent: {column: x, table: a}}", "line 4: parent table public.a is local (line 3)"},
+		{fileHeader + "  a: {kind: owned}", `line 3: invalid kind "owned"`},
+		{fileHeader + "  a: {kind: shared, column: x}", "line 3: the rule of public.a has column, parent, any_of or when beside kind"},
+		{fileHeader + "  a: {kind: local, remap: true}", "which need `kind: shared`"},
+		{fileHeader + "  a: {immutable: true}", "without `kind: shared`"},
+		{fileHeader + "  a: {kind: shared, immutable: true, synchronized: true}", "expected at most one"},
+		{fileHeader + "  a: {kind: shared, immutable: true, remap: true}", "has remap beside immutable or synchronized"},
+		{fileHeader + "references: {a: b}", "line 3: references must be a list"},
+		{fileHeader + "references:\n  - {from: a, column: x}", "line 4: an item of references has no to"},
+		{fileHeader + "references:\n  - {from: a, column: [], to: b}", "line 4: column must name one or more columns"},
+		{fileHeader + "references:\n  - {from: a, column: [x, X], to: b}", "line 4: duplicate column X in column"},
+		{fileHeader + "references:\n  - {from: a, column: [x, y], to: b, key: z}", "line 4: column has 2 names and key has 1"},
+		{fileHeader + "references:\n  - {from: a, column: x, to: none, dangling: true}", "line 4: `to: none` takes only from and column"},
+		{fileHeader + "references:\n  - {from: a, column: x, to: b, dangling: true, compare: [y]}", "line 4: compare has no effect beside `dangling: true`"},
+		{fileHeader + "#" + strings.Repeat("x", tenancy.MaxFileBytes), "larger than the limit of 1048576 bytes"},
 	} {
 		_, err := tenancy.Parse([]byte(test.file))
 		require.ErrorContains(t, err, test.expected, test.file)

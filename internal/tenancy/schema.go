@@ -29,6 +29,18 @@ func (kind Kind) String() string {
 	return [...]string{"owned", "shared", "reference", "local"}[kind]
 }
 
+// Sharing says which cells may write the rows of a shared table.
+type Sharing int
+
+const (
+	// SharingExclusive rows are writable on one cell at a time. It is the default.
+	SharingExclusive Sharing = iota
+	// SharingImmutable rows are never updated, so several cells can hold a copy.
+	SharingImmutable
+	// SharingSynchronized rows are kept equal on all cells by the application.
+	SharingSynchronized
+)
+
 // Schema is a tenancy file bound to the catalog of one cell. It is immutable.
 type Schema struct {
 	Root    *Table
@@ -60,6 +72,7 @@ type Table struct {
 	Name        TableName
 	Kind        Kind
 	Remap       bool
+	Sharing     Sharing // of a shared table
 	Partitioned bool
 	// Unlogged is true if the table or any of its partitions is unlogged.
 	Unlogged bool
@@ -73,7 +86,12 @@ type Table struct {
 	// OwnerColumns has every column of this table that its rule reads.
 	OwnerColumns      []Column
 	Parents, Children []*ParentLink
-	// ForeignKeys omits the keys that reference a table with no rule.
+	// References has the table's foreign keys, parent rules and declared references, each once.
+	// ReferencedBy has those of all tables that lead here; an unclassified Child has KindLocal.
+	References, ReferencedBy []*Reference
+	// OpaqueColumns are declared with `to: none`: they reference no table, whatever their name.
+	OpaqueColumns []Column
+	// ForeignKeys has the constraints only, without those that reference a table with no rule.
 	ForeignKeys   []ForeignKey
 	UniqueIndexes []UniqueIndex
 	// EstimatedRows and EstimatedBytes cover all tenants and partitions, without indexes.
