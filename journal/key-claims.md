@@ -73,3 +73,22 @@ The design had considered only the keys of the tenant's parents, one import, and
 | Two versions of a parent | SQLSTATE `40001`. Taking either version could leave a write of the moving tenant unlogged. |
 
 One case is the rule's own result, and stays: a neighbour on the *source* that creates the missing parent gets the tenant's dangling row, with or without a move.
+
+## Different keys with one hash
+
+`hashint8extended` folds the halves of a `bigint` with XOR, and sequence shares are 2^32 apart. So the n-th ID of one cell had the hash of
+an ID near the n-th of another, and a neighbour's ordinary inserts were refused. No test had neighbours that insert parents with IDs from a share.
+`timestamp` and `time` fold in the same way, and the hash of a `numeric` ignores its sign. The same equality made an UPDATE from one such
+key to another skip its check, and made a second reservation look like a duplicate of the first.
+
+| Option | Result |
+|---|---|
+| A hash that does not fold, in the same range | Not built. A range has 48 bits for the key: by calculation, 10^8 claims refuse one insert in 3 million. Stored reservations and released keys have no text from which to compute a new hash. |
+| Compare the recorded text after a conflict | Not built. The neighbour still waits for the mover, and a probe that conflicts is not inserted, so it no longer excludes a real claim. |
+| A range over the key's text | Not built. Its size is unbounded, and a nondeterministic collation has no canonical text. |
+| **A second column in the exclusion constraint, with 63 bits of SHA-256 over a canonical text** | Chosen. An unbounded range is the old meaning, so stored claims and trigger functions that are not yet replaced stay safe. |
+
+`Install` adds the digest to stored claims that have their key's text. A stored reservation keeps matching by hash until its import ends.
+
+The other hashes were read for the same fault. The locks of a tenant hash its text to 64 bits. A false positive of the filter costs a query.
+Verification passes an integer as the *seed*, which is not folded, and hashes the bytes of a timestamp; `hash_test.go` has those cases.

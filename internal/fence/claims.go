@@ -3,10 +3,12 @@ package fence
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -17,6 +19,41 @@ const CountClaimsSQL = "SELECT cellshift.count_claims()"
 // new parent keys. hasDanglingRows means that it also writes such rows, which other movers must find.
 func GetLockClaimsSQL(hasDanglingRows bool) string {
 	return "SELECT cellshift.lock_claims(" + formatBoolean(hasDanglingRows) + ")"
+}
+
+// ClaimColumns are the columns of cellshift.detached_parent that make a record a claim.
+const ClaimColumns = "claim, digest_range"
+
+// GetClaimValuesSQL returns the values of ClaimColumns for the expression key, a value of link's parent column.
+func GetClaimValuesSQL(link *tenancy.ParentLink, key string) string {
+	return fmt.Sprintf("cellshift.create_claim(%s), cellshift.get_digest_range(%s)", link.GetKeyHashExpression(key), link.GetKeyDigestExpression(key))
+}
+
+// GetReleasedPredicate is true if the row of cellshift.released_key called alias is for the expression key.
+func GetReleasedPredicate(link *tenancy.ParentLink, alias, key string) string {
+	return fmt.Sprintf("%s.key_hash = %s AND (%[1]s.key_digest <> %[3]s) IS NOT TRUE", alias, link.GetKeyHashExpression(key), link.GetKeyDigestExpression(key))
+}
+
+// addClaimDigests adds the digest to each recorded key that format version 2 has claimed by its hash alone.
+func addClaimDigests(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema) error {
+	const lacksDigest = "claim IS NOT NULL AND upper_inf(digest_range)"
+	var relations []string
+	if err := conn.QueryRow(ctx, "SELECT array_agg(DISTINCT relation) FROM cellshift.detached_parent WHERE "+lacksDigest).Scan(&relations); err != nil {
+		return fmt.Errorf("list the claims without a digest: %w", err)
+	}
+	for _, table := range schema.Tables {
+		if !slices.Contains(relations, table.Name.String()) {
+			continue
+		}
+		for _, link := range listDistinctLinks(table) {
+			err := executeDDL(ctx, conn, fmt.Sprintf("UPDATE cellshift.detached_parent SET digest_range = cellshift.get_digest_range(%s) WHERE relation = %s AND parent_column = %s AND %s",
+				link.GetKeyDigestExpression("key"), pg.QuoteLiteral(table.Name.String()), pg.QuoteLiteral(link.ParentColumn.Name), lacksDigest))
+			if err != nil {
+				return fmt.Errorf("add digests to the claims on table %s: %w", table.Name, err)
+			}
+		}
+	}
+	return nil
 }
 
 // OutdateSnapshots marks the existing snapshots as older than tenant's import. Call it after the wait for
@@ -41,11 +78,22 @@ func WaitForLinkWriters(ctx context.Context, conn *pgx.Conn, schema *tenancy.Sch
 		WHERE mode = 'RowExclusiveLock' AND coalesce(pg_partition_root(relation), relation) = ANY (%s::oid[]))`, openTransactions, quoteOIDs(relations)), report)
 }
 
-// WaitForReleasedKeys returns when no open transaction can have seen the deleted parents that had keyHashes.
-func WaitForReleasedKeys(ctx context.Context, conn *pgx.Conn, keyHashes []int64) error {
+// ReleasedKey identifies a row of cellshift.released_key, and is decoded from that row's JSON form.
+type ReleasedKey struct {
+	Hash   int64  `json:"key_hash"`
+	Digest *int64 `json:"key_digest"`
+}
+
+// WaitForReleasedKeys returns when no open transaction can have seen the deleted parents that had keys.
+func WaitForReleasedKeys(ctx context.Context, conn *pgx.Conn, keys []ReleasedKey) error {
+	hashes, digests := make([]int64, len(keys)), make([]*int64, len(keys))
+	for index, key := range keys {
+		hashes[index], digests[index] = key.Hash, key.Digest
+	}
 	err := pollUntil(ctx, func() (isFree bool, err error) {
 		if err = pruneReleasedKeys(ctx, conn); err == nil {
-			err = conn.QueryRow(ctx, "SELECT NOT EXISTS (SELECT FROM cellshift.released_key WHERE key_hash = ANY ($1))", keyHashes).Scan(&isFree)
+			err = conn.QueryRow(ctx, `SELECT NOT EXISTS (SELECT FROM cellshift.released_key JOIN unnest($1::bigint[], $2::bigint[]) AS awaited(hash, digest)
+				ON key_hash = hash AND key_digest IS NOT DISTINCT FROM digest)`, hashes, digests).Scan(&isFree)
 		}
 		return isFree, err
 	})

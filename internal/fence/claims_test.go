@@ -1,17 +1,12 @@
 package fence_test
 
 import (
-	"bytes"
-	"compress/gzip"
 	"fmt"
-	"io"
-	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -22,31 +17,52 @@ func (f *fixture) beginNewImport() {
 	require.NoError(f.t, err)
 }
 
-func TestClaimAndParentWithEqualKeysExcludeEachOther(t *testing.T) {
+func (f *fixture) getFirstLink(parent string) *tenancy.ParentLink {
+	return f.schema.GetTable(tenancy.TableName{Schema: "public", Name: parent}).Children[0]
+}
+
+func TestClaimExcludesEqualKeysAndNoOthers(t *testing.T) {
 	t.Parallel()
-	for _, key := range []struct{ dataType, claimed, inserted string }{
-		{"int", "7", "7"},
-		{"numeric", "7.0", "7.00"},
-		{"text COLLATE folded", "abc", "ABC"},
-		{"timestamptz", "2020-01-01 00:00+00", "2020-01-01 01:00+01"},
-		{"bit(2)", "10", "10"},
+	// The different keys of the first five types have the claimed key's hash.
+	for _, key := range []struct{ dataType, claimed, equal, different string }{
+		{"bigint", "8589934593", "8589934593", "12884901888"},
+		{"int8_domain", "1", "1", "4294967296"},
+		{"numeric", "7.0", "7.00", "-7"},
+		{"timestamptz", "2000-01-01 00:00:00.000001+00", "2000-01-01 01:00:00.000001+01", "2000-01-01 01:11:34.967296+00"},
+		{"time", "00:00:00.000001", "00:00:00.000001", "01:11:34.967296"},
+		{"int", "7", "7", "8"},
+		{"text COLLATE folded", "abc", "ABC", "abd"},
+		{"text COLLATE \"C\"", "abc", "abc", "ABC"},
+		{"char(5)", "abc", "abc  ", "ab c"},
+		{"uuid", "a0000000-0000-0000-0000-000000000000", "A0000000-0000-0000-0000-000000000000", "b0000000-0000-0000-0000-000000000000"},
+		{"bit(2)", "10", "10", "01"},
 	} {
 		t.Run(key.dataType, func(t *testing.T) {
 			t.Parallel()
-			f := newFixture(t, fmt.Sprintf(`CREATE COLLATION folded (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+			f := newFixture(t, fmt.Sprintf(`CREATE COLLATION folded (provider = icu, locale = 'und-u-ks-level2', deterministic = false); CREATE DOMAIN int8_domain AS bigint;
 				CREATE TABLE page (id %s PRIMARY KEY, org_id bigint); CREATE TABLE line (id int PRIMARY KEY, page_id %[1]s)`, key.dataType),
 				"  public.line: {parent: {column: page_id, table: public.page}}\n")
 			f.beginNewImport()
-			link := f.schema.GetTable(tenancy.TableName{Schema: "public", Name: "page"}).Children[0]
-			claimSQL := fmt.Sprintf("INSERT INTO cellshift.detached_parent VALUES ('3', 'public.page', 'id', '%s', cellshift.create_claim(%s))",
-				key.claimed, link.GetKeyHashExpression("'"+key.claimed+"'::text"))
-			insertSQL := fmt.Sprintf("SET TimeZone = 'Asia/Tokyo'; INSERT INTO page VALUES ('%s', 2)", key.inserted)
+			link, claimed := f.getFirstLink("page"), "'"+key.claimed+"'::text"
+			claimSQL := fmt.Sprintf("INSERT INTO cellshift.detached_parent (tenant, relation, parent_column, key, %s) VALUES ('3', 'public.page', 'id', %s, %s)",
+				fence.ClaimColumns, claimed, fence.GetClaimValuesSQL(link, claimed))
+			insertSQL := fmt.Sprintf("SET TimeZone = 'Asia/Tokyo'; INSERT INTO page VALUES ('%s', 2)", key.equal)
+			insertDifferentSQL := fmt.Sprintf("SET lock_timeout = '10s'; INSERT INTO page VALUES ('%s', 2)", key.different)
 
-			neighbour, mover := f.connectApp("BEGIN;"+insertSQL), f.connectMover()
+			unrelated := f.connectApp("BEGIN;" + insertDifferentSQL)
+			neighbour, mover := f.connectApp("SET lock_timeout = '10s'; BEGIN;"+insertSQL), f.connectMover()
 			claim := f.startBlockedSQL(mover, claimSQL)
 			f.execute(neighbour, "ROLLBACK")
 			require.NoError(t, <-claim)
+			f.execute(unrelated, "ROLLBACK")
 			require.ErrorContains(t, f.try(neighbour, insertSQL), "reserved for tenant 3")
+
+			f.execute(neighbour, insertDifferentSQL)
+			require.ErrorContains(t, f.try(neighbour, "UPDATE page SET id = '"+key.equal+"'"), "reserved for tenant 3")
+			f.execute(neighbour, "DELETE FROM page")
+			for text, expected := range map[string]string{key.claimed: "0", key.different: "1"} {
+				require.Equal(t, expected, f.queryText(f.admin, "SELECT count(*) FROM cellshift.released_key r WHERE "+fence.GetReleasedPredicate(link, "r", "'"+text+"'::text")), text)
+			}
 		})
 	}
 }
@@ -86,25 +102,4 @@ func TestSecondAlternativeCannotNameAnImportedParent(t *testing.T) {
 	require.ErrorContains(t, f.try(f.app, "INSERT INTO star VALUES (2, 20, 300)"), "reserved for tenant 3")
 	f.execute(f.app, "ALTER TABLE note RENAME TO comment")
 	require.ErrorContains(t, f.try(f.app, "UPDATE star SET note_id = 300"), "reserved for tenant 3")
-}
-
-func TestInstallMigratesFormatVersion1(t *testing.T) {
-	t.Parallel()
-	database := pgtest.NewDatabase(t)
-	// The file has the tables and functions of the first release.
-	compressed, err := os.ReadFile("testdata/format_1.sql.gz")
-	require.NoError(t, err)
-	reader, err := gzip.NewReader(bytes.NewReader(compressed))
-	require.NoError(t, err)
-	script, err := io.ReadAll(reader)
-	require.NoError(t, err)
-	pgtest.Exec(t, database.AdminDSN, string(script)+"; SELECT cellshift.create_event_triggers()")
-	pgtest.Exec(t, database.AdminDSN, `INSERT INTO cellshift.installation (format_version, runtime_digest) VALUES (1, 'earlier');
-		INSERT INTO cellshift.ownership (tenant, state, epoch) VALUES ('3', 'importing', 1); INSERT INTO cellshift.lease (tenant) VALUES ('3');
-		INSERT INTO cellshift.detached_parent VALUES ('3', 'public.note', 'id', '300')`)
-
-	f := newFixtureIn(t, database, "", "")
-	require.Equal(t, "3", f.queryText(f.admin, "SELECT format_version FROM cellshift.installation"))
-	require.Equal(t, "true", f.queryText(f.admin, "cellshift.has_import()"))
-	f.requireRefused(fence.StateImporting, "INSERT INTO attachment VALUES (1, 300)")
 }

@@ -44,7 +44,7 @@ type tableDefinition struct {
 	Links string `json:"links"`
 	// Successor is NULL, or an array with the owner of a row that has a deleted row's link value.
 	Successor string `json:"successor"`
-	// LinkHashes has the hashes of Links. It is absent if the table has no children.
+	// LinkHashes has the hashes of Links, followed by their digests. It is absent if the table has no children.
 	LinkHashes string `json:"link_hashes,omitempty"`
 	// ParentOwners is the result of Table.GetParentOwnersExpression.
 	ParentOwners string `json:"parent_owners,omitempty"`
@@ -199,6 +199,8 @@ func formatLinkHashes(links []tenancy.ParentLink) string {
 	}
 	return "ARRAY[" + formatList(links, func(link tenancy.ParentLink) string {
 		return link.GetKeyHashExpression(qualifyColumn(link.ParentColumn))
+	}) + ", " + formatList(links, func(link tenancy.ParentLink) string {
+		return link.GetKeyDigestExpression(qualifyColumn(link.ParentColumn))
 	}) + "]"
 }
 

@@ -42,7 +42,7 @@ func Install(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name d
 			}
 		}
 	}
-	failures = append(failures, removeObsolete(ctx, conn, listUnfencedTables(schema)), pruneReleasedKeys(ctx, conn))
+	failures = append(failures, removeObsolete(ctx, conn, listUnfencedTables(schema)), pruneReleasedKeys(ctx, conn), addClaimDigests(ctx, conn, schema))
 	if len(repairs) > 0 {
 		failures = append(failures, flushLog(ctx, conn))
 	}

@@ -119,7 +119,7 @@ func installRuntime(ctx context.Context, conn *pgx.Conn) error {
 		return err
 	}
 	block := fmt.Sprintf(readSQL("install"), pg.QuoteLiteral(tablesSQL), pg.QuoteLiteral(runtimeSQL),
-		formatVersion, pg.QuoteLiteral(runtimeDigest), pg.QuoteLiteral(Publication), pg.QuoteLiteral(readSQL("version_2")))
+		formatVersion, pg.QuoteLiteral(runtimeDigest), pg.QuoteLiteral(Publication))
 	if err := executeDDL(ctx, conn, "DO "+pg.QuoteLiteral(block)); err != nil {
 		return fmt.Errorf("create schema cellshift: %w", err)
 	}

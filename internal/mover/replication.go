@@ -219,9 +219,6 @@ func (session *session) startReplication(ctx context.Context, current *assignmen
 	}
 	session.applier.Catalog.SetMapping(mapping)
 	session.isRemapped = mapping != nil
-	if err := session.applier.ClaimRecordedKeys(ctx); err != nil {
-		return fmt.Errorf("claim recorded keys: %w", err)
-	}
 	session.tracker, err = chunk.Load(ctx, session.applier, chunk.LoadOptions{
 		ChunkBytes: session.mover.config.ChunkBytes, HasRetainedRows: hasRetainedRows,
 		HasEqualCollation: source.catalog.Collation == target.catalog.Collation, EstimatedRows: session.estimatedRows,

@@ -10,8 +10,8 @@ import (
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
-// GetKeyHashExpression returns a bigint expression that identifies value as a key of the link's
-// parent column, or NULL. Equal keys have equal hashes, whatever their text.
+// GetKeyHashExpression returns a bigint expression for value as a key of the link's parent column, or NULL.
+// Equal keys have equal hashes, whatever their text. So do many others, which GetKeyDigestExpression distinguishes.
 func (link *ParentLink) GetKeyHashExpression(value string) string {
 	column := link.ParentColumn
 	key, collation := fmt.Sprintf("(%s)::%s", value, column.GetBaseType()), column.Collation
@@ -25,6 +25,27 @@ func (link *ParentLink) GetKeyHashExpression(value string) string {
 	}
 	seed := crc32.ChecksumIEEE([]byte(link.Parent.Name.Quote() + column.Quote()))
 	return restrictValue("("+value+") IS NOT NULL", fmt.Sprintf("pg_catalog.hash_array_extended(ARRAY[%s], %d::bigint)", key, seed))
+}
+
+// GetKeyDigestExpression is like GetKeyHashExpression, but the result depends on every bit of the key.
+func (link *ParentLink) GetKeyDigestExpression(value string) string {
+	column := link.ParentColumn
+	key := fmt.Sprintf("(%s)::%s", value, column.GetBaseType())
+	switch class := column.dataType.getClass(); {
+	case class == classInteger:
+		key = "(" + value + ")::bigint::text"
+	case class == classNumeric:
+		key = "pg_catalog.trim_scale(" + key + ")::text"
+	case class == classCitext:
+		key = "pg_catalog.lower(" + key + "::text COLLATE " + defaultCollation + ")"
+	case class.isString() && column.nondeterministic: // SQL exposes the sort key only through its hash.
+		key = "pg_catalog.hashtextextended(" + key + "::text COLLATE " + column.Collation + ", 1)::text"
+	case class.isString() || class == classUUID:
+		key += "::text"
+	default:
+		key = "cellshift.format_value(" + key + ")"
+	}
+	return fmt.Sprintf("cellshift.get_key_digest(%s || %s)", pg.QuoteLiteral(link.Parent.Name.Quote()+column.Quote()), key)
 }
 
 // GetClaimantExpression is GetOwnerExpression, except that a recorded key yields its import's tenant at every level.

@@ -64,7 +64,7 @@ func upgradeCluster(t *testing.T, c *testcluster.Cluster, afterStep func()) {
 		afterStep()
 	}
 	c.MustRun("move", "resume", "1")
-	waitForValue(t, c, c.GetAdminDSN(2), `SELECT bool_and(definition ? 'claimant') FROM cellshift.fenced_table`)
+	waitForValue(t, c, c.GetAdminDSN(2), `SELECT bool_and(coalesce(definition ->> 'link_hashes' LIKE '%get_key_digest%', true)) FROM cellshift.fenced_table`)
 }
 
 func TestUpgradeInMidCopy(t *testing.T) {

@@ -6,6 +6,9 @@
 --   inserts a parent          probes the exclusion constraint        waits for it at that constraint
 --   names an absent parent    checks again at commit, under a lock   searches for such rows under that lock
 --   deletes a parent          records the key in released_key        waits for all who have seen the parent
+--
+-- A key is identified by its hash together with its digest. PostgreSQL's hash follows the type's equality,
+-- but is equal for many different keys: 1 and 2^32 as bigint or microseconds, 7 and -7 as numeric.
 
 -- Defines has_import, which is true while a key can be claimed. Like the filter, it is a constant in cached plans.
 CREATE OR REPLACE FUNCTION cellshift.refresh_import_flag() RETURNS void
@@ -26,6 +29,14 @@ CREATE OR REPLACE VIEW cellshift.claim_lock AS SELECT;
 CREATE OR REPLACE FUNCTION cellshift.get_claim_range(key_hash bigint) RETURNS int8range
 LANGUAGE sql IMMUTABLE RETURN int8range(key_hash & ~65535, key_hash | 65535);
 
+-- 63 bits, so that get_digest_range cannot overflow.
+CREATE OR REPLACE FUNCTION cellshift.get_key_digest(canonical_key text) RETURNS bigint
+LANGUAGE sql STABLE RETURN ('x' || encode(substr(sha256(convert_to(canonical_key, getdatabaseencoding())), 1, 8), 'hex'))::bit(64)::bigint >> 1;
+
+-- Unbounded if key_digest is NULL.
+CREATE OR REPLACE FUNCTION cellshift.get_digest_range(key_digest bigint) RETURNS int8range
+LANGUAGE sql IMMUTABLE RETURN int8range(key_digest, key_digest, '[]');
+
 -- One random element of the key's range, so that two claims of one key rarely conflict.
 CREATE OR REPLACE FUNCTION cellshift.create_claim(key_hash bigint) RETURNS int8range
 LANGUAGE plpgsql STRICT AS $$
@@ -43,19 +54,21 @@ BEGIN
 END $$;
 
 -- Refuses a claimed key. Otherwise the deleted probe makes a claim wait until this transaction ends.
-CREATE OR REPLACE FUNCTION cellshift.reserve_key(root oid, key_hash bigint) RETURNS void
+CREATE OR REPLACE FUNCTION cellshift.reserve_key(root oid, key_hash bigint, key_digest bigint DEFAULT NULL) RETURNS void
 LANGUAGE plpgsql SET enable_seqscan = off AS $$
 DECLARE
     probe_tid tid;
 BEGIN
-    INSERT INTO cellshift.detached_parent VALUES ('', '', '', '', cellshift.get_claim_range(key_hash))
+    INSERT INTO cellshift.detached_parent (tenant, relation, parent_column, key, claim, digest_range)
+    VALUES ('', '', '', '', cellshift.get_claim_range(key_hash), cellshift.get_digest_range(key_digest))
     ON CONFLICT DO NOTHING RETURNING ctid INTO probe_tid;
     IF FOUND THEN
         DELETE FROM cellshift.detached_parent WHERE ctid = probe_tid;
     ELSE
         -- The records of a tenant outlive its activation.
         PERFORM cellshift.raise_claim_refusal(tenant, root) FROM cellshift.detached_parent
-        WHERE claim && cellshift.get_claim_range(key_hash) AND cellshift.get_state(tenant) NOT IN ('active', 'exporting');
+        WHERE claim && cellshift.get_claim_range(key_hash) AND digest_range && cellshift.get_digest_range(key_digest)
+            AND cellshift.get_state(tenant) NOT IN ('active', 'exporting');
     END IF;
 END $$;
 
@@ -87,18 +100,22 @@ BEGIN
     END IF;
 END $$;
 
--- The fence's work for one change during an import. The hashes are those of the columns that children name.
+-- The fence's work for one change during an import. old_hashes and new_hashes
+-- have the hashes of the columns that children name, followed by their digests.
 CREATE OR REPLACE FUNCTION cellshift.guard_claims(root oid, leaf oid, new_tid tid, link_enforced boolean[],
     old_hashes bigint[], new_hashes bigint[], parent_owners text[]) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    digest_index integer;
 BEGIN
     FOR link_index IN 1 .. cardinality(link_enforced) LOOP
-        CONTINUE WHEN old_hashes[link_index] IS NOT DISTINCT FROM new_hashes[link_index];
+        digest_index := cardinality(link_enforced) + link_index;
+        CONTINUE WHEN (old_hashes[link_index], old_hashes[digest_index]) IS NOT DISTINCT FROM (new_hashes[link_index], new_hashes[digest_index]);
         IF new_hashes[link_index] IS NOT NULL THEN
-            FOUND := cellshift.reserve_key(root, new_hashes[link_index]) IS NULL;
+            FOUND := cellshift.reserve_key(root, new_hashes[link_index], new_hashes[digest_index]) IS NULL;
         END IF;
         IF old_hashes[link_index] IS NOT NULL AND NOT link_enforced[link_index] THEN
-            INSERT INTO cellshift.released_key VALUES (old_hashes[link_index]);
+            INSERT INTO cellshift.released_key (key_hash, key_digest) VALUES (old_hashes[link_index], old_hashes[digest_index]);
         END IF;
     END LOOP;
     IF parent_owners <> '{}' AND cellshift.check_parent_owners(root, parent_owners) THEN

@@ -108,8 +108,6 @@ END $$;
 
 SELECT cellshift.lock_filter();
 SELECT cellshift.save_filter(cellshift.build_filter());
--- A function of format version 1 that has waited for the lock must fail, not set a bit of the old layout.
-DROP FUNCTION IF EXISTS cellshift.get_filter(), cellshift.get_filter_index(text, bytea);
 
 -- A function of its own, so that a session has one copy of the bitmap instead of one per table.
 -- A plan is built again whenever search_path differs from that of its last use. So the

@@ -1,14 +1,9 @@
 -- The body of a DO block, and a Go format string. Its operands are the script of the tables,
--- the script of the functions, the format version, the functions' digest, the publication
--- and the migration to version 2.
+-- the script of the functions, the format version, the functions' digest and the publication.
 BEGIN
     PERFORM set_config('cellshift.is_installing', 'on', true);
     IF NOT EXISTS (SELECT FROM pg_namespace WHERE nspname = 'cellshift') THEN
         EXECUTE %[1]s;
-    END IF;
-    -- A dump without data has no row with the version.
-    IF to_regclass('cellshift.claim_counter') IS NULL THEN
-        EXECUTE %[6]s;
     END IF;
     INSERT INTO cellshift.claim_counter DEFAULT VALUES ON CONFLICT DO NOTHING;
     INSERT INTO cellshift.move_counter (bucket) SELECT generate_series(0, 127) ON CONFLICT DO NOTHING;

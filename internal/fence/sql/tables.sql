@@ -1,4 +1,4 @@
--- Format version 1. Runs once, when the schema is created.
+-- Format version 2, which version_3/ migrates. Runs once, when the schema is created.
 
 CREATE SCHEMA cellshift;
 GRANT USAGE ON SCHEMA cellshift TO PUBLIC;
@@ -77,18 +77,40 @@ CREATE TABLE cellshift.detached_parent (
     tenant text NOT NULL,
     relation text NOT NULL,
     parent_column text NOT NULL,
-    key text NOT NULL
+    key text NOT NULL,
+    -- A part of the range that get_claim_range gives the key. NULL for a shared or reference row.
+    claim int8range,
+    EXCLUDE USING gist (claim WITH &&) WHERE (claim IS NOT NULL)
 );
 CREATE INDEX ON cellshift.detached_parent (relation, key);
 CREATE INDEX ON cellshift.detached_parent (tenant, relation);
 
+-- Updated by every transaction that has called lock_claims. Like move_counter, it is never locked.
+CREATE TABLE cellshift.claim_counter (
+    singleton boolean PRIMARY KEY DEFAULT true CHECK (singleton),
+    claim_count bigint NOT NULL DEFAULT 0
+);
+
+-- Parent keys that applications have deleted during an import. Transactions with
+-- an ID or a snapshot before horizon can have seen the parent.
+CREATE TABLE cellshift.released_key (key_hash bigint NOT NULL, horizon xid8);
+CREATE INDEX ON cellshift.released_key (key_hash);
+
 -- A publication FOR ALL TABLES would otherwise make deletes fail.
 ALTER TABLE cellshift.cascaded_change REPLICA IDENTITY FULL;
 ALTER TABLE cellshift.detached_parent REPLICA IDENTITY FULL;
+ALTER TABLE cellshift.released_key REPLICA IDENTITY FULL;
 
 -- Holds the deferred check of a row whose parent is absent. A deferred trigger on the
 -- application's table would make ALTER TABLE fail with "pending trigger events".
-CREATE UNLOGGED TABLE cellshift.pending_orphan (root oid NOT NULL, leaf oid NOT NULL, row_tid tid NOT NULL);
+CREATE UNLOGGED TABLE cellshift.pending_orphan (
+    root oid NOT NULL,
+    leaf oid NOT NULL,
+    row_tid tid NOT NULL,
+    -- False if the row may dangle, and only must not name an imported key.
+    needs_parent boolean NOT NULL DEFAULT true,
+    file_node oid
+);
 
 -- One row per fenced table. Partitions use the row of their root.
 CREATE TABLE cellshift.fenced_table (

@@ -167,8 +167,7 @@ BEGIN
         CASE WHEN TG_OP OPERATOR(pg_catalog.<>) 'DELETE' THEN %s END) IS NULL;$template$,
             root, cellshift.substitute_image(bound, 'key', 'OLD'), cellshift.substitute_image(bound, 'key', 'NEW'));
     ELSE
-        -- A definition of format version 1 has children, but no link_hashes.
-        IF NOT is_rebound AND (bound ? 'link_hashes' OR bound -> 'link_columns' = '[]') THEN
+        IF NOT is_rebound THEN
             SELECT * INTO condition, function_names FROM cellshift.create_shortcut(root, bound, salt);
             statements := format(E'\n    IF (%s) THEN RETURN no_row; END IF;', condition);
         END IF;

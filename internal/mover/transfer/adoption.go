@@ -36,10 +36,10 @@ func (claimed claims) isEmpty() bool { return len(claimed.owned)+len(claimed.ski
 
 // releasedKeysError means that a neighbour has just deleted parents with keys that a transfer claims.
 // An open transaction that has seen one of them can still add a child.
-type releasedKeysError struct{ keyHashes []int64 }
+type releasedKeysError struct{ keys []fence.ReleasedKey }
 
 func (err *releasedKeysError) Error() string {
-	return fmt.Sprintf("%d parent keys were in use on the target until recently", len(err.keyHashes))
+	return fmt.Sprintf("%d parent keys were in use on the target until recently", len(err.keys))
 }
 
 // addKeys adds the text of an array of column's values. It ignores nil.
@@ -102,13 +102,13 @@ func (applier *Applier) checkAdoptions(ctx context.Context, source, target *pgx.
 		adoptedSQL := child.Target.getFromSQL(fmt.Sprintf("%s AND %s = ANY ((%s)::%s[]) AND %s", link.GetCondition(Alias), link.GetParentValue(Alias),
 			keysSQL, link.ParentColumn.GetBaseType(), link.GetAdoptedPredicate(Alias, child.Target.Tenant)))
 		// One snapshot serves both parts, since a key is pruned as soon as its last child has committed.
-		checks.addStatement(fmt.Sprintf(`SELECT count(*), (SELECT json_agg(r.key_hash) FROM unnest(%s) k(key) JOIN cellshift.released_key r ON r.key_hash = %s
-			WHERE EXISTS (SELECT FROM cellshift.released_key)) %s`, keysSQL, link.GetKeyHashExpression("k.key"), adoptedSQL),
+		checks.addStatement(fmt.Sprintf(`SELECT count(*), (SELECT json_agg(r) FROM unnest(%s) k(key) JOIN cellshift.released_key r ON %s
+			WHERE EXISTS (SELECT FROM cellshift.released_key)) %s`, keysSQL, fence.GetReleasedPredicate(link, "r", "k.key"), adoptedSQL),
 			func(row [][]byte) error {
-				switch adoptedCount, releasedHashes := row[0], row[1]; {
-				case releasedHashes != nil:
+				switch adoptedCount, releasedKeys := row[0], row[1]; {
+				case releasedKeys != nil:
 					var released releasedKeysError
-					return cmp.Or(json.Unmarshal(releasedHashes, &released.keyHashes), error(&released))
+					return cmp.Or(json.Unmarshal(releasedKeys, &released.keys), error(&released))
 				case string(adoptedCount) != "0":
 					return child.requireOwnedRows(ctx, source, target, transfer.snapshot, link, adoptedSQL)
 				}

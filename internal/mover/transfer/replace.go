@@ -98,7 +98,7 @@ func (applier *Applier) runTransfer(ctx context.Context, transfer transfer) (vol
 		if !isReleased {
 			return volume, err
 		}
-		if err := applier.Target.Use(ctx, func(conn *pgx.Conn) error { return fence.WaitForReleasedKeys(ctx, conn, released.keyHashes) }); err != nil {
+		if err := applier.Target.Use(ctx, func(conn *pgx.Conn) error { return fence.WaitForReleasedKeys(ctx, conn, released.keys) }); err != nil {
 			return Volume{}, err
 		}
 	}
@@ -203,14 +203,14 @@ func (side Side) GetDeleteSQL(fromSQL, resultSQL string) string {
 // getDetachSQL returns a statement that records the values of keysSQL as keys of this
 // table that imported rows may reference in vain. They must be keys of the tenant's rows.
 func (side Side) getDetachSQL(columnName, keysSQL string) string {
-	claim := "NULL"
+	claimColumns, claimValues := "claim", "NULL"
 	if index := slices.IndexFunc(side.Children, func(link *tenancy.ParentLink) bool { return link.ParentColumn.Name == columnName }); index >= 0 {
-		claim = "cellshift.create_claim(" + side.Children[index].GetKeyHashExpression("k.key") + ")"
+		claimColumns, claimValues = fence.ClaimColumns, fence.GetClaimValuesSQL(side.Children[index], "k.key")
 	}
-	return fmt.Sprintf(`INSERT INTO cellshift.detached_parent (tenant, relation, parent_column, key, claim)
-		SELECT %s, %s, %s, k.key, %s FROM (%s) k(key) WHERE k.key IS NOT NULL
+	return fmt.Sprintf(`INSERT INTO cellshift.detached_parent (tenant, relation, parent_column, key, %[6]s)
+		SELECT %[1]s, %[2]s, %[3]s, k.key, %[4]s FROM (%[5]s) k(key) WHERE k.key IS NOT NULL
 		AND NOT EXISTS (SELECT FROM cellshift.detached_parent d WHERE d.key = k.key AND d.relation = %[2]s AND d.tenant || '' = %[1]s AND d.parent_column = %[3]s OFFSET 0)`,
-		pg.QuoteLiteral(side.Tenant), pg.QuoteLiteral(side.Name.String()), pg.QuoteLiteral(columnName), claim, keysSQL)
+		pg.QuoteLiteral(side.Tenant), pg.QuoteLiteral(side.Name.String()), pg.QuoteLiteral(columnName), claimValues, keysSQL, claimColumns)
 }
 
 // Flush makes every transfer that has committed durable. conn must be older than those

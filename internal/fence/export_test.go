@@ -1,0 +1,4 @@
+package fence
+
+// InstallRuntime is the first step of Install.
+var InstallRuntime = installRuntime

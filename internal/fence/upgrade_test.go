@@ -1,0 +1,103 @@
+package fence_test
+
+import (
+	"compress/gzip"
+	"fmt"
+	"io"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// newFormat2Fixture returns a cell that the release with format version 2 has fenced. The
+// file has that release's tables, functions and definitions of the tables in defaultTables.
+func newFormat2Fixture(t *testing.T) *fixture {
+	t.Helper()
+	file, err := os.Open("testdata/format_2.sql.gz")
+	require.NoError(t, err)
+	defer func() { _ = file.Close() }()
+	reader, err := gzip.NewReader(file)
+	require.NoError(t, err)
+	script, err := io.ReadAll(reader)
+	require.NoError(t, err)
+
+	database := pgtest.NewDatabase(t)
+	f := &fixture{Database: database, t: t, ctx: t.Context(), app: pgtest.Connect(t, database.AppDSN)}
+	f.execute(f.app, defaultTables)
+	f.admin = f.connectAdmin()
+	f.execute(f.admin, string(script)+`; SELECT cellshift.register_tenants('{1,2}', '{active,active}', '{1,1}', '{"",""}')`)
+	f.config, err = tenancy.Parse([]byte(defaultTenancy))
+	require.NoError(t, err)
+	return f
+}
+
+func TestInstallMigratesTheClaimsOfFormatVersion2(t *testing.T) {
+	t.Parallel()
+	f := newFormat2Fixture(t)
+	// Key 2^32 + 301 has the hash of 300. Key 400 is reserved, which records only its hash.
+	const insertSameHashSQL = "INSERT INTO note VALUES (4294967597, 20)"
+	f.loadSchema()
+	link := f.getFirstLink("note")
+	f.execute(f.admin, fmt.Sprintf(`INSERT INTO cellshift.ownership (tenant, state, epoch) VALUES ('3', 'importing', 1); INSERT INTO cellshift.lease (tenant) VALUES ('3');
+		SELECT cellshift.add_to_filter('{3}'), cellshift.refresh_import_flag();
+		INSERT INTO cellshift.detached_parent VALUES ('3', 'public.note', 'id', '300', cellshift.create_claim(%s)), ('3', '', '', %[2]s, cellshift.create_claim(%[2]s))`,
+		link.GetKeyHashExpression("300"), link.GetKeyHashExpression("400")))
+	requireClaims := func() {
+		t.Helper()
+		for _, sql := range []string{"INSERT INTO note VALUES (300, 20)", "INSERT INTO note VALUES (400, 20)"} {
+			require.ErrorContains(t, f.try(f.app, sql), "reserved for tenant 3", sql)
+		}
+		f.requireRefused(fence.StateImporting, "INSERT INTO attachment VALUES (1, 300)")
+		f.execute(f.app, "INSERT INTO project SELECT max(id) + 1, 2 FROM project")
+	}
+	requireClaims()
+	require.ErrorContains(t, f.try(f.app, insertSameHashSQL), "reserved for tenant 3")
+	f.connectApp("BEGIN; SELECT pg_current_xact_id()") // Keeps the released key.
+	f.execute(f.app, "DELETE FROM note WHERE id = 200")
+
+	// The earlier trigger functions run until each table is installed again.
+	require.NoError(t, fence.InstallRuntime(f.ctx, f.admin))
+	requireClaims()
+	f.install()
+	requireClaims()
+	f.execute(f.app, insertSameHashSQL)
+	require.Equal(t, "3", f.queryText(f.admin, "SELECT format_version FROM cellshift.installation"))
+	require.Equal(t, "1", f.queryText(f.admin, "SELECT count(*) FROM cellshift.released_key r WHERE "+fence.GetReleasedPredicate(link, "r", "200")))
+}
+
+func TestMigratedSchemaEqualsNewSchema(t *testing.T) {
+	t.Parallel()
+	const describeSQL = `SELECT string_agg(line, E'\n' ORDER BY line) FROM (
+		SELECT concat_ws(' ', table_name, column_name, data_type, is_nullable, column_default) FROM information_schema.columns WHERE table_schema = 'cellshift'
+		UNION ALL SELECT indexdef FROM pg_indexes WHERE schemaname = 'cellshift'
+		UNION ALL SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE connamespace = 'cellshift'::regnamespace) AS lines(line)`
+	migrated, created := newFormat2Fixture(t), newFixture(t, "", "")
+	migrated.install()
+	require.Equal(t, created.queryText(created.admin, describeSQL), migrated.queryText(migrated.admin, describeSQL))
+}
+
+func TestTenantRegisteredDuringAnUpgradeIsFenced(t *testing.T) {
+	for run := range 5 {
+		t.Run(fmt.Sprint(run), func(t *testing.T) {
+			f := newFormat2Fixture(t)
+			schema, installer, controller := f.loadSchema(), f.connectAdmin(), f.connectAdmin()
+			installed := make(chan error, 1)
+			go func() { installed <- fence.Install(f.ctx, installer, schema, "cell-1") }()
+			// The upgrade holds the installation's lock and the filter's.
+			f.waitUntil(fmt.Sprintf("SELECT count(*) > 0 FROM pg_locks WHERE objid::bigint = hashtextextended('filter', 4) & 4294967295 AND pid = %d", installer.PgConn().PID()))
+			registration := []fence.Status{{Tenant: "3", State: fence.StateForeign, Epoch: 1, Owner: "cell-2"}}
+			if err := fence.Register(f.ctx, controller, registration); err != nil {
+				require.NoError(t, fence.Register(f.ctx, controller, registration), "retry after %v", err)
+			}
+			require.NoError(t, <-installed)
+			require.NoError(t, fence.CheckInstalled(f.ctx, f.admin, schema))
+
+			f.requireRefused(fence.StateForeign, "INSERT INTO org VALUES (3)")
+		})
+	}
+}
