@@ -11,6 +11,7 @@ import (
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/indexbuild"
+	"github.com/cellshift/cellshift/internal/mover/cells"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/cleanup"
 	"github.com/cellshift/cellshift/internal/pg"
@@ -33,7 +34,7 @@ func (job *job) cleanUp(ctx context.Context, current *assignment) error {
 }
 
 func (job *job) endExport(ctx context.Context, dsn domain.DSN, releasesLog bool) error {
-	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
+	ctx, cancel := context.WithTimeout(ctx, cells.HealthTimeout)
 	defer cancel()
 	conn, err := pg.Connect(ctx, dsn)
 	if err != nil {
@@ -68,34 +69,34 @@ func (job *job) endImport(ctx context.Context, current *assignment) error {
 	if err != nil {
 		return err
 	}
-	defer target.close()
-	defer target.releaseOrigins()
-	return pg.RunOnPrimary(ctx, target.dsn, target.control, func(ctx context.Context, _ pg.Identity) error {
+	defer target.Close()
+	defer target.ReleaseOrigins()
+	return pg.RunOnPrimary(ctx, target.DSN, target.Control, func(ctx context.Context, _ pg.Identity) error {
 		return job.takeOverAndRemoveCopy(ctx, target, current)
 	})
 }
 
-func (job *job) takeOverAndRemoveCopy(ctx context.Context, target *endpoint, current *assignment) error {
-	status, err := fence.GetStatus(ctx, target.control, job.lease.Tenant)
+func (job *job) takeOverAndRemoveCopy(ctx context.Context, target *cells.Endpoint, current *assignment) error {
+	status, err := fence.GetStatus(ctx, target.Control, job.lease.Tenant)
 	if err != nil {
 		return err
 	}
 	if status.State == fence.StateForeign {
 		// Nothing was imported, so no row here is the move's to delete. Taking the
 		// generation stops a delayed import, unless that has just begun.
-		if err := fence.EndImport(ctx, target.control, job.lease, false); err != nil {
+		if err := fence.EndImport(ctx, target.Control, job.lease, false); err != nil {
 			return fmt.Errorf("end import: %w", err)
 		}
 		return nil
 	}
-	hasRetainedRows, err := fence.BeginImport(ctx, target.control, job.lease)
+	hasRetainedRows, err := fence.BeginImport(ctx, target.Control, job.lease)
 	if err != nil {
 		return fmt.Errorf("take over import: %w", err)
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	ctx, cancel := context.WithCancel(ctx)
 	group.Go(func() error {
-		if err := target.watchCatalog(ctx); ctx.Err() == nil {
+		if err := target.WatchCatalog(ctx); ctx.Err() == nil {
 			return err
 		}
 		return nil
@@ -107,15 +108,15 @@ func (job *job) takeOverAndRemoveCopy(ctx context.Context, target *endpoint, cur
 	return group.Wait()
 }
 
-func (job *job) removeCopy(ctx context.Context, target *endpoint, deletesRows, hasRetainedRows bool) error {
-	deletion := cleanup.Purge{Lease: job.lease, Schema: target.catalog.Schema, Pool: target.writes, Throttle: job.startThrottle(target), RowsDeleted: &job.status.rowsDeleted}
+func (job *job) removeCopy(ctx context.Context, target *cells.Endpoint, deletesRows, hasRetainedRows bool) error {
+	deletion := cleanup.Purge{Lease: job.lease, Schema: target.Catalog.Schema, Pool: target.Writes, Throttle: job.startThrottle(target), RowsDeleted: &job.status.RowsDeleted}
 	if err := deletion.ForgetChunks(ctx); err != nil {
 		return err
 	}
-	job.status.updateFields(func() { job.status.waitingFor, job.status.retryReason = "", "" })
+	job.status.SetWaitingFor("")
 	if deletesRows {
 		if hasRetainedRows {
-			if err := job.waitForOldReaders(ctx, target); err != nil {
+			if err := target.WaitForOldReaders(ctx, job.status.SetWaitingFor); err != nil {
 				return err
 			}
 		}
@@ -123,26 +124,17 @@ func (job *job) removeCopy(ctx context.Context, target *endpoint, deletesRows, h
 			return err
 		}
 	}
-	if err := indexbuild.Build(ctx, target.reads, deletion.Throttle); err != nil {
+	if err := indexbuild.Build(ctx, target.Reads, deletion.Throttle); err != nil {
 		// Unlike a move, a cleanup cannot fail: it retries, so the cause is not wrapped.
 		return fmt.Errorf("build deferred indexes: %s", err.Error())
 	}
-	if err := cleanup.ClearRecords(ctx, target.control, job.lease.Tenant); err != nil {
+	if err := cleanup.ClearRecords(ctx, target.Control, job.lease.Tenant); err != nil {
 		return err
 	}
 	failpoint.Reach("cleanup/before-end-import")
-	if err := fence.EndImport(ctx, target.control, job.lease, !deletesRows); err != nil {
+	if err := fence.EndImport(ctx, target.Control, job.lease, !deletesRows); err != nil {
 		return fmt.Errorf("end import: %w", err)
 	}
 	failpoint.Reach("cleanup/after-end-import")
 	return nil
-}
-
-// waitForOldReaders must precede any write to a former owner's rows: a transaction that
-// passed the read guard before the seal may still be reading them.
-func (job *job) waitForOldReaders(ctx context.Context, former *endpoint) error {
-	defer job.status.setWaitingFor("")
-	return fence.WaitForSnapshots(ctx, former.control, func(description string) {
-		job.status.setWaitingFor(fmt.Sprintf("a transaction on %s that may still read the tenant's rows: %s", former.name, description))
-	})
 }

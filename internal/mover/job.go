@@ -3,6 +3,7 @@ package mover
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -15,9 +16,11 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/mover/progress"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/mover/verify"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/remap"
 )
 
 const (
@@ -36,10 +39,12 @@ type job struct {
 	jobLease *cellshiftv1.JobLease
 	logger   *slog.Logger
 	cancel   context.CancelFunc
+	// ended is closed when every goroutine of the job has returned.
+	ended chan struct{}
 	// updated is signalled when the assignment changes.
 	updated    chan struct{}
 	assignment atomic.Pointer[assignment]
-	status     status
+	status     progress.Status
 	// isQueued is true while the job waits for capacity on a cell.
 	isQueued atomic.Bool
 
@@ -51,7 +56,7 @@ type job struct {
 
 func newJob(mover *Mover, first *assignment, cancel context.CancelFunc) *job {
 	job := &job{
-		mover: mover, cancel: cancel, updated: make(chan struct{}, 1),
+		mover: mover, cancel: cancel, ended: make(chan struct{}), updated: make(chan struct{}, 1),
 		lease:    fence.Lease{Tenant: domain.TenantKey(first.GetTenant()), Epoch: domain.Epoch(first.GetEpoch()), Generation: domain.Generation(first.GetGeneration())},
 		jobLease: &cellshiftv1.JobLease{JobId: first.GetId(), Generation: first.GetGeneration()},
 		logger:   slog.With("tenant", first.GetTenant(), "job", first.GetId(), "generation", first.GetGeneration()),
@@ -71,14 +76,35 @@ func (job *job) setAssignment(next *assignment) {
 		if job.applyLimits != nil {
 			job.applyLimits(next.GetLimits())
 		}
-		sendSignal(job.updated)
+		select {
+		case job.updated <- struct{}{}:
+		default:
+		}
 	}
 }
 
 func (job *job) getProgress() *cellshiftv1.Progress {
-	progress := job.status.getProgress()
-	progress.JobId, progress.Generation = job.jobLease.GetJobId(), job.jobLease.GetGeneration()
-	return progress
+	report := job.status.GetProgress()
+	report.JobId, report.Generation = job.jobLease.GetJobId(), job.jobLease.GetGeneration()
+	return report
+}
+
+func (job *job) hasEnded() bool {
+	select {
+	case <-job.ended:
+		return true
+	default:
+		return false
+	}
+}
+
+// waitForPredecessors waits for the tenant's revoked jobs, even if this one is revoked meanwhile.
+func (job *job) waitForPredecessors(predecessors []*job) {
+	for _, predecessor := range predecessors {
+		job.status.SetWaitingFor("the tenant's previous job on this mover to end")
+		<-predecessor.ended
+	}
+	job.status.SetWaitingFor("")
 }
 
 func (job *job) run(ctx context.Context) {
@@ -86,7 +112,7 @@ func (job *job) run(ctx context.Context) {
 	var err error
 	switch first := job.assignment.Load(); first.GetAction().(type) {
 	case *cellshiftv1.Job_Replication:
-		if err = newReplication(job).run(ctx); err == nil {
+		if err = job.replicateTenant(ctx); err == nil {
 			return // The cutover has ended the job.
 		}
 	case *cellshiftv1.Job_Cleanup:
@@ -114,7 +140,7 @@ func (job *job) run(ctx context.Context) {
 	}
 }
 
-// retryWork runs work until it succeeds or fails permanently. Meanwhile the status shows the last error.
+// retryWork runs work until it succeeds or fails permanently. The status shows the error of each retry.
 func (job *job) retryWork(ctx context.Context, work func(context.Context, *assignment) error) error {
 	delay := minRetryDelay
 	for {
@@ -127,7 +153,7 @@ func (job *job) retryWork(ctx context.Context, work func(context.Context, *assig
 		err := classifyRemapError(work(tryContext, current))
 		isReassigned := errors.Is(context.Cause(tryContext), errReassigned)
 		interrupt(nil)
-		job.status.retainCounts()
+		job.status.EndTry()
 		switch {
 		case err == nil || errors.Is(err, transfer.ErrUnmovable) || ctx.Err() != nil:
 			return err
@@ -142,7 +168,7 @@ func (job *job) retryWork(ctx context.Context, work func(context.Context, *assig
 		}
 		job.logger.Log(ctx, level, "job will resume", "delay", delay, "error", err)
 		retriesCounter.Inc()
-		job.status.updateFields(func() { job.status.waitingFor, job.status.retryReason = "", "a retry: "+err.Error() })
+		job.status.RecordRetry(err, delay+2*time.Since(start))
 		if err := pg.Sleep(ctx, delay); err != nil {
 			return err
 		}
@@ -152,7 +178,18 @@ func (job *job) retryWork(ctx context.Context, work func(context.Context, *assig
 
 // waitWhilePaused returns when the assignment changes or ctx ends.
 func (job *job) waitWhilePaused(ctx context.Context) error {
-	job.status.setWaitingFor("the operator to resume the move")
+	job.status.SetWaitingFor("the operator to resume the move")
 	<-ctx.Done()
 	return context.Cause(ctx)
+}
+
+// classifyRemapError marks the errors of a remap that no retry can resolve.
+func classifyRemapError(err error) error {
+	if description := remap.DescribeUnmappableKey(err); description != "" {
+		return fmt.Errorf("%w: %s", transfer.ErrUnmovable, description)
+	}
+	if errors.Is(err, remap.ErrImpossible) {
+		return fmt.Errorf("%w: %w", transfer.ErrUnmovable, err)
+	}
+	return err
 }

@@ -9,12 +9,14 @@ import (
 	"crypto/rand"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/api/cellshift/v1/cellshiftv1connect"
+	"github.com/cellshift/cellshift/internal/mover/cells"
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
@@ -38,13 +40,15 @@ type Config struct {
 type Mover struct {
 	config      Config
 	incarnation string
-	cells       *cellResources
+	cells       *cells.Registry
 	isReady     atomic.Bool
 	// heartbeatMutex keeps an older report from overwriting a newer one.
 	heartbeatMutex sync.Mutex
 
 	mutex sync.Mutex
 	jobs  map[jobKey]*job
+	// revokedJobs have been cancelled, and may not have ended yet.
+	revokedJobs []*job
 }
 
 type jobKey struct {
@@ -54,7 +58,7 @@ type jobKey struct {
 
 // New returns a mover that has not contacted the controllers yet.
 func New(config Config) *Mover {
-	return &Mover{config: config, incarnation: rand.Text(), cells: newCellResources(), jobs: map[jobKey]*job{}}
+	return &Mover{config: config, incarnation: rand.Text(), cells: cells.NewRegistry(), jobs: map[jobKey]*job{}}
 }
 
 // IsReady reports whether the controllers accepted the latest heartbeat.
@@ -72,7 +76,7 @@ func (mover *Mover) Run(ctx context.Context) error {
 		}
 	}
 	running.Wait()
-	mover.cells.close()
+	mover.cells.Close()
 	return mover.sendHeartbeat(context.WithoutCancel(ctx), true)
 }
 
@@ -91,25 +95,42 @@ func (mover *Mover) watchJobs(ctx context.Context, running *sync.WaitGroup) erro
 func (mover *Mover) reconcileJobs(ctx context.Context, assigned *cellshiftv1.WatchJobsResponse, running *sync.WaitGroup) {
 	mover.mutex.Lock()
 	defer mover.mutex.Unlock()
-	previous := mover.jobs
-	mover.jobs = map[jobKey]*job{}
+	assignments := map[jobKey]*assignment{}
 	for _, specification := range assigned.GetJobs() {
-		key, next := jobKey{specification.GetId(), specification.GetGeneration()}, &assignment{Job: specification, tenancyFile: assigned.GetTenancyFile()}
-		current := previous[key]
-		delete(previous, key)
-		if current == nil {
-			jobContext, cancel := context.WithCancel(ctx)
-			current = newJob(mover, next, cancel)
-			running.Go(func() { current.run(jobContext) })
-		} else {
-			current.setAssignment(next)
-		}
-		mover.jobs[key] = current
+		assignments[jobKey{specification.GetId(), specification.GetGeneration()}] = &assignment{Job: specification, tenancyFile: assigned.GetTenancyFile()}
 	}
-	for _, revoked := range previous {
-		revoked.cancel()
+	for key, current := range mover.jobs {
+		if assignments[key] == nil {
+			current.cancel()
+			delete(mover.jobs, key)
+			mover.revokedJobs = append(mover.revokedJobs, current)
+		}
+	}
+	mover.revokedJobs = slices.DeleteFunc(mover.revokedJobs, (*job).hasEnded)
+	for key, next := range assignments {
+		if current := mover.jobs[key]; current != nil {
+			current.setAssignment(next)
+		} else {
+			mover.jobs[key] = mover.startJob(ctx, next, running)
+		}
 	}
 	jobsGauge.Set(float64(len(mover.jobs)))
+}
+
+// startJob requires mover.mutex. The authority assigns a tenant one job at a time, and that
+// job begins only after the tenant's revoked ones have ended, so two never overlap on a mover.
+func (mover *Mover) startJob(ctx context.Context, first *assignment, running *sync.WaitGroup) *job {
+	ctx, cancel := context.WithCancel(ctx)
+	started := newJob(mover, first, cancel)
+	predecessors := slices.DeleteFunc(slices.Clone(mover.revokedJobs), func(revoked *job) bool { return revoked.lease.Tenant != started.lease.Tenant })
+	running.Go(func() {
+		defer close(started.ended)
+		started.waitForPredecessors(predecessors)
+		if ctx.Err() == nil {
+			started.run(ctx)
+		}
+	})
+	return started
 }
 
 func (mover *Mover) getJobCount() int {
@@ -155,12 +176,4 @@ func (next *assignment) requiresRestart(previous *assignment) bool {
 		next.GetReplication().GetVerificationRequest() != previous.GetReplication().GetVerificationRequest() ||
 		next.GetSource().GetDsn() != previous.GetSource().GetDsn() || next.GetTarget().GetDsn() != previous.GetTarget().GetDsn() ||
 		!bytes.Equal(next.tenancyFile, previous.tenancyFile)
-}
-
-// sendSignal wakes the receiver of a channel with capacity 1, without blocking.
-func sendSignal(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/mover/cells"
 	"github.com/cellshift/cellshift/internal/preflight"
 )
 
@@ -18,17 +19,9 @@ func (job *job) planMove(ctx context.Context, current *assignment) (*cellshiftv1
 	if err != nil {
 		return nil, err
 	}
-	defer source.close()
-	defer target.close()
-	request := job.newPreflightRequest(source, target, current.GetPlanning().GetOnCollision())
+	defer source.Close()
+	defer target.Close()
+	request := cells.NewPreflightRequest(job.lease.Tenant, source, target, current.GetPlanning().GetOnCollision())
 	request.Thorough = true
 	return preflight.Run(ctx, request)
-}
-
-func (job *job) newPreflightRequest(source, target *endpoint, policy cellshiftv1.CollisionPolicy) preflight.Request {
-	return preflight.Request{
-		Tenant: job.lease.Tenant, OnCollision: policy, MaxSessions: int(min(source.capacity.maxConnections, target.capacity.maxConnections) / 35),
-		SourceName: source.name, Source: source.preflights, SourceSchema: source.catalog.Schema,
-		TargetName: target.name, Target: target.preflights, TargetSchema: target.catalog.Schema,
-	}
 }

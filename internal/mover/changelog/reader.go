@@ -109,8 +109,8 @@ func (reader *Reader) GetLifetime() context.Context { return reader.lifetime }
 // GetRetainedWAL returns the number of bytes of log that the slot retains.
 func (reader *Reader) GetRetainedWAL() int64 { return reader.retainedWAL.Load() }
 
-// Expedite minimizes latency instead of the walsender's CPU time, until the result is called.
-func (reader *Reader) Expedite() (restore func()) {
+// RequestLowLatency minimizes latency instead of the walsender's CPU time, until the result is called.
+func (reader *Reader) RequestLowLatency() (restore func()) {
 	reader.urgentCount.Add(1)
 	return func() { reader.urgentCount.Add(-1) }
 }

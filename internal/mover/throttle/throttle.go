@@ -1,6 +1,6 @@
 // Package throttle limits the bulk work of moves: how many streams copy, verify or delete
 // at once, and how many bytes they write per second. A Throttle holds the operator's
-// limits for one job, and a Governor adapts to the load of one cell.
+// limits for one job, and a CellLimiter adapts to the load of one cell.
 package throttle
 
 import (
@@ -32,8 +32,8 @@ const (
 
 // Throttle is the limit of one job. It is safe for concurrent use.
 type Throttle struct {
-	governors []*Governor
-	limiter   *rate.Limiter
+	cellLimiters []*CellLimiter
+	limiter      *rate.Limiter
 
 	mutex         sync.Mutex
 	limits        *cellshiftv1.Limits
@@ -41,14 +41,14 @@ type Throttle struct {
 	changed       chan struct{}
 }
 
-// New returns a throttle for bulk work on the governors' cells.
-func New(limits *cellshiftv1.Limits, governors ...*Governor) *Throttle {
+// New returns a throttle for bulk work on the cellLimiters' cells.
+func New(limits *cellshiftv1.Limits, cellLimiters ...*CellLimiter) *Throttle {
 	// One order for all jobs prevents a deadlock between moves in opposite directions.
-	slices.SortFunc(governors, func(left, right *Governor) int { return cmp.Compare(left.name, right.name) })
-	throttle := &Throttle{governors: governors, limiter: rate.NewLimiter(rate.Inf, burstBytes), changed: make(chan struct{})}
+	slices.SortFunc(cellLimiters, func(left, right *CellLimiter) int { return cmp.Compare(left.name, right.name) })
+	throttle := &Throttle{cellLimiters: cellLimiters, limiter: rate.NewLimiter(rate.Inf, burstBytes), changed: make(chan struct{})}
 	throttle.SetLimits(limits)
-	for _, governor := range throttle.getAdaptiveGovernors() {
-		governor.StartControlLoop() // It measures its baseline while the job prepares.
+	for _, cell := range throttle.getAdaptiveLimiters() {
+		cell.StartControlLoop() // It measures its baseline while the job prepares.
 	}
 	return throttle
 }
@@ -67,13 +67,13 @@ func (throttle *Throttle) updateState(change func()) {
 	throttle.changed = make(chan struct{})
 }
 
-func (throttle *Throttle) getAdaptiveGovernors() []*Governor {
+func (throttle *Throttle) getAdaptiveLimiters() []*CellLimiter {
 	throttle.mutex.Lock()
 	defer throttle.mutex.Unlock()
 	if throttle.limits.GetUnthrottled() {
 		return nil
 	}
-	return throttle.governors
+	return throttle.cellLimiters
 }
 
 // GetStatus returns the number of running streams, and why the rate was last reduced, if it was.
@@ -81,9 +81,9 @@ func (throttle *Throttle) GetStatus() (streams int, reason string) {
 	throttle.mutex.Lock()
 	streams = throttle.activeStreams
 	throttle.mutex.Unlock()
-	for _, governor := range throttle.getAdaptiveGovernors() {
+	for _, cell := range throttle.getAdaptiveLimiters() {
 		if streams > 0 {
-			_, cellReason := governor.getBudget()
+			_, cellReason := cell.getBudget()
 			reason = cmp.Or(reason, cellReason)
 		}
 	}
@@ -99,7 +99,7 @@ func (throttle *Throttle) Pace(ctx context.Context, byteCount int) error {
 		if err := throttle.limiter.WaitN(ctx, stepBytes); err != nil {
 			return err
 		}
-		if err := throttle.chargeGovernors(ctx, stepBytes); err != nil {
+		if err := throttle.chargeCellLimiters(ctx, stepBytes); err != nil {
 			return err
 		}
 	}
@@ -108,13 +108,13 @@ func (throttle *Throttle) Pace(ctx context.Context, byteCount int) error {
 
 // PaceRead blocks until a stream that began at start, and wrote nothing, fits the cells' budgets.
 func (throttle *Throttle) PaceRead(ctx context.Context, start time.Time) error {
-	return throttle.chargeGovernors(ctx, int((min(time.Since(start), maxChargedTime)-minChargedTime).Seconds()*budgetBytesPerSecond))
+	return throttle.chargeCellLimiters(ctx, int((min(time.Since(start), maxChargedTime)-minChargedTime).Seconds()*budgetBytesPerSecond))
 }
 
-func (throttle *Throttle) chargeGovernors(ctx context.Context, byteCount int) error {
+func (throttle *Throttle) chargeCellLimiters(ctx context.Context, byteCount int) error {
 	for ; byteCount > 0; byteCount -= burstBytes {
-		for _, governor := range throttle.getAdaptiveGovernors() {
-			if err := governor.waitForBytes(ctx, min(byteCount, burstBytes)); err != nil {
+		for _, cell := range throttle.getAdaptiveLimiters() {
+			if err := cell.waitForBytes(ctx, min(byteCount, burstBytes)); err != nil {
 				return err
 			}
 		}
@@ -124,11 +124,11 @@ func (throttle *Throttle) chargeGovernors(ctx context.Context, byteCount int) er
 
 // tryStartStream counts one more stream if the limits allow it.
 func (throttle *Throttle) tryStartStream() (isStarted bool, changed <-chan struct{}) {
-	governors := throttle.getAdaptiveGovernors()
+	cellLimiters := throttle.getAdaptiveLimiters()
 	throttle.mutex.Lock()
 	defer throttle.mutex.Unlock()
 	limit := min(float64(cmp.Or(throttle.limits.GetMaxStreams(), DefaultStreams)), 1+math.Ceil(float64(throttle.limiter.Limit())/streamBytesPerSecond))
-	if float64(throttle.activeStreams) >= limit || slices.ContainsFunc(governors, func(governor *Governor) bool { return !governor.allowsStream(throttle.activeStreams) }) {
+	if float64(throttle.activeStreams) >= limit || slices.ContainsFunc(cellLimiters, func(cell *CellLimiter) bool { return !cell.allowsStream(throttle.activeStreams) }) {
 		return false, throttle.changed
 	}
 	throttle.addStreams(1)
@@ -139,10 +139,10 @@ func (throttle *Throttle) tryStartStream() (isStarted bool, changed <-chan struc
 func (throttle *Throttle) addStreams(delta int) {
 	previous := throttle.activeStreams
 	throttle.activeStreams += delta
-	for _, governor := range throttle.governors {
-		governor.activeJobs.Add(int64(min(throttle.activeStreams, 1) - min(previous, 1)))
-		if count := governor.streamCount.Add(int64(delta)); count > governor.peakStreamCount.Load() {
-			governor.peakStreamCount.Store(count)
+	for _, cell := range throttle.cellLimiters {
+		cell.activeJobs.Add(int64(min(throttle.activeStreams, 1) - min(previous, 1)))
+		if count := cell.streamCount.Add(int64(delta)); count > cell.peakStreamCount.Load() {
+			cell.peakStreamCount.Store(count)
 		}
 	}
 }
@@ -152,7 +152,7 @@ func (throttle *Throttle) startStream(ctx context.Context) (end func(), err erro
 	for isStarted, changed := throttle.tryStartStream(); !isStarted; isStarted, changed = throttle.tryStartStream() {
 		select {
 		case <-changed:
-		case <-time.After(controlWindow): // A governor may have raised its budget.
+		case <-time.After(controlWindow): // A cell limiter may have raised its budget.
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		}
@@ -164,21 +164,21 @@ func (throttle *Throttle) startStream(ctx context.Context) (end func(), err erro
 		}
 		throttle.updateState(func() { throttle.addStreams(-1) })
 	}
-	for _, governor := range throttle.governors {
-		if err := governor.streams.Acquire(ctx, 1); err != nil {
+	for _, cell := range throttle.cellLimiters {
+		if err := cell.streams.Acquire(ctx, 1); err != nil {
 			end()
 			return nil, context.Cause(ctx)
 		}
-		releases = append(releases, func() { governor.streams.Release(1) })
+		releases = append(releases, func() { cell.streams.Release(1) })
 	}
-	for _, governor := range throttle.getAdaptiveGovernors() {
-		release, err := governor.admitStream(ctx)
+	for _, cell := range throttle.getAdaptiveLimiters() {
+		release, err := cell.admitStream(ctx)
 		if err != nil {
 			end()
 			return nil, err
 		}
 		releases = append(releases, release)
-		governor.waitForCalibration() // A read can be paused only before it starts.
+		cell.waitForCalibration() // A read can be paused only before it starts.
 	}
 	return end, nil
 }

@@ -16,12 +16,12 @@ import (
 
 func TestMain(m *testing.M) { pgtest.Main(m) }
 
-// newFixedGovernor returns a governor without a control loop, so that only the test changes its budget.
-func newFixedGovernor() *Governor {
-	governor := NewGovernor("cell-1", nil, 24)
-	governor.isRunning = true
-	governor.baselines = []time.Duration{time.Millisecond}
-	return governor
+// newFixedLimiter returns a limiter without a control loop, so that only the test changes its budget.
+func newFixedLimiter() *CellLimiter {
+	cell := NewCellLimiter("cell-1", nil, 24)
+	cell.isRunning = true
+	cell.baselines = []time.Duration{time.Millisecond}
+	return cell
 }
 
 // startStreams starts streams until the throttle refuses one, and returns their number.
@@ -54,17 +54,17 @@ func TestBudgetFollowsTheLoad(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			governor := newFixedGovernor()
+			cell := newFixedLimiter()
 			for range test.windowCount {
-				governor.isLimiting.Store(test.isLimiting)
+				cell.isLimiting.Store(test.isLimiting)
 				if test.isLimiting {
-					governor.peakStreamCount.Store(initialBudget)
+					cell.peakStreamCount.Store(initialBudget)
 				}
-				governor.adjustBudget(test.load, test.latency)
+				cell.adjustBudget(test.load, test.latency)
 			}
-			budget, reason := governor.getBudget()
+			budget, reason := cell.getBudget()
 			require.InDelta(t, test.expectedBudget, budget, 1e-9)
-			require.InDelta(t, test.expectedBudget*budgetBytesPerSecond, float64(governor.limiter.Limit()), 1)
+			require.InDelta(t, test.expectedBudget*budgetBytesPerSecond, float64(cell.limiter.Limit()), 1)
 			require.Contains(t, reason, test.expectedReason)
 			require.Equal(t, test.expectedReason == "", reason == "")
 		})
@@ -73,17 +73,17 @@ func TestBudgetFollowsTheLoad(t *testing.T) {
 
 func TestJobsShareTheBudgetAndEachGetsAStream(t *testing.T) {
 	t.Parallel()
-	governor := newFixedGovernor()
+	cell := newFixedLimiter()
 	var streamCounts []int
 	for range 6 {
-		streamCounts = append(streamCounts, startStreams(New(nil, governor)))
+		streamCounts = append(streamCounts, startStreams(New(nil, cell)))
 	}
 	require.Equal(t, []int{4, 2, 2, 1, 1, 1}, streamCounts)
 }
 
 func TestOperatorLimitsApplyToARunningJob(t *testing.T) {
 	t.Parallel()
-	throttle := New(&cellshiftv1.Limits{MaxStreams: 2}, newFixedGovernor())
+	throttle := New(&cellshiftv1.Limits{MaxStreams: 2}, newFixedLimiter())
 	require.Equal(t, 2, startStreams(throttle))
 	throttle.SetLimits(&cellshiftv1.Limits{Unthrottled: true})
 	require.Equal(t, DefaultStreams-2, startStreams(throttle))
@@ -115,11 +115,11 @@ func TestProbeSeesOtherClientsAndCalibrates(t *testing.T) {
 	client := pgtest.Connect(t, database.AppDSN)
 	require.Eventually(t, func() bool { return client.Ping(t.Context()) == nil && hasClients(true)() }, time.Minute, 10*time.Millisecond)
 
-	governor := NewGovernor("cell-1", pool, 24)
-	governor.baselines = []time.Duration{time.Hour}
-	require.NoError(t, governor.calibrateBaseline(t.Context()))
-	require.Positive(t, governor.getBaseline())
-	require.Less(t, governor.getBaseline(), time.Hour, "the first calibration supersedes a baseline that overlapped the job's start")
+	cell := NewCellLimiter("cell-1", pool, 24)
+	cell.baselines = []time.Duration{time.Hour}
+	require.NoError(t, cell.calibrateBaseline(t.Context()))
+	require.Positive(t, cell.getBaseline())
+	require.Less(t, cell.getBaseline(), time.Hour, "the first calibration supersedes a baseline that overlapped the job's start")
 }
 
 func TestOneLongStallRaisesTheQuantile(t *testing.T) {
@@ -133,12 +133,12 @@ func TestOneLongStallRaisesTheQuantile(t *testing.T) {
 func TestBlockedStreamDelaysAnotherJobOnlyUntilTheAdmissionTimeout(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		governor := newFixedGovernor()
-		governor.budget = 1
-		endBlocked, err := New(nil, governor).startStream(t.Context())
+		cell := newFixedLimiter()
+		cell.budget = 1
+		endBlocked, err := New(nil, cell).startStream(t.Context())
 		require.NoError(t, err)
 		defer endBlocked()
-		start, other := time.Now(), New(nil, governor)
+		start, other := time.Now(), New(nil, cell)
 		for range 3 {
 			require.NoError(t, other.RunRead(t.Context(), func() error { return nil }))
 		}
@@ -149,10 +149,10 @@ func TestBlockedStreamDelaysAnotherJobOnlyUntilTheAdmissionTimeout(t *testing.T)
 func TestReadsArePacedBelowOneStream(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		governor := newFixedGovernor()
-		governor.limiter.SetLimit(minimumBudget * budgetBytesPerSecond)
+		cell := newFixedLimiter()
+		cell.limiter.SetLimit(minimumBudget * budgetBytesPerSecond)
 		start := time.Now()
-		require.NoError(t, New(nil, governor).PaceRead(t.Context(), start.Add(-minChargedTime-100*time.Millisecond)))
+		require.NoError(t, New(nil, cell).PaceRead(t.Context(), start.Add(-minChargedTime-100*time.Millisecond)))
 		require.InDelta(t, 0.4, time.Since(start).Seconds(), 0.05)
 	})
 }
@@ -169,11 +169,11 @@ func TestRaisedRateLimitEndsAWaitInProgress(t *testing.T) {
 
 func TestStreamIsCountedWhileTheByteBudgetIsExhausted(t *testing.T) {
 	t.Parallel()
-	governor := newFixedGovernor()
-	governor.limiter.SetLimit(1)
-	governor.limiter.ReserveN(time.Now(), burstBytes)
-	governor.limiter.ReserveN(time.Now(), burstBytes)
-	throttle := New(nil, governor)
+	cell := newFixedLimiter()
+	cell.limiter.SetLimit(1)
+	cell.limiter.ReserveN(time.Now(), burstBytes)
+	cell.limiter.ReserveN(time.Now(), burstBytes)
+	throttle := New(nil, cell)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	streams, ctx := throttle.NewGroup(ctx)

@@ -49,9 +49,9 @@ const (
 	idleTimeout      = 2 * time.Second
 )
 
-// Governor adapts the bulk work of all of a mover's jobs on one cell to the latency that
+// CellLimiter adapts the bulk work of all of a mover's jobs on one cell to the latency that
 // the cell's other clients see, and to its standbys' lag.
-type Governor struct {
+type CellLimiter struct {
 	name    domain.CellName
 	pool    *pg.Pool
 	streams *semaphore.Weighted
@@ -84,9 +84,9 @@ type Governor struct {
 	nextCalibration time.Time
 }
 
-// NewGovernor returns a governor that probes through pool and allows streamCount streams.
-func NewGovernor(name domain.CellName, pool *pg.Pool, streamCount int64) *Governor {
-	return &Governor{
+// NewCellLimiter returns a limiter that probes through pool and allows streamCount streams.
+func NewCellLimiter(name domain.CellName, pool *pg.Pool, streamCount int64) *CellLimiter {
+	return &CellLimiter{
 		name: name, pool: pool, streams: semaphore.NewWeighted(streamCount), maxBudget: float64(streamCount),
 		admissions: semaphore.NewWeighted(admissionWeight),
 		budget:     initialBudget, limiter: rate.NewLimiter(initialBudget*budgetBytesPerSecond, burstBytes),
@@ -94,100 +94,100 @@ func NewGovernor(name domain.CellName, pool *pg.Pool, streamCount int64) *Govern
 }
 
 // StartControlLoop keeps the control loop running. The loop ends by itself when the cell has no bulk work.
-func (governor *Governor) StartControlLoop() {
-	governor.mutex.Lock()
-	defer governor.mutex.Unlock()
-	governor.lastUse = time.Now()
-	if !governor.isRunning {
-		governor.isRunning = true
-		go governor.runControlLoop()
+func (cell *CellLimiter) StartControlLoop() {
+	cell.mutex.Lock()
+	defer cell.mutex.Unlock()
+	cell.lastUse = time.Now()
+	if !cell.isRunning {
+		cell.isRunning = true
+		go cell.runControlLoop()
 	}
 }
 
-func (governor *Governor) shouldStop() bool {
-	governor.mutex.Lock()
-	defer governor.mutex.Unlock()
-	governor.isRunning = time.Since(governor.lastUse) < idleTimeout
-	return !governor.isRunning
+func (cell *CellLimiter) shouldStop() bool {
+	cell.mutex.Lock()
+	defer cell.mutex.Unlock()
+	cell.isRunning = time.Since(cell.lastUse) < idleTimeout
+	return !cell.isRunning
 }
 
 // getBudget also returns why the budget was reduced, if the last window reduced it.
-func (governor *Governor) getBudget() (budget float64, reason string) {
-	governor.mutex.Lock()
-	defer governor.mutex.Unlock()
-	return governor.budget, governor.reason
+func (cell *CellLimiter) getBudget() (budget float64, reason string) {
+	cell.mutex.Lock()
+	defer cell.mutex.Unlock()
+	return cell.budget, cell.reason
 }
 
 // allowsStream reports whether a job with streamCount streams may start another one. Every
 // job may have one, so that a job that is stuck or slow delays no other.
-func (governor *Governor) allowsStream(streamCount int) bool {
-	governor.StartControlLoop()
-	budget, _ := governor.getBudget()
-	if float64(streamCount)*float64(governor.activeJobs.Load()) < budget {
+func (cell *CellLimiter) allowsStream(streamCount int) bool {
+	cell.StartControlLoop()
+	budget, _ := cell.getBudget()
+	if float64(streamCount)*float64(cell.activeJobs.Load()) < budget {
 		return true
 	}
-	governor.isLimiting.Store(true)
+	cell.isLimiting.Store(true)
 	return false
 }
 
 // admitStream waits until fewer streams than the budget have started within admissionTimeout and still run.
-func (governor *Governor) admitStream(ctx context.Context) (release func(), err error) {
-	budget, _ := governor.getBudget()
+func (cell *CellLimiter) admitStream(ctx context.Context) (release func(), err error) {
+	budget, _ := cell.getBudget()
 	weight := int64(admissionWeight / math.Ceil(budget))
-	if !governor.admissions.TryAcquire(weight) {
-		governor.isLimiting.Store(true)
-		if err := governor.admissions.Acquire(ctx, weight); err != nil {
+	if !cell.admissions.TryAcquire(weight) {
+		cell.isLimiting.Store(true)
+		if err := cell.admissions.Acquire(ctx, weight); err != nil {
 			return nil, context.Cause(ctx)
 		}
 	}
-	timer := time.AfterFunc(admissionTimeout, func() { governor.admissions.Release(weight) })
+	timer := time.AfterFunc(admissionTimeout, func() { cell.admissions.Release(weight) })
 	return func() {
 		if timer.Stop() {
-			governor.admissions.Release(weight)
+			cell.admissions.Release(weight)
 		}
 	}, nil
 }
 
-func (governor *Governor) waitForCalibration() {
-	if ended := governor.calibrationEnded.Load(); ended != nil {
+func (cell *CellLimiter) waitForCalibration() {
+	if ended := cell.calibrationEnded.Load(); ended != nil {
 		<-*ended
 	}
 }
 
-func (governor *Governor) waitForBytes(ctx context.Context, byteCount int) error {
-	governor.StartControlLoop()
-	governor.waitForCalibration()
-	if governor.limiter.AllowN(time.Now(), byteCount) {
+func (cell *CellLimiter) waitForBytes(ctx context.Context, byteCount int) error {
+	cell.StartControlLoop()
+	cell.waitForCalibration()
+	if cell.limiter.AllowN(time.Now(), byteCount) {
 		return nil
 	}
-	governor.isLimiting.Store(true)
-	return governor.limiter.WaitN(ctx, byteCount)
+	cell.isLimiting.Store(true)
+	return cell.limiter.WaitN(ctx, byteCount)
 }
 
-func (governor *Governor) runControlLoop() {
-	governor.baselines, governor.windows = nil, nil
-	governor.isCalibrated, governor.nextCalibration = false, time.Now().Add(firstCalibrationDelay)
-	governor.wasSlow = true // Nothing has confirmed the budget yet, so one slow window lowers it.
-	for !governor.shouldStop() {
-		if err := governor.observeWindow(); err != nil {
+func (cell *CellLimiter) runControlLoop() {
+	cell.baselines, cell.windows = nil, nil
+	cell.isCalibrated, cell.nextCalibration = false, time.Now().Add(firstCalibrationDelay)
+	cell.wasSlow = true // Nothing has confirmed the budget yet, so one slow window lowers it.
+	for !cell.shouldStop() {
+		if err := cell.observeWindow(); err != nil {
 			// The jobs detect a failed cell themselves; until then the budget stays.
-			slog.Debug("throttle probe failed", "cell", governor.name, "error", err)
+			slog.Debug("throttle probe failed", "cell", cell.name, "error", err)
 			time.Sleep(controlWindow)
 		}
 	}
 }
 
 // observeWindow probes the cell for one window, adjusts the budget, and calibrates if that is due.
-func (governor *Governor) observeWindow() error {
+func (cell *CellLimiter) observeWindow() error {
 	ctx, cancel := context.WithTimeout(context.Background(), 10*controlWindow)
 	defer cancel()
 	var idleLatencies, latencies []time.Duration
 	period := controlWindow
-	if remaining := time.Until(governor.nextCalibration); remaining > 0 && remaining < 3*controlWindow/2 {
+	if remaining := time.Until(cell.nextCalibration); remaining > 0 && remaining < 3*controlWindow/2 {
 		period = remaining
 	}
-	err := measureCommits(ctx, governor.pool, period, func(latency time.Duration) {
-		if governor.activeJobs.Load() == 0 {
+	err := measureCommits(ctx, cell.pool, period, func(latency time.Duration) {
+		if cell.activeJobs.Load() == 0 {
 			idleLatencies = append(idleLatencies, latency)
 		} else {
 			latencies = append(latencies, latency)
@@ -196,36 +196,36 @@ func (governor *Governor) observeWindow() error {
 	if err != nil {
 		return err
 	}
-	governor.addBaseline(idleLatencies)
-	load, err := readLoad(ctx, governor.pool)
+	cell.addBaseline(idleLatencies)
+	load, err := readLoad(ctx, cell.pool)
 	if err != nil || len(latencies) < minimumSampleCount {
 		return err
 	}
 	latency := getQuantile(latencies)
-	governor.windows = appendBounded(governor.windows, latency, windowCount)
-	governor.adjustBudget(load, latency)
-	if load.hasClients && time.Now().After(governor.nextCalibration) {
-		return governor.calibrateBaseline(ctx)
+	cell.windows = appendBounded(cell.windows, latency, windowCount)
+	cell.adjustBudget(load, latency)
+	if load.hasClients && time.Now().After(cell.nextCalibration) {
+		return cell.calibrateBaseline(ctx)
 	}
 	return nil
 }
 
 // adjustBudget lowers the budget on overload, and raises it by a tenth if it was the limit.
 // One slow window only stops the increase: on a noisy host it occurs without any bulk work.
-func (governor *Governor) adjustBudget(load load, latency time.Duration) {
-	budget, _ := governor.getBudget()
-	usedBudget := min(budget, float64(max(1, governor.peakStreamCount.Swap(governor.streamCount.Load()))))
-	baseline, wasLimiting, reason, reduction := governor.getBaseline(), governor.isLimiting.Swap(false), "", 0.75
+func (cell *CellLimiter) adjustBudget(load load, latency time.Duration) {
+	budget, _ := cell.getBudget()
+	usedBudget := min(budget, float64(max(1, cell.peakStreamCount.Swap(cell.streamCount.Load()))))
+	baseline, wasLimiting, reason, reduction := cell.getBaseline(), cell.isLimiting.Swap(false), "", 0.75
 	maxLatency := latencyTolerance*float64(baseline) + float64(latencySlack)
 	isSlow := load.hasClients && baseline > 0 && float64(latency) > maxLatency
-	wasSlow := governor.wasSlow
-	governor.wasSlow = isSlow
+	wasSlow := cell.wasSlow
+	cell.wasSlow = isSlow
 	switch {
 	case load.standbyLag > maxStandbyLag:
-		reason = fmt.Sprintf("a standby of %s, which is %s behind", governor.name, load.standbyLag.Round(time.Millisecond))
+		reason = fmt.Sprintf("a standby of %s, which is %s behind", cell.name, load.standbyLag.Round(time.Millisecond))
 	case isSlow && wasSlow:
 		reduction = max(0.5, min(reduction, maxLatency/float64(latency)))
-		reason = fmt.Sprintf("the commit latency of %s, which rose from %s to %s", governor.name, baseline.Round(time.Microsecond), latency.Round(time.Microsecond))
+		reason = fmt.Sprintf("the commit latency of %s, which rose from %s to %s", cell.name, baseline.Round(time.Microsecond), latency.Round(time.Microsecond))
 	}
 	switch {
 	case reason != "":
@@ -234,48 +234,48 @@ func (governor *Governor) adjustBudget(load load, latency time.Duration) {
 		budget *= 4
 	case wasLimiting && !isSlow && baseline > 0:
 		// Each job's start and cutover cause slow windows, so with several jobs the budget must recover sooner.
-		budget += 0.1 * max(budget, min(initialBudget, float64(governor.activeJobs.Load()-1)))
+		budget += 0.1 * max(budget, min(initialBudget, float64(cell.activeJobs.Load()-1)))
 	}
-	budget = min(budget, governor.maxBudget)
-	governor.limiter.SetLimit(rate.Limit(budget * budgetBytesPerSecond))
-	governor.mutex.Lock()
-	governor.budget, governor.reason = budget, reason
-	governor.mutex.Unlock()
-	slog.Debug("throttle adjusted", "cell", governor.name, "budget", budget, "latency", latency, "baseline", baseline)
+	budget = min(budget, cell.maxBudget)
+	cell.limiter.SetLimit(rate.Limit(budget * budgetBytesPerSecond))
+	cell.mutex.Lock()
+	cell.budget, cell.reason = budget, reason
+	cell.mutex.Unlock()
+	slog.Debug("throttle adjusted", "cell", cell.name, "budget", budget, "latency", latency, "baseline", baseline)
 }
 
 // calibrateBaseline pauses the bulk work and measures the latency without it.
-func (governor *Governor) calibrateBaseline(ctx context.Context) error {
+func (cell *CellLimiter) calibrateBaseline(ctx context.Context) error {
 	ended := make(chan struct{})
-	governor.calibrationEnded.Store(&ended)
+	cell.calibrationEnded.Store(&ended)
 	defer close(ended)
-	if !governor.isCalibrated && len(governor.baselines) > 0 {
-		governor.baselines = []time.Duration{slices.Min(governor.baselines)} // They overlapped the job's start.
+	if !cell.isCalibrated && len(cell.baselines) > 0 {
+		cell.baselines = []time.Duration{slices.Min(cell.baselines)} // They overlapped the job's start.
 	}
-	governor.isCalibrated = true
+	cell.isCalibrated = true
 	// Movers that share a cell pause together, as far as their clocks agree.
-	governor.nextCalibration = time.Now().Add(time.Until(time.Now().Add(calibrationInterval).Round(calibrationInterval)))
-	if err := measureCommits(ctx, governor.pool, calibrationSettleTime, func(time.Duration) {}); err != nil {
+	cell.nextCalibration = time.Now().Add(time.Until(time.Now().Add(calibrationInterval).Round(calibrationInterval)))
+	if err := measureCommits(ctx, cell.pool, calibrationSettleTime, func(time.Duration) {}); err != nil {
 		return err
 	}
 	var latencies []time.Duration
-	err := measureCommits(ctx, governor.pool, calibrationPeriod, func(latency time.Duration) { latencies = append(latencies, latency) })
-	governor.addBaseline(latencies)
+	err := measureCommits(ctx, cell.pool, calibrationPeriod, func(latency time.Duration) { latencies = append(latencies, latency) })
+	cell.addBaseline(latencies)
 	return err
 }
 
-func (governor *Governor) addBaseline(latencies []time.Duration) {
+func (cell *CellLimiter) addBaseline(latencies []time.Duration) {
 	if len(latencies) >= minimumSampleCount {
-		governor.baselines = appendBounded(governor.baselines, getQuantile(latencies), baselineCount)
+		cell.baselines = appendBounded(cell.baselines, getQuantile(latencies), baselineCount)
 	}
 }
 
 // getBaseline returns 0 if there is none. Jobs start and cut over during pauses too, so
 // a lower latency that has lasted under bulk work is the better estimate.
-func (governor *Governor) getBaseline() time.Duration {
-	baseline := getLowerMedian(governor.baselines)
-	for end := windowGroupSize; end <= len(governor.windows); end++ {
-		baseline = min(baseline, getLowerMedian(governor.windows[end-windowGroupSize:end]))
+func (cell *CellLimiter) getBaseline() time.Duration {
+	baseline := getLowerMedian(cell.baselines)
+	for end := windowGroupSize; end <= len(cell.windows); end++ {
+		baseline = min(baseline, getLowerMedian(cell.windows[end-windowGroupSize:end]))
 	}
 	return baseline
 }

@@ -1,4 +1,4 @@
-package mover
+package replicate
 
 import (
 	"context"
@@ -35,12 +35,12 @@ func (pair *snapshotPair) close() {
 
 // offerSnapshots passes the round's snapshot to the verifier if that waits for one and
 // the round is consistent. Otherwise it closes the snapshot.
-func (session *session) offerSnapshots(ctx context.Context, latest *round) error {
-	if len(session.pairRequests) == 0 || latest.obstacle != "" {
+func (run *run) offerSnapshots(ctx context.Context, latest *round) error {
+	if len(run.pairRequests) == 0 || !latest.isComplete {
 		latest.batch.Snapshot.Close()
 		return nil
 	}
-	target, err := session.target.snapshots.ExportSnapshot(ctx)
+	target, err := run.target.Snapshots.ExportSnapshot(ctx)
 	if err != nil {
 		latest.batch.Snapshot.Close()
 		return err
@@ -48,7 +48,7 @@ func (session *session) offerSnapshots(ctx context.Context, latest *round) error
 	pair := &snapshotPair{source: latest.batch.Snapshot, target: target, clock: latest.clock}
 	// A chunk in flight may have evicted a row since the round; it spools the key first.
 	if latest.batch.IsComplete() {
-		response := <-session.pairRequests
+		response := <-run.pairRequests
 		select {
 		case response <- pair:
 			return nil
@@ -59,10 +59,10 @@ func (session *session) offerSnapshots(ctx context.Context, latest *round) error
 	return nil
 }
 
-func (session *session) requestSnapshots(ctx context.Context) (*snapshotPair, error) {
+func (run *run) requestSnapshots(ctx context.Context) (*snapshotPair, error) {
 	response := make(chan *snapshotPair)
-	session.pairRequests <- response
-	sendSignal(session.wake)
+	run.pairRequests <- response
+	sendSignal(run.wake)
 	select {
 	case pair := <-response:
 		return pair, nil
@@ -72,30 +72,35 @@ func (session *session) requestSnapshots(ctx context.Context) (*snapshotPair, er
 }
 
 // verifyChunks compares each chunk once its table is copied, while other tables are still being copied.
-func (session *session) verifyChunks(ctx context.Context) error {
-	defer sendSignal(session.wake)
-	streams, ctx := session.throttle.NewGroup(ctx)
+func (run *run) verifyChunks(ctx context.Context) error {
+	defer sendSignal(run.wake)
+	var closers sync.WaitGroup
+	defer closers.Wait()
+	streams, ctx := run.throttle.NewGroup(ctx)
 	for {
-		hasChunk, err := session.tracker.WaitForVerification(ctx)
+		hasChunk, err := run.tracker.WaitForVerification(ctx)
 		if err != nil || !hasChunk {
 			return streams.Abort(err)
 		}
-		pair, err := session.requestSnapshots(ctx)
+		pair, err := run.requestSnapshots(ctx)
 		if err != nil {
 			return streams.Abort(err)
 		}
-		session.verifyUnder(ctx, streams, pair)
+		comparisons := run.startComparisons(ctx, streams, pair)
+		closers.Go(func() {
+			comparisons.Wait()
+			pair.close()
+		})
 	}
 }
 
-// verifyUnder starts comparisons until no chunk qualifies or the pair is too old.
-// The pair is closed when they have ended.
-func (session *session) verifyUnder(ctx context.Context, streams *throttle.Group, pair *snapshotPair) {
-	var comparisons sync.WaitGroup
+// startComparisons starts comparisons until no chunk qualifies or the pair is too old.
+func (run *run) startComparisons(ctx context.Context, streams *throttle.Group, pair *snapshotPair) *sync.WaitGroup {
+	comparisons := &sync.WaitGroup{}
 	deadline, cancel := context.WithTimeout(ctx, pairLifetime)
 	defer cancel()
 	for deadline.Err() == nil && streams.Acquire(deadline) == nil {
-		batch := session.tracker.ClaimVerification(pair.clock)
+		batch := run.tracker.ClaimVerification(pair.clock)
 		if batch == nil {
 			streams.Go(func() error { return nil })
 			break
@@ -103,28 +108,25 @@ func (session *session) verifyUnder(ctx context.Context, streams *throttle.Group
 		comparisons.Add(1)
 		streams.Go(func() error {
 			start := time.Now()
-			err := session.verifyBatch(ctx, pair, batch)
+			err := run.verifyBatch(ctx, pair, batch)
 			if comparisons.Done(); err != nil {
 				return err
 			}
-			return session.throttle.PaceRead(ctx, start)
+			return run.throttle.PaceRead(ctx, start)
 		})
 	}
-	go func() {
-		comparisons.Wait()
-		pair.close()
-	}()
+	return comparisons
 }
 
-// verifyBatch compares claimed chunks.
-func (session *session) verifyBatch(ctx context.Context, snapshots *snapshotPair, batch chunk.Batch) error {
+// verifyBatch compares the chunks of batch.
+func (run *run) verifyBatch(ctx context.Context, snapshots *snapshotPair, batch chunk.Batch) error {
 	for range batch {
 		failpoint.Reach("verify/before-chunk")
 	}
 	// The sessions that wrote the rows have their tables cached and their pages mapped.
 	pair := verify.Pair{
-		Source: verify.View{Pool: session.source.reads, Snapshot: snapshots.source.ID},
-		Target: verify.View{Pool: session.target.writes, Snapshot: snapshots.target.ID},
+		Source: verify.View{Pool: run.source.Reads, Snapshot: snapshots.source.ID},
+		Target: verify.View{Pool: run.target.Writes, Snapshot: snapshots.target.ID},
 	}
 	areEqual, err := pair.CompareRanges(ctx, batch.GetRanges())
 	if err != nil {
@@ -134,11 +136,11 @@ func (session *session) verifyBatch(ctx context.Context, snapshots *snapshotPair
 	for index, chunk := range batch {
 		if areEqual[index] {
 			matched = append(matched, chunk)
-		} else if err := session.repairChunk(ctx, pair, chunk); err != nil {
+		} else if err := run.repairChunk(ctx, pair, chunk); err != nil {
 			return err
 		}
 	}
-	err = session.tracker.MarkVerified(ctx, matched)
+	err = run.tracker.MarkVerified(ctx, matched)
 	for range matched {
 		failpoint.Reach("verify/after-chunk")
 	}
@@ -146,11 +148,11 @@ func (session *session) verifyBatch(ctx context.Context, snapshots *snapshotPair
 }
 
 // repairChunk schedules the keys that differ for repair.
-func (session *session) repairChunk(ctx context.Context, pair verify.Pair, chunk *chunk.Chunk) error {
-	repairs, first := session.backlog.NewSpoolWriter(), ""
+func (run *run) repairChunk(ctx context.Context, pair verify.Pair, chunk *chunk.Chunk) error {
+	repairs, first := run.backlog.NewSpoolWriter(), ""
 	err := pair.ListDifferences(ctx, chunk.Table, chunk.Range, func(key changelog.Key, kind verify.DifferenceKind) error {
 		describe := func() string { return fmt.Sprintf("%s: key %s %s", chunk.Table.GetName(), key, kind) }
-		if session.status.addMismatch(describe); first == "" {
+		if run.reportMismatch(describe); first == "" {
 			first = describe()
 		}
 		return repairs.Add(ctx, changelog.Change{Kind: changelog.KindRow, TableOID: chunk.Table.Source.OID, Key: key})
@@ -161,10 +163,15 @@ func (session *session) repairChunk(ctx context.Context, pair verify.Pair, chunk
 	if err != nil {
 		return err
 	}
-	session.hasRepaired.Store(true)
-	session.logger.Warn("verification found differences; repairing", "keys", repairs.Count, "first", first)
-	if count := session.tracker.MarkRepaired(chunk); count > maxMismatches {
+	run.hasRepaired.Store(true)
+	run.Logger.Warn("verification found differences; repairing", "keys", repairs.Count, "first", first)
+	if count := run.tracker.MarkRepaired(chunk); count > maxMismatches {
 		return fmt.Errorf("%w: verification failed again after %d repairs: %s", transfer.ErrUnmovable, maxMismatches, first)
 	}
 	return nil
+}
+
+func (run *run) reportMismatch(describe func() string) {
+	mismatchesCounter.Inc()
+	run.Status.AddMismatch(describe)
 }

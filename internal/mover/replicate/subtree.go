@@ -1,4 +1,4 @@
-package mover
+package replicate
 
 import (
 	"context"
@@ -93,17 +93,17 @@ func (barriers *subtreeBarriers) planSubtrees(changes, deferred changelog.Set, p
 	return plan
 }
 
-// getObstacle says why a cutover could not finish the plan's waits within its pause, or returns "".
-func (barriers *subtreeBarriers) getObstacle(plan subtreePlan) string {
-	const obstacle = "the transactions that were open when rows changed tenant or parent"
+// getWaitReason says why a cutover could not finish the plan's waits within its pause, or returns nil.
+func (barriers *subtreeBarriers) getWaitReason(plan subtreePlan) *waitReason {
+	const transactions = "the transactions that were open when rows changed tenant or parent"
 	blocker := barriers.blocker.Load()
 	switch {
 	case blocker != nil && (plan.hasWaitingTransfers || plan.waitingCount > maxWaitingSubtrees):
-		return obstacle + ": " + *blocker
+		return newWaitReason("%s: %s", transactions, *blocker)
 	case plan.waitingCount > maxWaitingSubtrees:
-		return obstacle
+		return newWaitReason(transactions)
 	}
-	return ""
+	return nil
 }
 
 // waitForAll returns when every wait that has been requested has ended.

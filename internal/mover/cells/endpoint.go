@@ -1,0 +1,140 @@
+package cells
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/mover/verify"
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/preflight"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+const (
+	healthInterval = time.Second
+	// HealthTimeout is how long a cell may be silent before a job reconnects.
+	HealthTimeout = 10 * time.Second
+)
+
+// Endpoint is one try's view of a cell: one primary, and one version of its schema.
+type Endpoint struct {
+	*Pools
+	Name domain.CellName
+	// Control changes the fence's state. It is never replaced, so it cannot follow a failover.
+	Control *pgx.Conn
+	Catalog *verify.Catalog
+}
+
+// OpenEndpoint connects to the cell. It reuses an unchanged catalog that is younger than maxCatalogAge.
+func (registry *Registry) OpenEndpoint(ctx context.Context, access *cellshiftv1.CellAccess, tenancyFile []byte, maxCatalogAge time.Duration) (_ *Endpoint, err error) {
+	opened, dsn := &Endpoint{Name: domain.CellName(access.GetName())}, domain.DSN(access.GetDsn())
+	defer func() {
+		if err != nil {
+			opened.Close()
+			err = fmt.Errorf("cell %s: %w", opened.Name, err)
+		}
+	}()
+	ctx, cancel := context.WithTimeout(ctx, HealthTimeout)
+	defer cancel()
+	if opened.Control, err = pg.Connect(ctx, dsn); err != nil {
+		return nil, err
+	}
+	if opened.Pools, err = registry.retainPrimaryPools(ctx, opened.Name, dsn, opened.Control); err != nil {
+		return nil, err
+	}
+	opened.Catalog, err = opened.readCatalog(ctx, tenancyFile, maxCatalogAge)
+	return opened, err
+}
+
+// cachedCatalog lets jobs that start together share one schema.
+type cachedCatalog struct {
+	*verify.Catalog
+	tenancyFile []byte
+	readAt      time.Time
+}
+
+func (endpoint *Endpoint) readCatalog(ctx context.Context, tenancyFile []byte, maxAge time.Duration) (catalog *verify.Catalog, err error) {
+	cached := endpoint.latestCatalog.Load()
+	if cached != nil && time.Since(cached.readAt) < maxAge && bytes.Equal(cached.tenancyFile, tenancyFile) {
+		if endpoint.Catalog = cached.Catalog; endpoint.CheckCatalog(ctx) == nil {
+			return cached.Catalog, nil
+		}
+	}
+	if err := endpoint.catalogLock.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	if endpoint.latestCatalog.Load() != cached {
+		endpoint.catalogLock.Release(1)
+		return endpoint.readCatalog(ctx, tenancyFile, maxAge)
+	}
+	defer endpoint.catalogLock.Release(1)
+	config, err := tenancy.Parse(tenancyFile)
+	if err != nil {
+		return nil, err
+	}
+	err = pgx.BeginTxFunc(ctx, endpoint.Control, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(transaction pgx.Tx) (err error) {
+		catalog, err = verify.ReadCatalog(ctx, transaction, config)
+		return err
+	})
+	if err == nil {
+		endpoint.latestCatalog.Store(&cachedCatalog{Catalog: catalog, tenancyFile: tenancyFile, readAt: time.Now()})
+	}
+	return catalog, err
+}
+
+// Close closes the control connection and releases the pools. The endpoint may be nil.
+func (endpoint *Endpoint) Close() {
+	if endpoint != nil && endpoint.Control != nil {
+		pg.Close(endpoint.Control)
+	}
+	if endpoint != nil && endpoint.Pools != nil {
+		endpoint.Release()
+	}
+}
+
+// CheckCatalog fails if the schema has changed or the cell does not answer.
+func (endpoint *Endpoint) CheckCatalog(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, HealthTimeout)
+	defer cancel()
+	if err := endpoint.catalogChecks.Use(ctx, func(conn *pgx.Conn) error { return endpoint.Catalog.CheckUnchanged(ctx, conn) }); err != nil {
+		return fmt.Errorf("cell %s: %w", endpoint.Name, err)
+	}
+	return nil
+}
+
+// WatchCatalog runs CheckCatalog until it fails.
+func (endpoint *Endpoint) WatchCatalog(ctx context.Context) error {
+	for {
+		if err := pg.Sleep(ctx, healthInterval); err != nil {
+			return err
+		}
+		if err := endpoint.CheckCatalog(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// WaitForOldReaders must precede any write to a former owner's rows: a transaction that
+// passed the read guard before the seal may still be reading them.
+func (endpoint *Endpoint) WaitForOldReaders(ctx context.Context, setWaitingFor func(description string)) error {
+	defer setWaitingFor("")
+	return fence.WaitForSnapshots(ctx, endpoint.Control, func(description string) {
+		setWaitingFor(fmt.Sprintf("a transaction on %s that may still read the tenant's rows: %s", endpoint.Name, description))
+	})
+}
+
+// NewPreflightRequest describes the checks of a move from source to target.
+func NewPreflightRequest(tenant domain.TenantKey, source, target *Endpoint, policy cellshiftv1.CollisionPolicy) preflight.Request {
+	return preflight.Request{
+		Tenant: tenant, OnCollision: policy, MaxSessions: int(min(source.Capacity.MaxConnections, target.Capacity.MaxConnections) / 35),
+		SourceName: source.Name, Source: source.Preflights, SourceSchema: source.Catalog.Schema,
+		TargetName: target.Name, Target: target.Preflights, TargetSchema: target.Catalog.Schema,
+	}
+}

@@ -1,0 +1,65 @@
+package cells
+
+import (
+	"context"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/mover/changelog"
+)
+
+// SharedReader is the change log reader of one source, open while any job uses it.
+type SharedReader struct {
+	DSN domain.DSN
+
+	registry *Registry
+	// userCount is guarded by registry.mutex, and reader by lock.
+	userCount int
+	lock      *semaphore.Weighted
+	reader    *changelog.Reader
+}
+
+// RetainReader returns the source's reader, which the caller must release.
+func (registry *Registry) RetainReader(dsn domain.DSN) *SharedReader {
+	registry.mutex.Lock()
+	defer registry.mutex.Unlock()
+	shared := registry.readers[dsn]
+	if shared == nil {
+		shared = &SharedReader{DSN: dsn, registry: registry, lock: semaphore.NewWeighted(1)}
+		registry.readers[dsn] = shared
+	}
+	shared.userCount++
+	return shared
+}
+
+// Release ends one use of the reader, and closes it after the last one.
+func (shared *SharedReader) Release() {
+	registry := shared.registry
+	registry.mutex.Lock()
+	shared.userCount--
+	isUnused := shared.userCount == 0
+	if isUnused {
+		delete(registry.readers, shared.DSN)
+	}
+	registry.mutex.Unlock()
+	if isUnused && shared.reader != nil {
+		shared.reader.Close()
+	}
+}
+
+// GetReader returns the reader, opening a new one if there is none or it has failed.
+func (shared *SharedReader) GetReader(ctx context.Context) (_ *changelog.Reader, err error) {
+	if err := shared.lock.Acquire(ctx, 1); err != nil {
+		return nil, context.Cause(ctx)
+	}
+	defer shared.lock.Release(1)
+	if shared.reader != nil && shared.reader.GetLifetime().Err() != nil {
+		shared.registry.closing.Go(shared.reader.Close)
+		shared.reader = nil
+	}
+	if shared.reader == nil {
+		shared.reader, err = changelog.OpenReader(ctx, shared.DSN)
+	}
+	return shared.reader, err
+}

@@ -1,0 +1,181 @@
+// Package progress collects what a job reports to the controllers: counts, rates, and the reason for which it waits.
+package progress
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/mover/chunk"
+	"github.com/cellshift/cellshift/internal/mover/throttle"
+)
+
+const (
+	maxMismatchSamples = 20
+	// firstRetryDisplayTime bounds how long an error that has not recurred is shown after the job has resumed.
+	firstRetryDisplayTime = 3 * time.Second
+)
+
+// Status collects a job's progress for the heartbeats. It is safe for concurrent use.
+type Status struct {
+	ChangesApplied, RowsDeleted atomic.Int64
+
+	mutex      sync.Mutex
+	waitingFor string
+	retry      retry
+	// syncedAt is when the snapshot of the last complete round was taken.
+	syncedAt time.Time
+	reader   *changelog.Reader
+	tracker  *chunk.Tracker
+	throttle *throttle.Throttle
+	// counts has the tracker's last counts while there is none.
+	counts *cellshiftv1.Progress
+	rates  rateMeter
+	// pendingVerification collects the pass in progress, and verification has the last complete one.
+	pendingVerification, verification *cellshiftv1.Verification
+}
+
+// retry is the error that ended the last try.
+type retry struct {
+	message string
+	// shownUntil is when the next try has outlasted the failed one, and so has probably passed the cause.
+	shownUntil time.Time
+	// rowsDeleted is the count at the error. A cleanup has made progress when it is higher.
+	rowsDeleted int64
+}
+
+func (status *Status) updateFields(change func()) {
+	status.mutex.Lock()
+	defer status.mutex.Unlock()
+	change()
+}
+
+// SetWaitingFor sets the reason for which the job waits. It is empty if there is none.
+func (status *Status) SetWaitingFor(description string) {
+	status.updateFields(func() { status.waitingFor = description })
+}
+
+// SetSyncedAt records when the snapshot of the last complete round was taken.
+func (status *Status) SetSyncedAt(syncedAt time.Time) {
+	status.updateFields(func() { status.syncedAt = syncedAt })
+}
+
+// SetReader selects the reader whose retained log is reported.
+func (status *Status) SetReader(reader *changelog.Reader) {
+	status.updateFields(func() { status.reader = reader })
+}
+
+// SetTracker selects the tracker whose counts are reported, until EndTry.
+func (status *Status) SetTracker(tracker *chunk.Tracker) {
+	status.updateFields(func() { status.tracker = tracker })
+}
+
+// SetThrottle selects the throttle whose streams are reported, until EndTry.
+func (status *Status) SetThrottle(throttle *throttle.Throttle) {
+	status.updateFields(func() { status.throttle = throttle })
+}
+
+// EndTry keeps the counts of a try that has ended.
+func (status *Status) EndTry() {
+	status.updateFields(func() {
+		if status.tracker != nil {
+			status.counts = &cellshiftv1.Progress{}
+			status.tracker.AddProgress(status.counts)
+		}
+		status.tracker, status.throttle, status.rates = nil, nil, rateMeter{}
+	})
+}
+
+// RecordRetry shows cause, beside any other reason, until a call of RecordProgress. The next try's first
+// steps usually succeed, so calls within recurrenceTime, in which the error would recur, do not count.
+func (status *Status) RecordRetry(cause error, recurrenceTime time.Duration) {
+	status.updateFields(func() {
+		if status.retry.message != cause.Error() {
+			recurrenceTime = min(recurrenceTime, firstRetryDisplayTime)
+		}
+		status.waitingFor, status.retry = "", retry{message: cause.Error(), shownUntil: time.Now().Add(recurrenceTime), rowsDeleted: status.RowsDeleted.Load()}
+	})
+}
+
+// RecordProgress notes that the current try has done work. It may end the display of the last error.
+func (status *Status) RecordProgress() {
+	status.updateFields(status.expireRetry)
+}
+
+// expireRetry requires status.mutex.
+func (status *Status) expireRetry() {
+	if time.Now().After(status.retry.shownUntil) {
+		status.retry.shownUntil = time.Time{}
+	}
+}
+
+// describeWait requires status.mutex.
+func (status *Status) describeWait() string {
+	switch {
+	case status.retry.shownUntil.IsZero():
+		return status.waitingFor
+	case status.waitingFor == "":
+		return "a retry: " + status.retry.message
+	}
+	return status.waitingFor + ", in a retry: " + status.retry.message
+}
+
+// BeginVerification starts to collect the mismatches for request, unless it already has.
+func (status *Status) BeginVerification(request int64) {
+	status.updateFields(func() {
+		if status.pendingVerification == nil || status.pendingVerification.GetRequest() != request {
+			status.pendingVerification = &cellshiftv1.Verification{Request: request}
+		}
+	})
+}
+
+// AddMismatch counts a key that differs. It calls description only for the first few.
+func (status *Status) AddMismatch(description func() string) {
+	status.updateFields(func() {
+		pending := status.pendingVerification
+		if pending.MismatchCount++; len(pending.GetMismatches()) < maxMismatchSamples {
+			pending.Mismatches = append(pending.Mismatches, description())
+		}
+	})
+}
+
+// PublishVerification reports the pass in progress as complete.
+func (status *Status) PublishVerification() {
+	status.updateFields(func() { status.verification = proto.CloneOf(status.pendingVerification) })
+}
+
+// GetProgress returns the current report.
+func (status *Status) GetProgress() *cellshiftv1.Progress {
+	status.mutex.Lock()
+	defer status.mutex.Unlock()
+	progress := &cellshiftv1.Progress{}
+	if status.tracker != nil {
+		status.tracker.AddProgress(progress)
+		status.rates.addRates(progress, time.Now())
+	} else if status.counts != nil {
+		progress = proto.CloneOf(status.counts)
+	}
+	progress.ChangesApplied, progress.RowsDeleted = status.ChangesApplied.Load(), status.RowsDeleted.Load()
+	if progress.GetRowsDeleted() > status.retry.rowsDeleted {
+		status.expireRetry()
+	}
+	progress.WaitingFor, progress.Verification = status.describeWait(), status.verification
+	if !status.syncedAt.IsZero() {
+		progress.LagMs = time.Since(status.syncedAt).Seconds() * 1000
+	}
+	if status.reader != nil {
+		progress.RetainedWalBytes = status.reader.GetRetainedWAL()
+	}
+	if status.throttle != nil {
+		streams, reason := status.throttle.GetStatus()
+		progress.Streams = int32(streams) // The stream limit is an int32.
+		if progress.GetWaitingFor() == "" {
+			progress.WaitingFor = reason
+		}
+	}
+	return progress
+}

@@ -1,0 +1,59 @@
+package replicate
+
+import (
+	"context"
+	"sync"
+
+	"github.com/cellshift/cellshift/internal/mover/cells"
+	"github.com/cellshift/cellshift/internal/mover/chunk"
+	"github.com/cellshift/cellshift/internal/pg"
+)
+
+func (run *run) copyChunks(ctx context.Context) error {
+	streams, ctx := run.throttle.NewGroup(ctx)
+	for {
+		hasChunk, err := run.tracker.WaitForCopy(ctx)
+		if err == nil && hasChunk {
+			err = streams.Acquire(ctx)
+		}
+		if err != nil || !hasChunk {
+			return streams.Abort(err)
+		}
+		batch := run.tracker.ClaimCopy()
+		streams.Go(func() error { return run.copyBatch(ctx, batch) })
+	}
+}
+
+// copyBatch copies one batch at the throttle's rate. The batch holds table locks on both
+// cells, and the application queues behind a migration that waits for them. So once a
+// session waits for a table lock, the batch finishes at full speed, and its stream waits
+// for the deferred bytes after the commit. See journal/long-run.md.
+func (run *run) copyBatch(ctx context.Context, batch chunk.Batch) error {
+	paceContext, stopPacing := context.WithCancel(ctx)
+	var lockWatcher sync.WaitGroup
+	defer lockWatcher.Wait()
+	defer stopPacing()
+	lockWatcher.Go(func() {
+		for pg.Sleep(paceContext, cells.LockCheckInterval) == nil {
+			if run.source.HasTableLockWaiter(ctx) || run.target.HasTableLockWaiter(ctx) {
+				stopPacing()
+			}
+		}
+	})
+	// A table without a unique key is one chunk of any size, which must not escape the limit.
+	deferredBytes, maxDeferredBytes := 0, 2*int(run.ChunkBytes)
+	err := run.tracker.Copy(ctx, batch, func(byteCount int) error {
+		copiedBytesCounter.Add(float64(byteCount))
+		if deferredBytes >= maxDeferredBytes {
+			return run.throttle.Pace(ctx, byteCount)
+		}
+		if err := run.throttle.Pace(paceContext, byteCount); err != nil {
+			deferredBytes += byteCount
+		}
+		return context.Cause(ctx)
+	})
+	if stopPacing(); err != nil {
+		return err
+	}
+	return run.throttle.Pace(ctx, deferredBytes)
+}

@@ -1,0 +1,181 @@
+package replicate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/mover/verify"
+)
+
+const (
+	// minRoundInterval trades lag against coalescing and the cost of planning statements.
+	minRoundInterval  = 40 * time.Millisecond
+	maxRoundInterval  = 250 * time.Millisecond
+	orphanSearchDelay = 2 * time.Second
+)
+
+// roundLoop executes the steps that chooseStep selects. Only one goroutine has access to it.
+type roundLoop struct {
+	*run
+	state roundState
+	// areIndexesDeferred is true while the target has the placeholders that it had when the run started.
+	areIndexesDeferred bool
+}
+
+// prepareRoundLoop does the work between the loading of the chunks and their copy.
+func (run *run) prepareRoundLoop(ctx context.Context) (*roundLoop, error) {
+	loop := &roundLoop{run: run, state: roundState{
+		needsSweep: true, needsOrphanSearch: run.specification.GetVerificationRequest() > 0 || run.tracker.HasVoidedVerification,
+	}}
+	if err := loop.prepareIndexes(ctx); err != nil {
+		return nil, err
+	}
+	run.Status.SetTracker(run.tracker)
+	if err := run.setPhase(ctx, min(run.tracker.GetPhase(), max(run.phase, cellshiftv1.Phase_PHASE_VERIFYING))); err != nil {
+		return nil, err
+	}
+	return loop, run.applier.RefreshAllSharedRows(ctx)
+}
+
+// runSteps returns errMoved after a committed cutover.
+func (loop *roundLoop) runSteps(ctx context.Context) error {
+	for {
+		job := jobState{recordedPhase: loop.phase, isCutoverAllowed: loop.GetSpecification().GetCutoverAllowed(), schedule: loop.schedule}
+		if err := loop.executeStep(ctx, chooseStep(loop.state, job, time.Now())); err != nil {
+			return err
+		}
+	}
+}
+
+func (loop *roundLoop) executeStep(ctx context.Context, next step) error {
+	switch next.action {
+	case actionRunRound:
+		if loop.state.latest != nil {
+			loop.reportWait(next.reason)
+		}
+		return loop.advanceRound(ctx)
+	case actionWait:
+		return loop.waitForNextRound(ctx, next.reason)
+	case actionRecordPhase:
+		return loop.setPhase(ctx, next.phase)
+	case actionBuildIndexes:
+		return loop.finishIndexes(ctx)
+	case actionSweepOrphans:
+		return loop.sweepOrphans(ctx)
+	case actionSearchOrphans:
+		return loop.searchOrphans(ctx)
+	case actionReportReady:
+		loop.state.latest.isReported = true
+		loop.Status.PublishVerification()
+		return loop.setPhase(ctx, cellshiftv1.Phase_PHASE_READY)
+	case actionWaitForPermission:
+		loop.schedule, loop.state.isTargetPrepared, loop.state.closedGate = cutoverSchedule{}, false, deferredCheck{}
+		return loop.waitForNextRound(ctx, nil)
+	case actionCheckWriters:
+		return loop.checkWriters(ctx)
+	case actionPrepareTarget:
+		return loop.prepareTarget(ctx)
+	case actionAttemptCutover:
+		return loop.attemptCutover(ctx)
+	}
+	return fmt.Errorf("the round loop has no action %d", next.action)
+}
+
+// reportWait ends the steps that follow a round.
+func (loop *roundLoop) reportWait(reason *waitReason) {
+	loop.Status.SetWaitingFor(cmp.Or(reason, &waitReason{}).description)
+	loop.Status.RecordProgress()
+}
+
+// advanceRound runs a round, serves the verifier with its snapshots, and records its outcome.
+func (loop *roundLoop) advanceRound(ctx context.Context) error {
+	latest, err := loop.runRound(ctx, false)
+	if err != nil {
+		return err
+	}
+	if err := loop.offerSnapshots(ctx, latest); err != nil {
+		return err
+	}
+	loop.state.latest = &roundOutcome{
+		chunkPhase: loop.tracker.GetPhase(), isComplete: latest.isComplete && latest.batch.IsComplete(), isEmpty: len(latest.batch.Changes) == 0,
+		duration: latest.duration, missingReference: latest.missingReference, subtreeWait: loop.subtrees.getWaitReason(latest.subtrees),
+	}
+	// The verifier sets the flag before the tracker learns of the repair, so it is read after the phase.
+	loop.state.needsOrphanSearch = loop.hasRepaired.Swap(false) || loop.state.needsOrphanSearch
+	return loop.checkTargetIsIdle(ctx)
+}
+
+func (loop *roundLoop) waitForNextRound(ctx context.Context, reason *waitReason) error {
+	loop.reportWait(reason)
+	latest := loop.state.latest
+	interval := min(maxRoundInterval, minRoundInterval*time.Duration(max(1, loop.GetJobCount())))
+	if loop.GetSpecification().GetIsReverse() || latest.isEmpty && loop.phase == cellshiftv1.Phase_PHASE_READY {
+		interval = maxRoundInterval
+	}
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-loop.wake:
+	case <-loop.Updated:
+	case <-time.After(interval - latest.duration):
+	}
+	loop.state.latest = nil
+	return nil
+}
+
+// sweepOrphans schedules the deletion of imported rows whose parent has left the target.
+// needsSweep stays true if there are any.
+func (loop *roundLoop) sweepOrphans(ctx context.Context) error {
+	orphans := loop.backlog.NewSpoolWriter()
+	err := loop.applier.ListOrphans(ctx, func(change changelog.Change) error { return orphans.Add(ctx, change) })
+	if err := errors.Join(err, orphans.Flush(ctx)); err != nil {
+		return err
+	}
+	loop.state.needsSweep = orphans.Count > 0
+	if loop.state.needsSweep {
+		loop.state.latest = nil
+	}
+	return nil
+}
+
+// searchOrphans finds the target rows that no comparison can, because they resolve to no tenant.
+func (loop *roundLoop) searchOrphans(ctx context.Context) error {
+	orphan, err := verify.FindForeignOrphan(ctx, loop.target.Reads, loop.applier.Catalog)
+	if err != nil {
+		return err
+	}
+	loop.state.needsOrphanSearch = orphan != ""
+	if orphan == "" {
+		return nil
+	}
+	// Nothing proves that the row is the tenant's, so only the operator may delete it.
+	reason := newWaitReason("the operator to delete a row that fails verification: %s", orphan)
+	if previous := loop.state.foreignOrphan.reason; previous == nil || *previous != *reason {
+		loop.reportMismatch(func() string { return orphan })
+		loop.Status.PublishVerification()
+	}
+	loop.state.foreignOrphan = deferredCheck{reason: reason, retryAt: time.Now().Add(orphanSearchDelay)}
+	return nil
+}
+
+func (loop *roundLoop) checkWriters(ctx context.Context) error {
+	schedule, latest := &loop.schedule, loop.state.latest
+	writers, err := fence.ListLongWriters(ctx, loop.source.Control, loop.Lease.Tenant, schedule.getLockTimeout(time.Now()))
+	if err != nil {
+		return err
+	}
+	latest.areWritersChecked = true
+	if len(writers) > 0 {
+		latest.longWriter = newWaitReason("a long write transaction of the tenant to end: %s", writers[0])
+		schedule.blockedSince = cmp.Or(schedule.blockedSince, time.Now())
+	} else if loop.state.isTargetPrepared {
+		schedule.waitingSince = cmp.Or(schedule.waitingSince, time.Now())
+	}
+	return nil
+}

@@ -1,0 +1,95 @@
+package replicate
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/mover/cells"
+	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/mover/chunk"
+	"github.com/cellshift/cellshift/internal/mover/throttle"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
+)
+
+// errMoved ends a run's goroutines after a committed cutover.
+var errMoved = errors.New("the tenant has moved")
+
+// Connections are the resources of one run. Reader must read the primary that Source is connected to.
+type Connections struct {
+	Source, Target *cells.Endpoint
+	Reader         *changelog.Reader
+	Throttle       *throttle.Throttle
+}
+
+// run is one try of a replication job. It is bound to one primary and one schema on each side,
+// and to one slot incarnation; when any of them changes, it ends. Its goroutines share it,
+// so no field is assigned after startReplication. The state that changes is in roundLoop.
+type run struct {
+	*Replication
+	// specification describes the job as of the run's start.
+	specification  *cellshiftv1.Replication
+	source, target *cells.Endpoint
+	reader         *changelog.Reader
+	backlog        *changelog.Backlog
+	applier        *transfer.Applier
+	tracker        *chunk.Tracker
+	throttle       *throttle.Throttle
+	subtrees       *subtreeBarriers
+	startedAt      time.Time
+	isRemapped     bool
+
+	// hasRepaired tells the round loop that the verifier has found a difference.
+	hasRepaired atomic.Bool
+	// pairRequests asks the round loop for the snapshots of its next complete round.
+	pairRequests chan chan *snapshotPair
+	// wake starts the next round at once.
+	wake chan struct{}
+}
+
+// Run replicates until a cutover commits, and then returns nil. All of its goroutines have ended when it returns.
+func (replication *Replication) Run(ctx context.Context, specification *cellshiftv1.Replication, connections Connections) error {
+	run := &run{
+		Replication: replication, specification: specification, source: connections.Source, target: connections.Target,
+		reader: connections.Reader, backlog: connections.Reader.Attach(replication.Lease.Tenant), throttle: connections.Throttle,
+		pairRequests: make(chan chan *snapshotPair, 1), wake: make(chan struct{}, 1), subtrees: newSubtreeBarriers(), startedAt: time.Now(),
+	}
+	defer run.backlog.Detach()
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return run.source.WatchCatalog(ctx) })
+	group.Go(func() error { return run.target.WatchCatalog(ctx) })
+	group.Go(func() error {
+		if err := run.startReplication(ctx); err != nil {
+			return err
+		}
+		loop, err := run.prepareRoundLoop(ctx)
+		if err != nil {
+			return err
+		}
+		group.Go(func() error {
+			run.prepareSequencesEarly(ctx)
+			return nil
+		})
+		group.Go(func() error { return run.copyChunks(ctx) })
+		group.Go(func() error { return run.verifyChunks(ctx) })
+		group.Go(func() error { return run.subtrees.run(ctx, run.source.Snapshots) })
+		return loop.runSteps(ctx)
+	})
+	if err := group.Wait(); !errors.Is(err, errMoved) {
+		return err
+	}
+	return nil
+}
+
+// sendSignal wakes the receiver of a channel with capacity 1, without blocking.
+func sendSignal(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

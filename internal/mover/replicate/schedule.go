@@ -1,0 +1,53 @@
+package replicate
+
+import (
+	"time"
+
+	"github.com/cellshift/cellshift/internal/mover/cutover"
+)
+
+const (
+	// A cutover first waits for a round as short as initialDrainBudget, and for writers
+	// that finish within initialLockTimeout. Both limits relax if they prevent it.
+	initialDrainBudget = 15 * time.Millisecond
+	maxDrainBudget     = cutover.DrainTimeout / 2
+	initialLockTimeout = 30 * time.Millisecond
+	maxLockTimeout     = 480 * time.Millisecond
+	// After each aborted attempt the delay doubles, so the tenant is not frozen again and again.
+	initialAttemptDelay = 250 * time.Millisecond
+	maxAttemptDelay     = time.Minute
+)
+
+// cutoverSchedule decides when the next attempt may start.
+type cutoverSchedule struct {
+	// waitingSince is when the move began to wait for a short round.
+	waitingSince time.Time
+	// blockedSince is when a long writer first delayed an attempt.
+	blockedSince time.Time
+	failureCount int
+	notBefore    time.Time
+	lastFailure  error
+}
+
+// getDrainBudget doubles every half second of waiting.
+func (schedule cutoverSchedule) getDrainBudget(now time.Time) time.Duration {
+	if schedule.waitingSince.IsZero() {
+		return initialDrainBudget
+	}
+	return min(maxDrainBudget, initialDrainBudget<<min(8, now.Sub(schedule.waitingSince)/(500*time.Millisecond)))
+}
+
+// getLockTimeout doubles with every second aborted attempt, and every two seconds after long writers first appeared.
+func (schedule cutoverSchedule) getLockTimeout(now time.Time) time.Duration {
+	doublings := schedule.failureCount / 2
+	if !schedule.blockedSince.IsZero() {
+		doublings += int(now.Sub(schedule.blockedSince) / (2 * time.Second))
+	}
+	return min(maxLockTimeout, initialLockTimeout<<min(8, doublings))
+}
+
+func (schedule *cutoverSchedule) recordFailure(cause error, now time.Time) {
+	schedule.notBefore = now.Add(min(maxAttemptDelay, initialAttemptDelay<<min(10, schedule.failureCount)))
+	schedule.failureCount++
+	schedule.waitingSince, schedule.lastFailure = time.Time{}, cause
+}

@@ -1,0 +1,147 @@
+package replicate
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/failpoint"
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/mover/cells"
+	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/mover/chunk"
+	"github.com/cellshift/cellshift/internal/mover/cleanup"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/preflight"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// startReplication checks the cells, takes over both fences and loads the chunks.
+func (run *run) startReplication(ctx context.Context) error {
+	source, target := run.source, run.target
+	if err := run.checkCells(ctx); err != nil {
+		return err
+	}
+	// The export comes first: it fails on a sealed source, whose target may be about to activate.
+	failpoint.Reach("start/before-export")
+	if err := fence.BeginExport(ctx, source.Control, run.Lease); err != nil {
+		return fmt.Errorf("begin export on %s: %w", source.Name, err)
+	}
+	failpoint.Reach("start/after-export")
+	if err := cleanup.ClearRecords(ctx, source.Control, run.Lease.Tenant); err != nil {
+		return err
+	}
+	hasRetainedRows, err := fence.BeginImport(ctx, target.Control, run.Lease)
+	if err != nil {
+		return fmt.Errorf("begin import on %s: %w", target.Name, err)
+	}
+	failpoint.Reach("start/after-import")
+	err = fence.WaitForWriters(ctx, source.Control, func(description string) {
+		run.Status.SetWaitingFor("a transaction that began before the move: " + description)
+	})
+	if err == nil && hasRetainedRows {
+		err = target.WaitForOldReaders(ctx, run.Status.SetWaitingFor)
+	} else if err == nil {
+		err = fence.WaitForLinkWriters(ctx, target.Control, target.Catalog.Schema, func(description string) {
+			run.Status.SetWaitingFor(fmt.Sprintf("a transaction on %s that began before the move: %s", target.Name, description))
+		})
+	}
+	if err == nil {
+		err = fence.OutdateSnapshots(ctx, target.Control, run.Lease.Tenant)
+	}
+	if err != nil {
+		return err
+	}
+	run.Status.SetWaitingFor("")
+
+	mapping, err := run.reserveMapping(ctx)
+	if err != nil {
+		return err
+	}
+	run.applier = &transfer.Applier{
+		Catalog: transfer.NewCatalog(source.Catalog.Schema, target.Catalog.Schema, run.Lease.Tenant),
+		Lease:   run.Lease, Source: source.Reads, Target: target.Writes, Spool: run.backlog.Spool,
+	}
+	run.applier.Catalog.SetMapping(mapping)
+	run.isRemapped = mapping != nil
+	for _, step := range startSteps {
+		if err := step(run, ctx); err != nil {
+			return err
+		}
+	}
+	run.tracker, err = chunk.Load(ctx, run.applier, chunk.LoadOptions{
+		ChunkBytes: run.ChunkBytes, HasRetainedRows: hasRetainedRows,
+		HasEqualCollation: source.Catalog.Collation == target.Catalog.Collation, EstimatedRows: run.estimatedRows,
+		GetSignature: func(table *transfer.Table) chunk.Signature {
+			return getSignature(table, source, target, run.reader.Incarnation, run.specification)
+		},
+	})
+	if err != nil {
+		return err
+	}
+	run.Status.BeginVerification(run.specification.GetVerificationRequest())
+	return nil
+}
+
+// checkCells runs the preflight checks of a new move. A move under way waits instead of
+// failing, since a migration reaches one cell before the other.
+func (run *run) checkCells(ctx context.Context) error {
+	source, target, specification := run.source, run.target, run.specification
+	if run.phase <= cellshiftv1.Phase_PHASE_PREFLIGHT && !specification.GetIsReverse() {
+		run.Status.SetWaitingFor("")
+		request := cells.NewPreflightRequest(run.Lease.Tenant, source, target, specification.GetOnCollision())
+		request.Throttle = run.throttle
+		plan, err := preflight.Run(ctx, request)
+		if err != nil {
+			return fmt.Errorf("preflight: %w", err)
+		}
+		if err := preflight.GetBlockingError(plan); err != nil {
+			if preflight.IsBlockedOnlyByFence(plan) {
+				return err
+			}
+			return fmt.Errorf("%w: %w", transfer.ErrUnmovable, err)
+		}
+		for _, table := range plan.GetTables() {
+			run.estimatedRows[table.GetTable()] = table.GetRows()
+		}
+		return nil // Preflight includes the checks below.
+	}
+	if differences := tenancy.CompareSchemas(source.Catalog.Schema, target.Catalog.Schema); len(differences) > 0 {
+		return fmt.Errorf("the cells' schemas must become equal: %s", differences[0])
+	}
+	var group errgroup.Group
+	for _, endpoint := range []*cells.Endpoint{source, target} {
+		group.Go(func() error {
+			schema := endpoint.Catalog.Schema
+			if len(schema.Unclassified) > 0 {
+				return fmt.Errorf("table %s on %s needs a rule in the tenancy file", schema.Unclassified[0], endpoint.Name)
+			}
+			if err := endpoint.Preflights.Use(ctx, func(conn *pgx.Conn) error { return fence.CheckInstalled(ctx, conn, schema) }); err != nil {
+				return fmt.Errorf("cell %s: %w", endpoint.Name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// getSignature covers every event that can change a table's rows, or the meaning of its
+// rule, without a logged key reaching the target.
+func getSignature(table *transfer.Table, source, target *cells.Endpoint, incarnation changelog.Incarnation, specification *cellshiftv1.Replication) chunk.Signature {
+	hash := sha256.New()
+	fmt.Fprintln(hash, source.Identity, target.Identity, incarnation, specification.GetVerificationRequest())
+	// Only a reverse job's export has run since the cutover, so only it can use what was handed over.
+	fmt.Fprintln(hash, specification.GetIsReverse() || specification.GetIsRevert())
+	for _, dependency := range append([]*transfer.Table{table}, table.Ancestors...) {
+		fmt.Fprintln(hash, source.Catalog.Fingerprints[dependency.Source.OID], target.Catalog.Fingerprints[dependency.Target.OID], dependency.GetMappingFingerprint())
+		if dependency.Source.Unlogged || dependency.Target.Unlogged {
+			fmt.Fprintln(hash, rand.Text()) // A crash empties the table, and ends the run.
+		}
+	}
+	return chunk.Signature(fmt.Sprintf("%x", hash.Sum(nil)[:16]))
+}

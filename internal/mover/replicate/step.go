@@ -1,0 +1,136 @@
+package replicate
+
+import (
+	"time"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+)
+
+// roundState is everything that the round loop of one run has learned.
+type roundState struct {
+	// latest is nil if a step has outdated the last round.
+	latest          *roundOutcome
+	areIndexesBuilt bool
+	// needsSweep is true while the target may hold orphans that no logged change names.
+	needsSweep bool
+	// needsOrphanSearch is true if something other than this move may have changed the copy.
+	needsOrphanSearch bool
+	foreignOrphan     deferredCheck
+	// closedGate is the last gate that did not pass.
+	closedGate deferredCheck
+	// isTargetPrepared is true if the gates have passed, and the target was prepared, since the last attempt.
+	isTargetPrepared bool
+}
+
+// deferredCheck is the result of a slow check that has not passed.
+type deferredCheck struct {
+	reason  *waitReason
+	retryAt time.Time
+}
+
+// roundOutcome describes the latest round, and what the steps after it have found.
+type roundOutcome struct {
+	// chunkPhase is the tracker's phase after the round.
+	chunkPhase          cellshiftv1.Phase
+	isComplete, isEmpty bool
+	duration            time.Duration
+	// missingReference prevents the phase READY, and subtreeWait and longWriter prevent an attempt.
+	missingReference, subtreeWait, longWriter *waitReason
+	isReported, areWritersChecked             bool
+}
+
+// jobState is the input of chooseStep that does not belong to one run.
+type jobState struct {
+	recordedPhase    cellshiftv1.Phase
+	isCutoverAllowed bool
+	schedule         cutoverSchedule
+}
+
+type action int
+
+const (
+	// actionRunRound starts a round at once, and actionWait after the round interval.
+	actionRunRound action = iota
+	actionWait
+	actionRecordPhase
+	actionBuildIndexes
+	actionSweepOrphans
+	actionSearchOrphans
+	// actionReportReady publishes the verification and records the phase READY.
+	actionReportReady
+	// actionWaitForPermission also forgets earlier attempts.
+	actionWaitForPermission
+	actionCheckWriters
+	actionPrepareTarget
+	actionAttemptCutover
+)
+
+// step is what the round loop does next.
+type step struct {
+	action action
+	// reason, if not nil, is shown by actionRunRound and actionWait.
+	reason *waitReason
+	// phase is the argument of actionRecordPhase.
+	phase cellshiftv1.Phase
+}
+
+var spoolWait = newWaitReason("spooled changes to be applied")
+
+// chooseStep has no side effects.
+func chooseStep(state roundState, job jobState, now time.Time) step {
+	latest := state.latest
+	if latest == nil {
+		return step{action: actionRunRound}
+	}
+	isVerified := latest.chunkPhase == cellshiftv1.Phase_PHASE_READY
+	switch {
+	case isVerified && !state.areIndexesBuilt:
+		return step{action: actionBuildIndexes}
+	case !isVerified && job.recordedPhase != latest.chunkPhase:
+		return step{action: actionRecordPhase, phase: latest.chunkPhase}
+	case !latest.isComplete:
+		return step{action: actionRunRound, reason: spoolWait}
+	case !isVerified:
+		return step{action: actionWait}
+	case latest.missingReference != nil:
+		return step{action: actionWait, reason: latest.missingReference}
+	case state.needsSweep:
+		return step{action: actionSweepOrphans}
+	case state.needsOrphanSearch && !now.Before(state.foreignOrphan.retryAt):
+		return step{action: actionSearchOrphans}
+	case state.needsOrphanSearch && job.recordedPhase != cellshiftv1.Phase_PHASE_VERIFYING:
+		return step{action: actionRecordPhase, phase: cellshiftv1.Phase_PHASE_VERIFYING}
+	case state.needsOrphanSearch:
+		return step{action: actionWait, reason: state.foreignOrphan.reason}
+	case !latest.isReported:
+		return step{action: actionReportReady}
+	}
+	return chooseCutoverStep(state, job, now)
+}
+
+// chooseCutoverStep continues chooseStep for a move that is ready.
+func chooseCutoverStep(state roundState, job jobState, now time.Time) step {
+	latest, budget := state.latest, job.schedule.getDrainBudget(now)
+	switch {
+	case !job.isCutoverAllowed:
+		// No reason is shown: the controllers know whether a request or a window is missing.
+		return step{action: actionWaitForPermission}
+	case now.Before(job.schedule.notBefore):
+		return step{action: actionWait, reason: newWaitReason("the next cutover attempt; the last one was aborted: %v", job.schedule.lastFailure)}
+	case latest.subtreeWait != nil:
+		return step{action: actionWait, reason: latest.subtreeWait}
+	case !latest.areWritersChecked:
+		return step{action: actionCheckWriters}
+	case latest.longWriter != nil:
+		return step{action: actionWait, reason: latest.longWriter}
+	case !state.isTargetPrepared && now.Before(state.closedGate.retryAt):
+		return step{action: actionWait, reason: state.closedGate.reason}
+	case !state.isTargetPrepared:
+		return step{action: actionPrepareTarget}
+	case latest.duration <= budget:
+		return step{action: actionAttemptCutover}
+	case budget < maxDrainBudget:
+		return step{action: actionRunRound}
+	}
+	return step{action: actionWait, reason: newWaitReason("the changes to converge: applying them takes %s per round, and a cutover needs less than %s", latest.duration.Round(time.Millisecond), budget)}
+}
