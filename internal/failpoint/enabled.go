@@ -18,7 +18,10 @@ import (
 	"time"
 )
 
-const maxActionBytes = 256
+const (
+	maxActionBytes = 256
+	actionEnable   = "enable"
+)
 
 type entry struct {
 	status Status
@@ -42,6 +45,19 @@ func Reach(name Name) {
 		slog.Warn("failpoint triggered", "name", name, "action", action)
 		run()
 	}
+}
+
+// IsEnabled reports whether name has the action "enable", which lasts until name is disarmed.
+// The caller then injects a defect or skips a check. Only the calls that return true count as hits.
+func IsEnabled(name Name) bool {
+	mutex.Lock()
+	defer mutex.Unlock()
+	point := entries[name]
+	if point == nil || point.status.Action != actionEnable {
+		return false
+	}
+	point.status.Hits++
+	return true
 }
 
 // RegisterHandlers adds the endpoints in the package comment to mux.
@@ -97,6 +113,8 @@ func handleArm(response http.ResponseWriter, request *http.Request) {
 
 func parseAction(action string) (func(), error) {
 	switch verb, argument, _ := strings.Cut(action, "="); verb {
+	case actionEnable:
+		return nil, nil
 	case "kill":
 		return killProcess, nil
 	case "stop":
@@ -108,7 +126,7 @@ func parseAction(action string) (func(), error) {
 		}
 		return func() { time.Sleep(duration) }, nil
 	default:
-		return nil, fmt.Errorf("action is %q, expected kill, stop or sleep=DURATION", action)
+		return nil, fmt.Errorf("action is %q, expected enable, kill, stop or sleep=DURATION", action)
 	}
 }
 

@@ -4,6 +4,7 @@
 // the telemetry handler also serves, without authentication:
 //
 //	PUT    /failpoints/NAME  arm NAME for one hit; the body is kill, stop or sleep=DURATION
+//	                         or, for a NAME that IsEnabled tests, enable
 //	DELETE /failpoints/NAME  disarm NAME
 //	GET    /failpoints       a JSON array of Status for each name that was reached or armed
 package failpoint

@@ -128,7 +128,7 @@ type MoveOptions struct {
 	Cutover     CutoverMode            `protobuf:"varint,1,opt,name=cutover,proto3,enum=cellshift.v1.CutoverMode" json:"cutover,omitempty"`
 	OnCollision CollisionPolicy        `protobuf:"varint,2,opt,name=on_collision,json=onCollision,proto3,enum=cellshift.v1.CollisionPolicy" json:"on_collision,omitempty"`
 	Limits      *Limits                `protobuf:"bytes,3,opt,name=limits,proto3" json:"limits,omitempty"`
-	// Starts no reverse replication after the cutover.
+	// Ends the reverse replication as soon as the copy audit has passed.
 	NoReverse bool `protobuf:"varint,4,opt,name=no_reverse,json=noReverse,proto3" json:"no_reverse,omitempty"`
 	// A queued move with a higher priority starts first.
 	Priority      int32 `protobuf:"varint,5,opt,name=priority,proto3" json:"priority,omitempty"`
@@ -437,8 +437,10 @@ type Move struct {
 	RetainedCells    []string `protobuf:"bytes,19,rep,name=retained_cells,json=retainedCells,proto3" json:"retained_cells,omitempty"`
 	IsRevert         bool     `protobuf:"varint,20,opt,name=is_revert,json=isRevert,proto3" json:"is_revert,omitempty"`
 	CutoverRequested bool     `protobuf:"varint,21,opt,name=cutover_requested,json=cutoverRequested,proto3" json:"cutover_requested,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The audits of the tenant's old copies, oldest first. They remain after the purge, until the next flip.
+	CopyAudits    []*CopyAudit `protobuf:"bytes,22,rep,name=copy_audits,json=copyAudits,proto3" json:"copy_audits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Move) Reset() {
@@ -616,6 +618,13 @@ func (x *Move) GetCutoverRequested() bool {
 		return x.CutoverRequested
 	}
 	return false
+}
+
+func (x *Move) GetCopyAudits() []*CopyAudit {
+	if x != nil {
+		return x.CopyAudits
+	}
+	return nil
 }
 
 type MoveRequest struct {
@@ -3855,7 +3864,7 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\bprogress\x18\x03 \x01(\v2\x16.cellshift.v1.ProgressR\bprogress\x12;\n" +
 	"\vexpire_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"expireTime\x12\x14\n" +
-	"\x05error\x18\x05 \x01(\tR\x05error\"\xc1\x06\n" +
+	"\x05error\x18\x05 \x01(\tR\x05error\"\xfb\x06\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x16\n" +
@@ -3881,7 +3890,9 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\areverse\x18\x12 \x01(\v2\x1b.cellshift.v1.ReverseStatusR\areverse\x12%\n" +
 	"\x0eretained_cells\x18\x13 \x03(\tR\rretainedCells\x12\x1b\n" +
 	"\tis_revert\x18\x14 \x01(\bR\bisRevert\x12+\n" +
-	"\x11cutover_requested\x18\x15 \x01(\bR\x10cutoverRequested\"%\n" +
+	"\x11cutover_requested\x18\x15 \x01(\bR\x10cutoverRequested\x128\n" +
+	"\vcopy_audits\x18\x16 \x03(\v2\x17.cellshift.v1.CopyAuditR\n" +
+	"copyAudits\"%\n" +
 	"\vMoveRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"6\n" +
 	"\fMoveResponse\x12&\n" +
@@ -4105,7 +4116,7 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"LoadMetric\x12\x1b\n" +
 	"\x17LOAD_METRIC_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10LOAD_METRIC_SIZE\x10\x01\x12\x16\n" +
-	"\x12LOAD_METRIC_WRITES\x10\x022\xd9\x14\n" +
+	"\x12LOAD_METRIC_WRITES\x10\x022\xee\x15\n" +
 	"\x0fOperatorService\x12U\n" +
 	"\fApplyTenancy\x12!.cellshift.v1.ApplyTenancyRequest\x1a\".cellshift.v1.ApplyTenancyResponse\x12O\n" +
 	"\n" +
@@ -4135,7 +4146,9 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\vCutoverMove\x12\x19.cellshift.v1.MoveRequest\x1a\x1a.cellshift.v1.MoveResponse\x12C\n" +
 	"\n" +
 	"RevertMove\x12\x19.cellshift.v1.MoveRequest\x1a\x1a.cellshift.v1.MoveResponse\x12B\n" +
-	"\tPurgeMove\x12\x19.cellshift.v1.MoveRequest\x1a\x1a.cellshift.v1.MoveResponse\x12O\n" +
+	"\tPurgeMove\x12\x19.cellshift.v1.MoveRequest\x1a\x1a.cellshift.v1.MoveResponse\x12I\n" +
+	"\x10RestartCopyAudit\x12\x19.cellshift.v1.MoveRequest\x1a\x1a.cellshift.v1.MoveResponse\x12H\n" +
+	"\x0fWaiveCopyAudits\x12\x19.cellshift.v1.MoveRequest\x1a\x1a.cellshift.v1.MoveResponse\x12O\n" +
 	"\rSetMoveLimits\x12\".cellshift.v1.SetMoveLimitsRequest\x1a\x1a.cellshift.v1.MoveResponse\x12O\n" +
 	"\vGetSettings\x12 .cellshift.v1.GetSettingsRequest\x1a\x1e.cellshift.v1.SettingsResponse\x12U\n" +
 	"\x0eUpdateSettings\x12#.cellshift.v1.UpdateSettingsRequest\x1a\x1e.cellshift.v1.SettingsResponse\x12O\n" +
@@ -4236,11 +4249,12 @@ var file_cellshift_v1_operator_proto_goTypes = []any{
 	(*timestamppb.Timestamp)(nil),   // 68: google.protobuf.Timestamp
 	(*CutoverTimeline)(nil),         // 69: cellshift.v1.CutoverTimeline
 	(*Progress)(nil),                // 70: cellshift.v1.Progress
-	(*Problem)(nil),                 // 71: cellshift.v1.Problem
-	(*CellAddress)(nil),             // 72: cellshift.v1.CellAddress
-	(*Route)(nil),                   // 73: cellshift.v1.Route
-	(*Plan)(nil),                    // 74: cellshift.v1.Plan
-	(*durationpb.Duration)(nil),     // 75: google.protobuf.Duration
+	(*CopyAudit)(nil),               // 71: cellshift.v1.CopyAudit
+	(*Problem)(nil),                 // 72: cellshift.v1.Problem
+	(*CellAddress)(nil),             // 73: cellshift.v1.CellAddress
+	(*Route)(nil),                   // 74: cellshift.v1.Route
+	(*Plan)(nil),                    // 75: cellshift.v1.Plan
+	(*durationpb.Duration)(nil),     // 76: google.protobuf.Duration
 }
 var file_cellshift_v1_operator_proto_depIdxs = []int32{
 	0,  // 0: cellshift.v1.MoveOptions.cutover:type_name -> cellshift.v1.CutoverMode
@@ -4261,113 +4275,118 @@ var file_cellshift_v1_operator_proto_depIdxs = []int32{
 	68, // 15: cellshift.v1.Move.create_time:type_name -> google.protobuf.Timestamp
 	68, // 16: cellshift.v1.Move.finish_time:type_name -> google.protobuf.Timestamp
 	5,  // 17: cellshift.v1.Move.reverse:type_name -> cellshift.v1.ReverseStatus
-	6,  // 18: cellshift.v1.MoveResponse.move:type_name -> cellshift.v1.Move
-	71, // 19: cellshift.v1.ApplyTenancyResponse.problems:type_name -> cellshift.v1.Problem
-	72, // 20: cellshift.v1.Cell.address:type_name -> cellshift.v1.CellAddress
-	13, // 21: cellshift.v1.AddCellResponse.cell:type_name -> cellshift.v1.Cell
-	71, // 22: cellshift.v1.AddCellResponse.problems:type_name -> cellshift.v1.Problem
-	13, // 23: cellshift.v1.ListCellsResponse.cells:type_name -> cellshift.v1.Cell
-	2,  // 24: cellshift.v1.DrainCellRequest.options:type_name -> cellshift.v1.MoveOptions
-	20, // 25: cellshift.v1.DrainCellResponse.moves:type_name -> cellshift.v1.ProposedMove
-	1,  // 26: cellshift.v1.RebalanceRequest.metric:type_name -> cellshift.v1.LoadMetric
-	2,  // 27: cellshift.v1.RebalanceRequest.options:type_name -> cellshift.v1.MoveOptions
-	20, // 28: cellshift.v1.RebalanceResponse.moves:type_name -> cellshift.v1.ProposedMove
-	73, // 29: cellshift.v1.CreateTenantResponse.route:type_name -> cellshift.v1.Route
-	73, // 30: cellshift.v1.Tenant.route:type_name -> cellshift.v1.Route
-	67, // 31: cellshift.v1.Tenant.phase:type_name -> cellshift.v1.Phase
-	1,  // 32: cellshift.v1.ListTenantsRequest.order:type_name -> cellshift.v1.LoadMetric
-	27, // 33: cellshift.v1.ListTenantsResponse.tenants:type_name -> cellshift.v1.Tenant
-	65, // 34: cellshift.v1.PlanMoveRequest.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	74, // 35: cellshift.v1.PlanMoveResponse.plan:type_name -> cellshift.v1.Plan
-	2,  // 36: cellshift.v1.StartMoveRequest.options:type_name -> cellshift.v1.MoveOptions
-	32, // 37: cellshift.v1.StartMovesRequest.moves:type_name -> cellshift.v1.StartMoveRequest
-	6,  // 38: cellshift.v1.StartMoveResult.move:type_name -> cellshift.v1.Move
-	34, // 39: cellshift.v1.StartMovesResponse.results:type_name -> cellshift.v1.StartMoveResult
-	6,  // 40: cellshift.v1.ListMovesResponse.moves:type_name -> cellshift.v1.Move
-	68, // 41: cellshift.v1.ProgressSample.time:type_name -> google.protobuf.Timestamp
-	38, // 42: cellshift.v1.GetMoveHistoryResponse.samples:type_name -> cellshift.v1.ProgressSample
-	75, // 43: cellshift.v1.Settings.reverse_duration:type_name -> google.protobuf.Duration
-	43, // 44: cellshift.v1.UpdateSettingsRequest.cutover_windows:type_name -> cellshift.v1.CutoverWindows
-	75, // 45: cellshift.v1.UpdateSettingsRequest.reverse_duration:type_name -> google.protobuf.Duration
-	41, // 46: cellshift.v1.SettingsResponse.settings:type_name -> cellshift.v1.Settings
-	46, // 47: cellshift.v1.ListMoversResponse.movers:type_name -> cellshift.v1.Mover
-	51, // 48: cellshift.v1.ListMembersResponse.members:type_name -> cellshift.v1.Member
-	73, // 49: cellshift.v1.RestoreResponse.advanced_routes:type_name -> cellshift.v1.Route
-	68, // 50: cellshift.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
-	62, // 51: cellshift.v1.ListAuditEventsResponse.events:type_name -> cellshift.v1.AuditEvent
-	9,  // 52: cellshift.v1.OperatorService.ApplyTenancy:input_type -> cellshift.v1.ApplyTenancyRequest
-	11, // 53: cellshift.v1.OperatorService.GetTenancy:input_type -> cellshift.v1.GetTenancyRequest
-	14, // 54: cellshift.v1.OperatorService.AddCell:input_type -> cellshift.v1.AddCellRequest
-	16, // 55: cellshift.v1.OperatorService.ListCells:input_type -> cellshift.v1.ListCellsRequest
-	18, // 56: cellshift.v1.OperatorService.RemoveCell:input_type -> cellshift.v1.RemoveCellRequest
-	21, // 57: cellshift.v1.OperatorService.DrainCell:input_type -> cellshift.v1.DrainCellRequest
-	23, // 58: cellshift.v1.OperatorService.Rebalance:input_type -> cellshift.v1.RebalanceRequest
-	25, // 59: cellshift.v1.OperatorService.CreateTenant:input_type -> cellshift.v1.CreateTenantRequest
-	28, // 60: cellshift.v1.OperatorService.ListTenants:input_type -> cellshift.v1.ListTenantsRequest
-	30, // 61: cellshift.v1.OperatorService.PlanMove:input_type -> cellshift.v1.PlanMoveRequest
-	32, // 62: cellshift.v1.OperatorService.StartMove:input_type -> cellshift.v1.StartMoveRequest
-	33, // 63: cellshift.v1.OperatorService.StartMoves:input_type -> cellshift.v1.StartMovesRequest
-	7,  // 64: cellshift.v1.OperatorService.GetMove:input_type -> cellshift.v1.MoveRequest
-	36, // 65: cellshift.v1.OperatorService.ListMoves:input_type -> cellshift.v1.ListMovesRequest
-	7,  // 66: cellshift.v1.OperatorService.WatchMove:input_type -> cellshift.v1.MoveRequest
-	7,  // 67: cellshift.v1.OperatorService.GetMoveHistory:input_type -> cellshift.v1.MoveRequest
-	7,  // 68: cellshift.v1.OperatorService.PauseMove:input_type -> cellshift.v1.MoveRequest
-	7,  // 69: cellshift.v1.OperatorService.ResumeMove:input_type -> cellshift.v1.MoveRequest
-	7,  // 70: cellshift.v1.OperatorService.VerifyMove:input_type -> cellshift.v1.MoveRequest
-	7,  // 71: cellshift.v1.OperatorService.AbortMove:input_type -> cellshift.v1.MoveRequest
-	7,  // 72: cellshift.v1.OperatorService.CutoverMove:input_type -> cellshift.v1.MoveRequest
-	7,  // 73: cellshift.v1.OperatorService.RevertMove:input_type -> cellshift.v1.MoveRequest
-	7,  // 74: cellshift.v1.OperatorService.PurgeMove:input_type -> cellshift.v1.MoveRequest
-	40, // 75: cellshift.v1.OperatorService.SetMoveLimits:input_type -> cellshift.v1.SetMoveLimitsRequest
-	42, // 76: cellshift.v1.OperatorService.GetSettings:input_type -> cellshift.v1.GetSettingsRequest
-	44, // 77: cellshift.v1.OperatorService.UpdateSettings:input_type -> cellshift.v1.UpdateSettingsRequest
-	47, // 78: cellshift.v1.OperatorService.ListMovers:input_type -> cellshift.v1.ListMoversRequest
-	49, // 79: cellshift.v1.OperatorService.DrainMover:input_type -> cellshift.v1.DrainMoverRequest
-	52, // 80: cellshift.v1.OperatorService.ListMembers:input_type -> cellshift.v1.ListMembersRequest
-	54, // 81: cellshift.v1.OperatorService.AddMember:input_type -> cellshift.v1.AddMemberRequest
-	56, // 82: cellshift.v1.OperatorService.RemoveMember:input_type -> cellshift.v1.RemoveMemberRequest
-	58, // 83: cellshift.v1.OperatorService.Backup:input_type -> cellshift.v1.BackupRequest
-	60, // 84: cellshift.v1.OperatorService.Restore:input_type -> cellshift.v1.RestoreRequest
-	63, // 85: cellshift.v1.OperatorService.ListAuditEvents:input_type -> cellshift.v1.ListAuditEventsRequest
-	10, // 86: cellshift.v1.OperatorService.ApplyTenancy:output_type -> cellshift.v1.ApplyTenancyResponse
-	12, // 87: cellshift.v1.OperatorService.GetTenancy:output_type -> cellshift.v1.GetTenancyResponse
-	15, // 88: cellshift.v1.OperatorService.AddCell:output_type -> cellshift.v1.AddCellResponse
-	17, // 89: cellshift.v1.OperatorService.ListCells:output_type -> cellshift.v1.ListCellsResponse
-	19, // 90: cellshift.v1.OperatorService.RemoveCell:output_type -> cellshift.v1.RemoveCellResponse
-	22, // 91: cellshift.v1.OperatorService.DrainCell:output_type -> cellshift.v1.DrainCellResponse
-	24, // 92: cellshift.v1.OperatorService.Rebalance:output_type -> cellshift.v1.RebalanceResponse
-	26, // 93: cellshift.v1.OperatorService.CreateTenant:output_type -> cellshift.v1.CreateTenantResponse
-	29, // 94: cellshift.v1.OperatorService.ListTenants:output_type -> cellshift.v1.ListTenantsResponse
-	31, // 95: cellshift.v1.OperatorService.PlanMove:output_type -> cellshift.v1.PlanMoveResponse
-	8,  // 96: cellshift.v1.OperatorService.StartMove:output_type -> cellshift.v1.MoveResponse
-	35, // 97: cellshift.v1.OperatorService.StartMoves:output_type -> cellshift.v1.StartMovesResponse
-	8,  // 98: cellshift.v1.OperatorService.GetMove:output_type -> cellshift.v1.MoveResponse
-	37, // 99: cellshift.v1.OperatorService.ListMoves:output_type -> cellshift.v1.ListMovesResponse
-	8,  // 100: cellshift.v1.OperatorService.WatchMove:output_type -> cellshift.v1.MoveResponse
-	39, // 101: cellshift.v1.OperatorService.GetMoveHistory:output_type -> cellshift.v1.GetMoveHistoryResponse
-	8,  // 102: cellshift.v1.OperatorService.PauseMove:output_type -> cellshift.v1.MoveResponse
-	8,  // 103: cellshift.v1.OperatorService.ResumeMove:output_type -> cellshift.v1.MoveResponse
-	8,  // 104: cellshift.v1.OperatorService.VerifyMove:output_type -> cellshift.v1.MoveResponse
-	8,  // 105: cellshift.v1.OperatorService.AbortMove:output_type -> cellshift.v1.MoveResponse
-	8,  // 106: cellshift.v1.OperatorService.CutoverMove:output_type -> cellshift.v1.MoveResponse
-	8,  // 107: cellshift.v1.OperatorService.RevertMove:output_type -> cellshift.v1.MoveResponse
-	8,  // 108: cellshift.v1.OperatorService.PurgeMove:output_type -> cellshift.v1.MoveResponse
-	8,  // 109: cellshift.v1.OperatorService.SetMoveLimits:output_type -> cellshift.v1.MoveResponse
-	45, // 110: cellshift.v1.OperatorService.GetSettings:output_type -> cellshift.v1.SettingsResponse
-	45, // 111: cellshift.v1.OperatorService.UpdateSettings:output_type -> cellshift.v1.SettingsResponse
-	48, // 112: cellshift.v1.OperatorService.ListMovers:output_type -> cellshift.v1.ListMoversResponse
-	50, // 113: cellshift.v1.OperatorService.DrainMover:output_type -> cellshift.v1.DrainMoverResponse
-	53, // 114: cellshift.v1.OperatorService.ListMembers:output_type -> cellshift.v1.ListMembersResponse
-	55, // 115: cellshift.v1.OperatorService.AddMember:output_type -> cellshift.v1.AddMemberResponse
-	57, // 116: cellshift.v1.OperatorService.RemoveMember:output_type -> cellshift.v1.RemoveMemberResponse
-	59, // 117: cellshift.v1.OperatorService.Backup:output_type -> cellshift.v1.BackupResponse
-	61, // 118: cellshift.v1.OperatorService.Restore:output_type -> cellshift.v1.RestoreResponse
-	64, // 119: cellshift.v1.OperatorService.ListAuditEvents:output_type -> cellshift.v1.ListAuditEventsResponse
-	86, // [86:120] is the sub-list for method output_type
-	52, // [52:86] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	71, // 18: cellshift.v1.Move.copy_audits:type_name -> cellshift.v1.CopyAudit
+	6,  // 19: cellshift.v1.MoveResponse.move:type_name -> cellshift.v1.Move
+	72, // 20: cellshift.v1.ApplyTenancyResponse.problems:type_name -> cellshift.v1.Problem
+	73, // 21: cellshift.v1.Cell.address:type_name -> cellshift.v1.CellAddress
+	13, // 22: cellshift.v1.AddCellResponse.cell:type_name -> cellshift.v1.Cell
+	72, // 23: cellshift.v1.AddCellResponse.problems:type_name -> cellshift.v1.Problem
+	13, // 24: cellshift.v1.ListCellsResponse.cells:type_name -> cellshift.v1.Cell
+	2,  // 25: cellshift.v1.DrainCellRequest.options:type_name -> cellshift.v1.MoveOptions
+	20, // 26: cellshift.v1.DrainCellResponse.moves:type_name -> cellshift.v1.ProposedMove
+	1,  // 27: cellshift.v1.RebalanceRequest.metric:type_name -> cellshift.v1.LoadMetric
+	2,  // 28: cellshift.v1.RebalanceRequest.options:type_name -> cellshift.v1.MoveOptions
+	20, // 29: cellshift.v1.RebalanceResponse.moves:type_name -> cellshift.v1.ProposedMove
+	74, // 30: cellshift.v1.CreateTenantResponse.route:type_name -> cellshift.v1.Route
+	74, // 31: cellshift.v1.Tenant.route:type_name -> cellshift.v1.Route
+	67, // 32: cellshift.v1.Tenant.phase:type_name -> cellshift.v1.Phase
+	1,  // 33: cellshift.v1.ListTenantsRequest.order:type_name -> cellshift.v1.LoadMetric
+	27, // 34: cellshift.v1.ListTenantsResponse.tenants:type_name -> cellshift.v1.Tenant
+	65, // 35: cellshift.v1.PlanMoveRequest.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	75, // 36: cellshift.v1.PlanMoveResponse.plan:type_name -> cellshift.v1.Plan
+	2,  // 37: cellshift.v1.StartMoveRequest.options:type_name -> cellshift.v1.MoveOptions
+	32, // 38: cellshift.v1.StartMovesRequest.moves:type_name -> cellshift.v1.StartMoveRequest
+	6,  // 39: cellshift.v1.StartMoveResult.move:type_name -> cellshift.v1.Move
+	34, // 40: cellshift.v1.StartMovesResponse.results:type_name -> cellshift.v1.StartMoveResult
+	6,  // 41: cellshift.v1.ListMovesResponse.moves:type_name -> cellshift.v1.Move
+	68, // 42: cellshift.v1.ProgressSample.time:type_name -> google.protobuf.Timestamp
+	38, // 43: cellshift.v1.GetMoveHistoryResponse.samples:type_name -> cellshift.v1.ProgressSample
+	76, // 44: cellshift.v1.Settings.reverse_duration:type_name -> google.protobuf.Duration
+	43, // 45: cellshift.v1.UpdateSettingsRequest.cutover_windows:type_name -> cellshift.v1.CutoverWindows
+	76, // 46: cellshift.v1.UpdateSettingsRequest.reverse_duration:type_name -> google.protobuf.Duration
+	41, // 47: cellshift.v1.SettingsResponse.settings:type_name -> cellshift.v1.Settings
+	46, // 48: cellshift.v1.ListMoversResponse.movers:type_name -> cellshift.v1.Mover
+	51, // 49: cellshift.v1.ListMembersResponse.members:type_name -> cellshift.v1.Member
+	74, // 50: cellshift.v1.RestoreResponse.advanced_routes:type_name -> cellshift.v1.Route
+	68, // 51: cellshift.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
+	62, // 52: cellshift.v1.ListAuditEventsResponse.events:type_name -> cellshift.v1.AuditEvent
+	9,  // 53: cellshift.v1.OperatorService.ApplyTenancy:input_type -> cellshift.v1.ApplyTenancyRequest
+	11, // 54: cellshift.v1.OperatorService.GetTenancy:input_type -> cellshift.v1.GetTenancyRequest
+	14, // 55: cellshift.v1.OperatorService.AddCell:input_type -> cellshift.v1.AddCellRequest
+	16, // 56: cellshift.v1.OperatorService.ListCells:input_type -> cellshift.v1.ListCellsRequest
+	18, // 57: cellshift.v1.OperatorService.RemoveCell:input_type -> cellshift.v1.RemoveCellRequest
+	21, // 58: cellshift.v1.OperatorService.DrainCell:input_type -> cellshift.v1.DrainCellRequest
+	23, // 59: cellshift.v1.OperatorService.Rebalance:input_type -> cellshift.v1.RebalanceRequest
+	25, // 60: cellshift.v1.OperatorService.CreateTenant:input_type -> cellshift.v1.CreateTenantRequest
+	28, // 61: cellshift.v1.OperatorService.ListTenants:input_type -> cellshift.v1.ListTenantsRequest
+	30, // 62: cellshift.v1.OperatorService.PlanMove:input_type -> cellshift.v1.PlanMoveRequest
+	32, // 63: cellshift.v1.OperatorService.StartMove:input_type -> cellshift.v1.StartMoveRequest
+	33, // 64: cellshift.v1.OperatorService.StartMoves:input_type -> cellshift.v1.StartMovesRequest
+	7,  // 65: cellshift.v1.OperatorService.GetMove:input_type -> cellshift.v1.MoveRequest
+	36, // 66: cellshift.v1.OperatorService.ListMoves:input_type -> cellshift.v1.ListMovesRequest
+	7,  // 67: cellshift.v1.OperatorService.WatchMove:input_type -> cellshift.v1.MoveRequest
+	7,  // 68: cellshift.v1.OperatorService.GetMoveHistory:input_type -> cellshift.v1.MoveRequest
+	7,  // 69: cellshift.v1.OperatorService.PauseMove:input_type -> cellshift.v1.MoveRequest
+	7,  // 70: cellshift.v1.OperatorService.ResumeMove:input_type -> cellshift.v1.MoveRequest
+	7,  // 71: cellshift.v1.OperatorService.VerifyMove:input_type -> cellshift.v1.MoveRequest
+	7,  // 72: cellshift.v1.OperatorService.AbortMove:input_type -> cellshift.v1.MoveRequest
+	7,  // 73: cellshift.v1.OperatorService.CutoverMove:input_type -> cellshift.v1.MoveRequest
+	7,  // 74: cellshift.v1.OperatorService.RevertMove:input_type -> cellshift.v1.MoveRequest
+	7,  // 75: cellshift.v1.OperatorService.PurgeMove:input_type -> cellshift.v1.MoveRequest
+	7,  // 76: cellshift.v1.OperatorService.RestartCopyAudit:input_type -> cellshift.v1.MoveRequest
+	7,  // 77: cellshift.v1.OperatorService.WaiveCopyAudits:input_type -> cellshift.v1.MoveRequest
+	40, // 78: cellshift.v1.OperatorService.SetMoveLimits:input_type -> cellshift.v1.SetMoveLimitsRequest
+	42, // 79: cellshift.v1.OperatorService.GetSettings:input_type -> cellshift.v1.GetSettingsRequest
+	44, // 80: cellshift.v1.OperatorService.UpdateSettings:input_type -> cellshift.v1.UpdateSettingsRequest
+	47, // 81: cellshift.v1.OperatorService.ListMovers:input_type -> cellshift.v1.ListMoversRequest
+	49, // 82: cellshift.v1.OperatorService.DrainMover:input_type -> cellshift.v1.DrainMoverRequest
+	52, // 83: cellshift.v1.OperatorService.ListMembers:input_type -> cellshift.v1.ListMembersRequest
+	54, // 84: cellshift.v1.OperatorService.AddMember:input_type -> cellshift.v1.AddMemberRequest
+	56, // 85: cellshift.v1.OperatorService.RemoveMember:input_type -> cellshift.v1.RemoveMemberRequest
+	58, // 86: cellshift.v1.OperatorService.Backup:input_type -> cellshift.v1.BackupRequest
+	60, // 87: cellshift.v1.OperatorService.Restore:input_type -> cellshift.v1.RestoreRequest
+	63, // 88: cellshift.v1.OperatorService.ListAuditEvents:input_type -> cellshift.v1.ListAuditEventsRequest
+	10, // 89: cellshift.v1.OperatorService.ApplyTenancy:output_type -> cellshift.v1.ApplyTenancyResponse
+	12, // 90: cellshift.v1.OperatorService.GetTenancy:output_type -> cellshift.v1.GetTenancyResponse
+	15, // 91: cellshift.v1.OperatorService.AddCell:output_type -> cellshift.v1.AddCellResponse
+	17, // 92: cellshift.v1.OperatorService.ListCells:output_type -> cellshift.v1.ListCellsResponse
+	19, // 93: cellshift.v1.OperatorService.RemoveCell:output_type -> cellshift.v1.RemoveCellResponse
+	22, // 94: cellshift.v1.OperatorService.DrainCell:output_type -> cellshift.v1.DrainCellResponse
+	24, // 95: cellshift.v1.OperatorService.Rebalance:output_type -> cellshift.v1.RebalanceResponse
+	26, // 96: cellshift.v1.OperatorService.CreateTenant:output_type -> cellshift.v1.CreateTenantResponse
+	29, // 97: cellshift.v1.OperatorService.ListTenants:output_type -> cellshift.v1.ListTenantsResponse
+	31, // 98: cellshift.v1.OperatorService.PlanMove:output_type -> cellshift.v1.PlanMoveResponse
+	8,  // 99: cellshift.v1.OperatorService.StartMove:output_type -> cellshift.v1.MoveResponse
+	35, // 100: cellshift.v1.OperatorService.StartMoves:output_type -> cellshift.v1.StartMovesResponse
+	8,  // 101: cellshift.v1.OperatorService.GetMove:output_type -> cellshift.v1.MoveResponse
+	37, // 102: cellshift.v1.OperatorService.ListMoves:output_type -> cellshift.v1.ListMovesResponse
+	8,  // 103: cellshift.v1.OperatorService.WatchMove:output_type -> cellshift.v1.MoveResponse
+	39, // 104: cellshift.v1.OperatorService.GetMoveHistory:output_type -> cellshift.v1.GetMoveHistoryResponse
+	8,  // 105: cellshift.v1.OperatorService.PauseMove:output_type -> cellshift.v1.MoveResponse
+	8,  // 106: cellshift.v1.OperatorService.ResumeMove:output_type -> cellshift.v1.MoveResponse
+	8,  // 107: cellshift.v1.OperatorService.VerifyMove:output_type -> cellshift.v1.MoveResponse
+	8,  // 108: cellshift.v1.OperatorService.AbortMove:output_type -> cellshift.v1.MoveResponse
+	8,  // 109: cellshift.v1.OperatorService.CutoverMove:output_type -> cellshift.v1.MoveResponse
+	8,  // 110: cellshift.v1.OperatorService.RevertMove:output_type -> cellshift.v1.MoveResponse
+	8,  // 111: cellshift.v1.OperatorService.PurgeMove:output_type -> cellshift.v1.MoveResponse
+	8,  // 112: cellshift.v1.OperatorService.RestartCopyAudit:output_type -> cellshift.v1.MoveResponse
+	8,  // 113: cellshift.v1.OperatorService.WaiveCopyAudits:output_type -> cellshift.v1.MoveResponse
+	8,  // 114: cellshift.v1.OperatorService.SetMoveLimits:output_type -> cellshift.v1.MoveResponse
+	45, // 115: cellshift.v1.OperatorService.GetSettings:output_type -> cellshift.v1.SettingsResponse
+	45, // 116: cellshift.v1.OperatorService.UpdateSettings:output_type -> cellshift.v1.SettingsResponse
+	48, // 117: cellshift.v1.OperatorService.ListMovers:output_type -> cellshift.v1.ListMoversResponse
+	50, // 118: cellshift.v1.OperatorService.DrainMover:output_type -> cellshift.v1.DrainMoverResponse
+	53, // 119: cellshift.v1.OperatorService.ListMembers:output_type -> cellshift.v1.ListMembersResponse
+	55, // 120: cellshift.v1.OperatorService.AddMember:output_type -> cellshift.v1.AddMemberResponse
+	57, // 121: cellshift.v1.OperatorService.RemoveMember:output_type -> cellshift.v1.RemoveMemberResponse
+	59, // 122: cellshift.v1.OperatorService.Backup:output_type -> cellshift.v1.BackupResponse
+	61, // 123: cellshift.v1.OperatorService.Restore:output_type -> cellshift.v1.RestoreResponse
+	64, // 124: cellshift.v1.OperatorService.ListAuditEvents:output_type -> cellshift.v1.ListAuditEventsResponse
+	89, // [89:125] is the sub-list for method output_type
+	53, // [53:89] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_v1_operator_proto_init() }

@@ -152,6 +152,72 @@ func (CollisionPolicy) EnumDescriptor() ([]byte, []int) {
 	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{1}
 }
 
+type CopyAuditState int32
+
+const (
+	CopyAuditState_COPY_AUDIT_STATE_UNSPECIFIED CopyAuditState = 0
+	CopyAuditState_COPY_AUDIT_STATE_RUNNING     CopyAuditState = 1
+	// The old copy equals the owner.
+	CopyAuditState_COPY_AUDIT_STATE_PASSED CopyAuditState = 2
+	// Rows differ, but only in tables that may have changed after the flip without a logged key.
+	CopyAuditState_COPY_AUDIT_STATE_EXPLAINED CopyAuditState = 3
+	// Rows differ, and no event after the flip explains it.
+	CopyAuditState_COPY_AUDIT_STATE_FAILED CopyAuditState = 4
+	// The reverse job ended before the audit did.
+	CopyAuditState_COPY_AUDIT_STATE_INTERRUPTED CopyAuditState = 5
+	// The operator has waived the audit.
+	CopyAuditState_COPY_AUDIT_STATE_WAIVED CopyAuditState = 6
+)
+
+// Enum value maps for CopyAuditState.
+var (
+	CopyAuditState_name = map[int32]string{
+		0: "COPY_AUDIT_STATE_UNSPECIFIED",
+		1: "COPY_AUDIT_STATE_RUNNING",
+		2: "COPY_AUDIT_STATE_PASSED",
+		3: "COPY_AUDIT_STATE_EXPLAINED",
+		4: "COPY_AUDIT_STATE_FAILED",
+		5: "COPY_AUDIT_STATE_INTERRUPTED",
+		6: "COPY_AUDIT_STATE_WAIVED",
+	}
+	CopyAuditState_value = map[string]int32{
+		"COPY_AUDIT_STATE_UNSPECIFIED": 0,
+		"COPY_AUDIT_STATE_RUNNING":     1,
+		"COPY_AUDIT_STATE_PASSED":      2,
+		"COPY_AUDIT_STATE_EXPLAINED":   3,
+		"COPY_AUDIT_STATE_FAILED":      4,
+		"COPY_AUDIT_STATE_INTERRUPTED": 5,
+		"COPY_AUDIT_STATE_WAIVED":      6,
+	}
+)
+
+func (x CopyAuditState) Enum() *CopyAuditState {
+	p := new(CopyAuditState)
+	*p = x
+	return p
+}
+
+func (x CopyAuditState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CopyAuditState) Descriptor() protoreflect.EnumDescriptor {
+	return file_cellshift_v1_work_proto_enumTypes[2].Descriptor()
+}
+
+func (CopyAuditState) Type() protoreflect.EnumType {
+	return &file_cellshift_v1_work_proto_enumTypes[2]
+}
+
+func (x CopyAuditState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CopyAuditState.Descriptor instead.
+func (CopyAuditState) EnumDescriptor() ([]byte, []int) {
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{2}
+}
+
 // CellAccess holds a cell's administrator DSN. Only movers receive it.
 type CellAccess struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -455,7 +521,9 @@ type Replication struct {
 	// The job keeps the previous owner's copy current.
 	IsReverse bool `protobuf:"varint,6,opt,name=is_reverse,json=isReverse,proto3" json:"is_reverse,omitempty"`
 	// The job returns the tenant to its previous owner, and so undoes a remap.
-	IsRevert      bool `protobuf:"varint,7,opt,name=is_revert,json=isRevert,proto3" json:"is_revert,omitempty"`
+	IsRevert bool `protobuf:"varint,7,opt,name=is_revert,json=isRevert,proto3" json:"is_revert,omitempty"`
+	// Present while the target is an old copy whose audit is running or has failed. The job must not repair it.
+	CopyAudit     *CopyAudit `protobuf:"bytes,8,opt,name=copy_audit,json=copyAudit,proto3" json:"copy_audit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -539,6 +607,129 @@ func (x *Replication) GetIsRevert() bool {
 	return false
 }
 
+func (x *Replication) GetCopyAudit() *CopyAudit {
+	if x != nil {
+		return x.CopyAudit
+	}
+	return nil
+}
+
+// CopyAudit is the comparison of one old copy with the owner, after the flip.
+type CopyAudit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cell that holds the old copy.
+	Cell string `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	// The epoch of the route that the flip established.
+	Epoch int64          `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	State CopyAuditState `protobuf:"varint,3,opt,name=state,proto3,enum=cellshift.v1.CopyAuditState" json:"state,omitempty"`
+	// Incremented by each request to audit again.
+	Request int64 `protobuf:"varint,4,opt,name=request,proto3" json:"request,omitempty"`
+	// The owner has accepted writes that no reverse job has read.
+	HasLogGap bool `protobuf:"varint,5,opt,name=has_log_gap,json=hasLogGap,proto3" json:"has_log_gap,omitempty"`
+	// The keys that differ, without and with an explanation.
+	UnexplainedCount int64 `protobuf:"varint,6,opt,name=unexplained_count,json=unexplainedCount,proto3" json:"unexplained_count,omitempty"`
+	ExplainedCount   int64 `protobuf:"varint,7,opt,name=explained_count,json=explainedCount,proto3" json:"explained_count,omitempty"`
+	// A sample of those keys, unexplained ones first.
+	Differences []string `protobuf:"bytes,8,rep,name=differences,proto3" json:"differences,omitempty"`
+	// Why the audit was interrupted.
+	Error         string `protobuf:"bytes,9,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyAudit) Reset() {
+	*x = CopyAudit{}
+	mi := &file_cellshift_v1_work_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyAudit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyAudit) ProtoMessage() {}
+
+func (x *CopyAudit) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_work_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyAudit.ProtoReflect.Descriptor instead.
+func (*CopyAudit) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CopyAudit) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *CopyAudit) GetEpoch() int64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *CopyAudit) GetState() CopyAuditState {
+	if x != nil {
+		return x.State
+	}
+	return CopyAuditState_COPY_AUDIT_STATE_UNSPECIFIED
+}
+
+func (x *CopyAudit) GetRequest() int64 {
+	if x != nil {
+		return x.Request
+	}
+	return 0
+}
+
+func (x *CopyAudit) GetHasLogGap() bool {
+	if x != nil {
+		return x.HasLogGap
+	}
+	return false
+}
+
+func (x *CopyAudit) GetUnexplainedCount() int64 {
+	if x != nil {
+		return x.UnexplainedCount
+	}
+	return 0
+}
+
+func (x *CopyAudit) GetExplainedCount() int64 {
+	if x != nil {
+		return x.ExplainedCount
+	}
+	return 0
+}
+
+func (x *CopyAudit) GetDifferences() []string {
+	if x != nil {
+		return x.Differences
+	}
+	return nil
+}
+
+func (x *CopyAudit) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
 // Cleanup ends an import on the target. Abort and purge are both cleanups.
 type Cleanup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -552,7 +743,7 @@ type Cleanup struct {
 
 func (x *Cleanup) Reset() {
 	*x = Cleanup{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[4]
+	mi := &file_cellshift_v1_work_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +755,7 @@ func (x *Cleanup) String() string {
 func (*Cleanup) ProtoMessage() {}
 
 func (x *Cleanup) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[4]
+	mi := &file_cellshift_v1_work_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +768,7 @@ func (x *Cleanup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cleanup.ProtoReflect.Descriptor instead.
 func (*Cleanup) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{4}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Cleanup) GetDeleteRows() bool {
@@ -604,7 +795,7 @@ type Planning struct {
 
 func (x *Planning) Reset() {
 	*x = Planning{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[5]
+	mi := &file_cellshift_v1_work_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +807,7 @@ func (x *Planning) String() string {
 func (*Planning) ProtoMessage() {}
 
 func (x *Planning) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[5]
+	mi := &file_cellshift_v1_work_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +820,7 @@ func (x *Planning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Planning.ProtoReflect.Descriptor instead.
 func (*Planning) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{5}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Planning) GetOnCollision() CollisionPolicy {
@@ -652,7 +843,7 @@ type TableProgress struct {
 
 func (x *TableProgress) Reset() {
 	*x = TableProgress{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[6]
+	mi := &file_cellshift_v1_work_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +855,7 @@ func (x *TableProgress) String() string {
 func (*TableProgress) ProtoMessage() {}
 
 func (x *TableProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[6]
+	mi := &file_cellshift_v1_work_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +868,7 @@ func (x *TableProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableProgress.ProtoReflect.Descriptor instead.
 func (*TableProgress) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{6}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TableProgress) GetTable() string {
@@ -729,7 +920,7 @@ type Verification struct {
 
 func (x *Verification) Reset() {
 	*x = Verification{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[7]
+	mi := &file_cellshift_v1_work_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +932,7 @@ func (x *Verification) String() string {
 func (*Verification) ProtoMessage() {}
 
 func (x *Verification) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[7]
+	mi := &file_cellshift_v1_work_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +945,7 @@ func (x *Verification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verification.ProtoReflect.Descriptor instead.
 func (*Verification) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{7}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Verification) GetRequest() int64 {
@@ -799,13 +990,14 @@ type Progress struct {
 	RowsDeleted      int64                  `protobuf:"varint,17,opt,name=rows_deleted,json=rowsDeleted,proto3" json:"rows_deleted,omitempty"`
 	Verification     *Verification          `protobuf:"bytes,18,opt,name=verification,proto3" json:"verification,omitempty"`
 	Tables           []*TableProgress       `protobuf:"bytes,19,rep,name=tables,proto3" json:"tables,omitempty"`
+	ChunksAudited    int64                  `protobuf:"varint,20,opt,name=chunks_audited,json=chunksAudited,proto3" json:"chunks_audited,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[8]
+	mi := &file_cellshift_v1_work_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +1009,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[8]
+	mi := &file_cellshift_v1_work_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +1022,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{8}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Progress) GetJobId() string {
@@ -966,6 +1158,13 @@ func (x *Progress) GetTables() []*TableProgress {
 	return nil
 }
 
+func (x *Progress) GetChunksAudited() int64 {
+	if x != nil {
+		return x.ChunksAudited
+	}
+	return 0
+}
+
 type Problem struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// True if the problem prevents the move.
@@ -979,7 +1178,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[9]
+	mi := &file_cellshift_v1_work_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1190,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[9]
+	mi := &file_cellshift_v1_work_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1203,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{9}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Problem) GetBlocking() bool {
@@ -1046,7 +1245,7 @@ type TableSize struct {
 
 func (x *TableSize) Reset() {
 	*x = TableSize{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[10]
+	mi := &file_cellshift_v1_work_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1257,7 @@ func (x *TableSize) String() string {
 func (*TableSize) ProtoMessage() {}
 
 func (x *TableSize) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[10]
+	mi := &file_cellshift_v1_work_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1270,7 @@ func (x *TableSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableSize.ProtoReflect.Descriptor instead.
 func (*TableSize) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{10}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TableSize) GetTable() string {
@@ -1108,7 +1307,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[11]
+	mi := &file_cellshift_v1_work_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1319,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[11]
+	mi := &file_cellshift_v1_work_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1332,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{11}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Plan) GetProblems() []*Problem {
@@ -1188,7 +1387,7 @@ type CutoverTimeline struct {
 
 func (x *CutoverTimeline) Reset() {
 	*x = CutoverTimeline{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[12]
+	mi := &file_cellshift_v1_work_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1399,7 @@ func (x *CutoverTimeline) String() string {
 func (*CutoverTimeline) ProtoMessage() {}
 
 func (x *CutoverTimeline) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[12]
+	mi := &file_cellshift_v1_work_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1412,7 @@ func (x *CutoverTimeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutoverTimeline.ProtoReflect.Descriptor instead.
 func (*CutoverTimeline) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{12}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CutoverTimeline) GetPrepareMs() float64 {
@@ -1276,7 +1475,7 @@ type WatchJobsRequest struct {
 
 func (x *WatchJobsRequest) Reset() {
 	*x = WatchJobsRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[13]
+	mi := &file_cellshift_v1_work_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1487,7 @@ func (x *WatchJobsRequest) String() string {
 func (*WatchJobsRequest) ProtoMessage() {}
 
 func (x *WatchJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[13]
+	mi := &file_cellshift_v1_work_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1500,7 @@ func (x *WatchJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobsRequest.ProtoReflect.Descriptor instead.
 func (*WatchJobsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{13}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WatchJobsRequest) GetMover() string {
@@ -1328,7 +1527,7 @@ type WatchJobsResponse struct {
 
 func (x *WatchJobsResponse) Reset() {
 	*x = WatchJobsResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[14]
+	mi := &file_cellshift_v1_work_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1539,7 @@ func (x *WatchJobsResponse) String() string {
 func (*WatchJobsResponse) ProtoMessage() {}
 
 func (x *WatchJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[14]
+	mi := &file_cellshift_v1_work_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1552,7 @@ func (x *WatchJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobsResponse.ProtoReflect.Descriptor instead.
 func (*WatchJobsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{14}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WatchJobsResponse) GetJobs() []*Job {
@@ -1383,7 +1582,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[15]
+	mi := &file_cellshift_v1_work_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1594,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[15]
+	mi := &file_cellshift_v1_work_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1607,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{15}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HeartbeatRequest) GetMover() string {
@@ -1447,7 +1646,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[16]
+	mi := &file_cellshift_v1_work_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1658,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[16]
+	mi := &file_cellshift_v1_work_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1671,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{16}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{17}
 }
 
 type JobLease struct {
@@ -1485,7 +1684,7 @@ type JobLease struct {
 
 func (x *JobLease) Reset() {
 	*x = JobLease{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[17]
+	mi := &file_cellshift_v1_work_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1696,7 @@ func (x *JobLease) String() string {
 func (*JobLease) ProtoMessage() {}
 
 func (x *JobLease) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[17]
+	mi := &file_cellshift_v1_work_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1709,7 @@ func (x *JobLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobLease.ProtoReflect.Descriptor instead.
 func (*JobLease) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{17}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *JobLease) GetJobId() string {
@@ -1537,7 +1736,7 @@ type SetPhaseRequest struct {
 
 func (x *SetPhaseRequest) Reset() {
 	*x = SetPhaseRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[18]
+	mi := &file_cellshift_v1_work_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1748,7 @@ func (x *SetPhaseRequest) String() string {
 func (*SetPhaseRequest) ProtoMessage() {}
 
 func (x *SetPhaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[18]
+	mi := &file_cellshift_v1_work_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1761,7 @@ func (x *SetPhaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPhaseRequest.ProtoReflect.Descriptor instead.
 func (*SetPhaseRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{18}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetPhaseRequest) GetLease() *JobLease {
@@ -1587,7 +1786,7 @@ type SetPhaseResponse struct {
 
 func (x *SetPhaseResponse) Reset() {
 	*x = SetPhaseResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[19]
+	mi := &file_cellshift_v1_work_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1798,7 @@ func (x *SetPhaseResponse) String() string {
 func (*SetPhaseResponse) ProtoMessage() {}
 
 func (x *SetPhaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[19]
+	mi := &file_cellshift_v1_work_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1811,7 @@ func (x *SetPhaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPhaseResponse.ProtoReflect.Descriptor instead.
 func (*SetPhaseResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{19}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{20}
 }
 
 type FinishJobRequest struct {
@@ -1627,7 +1826,7 @@ type FinishJobRequest struct {
 
 func (x *FinishJobRequest) Reset() {
 	*x = FinishJobRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[20]
+	mi := &file_cellshift_v1_work_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1838,7 @@ func (x *FinishJobRequest) String() string {
 func (*FinishJobRequest) ProtoMessage() {}
 
 func (x *FinishJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[20]
+	mi := &file_cellshift_v1_work_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1851,7 @@ func (x *FinishJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishJobRequest.ProtoReflect.Descriptor instead.
 func (*FinishJobRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{20}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FinishJobRequest) GetLease() *JobLease {
@@ -1691,7 +1890,7 @@ type FinishJobResponse struct {
 
 func (x *FinishJobResponse) Reset() {
 	*x = FinishJobResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[21]
+	mi := &file_cellshift_v1_work_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1902,7 @@ func (x *FinishJobResponse) String() string {
 func (*FinishJobResponse) ProtoMessage() {}
 
 func (x *FinishJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[21]
+	mi := &file_cellshift_v1_work_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1915,7 @@ func (x *FinishJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishJobResponse.ProtoReflect.Descriptor instead.
 func (*FinishJobResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{21}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{22}
 }
 
 type PrepareSequencesRequest struct {
@@ -1728,7 +1927,7 @@ type PrepareSequencesRequest struct {
 
 func (x *PrepareSequencesRequest) Reset() {
 	*x = PrepareSequencesRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[22]
+	mi := &file_cellshift_v1_work_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1939,7 @@ func (x *PrepareSequencesRequest) String() string {
 func (*PrepareSequencesRequest) ProtoMessage() {}
 
 func (x *PrepareSequencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[22]
+	mi := &file_cellshift_v1_work_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1952,7 @@ func (x *PrepareSequencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareSequencesRequest.ProtoReflect.Descriptor instead.
 func (*PrepareSequencesRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{22}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PrepareSequencesRequest) GetLease() *JobLease {
@@ -1771,7 +1970,7 @@ type PrepareSequencesResponse struct {
 
 func (x *PrepareSequencesResponse) Reset() {
 	*x = PrepareSequencesResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[23]
+	mi := &file_cellshift_v1_work_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1982,7 @@ func (x *PrepareSequencesResponse) String() string {
 func (*PrepareSequencesResponse) ProtoMessage() {}
 
 func (x *PrepareSequencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[23]
+	mi := &file_cellshift_v1_work_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1995,7 @@ func (x *PrepareSequencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareSequencesResponse.ProtoReflect.Descriptor instead.
 func (*PrepareSequencesResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{23}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{24}
 }
 
 type PrepareCutoverRequest struct {
@@ -1810,7 +2009,7 @@ type PrepareCutoverRequest struct {
 
 func (x *PrepareCutoverRequest) Reset() {
 	*x = PrepareCutoverRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[24]
+	mi := &file_cellshift_v1_work_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +2021,7 @@ func (x *PrepareCutoverRequest) String() string {
 func (*PrepareCutoverRequest) ProtoMessage() {}
 
 func (x *PrepareCutoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[24]
+	mi := &file_cellshift_v1_work_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +2034,7 @@ func (x *PrepareCutoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareCutoverRequest.ProtoReflect.Descriptor instead.
 func (*PrepareCutoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{24}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PrepareCutoverRequest) GetLease() *JobLease {
@@ -1862,7 +2061,7 @@ type PrepareCutoverResponse struct {
 
 func (x *PrepareCutoverResponse) Reset() {
 	*x = PrepareCutoverResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[25]
+	mi := &file_cellshift_v1_work_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +2073,7 @@ func (x *PrepareCutoverResponse) String() string {
 func (*PrepareCutoverResponse) ProtoMessage() {}
 
 func (x *PrepareCutoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[25]
+	mi := &file_cellshift_v1_work_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +2086,7 @@ func (x *PrepareCutoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareCutoverResponse.ProtoReflect.Descriptor instead.
 func (*PrepareCutoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{25}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PrepareCutoverResponse) GetAttempt() int64 {
@@ -1908,7 +2107,7 @@ type DecideCutoverRequest struct {
 
 func (x *DecideCutoverRequest) Reset() {
 	*x = DecideCutoverRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[26]
+	mi := &file_cellshift_v1_work_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +2119,7 @@ func (x *DecideCutoverRequest) String() string {
 func (*DecideCutoverRequest) ProtoMessage() {}
 
 func (x *DecideCutoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[26]
+	mi := &file_cellshift_v1_work_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +2132,7 @@ func (x *DecideCutoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideCutoverRequest.ProtoReflect.Descriptor instead.
 func (*DecideCutoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{26}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DecideCutoverRequest) GetLease() *JobLease {
@@ -1966,7 +2165,7 @@ type DecideCutoverResponse struct {
 
 func (x *DecideCutoverResponse) Reset() {
 	*x = DecideCutoverResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[27]
+	mi := &file_cellshift_v1_work_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2177,7 @@ func (x *DecideCutoverResponse) String() string {
 func (*DecideCutoverResponse) ProtoMessage() {}
 
 func (x *DecideCutoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[27]
+	mi := &file_cellshift_v1_work_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2190,7 @@ func (x *DecideCutoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideCutoverResponse.ProtoReflect.Descriptor instead.
 func (*DecideCutoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{27}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DecideCutoverResponse) GetCommitted() bool {
@@ -2014,7 +2213,7 @@ type CompleteCutoverRequest struct {
 
 func (x *CompleteCutoverRequest) Reset() {
 	*x = CompleteCutoverRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[28]
+	mi := &file_cellshift_v1_work_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2026,7 +2225,7 @@ func (x *CompleteCutoverRequest) String() string {
 func (*CompleteCutoverRequest) ProtoMessage() {}
 
 func (x *CompleteCutoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[28]
+	mi := &file_cellshift_v1_work_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2039,7 +2238,7 @@ func (x *CompleteCutoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteCutoverRequest.ProtoReflect.Descriptor instead.
 func (*CompleteCutoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{28}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CompleteCutoverRequest) GetLease() *JobLease {
@@ -2078,7 +2277,7 @@ type CompleteCutoverResponse struct {
 
 func (x *CompleteCutoverResponse) Reset() {
 	*x = CompleteCutoverResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[29]
+	mi := &file_cellshift_v1_work_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2289,7 @@ func (x *CompleteCutoverResponse) String() string {
 func (*CompleteCutoverResponse) ProtoMessage() {}
 
 func (x *CompleteCutoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[29]
+	mi := &file_cellshift_v1_work_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2302,96 @@ func (x *CompleteCutoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteCutoverResponse.ProtoReflect.Descriptor instead.
 func (*CompleteCutoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{29}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{30}
+}
+
+type FinishCopyAuditRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Lease *JobLease              `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	// Replication.copy_audit with its counts and differences.
+	Result        *CopyAudit `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishCopyAuditRequest) Reset() {
+	*x = FinishCopyAuditRequest{}
+	mi := &file_cellshift_v1_work_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishCopyAuditRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishCopyAuditRequest) ProtoMessage() {}
+
+func (x *FinishCopyAuditRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_work_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishCopyAuditRequest.ProtoReflect.Descriptor instead.
+func (*FinishCopyAuditRequest) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *FinishCopyAuditRequest) GetLease() *JobLease {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
+func (x *FinishCopyAuditRequest) GetResult() *CopyAudit {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+type FinishCopyAuditResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishCopyAuditResponse) Reset() {
+	*x = FinishCopyAuditResponse{}
+	mi := &file_cellshift_v1_work_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishCopyAuditResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishCopyAuditResponse) ProtoMessage() {}
+
+func (x *FinishCopyAuditResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_work_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishCopyAuditResponse.ProtoReflect.Descriptor instead.
+func (*FinishCopyAuditResponse) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{32}
 }
 
 var File_cellshift_v1_work_proto protoreflect.FileDescriptor
@@ -2136,7 +2424,7 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\acleanup\x18\n" +
 	" \x01(\v2\x15.cellshift.v1.CleanupH\x00R\acleanup\x124\n" +
 	"\bplanning\x18\v \x01(\v2\x16.cellshift.v1.PlanningH\x00R\bplanningB\b\n" +
-	"\x06action\"\xc6\x02\n" +
+	"\x06action\"\xfe\x02\n" +
 	"\vReplication\x12)\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x13.cellshift.v1.PhaseR\x05phase\x12'\n" +
 	"\x0fcutover_allowed\x18\x02 \x01(\bR\x0ecutoverAllowed\x121\n" +
@@ -2145,7 +2433,19 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\x15reverse_after_cutover\x18\x05 \x01(\bR\x13reverseAfterCutover\x12\x1d\n" +
 	"\n" +
 	"is_reverse\x18\x06 \x01(\bR\tisReverse\x12\x1b\n" +
-	"\tis_revert\x18\a \x01(\bR\bisRevert\"I\n" +
+	"\tis_revert\x18\a \x01(\bR\bisRevert\x126\n" +
+	"\n" +
+	"copy_audit\x18\b \x01(\v2\x17.cellshift.v1.CopyAuditR\tcopyAudit\"\xb1\x02\n" +
+	"\tCopyAudit\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x03R\x05epoch\x122\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x1c.cellshift.v1.CopyAuditStateR\x05state\x12\x18\n" +
+	"\arequest\x18\x04 \x01(\x03R\arequest\x12\x1e\n" +
+	"\vhas_log_gap\x18\x05 \x01(\bR\thasLogGap\x12+\n" +
+	"\x11unexplained_count\x18\x06 \x01(\x03R\x10unexplainedCount\x12'\n" +
+	"\x0fexplained_count\x18\a \x01(\x03R\x0eexplainedCount\x12 \n" +
+	"\vdifferences\x18\b \x03(\tR\vdifferences\x12\x14\n" +
+	"\x05error\x18\t \x01(\tR\x05error\"I\n" +
 	"\aCleanup\x12\x1f\n" +
 	"\vdelete_rows\x18\x01 \x01(\bR\n" +
 	"deleteRows\x12\x1d\n" +
@@ -2165,7 +2465,7 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\x0emismatch_count\x18\x02 \x01(\x03R\rmismatchCount\x12\x1e\n" +
 	"\n" +
 	"mismatches\x18\x03 \x03(\tR\n" +
-	"mismatches\"\xd1\x05\n" +
+	"mismatches\"\xf8\x05\n" +
 	"\bProgress\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x1e\n" +
 	"\n" +
@@ -2191,7 +2491,8 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\astreams\x18\x10 \x01(\x05R\astreams\x12!\n" +
 	"\frows_deleted\x18\x11 \x01(\x03R\vrowsDeleted\x12>\n" +
 	"\fverification\x18\x12 \x01(\v2\x1a.cellshift.v1.VerificationR\fverification\x123\n" +
-	"\x06tables\x18\x13 \x03(\v2\x1b.cellshift.v1.TableProgressR\x06tables\"u\n" +
+	"\x06tables\x18\x13 \x03(\v2\x1b.cellshift.v1.TableProgressR\x06tables\x12%\n" +
+	"\x0echunks_audited\x18\x14 \x01(\x03R\rchunksAudited\"u\n" +
 	"\aProblem\x12\x1a\n" +
 	"\bblocking\x18\x01 \x01(\bR\bblocking\x12\x14\n" +
 	"\x05check\x18\x02 \x01(\tR\x05check\x12 \n" +
@@ -2263,7 +2564,11 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\aattempt\x18\x02 \x01(\x03R\aattempt\x129\n" +
 	"\btimeline\x18\x03 \x01(\v2\x1d.cellshift.v1.CutoverTimelineR\btimeline\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\"\x19\n" +
-	"\x17CompleteCutoverResponse*\xfe\x01\n" +
+	"\x17CompleteCutoverResponse\"w\n" +
+	"\x16FinishCopyAuditRequest\x12,\n" +
+	"\x05lease\x18\x01 \x01(\v2\x16.cellshift.v1.JobLeaseR\x05lease\x12/\n" +
+	"\x06result\x18\x02 \x01(\v2\x17.cellshift.v1.CopyAuditR\x06result\"\x19\n" +
+	"\x17FinishCopyAuditResponse*\xfe\x01\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fPHASE_QUEUED\x10\x01\x12\x13\n" +
@@ -2284,7 +2589,15 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\x1cCOLLISION_POLICY_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17COLLISION_POLICY_REFUSE\x10\x01\x12\x1c\n" +
 	"\x18COLLISION_POLICY_ISOLATE\x10\x02\x12\x1a\n" +
-	"\x16COLLISION_POLICY_REMAP\x10\x032\xbe\x05\n" +
+	"\x16COLLISION_POLICY_REMAP\x10\x03*\xe9\x01\n" +
+	"\x0eCopyAuditState\x12 \n" +
+	"\x1cCOPY_AUDIT_STATE_UNSPECIFIED\x10\x00\x12\x1c\n" +
+	"\x18COPY_AUDIT_STATE_RUNNING\x10\x01\x12\x1b\n" +
+	"\x17COPY_AUDIT_STATE_PASSED\x10\x02\x12\x1e\n" +
+	"\x1aCOPY_AUDIT_STATE_EXPLAINED\x10\x03\x12\x1b\n" +
+	"\x17COPY_AUDIT_STATE_FAILED\x10\x04\x12 \n" +
+	"\x1cCOPY_AUDIT_STATE_INTERRUPTED\x10\x05\x12\x1b\n" +
+	"\x17COPY_AUDIT_STATE_WAIVED\x10\x062\x9e\x06\n" +
 	"\vWorkService\x12N\n" +
 	"\tWatchJobs\x12\x1e.cellshift.v1.WatchJobsRequest\x1a\x1f.cellshift.v1.WatchJobsResponse0\x01\x12L\n" +
 	"\tHeartbeat\x12\x1e.cellshift.v1.HeartbeatRequest\x1a\x1f.cellshift.v1.HeartbeatResponse\x12I\n" +
@@ -2293,7 +2606,8 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\x10PrepareSequences\x12%.cellshift.v1.PrepareSequencesRequest\x1a&.cellshift.v1.PrepareSequencesResponse\x12[\n" +
 	"\x0ePrepareCutover\x12#.cellshift.v1.PrepareCutoverRequest\x1a$.cellshift.v1.PrepareCutoverResponse\x12X\n" +
 	"\rDecideCutover\x12\".cellshift.v1.DecideCutoverRequest\x1a#.cellshift.v1.DecideCutoverResponse\x12^\n" +
-	"\x0fCompleteCutover\x12$.cellshift.v1.CompleteCutoverRequest\x1a%.cellshift.v1.CompleteCutoverResponseB=Z;github.com/cellshift/cellshift/api/cellshift/v1;cellshiftv1b\x06proto3"
+	"\x0fCompleteCutover\x12$.cellshift.v1.CompleteCutoverRequest\x1a%.cellshift.v1.CompleteCutoverResponse\x12^\n" +
+	"\x0fFinishCopyAudit\x12$.cellshift.v1.FinishCopyAuditRequest\x1a%.cellshift.v1.FinishCopyAuditResponseB=Z;github.com/cellshift/cellshift/api/cellshift/v1;cellshiftv1b\x06proto3"
 
 var (
 	file_cellshift_v1_work_proto_rawDescOnce sync.Once
@@ -2307,90 +2621,100 @@ func file_cellshift_v1_work_proto_rawDescGZIP() []byte {
 	return file_cellshift_v1_work_proto_rawDescData
 }
 
-var file_cellshift_v1_work_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cellshift_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_cellshift_v1_work_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_cellshift_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_cellshift_v1_work_proto_goTypes = []any{
 	(Phase)(0),                       // 0: cellshift.v1.Phase
 	(CollisionPolicy)(0),             // 1: cellshift.v1.CollisionPolicy
-	(*CellAccess)(nil),               // 2: cellshift.v1.CellAccess
-	(*Limits)(nil),                   // 3: cellshift.v1.Limits
-	(*Job)(nil),                      // 4: cellshift.v1.Job
-	(*Replication)(nil),              // 5: cellshift.v1.Replication
-	(*Cleanup)(nil),                  // 6: cellshift.v1.Cleanup
-	(*Planning)(nil),                 // 7: cellshift.v1.Planning
-	(*TableProgress)(nil),            // 8: cellshift.v1.TableProgress
-	(*Verification)(nil),             // 9: cellshift.v1.Verification
-	(*Progress)(nil),                 // 10: cellshift.v1.Progress
-	(*Problem)(nil),                  // 11: cellshift.v1.Problem
-	(*TableSize)(nil),                // 12: cellshift.v1.TableSize
-	(*Plan)(nil),                     // 13: cellshift.v1.Plan
-	(*CutoverTimeline)(nil),          // 14: cellshift.v1.CutoverTimeline
-	(*WatchJobsRequest)(nil),         // 15: cellshift.v1.WatchJobsRequest
-	(*WatchJobsResponse)(nil),        // 16: cellshift.v1.WatchJobsResponse
-	(*HeartbeatRequest)(nil),         // 17: cellshift.v1.HeartbeatRequest
-	(*HeartbeatResponse)(nil),        // 18: cellshift.v1.HeartbeatResponse
-	(*JobLease)(nil),                 // 19: cellshift.v1.JobLease
-	(*SetPhaseRequest)(nil),          // 20: cellshift.v1.SetPhaseRequest
-	(*SetPhaseResponse)(nil),         // 21: cellshift.v1.SetPhaseResponse
-	(*FinishJobRequest)(nil),         // 22: cellshift.v1.FinishJobRequest
-	(*FinishJobResponse)(nil),        // 23: cellshift.v1.FinishJobResponse
-	(*PrepareSequencesRequest)(nil),  // 24: cellshift.v1.PrepareSequencesRequest
-	(*PrepareSequencesResponse)(nil), // 25: cellshift.v1.PrepareSequencesResponse
-	(*PrepareCutoverRequest)(nil),    // 26: cellshift.v1.PrepareCutoverRequest
-	(*PrepareCutoverResponse)(nil),   // 27: cellshift.v1.PrepareCutoverResponse
-	(*DecideCutoverRequest)(nil),     // 28: cellshift.v1.DecideCutoverRequest
-	(*DecideCutoverResponse)(nil),    // 29: cellshift.v1.DecideCutoverResponse
-	(*CompleteCutoverRequest)(nil),   // 30: cellshift.v1.CompleteCutoverRequest
-	(*CompleteCutoverResponse)(nil),  // 31: cellshift.v1.CompleteCutoverResponse
+	(CopyAuditState)(0),              // 2: cellshift.v1.CopyAuditState
+	(*CellAccess)(nil),               // 3: cellshift.v1.CellAccess
+	(*Limits)(nil),                   // 4: cellshift.v1.Limits
+	(*Job)(nil),                      // 5: cellshift.v1.Job
+	(*Replication)(nil),              // 6: cellshift.v1.Replication
+	(*CopyAudit)(nil),                // 7: cellshift.v1.CopyAudit
+	(*Cleanup)(nil),                  // 8: cellshift.v1.Cleanup
+	(*Planning)(nil),                 // 9: cellshift.v1.Planning
+	(*TableProgress)(nil),            // 10: cellshift.v1.TableProgress
+	(*Verification)(nil),             // 11: cellshift.v1.Verification
+	(*Progress)(nil),                 // 12: cellshift.v1.Progress
+	(*Problem)(nil),                  // 13: cellshift.v1.Problem
+	(*TableSize)(nil),                // 14: cellshift.v1.TableSize
+	(*Plan)(nil),                     // 15: cellshift.v1.Plan
+	(*CutoverTimeline)(nil),          // 16: cellshift.v1.CutoverTimeline
+	(*WatchJobsRequest)(nil),         // 17: cellshift.v1.WatchJobsRequest
+	(*WatchJobsResponse)(nil),        // 18: cellshift.v1.WatchJobsResponse
+	(*HeartbeatRequest)(nil),         // 19: cellshift.v1.HeartbeatRequest
+	(*HeartbeatResponse)(nil),        // 20: cellshift.v1.HeartbeatResponse
+	(*JobLease)(nil),                 // 21: cellshift.v1.JobLease
+	(*SetPhaseRequest)(nil),          // 22: cellshift.v1.SetPhaseRequest
+	(*SetPhaseResponse)(nil),         // 23: cellshift.v1.SetPhaseResponse
+	(*FinishJobRequest)(nil),         // 24: cellshift.v1.FinishJobRequest
+	(*FinishJobResponse)(nil),        // 25: cellshift.v1.FinishJobResponse
+	(*PrepareSequencesRequest)(nil),  // 26: cellshift.v1.PrepareSequencesRequest
+	(*PrepareSequencesResponse)(nil), // 27: cellshift.v1.PrepareSequencesResponse
+	(*PrepareCutoverRequest)(nil),    // 28: cellshift.v1.PrepareCutoverRequest
+	(*PrepareCutoverResponse)(nil),   // 29: cellshift.v1.PrepareCutoverResponse
+	(*DecideCutoverRequest)(nil),     // 30: cellshift.v1.DecideCutoverRequest
+	(*DecideCutoverResponse)(nil),    // 31: cellshift.v1.DecideCutoverResponse
+	(*CompleteCutoverRequest)(nil),   // 32: cellshift.v1.CompleteCutoverRequest
+	(*CompleteCutoverResponse)(nil),  // 33: cellshift.v1.CompleteCutoverResponse
+	(*FinishCopyAuditRequest)(nil),   // 34: cellshift.v1.FinishCopyAuditRequest
+	(*FinishCopyAuditResponse)(nil),  // 35: cellshift.v1.FinishCopyAuditResponse
 }
 var file_cellshift_v1_work_proto_depIdxs = []int32{
-	2,  // 0: cellshift.v1.Job.source:type_name -> cellshift.v1.CellAccess
-	2,  // 1: cellshift.v1.Job.target:type_name -> cellshift.v1.CellAccess
-	3,  // 2: cellshift.v1.Job.limits:type_name -> cellshift.v1.Limits
-	5,  // 3: cellshift.v1.Job.replication:type_name -> cellshift.v1.Replication
-	6,  // 4: cellshift.v1.Job.cleanup:type_name -> cellshift.v1.Cleanup
-	7,  // 5: cellshift.v1.Job.planning:type_name -> cellshift.v1.Planning
+	3,  // 0: cellshift.v1.Job.source:type_name -> cellshift.v1.CellAccess
+	3,  // 1: cellshift.v1.Job.target:type_name -> cellshift.v1.CellAccess
+	4,  // 2: cellshift.v1.Job.limits:type_name -> cellshift.v1.Limits
+	6,  // 3: cellshift.v1.Job.replication:type_name -> cellshift.v1.Replication
+	8,  // 4: cellshift.v1.Job.cleanup:type_name -> cellshift.v1.Cleanup
+	9,  // 5: cellshift.v1.Job.planning:type_name -> cellshift.v1.Planning
 	0,  // 6: cellshift.v1.Replication.phase:type_name -> cellshift.v1.Phase
 	1,  // 7: cellshift.v1.Replication.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	1,  // 8: cellshift.v1.Planning.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	9,  // 9: cellshift.v1.Progress.verification:type_name -> cellshift.v1.Verification
-	8,  // 10: cellshift.v1.Progress.tables:type_name -> cellshift.v1.TableProgress
-	11, // 11: cellshift.v1.Plan.problems:type_name -> cellshift.v1.Problem
-	12, // 12: cellshift.v1.Plan.tables:type_name -> cellshift.v1.TableSize
-	4,  // 13: cellshift.v1.WatchJobsResponse.jobs:type_name -> cellshift.v1.Job
-	10, // 14: cellshift.v1.HeartbeatRequest.progress:type_name -> cellshift.v1.Progress
-	19, // 15: cellshift.v1.SetPhaseRequest.lease:type_name -> cellshift.v1.JobLease
-	0,  // 16: cellshift.v1.SetPhaseRequest.phase:type_name -> cellshift.v1.Phase
-	19, // 17: cellshift.v1.FinishJobRequest.lease:type_name -> cellshift.v1.JobLease
-	13, // 18: cellshift.v1.FinishJobRequest.plan:type_name -> cellshift.v1.Plan
-	10, // 19: cellshift.v1.FinishJobRequest.progress:type_name -> cellshift.v1.Progress
-	19, // 20: cellshift.v1.PrepareSequencesRequest.lease:type_name -> cellshift.v1.JobLease
-	19, // 21: cellshift.v1.PrepareCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	10, // 22: cellshift.v1.PrepareCutoverRequest.progress:type_name -> cellshift.v1.Progress
-	19, // 23: cellshift.v1.DecideCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	19, // 24: cellshift.v1.CompleteCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	14, // 25: cellshift.v1.CompleteCutoverRequest.timeline:type_name -> cellshift.v1.CutoverTimeline
-	15, // 26: cellshift.v1.WorkService.WatchJobs:input_type -> cellshift.v1.WatchJobsRequest
-	17, // 27: cellshift.v1.WorkService.Heartbeat:input_type -> cellshift.v1.HeartbeatRequest
-	20, // 28: cellshift.v1.WorkService.SetPhase:input_type -> cellshift.v1.SetPhaseRequest
-	22, // 29: cellshift.v1.WorkService.FinishJob:input_type -> cellshift.v1.FinishJobRequest
-	24, // 30: cellshift.v1.WorkService.PrepareSequences:input_type -> cellshift.v1.PrepareSequencesRequest
-	26, // 31: cellshift.v1.WorkService.PrepareCutover:input_type -> cellshift.v1.PrepareCutoverRequest
-	28, // 32: cellshift.v1.WorkService.DecideCutover:input_type -> cellshift.v1.DecideCutoverRequest
-	30, // 33: cellshift.v1.WorkService.CompleteCutover:input_type -> cellshift.v1.CompleteCutoverRequest
-	16, // 34: cellshift.v1.WorkService.WatchJobs:output_type -> cellshift.v1.WatchJobsResponse
-	18, // 35: cellshift.v1.WorkService.Heartbeat:output_type -> cellshift.v1.HeartbeatResponse
-	21, // 36: cellshift.v1.WorkService.SetPhase:output_type -> cellshift.v1.SetPhaseResponse
-	23, // 37: cellshift.v1.WorkService.FinishJob:output_type -> cellshift.v1.FinishJobResponse
-	25, // 38: cellshift.v1.WorkService.PrepareSequences:output_type -> cellshift.v1.PrepareSequencesResponse
-	27, // 39: cellshift.v1.WorkService.PrepareCutover:output_type -> cellshift.v1.PrepareCutoverResponse
-	29, // 40: cellshift.v1.WorkService.DecideCutover:output_type -> cellshift.v1.DecideCutoverResponse
-	31, // 41: cellshift.v1.WorkService.CompleteCutover:output_type -> cellshift.v1.CompleteCutoverResponse
-	34, // [34:42] is the sub-list for method output_type
-	26, // [26:34] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	7,  // 8: cellshift.v1.Replication.copy_audit:type_name -> cellshift.v1.CopyAudit
+	2,  // 9: cellshift.v1.CopyAudit.state:type_name -> cellshift.v1.CopyAuditState
+	1,  // 10: cellshift.v1.Planning.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	11, // 11: cellshift.v1.Progress.verification:type_name -> cellshift.v1.Verification
+	10, // 12: cellshift.v1.Progress.tables:type_name -> cellshift.v1.TableProgress
+	13, // 13: cellshift.v1.Plan.problems:type_name -> cellshift.v1.Problem
+	14, // 14: cellshift.v1.Plan.tables:type_name -> cellshift.v1.TableSize
+	5,  // 15: cellshift.v1.WatchJobsResponse.jobs:type_name -> cellshift.v1.Job
+	12, // 16: cellshift.v1.HeartbeatRequest.progress:type_name -> cellshift.v1.Progress
+	21, // 17: cellshift.v1.SetPhaseRequest.lease:type_name -> cellshift.v1.JobLease
+	0,  // 18: cellshift.v1.SetPhaseRequest.phase:type_name -> cellshift.v1.Phase
+	21, // 19: cellshift.v1.FinishJobRequest.lease:type_name -> cellshift.v1.JobLease
+	15, // 20: cellshift.v1.FinishJobRequest.plan:type_name -> cellshift.v1.Plan
+	12, // 21: cellshift.v1.FinishJobRequest.progress:type_name -> cellshift.v1.Progress
+	21, // 22: cellshift.v1.PrepareSequencesRequest.lease:type_name -> cellshift.v1.JobLease
+	21, // 23: cellshift.v1.PrepareCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	12, // 24: cellshift.v1.PrepareCutoverRequest.progress:type_name -> cellshift.v1.Progress
+	21, // 25: cellshift.v1.DecideCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	21, // 26: cellshift.v1.CompleteCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	16, // 27: cellshift.v1.CompleteCutoverRequest.timeline:type_name -> cellshift.v1.CutoverTimeline
+	21, // 28: cellshift.v1.FinishCopyAuditRequest.lease:type_name -> cellshift.v1.JobLease
+	7,  // 29: cellshift.v1.FinishCopyAuditRequest.result:type_name -> cellshift.v1.CopyAudit
+	17, // 30: cellshift.v1.WorkService.WatchJobs:input_type -> cellshift.v1.WatchJobsRequest
+	19, // 31: cellshift.v1.WorkService.Heartbeat:input_type -> cellshift.v1.HeartbeatRequest
+	22, // 32: cellshift.v1.WorkService.SetPhase:input_type -> cellshift.v1.SetPhaseRequest
+	24, // 33: cellshift.v1.WorkService.FinishJob:input_type -> cellshift.v1.FinishJobRequest
+	26, // 34: cellshift.v1.WorkService.PrepareSequences:input_type -> cellshift.v1.PrepareSequencesRequest
+	28, // 35: cellshift.v1.WorkService.PrepareCutover:input_type -> cellshift.v1.PrepareCutoverRequest
+	30, // 36: cellshift.v1.WorkService.DecideCutover:input_type -> cellshift.v1.DecideCutoverRequest
+	32, // 37: cellshift.v1.WorkService.CompleteCutover:input_type -> cellshift.v1.CompleteCutoverRequest
+	34, // 38: cellshift.v1.WorkService.FinishCopyAudit:input_type -> cellshift.v1.FinishCopyAuditRequest
+	18, // 39: cellshift.v1.WorkService.WatchJobs:output_type -> cellshift.v1.WatchJobsResponse
+	20, // 40: cellshift.v1.WorkService.Heartbeat:output_type -> cellshift.v1.HeartbeatResponse
+	23, // 41: cellshift.v1.WorkService.SetPhase:output_type -> cellshift.v1.SetPhaseResponse
+	25, // 42: cellshift.v1.WorkService.FinishJob:output_type -> cellshift.v1.FinishJobResponse
+	27, // 43: cellshift.v1.WorkService.PrepareSequences:output_type -> cellshift.v1.PrepareSequencesResponse
+	29, // 44: cellshift.v1.WorkService.PrepareCutover:output_type -> cellshift.v1.PrepareCutoverResponse
+	31, // 45: cellshift.v1.WorkService.DecideCutover:output_type -> cellshift.v1.DecideCutoverResponse
+	33, // 46: cellshift.v1.WorkService.CompleteCutover:output_type -> cellshift.v1.CompleteCutoverResponse
+	35, // 47: cellshift.v1.WorkService.FinishCopyAudit:output_type -> cellshift.v1.FinishCopyAuditResponse
+	39, // [39:48] is the sub-list for method output_type
+	30, // [30:39] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_v1_work_proto_init() }
@@ -2408,8 +2732,8 @@ func file_cellshift_v1_work_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellshift_v1_work_proto_rawDesc), len(file_cellshift_v1_work_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   30,
+			NumEnums:      3,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -236,13 +236,17 @@ func (t Tenant) PurgeCopies() error {
 	}
 	t.Move.Error = ""
 	t.setPhase(cellshiftv1.Phase_PHASE_PURGING)
+	t.startPurgeJob()
+	return nil
+}
+
+func (t Tenant) startPurgeJob() {
 	t.endReverse("")
 	if t.Job != nil {
 		t.changeJobKind(authorityv1.JobKind_JOB_KIND_PURGE)
-		return nil
+		return
 	}
 	t.purgeNextCopy()
-	return nil
 }
 
 // purgeNextCopy creates the job for one retained copy, or finishes the purge.

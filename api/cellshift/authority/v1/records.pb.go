@@ -267,8 +267,10 @@ type Tenant struct {
 	// The request that started the move, and the one that prepared the latest attempt.
 	StartRequestId   string `protobuf:"bytes,12,opt,name=start_request_id,json=startRequestId,proto3" json:"start_request_id,omitempty"`
 	PrepareRequestId string `protobuf:"bytes,13,opt,name=prepare_request_id,json=prepareRequestId,proto3" json:"prepare_request_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// At most one per cell, oldest first.
+	CopyAudits    []*v1.CopyAudit `protobuf:"bytes,14,rep,name=copy_audits,json=copyAudits,proto3" json:"copy_audits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tenant) Reset() {
@@ -390,6 +392,13 @@ func (x *Tenant) GetPrepareRequestId() string {
 		return x.PrepareRequestId
 	}
 	return ""
+}
+
+func (x *Tenant) GetCopyAudits() []*v1.CopyAudit {
+	if x != nil {
+		return x.CopyAudits
+	}
+	return nil
 }
 
 // MoverId names one run of a mover.
@@ -1484,7 +1493,7 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"$cellshift/authority/v1/records.proto\x12\x16cellshift.authority.v1\x1a\x1bcellshift/v1/operator.proto\x1a\x18cellshift/v1/route.proto\x1a\x17cellshift/v1/work.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"A\n" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\x05R\rformatVersion\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xfc\x03\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xb6\x04\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x03R\x05epoch\x12\x1e\n" +
@@ -1501,7 +1510,9 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	" \x01(\v2\x1b.cellshift.authority.v1.JobR\x03job\x129\n" +
 	"\acutover\x18\v \x01(\v2\x1f.cellshift.authority.v1.CutoverR\acutover\x12(\n" +
 	"\x10start_request_id\x18\f \x01(\tR\x0estartRequestId\x12,\n" +
-	"\x12prepare_request_id\x18\r \x01(\tR\x10prepareRequestId\"?\n" +
+	"\x12prepare_request_id\x18\r \x01(\tR\x10prepareRequestId\x128\n" +
+	"\vcopy_audits\x18\x0e \x03(\v2\x17.cellshift.v1.CopyAuditR\n" +
+	"copyAudits\"?\n" +
 	"\aMoverId\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\tR\vincarnation\"\xb7\x03\n" +
@@ -1669,52 +1680,54 @@ var file_cellshift_authority_v1_records_proto_goTypes = []any{
 	nil,                           // 23: cellshift.authority.v1.Backup.AuditEventsEntry
 	nil,                           // 24: cellshift.authority.v1.Backup.EarlierMovesEntry
 	(*v1.Move)(nil),               // 25: cellshift.v1.Move
-	(v1.Phase)(0),                 // 26: cellshift.v1.Phase
-	(*v1.CellAddress)(nil),        // 27: cellshift.v1.CellAddress
-	(*v1.Progress)(nil),           // 28: cellshift.v1.Progress
-	(*v1.TableProgress)(nil),      // 29: cellshift.v1.TableProgress
-	(v1.CollisionPolicy)(0),       // 30: cellshift.v1.CollisionPolicy
-	(*v1.Plan)(nil),               // 31: cellshift.v1.Plan
-	(*timestamppb.Timestamp)(nil), // 32: google.protobuf.Timestamp
-	(*v1.Settings)(nil),           // 33: cellshift.v1.Settings
-	(*v1.AuditEvent)(nil),         // 34: cellshift.v1.AuditEvent
+	(*v1.CopyAudit)(nil),          // 26: cellshift.v1.CopyAudit
+	(v1.Phase)(0),                 // 27: cellshift.v1.Phase
+	(*v1.CellAddress)(nil),        // 28: cellshift.v1.CellAddress
+	(*v1.Progress)(nil),           // 29: cellshift.v1.Progress
+	(*v1.TableProgress)(nil),      // 30: cellshift.v1.TableProgress
+	(v1.CollisionPolicy)(0),       // 31: cellshift.v1.CollisionPolicy
+	(*v1.Plan)(nil),               // 32: cellshift.v1.Plan
+	(*timestamppb.Timestamp)(nil), // 33: google.protobuf.Timestamp
+	(*v1.Settings)(nil),           // 34: cellshift.v1.Settings
+	(*v1.AuditEvent)(nil),         // 35: cellshift.v1.AuditEvent
 }
 var file_cellshift_authority_v1_records_proto_depIdxs = []int32{
 	25, // 0: cellshift.authority.v1.Tenant.move:type_name -> cellshift.v1.Move
 	6,  // 1: cellshift.authority.v1.Tenant.job:type_name -> cellshift.authority.v1.Job
 	7,  // 2: cellshift.authority.v1.Tenant.cutover:type_name -> cellshift.authority.v1.Cutover
-	0,  // 3: cellshift.authority.v1.Job.kind:type_name -> cellshift.authority.v1.JobKind
-	5,  // 4: cellshift.authority.v1.Job.mover:type_name -> cellshift.authority.v1.MoverId
-	26, // 5: cellshift.authority.v1.Job.phase:type_name -> cellshift.v1.Phase
-	1,  // 6: cellshift.authority.v1.Cutover.decision:type_name -> cellshift.authority.v1.Decision
-	27, // 7: cellshift.authority.v1.Cell.address:type_name -> cellshift.v1.CellAddress
-	2,  // 8: cellshift.authority.v1.Cell.state:type_name -> cellshift.authority.v1.CellState
-	5,  // 9: cellshift.authority.v1.Mover.id:type_name -> cellshift.authority.v1.MoverId
-	28, // 10: cellshift.authority.v1.Mover.progress:type_name -> cellshift.v1.Progress
-	29, // 11: cellshift.authority.v1.TableProgressList.tables:type_name -> cellshift.v1.TableProgress
-	30, // 12: cellshift.authority.v1.PlanJob.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	5,  // 13: cellshift.authority.v1.PlanJob.mover:type_name -> cellshift.authority.v1.MoverId
-	31, // 14: cellshift.authority.v1.PlanJob.plan:type_name -> cellshift.v1.Plan
-	20, // 15: cellshift.authority.v1.FleetStatus.cells:type_name -> cellshift.authority.v1.FleetStatus.CellsEntry
-	26, // 16: cellshift.authority.v1.PhaseEvent.phase:type_name -> cellshift.v1.Phase
-	32, // 17: cellshift.authority.v1.PhaseEvent.time:type_name -> google.protobuf.Timestamp
-	21, // 18: cellshift.authority.v1.Backup.tenants:type_name -> cellshift.authority.v1.Backup.TenantsEntry
-	22, // 19: cellshift.authority.v1.Backup.cells:type_name -> cellshift.authority.v1.Backup.CellsEntry
-	9,  // 20: cellshift.authority.v1.Backup.tenancy:type_name -> cellshift.authority.v1.Document
-	9,  // 21: cellshift.authority.v1.Backup.ledger:type_name -> cellshift.authority.v1.Document
-	33, // 22: cellshift.authority.v1.Backup.settings:type_name -> cellshift.v1.Settings
-	23, // 23: cellshift.authority.v1.Backup.audit_events:type_name -> cellshift.authority.v1.Backup.AuditEventsEntry
-	24, // 24: cellshift.authority.v1.Backup.earlier_moves:type_name -> cellshift.authority.v1.Backup.EarlierMovesEntry
-	15, // 25: cellshift.authority.v1.FleetStatus.CellsEntry.value:type_name -> cellshift.authority.v1.CellStatus
-	4,  // 26: cellshift.authority.v1.Backup.TenantsEntry.value:type_name -> cellshift.authority.v1.Tenant
-	8,  // 27: cellshift.authority.v1.Backup.CellsEntry.value:type_name -> cellshift.authority.v1.Cell
-	34, // 28: cellshift.authority.v1.Backup.AuditEventsEntry.value:type_name -> cellshift.v1.AuditEvent
-	25, // 29: cellshift.authority.v1.Backup.EarlierMovesEntry.value:type_name -> cellshift.v1.Move
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	26, // 3: cellshift.authority.v1.Tenant.copy_audits:type_name -> cellshift.v1.CopyAudit
+	0,  // 4: cellshift.authority.v1.Job.kind:type_name -> cellshift.authority.v1.JobKind
+	5,  // 5: cellshift.authority.v1.Job.mover:type_name -> cellshift.authority.v1.MoverId
+	27, // 6: cellshift.authority.v1.Job.phase:type_name -> cellshift.v1.Phase
+	1,  // 7: cellshift.authority.v1.Cutover.decision:type_name -> cellshift.authority.v1.Decision
+	28, // 8: cellshift.authority.v1.Cell.address:type_name -> cellshift.v1.CellAddress
+	2,  // 9: cellshift.authority.v1.Cell.state:type_name -> cellshift.authority.v1.CellState
+	5,  // 10: cellshift.authority.v1.Mover.id:type_name -> cellshift.authority.v1.MoverId
+	29, // 11: cellshift.authority.v1.Mover.progress:type_name -> cellshift.v1.Progress
+	30, // 12: cellshift.authority.v1.TableProgressList.tables:type_name -> cellshift.v1.TableProgress
+	31, // 13: cellshift.authority.v1.PlanJob.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	5,  // 14: cellshift.authority.v1.PlanJob.mover:type_name -> cellshift.authority.v1.MoverId
+	32, // 15: cellshift.authority.v1.PlanJob.plan:type_name -> cellshift.v1.Plan
+	20, // 16: cellshift.authority.v1.FleetStatus.cells:type_name -> cellshift.authority.v1.FleetStatus.CellsEntry
+	27, // 17: cellshift.authority.v1.PhaseEvent.phase:type_name -> cellshift.v1.Phase
+	33, // 18: cellshift.authority.v1.PhaseEvent.time:type_name -> google.protobuf.Timestamp
+	21, // 19: cellshift.authority.v1.Backup.tenants:type_name -> cellshift.authority.v1.Backup.TenantsEntry
+	22, // 20: cellshift.authority.v1.Backup.cells:type_name -> cellshift.authority.v1.Backup.CellsEntry
+	9,  // 21: cellshift.authority.v1.Backup.tenancy:type_name -> cellshift.authority.v1.Document
+	9,  // 22: cellshift.authority.v1.Backup.ledger:type_name -> cellshift.authority.v1.Document
+	34, // 23: cellshift.authority.v1.Backup.settings:type_name -> cellshift.v1.Settings
+	23, // 24: cellshift.authority.v1.Backup.audit_events:type_name -> cellshift.authority.v1.Backup.AuditEventsEntry
+	24, // 25: cellshift.authority.v1.Backup.earlier_moves:type_name -> cellshift.authority.v1.Backup.EarlierMovesEntry
+	15, // 26: cellshift.authority.v1.FleetStatus.CellsEntry.value:type_name -> cellshift.authority.v1.CellStatus
+	4,  // 27: cellshift.authority.v1.Backup.TenantsEntry.value:type_name -> cellshift.authority.v1.Tenant
+	8,  // 28: cellshift.authority.v1.Backup.CellsEntry.value:type_name -> cellshift.authority.v1.Cell
+	35, // 29: cellshift.authority.v1.Backup.AuditEventsEntry.value:type_name -> cellshift.v1.AuditEvent
+	25, // 30: cellshift.authority.v1.Backup.EarlierMovesEntry.value:type_name -> cellshift.v1.Move
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_authority_v1_records_proto_init() }

@@ -100,6 +100,12 @@ const (
 	// OperatorServicePurgeMoveProcedure is the fully-qualified name of the OperatorService's PurgeMove
 	// RPC.
 	OperatorServicePurgeMoveProcedure = "/cellshift.v1.OperatorService/PurgeMove"
+	// OperatorServiceRestartCopyAuditProcedure is the fully-qualified name of the OperatorService's
+	// RestartCopyAudit RPC.
+	OperatorServiceRestartCopyAuditProcedure = "/cellshift.v1.OperatorService/RestartCopyAudit"
+	// OperatorServiceWaiveCopyAuditsProcedure is the fully-qualified name of the OperatorService's
+	// WaiveCopyAudits RPC.
+	OperatorServiceWaiveCopyAuditsProcedure = "/cellshift.v1.OperatorService/WaiveCopyAudits"
 	// OperatorServiceSetMoveLimitsProcedure is the fully-qualified name of the OperatorService's
 	// SetMoveLimits RPC.
 	OperatorServiceSetMoveLimitsProcedure = "/cellshift.v1.OperatorService/SetMoveLimits"
@@ -174,9 +180,13 @@ type OperatorServiceClient interface {
 	CutoverMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
 	// RevertMove starts a move to the previous owner, which reuses the reverse job. It has finished at MOVED.
 	RevertMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
-	// PurgeMove deletes every retained copy of the tenant. It has finished at DONE;
-	// on a failure the phase leaves PURGING and the error is set.
+	// PurgeMove deletes every retained copy of the tenant, after waiting for a running copy audit. It has
+	// finished at DONE; on a failure, also of the audit, the phase leaves PURGING and the error is set.
 	PurgeMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
+	// RestartCopyAudit compares the previous owner's copy with the owner again. It has finished when no entry of copy_audits is RUNNING.
+	RestartCopyAudit(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
+	// WaiveCopyAudits allows the tenant's old copies to be purged or overwritten, whatever their audits have found.
+	WaiveCopyAudits(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
 	SetMoveLimits(context.Context, *v1.SetMoveLimitsRequest) (*v1.MoveResponse, error)
 	GetSettings(context.Context, *v1.GetSettingsRequest) (*v1.SettingsResponse, error)
 	// UpdateSettings replaces the fields that are present. Zero selects the default.
@@ -344,6 +354,18 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(operatorServiceMethods.ByName("PurgeMove")),
 			connect.WithClientOptions(opts...),
 		),
+		restartCopyAudit: connect.NewClient[v1.MoveRequest, v1.MoveResponse](
+			httpClient,
+			baseURL+OperatorServiceRestartCopyAuditProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("RestartCopyAudit")),
+			connect.WithClientOptions(opts...),
+		),
+		waiveCopyAudits: connect.NewClient[v1.MoveRequest, v1.MoveResponse](
+			httpClient,
+			baseURL+OperatorServiceWaiveCopyAuditsProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("WaiveCopyAudits")),
+			connect.WithClientOptions(opts...),
+		),
 		setMoveLimits: connect.NewClient[v1.SetMoveLimitsRequest, v1.MoveResponse](
 			httpClient,
 			baseURL+OperatorServiceSetMoveLimitsProcedure,
@@ -415,40 +437,42 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 
 // operatorServiceClient implements OperatorServiceClient.
 type operatorServiceClient struct {
-	applyTenancy    *connect.Client[v1.ApplyTenancyRequest, v1.ApplyTenancyResponse]
-	getTenancy      *connect.Client[v1.GetTenancyRequest, v1.GetTenancyResponse]
-	addCell         *connect.Client[v1.AddCellRequest, v1.AddCellResponse]
-	listCells       *connect.Client[v1.ListCellsRequest, v1.ListCellsResponse]
-	removeCell      *connect.Client[v1.RemoveCellRequest, v1.RemoveCellResponse]
-	drainCell       *connect.Client[v1.DrainCellRequest, v1.DrainCellResponse]
-	rebalance       *connect.Client[v1.RebalanceRequest, v1.RebalanceResponse]
-	createTenant    *connect.Client[v1.CreateTenantRequest, v1.CreateTenantResponse]
-	listTenants     *connect.Client[v1.ListTenantsRequest, v1.ListTenantsResponse]
-	planMove        *connect.Client[v1.PlanMoveRequest, v1.PlanMoveResponse]
-	startMove       *connect.Client[v1.StartMoveRequest, v1.MoveResponse]
-	startMoves      *connect.Client[v1.StartMovesRequest, v1.StartMovesResponse]
-	getMove         *connect.Client[v1.MoveRequest, v1.MoveResponse]
-	listMoves       *connect.Client[v1.ListMovesRequest, v1.ListMovesResponse]
-	watchMove       *connect.Client[v1.MoveRequest, v1.MoveResponse]
-	getMoveHistory  *connect.Client[v1.MoveRequest, v1.GetMoveHistoryResponse]
-	pauseMove       *connect.Client[v1.MoveRequest, v1.MoveResponse]
-	resumeMove      *connect.Client[v1.MoveRequest, v1.MoveResponse]
-	verifyMove      *connect.Client[v1.MoveRequest, v1.MoveResponse]
-	abortMove       *connect.Client[v1.MoveRequest, v1.MoveResponse]
-	cutoverMove     *connect.Client[v1.MoveRequest, v1.MoveResponse]
-	revertMove      *connect.Client[v1.MoveRequest, v1.MoveResponse]
-	purgeMove       *connect.Client[v1.MoveRequest, v1.MoveResponse]
-	setMoveLimits   *connect.Client[v1.SetMoveLimitsRequest, v1.MoveResponse]
-	getSettings     *connect.Client[v1.GetSettingsRequest, v1.SettingsResponse]
-	updateSettings  *connect.Client[v1.UpdateSettingsRequest, v1.SettingsResponse]
-	listMovers      *connect.Client[v1.ListMoversRequest, v1.ListMoversResponse]
-	drainMover      *connect.Client[v1.DrainMoverRequest, v1.DrainMoverResponse]
-	listMembers     *connect.Client[v1.ListMembersRequest, v1.ListMembersResponse]
-	addMember       *connect.Client[v1.AddMemberRequest, v1.AddMemberResponse]
-	removeMember    *connect.Client[v1.RemoveMemberRequest, v1.RemoveMemberResponse]
-	backup          *connect.Client[v1.BackupRequest, v1.BackupResponse]
-	restore         *connect.Client[v1.RestoreRequest, v1.RestoreResponse]
-	listAuditEvents *connect.Client[v1.ListAuditEventsRequest, v1.ListAuditEventsResponse]
+	applyTenancy     *connect.Client[v1.ApplyTenancyRequest, v1.ApplyTenancyResponse]
+	getTenancy       *connect.Client[v1.GetTenancyRequest, v1.GetTenancyResponse]
+	addCell          *connect.Client[v1.AddCellRequest, v1.AddCellResponse]
+	listCells        *connect.Client[v1.ListCellsRequest, v1.ListCellsResponse]
+	removeCell       *connect.Client[v1.RemoveCellRequest, v1.RemoveCellResponse]
+	drainCell        *connect.Client[v1.DrainCellRequest, v1.DrainCellResponse]
+	rebalance        *connect.Client[v1.RebalanceRequest, v1.RebalanceResponse]
+	createTenant     *connect.Client[v1.CreateTenantRequest, v1.CreateTenantResponse]
+	listTenants      *connect.Client[v1.ListTenantsRequest, v1.ListTenantsResponse]
+	planMove         *connect.Client[v1.PlanMoveRequest, v1.PlanMoveResponse]
+	startMove        *connect.Client[v1.StartMoveRequest, v1.MoveResponse]
+	startMoves       *connect.Client[v1.StartMovesRequest, v1.StartMovesResponse]
+	getMove          *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	listMoves        *connect.Client[v1.ListMovesRequest, v1.ListMovesResponse]
+	watchMove        *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	getMoveHistory   *connect.Client[v1.MoveRequest, v1.GetMoveHistoryResponse]
+	pauseMove        *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	resumeMove       *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	verifyMove       *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	abortMove        *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	cutoverMove      *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	revertMove       *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	purgeMove        *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	restartCopyAudit *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	waiveCopyAudits  *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	setMoveLimits    *connect.Client[v1.SetMoveLimitsRequest, v1.MoveResponse]
+	getSettings      *connect.Client[v1.GetSettingsRequest, v1.SettingsResponse]
+	updateSettings   *connect.Client[v1.UpdateSettingsRequest, v1.SettingsResponse]
+	listMovers       *connect.Client[v1.ListMoversRequest, v1.ListMoversResponse]
+	drainMover       *connect.Client[v1.DrainMoverRequest, v1.DrainMoverResponse]
+	listMembers      *connect.Client[v1.ListMembersRequest, v1.ListMembersResponse]
+	addMember        *connect.Client[v1.AddMemberRequest, v1.AddMemberResponse]
+	removeMember     *connect.Client[v1.RemoveMemberRequest, v1.RemoveMemberResponse]
+	backup           *connect.Client[v1.BackupRequest, v1.BackupResponse]
+	restore          *connect.Client[v1.RestoreRequest, v1.RestoreResponse]
+	listAuditEvents  *connect.Client[v1.ListAuditEventsRequest, v1.ListAuditEventsResponse]
 }
 
 // ApplyTenancy calls cellshift.v1.OperatorService.ApplyTenancy.
@@ -654,6 +678,24 @@ func (c *operatorServiceClient) PurgeMove(ctx context.Context, req *v1.MoveReque
 	return nil, err
 }
 
+// RestartCopyAudit calls cellshift.v1.OperatorService.RestartCopyAudit.
+func (c *operatorServiceClient) RestartCopyAudit(ctx context.Context, req *v1.MoveRequest) (*v1.MoveResponse, error) {
+	response, err := c.restartCopyAudit.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// WaiveCopyAudits calls cellshift.v1.OperatorService.WaiveCopyAudits.
+func (c *operatorServiceClient) WaiveCopyAudits(ctx context.Context, req *v1.MoveRequest) (*v1.MoveResponse, error) {
+	response, err := c.waiveCopyAudits.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // SetMoveLimits calls cellshift.v1.OperatorService.SetMoveLimits.
 func (c *operatorServiceClient) SetMoveLimits(ctx context.Context, req *v1.SetMoveLimitsRequest) (*v1.MoveResponse, error) {
 	response, err := c.setMoveLimits.CallUnary(ctx, connect.NewRequest(req))
@@ -790,9 +832,13 @@ type OperatorServiceHandler interface {
 	CutoverMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
 	// RevertMove starts a move to the previous owner, which reuses the reverse job. It has finished at MOVED.
 	RevertMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
-	// PurgeMove deletes every retained copy of the tenant. It has finished at DONE;
-	// on a failure the phase leaves PURGING and the error is set.
+	// PurgeMove deletes every retained copy of the tenant, after waiting for a running copy audit. It has
+	// finished at DONE; on a failure, also of the audit, the phase leaves PURGING and the error is set.
 	PurgeMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
+	// RestartCopyAudit compares the previous owner's copy with the owner again. It has finished when no entry of copy_audits is RUNNING.
+	RestartCopyAudit(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
+	// WaiveCopyAudits allows the tenant's old copies to be purged or overwritten, whatever their audits have found.
+	WaiveCopyAudits(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
 	SetMoveLimits(context.Context, *v1.SetMoveLimitsRequest) (*v1.MoveResponse, error)
 	GetSettings(context.Context, *v1.GetSettingsRequest) (*v1.SettingsResponse, error)
 	// UpdateSettings replaces the fields that are present. Zero selects the default.
@@ -956,6 +1002,18 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(operatorServiceMethods.ByName("PurgeMove")),
 		connect.WithHandlerOptions(opts...),
 	)
+	operatorServiceRestartCopyAuditHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceRestartCopyAuditProcedure,
+		svc.RestartCopyAudit,
+		connect.WithSchema(operatorServiceMethods.ByName("RestartCopyAudit")),
+		connect.WithHandlerOptions(opts...),
+	)
+	operatorServiceWaiveCopyAuditsHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceWaiveCopyAuditsProcedure,
+		svc.WaiveCopyAudits,
+		connect.WithSchema(operatorServiceMethods.ByName("WaiveCopyAudits")),
+		connect.WithHandlerOptions(opts...),
+	)
 	operatorServiceSetMoveLimitsHandler := connect.NewUnaryHandlerSimple(
 		OperatorServiceSetMoveLimitsProcedure,
 		svc.SetMoveLimits,
@@ -1070,6 +1128,10 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 			operatorServiceRevertMoveHandler.ServeHTTP(w, r)
 		case OperatorServicePurgeMoveProcedure:
 			operatorServicePurgeMoveHandler.ServeHTTP(w, r)
+		case OperatorServiceRestartCopyAuditProcedure:
+			operatorServiceRestartCopyAuditHandler.ServeHTTP(w, r)
+		case OperatorServiceWaiveCopyAuditsProcedure:
+			operatorServiceWaiveCopyAuditsHandler.ServeHTTP(w, r)
 		case OperatorServiceSetMoveLimitsProcedure:
 			operatorServiceSetMoveLimitsHandler.ServeHTTP(w, r)
 		case OperatorServiceGetSettingsProcedure:
@@ -1191,6 +1253,14 @@ func (UnimplementedOperatorServiceHandler) RevertMove(context.Context, *v1.MoveR
 
 func (UnimplementedOperatorServiceHandler) PurgeMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.OperatorService.PurgeMove is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) RestartCopyAudit(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.OperatorService.RestartCopyAudit is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) WaiveCopyAudits(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.OperatorService.WaiveCopyAudits is not implemented"))
 }
 
 func (UnimplementedOperatorServiceHandler) SetMoveLimits(context.Context, *v1.SetMoveLimitsRequest) (*v1.MoveResponse, error) {

@@ -53,6 +53,9 @@ const (
 	// WorkServiceCompleteCutoverProcedure is the fully-qualified name of the WorkService's
 	// CompleteCutover RPC.
 	WorkServiceCompleteCutoverProcedure = "/cellshift.v1.WorkService/CompleteCutover"
+	// WorkServiceFinishCopyAuditProcedure is the fully-qualified name of the WorkService's
+	// FinishCopyAudit RPC.
+	WorkServiceFinishCopyAuditProcedure = "/cellshift.v1.WorkService/FinishCopyAudit"
 )
 
 // WorkServiceClient is a client for the cellshift.v1.WorkService service.
@@ -73,6 +76,8 @@ type WorkServiceClient interface {
 	DecideCutover(context.Context, *v1.DecideCutoverRequest) (*v1.DecideCutoverResponse, error)
 	// CompleteCutover reports that the decision was applied to the cells, and ends buffering.
 	CompleteCutover(context.Context, *v1.CompleteCutoverRequest) (*v1.CompleteCutoverResponse, error)
+	// FinishCopyAudit durably records the result of Replication.copy_audit.
+	FinishCopyAudit(context.Context, *v1.FinishCopyAuditRequest) (*v1.FinishCopyAuditResponse, error)
 }
 
 // NewWorkServiceClient constructs a client for the cellshift.v1.WorkService service. By default, it
@@ -134,6 +139,12 @@ func NewWorkServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(workServiceMethods.ByName("CompleteCutover")),
 			connect.WithClientOptions(opts...),
 		),
+		finishCopyAudit: connect.NewClient[v1.FinishCopyAuditRequest, v1.FinishCopyAuditResponse](
+			httpClient,
+			baseURL+WorkServiceFinishCopyAuditProcedure,
+			connect.WithSchema(workServiceMethods.ByName("FinishCopyAudit")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -147,6 +158,7 @@ type workServiceClient struct {
 	prepareCutover   *connect.Client[v1.PrepareCutoverRequest, v1.PrepareCutoverResponse]
 	decideCutover    *connect.Client[v1.DecideCutoverRequest, v1.DecideCutoverResponse]
 	completeCutover  *connect.Client[v1.CompleteCutoverRequest, v1.CompleteCutoverResponse]
+	finishCopyAudit  *connect.Client[v1.FinishCopyAuditRequest, v1.FinishCopyAuditResponse]
 }
 
 // WatchJobs calls cellshift.v1.WorkService.WatchJobs.
@@ -217,6 +229,15 @@ func (c *workServiceClient) CompleteCutover(ctx context.Context, req *v1.Complet
 	return nil, err
 }
 
+// FinishCopyAudit calls cellshift.v1.WorkService.FinishCopyAudit.
+func (c *workServiceClient) FinishCopyAudit(ctx context.Context, req *v1.FinishCopyAuditRequest) (*v1.FinishCopyAuditResponse, error) {
+	response, err := c.finishCopyAudit.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // WorkServiceHandler is an implementation of the cellshift.v1.WorkService service.
 type WorkServiceHandler interface {
 	// WatchJobs sends the mover's complete job list on each change, and at least once per second.
@@ -235,6 +256,8 @@ type WorkServiceHandler interface {
 	DecideCutover(context.Context, *v1.DecideCutoverRequest) (*v1.DecideCutoverResponse, error)
 	// CompleteCutover reports that the decision was applied to the cells, and ends buffering.
 	CompleteCutover(context.Context, *v1.CompleteCutoverRequest) (*v1.CompleteCutoverResponse, error)
+	// FinishCopyAudit durably records the result of Replication.copy_audit.
+	FinishCopyAudit(context.Context, *v1.FinishCopyAuditRequest) (*v1.FinishCopyAuditResponse, error)
 }
 
 // NewWorkServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -292,6 +315,12 @@ func NewWorkServiceHandler(svc WorkServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(workServiceMethods.ByName("CompleteCutover")),
 		connect.WithHandlerOptions(opts...),
 	)
+	workServiceFinishCopyAuditHandler := connect.NewUnaryHandlerSimple(
+		WorkServiceFinishCopyAuditProcedure,
+		svc.FinishCopyAudit,
+		connect.WithSchema(workServiceMethods.ByName("FinishCopyAudit")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/cellshift.v1.WorkService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case WorkServiceWatchJobsProcedure:
@@ -310,6 +339,8 @@ func NewWorkServiceHandler(svc WorkServiceHandler, opts ...connect.HandlerOption
 			workServiceDecideCutoverHandler.ServeHTTP(w, r)
 		case WorkServiceCompleteCutoverProcedure:
 			workServiceCompleteCutoverHandler.ServeHTTP(w, r)
+		case WorkServiceFinishCopyAuditProcedure:
+			workServiceFinishCopyAuditHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -349,4 +380,8 @@ func (UnimplementedWorkServiceHandler) DecideCutover(context.Context, *v1.Decide
 
 func (UnimplementedWorkServiceHandler) CompleteCutover(context.Context, *v1.CompleteCutoverRequest) (*v1.CompleteCutoverResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.WorkService.CompleteCutover is not implemented"))
+}
+
+func (UnimplementedWorkServiceHandler) FinishCopyAudit(context.Context, *v1.FinishCopyAuditRequest) (*v1.FinishCopyAuditResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.WorkService.FinishCopyAudit is not implemented"))
 }

@@ -1,0 +1,207 @@
+package authority
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+)
+
+// A copy audit compares the previous owner's copy with the owner. The reverse job runs it, because
+// only that job can tell a lost row from a later write. These transitions keep the job alive until the
+// audit has a result, and keep every job from deleting or repairing a copy whose audit has failed.
+
+const (
+	auditRunning     = cellshiftv1.CopyAuditState_COPY_AUDIT_STATE_RUNNING
+	auditPassed      = cellshiftv1.CopyAuditState_COPY_AUDIT_STATE_PASSED
+	auditExplained   = cellshiftv1.CopyAuditState_COPY_AUDIT_STATE_EXPLAINED
+	auditFailed      = cellshiftv1.CopyAuditState_COPY_AUDIT_STATE_FAILED
+	auditInterrupted = cellshiftv1.CopyAuditState_COPY_AUDIT_STATE_INTERRUPTED
+	auditWaived      = cellshiftv1.CopyAuditState_COPY_AUDIT_STATE_WAIVED
+)
+
+// IsBlockingPurge reports whether audit has neither passed nor been waived.
+func IsBlockingPurge(audit *cellshiftv1.CopyAudit) bool {
+	return slices.Contains([]cellshiftv1.CopyAuditState{auditRunning, auditFailed, auditInterrupted}, audit.GetState())
+}
+
+func (t Tenant) findCopyAudit(cell string) *cellshiftv1.CopyAudit {
+	for _, audit := range t.GetCopyAudits() {
+		if audit.GetCell() == cell {
+			return audit
+		}
+	}
+	return nil
+}
+
+// GetJobCopyAudit returns the running or failed audit of the replication job's target, or nil.
+func (t Tenant) GetJobCopyAudit() *cellshiftv1.CopyAudit {
+	audit := t.findCopyAudit(t.GetJob().GetTarget())
+	if IsReplication(t.GetJob()) && (audit.GetState() == auditRunning || audit.GetState() == auditFailed) {
+		return audit
+	}
+	return nil
+}
+
+// IsAuditingCopy reports whether the job is a reverse job whose audit has no result yet.
+func (t Tenant) IsAuditingCopy() bool {
+	return t.GetJob().GetKind() == authorityv1.JobKind_JOB_KIND_REVERSE && t.GetJobCopyAudit().GetState() == auditRunning
+}
+
+// NeedsCopyAudit reports whether the previous owner's copy has no audit, because an earlier release stored its move.
+func (t Tenant) NeedsCopyAudit() bool {
+	move := t.GetMove()
+	return move.GetPhase() == cellshiftv1.Phase_PHASE_MOVED && len(t.GetCopyAudits()) == 0 &&
+		move.GetTarget() == t.GetCell() && slices.Contains(t.GetRetainedCells(), move.GetSource())
+}
+
+// AddMissingCopyAudit starts the audit for which NeedsCopyAudit is true, if its reverse job is still running.
+// Without that job, PurgeCopies and RestartCopyAudit start it.
+func (t Tenant) AddMissingCopyAudit() {
+	if t.NeedsCopyAudit() && t.Job.GetKind() == authorityv1.JobKind_JOB_KIND_REVERSE {
+		t.addCopyAudit(t.Job.GetTarget())
+	}
+}
+
+// addCopyAudit follows a flip from cell, and drops the audits of copies that no longer exist.
+func (t Tenant) addCopyAudit(cell string) {
+	t.CopyAudits = slices.DeleteFunc(t.CopyAudits, func(audit *cellshiftv1.CopyAudit) bool {
+		return audit.GetCell() == cell || !slices.Contains(t.RetainedCells, audit.GetCell())
+	})
+	t.CopyAudits = append(t.CopyAudits, &cellshiftv1.CopyAudit{Cell: cell, Epoch: t.Epoch, State: auditRunning, Request: 1})
+}
+
+// startReverseJob replaces the job with one that replicates to cell.
+func (t Tenant) startReverseJob(cell string, duration time.Duration) {
+	t.createJob(authorityv1.JobKind_JOB_KIND_REVERSE, cell)
+	t.Move.Reverse = &cellshiftv1.ReverseStatus{Running: true, ExpireTime: timestamppb.New(time.Now().Add(duration))}
+}
+
+// RestartCopyAudit audits the previous owner's copy again. If the reverse job has ended, it starts one for the audit's duration.
+func (t Tenant) RestartCopyAudit() error {
+	if err := t.CheckMove(); err != nil {
+		return err
+	}
+	if IsActive(t.Move) {
+		return NewError(ErrInvalidState, "the move of tenant %q is in phase %s: audit the old copy after it has finished", t.Key, GetPhaseName(t.Move.GetPhase()))
+	}
+	t.addInterruptedCopyAudit()
+	audit := t.getLatestCopyAudit()
+	switch {
+	case audit == nil:
+		return NewError(ErrInvalidState, "no previous owner holds a copy of tenant %q", t.Key)
+	case audit.GetState() == auditFailed && t.GetJobCopyAudit() == nil:
+		// Every difference would count as explained by the gap in the log.
+		return NewError(ErrInvalidState, "the reverse replication of tenant %q has ended, so its failed copy audit cannot be repeated: resolve the differences, then waive it", t.Key)
+	case audit.GetState() != auditRunning:
+		t.restartCopyAudit(audit)
+	}
+	return nil
+}
+
+// addInterruptedCopyAudit gives a move of an earlier release its audit, in the state that fits its job.
+func (t Tenant) addInterruptedCopyAudit() {
+	if t.AddMissingCopyAudit(); t.NeedsCopyAudit() {
+		t.addCopyAudit(t.Move.GetSource())
+		t.CopyAudits[0].State = auditInterrupted
+	}
+}
+
+// getLatestCopyAudit returns the audit of the previous owner's copy, or nil if that copy is gone.
+func (t Tenant) getLatestCopyAudit() *cellshiftv1.CopyAudit {
+	for _, audit := range t.CopyAudits {
+		if audit.GetEpoch() == t.Epoch && slices.Contains(t.RetainedCells, audit.GetCell()) {
+			return audit
+		}
+	}
+	return nil
+}
+
+// restartCopyAudit leaves a cleanup job in place; ResumeCopyAudit follows it.
+func (t Tenant) restartCopyAudit(audit *cellshiftv1.CopyAudit) {
+	audit.State, audit.Request, audit.Error = auditRunning, audit.GetRequest()+1, ""
+	audit.UnexplainedCount, audit.ExplainedCount, audit.Differences = 0, 0, nil
+	t.resumeCopyAudit()
+}
+
+// resumeCopyAudit starts a reverse job for a running audit that has no job.
+func (t Tenant) resumeCopyAudit() {
+	if audit := t.getLatestCopyAudit(); audit.GetState() == auditRunning && t.Job == nil {
+		audit.HasLogGap = true
+		t.startReverseJob(audit.GetCell(), 0)
+	}
+}
+
+// FinishCopyAudit records a mover's result. It ignores the result of an audit that was restarted or waived since.
+func (t Tenant) FinishCopyAudit(lease *cellshiftv1.JobLease, result *cellshiftv1.CopyAudit) error {
+	if err := t.CheckLease(lease); err != nil {
+		return err
+	}
+	audit := t.GetJobCopyAudit()
+	if audit.GetState() != auditRunning || audit.GetRequest() != result.GetRequest() {
+		return nil
+	}
+	audit.UnexplainedCount, audit.ExplainedCount, audit.Differences = result.GetUnexplainedCount(), result.GetExplainedCount(), result.GetDifferences()
+	switch {
+	case audit.GetUnexplainedCount() > 0:
+		audit.State = auditFailed
+		t.failWaitingPurge(audit)
+		if t.Job.GetKind() == authorityv1.JobKind_JOB_KIND_FORWARD && IsBeforeFlip(t.Move) {
+			t.Move.Error = t.newCopyAuditError(audit).Error()
+			t.endMove(true)
+		}
+		return nil
+	case audit.GetExplainedCount() > 0:
+		audit.State = auditExplained
+	default:
+		audit.State = auditPassed
+	}
+	t.continueAfterCopyAudit()
+	return nil
+}
+
+// WaiveCopyAudits overrides every audit that blocks a purge.
+func (t Tenant) WaiveCopyAudits() error {
+	if err := t.CheckMove(); err != nil {
+		return err
+	}
+	t.addInterruptedCopyAudit()
+	for _, audit := range t.CopyAudits {
+		if IsBlockingPurge(audit) {
+			audit.State = auditWaived
+		}
+	}
+	t.continueAfterCopyAudit()
+	return nil
+}
+
+// continueAfterCopyAudit ends a reverse job that was running only for its audit.
+func (t Tenant) continueAfterCopyAudit() {
+	switch {
+	case t.Move.GetPhase() == cellshiftv1.Phase_PHASE_PURGING && t.Job.GetKind() != authorityv1.JobKind_JOB_KIND_PURGE:
+		t.startPurgeJob()
+	case t.Job.GetKind() != authorityv1.JobKind_JOB_KIND_REVERSE:
+	case t.Move.GetPhase() != cellshiftv1.Phase_PHASE_MOVED || t.Move.GetOptions().GetNoReverse():
+		t.EndReverseJob(t.Job.GetId(), "")
+	}
+}
+
+func (t Tenant) failWaitingPurge(audit *cellshiftv1.CopyAudit) {
+	if t.Move.GetPhase() == cellshiftv1.Phase_PHASE_PURGING {
+		t.Move.Error, t.Move.Paused = t.newCopyAuditError(audit).Error(), false
+		t.setPhase(cellshiftv1.Phase_PHASE_MOVED)
+	}
+}
+
+func (t Tenant) newCopyAuditError(audit *cellshiftv1.CopyAudit) error {
+	result := "was interrupted (" + audit.GetError() + ")"
+	if audit.GetState() == auditFailed {
+		result = fmt.Sprintf("found %d keys that differ without an explanation, such as %q", audit.GetUnexplainedCount(), audit.GetDifferences()[:min(1, len(audit.GetDifferences()))])
+	}
+	return NewError(ErrInvalidState, "the copy audit of tenant %q on cell %s %s: the old copy is preserved until `cellshift move audit` passes, or waives the audit with --waive",
+		t.Key, audit.GetCell(), result)
+}

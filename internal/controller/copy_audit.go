@@ -1,0 +1,23 @@
+package controller
+
+import (
+	"context"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/controller/authority"
+)
+
+func (s operatorService) RestartCopyAudit(ctx context.Context, request *cellshiftv1.MoveRequest) (*cellshiftv1.MoveResponse, error) {
+	return s.updateMove(ctx, request.GetTenant(), authority.Tenant.RestartCopyAudit)
+}
+
+func (s operatorService) WaiveCopyAudits(ctx context.Context, request *cellshiftv1.MoveRequest) (*cellshiftv1.MoveResponse, error) {
+	return s.updateMove(ctx, request.GetTenant(), authority.Tenant.WaiveCopyAudits)
+}
+
+func (s workService) FinishCopyAudit(ctx context.Context, request *cellshiftv1.FinishCopyAuditRequest) (*cellshiftv1.FinishCopyAuditResponse, error) {
+	_, err := s.updateJob(ctx, "finish-copy-audit", request.GetLease(), func(tenant authority.Tenant) error {
+		return tenant.FinishCopyAudit(request.GetLease(), request.GetResult())
+	})
+	return &cellshiftv1.FinishCopyAuditResponse{}, err
+}

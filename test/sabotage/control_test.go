@@ -1,0 +1,25 @@
+package sabotage
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The control case: without a defect, no check reports anything.
+func TestMoveWithoutDefectPasses(t *testing.T) {
+	t.Parallel()
+	newFixture(t).runWithTenant(t, "move", func(t *testing.T, tenant *tenant) {
+		disable := tenant.enableFailpoints()
+		move := tenant.startReadyMove()
+		require.Greater(t, move.GetProgress().GetChunksTotal(), int64(4))
+		tenant.execSQL(sourceCell, "UPDATE projects SET counter = 1 WHERE id = %d", tenant.firstID)
+		tenant.waitForRound(sourceCell, targetCell)
+		expected := tenant.listRows(sourceCell)
+		tenant.runMoveCommand("cutover")
+		tenant.runMoveCommand("purge")
+		disable()
+		require.Empty(t, tenant.listMissingRows(targetCell, expected))
+		require.Empty(t, tenant.listRows(sourceCell))
+	})
+}
