@@ -13,12 +13,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/catalog"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/mover/progress"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
-	"github.com/cellshift/cellshift/internal/mover/verify"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/remap"
 )
@@ -163,7 +163,7 @@ func (job *job) retryWork(ctx context.Context, work func(context.Context, *assig
 			delay = minRetryDelay
 		}
 		level := slog.LevelWarn
-		if errors.Is(err, verify.ErrCatalogChanged) {
+		if errors.Is(err, catalog.ErrChanged) {
 			level = slog.LevelInfo
 		}
 		job.logger.Log(ctx, level, "job will resume", "delay", delay, "error", err)

@@ -9,21 +9,13 @@ import (
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/catalog"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
-
-// fingerprintSQL changes with any DDL on a permanent table, and is far cheaper than loading the schema.
-const fingerprintSQL = `
-	WITH relation AS MATERIALIZED (SELECT oid, xmin FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't' AND relkind <> 't')
-	SELECT count(*) || '/' || coalesce(sum(hashtext(xmin::text)), 0) FROM (
-		SELECT xmin FROM relation
-		UNION ALL SELECT xmin FROM pg_attribute WHERE attnum > 0 AND attrelid IN (SELECT oid FROM relation)
-		UNION ALL SELECT xmin FROM pg_trigger WHERE NOT tgisinternal AND tgrelid IN (SELECT oid FROM relation)
-		UNION ALL SELECT xmin FROM pg_constraint WHERE conrelid IN (SELECT oid FROM relation)) AS catalog_row`
 
 // The server ends the session of a paused controller that holds the installation lock.
 const (
@@ -38,7 +30,7 @@ type installation struct {
 }
 
 type installationVersion struct {
-	catalog                       string
+	digest                        catalog.Digest
 	tenancyRevision, cellRevision int64
 }
 
@@ -57,14 +49,15 @@ func lockInstallation(ctx context.Context, s session, work func() error) error {
 // ensureInstalled returns the cell's schema, after it has updated the fence for any DDL or new tenancy file.
 func (f *Fleet) ensureInstalled(ctx context.Context, s session) (*tenancy.Schema, error) {
 	version := installationVersion{tenancyRevision: f.store.Tenancy.GetEntry().Revision, cellRevision: f.store.Cells.GetEntry(s.name).CreateRevision}
-	if err := s.QueryRow(ctx, fingerprintSQL).Scan(&version.catalog); err != nil {
-		return nil, fmt.Errorf("read the catalog's fingerprint: %w", err)
+	var err error
+	if version.digest, err = catalog.ReadDigest(ctx, s); err != nil {
+		return nil, err
 	}
 	if current := f.getInstallation(s.name); current.version == version {
 		return current.schema, nil
 	}
 	var schema *tenancy.Schema
-	err := lockInstallation(ctx, s, func() error {
+	err = lockInstallation(ctx, s, func() error {
 		// Reading under the lock keeps a delayed call from undoing a removal or a newer file.
 		if _, err := f.readCellGuard(ctx, s.name); err != nil {
 			return err

@@ -1,7 +1,6 @@
 package cells
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"time"
@@ -9,12 +8,11 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/catalog"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/mover/verify"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/preflight"
-	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 const (
@@ -29,7 +27,7 @@ type Endpoint struct {
 	Name domain.CellName
 	// Control changes the fence's state. It is never replaced, so it cannot follow a failover.
 	Control *pgx.Conn
-	Catalog *verify.Catalog
+	Catalog *catalog.Catalog
 }
 
 // OpenEndpoint connects to the cell. It reuses an unchanged catalog that is younger than maxCatalogAge.
@@ -49,44 +47,11 @@ func (registry *Registry) OpenEndpoint(ctx context.Context, access *cellshiftv1.
 	if opened.Pools, err = registry.retainPrimaryPools(ctx, opened.Name, dsn, opened.Control); err != nil {
 		return nil, err
 	}
-	opened.Catalog, err = opened.readCatalog(ctx, tenancyFile, maxCatalogAge)
-	return opened, err
-}
-
-// cachedCatalog lets jobs that start together share one schema.
-type cachedCatalog struct {
-	*verify.Catalog
-	tenancyFile []byte
-	readAt      time.Time
-}
-
-func (endpoint *Endpoint) readCatalog(ctx context.Context, tenancyFile []byte, maxAge time.Duration) (catalog *verify.Catalog, err error) {
-	cached := endpoint.latestCatalog.Load()
-	if cached != nil && time.Since(cached.readAt) < maxAge && bytes.Equal(cached.tenancyFile, tenancyFile) {
-		if endpoint.Catalog = cached.Catalog; endpoint.CheckCatalog(ctx) == nil {
-			return cached.Catalog, nil
-		}
-	}
-	if err := endpoint.catalogLock.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	if endpoint.latestCatalog.Load() != cached {
-		endpoint.catalogLock.Release(1)
-		return endpoint.readCatalog(ctx, tenancyFile, maxAge)
-	}
-	defer endpoint.catalogLock.Release(1)
-	config, err := tenancy.Parse(tenancyFile)
-	if err != nil {
-		return nil, err
-	}
-	err = pgx.BeginTxFunc(ctx, endpoint.Control, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(transaction pgx.Tx) (err error) {
-		catalog, err = verify.ReadCatalog(ctx, transaction, config)
-		return err
+	opened.Catalog, err = opened.catalogs.GetCatalog(ctx, opened.Control, tenancyFile, maxCatalogAge, func(cached *catalog.Catalog) error {
+		opened.Catalog = cached
+		return opened.CheckCatalog(ctx)
 	})
-	if err == nil {
-		endpoint.latestCatalog.Store(&cachedCatalog{Catalog: catalog, tenancyFile: tenancyFile, readAt: time.Now()})
-	}
-	return catalog, err
+	return opened, err
 }
 
 // Close closes the control connection and releases the pools. The endpoint may be nil.

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/cellshift/cellshift/internal/catalog"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/mover/throttle"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
@@ -42,10 +43,8 @@ type Pools struct {
 	Preflights *pg.Pool
 	Limiter    *throttle.CellLimiter
 
-	latestCatalog atomic.Pointer[cachedCatalog]
-	// catalogLock makes jobs that start together wait for one read of the catalog.
-	catalogLock *semaphore.Weighted
-	lockCheck   lockCheck
+	catalogs  *catalog.Cache
+	lockCheck lockCheck
 	// sequenceStates maps the DSN of each source to its *SequenceState.
 	sequenceStates         sync.Map
 	originTimer, idleTimer *time.Timer
@@ -55,7 +54,7 @@ type Pools struct {
 }
 
 func openPools(registry *Registry, name domain.CellName, dsn domain.DSN, identity pg.Identity, capacity Capacity) (_ *Pools, err error) {
-	pools := &Pools{DSN: dsn, Identity: identity, Capacity: capacity, catalogLock: semaphore.NewWeighted(1), registry: registry}
+	pools := &Pools{DSN: dsn, Identity: identity, Capacity: capacity, catalogs: catalog.NewCache(), registry: registry}
 	for class := range pools.JobSlots {
 		pools.JobSlots[class] = semaphore.NewWeighted(capacity.GetJobCount())
 	}

@@ -1,5 +1,4 @@
-// Package verify compares the tenant's rows on two cells, and detects the catalog
-// changes that void a comparison.
+// Package verify compares the tenant's rows on two cells.
 //
 // Hashes are computed in the servers, over the text form of each value unless its type has
 // a cheaper equivalent. Unlike a binary image or an equality operator, that form is the same on

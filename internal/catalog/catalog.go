@@ -1,4 +1,5 @@
-package verify
+// Package catalog reads a cell's schema, caches it, and detects the DDL that outdates it.
+package catalog
 
 import (
 	"context"
@@ -11,8 +12,8 @@ import (
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-// ErrCatalogChanged means that DDL has run since a Catalog was read.
-var ErrCatalogChanged = errors.New("the schema changed")
+// ErrChanged means that DDL has run since a Catalog was read.
+var ErrChanged = errors.New("the schema changed")
 
 // Catalog is a cell's schema, with the means to tell whether it is still current.
 // DDL can change or remove rows, or disable the fence, without logging any key.
@@ -23,10 +24,10 @@ type Catalog struct {
 	// or its foreign keys to shared and reference tables change.
 	Fingerprints map[uint32]string
 
-	// Collation identifies the database's default collation and its library's version.
+	// Collation identifies the database's default collation, and the library's version of it and of each collation that a column has.
 	Collation string
 
-	digest catalogDigest
+	digest splitDigest
 }
 
 // fingerprintSQL includes the user-defined types in a table's columns, at any depth: a renamed
@@ -63,11 +64,14 @@ func ReadCatalog(ctx context.Context, querier pg.Querier, config *tenancy.Config
 			localOIDs = append(localOIDs, table.OID)
 		}
 	}
-	if catalog.digest, err = readDigest(ctx, querier, localOIDs); err != nil {
+	if catalog.digest, err = readSplitDigest(ctx, querier, localOIDs); err != nil {
 		return nil, fmt.Errorf("read catalog digest: %w", err)
 	}
 	err = querier.QueryRow(ctx, `SELECT concat_ws('/', datlocprovider, datcollate, pg_database_collation_actual_version(oid),
-		to_jsonb(d) ->> 'daticulocale', to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticurules') FROM pg_database d WHERE datname = current_database()`).Scan(&catalog.Collation)
+		to_jsonb(d) ->> 'daticulocale', to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticurules',
+		(SELECT string_agg(collname || ' ' || pg_collation_actual_version(oid), ',' ORDER BY collname) FROM pg_collation
+			WHERE collprovider <> 'd' AND oid IN (SELECT attcollation FROM pg_attribute WHERE attrelid >= 16384)))
+		FROM pg_database d WHERE datname = current_database()`).Scan(&catalog.Collation)
 	if err != nil {
 		return nil, fmt.Errorf("read default collation: %w", err)
 	}

@@ -1,4 +1,4 @@
-package verify
+package catalog
 
 import (
 	"context"
@@ -14,32 +14,48 @@ import (
 const (
 	digestFormat = `
 		WITH relations AS MATERIALIZED (
-			SELECT oid, xmin FROM pg_class WHERE relkind IN ('r', 'p', 'c') AND oid::bigint >= 16384 AND relpersistence <> 't' AND oid <> ALL ($1))
+			SELECT oid, xmin FROM pg_class WHERE %s AND oid::bigint >= 16384 AND relpersistence <> 't' AND oid <> ALL ($1))
 		SELECT concat(count(*), '/', sum(xmin::text::bigint)), %s FROM (%s) versions`
+	// Indexes and sequences are left out for a move, which builds the former itself.
+	tablesCondition = "relkind IN ('r', 'p', 'c')"
 	// The excluded functions are data: the fence replaces them for any tenant's move.
 	objectVersionsSQL = `SELECT xmin FROM relations
-		UNION ALL SELECT xmin FROM pg_proc WHERE oid >= 16384 AND pronamespace = 'cellshift'::regnamespace AND proname NOT IN ('probe_filter', 'is_export_expected', 'has_import')
+		UNION ALL SELECT xmin FROM pg_proc WHERE oid >= 16384 AND pronamespace = to_regnamespace('cellshift') AND proname NOT IN ('probe_filter', 'is_export_expected', 'has_import')
 		UNION ALL SELECT xmin FROM pg_namespace WHERE NOT starts_with(nspname, 'pg_')
 		UNION ALL SELECT xmin FROM pg_enum`
 	// IS TRUE selects one scan of each catalog, not one lookup per table.
 	detailVersionsSQL = `SELECT xmin FROM pg_attribute WHERE attnum > 0 AND (attrelid IN (SELECT oid FROM relations)) IS TRUE
 		UNION ALL SELECT xmin FROM pg_trigger WHERE NOT tgisinternal AND (tgrelid IN (SELECT oid FROM relations)) IS TRUE
 		UNION ALL SELECT xmin FROM pg_index WHERE (indisunique OR indisexclusion) AND (indrelid IN (SELECT oid FROM relations)) IS TRUE
-		UNION ALL SELECT xmin FROM pg_constraint WHERE contype = 'f' AND (conrelid IN (SELECT oid FROM relations)) IS TRUE
+		UNION ALL SELECT xmin FROM pg_constraint WHERE (conrelid IN (SELECT oid FROM relations)) IS TRUE
 		UNION ALL SELECT xmin FROM pg_inherits WHERE (inhrelid IN (SELECT oid FROM relations)) IS TRUE`
 
 	// checkedDetailsKey names a connection's checkedDetails in its custom data.
-	checkedDetailsKey = "verify.checkedDetails"
+	checkedDetailsKey = "catalog.checkedDetails"
 )
 
-var detailDigestSQL = fmt.Sprintf(digestFormat, "ARRAY(SELECT oid FROM relations ORDER BY oid)", detailVersionsSQL)
+var (
+	detailDigestSQL   = fmt.Sprintf(digestFormat, tablesCondition, "ARRAY(SELECT oid FROM relations ORDER BY oid)", detailVersionsSQL)
+	completeDigestSQL = fmt.Sprintf(digestFormat, "relkind <> 't'", "NULL", objectVersionsSQL+" UNION ALL "+detailVersionsSQL)
+)
 
-// catalogDigest identifies one state of a cell's catalog.
+// Digest changes with any DDL on a permanent relation.
+type Digest string
+
+// ReadDigest is far cheaper than loading the schema, and needs none.
+func ReadDigest(ctx context.Context, querier pg.Querier) (digest Digest, err error) {
+	if err := querier.QueryRow(ctx, completeDigestSQL, []uint32{}).Scan(&digest, nil); err != nil {
+		return "", fmt.Errorf("read catalog digest: %w", err)
+	}
+	return digest, nil
+}
+
+// splitDigest identifies one state of a cell's catalog.
 //
 // The details are nine tenths of the work, and a cutover cannot wait for them. But a change of a detail makes
 // the server analyze each prepared statement that names its table again, which gives the constant 'now' in
 // objectDigestSQL a new value. So a connection reads the details only when that value has changed.
-type catalogDigest struct {
+type splitDigest struct {
 	objects, details string
 	objectDigestSQL  string
 	ignoredOIDs      []uint32
@@ -48,8 +64,8 @@ type catalogDigest struct {
 // checkedDetails records that a connection found details after it had analyzed objectDigestSQL at analysisTime.
 type checkedDetails struct{ details, analysisTime string }
 
-func readDigest(ctx context.Context, querier pg.Querier, ignoredOIDs []uint32) (catalogDigest, error) {
-	digest := catalogDigest{ignoredOIDs: ignoredOIDs}
+func readSplitDigest(ctx context.Context, querier pg.Querier, ignoredOIDs []uint32) (splitDigest, error) {
+	digest := splitDigest{ignoredOIDs: ignoredOIDs}
 	var relations []uint32
 	if err := querier.QueryRow(ctx, detailDigestSQL, ignoredOIDs).Scan(&digest.details, &relations); err != nil {
 		return digest, err
@@ -59,12 +75,12 @@ func readDigest(ctx context.Context, querier pg.Querier, ignoredOIDs []uint32) (
 	for _, relation := range relations {
 		fmt.Fprintf(&dependencies, ", '%d'::regclass", relation)
 	}
-	digest.objectDigestSQL = fmt.Sprintf(digestFormat, "CASE WHEN cardinality(ARRAY[NULL"+dependencies.String()+"]) > 0 THEN 'now'::timestamptz::text END", objectVersionsSQL)
+	digest.objectDigestSQL = fmt.Sprintf(digestFormat, tablesCondition, "CASE WHEN cardinality(ARRAY[NULL"+dependencies.String()+"]) > 0 THEN 'now'::timestamptz::text END", objectVersionsSQL)
 	err := querier.QueryRow(ctx, digest.objectDigestSQL, ignoredOIDs).Scan(&digest.objects, nil)
 	return digest, err
 }
 
-// CheckUnchanged returns ErrCatalogChanged if DDL has committed since ReadCatalog. conn must not be in a transaction.
+// CheckUnchanged returns ErrChanged if DDL has committed since ReadCatalog. conn must not be in a transaction.
 func (catalog *Catalog) CheckUnchanged(ctx context.Context, conn *pgx.Conn) error {
 	expected, customData := &catalog.digest, conn.PgConn().CustomData()
 	var objects string
@@ -77,7 +93,7 @@ func (catalog *Catalog) CheckUnchanged(ctx context.Context, conn *pgx.Conn) erro
 		return fmt.Errorf("read catalog digest: %w", err)
 	}
 	if customData[checkedDetailsKey] = current; objects != expected.objects || current.details != expected.details {
-		return ErrCatalogChanged
+		return ErrChanged
 	}
 	return nil
 }

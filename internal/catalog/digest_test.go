@@ -1,4 +1,4 @@
-package verify
+package catalog
 
 import (
 	"testing"
@@ -8,6 +8,8 @@ import (
 	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
+
+func TestMain(m *testing.M) { pgtest.Main(m) }
 
 func TestCheckUnchangedDetectsEachKindOfDDL(t *testing.T) {
 	dsn := pgtest.NewDatabase(t).AdminDSN
@@ -57,7 +59,7 @@ func TestCheckUnchangedDetectsEachKindOfDDL(t *testing.T) {
 		catalog := readCheckedCatalog()
 		pgtest.Exec(t, dsn, ddl)
 		for range 2 {
-			require.ErrorIs(t, catalog.CheckUnchanged(t.Context(), conn), ErrCatalogChanged, ddl)
+			require.ErrorIs(t, catalog.CheckUnchanged(t.Context(), conn), ErrChanged, ddl)
 		}
 	}
 	catalog := readCheckedCatalog()
