@@ -130,7 +130,7 @@ func (cells cells) installFences(ctx context.Context, tenancyFile []byte) error 
 			_, err := fence.BeginImport(ctx, side.conn, lease)
 			return err
 		}
-		tenants, err := fence.ListUnregistered(ctx, side.conn, side.schema)
+		tenants, err := fence.ListUnexpectedRoots(ctx, side.conn, side.schema)
 		var statuses []fence.Status
 		for _, tenant := range tenants {
 			statuses = append(statuses, fence.Status{Tenant: tenant, State: fence.StateActive, Epoch: lease.Epoch})

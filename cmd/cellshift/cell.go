@@ -62,7 +62,7 @@ command to replace the DSN of a registered cell, for example after a password ch
 func writeAddedCell(out io.Writer, response *cellshiftv1.AddCellResponse) {
 	writeProblems(out, response.GetProblems())
 	if duplicates := response.GetDuplicateTenants(); len(duplicates) > 0 {
-		fmt.Fprintf(out, "Warning: %d tenant keys also exist on another cell and cannot move, including %q.\n",
+		fmt.Fprintf(out, "Warning: %d tenant keys have just appeared on another cell and are not routed, including %q.\n",
 			len(duplicates), duplicates[:min(len(duplicates), maxListedDuplicates)])
 	}
 	fmt.Fprintf(out, "Added cell %s. Tenants: %s.\n", response.GetCell().GetName(), textformat.FormatCount(response.GetCell().GetTenantCount()))

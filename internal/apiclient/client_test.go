@@ -19,6 +19,7 @@ import (
 
 // fakeController answers with its name, and stops answering anything once it is paused.
 type fakeController struct {
+	cellshiftv1connect.UnimplementedRouteServiceHandler
 	name      string
 	delay     time.Duration
 	isPaused  atomic.Bool

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -30,7 +31,7 @@ func (s routeService) GetRoute(ctx context.Context, request *cellshiftv1.GetRout
 			return nil, err
 		}
 	}
-	if err := tenant.CheckRoute(); err != nil {
+	if err := cmp.Or(tenant.CheckRoute(), tenant.CheckUnique()); err != nil {
 		return nil, err
 	}
 	cell, err := s.store.Cells.Read(ctx, tenant.GetCell())

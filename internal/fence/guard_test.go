@@ -35,7 +35,7 @@ func TestSignUpIsAcceptedUntilRegisteredAsForeign(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, "", "")
 	f.execute(f.app, "SELECT cellshift.check_owner('3'); INSERT INTO org VALUES (3); INSERT INTO project VALUES (30, 3)")
-	unregistered, err := fence.ListUnregistered(f.ctx, f.admin, f.schema)
+	unregistered, err := fence.ListUnexpectedRoots(f.ctx, f.admin, f.schema)
 	require.NoError(t, err)
 	require.Len(t, unregistered, 1)
 	require.EqualValues(t, "3", unregistered[0])

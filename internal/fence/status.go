@@ -10,7 +10,6 @@ import (
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 // State is the relation of one cell to one tenant.
@@ -109,17 +108,4 @@ func Register(ctx context.Context, conn *pgx.Conn, statuses []Status) error {
 		}
 	}
 	return nil
-}
-
-// ListUnregistered returns the tenants that have a root row and no fence row.
-func ListUnregistered(ctx context.Context, querier pg.Querier, schema *tenancy.Schema) ([]domain.TenantKey, error) {
-	rows, _ := querier.Query(ctx, fmt.Sprintf(`SELECT DISTINCT tenant_key
-		FROM (SELECT %s COLLATE "C" AS tenant_key FROM %s AS cellshift_root) AS roots
-		WHERE tenant_key IS NOT NULL AND NOT EXISTS (SELECT FROM cellshift.ownership WHERE tenant = tenant_key) ORDER BY 1`,
-		schema.Root.GetOwnerExpression("cellshift_root"), schema.Root.GetRelation()))
-	tenants, err := pgx.CollectRows(rows, pgx.RowTo[domain.TenantKey])
-	if err != nil {
-		return nil, fmt.Errorf("list unregistered tenants of %s: %w", schema.Root.Name, err)
-	}
-	return tenants, nil
 }

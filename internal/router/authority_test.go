@@ -18,6 +18,7 @@ import (
 
 // fakeAuthority serves routes that a test publishes, so that the test controls what a router knows and when.
 type fakeAuthority struct {
+	cellshiftv1connect.UnimplementedRouteServiceHandler
 	server *httptest.Server
 
 	mutex   sync.Mutex

@@ -63,6 +63,7 @@ func GetDefaultConfig() Config {
 // Router accepts client connections.
 type Router struct {
 	config           Config
+	client           *apiclient.Client
 	routes           *routes.Cache
 	cancelKeys       cancelRegistry
 	clientCount      atomic.Int64
@@ -79,7 +80,7 @@ func New(config Config, client *apiclient.Client) (*Router, error) {
 	if config.Pool.TenantSize < 1 || config.Pool.TenantSize > config.Pool.Size {
 		return nil, fmt.Errorf("tenant pool size is %d, expected 1 to the pool size %d", config.Pool.TenantSize, config.Pool.Size)
 	}
-	return &Router{config: config, routes: routes.NewCache(client)}, nil
+	return &Router{config: config, client: client, routes: routes.NewCache(client)}, nil
 }
 
 // IsReady reports whether the router has received the routes. It stays true while the authority is down.
@@ -96,6 +97,7 @@ func (r *Router) Serve(ctx context.Context, listener net.Listener) error {
 	r.warmer = newWarmer(r)
 	background.Go(func() { r.routes.Watch(lifetime) })
 	background.Go(r.pools.Run)
+	background.Go(func() { newLoginChecker(r, listener.Addr()).run(lifetime) })
 
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	var err error

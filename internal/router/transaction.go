@@ -206,6 +206,8 @@ func (s *session) findTenant(key string) (*routes.Tenant, *pgconn.PgError) {
 	case errors.Is(err, routes.ErrUnknownTenant):
 		return nil, addHint(newError(pgerrcode.InvalidCatalogName, "tenant %q is not registered", key),
 			"Spell the key as PostgreSQL prints it. Register a new tenant with `cellshift tenant create`.")
+	case errors.As(err, new(*routes.AmbiguousTenantError)):
+		return nil, newError(pgerrcode.SQLServerRejectedEstablishmentOfSQLConnection, "%s", err)
 	case err != nil:
 		return nil, newError(pgerrcode.CannotConnectNow, "the route of tenant %q is not cached, and the controllers are unreachable", key)
 	default:

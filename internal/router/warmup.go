@@ -47,8 +47,11 @@ type warmer struct {
 
 func newWarmer(r *Router) *warmer { return &warmer{router: r, warmUps: map[warmUpKey]*warmUp{}} }
 
-// updateWarmUp enrolls the session if its tenant is moving.
+// updateWarmUp records the session's user for login checks, and enrolls the session if its tenant is moving.
 func (s *session) updateWarmUp() {
+	if s.route != nil {
+		s.transaction.tenant.RecordUser(s.user)
+	}
 	if s.route == nil || s.route.NextCell == "" {
 		s.warmUp = nil
 		return

@@ -20,21 +20,11 @@ func TestRegistrationOfTenantsTablesAndCells(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.WithSingleNodes())
 	seedCells(t, c)
-	pgtest.Exec(t, c.GetAppDSN(2), `INSERT INTO organizations VALUES (6)`)
 	requireFailure(t, c, "tenancy apply", "cell", "add", "cell-1", "--dsn", string(c.GetAdminDSN(1)))
 	c.RegisterCells(tenancyFile)
 	requireFailure(t, c, "already registered as cell cell-1", "cell", "add", "again", "--dsn", string(c.GetAdminDSN(1)))
 
-	t.Log("a duplicate key stays writable on both cells, and can move once one root row is gone")
-	requireFailure(t, c, "duplicate", "move", "start", "6", "--to", "cell-2")
-	require.NoError(t, insertNote(t.Context(), c.GetAppDSN(2), "6"))
-	pgtest.Exec(t, c.GetAppDSN(2), `DELETE FROM notes; DELETE FROM organizations`)
-	waitForFenceState(t, c, 2, "6", "foreign")
-	c.WaitUntil(func(ctx context.Context) error {
-		_, err := c.API.Operator.StartMove(ctx, &cellshiftv1.StartMoveRequest{Tenant: "6", Target: "cell-2"})
-		return err
-	})
-	c.WaitForPhase("6", cellshiftv1.Phase_PHASE_MOVED)
+	c.MustRun("move", "start", "6", "--to", "cell-2", "--wait")
 
 	t.Log("a sign-up is fenced on the other cells, by either way of registration")
 	c.MustRun("tenant", "create", "020", "--cell", "cell-2")

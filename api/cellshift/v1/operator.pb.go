@@ -1083,7 +1083,7 @@ type AddCellResponse struct {
 	Cell  *Cell                  `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
 	// Warnings. A blocking problem fails the call.
 	Problems []*Problem `protobuf:"bytes,2,rep,name=problems,proto3" json:"problems,omitempty"`
-	// Keys that also exist on another cell. They cannot move.
+	// Keys that appeared on another cell during the call. A duplicate that exists before it fails the call.
 	DuplicateTenants []string `protobuf:"bytes,3,rep,name=duplicate_tenants,json=duplicateTenants,proto3" json:"duplicate_tenants,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

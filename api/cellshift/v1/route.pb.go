@@ -32,7 +32,9 @@ type Route struct {
 	// It is a hint: no guarantee depends on a router having seen it.
 	Buffering bool `protobuf:"varint,4,opt,name=buffering,proto3" json:"buffering,omitempty"`
 	// The target of the move in progress, to which routers can open connections early.
-	NextCell      string `protobuf:"bytes,5,opt,name=next_cell,json=nextCell,proto3" json:"next_cell,omitempty"`
+	NextCell string `protobuf:"bytes,5,opt,name=next_cell,json=nextCell,proto3" json:"next_cell,omitempty"`
+	// A new value asks every router to log in to next_cell, and to report the result.
+	LoginCheck    string `protobuf:"bytes,6,opt,name=login_check,json=loginCheck,proto3" json:"login_check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -98,6 +100,13 @@ func (x *Route) GetBuffering() bool {
 func (x *Route) GetNextCell() string {
 	if x != nil {
 		return x.NextCell
+	}
+	return ""
+}
+
+func (x *Route) GetLoginCheck() string {
+	if x != nil {
+		return x.LoginCheck
 	}
 	return ""
 }
@@ -402,17 +411,180 @@ func (x *WatchRoutesResponse) GetCursor() string {
 	return ""
 }
 
+// LoginResult is one router's answer to one Route.login_check.
+type LoginResult struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	LoginCheck string                 `protobuf:"bytes,1,opt,name=login_check,json=loginCheck,proto3" json:"login_check,omitempty"`
+	// True if a client has used the tenant through this router.
+	ServesTenant bool `protobuf:"varint,2,opt,name=serves_tenant,json=servesTenant,proto3" json:"serves_tenant,omitempty"`
+	// The role that cannot log in, and the error. Both are empty after a success.
+	Role          string `protobuf:"bytes,3,opt,name=role,proto3" json:"role,omitempty"`
+	Error         string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoginResult) Reset() {
+	*x = LoginResult{}
+	mi := &file_cellshift_v1_route_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoginResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoginResult) ProtoMessage() {}
+
+func (x *LoginResult) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_route_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoginResult.ProtoReflect.Descriptor instead.
+func (*LoginResult) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LoginResult) GetLoginCheck() string {
+	if x != nil {
+		return x.LoginCheck
+	}
+	return ""
+}
+
+func (x *LoginResult) GetServesTenant() bool {
+	if x != nil {
+		return x.ServesTenant
+	}
+	return false
+}
+
+func (x *LoginResult) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *LoginResult) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+type ReportLoginsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Identifies the router, also after a restart.
+	Router string `protobuf:"bytes,1,opt,name=router,proto3" json:"router,omitempty"`
+	// The answers to all current checks.
+	Results       []*LoginResult `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportLoginsRequest) Reset() {
+	*x = ReportLoginsRequest{}
+	mi := &file_cellshift_v1_route_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportLoginsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportLoginsRequest) ProtoMessage() {}
+
+func (x *ReportLoginsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_route_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportLoginsRequest.ProtoReflect.Descriptor instead.
+func (*ReportLoginsRequest) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ReportLoginsRequest) GetRouter() string {
+	if x != nil {
+		return x.Router
+	}
+	return ""
+}
+
+func (x *ReportLoginsRequest) GetResults() []*LoginResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+type ReportLoginsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportLoginsResponse) Reset() {
+	*x = ReportLoginsResponse{}
+	mi := &file_cellshift_v1_route_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportLoginsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportLoginsResponse) ProtoMessage() {}
+
+func (x *ReportLoginsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_route_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportLoginsResponse.ProtoReflect.Descriptor instead.
+func (*ReportLoginsResponse) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{8}
+}
+
 var File_cellshift_v1_route_proto protoreflect.FileDescriptor
 
 const file_cellshift_v1_route_proto_rawDesc = "" +
 	"\n" +
-	"\x18cellshift/v1/route.proto\x12\fcellshift.v1\"\x84\x01\n" +
+	"\x18cellshift/v1/route.proto\x12\fcellshift.v1\"\xa5\x01\n" +
 	"\x05Route\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x03R\x05epoch\x12\x1c\n" +
 	"\tbuffering\x18\x04 \x01(\bR\tbuffering\x12\x1b\n" +
-	"\tnext_cell\x18\x05 \x01(\tR\bnextCell\"S\n" +
+	"\tnext_cell\x18\x05 \x01(\tR\bnextCell\x12\x1f\n" +
+	"\vlogin_check\x18\x06 \x01(\tR\n" +
+	"loginCheck\"S\n" +
 	"\vCellAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\x12\x1a\n" +
@@ -431,10 +603,21 @@ const file_cellshift_v1_route_proto_rawDesc = "" +
 	"\x0fremoved_tenants\x18\x04 \x03(\tR\x0eremovedTenants\x12\"\n" +
 	"\fsynchronized\x18\x05 \x01(\bR\fsynchronized\x12!\n" +
 	"\ffull_listing\x18\x06 \x01(\bR\vfullListing\x12\x16\n" +
-	"\x06cursor\x18\a \x01(\tR\x06cursor2\xaf\x01\n" +
+	"\x06cursor\x18\a \x01(\tR\x06cursor\"}\n" +
+	"\vLoginResult\x12\x1f\n" +
+	"\vlogin_check\x18\x01 \x01(\tR\n" +
+	"loginCheck\x12#\n" +
+	"\rserves_tenant\x18\x02 \x01(\bR\fservesTenant\x12\x12\n" +
+	"\x04role\x18\x03 \x01(\tR\x04role\x12\x14\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"b\n" +
+	"\x13ReportLoginsRequest\x12\x16\n" +
+	"\x06router\x18\x01 \x01(\tR\x06router\x123\n" +
+	"\aresults\x18\x02 \x03(\v2\x19.cellshift.v1.LoginResultR\aresults\"\x16\n" +
+	"\x14ReportLoginsResponse2\x86\x02\n" +
 	"\fRouteService\x12I\n" +
 	"\bGetRoute\x12\x1d.cellshift.v1.GetRouteRequest\x1a\x1e.cellshift.v1.GetRouteResponse\x12T\n" +
-	"\vWatchRoutes\x12 .cellshift.v1.WatchRoutesRequest\x1a!.cellshift.v1.WatchRoutesResponse0\x01B=Z;github.com/cellshift/cellshift/api/cellshift/v1;cellshiftv1b\x06proto3"
+	"\vWatchRoutes\x12 .cellshift.v1.WatchRoutesRequest\x1a!.cellshift.v1.WatchRoutesResponse0\x01\x12U\n" +
+	"\fReportLogins\x12!.cellshift.v1.ReportLoginsRequest\x1a\".cellshift.v1.ReportLoginsResponseB=Z;github.com/cellshift/cellshift/api/cellshift/v1;cellshiftv1b\x06proto3"
 
 var (
 	file_cellshift_v1_route_proto_rawDescOnce sync.Once
@@ -448,29 +631,35 @@ func file_cellshift_v1_route_proto_rawDescGZIP() []byte {
 	return file_cellshift_v1_route_proto_rawDescData
 }
 
-var file_cellshift_v1_route_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_cellshift_v1_route_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_cellshift_v1_route_proto_goTypes = []any{
-	(*Route)(nil),               // 0: cellshift.v1.Route
-	(*CellAddress)(nil),         // 1: cellshift.v1.CellAddress
-	(*GetRouteRequest)(nil),     // 2: cellshift.v1.GetRouteRequest
-	(*GetRouteResponse)(nil),    // 3: cellshift.v1.GetRouteResponse
-	(*WatchRoutesRequest)(nil),  // 4: cellshift.v1.WatchRoutesRequest
-	(*WatchRoutesResponse)(nil), // 5: cellshift.v1.WatchRoutesResponse
+	(*Route)(nil),                // 0: cellshift.v1.Route
+	(*CellAddress)(nil),          // 1: cellshift.v1.CellAddress
+	(*GetRouteRequest)(nil),      // 2: cellshift.v1.GetRouteRequest
+	(*GetRouteResponse)(nil),     // 3: cellshift.v1.GetRouteResponse
+	(*WatchRoutesRequest)(nil),   // 4: cellshift.v1.WatchRoutesRequest
+	(*WatchRoutesResponse)(nil),  // 5: cellshift.v1.WatchRoutesResponse
+	(*LoginResult)(nil),          // 6: cellshift.v1.LoginResult
+	(*ReportLoginsRequest)(nil),  // 7: cellshift.v1.ReportLoginsRequest
+	(*ReportLoginsResponse)(nil), // 8: cellshift.v1.ReportLoginsResponse
 }
 var file_cellshift_v1_route_proto_depIdxs = []int32{
 	0, // 0: cellshift.v1.GetRouteResponse.route:type_name -> cellshift.v1.Route
 	1, // 1: cellshift.v1.GetRouteResponse.cell:type_name -> cellshift.v1.CellAddress
 	0, // 2: cellshift.v1.WatchRoutesResponse.routes:type_name -> cellshift.v1.Route
 	1, // 3: cellshift.v1.WatchRoutesResponse.cells:type_name -> cellshift.v1.CellAddress
-	2, // 4: cellshift.v1.RouteService.GetRoute:input_type -> cellshift.v1.GetRouteRequest
-	4, // 5: cellshift.v1.RouteService.WatchRoutes:input_type -> cellshift.v1.WatchRoutesRequest
-	3, // 6: cellshift.v1.RouteService.GetRoute:output_type -> cellshift.v1.GetRouteResponse
-	5, // 7: cellshift.v1.RouteService.WatchRoutes:output_type -> cellshift.v1.WatchRoutesResponse
-	6, // [6:8] is the sub-list for method output_type
-	4, // [4:6] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 4: cellshift.v1.ReportLoginsRequest.results:type_name -> cellshift.v1.LoginResult
+	2, // 5: cellshift.v1.RouteService.GetRoute:input_type -> cellshift.v1.GetRouteRequest
+	4, // 6: cellshift.v1.RouteService.WatchRoutes:input_type -> cellshift.v1.WatchRoutesRequest
+	7, // 7: cellshift.v1.RouteService.ReportLogins:input_type -> cellshift.v1.ReportLoginsRequest
+	3, // 8: cellshift.v1.RouteService.GetRoute:output_type -> cellshift.v1.GetRouteResponse
+	5, // 9: cellshift.v1.RouteService.WatchRoutes:output_type -> cellshift.v1.WatchRoutesResponse
+	8, // 10: cellshift.v1.RouteService.ReportLogins:output_type -> cellshift.v1.ReportLoginsResponse
+	8, // [8:11] is the sub-list for method output_type
+	5, // [5:8] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_v1_route_proto_init() }
@@ -484,7 +673,7 @@ func file_cellshift_v1_route_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellshift_v1_route_proto_rawDesc), len(file_cellshift_v1_route_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

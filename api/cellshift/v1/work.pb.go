@@ -1998,6 +1998,95 @@ func (*PrepareSequencesResponse) Descriptor() ([]byte, []int) {
 	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{24}
 }
 
+type CheckLoginsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lease         *JobLease              `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckLoginsRequest) Reset() {
+	*x = CheckLoginsRequest{}
+	mi := &file_cellshift_v1_work_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckLoginsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckLoginsRequest) ProtoMessage() {}
+
+func (x *CheckLoginsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_work_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckLoginsRequest.ProtoReflect.Descriptor instead.
+func (*CheckLoginsRequest) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *CheckLoginsRequest) GetLease() *JobLease {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
+type CheckLoginsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Names a router that cannot log in, the role and the error. It is empty if there is none.
+	Failure       string `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckLoginsResponse) Reset() {
+	*x = CheckLoginsResponse{}
+	mi := &file_cellshift_v1_work_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckLoginsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckLoginsResponse) ProtoMessage() {}
+
+func (x *CheckLoginsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_work_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckLoginsResponse.ProtoReflect.Descriptor instead.
+func (*CheckLoginsResponse) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *CheckLoginsResponse) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
 type PrepareCutoverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Lease *JobLease              `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
@@ -2009,7 +2098,7 @@ type PrepareCutoverRequest struct {
 
 func (x *PrepareCutoverRequest) Reset() {
 	*x = PrepareCutoverRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[25]
+	mi := &file_cellshift_v1_work_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2110,7 @@ func (x *PrepareCutoverRequest) String() string {
 func (*PrepareCutoverRequest) ProtoMessage() {}
 
 func (x *PrepareCutoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[25]
+	mi := &file_cellshift_v1_work_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2123,7 @@ func (x *PrepareCutoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareCutoverRequest.ProtoReflect.Descriptor instead.
 func (*PrepareCutoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{25}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PrepareCutoverRequest) GetLease() *JobLease {
@@ -2061,7 +2150,7 @@ type PrepareCutoverResponse struct {
 
 func (x *PrepareCutoverResponse) Reset() {
 	*x = PrepareCutoverResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[26]
+	mi := &file_cellshift_v1_work_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2162,7 @@ func (x *PrepareCutoverResponse) String() string {
 func (*PrepareCutoverResponse) ProtoMessage() {}
 
 func (x *PrepareCutoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[26]
+	mi := &file_cellshift_v1_work_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2175,7 @@ func (x *PrepareCutoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareCutoverResponse.ProtoReflect.Descriptor instead.
 func (*PrepareCutoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{26}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PrepareCutoverResponse) GetAttempt() int64 {
@@ -2107,7 +2196,7 @@ type DecideCutoverRequest struct {
 
 func (x *DecideCutoverRequest) Reset() {
 	*x = DecideCutoverRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[27]
+	mi := &file_cellshift_v1_work_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2208,7 @@ func (x *DecideCutoverRequest) String() string {
 func (*DecideCutoverRequest) ProtoMessage() {}
 
 func (x *DecideCutoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[27]
+	mi := &file_cellshift_v1_work_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2221,7 @@ func (x *DecideCutoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideCutoverRequest.ProtoReflect.Descriptor instead.
 func (*DecideCutoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{27}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DecideCutoverRequest) GetLease() *JobLease {
@@ -2165,7 +2254,7 @@ type DecideCutoverResponse struct {
 
 func (x *DecideCutoverResponse) Reset() {
 	*x = DecideCutoverResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[28]
+	mi := &file_cellshift_v1_work_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2177,7 +2266,7 @@ func (x *DecideCutoverResponse) String() string {
 func (*DecideCutoverResponse) ProtoMessage() {}
 
 func (x *DecideCutoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[28]
+	mi := &file_cellshift_v1_work_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2190,7 +2279,7 @@ func (x *DecideCutoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideCutoverResponse.ProtoReflect.Descriptor instead.
 func (*DecideCutoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{28}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DecideCutoverResponse) GetCommitted() bool {
@@ -2213,7 +2302,7 @@ type CompleteCutoverRequest struct {
 
 func (x *CompleteCutoverRequest) Reset() {
 	*x = CompleteCutoverRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[29]
+	mi := &file_cellshift_v1_work_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2225,7 +2314,7 @@ func (x *CompleteCutoverRequest) String() string {
 func (*CompleteCutoverRequest) ProtoMessage() {}
 
 func (x *CompleteCutoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[29]
+	mi := &file_cellshift_v1_work_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2238,7 +2327,7 @@ func (x *CompleteCutoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteCutoverRequest.ProtoReflect.Descriptor instead.
 func (*CompleteCutoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{29}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CompleteCutoverRequest) GetLease() *JobLease {
@@ -2277,7 +2366,7 @@ type CompleteCutoverResponse struct {
 
 func (x *CompleteCutoverResponse) Reset() {
 	*x = CompleteCutoverResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[30]
+	mi := &file_cellshift_v1_work_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2378,7 @@ func (x *CompleteCutoverResponse) String() string {
 func (*CompleteCutoverResponse) ProtoMessage() {}
 
 func (x *CompleteCutoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[30]
+	mi := &file_cellshift_v1_work_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2391,7 @@ func (x *CompleteCutoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteCutoverResponse.ProtoReflect.Descriptor instead.
 func (*CompleteCutoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{30}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{32}
 }
 
 type FinishCopyAuditRequest struct {
@@ -2316,7 +2405,7 @@ type FinishCopyAuditRequest struct {
 
 func (x *FinishCopyAuditRequest) Reset() {
 	*x = FinishCopyAuditRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[31]
+	mi := &file_cellshift_v1_work_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2417,7 @@ func (x *FinishCopyAuditRequest) String() string {
 func (*FinishCopyAuditRequest) ProtoMessage() {}
 
 func (x *FinishCopyAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[31]
+	mi := &file_cellshift_v1_work_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2430,7 @@ func (x *FinishCopyAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCopyAuditRequest.ProtoReflect.Descriptor instead.
 func (*FinishCopyAuditRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{31}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FinishCopyAuditRequest) GetLease() *JobLease {
@@ -2366,7 +2455,7 @@ type FinishCopyAuditResponse struct {
 
 func (x *FinishCopyAuditResponse) Reset() {
 	*x = FinishCopyAuditResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[32]
+	mi := &file_cellshift_v1_work_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2378,7 +2467,7 @@ func (x *FinishCopyAuditResponse) String() string {
 func (*FinishCopyAuditResponse) ProtoMessage() {}
 
 func (x *FinishCopyAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[32]
+	mi := &file_cellshift_v1_work_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2391,7 +2480,7 @@ func (x *FinishCopyAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCopyAuditResponse.ProtoReflect.Descriptor instead.
 func (*FinishCopyAuditResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{32}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{34}
 }
 
 var File_cellshift_v1_work_proto protoreflect.FileDescriptor
@@ -2547,7 +2636,11 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\x11FinishJobResponse\"G\n" +
 	"\x17PrepareSequencesRequest\x12,\n" +
 	"\x05lease\x18\x01 \x01(\v2\x16.cellshift.v1.JobLeaseR\x05lease\"\x1a\n" +
-	"\x18PrepareSequencesResponse\"y\n" +
+	"\x18PrepareSequencesResponse\"B\n" +
+	"\x12CheckLoginsRequest\x12,\n" +
+	"\x05lease\x18\x01 \x01(\v2\x16.cellshift.v1.JobLeaseR\x05lease\"/\n" +
+	"\x13CheckLoginsResponse\x12\x18\n" +
+	"\afailure\x18\x01 \x01(\tR\afailure\"y\n" +
 	"\x15PrepareCutoverRequest\x12,\n" +
 	"\x05lease\x18\x01 \x01(\v2\x16.cellshift.v1.JobLeaseR\x05lease\x122\n" +
 	"\bprogress\x18\x02 \x01(\v2\x16.cellshift.v1.ProgressR\bprogress\"2\n" +
@@ -2597,13 +2690,14 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\x1aCOPY_AUDIT_STATE_EXPLAINED\x10\x03\x12\x1b\n" +
 	"\x17COPY_AUDIT_STATE_FAILED\x10\x04\x12 \n" +
 	"\x1cCOPY_AUDIT_STATE_INTERRUPTED\x10\x05\x12\x1b\n" +
-	"\x17COPY_AUDIT_STATE_WAIVED\x10\x062\x9e\x06\n" +
+	"\x17COPY_AUDIT_STATE_WAIVED\x10\x062\xf2\x06\n" +
 	"\vWorkService\x12N\n" +
 	"\tWatchJobs\x12\x1e.cellshift.v1.WatchJobsRequest\x1a\x1f.cellshift.v1.WatchJobsResponse0\x01\x12L\n" +
 	"\tHeartbeat\x12\x1e.cellshift.v1.HeartbeatRequest\x1a\x1f.cellshift.v1.HeartbeatResponse\x12I\n" +
 	"\bSetPhase\x12\x1d.cellshift.v1.SetPhaseRequest\x1a\x1e.cellshift.v1.SetPhaseResponse\x12L\n" +
 	"\tFinishJob\x12\x1e.cellshift.v1.FinishJobRequest\x1a\x1f.cellshift.v1.FinishJobResponse\x12a\n" +
-	"\x10PrepareSequences\x12%.cellshift.v1.PrepareSequencesRequest\x1a&.cellshift.v1.PrepareSequencesResponse\x12[\n" +
+	"\x10PrepareSequences\x12%.cellshift.v1.PrepareSequencesRequest\x1a&.cellshift.v1.PrepareSequencesResponse\x12R\n" +
+	"\vCheckLogins\x12 .cellshift.v1.CheckLoginsRequest\x1a!.cellshift.v1.CheckLoginsResponse\x12[\n" +
 	"\x0ePrepareCutover\x12#.cellshift.v1.PrepareCutoverRequest\x1a$.cellshift.v1.PrepareCutoverResponse\x12X\n" +
 	"\rDecideCutover\x12\".cellshift.v1.DecideCutoverRequest\x1a#.cellshift.v1.DecideCutoverResponse\x12^\n" +
 	"\x0fCompleteCutover\x12$.cellshift.v1.CompleteCutoverRequest\x1a%.cellshift.v1.CompleteCutoverResponse\x12^\n" +
@@ -2622,7 +2716,7 @@ func file_cellshift_v1_work_proto_rawDescGZIP() []byte {
 }
 
 var file_cellshift_v1_work_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cellshift_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_cellshift_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_cellshift_v1_work_proto_goTypes = []any{
 	(Phase)(0),                       // 0: cellshift.v1.Phase
 	(CollisionPolicy)(0),             // 1: cellshift.v1.CollisionPolicy
@@ -2652,14 +2746,16 @@ var file_cellshift_v1_work_proto_goTypes = []any{
 	(*FinishJobResponse)(nil),        // 25: cellshift.v1.FinishJobResponse
 	(*PrepareSequencesRequest)(nil),  // 26: cellshift.v1.PrepareSequencesRequest
 	(*PrepareSequencesResponse)(nil), // 27: cellshift.v1.PrepareSequencesResponse
-	(*PrepareCutoverRequest)(nil),    // 28: cellshift.v1.PrepareCutoverRequest
-	(*PrepareCutoverResponse)(nil),   // 29: cellshift.v1.PrepareCutoverResponse
-	(*DecideCutoverRequest)(nil),     // 30: cellshift.v1.DecideCutoverRequest
-	(*DecideCutoverResponse)(nil),    // 31: cellshift.v1.DecideCutoverResponse
-	(*CompleteCutoverRequest)(nil),   // 32: cellshift.v1.CompleteCutoverRequest
-	(*CompleteCutoverResponse)(nil),  // 33: cellshift.v1.CompleteCutoverResponse
-	(*FinishCopyAuditRequest)(nil),   // 34: cellshift.v1.FinishCopyAuditRequest
-	(*FinishCopyAuditResponse)(nil),  // 35: cellshift.v1.FinishCopyAuditResponse
+	(*CheckLoginsRequest)(nil),       // 28: cellshift.v1.CheckLoginsRequest
+	(*CheckLoginsResponse)(nil),      // 29: cellshift.v1.CheckLoginsResponse
+	(*PrepareCutoverRequest)(nil),    // 30: cellshift.v1.PrepareCutoverRequest
+	(*PrepareCutoverResponse)(nil),   // 31: cellshift.v1.PrepareCutoverResponse
+	(*DecideCutoverRequest)(nil),     // 32: cellshift.v1.DecideCutoverRequest
+	(*DecideCutoverResponse)(nil),    // 33: cellshift.v1.DecideCutoverResponse
+	(*CompleteCutoverRequest)(nil),   // 34: cellshift.v1.CompleteCutoverRequest
+	(*CompleteCutoverResponse)(nil),  // 35: cellshift.v1.CompleteCutoverResponse
+	(*FinishCopyAuditRequest)(nil),   // 36: cellshift.v1.FinishCopyAuditRequest
+	(*FinishCopyAuditResponse)(nil),  // 37: cellshift.v1.FinishCopyAuditResponse
 }
 var file_cellshift_v1_work_proto_depIdxs = []int32{
 	3,  // 0: cellshift.v1.Job.source:type_name -> cellshift.v1.CellAccess
@@ -2685,36 +2781,39 @@ var file_cellshift_v1_work_proto_depIdxs = []int32{
 	15, // 20: cellshift.v1.FinishJobRequest.plan:type_name -> cellshift.v1.Plan
 	12, // 21: cellshift.v1.FinishJobRequest.progress:type_name -> cellshift.v1.Progress
 	21, // 22: cellshift.v1.PrepareSequencesRequest.lease:type_name -> cellshift.v1.JobLease
-	21, // 23: cellshift.v1.PrepareCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	12, // 24: cellshift.v1.PrepareCutoverRequest.progress:type_name -> cellshift.v1.Progress
-	21, // 25: cellshift.v1.DecideCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	21, // 26: cellshift.v1.CompleteCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	16, // 27: cellshift.v1.CompleteCutoverRequest.timeline:type_name -> cellshift.v1.CutoverTimeline
-	21, // 28: cellshift.v1.FinishCopyAuditRequest.lease:type_name -> cellshift.v1.JobLease
-	7,  // 29: cellshift.v1.FinishCopyAuditRequest.result:type_name -> cellshift.v1.CopyAudit
-	17, // 30: cellshift.v1.WorkService.WatchJobs:input_type -> cellshift.v1.WatchJobsRequest
-	19, // 31: cellshift.v1.WorkService.Heartbeat:input_type -> cellshift.v1.HeartbeatRequest
-	22, // 32: cellshift.v1.WorkService.SetPhase:input_type -> cellshift.v1.SetPhaseRequest
-	24, // 33: cellshift.v1.WorkService.FinishJob:input_type -> cellshift.v1.FinishJobRequest
-	26, // 34: cellshift.v1.WorkService.PrepareSequences:input_type -> cellshift.v1.PrepareSequencesRequest
-	28, // 35: cellshift.v1.WorkService.PrepareCutover:input_type -> cellshift.v1.PrepareCutoverRequest
-	30, // 36: cellshift.v1.WorkService.DecideCutover:input_type -> cellshift.v1.DecideCutoverRequest
-	32, // 37: cellshift.v1.WorkService.CompleteCutover:input_type -> cellshift.v1.CompleteCutoverRequest
-	34, // 38: cellshift.v1.WorkService.FinishCopyAudit:input_type -> cellshift.v1.FinishCopyAuditRequest
-	18, // 39: cellshift.v1.WorkService.WatchJobs:output_type -> cellshift.v1.WatchJobsResponse
-	20, // 40: cellshift.v1.WorkService.Heartbeat:output_type -> cellshift.v1.HeartbeatResponse
-	23, // 41: cellshift.v1.WorkService.SetPhase:output_type -> cellshift.v1.SetPhaseResponse
-	25, // 42: cellshift.v1.WorkService.FinishJob:output_type -> cellshift.v1.FinishJobResponse
-	27, // 43: cellshift.v1.WorkService.PrepareSequences:output_type -> cellshift.v1.PrepareSequencesResponse
-	29, // 44: cellshift.v1.WorkService.PrepareCutover:output_type -> cellshift.v1.PrepareCutoverResponse
-	31, // 45: cellshift.v1.WorkService.DecideCutover:output_type -> cellshift.v1.DecideCutoverResponse
-	33, // 46: cellshift.v1.WorkService.CompleteCutover:output_type -> cellshift.v1.CompleteCutoverResponse
-	35, // 47: cellshift.v1.WorkService.FinishCopyAudit:output_type -> cellshift.v1.FinishCopyAuditResponse
-	39, // [39:48] is the sub-list for method output_type
-	30, // [30:39] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	21, // 23: cellshift.v1.CheckLoginsRequest.lease:type_name -> cellshift.v1.JobLease
+	21, // 24: cellshift.v1.PrepareCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	12, // 25: cellshift.v1.PrepareCutoverRequest.progress:type_name -> cellshift.v1.Progress
+	21, // 26: cellshift.v1.DecideCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	21, // 27: cellshift.v1.CompleteCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	16, // 28: cellshift.v1.CompleteCutoverRequest.timeline:type_name -> cellshift.v1.CutoverTimeline
+	21, // 29: cellshift.v1.FinishCopyAuditRequest.lease:type_name -> cellshift.v1.JobLease
+	7,  // 30: cellshift.v1.FinishCopyAuditRequest.result:type_name -> cellshift.v1.CopyAudit
+	17, // 31: cellshift.v1.WorkService.WatchJobs:input_type -> cellshift.v1.WatchJobsRequest
+	19, // 32: cellshift.v1.WorkService.Heartbeat:input_type -> cellshift.v1.HeartbeatRequest
+	22, // 33: cellshift.v1.WorkService.SetPhase:input_type -> cellshift.v1.SetPhaseRequest
+	24, // 34: cellshift.v1.WorkService.FinishJob:input_type -> cellshift.v1.FinishJobRequest
+	26, // 35: cellshift.v1.WorkService.PrepareSequences:input_type -> cellshift.v1.PrepareSequencesRequest
+	28, // 36: cellshift.v1.WorkService.CheckLogins:input_type -> cellshift.v1.CheckLoginsRequest
+	30, // 37: cellshift.v1.WorkService.PrepareCutover:input_type -> cellshift.v1.PrepareCutoverRequest
+	32, // 38: cellshift.v1.WorkService.DecideCutover:input_type -> cellshift.v1.DecideCutoverRequest
+	34, // 39: cellshift.v1.WorkService.CompleteCutover:input_type -> cellshift.v1.CompleteCutoverRequest
+	36, // 40: cellshift.v1.WorkService.FinishCopyAudit:input_type -> cellshift.v1.FinishCopyAuditRequest
+	18, // 41: cellshift.v1.WorkService.WatchJobs:output_type -> cellshift.v1.WatchJobsResponse
+	20, // 42: cellshift.v1.WorkService.Heartbeat:output_type -> cellshift.v1.HeartbeatResponse
+	23, // 43: cellshift.v1.WorkService.SetPhase:output_type -> cellshift.v1.SetPhaseResponse
+	25, // 44: cellshift.v1.WorkService.FinishJob:output_type -> cellshift.v1.FinishJobResponse
+	27, // 45: cellshift.v1.WorkService.PrepareSequences:output_type -> cellshift.v1.PrepareSequencesResponse
+	29, // 46: cellshift.v1.WorkService.CheckLogins:output_type -> cellshift.v1.CheckLoginsResponse
+	31, // 47: cellshift.v1.WorkService.PrepareCutover:output_type -> cellshift.v1.PrepareCutoverResponse
+	33, // 48: cellshift.v1.WorkService.DecideCutover:output_type -> cellshift.v1.DecideCutoverResponse
+	35, // 49: cellshift.v1.WorkService.CompleteCutover:output_type -> cellshift.v1.CompleteCutoverResponse
+	37, // 50: cellshift.v1.WorkService.FinishCopyAudit:output_type -> cellshift.v1.FinishCopyAuditResponse
+	41, // [41:51] is the sub-list for method output_type
+	31, // [31:41] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_v1_work_proto_init() }
@@ -2733,7 +2832,7 @@ func file_cellshift_v1_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellshift_v1_work_proto_rawDesc), len(file_cellshift_v1_work_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -54,9 +54,8 @@ func (t Tenant) CheckMovable(target string) error {
 	if t.Cell == target {
 		return NewError(ErrInvalidState, "tenant %q is already on cell %s", t.Key, target)
 	}
-	if len(t.DuplicateCells) > 0 {
-		return NewError(ErrInvalidState, "tenant %q cannot move: its key is a duplicate, found on %s and on %s; change or delete one of the root rows",
-			t.Key, t.Cell, strings.Join(t.DuplicateCells, ", "))
+	if err := t.CheckUnique(); err != nil {
+		return err
 	}
 	return nil
 }

@@ -49,6 +49,7 @@ type Store struct {
 	Tenants       *Table[*authorityv1.Tenant]
 	Cells         *Table[*authorityv1.Cell]
 	Movers        *Table[*authorityv1.Mover]
+	Routers       *Table[*authorityv1.Router]
 	MoverDrains   *Table[*authorityv1.MoverDrain]
 	TableProgress *Table[*authorityv1.TableProgressList]
 	Plans         *Table[*authorityv1.PlanJob]
@@ -85,6 +86,7 @@ func Open(ctx context.Context, backend Backend) (*Store, error) {
 	s.Tenants.getSideEffects = s.getTenantSideEffects
 	s.Cells = newMirroredTable[*authorityv1.Cell](s, "cell")
 	s.Movers = newMirroredTable[*authorityv1.Mover](s, "mover")
+	s.Routers = newMirroredTable[*authorityv1.Router](s, "router")
 	s.MoverDrains = newMirroredTable[*authorityv1.MoverDrain](s, "mover-drain")
 	s.TableProgress = newMirroredTable[*authorityv1.TableProgressList](s, "table-progress")
 	s.Plans = newMirroredTable[*authorityv1.PlanJob](s, "plan")

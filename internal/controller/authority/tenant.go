@@ -90,7 +90,7 @@ func (t Tenant) GetRoute() *cellshiftv1.Route {
 	}
 	route := &cellshiftv1.Route{Tenant: string(t.Key), Cell: t.GetCell(), Epoch: t.GetEpoch(), Buffering: t.GetCutover() != nil}
 	if job := t.GetJob(); job.GetKind() == authorityv1.JobKind_JOB_KIND_FORWARD && job.GetTarget() != t.GetCell() {
-		route.NextCell = job.GetTarget()
+		route.NextCell, route.LoginCheck = job.GetTarget(), job.GetLoginCheck()
 	}
 	return route
 }
@@ -101,6 +101,17 @@ func (t Tenant) CheckRoute() error {
 		return NewError(ErrNotFound, "tenant %q is not registered on any cell", t.Key)
 	}
 	return nil
+}
+
+// CheckUnique fails if another cell has a root row with the tenant's key. The key then identifies
+// no customer, so routers get no route for it.
+func (t Tenant) CheckUnique() error {
+	if len(t.GetDuplicateCells()) == 0 {
+		return nil
+	}
+	return NewError(ErrInvalidState, "tenant key %q is a duplicate, found on %s and on %[3]s, so it is not routed and cannot move; "+
+		"on %[3]s, as the role of `cell add`, run SET cellshift.mover = on; SET session_replication_role = replica; and delete its rows, or change their key, in every table",
+		t.Key, t.Cell, strings.Join(t.DuplicateCells, ", "))
 }
 
 // Claim makes cell the owner of a tenant that has none, and otherwise changes nothing.

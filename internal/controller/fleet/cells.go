@@ -57,7 +57,7 @@ func (f *Fleet) AddCell(ctx context.Context, name string, dsn domain.DSN, isIsol
 	if err != nil {
 		return nil, authority.NewError(authority.ErrInvalidState, "the tenancy file does not match the schema of cell %s: %w", name, err)
 	}
-	if err := f.recordCell(ctx, s, dsn, isIsolated); err != nil {
+	if err := f.recordCell(ctx, s, schema, dsn, isIsolated); err != nil {
 		return nil, err
 	}
 	failpoint.Reach("controller/after-cell-record")
@@ -74,7 +74,7 @@ func (f *Fleet) AddCell(ctx context.Context, name string, dsn domain.DSN, isIsol
 	return response, nil
 }
 
-func (f *Fleet) recordCell(ctx context.Context, s session, dsn domain.DSN, isIsolated bool) error {
+func (f *Fleet) recordCell(ctx context.Context, s session, schema *tenancy.Schema, dsn domain.DSN, isIsolated bool) error {
 	identity, err := f.readUniqueIdentity(ctx, s)
 	if err != nil {
 		return err
@@ -88,6 +88,12 @@ func (f *Fleet) recordCell(ctx context.Context, s session, dsn domain.DSN, isIso
 	var isInstalled bool
 	if err := s.QueryRow(ctx, `SELECT current_database(), to_regnamespace('cellshift') IS NOT NULL`).Scan(&address.Database, &isInstalled); err != nil {
 		return fmt.Errorf("read the database's name: %w", err)
+	}
+	// For a ready cell the call only replaces the DSN, which a duplicate must not prevent.
+	if f.store.Cells.Get(s.name).GetState() != authorityv1.CellState_CELL_STATE_READY {
+		if err := f.checkUniqueKeys(ctx, s, schema, isInstalled); err != nil {
+			return err
+		}
 	}
 	_, err = f.store.Cells.Update(ctx, s.name, func(record *authorityv1.Cell) error {
 		switch state := record.GetState(); {

@@ -159,7 +159,7 @@ func (m *monitor) runSlowLoop(ctx context.Context, s session) {
 	}
 }
 
-// registerTenants looks for root rows first, so that a duplicate key does not get a foreign row.
+// registerTenants claims the keys of new root rows, and gives the cell a fence row for each of claims.
 func (m *monitor) registerTenants(ctx context.Context, s session, claims []domain.TenantKey) error {
 	schema, installError := m.fleet.ensureInstalled(ctx, s)
 	if installError != nil {

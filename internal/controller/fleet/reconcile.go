@@ -34,10 +34,11 @@ const (
 	// These end what a job has left behind.
 	correctionEndExport correction = "end export"
 	correctionEndImport correction = "end import"
+	// correctionFenceDuplicate ends the writes on a cell that has registered the owner's key at the owner's epoch.
+	correctionFenceDuplicate correction = "fence duplicate"
 	// These record a fact about the cell.
-	correctionRecordCopy      correction = "record copy"
-	correctionRecordDuplicate correction = "record duplicate"
-	correctionReportLoss      correction = "report loss"
+	correctionRecordCopy correction = "record copy"
+	correctionReportLoss correction = "report loss"
 )
 
 func isOwning(row fence.Status) bool {
@@ -57,8 +58,8 @@ func getCorrection(name string, row fence.Status, tenant authority.Tenant) corre
 		return getOwnerCorrection(row, tenant)
 	case isOwning(row) && epoch < tenant.GetEpoch():
 		return correctionSeal
-	case isOwning(row) && !slices.Contains(tenant.GetDuplicateCells(), name):
-		return correctionRecordDuplicate
+	case isOwning(row):
+		return correctionFenceDuplicate
 	case tenant.GetJob().GetTarget() == name:
 		return correctionNone
 	case row.State == fence.StateImporting:
@@ -201,7 +202,7 @@ func recordCorrection(step correction, name string, tenant authority.Tenant) {
 		if !slices.Contains(tenant.RetainedCells, name) {
 			tenant.RetainedCells = slices.Insert(tenant.RetainedCells, 0, name)
 		}
-	case correctionRecordDuplicate:
+	case correctionFenceDuplicate:
 		tenant.DuplicateCells = authority.SetMembership(tenant.DuplicateCells, name, true)
 	default:
 	}
@@ -214,6 +215,8 @@ func applyCorrection(ctx context.Context, s session, step correction, row fence.
 		return fence.ConfirmTimeline(ctx, s.Conn, lease.Tenant, lease.Epoch)
 	case correctionSeal:
 		return fence.ForceSeal(ctx, s.Conn, lease.Tenant, lease.Epoch, domain.CellName(tenant.GetCell()))
+	case correctionFenceDuplicate:
+		return fence.RevokeDuplicate(ctx, s.Conn, lease.Tenant, lease.Epoch, domain.CellName(tenant.GetCell()))
 	case correctionUnseal:
 		return fence.Unseal(ctx, s.Conn, lease.Tenant, lease.Epoch, row.Attempt)
 	case correctionActivate:

@@ -22,77 +22,52 @@ const (
 )
 
 // claimRootRows registers the root rows that have no fence row. A key that another cell owns
-// is recorded as a duplicate and gets no fence row, so that the rows here stay writable.
+// is recorded as a duplicate, and is fenced here like every key of another cell.
 func (f *Fleet) claimRootRows(ctx context.Context, s session, schema *tenancy.Schema) error {
-	keys, err := fence.ListUnregistered(ctx, s, schema)
+	keys, err := fence.ListUnexpectedRoots(ctx, s, schema)
 	if err != nil {
 		return err
 	}
 	if err := f.clearDuplicates(ctx, s, schema, keys); err != nil {
 		return err
 	}
-	keys = slices.DeleteFunc(keys, func(key domain.TenantKey) bool {
+	unrecorded := slices.DeleteFunc(slices.Clone(keys), func(key domain.TenantKey) bool {
 		return slices.Contains(f.store.GetTenant(key).GetDuplicateCells(), s.name)
 	})
-	if len(keys) == 0 {
-		return nil
-	}
-	guard, err := f.readCellGuard(ctx, s.name)
-	if err != nil {
-		return err
-	}
-	err = forEach(ctx, keys, func(ctx context.Context, key domain.TenantKey) error {
-		tenant, err := f.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
-			tenant.Claim(s.name)
-			if tenant.Cell != s.name && !slices.Contains(tenant.RetainedCells, s.name) {
-				tenant.DuplicateCells = authority.SetMembership(tenant.DuplicateCells, s.name, true)
-			}
-			return nil
-		}, guard)
-		if slices.Contains(tenant.GetDuplicateCells(), s.name) {
-			slog.Warn("a tenant key exists on two cells and cannot move", "tenant", key, "owner", tenant.GetCell(), "cell", s.name)
-		}
-		return err
-	})
-	failpoint.Reach("controller/after-claim")
-	if err = errors.Join(err, f.store.Synchronize(ctx)); err != nil {
+	if err := f.claimKeys(ctx, s.name, unrecorded); err != nil {
 		return err
 	}
 	return f.insertFenceRows(ctx, s, keys)
 }
 
-// clearDuplicates lets a tenant move again once the second root row with its key is gone.
-func (f *Fleet) clearDuplicates(ctx context.Context, s session, schema *tenancy.Schema, unregistered []domain.TenantKey) error {
-	isUnregistered := map[domain.TenantKey]bool{}
-	for _, key := range unregistered {
-		isUnregistered[key] = true
+func (f *Fleet) claimKeys(ctx context.Context, name string, keys []domain.TenantKey) error {
+	if len(keys) == 0 {
+		return nil
 	}
-	for _, tenant := range f.ListDuplicateTenants() {
-		if isUnregistered[tenant.Key] || !slices.Contains(tenant.GetDuplicateCells(), s.name) {
-			continue
-		}
-		status, err := fence.GetStatus(ctx, s, tenant.Key)
-		if err != nil {
-			return err
-		}
-		hasRow, err := hasRootRow(ctx, s, schema, tenant.Key)
-		if err != nil {
-			return err
-		}
-		if hasRow || status.State != fence.StateForeign {
-			continue
-		}
-		if err := fence.Register(ctx, s.Conn, []fence.Status{newFenceRow(s.name, tenant)}); err != nil {
-			return err
-		}
-		if _, err := f.store.UpdateTenant(ctx, tenant.Key, func(tenant authority.Tenant) error {
-			tenant.DuplicateCells = authority.SetMembership(tenant.DuplicateCells, s.name, false)
+	guard, err := f.readCellGuard(ctx, name)
+	if err != nil {
+		return err
+	}
+	// The claim publishes the route, so it must already record a concurrent sign-up on another cell.
+	otherCells := f.findUnclaimedRoots(ctx, name, keys)
+	err = forEach(ctx, keys, func(ctx context.Context, key domain.TenantKey) error {
+		tenant, err := f.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
+			if tenant.Cell == "" && tenant.Epoch == 0 {
+				tenant.DuplicateCells = slices.Clone(otherCells[key])
+			}
+			tenant.Claim(name)
+			if isDuplicateOn(name, tenant) {
+				tenant.DuplicateCells = authority.SetMembership(tenant.DuplicateCells, name, true)
+			}
 			return nil
-		}); err != nil {
-			return err
+		}, guard)
+		if duplicates := tenant.GetDuplicateCells(); len(duplicates) > 0 {
+			slog.Warn("a tenant key exists on two cells and is not routed", "tenant", key, "owner", tenant.GetCell(), "cells", duplicates)
 		}
-	}
-	return nil
+		return err
+	})
+	failpoint.Reach("controller/after-claim")
+	return errors.Join(err, f.store.Synchronize(ctx))
 }
 
 // insertFenceRows gives the cell a row for each of keys that has none. A stale mirror is harmless:
@@ -104,7 +79,7 @@ func (f *Fleet) insertFenceRows(ctx context.Context, s session, keys []domain.Te
 			tenant := f.store.GetTenant(key)
 			// If the tenant has moved here, a missing row means that the cell has lost its data.
 			hasMovedHere := tenant.GetCell() == s.name && tenant.GetCommittedAttempt() != 0
-			if tenant.GetCell() != "" && !hasMovedHere && !slices.Contains(tenant.GetDuplicateCells(), s.name) {
+			if tenant.GetCell() != "" && !hasMovedHere {
 				rows = append(rows, newFenceRow(s.name, tenant))
 			}
 		}
@@ -171,13 +146,18 @@ func (f *Fleet) NormalizeKey(ctx context.Context, text string) domain.TenantKey 
 	return key
 }
 
+// getSchema returns the schema of the last installation, which a migration can have outdated.
+func (f *Fleet) getSchema(ctx context.Context, s session) (*tenancy.Schema, error) {
+	if schema := f.getInstallation(s.name).schema; schema != nil {
+		return schema, nil
+	}
+	return f.ensureInstalled(ctx, s)
+}
+
 func (f *Fleet) normalizeKey(ctx context.Context, s session, text string) (domain.TenantKey, error) {
-	schema := f.getInstallation(s.name).schema
-	if schema == nil {
-		var err error
-		if schema, err = f.ensureInstalled(ctx, s); err != nil {
-			return "", err
-		}
+	schema, err := f.getSchema(ctx, s)
+	if err != nil {
+		return "", err
 	}
 	key, err := schema.NormalizeTenantKey(ctx, s, text)
 	if err != nil && !s.IsClosed() {
@@ -244,8 +224,9 @@ func (f *Fleet) CheckCells(ctx context.Context, tenant authority.Tenant, target 
 			}
 			hasRow, err := hasRootRow(ctx, s, schema, tenant.Key)
 			if hasRow {
-				return authority.NewError(authority.ErrInvalidState,
-					"tenant %q cannot move: its key is a duplicate, found on %s and on %s; change or delete one of the root rows", tenant.Key, tenant.GetCell(), target)
+				duplicate := tenant.Clone()
+				duplicate.DuplicateCells = []string{target}
+				return duplicate.CheckUnique()
 			}
 			return err
 		})

@@ -74,8 +74,9 @@ func (h *Hub) applyTenantChanges(changes []authority.Change[*authorityv1.Tenant]
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, change := range changes {
-		route := authority.Tenant{Key: domain.TenantKey(change.Key), Tenant: change.Current.Value}.GetRoute()
-		if route == nil {
+		tenant := authority.Tenant{Key: domain.TenantKey(change.Key), Tenant: change.Current.Value}
+		route := tenant.GetRoute()
+		if route == nil || tenant.CheckUnique() != nil {
 			route = &cellshiftv1.Route{Tenant: change.Key}
 		}
 		if previous := h.entries[change.Key]; previous != nil && proto.Equal(previous.route, route) {

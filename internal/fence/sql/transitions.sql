@@ -354,6 +354,18 @@ BEGIN
     END IF;
 END $$;
 
+CREATE OR REPLACE FUNCTION cellshift.revoke_duplicate(tenant_key text, owner_epoch bigint, new_owner text) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    status cellshift.status := cellshift.lock_lease(tenant_key);
+BEGIN
+    PERFORM cellshift.require_status(status, status.state IN ('active', 'exporting') AND status.epoch = owner_epoch);
+    UPDATE cellshift.ownership SET state = 'foreign', owner = new_owner WHERE tenant = tenant_key;
+    UPDATE cellshift.seal_counter SET seal_count = seal_count + 1 WHERE tenant = tenant_key;
+    PERFORM cellshift.add_to_filter(ARRAY[tenant_key]);
+    PERFORM cellshift.count_move(tenant_key);
+END $$;
+
 -- Runs the steps of a cutover for a key that no other session sees, and rolls them back. The
 -- session then has the plans that it would otherwise build inside the pause. A statement is
 -- planned for each of its first five executions.

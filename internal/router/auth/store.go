@@ -9,6 +9,8 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/xdg-go/scram"
@@ -75,6 +77,17 @@ func (s *Store) Load(content []byte) error {
 		s.users[name].setPassword(entry.password)
 	}
 	return nil
+}
+
+// ListUsers returns the users of the latest users file, in the order of their names.
+func (s *Store) ListUsers() []*User {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var users []*User
+	for _, name := range slices.Sorted(maps.Keys(s.verifiers)) {
+		users = append(users, s.users[name])
+	}
+	return users
 }
 
 func deriveVerifier(password string, factors scram.KeyFactors) (scram.StoredCredentials, error) {

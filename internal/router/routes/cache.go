@@ -27,6 +27,11 @@ const lookupTimeout = 3 * time.Second
 // ErrUnknownTenant reports that the authority has no route for a key.
 var ErrUnknownTenant = errors.New("tenant is not registered")
 
+// AmbiguousTenantError reports that two cells have a root row with a key. Its text is the authority's.
+type AmbiguousTenantError struct{ message string }
+
+func (e *AmbiguousTenantError) Error() string { return e.message }
+
 var updateTime = promauto.NewGauge(prometheus.GaugeOpts{
 	Name: "cellshift_router_route_update_timestamp_seconds", Help: "Unix time at which the router last applied a route from the stream.",
 })
@@ -47,11 +52,17 @@ type Cache struct {
 
 	mutex   sync.RWMutex
 	tenants map[domain.TenantKey]*Tenant
+
+	loginChecks        map[domain.TenantKey]LoginCheck
+	loginChecksChanged chan struct{}
 }
 
 // NewCache returns an empty cache. Watch fills it.
 func NewCache(client *apiclient.Client) *Cache {
-	cache := &Cache{client: client, tenants: map[domain.TenantKey]*Tenant{}}
+	cache := &Cache{
+		client: client, tenants: map[domain.TenantKey]*Tenant{},
+		loginChecks: map[domain.TenantKey]LoginCheck{}, loginChecksChanged: make(chan struct{}, 1),
+	}
 	cache.cells.Store(&map[domain.CellName]*Cell{})
 	return cache
 }
@@ -100,6 +111,8 @@ func (c *Cache) startLookup(ctx context.Context, key domain.TenantKey) <-chan si
 		response, err := c.client.Routes.GetRoute(ctx, &cellshiftv1.GetRouteRequest{Tenant: name})
 		if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodeInvalidArgument {
 			return nil, ErrUnknownTenant
+		} else if refusal, ok := errors.AsType[*connect.Error](err); ok && code == connect.CodeFailedPrecondition {
+			return nil, &AmbiguousTenantError{message: refusal.Message()}
 		} else if err != nil {
 			return nil, fmt.Errorf("get route: %w", err)
 		}
@@ -184,6 +197,7 @@ func (c *Cache) removeTenant(key domain.TenantKey) {
 	if tenant := c.tenants[key]; tenant != nil {
 		tenant.isRemoved.Store(true)
 		delete(c.tenants, key)
+		delete(c.loginChecks, key)
 	}
 }
 
@@ -211,5 +225,6 @@ func (c *Cache) updateRoute(route *cellshiftv1.Route) *Tenant {
 		c.tenants[key] = tenant
 	}
 	tenant.applyRoute(route)
+	c.updateLoginCheck(tenant, route)
 	return tenant
 }

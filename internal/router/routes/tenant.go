@@ -7,6 +7,7 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/router/auth"
 )
 
 // holdTimeout bounds the effect of a buffering hint whose end never arrives. The
@@ -42,6 +43,7 @@ type Tenant struct {
 
 	route     atomic.Pointer[Route]
 	isRemoved atomic.Bool
+	users     atomic.Pointer[[]*auth.User]
 	mutex     sync.Mutex
 }
 

@@ -473,7 +473,9 @@ type Job struct {
 	// The job is a cleanup after an error, and not after an operator's abort.
 	AfterError bool `protobuf:"varint,12,opt,name=after_error,json=afterError,proto3" json:"after_error,omitempty"`
 	// The target is a database that was created for this tenant.
-	Isolated      bool `protobuf:"varint,13,opt,name=isolated,proto3" json:"isolated,omitempty"`
+	Isolated bool `protobuf:"varint,13,opt,name=isolated,proto3" json:"isolated,omitempty"`
+	// The latest request for the routers to log in to the target.
+	LoginCheck    string `protobuf:"bytes,20,opt,name=login_check,json=loginCheck,proto3" json:"login_check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -597,6 +599,13 @@ func (x *Job) GetIsolated() bool {
 		return x.Isolated
 	}
 	return false
+}
+
+func (x *Job) GetLoginCheck() string {
+	if x != nil {
+		return x.LoginCheck
+	}
+	return ""
 }
 
 type Cutover struct {
@@ -845,6 +854,60 @@ func (x *Mover) GetProgress() []*v1.Progress {
 	return nil
 }
 
+// Router holds a router's latest answers. It is deleted when the router leaves a login check unanswered.
+type Router struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Always true, so that a record without results is not empty.
+	Registered    bool              `protobuf:"varint,1,opt,name=registered,proto3" json:"registered,omitempty"`
+	Results       []*v1.LoginResult `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Router) Reset() {
+	*x = Router{}
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Router) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Router) ProtoMessage() {}
+
+func (x *Router) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Router.ProtoReflect.Descriptor instead.
+func (*Router) Descriptor() ([]byte, []int) {
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Router) GetRegistered() bool {
+	if x != nil {
+		return x.Registered
+	}
+	return false
+}
+
+func (x *Router) GetResults() []*v1.LoginResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
 type MoverDrain struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Draining      bool                   `protobuf:"varint,1,opt,name=draining,proto3" json:"draining,omitempty"`
@@ -854,7 +917,7 @@ type MoverDrain struct {
 
 func (x *MoverDrain) Reset() {
 	*x = MoverDrain{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[8]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +929,7 @@ func (x *MoverDrain) String() string {
 func (*MoverDrain) ProtoMessage() {}
 
 func (x *MoverDrain) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[8]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +942,7 @@ func (x *MoverDrain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoverDrain.ProtoReflect.Descriptor instead.
 func (*MoverDrain) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MoverDrain) GetDraining() bool {
@@ -898,7 +961,7 @@ type TableProgressList struct {
 
 func (x *TableProgressList) Reset() {
 	*x = TableProgressList{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[9]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +973,7 @@ func (x *TableProgressList) String() string {
 func (*TableProgressList) ProtoMessage() {}
 
 func (x *TableProgressList) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[9]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +986,7 @@ func (x *TableProgressList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableProgressList.ProtoReflect.Descriptor instead.
 func (*TableProgressList) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TableProgressList) GetTables() []*v1.TableProgress {
@@ -952,7 +1015,7 @@ type PlanJob struct {
 
 func (x *PlanJob) Reset() {
 	*x = PlanJob{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[10]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1027,7 @@ func (x *PlanJob) String() string {
 func (*PlanJob) ProtoMessage() {}
 
 func (x *PlanJob) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[10]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1040,7 @@ func (x *PlanJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanJob.ProtoReflect.Descriptor instead.
 func (*PlanJob) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PlanJob) GetTenant() string {
@@ -1061,7 +1124,7 @@ type Coordinator struct {
 
 func (x *Coordinator) Reset() {
 	*x = Coordinator{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[11]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1136,7 @@ func (x *Coordinator) String() string {
 func (*Coordinator) ProtoMessage() {}
 
 func (x *Coordinator) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[11]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1149,7 @@ func (x *Coordinator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coordinator.ProtoReflect.Descriptor instead.
 func (*Coordinator) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Coordinator) GetIncarnation() string {
@@ -1119,7 +1182,7 @@ type CellStatus struct {
 
 func (x *CellStatus) Reset() {
 	*x = CellStatus{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[12]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1194,7 @@ func (x *CellStatus) String() string {
 func (*CellStatus) ProtoMessage() {}
 
 func (x *CellStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[12]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1207,7 @@ func (x *CellStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellStatus.ProtoReflect.Descriptor instead.
 func (*CellStatus) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CellStatus) GetReachable() bool {
@@ -1205,7 +1268,7 @@ type FleetStatus struct {
 
 func (x *FleetStatus) Reset() {
 	*x = FleetStatus{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[13]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1280,7 @@ func (x *FleetStatus) String() string {
 func (*FleetStatus) ProtoMessage() {}
 
 func (x *FleetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[13]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1293,7 @@ func (x *FleetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetStatus.ProtoReflect.Descriptor instead.
 func (*FleetStatus) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FleetStatus) GetCells() map[string]*CellStatus {
@@ -1257,7 +1320,7 @@ type PhaseEvent struct {
 
 func (x *PhaseEvent) Reset() {
 	*x = PhaseEvent{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[14]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1332,7 @@ func (x *PhaseEvent) String() string {
 func (*PhaseEvent) ProtoMessage() {}
 
 func (x *PhaseEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[14]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1345,7 @@ func (x *PhaseEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseEvent.ProtoReflect.Descriptor instead.
 func (*PhaseEvent) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PhaseEvent) GetId() string {
@@ -1351,7 +1414,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[15]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1426,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[15]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1439,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Watermark) GetCounter() int64 {
@@ -1402,7 +1465,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[16]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1477,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[16]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1490,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Backup) GetFormatVersion() int32 {
@@ -1515,7 +1578,7 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"copyAudits\"?\n" +
 	"\aMoverId\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\tR\vincarnation\"\xb7\x03\n" +
+	"\vincarnation\x18\x02 \x01(\tR\vincarnation\"\xd8\x03\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x123\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1f.cellshift.authority.v1.JobKindR\x04kind\x12\x16\n" +
@@ -1533,7 +1596,9 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"\afailure\x18\v \x01(\tR\afailure\x12\x1f\n" +
 	"\vafter_error\x18\f \x01(\bR\n" +
 	"afterError\x12\x1a\n" +
-	"\bisolated\x18\r \x01(\bR\bisolated\"{\n" +
+	"\bisolated\x18\r \x01(\bR\bisolated\x12\x1f\n" +
+	"\vlogin_check\x18\x14 \x01(\tR\n" +
+	"loginCheck\"{\n" +
 	"\aCutover\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x03R\aattempt\x12<\n" +
 	"\bdecision\x18\x02 \x01(\x0e2 .cellshift.authority.v1.DecisionR\bdecision\x12\x18\n" +
@@ -1549,7 +1614,12 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"\acontent\x18\x01 \x01(\fR\acontent\"l\n" +
 	"\x05Mover\x12/\n" +
 	"\x02id\x18\x01 \x01(\v2\x1f.cellshift.authority.v1.MoverIdR\x02id\x122\n" +
-	"\bprogress\x18\x02 \x03(\v2\x16.cellshift.v1.ProgressR\bprogress\"(\n" +
+	"\bprogress\x18\x02 \x03(\v2\x16.cellshift.v1.ProgressR\bprogress\"]\n" +
+	"\x06Router\x12\x1e\n" +
+	"\n" +
+	"registered\x18\x01 \x01(\bR\n" +
+	"registered\x123\n" +
+	"\aresults\x18\x02 \x03(\v2\x19.cellshift.v1.LoginResultR\aresults\"(\n" +
 	"\n" +
 	"MoverDrain\x12\x1a\n" +
 	"\bdraining\x18\x01 \x01(\bR\bdraining\"H\n" +
@@ -1652,7 +1722,7 @@ func file_cellshift_authority_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_cellshift_authority_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cellshift_authority_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_cellshift_authority_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_cellshift_authority_v1_records_proto_goTypes = []any{
 	(JobKind)(0),                  // 0: cellshift.authority.v1.JobKind
 	(Decision)(0),                 // 1: cellshift.authority.v1.Decision
@@ -1665,69 +1735,72 @@ var file_cellshift_authority_v1_records_proto_goTypes = []any{
 	(*Cell)(nil),                  // 8: cellshift.authority.v1.Cell
 	(*Document)(nil),              // 9: cellshift.authority.v1.Document
 	(*Mover)(nil),                 // 10: cellshift.authority.v1.Mover
-	(*MoverDrain)(nil),            // 11: cellshift.authority.v1.MoverDrain
-	(*TableProgressList)(nil),     // 12: cellshift.authority.v1.TableProgressList
-	(*PlanJob)(nil),               // 13: cellshift.authority.v1.PlanJob
-	(*Coordinator)(nil),           // 14: cellshift.authority.v1.Coordinator
-	(*CellStatus)(nil),            // 15: cellshift.authority.v1.CellStatus
-	(*FleetStatus)(nil),           // 16: cellshift.authority.v1.FleetStatus
-	(*PhaseEvent)(nil),            // 17: cellshift.authority.v1.PhaseEvent
-	(*Watermark)(nil),             // 18: cellshift.authority.v1.Watermark
-	(*Backup)(nil),                // 19: cellshift.authority.v1.Backup
-	nil,                           // 20: cellshift.authority.v1.FleetStatus.CellsEntry
-	nil,                           // 21: cellshift.authority.v1.Backup.TenantsEntry
-	nil,                           // 22: cellshift.authority.v1.Backup.CellsEntry
-	nil,                           // 23: cellshift.authority.v1.Backup.AuditEventsEntry
-	nil,                           // 24: cellshift.authority.v1.Backup.EarlierMovesEntry
-	(*v1.Move)(nil),               // 25: cellshift.v1.Move
-	(*v1.CopyAudit)(nil),          // 26: cellshift.v1.CopyAudit
-	(v1.Phase)(0),                 // 27: cellshift.v1.Phase
-	(*v1.CellAddress)(nil),        // 28: cellshift.v1.CellAddress
-	(*v1.Progress)(nil),           // 29: cellshift.v1.Progress
-	(*v1.TableProgress)(nil),      // 30: cellshift.v1.TableProgress
-	(v1.CollisionPolicy)(0),       // 31: cellshift.v1.CollisionPolicy
-	(*v1.Plan)(nil),               // 32: cellshift.v1.Plan
-	(*timestamppb.Timestamp)(nil), // 33: google.protobuf.Timestamp
-	(*v1.Settings)(nil),           // 34: cellshift.v1.Settings
-	(*v1.AuditEvent)(nil),         // 35: cellshift.v1.AuditEvent
+	(*Router)(nil),                // 11: cellshift.authority.v1.Router
+	(*MoverDrain)(nil),            // 12: cellshift.authority.v1.MoverDrain
+	(*TableProgressList)(nil),     // 13: cellshift.authority.v1.TableProgressList
+	(*PlanJob)(nil),               // 14: cellshift.authority.v1.PlanJob
+	(*Coordinator)(nil),           // 15: cellshift.authority.v1.Coordinator
+	(*CellStatus)(nil),            // 16: cellshift.authority.v1.CellStatus
+	(*FleetStatus)(nil),           // 17: cellshift.authority.v1.FleetStatus
+	(*PhaseEvent)(nil),            // 18: cellshift.authority.v1.PhaseEvent
+	(*Watermark)(nil),             // 19: cellshift.authority.v1.Watermark
+	(*Backup)(nil),                // 20: cellshift.authority.v1.Backup
+	nil,                           // 21: cellshift.authority.v1.FleetStatus.CellsEntry
+	nil,                           // 22: cellshift.authority.v1.Backup.TenantsEntry
+	nil,                           // 23: cellshift.authority.v1.Backup.CellsEntry
+	nil,                           // 24: cellshift.authority.v1.Backup.AuditEventsEntry
+	nil,                           // 25: cellshift.authority.v1.Backup.EarlierMovesEntry
+	(*v1.Move)(nil),               // 26: cellshift.v1.Move
+	(*v1.CopyAudit)(nil),          // 27: cellshift.v1.CopyAudit
+	(v1.Phase)(0),                 // 28: cellshift.v1.Phase
+	(*v1.CellAddress)(nil),        // 29: cellshift.v1.CellAddress
+	(*v1.Progress)(nil),           // 30: cellshift.v1.Progress
+	(*v1.LoginResult)(nil),        // 31: cellshift.v1.LoginResult
+	(*v1.TableProgress)(nil),      // 32: cellshift.v1.TableProgress
+	(v1.CollisionPolicy)(0),       // 33: cellshift.v1.CollisionPolicy
+	(*v1.Plan)(nil),               // 34: cellshift.v1.Plan
+	(*timestamppb.Timestamp)(nil), // 35: google.protobuf.Timestamp
+	(*v1.Settings)(nil),           // 36: cellshift.v1.Settings
+	(*v1.AuditEvent)(nil),         // 37: cellshift.v1.AuditEvent
 }
 var file_cellshift_authority_v1_records_proto_depIdxs = []int32{
-	25, // 0: cellshift.authority.v1.Tenant.move:type_name -> cellshift.v1.Move
+	26, // 0: cellshift.authority.v1.Tenant.move:type_name -> cellshift.v1.Move
 	6,  // 1: cellshift.authority.v1.Tenant.job:type_name -> cellshift.authority.v1.Job
 	7,  // 2: cellshift.authority.v1.Tenant.cutover:type_name -> cellshift.authority.v1.Cutover
-	26, // 3: cellshift.authority.v1.Tenant.copy_audits:type_name -> cellshift.v1.CopyAudit
+	27, // 3: cellshift.authority.v1.Tenant.copy_audits:type_name -> cellshift.v1.CopyAudit
 	0,  // 4: cellshift.authority.v1.Job.kind:type_name -> cellshift.authority.v1.JobKind
 	5,  // 5: cellshift.authority.v1.Job.mover:type_name -> cellshift.authority.v1.MoverId
-	27, // 6: cellshift.authority.v1.Job.phase:type_name -> cellshift.v1.Phase
+	28, // 6: cellshift.authority.v1.Job.phase:type_name -> cellshift.v1.Phase
 	1,  // 7: cellshift.authority.v1.Cutover.decision:type_name -> cellshift.authority.v1.Decision
-	28, // 8: cellshift.authority.v1.Cell.address:type_name -> cellshift.v1.CellAddress
+	29, // 8: cellshift.authority.v1.Cell.address:type_name -> cellshift.v1.CellAddress
 	2,  // 9: cellshift.authority.v1.Cell.state:type_name -> cellshift.authority.v1.CellState
 	5,  // 10: cellshift.authority.v1.Mover.id:type_name -> cellshift.authority.v1.MoverId
-	29, // 11: cellshift.authority.v1.Mover.progress:type_name -> cellshift.v1.Progress
-	30, // 12: cellshift.authority.v1.TableProgressList.tables:type_name -> cellshift.v1.TableProgress
-	31, // 13: cellshift.authority.v1.PlanJob.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	5,  // 14: cellshift.authority.v1.PlanJob.mover:type_name -> cellshift.authority.v1.MoverId
-	32, // 15: cellshift.authority.v1.PlanJob.plan:type_name -> cellshift.v1.Plan
-	20, // 16: cellshift.authority.v1.FleetStatus.cells:type_name -> cellshift.authority.v1.FleetStatus.CellsEntry
-	27, // 17: cellshift.authority.v1.PhaseEvent.phase:type_name -> cellshift.v1.Phase
-	33, // 18: cellshift.authority.v1.PhaseEvent.time:type_name -> google.protobuf.Timestamp
-	21, // 19: cellshift.authority.v1.Backup.tenants:type_name -> cellshift.authority.v1.Backup.TenantsEntry
-	22, // 20: cellshift.authority.v1.Backup.cells:type_name -> cellshift.authority.v1.Backup.CellsEntry
-	9,  // 21: cellshift.authority.v1.Backup.tenancy:type_name -> cellshift.authority.v1.Document
-	9,  // 22: cellshift.authority.v1.Backup.ledger:type_name -> cellshift.authority.v1.Document
-	34, // 23: cellshift.authority.v1.Backup.settings:type_name -> cellshift.v1.Settings
-	23, // 24: cellshift.authority.v1.Backup.audit_events:type_name -> cellshift.authority.v1.Backup.AuditEventsEntry
-	24, // 25: cellshift.authority.v1.Backup.earlier_moves:type_name -> cellshift.authority.v1.Backup.EarlierMovesEntry
-	15, // 26: cellshift.authority.v1.FleetStatus.CellsEntry.value:type_name -> cellshift.authority.v1.CellStatus
-	4,  // 27: cellshift.authority.v1.Backup.TenantsEntry.value:type_name -> cellshift.authority.v1.Tenant
-	8,  // 28: cellshift.authority.v1.Backup.CellsEntry.value:type_name -> cellshift.authority.v1.Cell
-	35, // 29: cellshift.authority.v1.Backup.AuditEventsEntry.value:type_name -> cellshift.v1.AuditEvent
-	25, // 30: cellshift.authority.v1.Backup.EarlierMovesEntry.value:type_name -> cellshift.v1.Move
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	30, // 11: cellshift.authority.v1.Mover.progress:type_name -> cellshift.v1.Progress
+	31, // 12: cellshift.authority.v1.Router.results:type_name -> cellshift.v1.LoginResult
+	32, // 13: cellshift.authority.v1.TableProgressList.tables:type_name -> cellshift.v1.TableProgress
+	33, // 14: cellshift.authority.v1.PlanJob.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	5,  // 15: cellshift.authority.v1.PlanJob.mover:type_name -> cellshift.authority.v1.MoverId
+	34, // 16: cellshift.authority.v1.PlanJob.plan:type_name -> cellshift.v1.Plan
+	21, // 17: cellshift.authority.v1.FleetStatus.cells:type_name -> cellshift.authority.v1.FleetStatus.CellsEntry
+	28, // 18: cellshift.authority.v1.PhaseEvent.phase:type_name -> cellshift.v1.Phase
+	35, // 19: cellshift.authority.v1.PhaseEvent.time:type_name -> google.protobuf.Timestamp
+	22, // 20: cellshift.authority.v1.Backup.tenants:type_name -> cellshift.authority.v1.Backup.TenantsEntry
+	23, // 21: cellshift.authority.v1.Backup.cells:type_name -> cellshift.authority.v1.Backup.CellsEntry
+	9,  // 22: cellshift.authority.v1.Backup.tenancy:type_name -> cellshift.authority.v1.Document
+	9,  // 23: cellshift.authority.v1.Backup.ledger:type_name -> cellshift.authority.v1.Document
+	36, // 24: cellshift.authority.v1.Backup.settings:type_name -> cellshift.v1.Settings
+	24, // 25: cellshift.authority.v1.Backup.audit_events:type_name -> cellshift.authority.v1.Backup.AuditEventsEntry
+	25, // 26: cellshift.authority.v1.Backup.earlier_moves:type_name -> cellshift.authority.v1.Backup.EarlierMovesEntry
+	16, // 27: cellshift.authority.v1.FleetStatus.CellsEntry.value:type_name -> cellshift.authority.v1.CellStatus
+	4,  // 28: cellshift.authority.v1.Backup.TenantsEntry.value:type_name -> cellshift.authority.v1.Tenant
+	8,  // 29: cellshift.authority.v1.Backup.CellsEntry.value:type_name -> cellshift.authority.v1.Cell
+	37, // 30: cellshift.authority.v1.Backup.AuditEventsEntry.value:type_name -> cellshift.v1.AuditEvent
+	26, // 31: cellshift.authority.v1.Backup.EarlierMovesEntry.value:type_name -> cellshift.v1.Move
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_authority_v1_records_proto_init() }
@@ -1741,7 +1814,7 @@ func file_cellshift_authority_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellshift_authority_v1_records_proto_rawDesc), len(file_cellshift_authority_v1_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -38,6 +38,9 @@ const (
 	// RouteServiceWatchRoutesProcedure is the fully-qualified name of the RouteService's WatchRoutes
 	// RPC.
 	RouteServiceWatchRoutesProcedure = "/cellshift.v1.RouteService/WatchRoutes"
+	// RouteServiceReportLoginsProcedure is the fully-qualified name of the RouteService's ReportLogins
+	// RPC.
+	RouteServiceReportLoginsProcedure = "/cellshift.v1.RouteService/ReportLogins"
 )
 
 // RouteServiceClient is a client for the cellshift.v1.RouteService service.
@@ -47,6 +50,9 @@ type RouteServiceClient interface {
 	// WatchRoutes sends every cell and route, then each change. It sends an empty
 	// message at least once per second, so that a client can detect a dead stream.
 	WatchRoutes(context.Context, *v1.WatchRoutesRequest) (*connect.ServerStreamForClient[v1.WatchRoutesResponse], error)
+	// ReportLogins registers a router, and carries its answers to login checks. A router calls it
+	// when it has a new answer, and at least every 10 s.
+	ReportLogins(context.Context, *v1.ReportLoginsRequest) (*v1.ReportLoginsResponse, error)
 }
 
 // NewRouteServiceClient constructs a client for the cellshift.v1.RouteService service. By default,
@@ -72,13 +78,20 @@ func NewRouteServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(routeServiceMethods.ByName("WatchRoutes")),
 			connect.WithClientOptions(opts...),
 		),
+		reportLogins: connect.NewClient[v1.ReportLoginsRequest, v1.ReportLoginsResponse](
+			httpClient,
+			baseURL+RouteServiceReportLoginsProcedure,
+			connect.WithSchema(routeServiceMethods.ByName("ReportLogins")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // routeServiceClient implements RouteServiceClient.
 type routeServiceClient struct {
-	getRoute    *connect.Client[v1.GetRouteRequest, v1.GetRouteResponse]
-	watchRoutes *connect.Client[v1.WatchRoutesRequest, v1.WatchRoutesResponse]
+	getRoute     *connect.Client[v1.GetRouteRequest, v1.GetRouteResponse]
+	watchRoutes  *connect.Client[v1.WatchRoutesRequest, v1.WatchRoutesResponse]
+	reportLogins *connect.Client[v1.ReportLoginsRequest, v1.ReportLoginsResponse]
 }
 
 // GetRoute calls cellshift.v1.RouteService.GetRoute.
@@ -95,6 +108,15 @@ func (c *routeServiceClient) WatchRoutes(ctx context.Context, req *v1.WatchRoute
 	return c.watchRoutes.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// ReportLogins calls cellshift.v1.RouteService.ReportLogins.
+func (c *routeServiceClient) ReportLogins(ctx context.Context, req *v1.ReportLoginsRequest) (*v1.ReportLoginsResponse, error) {
+	response, err := c.reportLogins.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // RouteServiceHandler is an implementation of the cellshift.v1.RouteService service.
 type RouteServiceHandler interface {
 	// GetRoute is a linearizable read of one route.
@@ -102,6 +124,9 @@ type RouteServiceHandler interface {
 	// WatchRoutes sends every cell and route, then each change. It sends an empty
 	// message at least once per second, so that a client can detect a dead stream.
 	WatchRoutes(context.Context, *v1.WatchRoutesRequest, *connect.ServerStream[v1.WatchRoutesResponse]) error
+	// ReportLogins registers a router, and carries its answers to login checks. A router calls it
+	// when it has a new answer, and at least every 10 s.
+	ReportLogins(context.Context, *v1.ReportLoginsRequest) (*v1.ReportLoginsResponse, error)
 }
 
 // NewRouteServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -123,12 +148,20 @@ func NewRouteServiceHandler(svc RouteServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(routeServiceMethods.ByName("WatchRoutes")),
 		connect.WithHandlerOptions(opts...),
 	)
+	routeServiceReportLoginsHandler := connect.NewUnaryHandlerSimple(
+		RouteServiceReportLoginsProcedure,
+		svc.ReportLogins,
+		connect.WithSchema(routeServiceMethods.ByName("ReportLogins")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/cellshift.v1.RouteService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case RouteServiceGetRouteProcedure:
 			routeServiceGetRouteHandler.ServeHTTP(w, r)
 		case RouteServiceWatchRoutesProcedure:
 			routeServiceWatchRoutesHandler.ServeHTTP(w, r)
+		case RouteServiceReportLoginsProcedure:
+			routeServiceReportLoginsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -144,4 +177,8 @@ func (UnimplementedRouteServiceHandler) GetRoute(context.Context, *v1.GetRouteRe
 
 func (UnimplementedRouteServiceHandler) WatchRoutes(context.Context, *v1.WatchRoutesRequest, *connect.ServerStream[v1.WatchRoutesResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.RouteService.WatchRoutes is not implemented"))
+}
+
+func (UnimplementedRouteServiceHandler) ReportLogins(context.Context, *v1.ReportLoginsRequest) (*v1.ReportLoginsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.RouteService.ReportLogins is not implemented"))
 }

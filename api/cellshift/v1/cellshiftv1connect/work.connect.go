@@ -44,6 +44,8 @@ const (
 	// WorkServicePrepareSequencesProcedure is the fully-qualified name of the WorkService's
 	// PrepareSequences RPC.
 	WorkServicePrepareSequencesProcedure = "/cellshift.v1.WorkService/PrepareSequences"
+	// WorkServiceCheckLoginsProcedure is the fully-qualified name of the WorkService's CheckLogins RPC.
+	WorkServiceCheckLoginsProcedure = "/cellshift.v1.WorkService/CheckLogins"
 	// WorkServicePrepareCutoverProcedure is the fully-qualified name of the WorkService's
 	// PrepareCutover RPC.
 	WorkServicePrepareCutoverProcedure = "/cellshift.v1.WorkService/PrepareCutover"
@@ -70,6 +72,8 @@ type WorkServiceClient interface {
 	FinishJob(context.Context, *v1.FinishJobRequest) (*v1.FinishJobResponse, error)
 	// PrepareSequences makes the target's sequences continue above the tenant's IDs.
 	PrepareSequences(context.Context, *v1.PrepareSequencesRequest) (*v1.PrepareSequencesResponse, error)
+	// CheckLogins makes the routers log in to the target, and waits for their results.
+	CheckLogins(context.Context, *v1.CheckLoginsRequest) (*v1.CheckLoginsResponse, error)
 	// PrepareCutover records a new attempt and asks routers to buffer.
 	PrepareCutover(context.Context, *v1.PrepareCutoverRequest) (*v1.PrepareCutoverResponse, error)
 	// DecideCutover commits or aborts an attempt. The first decision is final, and is returned.
@@ -121,6 +125,12 @@ func NewWorkServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(workServiceMethods.ByName("PrepareSequences")),
 			connect.WithClientOptions(opts...),
 		),
+		checkLogins: connect.NewClient[v1.CheckLoginsRequest, v1.CheckLoginsResponse](
+			httpClient,
+			baseURL+WorkServiceCheckLoginsProcedure,
+			connect.WithSchema(workServiceMethods.ByName("CheckLogins")),
+			connect.WithClientOptions(opts...),
+		),
 		prepareCutover: connect.NewClient[v1.PrepareCutoverRequest, v1.PrepareCutoverResponse](
 			httpClient,
 			baseURL+WorkServicePrepareCutoverProcedure,
@@ -155,6 +165,7 @@ type workServiceClient struct {
 	setPhase         *connect.Client[v1.SetPhaseRequest, v1.SetPhaseResponse]
 	finishJob        *connect.Client[v1.FinishJobRequest, v1.FinishJobResponse]
 	prepareSequences *connect.Client[v1.PrepareSequencesRequest, v1.PrepareSequencesResponse]
+	checkLogins      *connect.Client[v1.CheckLoginsRequest, v1.CheckLoginsResponse]
 	prepareCutover   *connect.Client[v1.PrepareCutoverRequest, v1.PrepareCutoverResponse]
 	decideCutover    *connect.Client[v1.DecideCutoverRequest, v1.DecideCutoverResponse]
 	completeCutover  *connect.Client[v1.CompleteCutoverRequest, v1.CompleteCutoverResponse]
@@ -196,6 +207,15 @@ func (c *workServiceClient) FinishJob(ctx context.Context, req *v1.FinishJobRequ
 // PrepareSequences calls cellshift.v1.WorkService.PrepareSequences.
 func (c *workServiceClient) PrepareSequences(ctx context.Context, req *v1.PrepareSequencesRequest) (*v1.PrepareSequencesResponse, error) {
 	response, err := c.prepareSequences.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CheckLogins calls cellshift.v1.WorkService.CheckLogins.
+func (c *workServiceClient) CheckLogins(ctx context.Context, req *v1.CheckLoginsRequest) (*v1.CheckLoginsResponse, error) {
+	response, err := c.checkLogins.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -250,6 +270,8 @@ type WorkServiceHandler interface {
 	FinishJob(context.Context, *v1.FinishJobRequest) (*v1.FinishJobResponse, error)
 	// PrepareSequences makes the target's sequences continue above the tenant's IDs.
 	PrepareSequences(context.Context, *v1.PrepareSequencesRequest) (*v1.PrepareSequencesResponse, error)
+	// CheckLogins makes the routers log in to the target, and waits for their results.
+	CheckLogins(context.Context, *v1.CheckLoginsRequest) (*v1.CheckLoginsResponse, error)
 	// PrepareCutover records a new attempt and asks routers to buffer.
 	PrepareCutover(context.Context, *v1.PrepareCutoverRequest) (*v1.PrepareCutoverResponse, error)
 	// DecideCutover commits or aborts an attempt. The first decision is final, and is returned.
@@ -297,6 +319,12 @@ func NewWorkServiceHandler(svc WorkServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(workServiceMethods.ByName("PrepareSequences")),
 		connect.WithHandlerOptions(opts...),
 	)
+	workServiceCheckLoginsHandler := connect.NewUnaryHandlerSimple(
+		WorkServiceCheckLoginsProcedure,
+		svc.CheckLogins,
+		connect.WithSchema(workServiceMethods.ByName("CheckLogins")),
+		connect.WithHandlerOptions(opts...),
+	)
 	workServicePrepareCutoverHandler := connect.NewUnaryHandlerSimple(
 		WorkServicePrepareCutoverProcedure,
 		svc.PrepareCutover,
@@ -333,6 +361,8 @@ func NewWorkServiceHandler(svc WorkServiceHandler, opts ...connect.HandlerOption
 			workServiceFinishJobHandler.ServeHTTP(w, r)
 		case WorkServicePrepareSequencesProcedure:
 			workServicePrepareSequencesHandler.ServeHTTP(w, r)
+		case WorkServiceCheckLoginsProcedure:
+			workServiceCheckLoginsHandler.ServeHTTP(w, r)
 		case WorkServicePrepareCutoverProcedure:
 			workServicePrepareCutoverHandler.ServeHTTP(w, r)
 		case WorkServiceDecideCutoverProcedure:
@@ -368,6 +398,10 @@ func (UnimplementedWorkServiceHandler) FinishJob(context.Context, *v1.FinishJobR
 
 func (UnimplementedWorkServiceHandler) PrepareSequences(context.Context, *v1.PrepareSequencesRequest) (*v1.PrepareSequencesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.WorkService.PrepareSequences is not implemented"))
+}
+
+func (UnimplementedWorkServiceHandler) CheckLogins(context.Context, *v1.CheckLoginsRequest) (*v1.CheckLoginsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.WorkService.CheckLogins is not implemented"))
 }
 
 func (UnimplementedWorkServiceHandler) PrepareCutover(context.Context, *v1.PrepareCutoverRequest) (*v1.PrepareCutoverResponse, error) {

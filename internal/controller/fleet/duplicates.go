@@ -1,0 +1,129 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cellshift/cellshift/internal/controller/authority"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+const maxListedDuplicates = 10
+
+// isDuplicateOn reports whether a root row with the tenant's key on cell name would be another customer's.
+func isDuplicateOn(name string, tenant authority.Tenant) bool {
+	return tenant.GetCell() != "" && tenant.GetCell() != name && !slices.Contains(tenant.GetRetainedCells(), name)
+}
+
+// checkUniqueKeys fails if the database of s has a root row with the key of another cell's tenant. It does not change that database.
+func (f *Fleet) checkUniqueKeys(ctx context.Context, s session, schema *tenancy.Schema, hasFence bool) error {
+	keys, err := fence.ListRoots(ctx, s, schema)
+	if err != nil || len(keys) == 0 {
+		return err
+	}
+	rows := map[domain.TenantKey]fence.Status{}
+	if hasFence {
+		statuses, err := fence.ListStatuses(ctx, s, fence.StateActive, fence.StateExporting, fence.StateImporting, fence.StateSealed)
+		if err != nil {
+			return err
+		}
+		for _, status := range statuses {
+			rows[status.Tenant] = status
+		}
+	}
+	f.DiscoverTenants(ctx)
+	if err := f.store.Synchronize(ctx); err != nil {
+		return err
+	}
+	var duplicates []string
+	for _, key := range keys {
+		tenant := f.store.GetTenant(key)
+		// A fence row that refuses writes, or has another epoch, marks a copy of a tenant that has moved.
+		row, isRegistered := rows[key]
+		if isDuplicateOn(s.name, tenant) && (!isRegistered || isOwning(row) && int64(row.Epoch) == tenant.GetEpoch()) {
+			duplicates = append(duplicates, fmt.Sprintf("%q (cell %s)", key, tenant.GetCell()))
+		}
+	}
+	if len(duplicates) == 0 {
+		return nil
+	}
+	return authority.NewError(authority.ErrInvalidState,
+		"cell %s was not added: table %s has %d duplicate tenant keys, which other cells own, including %s; "+
+			"change the key of these tenants or delete their rows in one of the two databases",
+		s.name, schema.Root.Name, len(duplicates), strings.Join(duplicates[:min(len(duplicates), maxListedDuplicates)], ", "))
+}
+
+// findUnclaimedRoots returns the cells other than name that have an unregistered root row with one of keys. It
+// skips a cell that does not answer, so that sign-ups do not depend on every cell: its monitor finds the row later.
+func (f *Fleet) findUnclaimedRoots(ctx context.Context, name string, keys []domain.TenantKey) map[domain.TenantKey][]string {
+	isUnclaimed := map[domain.TenantKey]bool{}
+	for _, key := range keys {
+		if f.store.GetTenant(key).GetEpoch() == 0 {
+			isUnclaimed[key] = true
+		}
+	}
+	var others []string
+	for other := range f.listDSNs() {
+		if len(isUnclaimed) > 0 && string(other) != name && !f.IsUnreachable(string(other)) {
+			others = append(others, string(other))
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	cells := map[domain.TenantKey][]string{}
+	_ = forEach(ctx, others, func(ctx context.Context, other string) error {
+		_ = f.useCell(ctx, other, func(s session) error {
+			schema, err := f.getSchema(ctx, s)
+			if err != nil {
+				return err
+			}
+			roots, err := fence.ListUnexpectedRoots(ctx, s, schema)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, key := range roots {
+				if isUnclaimed[key] {
+					cells[key] = append(cells[key], other)
+				}
+			}
+			return err
+		})
+		return nil
+	})
+	return cells
+}
+
+// clearDuplicates routes a tenant again once its second root row is gone. roots is the result of fence.ListUnexpectedRoots.
+func (f *Fleet) clearDuplicates(ctx context.Context, s session, schema *tenancy.Schema, roots []domain.TenantKey) error {
+	for _, tenant := range f.ListDuplicateTenants() {
+		if !slices.Contains(tenant.GetDuplicateCells(), s.name) || slices.Contains(roots, tenant.Key) {
+			continue
+		}
+		if err := fence.Register(ctx, s.Conn, []fence.Status{newFenceRow(s.name, tenant)}); err != nil {
+			return err
+		}
+		status, err := fence.GetStatus(ctx, s, tenant.Key)
+		if err != nil {
+			return err
+		}
+		hasRow, err := hasRootRow(ctx, s, schema, tenant.Key)
+		if err != nil {
+			return err
+		}
+		if hasRow || status.State != fence.StateForeign {
+			continue
+		}
+		if _, err := f.store.UpdateTenant(ctx, tenant.Key, func(tenant authority.Tenant) error {
+			tenant.DuplicateCells = authority.SetMembership(tenant.DuplicateCells, s.name, false)
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,41 @@
+package fence
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// ListRoots returns the key of every root row. The cell needs no fence.
+func ListRoots(ctx context.Context, querier pg.Querier, schema *tenancy.Schema) ([]domain.TenantKey, error) {
+	return listRoots(ctx, querier, schema, "true")
+}
+
+// ListUnexpectedRoots returns the keys that have a root row, and no fence row or one in StateForeign. The
+// second kind is a sign-up that was uncommitted when another cell registered its key.
+func ListUnexpectedRoots(ctx context.Context, querier pg.Querier, schema *tenancy.Schema) ([]domain.TenantKey, error) {
+	return listRoots(ctx, querier, schema, "NOT EXISTS (SELECT FROM cellshift.ownership WHERE tenant = tenant_key AND state <> 'foreign')")
+}
+
+func listRoots(ctx context.Context, querier pg.Querier, schema *tenancy.Schema, condition string) ([]domain.TenantKey, error) {
+	rows, _ := querier.Query(ctx, fmt.Sprintf(`SELECT DISTINCT tenant_key
+		FROM (SELECT %s COLLATE "C" AS tenant_key FROM %s AS cellshift_root) AS roots
+		WHERE tenant_key IS NOT NULL AND %s ORDER BY 1`,
+		schema.Root.GetOwnerExpression("cellshift_root"), schema.Root.GetRelation(), condition))
+	tenants, err := pgx.CollectRows(rows, pgx.RowTo[domain.TenantKey])
+	if err != nil {
+		return nil, fmt.Errorf("list the tenant keys of %s: %w", schema.Root.Name, err)
+	}
+	return tenants, nil
+}
+
+// RevokeDuplicate puts a tenant that is active at ownerEpoch into StateForeign, given that the route names owner at
+// that epoch. Unlike a seal, it does not mark the rows as an old copy: they are another customer's, and no purge may delete them.
+func RevokeDuplicate(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey, ownerEpoch domain.Epoch, owner domain.CellName) error {
+	return wrapError("revocation", tenant, executeSQL(ctx, conn, formatCall("revoke_duplicate", tenant, formatInteger(ownerEpoch), pg.QuoteLiteral(owner))))
+}
