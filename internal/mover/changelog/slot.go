@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	slotPrefix = "cellshift_"
+	slotPrefix       = "cellshift_"
+	slotPollInterval = 20 * time.Millisecond
 	// A restart point is requested once per restartPointInterval while the slot retains restartPointBytes.
 	restartPointInterval = time.Second
 	restartPointBytes    = 32 << 20
@@ -25,14 +26,10 @@ const slotNameSQL = `(SELECT '` + slotPrefix + `' || oid FROM pg_database WHERE 
 const isSlotUsableSQL = `EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = ` + slotNameSQL + `
 	AND wal_status <> 'lost' AND confirmed_flush_lsn IS NOT NULL)`
 
-// createSlotSQL waits for a concurrent creation. It is one statement, so a paused client cannot hold the lock.
-const createSlotSQL = `DO $$ BEGIN
-	PERFORM pg_advisory_xact_lock(hashtextextended('replication slot', 4));
-	IF NOT ` + isSlotUsableSQL + ` THEN
-		PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ` + slotNameSQL + `;
-		PERFORM pg_create_logical_replication_slot(` + slotNameSQL + `, 'pgoutput');
-	END IF;
-END $$`
+// dropLostSlotSQL takes a lock, so that it cannot drop a slot that has replaced the lost one.
+// Both statements travel in one message, so a paused client cannot hold the lock.
+const dropLostSlotSQL = `SELECT pg_advisory_xact_lock(hashtextextended('replication slot', 4));
+	SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE wal_status = 'lost' AND slot_name = ` + slotNameSQL
 
 // GetSlotName returns the name of a cell's replication slot.
 func GetSlotName(databaseOID uint32) string {
@@ -47,23 +44,13 @@ type Incarnation string
 // changes unless the slot has provably skipped nothing since its last acknowledgement.
 // Several sessions can call it concurrently.
 func EnsureSlot(ctx context.Context, conn *pgx.Conn) (Incarnation, error) {
-	var isUsable bool
-	err := conn.QueryRow(ctx, `SELECT `+isSlotUsableSQL).Scan(&isUsable)
-	if err != nil {
-		return "", fmt.Errorf("read replication slot: %w", err)
-	}
-	if !isUsable {
-		// A transaction that has written cannot create a slot.
-		for _, statement := range []string{`DELETE FROM cellshift.log_position WHERE NOT ` + isSlotUsableSQL, createSlotSQL} {
-			if _, err := conn.Exec(ctx, statement); err != nil {
-				return "", fmt.Errorf("create replication slot: %w", err)
-			}
-		}
+	if err := ensureUsableSlot(ctx, conn); err != nil {
+		return "", fmt.Errorf("create replication slot: %w", err)
 	}
 	// ON CONFLICT reads the latest row version, after the slot: a concurrent reader
 	// records a position before it acknowledges it, so it cannot look like a gap.
 	var incarnation Incarnation
-	err = conn.QueryRow(ctx, `
+	err := conn.QueryRow(ctx, `
 		INSERT INTO cellshift.log_position AS recorded (incarnation, timeline, acknowledged_lsn)
 		SELECT $1, `+pg.IdentitySQL+`, confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = `+slotNameSQL+`
 		ON CONFLICT (singleton) DO UPDATE SET
@@ -77,6 +64,43 @@ func EnsureSlot(ctx context.Context, conn *pgx.Conn) (Incarnation, error) {
 		return "", fmt.Errorf("record replication slot: %w", err)
 	}
 	return incarnation, nil
+}
+
+// ensureUsableSlot returns when this session or a concurrent one has finished creating the slot.
+func ensureUsableSlot(ctx context.Context, conn *pgx.Conn) error {
+	for {
+		var slotName string
+		var isUsable, exists, isLost bool
+		err := conn.QueryRow(ctx, `SELECT name, `+isSlotUsableSQL+`, slot_name IS NOT NULL, coalesce(wal_status = 'lost', false)
+			FROM (SELECT `+slotNameSQL+`) AS expected(name) LEFT JOIN pg_replication_slots ON slot_name = name`).Scan(&slotName, &isUsable, &exists, &isLost)
+		switch {
+		case err != nil || isUsable:
+			return err
+		case !exists:
+			err = createSlot(ctx, conn, slotName)
+		case isLost:
+			err = conn.PgConn().Exec(ctx, dropLostSlotSQL).Close()
+		default: // Another session is creating the slot, which disappears if that fails.
+			err = pg.Sleep(ctx, slotPollInterval)
+		}
+		if pg.HasCode(err, pgerrcode.DuplicateObject, pgerrcode.ObjectInUse, pgerrcode.UndefinedObject) {
+			err = pg.Sleep(ctx, slotPollInterval) // Another session was first.
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func createSlot(ctx context.Context, conn *pgx.Conn, slotName string) error {
+	// A transaction that has written cannot create a slot.
+	if _, err := conn.Exec(ctx, `DELETE FROM cellshift.log_position WHERE NOT `+isSlotUsableSQL); err != nil {
+		return err
+	}
+	// The function changes the session's resource owner when it decodes a concurrent transaction's DDL. So it
+	// must be a top-level statement that reads no table: otherwise the server fails to release that table.
+	_, err := conn.Exec(ctx, `SELECT pg_create_logical_replication_slot($1, 'pgoutput')`, slotName)
+	return err
 }
 
 // DropIdleSlot drops the cell's slot unless a reader is using it.

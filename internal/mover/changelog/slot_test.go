@@ -3,21 +3,28 @@ package changelog_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 )
 
 func TestMain(m *testing.M) { pgtest.Main(m) }
 
-func TestConcurrentCallsOfEnsureSlotReturnOneNewIncarnation(t *testing.T) {
+func createSlotDatabase(t *testing.T) domain.DSN {
 	dsn := pgtest.NewDatabase(t).AdminDSN
 	pgtest.Exec(t, dsn, `CREATE SCHEMA cellshift;
 		CREATE TABLE cellshift.log_position (singleton boolean PRIMARY KEY DEFAULT true, incarnation text NOT NULL, timeline text NOT NULL, acknowledged_lsn pg_lsn NOT NULL)`)
+	return dsn
+}
+
+func TestConcurrentCallsOfEnsureSlotReturnOneNewIncarnation(t *testing.T) {
+	dsn := createSlotDatabase(t)
 	conns := make([]*pgx.Conn, 8)
 	for index := range conns {
 		conns[index] = pgtest.Connect(t, dsn)
@@ -38,4 +45,52 @@ func TestConcurrentCallsOfEnsureSlotReturnOneNewIncarnation(t *testing.T) {
 		previous = incarnations[0]
 		require.NoError(t, changelog.DropIdleSlot(t.Context(), conns[0]))
 	}
+}
+
+// Some transaction is always open, so the creation decodes DDL before it finds a consistent point.
+func TestSlotIsCreatedDuringOverlappingTransactionsWithDDL(t *testing.T) {
+	dsn := createSlotDatabase(t)
+	creator, migrator := pgtest.Connect(t, dsn), pgtest.Connect(t, dsn)
+	writers := []*pgx.Conn{pgtest.Connect(t, dsn), pgtest.Connect(t, dsn)}
+	execute := func(conn *pgx.Conn, sql string) {
+		_, err := conn.Exec(t.Context(), sql)
+		require.NoError(t, err)
+	}
+	for _, writer := range writers {
+		execute(writer, "BEGIN; SELECT pg_current_xact_id()")
+	}
+	created := make(chan error, 1)
+	go func() {
+		_, err := changelog.EnsureSlot(t.Context(), creator)
+		created <- err
+	}()
+	for index := 0; len(created) == 0; index++ {
+		execute(migrator, "CREATE TABLE scratch (id int); DROP TABLE scratch")
+		time.Sleep(20 * time.Millisecond)
+		execute(writers[index%2], "COMMIT; BEGIN; SELECT pg_current_xact_id()")
+	}
+	require.NoError(t, <-created)
+	require.NoError(t, changelog.DropIdleSlot(t.Context(), creator))
+}
+
+func TestLostSlotIsReplacedWithNewIncarnation(t *testing.T) {
+	dsn := createSlotDatabase(t)
+	conn := pgtest.Connect(t, dsn)
+	previous, err := changelog.EnsureSlot(t.Context(), conn)
+	require.NoError(t, err)
+	setLimit := func(value string) {
+		pgtest.Exec(t, dsn, "ALTER SYSTEM SET max_slot_wal_keep_size = "+value)
+		pgtest.Exec(t, dsn, "SELECT pg_reload_conf()")
+	}
+	setLimit("0")
+	for !pgtest.QueryValue[bool](t, dsn, "SELECT wal_status = 'lost' FROM pg_replication_slots WHERE database = current_database()") {
+		pgtest.Exec(t, dsn, "SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal(); CHECKPOINT")
+	}
+	setLimit("-1")
+
+	current, err := changelog.EnsureSlot(t.Context(), conn)
+	require.NoError(t, err)
+	require.NotEqual(t, previous, current)
+	require.Equal(t, "reserved", pgtest.QueryValue[string](t, dsn, "SELECT wal_status FROM pg_replication_slots WHERE database = current_database()"))
+	require.NoError(t, changelog.DropIdleSlot(t.Context(), conn))
 }
