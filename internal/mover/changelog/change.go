@@ -30,6 +30,10 @@ const (
 	kindMarker Kind = 'm'
 )
 
+func (kind Kind) isKnown() bool {
+	return kind == KindRow || kind == KindLooseChildren || kind == KindTransfer || kind == KindDescendants || kind == kindMarker
+}
+
 // Key is a comparable tuple of column values in text form.
 type Key string
 
@@ -89,7 +93,7 @@ func (change Change) encode() []byte {
 // in a logged message and the transaction ID in the spool.
 func parseChange(encoded string) (change Change, qualifier string, ok bool) {
 	fields := strings.SplitN(encoded, separator, 3)
-	if len(fields) < 3 || len(fields[0]) != 1 {
+	if len(fields) < 3 || len(fields[0]) != 1 || !Kind(fields[0][0]).isKnown() {
 		return Change{}, "", false
 	}
 	oidText, _, _ := strings.Cut(fields[2], separator)

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/domain"
@@ -123,6 +124,9 @@ func (backlog *Backlog) writeSpool(ctx context.Context, changes []Change, isAddi
 		}
 		err := backlog.reader.pool.Use(ctx, func(conn *pgx.Conn) error {
 			status, err := fence.GetStatus(ctx, conn, backlog.tenant)
+			if pg.HasCode(err, pgerrcode.CharacterNotInRepertoire, pgerrcode.UntranslatableCharacter) {
+				return nil // Any role can log a message, and this one names a tenant that the database cannot hold.
+			}
 			if err != nil || status.State != fence.StateExporting && status.State != fence.StateSealed {
 				return err
 			}
