@@ -31,6 +31,8 @@ type tableDefinition struct {
 	Ancestors   []uint32 `json:"ancestors"`
 	// OwnerForeignKeys reference a row of the same tenant, so they never cascade from a neighbour.
 	OwnerForeignKeys []string `json:"owner_foreign_keys"`
+	// Rule is for CompareRules.
+	Rule *tenancy.OwnerRule `json:"rule,omitempty"`
 
 	// The following fields are SQL expressions.
 	Owner string `json:"owner"`
@@ -75,6 +77,7 @@ func encodeDefinition(schema *tenancy.Schema, table *tenancy.Table) string {
 		Columns:          []string{},
 		Ancestors:        appendAncestors([]uint32{}, table),
 		OwnerForeignKeys: listOwnerForeignKeys(schema, table),
+		Rule:             schema.GetOwnerRule(table),
 		Owner:            "NULL::pg_catalog.text",
 		IsDangling:       "false",
 		Key:              formatValues(table.Key),

@@ -2,32 +2,64 @@ package tenancy
 
 import "slices"
 
-// FindReassignedTable returns an owned table of previous in which next can take a row from its
-// tenant, or nil. Both are schemas of one cell. Rules that are appended to an any_of only give
-// unowned rows a tenant, unless a descendant row had passed over such a row to its own next rule.
-func FindReassignedTable(previous, next *Schema) *Table {
-	for _, table := range previous.Tables {
-		if table.Kind != KindOwned {
-			continue
-		}
-		changed, ruleCount := next.GetTable(table.Name), len(table.alternatives)
-		if changed == nil || len(changed.alternatives) < ruleCount ||
-			!slices.EqualFunc(table.alternatives, changed.alternatives[:ruleCount], (*alternative).isEqual) ||
-			len(changed.alternatives) > ruleCount && table.HasFallbackDescendants() {
-			return table
-		}
-	}
-	return nil
+// OwnerRule describes an owned table's rule by quoted names. The fence stores it, so that a new
+// tenancy file can be compared with it after a migration has made the previous file unloadable.
+type OwnerRule struct {
+	// RootKey is empty except for the root table.
+	RootKey                string             `json:"root_key,omitempty"`
+	Alternatives           []OwnerAlternative `json:"alternatives"`
+	HasFallbackDescendants bool               `json:"has_fallback_descendants"`
 }
 
-func (rule *alternative) isEqual(other *alternative) bool {
-	if (rule.link == nil) != (other.link == nil) || rule.column.Name != other.column.Name {
-		return false
+// OwnerAlternative is a `column` rule, or a `parent` rule if Parent is set.
+type OwnerAlternative struct {
+	Column       string           `json:"column"`
+	Parent       string           `json:"parent,omitempty"`
+	ParentColumn string           `json:"parent_column,omitempty"`
+	Conditions   []OwnerCondition `json:"conditions,omitempty"`
+}
+
+// OwnerCondition is one entry of a `when` mapping.
+type OwnerCondition struct {
+	Column      string   `json:"column"`
+	Values      []string `json:"values"`
+	MatchesNull bool     `json:"matches_null"`
+}
+
+// GetOwnerRule returns the rule of table, or nil unless it is owned.
+func (schema *Schema) GetOwnerRule(table *Table) *OwnerRule {
+	if table.Kind != KindOwned {
+		return nil
 	}
-	if rule.link != nil && (rule.link.Parent.OID != other.link.Parent.OID || rule.link.ParentColumn.Name != other.link.ParentColumn.Name) {
-		return false
+	rule := &OwnerRule{HasFallbackDescendants: table.HasFallbackDescendants()}
+	if table == schema.Root {
+		rule.RootKey = schema.RootKey.Quote()
 	}
-	return slices.EqualFunc(rule.conditions, other.conditions, func(left, right condition) bool {
-		return left.column.Name == right.column.Name && left.matchesNull == right.matchesNull && slices.Equal(left.values, right.values)
-	})
+	for _, bound := range table.alternatives {
+		described := OwnerAlternative{Column: bound.column.Quote()}
+		if bound.link != nil {
+			described.Parent, described.ParentColumn = bound.link.Parent.Name.Quote(), bound.link.ParentColumn.Quote()
+		}
+		for _, term := range bound.conditions {
+			described.Conditions = append(described.Conditions, OwnerCondition{term.column.Quote(), term.values, term.matchesNull})
+		}
+		rule.Alternatives = append(rule.Alternatives, described)
+	}
+	return rule
+}
+
+// CanReassignRows reports whether next, which may be nil, can take a row from the tenant that rule gives it. Alternatives that are
+// appended to an any_of only give unowned rows a tenant, unless a descendant row had passed over such a row to its own next alternative.
+func (rule *OwnerRule) CanReassignRows(next *OwnerRule) bool {
+	count := len(rule.Alternatives)
+	return next == nil || len(next.Alternatives) < count ||
+		!slices.EqualFunc(rule.Alternatives, next.Alternatives[:count], OwnerAlternative.isEqual) ||
+		len(next.Alternatives) > count && (count == 0 || rule.HasFallbackDescendants)
+}
+
+func (described OwnerAlternative) isEqual(other OwnerAlternative) bool {
+	return described.Column == other.Column && described.Parent == other.Parent && described.ParentColumn == other.ParentColumn &&
+		slices.EqualFunc(described.Conditions, other.Conditions, func(left, right OwnerCondition) bool {
+			return left.Column == right.Column && left.MatchesNull == right.MatchesNull && slices.Equal(left.Values, right.Values)
+		})
 }

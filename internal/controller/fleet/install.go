@@ -143,50 +143,6 @@ func (f *Fleet) ApplyTenancy(ctx context.Context, file []byte) (*cellshiftv1.App
 	return response, nil
 }
 
-// checkTenancy fails if config does not fit a reachable cell, or would give the registered keys another meaning.
-func (f *Fleet) checkTenancy(ctx context.Context, config *tenancy.Config) error {
-	if len(f.store.Cells.List()) == 0 {
-		return nil
-	}
-	current, err := f.readTenancy(ctx)
-	if err != nil {
-		return err
-	}
-	var mutex sync.Mutex
-	var mismatch error
-	_ = f.useReadyCells(ctx, func(s session) error { // An unreachable cell gets the file later.
-		schema, err := tenancy.LoadSchema(ctx, s, config)
-		if previous, _ := tenancy.LoadSchema(ctx, s, current); err == nil && previous != nil {
-			err = checkRuleChange(ctx, s, previous, schema)
-		}
-		if err != nil && !s.IsClosed() {
-			mutex.Lock()
-			defer mutex.Unlock()
-			mismatch = authority.NewError(authority.ErrInvalidArgument, "cell %s: %w", s.name, err)
-		}
-		return nil
-	})
-	return mismatch
-}
-
-// checkRuleChange fails if next changes the root, or takes rows from a tenant while the cell holds
-// a fenced copy. No rule would select those rows of the copy again, so no move or purge would delete them.
-func checkRuleChange(ctx context.Context, querier pg.Querier, previous, next *tenancy.Schema) error {
-	if previous.Root.OID != next.Root.OID || previous.RootKey.Name != next.RootKey.Name {
-		return errors.New("the root table and its key cannot change while cells are registered")
-	}
-	table := tenancy.FindReassignedTable(previous, next)
-	if table == nil {
-		return nil
-	}
-	copies, err := fence.ListStatuses(ctx, querier, fence.StateImporting, fence.StateSealed)
-	if err != nil || len(copies) == 0 {
-		return err
-	}
-	return fmt.Errorf("the rule of table %s cannot change while the cell holds a copy of tenant %q (%d copies in all): run `cellshift move abort` or `cellshift move purge` first",
-		table.Name, copies[0].Tenant, len(copies))
-}
-
 func listSchemaWarnings(name string, schema *tenancy.Schema) []*cellshiftv1.Problem {
 	var problems []*cellshiftv1.Problem
 	for _, table := range schema.Unclassified {

@@ -1,0 +1,85 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/cellshift/cellshift/internal/controller/authority"
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+const removeCopyRemedy = "run `cellshift move abort` or `cellshift move purge` first"
+
+// checkTenancy fails if config does not fit a reachable cell, would give the registered keys another
+// meaning, or takes rows from a tenant while a cell holds a fenced copy. No rule would select those
+// rows of the copy again, so no move or purge would delete them. An unreachable cell gets the file later.
+func (f *Fleet) checkTenancy(ctx context.Context, config *tenancy.Config) error {
+	var mutex sync.Mutex
+	var mismatch error
+	var reassignedTable string
+	isChecked := map[string]bool{}
+	connectionError := f.useReadyCells(ctx, func(s session) error {
+		table, err := checkCellTenancy(ctx, s, config)
+		if err != nil && s.IsClosed() {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		isChecked[s.name], reassignedTable = true, max(reassignedTable, table)
+		if err != nil {
+			mismatch = authority.NewError(authority.ErrInvalidArgument, "cell %s: %w", s.name, err)
+		}
+		return nil
+	})
+	switch {
+	case mismatch != nil || connectionError == nil:
+		return mismatch
+	case len(isChecked) == 0:
+		return authority.NewError(authority.ErrInvalidState, "no cell is reachable to check the tenancy file against: %w", connectionError)
+	case reassignedTable == "":
+		return nil
+	}
+	for name := range f.listDSNs() {
+		cell := string(name)
+		if isChecked[cell] {
+			continue
+		}
+		for _, tenant := range f.listReferences(cell) {
+			if tenant.IsUsingCell(cell) || slices.Contains(tenant.RetainedCells, cell) {
+				return authority.NewError(authority.ErrInvalidArgument, "the rule of table %s cannot change while the unreachable cell %s may hold a copy of tenant %q: %s",
+					reassignedTable, cell, tenant.Key, removeCopyRemedy)
+			}
+		}
+	}
+	return nil
+}
+
+// checkCellTenancy is checkTenancy for one cell. It returns a table in which config can take rows from their tenant, or "".
+func checkCellTenancy(ctx context.Context, s session, config *tenancy.Config) (reassignedTable string, err error) {
+	schema, err := tenancy.LoadSchema(ctx, s, config)
+	if err != nil {
+		return "", err
+	}
+	change, err := fence.CompareRules(ctx, s, schema)
+	switch {
+	case err != nil:
+		return "", err
+	case change.ChangesRoot:
+		return "", errors.New("the root table and its key cannot change while cells are registered")
+	case change.ReassignedTable == "" && !change.IsUnknown:
+		return "", nil
+	}
+	copies, err := fence.ListStatuses(ctx, s, fence.StateImporting, fence.StateSealed)
+	switch {
+	case err != nil || len(copies) == 0:
+		return change.ReassignedTable, err
+	case change.IsUnknown:
+		return "", fmt.Errorf("the cell holds a copy of tenant %q, and the controllers have not upgraded its fence yet: see `cellshift cell list`", copies[0].Tenant)
+	}
+	return "", fmt.Errorf("the rule of table %s cannot change while the cell holds a copy of tenant %q (%d copies in all): %s",
+		change.ReassignedTable, copies[0].Tenant, len(copies), removeCopyRemedy)
+}
