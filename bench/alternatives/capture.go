@@ -212,7 +212,10 @@ func (keyCapture) applyBacklog(ctx context.Context, source *endpoint, applier *t
 		return result, err
 	}
 	defer reader.Close()
-	backlog := reader.Attach(lease.Tenant)
+	backlog, err := reader.Attach(lease)
+	if err != nil {
+		return result, err
+	}
 	applier.Spool = backlog.Spool
 	for isComplete := false; !isComplete; {
 		batch, err := backlog.TakeBatch(ctx, applier.Source, false)

@@ -190,7 +190,7 @@ func applyBatch(ctx context.Context, applier *transfer.Applier, batch *changelog
 	if err := applier.ReplaceKeys(ctx, batch.Snapshot.ID, applicable); err != nil {
 		return err
 	}
-	return batch.Settle(ctx, deferred)
+	return batch.PrepareSettlement(deferred).Commit(ctx)
 }
 
 // compareTables fails unless the target equals the source under snapshot.

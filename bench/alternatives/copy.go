@@ -57,7 +57,10 @@ func copyWithChunkSnapshots(ctx context.Context, run *copyRun, applier *transfer
 		return err
 	}
 	defer reader.Close()
-	backlog := reader.Attach(lease.Tenant)
+	backlog, err := reader.Attach(lease)
+	if err != nil {
+		return err
+	}
 	applier.Spool = backlog.Spool
 	tracker, err := chunk.Load(ctx, applier, chunk.LoadOptions{
 		ChunkBytes: chunk.DefaultChunkBytes, HasEqualCollation: true, GetSignature: func(*transfer.Table) chunk.Signature { return "unused" },
@@ -117,10 +120,12 @@ func (method *exportedCopy) copyTenant(ctx context.Context, run *copyRun, applie
 	defer func() { closeReader() }()
 	openBacklog := func() error {
 		reader, err := changelog.OpenReader(ctx, run.source.getDSN())
-		if err == nil {
-			backlog, closeReader = reader.Attach(lease.Tenant), reader.Close
-			applier.Spool = backlog.Spool
+		if err != nil {
+			return err
 		}
+		closeReader = reader.Close
+		backlog, err = reader.Attach(lease)
+		applier.Spool = backlog.Spool
 		return err
 	}
 	// A range that conflicts with one from before a crash evicts rows, whose keys must be copied again.

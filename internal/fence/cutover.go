@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -61,14 +62,16 @@ func Freeze(ctx context.Context, conn *pgx.Conn, lease Lease, attempt domain.Att
 
 // Seal commits StateSealed and ends the freeze, in one round trip. It returns ErrSuperseded if
 // Unseal or a newer generation came first. After any other error the outcome is unknown.
-func (frozen *Frozen) Seal(ctx context.Context, newOwner domain.CellName) error {
+// The statements in checks run in the same transaction, and prevent the seal if they fail.
+func (frozen *Frozen) Seal(ctx context.Context, newOwner domain.CellName, checks ...string) error {
 	if frozen.isSealed {
 		return nil
 	}
 	if frozen.isEnded {
 		return wrapError("seal", frozen.lease.Tenant, errors.New("the freeze has ended"))
 	}
-	err := commitStep(ctx, frozen.conn, frozen.options.StandbyTimeout, frozen.lease.formatCall("seal", formatInteger(frozen.attempt), pg.QuoteLiteral(newOwner)), "COMMIT")
+	seal := frozen.lease.formatCall("seal", formatInteger(frozen.attempt), pg.QuoteLiteral(newOwner))
+	_, err := commitStep(ctx, frozen.conn, frozen.options.StandbyTimeout, slices.Concat([]string{seal}, checks, []string{"COMMIT"})...)
 	if err != nil {
 		return errors.Join(wrapError("seal", frozen.lease.Tenant, err), frozen.Release(ctx))
 	}
@@ -93,7 +96,17 @@ func (frozen *Frozen) Release(ctx context.Context) error {
 // MarkDrained records durably on the target that attempt's final round is applied.
 // It returns ErrImportChanged if ClearCascadedChanges has something to report. standbyTimeout is as in FreezeOptions.
 func MarkDrained(ctx context.Context, conn *pgx.Conn, lease Lease, attempt domain.Attempt, standbyTimeout time.Duration) error {
-	return wrapError("record drain", lease.Tenant, commitStep(ctx, conn, standbyTimeout, lease.formatCall("mark_drained", formatInteger(attempt))))
+	_, err := MarkDrainedWith(ctx, conn, lease, attempt, standbyTimeout)
+	return err
+}
+
+// MarkDrainedWith is MarkDrained with more statements in its transaction and round trip. Each must yield one value, which is returned as text.
+func MarkDrainedWith(ctx context.Context, conn *pgx.Conn, lease Lease, attempt domain.Attempt, standbyTimeout time.Duration, statements ...string) ([]string, error) {
+	values, err := commitStep(ctx, conn, standbyTimeout, append([]string{lease.formatCall("mark_drained", formatInteger(attempt))}, statements...)...)
+	if err != nil {
+		return nil, wrapError("record drain", lease.Tenant, err)
+	}
+	return values[1:], nil
 }
 
 // Activate makes the target the owner at oldEpoch+1, after the authority has committed attempt.

@@ -42,6 +42,7 @@ var (
 		"filter",
 		"guard",
 		"transitions",
+		"ledger",
 		"waits",
 		"claims",
 		"binding",

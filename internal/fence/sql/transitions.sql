@@ -233,6 +233,7 @@ BEGIN
     PERFORM set_config('cellshift.freeze_token', cellshift.get_freeze_token(tenant_key, attempt), true);
     PERFORM set_config('lock_timeout', lock_timeout_ms::text, true);
     PERFORM pg_advisory_xact_lock(cellshift.get_write_lock(tenant_key));
+    PERFORM set_config('cellshift.freeze_lsn', pg_current_wal_insert_lsn()::text, true);
     PERFORM cellshift.check_attempt(cellshift.get_status(tenant_key), route_epoch, held_generation, attempt);
 END $$;
 
@@ -378,6 +379,7 @@ BEGIN
     UPDATE cellshift.ownership SET state = 'exporting', timeline = cellshift.get_timeline() WHERE tenant = tenant_key;
     FOR attempt IN 1 .. 6 LOOP
         PERFORM cellshift.freeze(tenant_key, attempt, 0, attempt, 1);
+        PERFORM cellshift.warm_ledger_plans(tenant_key);
         PERFORM cellshift.seal(tenant_key, attempt, 0, attempt, '');
         UPDATE cellshift.ownership SET state = 'importing' WHERE tenant = tenant_key;
         PERFORM cellshift.mark_drained(tenant_key, attempt, 0, attempt);

@@ -2,48 +2,64 @@ package changelog
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"strconv"
 	"strings"
 	"sync"
 
+	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/fence"
 )
 
+// marker is one numbered message in the log.
+type marker struct {
+	number int64
+	// arrived is closed when the reader has read the marker and set commitLSN.
+	arrived   chan struct{}
+	commitLSN pglogrepl.LSN
+}
+
 // markers commits numbered messages to the log. When one has been read, so has every
 // transaction that was visible before it was requested. Concurrent requests share one.
 type markers struct {
-	nonce     string
-	requested chan struct{}
+	// nonce is secret, so that no other role can write a marker. readerID is stored in a table.
+	nonce, readerID string
+	requested       chan struct{}
 
 	mutex sync.Mutex
-	// nextSequence numbers the marker that has not been started yet.
-	nextSequence uint64
-	arrivals     map[uint64]chan struct{}
+	// nextNumber numbers the marker that has not been started yet.
+	nextNumber int64
+	pending    map[int64]*marker
 }
 
-func newMarkers(nonce string) *markers {
-	return &markers{nonce: nonce, requested: make(chan struct{}, 1), arrivals: map[uint64]chan struct{}{}}
+func newMarkers() *markers {
+	return &markers{nonce: rand.Text(), readerID: rand.Text(), requested: make(chan struct{}, 1), pending: map[int64]*marker{}}
 }
 
-// requestMarker returns a channel that is closed when a marker written after this call is read.
-func (markers *markers) requestMarker() <-chan struct{} {
+// requestMarker returns a marker that is written after this call.
+func (markers *markers) requestMarker() *marker {
 	markers.mutex.Lock()
 	defer markers.mutex.Unlock()
-	arrival := markers.arrivals[markers.nextSequence]
-	if arrival == nil {
-		arrival = make(chan struct{})
-		markers.arrivals[markers.nextSequence] = arrival
+	next := markers.pending[markers.nextNumber]
+	if next == nil {
+		next = &marker{number: markers.nextNumber, arrived: make(chan struct{})}
+		markers.pending[next.number] = next
 		markers.requested <- struct{}{}
 	}
-	return arrival
+	return next
 }
 
+// emitRequested also stores each marker as a row, by which the ledger recognizes a source that has lost it.
+// Each row has a new key and is found by index, so the versions that an old snapshot retains cannot slow the statement.
 func (markers *markers) emitRequested(ctx context.Context, conn *pgx.Conn) error {
 	// Only flushed WAL is decoded; waiting for a standby as well would delay the next marker.
-	if _, err := conn.Exec(ctx, `SET synchronous_commit = local`); err != nil {
+	// A move that was paused since before the deleted rows of an earlier reader is verified again.
+	_, err := conn.Exec(ctx, `SET synchronous_commit = local; DELETE FROM cellshift.log_marker WHERE written_at < now() - interval '30 days';
+		SET enable_seqscan = off`)
+	if err != nil {
 		return err
 	}
 	for {
@@ -53,25 +69,29 @@ func (markers *markers) emitRequested(ctx context.Context, conn *pgx.Conn) error
 		case <-markers.requested:
 		}
 		markers.mutex.Lock()
-		sequence := markers.nextSequence
-		markers.nextSequence++
+		number := markers.nextNumber
+		markers.nextNumber++
 		markers.mutex.Unlock()
-		content := strings.Join([]string{string(kindMarker), markers.nonce, "0", strconv.FormatUint(sequence, 10)}, separator)
-		if _, err := conn.Exec(ctx, `SELECT pg_logical_emit_message(true, $1, $2::bytea)`, fence.MessagePrefix, []byte(content)); err != nil {
+		content := strings.Join([]string{string(kindMarker), markers.nonce, "0", strconv.FormatInt(number, 10)}, separator)
+		_, err := conn.Exec(ctx, `WITH deleted AS (DELETE FROM cellshift.log_marker WHERE reader_id = $3 AND marker_number = $4::bigint - 1)
+			INSERT INTO cellshift.log_marker (reader_id, marker_number) SELECT $3, $4 FROM pg_logical_emit_message(true, $1, $2::bytea)`,
+			fence.MessagePrefix, []byte(content), markers.readerID, number)
+		if err != nil {
 			return fmt.Errorf("write marker: %w", err)
 		}
 	}
 }
 
-func (markers *markers) recordArrival(nonce string, key Key) {
-	sequence, err := strconv.ParseUint(strings.TrimPrefix(string(key), separator), 10, 64)
+func (markers *markers) recordArrival(nonce string, key Key, commitLSN pglogrepl.LSN) {
+	number, err := strconv.ParseInt(strings.TrimPrefix(string(key), separator), 10, 64)
 	if err != nil || nonce != markers.nonce {
 		return
 	}
 	markers.mutex.Lock()
 	defer markers.mutex.Unlock()
-	if arrival := markers.arrivals[sequence]; arrival != nil && sequence < markers.nextSequence {
-		close(arrival)
-		delete(markers.arrivals, sequence)
+	if read := markers.pending[number]; read != nil && number < markers.nextNumber {
+		read.commitLSN = commitLSN
+		close(read.arrived)
+		delete(markers.pending, number)
 	}
 }

@@ -2,7 +2,6 @@ package changelog
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"sync"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/mover/ledger"
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
@@ -45,11 +45,15 @@ type Reader struct {
 
 	// spoolMutex serializes the movement of entries from memory to the spool.
 	spoolMutex sync.Mutex
+	// ledgerMutex serializes RecordReleasedRounds.
+	ledgerMutex sync.Mutex
 
-	mutex         sync.Mutex
-	backlogs      map[domain.TenantKey]*Backlog
-	bufferedBytes int
-	// received is the position before which every commit is in a backlog or settled.
+	mutex  sync.Mutex
+	queues map[domain.TenantKey]*queue
+	// unrecordedRounds has the end of each tenant's last settled round, until the source has recorded it.
+	unrecordedRounds map[domain.TenantKey]ledger.Position
+	bufferedBytes    int
+	// received is the position before which every commit is in a queue or settled.
 	received pglogrepl.LSN
 }
 
@@ -59,7 +63,7 @@ func OpenReader(ctx context.Context, dsn domain.DSN) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	reader := &Reader{backlogs: map[domain.TenantKey]*Backlog{}, markers: newMarkers(rand.Text())}
+	reader := &Reader{queues: map[domain.TenantKey]*queue{}, unrecordedRounds: map[domain.TenantKey]ledger.Position{}, markers: newMarkers()}
 	err = pg.RunOnPrimary(ctx, dsn, conn, func(ctx context.Context, identity pg.Identity) error {
 		reader.Identity = identity
 		return reader.openStream(ctx, conn, dsn)
@@ -108,12 +112,6 @@ func (reader *Reader) GetLifetime() context.Context { return reader.lifetime }
 
 // GetRetainedWAL returns the number of bytes of log that the slot retains.
 func (reader *Reader) GetRetainedWAL() int64 { return reader.retainedWAL.Load() }
-
-// RequestLowLatency minimizes latency instead of the walsender's CPU time, until the result is called.
-func (reader *Reader) RequestLowLatency() (restore func()) {
-	reader.urgentCount.Add(1)
-	return func() { reader.urgentCount.Add(-1) }
-}
 
 // Close disconnects. Unsettled changes stay in the log.
 func (reader *Reader) Close() {
@@ -165,7 +163,7 @@ func (reader *Reader) collectMessage(ctx context.Context, begin *pglogrepl.Begin
 	case !ok:
 		return nil
 	case change.Kind == kindMarker:
-		reader.markers.recordArrival(qualifier, change.Key)
+		reader.markers.recordArrival(qualifier, change.Key, begin.FinalLSN)
 		return nil
 	case change.Kind != KindRow:
 		change.TransactionID = begin.Xid
@@ -196,9 +194,9 @@ func (reader *Reader) getReleasablePosition() pglogrepl.LSN {
 	reader.mutex.Lock()
 	defer reader.mutex.Unlock()
 	position := reader.received
-	for _, backlog := range reader.backlogs {
-		if len(backlog.entries) > 0 {
-			position = min(position, backlog.entries[0].commitLSN)
+	for _, queue := range reader.queues {
+		if len(queue.entries) > 0 {
+			position = min(position, queue.entries[0].commitLSN)
 		}
 	}
 	return position
@@ -207,6 +205,10 @@ func (reader *Reader) getReleasablePosition() pglogrepl.LSN {
 func (reader *Reader) sendFeedback(ctx context.Context) error {
 	return runPeriodically(ctx, feedbackInterval, func(ctx context.Context) error {
 		position := reader.getReleasablePosition()
+		// The update of log_position flushes this commit, before the slot passes the changes of those rounds.
+		if err := reader.RecordReleasedRounds(ctx); err != nil {
+			return err
+		}
 		var retainedBytes int64
 		var canDisplaceStandby bool
 		err := reader.pool.Use(ctx, func(conn *pgx.Conn) error {

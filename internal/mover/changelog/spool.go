@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// maxBufferedBytes bounds the backlogs of one reader. Above it, reading waits for the spool.
+	// maxBufferedBytes bounds the queues of one reader. Above it, reading waits for the spool.
 	maxBufferedBytes = 32 << 20
 	// maxEntryAge bounds how long an unsettled change holds back the slot.
 	maxEntryAge = 3 * time.Second
@@ -26,16 +26,16 @@ const (
 	spoolPageSize = 100_000
 )
 
-// publishEntry appends a committed entry to the tenant's backlog.
+// publishEntry appends a committed entry to the tenant's queue.
 func (reader *Reader) publishEntry(ctx context.Context, tenant domain.TenantKey, committed *entry) error {
 	reader.mutex.Lock()
-	backlog := reader.getBacklog(tenant)
-	backlog.entries = append(backlog.entries, committed)
+	queue := reader.getQueue(tenant)
+	queue.entries = append(queue.entries, committed)
 	reader.bufferedBytes += committed.size
 	isFull := reader.bufferedBytes > maxBufferedBytes
 	reader.mutex.Unlock()
 	if isFull {
-		return reader.spoolBacklogs(ctx, 0)
+		return reader.spoolQueues(ctx, 0)
 	}
 	return nil
 }
@@ -45,36 +45,42 @@ func (reader *Reader) spoolOldEntries(ctx context.Context) error {
 		if err := pg.Sleep(ctx, feedbackInterval); err != nil {
 			return err
 		}
-		if err := reader.spoolBacklogs(ctx, maxEntryAge); err != nil {
+		if err := reader.spoolQueues(ctx, maxEntryAge); err != nil {
 			return err
 		}
 	}
 }
 
-// spoolBacklogs spools each backlog that has no consumer or has an entry older than minimumAge.
-func (reader *Reader) spoolBacklogs(ctx context.Context, minimumAge time.Duration) error {
+// spoolQueues spools each queue that has no consumer or has an entry older than minimumAge.
+func (reader *Reader) spoolQueues(ctx context.Context, minimumAge time.Duration) error {
 	reader.spoolMutex.Lock()
 	defer reader.spoolMutex.Unlock()
 	reader.mutex.Lock()
-	maps.DeleteFunc(reader.backlogs, func(_ domain.TenantKey, backlog *Backlog) bool {
-		return !backlog.isAttached && len(backlog.entries) == 0
+	maps.DeleteFunc(reader.queues, func(_ domain.TenantKey, queue *queue) bool {
+		return queue.consumer == nil && len(queue.entries) == 0
 	})
-	selected := slices.DeleteFunc(slices.Collect(maps.Values(reader.backlogs)), func(backlog *Backlog) bool {
-		return len(backlog.entries) == 0 || backlog.isAttached && time.Since(backlog.entries[0].receivedAt) < minimumAge
-	})
+	selected := slices.DeleteFunc(slices.Collect(maps.Values(reader.queues)), func(queue *queue) bool { return !queue.isDueForSpool(minimumAge) })
 	reader.mutex.Unlock()
-	for _, backlog := range selected {
-		if err := backlog.spoolEntries(ctx); err != nil {
+	for _, queue := range selected {
+		if err := queue.spoolEntries(ctx); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// isDueForSpool requires reader.mutex.
+func (queue *queue) isDueForSpool(minimumAge time.Duration) bool {
+	if len(queue.entries) == 0 {
+		return false
+	}
+	return queue.consumer == nil || minimumAge == 0 || !queue.consumer.isUrgent && time.Since(queue.entries[0].receivedAt) >= minimumAge
+}
+
 // spoolEntries moves the visible entries to the spool. A snapshot that sees a spooled
 // change therefore also sees the transaction that made it.
-func (backlog *Backlog) spoolEntries(ctx context.Context) error {
-	reader := backlog.reader
+func (queue *queue) spoolEntries(ctx context.Context) error {
+	reader := queue.reader
 	for {
 		snapshot, err := reader.pool.ExportSnapshot(ctx)
 		if err != nil {
@@ -87,20 +93,20 @@ func (backlog *Backlog) spoolEntries(ctx context.Context) error {
 		}
 		changes := Set{}
 		reader.mutex.Lock()
-		entries := slices.DeleteFunc(slices.Clone(backlog.entries), func(candidate *entry) bool { return !visible.containsCommit(candidate.transactionID) })
+		entries := slices.DeleteFunc(slices.Clone(queue.entries), func(candidate *entry) bool { return !visible.containsCommit(candidate.transactionID) })
 		for _, current := range entries {
 			for _, change := range current.changes {
 				changes.Add(change)
 			}
 		}
-		isEmpty := len(backlog.entries) == 0
+		isEmpty := len(queue.entries) == 0
 		reader.mutex.Unlock()
 		if len(entries) > 0 || isEmpty {
-			if err := backlog.writeSpool(ctx, slices.Collect(maps.Keys(changes)), false); err != nil {
+			if err := queue.writeSpool(ctx, slices.Collect(maps.Keys(changes)), false); err != nil {
 				return err
 			}
 			reader.mutex.Lock()
-			backlog.retainChanges(entries, nil)
+			queue.retainChanges(entries, nil)
 			reader.mutex.Unlock()
 			return nil
 		}
@@ -113,17 +119,20 @@ func (backlog *Backlog) spoolEntries(ctx context.Context) error {
 
 // Spool durably adds changes to the backlog. It discards them if the tenant's export has ended.
 func (backlog *Backlog) Spool(ctx context.Context, changes []Change) error {
-	return backlog.writeSpool(ctx, changes, true)
+	if err := backlog.checkAttached(); err != nil {
+		return err
+	}
+	return backlog.queue.writeSpool(ctx, changes, true)
 }
 
-func (backlog *Backlog) writeSpool(ctx context.Context, changes []Change, isAddition bool) error {
+func (queue *queue) writeSpool(ctx context.Context, changes []Change, isAddition bool) error {
 	for page := range slices.Chunk(changes, spoolPageSize) {
 		encoded := make([][]byte, len(page))
 		for index, change := range page {
 			encoded[index] = change.encode()
 		}
-		err := backlog.reader.pool.Use(ctx, func(conn *pgx.Conn) error {
-			status, err := fence.GetStatus(ctx, conn, backlog.tenant)
+		err := queue.reader.pool.Use(ctx, func(conn *pgx.Conn) error {
+			status, err := fence.GetStatus(ctx, conn, queue.tenant)
 			if pg.HasCode(err, pgerrcode.CharacterNotInRepertoire, pgerrcode.UntranslatableCharacter) {
 				return nil // Any role can log a message, and this one names a tenant that the database cannot hold.
 			}
@@ -131,21 +140,16 @@ func (backlog *Backlog) writeSpool(ctx context.Context, changes []Change, isAddi
 				return err
 			}
 			failpoint.Reach("spool/before-write")
-			// A new version keeps a batch that has already read the change from deleting it.
-			// The order prevents deadlocks between concurrent writers.
-			_, err = conn.Exec(ctx, `
-				INSERT INTO cellshift.spooled_change (tenant, digest, change)
-				SELECT DISTINCT ON (2) $1::text, sha256(change), change FROM unnest($2::bytea[]) change ORDER BY 2
-				ON CONFLICT (tenant, digest) DO UPDATE SET version = excluded.version`, backlog.tenant, encoded)
+			_, err = conn.Exec(ctx, `SELECT cellshift.spool_changes($1, $2)`, queue.tenant, encoded)
 			failpoint.Reach("spool/after-write")
 			return err
 		})
-		backlog.reader.mutex.Lock()
-		backlog.spoolWrites++
+		queue.reader.mutex.Lock()
+		queue.spoolWrites++
 		if isAddition {
-			backlog.spoolAdditions++
+			queue.spoolAdditions++
 		}
-		backlog.reader.mutex.Unlock()
+		queue.reader.mutex.Unlock()
 		if err != nil {
 			return fmt.Errorf("spool changes: %w", err)
 		}
@@ -185,7 +189,7 @@ func (batch *Batch) readSpool(ctx context.Context) error {
 	backlog := batch.backlog
 	rows, _ := batch.Snapshot.GetConn().Query(ctx,
 		`SELECT version, change FROM cellshift.spooled_change WHERE tenant = $1 AND version > $2 ORDER BY version LIMIT $3`,
-		pgx.QueryExecModeDescribeExec, backlog.tenant, backlog.spoolCursor, spoolPageSize)
+		pgx.QueryExecModeDescribeExec, backlog.lease.Tenant, backlog.spoolCursor, spoolPageSize)
 	batch.spooled = map[Change]int64{}
 	var version int64
 	var encoded []byte
@@ -202,6 +206,11 @@ func (batch *Batch) readSpool(ctx context.Context) error {
 	})
 	isLastPage := len(batch.spooled) < spoolPageSize
 	batch.hasWholeSpool = isLastPage && backlog.spoolCursor == 0
+	if len(batch.spooled) > 0 && failpoint.IsEnabled("sabotage/drop-spooled-key") {
+		dropped := slices.Collect(maps.Keys(batch.spooled))[0]
+		delete(batch.spooled, dropped)
+		delete(batch.Changes, dropped)
+	}
 	backlog.spoolCursor = version
 	if isLastPage {
 		backlog.spoolCursor = 0

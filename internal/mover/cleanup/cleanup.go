@@ -37,8 +37,10 @@ type Purge struct {
 
 // ForgetChunks deletes the record of what was copied and verified, and the key mapping that it was copied with.
 func (purge Purge) ForgetChunks(ctx context.Context) error {
-	if err := purge.deleteRecords(ctx, "chunk"); err != nil {
-		return err
+	for _, table := range []string{"target_ledger", "chunk"} {
+		if err := purge.deleteRecords(ctx, table); err != nil {
+			return err
+		}
 	}
 	return transfer.UseLease(ctx, purge.Pool, purge.Lease, func(conn *pgx.Conn) error { return remap.Discard(ctx, conn, purge.Lease) })
 }

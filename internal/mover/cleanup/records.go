@@ -15,7 +15,7 @@ import (
 const beginSQL = "BEGIN ISOLATION LEVEL REPEATABLE READ; SET LOCAL idle_in_transaction_session_timeout = '2s'"
 
 // ClearRecords deletes the tenant's move records that the cell's state makes obsolete:
-// the spool unless it is exporting, and those of the import if it owns the tenant. One
+// the spool and its ledger unless it is exporting, and those of the import if it owns the tenant. One
 // snapshot serves all statements, so a delayed call cannot touch a later move's records.
 func ClearRecords(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey) error {
 	err := pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{BeginQuery: beginSQL}, func(transaction pgx.Tx) error {
@@ -25,10 +25,10 @@ func ClearRecords(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey) 
 		}
 		var tables []string
 		if status.State != fence.StateExporting {
-			tables = append(tables, "spooled_change")
+			tables = append(tables, "spooled_change", "source_ledger")
 		}
 		if status.State == fence.StateActive || status.State == fence.StateExporting {
-			tables = append(tables, "chunk", "detached_parent", "imported_shared_row")
+			tables = append(tables, "chunk", "target_ledger", "detached_parent", "imported_shared_row")
 		}
 		for _, table := range tables {
 			if _, err := transaction.Exec(ctx, "DELETE FROM cellshift."+table+" WHERE tenant = $1", tenant); err != nil {

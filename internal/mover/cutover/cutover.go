@@ -18,6 +18,7 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/mover/ledger"
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
@@ -45,8 +46,8 @@ type Cutover struct {
 	ExportsAfterwards bool
 	// LockTimeout bounds the wait for the tenant's writers in flight.
 	LockTimeout time.Duration
-	// Drain makes the target durably equal to the frozen source, and verifies that.
-	Drain    func(context.Context) error
+	// Drain makes the target equal to the frozen source, verifies that, and returns the final round.
+	Drain    func(context.Context) (ledger.Round, error)
 	Progress *cellshiftv1.Progress
 
 	attempt  domain.Attempt
@@ -105,19 +106,31 @@ func (cutover *Cutover) sealSource(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := runStep("drain", &cutover.timeline.DrainMs, func() error { return cutover.drainChanges(ctx) }); err != nil {
+	var ledgerCheck string
+	err = runStep("drain", &cutover.timeline.DrainMs, func() (err error) {
+		ledgerCheck, err = cutover.drainChanges(ctx)
+		return err
+	})
+	if err != nil {
 		return errors.Join(err, frozen.Release(ctx))
 	}
-	return runStep("seal", &cutover.timeline.SealMs, func() error { return frozen.Seal(ctx, cutover.TargetName) })
+	return runStep("seal", &cutover.timeline.SealMs, func() error { return ledger.ClassifyError(frozen.Seal(ctx, cutover.TargetName, ledgerCheck)) })
 }
 
-func (cutover *Cutover) drainChanges(ctx context.Context) error {
+// drainChanges makes the final round durable. The result is the statement by which the source checks the target's ledger.
+func (cutover *Cutover) drainChanges(ctx context.Context) (ledgerCheck string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, DrainTimeout)
 	defer cancel()
-	if err := cutover.Drain(ctx); err != nil {
-		return err
+	final, err := cutover.Drain(ctx)
+	if err != nil {
+		return "", err
 	}
-	return fence.MarkDrained(ctx, cutover.Target, cutover.Lease, cutover.attempt, DrainTimeout)
+	tenant := cutover.Lease.Tenant
+	entries, err := fence.MarkDrainedWith(ctx, cutover.Target, cutover.Lease, cutover.attempt, DrainTimeout, final.GetDrainSQL(tenant)...)
+	if err != nil {
+		return "", ledger.ClassifyError(err)
+	}
+	return final.GetSealSQL(tenant, entries), nil
 }
 
 func (cutover *Cutover) prepareAttempt(ctx context.Context) error {

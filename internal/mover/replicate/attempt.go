@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"github.com/cellshift/cellshift/internal/mover/chunk"
 	"github.com/cellshift/cellshift/internal/mover/cleanup"
 	"github.com/cellshift/cellshift/internal/mover/cutover"
+	"github.com/cellshift/cellshift/internal/mover/ledger"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
 )
 
@@ -65,20 +67,25 @@ func (loop *roundLoop) prepareTarget(ctx context.Context) error {
 // drainRequest asks the round loop for the final rounds, which ctx bounds.
 type drainRequest struct {
 	ctx    context.Context
-	result chan error
+	result chan drainResult
+}
+
+type drainResult struct {
+	final ledger.Round
+	err   error
 }
 
 // attemptCutover runs the attempt on another goroutine. Meanwhile the round loop runs one round, so that the
 // final one has few keys, and then the final rounds when the tenant is frozen. After a commit the error is errMoved.
 func (loop *roundLoop) attemptCutover(ctx context.Context) error {
 	run, drainRequests := loop.run, make(chan drainRequest)
-	defer run.reader.RequestLowLatency()()
+	defer run.backlog.RequestLowLatency()()
 	run.Status.SetWaitingFor("")
 	attempt := &cutover.Cutover{
 		Authority: run.Authority, JobLease: run.JobLease, Lease: run.Lease,
 		Source: run.source.Control, Target: run.target.Control, TargetName: run.target.Name,
 		ExportsAfterwards: run.GetSpecification().GetReverseAfterCutover(), LockTimeout: run.schedule.getLockTimeout(time.Now()),
-		Drain: func(ctx context.Context) error { return run.drainChanges(ctx, drainRequests) }, Progress: run.GetProgress(),
+		Drain: func(ctx context.Context) (ledger.Round, error) { return run.drainChanges(ctx, drainRequests) }, Progress: run.GetProgress(),
 	}
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
@@ -100,6 +107,10 @@ func (loop *roundLoop) attemptCutover(ctx context.Context) error {
 	run.Logger.Warn("cutover attempt did not complete", "timeline", attempt.GetTimeline(), "error", err)
 	run.schedule.recordFailure(err, time.Now())
 	loop.state.isTargetPrepared, loop.state.latest = false, nil
+	if ledger.IsIncomplete(err) {
+		run.backlog.RereadSpool()
+		return roundErr
+	}
 	if errors.Is(err, fence.ErrFreezeTimeout) || errors.Is(err, errNotDrained) || errors.Is(err, idrange.ErrOutOfOrder) {
 		return roundErr
 	}
@@ -113,51 +124,53 @@ func (loop *roundLoop) serveDrain(ctx context.Context, requests <-chan drainRequ
 		latest.batch.Snapshot.Close()
 	}
 	for request := range requests {
-		if err != nil {
-			request.result <- err
-		} else {
-			request.result <- loop.runFinalRounds(request.ctx)
+		result := drainResult{err: err}
+		if err == nil {
+			result.final, result.err = loop.runFinalRounds(request.ctx)
 		}
+		request.result <- result
 	}
 	return err
 }
 
 // drainChanges runs while the tenant is frozen: the final rounds, and the checks that verification still holds.
-func (run *run) drainChanges(ctx context.Context, requests chan<- drainRequest) error {
+func (run *run) drainChanges(ctx context.Context, requests chan<- drainRequest) (ledger.Round, error) {
 	var group errgroup.Group
 	for _, check := range drainChecks {
 		group.Go(func() error { return check(run, ctx) })
 	}
-	group.Go(func() error {
-		request := drainRequest{ctx: ctx, result: make(chan error)}
-		select {
-		case requests <- request:
-			return <-request.result
-		case <-ctx.Done():
-			return fmt.Errorf("%w: an earlier round is still running", errNotDrained)
-		}
-	})
-	return group.Wait()
+	request, result := drainRequest{ctx: ctx, result: make(chan drainResult)}, drainResult{}
+	select {
+	case requests <- request:
+		result = <-request.result
+	case <-ctx.Done():
+		result.err = fmt.Errorf("%w: an earlier round is still running", errNotDrained)
+	}
+	return result.final, cmp.Or(group.Wait(), result.err)
 }
 
-// runFinalRounds runs one round, unless a row has just changed tenant.
-func (loop *roundLoop) runFinalRounds(ctx context.Context) error {
+// runFinalRounds runs one round, unless a row has just changed tenant. The result is the account of the last one.
+func (loop *roundLoop) runFinalRounds(ctx context.Context) (ledger.Round, error) {
 	for {
 		final, err := loop.runRound(ctx, true)
 		if err != nil {
-			return err
+			return ledger.Round{}, err
 		}
 		final.batch.Snapshot.Close()
 		if reason := final.getWaitReason(); reason != nil {
-			return fmt.Errorf("%w: waiting for %s", errNotDrained, reason.description)
+			return ledger.Round{}, fmt.Errorf("%w: waiting for %s", errNotDrained, reason.description)
 		}
 		if !final.subtrees.hasWaitingTransfers {
-			break
+			// A final round also applies the changes that it defers.
+			return final.batch.PrepareSettlement(nil).Round, loop.requireNoOrphans(ctx)
 		}
 		if err := loop.subtrees.waitForAll(ctx); err != nil {
-			return fmt.Errorf("%w: a row changed tenant while other transactions were open", errNotDrained)
+			return ledger.Round{}, fmt.Errorf("%w: a row changed tenant while other transactions were open", errNotDrained)
 		}
 	}
+}
+
+func (loop *roundLoop) requireNoOrphans(ctx context.Context) error {
 	if !loop.state.needsSweep {
 		return nil
 	}
@@ -172,12 +185,16 @@ func (loop *roundLoop) runFinalRounds(ctx context.Context) error {
 // commits, when the two copies are equal; otherwise the source's next run or cleanup deletes them.
 func (run *run) prepareReverseJob(ctx context.Context) error {
 	incarnation, err := changelog.EnsureSlot(ctx, run.target.Control)
+	if err != nil {
+		return err
+	}
+	ledgerID, err := ledger.StartReversed(ctx, run.source.Control, run.target.Control, run.Lease, string(incarnation))
 	if err != nil || run.isRemapped {
 		return err // Under a remap the bounds of the chunks would differ.
 	}
 	reversed := transfer.NewCatalog(run.target.Catalog.Schema, run.source.Catalog.Schema, run.Lease.Tenant)
 	return run.tracker.WriteReversed(ctx, run.source.Control, func(table *transfer.Table) chunk.Signature {
-		return getSignature(reversed.GetTable(table.Target.OID), run.target, run.source, incarnation, &cellshiftv1.Replication{IsReverse: true})
+		return getSignature(reversed.GetTable(table.Target.OID), run.target, run.source, ledgerID, &cellshiftv1.Replication{IsReverse: true})
 	})
 }
 
@@ -186,6 +203,10 @@ func (run *run) prepareReverseJob(ctx context.Context) error {
 func (run *run) clearRecords(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cells.HealthTimeout)
 	defer cancel()
+	// A concurrent update of the ledger would fail its deletion.
+	if err := run.reader.RecordReleasedRounds(ctx); err != nil {
+		run.Logger.Debug("the last round was not recorded", "error", err)
+	}
 	for _, endpoint := range []*cells.Endpoint{run.source, run.target} {
 		if err := cleanup.ClearRecords(ctx, endpoint.Control, run.Lease.Tenant); err != nil {
 			run.Logger.Debug("move records remain", "cell", endpoint.Name, "error", err)

@@ -34,6 +34,7 @@ var startSteps []runStep
 // If one returns a reason, all run again after gateRetryDelay. A reverse job reaches them only in a revert.
 var cutoverGates = []gate{
 	(*run).checkStandbys,
+	(*run).checkChunkRecords,
 }
 
 // drainChecks run inside the pause, concurrently with each other and with the final round. Each should take

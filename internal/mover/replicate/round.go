@@ -8,6 +8,7 @@ import (
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/chunk"
+	"github.com/cellshift/cellshift/internal/mover/ledger"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
@@ -62,6 +63,9 @@ func (loop *roundLoop) runRound(ctx context.Context, isFinal bool) (_ *round, er
 
 func (run *run) applyBatch(ctx context.Context, result *round, isFinal bool) error {
 	batch, deferred := result.batch, changelog.Set{}
+	if len(batch.Changes) > 0 && !isFinal && failpoint.IsEnabled("sabotage/drop-round") {
+		return batch.PrepareSettlement(nil).Commit(ctx)
+	}
 	result.subtrees = run.subtrees.planSubtrees(batch.Changes, deferred, result.passedBarrier, isFinal)
 	descendants, err := run.listDescendants(ctx, batch, result.subtrees.expanded)
 	if err != nil {
@@ -111,16 +115,17 @@ func (run *run) applyBatch(ctx context.Context, result *round, isFinal bool) err
 		result.missingReference = newWaitReason("%s", missingReference)
 	}
 	if isFinal {
-		return nil // The cutover's own commit flushes the round. If that fails, the next round repeats it.
+		return nil // The cutover's own commit records the round. If that fails, the next round repeats it.
 	}
-	if keyCount > 0 || len(shared) > 0 {
-		if err := transfer.Flush(ctx, run.target.Control); err != nil {
+	settlement := batch.PrepareSettlement(deferred)
+	if settlement.ReleasesChanges() || keyCount > 0 || len(shared) > 0 {
+		if err := ledger.RecordApplied(ctx, run.target.Control, run.Lease, settlement.Round); err != nil {
 			return err
 		}
 	}
 	run.Status.ChangesApplied.Add(int64(keyCount))
 	appliedKeysCounter.Add(float64(keyCount))
-	return batch.Settle(ctx, deferred)
+	return settlement.Commit(ctx)
 }
 
 // groupKeys returns the changed keys of each owned and each shared table. A key that does

@@ -12,6 +12,7 @@ import (
 	"github.com/cellshift/cellshift/internal/mover/cells"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/chunk"
+	"github.com/cellshift/cellshift/internal/mover/ledger"
 	"github.com/cellshift/cellshift/internal/mover/throttle"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
 )
@@ -41,7 +42,9 @@ type run struct {
 	throttle       *throttle.Throttle
 	subtrees       *subtreeBarriers
 	startedAt      time.Time
-	isRemapped     bool
+	// signatures has the signature under which each owned table is verified.
+	signatures map[string]chunk.Signature
+	isRemapped bool
 
 	// hasRepaired tells the round loop that the verifier has found a difference.
 	hasRepaired atomic.Bool
@@ -53,12 +56,16 @@ type run struct {
 
 // Run replicates until a cutover commits, and then returns nil. All of its goroutines have ended when it returns.
 func (replication *Replication) Run(ctx context.Context, specification *cellshiftv1.Replication, connections Connections) error {
+	backlog, err := connections.Reader.Attach(replication.Lease)
+	if err != nil {
+		return err
+	}
+	defer backlog.Detach()
 	run := &run{
 		Replication: replication, specification: specification, source: connections.Source, target: connections.Target,
-		reader: connections.Reader, backlog: connections.Reader.Attach(replication.Lease.Tenant), throttle: connections.Throttle,
+		reader: connections.Reader, backlog: backlog, throttle: connections.Throttle,
 		pairRequests: make(chan chan *snapshotPair, 1), wake: make(chan struct{}, 1), subtrees: newSubtreeBarriers(), startedAt: time.Now(),
 	}
-	defer run.backlog.Detach()
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return run.source.WatchCatalog(ctx) })
@@ -80,10 +87,14 @@ func (replication *Replication) Run(ctx context.Context, specification *cellshif
 		group.Go(func() error { return run.subtrees.run(ctx, run.source.Snapshots) })
 		return loop.runSteps(ctx)
 	})
-	if err := group.Wait(); !errors.Is(err, errMoved) {
-		return err
+	switch err = group.Wait(); {
+	case errors.Is(err, errMoved):
+		return nil
+	case errors.Is(err, ledger.ErrViolated):
+		run.reportViolation(err)
+		run.voidLedger(ctx)
 	}
-	return nil
+	return err
 }
 
 // sendSignal wakes the receiver of a channel with capacity 1, without blocking.

@@ -13,9 +13,9 @@ import (
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/mover/cells"
-	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/chunk"
 	"github.com/cellshift/cellshift/internal/mover/cleanup"
+	"github.com/cellshift/cellshift/internal/mover/ledger"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/preflight"
 	"github.com/cellshift/cellshift/internal/tenancy"
@@ -74,11 +74,17 @@ func (run *run) startReplication(ctx context.Context) error {
 			return err
 		}
 	}
+	ledgerID, err := run.openLedger(ctx)
+	if err != nil {
+		return err
+	}
+	run.signatures = map[string]chunk.Signature{}
 	run.tracker, err = chunk.Load(ctx, run.applier, chunk.LoadOptions{
 		ChunkBytes: run.ChunkBytes, HasRetainedRows: hasRetainedRows,
 		HasEqualCollation: source.Catalog.Collation == target.Catalog.Collation, EstimatedRows: run.estimatedRows,
 		GetSignature: func(table *transfer.Table) chunk.Signature {
-			return getSignature(table, source, target, run.reader.Incarnation, run.specification)
+			run.signatures[table.GetName()] = getSignature(table, source, target, ledgerID, run.specification)
+			return run.signatures[table.GetName()]
 		},
 	})
 	if err != nil {
@@ -131,10 +137,10 @@ func (run *run) checkCells(ctx context.Context) error {
 }
 
 // getSignature covers every event that can change a table's rows, or the meaning of its
-// rule, without a logged key reaching the target.
-func getSignature(table *transfer.Table, source, target *cells.Endpoint, incarnation changelog.Incarnation, specification *cellshiftv1.Replication) chunk.Signature {
+// rule, without a logged key reaching the target. A ledger ends with its slot incarnation.
+func getSignature(table *transfer.Table, source, target *cells.Endpoint, ledgerID ledger.ID, specification *cellshiftv1.Replication) chunk.Signature {
 	hash := sha256.New()
-	fmt.Fprintln(hash, source.Identity, target.Identity, incarnation, specification.GetVerificationRequest())
+	fmt.Fprintln(hash, source.Identity, target.Identity, ledgerID, specification.GetVerificationRequest())
 	// Only a reverse job's export has run since the cutover, so only it can use what was handed over.
 	fmt.Fprintln(hash, specification.GetIsReverse() || specification.GetIsRevert())
 	for _, dependency := range append([]*transfer.Table{table}, table.Ancestors...) {

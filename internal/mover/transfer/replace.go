@@ -49,7 +49,7 @@ func (item item) getSourceSQL() string {
 }
 
 // transfer is one transaction on the target. It commits asynchronously: a crash loses a chunk
-// together with its record, and a round's changes stay in the backlog until Flush.
+// together with its record, and a round's changes stay in the backlog until the ledger records it.
 type transfer struct {
 	snapshot pg.SnapshotID
 	items    []item
@@ -211,15 +211,6 @@ func (side Side) getDetachSQL(columnName, keysSQL string) string {
 		SELECT %[1]s, %[2]s, %[3]s, k.key, %[4]s FROM (%[5]s) k(key) WHERE k.key IS NOT NULL
 		AND NOT EXISTS (SELECT FROM cellshift.detached_parent d WHERE d.key = k.key AND d.relation = %[2]s AND d.tenant || '' = %[1]s AND d.parent_column = %[3]s OFFSET 0)`,
 		pg.QuoteLiteral(side.Tenant), pg.QuoteLiteral(side.Name.String()), pg.QuoteLiteral(columnName), claimValues, keysSQL, claimColumns)
-}
-
-// Flush makes every transfer that has committed durable. conn must be older than those
-// transfers, so that a crash that lost one of them fails the call.
-func Flush(ctx context.Context, conn *pgx.Conn) error {
-	if _, err := conn.Exec(ctx, `SELECT pg_logical_emit_message(true, 'cellshift_flush', '')`); err != nil {
-		return fmt.Errorf("flush target: %w", err)
-	}
-	return nil
 }
 
 // UseLease runs work in a transaction that fails unless the cell is importing under lease.

@@ -1,0 +1,165 @@
+package changelog
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/mover/ledger"
+	"github.com/cellshift/cellshift/internal/pg"
+)
+
+// Batch is the set of unsettled changes that one source snapshot contains.
+type Batch struct {
+	// Snapshot stays open until the consumer closes it.
+	Snapshot *pg.Snapshot
+	Changes  Set
+
+	backlog     *Backlog
+	roundNumber int64
+	marker      *marker
+	// endLSN is the marker's position, or that of an earlier commit that the snapshot does not contain.
+	endLSN                      pglogrepl.LSN
+	entries                     []*entry
+	spooled                     map[Change]int64
+	spoolWrites, spoolAdditions int
+	hasWholeSpool               bool
+	// hasAllEntries is false if an entry may have moved to the spool before the batch took it.
+	hasAllEntries bool
+}
+
+// TakeBatch opens a snapshot on a connection of pool, reads the log up to a marker written
+// after it, and returns the changes that the snapshot contains. They remain in the
+// backlog until a Settlement. If isFrozen, the tenant's writers have ended, and the marker need not follow the snapshot.
+func (backlog *Backlog) TakeBatch(ctx context.Context, pool *pg.Pool, isFrozen bool) (*Batch, error) {
+	backlog.lastRoundNumber++
+	batch := &Batch{backlog: backlog, Changes: Set{}, roundNumber: backlog.lastRoundNumber}
+	err := backlog.updateQueue(func(queue *queue) {
+		batch.spoolWrites, batch.hasWholeSpool = queue.spoolWrites, queue.spoolWrites == queue.drainedSpoolWrites
+	})
+	if err != nil {
+		return nil, err
+	}
+	if isFrozen {
+		batch.marker = backlog.reader.markers.requestMarker()
+	}
+	if batch.Snapshot, err = pool.ExportSnapshot(ctx); err != nil {
+		return nil, err
+	}
+	if !isFrozen {
+		batch.marker = backlog.reader.markers.requestMarker()
+	}
+	if err := batch.loadChanges(ctx); err != nil {
+		batch.Snapshot.Close()
+		return nil, err
+	}
+	return batch, nil
+}
+
+func (batch *Batch) loadChanges(ctx context.Context) error {
+	reader := batch.backlog.reader
+	visible, err := parseVisibility(batch.Snapshot.Visibility)
+	if err != nil {
+		return err
+	}
+	if !batch.hasWholeSpool {
+		if err := batch.readSpool(ctx); err != nil {
+			return fmt.Errorf("read spool: %w", err)
+		}
+	}
+	select {
+	case <-batch.marker.arrived:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-reader.lifetime.Done():
+		return context.Cause(reader.lifetime)
+	}
+	batch.endLSN = batch.marker.commitLSN
+	return batch.backlog.updateQueue(func(queue *queue) {
+		batch.hasAllEntries, batch.spoolAdditions = batch.spoolWrites == queue.spoolWrites, queue.spoolAdditions
+		for _, candidate := range queue.entries {
+			if !visible.containsCommit(candidate.transactionID) {
+				batch.endLSN = min(batch.endLSN, candidate.commitLSN)
+				continue
+			}
+			batch.entries = append(batch.entries, candidate)
+			for _, change := range candidate.changes {
+				batch.Changes.Add(change)
+			}
+		}
+	})
+}
+
+// IsComplete reports whether the batch holds every unsettled change of its snapshot.
+// It turns false when Spool adds a change. Entries that age while the batch is applied do not affect it.
+func (batch *Batch) IsComplete() (isComplete bool) {
+	_ = batch.backlog.updateQueue(func(queue *queue) { // A detached backlog has no complete batch.
+		isComplete = batch.hasWholeSpool && batch.hasAllEntries && batch.spoolAdditions == queue.spoolAdditions
+	})
+	return isComplete
+}
+
+// Settlement is the removal of a batch's changes from the backlog, except those that are deferred.
+type Settlement struct {
+	// Round is the ledger's account of the other changes.
+	Round ledger.Round
+
+	batch           *Batch
+	deferred        Set
+	releasesChanges bool
+}
+
+// PrepareSettlement changes nothing.
+func (batch *Batch) PrepareSettlement(deferred Set) *Settlement {
+	backlog := batch.backlog
+	settlement := &Settlement{batch: batch, deferred: deferred, Round: ledger.Round{
+		Start: backlog.released, End: ledger.Position{ID: backlog.released.ID, RoundNumber: batch.roundNumber, LSN: batch.endLSN},
+		Marker: ledger.Marker{ReaderID: backlog.reader.markers.readerID, Number: batch.marker.number},
+	}}
+	round := &settlement.Round
+	for change, version := range batch.spooled {
+		if _, isDeferred := deferred[change]; !isDeferred {
+			round.DrainedVersions, settlement.releasesChanges = append(round.DrainedVersions, version), true
+		}
+	}
+	backlog.reader.mutex.Lock()
+	defer backlog.reader.mutex.Unlock()
+	for _, current := range batch.entries {
+		for _, change := range current.changes {
+			if _, isDeferred := deferred[change]; isDeferred {
+				round.End.LSN = min(round.End.LSN, current.commitLSN)
+			} else {
+				settlement.releasesChanges = true
+			}
+		}
+	}
+	return settlement
+}
+
+// ReleasesChanges reports whether the target must record Round before Commit. If it does not, it refuses every later round.
+func (settlement *Settlement) ReleasesChanges() bool { return settlement.releasesChanges }
+
+// Commit removes the changes, so that the slot can advance. After an error the backlog must be detached.
+func (settlement *Settlement) Commit(ctx context.Context) error {
+	batch, round := settlement.batch, settlement.Round
+	backlog, reader := batch.backlog, batch.backlog.reader
+	if err := backlog.checkAttached(); err != nil {
+		return err
+	}
+	if len(round.DrainedVersions) > 0 {
+		if err := reader.pool.Use(ctx, func(conn *pgx.Conn) error { return ledger.RecordDrained(ctx, conn, backlog.lease, round) }); err != nil {
+			return err
+		}
+	}
+	return backlog.updateQueue(func(queue *queue) {
+		if batch.hasWholeSpool && len(round.DrainedVersions) == len(batch.spooled) {
+			queue.drainedSpoolWrites = batch.spoolWrites
+		}
+		if settlement.releasesChanges {
+			backlog.released, reader.unrecordedRounds[queue.tenant] = round.End, round.End
+		}
+		queue.retainChanges(batch.entries, settlement.deferred)
+	})
+}
