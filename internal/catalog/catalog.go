@@ -86,9 +86,9 @@ func ReadCatalog(ctx context.Context, querier pg.Querier, config *tenancy.Config
 		return nil, fmt.Errorf("read table fingerprints: %w", err)
 	}
 	for _, table := range schema.Tables {
-		for _, key := range table.ForeignKeys {
-			if kind := key.Referenced.Kind; kind == tenancy.KindShared || kind == tenancy.KindReference {
-				catalog.Fingerprints[table.OID] += fmt.Sprintln(key.Name, key.Referenced.OID, key.Validated)
+		for _, reference := range table.References {
+			if kind := reference.Parent.Kind; kind == tenancy.KindShared || kind == tenancy.KindReference {
+				catalog.Fingerprints[table.OID] += fmt.Sprintln(reference.GetJoinCondition("c", "p"), reference.Parent.OID, reference.ForeignKey != nil && reference.ForeignKey.Validated)
 			}
 		}
 	}

@@ -67,7 +67,7 @@ func OutdateSnapshots(ctx context.Context, conn *pgx.Conn, tenant domain.TenantK
 func WaitForLinkWriters(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, report func(description string)) error {
 	var relations []uint32
 	for _, table := range schema.Tables {
-		if len(table.Children) > 0 || table.GetParentOwnersExpression(imageAlias) != "" {
+		if len(table.Children) > 0 || readsAssignments(table) || table.GetParentOwnersExpression(imageAlias) != "" {
 			relations = append(relations, table.OID)
 		}
 	}

@@ -21,6 +21,7 @@ var variablePattern = regexp.MustCompile(`"(root|tg_op|found|old|new|cellshift_\
 
 // tableDefinition is the input of sql/trigger_function.sql.
 type tableDefinition struct {
+	referenceDefinition
 	Name     string `json:"name"`
 	IsShared bool   `json:"is_shared"`
 	// HasQualifiedOwner is true if UsualOwner does not depend on search_path.
@@ -94,7 +95,12 @@ func encodeDefinition(schema *tenancy.Schema, table *tenancy.Table) string {
 		definition.HasFallbackDescendants = table.HasFallbackDescendants()
 		definition.UsualOwner, definition.HasQualifiedOwner = formatUsualOwner(table)
 	}
-	for _, column := range slices.Concat(table.OwnerColumns, table.Key, linkColumns) {
+	if table.IsAssigned {
+		definition.OwnerColumns = formatOwnerColumns(table.Key)
+	}
+	var referenceColumns []tenancy.Column
+	definition.referenceDefinition, referenceColumns = defineReferences(table)
+	for _, column := range slices.Concat(table.OwnerColumns, table.Key, linkColumns, referenceColumns) {
 		if !slices.Contains(definition.Columns, column.Name) {
 			definition.Columns = append(definition.Columns, column.Name)
 			definition.ColumnTypes = append(definition.ColumnTypes, column.Type)

@@ -25,6 +25,8 @@ var (
 	ErrUnconfirmed = errors.New("timeline is not confirmed")
 	// ErrFreezeTimeout means that a writer held the tenant's lock for longer than FreezeOptions.LockTimeout.
 	ErrFreezeTimeout = errors.New("timeout while waiting for the tenant's writers")
+	// ErrUncheckedAssignment means that a seal has found a request in cellshift.assignment_request.
+	ErrUncheckedAssignment = errors.New("a shared row is not checked")
 	// ErrNotInstalled means that the fence is absent, incomplete or outdated. Install repairs it.
 	ErrNotInstalled = errors.New("fence is not installed")
 )
@@ -43,6 +45,7 @@ var errorsByCode = map[string]error{
 	"CS003":        ErrNotDrained,
 	"CS004":        ErrImportChanged,
 	"CS005":        ErrUnconfirmed,
+	"CS040":        ErrUncheckedAssignment,
 }
 
 // IsSuperseded reports whether err is ErrSuperseded or the failure of GetLeaseCheckSQL.

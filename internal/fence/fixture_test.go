@@ -40,7 +40,7 @@ INSERT INTO attachment VALUES (1000, 100), (2000, 200);
 root: {table: public.org, key: id}
 default_columns: [org_id]
 tables:
-  public.account: shared
+  public.account: {kind: shared, synchronized: true}
   public.note: {parent: {column: project_id, table: public.project}}
   public.attachment: {parent: {column: note_id, table: public.note}}
 `

@@ -25,7 +25,7 @@ func TestCompareRulesFollowsMigrations(t *testing.T) {
 		"appended alternative":       {replacements: []string{"{column: b}", "{column: b}, {column: c}"}},
 		"changed condition":          {replacements: []string{"kind: x", "kind: y"}, expected: reassignsLabel},
 		"renamed column":             {migration: renameSQL, replacements: []string{"project_id", "parent_id"}},
-		"renamed condition column":   {migration: "ALTER TABLE label RENAME kind TO type", replacements: []string{"kind:", "type:"}},
+		"renamed condition column":   {migration: "ALTER TABLE label RENAME kind TO type", replacements: []string{"kind: x", "type: x"}},
 		"renamed parent and its key": {migration: "ALTER TABLE project RENAME id TO number; ALTER TABLE project RENAME TO repository", replacements: []string{"public.project", "public.repository"}},
 		"renamed root key":           {migration: "ALTER TABLE org RENAME id TO number", replacements: []string{"key: id", "key: number"}},
 		"dropped column":             {migration: "ALTER TABLE label DROP a", replacements: []string{"{column: a, when: {kind: x}}, ", ""}},

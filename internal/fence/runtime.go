@@ -44,6 +44,7 @@ var (
 		"transitions",
 		"ledger",
 		"waits",
+		"assignments",
 		"claims",
 		"binding",
 		"generated",

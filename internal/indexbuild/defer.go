@@ -76,9 +76,9 @@ func listLookupColumns(table *tenancy.Table) []tenancy.Column {
 	for _, link := range table.Children {
 		columns = append(columns, link.ParentColumn)
 	}
-	for _, key := range table.ForeignKeys {
-		if key.Referenced.Kind == tenancy.KindShared {
-			columns = append(columns, key.Columns...)
+	for _, reference := range table.References {
+		if reference.Parent.Kind == tenancy.KindShared || reference.Parent.IsAssigned {
+			columns = append(columns, reference.Columns...)
 		}
 	}
 	return columns

@@ -10,6 +10,8 @@ import (
 	"github.com/cellshift/cellshift/internal/local/pgtest"
 )
 
+const usersDDL = `CREATE TABLE users (id int PRIMARY KEY, login text UNIQUE); CREATE TABLE t (org int, author int REFERENCES users)`
+
 func TestConflicts(t *testing.T) {
 	t.Parallel()
 	const (
@@ -55,9 +57,14 @@ func TestConflicts(t *testing.T) {
 		"reference rows": {scenario{ddl: `CREATE TABLE plans (id int PRIMARY KEY); CREATE TABLE t (org int, plan int REFERENCES plans)`, rules: `plans: reference`,
 			sourceSQL: `INSERT INTO plans SELECT generate_series(1, 25000); INSERT INTO t VALUES (1, 1), (1, 24000), (2, 3), (1, NULL)`, targetSQL: `INSERT INTO plans VALUES (1)`},
 			[]string{"references 1 row of public.plans missing on cell cell-2, such as (24000)"}},
-		"shared rows": {scenario{ddl: `CREATE TABLE users (id int PRIMARY KEY, login text UNIQUE); CREATE TABLE t (org int, author int REFERENCES users)`, rules: `users: shared`,
+		"shared rows": {scenario{ddl: usersDDL, rules: `users: shared`,
 			sourceSQL: `INSERT INTO users VALUES (1, 'same'), (2, 'taken'), (3, 'unused'); INSERT INTO t VALUES (1, 1), (1, 2), (2, 3)`,
 			targetSQL: `INSERT INTO users VALUES (1, 'same'), (7, 'taken'), (8, 'unused')`}, []string{"1 key of tenant 1 already in use on cell cell-2, such as (login) = (taken)"}},
+		"shared key of another row": {scenario{ddl: usersDDL, rules: `users: shared`, sourceSQL: `INSERT INTO users VALUES (1, 'ann'), (2, 'bob'), (3, 'cy'); INSERT INTO t VALUES (1, 1), (1, 2), (1, 3)`,
+			targetSQL: `INSERT INTO users VALUES (1, 'other'), (2, 'bob'), (3, 'cy'); INSERT INTO t VALUES (9, 3)`},
+			[]string{"users_pkey of table public.users: 2 keys of tenant 1 already in use on cell cell-2, such as (id) = (1), (3)", "(login) = (cy)"}},
+		"shared row of two tenants": {scenario{ddl: usersDDL, rules: `users: shared`, sourceSQL: `INSERT INTO users VALUES (1, 'ann'), (2, 'bob'); INSERT INTO t VALUES (1, 1), (1, 2), (2, 2), (NULL, 2)`},
+			[]string{"found 1, such as (2) by tenant 2 and a row of no tenant"}},
 		"large, interleaved": {scenario{ddl: itemsDDL,
 			sourceSQL: `INSERT INTO items SELECT 2 * g, 1 + g % 2, 's' || g FROM generate_series(1, 30000) g`,
 			targetSQL: `INSERT INTO items SELECT 2 * g + 1, 9, 't' || g FROM generate_series(1, 40000) g; INSERT INTO items VALUES (40000, 9, 's30000'), (40002, 9, 's1'), (60000, 9, NULL)`},

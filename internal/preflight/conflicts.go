@@ -70,6 +70,9 @@ func (r *run) checkConflicts(ctx context.Context) ([]*problem, error) {
 
 	var problems []*problem
 	for _, current := range all {
+		if err := r.excludeAdoptableRows(ctx, current); err != nil {
+			return nil, err
+		}
 		if current.matches.count > 0 {
 			problems = append(problems, current.report(&current.matches))
 		}

@@ -35,6 +35,7 @@ func (s scenario) createRequest(t testing.TB) testRequest {
 	request := testRequest{Request: Request{Tenant: "1", SourceName: "cell-1", TargetName: "cell-2"}}
 	request.Source, request.SourceSchema = createCell(t, config, request.SourceName, s.ddl, "INSERT INTO orgs VALUES (1), (2);"+s.sourceSQL)
 	request.Target, request.TargetSchema = createCell(t, config, request.TargetName, s.ddl, "INSERT INTO orgs VALUES (9);"+s.targetSQL)
+	require.NoError(t, fence.Register(t.Context(), pgtest.Connect(t, request.Source), []fence.Status{{Tenant: "1", State: fence.StateActive, Epoch: 1}}))
 	cells := map[domain.CellName]domain.DSN{request.SourceName: request.Source, request.TargetName: request.Target}
 	require.NoError(t, idrange.PrepareMove(t.Context(), &idrangetest.Store{}, request.SourceName, request.TargetName, cells, request.SourceSchema))
 	return request

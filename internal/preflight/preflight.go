@@ -1,4 +1,4 @@
-// Package preflight finds out, without changing anything, whether a tenant can move between
+// Package preflight finds out, without changing an application's data, whether a tenant can move between
 // two cells. Each file holds one check or one mechanism that checks share.
 package preflight
 
@@ -76,7 +76,8 @@ func Run(ctx context.Context, request Request) (*cellshiftv1.Plan, error) {
 		if request.Thorough {
 			rowChecks = append(rowChecks, (*run).checkIndexes, (*run).checkCrossTenantReferences)
 		}
-		rowProblems, rowErr = current.runStages(rowContext, []check{(*run).checkRemap, (*run).loadTargetCatalog}, rowChecks)
+		rowProblems, rowErr = current.runStages(rowContext, []check{(*run).checkRemap, (*run).loadTargetCatalog, (*run).checkSharedRows}, rowChecks)
+		rowErr = cmp.Or(rowErr, current.releaseSharedRows(ctx, rowProblems))
 	}
 	if err = cmp.Or(fenceCheck.Wait(), err); err == nil && len(fenceProblems) > 0 {
 		return &cellshiftv1.Plan{Problems: append(problems, fenceProblems...)}, nil

@@ -19,6 +19,7 @@ func LoadSchema(ctx context.Context, querier pg.Querier, config *Config) (*Schem
 	binder.schema.DefaultColumns = mapSlice(config.defaultColumns, func(column columnReference) string { return column.name })
 	if binder.bindRoot() {
 		binder.bindTables()
+		binder.checkAssignedParents()
 		binder.bindReferences()
 	}
 	if err := binder.joinErrors(); err != nil {
@@ -28,7 +29,7 @@ func LoadSchema(ctx context.Context, querier pg.Querier, config *Config) (*Schem
 	return binder.schema, nil
 }
 
-// alternative is an alternativeRule bound to a table.
+// alternative is an alternativeRule bound to a table. That of an assigned table has no field set.
 type alternative struct {
 	column     Column
 	conditions conditions
@@ -164,6 +165,9 @@ func (binder *binder) bindTable(relation *relation, rule *tableRule) bool {
 	if relation.hasForeignPartition && (rule.kind == KindOwned || rule.kind == KindShared) {
 		binder.addError(rule.line, "table %s has a foreign table as a partition, whose writes cannot be fenced", relation.Name)
 	}
+	if rule.isAssigned() {
+		relation.Kind, relation.IsAssigned, relation.alternatives = KindOwned, true, []*alternative{{}}
+	}
 	for _, alternativeRule := range rule.alternatives {
 		if parent := alternativeRule.parent; parent != nil && slices.Contains(binder.schema.Missing, parent.table) {
 			continue // A later migration creates the parent; until then it has no rows.
@@ -201,7 +205,10 @@ func (binder *binder) bindLink(child *relation, bound *alternative, rule *parent
 	if parent == nil {
 		return nil
 	}
-	if parentRule := binder.findRule(parent); parentRule == nil || parentRule.kind != KindOwned {
+	if parentRule := binder.findRule(parent); parentRule != nil && parentRule.kind == KindShared && !parentRule.isAssigned() {
+		binder.addError(rule.line, "parent table %s is immutable or synchronized, so its rows have no single tenant: give table %s the same rule", parent.Name, child.Name)
+		return nil
+	} else if parentRule == nil || parentRule.kind != KindOwned && parentRule.kind != KindShared {
 		binder.addError(rule.line, "parent table %s has no rule that yields a tenant", parent.Name)
 		return nil
 	}
@@ -265,7 +272,9 @@ func (binder *binder) completeTables() {
 	}
 	for _, table := range schema.Tables {
 		for _, alternative := range table.alternatives {
-			table.OwnerColumns = appendDistinct(table.OwnerColumns, alternative.column)
+			if !table.IsAssigned {
+				table.OwnerColumns = appendDistinct(table.OwnerColumns, alternative.column)
+			}
 			for _, condition := range alternative.conditions {
 				table.OwnerColumns = appendDistinct(table.OwnerColumns, condition.column)
 			}

@@ -40,7 +40,8 @@ func TestLoadSchemaClassifiesTables(t *testing.T) {
 	for _, table := range schema.Tables {
 		tables = append(tables, fmt.Sprint(table.Name.Name, " ", table.Kind))
 	}
-	require.Equal(t, []string{"projects owned", "comments owned", "deferred owned", "events owned", "logs owned", "old_logs owned", "organizations owned", "users shared"}, tables)
+	require.Equal(t, []string{"projects owned", "comments owned", "deferred owned", "events owned", "logs owned", "old_logs owned", "organizations owned", "users owned"}, tables)
+	require.True(t, getTable(t, schema, "users").IsAssigned)
 	require.Equal(t, "[public.awaiting_parent public.unlisted]", fmt.Sprint(schema.Unclassified))
 	require.Equal(t, "[public.future]", fmt.Sprint(schema.Missing))
 

@@ -26,7 +26,7 @@ func (table *Table) GetDanglingPredicate(alias string) string {
 // the rows that would be tenant's if every key that cellshift.detached_parent records for
 // tenant were one of its rows. It can be NULL for other rows.
 func (table *Table) GetImportedPredicate(alias string, tenant domain.TenantKey) string {
-	if len(table.Parents) == 0 {
+	if len(table.Parents) == 0 && !table.IsAssigned {
 		return table.GetOwnedPredicate(alias, tenant)
 	}
 	key := pg.QuoteLiteral(tenant)
@@ -76,6 +76,8 @@ func (resolver *resolver) resolveAlternative(table *Table, alternative *alternat
 	switch {
 	case link == nil && resolver.resolution == resolveAbsence:
 		return nullText
+	case table.IsAssigned:
+		return table.GetAssigneeExpression(table.GetAssignmentKey(alias))
 	case link == nil:
 		return restrictValue(alternative.getCondition(alias), getTenantText(alternative.column, table.rootKey, alias))
 	case link.Parent.cycle != nil:

@@ -132,6 +132,8 @@ func (table *Table) listPrecedingAlternatives(index int) []*alternative {
 func (builder *scanBuilder) listAlternativePaths(table *Table, alternative *alternative, alias string) []path {
 	condition, link := alternative.getCondition(alias), alternative.link
 	switch {
+	case table.IsAssigned:
+		return []path{{rowCondition: table.matchAssignment(alias, builder.createAlias(), builder.tenant)}}
 	case link == nil:
 		return []path{{rowCondition: joinAnd(condition, compareWithTenant(alternative.column, table.rootKey, alias, builder.tenant))}}
 	case link.Parent.cycle != nil && builder.usesMembers(link.Parent.cycle):

@@ -16,7 +16,8 @@ type Kind int
 const (
 	// KindOwned rows belong to the tenant that their rule yields, and move with it.
 	KindOwned Kind = iota
-	// KindShared rows are copied when the tenant references them and the target lacks them.
+	// KindShared rows are copied when the tenant references them and the target lacks them. In a Schema
+	// these are the immutable and synchronized tables; any other shared table is KindOwned and IsAssigned.
 	KindShared
 	// KindReference rows exist on every cell and are not moved.
 	KindReference
@@ -74,6 +75,8 @@ type Table struct {
 	Remap       bool
 	Sharing     Sharing // of a shared table
 	Partitioned bool
+	// IsAssigned is true for an exclusive shared table, whose rule reads cellshift.row_assignment.
+	IsAssigned bool
 	// Unlogged is true if the table or any of its partitions is unlogged.
 	Unlogged bool
 	// Partitions has the descendants of a partitioned table, at every level.

@@ -15,26 +15,27 @@ var sharedApplication = application{
 	schema: `CREATE TABLE plans (id int PRIMARY KEY); INSERT INTO plans VALUES (1);
 		CREATE TABLE users (id int PRIMARY KEY, name text UNIQUE, manager_id int REFERENCES users ON DELETE SET NULL);
 		CREATE TABLE memberships (id int PRIMARY KEY, organization_id bigint NOT NULL, user_id int NOT NULL REFERENCES users ON DELETE CASCADE, plan_id int REFERENCES plans)`,
-	rules: "  users: shared\n  plans: reference\n",
+	rules: "  users: {kind: shared, synchronized: true}\n  plans: reference\n",
 	sourceRows: `INSERT INTO users VALUES (1, 'ann', NULL), (2, 'bob', NULL), (3, 'cy', 4), (4, 'di', NULL), (5, 'ed', NULL), (6, 'flo', NULL);
 		INSERT INTO memberships VALUES (1, 1, 1, 1), (2, 1, 2, 1), (3, 1, 3, NULL), (4, 2, 5, 1), (5, 2, 1, 1)`,
-	targetRows: "INSERT INTO users VALUES (2, 'bob on target', NULL)",
+	targetRows: "INSERT INTO users VALUES (2, 'bob', NULL)",
 }
 
-func TestSharedRowsFollowTheTenant(t *testing.T) {
+func TestSynchronizedRowsAreCopiedAndStay(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, sharedApplication)
 	f.startReadyMove()
-	f.requireRows(target, allUsers, "(1,ann)", `(2,"bob on target")`, "(3,cy)", "(4,di)")
+	f.requireRows(target, allUsers, "(1,ann)", "(2,bob)", "(3,cy)", "(4,di)")
 	f.execSQL(source, "UPDATE users SET name = NULL WHERE id = 1; UPDATE users SET name = 'ann' WHERE id = 4; UPDATE users SET name = 'di' WHERE id = 1")
 	f.waitForRound()
-	f.execSQL(source, "UPDATE users SET name = 'bobby' WHERE id = 2; DELETE FROM users WHERE id = 3; INSERT INTO users VALUES (7, 'cy', NULL); INSERT INTO memberships VALUES (7, 1, 7)")
+	f.ExecOnCells("UPDATE users SET name = 'bobby' WHERE id = 2")
+	f.execSQL(source, "DELETE FROM users WHERE id = 3; INSERT INTO users VALUES (7, 'cy', NULL); INSERT INTO memberships VALUES (7, 1, 7)")
 	f.waitForRound()
 	f.suspendBeforeAttempt()
 	f.execSQL(source, "UPDATE users SET manager_id = 6 WHERE id = 1; INSERT INTO users VALUES (8, 'hal', NULL); INSERT INTO memberships VALUES (8, 1, 8)")
 	f.Resume(moverName)
 	f.waitForCutover()
-	expected := []string{"(1,di,6)", `(2,"bob on target",)`, "(4,ann,)", "(6,flo,)", "(7,cy,)", "(8,hal,)"}
+	expected := []string{"(1,di,6)", "(2,bobby,)", "(4,ann,)", "(6,flo,)", "(7,cy,)", "(8,hal,)"}
 	f.requireRows(target, "TABLE users", expected...)
 	f.requireCopied("SELECT * FROM memberships WHERE organization_id = 1")
 
@@ -51,14 +52,14 @@ func TestAbortKeepsOnlyTheSharedRowsThatResidentsNeed(t *testing.T) {
 	f.startReadyMove()
 	f.execSQL(target, "INSERT INTO memberships VALUES (900, 9, 3, 1)")
 	f.runMoveCommand("abort")
-	f.requireRows(target, allUsers, `(2,"bob on target")`, "(3,cy)", "(4,di)")
+	f.requireRows(target, allUsers, "(2,bob)", "(3,cy)", "(4,di)")
 	f.requireRows(target, "SELECT id FROM memberships", "(900)")
 
 	// A second move must not bring back a value from the first, or delete the resident's rows.
 	f.execSQL(source, "UPDATE users SET name = 'anne' WHERE id = 1; DELETE FROM users WHERE id = 3")
 	f.startReadyMove()
 	f.finishMove()
-	f.requireRows(target, allUsers, "(1,anne)", `(2,"bob on target")`, "(3,cy)", "(4,di)")
+	f.requireRows(target, allUsers, "(1,anne)", "(2,bob)", "(3,cy)", "(4,di)")
 	f.requireRows(target, "SELECT id FROM memberships", "(1)", "(2)", "(900)")
 }
 

@@ -28,6 +28,7 @@ type column struct {
 type foreignKey struct{ Column, Table, Key string }
 
 type rule struct {
+	Kind   string
 	Parent foreignKey
 	When   map[string]string
 	AnyOf  []rule `yaml:"any_of"`
@@ -62,6 +63,9 @@ func loadTables(t *testing.T, conn *pgx.Conn, tenancyFile []byte) []*table {
 		}
 		var decoded rule
 		require.NoError(t, node.Decode(&decoded))
+		if current.kind = decoded.Kind; current.kind != "" {
+			continue
+		}
 		if current.kind, current.rules = "owned", decoded.AnyOf; current.rules == nil {
 			current.rules = []rule{decoded}
 		}

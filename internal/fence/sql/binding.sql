@@ -75,11 +75,12 @@ BEGIN
     -- A new type changes the source, because cached plans fail until the function is replaced.
     bound := fenced.definition || jsonb_strip_nulls(jsonb_build_object('changed_types', changed_columns.bound_types));
 
-    FOREACH field IN ARRAY '{owner, owner_columns, is_dangling, key, links, successor, link_hashes, parent_owners, claimant}'::text[] LOOP
+    FOREACH field IN ARRAY '{owner, owner_columns, is_dangling, key, links, successor, link_hashes, parent_owners, claimant,
+        assignment_key, reference_columns, references_assigned_row, reference_conflicts}'::text[] LOOP
         expression := bound ->> field;
         CONTINUE WHEN expression IS NULL;
         IF strpos(expression, ' AS ') > 0 THEN
-            SELECT * INTO expression, is_complete FROM cellshift.bind_tables(expression, fenced.ancestors || root);
+            SELECT * INTO expression, is_complete FROM cellshift.bind_tables(expression, fenced.ancestors || root || cellshift.get_array(bound, 'referenced')::oid[]);
             IF NOT is_complete THEN -- Every row would be dangling.
                 expression := CASE field WHEN 'is_dangling' THEN 'false' WHEN 'parent_owners' THEN 'NULL::text[]' ELSE expression END;
             END IF;

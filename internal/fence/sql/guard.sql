@@ -362,6 +362,8 @@ DECLARE
 BEGIN
     IF bound IS NULL THEN
         RETURN NULL;
+    ELSIF bound ? 'is_immutable' THEN
+        PERFORM cellshift.raise_immutable(TG_RELID, TG_OP);
     END IF;
     FOREACH tenant_key IN ARRAY cellshift.lock_exporting_tenants() LOOP
         current_state := cellshift.get_state(tenant_key);

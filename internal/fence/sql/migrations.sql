@@ -77,7 +77,7 @@ BEGIN
         SELECT relation FROM cellshift.fenced_table WHERE quoted_name = ANY (ARRAY(SELECT cellshift.quote_table(unnest(relations)))));
     FOR affected IN
         SELECT relation FROM cellshift.fenced_table JOIN pg_class ON oid = relation AND NOT relispartition
-        WHERE relation = ANY (relations) OR ancestors && relations ORDER BY relation
+        WHERE relation = ANY (relations) OR (ancestors || cellshift.get_array(definition, 'referenced')::oid[]) && relations ORDER BY relation
     LOOP
         PERFORM cellshift.create_trigger_function(affected);
         IF affected = ANY (relations) THEN

@@ -252,6 +252,7 @@ DECLARE
 BEGIN
     PERFORM cellshift.check_attempt(status, route_epoch, held_generation, attempt);
     PERFORM cellshift.require_status(status, current_setting('cellshift.freeze_token', true) = cellshift.get_freeze_token(tenant_key, attempt));
+    PERFORM cellshift.require_checked_assignments(tenant_key);
     PERFORM cellshift.write_seal(tenant_key, route_epoch, new_owner, attempt);
 END $$;
 

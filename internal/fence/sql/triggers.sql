@@ -36,7 +36,7 @@ JOIN LATERAL (VALUES
     ('cellshift_cascade_' || fenced.relation, 'O', 1 | cascades.events, 'mark_nested_change', NOT tree.is_shared AND cascades.events > 0),
     ('cellshift_fence_' || fenced.relation, 'O', 29, 'fence_' || fenced.relation, true),
     ('cellshift_replica_' || fenced.relation, 'R', 29, 'fence_' || fenced.relation, true),
-    ('cellshift_truncate', 'A', 34, 'guard_truncate', NOT tree.is_shared AND member.relkind = 'r')
+    ('cellshift_truncate', 'A', 34, 'guard_truncate', (NOT tree.is_shared OR fenced.definition ? 'is_immutable') AND member.relkind = 'r')
 ) AS expected(name, mode, type, function_name, is_needed) ON expected.is_needed;
 
 CREATE OR REPLACE VIEW cellshift.defective_trigger AS
@@ -103,6 +103,9 @@ BEGIN
         OR cellshift.quote_table(root) IS DISTINCT FROM new_definition ->> 'name' THEN
         RAISE EXCEPTION 'table % has changed since its schema was loaded', new_definition ->> 'name' USING ERRCODE = 'undefined_column';
     END IF;
+    UPDATE cellshift.row_assignment SET relation = new_definition ->> 'name'
+    WHERE relation = (SELECT quoted_name FROM cellshift.fenced_table WHERE relation = root AND quoted_name <> new_definition ->> 'name' AND definition_digest <> '')
+        AND NOT EXISTS (SELECT FROM cellshift.row_assignment WHERE relation = new_definition ->> 'name') AND to_regclass(relation) IS NULL;
     DELETE FROM cellshift.fenced_table WHERE relation = root;
     INSERT INTO cellshift.fenced_table VALUES (root, new_definition, digest, new_definition ->> 'name',
         cellshift.get_array(new_definition, 'ancestors')::oid[], fenced.column_names, fenced.column_numbers, fenced.column_types);

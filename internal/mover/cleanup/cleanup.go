@@ -54,7 +54,12 @@ func (purge Purge) deleteRecords(ctx context.Context, table string) error {
 
 // DeleteRows deletes the tenant's rows, and the shared rows that only its import needed.
 func (purge Purge) DeleteRows(ctx context.Context) error {
-	for _, level := range slices.Backward(purge.getLevels()) {
+	for depth, level := range slices.Backward(purge.getLevels()) {
+		if depth == 0 { // The shared tables are in this level, and their descendants are gone.
+			if err := purge.releaseAdoptedRows(ctx); err != nil {
+				return err
+			}
+		}
 		if err := purge.deleteLevel(ctx, level); err != nil {
 			return err
 		}
@@ -71,6 +76,9 @@ func (purge Purge) DeleteRows(ctx context.Context) error {
 				isDone = isDone && rowCount == 0
 			}
 		}
+	}
+	if err := purge.releaseDeletedRows(ctx); err != nil {
+		return err
 	}
 	if err := purge.deleteRecords(ctx, "imported_shared_row"); err != nil {
 		return err
@@ -158,11 +166,12 @@ func (purge Purge) deleteOrphans(ctx context.Context, table transfer.Side) (tota
 }
 
 func (purge Purge) deleteSharedRows(ctx context.Context, table transfer.Side) (rowCount int64, err error) {
-	if table.Kind != tenancy.KindShared {
+	// A move that began in format version 2 has copied the rows of assigned tables in the same way.
+	if table.Kind != tenancy.KindShared && !table.IsAssigned {
 		return 0, nil
 	}
 	err = transfer.UseLease(ctx, purge.Pool, purge.Lease, func(conn *pgx.Conn) error {
-		rowCount, err = transfer.DeleteUnreferencedRows(ctx, conn, table, purge.Schema, "true")
+		rowCount, err = transfer.DeleteUnreferencedRows(ctx, conn, table, "true")
 		return err
 	})
 	return rowCount, err

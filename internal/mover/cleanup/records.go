@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/cellshift/cellshift/internal/assignment"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
@@ -17,6 +18,7 @@ const beginSQL = "BEGIN ISOLATION LEVEL REPEATABLE READ; SET LOCAL idle_in_trans
 // ClearRecords deletes the tenant's move records that the cell's state makes obsolete:
 // the spool and its ledger unless it is exporting, and those of the import if it owns the tenant. One
 // snapshot serves all statements, so a delayed call cannot touch a later move's records.
+// It then releases the shared rows of an active tenant.
 func ClearRecords(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey) error {
 	err := pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{BeginQuery: beginSQL}, func(transaction pgx.Tx) error {
 		status, err := fence.GetStatus(ctx, transaction, tenant)
@@ -41,5 +43,5 @@ func ClearRecords(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey) 
 	if err != nil {
 		return fmt.Errorf("clear obsolete move records: %w", err)
 	}
-	return nil
+	return assignment.Release(ctx, conn, tenant)
 }

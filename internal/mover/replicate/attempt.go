@@ -111,7 +111,7 @@ func (loop *roundLoop) attemptCutover(ctx context.Context) error {
 		run.backlog.RereadSpool()
 		return roundErr
 	}
-	if errors.Is(err, fence.ErrFreezeTimeout) || errors.Is(err, errNotDrained) || errors.Is(err, idrange.ErrOutOfOrder) {
+	if errors.Is(err, fence.ErrFreezeTimeout) || errors.Is(err, errNotDrained) || errors.Is(err, fence.ErrUncheckedAssignment) || errors.Is(err, idrange.ErrOutOfOrder) {
 		return roundErr
 	}
 	return fmt.Errorf("cutover: %w", err)
@@ -149,7 +149,7 @@ func (run *run) drainChanges(ctx context.Context, requests chan<- drainRequest) 
 	return result.final, cmp.Or(group.Wait(), result.err)
 }
 
-// runFinalRounds runs one round, unless a row has just changed tenant. The result is the account of the last one.
+// runFinalRounds runs one round, unless a row has just changed tenant or been assigned. The result is the account of the last one.
 func (loop *roundLoop) runFinalRounds(ctx context.Context) (ledger.Round, error) {
 	for {
 		final, err := loop.runRound(ctx, true)
@@ -159,6 +159,9 @@ func (loop *roundLoop) runFinalRounds(ctx context.Context) (ledger.Round, error)
 		final.batch.Snapshot.Close()
 		if reason := final.getWaitReason(); reason != nil {
 			return ledger.Round{}, fmt.Errorf("%w: waiting for %s", errNotDrained, reason.description)
+		}
+		if final.hasNewAssignments {
+			continue
 		}
 		if !final.subtrees.hasWaitingTransfers {
 			// A final round also applies the changes that it defers.

@@ -27,7 +27,9 @@ type runStep func(*run, context.Context) error
 
 // startSteps run in order at the start of every run, forward or reverse, when the export and the
 // import have begun and run.applier exists. The chunks are loaded afterwards.
-var startSteps []runStep
+var startSteps = []runStep{
+	(*run).scanSharedRows,
+}
 
 // cutoverGates run in order on the round loop, before each cutover attempt, when every chunk is verified and
 // a cutover is allowed. They may be slow: changes are spooled meanwhile, and another round follows them.

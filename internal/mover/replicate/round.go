@@ -29,6 +29,8 @@ type round struct {
 	isComplete bool
 	// missingReference is set if the target lacks a referenced row.
 	missingReference *waitReason
+	// hasNewAssignments is true if the round has logged shared rows, which only a later round copies.
+	hasNewAssignments bool
 }
 
 // getWaitReason says why the target may differ from the round's snapshot, or returns nil.
@@ -113,6 +115,9 @@ func (run *run) applyBatch(ctx context.Context, result *round, isFinal bool) err
 	}
 	if missingReference != "" {
 		result.missingReference = newWaitReason("%s", missingReference)
+	}
+	if err := run.settleAssignments(ctx, result, isFinal); err != nil {
+		return err
 	}
 	if isFinal {
 		return nil // The cutover's own commit records the round. If that fails, the next round repeats it.

@@ -58,11 +58,7 @@ func (claimed claims) addInsertedKeys(ctx context.Context, target *pgx.Conn, ite
 	for _, item := range items {
 		side := item.table.Target
 		for _, column := range side.getParentColumns() {
-			selection := item.keyRange.GetPredicate(side, Alias)
-			if item.keys != nil {
-				selection = side.getKeyPredicate(side.Key, item.keys)
-			}
-			insertedSQL := side.getFromSQL(selection + " AND " + Alias + ".xmin = pg_current_xact_id()::xid")
+			insertedSQL := side.getFromSQL(item.getInsertedPredicate())
 			links := slices.DeleteFunc(slices.Clone(side.Children), func(link *tenancy.ParentLink) bool { return link.ParentColumn.Name != column.Name })
 			checks.addStatement(fmt.Sprintf("SELECT min(%s::text) %s AND %s HAVING count(*) > 0", qualifyColumn(column), insertedSQL, links[0].GetContestedPredicate(Alias, side.Tenant)),
 				func(row [][]byte) error { return newParentCollisionError(item.table, links[0], row[0]) })

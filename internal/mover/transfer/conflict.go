@@ -33,6 +33,9 @@ func (applier *Applier) insertStagedRows(ctx context.Context, source, target *pg
 		if _, err := target.Exec(ctx, "ANALYZE "+staging); err != nil {
 			return err
 		}
+		if err := table.adoptEqualRows(ctx, target, staging); err != nil {
+			return err
+		}
 		var evicted []changelog.Change
 		for _, index := range table.Target.UniqueIndexes {
 			conflictSQL := table.Target.getFromSQL(getConflictPredicate(index, staging))

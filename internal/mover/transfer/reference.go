@@ -17,8 +17,9 @@ import (
 type reference struct {
 	child, parent          *Table
 	columns, parentColumns []tenancy.Column
-	// link is nil for a foreign key to a shared or reference table.
+	// link is nil, and origin is set, for a reference to a shared or reference table.
 	link       *tenancy.ParentLink
+	origin     *tenancy.Reference
 	isRequired bool
 	// isSkipped selects the keys for which link yields no tenant, instead of those of the tenant's parents.
 	isSkipped bool
@@ -34,9 +35,10 @@ func (catalog *Catalog) addReferences(table *Table) {
 			table.references = append(table.references, &reference{child: table, link: link, isSkipped: true})
 		}
 	}
-	for _, key := range table.Source.ForeignKeys {
-		if kind := key.Referenced.Kind; kind == tenancy.KindShared || kind == tenancy.KindReference {
-			added := &reference{child: table, parent: catalog.byOID[key.Referenced.OID], columns: key.Columns, parentColumns: key.ReferencedColumns, isRequired: key.Validated}
+	for _, origin := range table.Source.References {
+		if kind := origin.Parent.Kind; kind == tenancy.KindShared || kind == tenancy.KindReference {
+			added := &reference{child: table, parent: catalog.byOID[origin.Parent.OID], columns: origin.Columns, parentColumns: origin.ParentColumns,
+				origin: origin, isRequired: origin.ForeignKey != nil && origin.ForeignKey.Validated && !origin.AllowsDangling}
 			table.references = append(table.references, added)
 			catalog.references = append(catalog.references, added)
 		}
@@ -56,8 +58,8 @@ func (reference *reference) getValuesSQL(sourceSQL string) string {
 	case reference.isSkipped:
 		return reference.child.Source.getSkippedKeysSQL(link, sourceSQL)
 	case link == nil:
-		return fmt.Sprintf("SELECT %s::text FROM (SELECT DISTINCT %s %s AND num_nulls(%[2]s) = 0) %[4]s;",
-			reference.child.Source.GetKeySQL(reference.columns), JoinColumns(reference.columns, qualifyColumn), sourceSQL, Alias)
+		return fmt.Sprintf("SELECT ARRAY[(%s)::text]::text FROM (SELECT DISTINCT %s %s AND %s) %s;", strings.Join(reference.origin.GetParentValues(Alias), ")::text, ("),
+			JoinColumns(reference.columns, qualifyColumn), sourceSQL, reference.origin.GetNamingPredicate(Alias), Alias)
 	case len(link.Child.OwnerColumns) == 1 && len(link.Child.Parents) == 1 && link.Column.Type == link.ParentColumn.Type && link.Column.NotNull:
 		// Every selected row is the tenant's through this parent.
 		return fmt.Sprintf("SELECT value::text FROM (SELECT DISTINCT %s %s) k(value);", reference.child.Source.GetValueSQL(link.Column), sourceSQL)

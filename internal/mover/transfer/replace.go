@@ -29,6 +29,9 @@ type Applier struct {
 	// Spool durably schedules changes for a later round.
 	Spool func(context.Context, []changelog.Change) error
 
+	// HasAssignmentRequests is set when a transfer has added to cellshift.assignment_request on the source.
+	HasAssignmentRequests atomic.Bool
+
 	// referencesAreSettled is false when a shared or reference row may be missing on the target.
 	referencesAreSettled atomic.Bool
 }
@@ -46,6 +49,16 @@ func (item item) getSourceSQL() string {
 		return item.table.Source.getOwnedKeysSQL(item.keys)
 	}
 	return item.table.Source.GetRangeSQL(item.keyRange)
+}
+
+// getInsertedPredicate is true for the item's target rows that the current transaction has written.
+func (item item) getInsertedPredicate() string {
+	side := item.table.Target
+	selection := item.keyRange.GetPredicate(side, Alias)
+	if item.keys != nil {
+		selection = side.getKeyPredicate(side.Key, item.keys)
+	}
+	return selection + " AND " + Alias + ".xmin = pg_current_xact_id()::xid"
 }
 
 // transfer is one transaction on the target. It commits asynchronously: a crash loses a chunk
@@ -115,6 +128,7 @@ func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, so
 		for _, reference := range table.references {
 			sourceScript.WriteString(reference.getValuesSQL(sourceSQL))
 		}
+		sourceScript.WriteString(item.getUnsettledKeysSQL())
 		destination := table.Target.Name.Quote()
 		if transfer.evicts {
 			destination = getStagingName(index)
@@ -162,6 +176,13 @@ func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, so
 				ErrUnmovable, item.table.GetName(), stored[index].rowCount, sent[index].rowCount)
 		}
 	}
+	if err := applier.requestAssignments(ctx, source, transfer.items, sent); err != nil {
+		return Volume{}, err
+	}
+	hasAssigned, err := assignInsertedRows(ctx, target, transfer.items)
+	if err != nil {
+		return Volume{}, err
+	}
 	claimed := newClaims()
 	hasMissingReference, err := checkReferences(ctx, target, transfer.items, sent, claimed)
 	if err != nil {
@@ -172,6 +193,9 @@ func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, so
 	}
 	if !claimed.isEmpty() {
 		epilogue += fence.CountClaimsSQL + ";"
+	}
+	if hasAssigned {
+		epilogue += fence.CountAssignmentsSQL + ";"
 	}
 	if _, err := target.PgConn().Exec(ctx, epilogue+"COMMIT").ReadAll(); err != nil {
 		return Volume{}, fmt.Errorf("commit on target: %w", err)

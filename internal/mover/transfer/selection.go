@@ -114,9 +114,15 @@ func (side Side) getImportedKeysSQL(keys []changelog.Key) string {
 // getImportedPredicate is true for the target rows that the move may delete.
 func (side Side) getImportedPredicate() string {
 	if side.Kind == tenancy.KindShared {
-		return fmt.Sprintf("EXISTS (SELECT FROM cellshift.imported_shared_row i WHERE %s AND i.key = %s)", side.getLedgerPredicate("i"), side.GetKeySQL(side.Key))
+		return side.getCopiedPredicate(Alias)
 	}
 	return side.GetImportedPredicate(Alias, side.Tenant)
+}
+
+// getCopiedPredicate is true for a shared row, called alias, that the tenant's import has copied without an assignment.
+func (side Side) getCopiedPredicate(alias string) string {
+	return fmt.Sprintf("EXISTS (SELECT FROM cellshift.imported_shared_row i WHERE %s AND i.key = ARRAY[%s]::text[])", side.getLedgerPredicate("i"),
+		JoinColumns(side.Key, func(column tenancy.Column) string { return alias + "." + column.Quote() + "::text" }))
 }
 
 // getLedgerPredicate selects the table's rows in a cellshift table with tenant and relation columns.

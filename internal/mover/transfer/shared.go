@@ -34,7 +34,7 @@ func (applier *Applier) RefreshSharedRows(ctx context.Context, table *Table, cha
 		if len(existing) < len(page) {
 			// A row that the source has deleted stays while anything on the target references it.
 			err = applier.UseTarget(ctx, func(conn *pgx.Conn) error {
-				_, err := DeleteUnreferencedRows(ctx, conn, table.Target, applier.Catalog.targetSchema,
+				_, err := DeleteUnreferencedRows(ctx, conn, table.Target,
 					table.Target.getKeyPredicate(table.Target.Key, page)+" AND NOT "+table.Target.getKeyPredicate(table.Target.Key, existing))
 				return err
 			})
@@ -60,18 +60,13 @@ func (applier *Applier) RefreshAllSharedRows(ctx context.Context) error {
 }
 
 // DeleteUnreferencedRows deletes the rows of a shared table that satisfy predicate, were
-// inserted by the tenant's import, and are referenced by no foreign key. conn must be in a transaction.
-func DeleteUnreferencedRows(ctx context.Context, conn *pgx.Conn, table Side, schema *tenancy.Schema, predicate string) (rowCount int64, err error) {
-	predicate += " AND " + table.getImportedPredicate()
+// inserted by the tenant's import, and are referenced by no row. conn must be in a transaction.
+func DeleteUnreferencedRows(ctx context.Context, conn *pgx.Conn, table Side, predicate string) (rowCount int64, err error) {
+	predicate += " AND " + table.getCopiedPredicate(Alias)
 	// The row locks wait for, and then exclude, transactions that add a reference.
 	script := "SELECT count(*) FROM (SELECT " + table.getFromSQL(predicate) + " FOR UPDATE) locked;"
-	for _, child := range schema.Tables {
-		for _, key := range child.ForeignKeys {
-			if key.Referenced == table.Table {
-				predicate += fmt.Sprintf(" AND NOT EXISTS (SELECT FROM %s c WHERE (%s) = (%s))", child.GetRelation(),
-					JoinColumns(key.Columns, func(column tenancy.Column) string { return "c." + column.Quote() }), JoinColumns(key.ReferencedColumns, qualifyColumn))
-			}
-		}
+	for _, reference := range table.ReferencedBy {
+		predicate += fmt.Sprintf(" AND NOT EXISTS (SELECT FROM %s c WHERE %s)", reference.Child.GetRelation(), reference.GetJoinCondition("c", Alias))
 	}
 	tag, err := conn.Exec(ctx, script+fmt.Sprintf(`WITH deleted AS (DELETE %s RETURNING %s AS key)
 		DELETE FROM cellshift.imported_shared_row i USING deleted WHERE %s AND i.key = deleted.key`,

@@ -39,6 +39,8 @@ type Table struct {
 	copyColumns []tenancy.Column
 	copyOptions string
 	references  []*reference
+	// assigningReferences are those of the source to assigned tables.
+	assigningReferences []*tenancy.Reference
 }
 
 // Catalog holds the owned and shared tables of a move.
@@ -46,16 +48,15 @@ type Catalog struct {
 	// Owned has parents before their children.
 	Owned []*Table
 
-	targetSchema *tenancy.Schema
-	byOID        map[uint32]*Table
-	shared       []*Table
+	byOID  map[uint32]*Table
+	shared []*Table
 	// references has every foreign key from a moved table to a shared or reference table.
 	references []*reference
 }
 
 // NewCatalog pairs the tables of two schemas in which tenancy.CompareSchemas finds no difference.
 func NewCatalog(source, target *tenancy.Schema, tenant domain.TenantKey) *Catalog {
-	catalog := &Catalog{targetSchema: target, byOID: map[uint32]*Table{}}
+	catalog := &Catalog{byOID: map[uint32]*Table{}}
 	for _, sourceTable := range source.Tables {
 		if sourceTable.Kind != tenancy.KindLocal {
 			catalog.byOID[sourceTable.OID] = newTable(Side{Table: sourceTable, Tenant: tenant}, Side{Table: target.GetTable(sourceTable.Name), Tenant: tenant})
@@ -67,6 +68,7 @@ func NewCatalog(source, target *tenancy.Schema, tenant domain.TenantKey) *Catalo
 		case tenancy.KindOwned:
 			catalog.Owned = append(catalog.Owned, table)
 			catalog.addAncestors(table, sourceTable)
+			table.assigningReferences = tenancy.ListAssigningReferences(sourceTable.References)
 		case tenancy.KindShared:
 			catalog.shared = append(catalog.shared, table)
 		default:
