@@ -60,7 +60,7 @@ func (key activationKey) isOwned(settings *pool.Settings) bool {
 	if err != nil {
 		return true
 	}
-	backend, waiter := primary.Acquire(key.tenant, settings, nil)
+	backend, waiter := primary.Acquire(key.tenant, settings)
 	if waiter != nil {
 		if backend, _ = primary.FinishWait(waiter); backend == nil {
 			return true

@@ -144,7 +144,7 @@ func (s *session) acquireBackend(group *pool.Group, standby *pool.Server, route 
 	if s.transaction.tenant != nil {
 		key = s.transaction.tenant.Key
 	}
-	backend, waiter := server.Acquire(key, s.settings, s.task)
+	backend, waiter := server.Acquire(key, s.settings)
 	if waiter != nil {
 		interrupt := s.waitInQueue(waiter, route, standby != nil)
 		var err error
@@ -161,7 +161,6 @@ func (s *session) acquireBackend(group *pool.Group, standby *pool.Server, route 
 		backend.Discard()
 		return nil, s.retryUnavailable(group, nil, route, errors.New("its server is a standby"))
 	}
-	backend.Socket.SetTask(s.task)
 	return backend, nil
 }
 
@@ -179,8 +178,8 @@ func (s *session) waitInQueue(waiter *pool.Waiter, route *routes.Route, isStandb
 	} else if s.wait.hasWaited() {
 		timeout = min(timeout, s.getRemainingWait())
 	}
-	deadline := time.Now().Add(timeout)
-	defer time.AfterFunc(timeout, s.task.Wake).Stop()
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
 	var changed chan struct{}
 	if route != nil {
 		changed = route.Changed
@@ -191,19 +190,15 @@ func (s *session) waitInQueue(waiter *pool.Waiter, route *routes.Route, isStandb
 			return nil
 		case <-s.cancel.requests:
 			return func() error { return s.failStatement(newCancelError()) }
+		case <-timer.C:
+			if isStandby {
+				return func() error { return s.scheduleRetry(retry{reason: retryOnPrimary}) }
+			}
+			return func() error { return s.failStatement(s.newQueueTimeoutError(timeout)) }
 		case <-changed:
 			current := s.transaction.tenant.GetRoute()
 			if changed = current.Changed; current.Cell != route.Cell && s.round.isReplayable {
 				return func() error { return s.scheduleRetry(retry{reason: retryRerouted, route: route}) }
-			}
-		default:
-			switch {
-			case time.Until(deadline) > 0:
-				s.task.Park(changed)
-			case isStandby:
-				return func() error { return s.scheduleRetry(retry{reason: retryOnPrimary}) }
-			default:
-				return func() error { return s.failStatement(s.newQueueTimeoutError(timeout)) }
 			}
 		}
 	}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"github.com/cellshift/cellshift/internal/router/eventloop"
 	"github.com/cellshift/cellshift/internal/router/pool"
 )
 
@@ -21,7 +20,6 @@ type cancelState struct {
 	secret    [4]byte
 	// requests interrupts a wait in the router.
 	requests chan struct{}
-	task     *eventloop.Task
 
 	// mutex is held while a request is sent, so that the backend cannot pass to another client before it arrives.
 	mutex  sync.Mutex
@@ -29,10 +27,7 @@ type cancelState struct {
 }
 
 func (c *cancelState) setTarget(backend *pool.Backend) {
-	if !c.mutex.TryLock() {
-		c.task.Detach()
-		c.mutex.Lock()
-	}
+	c.mutex.Lock()
 	c.target = backend
 	c.mutex.Unlock()
 }
@@ -87,7 +82,6 @@ func (r *cancelRegistry) cancelStatement(ctx context.Context, key []byte) {
 	defer state.mutex.Unlock()
 	select {
 	case state.requests <- struct{}{}:
-		state.task.Wake()
 	default:
 	}
 	if state.target == nil {

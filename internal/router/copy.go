@@ -35,7 +35,6 @@ func (s *session) startCopy(response wire.Message) error {
 	if err := s.streamOutput(); err != nil {
 		return err
 	}
-	s.task.Detach()
 	s.finishBackendWrite()
 	backend, done := s.backend, make(chan struct{})
 	s.copyDone, s.hasCopied = done, true

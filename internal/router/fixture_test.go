@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"net"
 	"net/url"
-	"os"
-	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -29,13 +27,7 @@ import (
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-// TestMain uses one worker unless GOMAXPROCS is set. Every small write is then batched, and a missing Detach blocks the test.
-func TestMain(m *testing.M) {
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(1)
-	}
-	pgtest.Main(m)
-}
+func TestMain(m *testing.M) { pgtest.Main(m) }
 
 const (
 	testTimeout = time.Minute

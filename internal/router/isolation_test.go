@@ -14,7 +14,7 @@ func encodeQuery(sql string) string {
 	return string(message)
 }
 
-// Each client sends its input and never reads. With GOMAXPROCS=1, they share the only worker with tenant 2.
+// Each client sends its input and never reads.
 func TestBlockedClientsDoNotStallANeighbour(t *testing.T) {
 	f := newFixture(t, withPoolSize(12, 11))
 	const lockSQL = "SELECT pg_advisory_xact_lock(7)"

@@ -1,63 +1,70 @@
 package router
 
 import (
-	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/cellshift/cellshift/internal/router/eventloop"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
 
+// routeCheckInterval is how soon an idle pinned session notices that its tenant has moved.
+const routeCheckInterval = 50 * time.Millisecond
+
 // relayNotifications serves the backend of a pinned session until the client sends a message.
 func (s *session) relayNotifications() error {
+	if err := s.checkPinnedRoute(); err != nil || s.client.HasInput() {
+		return err
+	}
+	backend := s.backend
+	var hasClientSpoken atomic.Bool
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		// The session's next read repeats any error.
+		_, _ = s.client.PeekMessage()
+		hasClientSpoken.Store(true)
+		_ = backend.SetReadDeadline(time.Now())
+	})
 	for {
-		routeChanged, err := s.checkPinnedRoute()
-		if err != nil {
-			return err
+		_ = backend.SetReadDeadline(time.Now().Add(routeCheckInterval))
+		if hasClientSpoken.Load() {
+			watcher.Wait()
+			return backend.SetReadDeadline(time.Time{})
 		}
-		if _, err := s.client.PollMessage(); !errors.Is(err, eventloop.ErrWouldBlock) {
+		if err := s.relayNotification(); err != nil {
+			// The watcher ends when the client's connection is closed.
 			return err
-		}
-		switch message, err := s.backend.PollMessage(); {
-		case errors.Is(err, eventloop.ErrWouldBlock):
-			s.task.Park(routeChanged)
-		case err != nil:
-			return newLostBackendError(err, false)
-		default:
-			s.backend.Consume(message)
-			if err := s.relayNotification(message); err != nil {
-				return err
-			}
 		}
 	}
 }
 
-func (s *session) relayNotification(message wire.Message) error {
-	switch message.GetType() {
-	case wire.ErrorResponse:
+func (s *session) relayNotification() error {
+	switch message, err := s.backend.ReadMessage(); {
+	case isTimeout(err):
+	case err != nil:
+		return newLostBackendError(err, false)
+	case message.GetType() == wire.ErrorResponse:
 		return newLostBackendError(wire.DecodeError(message), false)
-	case wire.ParameterStatus:
+	case message.GetType() == wire.ParameterStatus:
 		s.backend.RecordParameter(message)
-		return nil
 	default:
-		_, err := s.client.Write(message)
-		return err
+		if _, err := s.client.Write(message); err != nil {
+			return err
+		}
 	}
+	return s.checkPinnedRoute()
 }
 
 // checkPinnedRoute ends a pinned session whose tenant has moved. An open transaction is left to the guard.
-// routeChanged is closed when the check must be repeated, and is nil if it need not be.
-func (s *session) checkPinnedRoute() (routeChanged <-chan struct{}, err error) {
+func (s *session) checkPinnedRoute() error {
 	t := &s.transaction
-	if t.tenant != nil && !t.isExplicit && !t.isStarted {
-		route := t.tenant.GetRoute()
-		if routeChanged = route.Changed; route.Cell != s.group.Address.Name {
-			err = s.newPinnedCutoverError()
-		}
+	if t.tenant == nil || t.isExplicit || t.isStarted || t.tenant.GetRoute().Cell == s.group.Address.Name {
+		return nil
 	}
-	return routeChanged, err
+	return s.newPinnedCutoverError()
 }
 
 func (s *session) newPinnedCutoverError() *pgconn.PgError {

@@ -117,14 +117,12 @@ func (s *session) receiveResponses() error {
 func (s *session) startBackendWrite() error {
 	backend := s.backend
 	if len(backend.Output) > maxDirectWriteSize {
-		s.task.Detach()
 		// A failed write also fails the read.
 		s.backendWriter.Go(func() { _ = backend.Flush() })
 		s.hasBackendWriter = true
 		return nil
 	}
-	s.task.Attach()
-	if err := backend.Flush(); err != nil {
+	if err := backend.FlushRequest(); err != nil {
 		return &backendError{cause: err}
 	}
 	return nil

@@ -190,7 +190,6 @@ func (s *session) isWorthRetrying(refusal fence.Refusal) bool {
 
 // waitBeforeRetry waits for a backoff or a change of route, and selects the next attempt's cell.
 func (s *session) waitBeforeRetry(failed retry) {
-	s.task.Detach()
 	retryCount.WithLabelValues(string(failed.reason)).Inc()
 	if failed.reason == retryOnPrimary {
 		s.wait.needsPrimary = true

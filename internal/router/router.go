@@ -1,7 +1,7 @@
 // Package router is a PostgreSQL proxy that sends each transaction to the cell that
 // owns its tenant, over pooled connections, and hides cutovers from clients.
 //
-// One eventloop.Task serves a client. It reads a request (the messages up to Sync, Flush or
+// One goroutine serves a client. It reads a request (the messages up to Sync, Flush or
 // Query), translates it for a backend with the read guard in front, and buffers the
 // responses. If the fence refuses the request before the client has seen a result or
 // anything has committed, the session rolls back, releases the backend, waits, and

@@ -3,12 +3,12 @@ package router
 import (
 	"errors"
 	"io"
+	"net"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/cellshift/cellshift/internal/router/auth"
-	"github.com/cellshift/cellshift/internal/router/eventloop"
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/routes"
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
@@ -21,7 +21,6 @@ const maxRequestSize = 1 << 20
 // session is the state of one client connection.
 type session struct {
 	router *Router
-	task   *eventloop.Task
 	client *wire.Conn
 	user   *auth.User
 	cancel cancelState
@@ -88,12 +87,8 @@ type round struct {
 	retry      retry
 }
 
-func newSession(r *Router, conn *eventloop.Socket, task *eventloop.Task) *session {
-	conn.SetTask(task)
-	return &session{
-		router: r, task: task, types: typeTranslator{task: task},
-		client: wire.NewConn(conn, maxLoginMessageSize), cancel: cancelState{task: task, requests: make(chan struct{}, 1)},
-	}
+func newSession(r *Router, conn net.Conn) *session {
+	return &session{router: r, client: wire.NewConn(conn, maxLoginMessageSize), cancel: cancelState{requests: make(chan struct{}, 1)}}
 }
 
 // serveRequests returns the reason for which the session ends.
@@ -105,17 +100,12 @@ func (s *session) serveRequests() error {
 				return err
 			}
 		}
-		s.task.Attach()
 		if !s.client.HasInput() {
 			// Only a request that was queued behind a waiting one shares its timeout.
 			s.wait.inherited = 0
 		}
 		if err := s.readRequest(); err != nil {
 			return err
-		}
-		if len(s.request.frames) > maxDirectWriteSize {
-			// Scanning it would delay the other sessions of the event loop.
-			s.task.Detach()
 		}
 		requestCount.Inc()
 		s.cancel.clearRequest()

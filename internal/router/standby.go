@@ -38,7 +38,7 @@ func (s *session) waitForStandby() error {
 		return nil
 	}
 	s.round.hasStandbyBarrier = true
-	if err := s.standby.WaitForReplay(s.task); err == nil {
+	if err := s.standby.WaitForReplay(); err == nil {
 		return nil
 	}
 	if s.round.isReplayable {
@@ -49,7 +49,7 @@ func (s *session) waitForStandby() error {
 
 // confirmStandbyResults delays results until a later read on the primary cannot return older data.
 func (s *session) confirmStandbyResults() error {
-	if s.standby == nil || !s.round.hasStandbyBarrier || !s.round.hasPassedGuard || s.standby.WaitForVisibility(s.task) == nil {
+	if s.standby == nil || !s.round.hasStandbyBarrier || !s.round.hasPassedGuard || s.standby.WaitForVisibility() == nil {
 		return nil
 	}
 	if s.round.isReplayable {

@@ -17,7 +17,6 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/cellshift/cellshift/internal/router/auth"
-	"github.com/cellshift/cellshift/internal/router/eventloop"
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
@@ -34,17 +33,8 @@ const (
 
 // serveClient runs a connection to its end. When ctx ends, the session ends at its next read.
 func (r *Router) serveClient(ctx context.Context, conn net.Conn) {
-	socket, err := eventloop.NewSocket(conn, eventloop.PeerClient)
-	if err != nil {
-		slog.Warn("cannot poll a client connection", "error", err)
-		return
-	}
-	eventloop.RunTask(func(task *eventloop.Task) { r.runSession(ctx, socket, task) })
-}
-
-func (r *Router) runSession(ctx context.Context, conn *eventloop.Socket, task *eventloop.Task) {
 	clientConnections.Set(float64(r.clientCount.Add(1)))
-	s := newSession(r, conn, task)
+	s := newSession(r, conn)
 	defer func() {
 		// A defect that one client triggers must not end the others' sessions.
 		if cause := recover(); cause != nil {
@@ -245,5 +235,4 @@ func (s *session) endSession(cause error) {
 		_ = s.client.SetWriteDeadline(time.Now().Add(time.Second))
 		_ = s.client.Flush()
 	}
-	_ = s.client.Socket.Drain()
 }

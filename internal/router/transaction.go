@@ -200,7 +200,6 @@ func (s *session) findTenant(key string) (*routes.Tenant, *pgconn.PgError) {
 	if tenant := s.router.routes.GetTenant(domain.TenantKey(key)); tenant != nil {
 		return tenant, nil
 	}
-	s.task.Detach()
 	tenant, err := s.router.routes.FindTenant(s.router.ctx, domain.TenantKey(key))
 	switch {
 	case errors.Is(err, routes.ErrUnknownTenant):

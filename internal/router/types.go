@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/cellshift/cellshift/internal/router/eventloop"
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
@@ -17,7 +16,6 @@ const maxKnownTypeCount = 100000
 // differ between cells. A type keeps the OID under which the client first saw it. A type that
 // is new to the client has the current cell's OID, so that the client can look it up in pg_type.
 type typeTranslator struct {
-	task *eventloop.Task
 	// origins has, for each OID that the client knows, the cell whose catalog defines it.
 	origins map[uint32]*pool.Group
 	groups  []*pool.Group
@@ -95,9 +93,9 @@ func (t *typeTranslator) convertOID(oid uint32, source, target *pool.Group) uint
 	if source == target {
 		return oid
 	}
-	name := source.Types.FindType(oid, t.task).Name
+	name := source.Types.FindType(oid).Name
 	if name == "" {
 		return 0
 	}
-	return target.Types.FindOID(name, t.task)
+	return target.Types.FindOID(name)
 }

@@ -58,7 +58,7 @@ func (t *typeTranslator) translateRow(group *pool.Group, columns *resultColumns,
 func (t *typeTranslator) translateValue(group *pool.Group, oid uint32, value []byte) {
 	kind := pool.Type{IsArray: oid == pgtype.RecordArrayOID, IsComposite: oid == pgtype.RecordOID}
 	if oid >= wire.FirstUserOID {
-		kind = group.Types.FindType(oid, t.task)
+		kind = group.Types.FindType(oid)
 	}
 	const arrayHeaderSize, dimensionSize = 12, 8
 	switch {

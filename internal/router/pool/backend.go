@@ -17,7 +17,6 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/auth"
-	"github.com/cellshift/cellshift/internal/router/eventloop"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
 
@@ -66,20 +65,7 @@ type Backend struct {
 	releasedAt time.Time
 }
 
-// dialSocket opens a connection that an event loop polls.
-func dialSocket(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := dialer.DialContext(ctx, network, address)
-	if err != nil {
-		return nil, err
-	}
-	socket, err := eventloop.NewSocket(conn, eventloop.PeerServer)
-	if err != nil {
-		return nil, err
-	}
-	return socket, nil
-}
-
-func openBackend(ctx context.Context, target endpoint, dial pgconn.DialFunc) (*Backend, error) {
+func openBackend(ctx context.Context, target endpoint) (*Backend, error) {
 	query := url.Values{"sslmode": {target.tls.Mode}, "application_name": {"cellshift-router"}}
 	if target.tls.RootCertificateFile != "" {
 		query.Set("sslrootcert", target.tls.RootCertificateFile)
@@ -89,7 +75,7 @@ func openBackend(ctx context.Context, target endpoint, dial pgconn.DialFunc) (*B
 	if err != nil {
 		return nil, fmt.Errorf("configure connection to %s: %w", target.host, err)
 	}
-	config.Database, config.DialFunc = target.database, dial
+	config.Database, config.DialFunc = target.database, dialer.DialContext
 	target.user.ConfigureLogin(config)
 	// PGOPTIONS, PGTZ and PGTARGETSESSIONATTRS of the router's environment must not reach its clients.
 	config.RuntimeParams, config.ValidateConnect = pg.GetKeepaliveSettings(), nil

@@ -166,7 +166,7 @@ type probe struct {
 func (p *probe) queryRows(server *Server, sql string) (rows [][]string, err error) {
 	if p.server != server {
 		p.closeConnection()
-		if p.backend, err = openBackend(server.ctx, server.target, dialer.DialContext); err != nil {
+		if p.backend, err = openBackend(server.ctx, server.target); err != nil {
 			return nil, err
 		}
 		p.server = server

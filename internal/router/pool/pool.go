@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/router/eventloop"
 )
 
 const (
@@ -55,18 +54,12 @@ type Waiter struct {
 	// Done is closed when the request has succeeded or failed.
 	Done chan struct{}
 
-	task    *eventloop.Task
 	tenant  domain.TenantKey
 	backend *Backend
 	err     error
 }
 
-func (w *Waiter) signalDone() {
-	close(w.Done)
-	if w.task != nil {
-		w.task.Wake()
-	}
-}
+func (w *Waiter) signalDone() { close(w.Done) }
 
 func newPool(ctx context.Context, target endpoint, limits Limits) *Pool {
 	return &Pool{ctx: ctx, target: target, limits: limits, backends: map[*Backend]struct{}{}, tenantUsage: map[domain.TenantKey]int{}}
@@ -74,9 +67,9 @@ func newPool(ctx context.Context, target endpoint, limits Limits) *Pool {
 
 // Acquire returns an idle backend, preferably one with the settings. Otherwise it
 // returns a waiter, which the caller must pass to FinishWait. task, unless nil, is woken when the waiter is done.
-func (p *Pool) Acquire(tenant domain.TenantKey, settings *Settings, task *eventloop.Task) (*Backend, *Waiter) {
+func (p *Pool) Acquire(tenant domain.TenantKey, settings *Settings) (*Backend, *Waiter) {
 	for {
-		backend, waiter := p.takeIdle(tenant, settings, task)
+		backend, waiter := p.takeIdle(tenant, settings)
 		if backend == nil || time.Since(backend.releasedAt) < livenessCheckAge || backend.IsSilent() {
 			return backend, waiter
 		}
@@ -84,11 +77,11 @@ func (p *Pool) Acquire(tenant domain.TenantKey, settings *Settings, task *eventl
 	}
 }
 
-func (p *Pool) takeIdle(tenant domain.TenantKey, settings *Settings, task *eventloop.Task) (*Backend, *Waiter) {
+func (p *Pool) takeIdle(tenant domain.TenantKey, settings *Settings) (*Backend, *Waiter) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(p.idle) == 0 || p.tenantUsage[tenant] >= p.limits.TenantSize {
-		waiter := &Waiter{Done: make(chan struct{}), tenant: tenant, task: task}
+		waiter := &Waiter{Done: make(chan struct{}), tenant: tenant}
 		p.waiters = append(p.waiters, waiter)
 		p.startDials()
 		return nil, waiter
@@ -125,7 +118,6 @@ func (p *Pool) FinishWait(waiter *Waiter) (*Backend, error) {
 // Release returns an idle backend without session state to its pool.
 func (b *Backend) Release() {
 	p := b.pool
-	b.Socket.SetTask(nil)
 	b.releasedAt = time.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -200,7 +192,7 @@ func (p *Pool) startDials() {
 }
 
 func (p *Pool) dialBackend() {
-	backend, err := openBackend(p.ctx, p.target, dialSocket)
+	backend, err := openBackend(p.ctx, p.target)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.dialCount--

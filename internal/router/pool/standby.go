@@ -5,10 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"github.com/cellshift/cellshift/internal/router/eventloop"
 )
 
 const (
@@ -43,14 +40,14 @@ func (g *Group) SelectStandby() *Server {
 
 // WaitForReplay returns once the standby has replayed all that the primary had written when the
 // call began. A statement that starts afterwards sees every earlier commit, and an earlier seal.
-func (s *Server) WaitForReplay(task *eventloop.Task) error {
-	return s.replayBarrier.waitForCheck(task, s, (*Server).runReplayBarrier)
+func (s *Server) WaitForReplay() error {
+	return s.replayBarrier.waitForCheck(s, (*Server).runReplayBarrier)
 }
 
 // WaitForVisibility returns once every commit that the standby showed when the call began is visible
 // on the primary, which sends a commit to its standbys before it makes the commit visible.
-func (s *Server) WaitForVisibility(task *eventloop.Task) error {
-	return s.visibilityBarrier.waitForCheck(task, s, (*Server).runVisibilityBarrier)
+func (s *Server) WaitForVisibility() error {
+	return s.visibilityBarrier.waitForCheck(s, (*Server).runVisibilityBarrier)
 }
 
 func (s *Server) runReplayBarrier(primary *Server, probes *barrierProbes) error {
@@ -124,34 +121,30 @@ type barrier struct {
 }
 
 type barrierBatch struct {
-	tasks  []*eventloop.Task
-	isDone atomic.Bool
-	err    error
+	done chan struct{}
+	err  error
 }
 
-func (b *barrier) waitForCheck(task *eventloop.Task, standby *Server, check barrierCheck) error {
+func (b *barrier) waitForCheck(standby *Server, check barrierCheck) error {
 	b.mutex.Lock()
 	if b.batches == nil {
 		b.batches = make(chan *barrierBatch, 1)
 		go b.serveBatches(standby.ctx, standby, check)
 	}
 	if b.next == nil {
-		b.next = &barrierBatch{}
+		b.next = &barrierBatch{done: make(chan struct{})}
 		b.batches <- b.next
 	}
 	batch := b.next
-	batch.tasks = append(batch.tasks, task)
 	b.mutex.Unlock()
 	// The timeout covers a running check and that of this batch. It ends the wait when a server hangs.
-	const timeout = 3 * barrierTimeout
-	start := time.Now()
-	defer time.AfterFunc(timeout, task.Wake).Stop()
-	for !batch.isDone.Load() && time.Since(start) < timeout {
-		task.Park(nil)
-	}
+	timeout := time.NewTimer(3 * barrierTimeout)
+	defer timeout.Stop()
 	err := errBarrierTimeout
-	if batch.isDone.Load() {
+	select {
+	case <-batch.done:
 		err = batch.err
+	case <-timeout.C:
 	}
 	if err != nil {
 		standby.MarkLagging()
@@ -176,10 +169,7 @@ func (b *barrier) serveBatches(ctx context.Context, standby *Server, check barri
 			if batch.err = err; err == nil {
 				batch.err = check(standby, primary, &probes)
 			}
-			batch.isDone.Store(true)
-			for _, task := range batch.tasks {
-				task.Wake()
-			}
+			close(batch.done)
 			continue
 		case <-ctx.Done():
 		case <-time.After(probeIdleTimeout):

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cellshift/cellshift/internal/router/eventloop"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
 
@@ -38,21 +37,19 @@ type typeSnapshot struct {
 	oids     map[TypeName]uint32
 }
 
-// FindType returns the type with an OID. It detaches task if it may have to query the cell.
-func (c *TypeCatalog) FindType(oid uint32, task *eventloop.Task) Type {
+// FindType returns the type with an OID.
+func (c *TypeCatalog) FindType(oid uint32) Type {
 	if snapshot := c.snapshot.Load(); snapshot != nil && snapshot.types[oid].Name != "" {
 		return snapshot.types[oid]
 	}
-	task.Detach()
 	return c.reloadSnapshot().types[oid]
 }
 
-// FindOID returns the OID of a type, or 0. It detaches task as FindType does.
-func (c *TypeCatalog) FindOID(name TypeName, task *eventloop.Task) uint32 {
+// FindOID returns the OID of a type, or 0.
+func (c *TypeCatalog) FindOID(name TypeName) uint32 {
 	if snapshot := c.snapshot.Load(); snapshot != nil && snapshot.oids[name] != 0 {
 		return snapshot.oids[name]
 	}
-	task.Detach()
 	return c.reloadSnapshot().oids[name]
 }
 

@@ -3,13 +3,10 @@
 package wire
 
 import (
-	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
-
-	"github.com/cellshift/cellshift/internal/router/eventloop"
 )
 
 const (
@@ -26,8 +23,6 @@ var ErrMessageLength = errors.New("invalid message length")
 // Conn is a buffered protocol connection. One goroutine may read while another writes.
 type Conn struct {
 	net.Conn
-	// Socket is the transport, which Conn equals or encrypts. It is nil if no event loop polls the connection.
-	Socket *eventloop.Socket
 	// Output holds the encoded messages that the next Flush sends.
 	Output []byte
 	// MaxMessageSize limits the length field of received messages.
@@ -39,19 +34,11 @@ type Conn struct {
 
 // NewConn wraps a TCP or TLS connection.
 func NewConn(conn net.Conn, maxMessageSize int) *Conn {
-	transport := conn
-	if encrypted, ok := conn.(*tls.Conn); ok {
-		transport = encrypted.NetConn()
-	}
-	socket, _ := transport.(*eventloop.Socket)
-	return &Conn{Conn: conn, Socket: socket, MaxMessageSize: maxMessageSize, input: make([]byte, bufferSize)}
+	return &Conn{Conn: optimizeSocket(conn), MaxMessageSize: maxMessageSize, input: make([]byte, bufferSize)}
 }
 
 // HasInput reports whether received bytes are waiting in the buffer.
 func (c *Conn) HasInput() bool { return c.start < c.end }
-
-// IsSilent reports, without blocking, that the peer has neither sent data nor closed the connection. It requires Socket.
-func (c *Conn) IsSilent() bool { return !c.HasInput() && c.Socket.IsSilent() }
 
 // PeekMessage returns the next message without consuming it. The result is valid
 // until the next read. After a deadline error, the call can be repeated.
@@ -71,13 +58,6 @@ func (c *Conn) PeekMessage() (Message, error) {
 		}
 	}
 	return c.input[c.start : c.start+length+1], nil
-}
-
-// PollMessage is PeekMessage with eventloop.ErrWouldBlock instead of a wait. The task of Socket is then woken when input arrives.
-func (c *Conn) PollMessage() (Message, error) {
-	c.Socket.SetNonblocking(true)
-	defer c.Socket.SetNonblocking(false)
-	return c.PeekMessage()
 }
 
 // Consume advances past the message that PeekMessage returned.
@@ -128,15 +108,22 @@ func (c *Conn) Flush() error {
 	return err
 }
 
-// Write sends data ahead of Output. On an event loop, it can return before the kernel has accepted data.
-func (c *Conn) Write(data []byte) (int, error) {
-	if c.Socket == nil {
-		return c.Conn.Write(data)
+// exchanger is a connection that can send a request and read the start of its response more cheaply than Write and Read.
+type exchanger interface {
+	exchangeBytes(request, buffer []byte) (receivedCount int, err error)
+}
+
+// FlushRequest is Flush for an Output that the peer is certain to answer. It can wait for the answer to begin.
+func (c *Conn) FlushRequest() error {
+	fast, ok := c.Conn.(exchanger)
+	if !ok || c.HasInput() || len(c.Output) == 0 {
+		return c.Flush()
 	}
-	if err := c.Socket.WriteBatched(c.Conn, data); err != nil {
-		return 0, err
-	}
-	return len(data), nil
+	c.compactInput(0)
+	var err error
+	c.end, err = fast.exchangeBytes(c.Output, c.input)
+	c.Output = ResetBuffer(c.Output)
+	return err
 }
 
 // ResetBuffer empties buffer, and drops its storage if that is unusually large.
