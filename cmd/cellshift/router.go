@@ -37,7 +37,8 @@ func newRouterCommand() *cobra.Command {
 transaction, and buffers statements during a cutover.
 
 A client names its tenant with the database name NAME@KEY, the startup option
--c cellshift.tenant=KEY, or SET cellshift.tenant = 'KEY'.
+-c cellshift.tenant=KEY, SET cellshift.tenant = 'KEY', set_config, or a leading
+comment /* cellshift.tenant=KEY */. The database name NAME@cell:CELL selects a cell.
 
 SIGHUP reloads the users file and the TLS certificate.`,
 		Example: "  cellshift router --listen 127.0.0.1:6432 --users-file /etc/cellshift/users --metrics-listen 127.0.0.1:9432",
@@ -53,6 +54,7 @@ SIGHUP reloads the users file and the TLS certificate.`,
 	flags.StringVar(&options.listenAddress, "listen", "127.0.0.1:6432", "address for PostgreSQL clients")
 	flags.StringVar(&options.metricsAddress, "metrics-listen", "", "address for /healthz, /readyz and /metrics (default: none)")
 	flags.StringVar(&options.usersFile, "users-file", "", "file with one user:password or user:verifier per line, for clients and for the cells")
+	flags.StringVar((*string)(&config.DefaultCell), "default-cell", "", "cell for connections without a tenant, such as login and sign-up (default: they read only the system catalogs)")
 	flags.IntVar(&config.Pool.Size, "pool-size", config.Pool.Size, "most connections of one role to one server")
 	flags.IntVar(&config.Pool.TenantSize, "tenant-pool-size", 0, "most of a pool's connections that one tenant holds (default: three quarters)")
 	flags.IntVar(&config.MaxClientCount, "max-clients", config.MaxClientCount, "most client connections")

@@ -37,15 +37,15 @@ func (s *session) probeActivation(tenant domain.TenantKey, name domain.CellName)
 	}
 	if probes.running[key] == nil {
 		probes.running[key] = make(chan struct{})
-		go s.router.runActivationProbe(key, s.settings)
+		go s.router.runActivationProbe(key)
 	}
 	return probes.running[key]
 }
 
-func (r *Router) runActivationProbe(key activationKey, settings *pool.Settings) {
-	isOwned := key.isOwned(settings)
+func (r *Router) runActivationProbe(key activationKey) {
+	isOwned := key.isOwned()
 	for start := time.Now(); !isOwned && time.Since(start) < maxBackoff && pg.Sleep(r.ctx, activationPollInterval) == nil; {
-		isOwned = key.isOwned(settings)
+		isOwned = key.isOwned()
 	}
 	probes := &r.activationProbes
 	probes.mutex.Lock()
@@ -54,23 +54,8 @@ func (r *Router) runActivationProbe(key activationKey, settings *pool.Settings) 
 	delete(probes.running, key)
 }
 
-// isOwned is also true if no backend can answer, so that the sessions find the cause themselves.
-func (key activationKey) isOwned(settings *pool.Settings) bool {
-	primary, err := key.group.GetPrimary()
-	if err != nil {
-		return true
-	}
-	backend, waiter := primary.Acquire(key.tenant, settings)
-	if waiter != nil {
-		if backend, _ = primary.FinishWait(waiter); backend == nil {
-			return true
-		}
-	}
-	rows, err := backend.Query("SELECT cellshift.is_owned(" + pool.EncodeText(string(key.tenant)) + ")")
-	if err != nil {
-		backend.Discard()
-		return true
-	}
-	backend.Release()
-	return rows[0][0] == "t"
+// isOwned is also true if the cell cannot answer, so that the sessions find the cause themselves.
+func (key activationKey) isOwned() bool {
+	rows, err := key.group.QueryPrimary("SELECT cellshift.is_owned(" + pool.EncodeText(string(key.tenant)) + ")")
+	return err != nil || rows[0][0] == "t"
 }

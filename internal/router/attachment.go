@@ -8,7 +8,6 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/routes"
@@ -47,24 +46,11 @@ func (s *session) attachBackend(info *sqlscan.Statement) error {
 	if s.transaction.isFailed && (len(s.transaction.prelude) == 0 || s.transaction.isBeginFailed) {
 		return s.requireUsableTransaction()
 	}
-	group, route, err := s.selectGroup()
-	if err != nil {
-		return err
-	}
-	standby := s.selectStandby(group, info)
-	backend, err := s.acquireBackend(group, standby, route)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(backend.EvictPrepared(), backend.ApplySettings(s.settings)); err != nil {
-		backend.Discard()
-		if serverError, ok := errors.AsType[*pgconn.PgError](err); ok && !wire.IsFatal(serverError) && standby == nil &&
-			serverError.Code != pgerrcode.QueryCanceled { // The previous client's statement_timeout causes this one.
-			return s.failStatement(serverError)
+	for s.backend == nil {
+		if err := s.tryAttach(info); err != nil {
+			return err
 		}
-		return s.retryUnavailable(group, standby, route, err)
 	}
-	s.backend, s.group, s.route, s.standby, s.isSynchronized = backend, group, route, standby, true
 	s.updateWarmUp()
 	for index, statement := range s.transaction.prelude {
 		source := originRouter
@@ -77,6 +63,74 @@ func (s *session) attachBackend(info *sqlscan.Statement) error {
 		return s.reproduceFailure()
 	}
 	return s.waitForStandby()
+}
+
+// tryAttach leaves the session without a backend if the pool must be asked again.
+func (s *session) tryAttach(info *sqlscan.Statement) error {
+	if err := s.checkRefusedBackends(); err != nil {
+		return err
+	}
+	group, route, err := s.selectGroup()
+	if err != nil {
+		return err
+	}
+	standby := s.selectStandby(group, info)
+	server := standby
+	if server == nil {
+		if server, err = group.GetPrimary(); err != nil {
+			return s.retryUnavailable(group, nil, route, err)
+		}
+	}
+	group.Catalog.Refresh()
+	backend, err := s.acquireBackend(server, standby, route)
+	if err != nil {
+		return err
+	}
+	if backend == nil {
+		return s.attachOwnBackend(server, route)
+	}
+	if backend.IsStandby && standby == nil {
+		err = errors.New("its server is a standby")
+	} else {
+		err = backend.EvictPrepared()
+	}
+	if err != nil {
+		backend.Discard()
+		return s.retryUnavailable(group, standby, route, err)
+	}
+	s.isSynchronized = true
+	switch err := s.startHandOver(backend, standby != nil); {
+	case err == nil:
+		s.backend, s.group, s.route, s.standby = backend, group, route, standby
+		return nil
+	case errors.Is(err, pool.ErrHandOverRefused):
+		s.wait.recordRefusedBackend()
+		return nil
+	case pool.IsStatementError(err) && standby == nil:
+		failure, _ := errors.AsType[*pgconn.PgError](err)
+		return s.failStatement(failure)
+	default:
+		return s.retryUnavailable(group, standby, route, err)
+	}
+}
+
+// attachOwnBackend records the state of the client's last backend. It keeps that attached if the request can or must run on it.
+func (s *session) attachOwnBackend(server *pool.Server, route *routes.Route) error {
+	if err := s.settleLease(server.Pool); err != nil || s.backend == nil {
+		return err
+	}
+	switch isSameCell := s.group == server.GetGroup(); {
+	case s.isPinned && !isSameCell:
+		return s.newPinnedCutoverError()
+	case s.isPinned:
+		// A retry would have to give the backend up.
+		s.route, s.round.isReplayable = route, false
+	case s.backend.CanServe(server) && !s.backend.IsStandby:
+		s.route = route
+	default:
+		s.releaseBackend(true)
+	}
+	return nil
 }
 
 // reproduceFailure aborts the rebuilt transaction, which failed while it had no backend. The client can then roll back to a savepoint.
@@ -92,12 +146,15 @@ func (s *session) reproduceFailure() error {
 	return nil
 }
 
-// selectGroup returns the connections to the presumed owner. Without a tenant, any cell will do.
+// selectGroup returns the connections to the presumed owner. Without a tenant or a named cell, any cell will do.
 func (s *session) selectGroup() (*pool.Group, *routes.Route, error) {
 	if s.wait.hasFailed() {
 		return nil, nil, s.failStatement(s.wait.failure)
 	}
 	t := &s.transaction
+	if t.tenant == nil && s.cell != "" {
+		return s.selectNamedGroup()
+	}
 	if t.tenant == nil {
 		cells := s.router.routes.ListCells()
 		switch {
@@ -131,37 +188,39 @@ func (s *session) selectGroup() (*pool.Group, *routes.Route, error) {
 	}
 }
 
-// acquireBackend takes a backend of standby, or of the primary if standby is nil.
-func (s *session) acquireBackend(group *pool.Group, standby *pool.Server, route *routes.Route) (*pool.Backend, error) {
-	server := standby
-	if server == nil {
-		var err error
-		if server, err = group.GetPrimary(); err != nil {
-			return nil, s.retryUnavailable(group, nil, route, err)
-		}
+func (s *session) selectNamedGroup() (*pool.Group, *routes.Route, error) {
+	switch address := s.router.routes.GetCell(s.cell); {
+	case address != nil:
+		return s.router.pools.GetGroup(address, s.user), nil, nil
+	case s.router.IsReady():
+		return nil, nil, s.failStatement(newError(pgerrcode.InvalidCatalogName, "cell %q is not registered", s.cell))
+	default:
+		return nil, nil, s.scheduleRetry(retry{reason: retryUnavailable, cell: s.cell, cause: errors.New("the router has received no routes")})
 	}
-	var key domain.TenantKey
+}
+
+// acquireBackend takes a backend of server, which equals standby unless that is nil. It returns nil if the lease must be settled first.
+func (s *session) acquireBackend(server, standby *pool.Server, route *routes.Route) (*pool.Backend, error) {
+	request := pool.Request{Client: &s.poolClient, IsUrgent: s.wait.hasWaited() || s.wait.refusedBackendCount > 0}
 	if s.transaction.tenant != nil {
-		key = s.transaction.tenant.Key
+		request.Tenant = s.transaction.tenant.Key
 	}
-	backend, waiter := server.Acquire(key, s.settings)
-	if waiter != nil {
-		interrupt := s.waitInQueue(waiter, route, standby != nil)
-		var err error
-		if backend, err = server.FinishWait(waiter); err != nil {
-			return nil, s.retryUnavailable(group, standby, route, err)
-		} else if interrupt != nil {
-			if backend != nil {
-				backend.Release()
-			}
-			return nil, interrupt()
-		}
+	backend, waiter := server.Acquire(request)
+	if waiter == nil {
+		return backend, nil
 	}
-	if backend.IsStandby && standby == nil {
-		backend.Discard()
-		return nil, s.retryUnavailable(group, nil, route, errors.New("its server is a standby"))
+	interrupt := s.waitInQueue(waiter, route, standby != nil)
+	backend, err := server.FinishWait(waiter)
+	if err != nil {
+		return nil, s.retryUnavailable(server.GetGroup(), standby, route, err)
 	}
-	return backend, nil
+	if interrupt == nil {
+		return backend, nil
+	}
+	if backend != nil {
+		backend.Release(false)
+	}
+	return nil, interrupt()
 }
 
 // waitInQueue returns nil when waiter is done, or else the action that ends the attempt.
@@ -223,8 +282,9 @@ func (s *session) retryUnavailable(group *pool.Group, standby *pool.Server, rout
 	return s.scheduleRetry(retry{reason: retryUnavailable, route: route, cell: group.Address.Name, cause: cause})
 }
 
-func (s *session) releaseBackend() {
-	s.backend.Release()
+// releaseBackend returns the backend to the pool. isRecorded means that no statement has run since its state was read.
+func (s *session) releaseBackend(isRecorded bool) {
+	s.backend.Release(isRecorded)
 	s.backend, s.standby = nil, nil
 }
 
@@ -242,15 +302,18 @@ func (s *session) abandonBackend() {
 	if s.backend == nil {
 		return
 	}
-	// A rollback does not release every kind of session state.
-	if len(s.pending) > 0 || s.isPinned || s.transaction.effects.Has(sqlscan.FlagMayPin) || s.rollBack() != nil {
+	if len(s.pending) > 0 || s.isPinned || s.rollBack() != nil {
 		s.discardBackend()
 		return
 	}
-	if s.transaction.effects.Has(sqlscan.FlagChangesSettings) {
-		s.backend.InvalidateSettings()
+	// A rollback releases no session lock, which a replay would take a second time.
+	if s.transaction.isStarted && (s.transaction.effects.Has(sqlscan.FlagMayPin) || s.group.Catalog.GetRisks()&pool.RiskPinningState != 0) {
+		if hasState, err := s.backend.HasPinningState(); hasState || err != nil {
+			s.discardBackend()
+			return
+		}
 	}
-	s.releaseBackend()
+	s.releaseBackend(false)
 }
 
 func (s *session) rollBack() error {

@@ -9,11 +9,6 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-const (
-	noTenantMessage = "the connection has no tenant, so it can only change settings and read the system catalogs"
-	noTenantHint    = "Run SET cellshift.tenant = 'KEY', or connect to the database NAME@KEY, or with the option -c cellshift.tenant=KEY."
-)
-
 // errInterrupted ends the translation of a message. The statement has failed and its
 // error is in the output, or the round is to be retried. Every other error ends the session.
 var errInterrupted = errors.New("statement interrupted")
@@ -48,6 +43,15 @@ func addHint(failure *pgconn.PgError, hint string) *pgconn.PgError {
 
 func newMalformedError(messageType byte) error {
 	return newFatalError(pgerrcode.ProtocolViolation, "malformed message of type %q", messageType)
+}
+
+func newNoTenantError() *pgconn.PgError {
+	return addHint(newError(pgerrcode.ObjectNotInPrerequisiteState, "the connection has no tenant, so it can only change settings and read the system catalogs"),
+		"Run SET cellshift.tenant = 'KEY', or connect to the database NAME@KEY or NAME@cell:CELL, or start the router with --default-cell.")
+}
+
+func newShutdownError() *pgconn.PgError {
+	return newFatalError(pgerrcode.AdminShutdown, "terminating connection because the router is shutting down")
 }
 
 func newCancelError() *pgconn.PgError {

@@ -54,12 +54,22 @@ func (s *session) translateParse(message wire.Message) error {
 func (s *session) admitPreparation(target *statement) error {
 	switch kind := target.info.Kind; {
 	case !isLocal(&target.info):
-		return s.attachBackend(&target.info)
+		return s.attachForDescription(target)
 	case s.transaction.isFailed && kind != sqlscan.KindCommit && kind != sqlscan.KindRollback:
 		return s.requireUsableTransaction()
 	default:
 		return nil
 	}
+}
+
+// attachForDescription attaches a backend for Parse or Describe, which access no data and may therefore run on any cell.
+func (s *session) attachForDescription(target *statement) error {
+	if !s.transaction.isStarted {
+		if err := s.applyTenantComment(&target.info, false); err != nil {
+			return err
+		}
+	}
+	return s.attachBackend(&target.info)
 }
 
 func (s *session) findStatement(name []byte) (*statement, error) {
@@ -90,10 +100,8 @@ func (s *session) translateBind(message wire.Message) error {
 	if len(portal) == 0 {
 		s.portals.unnamed = nil
 	}
-	if bound.info.Flags.Has(sqlscan.FlagDynamicSetting) {
-		if err := s.recordDynamicSettings(arguments); err != nil {
-			return err
-		}
+	if err := s.resolveTenant(&bound.info, bound.SQL, arguments, false); err != nil {
+		return err
 	}
 	// Bind takes the statement's snapshot, so the guard must precede it.
 	if err := s.admitStatement(&bound.info); err != nil {
@@ -105,23 +113,6 @@ func (s *session) translateBind(message wire.Message) error {
 	s.backend.Output = wire.AppendBind(s.backend.Output, portal, bound.Name, arguments)
 	s.expectResponse(wire.Bind, originClient)
 	s.portals.setStatement(string(portal), bound)
-	return nil
-}
-
-// recordDynamicSettings treats each argument of a call of set_config as a possible name of a setting.
-func (s *session) recordDynamicSettings(arguments []byte) error {
-	if len(arguments) < 2 {
-		return nil
-	}
-	valuesOffset := min(2+2*int(binary.BigEndian.Uint16(arguments)), len(arguments))
-	for value := range wire.IterateValues(arguments[valuesOffset:]) {
-		if string(value) == sqlscan.TenantSetting {
-			return s.failStatement(newSetConfigError())
-		}
-		if len(value) <= maxSettingNameLength {
-			s.transaction.customSettings = sqlscan.AppendSettingNames(s.transaction.customSettings, string(value))
-		}
-	}
 	return nil
 }
 
@@ -160,7 +151,7 @@ func (s *session) translateDescribe(message wire.Message) error {
 		s.queueReply(noDataReply)
 		return nil
 	}
-	if err := s.attachBackend(&described.info); err != nil {
+	if err := s.attachForDescription(described); err != nil {
 		return err
 	}
 	if target == wire.TargetPortal {
@@ -195,14 +186,15 @@ func (s *session) translateExecute(message wire.Message) error {
 	execution := s.forwardMessage(message)
 	execution.statement, execution.readsTypes = executed, info.Flags.Has(sqlscan.FlagReadsTypes)
 	switch {
-	case s.needsTenantCheck(info):
-		s.sendInternal(tenantCheckStatement, noArguments, originTenantCheck)
 	case info.Kind == sqlscan.KindCopyIn:
 		return s.receiveCopyResponses()
 	case info.Flags.Has(sqlscan.FlagDeallocatesAll):
 		// Later messages must be translated with the knowledge of which statements remain.
-		return s.receiveResponses()
+		if err := s.receiveResponses(); err != nil {
+			return err
+		}
 	}
+	s.restoreStartupSettings(info)
 	return nil
 }
 

@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// internalScope keeps the names of the router's statements apart from those of clients.
-	internalScope = "internal"
 	// internalPortal is used while the client's unnamed portal must survive.
 	internalPortal = "cellshift"
 
@@ -31,31 +29,20 @@ const (
 var (
 	noArguments = wire.AppendBinaryArguments(nil)
 
-	guardStatement        = newFixedStatement(fmt.Sprintf(guardFormat, "$1", "$2"))
-	encodedGuardStatement = newFixedStatement(fmt.Sprintf(guardFormat, encodedKeySQL, "$2"))
+	guardStatement        = pool.NewInternalStatement(fmt.Sprintf(guardFormat, "$1", "$2"))
+	encodedGuardStatement = pool.NewInternalStatement(fmt.Sprintf(guardFormat, encodedKeySQL, "$2"))
 	// sessionGuardStatement runs in its own transaction, so its settings have session scope.
-	sessionGuardStatement = newFixedStatement(fmt.Sprintf(`SELECT cellshift.check_owner(%[1]s),
+	sessionGuardStatement = pool.NewInternalStatement(fmt.Sprintf(`SELECT cellshift.check_owner(%[1]s),
 		pg_catalog.set_config('%[2]s', %[1]s, false), pg_catalog.set_config('cellshift.max_wait_ms', $2::int4::text, false)`,
 		encodedKeySQL, sqlscan.TenantSetting))
-	// tenantCheckStatement follows a query of a client without a tenant. The query's locks show what it has touched.
-	tenantCheckStatement = newFixedStatement(fmt.Sprintf(`DO $$ BEGIN
-		IF EXISTS (SELECT FROM pg_catalog.pg_locks WHERE pid = pg_catalog.pg_backend_pid() AND relation >= %d) THEN
-			RAISE USING ERRCODE = '%s', MESSAGE = %s, HINT = %s;
-		END IF; END $$`, wire.FirstUserOID, pgerrcode.ObjectNotInPrerequisiteState, pg.QuoteLiteral(noTenantMessage), pg.QuoteLiteral(noTenantHint)))
 	// failingStatement aborts the backend's transaction when the router itself fails a statement.
-	failingStatement = newFixedStatement("the Cellshift router failed a statement")
+	failingStatement = pool.NewInternalStatement("the Cellshift router failed a statement")
 )
-
-func newFixedStatement(sql string) *pool.Statement {
-	created := &pool.Statement{SQL: sql}
-	created.AssignName(internalScope)
-	return created
-}
 
 // admitStatement attaches a backend for one statement, and sends the guard if the statement needs it.
 func (s *session) admitStatement(info *sqlscan.Statement) error {
 	t := &s.transaction
-	if err := s.checkStatement(info, false); err != nil {
+	if err := s.checkStatement(info); err != nil {
 		return err
 	}
 	if !info.Kind.AccessesData() && info.Kind != sqlscan.KindLock {
@@ -96,34 +83,18 @@ func (s *session) admitStatement(info *sqlscan.Statement) error {
 }
 
 // checkStatement fails a statement that the router cannot serve correctly, and records the effects of any other.
-// followsDataAccess means that an earlier statement of the same Query accesses data.
-func (s *session) checkStatement(info *sqlscan.Statement, followsDataAccess bool) error {
-	t := &s.transaction
-	mayPin := info.Flags.Has(sqlscan.FlagMayPin)
+func (s *session) checkStatement(info *sqlscan.Statement) error {
+	mayPin := info.Flags.Has(sqlscan.FlagMayPin | sqlscan.FlagHidesSettingName)
 	switch {
-	case info.Flags.Has(sqlscan.FlagInvalidTenant):
-		return s.failStatement(newSetConfigError())
-	case t.tenant == nil && (mayPin || info.Kind == sqlscan.KindLock || info.Kind.AccessesData() && info.Kind != sqlscan.KindSelect):
-		return s.failStatement(addHint(newError(pgerrcode.ObjectNotInPrerequisiteState, noTenantMessage), noTenantHint))
+	case s.isRestricted() && (mayPin || info.Kind == sqlscan.KindLock || info.Kind.AccessesData() && info.Kind != sqlscan.KindSelect):
+		return s.failStatement(newNoTenantError())
 	case mayPin && s.standby != nil:
 		return s.failStatement(newError(pgerrcode.ReadOnlySQLTransaction, "cannot create session state in a transaction that runs on a standby"))
-	case info.Kind == sqlscan.KindSelect && info.Flags.Has(sqlscan.FlagReadsSequenceState) && !info.Flags.Has(sqlscan.FlagNeedsPrimary) &&
-		!t.isStarted && !followsDataAccess && !s.isPinned:
-		return s.failStatement(addHint(newError(pgerrcode.ObjectNotInPrerequisiteState, "currval and lastval work only in the transaction that called nextval"),
-			"Use INSERT ... RETURNING."))
 	}
-	t.effects |= info.Flags
-	t.customSettings = append(t.customSettings, info.CustomSettings...)
+	s.transaction.effects |= info.Flags
+	s.addCustomSettings(info.CustomSettings)
+	s.router.pools.SettingNames.AddNames(info.ReadSettings)
 	return nil
-}
-
-func newSetConfigError() *pgconn.PgError {
-	return addHint(newError(pgerrcode.FeatureNotSupported, "set_config cannot assign %s", sqlscan.TenantSetting), noTenantHint)
-}
-
-// needsTenantCheck reports whether the statement could read an application's table although the client has no tenant.
-func (s *session) needsTenantCheck(info *sqlscan.Statement) bool {
-	return s.transaction.tenant == nil && info.Kind.AccessesData() && info.Flags.Has(sqlscan.FlagMayReadRelation)
 }
 
 // getMaxWaitMilliseconds is zero if a refused write can wait in the router, where it holds no backend.
@@ -176,7 +147,7 @@ func (s *session) recordGuardSuccess() {
 // sendInternal queues a statement that the client did not bind. With originClient, the client sees its result.
 func (s *session) sendInternal(statement *pool.Statement, arguments []byte, source origin) {
 	hidden := source
-	if source == originClient || source == originTenantCheck {
+	if source == originClient {
 		hidden = originRouter
 	}
 	if s.backend.FindPrepared(statement.Name) == nil {

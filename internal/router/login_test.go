@@ -65,17 +65,64 @@ func TestFailedChangeOfTenantLeavesNoTenant(t *testing.T) {
 	f := newFixture(t)
 	conn := f.connectClient("app")
 	for sql, code := range map[string]string{
-		"SET cellshift.tenant = '404'":         pgerrcode.InvalidCatalogName,
-		"SET cellshift.tenant = 1, 2":          pgerrcode.SyntaxError,
-		"SELECT 1; SET cellshift.tenant = '3'": pgerrcode.ActiveSQLTransaction,
+		"SET cellshift.tenant = '404'":                              pgerrcode.InvalidCatalogName,
+		"SET cellshift.tenant = 1, 2":                               pgerrcode.SyntaxError,
+		"SELECT 1; SET cellshift.tenant = '3'":                      pgerrcode.ActiveSQLTransaction,
+		"SELECT set_config('cellshift.tenant', id, false) FROM org": pgerrcode.FeatureNotSupported,
 	} {
 		f.executeSQL(conn, "SET cellshift.tenant = '1'")
 		f.requireCode(code, f.trySQL(conn, sql))
 		f.requireCode(pgerrcode.ObjectNotInPrerequisiteState, f.trySQL(conn, counterSQL))
 	}
-	f.requireCode(pgerrcode.FeatureNotSupported, f.trySQL(conn, "SELECT set_config('cellshift.tenant', '3', false)"))
-	_, err := conn.Exec(f.ctx, "SELECT set_config($1, $2, true)", "cellshift.tenant", "3")
-	f.requireCode(pgerrcode.FeatureNotSupported, err)
+}
+
+func TestSetConfigNamesTheTenant(t *testing.T) {
+	f := newFixture(t)
+	conn := f.connectClient("app")
+	require.Equal(t, "3", f.queryText(conn, "SELECT set_config('cellshift.tenant', '3', false)"))
+	f.requireCell(1, conn)
+	for _, arguments := range [][]any{{"cellshift.tenant", "1", true}, {pgx.QueryExecModeExec, "cellshift.tenant", "1", true}} {
+		f.executeSQL(conn, "BEGIN")
+		_, err := conn.Exec(f.ctx, "SELECT set_config('shop.user', 'a', true), pg_catalog.set_config($1, $2, $3)", arguments...)
+		require.NoError(t, err)
+		f.requireCell(0, conn)
+		f.executeSQL(conn, incrementSQL, "COMMIT")
+		f.requireCell(1, conn)
+	}
+	require.Equal(t, "2", f.queryText(conn, "SELECT set_config('cellshift.tenant', '1', true); "+counterSQL))
+}
+
+func TestLeadingCommentNamesTheTenant(t *testing.T) {
+	f := newFixture(t)
+	conn := f.connectClient("app")
+	for index, comment := range []string{"/* cellshift.tenant=1 */ ", "/* action='show',cellshift.tenant='3' */ "} {
+		require.Equal(t, f.cells[index].Name, f.queryText(conn, comment+"SELECT current_database() FROM item"))
+		var name string
+		require.NoError(t, conn.QueryRow(f.ctx, comment+"SELECT current_database() FROM item WHERE id = $1", 1).Scan(&name))
+		require.Equal(t, f.cells[index].Name, name)
+		f.executeSQL(conn, comment+"BEGIN", "SELECT FROM item", comment+"SELECT FROM item")
+		f.requireCell(index, conn)
+		f.requireCode(pgerrcode.ActiveSQLTransaction, f.trySQL(conn, "/* cellshift.tenant=2 */ SELECT 1"))
+		f.executeSQL(conn, "ROLLBACK")
+		f.requireCode(pgerrcode.ObjectNotInPrerequisiteState, f.trySQL(conn, counterSQL))
+	}
+}
+
+func TestConnectionToCell(t *testing.T) {
+	f := newFixture(t, func(config *router.Config) { config.DefaultCell = "cell-2" })
+	for index, database := range []string{"app@cell:cell-1", "app"} {
+		conn := f.connectClient(database)
+		f.requireCell(index, conn)
+		f.executeSQL(conn, "SELECT pg_advisory_lock(1)", "CREATE TABLE account (id int PRIMARY KEY)", "CREATE INDEX CONCURRENTLY ON item (n)",
+			"INSERT INTO account VALUES (1)", "SELECT pg_advisory_unlock(1)", "SET cellshift.tenant = '1'")
+		f.requireCell(0, conn)
+		f.executeSQL(conn, "RESET cellshift.tenant")
+		f.requireCell(index, conn)
+	}
+	// The fence still refuses a write to a tenant of another cell.
+	f.requireCode(pgerrcode.SerializationFailure, f.trySQL(f.connectClient("app"), "INSERT INTO item VALUES ('1', 2)"))
+	_, err := f.tryConnect("app@cell:cell-9")
+	require.ErrorContains(t, err, `cell "cell-9" is not registered`)
 }
 
 func TestUnusualTenantKeys(t *testing.T) {
@@ -102,7 +149,7 @@ func TestConnectionWithoutTenantReadsOnlyCatalogs(t *testing.T) {
 	f.executeSQL(conn, "SET application_name = 'setup'", "SELECT 1", ";", "SHOW search_path", "BEGIN", "SELECT version() -- comment", "COMMIT")
 	require.Equal(t, "mood", f.queryText(conn, "SELECT typname FROM pg_type WHERE typtype = 'e'"))
 
-	for _, sql := range []string{"SELECT * FROM item", "TABLE item", "SELECT count_items()", incrementSQL, "WITH u AS (" + incrementSQL + ") SELECT 1", "LISTEN a"} {
+	for _, sql := range []string{"SELECT * FROM item", "TABLE item", "SELECT org_id::bool FROM pg_am, public.item", "SELECT count_items()", incrementSQL, "WITH u AS (" + incrementSQL + ") SELECT 1", "LISTEN a"} {
 		results, err := conn.PgConn().Exec(f.ctx, sql).ReadAll()
 		f.requireCode(pgerrcode.ObjectNotInPrerequisiteState, err)
 		for _, result := range results {

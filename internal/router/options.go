@@ -2,34 +2,47 @@ package router
 
 import (
 	"maps"
-	"slices"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
 
+	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
 )
 
-// parseStartupParameters returns the tenant key, which can be empty, and the session's settings.
-func parseStartupParameters(parameters map[string]string) (key string, settings map[string]string, err error) {
-	if settings, err = parseOptions(parameters["options"]); err != nil {
-		return "", nil, err
+// cellPrefix follows the @ of a database name that selects a cell instead of a tenant.
+const cellPrefix = "cell:"
+
+// startupOptions are what a client asks for in its startup message.
+type startupOptions struct {
+	tenantKey string
+	cell      domain.CellName
+	settings  map[string]string
+}
+
+func parseStartupParameters(parameters map[string]string) (startupOptions, error) {
+	settings, err := parseOptions(parameters["options"])
+	if err != nil {
+		return startupOptions{}, err
 	}
-	if value, ok := parameters["replication"]; ok && isEnabled(value) || value == "database" {
-		return "", nil, newFatalError(pgerrcode.FeatureNotSupported, "the router does not support replication connections")
+	if value := parameters["replication"]; sqlscan.IsTrue(value) || value == "database" {
+		return startupOptions{}, newFatalError(pgerrcode.FeatureNotSupported, "the router does not support replication connections")
 	}
 	maps.Copy(settings, parameters)
-	key = settings[sqlscan.TenantSetting]
-	if _, suffix, ok := strings.Cut(parameters["database"], "@"); ok {
-		if key != "" && key != suffix {
-			return "", nil, newFatalError(pgerrcode.InvalidParameterValue, "the database name has tenant %q, but %s is %q", suffix, sqlscan.TenantSetting, key)
-		}
-		key = suffix
+	options := startupOptions{tenantKey: settings[sqlscan.TenantSetting], settings: settings}
+	_, suffix, hasSuffix := strings.Cut(parameters["database"], "@")
+	switch cell, isCell := strings.CutPrefix(suffix, cellPrefix); {
+	case isCell && cell != "":
+		options.cell = domain.CellName(cell)
+	case hasSuffix && options.tenantKey != "" && options.tenantKey != suffix:
+		return startupOptions{}, newFatalError(pgerrcode.InvalidParameterValue, "the database name has tenant %q, but %s is %q", suffix, sqlscan.TenantSetting, options.tenantKey)
+	case hasSuffix:
+		options.tenantKey = suffix
 	}
 	for _, name := range []string{"user", "database", "options", "replication", sqlscan.TenantSetting} {
 		delete(settings, name)
 	}
-	return key, settings, nil
+	return options, nil
 }
 
 // parseOptions accepts -c name=value, -cname=value and --name=value.
@@ -69,8 +82,4 @@ func splitOptions(options string) []string {
 		}
 	}
 	return arguments
-}
-
-func isEnabled(value string) bool {
-	return slices.ContainsFunc([]string{"on", "true", "yes", "1"}, func(word string) bool { return strings.EqualFold(value, word) })
 }

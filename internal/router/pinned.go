@@ -1,7 +1,6 @@
 package router
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,28 +13,38 @@ import (
 // routeCheckInterval is how soon an idle pinned session notices that its tenant has moved.
 const routeCheckInterval = 50 * time.Millisecond
 
-// relayNotifications serves the backend of a pinned session until the client sends a message.
-func (s *session) relayNotifications() error {
+// waitWhilePinned waits for the client's next message, while a second goroutine serves the backend.
+// Its result is a timeout if the wait was interrupted.
+func (s *session) waitWhilePinned() error {
 	if err := s.checkPinnedRoute(); err != nil || s.client.HasInput() {
 		return err
 	}
-	backend := s.backend
-	var hasClientSpoken atomic.Bool
-	var watcher sync.WaitGroup
-	watcher.Go(func() {
-		// The session's next read repeats any error.
-		_, _ = s.client.PeekMessage()
-		hasClientSpoken.Store(true)
-		_ = backend.SetReadDeadline(time.Now())
-	})
+	var isStopped atomic.Bool
+	relayResult := make(chan error, 1)
+	go func() {
+		err := s.relayNotifications(&isStopped)
+		if err != nil {
+			s.interruptRead()
+		}
+		relayResult <- err
+	}()
+	_, _, err := s.client.PeekHeader()
+	isStopped.Store(true)
+	_ = s.backend.SetReadDeadline(time.Now())
+	if relayErr := <-relayResult; relayErr != nil {
+		return relayErr
+	}
+	_ = s.backend.SetReadDeadline(time.Time{})
+	return err
+}
+
+func (s *session) relayNotifications(isStopped *atomic.Bool) error {
 	for {
-		_ = backend.SetReadDeadline(time.Now().Add(routeCheckInterval))
-		if hasClientSpoken.Load() {
-			watcher.Wait()
-			return backend.SetReadDeadline(time.Time{})
+		_ = s.backend.SetReadDeadline(time.Now().Add(routeCheckInterval))
+		if isStopped.Load() {
+			return nil
 		}
 		if err := s.relayNotification(); err != nil {
-			// The watcher ends when the client's connection is closed.
 			return err
 		}
 	}
@@ -68,7 +77,7 @@ func (s *session) checkPinnedRoute() error {
 }
 
 func (s *session) newPinnedCutoverError() *pgconn.PgError {
-	failure := newFatalError(pgerrcode.SerializationFailure, "tenant %q has moved to another cell, and the state of this session cannot follow it", s.transaction.tenant.Key)
-	failure.Detail = "The session uses LISTEN, temporary objects, session advisory locks, WITH HOLD cursors or PREPARE."
+	failure := newFatalError(pgerrcode.SerializationFailure, "the session's tenant is on another cell now, and the state of the session cannot follow it")
+	failure.Detail = "The session uses LISTEN, temporary objects, session advisory locks, WITH HOLD cursors, PREPARE, or a setting with a computed name."
 	return addHint(failure, "Reconnect and retry.")
 }

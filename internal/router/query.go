@@ -35,15 +35,26 @@ func (s *session) sendQuery(message wire.Message) error {
 	// Outside a transaction block the guard must be in the text. On PostgreSQL 18, neither a Query
 	// with one statement nor a Sync after it commits the transaction that an Execute has begun.
 	kind := statements[0].Kind
-	if len(statements) > 1 || s.needsTenantCheck(&statements[0]) || !s.transaction.isExplicit && kind.AccessesData() && kind != sqlscan.KindStandalone {
+	if len(statements) > 1 || !s.transaction.isExplicit && kind.AccessesData() && kind != sqlscan.KindStandalone {
 		return s.sendScript(sql, statements)
 	}
-	if isLocal(&statements[0]) {
-		if isHandled, err := s.executeLocally(&statements[0], sql); isHandled {
+	info := &statements[0]
+	if isLocal(info) {
+		if isHandled, err := s.executeLocally(info, sql); isHandled {
 			return err
 		}
 	}
-	return s.forwardQuery(message, &statements[0], sql)
+	if err := s.resolveTenant(info, sql, nil, false); err != nil {
+		return err
+	}
+	if err := s.forwardQuery(message, info, sql); err != nil {
+		return err
+	}
+	if err := s.receiveResponses(); err != nil {
+		return err
+	}
+	s.restoreStartupSettings(info)
+	return nil
 }
 
 func (s *session) forwardQuery(message wire.Message, info *sqlscan.Statement, sql string) error {

@@ -1,8 +1,8 @@
 package router
 
 import (
-	"bytes"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -16,8 +16,6 @@ import (
 const (
 	// maxBufferedOutput is the size of results beyond which they are streamed, and the request cannot be replayed.
 	maxBufferedOutput = 64 << 10
-	// maxUncheckedOutput limits the result of a client without a tenant, which cannot be streamed.
-	maxUncheckedOutput = 32 << 20
 	// maxDirectWriteSize fits the socket's buffers, so writing it cannot deadlock with the server's responses.
 	maxDirectWriteSize = 32 << 10
 )
@@ -30,7 +28,8 @@ const (
 	originRouter
 	originGuard
 	originBegin
-	originTenantCheck
+	// originHandOver stands for all the statements of a hand-over.
+	originHandOver
 )
 
 // expectation is a response that is still to be given to the client or received from the backend.
@@ -144,6 +143,13 @@ func (s *session) handleResponses() error {
 			index++
 			continue
 		}
+		if current.source == originHandOver {
+			if err := s.receiveHandOver(); err != nil {
+				return err
+			}
+			index++
+			continue
+		}
 		message, err := s.backend.ReadMessage()
 		if err != nil {
 			return &backendError{cause: err}
@@ -158,7 +164,7 @@ func (s *session) handleResponses() error {
 			s.backend.Status, s.isSynchronized, isLast = message[len(message)-1], true, true
 			s.transaction.recordStatus(s.backend.Status)
 		case wire.ParameterStatus:
-			s.recordParameter(message)
+			s.backend.RecordParameter(message)
 		case wire.NoticeResponse:
 			err = s.handleNotice(current, message)
 		case wire.NotificationResponse:
@@ -212,27 +218,17 @@ func (s *session) handleResult(current *expectation, message wire.Message) (isLa
 	if source != originClient {
 		return isLast, nil
 	}
-	if s.transaction.tenant == nil && !s.round.hasUncheckedResult && isQueryResult(message) {
-		s.round.hasUncheckedResult, s.round.uncheckedOffset = true, len(s.client.Output)
-	}
 	if s.client.Output = append(s.client.Output, message...); len(s.client.Output) > maxBufferedOutput {
 		err = s.streamOutput()
 	}
 	return isLast, err
 }
 
-func isQueryResult(message wire.Message) bool {
-	return message.GetType() == wire.DataRow || message.GetType() == wire.CommandComplete && bytes.HasPrefix(message.GetBody(), []byte("SELECT"))
-}
-
 func (s *session) handleCompletion(source origin, tag []byte) {
 	switch source {
 	case originGuard:
 		s.recordGuardSuccess()
-	case originTenantCheck:
-		s.round.hasUncheckedResult = false
 	case originClient:
-		s.round.hasResult = true
 		switch string(tag) {
 		case "COMMIT\x00", "PREPARE TRANSACTION\x00":
 			s.round.hasCommitted, s.round.isReplayable = true, false
@@ -250,32 +246,12 @@ func (s *session) handleCompletion(source origin, tag []byte) {
 
 // streamOutput sends the responses so far, before the round has ended.
 func (s *session) streamOutput() error {
-	if s.round.hasUncheckedResult {
-		if len(s.client.Output) > maxUncheckedOutput {
-			return addHint(newFatalError(pgerrcode.ProgramLimitExceeded, "the result of a connection without a tenant exceeds %d bytes", maxUncheckedOutput), noTenantHint)
-		}
-		return nil
-	}
 	s.round.isReplayable = false
 	if err := s.confirmStandbyResults(); err != nil {
 		return err
 	}
+	s.dropRepeatedAcknowledgements()
 	return s.client.Flush()
-}
-
-// handleNotice delivers progress messages promptly, without giving up a replay.
-func (s *session) handleNotice(current *expectation, notice wire.Message) error {
-	switch {
-	case current.getOrigin() != originClient && current.requestType != wire.Sync:
-		return nil
-	case !s.round.hasResult:
-		_, err := s.client.Write(notice)
-		return err
-	}
-	if s.client.Output = append(s.client.Output, notice...); s.round.isReplayable && len(s.client.Output) <= maxBufferedOutput {
-		return nil
-	}
-	return s.streamOutput()
 }
 
 // handleError schedules a retry, or passes the error to the client.
@@ -286,6 +262,10 @@ func (s *session) handleError(current *expectation, message wire.Message) error 
 	}
 	s.stopCopy()
 	s.undoStatementChanges(current.undoLength)
+	if failure.Code == pgerrcode.InvalidSQLStatementName && strings.Contains(failure.Message, pool.StatementPrefix) {
+		// A function can have run DEALLOCATE ALL.
+		s.backend.ForgetAllPrepared()
+	}
 	refusal, isRefusal := fence.ParseRefusal(failure)
 	switch {
 	case current.replacement != nil && (failure.Code == pgerrcode.SyntaxError || failure.Code == pgerrcode.InFailedSQLTransaction):
@@ -312,9 +292,6 @@ func (s *session) handleError(current *expectation, message wire.Message) error 
 	case current.script != nil && failure.Position > 0:
 		message = replacePosition(message, current.script.getOriginalPosition(int(failure.Position)))
 	}
-	if s.round.hasUncheckedResult {
-		s.client.Output, s.round.hasUncheckedResult = s.client.Output[:s.round.uncheckedOffset], false
-	}
 	s.transaction.isBeginFailed = s.transaction.isBeginFailed || current.source == originBegin
 	s.recordFailure(failure)
 	s.client.Output = append(s.client.Output, message...)
@@ -340,11 +317,16 @@ func (s *session) skipExpectations(index int) int {
 	if count := slices.IndexFunc(skipped, func(e expectation) bool { return e.requestType == wire.Sync }); count >= 0 {
 		skipped = skipped[:count]
 	}
+	s.forgetParsed(skipped)
+	return index + len(skipped)
+}
+
+// forgetParsed records that the backend has not prepared the statements of skipped messages.
+func (s *session) forgetParsed(skipped []expectation) {
 	for _, dropped := range skipped {
 		if dropped.parsed != nil {
 			s.backend.ForgetPrepared(dropped.parsed.Name)
 			s.backend.Unnamed = nil
 		}
 	}
-	return index + len(skipped)
 }

@@ -29,11 +29,12 @@ const (
 type retryReason string
 
 const (
-	retryHeld        retryReason = "held"
-	retryRefused     retryReason = "refused"
-	retryRerouted    retryReason = "rerouted"
-	retryUnavailable retryReason = "unavailable"
-	retryOnPrimary   retryReason = "standby"
+	retryHeld           retryReason = "held"
+	retryRefused        retryReason = "refused"
+	retryRerouted       retryReason = "rerouted"
+	retryUnavailable    retryReason = "unavailable"
+	retryOnPrimary      retryReason = "standby"
+	retryOnOtherBackend retryReason = "hand_over"
 )
 
 // retry says why an attempt did not serve its request.
@@ -65,11 +66,25 @@ type waitState struct {
 	cell         domain.CellName
 	isCutover    bool
 	needsPrimary bool
+	// deliveredCount is the number of acknowledgements that the client has received before a notice.
+	deliveredCount int
+	// needsSeparateHandOver gives a hand-over its own round trip, so that its error can be reported.
+	needsSeparateHandOver bool
+	// refusedBackendCount counts the hand-overs that have failed, since firstRefusal.
+	refusedBackendCount int
+	firstRefusal        time.Time
 	// failure ends the next attempt as soon as it needs a backend.
 	failure *pgconn.PgError
 }
 
 func (w *waitState) hasWaited() bool { return !w.start.IsZero() }
+
+func (w *waitState) recordRefusedBackend() {
+	if w.refusedBackendCount == 0 {
+		w.firstRefusal = time.Now()
+	}
+	w.refusedBackendCount++
+}
 
 func (w *waitState) hasFailed() bool { return w.failure != nil }
 
@@ -92,7 +107,7 @@ func (s *session) runWithRetries(attempt func() error) error {
 	s.undoLog = s.undoLog[:0]
 	defer s.finishWait()
 	for {
-		s.round = round{isReplayable: !saved.isStarted && !s.isPinned, mayCommit: saved.isStarted && !saved.isExplicit}
+		s.round = round{isReplayable: !saved.isStarted && !s.isPinned, mayCommit: saved.isStarted && !saved.isExplicit, repeatedCount: s.wait.deliveredCount}
 		if err := ignoreInterruption(attempt()); err != nil {
 			if err = s.handleLostBackend(err); err != nil {
 				return err
@@ -193,6 +208,9 @@ func (s *session) waitBeforeRetry(failed retry) {
 	retryCount.WithLabelValues(string(failed.reason)).Inc()
 	if failed.reason == retryOnPrimary {
 		s.wait.needsPrimary = true
+		return
+	}
+	if failed.reason == retryOnOtherBackend {
 		return
 	}
 	if !s.wait.hasWaited() {

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/cellshift/cellshift/internal/apiclient"
+	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/auth"
 	"github.com/cellshift/cellshift/internal/router/pool"
@@ -43,6 +44,8 @@ type Config struct {
 	BufferTimeout time.Duration
 	// QueueTimeout limits how long a statement waits for a connection of an exhausted pool.
 	QueueTimeout time.Duration
+	// DefaultCell serves connections that name no tenant. If it is empty, they can only read the system catalogs.
+	DefaultCell domain.CellName
 	// ClientTLS, if not nil, is required of every client.
 	ClientTLS *tls.Config
 	CellTLS   pool.TLSOptions

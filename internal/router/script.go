@@ -30,7 +30,7 @@ type scriptEdit struct {
 // sendScript sends a Query with a guard in its text for each transaction. The guard follows
 // BEGIN and SET, because those must precede the transaction's first snapshot.
 func (s *session) sendScript(sql string, statements []sqlscan.Statement) error {
-	err := s.admitScript(statements)
+	err := s.admitScript(sql, statements)
 	if err != nil {
 		if last := findLastControl(statements); last == sqlscan.KindBegin && s.backend == nil && s.round.failure != nil {
 			// The client's next statements must not commit by themselves.
@@ -56,9 +56,9 @@ func (s *session) sendScript(sql string, statements []sqlscan.Statement) error {
 		readsTypes = readsTypes || info.Flags.Has(sqlscan.FlagReadsTypes)
 		if info.Kind == sqlscan.KindSetTenant {
 			edited.edits = append(edited.edits, scriptEdit{info.Start, info.End, tenantPlaceholderSQL})
-		} else if s.needsTenantCheck(info) {
-			edited.edits = append(edited.edits, scriptEdit{info.End, info.End, "\n;" + tenantCheckStatement.SQL})
-			edited.results = append(edited.results, originTenantCheck)
+		} else if assignment := s.formatStartupAssignment(info); assignment != "" {
+			edited.edits = append(edited.edits, scriptEdit{info.End, info.End, "\n;" + assignment})
+			edited.results = append(edited.results, originRouter)
 		}
 	}
 	s.backend.Output, s.backend.Unnamed = edited.appendQuery(s.backend.Output), nil
@@ -74,7 +74,7 @@ func (s *session) hasScannableEncoding() bool {
 }
 
 // admitScript applies the script's changes of tenant, checks its statements, and attaches a backend.
-func (s *session) admitScript(statements []sqlscan.Statement) error {
+func (s *session) admitScript(sql string, statements []sqlscan.Statement) error {
 	t := &s.transaction
 	if t.isFailed && s.backend == nil && statements[0].Kind == sqlscan.KindRollback {
 		s.endTransaction()
@@ -85,7 +85,10 @@ func (s *session) admitScript(statements []sqlscan.Statement) error {
 		var err error
 		switch {
 		case info.Kind != sqlscan.KindSetTenant:
-			err = s.checkStatement(info, accessesData)
+			err = s.resolveTenant(info, sql[info.Start:info.End], nil, !isPrelude)
+			if err == nil {
+				err = s.checkStatement(info)
+			}
 		case isPrelude:
 			err = s.setTenant(info)
 		default:

@@ -1,13 +1,16 @@
 package router
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/router/auth"
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/routes"
@@ -25,6 +28,8 @@ type session struct {
 	user   *auth.User
 	cancel cancelState
 
+	// cell serves the session while it has no tenant. It is empty if the session is then restricted to the catalogs.
+	cell            domain.CellName
 	startupTenant   *routes.Tenant
 	startupSettings *pool.Settings
 	settings        *pool.Settings
@@ -39,6 +44,11 @@ type session struct {
 	attachment
 	// isPinned means that the backend holds session state, and stays attached.
 	isPinned bool
+	// hasHiddenSettings means that the backend can have a setting whose name the router does not know.
+	hasHiddenSettings bool
+	poolClient        pool.Client
+	// shutdown ends when the router is told to stop.
+	shutdown context.Context
 
 	request     request
 	transaction transaction
@@ -72,37 +82,77 @@ type round struct {
 	isGuarded      bool
 	hasSentGuard   bool
 	hasPassedGuard bool
-	// hasResult means that the output has a CommandComplete.
-	hasResult bool
 	// isComplete means that the client expects ReadyForQuery.
 	isComplete bool
 	// hasStandbyBarrier means that the standby has caught up since the request arrived.
 	hasStandbyBarrier bool
-	// hasUncheckedResult means that the output from uncheckedOffset on must not reach a client without a tenant yet.
-	hasUncheckedResult bool
-	uncheckedOffset    int
+	// acknowledgementCount counts those that preceded a notice. repeatedCount is how many more the client has from earlier attempts.
+	acknowledgementCount, repeatedCount int
 	// undoLength is the length of the undo log before the message that is being translated.
 	undoLength int
 	failure    *pgconn.PgError
 	retry      retry
 }
 
-func newSession(r *Router, conn net.Conn) *session {
-	return &session{router: r, client: wire.NewConn(conn, maxLoginMessageSize), cancel: cancelState{requests: make(chan struct{}, 1)}}
+func newSession(shutdown context.Context, r *Router, conn net.Conn) *session {
+	s := &session{router: r, shutdown: shutdown, client: wire.NewConn(conn, maxLoginMessageSize), cancel: cancelState{requests: make(chan struct{}, 1)}}
+	s.poolClient.Interrupt = func() { _ = conn.SetReadDeadline(time.Now()) }
+	return s
+}
+
+// interruptRead makes the session's current or next read from the client fail with a timeout.
+func (s *session) interruptRead() { s.poolClient.Interrupt() }
+
+// waitForRequest returns when a message begins to arrive. Until then it serves the pool and a pinned backend.
+func (s *session) waitForRequest() error {
+	for {
+		var err error
+		switch t := &s.transaction; {
+		case s.shutdown.Err() != nil && !s.client.HasInput():
+			return newShutdownError()
+		case s.poolClient.HasLostState():
+			return newLostStateError()
+		case s.poolClient.IsRecalled() && !t.isExplicit:
+			if err := s.serveRecall(); err != nil {
+				return err
+			}
+			continue
+		case s.isPinned:
+			err = s.waitWhilePinned()
+		default:
+			_, _, err = s.client.PeekHeader()
+		}
+		if !isTimeout(err) {
+			return err
+		}
+		_ = s.client.SetReadDeadline(time.Time{})
+	}
+}
+
+// peekClientMessage ignores an interruption by the pool, which the request's own use of the pool serves.
+func (s *session) peekClientMessage() (wire.Message, error) {
+	for {
+		message, err := s.client.PeekMessage()
+		if !isTimeout(err) {
+			return message, err
+		}
+		_ = s.client.SetReadDeadline(time.Time{})
+		if s.shutdown.Err() != nil {
+			return nil, newShutdownError()
+		}
+	}
 }
 
 // serveRequests returns the reason for which the session ends.
 func (s *session) serveRequests() error {
 	translate := s.translateRequest
 	for {
-		if s.isPinned {
-			if err := s.relayNotifications(); err != nil {
-				return err
-			}
-		}
 		if !s.client.HasInput() {
 			// Only a request that was queued behind a waiting one shares its timeout.
 			s.wait.inherited = 0
+		}
+		if err := s.waitForRequest(); err != nil {
+			return err
 		}
 		if err := s.readRequest(); err != nil {
 			return err
@@ -122,7 +172,7 @@ func (s *session) readRequest() error {
 	s.request = request{frames: wire.ResetBuffer(s.request.frames)}
 	executeCount, hasFlush := 0, false
 	for len(s.request.frames) < maxRequestSize && (!hasFlush || s.client.HasInput()) {
-		message, err := s.client.PeekMessage()
+		message, err := s.peekClientMessage()
 		if err != nil {
 			return err
 		}
@@ -233,6 +283,7 @@ func (s *session) finishRound() error {
 		}
 		s.client.Output = wire.AppendMessage(s.client.Output, wire.ReadyForQuery, status)
 	}
+	s.dropRepeatedAcknowledgements()
 	// The responses are valid even if the session cannot continue.
 	if err := s.client.Flush(); err != nil {
 		return err
@@ -241,7 +292,7 @@ func (s *session) finishRound() error {
 }
 
 func (s *session) setSettings(settings *pool.Settings) {
-	s.settings, s.allowsStandbyReads = settings, isEnabled(settings.Values[standbySetting])
+	s.settings, s.allowsStandbyReads = settings, sqlscan.IsTrue(settings.Values[standbySetting])
 }
 
 // reportParameters tells the client the values that differ from those it knows.

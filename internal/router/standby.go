@@ -17,7 +17,7 @@ const standbySetting = "cellshift.standby_reads"
 const standbyQueueTimeout = 250 * time.Millisecond
 
 // primaryFlags mark statements that need the primary, or whose effects outlive the transaction.
-const primaryFlags = sqlscan.FlagNeedsPrimary | sqlscan.FlagMayPin | sqlscan.FlagChangesSettings
+const primaryFlags = sqlscan.FlagNeedsPrimary | sqlscan.FlagMayPin | sqlscan.FlagHidesSettingName | sqlscan.FlagChangesSettings
 
 // selectStandby returns a standby for a read-only transaction or a single query, or nil for the primary.
 func (s *session) selectStandby(group *pool.Group, info *sqlscan.Statement) *pool.Server {

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/router/auth"
 	"github.com/cellshift/cellshift/internal/router/pool"
+	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
 
@@ -34,54 +36,63 @@ const (
 // serveClient runs a connection to its end. When ctx ends, the session ends at its next read.
 func (r *Router) serveClient(ctx context.Context, conn net.Conn) {
 	clientConnections.Set(float64(r.clientCount.Add(1)))
-	s := newSession(r, conn)
+	s := newSession(ctx, r, conn)
 	defer func() {
 		// A defect that one client triggers must not end the others' sessions.
 		if cause := recover(); cause != nil {
 			sessionPanics.Inc()
 			slog.Error("session panicked", "cause", cause, "stack", string(debug.Stack()))
 			s.discardBackend()
+			s.endLease()
 		}
 		r.cancelKeys.removeSession(s)
 		_ = s.client.Close()
 		clientConnections.Set(float64(r.clientCount.Add(-1)))
 	}()
-	defer context.AfterFunc(ctx, func() { _ = conn.SetReadDeadline(time.Now()) })()
+	defer context.AfterFunc(ctx, s.interruptRead)()
 	defer context.AfterFunc(r.ctx, func() { _ = conn.Close() })()
 
 	timeout := time.AfterFunc(loginTimeout, func() { _ = conn.Close() })
-	err := s.logIn()
+	parameters, err := s.authenticateClient()
 	timeout.Stop()
+	if err == nil {
+		err = s.startSession(parameters)
+	}
 	if err == nil {
 		err = s.serveRequests()
 	}
 	if ctx.Err() != nil && isTimeout(err) {
-		err = newFatalError(pgerrcode.AdminShutdown, "terminating connection because the router is shutting down")
+		err = newShutdownError()
 	}
 	s.endSession(err)
 }
 
-func (s *session) logIn() error {
+// authenticateClient returns the client's startup parameters.
+func (s *session) authenticateClient() (map[string]string, error) {
 	parameters, err := s.readStartupParameters()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if limit := s.router.config.MaxClientCount; s.router.clientCount.Load() > int64(limit) {
-		return newFatalError(pgerrcode.TooManyConnections, "the router has reached its limit of %d client connections", limit)
+		return nil, newFatalError(pgerrcode.TooManyConnections, "the router has reached its limit of %d client connections", limit)
 	}
-	if err := s.authenticateUser(parameters["user"]); err != nil {
-		return err
-	}
+	return parameters, s.authenticateUser(parameters["user"])
+}
+
+func (s *session) startSession(parameters map[string]string) error {
 	s.client.MaxMessageSize = s.router.config.MaxMessageSize
-	key, settings, err := parseStartupParameters(parameters)
+	options, err := parseStartupParameters(parameters)
 	if err != nil {
 		return err
 	}
-	s.startupSettings = pool.NewSettings(settings)
+	s.cell, s.startupSettings = cmp.Or(options.cell, s.router.config.DefaultCell), pool.NewSettings(options.settings)
+	for name := range options.settings {
+		s.router.pools.SettingNames.AddNames(sqlscan.AppendSettingNames(nil, name))
+	}
 	s.setSettings(s.startupSettings)
-	if key != "" {
+	if options.tenantKey != "" {
 		var failure *pgconn.PgError
-		if s.startupTenant, failure = s.findTenant(key); failure != nil {
+		if s.startupTenant, failure = s.findTenant(options.tenantKey); failure != nil {
 			return makeFatal(failure)
 		}
 	}
@@ -206,25 +217,27 @@ func (s *session) reportLoginParameters() error {
 	if err != nil {
 		return err
 	}
+	group.Catalog.Refresh()
 	if parameters, ok := group.FindLoginParameters(s.settings); ok {
 		s.reportParameters(parameters)
 		return nil
 	}
+	s.wait.needsSeparateHandOver = true
 	if err := s.attachBackend(nil); err != nil {
 		return err
 	}
 	s.group.StoreLoginParameters(s.settings, s.backend.Parameters)
 	s.reportParameters(s.backend.Parameters)
-	s.releaseBackend()
+	s.backend.Relinquish()
+	s.backend = nil
 	return nil
 }
 
 // endSession tells the client why the session ends, if it can still hear it, and gives up the backend.
 func (s *session) endSession(cause error) {
 	s.abandonBackend()
-	if s.isPinned {
-		pinnedSessions.Dec()
-	}
+	s.endLease()
+	s.setPinned(false)
 	if errors.Is(cause, wire.ErrMessageLength) {
 		cause = newFatalError(pgerrcode.ProtocolViolation, "%v", cause)
 	}

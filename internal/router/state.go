@@ -2,78 +2,166 @@ package router
 
 import (
 	"maps"
-	"slices"
-	"strings"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
 
-const maxSettingNameLength = 200
+// allEffects makes recordSessionState read every kind of state.
+const allEffects = sqlscan.FlagChangesSettings | sqlscan.FlagMayPin
 
-// finishBackendRound takes over the session state that an ended transaction has left on its backend,
+// finishBackendRound records the session state that an ended transaction is known to have left on its backend,
 // and releases the backend unless some of that state cannot be carried to another.
 func (s *session) finishBackendRound() error {
+	t := &s.transaction
+	if s.backend.Parameters.Hash != s.parameters.Hash {
+		// A reported parameter also reveals a change that a function has made.
+		t.effects |= sqlscan.FlagChangesSettings
+	}
 	isIdle := s.backend.Status == wire.StatusIdle
 	if isIdle {
-		if err := s.captureSessionState(); err != nil {
-			s.discardBackend()
-			return newLostBackendError(err, false)
+		if t.effects.Has(sqlscan.FlagChangesCatalog) {
+			s.group.Catalog.Invalidate()
+		}
+		if !t.isAborted && t.effects.Has(sqlscan.FlagDefault) {
+			s.hasHiddenSettings = false
+		}
+		s.hasHiddenSettings = s.hasHiddenSettings || t.effects.Has(sqlscan.FlagHidesSettingName)
+		if err := s.recordSessionState(t.effects, t.customSettings); err != nil {
+			return err
 		}
 	}
+	s.relayBackendReports()
+	if isIdle && !s.isPinned {
+		s.releaseBackend(false)
+	}
+	return nil
+}
+
+func (s *session) relayBackendReports() {
 	s.reportParameters(s.backend.Parameters)
 	s.client.Output = append(s.client.Output, s.backend.Notifications...)
 	s.backend.Notifications = nil
-	if isIdle && !s.isPinned {
-		s.releaseBackend()
-	}
-	return nil
 }
 
-// captureSessionState asks the server for the facts. The statements' flags only say when that is necessary.
-func (s *session) captureSessionState() error {
-	effects := s.transaction.effects
-	if effects.Has(sqlscan.FlagChangesSettings) {
-		if err := s.captureSettings(); err != nil {
-			return err
+// recordSessionState asks an idle backend for the state that effects can have changed. An error ends the session.
+func (s *session) recordSessionState(effects sqlscan.Flags, customSettings []string) error {
+	var err error
+	wasPinned := s.isPinned
+	if !wasPinned && effects.Has(sqlscan.FlagMayPin|sqlscan.FlagHidesSettingName) || wasPinned && effects.Has(sqlscan.FlagMayUnpin|sqlscan.FlagDefault) {
+		hasState := s.hasHiddenSettings
+		if !hasState {
+			hasState, err = s.backend.HasPinningState()
+		}
+		s.setPinned(hasState)
+	}
+	// EXECUTE and cursors can change settings while the session is pinned.
+	if err == nil && (effects.Has(sqlscan.FlagChangesSettings) || wasPinned && !s.isPinned) {
+		var settings *pool.Settings
+		settings, err = s.backend.RecordSettings(customSettings, s.startupSettings)
+		if err == nil {
+			s.setSettings(settings)
 		}
 	}
-	if !s.isPinned && effects.Has(sqlscan.FlagMayPin) || s.isPinned && effects.Has(sqlscan.FlagMayUnpin) {
-		hasState, err := s.backend.HasSessionState()
-		if err != nil {
-			return err
-		}
-		if hasState && !s.isPinned {
-			pinnedSessions.Inc()
-		} else if !hasState && s.isPinned {
-			pinnedSessions.Dec()
-		}
-		s.isPinned = hasState
-	}
-	return nil
-}
-
-func (s *session) captureSettings() error {
-	names := slices.AppendSeq(slices.Clone(s.transaction.customSettings), maps.Keys(s.settings.Values))
-	names = slices.DeleteFunc(names, func(name string) bool {
-		return !strings.Contains(name, ".") || name == sqlscan.TenantSetting
-	})
-	slices.Sort(names)
-	s.backend.InvalidateSettings()
-	assigned, err := s.backend.ReadSettings(slices.Compact(names))
 	if err != nil {
+		s.discardBackend()
+		return newLostBackendError(err, false)
+	}
+	return nil
+}
+
+func (s *session) setPinned(isPinned bool) {
+	if isPinned && !s.isPinned {
+		pinnedSessions.Inc()
+	} else if !isPinned && s.isPinned {
+		pinnedSessions.Dec()
+	}
+	s.isPinned = isPinned
+}
+
+// settleLease records the state of the client's last backend, if that is necessary before a request
+// to next. The backend is then attached, and the session is pinned if the state cannot be carried.
+func (s *session) settleLease(next *pool.Pool) error {
+	own := s.poolClient.Settle(next)
+	if own != nil {
+		s.backend, s.group, s.isSynchronized = own, own.GetGroup(), true
+	}
+	// The pool's interruption has been served, and must not end a later read.
+	_ = s.client.SetReadDeadline(time.Time{})
+	if s.poolClient.HasLostState() {
+		return newLostStateError()
+	}
+	if own == nil {
+		return nil
+	}
+	if err := s.recordSessionState(allEffects, nil); err != nil {
 		return err
 	}
-	// RESET returns a setting to its startup value, which the backend does not know.
-	values := maps.Clone(s.startupSettings.Values)
-	maps.Copy(values, assigned)
-	s.setSettings(pool.NewSettings(values))
-	return s.backend.ApplySettings(s.settings)
+	if s.isPinned && own.IsStandby {
+		return newFatalError(pgerrcode.ReadOnlySQLTransaction, "a function has created session state on a standby, where it cannot be kept")
+	}
+	return nil
 }
 
-// recordParameter handles a ParameterStatus, which also reveals some changes made inside functions.
-func (s *session) recordParameter(message wire.Message) {
-	s.backend.RecordParameter(message)
-	s.transaction.effects |= sqlscan.FlagChangesSettings
+// serveRecall records the state of a backend that the pool has reserved for the idle client.
+func (s *session) serveRecall() error {
+	if err := s.settleLease(nil); err != nil || s.backend == nil {
+		return err
+	}
+	s.relayBackendReports()
+	if !s.isPinned {
+		s.releaseBackend(true)
+	}
+	return s.client.Flush()
+}
+
+// endLease releases the locks and temporary objects of a client that has disconnected.
+func (s *session) endLease() {
+	own := s.poolClient.Settle(nil)
+	if own == nil {
+		return
+	}
+	if hasState, err := own.HasPinningState(); hasState || err != nil {
+		own.Discard()
+	} else {
+		own.Relinquish()
+	}
+}
+
+func newLostStateError() *pgconn.PgError {
+	failure := newFatalError(pgerrcode.ConnectionFailure, "the connection to the cell that held the state of this session was lost")
+	failure.Detail = "A function can have changed a setting, taken a session lock or created a temporary object on it."
+	return addHint(failure, "Reconnect.")
+}
+
+// formatStartupAssignment returns the query that must follow a statement which resets settings, or "".
+// On a direct connection they return to the client's startup values, but a backend was opened without those.
+func (s *session) formatStartupAssignment(info *sqlscan.Statement) string {
+	if info.Argument == "" || info.Kind != sqlscan.KindSetup && info.Kind != sqlscan.KindSession {
+		return ""
+	}
+	values := maps.Clone(s.startupSettings.Values)
+	maps.DeleteFunc(values, func(name, _ string) bool {
+		if info.Argument != sqlscan.AllSettings {
+			return name != info.Argument
+		}
+		// RESET ALL leaves these, and DISCARD ALL does not.
+		return info.Kind == sqlscan.KindSetup && (name == "role" || name == "session_authorization")
+	})
+	if len(values) == 0 {
+		return ""
+	}
+	return pool.FormatAssignment(values, info.Flags.Has(sqlscan.FlagLocal))
+}
+
+// restoreStartupSettings queues formatStartupAssignment's query, if there is one.
+func (s *session) restoreStartupSettings(info *sqlscan.Statement) {
+	if sql := s.formatStartupAssignment(info); sql != "" {
+		s.sendInternal(pool.NewInternalStatement(sql), noArguments, originRouter)
+	}
 }

@@ -106,7 +106,7 @@ func (c *statement) hasUserTypes() bool {
 // newInternalStatement returns a statement without parameters that only the router binds.
 func (s *session) newInternalStatement(sql string) *pool.Statement {
 	created := &pool.Statement{SQL: sql}
-	created.AssignName(internalScope + s.settings.Scope)
+	created.AssignName(pool.InternalScope + s.settings.Scope)
 	return created
 }
 

@@ -1,12 +1,8 @@
 package router
 
 import (
-	"errors"
-
 	"github.com/jackc/pgerrcode"
-	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/routes"
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
@@ -82,8 +78,11 @@ func (s *session) recordExecution(info *sqlscan.Statement, sql string) {
 		t.isReadOnly = t.isReadOnly || info.Flags.Has(sqlscan.FlagReadOnly)
 		// ROLLBACK TO SAVEPOINT undoes the guard's settings.
 		s.round.isGuarded = false
-		if t.isStarted = t.isStarted || len(t.prelude) == maxPreludeLength; !t.isStarted {
+		if t.isStarted = t.isStarted || len(t.prelude) >= maxPreludeLength; !t.isStarted {
 			t.prelude = append(t.prelude, s.newInternalStatement(sql))
+			if assignment := s.formatStartupAssignment(info); assignment != "" {
+				t.prelude = append(t.prelude, pool.NewInternalStatement(assignment))
+			}
 		}
 	case sqlscan.KindCommit, sqlscan.KindRollback:
 		s.round.mayCommit = s.round.mayCommit || info.Kind == sqlscan.KindCommit
@@ -105,6 +104,9 @@ func isLocal(info *sqlscan.Statement) bool {
 func (s *session) executeLocally(info *sqlscan.Statement, sql string) (isHandled bool, err error) {
 	t := &s.transaction
 	var tag string
+	if err := s.applyTenantComment(info, false); err != nil {
+		return true, err
+	}
 	switch {
 	case info.Kind == sqlscan.KindSetTenant:
 		tag, err = "SET", s.setTenant(info)
@@ -146,70 +148,4 @@ func (s *session) requireUsableTransaction() error {
 		return s.failStatement(newError(pgerrcode.InFailedSQLTransaction, "current transaction is aborted, commands ignored until end of transaction block"))
 	}
 	return nil
-}
-
-// setTenant serves SET cellshift.tenant. A transaction that has not accessed data follows to the new tenant's cell.
-func (s *session) setTenant(info *sqlscan.Statement) error {
-	if err := s.requireUsableTransaction(); err != nil {
-		return err
-	}
-	t := &s.transaction
-	var tenant *routes.Tenant
-	var failure *pgconn.PgError
-	switch {
-	case info.Flags.Has(sqlscan.FlagInvalidTenant):
-		failure = newError(pgerrcode.SyntaxError, "SET %s takes one string, number or name", sqlscan.TenantSetting)
-	case info.Flags.Has(sqlscan.FlagDefault):
-		tenant = s.startupTenant
-	case info.Argument != "":
-		tenant, failure = s.findTenant(info.Argument)
-	}
-	if failure == nil && tenant != t.tenant {
-		failure = s.checkTenantChange(tenant)
-	}
-	if failure != nil {
-		// A client that ignores the error must not continue as the previous tenant.
-		if !info.Flags.Has(sqlscan.FlagLocal) {
-			t.pendingTenant, t.previousTenant = nil, nil
-		}
-		return s.failStatement(failure)
-	}
-	if tenant != t.tenant && !s.isPinned {
-		s.abandonBackend()
-		s.wait.cell = ""
-	}
-	if t.tenant, s.round.isGuarded = tenant, false; !info.Flags.Has(sqlscan.FlagLocal) {
-		t.pendingTenant = tenant
-	}
-	return nil
-}
-
-func (s *session) checkTenantChange(tenant *routes.Tenant) *pgconn.PgError {
-	switch {
-	case s.transaction.isStarted:
-		return newError(pgerrcode.ActiveSQLTransaction, "%s cannot change in a transaction that has accessed data", sqlscan.TenantSetting)
-	case s.isPinned && tenant != nil && tenant.GetRoute().Cell != s.group.Address.Name:
-		return addHint(newError(pgerrcode.ObjectNotInPrerequisiteState, "tenant %q is on another cell than the state of this session", tenant.Key),
-			"Run DISCARD ALL first.")
-	default:
-		return nil
-	}
-}
-
-func (s *session) findTenant(key string) (*routes.Tenant, *pgconn.PgError) {
-	if tenant := s.router.routes.GetTenant(domain.TenantKey(key)); tenant != nil {
-		return tenant, nil
-	}
-	tenant, err := s.router.routes.FindTenant(s.router.ctx, domain.TenantKey(key))
-	switch {
-	case errors.Is(err, routes.ErrUnknownTenant):
-		return nil, addHint(newError(pgerrcode.InvalidCatalogName, "tenant %q is not registered", key),
-			"Spell the key as PostgreSQL prints it. Register a new tenant with `cellshift tenant create`.")
-	case errors.As(err, new(*routes.AmbiguousTenantError)):
-		return nil, newError(pgerrcode.SQLServerRejectedEstablishmentOfSQLConnection, "%s", err)
-	case err != nil:
-		return nil, newError(pgerrcode.CannotConnectNow, "the route of tenant %q is not cached, and the controllers are unreachable", key)
-	default:
-		return tenant, nil
-	}
 }

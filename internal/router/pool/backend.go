@@ -9,12 +9,10 @@ import (
 	"net/url"
 	"os"
 	"time"
-	"unique"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/auth"
 	"github.com/cellshift/cellshift/internal/router/wire"
@@ -58,11 +56,20 @@ type Backend struct {
 	pool       *Pool
 	host       string
 	cancel     pgproto3.CancelRequest
-	settings   unique.Handle[string]
+	generation uint64
 	prepared   map[string]*Prepared
 	useCount   uint64
-	tenant     domain.TenantKey
 	releasedAt time.Time
+	// settings are those that were last assigned or recorded.
+	settings    *Settings
+	fingerprint fingerprint
+	handOver    handOver
+
+	// share is that of the tenant whose client holds the backend, or nil.
+	share *tenantShare
+	// lease is nil if no client needs the backend's state. previousLease is the one that a hand-over is ending.
+	lease, previousLease *lease
+	needsHandOver        bool
 }
 
 func openBackend(ctx context.Context, target endpoint) (*Backend, error) {
@@ -96,13 +103,19 @@ func openBackend(ctx context.Context, target endpoint) (*Backend, error) {
 	backend := &Backend{
 		Conn: wire.NewConn(hijacked.Conn, maxBackendMessageSize), Status: hijacked.TxStatus, host: target.host,
 		cancel:   pgproto3.CancelRequest{ProcessID: hijacked.PID, SecretKey: hijacked.SecretKey},
-		settings: DefaultSettings.script, prepared: map[string]*Prepared{},
+		settings: DefaultSettings, prepared: map[string]*Prepared{},
 	}
 	for name, value := range hijacked.ParameterStatuses {
 		backend.setParameter(name, value)
 	}
 	return backend, nil
 }
+
+// GetGroup returns the group of the backend's pool.
+func (b *Backend) GetGroup() *Group { return b.pool.catalog.group }
+
+// CanServe reports whether the backend belongs to server.
+func (b *Backend) CanServe(server *Server) bool { return b.pool == server.Pool }
 
 // RecordParameter applies a ParameterStatus message.
 func (b *Backend) RecordParameter(message wire.Message) {
@@ -141,9 +154,14 @@ func (b *Backend) syncPipeline() error {
 	return err
 }
 
+// startTimeout closes the backend after queryTimeout, unless the result is stopped.
+func (b *Backend) startTimeout() *time.Timer {
+	return time.AfterFunc(queryTimeout, func() { _ = b.Close() })
+}
+
 // readUntilReady also records the signature of described, if that is not nil.
 func (b *Backend) readUntilReady(described *Prepared) (rows [][]string, failure error) {
-	timeout := time.AfterFunc(queryTimeout, func() { _ = b.Close() })
+	timeout := b.startTimeout()
 	defer timeout.Stop()
 	if err := b.Flush(); err != nil {
 		return nil, err

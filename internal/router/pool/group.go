@@ -29,6 +29,7 @@ const (
 type Group struct {
 	Address *routes.Cell
 	Types   TypeCatalog
+	Catalog StateCatalog
 
 	cancel      context.CancelFunc
 	servers     []*Server
@@ -38,6 +39,10 @@ type Group struct {
 	mutex           sync.Mutex
 	primaryTimeline uint64
 	loginParameters map[string]Parameters
+
+	probeMutex  sync.Mutex
+	probe       probe
+	probeUsedAt time.Time
 }
 
 // Server is one host of a cell.
@@ -53,13 +58,14 @@ type Server struct {
 	monitorError      atomic.Pointer[error]
 }
 
-func newGroup(ctx context.Context, address *routes.Cell, user *auth.User, limits Limits, tls TLSOptions) *Group {
+func newGroup(ctx context.Context, address *routes.Cell, user *auth.User, limits Limits, tls TLSOptions, names *SettingNames) *Group {
 	ctx, cancel := context.WithCancel(ctx)
 	group := &Group{Address: address, cancel: cancel, loginParameters: map[string]Parameters{}}
-	group.Types.group = group
+	group.Types.group, group.Catalog.group, group.Catalog.learned = group, group, names
+	group.Catalog.code.Store(unknownCode)
 	for _, host := range address.Hosts {
 		target := endpoint{host: host, database: address.Database, user: user, tls: tls}
-		group.servers = append(group.servers, &Server{Pool: newPool(ctx, target, limits), group: group})
+		group.servers = append(group.servers, &Server{Pool: newPool(ctx, target, limits, &group.Catalog), group: group})
 	}
 	if len(group.servers) == 1 {
 		group.primary.Store(group.servers[0])
@@ -70,6 +76,9 @@ func newGroup(ctx context.Context, address *routes.Cell, user *auth.User, limits
 	}
 	return group
 }
+
+// GetGroup returns the group that the server belongs to.
+func (s *Server) GetGroup() *Group { return s.group }
 
 // GetPrimary returns the server that was last seen as the primary with the highest timeline.
 func (g *Group) GetPrimary() (*Server, error) {
@@ -127,7 +136,7 @@ func (g *Group) recordPrimary(server *Server, timeline uint64) {
 func (g *Group) FindLoginParameters(settings *Settings) (Parameters, bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	parameters, ok := g.loginParameters[settings.script.Value()]
+	parameters, ok := g.loginParameters[settings.key.Value()]
 	return parameters, ok
 }
 
@@ -140,10 +149,46 @@ func (g *Group) StoreLoginParameters(settings *Settings, parameters Parameters) 
 		clear(g.loginParameters)
 	}
 	parameters.Values = maps.Clone(parameters.Values)
-	g.loginParameters[settings.script.Value()] = parameters
+	g.loginParameters[settings.key.Value()] = parameters
+}
+
+// QueryPrimary runs the router's own SQL on a connection that no client uses.
+func (g *Group) QueryPrimary(sql string) ([][]string, error) {
+	primary, err := g.GetPrimary()
+	if err != nil {
+		return nil, err
+	}
+	g.probeMutex.Lock()
+	defer g.probeMutex.Unlock()
+	if g.probe.backend != nil && !g.probe.backend.IsSilent() {
+		g.probe.closeConnection()
+	}
+	g.probeUsedAt = time.Now()
+	return g.probe.queryRows(primary, sql)
+}
+
+func (g *Group) closeIdleProbe(timeout time.Duration) {
+	if !g.probeMutex.TryLock() {
+		return
+	}
+	defer g.probeMutex.Unlock()
+	if time.Since(g.probeUsedAt) >= timeout {
+		g.probe.closeConnection()
+	}
+}
+
+// replaceBackends gives later requests and logins the current defaults of ALTER ROLE and ALTER DATABASE.
+func (g *Group) replaceBackends() {
+	for _, server := range g.servers {
+		server.replaceBackends()
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	clear(g.loginParameters)
 }
 
 func (g *Group) closeIdle(timeout time.Duration) (openCount int) {
+	g.closeIdleProbe(min(timeout, probeIdleTimeout))
 	for _, server := range g.servers {
 		openCount += server.closeIdle(timeout)
 	}
@@ -155,6 +200,11 @@ func (g *Group) closeServers() {
 	for _, server := range g.servers {
 		server.closeBackends()
 	}
+	go func() {
+		g.probeMutex.Lock()
+		defer g.probeMutex.Unlock()
+		g.probe.closeConnection()
+	}()
 }
 
 // probe is a connection outside the pools, so that it never waits for clients.

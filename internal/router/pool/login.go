@@ -42,7 +42,7 @@ func (m *Manager) CheckLogin(ctx context.Context, address *routes.Cell, user *au
 }
 
 func logInToPrimary(ctx context.Context, target endpoint) error {
-	backend, err := openBackend(ctx, target, dialer.DialContext)
+	backend, err := openBackend(ctx, target)
 	if err != nil {
 		return err
 	}

@@ -19,6 +19,12 @@ var (
 	backendCount = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "cellshift_router_backend_connections", Help: "Open pooled connections to cells.",
 	})
+	handOverCount = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "cellshift_router_hand_overs_total", Help: "Resets of a pooled connection for another client.",
+	})
+	recallCount = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "cellshift_router_recalls_total", Help: "Pooled connections returned to their previous client, to record its session state.",
+	})
 	dialFailureCount = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "cellshift_router_backend_dial_failures_total", Help: "Failed attempts to open a pooled connection.",
 	})
@@ -37,6 +43,8 @@ type groupKey struct {
 
 // Manager creates groups on demand, and closes those of cells whose address is obsolete.
 type Manager struct {
+	SettingNames SettingNames
+
 	ctx    context.Context
 	routes *routes.Cache
 	limits Limits
@@ -63,7 +71,7 @@ func (m *Manager) GetGroup(address *routes.Cell, user *auth.User) *Group {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.groups[key] == nil {
-		m.groups[key] = newGroup(m.ctx, address, user, m.limits, m.tls)
+		m.groups[key] = newGroup(m.ctx, address, user, m.limits, m.tls, &m.SettingNames)
 	}
 	return m.groups[key]
 }

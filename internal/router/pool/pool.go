@@ -1,5 +1,5 @@
-// Package pool owns a router's connections to cells: a pool per server and role, the
-// choice of the primary, and the barriers that make reads from a standby consistent.
+// Package pool owns a router's connections to cells: a pool per server and role, the leases that keep
+// clients apart, the choice of the primary, and the barriers that make reads from a standby consistent.
 package pool
 
 import (
@@ -16,10 +16,12 @@ const (
 	maxDialCount = 16
 	redialDelay  = 50 * time.Millisecond
 	// livenessCheckAge is the idle time after which a backend's socket is checked before use.
-	livenessCheckAge = 2 * time.Millisecond
-	// settingsSearchDepth is how many idle backends are searched for one with matching settings.
-	settingsSearchDepth = 16
-	idleTimeout         = 5 * time.Minute
+	livenessCheckAge = 10 * time.Millisecond
+	// affinityTimeout is the idle time after which a client's backend is handed over although the pool could open another.
+	affinityTimeout = 10 * time.Second
+	// recallAge is the idle time after which a client records the state of its backend, so that the loss of the backend is harmless.
+	recallAge   = 5 * time.Second
+	idleTimeout = 5 * time.Minute
 )
 
 // ErrUnavailable reports that a server cannot serve in the requested role now.
@@ -27,103 +29,151 @@ var ErrUnavailable = errors.New("server is unavailable")
 
 // Pool holds the backends of one role on one server.
 type Pool struct {
-	ctx    context.Context
-	target endpoint
-	limits Limits
+	ctx     context.Context
+	target  endpoint
+	limits  Limits
+	catalog *StateCatalog
 
-	mutex       sync.Mutex
-	backends    map[*Backend]struct{}
-	idle        []*Backend // The most recently used is last.
-	dialCount   int
-	minimumSize int
-	isDelayed   bool
-	tenantUsage map[domain.TenantKey]int
-	waiters     []*Waiter
+	mutex    sync.Mutex
+	backends map[*Backend]struct{}
+	// unleased and leased are the idle backends. The most recently used is last.
+	unleased, leased []*Backend
+	activeCount      int
+	shares           map[domain.TenantKey]*tenantShare
+	// waitingShares are served in rotation.
+	waitingShares []*tenantShare
+	// generation increases when the defaults of a new session change.
+	generation    uint64
+	dialCount     int
+	minimumSize   int
+	isDelayed     bool
+	hasDialFailed bool
 }
 
 // Limits bound a pool.
 type Limits struct {
 	// Size is the most backends that the pool opens.
 	Size int
-	// TenantSize is the most that one tenant holds at a time.
+	// TenantSize is the most that one tenant holds at a time. The limit falls in proportion as other tenants use the pool.
 	TenantSize int
 }
 
-// Waiter is a queued request for a backend.
-type Waiter struct {
-	// Done is closed when the request has succeeded or failed.
-	Done chan struct{}
-
-	tenant  domain.TenantKey
-	backend *Backend
-	err     error
+// Request asks for a backend.
+type Request struct {
+	Client *Client
+	Tenant domain.TenantKey
+	// IsUrgent marks a request that has already waited. It precedes its tenant's others, and waits for no new connection if a backend is idle.
+	IsUrgent bool
 }
 
-func (w *Waiter) signalDone() { close(w.Done) }
-
-func newPool(ctx context.Context, target endpoint, limits Limits) *Pool {
-	return &Pool{ctx: ctx, target: target, limits: limits, backends: map[*Backend]struct{}{}, tenantUsage: map[domain.TenantKey]int{}}
+func newPool(ctx context.Context, target endpoint, limits Limits, catalog *StateCatalog) *Pool {
+	return &Pool{
+		ctx: ctx, target: target, limits: limits, catalog: catalog,
+		backends: map[*Backend]struct{}{}, shares: map[domain.TenantKey]*tenantShare{},
+	}
 }
 
-// Acquire returns an idle backend, preferably one with the settings. Otherwise it
-// returns a waiter, which the caller must pass to FinishWait. task, unless nil, is woken when the waiter is done.
-func (p *Pool) Acquire(tenant domain.TenantKey, settings *Settings) (*Backend, *Waiter) {
+// Acquire returns the client's own backend, or another that needs a hand-over, or a waiter that the caller
+// must pass to FinishWait. If both results are nil, the client must call Settle and try again.
+func (p *Pool) Acquire(request Request) (*Backend, *Waiter) {
+	if own := request.Client.lease; own != nil && own.backend.pool != p {
+		return nil, nil
+	}
 	for {
-		backend, waiter := p.takeIdle(tenant, settings)
+		backend, waiter := p.takeIdle(request)
 		if backend == nil || time.Since(backend.releasedAt) < livenessCheckAge || backend.IsSilent() {
 			return backend, waiter
 		}
-		backend.Discard()
+		// The input is the end of the connection, or a notification for the backend's client.
+		p.mutex.Lock()
+		p.deactivateBackend(backend)
+		p.retireBackend(backend)
+		p.serveWaiters()
+		p.mutex.Unlock()
 	}
 }
 
-func (p *Pool) takeIdle(tenant domain.TenantKey, settings *Settings) (*Backend, *Waiter) {
+func (p *Pool) takeIdle(request Request) (*Backend, *Waiter) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.idle) == 0 || p.tenantUsage[tenant] >= p.limits.TenantSize {
-		waiter := &Waiter{Done: make(chan struct{}), tenant: tenant}
-		p.waiters = append(p.waiters, waiter)
-		p.startDials()
-		return nil, waiter
+	if !request.Client.isSettled() {
+		return nil, nil
 	}
-	last := len(p.idle) - 1
-	for index := last; index >= 0 && index > last-settingsSearchDepth; index-- {
-		if p.idle[index].settings == settings.script {
-			return p.assignIdle(index, tenant), nil
+	share := p.getShare(request.Tenant)
+	if p.canAdmit(share) {
+		if backend := p.assignBackend(request, share); backend != nil {
+			return backend, nil
 		}
 	}
-	return p.assignIdle(last, tenant), nil
+	return nil, p.addWaiter(request, share)
 }
 
-func (p *Pool) assignIdle(index int, tenant domain.TenantKey) *Backend {
-	backend := p.idle[index]
-	p.idle = slices.Delete(p.idle, index, index+1)
-	backend.tenant = tenant
-	p.tenantUsage[tenant]++
+// assignBackend prefers the client's own backend, then one without a client, and then the least recently used.
+func (p *Pool) assignBackend(request Request, share *tenantShare) *Backend {
+	var backend *Backend
+	own := request.Client.lease
+	switch {
+	case own != nil && own.state == leaseIdle:
+		backend = own.backend
+	case len(p.unleased) > 0:
+		backend = p.unleased[len(p.unleased)-1]
+	case len(p.leased) > 0 && (len(p.backends) >= p.limits.Size || request.IsUrgent || p.hasDialFailed || time.Since(p.leased[0].releasedAt) > affinityTimeout):
+		backend = p.leased[0]
+	default:
+		return nil
+	}
+	p.removeIdle(backend)
+	p.activateBackend(backend, share)
+	backend.grantLease(request)
 	return backend
 }
 
-// FinishWait withdraws waiter. Both results are nil if it was still queued.
-func (p *Pool) FinishWait(waiter *Waiter) (*Backend, error) {
-	select {
-	case <-waiter.Done:
-	default:
-		p.mutex.Lock()
-		p.waiters = slices.DeleteFunc(p.waiters, func(queued *Waiter) bool { return queued == waiter })
-		p.mutex.Unlock()
+func (p *Pool) removeIdle(backend *Backend) {
+	list := &p.leased
+	if backend.lease == nil {
+		list = &p.unleased
 	}
-	return waiter.backend, waiter.err
+	if index := slices.Index(*list, backend); index >= 0 {
+		*list = slices.Delete(*list, index, index+1)
+	}
 }
 
-// Release returns an idle backend without session state to its pool.
-func (b *Backend) Release() {
+// Release returns a backend without an open transaction to its pool. The client keeps its lease.
+// isRecorded means that the client has read the backend's state since its last statement.
+func (b *Backend) Release(isRecorded bool) {
 	p := b.pool
 	b.releasedAt = time.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.endUsage(b)
-	if _, isOpen := p.backends[b]; isOpen {
-		p.idle = append(p.idle, b)
+	if !b.needsHandOver {
+		b.lease.recordUse(isRecorded)
+	}
+	p.releaseBackend(b)
+}
+
+// Relinquish is Release for a client that needs none of the backend's state any more.
+func (b *Backend) Relinquish() {
+	p := b.pool
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	b.lease.setState(leaseEnded)
+	b.lease = nil
+	p.releaseBackend(b)
+}
+
+func (p *Pool) releaseBackend(backend *Backend) {
+	p.deactivateBackend(backend)
+	_, isOpen := p.backends[backend]
+	switch {
+	case !isOpen:
+		p.closeBackend(backend)
+	case backend.generation != p.generation:
+		p.retireBackend(backend)
+	case backend.lease == nil:
+		p.unleased = append(p.unleased, backend)
+	default:
+		backend.lease.setState(leaseIdle)
+		p.leased = append(p.leased, backend)
 	}
 	p.serveWaiters()
 }
@@ -133,44 +183,31 @@ func (b *Backend) Discard() {
 	p := b.pool
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.endUsage(b)
+	p.deactivateBackend(b)
 	p.closeBackend(b)
 	p.serveWaiters()
-	p.startDials()
 }
 
-func (p *Pool) endUsage(backend *Backend) {
-	if count := p.tenantUsage[backend.tenant]; count > 1 {
-		p.tenantUsage[backend.tenant] = count - 1
+// retireBackend closes a backend that no client holds and no list contains, unless its client must first record its state.
+func (p *Pool) retireBackend(backend *Backend) {
+	if backend.lease != nil && backend.lease.getRisks() != 0 {
+		p.recallLease(backend.lease)
 	} else {
-		delete(p.tenantUsage, backend.tenant)
+		p.closeBackend(backend)
 	}
 }
 
+// closeBackend also ends the lease of a backend that no client holds.
 func (p *Pool) closeBackend(backend *Backend) {
+	if backend.share == nil && backend.lease != nil {
+		backend.lease.revoke()
+		backend.lease = nil
+	}
 	if _, isOpen := p.backends[backend]; isOpen {
 		delete(p.backends, backend)
 		backendCount.Dec()
 		// Closing a TLS connection writes to it, which can block.
 		go func() { _ = backend.Close() }()
-	}
-}
-
-// serveWaiters gives idle backends to the oldest waiters whose tenants are below their limit.
-func (p *Pool) serveWaiters() {
-	for index := 0; index < len(p.waiters) && len(p.idle) > 0; {
-		waiter := p.waiters[index]
-		if p.tenantUsage[waiter.tenant] >= p.limits.TenantSize {
-			index++
-			continue
-		}
-		if index == 0 {
-			p.waiters[0], p.waiters = nil, p.waiters[1:]
-		} else {
-			p.waiters = slices.Delete(p.waiters, index, index+1)
-		}
-		waiter.backend = p.assignIdle(len(p.idle)-1, waiter.tenant)
-		waiter.signalDone()
 	}
 }
 
@@ -181,34 +218,39 @@ func (p *Pool) startDials() {
 		return
 	}
 	demand := 0
-	for _, waiter := range p.waiters {
-		if p.tenantUsage[waiter.tenant] < p.limits.TenantSize {
-			demand++
+	for _, share := range p.waitingShares {
+		if p.canAdmit(share) {
+			demand += min(len(share.waiters), p.limits.TenantSize-share.activeCount)
 		}
 	}
 	for ; p.dialCount < min(capacity, max(demand, p.minimumSize-len(p.backends))); p.dialCount++ {
-		go p.dialBackend()
+		go p.dialBackend(p.generation)
 	}
 }
 
-func (p *Pool) dialBackend() {
+func (p *Pool) dialBackend(generation uint64) {
 	backend, err := openBackend(p.ctx, p.target)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.dialCount--
+	p.hasDialFailed = err != nil
 	if err != nil {
 		p.handleDialFailure(err)
 		return
 	}
-	backend.pool, backend.releasedAt = p, time.Now()
+	backend.pool, backend.releasedAt, backend.generation = p, time.Now(), generation
 	p.backends[backend] = struct{}{}
 	backendCount.Inc()
-	if p.ctx.Err() != nil {
+	switch {
+	case p.ctx.Err() != nil:
 		p.closeBackend(backend)
 		p.failWaiters(ErrUnavailable)
 		return
+	case generation != p.generation:
+		p.closeBackend(backend)
+	default:
+		p.unleased = append(p.unleased, backend)
 	}
-	p.idle = append(p.idle, backend)
 	p.serveWaiters()
 	p.startDials()
 }
@@ -229,14 +271,7 @@ func (p *Pool) handleDialFailure(err error) {
 			p.startDials()
 		})
 	}
-}
-
-func (p *Pool) failWaiters(err error) {
-	for _, waiter := range p.waiters {
-		waiter.err = err
-		waiter.signalDone()
-	}
-	p.waiters = nil
+	p.serveWaiters()
 }
 
 // closeBackends closes every backend, also those in use, and fails the waiters.
@@ -246,8 +281,16 @@ func (p *Pool) closeBackends() {
 	for backend := range p.backends {
 		p.closeBackend(backend)
 	}
-	p.idle, p.minimumSize = nil, 0
+	p.unleased, p.leased, p.minimumSize = nil, nil, 0
 	p.failWaiters(ErrUnavailable)
+}
+
+// replaceBackends makes sure that no later request gets a backend that is open now.
+func (p *Pool) replaceBackends() {
+	p.mutex.Lock()
+	p.generation++
+	p.mutex.Unlock()
+	p.closeIdle(0)
 }
 
 // closeIdle closes the backends that have been unused for timeout, and returns how many remain open.
@@ -255,12 +298,14 @@ func (p *Pool) closeIdle(timeout time.Duration) int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.minimumSize = 0
-	p.idle = slices.DeleteFunc(p.idle, func(backend *Backend) bool {
-		isExpired := time.Since(backend.releasedAt) >= timeout || !backend.IsSilent()
-		if isExpired {
-			p.closeBackend(backend)
+	for _, backend := range slices.Concat(p.unleased, p.leased) {
+		age := time.Since(backend.releasedAt)
+		if age >= timeout || age >= recallAge && backend.lease != nil && backend.lease.getRisks() != 0 || !backend.IsSilent() {
+			p.removeIdle(backend)
+			p.retireBackend(backend)
 		}
-		return isExpired
-	})
+	}
+	p.removeUnusedShares()
+	p.serveWaiters()
 	return len(p.backends) + p.dialCount
 }

@@ -6,47 +6,75 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"unique"
 
 	"github.com/jackc/pgerrcode"
 
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/router/sqlscan"
+	"github.com/cellshift/cellshift/internal/router/wire"
 )
+
+// guardSettings are assigned by the router's guard, and are no part of a client's state.
+var guardSettings = []string{sqlscan.TenantSetting, "cellshift.max_wait_ms"}
+
+// finalSettings are assigned last and in this order, since they can make the assignment of others fail.
+var finalSettings = []string{"session_authorization", "role", "statement_timeout"}
+
+// assignments caches newAssignment by its count.
+var assignments sync.Map
 
 // Settings is an immutable set of session-level values, by lower-case name.
 type Settings struct {
 	Values map[string]string
 	// Scope is equal for settings under which SQL text has the same meaning.
 	Scope string
-	// script gives a backend exactly these settings.
-	script unique.Handle[string]
+	// key is equal for equal Values.
+	key unique.Handle[string]
+	// assignment, bound to arguments, gives these settings to a backend after RESET ALL.
+	assignment *Statement
+	arguments  []byte
 }
 
 // DefaultSettings are those of a new backend.
 var DefaultSettings = NewSettings(nil)
 
-// finalSettings are assigned last and in this order, since they can make the assignment of others fail.
-var finalSettings = []string{"session_authorization", "role", "statement_timeout"}
-
 // NewSettings takes ownership of values, which must be in UTF-8.
 func NewSettings(values map[string]string) *Settings {
-	names := slices.SortedFunc(maps.Keys(values), func(first, second string) int {
+	var pairs [][]byte
+	var scope strings.Builder
+	for _, name := range sortSettingNames(values) {
+		pairs = append(pairs, []byte(name), []byte(values[name]))
+		// Parsing depends on neither of these, and they often differ between clients.
+		if name != "application_name" && !strings.Contains(name, ".") {
+			fmt.Fprintf(&scope, "%q=%q", name, values[name])
+		}
+	}
+	assignment, isCached := assignments.Load(len(values))
+	if !isCached {
+		assignment, _ = assignments.LoadOrStore(len(values), newAssignment(len(values)))
+	}
+	arguments := wire.AppendBinaryArguments(nil, pairs...)
+	return &Settings{Values: values, Scope: scope.String(), key: unique.Make(string(arguments)), assignment: assignment.(*Statement), arguments: arguments}
+}
+
+func sortSettingNames(values map[string]string) []string {
+	return slices.SortedFunc(maps.Keys(values), func(first, second string) int {
 		if order := slices.Index(finalSettings, first) - slices.Index(finalSettings, second); order != 0 {
 			return order
 		}
 		return strings.Compare(first, second)
 	})
-	var script, scope strings.Builder
-	script.WriteString("RESET SESSION AUTHORIZATION; RESET ROLE; RESET ALL")
-	for _, name := range names {
-		assignment := fmt.Sprintf("; SELECT pg_catalog.set_config(%s, %s, false)", EncodeText(name), EncodeText(values[name]))
-		script.WriteString(assignment)
-		// Parsing depends on neither of these, and they often differ between clients.
-		if name != "application_name" && !strings.Contains(name, ".") {
-			scope.WriteString(assignment)
-		}
+}
+
+// FormatAssignment returns a query that assigns values, for the session or for its transaction.
+func FormatAssignment(values map[string]string, isLocal bool) string {
+	var calls []string
+	for _, name := range sortSettingNames(values) {
+		calls = append(calls, fmt.Sprintf("pg_catalog.set_config(%s, %s, %t)", EncodeText(name), EncodeText(values[name]), isLocal))
 	}
-	return &Settings{Values: values, Scope: scope.String(), script: unique.Make(script.String())}
+	return "SELECT " + strings.Join(calls, ", ")
 }
 
 // EncodeText returns an SQL expression for UTF-8 text that is valid under every client encoding and quoting mode.
@@ -54,75 +82,95 @@ func EncodeText(text string) string {
 	return "pg_catalog.convert_from(pg_catalog.decode('" + hex.EncodeToString([]byte(text)) + "', 'hex'), 'UTF8')"
 }
 
-// ApplySettings gives an idle backend exactly the settings. It is free if the backend has them.
-func (b *Backend) ApplySettings(settings *Settings) error {
-	if b.settings == settings.script {
-		return nil
-	}
-	b.InvalidateSettings()
-	if _, err := b.Query(settings.script.Value()); err != nil {
-		return fmt.Errorf("apply session settings: %w", err)
-	}
-	b.settings = settings.script
-	return nil
+// EncodeTextArray is EncodeText for an array. No element may contain a newline.
+func EncodeTextArray(texts []string) string {
+	return "pg_catalog.string_to_array(" + EncodeText(strings.Join(texts, "\n")) + ", pg_catalog.chr(10))"
 }
 
-// InvalidateSettings makes the next ApplySettings reset the backend.
-func (b *Backend) InvalidateSettings() { b.settings = unique.Handle[string]{} }
+// fingerprint is the result of checks.fingerprint on a backend that has exactly settings.
+type fingerprint struct {
+	checks   *handOverChecks
+	settings *Settings
+	value    []byte
+}
 
-// ReadSettings returns the values that SET has assigned in an idle backend. The server
-// does not list custom settings, so customNames says which to read.
-func (b *Backend) ReadSettings(customNames []string) (map[string]string, error) {
-	values, err := b.querySettings(customNames)
-	if !pg.HasCode(err, pgerrcode.QueryCanceled) {
-		return values, err
+func (f *fingerprint) isCurrent(checks *handOverChecks, settings *Settings) bool {
+	return f.checks == checks && f.settings.key == settings.key
+}
+
+// RecordSettings returns the session-level settings of an idle backend. The server does not list custom
+// settings, so it reads those of assignedNames, of the backend's previous settings and of the catalog.
+// A setting that has been reset gets its value of startup again, which the server does not know.
+func (b *Backend) RecordSettings(assignedNames []string, startup *Settings) (*Settings, error) {
+	checks := b.pool.catalog.getChecks()
+	assignedNames = slices.AppendSeq(slices.Clone(assignedNames), maps.Keys(b.settings.Values))
+	values, err := b.readSettings("", assignedNames, checks.customNames)
+	if pg.HasCode(err, pgerrcode.QueryCanceled) {
+		values, err = b.readSettingsWithoutTimeout(assignedNames, checks.customNames)
 	}
-	// The client has set a statement_timeout that is too short for the query.
-	rows, err := b.Query("SHOW statement_timeout; SET statement_timeout = 0")
 	if err != nil {
-		return nil, fmt.Errorf("read statement_timeout: %w", err)
+		return nil, fmt.Errorf("read session settings: %w", err)
 	}
-	if values, err = b.querySettings(customNames); err == nil {
+	missing := maps.Clone(startup.Values)
+	maps.DeleteFunc(missing, func(name, _ string) bool { _, isAssigned := values[name]; return isAssigned })
+	maps.Copy(values, missing)
+	if len(missing) > 0 {
+		if _, err := b.Query(FormatAssignment(missing, false)); err != nil {
+			return nil, fmt.Errorf("restore startup settings: %w", err)
+		}
+	}
+	b.settings, b.fingerprint = NewSettings(values), fingerprint{}
+	if checks.fingerprint != nil {
+		// Without a fingerprint, the next hand-over only returns the backend to this client.
+		rows, err := b.Query(checks.fingerprint.SQL)
+		if err == nil {
+			b.fingerprint = fingerprint{checks: checks, settings: b.settings, value: []byte(rows[0][0])}
+		} else if !IsStatementError(err) {
+			return nil, fmt.Errorf("read fingerprint of session settings: %w", err)
+		}
+	}
+	return b.settings, nil
+}
+
+// readSettingsWithoutTimeout serves a client whose statement_timeout is too short for the query.
+func (b *Backend) readSettingsWithoutTimeout(assignedNames, otherNames []string) (map[string]string, error) {
+	rows, err := b.Query("SHOW statement_timeout")
+	if err != nil {
+		return nil, err
+	}
+	values, err := b.readSettings("SET LOCAL statement_timeout = 0;", assignedNames, otherNames)
+	if err == nil {
 		values["statement_timeout"] = rows[0][0]
 	}
 	return values, err
 }
 
-func (b *Backend) querySettings(customNames []string) (map[string]string, error) {
-	var names strings.Builder
-	names.WriteString(`SELECT name FROM pg_catalog.pg_settings WHERE source = 'session' AND name NOT LIKE 'transaction%'
-		UNION ALL SELECT 'role' WHERE pg_catalog.current_setting('role') <> 'none'
-		UNION ALL SELECT 'session_authorization' WHERE session_user <> ` + EncodeText(b.pool.target.user.Name))
-	for _, name := range customNames {
-		fmt.Fprintf(&names, " UNION ALL SELECT %[1]s WHERE pg_catalog.current_setting(%[1]s, true) <> ''", EncodeText(name))
-	}
-	rows, err := b.Query(`SELECT pg_catalog.encode(pg_catalog.convert_to(
-		pg_catalog.concat(name, '=', pg_catalog.current_setting(name)), 'UTF8'), 'hex') FROM (` + names.String() + `) AS assigned`)
+// readSettings omits a setting that pg_settings does not list if it has its default and is not among assignedNames.
+// Assigning NULL until the end of the query's transaction reveals that default.
+func (b *Backend) readSettings(prefix string, assignedNames, otherNames []string) (map[string]string, error) {
+	names := slices.DeleteFunc(slices.Concat(assignedNames, otherNames), func(name string) bool {
+		return !strings.Contains(name, ".") || slices.Contains(guardSettings, name)
+	})
+	slices.Sort(names)
+	names = append(slices.Compact(names), "role", "session_authorization")
+	const encodedRow = `SELECT pg_catalog.encode(pg_catalog.convert_to(pg_catalog.concat(name, '=', pg_catalog.current_setting(name)), 'UTF8'), 'hex')`
+	rows, err := b.Query(prefix + "RESET " + strings.Join(guardSettings, "; RESET ") + ";" +
+		encodedRow + `, true FROM pg_catalog.pg_settings WHERE source = 'session' AND name NOT IN ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable');` +
+		encodedRow + `, pg_catalog.current_setting(name) <> pg_catalog.set_config(name, NULL, true)
+		FROM pg_catalog.unnest(` + EncodeTextArray(names) + `) AS name WHERE ` + isUnlistedSettingSQL)
 	if err != nil {
-		return nil, fmt.Errorf("read session settings: %w", err)
+		return nil, err
 	}
 	values := map[string]string{}
 	for _, row := range rows {
 		assignment, err := hex.DecodeString(row[0])
 		if err != nil {
-			return nil, fmt.Errorf("read session settings: %w", err)
+			return nil, err
 		}
 		name, value, _ := strings.Cut(string(assignment), "=")
-		values[strings.ToLower(name)] = value
+		if name = strings.ToLower(name); row[1] == "t" || slices.Contains(assignedNames, name) {
+			values[name] = value
+		}
 	}
 	return values, nil
-}
-
-// HasSessionState reports whether an idle backend holds state that cannot be rebuilt on another.
-func (b *Backend) HasSessionState() (bool, error) {
-	rows, err := b.Query(`SET LOCAL statement_timeout = 0; SELECT EXISTS (SELECT FROM pg_catalog.pg_listening_channels())
-		OR EXISTS (SELECT FROM pg_catalog.pg_depend
-			WHERE refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass AND refobjid = pg_catalog.pg_my_temp_schema())
-		OR EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable)
-		OR EXISTS (SELECT FROM pg_catalog.pg_prepared_statements WHERE from_sql)
-		OR EXISTS (SELECT FROM pg_catalog.pg_locks WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid())`)
-	if err != nil {
-		return false, fmt.Errorf("read session state: %w", err)
-	}
-	return rows[0][0] == "t", nil
 }

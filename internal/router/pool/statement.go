@@ -24,6 +24,19 @@ type Statement struct {
 	Signature wire.Signature
 }
 
+// StatementPrefix begins the name of every statement on a backend.
+const StatementPrefix = "cellshift_"
+
+// InternalScope keeps the names of the router's statements apart from those of clients.
+const InternalScope = "internal"
+
+// NewInternalStatement returns a statement of the router whose meaning depends on no setting.
+func NewInternalStatement(sql string) *Statement {
+	created := &Statement{SQL: sql}
+	created.AssignName(InternalScope)
+	return created
+}
+
 // AssignName derives Name from the content, so that clients share a backend's statement.
 // scope stands for everything else that affects the statement's meaning.
 func (s *Statement) AssignName(scope string) {
@@ -33,7 +46,7 @@ func (s *Statement) AssignName(scope string) {
 		content = binary.BigEndian.AppendUint32(content, typeOID)
 	}
 	digest := sha256.Sum256(content)
-	s.Name = "cellshift_" + base64.RawURLEncoding.EncodeToString(digest[:15])
+	s.Name = StatementPrefix + base64.RawURLEncoding.EncodeToString(digest[:15])
 }
 
 // Prepared is a backend's instance of a named statement.

@@ -89,13 +89,7 @@ func parseOID(text string) uint32 {
 }
 
 func (c *TypeCatalog) queryTypes() ([][]string, error) {
-	primary, err := c.group.GetPrimary()
-	if err != nil {
-		return nil, err
-	}
-	var connection probe
-	defer connection.closeConnection()
-	return connection.queryRows(primary, fmt.Sprintf(`SELECT oid, pg_catalog.concat(typnamespace::pg_catalog.regnamespace, '.', typname),
+	return c.group.QueryPrimary(fmt.Sprintf(`SELECT oid, pg_catalog.concat(typnamespace::pg_catalog.regnamespace, '.', typname),
 			typbasetype, typsend = 'pg_catalog.array_send'::pg_catalog.regproc, typtype = 'c'
 		FROM pg_catalog.pg_type WHERE oid >= %d`, wire.FirstUserOID))
 }

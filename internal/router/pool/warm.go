@@ -21,8 +21,9 @@ type Workload struct {
 // Warm starts to open the workload's backends, and prepares its statements on the
 // idle ones, one backend at a time. warmed records the work done by earlier calls.
 func (p *Pool) Warm(workload Workload, warmed map[*Backend]uint64) {
+	p.catalog.Refresh()
 	p.mutex.Lock()
-	p.minimumSize = max(p.minimumSize, min(workload.BackendCount, p.limits.TenantSize))
+	p.minimumSize = max(p.minimumSize, min(workload.BackendCount, p.limits.TenantSize)+len(p.leased))
 	p.startDials()
 	p.mutex.Unlock()
 	for {
@@ -31,40 +32,43 @@ func (p *Pool) Warm(workload Workload, warmed map[*Backend]uint64) {
 			return
 		}
 		warmed[backend] = workload.Version
-		if backend.runWorkload(workload) != nil {
-			backend.Discard()
-		} else {
-			backend.Release()
-		}
+		backend.runWorkload(workload)
 	}
 }
 
+// takeCold takes a client's backend only if the pool is full, and the client can have no unrecorded state on it.
 func (p *Pool) takeCold(version uint64, warmed map[*Backend]uint64) *Backend {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	index := slices.IndexFunc(p.idle, func(backend *Backend) bool { return warmed[backend] != version })
-	if index < 0 {
-		return nil
-	}
-	return p.assignIdle(index, "")
-}
-
-func (b *Backend) runWorkload(workload Workload) error {
-	// This loads the fence's language handler and its catalog entries.
-	if _, err := b.Query("SELECT cellshift.is_owned(NULL)"); err != nil && !IsStatementError(err) {
-		return err
-	}
-	for settings, statements := range workload.Statements {
-		if err := b.ApplySettings(settings); err != nil {
-			return err
-		}
-		for _, statement := range statements {
-			if err := b.prepareNow(statement); err != nil && !IsStatementError(err) {
-				return err
-			}
+	for _, backend := range slices.Concat(p.unleased, p.leased) {
+		if warmed[backend] != version && (backend.lease == nil || len(p.backends) >= p.limits.Size && backend.lease.getRisks() == 0) {
+			p.removeIdle(backend)
+			p.activateBackend(backend, p.getShare(""))
+			backend.grantLease(Request{Client: &Client{Interrupt: func() {}}})
+			return backend
 		}
 	}
 	return nil
+}
+
+// runWorkload gives the backend up.
+func (b *Backend) runWorkload(workload Workload) {
+	for settings, statements := range workload.Statements {
+		b.needsHandOver = true
+		if b.RunHandOver(settings) != nil {
+			return
+		}
+		// This loads the fence's language handler and its catalog entries.
+		_, err := b.Query("SELECT cellshift.is_owned(NULL)")
+		for index := 0; index < len(statements) && (err == nil || IsStatementError(err)); index++ {
+			err = b.prepareNow(statements[index])
+		}
+		if err != nil && !IsStatementError(err) {
+			b.Discard()
+			return
+		}
+	}
+	b.Relinquish()
 }
 
 // IsStatementError reports whether err came from a server that keeps the connection open.

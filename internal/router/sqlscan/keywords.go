@@ -20,54 +20,105 @@ func (b *keywordBuffer) foldWord(word token) []byte {
 	return b[:len(word.text)]
 }
 
+// foldName is foldWord that also accepts a quoted name.
+func (b *keywordBuffer) foldName(name token) []byte {
+	if name.kind == tokenQuotedName {
+		name.kind = tokenWord
+	}
+	return b.foldWord(name)
+}
+
 // scanKeywords consumes the rest of a statement that accesses data, and records
 // the effects that its keywords and function names reveal.
 func (s *Statement) scanKeywords(first token, tokens *lexer) {
 	var buffer keywordBuffer
 	previous := first
+	if first.isWord("create") {
+		// The first schema of search_path can be pg_temp.
+		s.Flags |= FlagMayPin
+	}
 	for current := tokens.readToken(); current.kind != tokenEnd; previous, current = current, tokens.readToken() {
 		if current.isSymbol('(') {
 			s.Flags |= FlagMayReadRelation
 		}
-		switch string(buffer.foldWord(current)) {
-		case "from", "table":
-			s.Flags |= FlagMayReadRelation
-		case "insert", "update", "delete", "merge", "share", "into", "nextval", "setval",
-			"pg_advisory_xact_lock", "pg_advisory_xact_lock_shared", "pg_try_advisory_xact_lock", "pg_try_advisory_xact_lock_shared":
-			s.Flags |= FlagNeedsPrimary
-		case "stdin", "stdout":
-			if first.isWord("copy") && previous.isWord("from") {
-				s.Kind = KindCopyIn
-			}
-		case "concurrently":
-			if first.isAnyWord("create", "alter", "drop") {
-				s.Kind = KindStandalone
-			}
-		case "hold":
-			if previous.isWord("with") {
-				s.Flags |= FlagMayPin
-			}
-		case "temp", "temporary":
-			if previous.isAnyWord("create", "replace", "local", "global", "into") {
-				s.Flags |= FlagMayPin
-			}
-		case "pg_temp", "pg_advisory_lock", "pg_advisory_lock_shared", "pg_try_advisory_lock", "pg_try_advisory_lock_shared":
-			s.Flags |= FlagMayPin
-		case "pg_advisory_unlock", "pg_advisory_unlock_shared", "pg_advisory_unlock_all":
-			s.Flags |= FlagMayUnpin
-		case "currval", "lastval":
-			if tokens.peekToken().isSymbol('(') {
-				s.Flags |= FlagReadsSequenceState
-			}
-		case "pg_type", "regtype", "to_regtype":
-			s.Flags |= FlagReadsTypes
-		case "atomic":
-			if first.isWord("create") && previous.isWord("begin") && tokens.depth == 0 {
-				skipRoutineBody(tokens)
-			}
-		case "set_config":
-			s.scanSetConfig(*tokens)
+		if !current.isName() {
+			continue
 		}
+		name := buffer.foldName(current)
+		if current.kind == tokenQuotedName || !s.scanKeyword(name, first, previous, tokens) {
+			s.scanSessionEffect(name, previous, tokens)
+		}
+	}
+}
+
+// scanKeyword reports whether word is one of the keywords that affect a statement's classification.
+func (s *Statement) scanKeyword(word []byte, first, previous token, tokens *lexer) bool {
+	switch string(word) {
+	case "from", "table":
+		s.Flags |= FlagMayReadRelation | FlagConditional
+	case "where", "case", "having", "limit", "fetch":
+		s.Flags |= FlagConditional
+	case "insert", "update", "delete", "merge", "share":
+		s.Flags |= FlagNeedsPrimary
+	case "into", "create":
+		if s.Flags |= FlagNeedsPrimary; !previous.isAnyWord("insert", "merge") {
+			s.Flags |= FlagMayPin
+		}
+	case "stdin", "stdout":
+		if first.isWord("copy") && previous.isWord("from") {
+			s.Kind = KindCopyIn
+		}
+	case "concurrently":
+		if first.isAnyWord("create", "alter", "drop") {
+			s.Kind = KindStandalone
+		}
+	case "atomic":
+		if first.isWord("create") && previous.isWord("begin") && tokens.depth == 0 {
+			skipRoutineBody(tokens)
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+// scanSessionEffect records what the use of a name can do to the session. Statements and the bodies of functions share it.
+func (s *Statement) scanSessionEffect(name []byte, previous token, tokens *lexer) {
+	switch string(name) {
+	case "nextval", "setval", "currval", "lastval",
+		"pg_advisory_xact_lock", "pg_advisory_xact_lock_shared", "pg_try_advisory_xact_lock", "pg_try_advisory_xact_lock_shared":
+		s.Flags |= FlagNeedsPrimary
+	case "hold":
+		if previous.isWord("with") {
+			s.Flags |= FlagMayPin
+		}
+	case "temp", "temporary":
+		if previous.isAnyWord("create", "replace", "local", "global", "into") {
+			s.Flags |= FlagMayPin
+		}
+	case "pg_temp", "pg_advisory_lock", "pg_advisory_lock_shared", "pg_try_advisory_lock", "pg_try_advisory_lock_shared":
+		s.Flags |= FlagMayPin
+	case "pg_advisory_unlock", "pg_advisory_unlock_shared", "pg_advisory_unlock_all":
+		s.Flags |= FlagMayUnpin
+	case "pg_type", "regtype", "to_regtype":
+		s.Flags |= FlagReadsTypes
+	case "pg_settings":
+		if previous.isWord("update") || previous.isSymbol('.') {
+			s.Flags |= FlagChangesSettings
+		}
+	case "set_limit":
+		s.Flags |= FlagChangesSettings
+	case "query_to_xml", "query_to_xml_and_xmlschema", "ts_stat", "ts_rewrite":
+		s.Flags |= opaqueFlags
+	case "u":
+		// U&"..." can spell any name.
+		if strings.HasPrefix(tokens.sql[tokens.offset:], `&"`) {
+			s.Flags |= opaqueFlags
+		}
+	case "set_config":
+		s.scanSetConfig(*tokens)
+	case "current_setting":
+		s.scanCurrentSetting(*tokens)
 	}
 }
 
@@ -83,76 +134,4 @@ func skipRoutineBody(tokens *lexer) {
 			return
 		}
 	}
-}
-
-// scanSetConfig inspects the argument list of a call of set_config.
-func (s *Statement) scanSetConfig(arguments lexer) {
-	outerDepth := arguments.depth
-	if !arguments.readToken().isSymbol('(') {
-		return
-	}
-	nameToken := arguments.readToken()
-	name, isDecoded := nameToken.decodeValue()
-	name = strings.ToLower(name)
-	isLiteral := isDecoded && nameToken.isString()
-	if isLiteral && name == TenantSetting {
-		s.Flags |= FlagInvalidTenant
-		return
-	}
-	var beforeLast, last token
-	for current := arguments.readToken(); current.kind != tokenEnd && arguments.depth > outerDepth; current = arguments.readToken() {
-		beforeLast, last = last, current
-	}
-	if !isLiteral {
-		s.Flags, name = s.Flags|FlagDynamicSetting, ""
-	}
-	if beforeLast.isSymbol(',') && last.isWord("true") {
-		s.Flags |= FlagLocal
-	} else {
-		s.addSetting(name)
-	}
-}
-
-// scanCodeBlock inspects the string arguments of DO. A block is atomic unless it has COMMIT, ROLLBACK or CALL.
-func (s *Statement) scanCodeBlock(arguments lexer) {
-	for argument := arguments.readToken(); argument.kind != tokenEnd; argument = arguments.readToken() {
-		if !argument.isString() {
-			continue
-		}
-		code, _ := argument.decodeValue()
-		// Searching the raw text also covers dynamic SQL and other languages. A false match costs only time.
-		lowercase := strings.ToLower(code)
-		if containsAny(lowercase, "commit", "rollback", "call") {
-			s.Kind = KindStandalone
-		}
-		if containsAny(lowercase, "temp", "listen", "advisory", "prepare", "hold") {
-			s.Flags |= FlagMayPin
-		}
-		if containsAny(lowercase, "set") {
-			s.Flags |= FlagChangesSettings
-			s.CustomSettings = AppendSettingNames(s.CustomSettings, lowercase)
-		}
-	}
-}
-
-func containsAny(text string, substrings ...string) bool {
-	for _, substring := range substrings {
-		if strings.Contains(text, substring) {
-			return true
-		}
-	}
-	return false
-}
-
-// AppendSettingNames appends a copy of every part of text that can be the name of a custom setting.
-func AppendSettingNames(names []string, text string) []string {
-	isSeparator := func(character rune) bool {
-		return character >= 0x80 || !isLetter(byte(character)) && !isDigit(byte(character)) && character != '.'
-	}
-	for field := range strings.FieldsFuncSeq(text, isSeparator) {
-		if isLetter(field[0]) && strings.Contains(field[:len(field)-1], ".") {
-			names = append(names, strings.Clone(strings.ToLower(field)))
-		}
-	}
-	return names
 }

@@ -3,11 +3,6 @@
 // the router guards like any read or write.
 package sqlscan
 
-import (
-	"strconv"
-	"strings"
-)
-
 // TenantSetting is the setting that names a session's tenant.
 const TenantSetting = "cellshift.tenant"
 
@@ -64,17 +59,19 @@ const (
 	FlagInvalidTenant
 	// FlagChangesSettings marks a statement that can change settings beyond its transaction.
 	FlagChangesSettings
-	// FlagDynamicSetting marks a call of set_config whose first argument is not a literal.
-	FlagDynamicSetting
+	// FlagHidesSettingName marks a session-level set_config whose first argument is neither a constant nor a parameter.
+	FlagHidesSettingName
+	// FlagConditional marks a statement whose calls of set_config need not run exactly once.
+	FlagConditional
+	// FlagChangesCatalog marks a statement that can change functions, views, policies or the defaults of a role.
+	FlagChangesCatalog
 	// FlagMayPin marks a statement that can create state that lives in one server session.
 	FlagMayPin
 	// FlagMayUnpin marks a statement that can release such state.
 	FlagMayUnpin
 	// FlagDeallocatesAll marks DEALLOCATE ALL and DISCARD ALL.
 	FlagDeallocatesAll
-	// FlagReadsSequenceState marks a call of currval or lastval.
-	FlagReadsSequenceState
-	// FlagNeedsPrimary marks a query that writes or locks.
+	// FlagNeedsPrimary marks a query that writes, locks or uses a sequence.
 	FlagNeedsPrimary
 	// FlagReadsTypes marks a query that can return type OIDs as values.
 	FlagReadsTypes
@@ -91,10 +88,14 @@ type Statement struct {
 	Flags Flags
 	// Start and End are byte offsets in the text. End is that of the semicolon, if there is one.
 	Start, End int
-	// Argument is the tenant key of KindSetTenant, or the statement name of KindDeallocate.
+	// Argument is the tenant key of KindSetTenant, the statement name of KindDeallocate,
+	// or the setting that a statement of KindSetup or KindSession returns to its default.
 	Argument string
-	// CustomSettings are the names with a dot that the statement can assign.
-	CustomSettings []string
+	// CommentTenant is the tenant key that a comment before the statement names.
+	CommentTenant string
+	// CustomSettings and ReadSettings are the names with a dot that the statement can assign and read.
+	CustomSettings, ReadSettings []string
+	SetConfigCalls               []SetConfigCall
 }
 
 // AppendStatements appends the non-empty statements of sql, or one empty statement if there is none.
@@ -103,8 +104,11 @@ func AppendStatements(statements []Statement, sql string, hasBackslashEscapes bo
 	initialCount := len(statements)
 	for offset := 0; offset < len(sql); {
 		tokens := lexer{sql: sql, offset: offset, hasBackslashEscapes: hasBackslashEscapes}
+		tokens.skipSpace()
+		comments := sql[offset:tokens.offset]
 		if first := tokens.readToken(); first.kind != tokenEnd {
 			statement := Statement{Start: offset}
+			statement.scanTenantComment(comments)
 			statement.classifyTokens(first, &tokens)
 			for tokens.readToken().kind != tokenEnd {
 				continue
@@ -146,7 +150,9 @@ func (s *Statement) classifyTokens(first token, tokens *lexer) {
 		s.classifyReset(tokens)
 	case "show":
 		// The guard assigns TenantSetting.
-		if s.Kind = KindSession; tokens.readDottedName() == TenantSetting {
+		name := tokens.readDottedName()
+		s.Kind, s.ReadSettings = KindSession, AppendSettingNames(nil, name)
+		if name == TenantSetting {
 			s.Kind = KindSelect
 		}
 	case "lock":
@@ -154,6 +160,7 @@ func (s *Statement) classifyTokens(first token, tokens *lexer) {
 	case "discard":
 		if s.Kind, s.Flags = KindSession, FlagMayUnpin; tokens.acceptWord("all") {
 			s.Flags |= FlagChangesSettings | FlagDefault | FlagDeallocatesAll
+			s.Argument = AllSettings
 		}
 	case "unlisten", "close":
 		s.Kind, s.Flags = KindSession, FlagMayUnpin
@@ -168,7 +175,11 @@ func (s *Statement) classifyTokens(first token, tokens *lexer) {
 	case "call", "vacuum", "cluster", "reindex":
 		s.Kind = KindStandalone
 	case "create", "alter", "drop":
-		if s.Flags = FlagMayUnpin; tokens.acceptWord("database", "tablespace", "subscription", "system") {
+		s.Flags = FlagMayUnpin
+		if tokens.peekToken().isAnyWord("or", "function", "procedure", "view", "rule", "policy", "extension", "role", "user", "database") {
+			s.Flags |= FlagChangesCatalog
+		}
+		if tokens.acceptWord("database", "tablespace", "subscription", "system") {
 			s.Kind = KindStandalone
 		}
 	case "do":
@@ -223,61 +234,6 @@ func (s *Statement) classifyEnd(kind Kind, tokens *lexer) {
 		s.Kind = KindSetup
 	default:
 		s.Kind = kind
-	}
-}
-
-func (s *Statement) classifySet(tokens *lexer) {
-	s.Kind = KindSetup
-	if tokens.acceptWord("local") {
-		s.Flags = FlagLocal
-	} else {
-		tokens.acceptWord("session")
-	}
-	switch name := tokens.readDottedName(); {
-	case name == "transaction":
-		s.Flags = scanTransactionModes(tokens) & FlagReadOnly
-	case name == "constraints":
-	case name == TenantSetting:
-		s.Kind = KindSetTenant
-		s.scanTenantValue(tokens)
-	case !s.Flags.Has(FlagLocal):
-		s.addSetting(name)
-	}
-}
-
-func (s *Statement) addSetting(name string) {
-	s.Flags |= FlagChangesSettings
-	if strings.Contains(name, ".") {
-		s.CustomSettings = append(s.CustomSettings, name)
-	}
-}
-
-func (s *Statement) scanTenantValue(tokens *lexer) {
-	operator, value, sign := tokens.readToken(), tokens.readToken(), ""
-	if value.isSymbol('-') && tokens.peekToken().kind == tokenNumber {
-		value, sign = tokens.readToken(), "-"
-	}
-	text, ok := value.decodeValue()
-	switch {
-	case !ok || !tokens.isAtEnd() || !operator.isSymbol('=') && !operator.isWord("to"):
-		s.Flags |= FlagInvalidTenant
-	case value.isWord("default"):
-		s.Flags |= FlagDefault
-	default:
-		s.Argument = sign + text
-		if number, err := strconv.ParseInt(s.Argument, 10, 64); err == nil && value.kind == tokenNumber {
-			s.Argument = strconv.FormatInt(number, 10)
-		}
-	}
-}
-
-func (s *Statement) classifyReset(tokens *lexer) {
-	s.Kind, s.Flags = KindSetup, FlagChangesSettings
-	switch name := tokens.readDottedName(); {
-	case name == "all":
-		s.Flags |= FlagDefault
-	case name == TenantSetting && tokens.isAtEnd():
-		s.Kind, s.Flags = KindSetTenant, FlagDefault
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 var classifications = map[string]Statement{
 	"":                                    {Kind: KindSession},
 	"/* a /* b */ */ select 1 -- ; drop":  {Kind: KindSelect},
-	"SELECT temp FROM t FOR UPDATE":       {Kind: KindSelect, Flags: FlagMayReadRelation | FlagNeedsPrimary},
+	"SELECT temp FROM t FOR UPDATE":       {Kind: KindSelect, Flags: FlagMayReadRelation | FlagConditional | FlagNeedsPrimary},
 	"SELECT 'pg_advisory_lock', $$;$$":    {Kind: KindSelect},
 	"SELECT pg_advisory_lock(1)":          {Kind: KindSelect, Flags: FlagMayReadRelation | FlagMayPin},
 	"SELECT set_config('A.b', '1', true)": {Kind: KindSelect, Flags: FlagMayReadRelation | FlagLocal},
@@ -17,31 +17,43 @@ var classifications = map[string]Statement{
 		Kind: KindSelect, Flags: FlagMayReadRelation | FlagChangesSettings, CustomSettings: []string{"a.b"},
 	},
 	"begin work isolation level repeatable read, read only not deferrable": {Kind: KindBegin, Flags: FlagPlain | FlagReadOnly},
-	"START TRANSACTION":                       {Kind: KindBegin, Flags: FlagPlain | FlagStart},
-	"BEGIN ISOLATION LEVEL":                   {Kind: KindBegin},
-	"COMMIT AND CHAIN":                        {Kind: KindCommit},
-	"COMMIT PREPARED 'x'":                     {Kind: KindStandalone},
-	"PREPARE TRANSACTION 'x'":                 {Kind: KindCommit},
-	"PREPARE transaction AS SELECT 1":         {Kind: KindOther, Flags: FlagMayPin},
-	"ROLLBACK WORK TO s":                      {Kind: KindSetup},
-	"SET LOCAL work_mem = 1":                  {Kind: KindSetup, Flags: FlagLocal},
-	`SET "Shop".user_id TO 1`:                 {Kind: KindSetup, Flags: FlagChangesSettings, CustomSettings: []string{"shop.user_id"}},
-	"SET SESSION AUTHORIZATION a":             {Kind: KindSetup, Flags: FlagChangesSettings},
-	"SET cellshift.tenant = 'a''b'":           {Kind: KindSetTenant, Argument: "a'b"},
-	`SET "cellshift.tenant" TO E'a\\\'b'`:     {Kind: KindSetTenant, Argument: `a\'b`},
-	"SET LOCAL Cellshift . Tenant = Acme":     {Kind: KindSetTenant, Flags: FlagLocal, Argument: "acme"},
-	"SET cellshift.tenant = -007":             {Kind: KindSetTenant, Argument: "-7"},
-	"SET cellshift.tenant = '007'":            {Kind: KindSetTenant, Argument: "007"},
-	"SET cellshift.tenant TO DEFAULT":         {Kind: KindSetTenant, Flags: FlagDefault},
-	`SET cellshift.tenant = E'\x41'`:          {Kind: KindSetTenant, Flags: FlagInvalidTenant},
-	"SET cellshift.tenant = 'a":               {Kind: KindSetTenant, Flags: FlagInvalidTenant},
-	"DEALLOCATE PREPARE A1":                   {Kind: KindDeallocate, Flags: FlagMayUnpin, Argument: "a1"},
-	"COPY t FROM STDIN":                       {Kind: KindCopyIn, Flags: FlagMayReadRelation},
-	"COPY t TO STDOUT":                        {Kind: KindOther},
-	"DROP INDEX CONCURRENTLY i":               {Kind: KindStandalone, Flags: FlagMayUnpin},
-	"CREATE LOCAL TEMP VIEW v AS SELECT":      {Kind: KindOther, Flags: FlagMayPin | FlagMayUnpin},
-	"DO $$ BEGIN PERFORM 1; END $$":           {Kind: KindOther},
-	"DO LANGUAGE plpgsql 'BEGIN COMMIT; END'": {Kind: KindStandalone},
+	"START TRANSACTION":                            {Kind: KindBegin, Flags: FlagPlain | FlagStart},
+	"BEGIN ISOLATION LEVEL":                        {Kind: KindBegin},
+	"COMMIT AND CHAIN":                             {Kind: KindCommit},
+	"COMMIT PREPARED 'x'":                          {Kind: KindStandalone},
+	"PREPARE TRANSACTION 'x'":                      {Kind: KindCommit},
+	"PREPARE transaction AS SELECT 1":              {Kind: KindOther, Flags: FlagMayPin},
+	"ROLLBACK WORK TO s":                           {Kind: KindSetup},
+	"SET LOCAL work_mem = 1":                       {Kind: KindSetup, Flags: FlagLocal},
+	`SET "Shop".user_id TO 1`:                      {Kind: KindSetup, Flags: FlagChangesSettings, CustomSettings: []string{"shop.user_id"}},
+	"SET SESSION AUTHORIZATION a":                  {Kind: KindSetup, Flags: FlagChangesSettings},
+	"SET cellshift.tenant = 'a''b'":                {Kind: KindSetTenant, Argument: "a'b"},
+	`SET "cellshift.tenant" TO E'a\\\'b'`:          {Kind: KindSetTenant, Argument: `a\'b`},
+	"SET LOCAL Cellshift . Tenant = Acme":          {Kind: KindSetTenant, Flags: FlagLocal, Argument: "acme"},
+	"SET cellshift.tenant = -007":                  {Kind: KindSetTenant, Argument: "-7"},
+	"SET cellshift.tenant = '007'":                 {Kind: KindSetTenant, Argument: "007"},
+	"SET cellshift.tenant TO DEFAULT":              {Kind: KindSetTenant, Flags: FlagDefault},
+	`SET cellshift.tenant = E'\x41'`:               {Kind: KindSetTenant, Flags: FlagInvalidTenant},
+	"SET cellshift.tenant = 'a":                    {Kind: KindSetTenant, Flags: FlagInvalidTenant},
+	"DEALLOCATE PREPARE A1":                        {Kind: KindDeallocate, Flags: FlagMayUnpin, Argument: "a1"},
+	"COPY t FROM STDIN":                            {Kind: KindCopyIn, Flags: FlagMayReadRelation | FlagConditional},
+	"COPY t TO STDOUT":                             {Kind: KindOther},
+	"DROP INDEX CONCURRENTLY i":                    {Kind: KindStandalone, Flags: FlagMayUnpin},
+	"CREATE LOCAL TEMP VIEW v AS SELECT":           {Kind: KindOther, Flags: FlagMayPin | FlagMayUnpin},
+	"DO $$ BEGIN PERFORM 1; END $$":                {Kind: KindOther, Flags: FlagConditional},
+	"DO LANGUAGE plpgsql 'BEGIN COMMIT; END'":      {Kind: KindStandalone, Flags: FlagConditional},
+	`SELECT "pg_advisory_lock"(1)`:                 {Kind: KindSelect, Flags: FlagMayReadRelation | FlagMayPin},
+	"SELECT set_config('a.' || 'b', '1', false)":   {Kind: KindSelect, Flags: FlagMayReadRelation | FlagChangesSettings | FlagHidesSettingName},
+	"SELECT current_setting('a.b'::text, true)":    {Kind: KindSelect, Flags: FlagMayReadRelation, ReadSettings: []string{"a.b"}},
+	"UPDATE pg_settings SET setting = 1":           {Kind: KindOther, Flags: FlagChangesSettings},
+	"SET LOCAL TIME ZONE LOCAL":                    {Kind: KindSetup, Flags: FlagLocal, Argument: "timezone"},
+	"RESET SESSION AUTHORIZATION":                  {Kind: KindSetup, Flags: FlagChangesSettings, Argument: "session_authorization"},
+	"/* a='b',cellshift.tenant='c''d' */ SELECT 1": {Kind: KindSelect, CommentTenant: "c'd"},
+	"-- cellshift.tenant=42\nBEGIN":                {Kind: KindBegin, Flags: FlagPlain, CommentTenant: "42"},
+	"SELECT 1 /* cellshift.tenant=42 */":           {Kind: KindSelect},
+	"SELECT set_config('cellshift.tenant', $1::text, true)": {Kind: KindSelect, Flags: FlagMayReadRelation, SetConfigCalls: []SetConfigCall{
+		{Name: Operand{Text: TenantSetting}, Value: Operand{Parameter: 1}, IsLocal: Operand{Text: "true"}},
+	}},
 }
 
 func TestClassification(t *testing.T) {
@@ -49,6 +61,23 @@ func TestClassification(t *testing.T) {
 	for sql, expected := range classifications {
 		expected.End = len(sql)
 		require.Equal(t, []Statement{expected}, AppendStatements(nil, sql, false), sql)
+	}
+}
+
+func TestEffectsOfCode(t *testing.T) {
+	t.Parallel()
+	for code, expected := range map[string]Flags{
+		"BEGIN UPDATE t SET a = 1; SELECT b INTO c FROM t; SET LOCAL work_mem = 1; END": 0,
+		"SELECT set_config('a.b', $1, true)":                                            0,
+		"BEGIN EXECUTE format('INSERT INTO %I VALUES (1)', name); END":                  0,
+		"BEGIN IF a THEN SET ROLE b; END IF; END":                                       FlagChangesSettings,
+		"SELECT set_config(name, value, false)":                                         FlagChangesSettings,
+		"BEGIN EXECUTE 'SELECT pg_advisory_lock(' || id || ')'; END":                    FlagMayPin,
+		"BEGIN NULL; CREATE TEMP TABLE t (); END":                                       FlagMayPin,
+		"LISTEN a":                   FlagMayPin,
+		"BEGIN EXECUTE command; END": FlagChangesSettings | FlagMayPin,
+	} {
+		require.Equal(t, expected, ScanCode(code).Flags&(FlagChangesSettings|FlagMayPin), code)
 	}
 }
 
@@ -73,6 +102,7 @@ func FuzzAppendStatements(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, sql string, hasBackslashEscapes bool) {
 		statements := AppendStatements(nil, sql, hasBackslashEscapes)
+		ScanCode(sql)
 		require.NotEmpty(t, statements)
 		offset := 0
 		for _, statement := range statements {

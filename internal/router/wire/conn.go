@@ -40,24 +40,31 @@ func NewConn(conn net.Conn, maxMessageSize int) *Conn {
 // HasInput reports whether received bytes are waiting in the buffer.
 func (c *Conn) HasInput() bool { return c.start < c.end }
 
-// PeekMessage returns the next message without consuming it. The result is valid
-// until the next read. After a deadline error, the call can be repeated.
-func (c *Conn) PeekMessage() (Message, error) {
+// PeekHeader returns the type and the whole size of the next message, without reading its body.
+func (c *Conn) PeekHeader() (messageType byte, size int, err error) {
 	if c.end-c.start < headerSize {
 		if err := c.fillInput(headerSize); err != nil {
-			return nil, err
+			return 0, 0, err
 		}
 	}
 	length := int(binary.BigEndian.Uint32(c.input[c.start+1:]))
 	if length < 4 || length > c.MaxMessageSize {
-		return nil, fmt.Errorf("%w: %d bytes, limit %d", ErrMessageLength, length, c.MaxMessageSize)
+		return 0, 0, fmt.Errorf("%w: %d bytes, limit %d", ErrMessageLength, length, c.MaxMessageSize)
 	}
-	if c.end-c.start <= length {
-		if err := c.fillInput(length + 1); err != nil {
-			return nil, err
-		}
+	return c.input[c.start], length + 1, nil
+}
+
+// PeekMessage returns the next message without consuming it. The result is valid
+// until the next read. After a deadline error, the call can be repeated.
+func (c *Conn) PeekMessage() (Message, error) {
+	_, size, err := c.PeekHeader()
+	if err == nil && c.end-c.start < size {
+		err = c.fillInput(size)
 	}
-	return c.input[c.start : c.start+length+1], nil
+	if err != nil {
+		return nil, err
+	}
+	return c.input[c.start : c.start+size], nil
 }
 
 // Consume advances past the message that PeekMessage returned.

@@ -1,0 +1,252 @@
+package pool
+
+import (
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/router/sqlscan"
+	"github.com/cellshift/cellshift/internal/router/wire"
+)
+
+const (
+	// catalogRefreshAge is the age at which a request starts a refresh, and catalogMaxAge that at which it also waits for it.
+	catalogRefreshAge = time.Second
+	catalogMaxAge     = 3 * time.Second
+	// catalogWaitTimeout bounds that wait if an earlier result exists.
+	catalogWaitTimeout = 250 * time.Millisecond
+	// maxLearnedNameCount bounds the names of custom settings that a router collects from statements.
+	maxLearnedNameCount = 500
+
+	// isUnlistedSettingSQL is true if the setting in the column name exists, but not in pg_settings.
+	isUnlistedSettingSQL = `'NO_SHOW_ALL' OPERATOR(pg_catalog.=) ANY (pg_catalog.pg_settings_get_flags(name))`
+)
+
+var (
+	applicationObjectsSQL = fmt.Sprintf(`SET LOCAL search_path = pg_catalog; WITH
+		routines AS (SELECT xmin, * FROM pg_proc WHERE oid >= %[1]d AND pronamespace IS DISTINCT FROM to_regnamespace('cellshift')),
+		rules AS (SELECT xmin, * FROM pg_rewrite WHERE oid >= %[1]d),
+		policies AS (SELECT xmin, * FROM pg_policy),
+		defaults AS (SELECT xmin, * FROM pg_attrdef) `, wire.FirstUserOID)
+	// digestSQL returns values that change with the application's code, and with the defaults of a new session.
+	digestSQL = applicationObjectsSQL + `SELECT concat(count(*), ' ', sum(version::text::int8)),
+			(SELECT md5(string_agg(concat(setdatabase, ' ', setrole, setconfig), '' ORDER BY setdatabase, setrole)) FROM pg_db_role_setting
+			WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+				AND setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user)))
+		FROM (SELECT xmin FROM routines UNION ALL SELECT xmin FROM rules UNION ALL SELECT xmin FROM policies UNION ALL SELECT xmin FROM defaults) AS objects (version)`
+	// codeSQL returns the kind and text of all code that can create or name session state. Printing
+	// an expression locks its table, so only those that call a relevant function are printed.
+	codeSQL = applicationObjectsSQL + `, calls AS (SELECT ':funcid (' || string_agg(oid::text, '|') || ') ' AS pattern FROM pg_proc
+			WHERE pronamespace = 'pg_catalog'::regnamespace AND proname ~ '^(set_config|current_setting|query_to_xml.*|pg_(try_)?advisory_lock.*)$')
+		SELECT lanname::text, concat(prosrc, pg_get_function_sqlbody(routines.oid), ';', pg_get_expr(proargdefaults, 0))
+			FROM routines JOIN pg_language ON pg_language.oid = prolang WHERE lanname NOT IN ('c', 'internal')
+		UNION ALL SELECT 'sql', pg_get_ruledef(oid) FROM rules, calls WHERE concat(ev_qual, ev_action) ~ pattern
+		UNION ALL SELECT 'sql', concat(pg_get_expr(polqual, polrelid), ';', pg_get_expr(polwithcheck, polrelid))
+			FROM policies, calls WHERE concat(polqual, polwithcheck) ~ pattern
+		UNION ALL SELECT 'sql', pg_get_expr(adbin, adrelid) FROM defaults, calls WHERE adbin::text ~ pattern
+		UNION ALL SELECT '', name FROM pg_settings
+			WHERE (context = 'user' OR name = 'session_replication_role') AND name NOT IN ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable')`
+)
+
+// Risks are the kinds of session state that a statement can create without showing it in its text.
+type Risks uint8
+
+// Kinds of risk.
+const (
+	// RiskSettings is a session-level change of a setting or of the role.
+	RiskSettings Risks = 1 << iota
+	// RiskPinningState is state that cannot move to another backend.
+	RiskPinningState
+	allRisks = RiskSettings | RiskPinningState
+)
+
+// StateCatalog knows what session state the functions, views and policies of a cell can create.
+// It selects the checks of a hand-over, which decide who keeps a backend. The reset does not depend on it.
+type StateCatalog struct {
+	group   *Group
+	learned *SettingNames
+
+	code   atomic.Pointer[codeSummary]
+	checks atomic.Pointer[handOverChecks]
+	// readAt is when the last finished refresh began, or nil if the catalog is known to have changed since.
+	readAt atomic.Pointer[time.Time]
+
+	mutex sync.Mutex
+	// refreshDone is nil unless a refresh is running.
+	refreshDone       chan struct{}
+	refreshStart      time.Time
+	invalidationCount uint64
+	defaultsDigest    string
+}
+
+type codeSummary struct {
+	// digest is empty if the code could not be read.
+	digest                   string
+	risks                    Risks
+	listedNames, customNames []string
+}
+
+var unknownCode = &codeSummary{risks: allRisks}
+
+// handOverChecks are the statements for one codeSummary and one set of learned names.
+type handOverChecks struct {
+	code        *codeSummary
+	learned     *nameSet
+	customNames []string
+	statements  [allRisks + 1]*Statement
+	// fingerprint hashes the values of all known settings. It is nil if no code changes them, or if their names are unknown.
+	fingerprint *Statement
+}
+
+// GetRisks returns the risks of the cell's code, as last read.
+func (c *StateCatalog) GetRisks() Risks { return c.code.Load().risks }
+
+// Invalidate makes the next Refresh read the catalog.
+func (c *StateCatalog) Invalidate() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.invalidationCount++
+	c.readAt.Store(nil)
+}
+
+// Refresh keeps the catalog current while it is in use. It blocks only after a time without calls.
+func (c *StateCatalog) Refresh() {
+	readAt := c.readAt.Load()
+	if readAt != nil && time.Since(*readAt) < catalogRefreshAge || c.group.primary.Load() == nil {
+		return
+	}
+	c.mutex.Lock()
+	if c.refreshDone == nil {
+		c.refreshDone, c.refreshStart = make(chan struct{}), time.Now()
+		go c.runRefresh(c.refreshStart, c.invalidationCount)
+	}
+	done, deadline := c.refreshDone, c.refreshStart.Add(catalogWaitTimeout)
+	if readAt == nil && c.code.Load() == unknownCode {
+		deadline = c.refreshStart.Add(connectTimeout)
+	}
+	c.mutex.Unlock()
+	if readAt == nil || time.Since(*readAt) > catalogMaxAge {
+		select {
+		case <-done:
+		case <-time.After(time.Until(deadline)):
+		}
+	}
+}
+
+func (c *StateCatalog) runRefresh(start time.Time, invalidationCount uint64) {
+	if err := c.readCatalog(); err != nil {
+		slog.Debug("cannot read the catalog of a cell", "cell", c.group.Address.Name, "error", err)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if invalidationCount == c.invalidationCount {
+		c.readAt.Store(&start)
+	}
+	close(c.refreshDone)
+	c.refreshDone = nil
+}
+
+func (c *StateCatalog) readCatalog() error {
+	digests, err := c.group.QueryPrimary(digestSQL)
+	if err != nil {
+		return err
+	}
+	codeDigest, defaultsDigest := digests[0][0], digests[0][1]
+	if defaultsDigest != c.defaultsDigest {
+		c.defaultsDigest = defaultsDigest
+		c.group.replaceBackends()
+	}
+	if codeDigest == c.code.Load().digest {
+		return nil
+	}
+	rows, err := c.group.QueryPrimary(codeSQL)
+	if err != nil {
+		c.code.Store(unknownCode)
+		return err
+	}
+	c.code.Store(summarizeCode(codeDigest, rows))
+	return nil
+}
+
+func summarizeCode(digest string, rows [][]string) *codeSummary {
+	summary := &codeSummary{digest: digest}
+	for _, row := range rows {
+		switch language, text := row[0], row[1]; language {
+		case "":
+			summary.listedNames = append(summary.listedNames, text)
+		case "sql", "plpgsql":
+			effects := sqlscan.ScanCode(text)
+			summary.customNames = slices.Concat(summary.customNames, effects.CustomSettings, effects.ReadSettings)
+			if effects.Flags.Has(sqlscan.FlagChangesSettings) {
+				summary.risks |= RiskSettings
+			}
+			if effects.Flags.Has(sqlscan.FlagMayPin) {
+				summary.risks |= RiskPinningState
+			}
+		default:
+			summary.risks, summary.customNames = allRisks, sqlscan.AppendSettingNames(summary.customNames, text)
+		}
+	}
+	return summary
+}
+
+func (c *StateCatalog) getChecks() *handOverChecks {
+	code, learned, previous := c.code.Load(), c.learned.names.Load(), c.checks.Load()
+	if previous != nil && previous.code == code && previous.learned == learned {
+		return previous
+	}
+	names := slices.Clone(code.customNames)
+	if learned != nil {
+		names = slices.AppendSeq(names, maps.Keys(*learned))
+	}
+	slices.Sort(names)
+	names = slices.DeleteFunc(slices.Compact(names), func(name string) bool { return slices.Contains(guardSettings, name) })
+	checks := &handOverChecks{code: code, learned: learned, customNames: names}
+	// A custom setting that was never assigned and one that was reset must give the same result.
+	fingerprintSQL := `SELECT pg_catalog.md5(pg_catalog.string_agg(name OPERATOR(pg_catalog.||) NULLIF(pg_catalog.current_setting(name, true), ''), '|'))
+		FROM (SELECT pg_catalog.unnest(` + pg.QuoteLiteral("{"+strings.Join(append([]string{"role", "session_authorization"}, code.listedNames...), ",")+"}") + `::pg_catalog.text[])
+		UNION ALL SELECT name FROM pg_catalog.unnest(` + EncodeTextArray(names) + `) AS name WHERE ` + isUnlistedSettingSQL + `) AS names (name)`
+	if code != unknownCode && code.risks&RiskSettings != 0 {
+		checks.fingerprint = NewInternalStatement(fingerprintSQL)
+	}
+	for risks := range checks.statements {
+		checks.statements[risks] = newCheckStatement(Risks(risks), fingerprintSQL)
+	}
+	if !c.checks.CompareAndSwap(previous, checks) {
+		return c.getChecks()
+	}
+	return checks
+}
+
+type nameSet map[string]bool
+
+// SettingNames collects the names of custom settings that clients use. A function can compute a name that no code contains.
+type SettingNames struct {
+	mutex sync.Mutex
+	names atomic.Pointer[nameSet]
+}
+
+// AddNames records those of names that are new.
+func (n *SettingNames) AddNames(names []string) {
+	for _, name := range names {
+		if known := n.names.Load(); known == nil || !(*known)[name] && len(*known) < maxLearnedNameCount {
+			n.addName(name)
+		}
+	}
+}
+
+func (n *SettingNames) addName(name string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	extended := nameSet{strings.Clone(name): true}
+	if known := n.names.Load(); known != nil {
+		maps.Copy(extended, *known)
+	}
+	n.names.Store(&extended)
+}

@@ -1,0 +1,206 @@
+package sqlscan
+
+import (
+	"regexp"
+	"strconv"
+	"strings"
+)
+
+// AllSettings is the Argument of RESET ALL.
+const AllSettings = "*"
+
+var (
+	tenantCommentPattern = regexp.MustCompile(`(?:^|[\s,*])cellshift\.tenant\s*=\s*(?:'((?:[^']|'')*)'|([^\s,'*]+))`)
+	// settingAliases maps the first word of SQL's special forms to the setting.
+	settingAliases = map[string]string{"time": "timezone", "names": "client_encoding", "authorization": "session_authorization"}
+)
+
+// Operand is an argument of a function call.
+type Operand struct {
+	// Text is the value of a constant.
+	Text string
+	// Parameter is n for $n, and otherwise 0.
+	Parameter int
+	// IsComputed means that the argument is neither.
+	IsComputed bool
+}
+
+// SetConfigCall holds the arguments of a call of set_config that can name the tenant.
+type SetConfigCall struct {
+	Name, Value, IsLocal Operand
+}
+
+// IsTrue reports whether text is a spelling of the boolean true, or its binary form.
+func IsTrue(text string) bool {
+	switch strings.ToLower(text) {
+	case "t", "true", "on", "y", "yes", "1", "\x01":
+		return true
+	default:
+		return false
+	}
+}
+
+// scanTenantComment finds cellshift.tenant=KEY in the comments before a statement's first token.
+func (s *Statement) scanTenantComment(comments string) {
+	if !strings.Contains(comments, TenantSetting) {
+		return
+	}
+	if match := tenantCommentPattern.FindStringSubmatch(comments); match != nil {
+		s.CommentTenant = strings.ReplaceAll(match[1], "''", "'") + match[2]
+	}
+}
+
+// readOperand consumes one argument, and the comma or parenthesis after it. Casts are ignored.
+func readOperand(tokens *lexer) Operand {
+	depth := tokens.depth
+	isEnd := func(current token) bool {
+		return current.kind == tokenEnd || tokens.depth < depth || tokens.depth == depth && current.isSymbol(',')
+	}
+	var operand Operand
+	first := tokens.readToken()
+	switch {
+	case isEnd(first):
+		return Operand{IsComputed: true}
+	case first.isSymbol('$') && tokens.peekToken().kind == tokenNumber:
+		operand.Parameter, _ = strconv.Atoi(tokens.readToken().text) // 0 is rejected below.
+		operand.IsComputed = operand.Parameter == 0
+	default:
+		text, isDecoded := first.decodeValue()
+		operand.Text, operand.IsComputed = text, !isDecoded || first.isName() && !first.isAnyWord("true", "false")
+	}
+	previous := first
+	for current := tokens.readToken(); !isEnd(current); previous, current = current, tokens.readToken() {
+		operand.IsComputed = operand.IsComputed || !current.isSymbol(':') && (!previous.isSymbol(':') || !current.isName())
+	}
+	return operand
+}
+
+// scanSetConfig inspects the argument list of a call of set_config.
+func (s *Statement) scanSetConfig(arguments lexer) {
+	if arguments.depth > 0 {
+		s.Flags |= FlagConditional
+	}
+	if !arguments.readToken().isSymbol('(') {
+		return
+	}
+	call := SetConfigCall{Name: readOperand(&arguments), Value: readOperand(&arguments), IsLocal: readOperand(&arguments)}
+	call.Name.Text = strings.ToLower(call.Name.Text)
+	if !call.Name.IsComputed && (call.Name.Parameter != 0 || call.Name.Text == TenantSetting) {
+		s.SetConfigCalls = append(s.SetConfigCalls, call)
+	}
+	switch {
+	case !call.Name.IsComputed && call.Name.Text == TenantSetting:
+	case !call.IsLocal.IsComputed && IsTrue(call.IsLocal.Text):
+		s.Flags |= FlagLocal
+	case call.Name.IsComputed:
+		s.Flags |= FlagChangesSettings | FlagHidesSettingName
+	default:
+		s.addSetting(call.Name.Text)
+	}
+}
+
+// scanCurrentSetting inspects the argument list of a call of current_setting.
+func (s *Statement) scanCurrentSetting(arguments lexer) {
+	if !arguments.readToken().isSymbol('(') {
+		return
+	}
+	if name := readOperand(&arguments); !name.IsComputed {
+		s.ReadSettings = AppendSettingNames(s.ReadSettings, name.Text)
+	}
+}
+
+// readSettingName consumes the subject of SET or RESET.
+func readSettingName(tokens *lexer) string {
+	name := tokens.readDottedName()
+	if name == "session" {
+		name = tokens.readDottedName()
+	}
+	if alias := settingAliases[name]; alias != "" {
+		tokens.acceptWord("zone")
+		return alias
+	}
+	return name
+}
+
+func (s *Statement) classifySet(tokens *lexer) {
+	s.Kind = KindSetup
+	if tokens.acceptWord("local") {
+		s.Flags = FlagLocal
+	} else {
+		tokens.acceptWord("session")
+	}
+	name := readSettingName(tokens)
+	switch name {
+	case "transaction":
+		s.Flags = scanTransactionModes(tokens) & FlagReadOnly
+		return
+	case "constraints":
+		return
+	case TenantSetting:
+		s.Kind = KindSetTenant
+		s.scanTenantValue(tokens)
+		return
+	}
+	if !s.Flags.Has(FlagLocal) {
+		s.addSetting(name)
+	}
+	value := tokens.readToken()
+	if value.isSymbol('=') || value.isWord("to") {
+		value = tokens.readToken()
+	}
+	if value.isWord("default") || name == "timezone" && value.isWord("local") {
+		s.Argument = name
+	}
+}
+
+func (s *Statement) addSetting(name string) {
+	s.Flags |= FlagChangesSettings
+	if strings.Contains(name, ".") {
+		s.CustomSettings = append(s.CustomSettings, name)
+	}
+}
+
+func (s *Statement) scanTenantValue(tokens *lexer) {
+	operator, value, sign := tokens.readToken(), tokens.readToken(), ""
+	if value.isSymbol('-') && tokens.peekToken().kind == tokenNumber {
+		value, sign = tokens.readToken(), "-"
+	}
+	text, ok := value.decodeValue()
+	switch {
+	case !ok || !tokens.isAtEnd() || !operator.isSymbol('=') && !operator.isWord("to"):
+		s.Flags |= FlagInvalidTenant
+	case value.isWord("default"):
+		s.Flags |= FlagDefault
+	default:
+		s.Argument = sign + text
+		if number, err := strconv.ParseInt(s.Argument, 10, 64); err == nil && value.kind == tokenNumber {
+			s.Argument = strconv.FormatInt(number, 10)
+		}
+	}
+}
+
+func (s *Statement) classifyReset(tokens *lexer) {
+	s.Kind, s.Flags = KindSetup, FlagChangesSettings
+	switch name := readSettingName(tokens); {
+	case name == "all":
+		s.Flags, s.Argument = s.Flags|FlagDefault, AllSettings
+	case name == TenantSetting && tokens.isAtEnd():
+		s.Kind, s.Flags = KindSetTenant, FlagDefault
+	default:
+		s.Argument = name
+	}
+}
+
+// AppendSettingNames appends a copy of every part of text that can be the name of a custom setting.
+func AppendSettingNames(names []string, text string) []string {
+	const maxNameLength = 200
+	isSeparator := func(character rune) bool {
+		return character >= 0x80 || !isLetter(byte(character)) && !isDigit(byte(character)) && character != '.'
+	}
+	for field := range strings.FieldsFuncSeq(text, isSeparator) {
+		if isLetter(field[0]) && strings.Contains(field[:len(field)-1], ".") && len(field) <= maxNameLength {
+			names = append(names, strings.Clone(strings.ToLower(field)))
+		}
+	}
+	return names
+}

@@ -1,0 +1,220 @@
+package router
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/router/pool"
+	"github.com/cellshift/cellshift/internal/router/routes"
+	"github.com/cellshift/cellshift/internal/router/sqlscan"
+	"github.com/cellshift/cellshift/internal/router/wire"
+)
+
+// applicationObjectSQL takes the names of relations and of functions, and returns one that leads to the application's data.
+const applicationObjectSQL = `SET LOCAL search_path = pg_catalog;
+	SELECT relname FROM pg_class WHERE relname = ANY (%[1]s::name[])
+		AND (oid >= %[3]d AND relkind NOT IN ('i', 'I', 'c') OR relname ~ '^pg_(stats|statistic|largeobject)')
+	UNION ALL SELECT proname FROM pg_proc WHERE proname = ANY (%[2]s::name[]) AND (proname ~ '_to_xml|^(lo_|dblink|ts_stat|ts_rewrite)'
+		OR oid >= %[3]d AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = pg_proc.oid AND deptype = 'e'))
+	LIMIT 1`
+
+// tenantChange is an assignment of the tenant, in any syntax.
+type tenantChange struct {
+	// key is empty for no tenant.
+	key                string
+	isDefault, isLocal bool
+	// isLate means that an earlier statement of the same Query has needed the current tenant's cell.
+	isLate  bool
+	failure *pgconn.PgError
+}
+
+// setTenant serves SET cellshift.tenant.
+func (s *session) setTenant(info *sqlscan.Statement) error {
+	if err := s.requireUsableTransaction(); err != nil {
+		return err
+	}
+	change := tenantChange{key: info.Argument, isDefault: info.Flags.Has(sqlscan.FlagDefault), isLocal: info.Flags.Has(sqlscan.FlagLocal)}
+	if info.Flags.Has(sqlscan.FlagInvalidTenant) {
+		change.failure = newError(pgerrcode.SyntaxError, "SET %s takes one string, number or name", sqlscan.TenantSetting)
+	}
+	return s.changeTenant(change)
+}
+
+// resolveTenant applies what a statement says about its tenant, and fails it if it needs one. arguments are those of Bind, or nil.
+func (s *session) resolveTenant(info *sqlscan.Statement, sql string, arguments []byte, isLate bool) error {
+	if err := s.applyTenantComment(info, isLate); err != nil {
+		return err
+	}
+	if err := s.applySetConfigCalls(info, arguments, isLate); err != nil {
+		return err
+	}
+	return s.checkRestrictedQuery(info, sql)
+}
+
+// applyTenantComment serves a comment that names the tenant of the statement's transaction.
+func (s *session) applyTenantComment(info *sqlscan.Statement, isLate bool) error {
+	if info.CommentTenant == "" || s.transaction.isFailed {
+		return nil
+	}
+	return s.changeTenant(tenantChange{key: info.CommentTenant, isLocal: true, isLate: isLate})
+}
+
+// applySetConfigCalls serves the calls that name the tenant, and records the names of other settings. arguments are those of Bind, or nil.
+func (s *session) applySetConfigCalls(info *sqlscan.Statement, arguments []byte, isLate bool) error {
+	for _, call := range info.SetConfigCalls {
+		name, hasName := resolveOperand(call.Name, arguments)
+		key, hasKey := resolveOperand(call.Value, arguments)
+		scope, hasScope := resolveOperand(call.IsLocal, arguments)
+		change := tenantChange{key: key, isLocal: sqlscan.IsTrue(scope), isLate: isLate}
+		if !strings.EqualFold(name, sqlscan.TenantSetting) {
+			if !hasName && !change.isLocal {
+				s.transaction.effects |= sqlscan.FlagHidesSettingName
+			} else if !change.isLocal {
+				s.addCustomSettings(sqlscan.AppendSettingNames(nil, name))
+			}
+			continue
+		}
+		if !hasKey || !hasScope || info.Kind != sqlscan.KindSelect || info.Flags.Has(sqlscan.FlagConditional) {
+			change.failure = addHint(newError(pgerrcode.FeatureNotSupported, "the router cannot tell which value set_config assigns to %s", sqlscan.TenantSetting),
+				"Call it in the list of a SELECT without FROM, WHERE or CASE, with constants or parameters.")
+		}
+		if err := s.changeTenant(change); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *session) addCustomSettings(names []string) {
+	s.transaction.customSettings = append(s.transaction.customSettings, names...)
+	s.router.pools.SettingNames.AddNames(names)
+}
+
+func resolveOperand(operand sqlscan.Operand, arguments []byte) (value string, isKnown bool) {
+	if operand.IsComputed || operand.Parameter == 0 {
+		return operand.Text, !operand.IsComputed
+	}
+	if len(arguments) < 2 {
+		return "", false
+	}
+	valuesOffset := min(2+2*int(binary.BigEndian.Uint16(arguments)), len(arguments))
+	values := slices.Collect(wire.IterateValues(arguments[valuesOffset:]))
+	if operand.Parameter > len(values) || values[operand.Parameter-1] == nil {
+		return "", false
+	}
+	return string(values[operand.Parameter-1]), true
+}
+
+// changeTenant moves a transaction that has not accessed data to the new tenant's cell.
+func (s *session) changeTenant(change tenantChange) error {
+	t := &s.transaction
+	var tenant *routes.Tenant
+	failure := change.failure
+	switch {
+	case failure != nil:
+	case change.isDefault:
+		tenant = s.startupTenant
+	case change.key != "":
+		tenant, failure = s.findTenant(change.key)
+	}
+	if failure != nil || tenant != t.tenant {
+		if err := s.requireUsableTransaction(); err != nil {
+			return err
+		}
+	}
+	if failure == nil && tenant != t.tenant {
+		failure = s.checkTenantChange(tenant, change.isLate)
+	}
+	if failure != nil {
+		// A client that ignores the error must not continue as the previous tenant.
+		if !change.isLocal {
+			t.pendingTenant, t.previousTenant = nil, nil
+		}
+		return s.failStatement(failure)
+	}
+	if tenant != t.tenant {
+		if err := s.leaveBackend(); err != nil {
+			return err
+		}
+		t.tenant, s.round.isGuarded, s.wait.cell = tenant, false, ""
+	}
+	if !change.isLocal {
+		t.pendingTenant = tenant
+	}
+	return nil
+}
+
+// leaveBackend gives up the backend of a transaction that can be rebuilt from its prelude.
+func (s *session) leaveBackend() error {
+	if s.backend == nil || s.isPinned {
+		return nil
+	}
+	// Sync commits nothing here, and unlike an abort it leaves no error in the server's log.
+	if t := &s.transaction; !s.isSynchronized && (t.isExplicit || len(t.prelude) == 0) {
+		s.sendSync()
+		if err := s.receiveResponses(); err != nil {
+			return err
+		}
+	}
+	s.abandonBackend()
+	return nil
+}
+
+func (s *session) checkTenantChange(tenant *routes.Tenant, isLate bool) *pgconn.PgError {
+	switch {
+	case s.transaction.isStarted || isLate:
+		return newError(pgerrcode.ActiveSQLTransaction, "%s cannot change in a transaction that has accessed data", sqlscan.TenantSetting)
+	case s.isPinned && tenant != nil && tenant.GetRoute().Cell != s.group.Address.Name:
+		return addHint(newError(pgerrcode.ObjectNotInPrerequisiteState, "tenant %q is on another cell than the state of this session", tenant.Key),
+			"Run DISCARD ALL first.")
+	default:
+		return nil
+	}
+}
+
+func (s *session) findTenant(key string) (*routes.Tenant, *pgconn.PgError) {
+	tenant, err := s.router.routes.FindTenant(s.router.ctx, domain.TenantKey(key))
+	switch {
+	case errors.Is(err, routes.ErrUnknownTenant):
+		return nil, addHint(newError(pgerrcode.InvalidCatalogName, "tenant %q is not registered", key),
+			"Spell the key as PostgreSQL prints it. Register a new tenant with `cellshift tenant create`.")
+	case errors.As(err, new(*routes.AmbiguousTenantError)):
+		return nil, newError(pgerrcode.SQLServerRejectedEstablishmentOfSQLConnection, "%s", err)
+	case err != nil:
+		return nil, newError(pgerrcode.CannotConnectNow, "the route of tenant %q is not cached, and the controllers are unreachable", key)
+	default:
+		return tenant, nil
+	}
+}
+
+// isRestricted reports that the session has neither a tenant nor a cell, so that its statements run on an arbitrary cell.
+func (s *session) isRestricted() bool { return s.transaction.tenant == nil && s.cell == "" }
+
+// checkRestrictedQuery fails a query of a restricted session, before it runs, if it names a table, view or function of the application.
+func (s *session) checkRestrictedQuery(info *sqlscan.Statement, sql string) error {
+	if !s.isRestricted() || info.Kind != sqlscan.KindSelect || !info.Flags.Has(sqlscan.FlagMayReadRelation) {
+		return nil
+	}
+	group, _, err := s.selectGroup()
+	if err != nil {
+		return err
+	}
+	relations, functions := sqlscan.ListObjectNames(sql, s.parameters.HasBackslashEscapes)
+	rows, err := group.QueryPrimary(fmt.Sprintf(applicationObjectSQL, pool.EncodeTextArray(relations), pool.EncodeTextArray(functions), wire.FirstUserOID))
+	if err != nil {
+		return s.retryUnavailable(group, nil, nil, err)
+	}
+	if len(rows) == 0 {
+		return nil
+	}
+	failure := newNoTenantError()
+	failure.Detail = fmt.Sprintf("The query names %q.", rows[0][0])
+	return s.failStatement(failure)
+}
