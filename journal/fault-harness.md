@@ -102,3 +102,23 @@ The other runs below were made to find the cause. Only the last reached the hist
   A trial build that waits for the epoll descriptor in the runtime's poller used 1.04, 1.00 and 1.02.
 
 Commit ca14e63 has that change, and passed with 200 routers on 32 cores in 33 s.
+
+## Three faults that 5,000 steps had missed
+
+Commit 0e62bd1 passed every run above, and yet lost rows in two ways and refused neighbours. Each had a gap in the harness.
+
+| Fault at 0e62bd1 | Gap | Addition | Result on a failpoints build of 0e62bd1 |
+|---|---|---|---|
+| Claims refuse a neighbour's inserts | Nobody inserted parent rows, and the checker accepted any error | `ParentChurn`; an error needs an outage | 10 neighbour errors in 6 steps, and 9 in 4 |
+| An old generation detaches its successor's backlog | A second mover always took the job; the cutover followed at once | A single mover, a delayed round, a late cutover, an idle period | 519 lost writes in 4 steps |
+| A restored target stays verified | Only controllers got old disks | A snapshot of the suspended primary, restored later | 76 lost writes in `TestCopyThatIsRestoredFromAnOldDiskLosesNoWrite` |
+
+The first two rows are from `-run Random/cluster-1 -long -clusters 2 -operations 'some time' -faults delayed`, with `-cutovers` 12 and 8.
+
+- **A wrong guess:** a single mover, the delayed round and a late cutover would be enough. Those 6 steps lost nothing. The reader dropped a
+  detached backlog only when it was empty, and constant traffic never let that happen. The steps now pause the tenant for 1.5 s.
+- A move of a few seconds did not show the claims' fault either: the neighbours' IDs have to reach those that the tenant has deleted.
+- The delays are armed from outside, one at a time, with the existing `sleep` action. A failpoint action with a probability would be
+  simpler, but could not have been tried on the old binary. The injector reads each node's list of reached failpoints, so it covers new ones.
+- A restore of the *owner's* disk loses acknowledged writes with or without a move, so it is not drawn.
+- `ParentChurn` is off in the benchmarks, whose mix must equal that of earlier figures.

@@ -31,7 +31,7 @@ type config struct {
 	connectionCount, moveCount, purgeInterval int
 	moveInterval                              time.Duration
 	maxBytesPerSecond                         int64
-	isUnthrottled                             bool
+	isUnthrottled, expectsOutages             bool
 	historyDirectory                          string
 }
 
@@ -51,6 +51,7 @@ func main() {
 	flags.DurationVar(&config.moveInterval, "interval", 3*time.Second, "delay before each move")
 	flags.Int64Var(&config.maxBytesPerSecond, "max-rate", 0, "limit of each move in bytes per second")
 	flags.BoolVar(&config.isUnthrottled, "unthrottled", false, "disable the adaptive throttle")
+	flags.BoolVar(&config.expectsOutages, "outages", false, "cells, routers or the network will fail, so accept the neighbours' connection errors")
 	flags.StringVar(&config.historyDirectory, "history-directory", os.TempDir(), "parent directory of the recorded operations")
 	if len(os.Args) < 2 || os.Args[1] != "seed" && os.Args[1] != "run" {
 		flags.Usage()

@@ -57,6 +57,9 @@ func runLoad(ctx context.Context, config config, dataset *workload.Dataset) erro
 	if err != nil {
 		return err
 	}
+	if config.expectsOutages {
+		traffic.Log.BeginOutage(0, 1)
+	}
 	startClients := func(tenants []history.TenantID, writeRate, readRate float64) (*workload.Group, error) {
 		return traffic.Start(ctx, workload.Clients{Tenants: tenants, DSNs: listDSNs("ROUTER_%d_DSN"),
 			WritesPerSecond: writeRate, ReadsPerSecond: readRate, WriterCount: config.connectionCount, ReaderCount: config.connectionCount})

@@ -27,6 +27,9 @@ type environment struct {
 	dataset *workload.Dataset
 	traffic *workload.Traffic
 	tenant  domain.TenantKey
+	// neighbourClients has one group for each cell, after startTraffic.
+	neighbourClients []*workload.Group
+	directClients    *workload.Group
 
 	routeMutex sync.Mutex
 	// epoch is that of the last cutover that the history has recorded.
@@ -51,7 +54,7 @@ func newEnvironment(t *testing.T, options environmentOptions) *environment {
 
 	neighbours := workload.Neighbours{TenantCount: 10, RowCount: 5_000}
 	e.dataset = workload.NewDataset(workload.Options{
-		TableCount: 12, MovingRowCount: selectSize[int64](10_000, 30_000), Neighbours: []workload.Neighbours{neighbours, neighbours},
+		TableCount: 12, ParentChurn: true, MovingRowCount: selectSize[int64](10_000, 30_000), Neighbours: []workload.Neighbours{neighbours, neighbours},
 	})
 	e.tenant = workload.GetTenantKey(e.dataset.MovingTenants[0])
 	require.NoError(t, e.dataset.Seed(t.Context(), e.listAppDSNs()))
@@ -130,8 +133,8 @@ func (e *environment) startGroup(clients workload.Clients) *workload.Group {
 // It returns the tenant's router clients, which write at writesPerSecond.
 func (e *environment) startTraffic(writesPerSecond float64) *workload.Group {
 	for _, neighbours := range e.dataset.Neighbours {
-		e.startClients(neighbours, workload.AccessRouter, writesPerSecond/8)
+		e.neighbourClients = append(e.neighbourClients, e.startClients(neighbours, workload.AccessRouter, writesPerSecond/4))
 	}
-	e.startClients(e.dataset.MovingTenants, workload.AccessDirect, writesPerSecond/8)
+	e.directClients = e.startClients(e.dataset.MovingTenants, workload.AccessDirect, writesPerSecond/8)
 	return e.startClients(e.dataset.MovingTenants, workload.AccessRouter, writesPerSecond)
 }

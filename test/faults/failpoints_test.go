@@ -42,7 +42,9 @@ func listFailpoints(selected operation) []failpoint.Name {
 	switch selected {
 	case operationAbort, operationPurge:
 		return cleanupFailpoints
-	case operationRevert:
+	case operationCutover:
+		return surroundSteps("round", "apply")
+	case operationRevert, operationRevertAfterRestore, operationCutoverAfterRestore:
 		return cutover
 	case operationMoveAfterPurge:
 		return slices.Concat(cutover, sessionFailpoints, slices.Repeat(copyFailpoints, 4))

@@ -36,6 +36,7 @@ type injection struct {
 	*environment
 	random *rand.Rand
 	clock  *cellClock
+	delays *delayInjector
 	// mover has the tenant's job, if any mover has. leader led the authority when the step began.
 	mover, leader  string
 	source, target int
@@ -52,14 +53,20 @@ type fault struct {
 	// outlastsMove keeps the fault until the move, and the move back, have finished.
 	outlastsMove           bool
 	needsMount, needsClock bool
+	// listOutages returns the cells whose neighbours may lose connections. It is nil if they must notice nothing.
+	listOutages func(injection) []int
 }
 
-// listFaults returns the faults that the flag -faults selects.
-func listFaults() []fault {
+func listBothCells(i injection) []int { return []int{i.source, i.target} }
+
+// listFaults returns the faults that the flag -faults selects. No move can outlast a fault of the only mover.
+func listFaults(moverCount int) []fault {
 	all := slices.Concat(moverFaults, controllerFaults, routerFaults, networkFaults, clockFaults,
 		listCellFaults(componentSource, func(i injection) int { return i.source }),
 		listCellFaults(componentTarget, func(i injection) int { return i.target }))
-	return slices.DeleteFunc(all, func(candidate fault) bool { return !strings.Contains(candidate.String(), *faultFilter) })
+	return slices.DeleteFunc(all, func(candidate fault) bool {
+		return !strings.Contains(candidate.String(), *faultFilter) || moverCount == 1 && candidate.component == componentMover && candidate.outlastsMove
+	})
 }
 
 func chooseElement[Element any](random *rand.Rand, elements []Element) Element {
@@ -90,10 +97,27 @@ var moverFaults = []fault{
 	{name: "kill", component: componentMover, inject: func(i injection) { i.Kill(i.mover) }},
 	{name: "kill all", component: componentMover, inject: func(i injection) { forEach(i.listNames(local.RoleMover), i.Kill) }},
 	{name: "suspend", component: componentMover, inject: func(i injection) { i.Suspend(i.mover) }},
+	{name: "suspend while a round is delayed", component: componentMover, inject: suspendDuringDelayedRound},
 	{name: "suspend until after the move back", component: componentMover, outlastsMove: true, inject: func(i injection) { i.Suspend(i.mover) }},
 	{name: "isolate until after the move back", component: componentMover, outlastsMove: true, inject: func(i injection) {
 		i.network.Partition([]string{i.mover}, i.listAllNames())
 	}},
+}
+
+// suspendDuringDelayedRound makes the mover lose its lease while a goroutine of the job sleeps, so that the job can outlive its successor's start.
+func suspendDuringDelayedRound(i injection) {
+	const point, maxWait = "round/after-apply", time.Second
+	i.delays.reservePoint(point)
+	defer i.delays.reservePoint("")
+	ctx, cancel := context.WithTimeout(i.lifetime, maxWait)
+	defer cancel()
+	if i.TryArmFailpoint(ctx, i.mover, point, "sleep="+(maxFaultDuration+time.Second).String()) == nil {
+		// An operation such as a purge has no rounds.
+		for ctx.Err() == nil && !i.hasTriggered(i.mover, point) {
+			time.Sleep(triggerPollInterval)
+		}
+	}
+	i.Suspend(i.mover)
 }
 
 var controllerFaults = []fault{
@@ -121,8 +145,8 @@ var controllerFaults = []fault{
 }
 
 var routerFaults = []fault{
-	{name: "kill", component: componentRouter, inject: func(i injection) { i.Kill(i.chooseRouter()) }},
-	{name: "suspend until after the move back", component: componentRouter, outlastsMove: true, inject: func(i injection) {
+	{name: "kill", component: componentRouter, listOutages: listBothCells, inject: func(i injection) { i.Kill(i.chooseRouter()) }},
+	{name: "suspend until after the move back", component: componentRouter, outlastsMove: true, listOutages: listBothCells, inject: func(i injection) {
 		i.Suspend(i.chooseRouter())
 		for cellNumber := 1; cellNumber <= len(i.Cells); cellNumber++ {
 			go terminateAbandonedTransactions(i.lifetime, i.GetAdminDSN(cellNumber))
@@ -162,7 +186,7 @@ var networkFaults = []fault{
 	{name: "cut the authority off from the cells", component: componentNetwork, inject: func(i injection) {
 		i.network.Partition(i.listControllers(), i.listNames(local.RolePostgres))
 	}},
-	{name: "reset all connections", component: componentNetwork, inject: func(i injection) { i.network.ResetConnections(i.listAllNames()) }},
+	{name: "reset all connections", component: componentNetwork, listOutages: listBothCells, inject: func(i injection) { i.network.ResetConnections(i.listAllNames()) }},
 }
 
 var clockFaults = []fault{
@@ -174,17 +198,18 @@ func listCellFaults(side component, getCellNumber func(injection) int) []fault {
 	getPrimary := func(i injection) string { return i.Cells[getCellNumber(i)-1].GetPrimary().Name }
 	getStandby := func(i injection) string { return i.Cells[getCellNumber(i)-1].ListStandbys()[0].Name }
 	listServers := func(i injection) []string { return i.listServerNames(getCellNumber(i)) }
+	listCell := func(i injection) []int { return []int{getCellNumber(i)} }
 	return []fault{
-		{name: "kill the primary", component: side, inject: func(i injection) { i.Kill(getPrimary(i)) }},
-		{name: "suspend the primary", component: side, inject: func(i injection) { i.Suspend(getPrimary(i)) }},
-		{name: "kill the synchronous standby", component: side, inject: func(i injection) { i.Kill(getStandby(i)) }},
-		{name: "fail over", component: side, inject: func(i injection) { i.FailOver(getCellNumber(i)) }},
-		{name: "fail over from a host that never answers again", component: side, outlastsMove: true, inject: func(i injection) {
+		{name: "kill the primary", component: side, listOutages: listCell, inject: func(i injection) { i.Kill(getPrimary(i)) }},
+		{name: "suspend the primary", component: side, listOutages: listCell, inject: func(i injection) { i.Suspend(getPrimary(i)) }},
+		{name: "kill the synchronous standby", component: side, listOutages: listCell, inject: func(i injection) { i.Kill(getStandby(i)) }},
+		{name: "fail over", component: side, listOutages: listCell, inject: func(i injection) { i.FailOver(getCellNumber(i)) }},
+		{name: "fail over from a host that never answers again", component: side, listOutages: listCell, outlastsMove: true, inject: func(i injection) {
 			i.network.Partition([]string{getPrimary(i)}, i.listAllNames())
 			i.FailOver(getCellNumber(i))
 		}},
-		{name: "fill the primary's disk", component: side, needsMount: true, inject: func(i injection) { i.fillDisk(getPrimary(i)) }},
-		{name: "isolate", component: side, inject: func(i injection) { i.network.Partition(listServers(i), i.listAllNames()) }},
+		{name: "fill the primary's disk", component: side, listOutages: listCell, needsMount: true, inject: func(i injection) { i.fillDisk(getPrimary(i)) }},
+		{name: "isolate", component: side, listOutages: listCell, inject: func(i injection) { i.network.Partition(listServers(i), i.listAllNames()) }},
 		{name: "block the mover's requests", component: side, inject: func(i injection) { i.network.Block([]string{i.mover}, listServers(i)) }},
 		{name: "block the responses to the mover", component: side, inject: func(i injection) { i.network.Block(listServers(i), []string{i.mover}) }},
 	}

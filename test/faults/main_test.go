@@ -14,12 +14,13 @@ import (
 )
 
 var (
-	isLong       = flag.Bool("long", false, "run the full tests, and check the time limits")
-	seed         = flag.Uint64("seed", 1, "seed of the random faults")
-	cutoverCount = flag.Int("cutovers", 500, "number of cutovers under random faults, with -long")
-	clusterCount = flag.Int("clusters", 8, "number of clusters that share those cutovers, with -long")
-	faultFilter  = flag.String("faults", "", "draw only the random faults whose names contain this text")
-	trialCount   = flag.Int("trials", 5, "number of cutovers for each step and fault, with -long")
+	isLong          = flag.Bool("long", false, "run the full tests, and check the time limits")
+	seed            = flag.Uint64("seed", 1, "seed of the random faults")
+	cutoverCount    = flag.Int("cutovers", 500, "number of cutovers under random faults, with -long")
+	clusterCount    = flag.Int("clusters", 8, "number of clusters that share those cutovers, with -long")
+	faultFilter     = flag.String("faults", "", "draw only the random faults whose names contain this text")
+	operationFilter = flag.String("operations", "", "draw only the operations whose names contain this text")
+	trialCount      = flag.Int("trials", 5, "number of cutovers for each step and fault, with -long")
 )
 
 // namespaceVariable is set in a test process that has its own mount namespace.

@@ -62,6 +62,38 @@ func (e *environment) waitForService(clients *workload.Group) {
 	})
 }
 
+func (e *environment) queryTenantValue(cellNumber int, sql string) int64 {
+	conn := pgtest.Connect(e.t, e.GetAppDSN(cellNumber))
+	defer pg.Close(conn)
+	var value int64
+	require.NoError(e.t, conn.QueryRow(e.t.Context(), sql, int64(e.dataset.MovingTenants[0])).Scan(&value))
+	return value
+}
+
+func (e *environment) waitUntilTrue(description string, isTrue func() bool) {
+	e.WaitUntil(func(context.Context) error {
+		if !isTrue() {
+			return fmt.Errorf("expected that %s", description)
+		}
+		return nil
+	})
+}
+
+// beginOutage lets the neighbours on cellNumbers lose connections. Call the result after the repair: it waits until they are served again.
+func (e *environment) beginOutage(cellNumbers ...int) (endOutage func()) {
+	var cells []history.CellIndex
+	for _, cellNumber := range cellNumbers {
+		cells = append(cells, history.CellIndex(cellNumber-1))
+	}
+	recordEnd := e.traffic.Log.BeginOutage(cells...)
+	return func() {
+		for _, cell := range cells {
+			e.waitForService(e.neighbourClients[cell])
+		}
+		recordEnd()
+	}
+}
+
 // checkModel purges the old copy under load, stops the clients, and checks the history
 // and that the moves left nothing behind. The last move must have finished.
 func (e *environment) checkModel() *history.Report {

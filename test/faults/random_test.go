@@ -26,6 +26,7 @@ const (
 	triggerPollInterval = 10 * time.Millisecond
 	maxTriggerDelay     = 1500 * time.Millisecond
 	maxFaultDuration    = 6 * time.Second
+	idleDuration        = 1500 * time.Millisecond
 	// longFaultDuration exceeds the timeouts after which the roles abandon a silent connection.
 	longFaultDuration = 12 * time.Second
 )
@@ -34,12 +35,24 @@ const (
 type operation string
 
 const (
-	operationMove           operation = "move onto the retained copy"
-	operationMoveAfterPurge operation = "move onto an empty target"
-	operationRevert         operation = "revert"
-	operationAbort          operation = "abort"
-	operationPurge          operation = "purge"
+	operationMove                operation = "move onto the retained copy"
+	operationMoveAfterPurge      operation = "move onto an empty target"
+	operationCutover             operation = "cutover, some time after the faults"
+	operationCutoverAfterRestore operation = "cutover after the target was restored from an old disk"
+	operationRevertAfterRestore  operation = "revert after the old copy was restored from an old disk"
+	operationRevert              operation = "revert"
+	operationAbort               operation = "abort"
+	operationPurge               operation = "purge"
 )
+
+// listOperations returns the operations that the flag -operations selects. Repeating one weights it.
+func listOperations() []operation {
+	return slices.DeleteFunc([]operation{
+		operationMove, operationMove, operationMoveAfterPurge, operationMoveAfterPurge, operationMoveAfterPurge,
+		operationRevert, operationRevert, operationAbort, operationPurge,
+		operationCutover, operationCutover, operationCutoverAfterRestore, operationRevertAfterRestore,
+	}, func(candidate operation) bool { return !strings.Contains(string(candidate), *operationFilter) })
+}
 
 // step is one operation with its faults. Every step ends with a committed cutover.
 type step struct {
@@ -66,16 +79,13 @@ func (s step) String() string {
 func (f fault) String() string { return string(f.component) + ": " + f.name }
 
 // drawStep depends only on random, so a seed gives the same schedule on every run.
-func drawStep(random *rand.Rand) step {
+func drawStep(random *rand.Rand, faults []fault) step {
 	drawn := step{
-		operation: chooseElement(random, []operation{
-			operationMove, operationMove, operationMoveAfterPurge, operationMoveAfterPurge, operationMoveAfterPurge,
-			operationRevert, operationRevert, operationAbort, operationPurge,
-		}),
-		delay:    time.Duration(random.Int64N(int64(maxTriggerDelay))).Round(time.Millisecond),
-		duration: time.Duration(random.Int64N(int64(maxFaultDuration))).Round(time.Millisecond),
-		seed:     random.Uint64(),
-		faults:   []fault{chooseElement(random, listFaults())},
+		operation: chooseElement(random, listOperations()),
+		delay:     time.Duration(random.Int64N(int64(maxTriggerDelay))).Round(time.Millisecond),
+		duration:  time.Duration(random.Int64N(int64(maxFaultDuration))).Round(time.Millisecond),
+		seed:      random.Uint64(),
+		faults:    []fault{chooseElement(random, faults)},
 	}
 	if random.IntN(10) == 0 {
 		drawn.duration += longFaultDuration
@@ -83,7 +93,7 @@ func drawStep(random *rand.Rand) step {
 	if random.IntN(5) > 0 {
 		drawn.point = chooseElement(random, listFailpoints(drawn.operation))
 	}
-	first, second := drawn.faults[0], chooseElement(random, listFaults())
+	first, second := drawn.faults[0], chooseElement(random, faults)
 	if random.IntN(2) == 0 && second.component != first.component && !first.outlastsMove && !second.outlastsMove {
 		drawn.faults = append(drawn.faults, second)
 	}
@@ -93,13 +103,15 @@ func drawStep(random *rand.Rand) step {
 func TestRandomFaultsKeepThePromises(t *testing.T) {
 	t.Parallel()
 	clusters, cutovers := selectSize(2, *clusterCount), selectSize(12, *cutoverCount)
-	require.NotEmpty(t, listFaults(), "-faults matches no fault")
+	require.NotEmpty(t, listOperations(), "-operations matches no operation")
 	report := &counters{}
 	t.Cleanup(func() { t.Logf("seed %d:%s", *seed, report) })
 	for index := range clusters {
 		t.Run(fmt.Sprintf("cluster-%d", index), func(t *testing.T) {
 			t.Parallel()
-			runRandomSteps(t, rand.New(rand.NewPCG(*seed, uint64(index))), (cutovers+clusters-1)/clusters, report)
+			// A single mover gets its own job back after each lost lease.
+			moverCount := 2 - index%2
+			runRandomSteps(t, rand.New(rand.NewPCG(*seed, uint64(index))), moverCount, (cutovers+clusters-1)/clusters, report)
 		})
 	}
 }
@@ -110,21 +122,25 @@ type randomRun struct {
 	clock   *cellClock
 	clients *workload.Group
 	report  *counters
+	delays  delayInjector
 }
 
-func runRandomSteps(t *testing.T, random *rand.Rand, stepCount int, report *counters) {
+func runRandomSteps(t *testing.T, random *rand.Rand, moverCount, stepCount int, report *counters) {
+	faults := listFaults(moverCount)
+	require.NotEmpty(t, faults, "-faults matches no fault for a cluster with %d movers", moverCount)
 	run := &randomRun{clock: newCellClock(t), report: report}
 	// An asynchronous failover loses acknowledged writes with or without a move.
-	options := []testcluster.Option{testcluster.WithStandby(true)}
+	options := []testcluster.Option{testcluster.WithStandby(true), func(options *local.Options) { options.Movers = moverCount }}
 	if run.clock != nil {
 		options = append(options, run.clock.configureCluster)
 	}
 	run.environment = newEnvironment(t, environmentOptions{hasProxies: true, cluster: options})
 	run.prepareDisks()
 	run.clients = run.startTraffic(selectSize(60.0, 200.0))
+	run.startDelays(random)
 	run.completeMove()
 	for index := range stepCount {
-		drawn := drawStep(random)
+		drawn := drawStep(random, faults)
 		t.Logf("%s step %d: %s", time.Now().UTC().Format("15:04:05.000"), index, drawn)
 		run.runStep(drawn)
 	}
@@ -132,17 +148,24 @@ func runRandomSteps(t *testing.T, random *rand.Rand, stepCount int, report *coun
 	report.add("history: operations checked", result.OperationCount)
 	report.add("history: rows checked", result.RowCount)
 	report.add("history: gaps checked only by count", result.UnresolvedGapCount)
+	report.add("history: neighbours' errors during an outage", result.ExplainedErrorCount)
 	report.add("cutovers committed in all", run.epoch-1)
 }
 
 func (r *randomRun) runStep(drawn step) {
-	state := injection{environment: r.environment, random: rand.New(rand.NewPCG(drawn.seed, 0)), clock: r.clock, source: r.getOwner()}
+	state := injection{environment: r.environment, random: rand.New(rand.NewPCG(drawn.seed, 0)), clock: r.clock, delays: &r.delays, source: r.getOwner()}
 	state.lifetime, state.endLifetime = context.WithCancel(r.t.Context())
 	state.target = getOtherCell(state.source)
-	start, finalPhase := r.prepareOperation(drawn.operation)
+	start, finalPhase := r.prepareOperation(drawn)
 	state.leader = r.GetLeader()
 	epoch := r.GetRoute(r.tenant).GetEpoch() + 1
 	waitForOperation := func() {
+		if drawn.operation == operationCutover {
+			// Whatever the faults have left behind has time to act before the final round.
+			time.Sleep(maxFaultDuration - min(drawn.duration, maxFaultDuration) + drawn.delay)
+			r.interruptTenantTraffic()
+			r.requestChange(r.API.Operator.CutoverMove)
+		}
 		if finalPhase == cellshiftv1.Phase_PHASE_MOVED {
 			r.waitForCutover(epoch)
 		} else {
@@ -151,6 +174,13 @@ func (r *randomRun) runStep(drawn step) {
 	}
 
 	state.mover = r.startUntilTrigger(start, drawn, finalPhase)
+	var outages []int
+	for _, fault := range drawn.faults {
+		if fault.listOutages != nil {
+			outages = append(outages, fault.listOutages(state)...)
+		}
+	}
+	endOutage := r.beginOutage(outages...)
 	for _, fault := range drawn.faults {
 		if fault.needsMount && !canMount() || fault.needsClock && r.clock == nil {
 			r.report.add("unavailable on this machine: "+fault.String(), 1)
@@ -163,11 +193,13 @@ func (r *randomRun) runStep(drawn step) {
 		waitForOperation()
 		r.completeMove()
 		state.healFaults()
+		endOutage()
 		// Give the stale process time to do damage while no other move runs.
 		time.Sleep(drawn.duration / 2)
 	} else {
 		time.Sleep(drawn.duration)
 		state.healFaults()
+		endOutage()
 		waitForOperation()
 		if finalPhase != cellshiftv1.Phase_PHASE_MOVED {
 			r.completeMove()
@@ -178,13 +210,43 @@ func (r *randomRun) runStep(drawn step) {
 	r.report.add("steps, each with faults and a cutover", 1)
 }
 
+// interruptTenantTraffic leaves the tenant idle for a moment. A mover releases some state only then.
+func (r *randomRun) interruptTenantTraffic() {
+	resumeRouterClients, resumeDirectClients := r.clients.Pause(), r.directClients.Pause()
+	time.Sleep(idleDuration)
+	resumeRouterClients()
+	resumeDirectClients()
+	r.waitForService(r.clients)
+}
+
 // prepareOperation establishes the operation's precondition, starting from a finished move.
-func (r *randomRun) prepareOperation(selected operation) (start func(), finalPhase cellshiftv1.Phase) {
+func (r *randomRun) prepareOperation(drawn step) (start func(), finalPhase cellshiftv1.Phase) {
 	operator := r.API.Operator
-	switch selected {
+	switch drawn.operation {
 	case operationMoveAfterPurge:
 		r.requestChange(operator.PurgeMove)
 		r.WaitForPhase(r.tenant, cellshiftv1.Phase_PHASE_DONE)
+	case operationCutover:
+		r.prepareMove(nil)
+		return func() {}, cellshiftv1.Phase_PHASE_MOVED
+	case operationCutoverAfterRestore:
+		// The disk is from before the move, or from its phase ready.
+		var restore func()
+		if drawn.seed%2 == 0 {
+			restore = r.snapshotCopyCell()
+		}
+		r.prepareMove(nil)
+		if restore == nil {
+			restore = r.snapshotCopyCell()
+		}
+		r.waitForCopiedWrites(r.clients)
+		restore()
+		return func() { r.requestChange(operator.CutoverMove) }, cellshiftv1.Phase_PHASE_MOVED
+	case operationRevertAfterRestore:
+		restore := r.snapshotCopyCell()
+		r.waitForCopiedWrites(r.clients)
+		restore()
+		fallthrough
 	case operationRevert:
 		return func() { r.requestChange(operator.RevertMove) }, cellshiftv1.Phase_PHASE_MOVED
 	case operationAbort:
@@ -206,6 +268,8 @@ func (r *randomRun) startUntilTrigger(start func(), drawn step, finalPhase cells
 	if drawn.point != "" {
 		armed = slices.Concat(movers, r.listNames(local.RoleController))
 	}
+	r.delays.reservePoint(drawn.point)
+	defer r.delays.reservePoint("")
 	forEach(armed, func(name string) { r.ArmFailpoint(name, drawn.point, triggerAction) })
 	defer forEach(armed, func(name string) { r.DisarmFailpoint(name, drawn.point) })
 	start()

@@ -32,6 +32,7 @@ func TestSourceStaysWithinTheWALBudgetWhileTheTargetIsDown(t *testing.T) {
 			e := newEnvironment(t, environmentOptions{})
 			clients := e.startTraffic(selectSize(100.0, 1000.0))
 			epoch := e.prepareMove(&cellshiftv1.Limits{WalBudgetBytes: budget})
+			endOutage := e.beginOutage(2)
 			e.Kill("cell-2")
 			if killsMovers {
 				forEach(e.listNames(local.RoleMover), e.Kill)
@@ -42,6 +43,7 @@ func TestSourceStaysWithinTheWALBudgetWhileTheTargetIsDown(t *testing.T) {
 			outageEnd := time.Now()
 			e.waitForService(clients)
 			e.StartAll()
+			endOutage()
 			e.requestChange(e.API.Operator.CutoverMove)
 			move := e.waitForCutover(epoch)
 			t.Logf("budget %s, outage %s, at most %s retained; moved %s after the outage, with %d rows copied in all",

@@ -43,7 +43,7 @@ func startLoadedCluster(t *testing.T, options ...testcluster.Option) *loadedClus
 	t.Helper()
 	cluster := &loadedCluster{t: t, Cluster: testcluster.Start(t, append(options, withSmallChunks)...)}
 	neighbours := workload.Neighbours{TenantCount: 5, RowCount: 5000}
-	cluster.dataset = workload.NewDataset(workload.Options{TableCount: 12, MovingRowCount: movingRowCount, Neighbours: []workload.Neighbours{neighbours, neighbours}})
+	cluster.dataset = workload.NewDataset(workload.Options{TableCount: 12, MovingRowCount: movingRowCount, ParentChurn: true, Neighbours: []workload.Neighbours{neighbours, neighbours}})
 	require.NoError(t, cluster.dataset.Seed(t.Context(), []domain.DSN{cluster.GetAppDSN(1), cluster.GetAppDSN(2)}))
 	cluster.RegisterCells(string(cluster.dataset.GetTenancyFile()))
 

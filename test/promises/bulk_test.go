@@ -85,8 +85,8 @@ func TestPromisesHoldUnderRemap(t *testing.T) {
 		initialIDs[tenantID] = getFirstID(tenantID)
 	}
 	e.startLoad()
-	e.runCycles(remapFaults)
-	require.True(t, e.checkHistory(true).hasStandbyRead())
+	e.runCycles(remapFaults, true)
+	require.True(t, e.checkHistory().hasStandbyRead())
 	e.checkDocuments()
 	for tenantID, owners := range e.owners {
 		require.Equal(t, len(owners) > 1, getFirstID(tenantID) != initialIDs[tenantID], "only the IDs of a moved tenant are shifted; tenant %d", tenantID)
@@ -158,7 +158,7 @@ func TestPromisesHoldWhileThrottledAndWhileStandbysFail(t *testing.T) {
 	e.requestForMoves(e.API.Operator.PurgeMove)
 	e.waitForMoves(cellshiftv1.Phase_PHASE_DONE)
 
-	e.runCycles(standbyFaults)
-	require.True(t, e.checkHistory(true).hasStandbyRead())
+	e.runCycles(standbyFaults, true)
+	require.True(t, e.checkHistory().hasStandbyRead())
 	e.checkDocuments()
 }

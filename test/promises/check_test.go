@@ -40,8 +40,16 @@ type history struct {
 	counterValues map[int]int64
 	// owners has the cells that owned each tenant, in order.
 	owners map[int][]string
-	// allowsConnectionErrors is true if routers or cells have failed.
-	allowsConnectionErrors bool
+	// outages are the periods in which a router or a cell had failed.
+	outages []period
+}
+
+type period struct{ startTime, endTime time.Time }
+
+func (h history) overlapsOutage(sent request) bool {
+	return slices.ContainsFunc(h.outages, func(outage period) bool {
+		return !sent.endTime.Before(outage.startTime) && !sent.startTime.After(outage.endTime)
+	})
 }
 
 type violations map[promise][]string
@@ -143,12 +151,12 @@ func (h history) checkErrors(found violations) {
 	for _, sent := range h.requests {
 		switch {
 		case sent.outcome == outcomeAcknowledged, sent.isDirect:
-		case h.allowsConnectionErrors && slices.Contains(connectionCodes, sent.errorCode):
+		case h.overlapsOutage(sent) && slices.Contains(connectionCodes, sent.errorCode):
 		case sent.errorCode == "40001" && strings.Contains(sent.errorMessage, "could not serialize access"):
 			// PostgreSQL's own conflict between two clients.
 		case sent.errorCode != "40001":
 			found.addViolation(promiseRetryableErrors, "%+v", sent)
-		case !h.allowsConnectionErrors && len(h.owners[getTenantID(sent.counterID)]) == 1:
+		case len(h.owners[getTenantID(sent.counterID)]) == 1:
 			found.addViolation(promiseNeighbours, "%+v", sent)
 		}
 	}
@@ -200,15 +208,20 @@ func TestCheckDetectsEachViolation(t *testing.T) {
 		"lost write": {promiseExactlyOnce, func(h *history) {
 			h.entries, h.counterValues[100], h.requests, h.owners[1] = h.entries[:1], 1, h.requests[:2], h.owners[1][:1]
 		}},
-		"lost update":       {promiseExactlyOnce, func(h *history) { h.counterValues[100] = 1 }},
-		"duplicate write":   {promiseExactlyOnce, func(h *history) { appendEntry(h, 2) }},
-		"applied refusal":   {promiseRefusal, func(h *history) { appendEntry(h, 4) }},
-		"two owners":        {promiseSingleOwner, func(h *history) { h.entries[0].WrittenAt = getTime(4) }},
-		"stale read":        {promiseMonotonicReads, func(h *history) { h.requests[2].value, h.requests[2].entryCount = 1, 1 }},
-		"partial read":      {promiseConsistentReads, func(h *history) { h.requests[2].entryCount = 1 }},
-		"uncommitted read":  {promiseConsistentReads, func(h *history) { h.requests[2].value, h.requests[2].entryCount = 3, 3 }},
-		"read of no rows":   {promiseRetryableErrors, func(h *history) { h.requests[3].errorCode = errorCodeNoRows }},
-		"refused neighbour": {promiseNeighbours, func(h *history) { h.owners[1], h.entries[1].Cell = []string{"cell-1"}, "cell-1" }},
+		"lost update":      {promiseExactlyOnce, func(h *history) { h.counterValues[100] = 1 }},
+		"duplicate write":  {promiseExactlyOnce, func(h *history) { appendEntry(h, 2) }},
+		"applied refusal":  {promiseRefusal, func(h *history) { appendEntry(h, 4) }},
+		"two owners":       {promiseSingleOwner, func(h *history) { h.entries[0].WrittenAt = getTime(4) }},
+		"stale read":       {promiseMonotonicReads, func(h *history) { h.requests[2].value, h.requests[2].entryCount = 1, 1 }},
+		"partial read":     {promiseConsistentReads, func(h *history) { h.requests[2].entryCount = 1 }},
+		"uncommitted read": {promiseConsistentReads, func(h *history) { h.requests[2].value, h.requests[2].entryCount = 3, 3 }},
+		"read of no rows":  {promiseRetryableErrors, func(h *history) { h.requests[3].errorCode = errorCodeNoRows }},
+		"refused neighbour": {promiseNeighbours, func(h *history) {
+			h.owners[1], h.entries[1].Cell, h.outages = []string{"cell-1"}, "cell-1", []period{{endTime: getTime(9)}}
+		}},
+		"lost connection outside an outage": {promiseRetryableErrors, func(h *history) {
+			h.requests[3].errorCode, h.outages = errorCodeConnection, []period{{getTime(8), getTime(9)}}
+		}},
 	} {
 		corrupted := newHistory()
 		test.corrupt(&corrupted)

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
@@ -35,8 +36,9 @@ func getOtherCell(name string) string {
 type environment struct {
 	*testcluster.Cluster
 	*recorder
-	t      *testing.T
-	owners map[int][]string
+	t       *testing.T
+	owners  map[int][]string
+	outages []period
 	// onCollision and limits apply to every move that starts.
 	onCollision cellshiftv1.CollisionPolicy
 	limits      *cellshiftv1.Limits
@@ -98,6 +100,12 @@ func (e *environment) waitForWrites(tenantIDs ...int) {
 	})
 }
 
+// recordOutage notes that a router or a cell, which is running again, failed after startTime.
+func (e *environment) recordOutage(startTime time.Time) {
+	e.waitForWrites(1, 2, 3, 4, 5)
+	e.outages = append(e.outages, period{startTime, time.Now()})
+}
+
 func (e *environment) getOwner(tenantID int) string {
 	return e.owners[tenantID][len(e.owners[tenantID])-1]
 }
@@ -152,9 +160,9 @@ func (e *environment) requireNoCopies() {
 }
 
 // checkHistory stops the clients, reads each tenant's rows from its owner and requires that no promise was broken.
-func (e *environment) checkHistory(allowsConnectionErrors bool) history {
+func (e *environment) checkHistory() history {
 	e.stopClients()
-	recorded := history{requests: e.requests, owners: e.owners, counterValues: map[int]int64{}, allowsConnectionErrors: allowsConnectionErrors}
+	recorded := history{requests: e.requests, owners: e.owners, counterValues: map[int]int64{}, outages: e.outages}
 	for tenantID := range e.owners {
 		conn := pgtest.Connect(e.t, e.getOwnerDSN(tenantID))
 		rows, _ := conn.Query(e.t.Context(), "SELECT counter_id, request_id, value, cell, written_at FROM entries WHERE counter_id / 100 = $1", tenantID)

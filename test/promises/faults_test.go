@@ -129,7 +129,7 @@ func (e *environment) suspendMoverAt(point failpoint.Name, start func()) (suspen
 }
 
 // runCycles moves, reverts, purges and aborts three tenants at once, with a fault in each operation.
-func (e *environment) runCycles(faults []fault) {
+func (e *environment) runCycles(faults []fault, causesOutages bool) {
 	random := rand.New(rand.NewPCG(*seed, 0))
 	operator := e.API.Operator
 	for range *cycleCount {
@@ -151,13 +151,18 @@ func (e *environment) runCycles(faults []fault) {
 		} {
 			selected, point := faults[order[index%len(faults)]], step.points[random.IntN(len(step.points))]
 			e.t.Logf("%s: %s at %s", step.name, selected.name, point)
-			selected.inject(e, e.suspendMoverAt(point, step.start))
+			mover := e.suspendMoverAt(point, step.start)
+			faultTime := time.Now()
+			selected.inject(e, mover)
 			// The other mover can stop after it was disarmed, if it had already entered the
 			// failpoint. StartAll waits for every mover to be ready, so SIGCONT comes first.
 			for _, name := range moverNames {
 				require.NoError(e.t, e.GetProcess(name).Signal(syscall.SIGCONT))
 			}
 			e.StartAll()
+			if causesOutages {
+				e.recordOutage(faultTime)
+			}
 			e.waitForMoves(step.phase)
 			if step.phase == cellshiftv1.Phase_PHASE_ABORTED || step.phase == cellshiftv1.Phase_PHASE_DONE {
 				e.requireNoCopies()
@@ -174,16 +179,16 @@ func TestPromisesHoldWhileMoversAndControllersFail(t *testing.T) {
 	t.Parallel()
 	e := newEnvironment(t, testcluster.WithStandby(false), testcluster.WithSetting("recovery_min_apply_delay", "20ms"))
 	e.startLoad()
-	e.runCycles(controlPlaneFaults)
-	require.True(t, e.checkHistory(false).hasStandbyRead())
+	e.runCycles(controlPlaneFaults, false)
+	require.True(t, e.checkHistory().hasStandbyRead())
 }
 
 func TestPromisesHoldWhileRoutersAndCellsFail(t *testing.T) {
 	t.Parallel()
 	e := newEnvironment(t, testcluster.WithStandby(true))
 	e.startLoad()
-	e.runCycles(dataPlaneFaults)
-	require.True(t, e.checkHistory(true).hasStandbyRead())
+	e.runCycles(dataPlaneFaults, true)
+	require.True(t, e.checkHistory().hasStandbyRead())
 }
 
 func TestWriteIsRefusedWhileACutoverCannotBeDecided(t *testing.T) {

@@ -118,9 +118,26 @@ func (c *Cluster) DisarmFailpoint(name string, point failpoint.Name) {
 // ListFailpoints returns the failpoints that a node has reached since it started, or that are armed.
 func (c *Cluster) ListFailpoints(name string) []failpoint.Status {
 	c.t.Helper()
-	var statuses []failpoint.Status
-	require.NoError(c.t, json.Unmarshal(c.requestFailpoints(name, http.MethodGet, "", ""), &statuses))
+	ctx, cancel := c.newContext()
+	defer cancel()
+	statuses, err := c.TryListFailpoints(ctx, name)
+	require.NoError(c.t, err)
 	return statuses
+}
+
+// TryListFailpoints is ListFailpoints for any goroutine, and for a node that may be down.
+func (c *Cluster) TryListFailpoints(ctx context.Context, name string) (statuses []failpoint.Status, err error) {
+	content, err := c.sendFailpointRequest(ctx, name, http.MethodGet, "", "")
+	if err == nil {
+		err = json.Unmarshal(content, &statuses)
+	}
+	return statuses, err
+}
+
+// TryArmFailpoint is ArmFailpoint for any goroutine, and for a node that may be down.
+func (c *Cluster) TryArmFailpoint(ctx context.Context, name string, point failpoint.Name, action string) error {
+	_, err := c.sendFailpointRequest(ctx, name, http.MethodPut, point, action)
+	return err
 }
 
 // CountFailpointTriggers returns how often a node, in all its runs, has run an action at point.
@@ -144,18 +161,28 @@ func (c *Cluster) WaitForFailpoint(point failpoint.Name) (name string) {
 	return name
 }
 
-func (c *Cluster) requestFailpoints(name, method string, point failpoint.Name, body string) []byte {
+func (c *Cluster) requestFailpoints(name, method string, point failpoint.Name, body string) {
 	c.t.Helper()
-	ctx, cancel := c.newContext()
-	defer cancel()
+	c.runWithTimeout(func(ctx context.Context) error {
+		_, err := c.sendFailpointRequest(ctx, name, method, point, body)
+		return err
+	})
+}
+
+func (c *Cluster) sendFailpointRequest(ctx context.Context, name, method string, point failpoint.Name, body string) ([]byte, error) {
 	url := c.GetNode(name).GetTelemetryURL() + "/failpoints/" + string(point)
 	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
-	require.NoError(c.t, err)
+	if err != nil {
+		return nil, err
+	}
 	response, err := failpointClient.Do(request)
-	require.NoError(c.t, err)
+	if err != nil {
+		return nil, err
+	}
 	defer func() { _ = response.Body.Close() }()
 	content, err := io.ReadAll(response.Body)
-	require.NoError(c.t, err)
-	require.Equal(c.t, http.StatusOK, response.StatusCode, "%s %s: %s", method, url, content)
-	return content
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%s %s returned status %d: %s", method, url, response.StatusCode, content)
+	}
+	return content, err
 }

@@ -24,6 +24,8 @@ type Database interface {
 	GetTableNames() []string
 	// GetInitialOwners returns every tenant with the cell on which it was seeded.
 	GetInitialOwners() map[TenantID]CellIndex
+	// IsMovingTenant is false for a neighbour. A tenant with a recorded move is none in any case.
+	IsMovingTenant(TenantID) bool
 	// GetSeededRowCount returns n if the rows numbered 0 to n-1 were seeded.
 	GetSeededRowCount(TableIndex, TenantID) int32
 	// ScanTable calls visit sequentially for each row of a table on every cell.
@@ -109,6 +111,7 @@ func (checker *checker) loadRowHistories(table TableIndex, name string) (map[Row
 	}
 	checker.report.addCount(&checker.report.OperationCount, int64(len(operations)))
 	checker.collectWrites(operations)
+	checker.checkNeighbourErrors(name, operations)
 	slices.SortFunc(operations, func(a, b Operation) int { return a.Key.compare(b.Key) })
 	rows := map[RowKey]*rowHistory{}
 	for len(operations) > 0 {

@@ -18,6 +18,7 @@ func (memoryDatabase) GetTableNames() []string { return []string{"notes"} }
 func (memoryDatabase) GetInitialOwners() map[TenantID]CellIndex {
 	return map[TenantID]CellIndex{1: 0, 2: 0}
 }
+func (memoryDatabase) IsMovingTenant(tenant TenantID) bool          { return tenant == 1 }
 func (memoryDatabase) GetSeededRowCount(TableIndex, TenantID) int32 { return 1 }
 
 func (database memoryDatabase) ScanTable(_ context.Context, _ TableIndex, visit func(Row)) error {

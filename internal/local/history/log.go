@@ -25,9 +25,11 @@ type Log struct {
 	done      chan error
 	closeErr  error
 
-	mutex      sync.Mutex
-	statistics map[GroupIndex]*Statistics
-	moves      map[TenantID][]move
+	mutex         sync.Mutex
+	statistics    map[GroupIndex]*Statistics
+	moves         map[TenantID][]move
+	outages       []outage
+	errorMessages map[time.Duration]string // By the start of the request.
 }
 
 // move is a change of owner that took effect no later than deadline.
@@ -43,12 +45,13 @@ func NewLog(parentDirectory string) (*Log, error) {
 		return nil, fmt.Errorf("create history directory: %w", err)
 	}
 	log := &Log{
-		directory:  directory,
-		origin:     time.Now(),
-		queue:      make(chan Operation, queueLength),
-		done:       make(chan error, 1),
-		statistics: map[GroupIndex]*Statistics{},
-		moves:      map[TenantID][]move{},
+		directory:     directory,
+		origin:        time.Now(),
+		queue:         make(chan Operation, queueLength),
+		done:          make(chan error, 1),
+		statistics:    map[GroupIndex]*Statistics{},
+		moves:         map[TenantID][]move{},
+		errorMessages: map[time.Duration]string{},
 	}
 	go func() { log.done <- log.writeQueue() }()
 	return log, nil

@@ -19,6 +19,7 @@ const (
 	TwoOwners        ViolationKind = "two owners"        // A cell accepted a write while another cell owned the tenant.
 	MissingRow       ViolationKind = "missing row"       // A row that no client deleted is absent.
 	CorruptRow       ViolationKind = "corrupt row"       // A row has wrong column values, or exists twice.
+	NeighbourError   ViolationKind = "neighbour error"   // A request of a tenant that stays failed, and no outage explains it.
 )
 
 const maxExamplesPerKind = 5
@@ -33,8 +34,10 @@ type Report struct {
 	// UnresolvedGapCount counts the cases in which a row had too many writes of unknown
 	// outcome to determine which ones committed. Only their number was checked.
 	UnresolvedGapCount int64
-	ViolationCounts    map[ViolationKind]int64
-	Examples           []string // The first violations of each kind.
+	// ExplainedErrorCount counts the neighbours' operations that failed during an outage.
+	ExplainedErrorCount int64
+	ViolationCounts     map[ViolationKind]int64
+	Examples            []string // The first violations of each kind.
 
 	mutex sync.Mutex
 }

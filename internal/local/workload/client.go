@@ -36,7 +36,7 @@ type client struct {
 func newClient(group *Group, index int, schedule *schedule, generate func(*generator, int) request) *client {
 	return &client{
 		group: group, schedule: schedule, generate: generate,
-		generator: &generator{group: group, insertedRows: map[int][]rowReference{}},
+		generator: &generator{group: group, insertedRows: map[int][]rowReference{}, insertedParents: map[int][]rowReference{}},
 		session:   newSession(group, index),
 	}
 }
@@ -66,6 +66,8 @@ func (client *client) runRequests(ctx context.Context) {
 
 // runRequest sends and records a request, and reports whether it was acknowledged.
 func (client *client) runRequest(ctx context.Context, request request, intended time.Duration) bool {
+	client.group.pauseMutex.RLock()
+	defer client.group.pauseMutex.RUnlock()
 	// Stopping must not interrupt a write, whose outcome would be unknown.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
 	defer cancel()
@@ -88,6 +90,7 @@ func (client *client) runRequest(ctx context.Context, request request, intended 
 		}
 	}
 	if err != nil {
+		log.RecordErrorMessage(start, err.Error())
 		client.session.recoverFromError(ctx, tenant, code)
 		return false
 	}

@@ -6,6 +6,7 @@ package workload
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/local/history"
@@ -28,6 +29,9 @@ type Options struct {
 	CollidingIDs bool
 	// Remap marks the tables with `remap: true` in the tenancy file.
 	Remap bool
+	// ParentChurn makes a fifth of the writes insert or delete parent rows, with IDs from their sequences. It exercises
+	// the claims of an import. It is off by default, so that the benchmarks' mix stays comparable; see journal/fault-harness.md.
+	ParentChurn bool
 	// NativeReplication puts organization_id in every table and its replica identity,
 	// as a publication with row filters requires.
 	NativeReplication bool
@@ -94,6 +98,11 @@ func (dataset *Dataset) GetInitialOwners() map[history.TenantID]history.CellInde
 		owners[id] = tenant.cell
 	}
 	return owners
+}
+
+// IsMovingTenant reports whether id is in MovingTenants.
+func (dataset *Dataset) IsMovingTenant(id history.TenantID) bool {
+	return slices.Contains(dataset.MovingTenants, id)
 }
 
 // GetSeededRowCount returns the number of rows that Seed gives a tenant in a table.

@@ -39,8 +39,9 @@ type request struct {
 
 // generator chooses one client's requests.
 type generator struct {
-	group        *Group
-	insertedRows map[int][]rowReference // By tenant index: candidates for deletion.
+	group           *Group
+	insertedRows    map[int][]rowReference // By tenant index: candidates for deletion.
+	insertedParents map[int][]rowReference // The same for the parent tables.
 }
 
 // generateWrite returns 45% updates, 25% inserts, 15% deletes, 12% transactions of an
@@ -49,6 +50,8 @@ type generator struct {
 func (generator *generator) generateWrite(tenantIndex int) request {
 	var steps []step
 	switch percentile := rand.IntN(100); {
+	case generator.group.traffic.dataset.options.ParentChurn && rand.IntN(5) == 0:
+		steps = []step{generator.generateParentWrite(tenantIndex)}
 	case percentile < 42:
 		steps = []step{newUpdate(generator.chooseStableRow(tenantIndex))}
 	case percentile < 45:
@@ -83,6 +86,19 @@ func newUpdate(row rowReference) step {
 
 func (generator *generator) generateInsert(tenantIndex int) step {
 	table, _ := generator.chooseTable(tenantIndex)
+	return generator.newInsert(table)
+}
+
+// generateParentWrite inserts a parent row without children, or deletes one that this client inserted.
+func (generator *generator) generateParentWrite(tenantIndex int) step {
+	if inserted := generator.insertedParents[tenantIndex]; len(inserted) > 0 && rand.IntN(2) == 0 {
+		generator.insertedParents[tenantIndex] = inserted[1:]
+		return step{inserted[0], inserted[0].table.statements.delete, history.KindDelete, true}
+	}
+	return generator.newInsert(generator.group.traffic.dataset.tables[1+rand.N(largestTable-1)])
+}
+
+func (generator *generator) newInsert(table *table) step {
 	number := firstInsertedNumber + generator.group.traffic.insertedCount.Add(1)
 	return step{rowReference{table, number}, table.statements.insert, history.KindInsert, true}
 }
@@ -120,8 +136,12 @@ func (generator *generator) rememberWrites(request request) {
 		if step.kind != history.KindRead {
 			generator.group.lastWritten[request.tenantIndex].Store(new(step.row))
 		}
-		if inserted := generator.insertedRows[request.tenantIndex]; step.kind == history.KindInsert && len(inserted) < maxRememberedRows {
-			generator.insertedRows[request.tenantIndex] = append(inserted, step.row)
+		candidates := generator.insertedRows
+		if step.row.table.isParent() {
+			candidates = generator.insertedParents
+		}
+		if inserted := candidates[request.tenantIndex]; step.kind == history.KindInsert && len(inserted) < maxRememberedRows {
+			candidates[request.tenantIndex] = append(inserted, step.row)
 		}
 	}
 }

@@ -69,6 +69,9 @@ type Group struct {
 	lastWritten []atomic.Pointer[rowReference]
 	cancel      context.CancelFunc
 	running     sync.WaitGroup
+	// Each request holds pauseMutex for reading.
+	pauseMutex sync.RWMutex
+	resume     func() // Ends the last pause.
 }
 
 // NewTraffic returns traffic without clients. The history is stored below directory,
@@ -156,7 +159,17 @@ func (traffic *Traffic) Stop() error {
 // Stop lets the group's requests in flight finish, and closes its connections.
 func (group *Group) Stop() {
 	group.cancel()
+	if group.resume != nil {
+		group.resume()
+	}
 	group.running.Wait()
+}
+
+// Pause returns when no request is in flight. None starts until resume or Stop is called.
+func (group *Group) Pause() (resume func()) {
+	group.pauseMutex.Lock()
+	group.resume = sync.OnceFunc(group.pauseMutex.Unlock)
+	return group.resume
 }
 
 // GetSummary returns the group's counts and latencies so far.

@@ -55,7 +55,7 @@ func checkTraffic(t *testing.T, traffic *workload.Traffic, cells []domain.DSN) *
 func TestTrafficWithoutFaultsIsCorrect(t *testing.T) {
 	t.Parallel()
 	for name, options := range map[string]workload.Options{
-		"default": {MovingRowCount: 1000, MovingTenantCount: 2},
+		"default": {MovingRowCount: 1000, MovingTenantCount: 2, ParentChurn: true},
 		"native":  {MovingRowCount: 1000, NativeReplication: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -77,6 +77,7 @@ func TestTerminatedSessionsViolateNothing(t *testing.T) {
 	t.Parallel()
 	dataset, cells := seedCells(t, workload.Options{MovingRowCount: 200})
 	traffic, group := startTraffic(t, dataset, cells)
+	traffic.Log.BeginOutage(0)
 	for range 10 {
 		waitForWrites(t, group, 100)
 		pgtest.Exec(t, cells[0], `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
