@@ -158,6 +158,9 @@ func (cells cells) useApplier(ctx context.Context, work func(*transfer.Applier) 
 		return err
 	}
 	defer applier.Target.Close()
+	if err := applier.Prepare(ctx); err != nil {
+		return err
+	}
 	return work(applier)
 }
 

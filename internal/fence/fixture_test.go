@@ -116,6 +116,7 @@ func (f *fixture) connectAdmin() *pgx.Conn {
 	f.t.Helper()
 	conn, err := pg.Connect(f.ctx, f.AdminDSN)
 	require.NoError(f.t, err)
+	f.execute(conn, "SET search_path = pg_catalog, public") // The tests' own statements do not qualify their tables.
 	f.t.Cleanup(func() { pg.Close(conn) })
 	return conn
 }

@@ -56,6 +56,9 @@ func GetLeaseCheckSQL(lease Lease) string {
 	return lease.formatCall("check_lease")
 }
 
+// MoverTransactionSQL has the effect of EnableMoverSession until the transaction ends.
+const MoverTransactionSQL = "SET LOCAL session_replication_role = replica; SET LOCAL cellshift.mover = 'on';"
+
 // EnableMoverSession exempts the session from the fence and from the application's triggers
 // and foreign keys. It has that effect only for a member of the installing role.
 func EnableMoverSession(ctx context.Context, conn *pgx.Conn) error {

@@ -69,7 +69,7 @@ func TestLogIsIndependentOfSessionSettings(t *testing.T) {
 		SET bytea_output = escape; SET standard_conforming_strings = off; SET client_encoding = 'LATIN1'`)
 	f.requireLogged(`INSERT INTO "odd ""name" VALUES (1, chr(233), '2020-03-04 05:06:07+00', '1 day', 0.1::float8 + 0.2::float8, 'a')`,
 		`r 1 "odd ""name" é 2020-03-04 05:06:07+00 1 day 0.30000000000000004 \x61`)
-	f.requireLogged(`INSERT INTO keyless VALUES (1, '{}'); UPDATE keyless SET payload = '1'`, "r 1 keyless", "r 1 keyless")
+	f.requireLogged(`INSERT INTO keyless VALUES (1, '{}'); UPDATE keyless SET payload = '1'`, "r 1 keyless 1", "r 1 keyless 1")
 }
 
 func TestLogNamesRootOfPartition(t *testing.T) {

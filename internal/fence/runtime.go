@@ -45,6 +45,7 @@ var (
 		"ledger",
 		"waits",
 		"assignments",
+		"values",
 		"claims",
 		"binding",
 		"generated",

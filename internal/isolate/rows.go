@@ -30,15 +30,13 @@ WHERE c.relkind = 'r' AND c.relpersistence <> 't' AND n.nspname NOT IN ('pg_cata
   AND COALESCE(pg_partition_root(c.oid), c.oid) NOT IN (SELECT oid FROM fenced)
   AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')`
 
-// finishCopySQL positions the sequences that have no share, since the new cell gets its own
-// shares of the others, and populates the materialized views.
-const finishCopySQL = `
+// copySequencesSQL positions the sequences that have no share, since the new cell gets its own
+// shares of the others.
+const copySequencesSQL = `
 SELECT format('SELECT setval(%L, %s)', name, last_value)
 FROM pg_sequences, format('%I.%I', schemaname, sequencename) AS name
 WHERE last_value IS NOT NULL AND schemaname <> 'cellshift' AND schemaname !~ '^pg_temp_'
-  AND name NOT IN (SELECT sequence_name FROM cellshift.sequence_share)
-UNION ALL
-(SELECT format('REFRESH MATERIALIZED VIEW %s', oid::regclass) FROM pg_class WHERE relkind = 'm' AND relispopulated ORDER BY oid)`
+  AND name NOT IN (SELECT sequence_name FROM cellshift.sequence_share)`
 
 type unownedTable struct {
 	Name, Columns, Filter string
@@ -54,6 +52,19 @@ func copyUnownedRows(ctx context.Context, template *pgx.Conn, to domain.DSN) err
 	if _, err := writer.Exec(ctx, `SET session_replication_role = replica`); err != nil {
 		return err
 	}
+	contexts, err := pg.ReadExpressionContexts(ctx, writer)
+	if err != nil {
+		return err
+	}
+	useOwnerContext := func(relationName string, work func() error) error {
+		var oid uint32
+		if err := writer.QueryRow(ctx, "SELECT $1::text::regclass::oid", relationName).Scan(&oid); err != nil {
+			return err
+		}
+		return pgx.BeginFunc(ctx, writer, func(pgx.Tx) error {
+			return pg.UseExpressionContext(ctx, writer, contexts[oid].WithoutSetting("lc_monetary"), work)
+		})
+	}
 	return pgx.BeginTxFunc(ctx, template, pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}, func(tx pgx.Tx) error {
 		rows, _ := tx.Query(ctx, listUnownedTablesSQL)
 		tables, err := pgx.CollectRows(rows, pgx.RowToStructByPos[unownedTable])
@@ -61,14 +72,21 @@ func copyUnownedRows(ctx context.Context, template *pgx.Conn, to domain.DSN) err
 			return fmt.Errorf("list reference and local tables: %w", err)
 		}
 		for _, table := range tables {
-			if err := table.copyRows(ctx, template, writer); err != nil {
+			if err := useOwnerContext(table.Name, func() error { return table.copyRows(ctx, template, writer) }); err != nil {
 				return fmt.Errorf("copy rows of %s: %w", table.Name, err)
 			}
 		}
-		if err := executeGenerated(ctx, template, writer, finishCopySQL); err != nil {
-			return fmt.Errorf("copy sequence values and refresh materialized views: %w", err)
+		if err := executeGenerated(ctx, template, writer, copySequencesSQL); err != nil {
+			return fmt.Errorf("copy sequence values: %w", err)
 		}
-		return nil
+		rows, _ = tx.Query(ctx, "SELECT oid::regclass::text FROM pg_class WHERE relkind = 'm' AND relispopulated ORDER BY pg_class.oid")
+		viewNames, err := pgx.CollectRows(rows, pgx.RowTo[string])
+		for _, name := range viewNames {
+			if err := useOwnerContext(name, func() error { return writer.PgConn().Exec(ctx, "REFRESH MATERIALIZED VIEW "+name).Close() }); err != nil {
+				return fmt.Errorf("refresh materialized view %s: %w", name, err)
+			}
+		}
+		return err
 	})
 }
 

@@ -3,7 +3,6 @@ package mover
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -20,7 +19,6 @@ import (
 	"github.com/cellshift/cellshift/internal/mover/progress"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/remap"
 )
 
 const (
@@ -150,7 +148,7 @@ func (job *job) retryWork(ctx context.Context, work func(context.Context, *assig
 		current := job.assignment.Load()
 		job.mutex.Unlock()
 		start := time.Now()
-		err := classifyRemapError(work(tryContext, current))
+		err := work(tryContext, current)
 		isReassigned := errors.Is(context.Cause(tryContext), errReassigned)
 		interrupt(nil)
 		job.status.EndTry()
@@ -181,15 +179,4 @@ func (job *job) waitWhilePaused(ctx context.Context) error {
 	job.status.SetWaitingFor("the operator to resume the move")
 	<-ctx.Done()
 	return context.Cause(ctx)
-}
-
-// classifyRemapError marks the errors of a remap that no retry can resolve.
-func classifyRemapError(err error) error {
-	if description := remap.DescribeUnmappableKey(err); description != "" {
-		return fmt.Errorf("%w: %s", transfer.ErrUnmovable, description)
-	}
-	if errors.Is(err, remap.ErrImpossible) {
-		return fmt.Errorf("%w: %w", transfer.ErrUnmovable, err)
-	}
-	return err
 }

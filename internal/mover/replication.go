@@ -17,7 +17,9 @@ func (job *job) replicateTenant(ctx context.Context) error {
 	replication := job.newReplication()
 	shared := job.mover.cells.RetainReader(domain.DSN(job.assignment.Load().GetSource().GetDsn()))
 	defer func() { shared.Release() }()
-	return job.retryWork(ctx, func(ctx context.Context, current *assignment) error {
+	var classifier errorClassifier
+	return job.retryWork(ctx, func(ctx context.Context, current *assignment) (err error) {
+		defer func() { err = classifier.classifyError(err) }()
 		if dsn := domain.DSN(current.GetSource().GetDsn()); shared.DSN != dsn {
 			shared.Release()
 			shared = job.mover.cells.RetainReader(dsn)

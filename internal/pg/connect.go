@@ -24,7 +24,8 @@ type Querier interface {
 }
 
 // sessionSettings make the text form of every value, and the meaning of every
-// generated statement, independent of server, database and role defaults.
+// generated statement, independent of server, database and role defaults. search_path has no
+// schema in which an application's role could create a better match for a function or an operator.
 var sessionSettings = map[string]string{
 	"application_name":                    "cellshift",
 	"client_encoding":                     "UTF8",
@@ -37,7 +38,10 @@ var sessionSettings = map[string]string{
 	"xmloption":                           "content",
 	"array_nulls":                         "on",
 	"standard_conforming_strings":         "on",
-	"search_path":                         "pg_catalog, public, pg_temp",
+	"search_path":                         "pg_catalog, pg_temp",
+	"quote_all_identifiers":               "off",
+	"transform_null_equals":               "off",
+	"gin_fuzzy_search_limit":              "0",
 	"row_security":                        "off",
 	"jit":                                 "off",
 	"statement_timeout":                   "0",
@@ -65,6 +69,7 @@ func ParseConfig(dsn domain.DSN) (*pgx.ConnConfig, error) {
 	}
 	maps.Copy(config.RuntimeParams, sessionSettings)
 	maps.Copy(config.RuntimeParams, GetKeepaliveSettings())
+	config.AfterConnect = disableTransactionTimeout
 	selectPrimary(&config.Config)
 	if config.ConnectTimeout == 0 {
 		config.ConnectTimeout = connectTimeout
@@ -72,17 +77,45 @@ func ParseConfig(dsn domain.DSN) (*pgx.ConnConfig, error) {
 	return config, nil
 }
 
-// Connect opens a session as ParseConfig describes.
+// disableTransactionTimeout is separate from sessionSettings because a server before PostgreSQL 17 refuses the parameter.
+func disableTransactionTimeout(ctx context.Context, conn *pgconn.PgConn) error {
+	if version := conn.ParameterStatus("server_version"); version < "17" {
+		return nil
+	}
+	return conn.Exec(ctx, "SET transaction_timeout = 0").Close()
+}
+
+// Connect opens a session as ParseConfig describes. Its text is lossless in every database encoding.
 func Connect(ctx context.Context, dsn domain.DSN) (*pgx.Conn, error) {
 	config, err := ParseConfig(dsn)
 	if err != nil {
 		return nil, err
 	}
-	conn, err := pgx.ConnectConfig(ctx, config)
+	conn, err := ConnectConfig(ctx, config)
 	if err != nil {
 		return nil, fmt.Errorf("connect to primary: %w", err)
 	}
 	return conn, nil
+}
+
+// ConnectConfig is Connect for a result of ParseConfig that the caller has adjusted.
+func ConnectConfig(ctx context.Context, config *pgx.ConnConfig) (*pgx.Conn, error) {
+	conn, err := pgx.ConnectConfig(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	if !needsTranscoding(conn) {
+		disableBinaryFormats(conn)
+		return conn, nil
+	}
+	defer Close(conn)
+	encoding, err := readEncoding(ctx, conn)
+	if err != nil {
+		return nil, err
+	}
+	config = config.Copy()
+	enableTranscoding(config, encoding)
+	return ConnectConfig(ctx, config)
 }
 
 // Close ends a session, also when the context of its work is cancelled.

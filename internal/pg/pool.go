@@ -2,10 +2,12 @@ package pg
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -32,6 +34,12 @@ func GetIdentity(ctx context.Context, querier Querier) (Identity, error) {
 
 // ErrSessionLimit is the error by which a pool's setUp function makes the caller wait for another connection.
 var ErrSessionLimit = errors.New("the server has no capacity for another session")
+
+// errNeedsTranscoding discards the connection from which a pool has learned its database's encoding.
+var errNeedsTranscoding = errors.New("the database's encoding is not UTF8")
+
+// sessionLimitTimeout bounds the wait of a pool that has no connection, so that its job can report the cause.
+const sessionLimitTimeout = 5 * time.Second
 
 // readBufferBytes lets one system call read many of the server's 8 KiB writes.
 const readBufferBytes = 128 << 10
@@ -63,7 +71,20 @@ func NewPool(dsn domain.DSN, identity Identity, size int32, setUp func(context.C
 		adjust(config.ConnConfig)
 	}
 	config.MaxConns, config.MaxConnIdleTime, config.HealthCheckPeriod = size, 10*time.Second, time.Second
+	var encoding atomic.Pointer[Encoding]
+	config.BeforeConnect = func(_ context.Context, connConfig *pgx.ConnConfig) error {
+		if known := encoding.Load(); known != nil {
+			enableTranscoding(connConfig, known)
+		}
+		return nil
+	}
 	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
+		if needsTranscoding(conn) {
+			found, err := readEncoding(ctx, conn)
+			encoding.Store(found)
+			return cmp.Or(err, errNeedsTranscoding)
+		}
+		disableBinaryFormats(conn)
 		if err := checkIdentity(ctx, conn, identity); err != nil || setUp == nil {
 			return err
 		}
@@ -77,10 +98,19 @@ func NewPool(dsn domain.DSN, identity Identity, size int32, setUp func(context.C
 func (pool *Pool) Close() { pool.pool.Close() }
 
 func (pool *Pool) acquireConn(ctx context.Context) (*pgxpool.Conn, error) {
+	deadline := time.Now().Add(sessionLimitTimeout)
 	for {
 		conn, err := pool.pool.Acquire(ctx)
+		if errors.Is(err, errNeedsTranscoding) {
+			continue
+		}
 		if !errors.Is(err, ErrSessionLimit) {
 			return conn, err
+		}
+		if statistics := pool.pool.Stat(); statistics.AcquiredConns()+statistics.IdleConns() > 0 {
+			deadline = time.Now().Add(sessionLimitTimeout)
+		} else if time.Now().After(deadline) {
+			return nil, err
 		}
 		if sleepErr := Sleep(ctx, 20*time.Millisecond); sleepErr != nil {
 			return nil, errors.Join(err, sleepErr)

@@ -26,29 +26,45 @@ func FindDetachedStandby(ctx context.Context, dsn domain.DSN) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	hosts := map[string][]*pgconn.FallbackConfig{}
-	for _, host := range append([]*pgconn.FallbackConfig{{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}}, config.Fallbacks...) {
-		address := net.JoinHostPort(host.Host, strconv.Itoa(int(host.Port)))
-		hosts[address] = append(hosts[address], host)
-	}
+	addresses, hosts := SplitHosts(config)
 	if len(hosts) == 1 {
 		return "", nil
 	}
-	for address, variants := range hosts {
-		single := config.Copy()
-		single.Host, single.Port, single.TLSConfig, single.Fallbacks = variants[0].Host, variants[0].Port, variants[0].TLSConfig, variants[1:]
-		single.ValidateConnect = nil
-		if isDetachedStandby(ctx, single) {
-			return address, nil
+	for index, host := range hosts {
+		if isDetachedStandby(ctx, host) {
+			return addresses[index], nil
 		}
 	}
 	return "", nil
 }
 
+// SplitHosts returns each host:port of config, and a configuration for it alone.
+func SplitHosts(config *pgx.ConnConfig) (hosts []string, configs []*pgx.ConnConfig) {
+	byHost := map[string]*pgx.ConnConfig{}
+	first := &pgconn.FallbackConfig{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}
+	for _, target := range append([]*pgconn.FallbackConfig{first}, config.Fallbacks...) {
+		host := net.JoinHostPort(target.Host, strconv.Itoa(int(target.Port)))
+		if existing := byHost[host]; existing != nil {
+			existing.Fallbacks = append(existing.Fallbacks, target) // The same host with another TLS mode.
+			continue
+		}
+		single := config.Copy()
+		single.Host, single.Port, single.TLSConfig, single.Fallbacks = target.Host, target.Port, target.TLSConfig, nil
+		byHost[host], hosts, configs = single, append(hosts, host), append(configs, single)
+	}
+	return hosts, configs
+}
+
+// connectToAnyServer opens a session with one of the configurations of SplitHosts, also on a standby.
+func connectToAnyServer(ctx context.Context, config *pgx.ConnConfig) (*pgx.Conn, error) {
+	config.ValidateConnect = nil
+	return pgx.ConnectConfig(ctx, config)
+}
+
 func isDetachedStandby(ctx context.Context, config *pgx.ConnConfig) bool {
 	ctx, cancel := context.WithTimeout(ctx, standbyTimeout)
 	defer cancel()
-	conn, err := pgx.ConnectConfig(ctx, config)
+	conn, err := connectToAnyServer(ctx, config)
 	if err != nil {
 		return false
 	}

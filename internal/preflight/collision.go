@@ -90,6 +90,7 @@ func (r *run) newResidentSet(table *tenancy.Table) keySet {
 func (r *run) newIndexComparison(source, target keySet, index tenancy.UniqueIndex) *comparison {
 	result := &comparison{operators: slices.Clone(index.Operators), nullsNotDistinct: index.NullsNotDistinct,
 		isUnique: !index.Exclusion, types: make([]string, len(index.Expressions))}
+	result.callsApplicationCode = r.targetContexts[target.table.OID].CallsApplicationCode && target.table.HasExpressions(index)
 	expressions := slices.Clone(index.Expressions)
 	for position, expression := range expressions {
 		columnIndex := slices.IndexFunc(source.table.Columns, func(column tenancy.Column) bool { return isColumn(expression, column) })

@@ -56,6 +56,8 @@ type comparison struct {
 	types []string
 	// hasIntegerPrefix is true if the first expression is an integer column of a B-tree on both cells.
 	hasIntegerPrefix bool
+	// callsApplicationCode is true if the expressions must be evaluated as the table's owner.
+	callsApplicationCode bool
 	// report describes the matches. It is called only if there are some.
 	report func(matches *matchSummary) *problem
 

@@ -44,6 +44,13 @@ func (r *run) checkConflicts(ctx context.Context) ([]*problem, error) {
 			r.applyMapping(current)
 		}
 		r.sizes[table], owned, all = work.size, append(owned, work), append(all, work.comparisons...)
+		// The first pass reads many tables at once, so it cannot run as their owners.
+		work.comparisons = slices.DeleteFunc(work.comparisons, func(current *comparison) bool {
+			if current.callsApplicationCode {
+				deferred = append(deferred, current)
+			}
+			return current.callsApplicationCode
+		})
 	}
 	for _, table := range listTables(r.SourceSchema, tenancy.KindShared) {
 		comparisons := r.listSharedComparisons(table)

@@ -65,7 +65,7 @@ func (r *run) examineReference(ctx context.Context, conn *pgx.Conn, foreignKey r
 	const otherAlias = "cellshift_other"
 	conditions := []string{other.GetOwnerExpression(otherAlias) + " IS DISTINCT FROM " + pg.QuoteLiteral(r.Tenant)}
 	for index, column := range ownColumns {
-		conditions = append(conditions, fmt.Sprintf("%s.%s = cellshift_own.%s", otherAlias, otherColumns[index].Quote(), column.Quote()))
+		conditions = append(conditions, otherColumns[index].GetComparison(otherAlias, "=", column.GetBaseValue("cellshift_own")))
 	}
 	summary := &matchSummary{}
 	batch := &pgx.Batch{}

@@ -48,6 +48,8 @@ type run struct {
 	mapping *remap.Mapping
 	// sizes has an entry for every owned table of the source.
 	sizes map[*tenancy.Table]*tenantSize
+	// The contexts of the application's expressions, by the OID of their table.
+	sourceContexts, targetContexts map[uint32]pg.ExpressionContext
 }
 
 type check func(*run, context.Context) ([]*problem, error)
@@ -69,14 +71,14 @@ func Run(ctx context.Context, request Request) (*cellshiftv1.Plan, error) {
 		}
 		return err
 	})
-	problems, err := current.runStages(ctx, []check{(*run).checkSettings, (*run).checkSchemas, (*run).checkUnsupported, (*run).checkTenant})
+	problems, err := current.runStages(ctx, []check{(*run).checkSettings, (*run).checkSchemas, (*run).checkUnsupported, (*run).checkExpressions, (*run).checkTenant})
 	var rowErr error
 	if err == nil && !slices.ContainsFunc(problems, (*problem).GetBlocking) {
-		rowChecks := []check{(*run).checkConflicts, (*run).checkReferenceRows}
+		rowChecks := []check{(*run).checkConflicts, (*run).checkReferenceRows, (*run).checkConstraints}
 		if request.Thorough {
 			rowChecks = append(rowChecks, (*run).checkIndexes, (*run).checkCrossTenantReferences)
 		}
-		rowProblems, rowErr = current.runStages(rowContext, []check{(*run).checkRemap, (*run).loadTargetCatalog, (*run).checkSharedRows}, rowChecks)
+		rowProblems, rowErr = current.runStages(rowContext, []check{(*run).checkRemap, (*run).loadTargetCatalog, (*run).checkSharedRows}, rowChecks, []check{(*run).checkSample})
 		rowErr = cmp.Or(rowErr, current.releaseSharedRows(ctx, rowProblems))
 	}
 	if err = cmp.Or(fenceCheck.Wait(), err); err == nil && len(fenceProblems) > 0 {

@@ -24,10 +24,10 @@ func TestSchemaProblems(t *testing.T) {
 		"schema difference":  {scenario{ddl: `CREATE TABLE t (org int)`, sourceSQL: `ALTER TABLE t ADD x int`}, []string{"column x is missing on the target"}},
 		"missing tenant":     {scenario{sourceSQL: `DELETE FROM orgs WHERE id = 1`}, []string{`no row with id = "1"`}},
 		"large objects": {scenario{ddl: `CREATE EXTENSION lo; CREATE TABLE t (org int, a oid, b lo[])`},
-			[]string{"column a of table t on cell cell-1 can reference large objects", "column b"}},
+			[]string{"column a of table public.t on cell cell-1 can reference large objects", "column b"}},
 		"replica trigger": {scenario{ddl: `CREATE TABLE t (org int);
 			CREATE TRIGGER audit BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger(); ALTER TABLE t ENABLE ALWAYS TRIGGER audit`},
-			[]string{"trigger audit of table t on cell cell-2"}},
+			[]string{"trigger audit of table public.t on cell cell-2"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

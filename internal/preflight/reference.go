@@ -47,7 +47,7 @@ func (r *run) findMissingReferenceRows(ctx context.Context, current session, gro
 	var outputs, conditions []string
 	for index, column := range columns {
 		outputs = append(outputs, rowAlias+"."+column.Quote())
-		conditions = append(conditions, outputs[index]+" = "+getKeyValue(index))
+		conditions = append(conditions, column.GetComparison(rowAlias, "=", getKeyValue(index)))
 	}
 	isAbsent := fmt.Sprintf("NOT EXISTS (SELECT FROM %s AS %s WHERE %s)", table.GetRelation(), rowAlias, joinConditions(conditions...))
 

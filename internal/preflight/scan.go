@@ -31,7 +31,7 @@ func (r *run) compareLargeSets(ctx context.Context, c *comparison) error {
 	sourceRowCount, targetRowCount := r.getSourceRowCount(c), c.target.table.EstimatedRows
 	scansTarget := !c.target.isIndexed || c.source.isIndexed && targetRowCount < sourceRowCount
 	var ranges []tenancy.RowFilter
-	err := r.sessions.useSession(ctx, func(current session) (err error) {
+	err := r.useComparisonSession(ctx, c, func(current session) (err error) {
 		if err := c.describeTypes(ctx, current.source); err != nil {
 			return err
 		}
@@ -51,7 +51,7 @@ func (r *run) compareLargeSets(ctx context.Context, c *comparison) error {
 		return err
 	}
 	return runConcurrently(ctx, ranges, func(ctx context.Context, _ int, filter tenancy.RowFilter) error {
-		return r.sessions.useSession(ctx, func(current session) error {
+		return r.useComparisonSession(ctx, c, func(current session) error {
 			if scansTarget {
 				return c.scanAndProbe(ctx, current.target, c.target.getScanSQL(filter), current.source, c.source)
 			}

@@ -55,15 +55,20 @@ func newSessionPool(request Request) *sessionPool {
 
 // useSession runs work when a session is free. work must not call useSession.
 func (p *sessionPool) useSession(ctx context.Context, work func(session) error) error {
-	if err := p.sessions.Acquire(ctx, 1); err != nil {
-		return context.Cause(ctx)
-	}
-	defer p.sessions.Release(1)
-	return p.throttle.RunRead(ctx, func() error {
+	return p.useCapacity(ctx, func() error {
 		return p.source.Use(ctx, func(source *pgx.Conn) error {
 			return p.target.Use(ctx, func(target *pgx.Conn) error { return work(session{source, target}) })
 		})
 	})
+}
+
+// useCapacity is useSession for work that takes its own connections, one from each pool at a time.
+func (p *sessionPool) useCapacity(ctx context.Context, work func() error) error {
+	if err := p.sessions.Acquire(ctx, 1); err != nil {
+		return context.Cause(ctx)
+	}
+	defer p.sessions.Release(1)
+	return p.throttle.RunRead(ctx, work)
 }
 
 func (p *sessionPool) close() { extraSessions.Release(p.extraCount) }

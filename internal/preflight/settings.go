@@ -7,9 +7,11 @@ import (
 	"strings"
 
 	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/cli/textformat"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
@@ -52,6 +54,7 @@ type cellSettings struct {
 	deniedParameters   []string
 	deniedFunctions    string
 	canDisplaceStandby bool
+	lacksOrigins       bool
 }
 
 // CheckCell returns the problems of a database's version, settings and privileges.
@@ -85,11 +88,22 @@ func readSettings(ctx context.Context, q pg.Querier) (cellSettings, error) {
 	return s, nil
 }
 
+// readMoveSettings also reads what other users of the server can change between moves.
+func readMoveSettings(ctx context.Context, conn *pgx.Conn) (cellSettings, error) {
+	settings, err := readSettings(ctx, conn)
+	if err != nil {
+		return settings, err
+	}
+	originCount, err := transfer.GetOriginCapacity(ctx, conn)
+	settings.lacksOrigins = originCount == 0
+	return settings, err
+}
+
 func (r *run) checkSettings(ctx context.Context) (problems []*problem, err error) {
 	var source, target cellSettings
 	if err := r.sessions.useSession(ctx, func(current session) (err error) {
-		if source, err = readSettings(ctx, current.source); err == nil {
-			target, err = readSettings(ctx, current.target)
+		if source, err = readMoveSettings(ctx, current.source); err == nil {
+			target, err = readMoveSettings(ctx, current.target)
 		}
 		return err
 	}); err != nil {
@@ -134,6 +148,8 @@ func (s cellSettings) listBlockers(subject string) []*problem {
 			"run ALTER SYSTEM SET max_wal_senders = 10 and restart the server"},
 		{s.maxSlots > s.otherSlotCount, "settings", fmt.Sprintf("has no free replication slot (max_replication_slots = %d)", s.maxSlots),
 			"drop an unused slot, or raise max_replication_slots and restart the server"},
+		{!s.lacksOrigins, "settings", "or one of its standbys has no free replication origin",
+			"drop an unused origin, or raise max_active_replication_origins (max_replication_slots before PostgreSQL 18) on the standbys and then on the primary, and restart them"},
 		{!s.canDisplaceStandby, "settings", "has a synchronous_standby_names that lets a mover take the place of a synchronous standby",
 			"list the standbys by name, or use the quorum form, as in ALTER SYSTEM SET synchronous_standby_names = 'ANY 1 (*)', and reload the server"},
 		{s.allowsPgoutput, "settings", "does not list pgoutput in output_plugin_libraries",

@@ -68,7 +68,7 @@ func (r *run) getReferencedCondition(current reference, getValue func(index int)
 	const alias = "cellshift_child"
 	conditions := []string{current.child.GetOwnedPredicate(alias, r.Tenant)}
 	for index, column := range current.Columns {
-		conditions = append(conditions, fmt.Sprintf("%s.%s = %s", alias, column.Quote(), getValue(index)))
+		conditions = append(conditions, column.GetComparison(alias, "=", getValue(index)))
 	}
 	return fmt.Sprintf("EXISTS (SELECT FROM %s AS %s WHERE %s)", current.child.GetRelation(), alias, joinConditions(conditions...))
 }

@@ -12,8 +12,8 @@ func (r *run) checkTenant(ctx context.Context) ([]*problem, error) {
 	root := r.SourceSchema.Root
 	var exists bool
 	err := r.sessions.useSession(ctx, func(current session) error {
-		return current.source.QueryRow(ctx, fmt.Sprintf(`SELECT EXISTS (SELECT FROM %s AS t WHERE t.%s = %s)`,
-			root.GetRelation(), r.SourceSchema.RootKey.Quote(), pg.QuoteLiteral(r.Tenant))).Scan(&exists)
+		return current.source.QueryRow(ctx, fmt.Sprintf(`SELECT EXISTS (SELECT FROM %s AS t WHERE %s)`,
+			root.GetRelation(), r.SourceSchema.RootKey.GetComparison("t", "=", pg.QuoteLiteral(r.Tenant)))).Scan(&exists)
 	})
 	if err != nil || exists {
 		return nil, err

@@ -232,6 +232,16 @@ func (relation *relation) getPrimaryColumn() (Column, bool) {
 
 const maxMultisetKeyColumns = 8
 
+// isUsableWithNulls reports whether a nullable column can be in a multiset's key, where it makes the groups of rows that
+// are replaced together smaller. A remap cannot shift a polymorphic or non-integer reference that is in the key.
+func (relation *relation) isUsableWithNulls(column Column) bool {
+	if slices.Contains(relation.OwnerColumns, column) {
+		return len(relation.OwnerColumns) == 1 && column.IsInteger()
+	}
+	isReference := slices.ContainsFunc(relation.ForeignKeys, func(key ForeignKey) bool { return slices.Contains(key.Columns, column) })
+	return len(relation.OwnerColumns) > 0 && (column.IsInteger() || !isReference)
+}
+
 // chooseKey sets Key and KeyIsUnique. OwnerColumns must be set.
 func (relation *relation) chooseKey() {
 	for _, key := range relation.candidateKeys {
@@ -241,7 +251,7 @@ func (relation *relation) chooseKey() {
 		}
 	}
 	for _, column := range relation.Columns {
-		if column.NotNull && !column.Generated && !column.nondeterministic && column.dataType.getKeyRank() != rankUnsuitable {
+		if (column.NotNull || relation.isUsableWithNulls(column)) && !column.Generated && !column.nondeterministic && column.dataType.getKeyRank() != rankUnsuitable {
 			relation.Key = append(relation.Key, column)
 		}
 	}
@@ -249,6 +259,7 @@ func (relation *relation) chooseKey() {
 		return cmp.Or(
 			compareBooleans(slices.Contains(relation.OwnerColumns, right), slices.Contains(relation.OwnerColumns, left)),
 			cmp.Compare(left.dataType.getKeyRank(), right.dataType.getKeyRank()),
+			compareBooleans(right.NotNull, left.NotNull),
 			cmp.Compare(left.Name, right.Name),
 		)
 	})

@@ -17,7 +17,9 @@ relation AS MATERIALIZED (
             AND refclassid = 'pg_catalog.pg_extension'::regclass AND deptype = 'e')
 ),
 attribute AS MATERIALIZED (
-    SELECT a.attrelid, a.attnum, a.attname, a.atttypid, a.atttypmod, a.attnotnull, a.attgenerated, a.attidentity, a.attcollation
+    SELECT a.attrelid, a.attnum, a.attname, a.atttypid, a.atttypmod, a.attgenerated, a.attidentity, a.attcollation,
+        -- From PostgreSQL 18, attnotnull is also true for a NOT VALID constraint, under which old rows hold NULL.
+        a.attnotnull AND (a.attrelid, a.attnum) NOT IN (SELECT conrelid, conkey[1] FROM pg_catalog.pg_constraint WHERE contype = 'n' AND NOT convalidated) AS attnotnull
     FROM pg_catalog.pg_attribute a
     WHERE a.attrelid = ANY (ARRAY(SELECT oid FROM relation WHERE NOT relispartition)) AND a.attnum > 0 AND NOT a.attisdropped
 ),

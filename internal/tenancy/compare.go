@@ -65,7 +65,10 @@ func compareTables(source, target *Table) []string {
 			descriptions = append(descriptions, "column "+formatIdentifier(column.Name)+" is missing on the source")
 		}
 	}
-	if sourceKey, targetKey := describeKey(source), describeKey(target); sourceKey != targetKey {
+	if target.Unlogged && !source.Unlogged {
+		descriptions = append(descriptions, "table or one of its partitions is UNLOGGED on the target only, so a crash would empty it")
+	}
+	if sourceKey, targetKey := describeKey(source), describeKey(target); sourceKey != targetKey && (source.KeyIsUnique || target.KeyIsUnique || len(descriptions) == 0) {
 		descriptions = append(descriptions, fmt.Sprintf("row key is %s on the source and %s on the target", sourceKey, targetKey))
 	}
 	return slices.Concat(descriptions, listMissingIndexes(source, target, "target"), listMissingIndexes(target, source, "source"))

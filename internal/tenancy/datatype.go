@@ -124,7 +124,7 @@ func (dataType *dataType) getKeyRank() int {
 func (dataType *dataType) hasPortableBinary() bool {
 	base := dataType.base
 	switch {
-	case !base.HasBinary || base.Kind == "c":
+	case !base.HasBinary || base.Kind == "c" || base.OID == pgtype.XMLOID:
 		return false
 	case base.Schema == "pg_catalog" && strings.HasPrefix(base.InternalName, "reg"):
 		return false

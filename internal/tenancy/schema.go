@@ -83,7 +83,8 @@ type Table struct {
 	Partitions []TableName
 	Columns    []Column
 	// Key is the primary key, or else the best unique index on NOT NULL columns. A table
-	// with neither is a multiset: KeyIsUnique is false, and Key may be empty.
+	// with neither is a multiset: KeyIsUnique is false, and Key may be empty or have
+	// nullable columns, whose NULL is the empty string in the text of a key.
 	Key         []Column
 	KeyIsUnique bool
 	// OwnerColumns has every column of this table that its rule reads.

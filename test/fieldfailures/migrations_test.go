@@ -185,8 +185,9 @@ func TestRowThatViolatesAnUnvalidatedCheckBlocksTheMoveUntilItIsFixed(t *testing
 	f := newFixture(t, application{})
 	f.ExecOnCells("ALTER TABLE projects ADD CONSTRAINT path_is_not_a CHECK (path <> 'a') NOT VALID")
 	f.startMove()
-	f.waitForReason("path_is_not_a")
+	require.Contains(t, f.WaitForPhase(f.tenant, cellshiftv1.Phase_PHASE_FAILED).GetError(), "row (id) = (1) of table public.projects violates constraint path_is_not_a")
 	f.execThroughRouter("UPDATE projects SET path = 'z' WHERE id = 1")
+	f.startMove()
 	f.finishMove()
 	f.requireCopied(tenantProjects)
 }

@@ -84,7 +84,7 @@ func (f *Fleet) recordCell(ctx context.Context, s session, schema *tenancy.Schem
 		return err
 	}
 	address := &cellshiftv1.CellAddress{Name: s.name}
-	address.Hosts, _ = splitHosts(config)
+	address.Hosts, _ = pg.SplitHosts(config)
 	var isInstalled bool
 	if err := s.QueryRow(ctx, `SELECT current_database(), to_regnamespace('cellshift') IS NOT NULL`).Scan(&address.Database, &isInstalled); err != nil {
 		return fmt.Errorf("read the database's name: %w", err)

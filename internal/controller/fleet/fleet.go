@@ -9,12 +9,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"strconv"
 	"sync"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -136,11 +133,11 @@ func openSession(ctx context.Context, name string, dsn domain.DSN) (session, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	_, hostConfigs := splitHosts(config)
+	_, hostConfigs := pg.SplitHosts(config)
 	connections, failures := make(chan *pgx.Conn), make(chan error, len(hostConfigs))
 	for _, hostConfig := range hostConfigs {
 		go func() {
-			conn, err := pgx.ConnectConfig(ctx, hostConfig)
+			conn, err := pg.ConnectConfig(ctx, hostConfig)
 			if err != nil {
 				failures <- err
 				return
@@ -162,23 +159,6 @@ func openSession(ctx context.Context, name string, dsn domain.DSN) (session, err
 		}
 	}
 	return session{}, fmt.Errorf("cell %s is %w: %w", name, ErrUnreachable, err)
-}
-
-// splitHosts returns each host:port of config, and a configuration for it alone.
-func splitHosts(config *pgx.ConnConfig) (hosts []string, configs []*pgx.ConnConfig) {
-	byHost := map[string]*pgx.ConnConfig{}
-	first := &pgconn.FallbackConfig{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}
-	for _, target := range append([]*pgconn.FallbackConfig{first}, config.Fallbacks...) {
-		host := net.JoinHostPort(target.Host, strconv.Itoa(int(target.Port)))
-		if existing := byHost[host]; existing != nil {
-			existing.Fallbacks = append(existing.Fallbacks, target) // The same host with another TLS mode.
-			continue
-		}
-		single := config.Copy()
-		single.Host, single.Port, single.TLSConfig, single.Fallbacks = target.Host, target.Port, target.TLSConfig, nil
-		byHost[host], hosts, configs = single, append(hosts, host), append(configs, single)
-	}
-	return hosts, configs
 }
 
 // forEach runs work concurrently on every element, and returns the first error.

@@ -2,7 +2,7 @@
 -- equal rules and column types share one, and with it its compilation and its cached plans.
 
 CREATE OR REPLACE FUNCTION cellshift.get_generated_name(prefix text, source text) RETURNS text
-LANGUAGE sql STABLE RETURN prefix || '_' || left(encode(sha256(convert_to(source, 'UTF8')), 'hex'), 24);
+LANGUAGE sql STABLE RETURN prefix || '_' || left(encode(sha256(convert_to(source, 'SQL_ASCII')), 'hex'), 24);
 
 CREATE OR REPLACE VIEW cellshift.generated_function AS
 SELECT oid, 'cellshift.' || proname AS name, proname = cellshift.get_generated_name(left(proname, -25), prosrc) AS is_intact

@@ -85,11 +85,12 @@ BEGIN
     RETURN concat(value);
 END $$;
 
+-- A conversion to SQL_ASCII keeps the bytes, and cannot fail. The byte 0xff, which UTF-8 lacks, marks a field in another encoding.
 CREATE OR REPLACE FUNCTION cellshift.encode_field(field text) RETURNS bytea
-LANGUAGE sql STABLE RETURN E'\\x00'::bytea || convert_to(field, 'UTF8');
+LANGUAGE sql STABLE RETURN CASE getdatabaseencoding() WHEN 'UTF8' THEN E'\\x00'::bytea ELSE E'\\x00ff'::bytea END || convert_to(field, 'SQL_ASCII');
 
 CREATE OR REPLACE FUNCTION cellshift.emit_message(kind text, tenant_key text, suffix bytea) RETURNS pg_lsn
-LANGUAGE sql RETURN pg_logical_emit_message(true, 'cellshift', convert_to(kind, 'UTF8') || cellshift.encode_field(tenant_key) || suffix);
+LANGUAGE sql RETURN pg_logical_emit_message(true, 'cellshift', convert_to(kind, 'SQL_ASCII') || cellshift.encode_field(tenant_key) || suffix);
 
 -- Emits one message for each of tenant_keys, and returns true.
 CREATE OR REPLACE FUNCTION cellshift.log_change(kind text, tenant_keys text[], root oid, fields text[]) RETURNS boolean

@@ -10,7 +10,7 @@ LANGUAGE sql IMMUTABLE RETURN hashtextextended(tenant COLLATE "C", 2);
 
 -- SHA-256, because a bucket is stored and must survive a change of server.
 CREATE OR REPLACE FUNCTION cellshift.get_bucket(tenant text) RETURNS integer
-LANGUAGE sql STABLE RETURN get_byte(sha256(convert_to(tenant, 'UTF8')), 0) % 128;
+LANGUAGE sql STABLE RETURN get_byte(sha256(convert_to(tenant, 'SQL_ASCII')), 0) % 128;
 
 CREATE OR REPLACE FUNCTION cellshift.uses_transaction_snapshot() RETURNS boolean
 LANGUAGE sql STABLE RETURN current_setting('transaction_isolation') IN ('repeatable read', 'serializable');

@@ -193,5 +193,5 @@ DECLARE
 BEGIN%s
     RETURN no_row;
 END
-$template$, array_to_string('--'::text || function_names, ' '), left(encode(sha256(convert_to(bound::text, 'UTF8')), 'hex'), 16), statements);
+$template$, array_to_string('--'::text || function_names, ' '), left(encode(sha256(convert_to(bound::text, 'SQL_ASCII')), 'hex'), 16), statements);
 END $$;

@@ -67,7 +67,7 @@ UNION ALL
 SELECT relation, 'its trigger function was changed, or its owner cannot execute it'
 FROM cellshift.fenced_table JOIN pg_class ON pg_class.oid = relation AND NOT relispartition
 LEFT JOIN pg_proc ON pg_proc.oid = to_regproc('cellshift.fence_' || relation)
-WHERE (prosecdef AND sha256(convert_to(prosrc, 'UTF8')) = source_digest AND has_function_privilege(relowner, pg_proc.oid, 'EXECUTE')
+WHERE (prosecdef AND sha256(convert_to(prosrc, 'SQL_ASCII')) = source_digest AND has_function_privilege(relowner, pg_proc.oid, 'EXECUTE')
     AND cellshift.list_called_functions(prosrc) <@ ARRAY(SELECT name FROM cellshift.generated_function WHERE is_intact)) IS NOT TRUE;
 
 -- The catalog's statistics are outdated right after an installation, and a sequential scan
@@ -121,8 +121,8 @@ DECLARE
     source text := cellshift.create_trigger_source(fenced, bound);
     table_owner regrole := (SELECT relowner FROM pg_class WHERE oid = root);
 BEGIN
-    UPDATE cellshift.fenced_table SET source_digest = sha256(convert_to(source, 'UTF8'))
-    WHERE relation = root AND source_digest IS DISTINCT FROM sha256(convert_to(source, 'UTF8'));
+    UPDATE cellshift.fenced_table SET source_digest = sha256(convert_to(source, 'SQL_ASCII'))
+    WHERE relation = root AND source_digest IS DISTINCT FROM sha256(convert_to(source, 'SQL_ASCII'));
     IF NOT EXISTS (SELECT FROM pg_proc WHERE oid = to_regproc(function_name) AND prosrc = source AND prosecdef) THEN
         EXECUTE format('CREATE OR REPLACE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER %s AS %L', function_name,
             CASE WHEN bound <> fenced.definition THEN 'SET search_path = pg_catalog, pg_temp' END, source);

@@ -34,7 +34,7 @@ func (capacity Capacity) getReaderCount() int32 {
 	return min(max(capacity.MaxConnections/10, 6), maxPoolSize)
 }
 func (capacity Capacity) getWriterCount() int32 {
-	return min(capacity.getReaderCount(), capacity.originCount)
+	return min(capacity.getReaderCount(), max(capacity.originCount, 1))
 }
 func (capacity Capacity) getCheckerCount() int32 { return min(max(capacity.MaxConnections/50, 2), 8) }
 

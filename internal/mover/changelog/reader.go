@@ -39,6 +39,7 @@ type Reader struct {
 	goroutines  sync.WaitGroup
 	pool        *pg.Pool
 	stream      *stream
+	encoding    *pg.Encoding
 	markers     *markers
 	urgentCount atomic.Int32
 	retainedWAL atomic.Int64
@@ -63,7 +64,7 @@ func OpenReader(ctx context.Context, dsn domain.DSN) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	reader := &Reader{queues: map[domain.TenantKey]*queue{}, unrecordedRounds: map[domain.TenantKey]ledger.Position{}, markers: newMarkers()}
+	reader := &Reader{queues: map[domain.TenantKey]*queue{}, unrecordedRounds: map[domain.TenantKey]ledger.Position{}, markers: newMarkers(), encoding: pg.GetEncoding(conn)}
 	err = pg.RunOnPrimary(ctx, dsn, conn, func(ctx context.Context, identity pg.Identity) error {
 		reader.Identity = identity
 		return reader.openStream(ctx, conn, dsn)
@@ -137,7 +138,7 @@ func (reader *Reader) receiveMessages(ctx context.Context) error {
 			begin = message
 		case *pglogrepl.LogicalDecodingMessage:
 			if message.Transactional && message.Prefix == fence.MessagePrefix {
-				err = reader.collectMessage(ctx, begin, open, string(message.Content))
+				err = reader.collectMessage(ctx, begin, open, decodeMessage(message.Content, reader.encoding))
 			}
 		case *pglogrepl.CommitMessage:
 			for tenant, last := range open {

@@ -54,6 +54,11 @@ func (purge Purge) deleteRecords(ctx context.Context, table string) error {
 
 // DeleteRows deletes the tenant's rows, and the shared rows that only its import needed.
 func (purge Purge) DeleteRows(ctx context.Context) error {
+	if err := transfer.UseLease(ctx, purge.Pool, purge.Lease, func(conn *pgx.Conn) error {
+		return transfer.DeleteInvalidParentKeys(ctx, conn, purge.Schema, purge.Lease.Tenant)
+	}); err != nil {
+		return err
+	}
 	for depth, level := range slices.Backward(purge.getLevels()) {
 		if depth == 0 { // The shared tables are in this level, and their descendants are gone.
 			if err := purge.releaseAdoptedRows(ctx); err != nil {

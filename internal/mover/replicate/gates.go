@@ -28,6 +28,7 @@ type runStep func(*run, context.Context) error
 // startSteps run in order at the start of every run, forward or reverse, when the export and the
 // import have begun and run.applier exists. The chunks are loaded afterwards.
 var startSteps = []runStep{
+	(*run).prepareApplier,
 	(*run).scanSharedRows,
 }
 

@@ -68,6 +68,9 @@ func (run *run) applyBatch(ctx context.Context, result *round, isFinal bool) err
 	if len(batch.Changes) > 0 && !isFinal && failpoint.IsEnabled("sabotage/drop-round") {
 		return batch.PrepareSettlement(nil).Commit(ctx)
 	}
+	if err := run.applier.RemoveInvalidChanges(ctx, batch.Changes); err != nil {
+		return err
+	}
 	result.subtrees = run.subtrees.planSubtrees(batch.Changes, deferred, result.passedBarrier, isFinal)
 	descendants, err := run.listDescendants(ctx, batch, result.subtrees.expanded)
 	if err != nil {

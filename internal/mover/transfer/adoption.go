@@ -95,8 +95,8 @@ func (applier *Applier) checkAdoptions(ctx context.Context, source, target *pgx.
 		if !link.HasUniqueParent() {
 			locks.addStatement(child.Target.getReserveSQL(link, keysSQL), nil)
 		}
-		adoptedSQL := child.Target.getFromSQL(fmt.Sprintf("%s AND %s = ANY ((%s)::%s[]) AND %s", link.GetCondition(Alias), link.GetParentValue(Alias),
-			keysSQL, link.ParentColumn.GetBaseType(), link.GetAdoptedPredicate(Alias, child.Target.Tenant)))
+		adoptedSQL := child.Target.getFromSQL(fmt.Sprintf("%s AND %s %s ANY ((%s)::%s[]) AND %s", link.GetCondition(Alias), link.GetParentValue(Alias),
+			link.ParentColumn.GetOperator("="), keysSQL, link.ParentColumn.GetBaseType(), link.GetAdoptedPredicate(Alias, child.Target.Tenant)))
 		// One snapshot serves both parts, since a key is pruned as soon as its last child has committed.
 		checks.addStatement(fmt.Sprintf(`SELECT count(*), (SELECT json_agg(r) FROM unnest(%s) k(key) JOIN cellshift.released_key r ON %s
 			WHERE EXISTS (SELECT FROM cellshift.released_key)) %s`, keysSQL, fence.GetReleasedPredicate(link, "r", "k.key"), adoptedSQL),

@@ -38,9 +38,12 @@ func (applier *Applier) insertStagedRows(ctx context.Context, source, target *pg
 		}
 		var evicted []changelog.Change
 		for _, index := range table.Target.UniqueIndexes {
-			conflictSQL := table.Target.getFromSQL(getConflictPredicate(index, staging))
+			conflicts, err := table.findConflicts(ctx, target, index, staging)
+			if err != nil {
+				return err
+			}
 			keys, err := collectKeys(ctx, target, table.Target.GetDeleteSQL(
-				conflictSQL+" AND coalesce("+table.Target.getImportedPredicate()+", false)", table.Target.GetKeySQL(table.Target.Key)))
+				conflicts.fromSQL+" AND coalesce("+table.Target.getImportedPredicate()+", false)", table.Target.GetKeySQL(table.Target.Key)))
 			if err != nil {
 				return fmt.Errorf("evict stale rows of %s: %w", table.GetName(), err)
 			}
@@ -51,12 +54,13 @@ func (applier *Applier) insertStagedRows(ctx context.Context, source, target *pg
 				evicted = append(evicted, changelog.Change{Kind: changelog.KindRow, TableOID: table.Source.OID, Key: key})
 			}
 			// A row of the tenant that has committed since the DELETE fails the INSERT, which is retried.
-			if err := table.checkCollision(ctx, target, index, conflictSQL); err != nil {
+			if err := table.checkCollision(ctx, target, index, conflicts); err != nil {
 				return err
 			}
 		}
 		columns := JoinColumns(table.copyColumns, tenancy.Column.Quote)
-		_, err := target.Exec(ctx, fmt.Sprintf("INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %[2]s FROM %s", table.Target.Name.Quote(), columns, staging))
+		insertSQL := fmt.Sprintf("INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %[2]s FROM %s;", table.Target.Name.Quote(), columns, staging)
+		_, err := target.Exec(ctx, table.enterSQL+insertSQL+table.leaveSQL)
 		if err != nil {
 			return fmt.Errorf("insert into %s: %w", table.GetName(), err)
 		}
@@ -70,12 +74,43 @@ func (applier *Applier) insertStagedRows(ctx context.Context, source, target *pg
 	return nil
 }
 
-// checkCollision fails if the FROM and WHERE clauses select a row that is not the move's own.
-func (table *Table) checkCollision(ctx context.Context, target *pgx.Conn, index tenancy.UniqueIndex, conflictSQL string) error {
+// conflictSet is the target's rows that conflict with staged rows on one index.
+type conflictSet struct {
+	// fromSQL selects them, and valueSQL is the text of a selected row's entry in the index.
+	fromSQL, valueSQL string
+}
+
+// findConflicts returns SQL that calls no function of the application. If the index may call one, it lists the rows in the table's expression context.
+func (table *Table) findConflicts(ctx context.Context, target *pgx.Conn, index tenancy.UniqueIndex, staging string) (conflictSet, error) {
+	conflicts := conflictSet{fromSQL: table.Target.getFromSQL(getConflictPredicate(index, staging)), valueSQL: "ROW(" + strings.Join(index.Expressions, ", ") + ")::pg_catalog.text"}
+	if !table.expressionContext.CallsApplicationCode || !table.Target.HasExpressions(index) {
+		return conflicts, nil
+	}
+	var locations, rowIDs, values []string
+	err := pg.UseExpressionContext(ctx, target, table.expressionContext, func() error {
+		rows, _ := target.Query(ctx, fmt.Sprintf("SELECT %s.tableoid, %[1]s.ctid, %s %s", Alias, conflicts.valueSQL, conflicts.fromSQL), pgx.QueryExecModeExec)
+		for rows.Next() {
+			row := rows.RawValues()
+			rowIDs, locations, values = append(rowIDs, string(row[0])+string(row[1])), append(locations, string(row[1])), append(values, string(row[2]))
+		}
+		return rows.Err()
+	})
+	if err != nil {
+		return conflictSet{}, fmt.Errorf("evaluate index %s of %s: %w", index.Name, table.GetName(), err)
+	}
+	positionSQL := fmt.Sprintf("array_position(%s::text[], concat(%s.tableoid, %[2]s.ctid))", pg.QuoteArray(rowIDs), Alias)
+	return conflictSet{
+		fromSQL:  table.Target.getFromSQL(fmt.Sprintf("%s.ctid = ANY (%s::tid[]) AND concat(%[1]s.tableoid, %[1]s.ctid) = ANY (%[3]s::text[])", Alias, pg.QuoteArray(locations), pg.QuoteArray(rowIDs))),
+		valueSQL: fmt.Sprintf("(%s::text[])[%s]", pg.QuoteArray(values), positionSQL),
+	}, nil
+}
+
+// checkCollision fails if one of conflicts is a row that is not the move's own.
+func (table *Table) checkCollision(ctx context.Context, target *pgx.Conn, index tenancy.UniqueIndex, conflicts conflictSet) error {
 	expressions := strings.Join(index.Expressions, ", ")
 	var value string
 	// With LIMIT, the planner expects an early match and compares every pair of rows.
-	err := target.QueryRow(ctx, fmt.Sprintf("SELECT min(ROW(%s)::text) %s AND (%s) IS NOT TRUE HAVING count(*) > 0", expressions, conflictSQL, table.Target.getImportedPredicate()), pgx.QueryExecModeExec).Scan(&value)
+	err := target.QueryRow(ctx, fmt.Sprintf("SELECT min(%s) %s AND (%s) IS NOT TRUE HAVING count(*) > 0", conflicts.valueSQL, conflicts.fromSQL, table.Target.getImportedPredicate()), pgx.QueryExecModeExec).Scan(&value)
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
 		return nil
@@ -99,8 +134,12 @@ func (table *Table) recheckDeferrableIndexes(ctx context.Context, target *pgx.Co
 		if err := table.waitForWriters(ctx, target); err != nil {
 			return fmt.Errorf("check deferrable constraint %s: %w", index.Name, err)
 		}
-		conflictSQL := table.Target.getFromSQL(getConflictPredicate(index, staging) + " AND NOT " + Alias + ".xmin = pg_current_xact_id()::xid")
-		if err := table.checkCollision(ctx, target, index, conflictSQL); err != nil {
+		conflicts, err := table.findConflicts(ctx, target, index, staging)
+		if err != nil {
+			return err
+		}
+		conflicts.fromSQL += " AND NOT " + Alias + ".xmin = pg_current_xact_id()::xid"
+		if err := table.checkCollision(ctx, target, index, conflicts); err != nil {
 			return err
 		}
 	}

@@ -26,7 +26,7 @@ func TestCollisionCheckDoesNotCompareEveryPairOfRows(t *testing.T) {
 	require.NoError(t, err)
 	table := NewCatalog(schema, schema, "1").GetTable(schema.GetTable(tenancy.TableName{Schema: "public", Name: "items"}).OID)
 	index := table.Target.UniqueIndexes[0]
-	require.NoError(t, table.checkCollision(t.Context(), conn, index, table.Target.getFromSQL(getConflictPredicate(index, "staging"))))
+	require.NoError(t, table.checkCollision(t.Context(), conn, index, conflictSet{fromSQL: table.Target.getFromSQL(getConflictPredicate(index, "staging")), valueSQL: "ROW(" + index.Expressions[0] + ")::text"}))
 
 	checkSQL := pgtest.QueryValue[string](t, dsn, "SELECT query FROM pg_stat_activity WHERE pid = $1", conn.PgConn().PID())
 	rows, _ := conn.Query(t.Context(), "EXPLAIN "+checkSQL)

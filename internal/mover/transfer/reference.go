@@ -79,7 +79,7 @@ func (reference *reference) getMatchSQL(columns []tenancy.Column, keySQL string)
 		if reference.link == nil {
 			value = fmt.Sprintf("(%s::text[])[%d]", keySQL, index+1)
 		}
-		terms[index] = fmt.Sprintf("%s = %s::%s", qualifyColumn(column), value, reference.parentColumns[index].GetBaseType())
+		terms[index] = column.GetBaseValue(Alias) + " " + reference.parentColumns[index].GetOperator("=") + " " + value + "::" + reference.parentColumns[index].GetBaseType()
 	}
 	return strings.Join(terms, " AND ")
 }

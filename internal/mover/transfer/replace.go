@@ -34,6 +34,8 @@ type Applier struct {
 
 	// referencesAreSettled is false when a shared or reference row may be missing on the target.
 	referencesAreSettled atomic.Bool
+	// isSourceUTF8 is set by Prepare.
+	isSourceUTF8 bool
 }
 
 // item selects rows of one table: by keys if there are any, otherwise by keyRange.
@@ -74,6 +76,8 @@ type transfer struct {
 	sourcePrologue string
 	// evicts loads the rows through a staging table and resolves conflicts first.
 	evicts bool
+	// isTrial needs no lease and records nothing, since the caller rolls the transaction back.
+	isTrial bool
 }
 
 // Volume is an amount of copied data.
@@ -101,12 +105,13 @@ func (applier *Applier) runResolvingConflicts(ctx context.Context, transfer tran
 
 func (applier *Applier) runTransfer(ctx context.Context, transfer transfer) (volume Volume, err error) {
 	for {
-		err = applier.Source.Use(ctx, func(source *pgx.Conn) error {
-			return applier.Target.Use(ctx, func(target *pgx.Conn) error {
-				volume, err = applier.runTransferOn(ctx, transfer, source, target)
-				return err
-			})
+		err = applier.useConnections(ctx, func(source, target *pgx.Conn) error {
+			volume, err = applier.runTransferOn(ctx, transfer, source, target)
+			return err
 		})
+		if IsDataError(err) {
+			return Volume{}, applier.findRefusedRow(ctx, transfer, err)
+		}
 		released, isReleased := errors.AsType[*releasedKeysError](err)
 		if !isReleased {
 			return volume, err
@@ -117,64 +122,25 @@ func (applier *Applier) runTransfer(ctx context.Context, transfer transfer) (vol
 	}
 }
 
-func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, source, target *pgx.Conn) (Volume, error) {
-	var sourceScript, targetScript, readBackScript strings.Builder
-	sourceScript.WriteString(transfer.snapshot.GetBeginSQL() + transfer.sourcePrologue)
-	fmt.Fprintf(&targetScript, "BEGIN;%s;SET LOCAL synchronous_commit = off;%s", fence.GetLeaseCheckSQL(applier.Lease), transfer.prologue)
-	isByKey := transfer.items[0].keys != nil
-	for index, item := range transfer.items {
-		table, sourceSQL := item.table, item.getSourceSQL()
-		fmt.Fprintf(&sourceScript, "COPY (SELECT %s %s) TO STDOUT%s;", JoinColumns(table.copyColumns, table.Source.GetValueSQL), sourceSQL, table.copyOptions)
-		for _, reference := range table.references {
-			sourceScript.WriteString(reference.getValuesSQL(sourceSQL))
-		}
-		sourceScript.WriteString(item.getUnsettledKeysSQL())
-		destination := table.Target.Name.Quote()
-		if transfer.evicts {
-			destination = getStagingName(index)
-			fmt.Fprintf(&targetScript, "CREATE TEMPORARY TABLE %s (LIKE %s INCLUDING GENERATED) ON COMMIT DROP;", destination, table.Target.Name.Quote())
-		}
-		if isByKey {
-			targetScript.WriteString(table.Target.GetDeleteSQL(table.Target.getImportedKeysSQL(item.keys), "") + ";")
-			fmt.Fprintf(&readBackScript, "COPY (SELECT %s %s AND %s.xmin = pg_current_xact_id()::xid) TO STDOUT%s;", JoinColumns(table.copyColumns, qualifyColumn),
-				table.Target.getFromSQL(table.Target.getKeyPredicate(table.Target.Key, item.keys)), Alias, table.copyOptions)
-		}
-		fmt.Fprintf(&targetScript, "COPY %s (%s) FROM STDIN%s;", destination, JoinColumns(table.copyColumns, tenancy.Column.Quote), table.copyOptions)
-	}
-	if transfer.pace != nil {
-		// The source's session is idle as soon as the rest of the rows fits in the socket's buffers.
-		sourceScript.WriteString("SET idle_session_timeout = 0;")
-	}
-	sourceScript.WriteString("COMMIT")
-	if !transfer.evicts {
-		targetScript.WriteString(readBackScript.String())
-	}
+func (applier *Applier) useConnections(ctx context.Context, work func(source, target *pgx.Conn) error) error {
+	return applier.Source.Use(ctx, func(source *pgx.Conn) error {
+		return applier.Target.Use(ctx, func(target *pgx.Conn) error { return work(source, target) })
+	})
+}
 
-	sent, stored, err := pipeline{sourceScript.String(), targetScript.String(), isByKey, transfer.pace}.run(ctx, source.PgConn(), target.PgConn())
-	if err == nil && transfer.pace != nil {
-		_, err = source.Exec(ctx, "RESET idle_session_timeout")
-	}
-	if err == nil && transfer.evicts {
-		if err = applier.insertStagedRows(ctx, source, target, transfer); err == nil {
-			_, stored, err = pipeline{targetScript: readBackScript.String(), hashRows: true}.run(ctx, source.PgConn(), target.PgConn())
-		}
-	}
+func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, source, target *pgx.Conn) (Volume, error) {
+	sent, err := applier.copyRows(ctx, transfer, source, target)
 	if err != nil {
 		return Volume{}, err
 	}
 	var volume Volume
 	epilogue := ""
-	for index, item := range transfer.items {
+	for index := range transfer.items {
 		if transfer.getEpilogue != nil {
 			epilogue += transfer.getEpilogue(index, Volume{sent[index].rowCount, sent[index].byteCount}) + ";"
 		}
 		volume.RowCount += sent[index].rowCount
 		volume.ByteCount += sent[index].byteCount
-		// This verifies the keys that change after their chunk was verified.
-		if isByKey && sent[index].digest != stored[index].digest {
-			return Volume{}, fmt.Errorf("%w: verification failed in %s: the target stored %d rows that differ from the %d rows written to it; check its triggers and rules",
-				ErrUnmovable, item.table.GetName(), stored[index].rowCount, sent[index].rowCount)
-		}
 	}
 	if err := applier.requestAssignments(ctx, source, transfer.items, sent); err != nil {
 		return Volume{}, err

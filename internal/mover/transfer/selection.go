@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/cellshift/cellshift/internal/mover/changelog"
@@ -17,19 +18,33 @@ type Range struct {
 // GetPredicate returns the condition that the row called alias lies in the range.
 func (keyRange Range) GetPredicate(side Side, alias string) string {
 	terms := []string{"true"}
-	key := JoinColumns(side.Key, func(column tenancy.Column) string { return alias + "." + column.Quote() })
-	operators := []string{">=", "<"}
-	for boundIndex, bound := range [][]string{keyRange.Lower, keyRange.Upper} {
-		if bound == nil {
-			continue
-		}
-		values := make([]string, len(bound))
-		for index, value := range bound {
-			values[index] = pg.QuoteLiteral(side.keyMapping.MapValue(side.Name, side.Key[index], value)) + "::" + side.Key[index].GetBaseType()
-		}
-		terms = append(terms, fmt.Sprintf("(%s) %s (%s)", key, operators[boundIndex], strings.Join(values, ", ")))
+	if keyRange.Lower != nil {
+		terms = append(terms, side.compareWithBound(alias, ">=", keyRange.Lower))
+	}
+	if keyRange.Upper != nil {
+		terms = append(terms, side.compareWithBound(alias, "<", keyRange.Upper))
 	}
 	return strings.Join(terms, " AND ")
+}
+
+// compareWithBound compares the key of the row called alias with bound, in the order of the key's types.
+func (side Side) compareWithBound(alias, operatorName string, bound []string) string {
+	values := make([]string, len(bound))
+	for index, value := range bound {
+		values[index] = pg.QuoteLiteral(side.keyMapping.MapValue(side.Name, side.Key[index], value)) + "::" + side.Key[index].GetBaseType()
+	}
+	operator := side.Key[0].GetOperator(operatorName)
+	if !slices.ContainsFunc(side.Key, func(column tenancy.Column) bool { return column.GetOperator(operatorName) != operator }) {
+		key := JoinColumns(side.Key, func(column tenancy.Column) string { return column.GetBaseValue(alias) })
+		return fmt.Sprintf("(%s) %s (%s)", key, operator, strings.Join(values, ", "))
+	}
+	// A row comparison has one operator name, and these operators are in different schemas.
+	last, strictName := len(bound)-1, operatorName[:1]
+	condition := side.Key[last].GetComparison(alias, operatorName, values[last])
+	for index, column := range slices.Backward(side.Key[:last]) {
+		condition = fmt.Sprintf("%s AND (%s OR %s)", column.GetComparison(alias, strictName+"=", values[index]), column.GetComparison(alias, strictName, values[index]), condition)
+	}
+	return condition
 }
 
 // GetRangeSQL returns the FROM and WHERE clauses that select the tenant's rows in keyRange.
@@ -45,11 +60,15 @@ func (side Side) getFromSQL(predicate string) string {
 // names, types and collations of columns, and their position in cellshift_ordinal.
 func GetKeyRelationSQL(columns []tenancy.Column, keys []changelog.Key) string {
 	arrays, names, values := []string{}, []string{}, []string{}
-	for index, array := range getColumnArrays(len(columns), keys) {
+	for index, columnValues := range getColumnValues(len(columns), keys) {
 		column := columns[index]
-		arrays = append(arrays, array+"::text[]")
+		arrays = append(arrays, pg.QuoteArray(columnValues)+"::text[]")
 		names = append(names, column.Quote())
-		value := fmt.Sprintf("k.%s::%s", column.Quote(), column.GetBaseType())
+		value := "k." + column.Quote()
+		if !column.NotNull && column.HasNoEmptyText() {
+			value = "nullif(" + value + ", '')"
+		}
+		value += "::" + column.GetBaseType()
 		if column.Collation != "" {
 			value += " COLLATE " + column.Collation
 		}
@@ -59,32 +78,69 @@ func GetKeyRelationSQL(columns []tenancy.Column, keys []changelog.Key) string {
 		strings.Join(values, ", "), strings.Join(arrays, ", "), strings.Join(names, ", "), Alias)
 }
 
-// getColumnArrays transposes keys into one array constant per column.
-func getColumnArrays(columnCount int, keys []changelog.Key) []string {
+// getColumnValues transposes keys into the values of each column.
+func getColumnValues(columnCount int, keys []changelog.Key) [][]string {
 	columns := make([][]string, columnCount)
 	for _, key := range keys {
 		for index, value := range key.GetValues() {
 			columns[index] = append(columns[index], value)
 		}
 	}
-	arrays := make([]string, columnCount)
-	for index, values := range columns {
-		arrays[index] = pg.QuoteArray(values)
-	}
-	return arrays
+	return columns
 }
 
 // getKeyPredicate returns the condition that columns of the selected row equal one of keys,
 // which hold source values.
 func (side Side) getKeyPredicate(columns []tenancy.Column, keys []changelog.Key) string {
 	keys = side.mapKeys(side.Table, columns, keys)
+	hasNulls := side.isNullableKey(columns)
 	switch {
 	case len(columns) == 0:
 		return "true"
-	case len(columns) == 1 && !strings.HasSuffix(columns[0].GetBaseType(), "[]"):
-		return fmt.Sprintf("%s = ANY (%s::%s[])", qualifyColumn(columns[0]), getColumnArrays(1, keys)[0], columns[0].GetBaseType())
+	case len(columns) == 1 && !hasNulls && !strings.HasSuffix(columns[0].GetBaseType(), "[]"):
+		return getMembershipSQL(columns[0], getColumnValues(1, keys)[0])
 	}
-	return fmt.Sprintf("(%s) IN (SELECT %[1]s FROM %s)", JoinColumns(columns, qualifyColumn), GetKeyRelationSQL(columns, keys))
+	var matches, indexConditions []string
+	for index, values := range getColumnValues(len(columns), keys) {
+		column := columns[index]
+		value, keyValue := column.GetBaseValue(Alias), "cellshift_key."+column.Quote()
+		switch {
+		case !hasNulls || column.NotNull:
+			matches = append(matches, column.GetComparison(Alias, "=", keyValue))
+		case !column.HasNoEmptyText():
+			matches = append(matches, fmt.Sprintf("coalesce(%s, '') = %s", value, keyValue))
+		default: // Unlike IS NOT DISTINCT FROM, the equality of arrays can be hashed.
+			matches = append(matches, fmt.Sprintf("ARRAY[%s] = ARRAY[%s]", value, keyValue))
+		}
+		if hasNulls {
+			indexConditions = append(indexConditions, getNullableMembershipSQL(column, values))
+		}
+	}
+	exists := fmt.Sprintf("EXISTS (SELECT FROM (SELECT * FROM %s) cellshift_key WHERE %s)", GetKeyRelationSQL(columns, keys), strings.Join(matches, " AND "))
+	return "(" + strings.Join(append(indexConditions, exists), " AND ") + ")"
+}
+
+// isNullableKey reports whether columns are the key of a multiset and can be NULL. The text of such a
+// key has the empty string for NULL, so in a string column the two select the same rows.
+func (side Side) isNullableKey(columns []tenancy.Column) bool {
+	return !side.KeyIsUnique && slices.Equal(columns, side.Key) && slices.ContainsFunc(columns, func(column tenancy.Column) bool { return !column.NotNull })
+}
+
+// getMembershipSQL returns the condition that the column of the selected row has one of values.
+func getMembershipSQL(column tenancy.Column, values []string) string {
+	return column.GetComparison(Alias, "=", fmt.Sprintf("ANY (%s::%s[])", pg.QuoteArray(values), column.GetBaseType()))
+}
+
+// getNullableMembershipSQL is getMembershipSQL for a column of a key that isNullableKey accepts.
+func getNullableMembershipSQL(column tenancy.Column, values []string) string {
+	values = slices.Compact(slices.Sorted(slices.Values(values)))
+	if column.NotNull || len(values) == 0 || values[0] != "" {
+		return getMembershipSQL(column, values)
+	}
+	if column.HasNoEmptyText() {
+		values = values[1:]
+	}
+	return fmt.Sprintf("(%s OR %s IS NULL)", getMembershipSQL(column, values), qualifyColumn(column))
 }
 
 // getOwnedKeysSQL returns the FROM and WHERE clauses for the tenant's source rows with the keys.

@@ -3,6 +3,8 @@ package transfer
 import (
 	"context"
 	"fmt"
+	"math"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
@@ -11,15 +13,16 @@ import (
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
+// originSlotsLifetime is how long jobs that start together share the standbys' number of origin slots.
+const originSlotsLifetime = 5 * time.Second
+
 // originPrefixSQL starts the names of this database's replication origins, which are server-wide.
 const originPrefixSQL = `(SELECT 'cellshift_' || oid || '_' FROM pg_database WHERE datname = current_database())`
 
 // SetUpReadSession prepares a connection for the statements that this package generates.
 func SetUpReadSession(ctx context.Context, conn *pgx.Conn) error {
-	// Comparisons of keys need the operators of extension types. The streams are the
-	// unit of parallelism, so that the throttle controls all of it.
-	_, err := conn.Exec(ctx, `SET max_parallel_workers_per_gather = 0; SET work_mem = '32MB';
-		SELECT set_config('search_path', 'pg_catalog, public, ' || string_agg(DISTINCT extnamespace::regnamespace::text, ', ') || ', pg_temp', false) FROM pg_extension`)
+	// The streams are the unit of parallelism, so that the throttle controls all of it.
+	_, err := conn.Exec(ctx, `SET max_parallel_workers_per_gather = 0; SET work_mem = '32MB'`)
 	return err
 }
 
@@ -42,7 +45,7 @@ func SetUpWriteSession(ctx context.Context, conn *pgx.Conn) error {
 			return fmt.Errorf("reserve replication origin: %w", err)
 		}
 		name := pg.QuoteLiteral(origin)
-		_, err = conn.Exec(ctx, fmt.Sprintf(`SELECT pg_replication_origin_create(%s) WHERE pg_replication_origin_oid(%[1]s) IS NULL`, name))
+		err = createOrigin(ctx, conn, name)
 		if err == nil {
 			_, err = conn.Exec(ctx, fmt.Sprintf(`SELECT pg_replication_origin_session_setup(%s)`, name))
 		}
@@ -58,11 +61,39 @@ func SetUpWriteSession(ctx context.Context, conn *pgx.Conn) error {
 	}
 }
 
-// GetOriginCapacity returns how many write sessions the server allows, leaving one origin for other uses.
-func GetOriginCapacity(ctx context.Context, querier pg.Querier) (capacity int32, err error) {
-	err = querier.QueryRow(ctx, `SELECT greatest(1, coalesce(current_setting('max_active_replication_origins', true), current_setting('max_replication_slots'))::int
-		- 1 - (SELECT count(*) FROM pg_replication_origin WHERE NOT starts_with(roname, 'cellshift_')))`).Scan(&capacity)
+// getOriginLimitSQL returns the number of origins that movers may create on a server with slotCount
+// slots. It leaves one slot for other uses, unless that is the last.
+func getOriginLimitSQL(slotCount int32) string {
+	return fmt.Sprintf(`(SELECT CASE WHEN free_count > 1 THEN free_count - 1 ELSE greatest(free_count, 0) END
+		FROM (SELECT %d - count(*) FROM pg_replication_origin WHERE NOT starts_with(roname, 'cellshift_')) slots(free_count))`, slotCount)
+}
+
+// GetOriginCapacity returns how many write sessions the server and its standbys allow.
+func GetOriginCapacity(ctx context.Context, conn *pgx.Conn) (capacity int32, err error) {
+	slotCount, err := pg.GetOriginSlotCount(ctx, conn, originSlotsLifetime)
+	if err == nil {
+		err = conn.QueryRow(ctx, "SELECT "+getOriginLimitSQL(slotCount)).Scan(&capacity)
+	}
 	return capacity, err
+}
+
+// createOrigin creates the origin called name, an SQL constant, unless it exists. If the origins of all movers
+// then exceed the limit, it drops this one before it has reached a standby's slots, and returns pg.ErrSessionLimit.
+func createOrigin(ctx context.Context, conn *pgx.Conn, name string) error {
+	// Each try of a job has refreshed the count. A new session must not wait for a standby that hangs.
+	slotCount, err := pg.GetOriginSlotCount(ctx, conn, math.MaxInt64)
+	if err != nil {
+		return err
+	}
+	if _, err := conn.Exec(ctx, fmt.Sprintf(`SELECT pg_replication_origin_create(%s) WHERE pg_replication_origin_oid(%[1]s) IS NULL`, name)); err != nil {
+		return err
+	}
+	tag, err := conn.Exec(ctx, fmt.Sprintf(`SELECT pg_replication_origin_drop(%s)
+		WHERE (SELECT count(*) FROM pg_replication_origin WHERE starts_with(roname, 'cellshift_')) > %s`, name, getOriginLimitSQL(slotCount)))
+	if err == nil && tag.RowsAffected() > 0 {
+		return fmt.Errorf("%w: it or a standby has no free replication origin among %d (max_active_replication_origins, or max_replication_slots before PostgreSQL 18)", pg.ErrSessionLimit, slotCount)
+	}
+	return err
 }
 
 // DropIdleOrigins drops this database's origins that no session uses, since each one

@@ -31,7 +31,7 @@ func (applier *Applier) ListChildren(ctx context.Context, snapshot pg.SnapshotID
 	}
 	for link, keys := range applier.groupParentKeys(changes) {
 		child := applier.Catalog.GetTable(link.Child.OID)
-		predicate := fmt.Sprintf("%s AND %s = ANY ($1::text[]::%s[])", link.GetCondition(Alias), link.GetParentValue(Alias), link.ParentColumn.GetBaseType())
+		predicate := fmt.Sprintf("%s AND %s %s ANY ($1::text[]::%s[])", link.GetCondition(Alias), link.GetParentValue(Alias), link.ParentColumn.GetOperator("="), link.ParentColumn.GetBaseType())
 		// The source's children are listed whoever owns them now.
 		child.queueListing(&sourceQueries, child.Source, predicate, visitExclusively, child.Source.getParentValues(link, keys))
 		child.queueListing(&targetQueries, child.Target, predicate+" AND coalesce("+child.Target.getImportedPredicate()+", false)", visitExclusively, child.Target.getParentValues(link, keys))
@@ -115,8 +115,8 @@ func (side Side) GetOrphanSQL(link *tenancy.ParentLink) string {
 
 func (side Side) getOrphanPredicate(link *tenancy.ParentLink) string {
 	parent := Side{Table: link.Parent, Tenant: side.Tenant}
-	return fmt.Sprintf(`%s AND %s = ANY (ARRAY(SELECT d.key::%s FROM cellshift.detached_parent d WHERE %s AND d.parent_column = %s AND NOT %s)) AND %s IS DISTINCT FROM %s AND %s`,
-		link.GetCondition(Alias), link.GetParentValue(Alias), link.ParentColumn.GetBaseType(), parent.getLedgerPredicate("d"), pg.QuoteLiteral(link.ParentColumn.Name),
+	return fmt.Sprintf(`%s AND %s %s ANY (ARRAY(SELECT d.key::%s FROM cellshift.detached_parent d WHERE %s AND d.parent_column = %s AND NOT %s)) AND %s IS DISTINCT FROM %s AND %s`,
+		link.GetCondition(Alias), link.GetParentValue(Alias), link.ParentColumn.GetOperator("="), link.ParentColumn.GetBaseType(), parent.getLedgerPredicate("d"), pg.QuoteLiteral(link.ParentColumn.Name),
 		parent.getPresenceSQL(link.ParentColumn), side.GetOwnerExpression(Alias), pg.QuoteLiteral(side.Tenant), side.getImportedPredicate())
 }
 
@@ -165,5 +165,5 @@ func (applier *Applier) ListOrphans(ctx context.Context, visit func(changelog.Ch
 
 // getPresenceSQL returns the condition that the table has the row which the recorded key d names.
 func (side Side) getPresenceSQL(column tenancy.Column) string {
-	return fmt.Sprintf("EXISTS (SELECT FROM %s p WHERE p.%s = d.key::%s OFFSET 0)", side.GetRelation(), column.Quote(), column.GetBaseType())
+	return fmt.Sprintf("EXISTS (SELECT FROM %s p WHERE %s OFFSET 0)", side.GetRelation(), column.GetComparison("p", "=", "d.key::"+column.GetBaseType()))
 }

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/remap"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
@@ -41,6 +42,10 @@ type Table struct {
 	references  []*reference
 	// assigningReferences are those of the source to assigned tables.
 	assigningReferences []*tenancy.Reference
+
+	// expressionContext is that of the target. enterSQL and leaveSQL are its statements.
+	expressionContext  pg.ExpressionContext
+	enterSQL, leaveSQL string
 }
 
 // Catalog holds the owned and shared tables of a move.
@@ -124,13 +129,18 @@ func JoinColumns(columns []tenancy.Column, format func(tenancy.Column) string) s
 
 // GetValueSQL returns the value that a column of the selected row has, or will have, on the target.
 func (side Side) GetValueSQL(column tenancy.Column) string {
-	return side.valueMapping.GetTargetSQL(side.Name, column, Alias)
+	return column.GetExactValue(side.valueMapping.GetTargetSQL(side.Name, column, Alias))
 }
 
 // GetKeySQL returns a text array of the values that columns of the selected row have on the source.
 func (side Side) GetKeySQL(columns []tenancy.Column) string {
+	hasNulls := side.isNullableKey(columns)
 	return "ARRAY[" + JoinColumns(columns, func(column tenancy.Column) string {
-		return side.keyMapping.GetSourceSQL(side.Name, column, Alias) + "::text"
+		text := side.keyMapping.GetSourceSQL(side.Name, column, Alias) + "::text"
+		if hasNulls {
+			return "coalesce(" + text + ", '')"
+		}
+		return text
 	}) + "]::text[]"
 }
 

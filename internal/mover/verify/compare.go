@@ -127,7 +127,7 @@ func (pair Pair) ListDifferences(ctx context.Context, table *transfer.Table, key
 }
 
 func (view View) listChecksums(ctx context.Context, table *transfer.Table, side transfer.Side, keyRange transfer.Range, failure *error) iter.Seq[keyChecksum] {
-	query := fmt.Sprintf(`SELECT encode(convert_to(key, 'UTF8'), 'hex') COLLATE "C", key::text[], count(*), sum(hash)::text
+	query := fmt.Sprintf(`SELECT encode(convert_to(key, 'SQL_ASCII'), 'hex') COLLATE "C", key::text[], count(*), sum(hash)::text
 		FROM (SELECT (%s)::text COLLATE "C", %s %s) rows(key, hash) GROUP BY key ORDER BY 1`, side.GetKeySQL(side.Key), getRowHashSQL(table, side), side.GetRangeSQL(keyRange))
 	return func(yield func(keyChecksum) bool) {
 		*failure = view.Pool.UseSnapshot(ctx, view.Snapshot, func(conn *pgx.Conn) error {

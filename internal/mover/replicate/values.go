@@ -1,0 +1,18 @@
+package replicate
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/mover/transfer"
+)
+
+func (run *run) prepareApplier(ctx context.Context) error {
+	if err := run.applier.Prepare(ctx); err != nil {
+		return err
+	}
+	return run.applier.UseTarget(ctx, func(conn *pgx.Conn) error {
+		return transfer.DeleteInvalidParentKeys(ctx, conn, run.target.Catalog.Schema, run.Lease.Tenant)
+	})
+}

@@ -1,0 +1,177 @@
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// Prepare reads what transfers need from both cells. Call it before any other method.
+func (applier *Applier) Prepare(ctx context.Context) error {
+	return applier.useConnections(ctx, func(source, target *pgx.Conn) error {
+		applier.isSourceUTF8 = pg.GetEncoding(source) == nil
+		contexts, err := pg.ReadExpressionContexts(ctx, target)
+		applier.Catalog.SetExpressionContexts(contexts)
+		return err
+	})
+}
+
+// SetExpressionContexts gives each table its context on the target, from contexts, which has them by OID.
+func (catalog *Catalog) SetExpressionContexts(contexts map[uint32]pg.ExpressionContext) {
+	for _, table := range catalog.byOID {
+		table.expressionContext = contexts[table.Target.OID]
+		if table.copyOptions == "" {
+			// The input of money, unlike that of other types, must have the settings of the output.
+			table.expressionContext = table.expressionContext.WithoutSetting("lc_monetary")
+		}
+		table.enterSQL, table.leaveSQL = table.expressionContext.GetEnterSQL(), table.expressionContext.GetLeaveSQL()
+	}
+}
+
+// copyRows begins the target's transaction, and replaces the rows of transfer in it. It reads
+// back those that are selected by key. It returns the source's output for each item.
+func (applier *Applier) copyRows(ctx context.Context, transfer transfer, source, target *pgx.Conn) ([]copyOutput, error) {
+	for _, item := range transfer.items {
+		if item.table.expressionContext.NeedsUnprivilegedSession {
+			return nil, fmt.Errorf("%s: %w", item.table.GetName(), pg.ErrPrivilegedSession)
+		}
+	}
+	isByKey := transfer.items[0].keys != nil
+	targetScript, readBackScript := applier.getTargetScript(transfer), ""
+	if isByKey {
+		readBackScript = transfer.getReadBackScript()
+	}
+	if !transfer.evicts {
+		targetScript += readBackScript
+	}
+	sent, stored, err := pipeline{transfer.getSourceScript(), targetScript, isByKey, transfer.pace}.run(ctx, source.PgConn(), target.PgConn())
+	if err == nil && transfer.pace != nil {
+		_, err = source.Exec(ctx, "RESET idle_session_timeout")
+	}
+	if err == nil && transfer.evicts {
+		if err = applier.insertStagedRows(ctx, source, target, transfer); err == nil {
+			_, stored, err = pipeline{targetScript: readBackScript, hashRows: true}.run(ctx, source.PgConn(), target.PgConn())
+		}
+	}
+	if err != nil || !isByKey {
+		return sent, err
+	}
+	// This verifies the keys that change after their chunk was verified.
+	for index, item := range transfer.items {
+		if err := item.table.compareStoredRows(sent[index], stored[index]); err != nil {
+			return nil, err
+		}
+	}
+	return sent, nil
+}
+
+func (transfer transfer) getSourceScript() string {
+	var script strings.Builder
+	script.WriteString(transfer.snapshot.GetBeginSQL() + transfer.sourcePrologue)
+	for _, item := range transfer.items {
+		table, sourceSQL := item.table, item.getSourceSQL()
+		script.WriteString(table.getCopyOutSQL(table.Source, sourceSQL))
+		for _, reference := range table.references {
+			script.WriteString(reference.getValuesSQL(sourceSQL))
+		}
+		script.WriteString(item.getUnsettledKeysSQL())
+		if item.keys != nil {
+			script.WriteString(table.getGeneratedChecksumSQL(table.Source, sourceSQL))
+		}
+	}
+	if transfer.pace != nil {
+		// The source's session is idle as soon as the rest of the rows fits in the socket's buffers.
+		script.WriteString("SET idle_session_timeout = 0;")
+	}
+	return script.String() + "COMMIT"
+}
+
+// getTargetScript has all deletes before the first COPY, so that tables with one owner share one change of role.
+func (applier *Applier) getTargetScript(transfer transfer) string {
+	var script strings.Builder
+	if transfer.isTrial {
+		script.WriteString("BEGIN READ WRITE;" + fence.MoverTransactionSQL)
+	} else {
+		script.WriteString("BEGIN;" + fence.GetLeaseCheckSQL(applier.Lease) + ";SET LOCAL synchronous_commit = off;")
+	}
+	script.WriteString(transfer.prologue)
+	for index, item := range transfer.items {
+		target := item.table.Target
+		if transfer.evicts {
+			fmt.Fprintf(&script, "CREATE TEMPORARY TABLE %s (LIKE %s INCLUDING GENERATED) ON COMMIT DROP;", getStagingName(index), target.Name.Quote())
+			if scope := item.table.expressionContext; scope.CanAssumeOwner {
+				fmt.Fprintf(&script, "GRANT SELECT, INSERT ON %s TO %s;", getStagingName(index), pg.QuoteIdentifier(scope.Owner))
+			}
+		}
+		switch {
+		case item.keys == nil:
+		case transfer.isTrial:
+			script.WriteString("DELETE " + target.getImportedKeysSQL(item.keys) + ";")
+		default:
+			script.WriteString(target.GetDeleteSQL(target.getImportedKeysSQL(item.keys), "") + ";")
+		}
+	}
+	var enterSQL, leaveSQL string
+	for index, item := range transfer.items {
+		table, destination := item.table, item.table.Target.Name.Quote()
+		if table.enterSQL != enterSQL {
+			script.WriteString(leaveSQL + table.enterSQL)
+			enterSQL, leaveSQL = table.enterSQL, table.leaveSQL
+		}
+		if transfer.evicts {
+			destination = getStagingName(index)
+		}
+		fmt.Fprintf(&script, "COPY %s (%s) FROM STDIN%s;", destination, JoinColumns(table.copyColumns, tenancy.Column.Quote), table.copyOptions)
+	}
+	return script.String() + leaveSQL
+}
+
+func (transfer transfer) getReadBackScript() string {
+	var script strings.Builder
+	for _, item := range transfer.items {
+		table, target := item.table, item.table.Target
+		storedSQL := target.getFromSQL(target.getKeyPredicate(target.Key, item.keys) + " AND " + Alias + ".xmin = pg_current_xact_id()::xid")
+		script.WriteString(table.getCopyOutSQL(target, storedSQL) + table.getGeneratedChecksumSQL(target, storedSQL))
+	}
+	return script.String()
+}
+
+func (table *Table) getCopyOutSQL(side Side, fromSQL string) string {
+	return fmt.Sprintf("COPY (SELECT %s %s) TO STDOUT%s;", JoinColumns(table.copyColumns, side.GetValueSQL), fromSQL, table.copyOptions)
+}
+
+// listGeneratedColumns returns the compared columns that the target computes.
+func (table *Table) listGeneratedColumns() []tenancy.Column {
+	return slices.DeleteFunc(slices.Clone(table.ListComparedColumns()), func(column tenancy.Column) bool { return !column.Generated })
+}
+
+// getGeneratedChecksumSQL returns a query for a checksum of the selected rows' generated columns, or "" if there are none.
+func (table *Table) getGeneratedChecksumSQL(side Side, fromSQL string) string {
+	columns := table.listGeneratedColumns()
+	if len(columns) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(`SELECT sum(hashtextextended(ROW(%s)::text COLLATE "C", 0)) %s;`, JoinColumns(slices.Concat(table.Source.Key, columns), side.GetValueSQL), fromSQL)
+}
+
+// compareStoredRows compares the outputs of the source's script and of the read-back. The last result of each is that of getGeneratedChecksumSQL.
+func (table *Table) compareStoredRows(sent, stored copyOutput) error {
+	if sent.digest != stored.digest {
+		return fmt.Errorf("%w in %s: the target stored %d rows that differ from the %d rows written to it; check its triggers and rules",
+			errStoredRowsDiffer, table.GetName(), stored.rowCount, sent.rowCount)
+	}
+	if len(stored.results) > 0 && !slices.Equal(sent.results[len(sent.results)-1], stored.results[0]) {
+		return fmt.Errorf("%w in %s: the target computes another value than the source has stored in one of the generated columns (%s); compare the cells' expressions, settings and major versions",
+			errStoredRowsDiffer, table.GetName(), JoinColumns(table.listGeneratedColumns(), getColumnName))
+	}
+	return nil
+}
+
+func getColumnName(column tenancy.Column) string { return column.Name }

@@ -1,0 +1,24 @@
+package pg
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// ErrPrivilegedSession is the error for an ExpressionContext with NeedsUnprivilegedSession.
+var ErrPrivilegedSession = errors.New("the table's constraints or indexes call the application's functions, which would run as a superuser, " +
+	"because its owner is subject to FORCE ROW LEVEL SECURITY or lacks INSERT or SELECT on it; use a role that is not a superuser in the cell's DSN")
+
+// dataErrorClasses are the SQLSTATE classes in which a value, a constraint or a function refuses a row.
+var dataErrorClasses = []string{"22", "23", "2F", "38", "39", "54", "P0"}
+
+// IsDataError reports whether the server refused a row in a way that no retry resolves. A conflict
+// on a unique index or an exclusion constraint is not such an error, since it depends on other rows.
+func IsDataError(err error) bool {
+	serverError, isServerError := errors.AsType[*pgconn.PgError](err)
+	return isServerError && len(serverError.Code) == 5 && slices.Contains(dataErrorClasses, serverError.Code[:2]) &&
+		!HasCode(err, pgerrcode.UniqueViolation, pgerrcode.ExclusionViolation)
+}

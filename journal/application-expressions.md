@@ -1,0 +1,37 @@
+# The application's expressions, and rows that the target refuses
+
+## Problem
+
+The mover's sessions had UTC, `search_path = pg_catalog, public` and the DSN's role. A CHECK function that needed the database's
+`search_path` failed for ever. An "immutable" function that reads `TimeZone` gave wrong generated values and index entries, and the
+read-back omitted generated columns. An overload of `starts_with(name, text)` in `public` ran as the superuser.
+
+## Role and settings
+
+Cellshift's statements now resolve in `pg_catalog` alone. Only `COPY FROM`, the insert of staged rows and the evaluation of index
+expressions run between two `set_config` statements that assume the owner's role and settings. A transfer's deletes were moved before
+its copies, so the tables of one owner share one pair of statements and no round trip is added.
+
+- A session cannot read the server's `TimeZone` once its startup packet has overridden it: `reset_val` is the override. A second
+  connection without the overrides reads it, once per try.
+- `public` was on the path for `citext`. Without it `citext = citext` does not fail: it becomes `text = text`, with another order
+  and no index. Operators are now qualified, and a row comparison whose operators are in different schemas is expanded.
+- `SET ROLE` is no security boundary, since a function can reset it. A `SECURITY DEFINER` function is one, but cannot run `COPY FROM STDIN`,
+  so every row would be written twice. The planner also folds an index's constant calls in any query on the table. A role without superuser is the boundary.
+- The planner inlines the SQL functions of a table's indexes for every query, and parses their bodies under the current path. Warming
+  the relation cache under the application's path would last only until the next vacuum, so preflight refuses such an index instead.
+
+## Data errors
+
+The server's error names a COPY line, and its detail has the row's values, which do not belong in a status. Bisecting the keys in rolled-back
+transactions names the key for every cause, including a read-back mismatch. Preflight's sample is the same trial on 16 keys per table.
+A started move of fewer than 100,000 rows skips the sample, since its copy finds the row as soon.
+
+Failing on the first data error would be wrong: a migration that commits between two catalog checks gives one too. The third of a kind fails the move.
+
+## Keyless tables
+
+A multiset's key had only its NOT NULL columns, so each insert into an event log `(org, kind, payload, created_at)` replaced all
+300,000 rows. The key now has nullable columns too, with the empty string for NULL. Merging NULL and `''` is harmless, because a multiset's key only
+has to partition the rows. The same move now inserts 300,020 rows on the target for 21 concurrent inserts. A table whose rows differ only in
+columns of other types, such as `jsonb`, still has large groups.
