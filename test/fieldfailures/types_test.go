@@ -148,8 +148,9 @@ func TestVerifierFindsOneChangedValueOfEveryType(t *testing.T) {
 func TestVerifierFindsEveryKindOfDifference(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, application{
-		schema:     "CREATE TABLE log_lines (organization_id bigint NOT NULL, first text, second text)",
-		sourceRows: "INSERT INTO notes VALUES (1, 1), (2, 2); INSERT INTO log_lines VALUES (1, 'ab', 'c'), (1, 'ab', 'c')",
+		schema: `CREATE TABLE log_lines (organization_id bigint NOT NULL, first text, second text);
+			CREATE TABLE names (id int PRIMARY KEY, organization_id bigint NOT NULL, first text, second text)`,
+		sourceRows: "INSERT INTO notes VALUES (1, 1), (2, 2); INSERT INTO log_lines VALUES (1, 'ab', 'c'), (1, 'ab', 'c'); INSERT INTO names VALUES (1, 1, 'ab', 'c')",
 	})
 	f.startReadyMove()
 	for _, corruption := range []struct {
@@ -160,7 +161,8 @@ func TestVerifierFindsEveryKindOfDifference(t *testing.T) {
 		{"null-as-empty", "UPDATE projects SET body = '' WHERE id = 1", 1},
 		{"swapped-rows", "UPDATE notes SET project_id = 3 - project_id", 2},
 		{"swapped-columns", "UPDATE projects SET body = path, path = NULL WHERE id = 1", 1},
-		{"shifted-column-boundary", "UPDATE log_lines SET first = 'a', second = 'bc'", 1},
+		{"shifted-column-boundary", "UPDATE names SET first = 'a', second = 'bc'", 1},
+		{"shifted-column-boundary-in-a-key", "UPDATE log_lines SET first = 'a', second = 'bc'", 2},
 		{"extra-row", "INSERT INTO projects VALUES (50, 1)", 1},
 		{"two-extra-duplicates", "INSERT INTO log_lines TABLE log_lines", 1},
 		{"missing-row", "DELETE FROM notes WHERE id = 1", 1},
