@@ -44,6 +44,12 @@ groups:
 
   - name: cellshift-moves
     rules:
+      - alert: CellshiftCopyAuditFailed
+        expr: max(cellshift_controller_copy_audits{state="failed"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A moved tenant differs from its old copy, and nothing after the flip explains it. The move may have lost rows.
+          description: "`cellshift move list` names the tenant, and `cellshift move status TENANT` the keys. The old rows are preserved."
       - alert: CellshiftVerificationMismatch
         expr: increase(cellshift_mover_mismatches_total[15m]) > 0
         labels: {severity: warning}

@@ -63,7 +63,7 @@ func copyWithChunkSnapshots(ctx context.Context, run *copyRun, applier *transfer
 	}
 	applier.Spool = backlog.Spool
 	tracker, err := chunk.Load(ctx, applier, chunk.LoadOptions{
-		ChunkBytes: chunk.DefaultChunkBytes, HasEqualCollation: true, GetSignature: func(*transfer.Table) chunk.Signature { return "unused" },
+		ChunkBytes: chunk.DefaultChunkBytes, GetSignature: func(*transfer.Table) chunk.Signature { return "unused" },
 	})
 	if err != nil {
 		return err
@@ -84,7 +84,7 @@ func copyWithChunkSnapshots(ctx context.Context, run *copyRun, applier *transfer
 				}
 				break
 			}
-			batch := tracker.ClaimCopy()
+			batch := tracker.TakeCopyBatch()
 			streams.Go(func() error {
 				return tracker.Copy(ctx, batch, func(byteCount int) error { return run.paceBytes(ctx, byteCount) })
 			})

@@ -13,7 +13,7 @@ func newAuditCommand() *cobra.Command {
 	request := &cellshiftv1.ListAuditEventsRequest{Limit: 100}
 	cmd := &cobra.Command{
 		Use:     "audit",
-		Short:   "List the latest operator actions, oldest first",
+		Short:   "List the audit log: the latest operator actions, oldest first",
 		Example: "  cellshift audit --limit 20",
 		Args:    cobra.NoArgs,
 		RunE: runWithOperator(func(cmd *cobra.Command, client operatorClient, _ []string) error {

@@ -110,7 +110,7 @@ func addMoveOptionFlags(cmd *cobra.Command) *cellshiftv1.MoveOptions {
 	options := &cellshiftv1.MoveOptions{Cutover: cellshiftv1.CutoverMode_CUTOVER_MODE_AUTO, Limits: &cellshiftv1.Limits{}}
 	addEnumFlag(cmd, &options.Cutover, "cutover", "cut over when ready, or only on 'move cutover'")
 	addCollisionFlag(cmd, &options.OnCollision)
-	cmd.Flags().BoolVar(&options.NoReverse, "no-reverse", false, "do not keep the source's copy current after the cutover")
+	cmd.Flags().BoolVar(&options.NoReverse, "no-reverse", false, "keep the source's copy current only until its audit has passed")
 	cmd.Flags().Int32Var(&options.Priority, "priority", 0, "a queued move with a higher priority starts first")
 	addLimitFlags(cmd, options.Limits)
 	return options

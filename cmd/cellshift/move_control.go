@@ -30,11 +30,6 @@ func newMoveRevertCommand() *cobra.Command {
 		operatorClient.RevertMove, moveview.NewPhaseCondition(cellshiftv1.Phase_PHASE_MOVED))
 }
 
-func newMovePurgeCommand() *cobra.Command {
-	return newWaitingMoveCommand("purge", "Delete the tenant's old copy from the source, and wait until it is gone",
-		operatorClient.PurgeMove, moveview.CheckPurged)
-}
-
 // newImmediateMoveCommand returns a command that calls method and prints the move.
 func newImmediateMoveCommand(verb, summary string, method moveMethod) *cobra.Command {
 	return newTenantMoveCommand(verb, summary, method, func(cmd *cobra.Command, _ operatorClient, move *cellshiftv1.Move) error {

@@ -97,6 +97,9 @@ func formatMoveRow(move *cellshiftv1.Move) []string {
 		pause = textformat.FormatMilliseconds(move.GetPauseMs())
 	}
 	note, _, _ := strings.Cut(cmp.Or(move.GetError(), move.GetWaitingFor()), "\n")
+	if note == "" && moveview.HasFailedAudit(move) {
+		note = "the copy audit has failed"
+	}
 	return []string{
 		move.GetTenant(), move.GetSource(), move.GetTarget(), moveview.FormatPhase(move),
 		textformat.FormatCount(move.GetProgress().GetRowsCopied()), moveview.FormatElapsedTime(move), pause, note,

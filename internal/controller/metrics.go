@@ -1,7 +1,9 @@
 package controller
 
 import (
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -38,6 +40,7 @@ type metrics struct {
 	pauses          prometheus.Histogram
 	webhookFailures prometheus.Counter
 	moves           *prometheus.GaugeVec
+	copyAudits      *prometheus.GaugeVec
 }
 
 func registerMetrics(c *controller) *metrics {
@@ -59,6 +62,12 @@ func registerMetrics(c *controller) *metrics {
 		moves: prometheus.NewGaugeVec(prometheus.GaugeOpts{
 			Name: "cellshift_controller_moves", Help: "Tenants by the phase of their latest move.",
 		}, []string{"phase"}),
+		copyAudits: prometheus.NewGaugeVec(prometheus.GaugeOpts{
+			Name: "cellshift_controller_copy_audits", Help: "Old copies that are not purged, by the state of their audit.",
+		}, []string{"state"}),
+	}
+	for state := cellshiftv1.CopyAuditState_COPY_AUDIT_STATE_RUNNING; state <= cellshiftv1.CopyAuditState_COPY_AUDIT_STATE_WAIVED; state++ {
+		m.getCopyAuditGauge(state)
 	}
 	for phase := cellshiftv1.Phase_PHASE_QUEUED; phase <= cellshiftv1.Phase_PHASE_FAILED; phase++ {
 		m.moves.WithLabelValues(authority.GetPhaseName(phase))
@@ -90,6 +99,8 @@ func (m *metrics) observeTenants(changes []authority.Change[*authorityv1.Tenant]
 		if move := current.GetMove(); move != nil {
 			m.moves.WithLabelValues(authority.GetPhaseName(move.GetPhase())).Inc()
 		}
+		m.countCopyAudits(previous, -1)
+		m.countCopyAudits(current, 1)
 		if attempts := current.GetMove().GetAttempts(); previous.GetCutover() != nil && current.GetCutover() == nil && len(attempts) > 0 {
 			last := attempts[len(attempts)-1]
 			m.attempts.WithLabelValues(strconv.FormatBool(last.GetCommitted())).Inc()
@@ -98,6 +109,18 @@ func (m *metrics) observeTenants(changes []authority.Change[*authorityv1.Tenant]
 			}
 		}
 	}
+}
+
+func (m *metrics) countCopyAudits(tenant *authorityv1.Tenant, delta float64) {
+	for _, audit := range tenant.GetCopyAudits() {
+		if slices.Contains(tenant.GetRetainedCells(), audit.GetCell()) {
+			m.getCopyAuditGauge(audit.GetState()).Add(delta)
+		}
+	}
+}
+
+func (m *metrics) getCopyAuditGauge(state cellshiftv1.CopyAuditState) prometheus.Gauge {
+	return m.copyAudits.WithLabelValues(strings.ToLower(strings.TrimPrefix(state.String(), "COPY_AUDIT_STATE_")))
 }
 
 // Describe implements prometheus.Collector.
@@ -114,7 +137,7 @@ func (m *metrics) Describe(descriptions chan<- *prometheus.Desc) {
 }
 
 func (m *metrics) listCollectors() []prometheus.Collector {
-	return []prometheus.Collector{m.recoveries, m.attempts, m.pauses, m.webhookFailures, m.moves}
+	return []prometheus.Collector{m.recoveries, m.attempts, m.pauses, m.webhookFailures, m.moves, m.copyAudits}
 }
 
 // Collect implements prometheus.Collector.

@@ -15,6 +15,8 @@ func getJobClass(current *assignment) cells.JobClass {
 	switch replication := current.GetReplication(); {
 	case replication == nil:
 		return cells.ClassMaintenance
+	case replication.GetIsReverse() && replication.GetCopyAudit().GetState() == cellshiftv1.CopyAuditState_COPY_AUDIT_STATE_RUNNING:
+		return cells.ClassCopyAudit
 	case replication.GetIsReverse():
 		return cells.ClassReverse
 	}

@@ -117,12 +117,14 @@ func TestReconciliationRepeatsLostTransitions(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, testcluster.WithSingleNodes(), testcluster.WithStandby(true))
 	c.MustRun("move", "start", "1", "--to", "cell-2", "--wait", "--no-reverse")
+	waitForFenceState(t, c, 2, "1", "active") // The copy audit has ended.
+	waitForFenceState(t, c, 1, "1", "sealed")
 	c.MustRun("move", "start", "2", "--to", "cell-2", "--cutover", "manual")
 	c.WaitForPhase("2", cellshiftv1.Phase_PHASE_READY)
 	c.Kill("mover-1")
 	c.Kill("controller-1")
 	pgtest.Exec(t, c.GetAdminDSN(1), `
-		UPDATE cellshift.ownership SET state = 'exporting' WHERE tenant = '1';
+		UPDATE cellshift.ownership SET state = 'exporting', epoch = 1 WHERE tenant = '1';
 		UPDATE cellshift.lease SET sealed_attempt = NULL WHERE tenant = '1'`)
 	pgtest.Exec(t, c.GetAdminDSN(2), `
 		UPDATE cellshift.ownership SET state = 'importing', epoch = 1 WHERE tenant = '1';

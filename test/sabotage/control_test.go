@@ -10,7 +10,6 @@ import (
 func TestMoveWithoutDefectPasses(t *testing.T) {
 	t.Parallel()
 	newFixture(t).runWithTenant(t, "move", func(t *testing.T, tenant *tenant) {
-		disable := tenant.enableFailpoints()
 		move := tenant.startReadyMove()
 		require.Greater(t, move.GetProgress().GetChunksTotal(), int64(4))
 		tenant.execSQL(sourceCell, "UPDATE projects SET counter = 1 WHERE id = %d", tenant.firstID)
@@ -18,7 +17,7 @@ func TestMoveWithoutDefectPasses(t *testing.T) {
 		expected := tenant.listRows(sourceCell)
 		tenant.runMoveCommand("cutover")
 		tenant.runMoveCommand("purge")
-		disable()
+		tenant.requireAuditState(auditPassed)
 		require.Empty(t, tenant.listMissingRows(targetCell, expected))
 		require.Empty(t, tenant.listRows(sourceCell))
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,17 +29,21 @@ const (
 	keysPerTenant = 1_000_000
 )
 
+var defaultBody = strings.Repeat("x", 100)
+
 const schemaSQL = `
 	CREATE TABLE organizations (id bigint PRIMARY KEY, revision int NOT NULL DEFAULT 0);
-	CREATE TABLE projects (id bigint PRIMARY KEY, organization_id bigint NOT NULL REFERENCES organizations, counter int NOT NULL DEFAULT 0);
+	CREATE TABLE projects (id bigserial PRIMARY KEY, organization_id bigint NOT NULL REFERENCES organizations, counter int NOT NULL DEFAULT 0);
 	CREATE INDEX ON projects (organization_id);
-	CREATE TABLE notes (id bigint PRIMARY KEY, project_id bigint NOT NULL REFERENCES projects ON DELETE CASCADE, body text NOT NULL DEFAULT repeat('x', 100));
-	CREATE INDEX ON notes (project_id);`
+	CREATE TABLE notes (id bigserial PRIMARY KEY, project_id bigint NOT NULL REFERENCES projects ON DELETE CASCADE, body text NOT NULL DEFAULT repeat('x', 100));
+	CREATE INDEX ON notes (project_id);
+	-- A remap shifts only the IDs below the sequences' values.
+	SELECT setval('projects_id_seq', 1000000000), setval('notes_id_seq', 1000000000);`
 
 const tenancyFile = `root: {table: organizations, key: id}
 default_columns: [organization_id]
 tables:
-  notes: {parent: {column: project_id, table: projects}}
+  notes: {parent: {column: project_id, table: projects}, remap: true}
 `
 
 // fixture is a cluster with one mover. Failpoints apply to the whole mover, so its subtests run one after another.
@@ -66,14 +71,16 @@ type tenant struct {
 
 // runWithTenant runs a subtest with a new tenant.
 func (f *fixture) runWithTenant(t *testing.T, name string, run func(*testing.T, *tenant)) {
-	t.Run(name, func(t *testing.T) {
-		f.tenantCount++
-		created := &tenant{Cluster: f.ForTest(t), t: t, key: domain.TenantKey(fmt.Sprint(f.tenantCount)), firstID: f.tenantCount * keysPerTenant}
-		created.execSQL(sourceCell, `INSERT INTO organizations VALUES (%[1]s);
+	t.Run(name, func(t *testing.T) { run(t, f.createTenant(t)) })
+}
+
+func (f *fixture) createTenant(t *testing.T) *tenant {
+	f.tenantCount++
+	created := &tenant{Cluster: f.ForTest(t), t: t, key: domain.TenantKey(fmt.Sprint(f.tenantCount)), firstID: f.tenantCount * keysPerTenant}
+	created.execSQL(sourceCell, `INSERT INTO organizations VALUES (%[1]s);
 			INSERT INTO projects SELECT %[2]d + g, %[1]s FROM generate_series(0, 9) g;
 			INSERT INTO notes SELECT %[2]d + g, %[2]d + g %% 10 FROM generate_series(0, %[3]d - 1) g; ANALYZE notes`, created.key, created.firstID, noteCount)
-		run(t, created)
-	})
+	return created
 }
 
 // execSQL runs a formatted statement on a direct connection of the application's role.

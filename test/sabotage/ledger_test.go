@@ -52,6 +52,7 @@ func (tenant *tenant) flipWithDefect(defect ledgerDefect) (expected, actual []st
 	oldOwner, newOwner, command := sourceCell, targetCell, "cutover"
 	if defect.isAfterFlip {
 		tenant.runMoveCommand("cutover")
+		tenant.requireAuditState(auditPassed)
 		tenant.waitForRound(targetCell, sourceCell)
 		oldOwner, newOwner, command = targetCell, sourceCell, "revert"
 	}

@@ -79,6 +79,7 @@ func listFields(move *cellshiftv1.Move) []field {
 	case isUnsuccessful(phase):
 		fields = []field{{label: "owner", value: move.GetSource()}}
 	}
+	fields = append(fields, listAuditFields(move)...)
 	if move.GetWaitingFor() != "" {
 		fields = append(fields, field{label: "waiting for", value: move.GetWaitingFor()})
 	}
@@ -167,6 +168,8 @@ func listNextCommands(move *cellshiftv1.Move) []string {
 	case phase == cellshiftv1.Phase_PHASE_READY && !move.GetCutoverRequested() &&
 		move.GetOptions().GetCutover() == cellshiftv1.CutoverMode_CUTOVER_MODE_MANUAL:
 		return []string{FormatCommand("cutover", tenant)}
+	case HasFailedAudit(move) && !isReplicating(phase):
+		return []string{FormatCommand("audit", tenant), FormatCommand("audit", tenant, "--waive")}
 	case phase == cellshiftv1.Phase_PHASE_MOVED:
 		return []string{FormatCommand("purge", tenant), FormatCommand("revert", tenant)}
 	case phase == cellshiftv1.Phase_PHASE_FAILED:

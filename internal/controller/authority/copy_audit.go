@@ -70,7 +70,7 @@ func (t Tenant) AddMissingCopyAudit() {
 // addCopyAudit follows a flip from cell, and drops the audits of copies that no longer exist.
 func (t Tenant) addCopyAudit(cell string) {
 	t.CopyAudits = slices.DeleteFunc(t.CopyAudits, func(audit *cellshiftv1.CopyAudit) bool {
-		return audit.GetCell() == cell || !slices.Contains(t.RetainedCells, audit.GetCell())
+		return !slices.Contains(t.RetainedCells, audit.GetCell())
 	})
 	t.CopyAudits = append(t.CopyAudits, &cellshiftv1.CopyAudit{Cell: cell, Epoch: t.Epoch, State: auditRunning, Request: 1})
 }
@@ -121,7 +121,7 @@ func (t Tenant) getLatestCopyAudit() *cellshiftv1.CopyAudit {
 	return nil
 }
 
-// restartCopyAudit leaves a cleanup job in place; ResumeCopyAudit follows it.
+// restartCopyAudit leaves a cleanup job in place; finishCleanup resumes the audit after it.
 func (t Tenant) restartCopyAudit(audit *cellshiftv1.CopyAudit) {
 	audit.State, audit.Request, audit.Error = auditRunning, audit.GetRequest()+1, ""
 	audit.UnexplainedCount, audit.ExplainedCount, audit.Differences = 0, 0, nil
@@ -133,6 +133,16 @@ func (t Tenant) resumeCopyAudit() {
 	if audit := t.getLatestCopyAudit(); audit.GetState() == auditRunning && t.Job == nil {
 		audit.HasLogGap = true
 		t.startReverseJob(audit.GetCell(), 0)
+	}
+}
+
+// interruptCopyAudit records that a running audit has lost its job. A purge that waits for it fails.
+func (t Tenant) interruptCopyAudit(cause string) {
+	for _, audit := range t.CopyAudits {
+		if audit.GetState() == auditRunning {
+			audit.State, audit.Error = auditInterrupted, cause
+			t.failWaitingPurge(audit)
+		}
 	}
 }
 
@@ -150,7 +160,7 @@ func (t Tenant) FinishCopyAudit(lease *cellshiftv1.JobLease, result *cellshiftv1
 	case audit.GetUnexplainedCount() > 0:
 		audit.State = auditFailed
 		t.failWaitingPurge(audit)
-		if t.Job.GetKind() == authorityv1.JobKind_JOB_KIND_FORWARD && IsBeforeFlip(t.Move) {
+		if IsBeforeFlip(t.Move) && t.Move.GetTarget() == audit.GetCell() {
 			t.Move.Error = t.newCopyAuditError(audit).Error()
 			t.endMove(true)
 		}
@@ -160,7 +170,7 @@ func (t Tenant) FinishCopyAudit(lease *cellshiftv1.JobLease, result *cellshiftv1
 	default:
 		audit.State = auditPassed
 	}
-	t.continueAfterCopyAudit()
+	t.continueWaitingPurge()
 	return nil
 }
 
@@ -175,19 +185,48 @@ func (t Tenant) WaiveCopyAudits() error {
 			audit.State = auditWaived
 		}
 	}
-	t.continueAfterCopyAudit()
+	t.continueWaitingPurge()
 	return nil
 }
 
-// continueAfterCopyAudit ends a reverse job that was running only for its audit.
-func (t Tenant) continueAfterCopyAudit() {
-	switch {
-	case t.Move.GetPhase() == cellshiftv1.Phase_PHASE_PURGING && t.Job.GetKind() != authorityv1.JobKind_JOB_KIND_PURGE:
+// continueWaitingPurge follows the end of an audit that allows the purge.
+func (t Tenant) continueWaitingPurge() {
+	if t.Move.GetPhase() == cellshiftv1.Phase_PHASE_PURGING && t.Job.GetKind() != authorityv1.JobKind_JOB_KIND_PURGE {
 		t.startPurgeJob()
-	case t.Job.GetKind() != authorityv1.JobKind_JOB_KIND_REVERSE:
-	case t.Move.GetPhase() != cellshiftv1.Phase_PHASE_MOVED || t.Move.GetOptions().GetNoReverse():
-		t.EndReverseJob(t.Job.GetId(), "")
 	}
+}
+
+// IsReverseJobDue reports whether the reverse job has nothing left to do at now.
+func (t Tenant) IsReverseJobDue(now time.Time) bool {
+	// A failed audit can be repeated only while its job runs.
+	isOnlyForAudit := t.Move.GetOptions().GetNoReverse() && t.GetJobCopyAudit() == nil
+	return !t.IsAuditingCopy() && (isOnlyForAudit || now.After(t.Move.GetReverse().GetExpireTime().AsTime()))
+}
+
+// resumeCopyAuditOfTarget lets a move onto a copy that was never audited preserve the rows that it repairs.
+func (t Tenant) resumeCopyAuditOfTarget() {
+	if audit := t.findCopyAudit(t.Job.GetTarget()); audit.GetState() == auditInterrupted && audit == t.getLatestCopyAudit() {
+		audit.HasLogGap = true
+		t.restartCopyAudit(audit)
+	}
+}
+
+func (t Tenant) removeCopyAudit(cell string) {
+	t.CopyAudits = slices.DeleteFunc(t.CopyAudits, func(audit *cellshiftv1.CopyAudit) bool { return audit.GetCell() == cell })
+}
+
+// prepareCopyAuditsForPurge restarts an interrupted audit. It fails if a copy's audit can no longer pass.
+func (t Tenant) prepareCopyAuditsForPurge() error {
+	for _, audit := range t.CopyAudits {
+		switch {
+		case !slices.Contains(t.RetainedCells, audit.GetCell()):
+		case audit.GetState() == auditInterrupted && audit == t.getLatestCopyAudit():
+			t.restartCopyAudit(audit)
+		case audit.GetState() == auditInterrupted, audit.GetState() == auditFailed:
+			return t.newCopyAuditError(audit)
+		}
+	}
+	return nil
 }
 
 func (t Tenant) failWaitingPurge(audit *cellshiftv1.CopyAudit) {
@@ -195,6 +234,14 @@ func (t Tenant) failWaitingPurge(audit *cellshiftv1.CopyAudit) {
 		t.Move.Error, t.Move.Paused = t.newCopyAuditError(audit).Error(), false
 		t.setPhase(cellshiftv1.Phase_PHASE_MOVED)
 	}
+}
+
+// checkCopyAuditOfTarget fails if a move to target would overwrite a copy whose audit has failed.
+func (t Tenant) checkCopyAuditOfTarget(target string) error {
+	if audit := t.findCopyAudit(target); audit.GetState() == auditFailed && slices.Contains(t.RetainedCells, target) {
+		return t.newCopyAuditError(audit)
+	}
+	return nil
 }
 
 func (t Tenant) newCopyAuditError(audit *cellshiftv1.CopyAudit) error {

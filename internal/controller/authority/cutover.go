@@ -19,11 +19,6 @@ func (t Tenant) IsCutoverAllowed(isWindowOpen bool) bool {
 	return move.GetCutoverRequested() || (isAutomatic && isWindowOpen)
 }
 
-// HasReverse reports whether a reverse job follows the move's cutover.
-func HasReverse(move *cellshiftv1.Move) bool {
-	return !move.GetOptions().GetNoReverse()
-}
-
 // PrepareCutover starts an attempt, whose number is then t.Attempt.
 func (t Tenant) PrepareCutover(requestID string, request *cellshiftv1.PrepareCutoverRequest, isWindowOpen bool) error {
 	if err := t.CheckLease(request.GetLease()); err != nil {
@@ -44,7 +39,7 @@ func (t Tenant) PrepareCutover(requestID string, request *cellshiftv1.PrepareCut
 	}
 	t.Attempt++
 	t.PrepareRequestId = requestID
-	t.Cutover = &authorityv1.Cutover{Attempt: t.Attempt, Reverse: HasReverse(t.Move)}
+	t.Cutover = &authorityv1.Cutover{Attempt: t.Attempt, Reverse: true}
 	t.recordProgress(request.GetProgress())
 	t.setPhase(cellshiftv1.Phase_PHASE_CUTOVER)
 	return nil
@@ -69,6 +64,7 @@ func (t Tenant) DecideCutover(lease *cellshiftv1.JobLease, attempt int64, commit
 	t.Cutover.Decision = authorityv1.Decision_DECISION_COMMIT
 	t.RetainedCells = append(SetMembership(t.RetainedCells, t.Cell, false), t.Cell)
 	t.setOwner(t.Job.GetTarget(), t.Epoch+1, attempt)
+	t.addCopyAudit(t.Job.GetSource())
 	return nil
 }
 
@@ -114,8 +110,9 @@ func (t Tenant) CompleteCutover(attempt int64, completion Completion) {
 	t.Job, move.Paused, move.PauseMs, move.Mover = nil, false, completion.Timeline.GetPauseMs(), job.GetMover().GetName()
 	t.setPhase(cellshiftv1.Phase_PHASE_MOVED)
 	if cutover.GetReverse() {
-		t.createJob(authorityv1.JobKind_JOB_KIND_REVERSE, job.GetSource())
-		move.Reverse = &cellshiftv1.ReverseStatus{Running: true, ExpireTime: timestamppb.New(time.Now().Add(completion.ReverseDuration))}
+		t.startReverseJob(job.GetSource(), completion.ReverseDuration)
+	} else {
+		t.interruptCopyAudit("an earlier release began the cutover without a reverse job")
 	}
 }
 

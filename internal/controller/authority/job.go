@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -36,6 +37,9 @@ func (t Tenant) createJob(kind authorityv1.JobKind, target string) {
 // changeJobKind revokes the lease, so that the new action gets a new generation.
 func (t Tenant) changeJobKind(kind authorityv1.JobKind) {
 	job := t.Job
+	if t.GetJobCopyAudit() != nil {
+		t.interruptCopyAudit(cmp.Or(t.Move.GetError(), "its job was ended"))
+	}
 	job.Kind, job.FailureCount, job.Failure = kind, 0, ""
 	job.Mover, job.Generation = nil, 0
 }
@@ -60,6 +64,7 @@ func (t Tenant) AdmitJob(jobID, isolatedCell string) {
 	if isolatedCell != "" {
 		job.Target, job.Isolated, t.Move.Target = isolatedCell, true, isolatedCell
 	}
+	t.resumeCopyAuditOfTarget()
 }
 
 // RejectJob records a failed admission. The move fails if isFinal, or after repeated failures.
@@ -162,6 +167,7 @@ func (t Tenant) finishCleanup() {
 		t.purgeNextCopy()
 	default:
 	}
+	t.resumeCopyAudit()
 }
 
 // IsDeletingRows reports whether the job deletes the target's rows. An abort keeps
@@ -181,6 +187,9 @@ func (t Tenant) EndReverseJob(jobID, cause string) {
 }
 
 func (t Tenant) endReverse(cause string) {
+	if cause != "" {
+		t.interruptCopyAudit(cause)
+	}
 	if reverse := t.Move.GetReverse(); reverse.GetRunning() {
 		reverse.Running, reverse.Error = false, cause
 	}

@@ -72,6 +72,10 @@ func (t Tenant) StartMove(requestID, target string, options *cellshiftv1.MoveOpt
 	if err := t.CheckMovable(target); err != nil {
 		return err
 	}
+	if err := t.checkCopyAuditOfTarget(target); err != nil {
+		return err
+	}
+	t.AddMissingCopyAudit()
 	t.StartRequestId = requestID
 	t.Move = &cellshiftv1.Move{
 		Id: NewID(), Tenant: string(t.Key), Source: t.Cell, Target: target,
@@ -81,7 +85,9 @@ func (t Tenant) StartMove(requestID, target string, options *cellshiftv1.MoveOpt
 	t.setPhase(cellshiftv1.Phase_PHASE_QUEUED)
 	if job := t.Job; job.GetKind() == authorityv1.JobKind_JOB_KIND_REVERSE {
 		if job.GetTarget() != target {
-			t.changeJobKind(authorityv1.JobKind_JOB_KIND_RELEASE)
+			if !t.IsAuditingCopy() { // Otherwise the scheduler ends the job after its audit.
+				t.changeJobKind(authorityv1.JobKind_JOB_KIND_RELEASE)
+			}
 			return nil
 		}
 		// The lease stays, so the mover carries on with the copy that it has verified.
@@ -210,7 +216,7 @@ func (t Tenant) checkBeforeFlip(action string) error {
 	return nil
 }
 
-// PurgeCopies starts the deletion of every retained copy, and ends a reverse job.
+// PurgeCopies starts the deletion of every retained copy, and ends a reverse job. Both wait for a running copy audit.
 func (t Tenant) PurgeCopies() error {
 	if err := t.CheckRoute(); err != nil {
 		return err
@@ -226,6 +232,7 @@ func (t Tenant) PurgeCopies() error {
 		t.setPhase(cellshiftv1.Phase_PHASE_DONE)
 		return nil
 	}
+	t.addInterruptedCopyAudit()
 	if phase := t.Move.GetPhase(); phase != cellshiftv1.Phase_PHASE_MOVED && phase != cellshiftv1.Phase_PHASE_DONE {
 		// The copies stem from an earlier move, which must not appear as having been aborted and then done.
 		t.Move = &cellshiftv1.Move{
@@ -233,9 +240,14 @@ func (t Tenant) PurgeCopies() error {
 			Options: &cellshiftv1.MoveOptions{}, CreateTime: timestamppb.Now(),
 		}
 	}
+	if err := t.prepareCopyAuditsForPurge(); err != nil {
+		return err
+	}
 	t.Move.Error = ""
 	t.setPhase(cellshiftv1.Phase_PHASE_PURGING)
-	t.startPurgeJob()
+	if t.getLatestCopyAudit().GetState() != auditRunning {
+		t.startPurgeJob()
+	}
 	return nil
 }
 

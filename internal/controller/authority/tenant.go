@@ -143,6 +143,7 @@ func (t Tenant) setOwner(cell string, epoch, attempt int64) {
 	t.Cell, t.Epoch, t.CommittedAttempt, t.AbortedAttempt = cell, epoch, attempt, 0
 	t.RetainedCells = SetMembership(t.RetainedCells, cell, false)
 	t.DuplicateCells = SetMembership(t.DuplicateCells, cell, false)
+	t.removeCopyAudit(cell)
 }
 
 // IsUsingCell reports whether an unfinished move or a job involves cell.
@@ -167,6 +168,7 @@ func (t Tenant) ForgetCell(cell string) error {
 	}
 	t.RetainedCells = SetMembership(t.RetainedCells, cell, false)
 	t.DuplicateCells = SetMembership(t.DuplicateCells, cell, false)
+	t.removeCopyAudit(cell)
 	if t.Cell == cell {
 		t.Cell, t.DuplicateCells = "", nil
 	}

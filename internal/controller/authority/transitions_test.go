@@ -65,6 +65,7 @@ func TestMoveToThirdCellEndsTheReverseJobAndPurgeDeletesBothCopies(t *testing.T)
 	t.Parallel()
 	tenant := newReadyTenant(t)
 	cutOver(t, tenant)
+	finishAudit(t, tenant, 0)
 	require.NoError(t, tenant.StartMove("third", "c", nil))
 	assignJob(tenant)
 	require.Equal(t, authorityv1.JobKind_JOB_KIND_RELEASE, tenant.Job.GetKind())
@@ -72,6 +73,7 @@ func TestMoveToThirdCellEndsTheReverseJobAndPurgeDeletesBothCopies(t *testing.T)
 	require.NoError(t, tenant.FinishJob(getLease(tenant), "", nil))
 	assignJob(tenant)
 	cutOver(t, tenant)
+	finishAudit(t, tenant, 0)
 
 	require.NoError(t, tenant.PurgeCopies())
 	var purged []string
@@ -125,7 +127,7 @@ func TestRandomTransitionsKeepTheInvariants(t *testing.T) {
 			attempt := next.Attempt - int64(rapid.IntRange(0, 4).Draw(t, "attempt age")/3)
 			isSet := rapid.Bool().Draw(t, "flag")
 			var err error
-			switch rapid.IntRange(0, 14).Draw(t, "transition") {
+			switch rapid.IntRange(0, 19).Draw(t, "transition") {
 			case 0:
 				err = next.StartMove("", rapid.SampledFrom([]string{"a", "b", "c"}).Draw(t, "target"), &cellshiftv1.MoveOptions{NoReverse: isSet})
 			case 1, 2:
@@ -156,6 +158,16 @@ func TestRandomTransitionsKeepTheInvariants(t *testing.T) {
 				next.EndReverseJob(lease.GetJobId(), "")
 			case 14:
 				err = next.SetJobPhase(lease, cellshiftv1.Phase_PHASE_READY)
+			case 15, 16:
+				err = next.FinishCopyAudit(lease, &cellshiftv1.CopyAudit{Request: next.GetJobCopyAudit().GetRequest(), UnexplainedCount: map[bool]int64{true: 1}[isSet]})
+			case 17:
+				err = next.RestartCopyAudit()
+			case 18:
+				err = next.WaiveCopyAudits()
+			case 19:
+				if isSet && next.Cutover == nil {
+					next.DropJob("restore")
+				}
 			}
 			if err == nil {
 				checkInvariants(t, tenant, next)
@@ -169,6 +181,7 @@ func checkInvariants(t *rapid.T, before, after authority.Tenant) {
 	require.GreaterOrEqual(t, after.Generation, before.Generation)
 	require.GreaterOrEqual(t, after.Attempt, before.Attempt)
 	require.NotContains(t, after.RetainedCells, after.Cell)
+	checkAuditInvariants(t, after)
 	if after.Cell == before.Cell {
 		require.Equal(t, before.Epoch, after.Epoch)
 	} else {

@@ -65,7 +65,7 @@ func (f *Fleet) getWALBudget(name string) (budget int64, isNeeded bool) {
 	budget = f.store.GetSettings().GetWalBudgetBytes()
 	for _, tenant := range f.ListTenantsWithJob() {
 		job := tenant.GetJob()
-		awaitsReverse := job.GetKind() == authorityv1.JobKind_JOB_KIND_FORWARD && job.GetTarget() == name && authority.HasReverse(tenant.GetMove())
+		awaitsReverse := job.GetKind() == authorityv1.JobKind_JOB_KIND_FORWARD && job.GetTarget() == name
 		if awaitsReverse || (authority.IsReplication(job) && job.GetSource() == name) {
 			if jobBudget := f.store.GetLimits(tenant.GetMove()).GetWalBudgetBytes(); !isNeeded || jobBudget < budget {
 				budget = jobBudget

@@ -137,6 +137,8 @@ func (s *Scheduler) getObstacle(tenant authority.Tenant, used *usage, settings *
 	switch move := tenant.GetMove(); {
 	case move.GetPaused():
 		return "`cellshift move resume`"
+	case tenant.IsAuditingCopy():
+		return describeCopyAudit(tenant)
 	case tenant.GetJob() != nil:
 		return "the end of the replication to cell " + tenant.GetJob().GetTarget()
 	case used.total >= settings.GetMaxMoves():
@@ -171,19 +173,25 @@ func (s *Scheduler) dequeueMoves(running []authority.Tenant) []transition {
 	return transitions
 }
 
-// endReverseJobs applies the time limit, and the limit of their number.
+// endReverseJobs applies the time limit, and the limit of their number, to those whose copy audit has ended.
 func (s *Scheduler) endReverseJobs(running []authority.Tenant) []transition {
 	var transitions []transition
 	end := func(tenant authority.Tenant, cause string) {
-		transitions = append(transitions, transition{tenant.Key, func(current authority.Tenant) { current.EndReverseJob(tenant.GetJob().GetId(), cause) }})
+		transitions = append(transitions, transition{tenant.Key, func(current authority.Tenant) {
+			if !current.IsAuditingCopy() {
+				current.EndReverseJob(tenant.GetJob().GetId(), cause)
+			}
+		}})
 	}
 	var remaining []authority.Tenant
 	for _, tenant := range running {
 		switch {
 		case tenant.GetJob().GetKind() != authorityv1.JobKind_JOB_KIND_REVERSE:
-		case time.Now().After(tenant.GetMove().GetReverse().GetExpireTime().AsTime()):
+		case tenant.NeedsCopyAudit():
+			transitions = append(transitions, transition{tenant.Key, authority.Tenant.AddMissingCopyAudit})
+		case tenant.IsReverseJobDue(time.Now()):
 			end(tenant, "")
-		default:
+		case tenant.GetJobCopyAudit() == nil:
 			remaining = append(remaining, tenant)
 		}
 	}

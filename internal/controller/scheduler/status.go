@@ -29,6 +29,9 @@ func (s *Scheduler) NewStatusView() StatusView {
 func (v StatusView) GetMove(tenant authority.Tenant, includesTables bool) *cellshiftv1.Move {
 	move, job := proto.CloneOf(tenant.GetMove()), tenant.GetJob()
 	move.RetainedCells = slices.Clone(tenant.GetRetainedCells())
+	for _, audit := range tenant.GetCopyAudits() {
+		move.CopyAudits = append(move.CopyAudits, proto.CloneOf(audit))
+	}
 	if move.Progress == nil {
 		move.Progress = &cellshiftv1.Progress{}
 	}
@@ -37,6 +40,8 @@ func (v StatusView) GetMove(tenant authority.Tenant, includesTables bool) *cells
 	case authorityv1.JobKind_JOB_KIND_FORWARD:
 		move.Progress = cmp.Or(reported, move.Progress)
 	case authorityv1.JobKind_JOB_KIND_REVERSE:
+		// The job of an earlier move continues until its copy audit has ended.
+		move.Reverse = cmp.Or(move.Reverse, &cellshiftv1.ReverseStatus{})
 		move.Reverse.Phase, move.Reverse.Progress = job.GetPhase(), reported
 	case authorityv1.JobKind_JOB_KIND_ABORT, authorityv1.JobKind_JOB_KIND_PURGE:
 		move.Progress.RowsDeleted += reported.GetRowsDeleted()
@@ -65,6 +70,10 @@ func (v StatusView) getWaitingFor(tenant authority.Tenant, reported *cellshiftv1
 		return "a running mover"
 	case job.GetNeedsAdmission() && time.Since(s.store.Tenants.GetEntry(string(tenant.Key)).ObserveTime) > time.Second:
 		return "the checks of both cells"
+	case tenant.IsAuditingCopy() && reported.GetWaitingFor() != "":
+		return describeCopyAudit(tenant) + ", which waits for " + reported.GetWaitingFor()
+	case tenant.IsAuditingCopy():
+		return describeCopyAudit(tenant)
 	case reported.GetWaitingFor() != "":
 		return reported.GetWaitingFor()
 	case isReady && !tenant.IsCutoverAllowed(true):
@@ -74,4 +83,8 @@ func (v StatusView) getWaitingFor(tenant authority.Tenant, reported *cellshiftv1
 	default:
 		return ""
 	}
+}
+
+func describeCopyAudit(tenant authority.Tenant) string {
+	return "the copy audit on cell " + tenant.GetJob().GetTarget()
 }

@@ -46,13 +46,14 @@ func (capacity Capacity) getStreamCount() int64 {
 }
 
 // JobClass selects a limit on the jobs that are connected to a cell. The limits are separate
-// because reverse jobs last for hours, and a cleanup must not wait for a move to finish.
+// because reverse jobs last for hours, while a purge waits for a copy audit, and a cleanup must not wait for a move to finish.
 type JobClass int
 
 // The classes of jobs.
 const (
 	ClassMove JobClass = iota
 	ClassReverse
+	ClassCopyAudit
 	ClassMaintenance
 	jobClassCount
 )

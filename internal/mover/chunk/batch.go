@@ -31,14 +31,10 @@ func (batch Batch) String() string {
 	return fmt.Sprintf("%s and %d other tables", batch[0].Table.GetName(), len(batch)-1)
 }
 
-// claimBatch moves the results of selectChunk to state, for as long as they fit in one batch.
-func (tracker *Tracker) claimBatch(state chunkState, selectChunk func() *Chunk) (batch Batch) {
+// takeBatch moves the results of selectChunk to state, for as long as they fit in one batch.
+func (tracker *Tracker) takeBatch(state chunkState, selectChunk func() *Chunk) (batch Batch) {
 	tracker.updateState(func() {
-		var byteCount int64
-		for chunk := selectChunk(); chunk != nil && len(batch) < maxBatchChunks; chunk = selectChunk() {
-			if byteCount += tracker.estimateChunkBytes(chunk.owner); len(batch) > 0 && byteCount > tracker.chunkBytes/batchesPerChunk {
-				break
-			}
+		for chunk := selectChunk(); chunk != nil && tracker.fitsInBatch(batch, chunk); chunk = selectChunk() {
 			chunk.setState(state)
 			batch = append(batch, chunk)
 		}
@@ -46,11 +42,20 @@ func (tracker *Tracker) claimBatch(state chunkState, selectChunk func() *Chunk) 
 	return batch
 }
 
+// fitsInBatch requires tracker.mutex.
+func (tracker *Tracker) fitsInBatch(batch Batch, next *Chunk) bool {
+	byteCount := tracker.estimateChunkBytes(next.owner)
+	for _, chunk := range batch {
+		byteCount += tracker.estimateChunkBytes(chunk.owner)
+	}
+	return len(batch) == 0 || len(batch) < maxBatchChunks && byteCount <= tracker.chunkBytes/batchesPerChunk
+}
+
 func (tracker *Tracker) estimateChunkBytes(state *tableState) int64 {
 	switch {
 	case len(state.chunks) > 1:
 		return tracker.chunkBytes
-	case state.isCopied && !state.chunks[0].predatesSession:
+	case state.isCopied && !state.chunks[0].predatesTracker:
 		return state.volume.ByteCount
 	case state.hasEstimate:
 		return state.estimatedRows * getRowBytes(state.table.Source)

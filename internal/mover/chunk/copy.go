@@ -31,7 +31,7 @@ func (tracker *Tracker) ListUncopiedTables(minChunkCount int) (tables []*tenancy
 	return tables
 }
 
-// WaitForCopy blocks until ClaimCopy has a chunk, or returns false when none is left.
+// WaitForCopy blocks until TakeCopyBatch has a chunk, or returns false when none is left.
 func (tracker *Tracker) WaitForCopy(ctx context.Context) (hasChunk bool, err error) {
 	err = tracker.waitUntil(ctx, func() bool {
 		hasChunk = tracker.selectCopy() != nil
@@ -40,9 +40,9 @@ func (tracker *Tracker) WaitForCopy(ctx context.Context) (hasChunk bool, err err
 	return hasChunk, err
 }
 
-// ClaimCopy marks the next chunks as in flight. It must follow WaitForCopy, in the same goroutine.
-func (tracker *Tracker) ClaimCopy() Batch {
-	return tracker.claimBatch(stateCopying, func() *Chunk {
+// TakeCopyBatch marks the next chunks as in flight. It must follow WaitForCopy, in the same goroutine.
+func (tracker *Tracker) TakeCopyBatch() Batch {
+	return tracker.takeBatch(stateCopying, func() *Chunk {
 		state := tracker.selectCopy()
 		if state == nil {
 			return nil
@@ -68,7 +68,7 @@ func (tracker *Tracker) selectCopy() *tableState {
 	return selected
 }
 
-// Copy copies a claimed batch. After an error the tracker must be discarded.
+// Copy copies a batch of TakeCopyBatch. After an error the tracker must be discarded.
 func (tracker *Tracker) Copy(ctx context.Context, batch Batch, pace func(byteCount int) error) error {
 	for range batch {
 		failpoint.Reach("copy/before-chunk")
@@ -76,7 +76,7 @@ func (tracker *Tracker) Copy(ctx context.Context, batch Batch, pace func(byteCou
 	volumes := make([]transfer.Volume, len(batch))
 	err := tracker.applier.CopyRanges(ctx, batch.GetRanges(), pace, func(index int, volume transfer.Volume) string {
 		volumes[index] = volume
-		return batch[index].getUpdateSQL(fmt.Sprintf("copied = true, row_count = %d, byte_count = %d", volume.RowCount, volume.ByteCount))
+		return batch[index].getUpdateSQL(fmt.Sprintf("copied = true, row_count = %d, byte_count = %d", volume.RowCount, volume.ByteCount)) + batch[index].getDefectSQL()
 	})
 	if err != nil {
 		return fmt.Errorf("copy %s: %w", batch, err)
@@ -88,6 +88,16 @@ func (tracker *Tracker) Copy(ctx context.Context, batch Batch, pace func(byteCou
 		}
 	}
 	return nil
+}
+
+// getDefectSQL returns a statement that loses the chunk's last row if a test has enabled that, and otherwise "".
+func (chunk *Chunk) getDefectSQL() string {
+	if len(chunk.owner.chunks) == 1 || !failpoint.IsEnabled("sabotage/drop-last-row") {
+		return ""
+	}
+	target := chunk.Table.Target
+	return fmt.Sprintf("; DELETE FROM %s WHERE ctid = (SELECT %s.ctid %s ORDER BY %s DESC LIMIT 1)",
+		target.GetRelation(), transfer.Alias, target.GetRangeSQL(chunk.Range), transfer.JoinColumns(target.Key, tenancy.Column.Quote))
 }
 
 func (tracker *Tracker) markCopied(ctx context.Context, chunk *Chunk, volume transfer.Volume) error {

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
@@ -28,9 +30,9 @@ type LoadOptions struct {
 	// HasRetainedRows says that the target holds an old copy of the tenant. It is then
 	// verified and repaired instead of copied.
 	HasRetainedRows bool
-	// HasEqualCollation is true if both cells order text alike.
-	HasEqualCollation bool
-	GetSignature      func(*transfer.Table) Signature
+	// SourceCollation and TargetCollation are equal if both cells order text alike.
+	SourceCollation, TargetCollation string
+	GetSignature                     func(*transfer.Table) Signature
 	// EstimatedRows maps table names to the tenant's row count, for the progress report.
 	EstimatedRows map[string]int64
 }
@@ -42,6 +44,7 @@ type chunkRecord struct {
 	Copied                 bool
 	RowCount, ByteCount    int64
 	VerifiedSignature      Signature
+	AuditRequest           int64
 }
 
 // Load reads the import's chunks from the target, and plans those of tables that have none.
@@ -60,7 +63,12 @@ func Load(ctx context.Context, applier *transfer.Applier, options LoadOptions) (
 		state.signature = options.GetSignature(table)
 		state.estimatedRows, state.hasEstimate = options.EstimatedRows[table.GetName()]
 		stored := records[table.GetName()]
-		if len(stored) > 0 && stored[0].KeySignature == getKeySignature(table) {
+		isTextKey := slices.ContainsFunc(table.Source.Key, isOrderedByCollation)
+		if state.keySignature = getKeySignature(table); isTextKey && options.SourceCollation == options.TargetCollation {
+			// Under another collation, the same bounds select other rows than those that were copied and verified.
+			state.collationSignature = "; " + options.SourceCollation
+		}
+		if state.canRestoreChunks(stored, isTextKey) {
 			tracker.restoreChunks(state, stored)
 			// Only the mover that ran the preflight has options.EstimatedRows.
 			state.estimatedRows = cmp.Or(estimateRowCount(table.Source, options.ChunkBytes, len(stored)), state.estimatedRows)
@@ -69,12 +77,15 @@ func Load(ctx context.Context, applier *transfer.Applier, options LoadOptions) (
 		planned, plannedNames = append(planned, state), append(plannedNames, table.GetName())
 		group.Go(func() error {
 			chunkBytes := options.ChunkBytes
-			if !options.HasEqualCollation && slices.ContainsFunc(table.Source.Key, isOrderedByCollation) {
+			if isTextKey && state.collationSignature == "" {
 				chunkBytes = math.MaxInt64 // A range would select different rows on the two cells.
 			}
 			ranges, rowCount, err := PlanRanges(groupContext, applier.Source, table.Source, chunkBytes)
+			if len(ranges) > 2 && failpoint.IsEnabled("sabotage/drop-chunk") {
+				ranges = slices.Delete(ranges, 1, 2)
+			}
 			for _, keyRange := range ranges {
-				// Chunks of another key say nothing about which rows the target has.
+				// Chunks that cannot be restored say nothing about which rows the target has.
 				state.addChunk(keyRange, options.HasRetainedRows || len(stored) > 0)
 			}
 			if rowCount > 0 {
@@ -111,9 +122,34 @@ func getKeySignature(table *transfer.Table) string {
 	return transfer.JoinColumns(table.Source.Key, func(column tenancy.Column) string { return column.Quote() + " " + column.Type + column.Collation })
 }
 
+func getKeyNames(table *transfer.Table) string {
+	return transfer.JoinColumns(table.Source.Key, func(column tenancy.Column) string { return column.Name })
+}
+
+// getRecordSignature identifies the order of the keys. A single chunk does not depend on a collation.
+func (state *tableState) getRecordSignature(chunkCount int) string {
+	if chunkCount == 1 {
+		return state.keySignature
+	}
+	return state.keySignature + state.collationSignature
+}
+
+// canRestoreChunks reports whether records divide the table without a gap, in an order that both cells still have.
+func (state *tableState) canRestoreChunks(records []chunkRecord, isTextKey bool) bool {
+	ranges := make([]transfer.Range, len(records))
+	for index, record := range records {
+		if record.Index != index || record.KeySignature != state.getRecordSignature(len(records)) {
+			return false
+		}
+		ranges[index] = transfer.Range{Lower: record.LowerBound, Upper: record.UpperBound}
+	}
+	return len(listGaps(ranges)) == 0 && (len(records) == 1 || !isTextKey || state.collationSignature != "")
+}
+
 func (tracker *Tracker) restoreChunks(state *tableState, records []chunkRecord) {
 	for _, record := range records {
 		chunk := state.addChunk(transfer.Range{Lower: record.LowerBound, Upper: record.UpperBound}, record.Copied)
+		chunk.auditRequest = record.AuditRequest
 		state.volume.RowCount += record.RowCount
 		state.volume.ByteCount += record.ByteCount
 		switch record.VerifiedSignature {
@@ -140,7 +176,7 @@ func readRecords(ctx context.Context, applier *transfer.Applier) (map[string][]c
 		if err != nil {
 			return err
 		}
-		rows, _ := conn.Query(ctx, `SELECT chunk_index, relation, key_signature, lower_bound, upper_bound, copied, row_count, byte_count, verified_signature
+		rows, _ := conn.Query(ctx, `SELECT chunk_index, relation, key_signature, lower_bound, upper_bound, copied, row_count, byte_count, verified_signature, audit_request
 			FROM cellshift.chunk WHERE tenant = $1 ORDER BY chunk_index`, tenant)
 		stored, err := pgx.CollectRows(rows, pgx.RowToStructByPos[chunkRecord])
 		for _, record := range stored {
@@ -154,7 +190,7 @@ func readRecords(ctx context.Context, applier *transfer.Applier) (map[string][]c
 func writeRecords(ctx context.Context, conn *pgx.Conn, lease fence.Lease, tables []*tableState, getSignature func(*transfer.Table) Signature, condition string) error {
 	records := []chunkRecord{}
 	for _, state := range tables {
-		record := chunkRecord{Relation: state.table.GetName(), KeySignature: getKeySignature(state.table), VerifiedSignature: getSignature(state.table)}
+		record := chunkRecord{Relation: state.table.GetName(), KeySignature: state.getRecordSignature(len(state.chunks)), VerifiedSignature: getSignature(state.table)}
 		for _, chunk := range state.chunks {
 			record.Index, record.LowerBound, record.UpperBound, record.Copied = chunk.index, chunk.Range.Lower, chunk.Range.Upper, chunk.state >= stateCopied
 			records = append(records, record)
@@ -183,4 +219,12 @@ func (tracker *Tracker) WriteReversed(ctx context.Context, source *pgx.Conn, get
 func (chunk *Chunk) getUpdateSQL(assignments string) string {
 	return fmt.Sprintf("UPDATE cellshift.chunk SET %s WHERE tenant = %s AND relation = %s AND chunk_index = %d",
 		assignments, pg.QuoteLiteral(chunk.Table.Source.Tenant), pg.QuoteLiteral(chunk.Table.GetName()), chunk.index)
+}
+
+// updateRecords commits the results of comparisons asynchronously: a lost commit costs only another comparison.
+func (tracker *Tracker) updateRecords(ctx context.Context, statements []string) error {
+	return tracker.applier.Target.Use(ctx, func(conn *pgx.Conn) error {
+		_, err := conn.Exec(ctx, fence.GetLeaseCheckSQL(tracker.applier.Lease)+"; SET LOCAL synchronous_commit = off;"+strings.Join(statements, ";"))
+		return err
+	})
 }

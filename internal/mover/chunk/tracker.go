@@ -31,11 +31,13 @@ type Chunk struct {
 	owner *tableState
 	index int
 	state chunkState
-	// predatesSession is true if the target had the chunk's rows when the tracker was loaded.
-	predatesSession bool
+	// predatesTracker is true if the target had the chunk's rows when the tracker was loaded.
+	predatesTracker bool
 	// repairedAt is when the chunk's latest differences were scheduled for repair.
 	repairedAt    Clock
 	mismatchCount int
+	// auditRequest numbers the latest copy audit that has compared the chunk.
+	auditRequest int64
 }
 
 func (chunk *Chunk) setState(state chunkState) {
@@ -52,10 +54,12 @@ type tableState struct {
 	prerequisites []*tableState
 	ancestors     []*tableState
 	signature     Signature
-	chunks        []*Chunk
-	counts        [stateCount]int
-	volume        transfer.Volume
-	estimatedRows int64
+	// keySignature identifies the key's columns, and collationSignature the order of a text key if both cells share it.
+	keySignature, collationSignature string
+	chunks                           []*Chunk
+	counts                           [stateCount]int
+	volume                           transfer.Volume
+	estimatedRows                    int64
 	// hasEstimate is true if preflight has sized the tenant's part of the table.
 	hasEstimate bool
 	// isCopied is set, at copiedAt, once every chunk is copied and the table is analyzed.
@@ -64,7 +68,7 @@ type tableState struct {
 }
 
 func (state *tableState) addChunk(keyRange transfer.Range, isCopied bool) *Chunk {
-	chunk := &Chunk{TableRange: transfer.TableRange{Table: state.table, Range: keyRange}, owner: state, index: len(state.chunks), predatesSession: isCopied}
+	chunk := &Chunk{TableRange: transfer.TableRange{Table: state.table, Range: keyRange}, owner: state, index: len(state.chunks), predatesTracker: isCopied}
 	state.chunks = append(state.chunks, chunk)
 	state.counts[statePending]++
 	if isCopied {
@@ -88,6 +92,13 @@ type Tracker struct {
 	mutex   sync.Mutex
 	clock   Clock
 	changed chan struct{}
+	// isCovered is true once CheckCoverage has succeeded.
+	isCovered bool
+	// withheld has the chunks that were found to differ before allowsRepairs was set.
+	allowsRepairs bool
+	withheld      []*Chunk
+	// auditRequest numbers the copy audit whose progress is reported, if any.
+	auditRequest int64
 }
 
 func newTracker(applier *transfer.Applier, chunkBytes int64) *Tracker {
@@ -160,14 +171,14 @@ func (tracker *Tracker) isVerified() bool {
 	return !slices.ContainsFunc(tracker.tables, func(state *tableState) bool { return !state.isVerified() })
 }
 
-// GetPhase returns COPYING, VERIFYING, or READY once every chunk is verified.
+// GetPhase returns COPYING, VERIFYING, or READY once every chunk is verified and no row lies outside them.
 func (tracker *Tracker) GetPhase() cellshiftv1.Phase {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	switch {
 	case !tracker.isCopied():
 		return cellshiftv1.Phase_PHASE_COPYING
-	case !tracker.isVerified():
+	case !tracker.isVerified() || !tracker.isCovered:
 		return cellshiftv1.Phase_PHASE_VERIFYING
 	}
 	return cellshiftv1.Phase_PHASE_READY
@@ -190,6 +201,11 @@ func (tracker *Tracker) AddProgress(progress *cellshiftv1.Progress) {
 		progress.ChunksTotal += int64(total)
 		progress.ChunksCopied += int64(copied)
 		progress.ChunksVerified += int64(verified)
+		for _, chunk := range state.chunks {
+			if chunk.auditRequest > 0 && chunk.auditRequest == tracker.auditRequest {
+				progress.ChunksAudited++
+			}
+		}
 		progress.Tables = append(progress.Tables, &cellshiftv1.TableProgress{
 			Table: state.name, RowsCopied: state.volume.RowCount, ChunksTotal: int32(total), ChunksCopied: int32(copied), ChunksVerified: int32(verified),
 		})

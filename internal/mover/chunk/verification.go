@@ -4,28 +4,32 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
-	"github.com/jackc/pgx/v5"
-
-	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
-// WaitForVerification blocks until a chunk could be verified under a new snapshot, or
-// returns false when all are verified.
+// WaitForVerification blocks until a chunk could be verified under a new snapshot. It returns false when
+// all are verified, CheckCoverage has succeeded, and no copy audit can void a verification any more.
 func (tracker *Tracker) WaitForVerification(ctx context.Context) (hasChunk bool, err error) {
-	err = tracker.waitUntil(ctx, func() bool {
-		hasChunk = tracker.selectVerification(tracker.clock) != nil
-		return hasChunk || tracker.isVerified()
-	})
-	return hasChunk, err
+	for {
+		var isCovered bool
+		err = tracker.waitUntil(ctx, func() bool {
+			hasChunk, isCovered = tracker.selectVerification(tracker.clock) != nil, tracker.isCovered
+			return hasChunk || tracker.isVerified() && (!isCovered || tracker.allowsRepairs)
+		})
+		if err != nil || hasChunk || isCovered {
+			return hasChunk, err
+		}
+		if err := tracker.CheckCoverage(ctx); err != nil {
+			return false, err
+		}
+	}
 }
 
-// ClaimVerification returns chunks that must equal the source under a snapshot taken
+// TakeVerificationBatch returns chunks that must equal the source under a snapshot taken
 // after clock, once that snapshot's round is applied. It returns nil if there are none.
-func (tracker *Tracker) ClaimVerification(clock Clock) Batch {
-	return tracker.claimBatch(stateVerifying, func() *Chunk { return tracker.selectVerification(clock) })
+func (tracker *Tracker) TakeVerificationBatch(clock Clock) Batch {
+	return tracker.takeBatch(stateVerifying, func() *Chunk { return tracker.selectVerification(clock) })
 }
 
 func (tracker *Tracker) selectVerification(clock Clock) *Chunk {
@@ -47,13 +51,12 @@ func (tracker *Tracker) selectVerification(clock Clock) *Chunk {
 	return nil
 }
 
-// MarkVerified records that claimed chunks matched.
+// MarkVerified records that the chunks of batch matched.
 func (tracker *Tracker) MarkVerified(ctx context.Context, batch Batch) error {
-	// A lost commit costs only another comparison.
-	statements := []string{fence.GetLeaseCheckSQL(tracker.applier.Lease), "SET LOCAL synchronous_commit = off"}
+	var statements []string
 	for _, chunk := range batch {
 		statements = append(statements, chunk.getUpdateSQL("verified_signature = "+pg.QuoteLiteral(chunk.owner.signature)))
-		if !chunk.predatesSession {
+		if !chunk.predatesTracker {
 			continue
 		}
 		// The table may have gained a foreign key since its rows were copied.
@@ -61,11 +64,7 @@ func (tracker *Tracker) MarkVerified(ctx context.Context, batch Batch) error {
 			return fmt.Errorf("check references of %s: %w", chunk.Table.GetName(), err)
 		}
 	}
-	err := tracker.applier.Target.Use(ctx, func(conn *pgx.Conn) error {
-		_, err := conn.Exec(ctx, strings.Join(statements, ";"))
-		return err
-	})
-	if err != nil {
+	if err := tracker.updateRecords(ctx, statements); err != nil {
 		return fmt.Errorf("record verified chunk: %w", err)
 	}
 	tracker.updateState(func() {
@@ -76,7 +75,7 @@ func (tracker *Tracker) MarkVerified(ctx context.Context, batch Batch) error {
 	return nil
 }
 
-// MarkRepaired returns a claimed chunk whose differences have been spooled, to be verified
+// MarkRepaired returns a chunk whose differences have been spooled, to be verified
 // again. The result is how often it has mismatched.
 func (tracker *Tracker) MarkRepaired(chunk *Chunk) (mismatchCount int) {
 	tracker.updateState(func() {

@@ -30,7 +30,7 @@ func ClearRecords(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey) 
 			tables = append(tables, "spooled_change", "source_ledger")
 		}
 		if status.State == fence.StateActive || status.State == fence.StateExporting {
-			tables = append(tables, "chunk", "target_ledger", "detached_parent", "imported_shared_row")
+			tables = append(tables, "chunk", "target_ledger", "copy_audit_baseline", "detached_parent", "imported_shared_row")
 		}
 		for _, table := range tables {
 			if _, err := transaction.Exec(ctx, "DELETE FROM cellshift."+table+" WHERE tenant = $1", tenant); err != nil {
@@ -44,4 +44,9 @@ func ClearRecords(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey) 
 		return fmt.Errorf("clear obsolete move records: %w", err)
 	}
 	return assignment.Release(ctx, conn, tenant)
+}
+
+// DeletePreservedRows deletes the differences that copy audits have recorded.
+func (purge Purge) DeletePreservedRows(ctx context.Context) error {
+	return purge.deleteRecords(ctx, "copy_audit_difference")
 }

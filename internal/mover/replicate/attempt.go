@@ -184,7 +184,7 @@ func (loop *roundLoop) requireNoOrphans(ctx context.Context) error {
 }
 
 // prepareReverseJob creates the target's slot, and records the chunks on the source as copied and
-// verified for the reverse job, which then has nothing to compare. The records apply only if the cutover
+// verified for the reverse job, so that a revert need not wait for the copy audit. The records apply only if the cutover
 // commits, when the two copies are equal; otherwise the source's next run or cleanup deletes them.
 func (run *run) prepareReverseJob(ctx context.Context) error {
 	incarnation, err := changelog.EnsureSlot(ctx, run.target.Control)
@@ -192,6 +192,9 @@ func (run *run) prepareReverseJob(ctx context.Context) error {
 		return err
 	}
 	ledgerID, err := ledger.StartReversed(ctx, run.source.Control, run.target.Control, run.Lease, string(incarnation))
+	if err == nil {
+		err = run.getAuditBaseline(run.target, run.source, ledgerID).WriteBeforeFlip(ctx, run.source.Control, run.Lease)
+	}
 	if err != nil || run.isRemapped {
 		return err // Under a remap the bounds of the chunks would differ.
 	}

@@ -19,7 +19,7 @@ func (run *run) copyChunks(ctx context.Context) error {
 		if err != nil || !hasChunk {
 			return streams.Abort(err)
 		}
-		batch := run.tracker.ClaimCopy()
+		batch := run.tracker.TakeCopyBatch()
 		streams.Go(func() error { return run.copyBatch(ctx, batch) })
 	}
 }

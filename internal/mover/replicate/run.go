@@ -12,6 +12,7 @@ import (
 	"github.com/cellshift/cellshift/internal/mover/cells"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/chunk"
+	"github.com/cellshift/cellshift/internal/mover/copyaudit"
 	"github.com/cellshift/cellshift/internal/mover/ledger"
 	"github.com/cellshift/cellshift/internal/mover/throttle"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
@@ -42,6 +43,8 @@ type run struct {
 	throttle       *throttle.Throttle
 	subtrees       *subtreeBarriers
 	startedAt      time.Time
+	// copyAudit is nil unless the target is an old copy under audit.
+	copyAudit *copyaudit.Audit
 	// signatures has the signature under which each owned table is verified.
 	signatures map[string]chunk.Signature
 	isRemapped bool
@@ -84,6 +87,7 @@ func (replication *Replication) Run(ctx context.Context, specification *cellshif
 		})
 		group.Go(func() error { return run.copyChunks(ctx) })
 		group.Go(func() error { return run.verifyChunks(ctx) })
+		group.Go(func() error { return run.auditCopy(ctx) })
 		group.Go(func() error { return run.subtrees.run(ctx, run.source.Snapshots) })
 		return loop.runSteps(ctx)
 	})

@@ -78,10 +78,13 @@ func (run *run) startReplication(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := run.prepareCopyAudit(ctx, ledgerID); err != nil {
+		return err
+	}
 	run.signatures = map[string]chunk.Signature{}
 	run.tracker, err = chunk.Load(ctx, run.applier, chunk.LoadOptions{
 		ChunkBytes: run.ChunkBytes, HasRetainedRows: hasRetainedRows,
-		HasEqualCollation: source.Catalog.Collation == target.Catalog.Collation, EstimatedRows: run.estimatedRows,
+		SourceCollation: source.Catalog.Collation, TargetCollation: target.Catalog.Collation, EstimatedRows: run.estimatedRows,
 		GetSignature: func(table *transfer.Table) chunk.Signature {
 			run.signatures[table.GetName()] = getSignature(table, source, target, ledgerID, run.specification)
 			return run.signatures[table.GetName()]
@@ -89,6 +92,9 @@ func (run *run) startReplication(ctx context.Context) error {
 	})
 	if err != nil {
 		return err
+	}
+	if run.copyAudit != nil {
+		run.copyAudit.Tracker = run.tracker
 	}
 	run.Status.BeginVerification(run.specification.GetVerificationRequest())
 	return nil

@@ -22,6 +22,7 @@ const (
 // ReplaceKeys makes the tenant's target rows with the given keys equal to its source
 // rows under snapshot, and compares what the target stored. Flush makes them durable.
 func (applier *Applier) ReplaceKeys(ctx context.Context, snapshot pg.SnapshotID, keys map[*Table][]changelog.Key) error {
+	snapshot = applier.replaceSnapshotForTest(ctx, snapshot)
 	transfers := distributeKeys(keys)
 	conflicted := make([]bool, len(transfers))
 	group, groupContext := errgroup.WithContext(ctx)

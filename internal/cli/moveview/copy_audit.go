@@ -1,0 +1,68 @@
+package moveview
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/cli/apijson"
+	"github.com/cellshift/cellshift/internal/cli/textformat"
+)
+
+// CheckAudited is the Condition of a copy audit. It concerns the latest old copy.
+func CheckAudited(move *cellshiftv1.Move) (bool, error) {
+	audits := listRetainedAudits(move)
+	if len(audits) == 0 {
+		return true, nil
+	}
+	switch latest := audits[len(audits)-1]; latest.GetState() {
+	case cellshiftv1.CopyAuditState_COPY_AUDIT_STATE_RUNNING:
+		return false, nil
+	case cellshiftv1.CopyAuditState_COPY_AUDIT_STATE_FAILED, cellshiftv1.CopyAuditState_COPY_AUDIT_STATE_INTERRUPTED:
+		return false, fmt.Errorf("the copy audit of tenant %q %s", move.GetTenant(), textformat.EscapeText(formatAudit(move, latest)))
+	default:
+		return true, nil
+	}
+}
+
+// listRetainedAudits leaves out the audits of purged copies.
+func listRetainedAudits(move *cellshiftv1.Move) []*cellshiftv1.CopyAudit {
+	return slices.DeleteFunc(slices.Clone(move.GetCopyAudits()), func(audit *cellshiftv1.CopyAudit) bool {
+		return !slices.Contains(move.GetRetainedCells(), audit.GetCell())
+	})
+}
+
+// HasFailedAudit reports whether an old copy has differences that the operator has not resolved.
+func HasFailedAudit(move *cellshiftv1.Move) bool {
+	return slices.ContainsFunc(listRetainedAudits(move), func(audit *cellshiftv1.CopyAudit) bool {
+		return audit.GetState() == cellshiftv1.CopyAuditState_COPY_AUDIT_STATE_FAILED
+	})
+}
+
+func listAuditFields(move *cellshiftv1.Move) (fields []field) {
+	for _, audit := range listRetainedAudits(move) {
+		fields = append(fields, field{label: "copy audit", value: formatAudit(move, audit)})
+	}
+	return fields
+}
+
+func formatAudit(move *cellshiftv1.Move, audit *cellshiftv1.CopyAudit) string {
+	summary := fmt.Sprintf("%s on %s", apijson.FormatEnum(audit.GetState()), audit.GetCell())
+	progress := move.GetReverse().GetProgress()
+	switch {
+	case audit.GetState() == cellshiftv1.CopyAuditState_COPY_AUDIT_STATE_RUNNING && progress.GetWaitingFor() != "":
+		return summary + ": waiting for " + progress.GetWaitingFor()
+	case audit.GetState() == cellshiftv1.CopyAuditState_COPY_AUDIT_STATE_RUNNING && progress.GetChunksTotal() > 0:
+		return fmt.Sprintf("%s: %s of %s chunks", summary, textformat.FormatCount(progress.GetChunksAudited()), textformat.FormatCount(progress.GetChunksTotal()))
+	case audit.GetUnexplainedCount() > 0:
+		summary += fmt.Sprintf(": %s keys differ without an explanation", textformat.FormatCount(audit.GetUnexplainedCount()))
+	case audit.GetExplainedCount() > 0:
+		summary += fmt.Sprintf(": %s keys differ, after DDL, a failover or a gap in the log", textformat.FormatCount(audit.GetExplainedCount()))
+	case audit.GetError() != "":
+		return summary + ": " + audit.GetError()
+	default:
+		return summary
+	}
+	return summary + "; the old rows are in cellshift.copy_audit_difference\n" + strings.Join(audit.GetDifferences(), "\n")
+}

@@ -1,0 +1,77 @@
+package chunk
+
+import (
+	"context"
+	"fmt"
+	"slices"
+)
+
+// ListUnauditedBatches returns the chunks that the copy audit with the number request has not compared.
+func (tracker *Tracker) ListUnauditedBatches(request int64) (batches []Batch) {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	tracker.auditRequest = request
+	var batch Batch
+	for _, state := range tracker.tables {
+		for _, chunk := range state.chunks {
+			if chunk.auditRequest == request {
+				continue
+			}
+			if !tracker.fitsInBatch(batch, chunk) {
+				batches, batch = append(batches, batch), nil
+			}
+			batch = append(batch, chunk)
+		}
+	}
+	if len(batch) > 0 {
+		batches = append(batches, batch)
+	}
+	return batches
+}
+
+// MarkAudited records the comparisons of a copy audit. The differing chunks lose their stored
+// verification, which takes effect in the next run.
+func (tracker *Tracker) MarkAudited(ctx context.Context, request int64, matched, differing Batch) error {
+	assignment := fmt.Sprintf("audit_request = %d", request)
+	var statements []string
+	for _, chunk := range matched {
+		statements = append(statements, chunk.getUpdateSQL(assignment))
+	}
+	for _, chunk := range differing {
+		statements = append(statements, chunk.getUpdateSQL(assignment+", verified_signature = ''"))
+	}
+	if err := tracker.updateRecords(ctx, statements); err != nil {
+		return fmt.Errorf("record audited chunk: %w", err)
+	}
+	tracker.updateState(func() {
+		for _, chunk := range slices.Concat(matched, differing) {
+			chunk.auditRequest = request
+		}
+		for _, chunk := range differing {
+			if chunk.state == stateVerified {
+				chunk.setState(stateCopied)
+			}
+		}
+	})
+	return nil
+}
+
+// WithholdRepair returns true, and sets a chunk that is being verified aside, unless AllowRepairs has been called.
+func (tracker *Tracker) WithholdRepair(chunk *Chunk) (isWithheld bool) {
+	tracker.updateState(func() {
+		if isWithheld = !tracker.allowsRepairs; isWithheld {
+			tracker.withheld = append(tracker.withheld, chunk)
+		}
+	})
+	return isWithheld
+}
+
+// AllowRepairs returns the chunks that were set aside, to be verified again.
+func (tracker *Tracker) AllowRepairs() {
+	tracker.updateState(func() {
+		for _, chunk := range tracker.withheld {
+			chunk.setState(stateCopied)
+		}
+		tracker.allowsRepairs, tracker.withheld = true, nil
+	})
+}

@@ -1,0 +1,126 @@
+package replicate
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/failpoint"
+	"github.com/cellshift/cellshift/internal/mover/cells"
+	"github.com/cellshift/cellshift/internal/mover/chunk"
+	"github.com/cellshift/cellshift/internal/mover/copyaudit"
+	"github.com/cellshift/cellshift/internal/mover/ledger"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/mover/verify"
+	"github.com/cellshift/cellshift/internal/pg"
+)
+
+// auditPollInterval is the delay between two tests of a condition that the copy audit waits for.
+const auditPollInterval = 50 * time.Millisecond
+
+// getAuditBaseline leaves out the key mapping and the operator's requests, which change no row.
+func (run *run) getAuditBaseline(owner, oldCopy *cells.Endpoint, ledgerID ledger.ID) copyaudit.Baseline {
+	baseline := copyaudit.Baseline{}
+	for _, table := range transfer.NewCatalog(owner.Catalog.Schema, oldCopy.Catalog.Schema, run.Lease.Tenant).Owned {
+		baseline[table.GetName()] = getSignature(table, owner, oldCopy, ledgerID, &cellshiftv1.Replication{IsReverse: true})
+	}
+	return baseline
+}
+
+// prepareCopyAudit sets run.copyAudit if the target is an old copy under audit. It precedes the loading of the chunks.
+func (run *run) prepareCopyAudit(ctx context.Context, ledgerID ledger.ID) error {
+	request := run.specification.GetCopyAudit()
+	if request == nil {
+		return nil
+	}
+	tables, err := copyaudit.ListContinuousTables(ctx, run.applier, run.getAuditBaseline(run.source, run.target, ledgerID), request.GetHasLogGap())
+	run.copyAudit = &copyaudit.Audit{Replication: auditedRun{run}, Applier: run.applier, Request: request.GetRequest(), ContinuousTables: tables}
+	return err
+}
+
+// auditCopy runs the copy audit, if there is one, and allows repairs once the authority no longer protects the target.
+func (run *run) auditCopy(ctx context.Context) error {
+	if run.specification.GetCopyAudit().GetState() == cellshiftv1.CopyAuditState_COPY_AUDIT_STATE_RUNNING {
+		if err := run.finishCopyAudit(ctx); err != nil {
+			return fmt.Errorf("copy audit: %w", err)
+		}
+	}
+	for run.GetSpecification().GetCopyAudit() != nil {
+		if err := pg.Sleep(ctx, auditPollInterval); err != nil {
+			return err
+		}
+	}
+	run.tracker.AllowRepairs()
+	return nil
+}
+
+func (run *run) finishCopyAudit(ctx context.Context) error {
+	for failpoint.IsEnabled("audit/hold") {
+		if err := pg.Sleep(ctx, auditPollInterval); err != nil {
+			return err
+		}
+	}
+	if err := run.copyAudit.CompareChunks(ctx); err != nil {
+		return err
+	}
+	result, err := run.copyAudit.ReadResult(ctx)
+	if err != nil {
+		return err
+	}
+	if result.GetUnexplainedCount() > 0 {
+		run.Logger.Error("the old copy differs from the owner", "keys", result.GetUnexplainedCount(), "first", result.GetDifferences()[0])
+	}
+	failpoint.Reach("audit/before-finish")
+	_, err = run.Authority.FinishCopyAudit(ctx, &cellshiftv1.FinishCopyAuditRequest{Lease: run.JobLease, Result: result})
+	return err
+}
+
+// auditedRun implements copyaudit.Replication.
+type auditedRun struct{ *run }
+
+func (run auditedRun) CompareBatches(ctx context.Context, batches []chunk.Batch, compare func(context.Context, copyaudit.Snapshots, chunk.Batch) error) error {
+	var closers sync.WaitGroup
+	defer closers.Wait()
+	streams, ctx := run.throttle.NewGroup(ctx)
+	for len(batches) > 0 {
+		pair, err := run.requestSnapshots(ctx)
+		if err != nil {
+			return streams.Abort(err)
+		}
+		// The target's write sessions stay free for the differences that are recorded during a listing.
+		snapshots := copyaudit.Snapshots{HasWaitingSubtrees: pair.hasWaitingSubtrees, Pair: verify.Pair{
+			Source: verify.View{Pool: run.source.Reads, Snapshot: pair.source.ID}, Target: verify.View{Pool: run.target.Reads, Snapshot: pair.target.ID},
+		}}
+		takeBatch := func() (batch chunk.Batch) {
+			if len(batches) > 0 {
+				batch, batches = batches[0], batches[1:]
+			}
+			return batch
+		}
+		run.startComparisons(ctx, streams, &closers, pair, takeBatch, func(batch chunk.Batch) error { return compare(ctx, snapshots, batch) })
+	}
+	return streams.Wait()
+}
+
+func (run auditedRun) WaitForSubtrees(ctx context.Context) error {
+	required := run.subtrees.started.Load() + 1
+	sendSignal(run.subtrees.requested)
+	for run.subtrees.passed.Load() < required {
+		if err := pg.Sleep(ctx, auditPollInterval); err != nil {
+			return err
+		}
+	}
+	// The round in progress can have begun before the wait ended.
+	pair, err := run.requestSnapshots(ctx)
+	if err == nil {
+		pair.close()
+	}
+	return err
+}
+
+func (run auditedRun) CheckCatalogs(ctx context.Context) error {
+	return cmp.Or(run.source.CheckCatalog(ctx), run.target.CheckCatalog(ctx))
+}
