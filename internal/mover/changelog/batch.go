@@ -92,6 +92,11 @@ func (batch *Batch) loadChanges(ctx context.Context) error {
 	})
 }
 
+// GetMarker returns the marker up to which the batch has read the log.
+func (batch *Batch) GetMarker() ledger.Marker {
+	return ledger.Marker{ReaderID: batch.backlog.reader.markers.readerID, Number: batch.marker.number}
+}
+
 // IsComplete reports whether the batch holds every unsettled change of its snapshot.
 // It turns false when Spool adds a change. Entries that age while the batch is applied do not affect it.
 func (batch *Batch) IsComplete() (isComplete bool) {
@@ -116,7 +121,7 @@ func (batch *Batch) PrepareSettlement(deferred Set) *Settlement {
 	backlog := batch.backlog
 	settlement := &Settlement{batch: batch, deferred: deferred, Round: ledger.Round{
 		Start: backlog.released, End: ledger.Position{ID: backlog.released.ID, RoundNumber: batch.roundNumber, LSN: batch.endLSN},
-		Marker: ledger.Marker{ReaderID: backlog.reader.markers.readerID, Number: batch.marker.number},
+		Marker: batch.GetMarker(),
 	}}
 	round := &settlement.Round
 	for change, version := range batch.spooled {

@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/mover/ledger"
 	"github.com/cellshift/cellshift/internal/pg"
@@ -166,6 +167,8 @@ func (reader *Reader) collectMessage(ctx context.Context, begin *pglogrepl.Begin
 	case change.Kind == kindMarker:
 		reader.markers.recordArrival(qualifier, change.Key, begin.FinalLSN)
 		return nil
+	case failpoint.IsEnabled("sabotage/drop-log-message"):
+		return nil
 	case change.Kind != KindRow:
 		change.TransactionID = begin.Xid
 	}
@@ -204,33 +207,36 @@ func (reader *Reader) getReleasablePosition() pglogrepl.LSN {
 }
 
 func (reader *Reader) sendFeedback(ctx context.Context) error {
-	return runPeriodically(ctx, feedbackInterval, func(ctx context.Context) error {
-		position := reader.getReleasablePosition()
-		// The update of log_position flushes this commit, before the slot passes the changes of those rounds.
-		if err := reader.RecordReleasedRounds(ctx); err != nil {
-			return err
-		}
-		var retainedBytes int64
-		var canDisplaceStandby bool
-		err := reader.pool.Use(ctx, func(conn *pgx.Conn) error {
-			// The record needs no standby, because a failover starts a new incarnation. But if the server
-			// counts this reader as a synchronous standby, the real ones must have the position first.
-			return conn.QueryRow(ctx, `
-				UPDATE cellshift.log_position SET acknowledged_lsn = greatest(acknowledged_lsn, $2::text::pg_lsn) WHERE incarnation = $1
-				RETURNING set_config('synchronous_commit', CASE WHEN `+pg.IsSynchronousCandidateSQL+` THEN 'on' ELSE 'local' END, true),
-					`+pg.CanDisplaceStandbySQL+`,
-					(SELECT coalesce(sum(pg_current_wal_lsn() - restart_lsn), 0)::bigint FROM pg_replication_slots WHERE slot_name = `+slotNameSQL+`)`,
-				reader.Incarnation, position.String()).Scan(nil, &canDisplaceStandby, &retainedBytes)
-		})
-		if err != nil {
-			return fmt.Errorf("record log position of incarnation %s: %w", reader.Incarnation, err)
-		}
-		if canDisplaceStandby {
-			return errors.New("synchronous_standby_names matches this reader: list the standbys by name, or use ANY")
-		}
-		reader.retainedWAL.Store(retainedBytes)
-		return reader.stream.acknowledgePosition(position)
+	return runPeriodically(ctx, feedbackInterval, reader.recordPosition)
+}
+
+// recordPosition records on the source how far the log is settled, and then lets the slot advance.
+func (reader *Reader) recordPosition(ctx context.Context) error {
+	position := reader.getReleasablePosition()
+	// The update of log_position flushes this commit, before the slot passes the changes of those rounds.
+	if err := reader.RecordReleasedRounds(ctx); err != nil {
+		return err
+	}
+	var retainedBytes int64
+	var canDisplaceStandby bool
+	err := reader.pool.Use(ctx, func(conn *pgx.Conn) error {
+		// The record needs no standby, because a failover starts a new incarnation. But if the server
+		// counts this reader as a synchronous standby, the real ones must have the position first.
+		return conn.QueryRow(ctx, `
+			UPDATE cellshift.log_position SET acknowledged_lsn = greatest(acknowledged_lsn, $2::text::pg_lsn) WHERE incarnation = $1
+			RETURNING set_config('synchronous_commit', CASE WHEN `+pg.IsSynchronousCandidateSQL+` THEN 'on' ELSE 'local' END, true),
+				`+pg.CanDisplaceStandbySQL+`,
+				(SELECT coalesce(sum(pg_current_wal_lsn() - restart_lsn), 0)::bigint FROM pg_replication_slots WHERE slot_name = `+slotNameSQL+`)`,
+			reader.Incarnation, position.String()).Scan(nil, &canDisplaceStandby, &retainedBytes)
 	})
+	if err != nil {
+		return fmt.Errorf("record log position of incarnation %s: %w", reader.Incarnation, err)
+	}
+	if canDisplaceStandby {
+		return errors.New("synchronous_standby_names matches this reader: list the standbys by name, or use ANY")
+	}
+	reader.retainedWAL.Store(retainedBytes)
+	return reader.stream.acknowledgePosition(position)
 }
 
 // runPeriodically calls step, under controlTimeout, until it fails or ctx ends.

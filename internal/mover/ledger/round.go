@@ -47,6 +47,17 @@ func RecordApplied(ctx context.Context, target *pgx.Conn, lease fence.Lease, rou
 	return nil
 }
 
+// RecordMarker precedes a comparison under the snapshot of marker's round, which may have had nothing to record.
+// A source that later loses that snapshot then voids the result. The commit is asynchronous, like that of the result.
+func RecordMarker(ctx context.Context, target *pgx.Conn, lease fence.Lease, marker Marker) error {
+	err := executeUnderLease(ctx, target, lease, fmt.Sprintf("SET LOCAL synchronous_commit = off; UPDATE cellshift.target_ledger SET reader_id = %s, marker_number = %d WHERE tenant = %s",
+		pg.QuoteLiteral(marker.ReaderID), marker.Number, pg.QuoteLiteral(lease.Tenant)))
+	if err != nil {
+		return fmt.Errorf("record marker %d on the target: %w", marker.Number, err)
+	}
+	return nil
+}
+
 // RecordReleased records on the source that the rounds up to end have left the log. The commit is asynchronous.
 func RecordReleased(ctx context.Context, source *pgx.Conn, ends map[domain.TenantKey]Position) error {
 	batch := &pgx.Batch{}

@@ -22,7 +22,7 @@ func (run *run) reportViolation(violation error) {
 	run.Logger.Warn("verification is void", "error", violation)
 }
 
-// voidLedger follows a violation that ended the run. If it fails, the cause remains in the cells, where the next run finds it.
+// voidLedger follows a violation that ended the run. If it fails, the next run's checks find the cause again.
 func (run *run) voidLedger(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cells.HealthTimeout)
 	defer cancel()

@@ -173,9 +173,7 @@ func (loop *roundLoop) checkWriters(ctx context.Context) error {
 	latest.areWritersChecked = true
 	if len(writers) > 0 {
 		latest.longWriter = newWaitReason("a long write transaction of the tenant to end: %s", writers[0])
-		schedule.blockedSince = cmp.Or(schedule.blockedSince, time.Now())
-	} else if loop.state.isTargetPrepared {
-		schedule.waitingSince = cmp.Or(schedule.waitingSince, time.Now())
 	}
+	schedule.recordWriters(len(writers) > 0, loop.state.isTargetPrepared, time.Now())
 	return nil
 }

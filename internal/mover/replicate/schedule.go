@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/cellshift/cellshift/internal/mover/cutover"
@@ -44,6 +45,15 @@ func (schedule cutoverSchedule) getLockTimeout(now time.Time) time.Duration {
 		doublings += int(now.Sub(schedule.blockedSince) / (2 * time.Second))
 	}
 	return min(maxLockTimeout, initialLockTimeout<<min(8, doublings))
+}
+
+// recordWriters starts the relaxation of the limit that is the next to delay an attempt.
+func (schedule *cutoverSchedule) recordWriters(hasLongWriter, isTargetPrepared bool, now time.Time) {
+	if hasLongWriter {
+		schedule.blockedSince = cmp.Or(schedule.blockedSince, now)
+	} else if isTargetPrepared {
+		schedule.waitingSince = cmp.Or(schedule.waitingSince, now)
+	}
 }
 
 func (schedule *cutoverSchedule) recordFailure(cause error, now time.Time) {

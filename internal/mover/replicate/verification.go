@@ -9,6 +9,7 @@ import (
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/chunk"
+	"github.com/cellshift/cellshift/internal/mover/ledger"
 	"github.com/cellshift/cellshift/internal/mover/throttle"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/mover/verify"
@@ -41,7 +42,11 @@ func (run *run) offerSnapshots(ctx context.Context, latest *round) error {
 		latest.batch.Snapshot.Close()
 		return nil
 	}
-	target, err := run.target.Snapshots.ExportSnapshot(ctx)
+	var target *pg.Snapshot
+	err := ledger.RecordMarker(ctx, run.target.Control, run.Lease, latest.batch.GetMarker())
+	if err == nil {
+		target, err = run.target.Snapshots.ExportSnapshot(ctx)
+	}
 	if err != nil {
 		latest.batch.Snapshot.Close()
 		return err
