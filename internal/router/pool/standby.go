@@ -66,11 +66,11 @@ func (s *Server) runReplayBarrier(primary *Server, probes *barrierProbes) error 
 			// An idle primary leaves the last records of reads and open transactions unflushed.
 			if _, err := probes.primary.queryRows(primary, `SET LOCAL synchronous_commit = local;
 				SELECT pg_catalog.pg_logical_emit_message(true, 'cellshift_barrier', '')
-				WHERE pg_catalog.pg_current_wal_flush_lsn() < '`+position+`'`); err != nil {
+				WHERE pg_catalog.pg_current_wal_flush_lsn() OPERATOR(pg_catalog.<) '`+position+`'`); err != nil {
 				return nil, err
 			}
 		}
-		return probes.standby.queryRow(s, "SELECT pg_catalog.pg_is_in_recovery() AND pg_catalog.pg_last_wal_replay_lsn() >= '"+position+"'")
+		return probes.standby.queryRow(s, "SELECT pg_catalog.pg_is_in_recovery() AND pg_catalog.pg_last_wal_replay_lsn() OPERATOR(pg_catalog.>=) '"+position+"'")
 	})
 }
 
@@ -83,15 +83,16 @@ func (s *Server) runVisibilityBarrier(primary *Server, probes *barrierProbes) er
 	row, err = probes.standby.queryRow(s, fmt.Sprintf(`SELECT pg_catalog.array_agg(id)
 		FROM pg_catalog.pg_snapshot_xmax(pg_catalog.pg_current_snapshot()) AS standby_end, LATERAL (
 			SELECT pg_catalog.pg_snapshot_xip('%[1]s') UNION ALL
-			SELECT pg_catalog.generate_series(pg_catalog.pg_snapshot_xmax('%[1]s')::text::int8, standby_end::text::int8 - 1)::text::xid8
+			SELECT pg_catalog.generate_series(pg_catalog.pg_snapshot_xmax('%[1]s')::pg_catalog.text::bigint,
+				standby_end::pg_catalog.text::bigint OPERATOR(pg_catalog.-) 1)::pg_catalog.text::pg_catalog.xid8
 		) AS invisible (id)
-		WHERE CASE WHEN id < standby_end THEN pg_catalog.pg_xact_status(id) = 'committed' END`, row[0]))
+		WHERE CASE WHEN id OPERATOR(pg_catalog.<) standby_end THEN pg_catalog.pg_xact_status(id) OPERATOR(pg_catalog.=) 'committed' END`, row[0]))
 	if err != nil || row[0] == "" {
 		return err
 	}
 	return pollUntilTrue(func() ([]string, error) {
 		return probes.primary.queryRow(primary, `SELECT pg_catalog.bool_and(pg_catalog.pg_visible_in_snapshot(id, pg_catalog.pg_current_snapshot()))
-			FROM pg_catalog.unnest('`+row[0]+`'::xid8[]) AS id`)
+			FROM pg_catalog.unnest('`+row[0]+`'::pg_catalog.xid8[]) AS id`)
 	})
 }
 

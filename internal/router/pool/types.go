@@ -90,6 +90,6 @@ func parseOID(text string) uint32 {
 
 func (c *TypeCatalog) queryTypes() ([][]string, error) {
 	return c.group.QueryPrimary(fmt.Sprintf(`SELECT oid, pg_catalog.concat(typnamespace::pg_catalog.regnamespace, '.', typname),
-			typbasetype, typsend = 'pg_catalog.array_send'::pg_catalog.regproc, typtype = 'c'
-		FROM pg_catalog.pg_type WHERE oid >= %d`, wire.FirstUserOID))
+			typbasetype, typsend OPERATOR(pg_catalog.=) 'pg_catalog.array_send'::pg_catalog.regproc, typtype OPERATOR(pg_catalog.=) 'c'
+		FROM pg_catalog.pg_type WHERE oid OPERATOR(pg_catalog.>=) %d`, wire.FirstUserOID))
 }
