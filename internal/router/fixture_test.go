@@ -98,6 +98,7 @@ func (f *fixture) setUpCell(index int) *cellshiftv1.CellAddress {
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { pg.Close(admin) })
 	f.admins[index] = admin
+	f.executeSQL(admin, "SET search_path = pg_catalog, public") // The tests' own statements do not qualify their tables.
 	var statuses []fence.Status
 	for owner, tenants := range cellTenants {
 		for _, tenant := range tenants {
