@@ -56,7 +56,7 @@ func TestConflicts(t *testing.T) {
 			sourceSQL: `INSERT INTO items VALUES (1, 1), (2, 1), (3, 2)`, targetSQL: uploadsSQL}, []string{"has 1 reference to missing rows of public.items"}},
 		"reference rows": {scenario{ddl: `CREATE TABLE plans (id int PRIMARY KEY); CREATE TABLE t (org int, plan int REFERENCES plans)`, rules: `plans: reference`,
 			sourceSQL: `INSERT INTO plans SELECT generate_series(1, 25000); INSERT INTO t VALUES (1, 1), (1, 24000), (2, 3), (1, NULL)`, targetSQL: `INSERT INTO plans VALUES (1)`},
-			[]string{"references 1 row of public.plans missing on cell cell-2, such as (24000)"}},
+			[]string{"to public.plans: the tenant references 1 row missing on cell cell-2, such as (id)=(24000)"}},
 		"shared rows": {scenario{ddl: usersDDL, rules: `users: shared`,
 			sourceSQL: `INSERT INTO users VALUES (1, 'same'), (2, 'taken'), (3, 'unused'); INSERT INTO t VALUES (1, 1), (1, 2), (2, 3)`,
 			targetSQL: `INSERT INTO users VALUES (1, 'same'), (7, 'taken'), (8, 'unused')`}, []string{"1 key of tenant 1 already in use on cell cell-2, such as (login) = (taken)"}},

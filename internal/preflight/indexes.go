@@ -6,10 +6,11 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cellshift/cellshift/internal/closure"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-// checkIndexes advises an index on each tenant column and parent column of the source that has none.
+// checkIndexes advises an index on each tenant column, parent column and searched referencing column of the source that has none.
 func (r *run) checkIndexes(ctx context.Context) ([]*problem, error) {
 	var indexed map[columnName]bool
 	if err := r.sessions.useSession(ctx, func(current session) (err error) {
@@ -24,16 +25,28 @@ func (r *run) checkIndexes(ctx context.Context) ([]*problem, error) {
 			if indexed[columnName{table.OID, column.Name}] || isCoveredByCondition(table, column, indexed) {
 				continue
 			}
-			statement := "CREATE INDEX CONCURRENTLY"
-			if table.Partitioned {
-				statement = "CREATE INDEX"
+			problems = append(problems, newIndexAdvisory(table, column, "the tenant's rows"))
+		}
+		for _, reference := range (closure.Referrers{}).ListReferences(table) {
+			child := reference.Child
+			if !slices.ContainsFunc(reference.Columns, func(column tenancy.Column) bool {
+				return indexed[columnName{child.OID, column.Name}] || slices.Contains(child.OwnerColumns, column)
+			}) {
+				problems = append(problems, newIndexAdvisory(child, reference.Columns[0], "its references to the tenant's rows of "+table.Name.String()))
 			}
-			problems = append(problems, newAdvisory("index",
-				fmt.Sprintf("no index of table %s starts with %s, so finding the tenant's rows reads the whole table", table.Name, column.Name),
-				fmt.Sprintf("run %s ON %s (%s) on every cell", statement, table.Name, column.Quote())))
 		}
 	}
 	return problems, nil
+}
+
+func newIndexAdvisory(table *tenancy.Table, column tenancy.Column, searched string) *problem {
+	statement := "CREATE INDEX CONCURRENTLY"
+	if table.Partitioned {
+		statement = "CREATE INDEX"
+	}
+	return newAdvisory("index",
+		fmt.Sprintf("no index of table %s starts with %s, so finding %s reads the whole table", table.Name, column.Name, searched),
+		fmt.Sprintf("run %s ON %s (%s) on every cell", statement, table.Name, column.Quote()))
 }
 
 // isCoveredByCondition is true for the type column of a polymorphic key, and for its ID column

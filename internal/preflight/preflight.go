@@ -74,9 +74,9 @@ func Run(ctx context.Context, request Request) (*cellshiftv1.Plan, error) {
 	problems, err := current.runStages(ctx, []check{(*run).checkSettings, (*run).checkSchemas, (*run).checkUnsupported, (*run).checkExpressions, (*run).checkTenant})
 	var rowErr error
 	if err == nil && !slices.ContainsFunc(problems, (*problem).GetBlocking) {
-		rowChecks := []check{(*run).checkConflicts, (*run).checkReferenceRows, (*run).checkConstraints}
+		rowChecks := []check{(*run).checkConflicts, (*run).checkClosure, (*run).checkConstraints}
 		if request.Thorough {
-			rowChecks = append(rowChecks, (*run).checkIndexes, (*run).checkCrossTenantReferences)
+			rowChecks = append(rowChecks, (*run).checkIndexes)
 		}
 		rowProblems, rowErr = current.runStages(rowContext, []check{(*run).checkRemap, (*run).loadTargetCatalog, (*run).checkSharedRows}, rowChecks, []check{(*run).checkSample})
 		rowErr = cmp.Or(rowErr, current.releaseSharedRows(ctx, rowProblems))

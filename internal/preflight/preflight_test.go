@@ -83,7 +83,7 @@ func TestSizesAndAdvisories(t *testing.T) {
 		ddl: `CREATE TABLE projects (id int PRIMARY KEY, org int REFERENCES orgs, forked_from int REFERENCES projects); CREATE INDEX ON projects (org);
 			CREATE TABLE notes (id int PRIMARY KEY, project int REFERENCES projects)`,
 		rules: `notes: {parent: {column: project, table: projects}}`,
-		sourceSQL: `INSERT INTO projects SELECT g, 2 FROM generate_series(3, 500) g; INSERT INTO projects VALUES (1, 1, 3), (2, 2, 1);
+		sourceSQL: `INSERT INTO projects SELECT g, 2 FROM generate_series(3, 500) g; INSERT INTO projects VALUES (1, 1, NULL), (2, 2, 3);
 			INSERT INTO notes SELECT g, 1 + g % 2 FROM generate_series(1, 60000) g; ANALYZE`,
 	}.createRequest(t)
 	request.Thorough = true
@@ -103,8 +103,8 @@ func TestSizesAndAdvisories(t *testing.T) {
 			advisories = append(advisories, found.Description+"; "+found.Remedy)
 		}
 	}
-	require.Len(t, advisories, 3)
-	for _, expected := range []string{`CREATE INDEX CONCURRENTLY ON public.notes ("project")`, "from the tenant to rows of public.projects", "from other tenants"} {
+	require.Len(t, advisories, 2)
+	for _, expected := range []string{`CREATE INDEX CONCURRENTLY ON public.notes ("project")`, `CREATE INDEX CONCURRENTLY ON public.projects ("forked_from")`} {
 		require.Contains(t, strings.Join(advisories, "\n"), expected)
 	}
 }

@@ -48,6 +48,15 @@ func (reference *Reference) GetJoinCondition(childAlias, parentAlias string) str
 	return joinAnd(append(terms, reference.GetCondition(childAlias))...)
 }
 
+// GetLookupCondition is true for the parent row whose ParentColumns equal texts, which are text expressions.
+func (reference *Reference) GetLookupCondition(parentAlias string, texts []string) string {
+	terms := make([]string, len(texts))
+	for index, pair := range reference.pairs {
+		terms[index] = pair.getParentKey().compareWithText(getBaseValue(pair.ParentColumn, parentAlias), texts[index])
+	}
+	return joinAnd(terms...)
+}
+
 // GetNamingPredicate is true if the child row names a parent row, whether or not that row exists.
 func (reference *Reference) GetNamingPredicate(childAlias string) string {
 	terms := mapSlice(reference.GetParentValues(childAlias), func(value string) string { return value + " IS NOT NULL" })

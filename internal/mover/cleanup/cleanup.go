@@ -3,7 +3,8 @@
 //
 // Every transaction first checks that the cell is importing the tenant under the caller's
 // lease, so a purge cannot run on the owning cell. Its sessions are in replica role, so
-// no foreign key cascades into a neighbour's rows.
+// no foreign key cascades into a neighbour's rows. That role also skips the foreign keys'
+// checks, so each transaction itself searches for rows that reference the deleted ones.
 package cleanup
 
 import (
@@ -14,6 +15,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/cellshift/cellshift/internal/closure"
+	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/mover/chunk"
@@ -33,6 +36,9 @@ type Purge struct {
 	Pool        *pg.Pool
 	Throttle    *throttle.Throttle
 	RowsDeleted *atomic.Int64
+	CellName    domain.CellName
+	// WasServed is true for the copy of a former owner, and false for that of an aborted import.
+	WasServed bool
 }
 
 // ForgetChunks deletes the record of what was copied and verified, and the key mapping that it was copied with.
@@ -57,6 +63,9 @@ func (purge Purge) DeleteRows(ctx context.Context) error {
 	if err := transfer.UseLease(ctx, purge.Pool, purge.Lease, func(conn *pgx.Conn) error {
 		return transfer.DeleteInvalidParentKeys(ctx, conn, purge.Schema, purge.Lease.Tenant)
 	}); err != nil {
+		return err
+	}
+	if err := purge.checkReferrers(ctx); err != nil {
 		return err
 	}
 	for depth, level := range slices.Backward(purge.getLevels()) {
@@ -126,15 +135,17 @@ func (purge Purge) deleteLevel(ctx context.Context, level []*tenancy.Table) erro
 			return slices.Index(purge.Schema.Tables, link.Child) <= slices.Index(purge.Schema.Tables, table)
 		})
 		for _, keyRange := range ranges {
-			statement := "WITH deleted AS (DELETE " + side.GetRangeSQL(keyRange) + " RETURNING 1) SELECT count(*) FROM deleted"
-			if isCyclic {
-				statement = side.GetDeleteSQL(side.GetRangeSQL(keyRange), "count(*)")
+			getDeleteSQL := func(resultSQL string) string {
+				if isCyclic {
+					return side.GetDeleteSQL(side.GetRangeSQL(keyRange), resultSQL)
+				}
+				return fmt.Sprintf("WITH deleted AS (DELETE %s RETURNING %s.*) SELECT %s FROM deleted %[2]s", side.GetRangeSQL(keyRange), transfer.Alias, resultSQL)
 			}
 			if err := streams.Acquire(ctx); err != nil {
 				return streams.Abort(err)
 			}
 			streams.Go(func() error {
-				rowCount, err := purge.runDelete(ctx, statement)
+				rowCount, err := purge.runDelete(ctx, table, getDeleteSQL)
 				if err != nil {
 					return fmt.Errorf("delete from %s: %w", table.Name, err)
 				}
@@ -145,23 +156,30 @@ func (purge Purge) deleteLevel(ctx context.Context, level []*tenancy.Table) erro
 	return streams.Wait()
 }
 
-func (purge Purge) runDelete(ctx context.Context, statement string) (rowCount int64, err error) {
+func (purge Purge) runDelete(ctx context.Context, table *tenancy.Table, getDeleteSQL func(resultSQL string) string) (rowCount int64, err error) {
 	failpoint.Reach("cleanup/before-delete")
 	err = transfer.UseLease(ctx, purge.Pool, purge.Lease, func(conn *pgx.Conn) error {
 		// The durable commit that ends the import flushes this one.
 		if _, err := conn.Exec(ctx, "SET LOCAL synchronous_commit = off"); err != nil {
 			return err
 		}
-		return conn.QueryRow(ctx, statement, pgx.QueryExecModeExec).Scan(&rowCount)
+		var violations []closure.Violation
+		if rowCount, violations, err = purge.getReferrers().DeleteUnreferenced(ctx, conn, table, getDeleteSQL); err != nil {
+			return err
+		}
+		return newReferrerError(violations)
 	})
+	if err != nil {
+		return 0, err
+	}
 	purge.RowsDeleted.Add(rowCount)
 	failpoint.Reach("cleanup/after-delete")
-	return rowCount, err
+	return rowCount, nil
 }
 
 func (purge Purge) deleteOrphans(ctx context.Context, table transfer.Side) (total int64, err error) {
 	for _, link := range table.Parents {
-		rowCount, err := purge.runDelete(ctx, table.GetDeleteSQL(table.GetOrphanSQL(link), "count(*)"))
+		rowCount, err := purge.runDelete(ctx, table.Table, func(resultSQL string) string { return table.GetDeleteSQL(table.GetOrphanSQL(link), resultSQL) })
 		if err != nil {
 			return 0, err
 		}

@@ -54,6 +54,12 @@ func (loop *roundLoop) runRound(ctx context.Context, isFinal bool) (_ *round, er
 		return nil, fmt.Errorf("apply changes: %w", err)
 	}
 	loop.state.needsSweep = loop.state.needsSweep || result.subtrees.hasTransfers
+	if violation := loop.closure.roundViolation; violation != nil {
+		loop.state.isTargetPrepared = false // The gates run again.
+		if isFinal {
+			result.missingReference = violation
+		}
+	}
 	result.isComplete = result.batch.IsComplete()
 	if result.isComplete {
 		loop.Status.SetSyncedAt(start)
@@ -102,7 +108,7 @@ func (run *run) applyBatch(ctx context.Context, result *round, isFinal bool) err
 
 	if keyCount > 0 {
 		failpoint.Reach("round/before-apply")
-		if err := run.applier.ReplaceKeys(ctx, batch.Snapshot.ID, owned); err != nil {
+		if err := run.replaceKeys(ctx, batch.Snapshot.ID, owned); err != nil {
 			return err
 		}
 		failpoint.Reach("round/after-apply")

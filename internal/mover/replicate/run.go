@@ -42,6 +42,7 @@ type run struct {
 	tracker        *chunk.Tracker
 	throttle       *throttle.Throttle
 	subtrees       *subtreeBarriers
+	closure        *closureGate
 	startedAt      time.Time
 	// copyAudit is nil unless the target is an old copy under audit.
 	copyAudit *copyaudit.Audit
@@ -89,6 +90,7 @@ func (replication *Replication) Run(ctx context.Context, specification *cellshif
 		group.Go(func() error { return run.verifyChunks(ctx) })
 		group.Go(func() error { return run.auditCopy(ctx) })
 		group.Go(func() error { return run.subtrees.run(ctx, run.source.Snapshots) })
+		group.Go(func() error { return run.closure.serveScans(ctx) })
 		return loop.runSteps(ctx)
 	})
 	switch err = group.Wait(); {

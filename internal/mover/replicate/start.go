@@ -68,7 +68,7 @@ func (run *run) startReplication(ctx context.Context) error {
 		Lease:   run.Lease, Source: source.Reads, Target: target.Writes, Spool: run.backlog.Spool,
 	}
 	run.applier.Catalog.SetMapping(mapping)
-	run.isRemapped = mapping != nil
+	run.isRemapped, run.closure = mapping != nil, run.newClosureGate(mapping)
 	for _, step := range startSteps {
 		if err := step(run, ctx); err != nil {
 			return err

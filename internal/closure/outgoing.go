@@ -1,0 +1,278 @@
+package closure
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// listOutgoingReferences returns the references through which a moved row of table can name a row that does not move with it.
+func listOutgoingReferences(table *tenancy.Table) []*tenancy.Reference {
+	return slices.DeleteFunc(slices.Clone(table.References), func(reference *tenancy.Reference) bool {
+		return reference.AllowsDangling || reference.IsOwnerPreserving()
+	})
+}
+
+// selection is one reference of some moved rows.
+type selection struct {
+	reference *tenancy.Reference
+	// fromSQL has the FROM and WHERE clauses of the rows, called alias.
+	fromSQL string
+}
+
+func selectForReferences(table *tenancy.Table, fromSQL string) (selections []selection) {
+	for _, reference := range listOutgoingReferences(table) {
+		selections = append(selections, selection{reference, fromSQL})
+	}
+	return selections
+}
+
+// externalKey is a referenced key whose row, if there is one, does not belong to the tenant.
+type externalKey struct {
+	sourceValues, targetValues []string
+	// hashes has one hash for each compared column of the source's row. It is empty if the source has no such row.
+	hashes string
+	// owner is the row's tenant, or empty.
+	owner string
+}
+
+func (key externalKey) identify(reference *tenancy.Reference) resolvedKey {
+	return resolvedKey{reference, strings.Join(key.sourceValues, "\x00"), key.hashes}
+}
+
+// outgoingCheck is one call of CheckTenant or CheckChanges.
+type outgoingCheck struct {
+	*Checker
+	snapshot pg.SnapshotID
+	findings *findings
+}
+
+// checkSelections looks the external keys of selections up on the target. A shared row is copied
+// if the target lacks it, so its own references are checked in turn.
+func (check *outgoingCheck) checkSelections(ctx context.Context, selections []selection) error {
+	visited := map[resolvedKey]bool{}
+	for len(selections) > 0 {
+		external, err := check.listExternalKeys(ctx, selections, visited)
+		if err != nil {
+			return err
+		}
+		var lookups []string
+		var lookedUp []int
+		for index, keys := range external {
+			if len(keys) > 0 {
+				lookups, lookedUp = append(lookups, check.getTargetSQL(selections[index].reference, keys)), append(lookedUp, index)
+			}
+		}
+		results, err := check.Target.runScript(ctx, "", lookups)
+		if err != nil {
+			return err
+		}
+		var next []selection
+		for resultIndex, index := range lookedUp {
+			next = append(next, check.compareRows(selections[index].reference, external[index], results[resultIndex])...)
+		}
+		selections = next
+	}
+	return nil
+}
+
+// listExternalKeys returns, for each selection, the external keys that are neither resolved nor in visited, and adds them to visited.
+func (check *outgoingCheck) listExternalKeys(ctx context.Context, selections []selection, visited map[resolvedKey]bool) ([][]externalKey, error) {
+	statements := make([]string, len(selections))
+	for index, current := range selections {
+		statements[index] = check.getSourceSQL(current)
+	}
+	results, err := check.Source.runScript(ctx, check.snapshot, statements)
+	external := make([][]externalKey, len(results))
+	for index, rows := range results {
+		reference := selections[index].reference
+		for _, row := range rows {
+			key := externalKey{hashes: string(row[0]), owner: string(row[1])}
+			for pair := range slices.Chunk(row[2:], 2) {
+				key.sourceValues, key.targetValues = append(key.sourceValues, string(pair[0])), append(key.targetValues, string(pair[1]))
+			}
+			if identity := key.identify(reference); !visited[identity] && !check.resolved.contains(identity) {
+				visited[identity], external[index] = true, append(external[index], key)
+			}
+		}
+	}
+	return external, err
+}
+
+// getSourceSQL returns a query for the fields of externalKey. Its scalar subqueries make the planner use the parent's unique index.
+func (check *outgoingCheck) getSourceSQL(current selection) string {
+	reference, parent := current.reference, current.reference.Parent
+	var values, sourceTexts, outputs []string
+	for index, sourceValue := range reference.GetParentValues(alias) {
+		targetValue := sourceValue
+		if column := reference.Columns[index]; check.Mapping.IsShifted(reference.Child.Name, column) {
+			targetValue = check.Mapping.GetTargetSQL(reference.Child.Name, column, alias)
+		}
+		values = append(values, fmt.Sprintf("%s AS source_%d, %s AS target_%[2]d", sourceValue, index, targetValue))
+		sourceTexts = append(sourceTexts, fmt.Sprintf("k.source_%d::text", index))
+		outputs = append(outputs, fmt.Sprintf("k.source_%d::text, k.target_%[1]d::text", index))
+	}
+	selectFromParent := func(value string) string {
+		return fmt.Sprintf("(SELECT %s FROM %s %s WHERE %s LIMIT 1)", value, parent.GetRelation(), alias, reference.GetLookupCondition(alias, sourceTexts))
+	}
+	owner, isExternal := "NULL", "true"
+	if parent.Kind == tenancy.KindOwned {
+		owner = selectFromParent(parent.GetOwnerExpression(alias))
+		isExternal = owner + " IS DISTINCT FROM " + pg.QuoteLiteral(check.Tenant)
+	}
+	return fmt.Sprintf("SELECT %s, %s, %s FROM (SELECT DISTINCT %s %s AND %s OFFSET 0) k WHERE %s",
+		selectFromParent(getHashesSQL(reference.ComparedColumns, parent)), owner, strings.Join(outputs, ", "),
+		strings.Join(values, ", "), current.fromSQL, reference.GetNamingPredicate(alias), isExternal)
+}
+
+// getHashesSQL returns the text of an array with one element for each of columns, in the row of table called alias.
+func getHashesSQL(columns []tenancy.Column, table *tenancy.Table) string {
+	return "ARRAY[" + transfer.JoinColumns(columns, func(column tenancy.Column) string {
+		if _, exists := table.GetColumn(column.Name); !exists {
+			return "0" // A local table can have other columns on the target.
+		}
+		return fmt.Sprintf(`hashtextextended(%s.%s::text COLLATE "C", 0)`, alias, column.Quote())
+	}) + "]::bigint[]::text"
+}
+
+// getTargetSQL returns a query with one row for each of keys: the hashes of the target's row, or NULL. The tenant's
+// own copy does not count, since it follows the source. The second column is false for a row of a tenant that lives elsewhere.
+func (check *outgoingCheck) getTargetSQL(reference *tenancy.Reference, keys []externalKey) string {
+	parent := check.Target.Schema.GetTable(reference.Parent.Name)
+	if parent == nil || slices.ContainsFunc(reference.ParentColumns, func(column tenancy.Column) bool {
+		counterpart, _ := parent.GetColumn(column.Name)
+		return counterpart.Type != column.Type
+	}) {
+		return fmt.Sprintf("SELECT NULL, NULL FROM generate_series(1, %d)", len(keys))
+	}
+	condition, isOwnedHere := "true", "true"
+	if parent.Kind == tenancy.KindOwned || parent.Kind == tenancy.KindShared {
+		condition = "NOT " + transfer.Side{Table: parent, Tenant: check.Tenant}.GetCopiedPredicate()
+	}
+	if parent.Kind == tenancy.KindOwned {
+		isOwnedHere = "cellshift.is_owned(" + parent.GetClaimantExpression(alias) + ")"
+	}
+	relation, texts := formatKeyRelation(keys, func(key externalKey) []string { return key.targetValues })
+	return fmt.Sprintf("SELECT found.* FROM %s LEFT JOIN LATERAL (SELECT %s, %s FROM %s %s WHERE %s AND %s LIMIT 1) found ON true ORDER BY k.ordinal",
+		relation, getHashesSQL(reference.ComparedColumns, parent), isOwnedHere, parent.GetRelation(), alias, reference.GetLookupCondition(alias, texts), condition)
+}
+
+// formatKeyRelation returns a FROM item called k with one row for each of keys, and its text columns.
+func formatKeyRelation(keys []externalKey, getValues func(externalKey) []string) (relation string, texts []string) {
+	var arrays, names []string
+	for index := range getValues(keys[0]) {
+		values := make([]string, len(keys))
+		for keyIndex, key := range keys {
+			values[keyIndex] = getValues(key)[index]
+		}
+		name := fmt.Sprintf("value_%d", index)
+		arrays, names, texts = append(arrays, pg.QuoteArray(values)+"::text[]"), append(names, name), append(texts, "k."+name)
+	}
+	return fmt.Sprintf("unnest(%s) WITH ORDINALITY k(%s, ordinal)", strings.Join(arrays, ", "), strings.Join(names, ", ")), texts
+}
+
+// compareRows records the violations among keys, and returns the selections of the shared rows that the move copies.
+func (check *outgoingCheck) compareRows(reference *tenancy.Reference, keys []externalKey, targetRows []resultRow) []selection {
+	var copied []externalKey
+	for index, key := range keys {
+		targetHashes, isOwnedHere := string(targetRows[index][0]), string(targetRows[index][1]) == "t"
+		switch {
+		case key.hashes == "" && targetHashes != "":
+			check.findings.addKey(reference, causeCaptured, key, nil)
+		case key.hashes == "":
+			check.resolved.add(key.identify(reference))
+		case targetHashes == "" && reference.Parent.Kind == tenancy.KindShared:
+			copied = append(copied, key)
+			check.resolved.add(key.identify(reference))
+		case key.hashes == targetHashes && isOwnedHere:
+			check.resolved.add(key.identify(reference))
+		case key.owner != "":
+			check.findings.addKey(reference, causeOtherTenant, key, nil)
+		case !isOwnedHere:
+			check.findings.addKey(reference, causeMissing, key, nil)
+		default:
+			check.findings.addKey(reference, causeDifferent, key, listDifferentColumns(reference, key.hashes, targetHashes))
+		}
+	}
+	if len(copied) == 0 {
+		return nil
+	}
+	relation, texts := formatKeyRelation(copied, func(key externalKey) []string { return key.sourceValues })
+	return selectForReferences(reference.Parent, fmt.Sprintf("FROM %s %s WHERE EXISTS (SELECT FROM %s WHERE %s)",
+		reference.Parent.GetRelation(), alias, relation, reference.GetLookupCondition(alias, texts)))
+}
+
+func listDifferentColumns(reference *tenancy.Reference, sourceHashes, targetHashes string) (columns []tenancy.Column) {
+	source, target := strings.Split(sourceHashes, ","), strings.Split(targetHashes, ",")
+	for index, column := range reference.ComparedColumns {
+		if source[index] != target[index] {
+			columns = append(columns, column)
+		}
+	}
+	return columns
+}
+
+// CheckChanges checks the outgoing references that changes to the tenant's rows with the given keys can have broken, as of
+// snapshot: those from these rows, and those to rows that have left the tenant. Usually it takes one round trip to the source.
+func (checker *Checker) CheckChanges(ctx context.Context, snapshot pg.SnapshotID, keys map[*transfer.Table][]changelog.Key) ([]Violation, error) {
+	check := &outgoingCheck{Checker: checker, snapshot: snapshot, findings: &findings{}}
+	var selections []selection
+	var departures []departure
+	for table, tableKeys := range keys {
+		source := table.Source
+		isOwned := source.GetOwnerExpression(alias) + " = " + pg.QuoteLiteral(checker.Tenant)
+		selections = append(selections, selectForReferences(source.Table, source.GetKeysSQL(tableKeys)+" AND "+isOwned)...)
+		references := slices.DeleteFunc(slices.Clone(source.ReferencedBy), func(reference *tenancy.Reference) bool {
+			return reference.Child.Kind != tenancy.KindOwned || reference.AllowsDangling || reference.IsOwnerPreserving()
+		})
+		if len(references) > 0 {
+			departures = append(departures, departure{references, source.GetKeysSQL(tableKeys) + " AND (" + isOwned + ") IS NOT TRUE"})
+		}
+	}
+	var tasks []task
+	for group := range slices.Chunk(selections, statementsPerScript) {
+		tasks = append(tasks, func(ctx context.Context) error { return check.checkSelections(ctx, group) })
+	}
+	for group := range slices.Chunk(departures, statementsPerScript) {
+		tasks = append(tasks, func(ctx context.Context) error { return check.checkDepartures(ctx, group) })
+	}
+	if err := runTasks(ctx, runImmediately, tasks); err != nil {
+		return nil, err
+	}
+	return check.findings.listViolations(checker.Source.Name, checker.Target.Name), nil
+}
+
+// departure selects the changed rows of one table that no longer belong to the tenant.
+type departure struct {
+	references []*tenancy.Reference
+	fromSQL    string
+}
+
+// checkDepartures first asks whether any row has left the tenant. That is rare, and a table can have hundreds of references.
+func (check *outgoingCheck) checkDepartures(ctx context.Context, departures []departure) error {
+	statements := make([]string, len(departures))
+	for index, current := range departures {
+		statements[index] = "SELECT count(*) " + current.fromSQL
+	}
+	results, err := check.Source.runScript(ctx, check.snapshot, statements)
+	if err != nil {
+		return err
+	}
+	var selections []selection
+	for index, current := range departures {
+		if string(results[index][0][0]) == "0" {
+			continue
+		}
+		for _, reference := range current.references {
+			selections = append(selections, selection{reference, fmt.Sprintf("FROM %s %s WHERE EXISTS (SELECT FROM (SELECT %[2]s.* %[3]s) departed WHERE %[4]s) AND %[5]s = %[6]s",
+				reference.Child.GetRelation(), alias, current.fromSQL, reference.GetJoinCondition(alias, "departed"), reference.Child.GetOwnerExpression(alias), pg.QuoteLiteral(check.Tenant))})
+		}
+	}
+	return check.checkSelections(ctx, selections)
+}

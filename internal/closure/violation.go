@@ -1,0 +1,185 @@
+package closure
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+const (
+	maxSampleCount = 3
+	maxSampleBytes = 200
+	// maxListedViolations bounds the text of Summarize.
+	maxListedViolations = 10
+)
+
+// Violation describes the rows that break the invariant in one way, through one reference.
+type Violation struct {
+	Description string
+	// Remedy has the lines of the tenancy file that would resolve the violation.
+	Remedy string
+}
+
+// Summarize returns violations as the text of one message.
+func Summarize(violations []Violation) string {
+	var lines []string
+	for _, violation := range violations[:min(len(violations), maxListedViolations)] {
+		lines = append(lines, violation.Description+"\n  remedy: "+violation.Remedy)
+	}
+	if omittedCount := len(violations) - len(lines); omittedCount > 0 {
+		lines = append(lines, fmt.Sprintf("and %d more", omittedCount))
+	}
+	return strings.Join(lines, "\n")
+}
+
+func describeContradictions(contradictions []tenancy.Contradiction) []Violation {
+	violations := make([]Violation, len(contradictions))
+	for index, contradiction := range contradictions {
+		violations[index] = Violation(contradiction)
+	}
+	return violations
+}
+
+// cause is a way to break the invariant.
+type cause int
+
+const (
+	// The referenced row has no tenant, and the target lacks it or has other content.
+	causeMissing cause = iota
+	causeDifferent
+	// The referenced row belongs to another tenant.
+	causeOtherTenant
+	// The source has no row with the referenced key, and the target has one.
+	causeCaptured
+	// A row that stays references a row of the tenant.
+	causeUnownedReferrer
+	causeOtherTenantReferrer
+)
+
+// finding accumulates one Violation.
+type finding struct {
+	reference        *tenancy.Reference
+	cause            cause
+	count            int64
+	samples          []string
+	differentColumns []tenancy.Column
+}
+
+// findings is safe for concurrent use.
+type findings struct {
+	mutex sync.Mutex
+	all   []*finding
+}
+
+func (findings *findings) add(added finding) {
+	findings.mutex.Lock()
+	defer findings.mutex.Unlock()
+	index := slices.IndexFunc(findings.all, func(other *finding) bool { return other.reference == added.reference && other.cause == added.cause })
+	if index < 0 {
+		index, findings.all = len(findings.all), append(findings.all, &finding{reference: added.reference, cause: added.cause})
+	}
+	current := findings.all[index]
+	current.count += added.count
+	for _, sample := range added.samples {
+		if len(current.samples) < maxSampleCount && !slices.Contains(current.samples, sample) {
+			current.samples = append(current.samples, sample)
+		}
+	}
+	for _, column := range added.differentColumns {
+		if !slices.Contains(current.differentColumns, column) {
+			current.differentColumns = append(current.differentColumns, column)
+		}
+	}
+}
+
+func (findings *findings) addKey(reference *tenancy.Reference, cause cause, key externalKey, differentColumns []tenancy.Column) {
+	sample := formatSample(reference.ParentColumns, strings.Join(key.sourceValues, ", "), key.owner)
+	findings.add(finding{reference: reference, cause: cause, count: 1, samples: []string{sample}, differentColumns: differentColumns})
+}
+
+// addReferrers records the result of a query of Referrers.listStatements.
+func (findings *findings) addReferrers(reference *tenancy.Reference, rows []resultRow) {
+	for _, row := range rows {
+		added := finding{reference: reference, cause: causeOtherTenantReferrer}
+		if row[0] == nil {
+			added.cause = causeUnownedReferrer
+		}
+		added.count, _ = strconv.ParseInt(string(row[1]), 10, 64) // It is the server's count(*).
+		for _, values := range row[2:] {
+			added.samples = append(added.samples, formatSample(listSampleColumns(reference), string(values), string(row[0])))
+		}
+		findings.add(added)
+	}
+}
+
+func formatSample(columns []tenancy.Column, values, owner string) string {
+	sample := fmt.Sprintf("(%s)=(%s)", joinNames(columns), values[:min(len(values), maxSampleBytes)])
+	if owner != "" {
+		sample += " of tenant " + owner
+	}
+	return strings.ToValidUTF8(sample, "?")
+}
+
+func joinNames(columns []tenancy.Column) string {
+	return transfer.JoinColumns(columns, func(column tenancy.Column) string { return column.Name })
+}
+
+func (findings *findings) listViolations(source, target domain.CellName) (violations []Violation) {
+	for _, current := range findings.all {
+		problem, remedy := current.describe(source, target)
+		description := fmt.Sprintf("%s: %s, such as %s", current.reference, problem, strings.Join(current.samples, ", "))
+		violations = append(violations, Violation{Description: description, Remedy: remedy + "; or " + current.describeException()})
+	}
+	slices.SortFunc(violations, func(left, right Violation) int { return cmp.Compare(left.Description, right.Description) })
+	return violations
+}
+
+func (current *finding) describe(source, target domain.CellName) (problem, remedy string) {
+	reference, rows := current.reference, fmt.Sprintf("%d rows", current.count)
+	if current.count == 1 {
+		rows = "1 row"
+	}
+	switch current.cause {
+	case causeMissing:
+		remedy = fmt.Sprintf("insert the rows into %s on cell %s", reference.Parent.Name, target)
+		if reference.Parent.Kind != tenancy.KindOwned {
+			remedy += ", or mark the table `shared` so that moves copy them"
+		}
+		return fmt.Sprintf("the tenant references %s missing on cell %s", rows, target), remedy
+	case causeDifferent:
+		return fmt.Sprintf("the tenant references %s with another %s on cell %s", rows, joinNames(current.differentColumns), target),
+			fmt.Sprintf("make the rows of %s equal on both cells", reference.Parent.Name)
+	case causeOtherTenant:
+		return fmt.Sprintf("the tenant references %s of other tenants, which the move leaves on cell %s", rows, source), "clear the references, or correct the rules of the two tables"
+	case causeCaptured:
+		return fmt.Sprintf("the tenant references %s missing on cell %s, whose keys name unrelated rows on cell %s", rows, source, target), "clear the references"
+	case causeUnownedReferrer:
+		remedy = "delete the rows or clear their references"
+		if rule := reference.FormatFallbackRule(); rule != "" {
+			remedy = "to move the rows with the tenant, write under tables: `" + rule + "`; or " + remedy
+		}
+		return fmt.Sprintf("the tenant's rows are referenced by %s with no tenant, which a purge leaves on cell %s", rows, source), remedy
+	default:
+		return fmt.Sprintf("the tenant's rows are referenced by %s of other tenants, which a purge leaves on cell %s", rows, source), "clear the references, or correct the rules of the two tables"
+	}
+}
+
+func (current *finding) describeException() string {
+	reference := current.reference
+	if current.cause == causeDifferent {
+		equalColumns := slices.DeleteFunc(slices.Clone(reference.ComparedColumns), func(column tenancy.Column) bool { return slices.Contains(current.differentColumns, column) })
+		return "if the rows mean the same although these columns differ, add under references: `" + reference.FormatCompareEntry(equalColumns) + "`"
+	}
+	consequence := "dangle or name another row"
+	if reference.ForeignKey != nil {
+		consequence = "violate its foreign key"
+	}
+	return fmt.Sprintf("if the reference may %s, add under references: `%s`", consequence, reference.FormatEntry("dangling: true"))
+}

@@ -1,0 +1,128 @@
+package replicate
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cellshift/cellshift/internal/closure"
+	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/remap"
+)
+
+const (
+	// maxClosureWait is how long the round loop waits for a scan. A slower scan continues beside the rounds.
+	maxClosureWait = time.Second
+	// closureReuseFactor times its duration is how long the result of a slow scan is reused. A quick one precedes every attempt.
+	closureReuseFactor = 4
+	// minClosureValidity exceeds the time between two evaluations of cutoverGates.
+	minClosureValidity = 10 * time.Second
+)
+
+// closureGate keeps a cutover from breaking a reference. A scan covers the rows as of its start, and from then on
+// every round, including the final one, checks the keys that it applies. Only the round loop uses the fields below the channels.
+type closureGate struct {
+	checker  *closure.Checker
+	requests chan struct{}
+	results  chan *closureScan
+
+	isScanning bool
+	latest     *closureScan
+	// roundViolation is what a round has found since the latest scan began.
+	roundViolation *waitReason
+}
+
+// closureScan is the result of closure.Checker.CheckTenant.
+type closureScan struct {
+	violation *waitReason
+	endedAt   time.Time
+	duration  time.Duration
+}
+
+var closureScanWait = newWaitReason("the check of the tenant's references")
+
+func (run *run) newClosureGate(mapping *remap.Mapping) *closureGate {
+	return &closureGate{requests: make(chan struct{}, 1), results: make(chan *closureScan, 1), checker: &closure.Checker{
+		Tenant: run.Lease.Tenant, Mapping: mapping, Limiter: run.throttle.RunRead,
+		Source: closure.Cell{Name: run.source.Name, Schema: run.source.Catalog.Schema, Pool: run.source.Reads},
+		Target: closure.Cell{Name: run.target.Name, Schema: run.target.Catalog.Schema, Pool: run.target.Reads},
+	}}
+}
+
+func describeViolations(violations []closure.Violation) *waitReason {
+	if len(violations) == 0 {
+		return nil
+	}
+	return newWaitReason("the operator to resolve references that the cutover would break: %s", closure.Summarize(violations))
+}
+
+// serveScans runs the scans that checkClosure requests.
+func (gate *closureGate) serveScans(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-gate.requests:
+		}
+		start := time.Now()
+		violations, err := gate.checker.CheckTenant(ctx)
+		if err != nil {
+			return err
+		}
+		gate.results <- &closureScan{violation: describeViolations(violations), endedAt: time.Now(), duration: time.Since(start)}
+	}
+}
+
+// checkClosure is a cutover gate.
+func (run *run) checkClosure(ctx context.Context) (*waitReason, error) {
+	gate := run.closure
+	if !gate.isScanning {
+		if latest := gate.latest; latest != nil && gate.roundViolation == nil && latest.duration > maxClosureWait && time.Since(latest.endedAt) < closureReuseFactor*latest.duration {
+			return latest.violation, nil
+		}
+		gate.isScanning, gate.roundViolation = true, nil
+		gate.requests <- struct{}{}
+	}
+	select {
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	case <-time.After(maxClosureWait):
+		if gate.latest != nil && gate.latest.violation != nil {
+			return gate.latest.violation, nil
+		}
+		return closureScanWait, nil
+	case gate.latest = <-gate.results:
+		gate.isScanning = false
+	}
+	switch latest := gate.latest; {
+	case latest.violation != nil:
+		return latest.violation, nil
+	case time.Since(latest.endedAt) > max(minClosureValidity, closureReuseFactor*latest.duration):
+		return closureScanWait, nil
+	}
+	return gate.roundViolation, nil
+}
+
+// replaceKeys applies keys, and once a scan has begun checks their references meanwhile, on other connections.
+func (run *run) replaceKeys(ctx context.Context, snapshot pg.SnapshotID, keys map[*transfer.Table][]changelog.Key) error {
+	gate := run.closure
+	if !gate.isScanning && gate.latest == nil || gate.roundViolation != nil {
+		return run.applier.ReplaceKeys(ctx, snapshot, keys)
+	}
+	// ReplaceKeys sorts the slices in place.
+	checked := map[*transfer.Table][]changelog.Key{}
+	for table, tableKeys := range keys {
+		checked[table] = append(checked[table], tableKeys...)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return run.applier.ReplaceKeys(ctx, snapshot, keys) })
+	group.Go(func() error {
+		violations, err := gate.checker.CheckChanges(ctx, snapshot, checked)
+		gate.roundViolation = describeViolations(violations)
+		return err
+	})
+	return group.Wait()
+}

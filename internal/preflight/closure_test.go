@@ -1,0 +1,106 @@
+package preflight
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+const (
+	rolesDDL    = `CREATE TABLE roles (id int PRIMARY KEY, name text, seeded_at timestamptz DEFAULT clock_timestamp()); CREATE TABLE members (org int, role int REFERENCES roles)`
+	lettersDDL  = `CREATE TABLE letters (id int PRIMARY KEY, org int);`
+	profilesDDL = `CREATE TABLE profiles (id int PRIMARY KEY, org int, name text); CREATE TABLE seats (id int PRIMARY KEY, org int, profile int);`
+	seatsEntry  = "- {from: seats, column: profile, to: profiles}"
+)
+
+// closureScenario has at most one violation.
+type closureScenario struct {
+	scenario
+	references, expected string
+}
+
+var closureScenarios = map[string]closureScenario{
+	"reference rows in another order": {scenario{ddl: rolesDDL, rules: "roles: reference",
+		sourceSQL: `INSERT INTO roles VALUES (1, 'viewer', NULL), (2, 'admin', NULL); INSERT INTO members VALUES (1, 1), (2, 2)`,
+		targetSQL: `INSERT INTO roles VALUES (1, 'admin', NULL), (2, 'viewer', NULL)`}, "", "references 1 row with another name on cell cell-2, such as (id)=(1)"},
+	"reference rows seeded at another time": {scenario{ddl: rolesDDL + `; INSERT INTO roles VALUES (1, 'viewer')`, rules: "roles: reference",
+		sourceSQL: `INSERT INTO members VALUES (1, 1)`}, "", "with another seeded_at"},
+	"unreferenced rows differ": {scenario{ddl: rolesDDL + `; INSERT INTO roles VALUES (1, 'viewer', NULL), (2, 'admin', now())`, rules: "roles: reference",
+		sourceSQL: `INSERT INTO members VALUES (1, 1), (1, NULL), (2, 2)`}, "", ""},
+	"local row is missing": {scenario{ddl: rolesDDL, rules: "roles: local",
+		sourceSQL: `INSERT INTO roles VALUES (1); INSERT INTO members VALUES (1, 1)`}, "", "references 1 row missing on cell cell-2"},
+	"synchronized rows differ": {scenario{ddl: rolesDDL, rules: "roles: {kind: shared, synchronized: true}",
+		sourceSQL: `INSERT INTO roles VALUES (1, 'viewer', NULL), (2, 'absent', NULL); INSERT INTO members VALUES (1, 1), (1, 2)`,
+		targetSQL: `INSERT INTO roles VALUES (1, 'admin', NULL)`}, "", "references 1 row with another name"},
+	"copied shared row references a neighbour": {scenario{rules: "roles: {kind: shared, immutable: true}",
+		ddl:       lettersDDL + `CREATE TABLE roles (id int PRIMARY KEY, base int REFERENCES roles, letter int REFERENCES letters); CREATE TABLE members (org int, role int REFERENCES roles)`,
+		sourceSQL: `INSERT INTO letters VALUES (5, 2); INSERT INTO roles VALUES (1, 2, NULL), (2, 3, NULL), (3, 1, 5); INSERT INTO members VALUES (1, 1)`}, "", "such as (id)=(5) of tenant 2"},
+	"built-in row is equal": {scenario{ddl: profilesDDL + `INSERT INTO profiles VALUES (1, NULL, 'built-in')`, sourceSQL: `INSERT INTO seats VALUES (1, 1, 1)`}, seatsEntry, ""},
+	"built-in row is missing": {scenario{ddl: profilesDDL, sourceSQL: `INSERT INTO profiles VALUES (1, NULL, 'built-in'); INSERT INTO seats VALUES (1, 1, 1)`},
+		seatsEntry, "references 1 row missing on cell cell-2"},
+	"reference to a neighbour": {scenario{ddl: profilesDDL, sourceSQL: `INSERT INTO profiles VALUES (1, 2), (2, 1); INSERT INTO seats VALUES (1, 1, 1), (2, 1, 2)`},
+		seatsEntry, "references 1 row of other tenants, which the move leaves on cell cell-1, such as (id)=(1) of tenant 2"},
+	"reference from a neighbour": {scenario{ddl: profilesDDL, sourceSQL: `INSERT INTO profiles VALUES (1, 1); INSERT INTO seats VALUES (7, 2, 1), (8, 1, 1)`},
+		seatsEntry, "referenced by 1 row of other tenants, which a purge leaves on cell cell-1, such as (id, profile)=(7, 1) of tenant 2"},
+	"dangling on both cells": {scenario{ddl: profilesDDL, sourceSQL: `INSERT INTO seats VALUES (1, 1, 4)`}, seatsEntry, ""},
+	"dangling key names a stranger's row": {scenario{ddl: profilesDDL, sourceSQL: `INSERT INTO seats VALUES (1, 1, 4)`, targetSQL: `INSERT INTO profiles VALUES (4, 9)`},
+		seatsEntry, "whose keys name unrelated rows on cell cell-2"},
+	"polymorphic text key": {scenario{ddl: lettersDDL + `CREATE TABLE "Pins" (org int, "Type" text, target text)`,
+		sourceSQL: `INSERT INTO letters VALUES (1, 2), (2, 2); INSERT INTO "Pins" VALUES (1, 'null', '1'), (1, 'Other', '2'), (1, 'null', 'x')`},
+		`- {from: '"Pins"', column: target, to: letters, when: {'"Type"': ['null', null]}}`, "references 1 row of other tenants"},
+	"composite key": {scenario{ddl: `CREATE TABLE rates (region text, day date, rate numeric, UNIQUE (day, region)); CREATE TABLE fees (org int, region text, day date)`, rules: "rates: reference",
+		sourceSQL: `INSERT INTO rates VALUES ('e"u', '2020-01-01', 1), ('us', '2020-01-01', 1); INSERT INTO fees SELECT 1, region, day FROM rates`,
+		targetSQL: `INSERT INTO rates VALUES ('e"u', '2020-01-01', 2), ('us', '2020-01-01', 1)`},
+		"- {from: fees, column: [region, day], to: rates, key: [region, day]}", `with another rate on cell cell-2, such as (region, day)=(e"u, 2020-01-01)`},
+	"child with a NULL owner": {scenario{ddl: lettersDDL + `CREATE TABLE lines (id int PRIMARY KEY, org int, letter int REFERENCES letters)`,
+		sourceSQL: `INSERT INTO letters VALUES (1, 1); INSERT INTO lines VALUES (1, 1, 1), (2, NULL, 1), (3, NULL, 1)`}, "", "referenced by 2 rows with no tenant"},
+	"local child": {scenario{ddl: lettersDDL + `CREATE TABLE trail (letter int REFERENCES letters)`, rules: "trail: local",
+		sourceSQL: `INSERT INTO letters VALUES (1, 1); INSERT INTO trail VALUES (1)`}, "", "referenced by 1 row with no tenant"},
+	"parent rule contradicts a foreign key": {scenario{ddl: lettersDDL + `CREATE TABLE binders (id int PRIMARY KEY, org int); CREATE TABLE stamps (letter int REFERENCES letters)`,
+		rules: "stamps: {parent: {column: letter, table: binders}}"}, "", "reads column letter as public.binders.id, which contradicts foreign key stamps_letter_fkey"},
+	"column rule contradicts a foreign key": {scenario{ddl: lettersDDL + `CREATE TABLE stamps (letter int REFERENCES letters)`,
+		rules: "stamps: {column: letter}"}, "", "reads column letter as public.orgs.id"},
+	"rule skips a one-to-one table": {scenario{rules: "details: {parent: {column: letter, table: letters}}, stamps: {parent: {column: letter, table: letters}}",
+		ddl: lettersDDL + `CREATE TABLE details (letter int PRIMARY KEY); CREATE TABLE stamps (letter int REFERENCES details);
+			CREATE TABLE settings (org int PRIMARY KEY); CREATE TABLE options (org int REFERENCES settings)`}, "", ""},
+}
+
+var suggestedLinePattern = regexp.MustCompile("(tables|references): `([^`]+)`")
+
+// TestClosureViolations also requires that each line which a remedy prints makes the checks pass.
+func TestClosureViolations(t *testing.T) {
+	t.Parallel()
+	for name, test := range closureScenarios {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			request := test.createRequest(t)
+			applyFile := func(rules, references string) {
+				config, err := tenancy.Parse([]byte("root: {table: orgs, key: id}\ndefault_columns: [org]\ntables: {" + rules + "}\nreferences:\n" + references))
+				require.NoError(t, err)
+				request.SourceSchema, request.TargetSchema = installFence(t, config, request.SourceName, request.Source), installFence(t, config, request.TargetName, request.Target)
+			}
+			applyFile(test.rules, test.references)
+			plan := runPlan(t, request)
+			if test.expected == "" {
+				requireBlockers(t, plan)
+				return
+			}
+			requireBlockers(t, plan, test.expected)
+			remedy := plan.Problems[len(plan.Problems)-1].Remedy
+			lines := suggestedLinePattern.FindAllStringSubmatch(remedy, -1)
+			require.NotEmpty(t, lines, remedy)
+			for _, line := range lines {
+				if line[1] == "references" {
+					applyFile(test.rules, strings.Join([]string{test.references, line[2]}, "\n"))
+				} else {
+					applyFile(line[2], test.references)
+				}
+				requireBlockers(t, runPlan(t, request))
+			}
+		})
+	}
+}

@@ -1,0 +1,116 @@
+package tenancy
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// IsOwnerPreserving reports whether the rules alone give both rows of the reference the same owner.
+func (reference *Reference) IsOwnerPreserving() bool {
+	child, parent := reference.Child.getOnlyAlternative(), reference.Parent.getOnlyAlternative()
+	switch {
+	case child == nil:
+		return false
+	case child.link != nil && child.link == reference.Link:
+		return true
+	case parent == nil || (child.link == nil) != (parent.link == nil) || child.link != nil && child.link.getParentKey() != parent.link.getParentKey():
+		return false
+	}
+	// Both tables hold the same tenant key, or name the same parent, in columns that the reference pairs.
+	index := slices.Index(reference.Columns, child.column)
+	return index >= 0 && reference.ParentColumns[index] == parent.column
+}
+
+// getOnlyAlternative returns the table's rule if that is one unconditional column or parent, and otherwise nil.
+func (table *Table) getOnlyAlternative() *alternative {
+	if len(table.alternatives) != 1 || len(table.alternatives[0].conditions) > 0 {
+		return nil
+	}
+	return table.alternatives[0]
+}
+
+// PassesOwnerToChild reports whether a row always has the owner of the owned row that it references.
+func (reference *Reference) PassesOwnerToChild() bool {
+	index := slices.IndexFunc(reference.Child.alternatives, func(candidate *alternative) bool { return candidate.link != nil && candidate.link == reference.Link })
+	return reference.IsOwnerPreserving() || index >= 0 && len(reference.Child.listPrecedingAlternatives(index)) == 0
+}
+
+// FormatEntry returns the reference as an item of `references`, with further YAML fields.
+func (reference *Reference) FormatEntry(extraFields ...string) string {
+	fields := []string{"from: " + formatScalar(reference.Child.Name.String()), "column: " + formatColumnList(reference.Columns), "to: " + formatScalar(reference.Parent.Name.String())}
+	if !reference.Parent.isPrimaryKey(reference.ParentColumns) {
+		fields = append(fields, "key: "+formatColumnList(reference.ParentColumns))
+	}
+	return "- {" + strings.Join(slices.Concat(fields, reference.conditions.formatFields(), extraFields), ", ") + "}"
+}
+
+// FormatCompareEntry returns the item of `references` that compares only columns.
+func (reference *Reference) FormatCompareEntry(columns []Column) string {
+	return reference.FormatEntry("compare: [" + strings.Join(mapSlice(getColumnNames(columns), formatColumn), ", ") + "]")
+}
+
+// FormatFallbackRule returns an entry of `tables` under which the child rows that have no owner
+// belong to the owner of the row that they reference. It returns "" if a parent rule cannot express that.
+func (reference *Reference) FormatFallbackRule() string {
+	child := reference.Child
+	if len(reference.Columns) != 1 || reference.Link != nil || child.Kind != KindLocal && len(child.alternatives) == 0 {
+		return ""
+	}
+	return child.formatRule(append(slices.Clone(child.alternatives), reference.createAlternative()))
+}
+
+// createAlternative returns a parent rule that follows a reference of one column.
+func (reference *Reference) createAlternative() *alternative {
+	return &alternative{column: reference.Columns[0], conditions: reference.conditions, link: &ParentLink{Parent: reference.Parent, ParentColumn: reference.ParentColumns[0]}}
+}
+
+// formatRule returns an entry of `tables` with alternatives.
+func (table *Table) formatRule(alternatives []*alternative) string {
+	rule := alternatives[0].formatFields()
+	if len(alternatives) > 1 {
+		rule = "any_of: [{" + strings.Join(mapSlice(alternatives, (*alternative).formatFields), "}, {") + "}]"
+	}
+	if table.Remap {
+		rule += ", remap: true"
+	}
+	return fmt.Sprintf("%s: {%s}", formatScalar(table.Name.String()), rule)
+}
+
+func (alternative *alternative) formatFields() string {
+	field := "column: " + formatColumn(alternative.column.Name)
+	if link := alternative.link; link != nil {
+		field += ", table: " + formatScalar(link.Parent.Name.String())
+		if !link.Parent.isPrimaryKey([]Column{link.ParentColumn}) {
+			field += ", key: " + formatColumn(link.ParentColumn.Name)
+		}
+		field = "parent: {" + field + "}"
+	}
+	return strings.Join(append([]string{field}, alternative.conditions.formatFields()...), ", ")
+}
+
+// formatFields returns the `when` field, or nothing.
+func (conditions conditions) formatFields() []string {
+	if len(conditions) == 0 {
+		return nil
+	}
+	return []string{"when: {" + strings.Join(mapSlice(conditions, func(condition condition) string {
+		values := mapSlice(condition.values, formatScalar)
+		if condition.matchesNull {
+			values = append(values, "null")
+		}
+		return formatColumn(condition.column.Name) + ": [" + strings.Join(values, ", ") + "]"
+	}), ", ") + "}"}
+}
+
+func formatColumnList(columns []Column) string {
+	names := strings.Join(mapSlice(getColumnNames(columns), formatColumn), ", ")
+	if len(columns) == 1 {
+		return names
+	}
+	return "[" + names + "]"
+}
+
+func (table *Table) isPrimaryKey(columns []Column) bool {
+	return slices.Equal(table.Key, columns) && slices.ContainsFunc(table.UniqueIndexes, func(index UniqueIndex) bool { return index.Primary })
+}

@@ -1,0 +1,115 @@
+package move_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/failpoint"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/test/testcluster"
+)
+
+// startReferenceCluster has tenants 1 and 2 on cell 1, each with one letter and one line.
+func startReferenceCluster(t *testing.T) *testcluster.Cluster {
+	t.Helper()
+	cluster := testcluster.Start(t, testcluster.WithSingleNodes())
+	cluster.ExecOnCells(`CREATE TABLE firms (id int PRIMARY KEY);
+		CREATE TABLE roles (id int PRIMARY KEY, name text); INSERT INTO roles VALUES (1, 'viewer');
+		CREATE TABLE letters (id int PRIMARY KEY, firm_id int, role_id int REFERENCES roles);
+		CREATE TABLE lines (id int PRIMARY KEY, firm_id int, letter_id int REFERENCES letters)`)
+	pgtest.Exec(t, cluster.GetAppDSN(1), `INSERT INTO firms VALUES (1), (2); INSERT INTO letters VALUES (1, 1, 1), (2, 2, 1); INSERT INTO lines VALUES (1, 1, 1), (2, 2, 2)`)
+	cluster.RegisterCells("root: {table: firms, key: id}\ndefault_columns: [firm_id]\ntables: {roles: reference}")
+	return cluster
+}
+
+// requestWithoutWaiting runs a subcommand of `move` that cannot finish yet.
+func requestWithoutWaiting(t *testing.T, cluster *testcluster.Cluster, subcommand string) {
+	t.Helper()
+	require.NotZero(t, cluster.Run("move", subcommand, tenant, "--timeout", "1ms").ExitCode)
+}
+
+// waitForRefusal fails if the tenant moves instead.
+func waitForRefusal(t *testing.T, cluster *testcluster.Cluster, expected string) {
+	t.Helper()
+	cluster.WaitForMove(tenant, func(move *cellshiftv1.Move) bool {
+		require.Less(t, move.GetPhase(), cellshiftv1.Phase_PHASE_MOVED, move.GetError())
+		waitingFor := move.GetProgress().GetWaitingFor()
+		return strings.HasPrefix(waitingFor, "the operator to resolve") && strings.Contains(waitingFor, expected)
+	})
+}
+
+func TestCutoverAndRevertWaitForBrokenReferences(t *testing.T) {
+	t.Parallel()
+	cluster := startReferenceCluster(t)
+	source, target := cluster.GetAppDSN(1), cluster.GetAppDSN(2)
+	cluster.MustRun("move", "start", tenant, "--to", "cell-2", "--cutover", "manual")
+	cluster.WaitForPhase(tenant, cellshiftv1.Phase_PHASE_READY)
+
+	// Neither of these changes is logged for the tenant.
+	pgtest.Exec(t, source, `INSERT INTO lines VALUES (3, 2, 1)`)
+	requestWithoutWaiting(t, cluster, "cutover")
+	waitForRefusal(t, cluster, "(id, letter_id)=(3, 1) of tenant 2")
+	pgtest.Exec(t, target, `UPDATE roles SET name = 'admin'`)
+	pgtest.Exec(t, source, `DELETE FROM lines WHERE id = 3`)
+	waitForRefusal(t, cluster, "with another name on cell cell-2")
+
+	// These commit after the scan, so only the final round can find them.
+	const beforeFreeze = failpoint.Name("cutover/before-freeze")
+	repair := func() { pgtest.Exec(t, target, `UPDATE roles SET name = 'viewer'`) }
+	for _, late := range []struct{ change, expected, undo string }{
+		{`INSERT INTO lines VALUES (4, 1, 2)`, "(id)=(2) of tenant 2", `DELETE FROM lines WHERE id = 4`},
+		{`UPDATE letters SET firm_id = 2 WHERE id = 1`, "(id)=(1) of tenant 2", `UPDATE letters SET firm_id = 1 WHERE id = 1`},
+	} {
+		conn := pgtest.Connect(t, source)
+		cluster.ArmFailpoint("mover-1", beforeFreeze, "sleep=500ms")
+		repair()
+		cluster.WaitForFailpoint(beforeFreeze)
+		_, err := conn.Exec(t.Context(), late.change)
+		require.NoError(t, err)
+		waitForRefusal(t, cluster, late.expected)
+		repair = func() { pgtest.Exec(t, source, late.undo) }
+	}
+	repair()
+	cluster.WaitForPhase(tenant, cellshiftv1.Phase_PHASE_MOVED)
+
+	pgtest.Exec(t, target, `INSERT INTO roles VALUES (2, 'new'); UPDATE letters SET role_id = 2`)
+	requestWithoutWaiting(t, cluster, "revert")
+	waitForRefusal(t, cluster, "1 row missing on cell cell-1")
+	pgtest.Exec(t, source, `INSERT INTO roles VALUES (2, 'new')`)
+	cluster.WaitForPhase(tenant, cellshiftv1.Phase_PHASE_MOVED)
+	require.Equal(t, "cell-1", cluster.GetRoute(tenant).GetCell())
+}
+
+func TestPurgeKeepsReferencedRows(t *testing.T) {
+	t.Parallel()
+	cluster := startReferenceCluster(t)
+	source := cluster.GetAppDSN(1)
+	countRows := func(query string) int { return pgtest.QueryValue[int](t, source, "SELECT count(*) FROM "+query) }
+	cluster.MustRun("move", "start", tenant, "--to", "cell-2", "--wait")
+
+	pgtest.Exec(t, source, `INSERT INTO lines VALUES (3, NULL, 1)`)
+	require.Contains(t, cluster.Run("move", "purge", tenant).Stderr, "referenced by 1 row with no tenant")
+	require.Equal(t, 3, countRows("firms, letters WHERE firms.id = 1")+countRows("lines WHERE firm_id = 1"), "a refused purge deletes nothing")
+	pgtest.Exec(t, source, `DELETE FROM lines WHERE id = 3`)
+
+	// The purge's first search cannot see this reference, whose transaction commits while the DELETE waits for its lock.
+	transaction, err := pgtest.Connect(t, source).Begin(t.Context())
+	require.NoError(t, err)
+	const beforeDelete = failpoint.Name("cleanup/before-delete")
+	cluster.ArmFailpoint("mover-1", beforeDelete, "sleep=500ms")
+	requestWithoutWaiting(t, cluster, "purge")
+	cluster.WaitForFailpoint(beforeDelete)
+	_, err = transaction.Exec(t.Context(), `INSERT INTO lines VALUES (4, 2, 1)`)
+	require.NoError(t, err)
+	cluster.WaitForMove(tenant, func(*cellshiftv1.Move) bool { return countRows("pg_locks WHERE NOT granted") > 0 })
+	require.NoError(t, transaction.Commit(t.Context()))
+	require.Contains(t, cluster.WaitForPhase(tenant, cellshiftv1.Phase_PHASE_MOVED).GetError(), "(id, letter_id)=(4, 1) of tenant 2")
+	require.Zero(t, countRows("lines WHERE letter_id NOT IN (SELECT id FROM letters)"))
+
+	pgtest.Exec(t, source, `DELETE FROM lines WHERE id = 4`)
+	cluster.MustRun("move", "purge", tenant)
+	require.Zero(t, countRows("letters WHERE firm_id = 1")+countRows("lines WHERE firm_id = 1"))
+}
