@@ -5,7 +5,6 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
@@ -31,55 +30,32 @@ type referenceGraph map[columnReference][]referencingColumn
 
 func buildReferenceGraph(schema *tenancy.Schema) referenceGraph {
 	graph := referenceGraph{}
-	tablesByName := map[string][]*tenancy.Table{}
-	for _, table := range schema.Tables {
-		tablesByName[table.Name.Name] = append(tablesByName[table.Name.Name], table)
+	addReference := func(table *tenancy.Table, column tenancy.Column, parent *tenancy.Table, parentColumn tenancy.Column) {
+		key := columnReference{parent, parentColumn.Name}
+		graph[key] = append(graph[key], referencingColumn{table, column})
 	}
 	for _, table := range schema.Tables {
 		declared := map[string]bool{}
-		addReference := func(column tenancy.Column, parent *tenancy.Table, parentColumn tenancy.Column) {
-			declared[column.Name] = true
-			key := columnReference{parent, parentColumn.Name}
-			graph[key] = append(graph[key], referencingColumn{table, column})
-		}
-		for _, foreignKey := range table.ForeignKeys {
-			for index, column := range foreignKey.Columns {
-				addReference(column, foreignKey.Referenced, foreignKey.ReferencedColumns[index])
+		for _, reference := range table.References {
+			for index, column := range reference.Columns {
+				declared[column.Name] = true
+				addReference(table, column, reference.Parent, reference.ParentColumns[index])
 			}
-		}
-		for _, link := range table.Parents {
-			addReference(link.Column, link.Parent, link.ParentColumn)
 		}
 		for _, column := range table.OwnerColumns {
 			// The other owner columns are tenant columns, or the type column of a polymorphic key.
 			if !declared[column.Name] && column.GetBaseType() == "integer" {
-				addReference(column, schema.Root, schema.RootKey)
+				addReference(table, column, schema.Root, schema.RootKey)
 			}
 		}
-		for _, column := range table.Columns {
-			if declared[column.Name] {
-				continue
-			}
-			for _, parentName := range guessParentNames(column.Name) {
-				for _, parent := range tablesByName[parentName] {
-					if len(parent.Key) == 1 {
-						addReference(column, parent, parent.Key[0])
-					}
-				}
-			}
+	}
+	// A wrong guess only makes the shares smaller, whereas a missed int4 reference would make inserts fail.
+	for _, undeclared := range schema.ListUndeclaredColumns() {
+		for _, parent := range undeclared.Candidates {
+			addReference(undeclared.Table, undeclared.Column, parent, parent.Key[0])
 		}
 	}
 	return graph
-}
-
-// guessParentNames applies the convention that project_id references projects. A wrong guess
-// only makes the shares smaller, whereas a missed int4 reference would make inserts fail.
-func guessParentNames(columnName string) []string {
-	stem, isID := strings.CutSuffix(columnName, "_id")
-	if !isID {
-		return nil
-	}
-	return []string{stem, stem + "s", stem + "es", strings.TrimSuffix(stem, "y") + "ies"}
 }
 
 // getTypeLimit returns the largest value of the column's type, and whether it is an integer type.

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -78,12 +80,7 @@ func TestClosureViolations(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			request := test.createRequest(t)
-			applyFile := func(rules, references string) {
-				config, err := tenancy.Parse([]byte("root: {table: orgs, key: id}\ndefault_columns: [org]\ntables: {" + rules + "}\nreferences:\n" + references))
-				require.NoError(t, err)
-				request.SourceSchema, request.TargetSchema = installFence(t, config, request.SourceName, request.Source), installFence(t, config, request.TargetName, request.Target)
-			}
-			applyFile(test.rules, test.references)
+			request.applyFile(t, test.rules, test.references)
 			plan := runPlan(t, request)
 			if test.expected == "" {
 				requireBlockers(t, plan)
@@ -95,12 +92,44 @@ func TestClosureViolations(t *testing.T) {
 			require.NotEmpty(t, lines, remedy)
 			for _, line := range lines {
 				if line[1] == "references" {
-					applyFile(test.rules, strings.Join([]string{test.references, line[2]}, "\n"))
+					request.applyFile(t, test.rules, strings.Join([]string{test.references, line[2]}, "\n"))
 				} else {
-					applyFile(line[2], test.references)
+					request.applyFile(t, line[2], test.references)
 				}
 				requireBlockers(t, runPlan(t, request))
 			}
 		})
 	}
+}
+
+func (request *testRequest) applyFile(t *testing.T, rules, references string) {
+	config, err := tenancy.Parse([]byte("root: {table: orgs, key: id}\ndefault_columns: [org]\ntables: {" + rules + "}\nreferences:\n" + references))
+	require.NoError(t, err)
+	request.SourceSchema, request.TargetSchema = installFence(t, config, request.SourceName, request.Source), installFence(t, config, request.TargetName, request.Target)
+}
+
+func TestRemapRequiresDeclaredReferences(t *testing.T) {
+	t.Parallel()
+	const rules = "labels: {remap: true}, plans: reference"
+	request := scenario{rules: rules,
+		ddl: `CREATE TABLE labels (label_id int PRIMARY KEY, org int); CREATE TABLE plans (id int PRIMARY KEY);
+			CREATE TABLE pins (org int, "labelId" int, label_ids int[], invoice_id bigint, plan_id int, request_id uuid, valid boolean)`,
+		sourceSQL: `INSERT INTO labels VALUES (1, 1), (2, NULL); INSERT INTO pins VALUES (1, 1)`, targetSQL: `INSERT INTO labels VALUES (1, 9), (2, NULL)`,
+	}.createRequest(t)
+	request.OnCollision = cellshiftv1.CollisionPolicy_COLLISION_POLICY_REMAP
+	plan := runPlan(t, request)
+	requireBlockers(t, plan, "column labelId", "column label_ids", "column invoice_id")
+	references := ""
+	for _, found := range plan.Problems {
+		if found.Blocking {
+			references += suggestedLinePattern.FindStringSubmatch(found.Remedy)[2] + "\n"
+		}
+	}
+	require.Contains(t, references, "to: public.labels")
+	request.applyFile(t, rules, references)
+	requireBlockers(t, runPlan(t, request))
+
+	// The reference is shifted, and the built-in row, which does not move, is not.
+	pgtest.Exec(t, request.Source, `INSERT INTO pins VALUES (1, 2)`)
+	requireBlockers(t, runPlan(t, request), "references 1 row missing on cell cell-2, such as (label_id)=(2)")
 }

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/remap"
+	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 // checkRemap plans the mapping, so that the conflict checks compare the keys that the target would get.
@@ -21,13 +23,40 @@ func (r *run) checkRemap(ctx context.Context) ([]*problem, error) {
 		return err
 	})
 	if !errors.Is(err, remap.ErrImpossible) {
-		return nil, err
+		return r.checkUndeclaredColumns(), err
 	}
 	var problems []*problem
 	for description := range strings.SplitSeq(err.Error(), "\n") {
 		problems = append(problems, newBlocker("remap", description, "run `"+r.formatMoveCommand("isolate")+"`, which keeps every ID"))
 	}
 	return problems, nil
+}
+
+// checkUndeclaredColumns refuses a shift while a moved column may hold shifted keys, by its name, and would not be shifted itself.
+// Such a value would name another tenant's row on the target.
+func (r *run) checkUndeclaredColumns() (problems []*problem) {
+	if r.mapping == nil {
+		return nil
+	}
+	for _, undeclared := range r.SourceSchema.ListUndeclaredColumns() {
+		table, column := undeclared.Table, undeclared.Column
+		index := slices.IndexFunc(undeclared.Candidates, func(parent *tenancy.Table) bool { return r.mapping.IsShifted(parent.Name, parent.Key[0]) })
+		isSuspect := index >= 0 || len(undeclared.Candidates) == 0 && undeclared.HoldsIntegers()
+		if !isSuspect || table.Kind != tenancy.KindOwned && table.Kind != tenancy.KindShared || r.mapping.IsShifted(table.Name, column) {
+			continue
+		}
+		remedy := "if it holds no key of a table, add under references: `" + undeclared.FormatEntry(nil) + "`"
+		if index < 0 {
+			remedy += "; otherwise write that table in place of none"
+		} else if entry := undeclared.FormatEntry(undeclared.Candidates[index]); entry != "" {
+			remedy = "add under references: `" + entry + "`; or " + remedy
+		} else {
+			remedy += "; otherwise run `" + r.formatMoveCommand("isolate") + "`, because values of type " + column.Type + " cannot be shifted"
+		}
+		problems = append(problems, newBlocker("remap",
+			fmt.Sprintf("column %s of table %s is named like a reference but is not declared as one, so the remap would not shift it", column.Name, table.Name), remedy))
+	}
+	return problems
 }
 
 // applyMapping makes the comparison's source keys those that the rows will have on the target.

@@ -19,19 +19,20 @@ func (id columnID) String() string { return id.table.String() + "." + id.name }
 // dependency says that a column holds values of origin, the key column of a remapped table.
 type dependency struct {
 	origin columnID
-	// link is set if the column is polymorphic or not an integer; it gives the condition and the value.
-	link  *tenancy.ParentLink
-	isKey bool
+	// reference is set if the column is polymorphic or not an integer; it gives the condition and the value.
+	reference *tenancy.Reference
+	isKey     bool
 }
 
 // edge leads from a referenced column to one that references it.
 type edge struct {
 	table  *tenancy.Table
 	column tenancy.Column
-	link   *tenancy.ParentLink
+	// reference is as in dependency.
+	reference *tenancy.Reference
 }
 
-// columnGraph holds the declared foreign keys and the parent rules of the tables that a move copies.
+// columnGraph holds the references of the tables that a move copies.
 type columnGraph struct {
 	schema      *tenancy.Schema
 	edges       map[columnID][]edge
@@ -40,26 +41,20 @@ type columnGraph struct {
 
 func newColumnGraph(schema *tenancy.Schema) columnGraph {
 	graph := columnGraph{schema, map[columnID][]edge{}, map[columnID]bool{}}
-	addEdge := func(parent *tenancy.Table, parentColumn tenancy.Column, added edge) {
-		id := columnID{parent.Name, parentColumn.Name}
-		graph.edges[id] = append(graph.edges[id], added)
-		graph.isReference[columnID{added.table.Name, added.column.Name}] = true
-	}
 	for _, table := range schema.Tables {
 		if table.Kind != tenancy.KindOwned && table.Kind != tenancy.KindShared {
 			continue
 		}
-		for _, foreignKey := range table.ForeignKeys {
-			for index, column := range foreignKey.Columns {
-				addEdge(foreignKey.Referenced, foreignKey.ReferencedColumns[index], edge{table: table, column: column})
+		for _, reference := range table.References {
+			for index, column := range reference.Columns {
+				added := edge{table: table, column: column}
+				if reference.IsConditional() || !column.IsInteger() {
+					added.reference = reference
+				}
+				parent := columnID{reference.Parent.Name, reference.ParentColumns[index].Name}
+				graph.edges[parent] = append(graph.edges[parent], added)
+				graph.isReference[columnID{table.Name, column.Name}] = true
 			}
-		}
-		for _, link := range table.Parents {
-			added := edge{table: table, column: link.Column}
-			if link.GetCondition("t") != "true" || !link.Column.IsInteger() {
-				added.link = link
-			}
-			addEdge(link.Parent, link.ParentColumn, added)
 		}
 	}
 	return graph
@@ -132,7 +127,7 @@ func (g columnGraph) buildMapping(shifts map[columnID]shift) (*Mapping, error) {
 // addDependency returns the reason why the column cannot be shifted, or "".
 func (g columnGraph) addDependency(mapping *Mapping, origin columnID, current edge) string {
 	id := columnID{current.table.Name, current.column.Name}
-	added := dependency{origin, current.link, slices.Contains(current.table.Key, current.column)}
+	added := dependency{origin, current.reference, slices.Contains(current.table.Key, current.column)}
 	switch {
 	case current.table.Kind == tenancy.KindShared:
 		return "belongs to a shared table, whose rows must be equal on all cells"
@@ -140,11 +135,11 @@ func (g columnGraph) addDependency(mapping *Mapping, origin columnID, current ed
 		return "is a generated column"
 	case slices.ContainsFunc(current.table.Key, func(column tenancy.Column) bool { return column.Generated }):
 		return "belongs to a table whose key has a generated column, which may depend on it"
-	case (current.link != nil || !current.column.IsInteger()) && (added.isKey || len(g.edges[id]) > 0):
+	case current.reference != nil && (added.isKey || len(g.edges[id]) > 0):
 		return "is a polymorphic or non-integer column that identifies its own rows; give the table a primary key without it"
 	}
 	for _, existing := range mapping.columns[id] {
-		if existing.origin != origin && (existing.link == nil || added.link == nil) {
+		if existing.origin != origin && (existing.reference == nil || added.reference == nil) {
 			return "also " + existing.origin.String()
 		}
 	}

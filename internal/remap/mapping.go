@@ -8,6 +8,7 @@ package remap
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -80,8 +81,8 @@ func (m *Mapping) GetTargetSQL(table tenancy.TableName, column tenancy.Column, a
 	var branches strings.Builder
 	for _, current := range dependencies {
 		condition, value, applied := "", original, m.shifts[current.origin]
-		if current.link != nil {
-			condition, value = "("+current.link.GetCondition(alias)+") AND ", current.link.GetParentValue(alias)
+		if reference := current.reference; reference != nil {
+			condition, value = "("+reference.GetCondition(alias)+") AND ", reference.GetParentValues(alias)[slices.Index(reference.Columns, column)]
 		}
 		fmt.Fprintf(&branches, " WHEN %s%s", condition, formatBranch(value, applied, column))
 		if current.isKey {

@@ -59,14 +59,14 @@ func TestCutoverAndRevertWaitForBrokenReferences(t *testing.T) {
 	// These commit after the scan, so only the final round can find them.
 	const beforeFreeze = failpoint.Name("cutover/before-freeze")
 	repair := func() { pgtest.Exec(t, target, `UPDATE roles SET name = 'viewer'`) }
-	for _, late := range []struct{ change, expected, undo string }{
+	for index, late := range []struct{ change, expected, undo string }{
 		{`INSERT INTO lines VALUES (4, 1, 2)`, "(id)=(2) of tenant 2", `DELETE FROM lines WHERE id = 4`},
 		{`UPDATE letters SET firm_id = 2 WHERE id = 1`, "(id)=(1) of tenant 2", `UPDATE letters SET firm_id = 1 WHERE id = 1`},
 	} {
 		conn := pgtest.Connect(t, source)
 		cluster.ArmFailpoint("mover-1", beforeFreeze, "sleep=500ms")
 		repair()
-		cluster.WaitForFailpoint(beforeFreeze)
+		cluster.WaitForMove(tenant, func(*cellshiftv1.Move) bool { return cluster.CountFailpointTriggers("mover-1", beforeFreeze) > index })
 		_, err := conn.Exec(t.Context(), late.change)
 		require.NoError(t, err)
 		waitForRefusal(t, cluster, late.expected)
@@ -75,10 +75,10 @@ func TestCutoverAndRevertWaitForBrokenReferences(t *testing.T) {
 	repair()
 	cluster.WaitForPhase(tenant, cellshiftv1.Phase_PHASE_MOVED)
 
-	pgtest.Exec(t, target, `INSERT INTO roles VALUES (2, 'new'); UPDATE letters SET role_id = 2`)
+	pgtest.Exec(t, target, `UPDATE roles SET name = 'renamed'`)
 	requestWithoutWaiting(t, cluster, "revert")
-	waitForRefusal(t, cluster, "1 row missing on cell cell-1")
-	pgtest.Exec(t, source, `INSERT INTO roles VALUES (2, 'new')`)
+	waitForRefusal(t, cluster, "with another name on cell cell-1")
+	pgtest.Exec(t, source, `UPDATE roles SET name = 'renamed'`)
 	cluster.WaitForPhase(tenant, cellshiftv1.Phase_PHASE_MOVED)
 	require.Equal(t, "cell-1", cluster.GetRoute(tenant).GetCell())
 }
