@@ -115,22 +115,29 @@ func (schema *randomSchema) getDDL() string {
 	return ddl
 }
 
+// getTenancyFile lets the parents of an any_of dangle, because the writers point them at any tenant's rows.
 func (schema *randomSchema) getTenancyFile() string {
-	file := "root: {table: organizations, key: id}\ntables:\n"
+	file, references := "root: {table: organizations, key: id}\ntables:\n", "references:\n"
 	for _, table := range schema.tables {
 		var rules []string
+		addParent := func(column string, parent *randomTable) {
+			rules = append(rules, fmt.Sprintf("{parent: {column: %s, table: '%s'}}", column, parent.name))
+			if table.isTree || table.hasColumn {
+				references += fmt.Sprintf("  - {from: '%s', column: %s, to: '%s', dangling: true}\n", table.name, column, parent.name)
+			}
+		}
 		if table.isTree {
-			rules = append(rules, fmt.Sprintf("{parent: {column: up, table: '%s'}}", table.name))
+			addParent("up", table)
 		}
 		if table.parent != nil {
-			rules = append(rules, fmt.Sprintf("{parent: {column: parent, table: '%s'}}", table.parent.name))
+			addParent("parent", table.parent)
 		}
 		if table.hasColumn {
 			rules = append(rules, "{column: org}")
 		}
 		file += fmt.Sprintf("  '%s': {any_of: [%s]}\n", table.name, strings.Join(rules, ", "))
 	}
-	return file
+	return file + references
 }
 
 // getSeedSQL fills a cell for two tenants, with numbers above base.
