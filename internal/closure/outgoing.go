@@ -187,7 +187,7 @@ func (check *outgoingCheck) compareRows(reference *tenancy.Reference, keys []ext
 			check.findings.addKey(reference, causeCaptured, key, nil)
 		case key.hashes == "":
 			check.resolved.add(key.identify(reference))
-		case targetHashes == "" && reference.Parent.Kind == tenancy.KindShared:
+		case reference.Parent.Kind == tenancy.KindShared && (targetHashes == "" || reference.Parent.Sharing == tenancy.SharingExclusive):
 			copied = append(copied, key)
 			check.resolved.add(key.identify(reference))
 		case key.hashes == targetHashes && isOwnedHere:

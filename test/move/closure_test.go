@@ -19,9 +19,10 @@ func startReferenceCluster(t *testing.T) *testcluster.Cluster {
 	cluster.ExecOnCells(`CREATE TABLE firms (id int PRIMARY KEY);
 		CREATE TABLE roles (id int PRIMARY KEY, name text); INSERT INTO roles VALUES (1, 'viewer');
 		CREATE TABLE letters (id int PRIMARY KEY, firm_id int, role_id int REFERENCES roles);
-		CREATE TABLE lines (id int PRIMARY KEY, firm_id int, letter_id int REFERENCES letters)`)
+		CREATE TABLE lines (id int PRIMARY KEY, firm_id int, letter_id int REFERENCES letters);
+		CREATE TABLE stamps (letter_id int)`)
 	pgtest.Exec(t, cluster.GetAppDSN(1), `INSERT INTO firms VALUES (1), (2); INSERT INTO letters VALUES (1, 1, 1), (2, 2, 1); INSERT INTO lines VALUES (1, 1, 1), (2, 2, 2)`)
-	cluster.RegisterCells("root: {table: firms, key: id}\ndefault_columns: [firm_id]\ntables: {roles: reference}")
+	cluster.RegisterCells("root: {table: firms, key: id}\ndefault_columns: [firm_id]\ntables: {roles: reference, stamps: {parent: {column: letter_id, table: letters}}}")
 	return cluster
 }
 
@@ -96,12 +97,13 @@ func TestPurgeKeepsReferencedRows(t *testing.T) {
 	pgtest.Exec(t, source, `DELETE FROM lines WHERE id = 3`)
 
 	// The purge's first search cannot see this reference, whose transaction commits while the DELETE waits for its lock.
-	transaction, err := pgtest.Connect(t, source).Begin(t.Context())
-	require.NoError(t, err)
+	// The failpoint delays the deletion from stamps, which precedes that from letters.
 	const beforeDelete = failpoint.Name("cleanup/before-delete")
 	cluster.ArmFailpoint("mover-1", beforeDelete, "sleep=500ms")
 	requestWithoutWaiting(t, cluster, "purge")
 	cluster.WaitForFailpoint(beforeDelete)
+	transaction, err := pgtest.Connect(t, source).Begin(t.Context())
+	require.NoError(t, err)
 	_, err = transaction.Exec(t.Context(), `INSERT INTO lines VALUES (4, 2, 1)`)
 	require.NoError(t, err)
 	cluster.WaitForMove(tenant, func(*cellshiftv1.Move) bool { return countRows("pg_locks WHERE NOT granted") > 0 })
