@@ -87,7 +87,7 @@ func ReadCatalog(ctx context.Context, querier pg.Querier, config *tenancy.Config
 	}
 	for _, table := range schema.Tables {
 		for _, reference := range table.References {
-			if kind := reference.Parent.Kind; kind == tenancy.KindShared || kind == tenancy.KindReference {
+			if reference.Parent.Kind == tenancy.KindShared {
 				catalog.Fingerprints[table.OID] += fmt.Sprintln(reference.GetJoinCondition("c", "p"), reference.Parent.OID, reference.ForeignKey != nil && reference.ForeignKey.Validated)
 			}
 		}

@@ -15,7 +15,8 @@ import (
 // listOutgoingReferences returns the references through which a moved row of table can name a row that does not move with it.
 func listOutgoingReferences(table *tenancy.Table) []*tenancy.Reference {
 	return slices.DeleteFunc(slices.Clone(table.References), func(reference *tenancy.Reference) bool {
-		return reference.AllowsDangling || reference.IsOwnerPreserving()
+		isEnforced := reference.ForeignKey != nil && reference.ForeignKey.Validated
+		return reference.AllowsDangling || reference.IsOwnerPreserving() || reference.Parent.IsAssigned && isEnforced
 	})
 }
 
@@ -122,7 +123,9 @@ func (check *outgoingCheck) getSourceSQL(current selection) string {
 		return fmt.Sprintf("(SELECT %s FROM %s %s WHERE %s LIMIT 1)", value, parent.GetRelation(), alias, reference.GetLookupCondition(alias, sourceTexts))
 	}
 	owner, isExternal := "NULL", "true"
-	if parent.Kind == tenancy.KindOwned {
+	if parent.IsAssigned { // Package assignment makes an existing row travel, or fails the move.
+		isExternal = selectFromParent("true") + " IS NULL"
+	} else if parent.Kind == tenancy.KindOwned {
 		owner = selectFromParent(parent.GetOwnerExpression(alias))
 		isExternal = owner + " IS DISTINCT FROM " + pg.QuoteLiteral(check.Tenant)
 	}
@@ -187,7 +190,7 @@ func (check *outgoingCheck) compareRows(reference *tenancy.Reference, keys []ext
 			check.findings.addKey(reference, causeCaptured, key, nil)
 		case key.hashes == "":
 			check.resolved.add(key.identify(reference))
-		case reference.Parent.Kind == tenancy.KindShared && (targetHashes == "" || reference.Parent.Sharing == tenancy.SharingExclusive):
+		case targetHashes == "" && reference.Parent.Kind == tenancy.KindShared:
 			copied = append(copied, key)
 			check.resolved.add(key.identify(reference))
 		case key.hashes == targetHashes && isOwnedHere:
@@ -231,7 +234,7 @@ func (checker *Checker) CheckChanges(ctx context.Context, snapshot pg.SnapshotID
 		references := slices.DeleteFunc(slices.Clone(source.ReferencedBy), func(reference *tenancy.Reference) bool {
 			return reference.Child.Kind != tenancy.KindOwned || reference.AllowsDangling || reference.IsOwnerPreserving()
 		})
-		if len(references) > 0 {
+		if len(references) > 0 && !source.IsAssigned {
 			departures = append(departures, departure{references, source.GetKeysSQL(tableKeys) + " AND (" + isOwned + ") IS NOT TRUE"})
 		}
 	}

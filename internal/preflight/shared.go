@@ -12,10 +12,12 @@ import (
 // row with another key has their unique value on the target. Rows with equal keys are the same row.
 func (r *run) listSharedComparisons(table *tenancy.Table) []*comparison {
 	var references []string
-	for _, reference := range r.listReferences(table) {
-		references = append(references, r.getReferencedCondition(reference, func(index int) string {
-			return rowAlias + "." + reference.ReferencedColumns[index].Quote()
-		}))
+	for _, reference := range table.ReferencedBy {
+		const alias = "cellshift_child"
+		if child := reference.Child; child.Kind == tenancy.KindOwned {
+			references = append(references, fmt.Sprintf("EXISTS (SELECT FROM %s AS %s WHERE %s AND %s)",
+				child.GetRelation(), alias, child.GetOwnedPredicate(alias, r.Tenant), reference.GetJoinCondition(alias, rowAlias)))
+		}
 	}
 	if len(references) == 0 || !table.KeyIsUnique {
 		return nil
@@ -43,32 +45,4 @@ func (r *run) listSharedComparisons(table *tenancy.Table) []*comparison {
 		comparisons = append(comparisons, current)
 	}
 	return comparisons
-}
-
-// reference is a foreign key of an owned table.
-type reference struct {
-	tenancy.ForeignKey
-	child *tenancy.Table
-}
-
-func (r *run) listReferences(referenced *tenancy.Table) []reference {
-	var references []reference
-	for _, child := range listTables(r.SourceSchema, tenancy.KindOwned) {
-		for _, foreignKey := range child.ForeignKeys {
-			if foreignKey.Referenced == referenced {
-				references = append(references, reference{foreignKey, child})
-			}
-		}
-	}
-	return references
-}
-
-// getReferencedCondition is true if a row of the tenant references the values that getValue yields.
-func (r *run) getReferencedCondition(current reference, getValue func(index int) string) string {
-	const alias = "cellshift_child"
-	conditions := []string{current.child.GetOwnedPredicate(alias, r.Tenant)}
-	for index, column := range current.Columns {
-		conditions = append(conditions, column.GetComparison(alias, "=", getValue(index)))
-	}
-	return fmt.Sprintf("EXISTS (SELECT FROM %s AS %s WHERE %s)", current.child.GetRelation(), alias, joinConditions(conditions...))
 }

@@ -12,12 +12,12 @@ import (
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-// reference leads from a moved table to its parent, or to a shared or reference table.
+// reference leads from a moved table to its parent, or to a shared table.
 // The target's sessions check no foreign keys, so each transfer checks these.
 type reference struct {
 	child, parent          *Table
 	columns, parentColumns []tenancy.Column
-	// link is nil, and origin is set, for a reference to a shared or reference table.
+	// link is nil, and origin is set, for a reference to a shared table.
 	link       *tenancy.ParentLink
 	origin     *tenancy.Reference
 	isRequired bool
@@ -36,7 +36,7 @@ func (catalog *Catalog) addReferences(table *Table) {
 		}
 	}
 	for _, origin := range table.Source.References {
-		if kind := origin.Parent.Kind; kind == tenancy.KindShared || kind == tenancy.KindReference {
+		if origin.Parent.Kind == tenancy.KindShared {
 			added := &reference{child: table, parent: catalog.byOID[origin.Parent.OID], columns: origin.Columns, parentColumns: origin.ParentColumns,
 				origin: origin, isRequired: origin.ForeignKey != nil && origin.ForeignKey.Validated && !origin.AllowsDangling}
 			table.references = append(table.references, added)
@@ -85,7 +85,7 @@ func (reference *reference) getMatchSQL(columns []tenancy.Column, keySQL string)
 }
 
 // CheckRangeReferences does for rows that are already on the target what a transfer does
-// for those it writes: it records the shared and reference rows that they need and the target lacks.
+// for those it writes: it records the shared rows that they need and the target lacks.
 func (applier *Applier) CheckRangeReferences(ctx context.Context, table *Table, keyRange Range) error {
 	if !slices.ContainsFunc(table.references, func(reference *reference) bool { return reference.link == nil }) {
 		return nil
@@ -135,7 +135,7 @@ func (reference *reference) getCheckSQL(values []string) string {
 }
 
 // checkReferences records each referenced key that the target lacks, and reports whether
-// one is of a shared or reference table. A parent that exists must be the tenant's.
+// one is of a shared table. A parent that exists must be the tenant's.
 // The parent keys that it records are added to claimed.
 func checkReferences(ctx context.Context, target *pgx.Conn, items []item, sent []copyOutput, claimed claims) (hasMissingReference bool, err error) {
 	var checks []referenceCheck

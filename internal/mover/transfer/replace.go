@@ -32,7 +32,7 @@ type Applier struct {
 	// HasAssignmentRequests is set when a transfer has added to cellshift.assignment_request on the source.
 	HasAssignmentRequests atomic.Bool
 
-	// referencesAreSettled is false when a shared or reference row may be missing on the target.
+	// referencesAreSettled is false when a shared row may be missing on the target.
 	referencesAreSettled atomic.Bool
 	// isSourceUTF8 is set by Prepare.
 	isSourceUTF8 bool

@@ -111,11 +111,9 @@ func (applier *Applier) settleReferenceGroup(ctx context.Context, group []*refer
 	if err != nil || len(pending) == 0 {
 		return nil, err
 	}
-	if table.Source.Kind == tenancy.KindShared {
-		for page := range slices.Chunk(pending, sharedPageSize) {
-			if err := applier.insertSharedRows(ctx, table, first.parentColumns, page); err != nil {
-				return nil, err
-			}
+	for page := range slices.Chunk(pending, sharedPageSize) {
+		if err := applier.insertSharedRows(ctx, table, first.parentColumns, page); err != nil {
+			return nil, err
 		}
 	}
 	isRequired := []string{"false"}

@@ -55,7 +55,7 @@ type Catalog struct {
 
 	byOID  map[uint32]*Table
 	shared []*Table
-	// references has every foreign key from a moved table to a shared or reference table.
+	// references has every foreign key from a moved table to a shared table.
 	references []*reference
 }
 
