@@ -2,8 +2,10 @@ package preflight
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/cellshift/cellshift/internal/closure"
+	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 // checkClosure refuses a move that would break a reference, in either direction.
@@ -14,9 +16,28 @@ func (r *run) checkClosure(ctx context.Context) ([]*problem, error) {
 		Target: closure.Cell{Name: r.TargetName, Schema: r.TargetSchema, Pool: r.Target},
 	}
 	violations, err := checker.CheckTenant(ctx)
-	var problems []*problem
+	problems := r.checkUndeclaredSharedReferences()
 	for _, violation := range violations {
 		problems = append(problems, newBlocker("reference", violation.Description, violation.Remedy))
 	}
 	return problems, err
+}
+
+// checkUndeclaredSharedReferences refuses a moved column that is named after a shared table and not declared. The rows that it names would stay behind.
+func (r *run) checkUndeclaredSharedReferences() (problems []*problem) {
+	for _, undeclared := range r.SourceSchema.ListUndeclaredColumns() {
+		for _, parent := range undeclared.Candidates {
+			entry := undeclared.FormatEntry(parent)
+			if entry != "" && isMoved(undeclared.Table) && (parent.IsAssigned || parent.Kind == tenancy.KindShared) {
+				problems = append(problems, newBlocker("reference",
+					fmt.Sprintf("column %s of table %s is named after shared table %s but is not declared as a reference, so the rows that it names would not be copied", undeclared.Column.Name, undeclared.Table.Name, parent.Name),
+					"add under references: `"+entry+"`; or if it holds no key of a table, add under references: `"+undeclared.FormatEntry(nil)+"`"))
+			}
+		}
+	}
+	return problems
+}
+
+func isMoved(table *tenancy.Table) bool {
+	return table.Kind == tenancy.KindOwned || table.Kind == tenancy.KindShared
 }

@@ -42,7 +42,7 @@ func (r *run) checkUndeclaredColumns() (problems []*problem) {
 		table, column := undeclared.Table, undeclared.Column
 		index := slices.IndexFunc(undeclared.Candidates, func(parent *tenancy.Table) bool { return r.mapping.IsShifted(parent.Name, parent.Key[0]) })
 		isSuspect := index >= 0 || len(undeclared.Candidates) == 0 && undeclared.HoldsIntegers()
-		if !isSuspect || table.Kind != tenancy.KindOwned && table.Kind != tenancy.KindShared || r.mapping.IsShifted(table.Name, column) {
+		if !isSuspect || !isMoved(table) || r.mapping.IsShifted(table.Name, column) {
 			continue
 		}
 		remedy := "if it holds no key of a table, add under references: `" + undeclared.FormatEntry(nil) + "`"

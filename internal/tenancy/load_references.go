@@ -110,14 +110,14 @@ func (relation *relation) findKeyWithin(columns []Column) (candidateKey, bool) {
 	return relation.findLookupKey(columns[0].Name)
 }
 
-// getEqualityOperator returns the operator of a unique index on column, or the built-in one.
+// getEqualityOperator returns the operator of a unique index on column, or else that of its type.
 func (relation *relation) getEqualityOperator(column Column) string {
 	for _, key := range relation.candidateKeys {
 		if index := slices.Index(key.columns, column); index >= 0 {
 			return key.Operators[index]
 		}
 	}
-	return "OPERATOR(pg_catalog.=)"
+	return column.GetOperator("=")
 }
 
 func (relation *relation) findOrAddReference(parent *relation, columns, parentColumns []Column, conditions conditions) *Reference {
