@@ -133,7 +133,7 @@ func (b *benchmark) measureRevocation(ctx context.Context, registered []*guardCl
 	}
 	defer pg.Close(admin)
 	start := time.Now()
-	_, err = admin.Exec(ctx, "INSERT INTO moving_tenants VALUES (1)")
+	_, err = admin.Exec(ctx, "INSERT INTO public.moving_tenants VALUES (1)")
 	for holderCount := 1; err == nil && holderCount > 0; {
 		err = admin.QueryRow(ctx, revokeSQL).Scan(&holderCount)
 	}

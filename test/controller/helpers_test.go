@@ -54,7 +54,7 @@ func insertNote(ctx context.Context, dsn domain.DSN, tenant domain.TenantKey) er
 		return err
 	}
 	defer pg.Close(conn)
-	_, err = conn.Exec(ctx, `INSERT INTO notes (organization_id) VALUES ($1::text::bigint)`, tenant)
+	_, err = conn.Exec(ctx, `INSERT INTO public.notes (organization_id) VALUES ($1::text::bigint)`, tenant)
 	return err
 }
 

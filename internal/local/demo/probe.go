@@ -19,7 +19,7 @@ func (r *runner) isWritableOnSource(ctx context.Context) (bool, error) {
 		return false, err
 	}
 	defer pg.Close(conn)
-	tag, err := conn.Exec(ctx, "UPDATE organizations SET id = id WHERE id = $1", int64(r.tenant))
+	tag, err := conn.Exec(ctx, "UPDATE public.organizations SET id = id WHERE id = $1", int64(r.tenant))
 	if serverError, ok := errors.AsType[*pgconn.PgError](err); ok {
 		if _, isRefusal := fence.ParseRefusal(serverError); isRefusal {
 			fmt.Fprintf(r.Output, "A direct write to cell-1 is refused: %s (SQLSTATE %s)\n", serverError.Message, serverError.Code)
