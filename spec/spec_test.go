@@ -51,8 +51,20 @@ var (
 	stateCountPattern = regexp.MustCompile(`\d+ states, stored`)
 )
 
-// searchModel generates, compiles and runs Spin's verifier, and returns its report.
+// searchModel searches cutover.pml within limits.
 func searchModel(t *testing.T, limits bounds, defines ...string) string {
+	t.Helper()
+	// Optimizing takes longer than a small search.
+	optimization := "-O0"
+	if limits.generations+limits.attempts+limits.failovers >= 5 {
+		optimization = "-O2"
+	}
+	return runVerifier(t, "cutover.pml", []string{optimization}, append(defines, fmt.Sprint("-DMAX_GENERATIONS=", limits.generations),
+		fmt.Sprint("-DMAX_ATTEMPTS=", limits.attempts), fmt.Sprint("-DMAX_FAILOVERS=", limits.failovers))...)
+}
+
+// runVerifier generates, compiles and runs Spin's verifier, and returns its report.
+func runVerifier(t *testing.T, model string, compilerFlags []string, defines ...string) string {
 	t.Helper()
 	for _, program := range []string{"spin", "gcc"} {
 		if _, err := exec.LookPath(program); err != nil {
@@ -68,14 +80,8 @@ func searchModel(t *testing.T, limits bounds, defines ...string) string {
 		require.NoError(t, err, "%s: %s", name, output)
 		return string(output)
 	}
-	runProgram("spin", append(defines, fmt.Sprint("-DMAX_GENERATIONS=", limits.generations),
-		fmt.Sprint("-DMAX_ATTEMPTS=", limits.attempts), fmt.Sprint("-DMAX_FAILOVERS=", limits.failovers), "-a", "cutover.pml")...)
-	// Optimizing takes longer than a small search.
-	optimization := "-O0"
-	if limits.generations+limits.attempts+limits.failovers >= 5 {
-		optimization = "-O2"
-	}
-	runProgram("gcc", optimization, "-w", "-DSAFETY", "-DNOREDUCE", "-DCOLLAPSE", "-o", "pan", "pan.c")
+	runProgram("spin", append(defines, "-a", model)...)
+	runProgram("gcc", append(compilerFlags, "-w", "-DSAFETY", "-DNOREDUCE", "-DCOLLAPSE", "-o", "pan", "pan.c")...)
 	// -E: a process may stop anywhere. -b: exceeding the depth limit is an error. -n: no coverage listing.
 	return runProgram("./pan", "-E", "-b", "-m1000000", "-n")
 }
@@ -93,16 +99,21 @@ func TestProtocolKeepsItsInvariants(t *testing.T) {
 	}
 }
 
-func TestRemovingAnyGuardGivesCounterexample(t *testing.T) {
-	t.Parallel()
-	model, err := os.ReadFile("cutover.pml")
+func listGuards(t *testing.T, model string) (guards []string) {
+	content, err := os.ReadFile(model)
 	require.NoError(t, err)
-	var guards []string
-	for _, match := range guardPattern.FindAllSubmatch(model, -1) {
+	for _, match := range guardPattern.FindAllSubmatch(content, -1) {
 		if name := string(match[1]); !strings.HasPrefix(name, "MAX_") {
 			guards = append(guards, name)
 		}
 	}
+	require.NotEmpty(t, guards)
+	return guards
+}
+
+func TestRemovingAnyGuardGivesCounterexample(t *testing.T) {
+	t.Parallel()
+	guards := listGuards(t, "cutover.pml")
 	require.ElementsMatch(t, guards, slices.Collect(maps.Keys(counterexampleBounds)))
 	for _, guard := range guards {
 		t.Run(guard, func(t *testing.T) {
@@ -116,4 +127,24 @@ func TestRemovingAnyGuardGivesCounterexample(t *testing.T) {
 func TestModelReachesMoveBack(t *testing.T) {
 	t.Parallel()
 	require.Contains(t, searchModel(t, bounds{2, 2, 0}, "-DFINAL_EPOCH=3"), "assertion violated (epoch<3)")
+}
+
+func TestLedgerSealsOnlyEqualCopies(t *testing.T) {
+	t.Parallel()
+	report := runVerifier(t, "ledger.pml", []string{"-O2"})
+	require.Contains(t, report, "errors: 0\n")
+	require.NotContains(t, report, "Search not completed")
+	t.Log(stateCountPattern.FindString(report))
+	require.Contains(t, runVerifier(t, "ledger.pml", nil, "-DSEAL_AFTER_FAULTS"), "assertion violated ((fault_count<")
+}
+
+func TestRemovingAnyLedgerGuardGivesCounterexample(t *testing.T) {
+	t.Parallel()
+	for _, guard := range listGuards(t, "ledger.pml") {
+		t.Run(guard, func(t *testing.T) {
+			t.Parallel()
+			// The counterexamples are short, so a breadth-first search finds them sooner.
+			require.Contains(t, runVerifier(t, "ledger.pml", []string{"-DBFS"}, "-DREMOVED="+guard), "pan:1: assertion violated")
+		})
+	}
 }

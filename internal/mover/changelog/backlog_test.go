@@ -83,6 +83,7 @@ func (f *consumerFixture) startGeneration() (violation error) {
 	require.NoError(f.t, err)
 	f.backlog, err = f.reader.Attach(f.lease)
 	require.NoError(f.t, err)
+	f.t.Cleanup(f.backlog.RequestLowLatency()) // Only the test decides when an attached queue is spooled.
 	opened, err := f.backlog.OpenLedger(ctx, f.source, f.target)
 	require.NoError(f.t, err)
 	require.NoError(f.t, ledger.RecordVerifiedChunks(ctx, f.target, f.lease, nil))
@@ -232,7 +233,6 @@ func TestBacklogLosesNoChangeUnderRandomInterleavings(t *testing.T) {
 			}
 			stopWriters()
 			require.NoError(t, writers.Wait())
-			defer f.backlog.RequestLowLatency()()
 			f.spoolEntries()
 			require.NoError(t, f.sealAfter(f.runFinalRound))
 			require.NotEmpty(t, f.copiedItems)
