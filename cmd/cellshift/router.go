@@ -59,6 +59,7 @@ SIGHUP reloads the users file and the TLS certificate.`,
 	flags.IntVar(&config.Pool.TenantSize, "tenant-pool-size", 0, "most of a pool's connections that one tenant holds (default: three quarters)")
 	flags.IntVar(&config.MaxClientCount, "max-clients", config.MaxClientCount, "most client connections")
 	flags.IntVar(&config.MaxMessageSize, "max-message-bytes", config.MaxMessageSize, "largest protocol message of a client")
+	flags.IntVar(&config.MaxBufferedSize, "max-buffered-bytes", config.MaxBufferedSize, "memory for all requests and messages above 64 KiB together")
 	flags.DurationVar(&config.QueueTimeout, "queue-timeout", config.QueueTimeout, "longest wait for a connection of an exhausted pool")
 	flags.StringVar(&options.certificateFile, "tls-cert", "", "PEM certificate for clients; makes TLS mandatory")
 	flags.StringVar(&options.keyFile, "tls-key", "", "PEM key of --tls-cert")
@@ -75,8 +76,8 @@ func (o *routerOptions) completeConfig(cmd *cobra.Command) error {
 	if !cmd.Flags().Changed("tenant-pool-size") {
 		config.Pool.TenantSize = max(1, config.Pool.Size*3/4)
 	}
-	if min(config.Pool.Size, config.Pool.TenantSize, config.MaxClientCount, config.MaxMessageSize) < 1 || config.QueueTimeout <= 0 {
-		return newUsageError("--pool-size, --tenant-pool-size, --max-clients, --max-message-bytes and --queue-timeout must be positive")
+	if min(config.Pool.Size, config.Pool.TenantSize, config.MaxClientCount, config.MaxMessageSize, config.MaxBufferedSize) < 1 || config.QueueTimeout <= 0 {
+		return newUsageError("--pool-size, --tenant-pool-size, --max-clients, --max-message-bytes, --max-buffered-bytes and --queue-timeout must be positive")
 	}
 	if !slices.Contains([]string{"disable", "prefer", "require", "verify-ca", "verify-full"}, config.CellTLS.Mode) {
 		return newUsageError("--cell-sslmode is %q, expected disable, prefer, require, verify-ca or verify-full", config.CellTLS.Mode)

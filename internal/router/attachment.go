@@ -3,6 +3,7 @@ package router
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -33,8 +34,9 @@ type attachment struct {
 	backendWriter    sync.WaitGroup
 	hasBackendWriter bool
 	// copyDone is closed when the relay of COPY data has ended. It is nil if there is none.
-	copyDone  chan struct{}
-	hasCopied bool
+	copyDone      chan struct{}
+	hasCopied     bool
+	isCopyStopped atomic.Bool
 }
 
 // attachBackend gives the session a backend, if it has none, and queues the transaction's

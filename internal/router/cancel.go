@@ -8,11 +8,18 @@ import (
 	"log/slog"
 	"math"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/pool"
+	"github.com/cellshift/cellshift/internal/router/wire"
 )
+
+// clientCheckInterval is how long a request runs before the router checks that its client is still connected.
+const clientCheckInterval = time.Second
 
 // cancelState connects a session to the cancel requests that arrive on other connections.
 type cancelState struct {
@@ -20,6 +27,12 @@ type cancelState struct {
 	secret    [4]byte
 	// requests interrupts a wait in the router.
 	requests chan struct{}
+
+	client *wire.Conn
+	// requestNumber is odd while a request is being served. lastCheckedNumber belongs to cancelVanishedClients.
+	requestNumber     atomic.Uint64
+	lastCheckedNumber uint64
+	hasClientVanished atomic.Bool
 
 	// mutex is held while a request is sent, so that the backend cannot pass to another client before it arrives.
 	mutex  sync.Mutex
@@ -32,12 +45,16 @@ func (c *cancelState) setTarget(backend *pool.Backend) {
 	c.mutex.Unlock()
 }
 
-func (c *cancelState) clearRequest() {
+// startRequest forgets a cancel request that arrived too late for the previous request.
+func (c *cancelState) startRequest() {
+	c.requestNumber.Add(1)
 	select {
 	case <-c.requests:
 	default:
 	}
 }
+
+func (c *cancelState) finishRequest() { c.requestNumber.Add(1) }
 
 // cancelRegistry finds sessions by the key that their clients were given.
 type cancelRegistry struct {
@@ -78,18 +95,52 @@ func (r *cancelRegistry) cancelStatement(ctx context.Context, key []byte) {
 	if state == nil || subtle.ConstantTimeCompare(state.secret[:], key[4:]) != 1 {
 		return
 	}
-	state.mutex.Lock()
-	defer state.mutex.Unlock()
+	state.cancelRequest(ctx)
+}
+
+// cancelVanishedClients cancels the long requests whose clients have disconnected, until ctx ends.
+func (r *cancelRegistry) cancelVanishedClients(ctx context.Context) {
+	for pg.Sleep(ctx, clientCheckInterval) == nil {
+		for _, state := range r.listLongRequests() {
+			if !state.client.HasPeerClosed() {
+				continue
+			}
+			if !state.hasClientVanished.Swap(true) {
+				vanishedClients.Inc()
+			}
+			go state.cancelRequest(ctx)
+		}
+	}
+}
+
+// listLongRequests returns the sessions that serve the same request as at the previous call.
+func (r *cancelRegistry) listLongRequests() []*cancelState {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	var states []*cancelState
+	for _, state := range r.sessions {
+		number := state.requestNumber.Load()
+		if number%2 == 1 && number == state.lastCheckedNumber {
+			states = append(states, state)
+		}
+		state.lastCheckedNumber = number
+	}
+	return states
+}
+
+func (c *cancelState) cancelRequest(ctx context.Context) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	select {
-	case state.requests <- struct{}{}:
+	case c.requests <- struct{}{}:
 	default:
 	}
-	if state.target == nil {
+	if c.target == nil {
 		return
 	}
-	if err := state.target.Cancel(ctx); err != nil {
+	if err := c.target.Cancel(ctx); err != nil {
 		// The request can still arrive, so the backend must never serve another statement.
 		slog.Warn("cancel request failed; closing the backend", "error", err)
-		_ = state.target.Close()
+		_ = c.target.Close()
 	}
 }

@@ -2,6 +2,7 @@ package router
 
 import (
 	"errors"
+	"io"
 	"time"
 
 	"github.com/cellshift/cellshift/internal/router/pool"
@@ -36,11 +37,13 @@ func (s *session) startCopy(response wire.Message) error {
 		return err
 	}
 	s.finishBackendWrite()
+	s.history = nil
+	s.isCopyStopped.Store(false)
 	backend, done := s.backend, make(chan struct{})
 	s.copyDone, s.hasCopied = done, true
 	go func() {
 		defer close(done)
-		relayCopyData(s.client, backend)
+		s.relayCopyData(backend)
 	}()
 	return nil
 }
@@ -50,34 +53,47 @@ func (s *session) stopCopy() {
 	if s.copyDone == nil {
 		return
 	}
-	_ = s.client.SetReadDeadline(time.Now())
+	s.isCopyStopped.Store(true)
+	s.interruptRead()
 	<-s.copyDone
 	s.copyDone = nil
 	_ = s.client.SetReadDeadline(time.Time{})
 }
 
-// relayCopyData leaves an error of either connection for the session to encounter.
-func relayCopyData(client *wire.Conn, backend *pool.Backend) {
-	for isFinished := false; !isFinished; {
-		message, err := client.PeekMessage()
-		messageType := byte(0)
-		if err == nil {
-			messageType = message.GetType()
+// peekCopyHeader returns the type 0 if the relay is stopped or the client's connection fails.
+func (s *session) peekCopyHeader() (messageType byte, size int) {
+	for !s.isCopyStopped.Load() {
+		messageType, size, err := s.client.PeekHeader()
+		if !s.retryRead(err) {
+			return messageType, size
 		}
-		switch messageType {
+	}
+	return 0, 0
+}
+
+// relayCopyData leaves an error of either connection for the session to encounter.
+func (s *session) relayCopyData(backend *pool.Backend) {
+	output := &wire.OutputWriter{Conn: backend.Conn, FlushSize: maxBufferedOutput}
+	for isFinished := false; !isFinished; {
+		var err error
+		switch messageType, size := s.peekCopyHeader(); messageType {
 		case wire.CopyData, wire.CopyDone, wire.CopyFail:
-			backend.Output, isFinished = append(backend.Output, message...), messageType != wire.CopyData
-			client.Consume(message)
+			err, isFinished = s.forwardClientMessage(output, size), messageType != wire.CopyData
 		case wire.Flush, wire.Sync:
-			client.Consume(message)
+			err = s.forwardClientMessage(io.Discard, size)
 		default:
 			// The server ignores this if the COPY has already failed.
 			backend.Output, isFinished = wire.AppendText(backend.Output, wire.CopyFail, "the client did not complete its data"), true
 		}
+		if err != nil {
+			// The server can have received a part of the message.
+			_ = backend.Close()
+			return
+		}
 		if isFinished {
 			backend.Output = wire.AppendMessage(backend.Output, wire.Flush)
 		}
-		if (isFinished || !client.HasInput() || len(backend.Output) > maxBufferedOutput) && backend.Flush() != nil {
+		if (isFinished || !s.client.HasInput()) && backend.Flush() != nil {
 			return
 		}
 	}

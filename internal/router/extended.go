@@ -18,7 +18,7 @@ var (
 )
 
 // cursorStatement stands for a portal that Bind did not create, such as an SQL cursor.
-var cursorStatement = &statement{}
+var cursorStatement = &statement{info: &sqlscan.Statement{}}
 
 func (s *session) translateParse(message wire.Message) error {
 	name, rest, _ := wire.CutString(message.GetBody())
@@ -30,18 +30,18 @@ func (s *session) translateParse(message wire.Message) error {
 	for rest = rest[2:]; len(rest) > 0; rest = rest[4:] {
 		parameterTypes = append(parameterTypes, binary.BigEndian.Uint32(rest))
 	}
-	parsed := s.newStatement(string(sql), parameterTypes, len(name) > 0)
+	parsed := s.newStatement(sql, parameterTypes, len(name) > 0)
 	if err := s.admitPreparation(parsed); err != nil {
 		return err
 	}
 	switch {
 	case len(name) > 0 && s.statements.getStatement(name) != nil:
-		if !isLocal(&parsed.info) {
+		if !isLocal(parsed.info) {
 			// The server reports an error in the text first.
 			s.sendParse(parsed, originRouter)
 		}
 		return s.failStatement(newError(pgerrcode.DuplicatePreparedStatement, "prepared statement %q already exists", name))
-	case isLocal(&parsed.info):
+	case isLocal(parsed.info):
 		s.queueReply(parseCompleteReply)
 	default:
 		s.sendParse(parsed, originClient)
@@ -53,7 +53,7 @@ func (s *session) translateParse(message wire.Message) error {
 // admitPreparation attaches a backend if the statement needs one, and otherwise applies the server's rule for failed transactions.
 func (s *session) admitPreparation(target *statement) error {
 	switch kind := target.info.Kind; {
-	case !isLocal(&target.info):
+	case !isLocal(target.info):
 		return s.attachForDescription(target)
 	case s.transaction.isFailed && kind != sqlscan.KindCommit && kind != sqlscan.KindRollback:
 		return s.requireUsableTransaction()
@@ -65,11 +65,11 @@ func (s *session) admitPreparation(target *statement) error {
 // attachForDescription attaches a backend for Parse or Describe, which access no data and may therefore run on any cell.
 func (s *session) attachForDescription(target *statement) error {
 	if !s.transaction.isStarted {
-		if err := s.applyTenantComment(&target.info, false); err != nil {
+		if err := s.applyTenantComment(target.info, false); err != nil {
 			return err
 		}
 	}
-	return s.attachBackend(&target.info)
+	return s.attachBackend(target.info)
 }
 
 func (s *session) findStatement(name []byte) (*statement, error) {
@@ -89,7 +89,7 @@ func (s *session) translateBind(message wire.Message) error {
 	if err != nil {
 		return err
 	}
-	if isLocal(&bound.info) {
+	if isLocal(bound.info) {
 		if err := s.admitPreparation(bound); err != nil {
 			return err
 		}
@@ -100,11 +100,11 @@ func (s *session) translateBind(message wire.Message) error {
 	if len(portal) == 0 {
 		s.portals.unnamed = nil
 	}
-	if err := s.resolveTenant(&bound.info, bound.SQL, arguments, false); err != nil {
+	if err := s.resolveTenant(bound.info, bound.SQL, arguments, false); err != nil {
 		return err
 	}
 	// Bind takes the statement's snapshot, so the guard must precede it.
-	if err := s.admitStatement(&bound.info); err != nil {
+	if err := s.admitStatement(bound.info); err != nil {
 		return err
 	}
 	if err := s.ensurePrepared(bound); err != nil {
@@ -144,7 +144,7 @@ func (s *session) translateDescribe(message wire.Message) error {
 			return err
 		}
 	}
-	if isLocal(&described.info) {
+	if isLocal(described.info) {
 		if target == wire.TargetStatement {
 			s.queueReply(noParametersReply)
 		}
@@ -172,7 +172,7 @@ func (s *session) translateExecute(message wire.Message) error {
 		return newMalformedError(wire.Execute)
 	}
 	executed := s.findPortal(portal)
-	info := &executed.info
+	info := executed.info
 	if isLocal(info) {
 		return s.executeLocalPortal(executed)
 	}
@@ -183,6 +183,9 @@ func (s *session) translateExecute(message wire.Message) error {
 		}
 	}
 	s.recordExecution(info, executed.SQL)
+	if executed == s.statements.unnamed {
+		executed.hasRun = true
+	}
 	execution := s.forwardMessage(message)
 	execution.statement, execution.readsTypes = executed, info.Flags.Has(sqlscan.FlagReadsTypes)
 	switch {
@@ -199,13 +202,13 @@ func (s *session) translateExecute(message wire.Message) error {
 }
 
 func (s *session) executeLocalPortal(executed *statement) error {
-	if isHandled, err := s.executeLocally(&executed.info, executed.SQL); isHandled {
+	if isHandled, err := s.executeLocally(executed.info, executed.SQL); isHandled {
 		return err
 	}
-	if err := s.admitStatement(&executed.info); err != nil {
+	if err := s.admitStatement(executed.info); err != nil {
 		return err
 	}
-	s.recordExecution(&executed.info, executed.SQL)
+	s.recordExecution(executed.info, executed.SQL)
 	s.sendInternal(s.newInternalStatement(executed.SQL), noArguments, originClient)
 	return nil
 }

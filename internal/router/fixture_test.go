@@ -158,15 +158,20 @@ func withPoolSize(size, tenantSize int) func(*router.Config) {
 
 // tryConnect takes connection parameters as name, value pairs.
 func (f *fixture) tryConnect(database string, parameters ...string) (*pgx.Conn, error) {
-	query := url.Values{"sslmode": {"disable"}, "user": {postgres.AppRole}, "password": {f.password}, "dbname": {database}}
-	for index := 0; index < len(parameters); index += 2 {
-		query.Set(parameters[index], parameters[index+1])
-	}
-	conn, err := pgx.Connect(f.ctx, "postgres://"+f.address+"?"+strings.ReplaceAll(query.Encode(), "+", "%20"))
+	conn, err := f.tryConnectUnmanaged(database, parameters...)
 	if err == nil {
 		f.t.Cleanup(func() { pg.Close(conn) })
 	}
 	return conn, err
+}
+
+// tryConnectUnmanaged returns a connection that the caller must close.
+func (f *fixture) tryConnectUnmanaged(database string, parameters ...string) (*pgx.Conn, error) {
+	query := url.Values{"sslmode": {"disable"}, "user": {postgres.AppRole}, "password": {f.password}, "dbname": {database}}
+	for index := 0; index < len(parameters); index += 2 {
+		query.Set(parameters[index], parameters[index+1])
+	}
+	return pgx.Connect(f.ctx, "postgres://"+f.address+"?"+strings.ReplaceAll(query.Encode(), "+", "%20"))
 }
 
 func (f *fixture) connectClient(database string, parameters ...string) *pgx.Conn {

@@ -45,6 +45,9 @@ func (s *session) admitStatement(info *sqlscan.Statement) error {
 	if err := s.checkStatement(info); err != nil {
 		return err
 	}
+	if s.backend != nil && !s.round.isGuarded && s.needsCommitGuard(info) {
+		s.sendCommitGuard()
+	}
 	if !info.Kind.AccessesData() && info.Kind != sqlscan.KindLock {
 		return s.attachBackend(info)
 	}
@@ -154,7 +157,7 @@ func (s *session) sendInternal(statement *pool.Statement, arguments []byte, sour
 		s.sendPrepare(statement, nil, hidden)
 	}
 	portal := ""
-	if bound := s.portals.unnamed; bound != nil && !isLocal(&bound.info) {
+	if bound := s.portals.unnamed; bound != nil && !isLocal(bound.info) {
 		portal = internalPortal
 	}
 	s.backend.Output = wire.AppendExecute(wire.AppendBind(s.backend.Output, portal, statement.Name, arguments), portal)

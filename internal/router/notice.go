@@ -18,9 +18,8 @@ func (s *session) handleNotice(current *expectation, notice wire.Message) error 
 		return nil
 	}
 	s.round.acknowledgementCount += count
-	s.dropRepeatedAcknowledgements()
 	s.wait.deliveredCount = max(s.wait.deliveredCount, s.round.acknowledgementCount)
-	return s.client.Flush()
+	return s.flushOutput()
 }
 
 // isAcknowledgement reports whether a replay of the request repeats the message, whatever its result.

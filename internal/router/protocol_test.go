@@ -17,6 +17,8 @@ import (
 
 type messages = []pgproto3.FrontendMessage
 
+const noticeSQL = "DO $$ BEGIN RAISE NOTICE 'progress'; END $$"
+
 var syncMessage, flushMessage = &pgproto3.Sync{}, &pgproto3.Flush{}
 
 func newQuery(sql string) messages { return messages{&pgproto3.Query{String: sql}} }
@@ -30,6 +32,10 @@ func newUnnamed(statements ...string) (result messages) {
 
 func newPipeline(statements ...string) messages {
 	return append(newUnnamed(statements...), syncMessage)
+}
+
+func newCopyData(data string) messages {
+	return messages{&pgproto3.CopyData{Data: []byte(data)}, &pgproto3.CopyDone{}}
 }
 
 func newExecution(name string) messages {
@@ -65,7 +71,11 @@ func recordResponses(t testing.TB, conn *pgx.Conn, requests []messages) []string
 			hasMarker = string(typed.Values[0]) == marker
 		case *pgproto3.CommandComplete:
 			responses = append(responses, string(typed.CommandTag))
-		case *pgproto3.NoticeResponse, *pgproto3.ParameterStatus:
+		case *pgproto3.NoticeResponse:
+			if typed.Code == pgerrcode.SuccessfulCompletion || typed.Code == pgerrcode.NameTooLong {
+				responses = append(responses, "notice "+typed.Code)
+			}
+		case *pgproto3.ParameterStatus:
 		case *pgproto3.ReadyForQuery:
 			if responses, status = append(responses, "ready "+string(typed.TxStatus)), typed.TxStatus; hasMarker {
 				return responses
@@ -91,6 +101,10 @@ var protocolCases = map[string][]messages{
 	},
 	"several transactions in a Query": {newQuery(incrementSQL + "; COMMIT; BEGIN ISOLATION LEVEL SERIALIZABLE; CREATE FUNCTION one() RETURNS int " +
 		"BEGIN ATOMIC SELECT 1; END; SELECT one(); ROLLBACK; " + counterSQL + "; SELECT missing")},
+	"notices": {
+		newQuery("SELECT 1 AS " + strings.Repeat("x", 70)), newPipeline("SELECT 1 AS "+strings.Repeat("x", 70), noticeSQL, noticeSQL),
+		newPipeline(noticeSQL), newQuery("SELECT 1; " + noticeSQL),
+	},
 	"empty queries":   {newQuery(""), newQuery(" ; -- nothing"), newPipeline("")},
 	"error positions": {newQuery("SELECT 'é'; SELECT missing"), newQuery("BEGIN; SELEC"), newQuery("SET cellshift.tenant = '1'; SELECT missing")},
 	"quoted text":     {newQuery(`SELECT ';', E'\';', $a$;$$;$a$ /* ; /* ; */ */; SELECT 1 AS ";"`)},

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -28,6 +29,7 @@ const (
 	originRouter
 	originGuard
 	originBegin
+	originCommitGuard
 	// originHandOver stands for all the statements of a hand-over.
 	originHandOver
 )
@@ -150,9 +152,9 @@ func (s *session) handleResponses() error {
 			index++
 			continue
 		}
-		message, err := s.backend.ReadMessage()
+		message, err := s.readResponse(current)
 		if err != nil {
-			return &backendError{cause: err}
+			return err
 		}
 		isLast := false
 		switch message.GetType() {
@@ -182,6 +184,39 @@ func (s *session) handleResponses() error {
 		}
 	}
 	return result
+}
+
+// readResponse returns the backend's next message. It passes large rows on to the client without buffering them.
+func (s *session) readResponse(current *expectation) (wire.Message, error) {
+	for {
+		messageType, size, err := s.backend.PeekHeader()
+		if err != nil {
+			return nil, &backendError{cause: err}
+		}
+		if size <= maxUnreservedSize {
+			break
+		}
+		needsTranslation := current.statement != nil && current.statement.columns != nil && s.types.hasOtherOrigin(s.group)
+		if messageType != wire.DataRow && messageType != wire.CopyData || current.getOrigin() != originClient || needsTranslation || s.isReplaying() {
+			if err := s.reserveMemory(size); err != nil {
+				return nil, err
+			}
+			break
+		}
+		if err := s.streamOutput(); err != nil {
+			return nil, err
+		}
+		s.history = nil
+		if _, err := s.backend.ForwardInput(s.client, size); err != nil {
+			// No error can follow a part of a message.
+			return nil, fmt.Errorf("forward a row of %d bytes: %w", size, err)
+		}
+	}
+	message, err := s.backend.ReadMessage()
+	if err != nil {
+		return nil, &backendError{cause: err}
+	}
+	return message, nil
 }
 
 // handleResult reports whether message is the last response to current.
@@ -250,8 +285,7 @@ func (s *session) streamOutput() error {
 	if err := s.confirmStandbyResults(); err != nil {
 		return err
 	}
-	s.dropRepeatedAcknowledgements()
-	return s.client.Flush()
+	return s.flushOutput()
 }
 
 // handleError schedules a retry, or passes the error to the client.
@@ -285,14 +319,18 @@ func (s *session) handleError(current *expectation, message wire.Message) error 
 			"Check what has been applied before running it again.")
 		message = wire.AppendError(nil, failure)
 	case isRefusal:
-		refusedRequests.Inc()
+		s.round.hasTenantLeft = s.hasTenantLeft(refusal) || s.isOwnRefusal(refusal) && refusal.State == fence.StateStale
 		if s.isPinned && s.hasTenantLeft(refusal) {
 			return s.newPinnedCutoverError()
+		}
+		if !s.round.hasTenantLeft {
+			refusedRequests.Inc()
 		}
 	case current.script != nil && failure.Position > 0:
 		message = replacePosition(message, current.script.getOriginalPosition(int(failure.Position)))
 	}
 	s.transaction.isBeginFailed = s.transaction.isBeginFailed || current.source == originBegin
+	s.transaction.isCommitFailed = current.getOrigin() == originCommitGuard
 	s.recordFailure(failure)
 	s.client.Output = append(s.client.Output, message...)
 	return nil

@@ -19,6 +19,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/cellshift/cellshift/internal/apiclient"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
@@ -40,6 +42,8 @@ type Config struct {
 	MaxClientCount int
 	// MaxMessageSize limits one message of a client, in bytes.
 	MaxMessageSize int
+	// MaxBufferedSize limits the memory of all large requests and messages together, in bytes.
+	MaxBufferedSize int
 	// BufferTimeout limits how long a statement waits for a cutover or an unreachable cell.
 	BufferTimeout time.Duration
 	// QueueTimeout limits how long a statement waits for a connection of an exhausted pool.
@@ -54,12 +58,13 @@ type Config struct {
 // GetDefaultConfig returns the defaults of `cellshift router`.
 func GetDefaultConfig() Config {
 	return Config{
-		Pool:           pool.Limits{Size: 64, TenantSize: 48},
-		MaxClientCount: 10000,
-		MaxMessageSize: 256 << 20,
-		BufferTimeout:  5 * time.Second,
-		QueueTimeout:   30 * time.Second,
-		CellTLS:        pool.TLSOptions{Mode: "prefer"},
+		Pool:            pool.Limits{Size: 64, TenantSize: 48},
+		MaxClientCount:  10000,
+		MaxMessageSize:  256 << 20,
+		MaxBufferedSize: 1 << 30,
+		BufferTimeout:   5 * time.Second,
+		QueueTimeout:    30 * time.Second,
+		CellTLS:         pool.TLSOptions{Mode: "prefer"},
 	}
 }
 
@@ -71,6 +76,9 @@ type Router struct {
 	cancelKeys       cancelRegistry
 	clientCount      atomic.Int64
 	activationProbes activationProbes
+	texts            textCache
+	// memory has a unit for each byte of Config.MaxBufferedSize.
+	memory *semaphore.Weighted
 
 	// Serve sets these.
 	ctx    context.Context
@@ -83,7 +91,7 @@ func New(config Config, client *apiclient.Client) (*Router, error) {
 	if config.Pool.TenantSize < 1 || config.Pool.TenantSize > config.Pool.Size {
 		return nil, fmt.Errorf("tenant pool size is %d, expected 1 to the pool size %d", config.Pool.TenantSize, config.Pool.Size)
 	}
-	return &Router{config: config, client: client, routes: routes.NewCache(client)}, nil
+	return &Router{config: config, client: client, routes: routes.NewCache(client), memory: semaphore.NewWeighted(int64(config.MaxBufferedSize))}, nil
 }
 
 // IsReady reports whether the router has received the routes. It stays true while the authority is down.
@@ -100,6 +108,8 @@ func (r *Router) Serve(ctx context.Context, listener net.Listener) error {
 	r.warmer = newWarmer(r)
 	background.Go(func() { r.routes.Watch(lifetime) })
 	background.Go(r.pools.Run)
+	background.Go(func() { r.cancelKeys.cancelVanishedClients(lifetime) })
+	background.Go(func() { returnUnusedMemory(lifetime) })
 	background.Go(func() { newLoginChecker(r, listener.Addr()).run(lifetime) })
 
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()

@@ -48,6 +48,10 @@ func (s *session) sendScript(sql string, statements []sqlscan.Statement) error {
 			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, s.formatGuard(statements, canReplay)})
 			edited.results = append(edited.results, originGuard)
 		}
+		if needsGuard && s.needsCommitGuard(info) {
+			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, s.formatCommitGuard()})
+			edited.results = append(edited.results, originCommitGuard)
+		}
 		if info.Kind == sqlscan.KindCommit || info.Kind == sqlscan.KindRollback {
 			needsGuard, canReplay = s.transaction.tenant != nil && s.hasScannableEncoding(), false
 		}

@@ -3,11 +3,9 @@ package router
 import (
 	"context"
 	"errors"
-	"io"
 	"net"
 	"time"
 
-	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/cellshift/cellshift/internal/domain"
@@ -17,9 +15,6 @@ import (
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
-
-// maxRequestSize is the size at which a pipeline is cut, as if the client had sent Flush.
-const maxRequestSize = 1 << 20
 
 // session is the state of one client connection.
 type session struct {
@@ -50,24 +45,17 @@ type session struct {
 	// shutdown ends when the router is told to stop.
 	shutdown context.Context
 
-	request     request
 	transaction transaction
 	round       round
 	wait        waitState
 
-	// These buffers are reused between rounds.
-	pending        []expectation
-	undoLog        []statementChange
-	script         script
-	scanned        []sqlscan.Statement
-	guardArguments []byte
-}
+	// history is nil unless the open transaction can be replayed.
+	history *history
 
-// request holds a copy of the client's messages up to the point at which it awaits responses.
-type request struct {
-	frames []byte
-	// hasOneStatement means that the request runs one statement and ends with Sync, or is a Query.
-	hasOneStatement bool
+	// buffers is nil between requests.
+	*buffers
+	// reservedSize is the session's part of Config.MaxBufferedSize.
+	reservedSize int64
 }
 
 // round is the state of one attempt to serve a request.
@@ -82,6 +70,8 @@ type round struct {
 	isGuarded      bool
 	hasSentGuard   bool
 	hasPassedGuard bool
+	// hasTenantLeft means that failure is a refusal by a cell that no longer owns the tenant.
+	hasTenantLeft bool
 	// isComplete means that the client expects ReadyForQuery.
 	isComplete bool
 	// hasStandbyBarrier means that the standby has caught up since the request arrived.
@@ -96,57 +86,17 @@ type round struct {
 
 func newSession(shutdown context.Context, r *Router, conn net.Conn) *session {
 	s := &session{router: r, shutdown: shutdown, client: wire.NewConn(conn, maxLoginMessageSize), cancel: cancelState{requests: make(chan struct{}, 1)}}
+	s.cancel.client = s.client
+	s.takeBuffers()
 	s.poolClient.Interrupt = func() { _ = conn.SetReadDeadline(time.Now()) }
 	return s
-}
-
-// interruptRead makes the session's current or next read from the client fail with a timeout.
-func (s *session) interruptRead() { s.poolClient.Interrupt() }
-
-// waitForRequest returns when a message begins to arrive. Until then it serves the pool and a pinned backend.
-func (s *session) waitForRequest() error {
-	for {
-		var err error
-		switch t := &s.transaction; {
-		case s.shutdown.Err() != nil && !s.client.HasInput():
-			return newShutdownError()
-		case s.poolClient.HasLostState():
-			return newLostStateError()
-		case s.poolClient.IsRecalled() && !t.isExplicit:
-			if err := s.serveRecall(); err != nil {
-				return err
-			}
-			continue
-		case s.isPinned:
-			err = s.waitWhilePinned()
-		default:
-			_, _, err = s.client.PeekHeader()
-		}
-		if !isTimeout(err) {
-			return err
-		}
-		_ = s.client.SetReadDeadline(time.Time{})
-	}
-}
-
-// peekClientMessage ignores an interruption by the pool, which the request's own use of the pool serves.
-func (s *session) peekClientMessage() (wire.Message, error) {
-	for {
-		message, err := s.client.PeekMessage()
-		if !isTimeout(err) {
-			return message, err
-		}
-		_ = s.client.SetReadDeadline(time.Time{})
-		if s.shutdown.Err() != nil {
-			return nil, newShutdownError()
-		}
-	}
 }
 
 // serveRequests returns the reason for which the session ends.
 func (s *session) serveRequests() error {
 	translate := s.translateRequest
 	for {
+		s.releaseBuffers()
 		if !s.client.HasInput() {
 			// Only a request that was queued behind a waiting one shares its timeout.
 			s.wait.inherited = 0
@@ -154,56 +104,35 @@ func (s *session) serveRequests() error {
 		if err := s.waitForRequest(); err != nil {
 			return err
 		}
+		s.takeBuffers()
 		if err := s.readRequest(); err != nil {
 			return err
 		}
-		requestCount.Inc()
-		s.cancel.clearRequest()
-		if err := s.runWithRetries(translate); err != nil {
-			return err
-		}
-		if err := s.finishRound(); err != nil {
+		if err := s.serveRequest(translate); err != nil {
 			return err
 		}
 	}
 }
 
-func (s *session) readRequest() error {
-	s.request = request{frames: wire.ResetBuffer(s.request.frames)}
-	executeCount, hasFlush := 0, false
-	for len(s.request.frames) < maxRequestSize && (!hasFlush || s.client.HasInput()) {
-		message, err := s.peekClientMessage()
-		if err != nil {
-			return err
-		}
-		switch messageType := message.GetType(); messageType {
-		case wire.Parse, wire.Bind, wire.Describe, wire.Close, wire.Execute, wire.Sync, wire.Query, wire.FunctionCall:
-			s.request.frames = append(s.request.frames, message...)
-			s.client.Consume(message)
-			if messageType == wire.Execute || messageType == wire.Query {
-				executeCount++
-			}
-			if messageType == wire.Sync || messageType == wire.Query || messageType == wire.FunctionCall {
-				s.request.hasOneStatement = executeCount == 1
-				return nil
-			}
-		case wire.Flush:
-			s.client.Consume(message)
-			hasFlush = true
-		case wire.Terminate, wire.CopyData, wire.CopyDone, wire.CopyFail:
-			if len(s.request.frames) > 0 {
-				return nil
-			}
-			if messageType == wire.Terminate {
-				return io.EOF
-			}
-			// This is the remainder of a COPY that has failed.
-			s.client.Consume(message)
-		default:
-			return newFatalError(pgerrcode.ProtocolViolation, "invalid frontend message type %q", messageType)
-		}
+func (s *session) serveRequest(translate func() error) error {
+	if len(s.request.frames) == 0 {
+		return nil
 	}
-	return nil
+	requestCount.Inc()
+	s.cancel.startRequest()
+	s.startRecording()
+	err := s.runWithRetries(translate)
+	if err == nil && s.canReplayTransaction() {
+		err = s.replayTransaction()
+	} else if s.round.hasTenantLeft {
+		refusedRequests.Inc()
+	}
+	if err == nil {
+		err = s.finishRound()
+	}
+	s.finishRecording()
+	s.cancel.finishRequest()
+	return err
 }
 
 // translateRequest makes one attempt to serve the request, and leaves the responses in the client's output.
@@ -283,9 +212,8 @@ func (s *session) finishRound() error {
 		}
 		s.client.Output = wire.AppendMessage(s.client.Output, wire.ReadyForQuery, status)
 	}
-	s.dropRepeatedAcknowledgements()
 	// The responses are valid even if the session cannot continue.
-	if err := s.client.Flush(); err != nil {
+	if err := s.flushOutput(); err != nil {
 		return err
 	}
 	return stateErr

@@ -42,10 +42,12 @@ func (r *Router) serveClient(ctx context.Context, conn net.Conn) {
 		if cause := recover(); cause != nil {
 			sessionPanics.Inc()
 			slog.Error("session panicked", "cause", cause, "stack", string(debug.Stack()))
+			s.takeBuffers()
 			s.discardBackend()
 			s.endLease()
 		}
 		r.cancelKeys.removeSession(s)
+		s.releaseMemory()
 		_ = s.client.Close()
 		clientConnections.Set(float64(r.clientCount.Add(-1)))
 	}()
@@ -235,6 +237,7 @@ func (s *session) reportLoginParameters() error {
 
 // endSession tells the client why the session ends, if it can still hear it, and gives up the backend.
 func (s *session) endSession(cause error) {
+	s.takeBuffers()
 	s.abandonBackend()
 	s.endLease()
 	s.setPinned(false)

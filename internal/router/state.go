@@ -18,6 +18,10 @@ const allEffects = sqlscan.FlagChangesSettings | sqlscan.FlagMayPin
 // finishBackendRound records the session state that an ended transaction is known to have left on its backend,
 // and releases the backend unless some of that state cannot be carried to another.
 func (s *session) finishBackendRound() error {
+	if err := s.endFailedCommit(); err != nil {
+		return err
+	}
+	s.backend.ShrinkInput()
 	t := &s.transaction
 	if s.backend.Parameters.Hash != s.parameters.Hash {
 		// A reported parameter also reveals a change that a function has made.
@@ -110,6 +114,8 @@ func (s *session) settleLease(next *pool.Pool) error {
 
 // serveRecall records the state of a backend that the pool has reserved for the idle client.
 func (s *session) serveRecall() error {
+	s.takeBuffers()
+	defer s.releaseBuffers()
 	if err := s.settleLease(nil); err != nil || s.backend == nil {
 		return err
 	}

@@ -15,7 +15,9 @@ import (
 // statement is a client's prepared statement. Its parameter types have the OIDs that the client knows.
 type statement struct {
 	pool.Statement
-	info sqlscan.Statement
+	info *sqlscan.Statement
+	// hasRun is set for the unnamed statement.
+	hasRun bool
 	// settings are the session's at Parse, or nil if no other client may share the statement.
 	settings *pool.Settings
 	// columns is nil unless a result column can embed the OID of a user-defined type.
@@ -76,12 +78,9 @@ func (s *session) undoStatementChanges(length int) {
 	s.undoLog = s.undoLog[:length]
 }
 
-func (s *session) newStatement(sql string, parameterTypes []uint32, isNamed bool) *statement {
-	created := &statement{Statement: pool.Statement{SQL: sql, ParameterTypes: parameterTypes}}
-	// The server rejects a text with several statements.
-	if scanned := s.scanStatements(sql); len(scanned) == 1 {
-		created.info = scanned[0]
-	}
+func (s *session) newStatement(sql []byte, parameterTypes []uint32, isNamed bool) *statement {
+	text := s.findStatementText(sql)
+	created := &statement{Statement: pool.Statement{SQL: text.sql, ParameterTypes: parameterTypes}, info: &text.info}
 	if isNamed {
 		scope := s.settings.Scope
 		// The OID of a user-defined type has a meaning only for this client, and uncommitted settings only on this backend.

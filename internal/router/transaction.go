@@ -29,6 +29,8 @@ type transaction struct {
 	isSkipping bool
 	// isBeginFailed means that the BEGIN which the router acknowledged has failed on the backend.
 	isBeginFailed bool
+	// isCommitFailed means that the guard before COMMIT has failed.
+	isCommitFailed bool
 
 	// prelude holds BEGIN and the statements that followed it, as long as none has accessed data.
 	prelude []*pool.Statement
@@ -78,6 +80,8 @@ func (s *session) recordExecution(info *sqlscan.Statement, sql string) {
 		t.isReadOnly = t.isReadOnly || info.Flags.Has(sqlscan.FlagReadOnly)
 		// ROLLBACK TO SAVEPOINT undoes the guard's settings.
 		s.round.isGuarded = false
+		// In a failed transaction, this is ROLLBACK TO, or the next ReadyForQuery corrects it.
+		t.isFailed = t.isBeginFailed
 		if t.isStarted = t.isStarted || len(t.prelude) >= maxPreludeLength; !t.isStarted {
 			t.prelude = append(t.prelude, s.newInternalStatement(sql))
 			if assignment := s.formatStartupAssignment(info); assignment != "" {

@@ -36,6 +36,11 @@ func (t *typeTranslator) recordOID(group *pool.Group, oid uint32) {
 	}
 }
 
+// hasOtherOrigin reports whether the client knows a type by the OID of another cell than that of group.
+func (t *typeTranslator) hasOtherOrigin(group *pool.Group) bool {
+	return len(t.groups) > 1 || len(t.groups) == 1 && t.groups[0] != group
+}
+
 // recordRow treats every value of a catalog query's row that can be an OID as known to the client.
 func (t *typeTranslator) recordRow(group *pool.Group, row wire.Message) {
 	for value := range wire.IterateValues(row.GetBody()) {

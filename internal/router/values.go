@@ -38,7 +38,7 @@ func findEmbeddingColumns(group *pool.Group, description wire.Message) *resultCo
 // translateRow rewrites the member OIDs in binary arrays and records, by which some drivers
 // select a decoder. Parameters need no such step: the server ignores their user-defined OIDs.
 func (t *typeTranslator) translateRow(group *pool.Group, columns *resultColumns, row wire.Message) {
-	if len(t.groups) == 0 || len(t.groups) == 1 && t.groups[0] == group {
+	if !t.hasOtherOrigin(group) {
 		return
 	}
 	index := 0

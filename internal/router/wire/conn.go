@@ -6,12 +6,16 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"sync"
 )
 
 const (
 	headerSize = 5
-	// bufferSize is the input buffer's size while no larger message is being read.
+	// idleBufferSize is the size of the input buffer that a connection keeps for ever.
+	idleBufferSize = 1 << 10
+	// bufferSize is the size of the shared input buffers, to which a connection changes if its own is too small.
 	bufferSize = 16 << 10
 	// maxRetainedSize is the largest buffer that is kept after its content is consumed.
 	maxRetainedSize = 256 << 10
@@ -28,14 +32,21 @@ type Conn struct {
 	// MaxMessageSize limits the length field of received messages.
 	MaxMessageSize int
 
+	idleInput  []byte
 	input      []byte
 	start, end int
 }
 
+var inputPool = sync.Pool{New: func() any { return new([bufferSize]byte) }}
+
 // NewConn wraps a TCP or TLS connection.
 func NewConn(conn net.Conn, maxMessageSize int) *Conn {
-	return &Conn{Conn: optimizeSocket(conn), MaxMessageSize: maxMessageSize, input: make([]byte, bufferSize)}
+	input := make([]byte, idleBufferSize)
+	return &Conn{Conn: optimizeSocket(conn), MaxMessageSize: maxMessageSize, idleInput: input, input: input}
 }
+
+// GetInputSize returns the number of received bytes that are waiting in the buffer.
+func (c *Conn) GetInputSize() int { return c.end - c.start }
 
 // HasInput reports whether received bytes are waiting in the buffer.
 func (c *Conn) HasInput() bool { return c.start < c.end }
@@ -83,9 +94,7 @@ func (c *Conn) fillInput(size int) error {
 	c.compactInput(size)
 	for c.end < size {
 		if c.end == len(c.input) {
-			grown := make([]byte, min(size, 4*len(c.input)))
-			copy(grown, c.input)
-			c.input = grown
+			c.resizeInput(max(bufferSize, min(size, 4*len(c.input))))
 		}
 		count, err := c.Read(c.input[c.end:])
 		c.end += count
@@ -98,11 +107,75 @@ func (c *Conn) fillInput(size int) error {
 
 // compactInput moves the unread bytes, which are fewer than size, to the start of the buffer.
 func (c *Conn) compactInput(size int) {
-	unread := c.input[c.start:c.end]
-	if len(c.input) > maxRetainedSize && size <= bufferSize {
-		c.input = make([]byte, bufferSize)
+	wasFilled := c.end == len(c.input)
+	if len(c.input) > maxRetainedSize && size <= bufferSize || len(c.input) < bufferSize && wasFilled {
+		c.resizeInput(bufferSize)
+	} else {
+		c.start, c.end = 0, copy(c.input, c.input[c.start:c.end])
 	}
-	c.start, c.end = 0, copy(c.input, unread)
+}
+
+// resizeInput moves the unread bytes to the start of a buffer of size bytes.
+func (c *Conn) resizeInput(size int) {
+	previous := c.input
+	switch size {
+	case idleBufferSize:
+		c.input = c.idleInput
+	case bufferSize:
+		c.input = inputPool.Get().(*[bufferSize]byte)[:]
+	default:
+		c.input = make([]byte, size)
+	}
+	c.start, c.end = 0, copy(c.input, previous[c.start:c.end])
+	if len(previous) == bufferSize {
+		inputPool.Put((*[bufferSize]byte)(previous))
+	}
+}
+
+// ShrinkInput drops the buffer of a large message that has been consumed.
+func (c *Conn) ShrinkInput() {
+	if len(c.input) > bufferSize && c.GetInputSize() <= bufferSize {
+		c.resizeInput(bufferSize)
+	}
+}
+
+// ReleaseInput is ShrinkInput for a connection that may stay idle. It also gives up a shared buffer.
+func (c *Conn) ReleaseInput() {
+	if len(c.input) > idleBufferSize && !c.HasInput() {
+		c.resizeInput(idleBufferSize)
+	}
+	c.ShrinkInput()
+}
+
+// ForwardInput consumes size bytes and writes them to target as they arrive. After an error, it returns how many remain.
+func (c *Conn) ForwardInput(target io.Writer, size int) (remainingSize int, err error) {
+	for size > 0 {
+		if !c.HasInput() {
+			if err := c.fillInput(1); err != nil {
+				return size, err
+			}
+		}
+		part := c.input[c.start:min(c.end, c.start+size)]
+		c.start, size = c.start+len(part), size-len(part)
+		if _, err := target.Write(part); err != nil {
+			return size, err
+		}
+	}
+	return 0, nil
+}
+
+// OutputWriter appends to the Output of Conn, and flushes that when it exceeds FlushSize.
+type OutputWriter struct {
+	Conn      *Conn
+	FlushSize int
+}
+
+func (w *OutputWriter) Write(data []byte) (int, error) {
+	w.Conn.Output = append(w.Conn.Output, data...)
+	if len(w.Conn.Output) > w.FlushSize {
+		return len(data), w.Conn.Flush()
+	}
+	return len(data), nil
 }
 
 // Flush sends Output.

@@ -3,30 +3,36 @@ package wire
 import (
 	"crypto/tls"
 	"errors"
+	"net"
 	"syscall"
 )
 
 // IsSilent reports, without blocking, that the peer has neither sent data nor closed the connection.
 func (c *Conn) IsSilent() bool {
-	if c.HasInput() {
-		return false
+	return !c.HasInput() && testDescriptor(c.Conn, func(descriptor uintptr) bool {
+		_, err := peekByte(descriptor)
+		return errors.Is(err, syscall.EAGAIN)
+	})
+}
+
+// HasPeerClosed reports, without blocking, that the peer has closed the connection. Any goroutine may call it.
+func (c *Conn) HasPeerClosed() bool { return testDescriptor(c.Conn, hasPeerClosed) }
+
+func peekByte(descriptor uintptr) (int, error) {
+	var first [1]byte
+	count, _, err := syscall.Recvfrom(int(descriptor), first[:], syscall.MSG_PEEK)
+	return count, err
+}
+
+// testDescriptor returns the result of test for the socket of conn, and false if that is closed.
+func testDescriptor(conn net.Conn, test func(descriptor uintptr) bool) (result bool) {
+	if encrypted, ok := conn.(*tls.Conn); ok {
+		conn = encrypted.NetConn()
 	}
-	transport := c.Conn
-	if encrypted, ok := transport.(*tls.Conn); ok {
-		transport = encrypted.NetConn()
-	}
-	socket, ok := transport.(syscall.Conn)
+	socket, ok := conn.(syscall.Conn)
 	if !ok {
-		return true
+		return false
 	}
 	raw, err := socket.SyscallConn()
-	if err != nil {
-		return false
-	}
-	var peekErr error
-	err = raw.Control(func(descriptor uintptr) {
-		var first [1]byte
-		_, _, peekErr = syscall.Recvfrom(int(descriptor), first[:], syscall.MSG_PEEK)
-	})
-	return err == nil && errors.Is(peekErr, syscall.EAGAIN)
+	return err == nil && raw.Control(func(descriptor uintptr) { result = test(descriptor) }) == nil && result
 }

@@ -1,0 +1,133 @@
+package router
+
+import (
+	"context"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/router/sqlscan"
+	"github.com/cellshift/cellshift/internal/router/wire"
+)
+
+const (
+	// maxUnreservedSize is the size of a request or message above which it counts towards Config.MaxBufferedSize.
+	maxUnreservedSize = 64 << 10
+	// copyCount is how often the router can hold a message: as input, in the request, as SQL text and as output.
+	copyCount = 4
+	// minUploadRate, in bytes per second, keeps a stalled client from holding its reservation for ever.
+	minUploadRate = 1 << 20
+
+	// An idle session keeps an unnamed statement above maxIdleStatementSize for idleStatementTimeout after it has run.
+	maxIdleStatementSize = 4 << 10
+	idleStatementTimeout = 10 * time.Second
+
+	// memoryReturnInterval is how soon a router that has become idle returns its unused memory to the system.
+	memoryReturnInterval = 10 * time.Second
+)
+
+// buffers are what a session needs only while it serves a request. Idle sessions hold none.
+type buffers struct {
+	request        request
+	output         []byte
+	pending        []expectation
+	undoLog        []statementChange
+	script         script
+	scanned        []sqlscan.Statement
+	guardArguments []byte
+}
+
+var bufferPool = sync.Pool{New: func() any { return new(buffers) }}
+
+func (s *session) takeBuffers() {
+	if s.buffers == nil {
+		s.buffers = bufferPool.Get().(*buffers)
+		s.client.Output = s.output
+	}
+}
+
+// releaseBuffers requires that the output has been sent.
+func (s *session) releaseBuffers() {
+	b := s.buffers
+	b.output, b.request.frames = wire.ResetBuffer(s.client.Output), wire.ResetBuffer(b.request.frames)
+	b.pending, b.undoLog, b.scanned = resetSlice(b.pending), resetSlice(b.undoLog), resetSlice(b.scanned)
+	b.script = script{edits: resetSlice(b.script.edits), results: resetSlice(b.script.results)}
+	bufferPool.Put(b)
+	s.buffers, s.client.Output, s.round.failure = nil, nil, nil
+	s.client.ReleaseInput()
+	s.releaseMemory()
+}
+
+// resetSlice empties a slice, and drops its references to other memory.
+func resetSlice[T any](slice []T) []T {
+	const maxRetainedLength = 32
+	if cap(slice) > maxRetainedLength {
+		return nil
+	}
+	clear(slice[:cap(slice)])
+	return slice[:0]
+}
+
+func (s *session) getReservation(size int) int64 {
+	rounded := (size + maxUnreservedSize - 1) / maxUnreservedSize * maxUnreservedSize
+	return min(copyCount*int64(rounded), int64(s.router.config.MaxBufferedSize))
+}
+
+// tryReserveMemory extends the session's reservation to cover size bytes of messages, if that needs no wait.
+func (s *session) tryReserveMemory(size int) bool {
+	if missing := s.getReservation(size) - s.reservedSize; missing > 0 {
+		if !s.router.memory.TryAcquire(missing) {
+			return false
+		}
+		s.reservedSize += missing
+	}
+	return true
+}
+
+// reserveMemory is tryReserveMemory with a wait. It first gives up a smaller reservation, so that two sessions cannot wait for each other.
+func (s *session) reserveMemory(size int) error {
+	if s.tryReserveMemory(size) {
+		return nil
+	}
+	s.releaseMemory()
+	ctx, cancel := context.WithTimeout(s.shutdown, s.router.config.QueueTimeout)
+	defer cancel()
+	if s.router.memory.Acquire(ctx, s.getReservation(size)) != nil {
+		return addHint(newFatalError(pgerrcode.OutOfMemory, "the router had no memory for a message of %d bytes", size), "Raise --max-buffered-bytes.")
+	}
+	s.reservedSize = s.getReservation(size)
+	return nil
+}
+
+func (s *session) releaseMemory() {
+	if s.reservedSize > 0 {
+		s.router.memory.Release(s.reservedSize)
+		s.reservedSize = 0
+	}
+}
+
+// returnUnusedMemory collects the garbage of a burst, which the runtime keeps for minutes if little is allocated afterwards.
+func returnUnusedMemory(ctx context.Context) {
+	const minHeapSize = 32 << 20
+	samples := []metrics.Sample{{Name: "/gc/cycles/automatic:gc-cycles"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	var previousCycleCount, sizeAfterReturn uint64
+	readSize := func() uint64 {
+		metrics.Read(samples)
+		return samples[1].Value.Uint64() - samples[2].Value.Uint64()
+	}
+	for pg.Sleep(ctx, memoryReturnInterval) == nil {
+		size := readSize()
+		sizeAfterReturn = min(sizeAfterReturn, size)
+		if samples[0].Value.Uint64() == previousCycleCount && size > sizeAfterReturn+minHeapSize {
+			// A sync.Pool keeps its content for one collection.
+			debug.FreeOSMemory()
+			debug.FreeOSMemory()
+			sizeAfterReturn = readSize()
+		}
+		previousCycleCount = samples[0].Value.Uint64()
+	}
+}

@@ -1,0 +1,117 @@
+package router_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+)
+
+func (f *fixture) createStatefulFunctions() {
+	for _, cell := range f.cells {
+		pgtest.Exec(f.t, cell.AppDSN, statefulFunctionsSQL)
+	}
+}
+
+func TestClientKeepsItsBackendWhileThePoolHasCapacity(t *testing.T) {
+	f := newFixture(t)
+	conn, other := f.connectClient("app@1"), f.connectClient("app@2")
+	f.executeSQL(conn, "CREATE SEQUENCE ids", "SELECT nextval('ids')")
+	f.executeSQL(other, "SELECT nextval('ids')")
+	require.Equal(t, "1 1", f.queryText(conn, "SELECT currval('ids') || ' ' || lastval()"))
+}
+
+func TestFailedStatementDoesNotUndoTheReset(t *testing.T) {
+	f := newFixture(t, withPoolSize(1, 1))
+	conn, other := f.connectClient("app@1"), f.connectClient("app@2")
+	f.executeSQL(conn, "SET work_mem = '9MB'")
+	f.requireCode(pgerrcode.DivisionByZero, f.trySQL(other, "SELECT 1 / 0"))
+	require.Equal(t, "4MB", f.queryText(other, "SHOW work_mem"))
+}
+
+func TestFailedResetRunsNoStatement(t *testing.T) {
+	f := newFixture(t, withPoolSize(1, 1))
+	role := f.cells[0].Name + "_writer"
+	f.executeSQL(f.admins[0], "CREATE ROLE "+role+"; GRANT "+role+" TO app")
+	conn, other := f.connectClient("app@1", "role", role), f.connectClient("app@2")
+	f.executeSQL(other, "SELECT 1")
+	f.executeSQL(f.admins[0], "REVOKE "+role+" FROM app")
+	f.requireCode(pgerrcode.InsufficientPrivilege, f.trySQL(conn, incrementSQL))
+	require.Equal(t, "0", f.queryText(other, counterSQL))
+}
+
+// The function is in C, so neither the statement nor the catalog shows its effect.
+func TestUnpredictedStateReachesNoOtherClient(t *testing.T) {
+	f := newFixture(t, withPoolSize(1, 1))
+	f.executeSQL(f.admins[0], `CREATE FUNCTION assign(text, text, bool) RETURNS text LANGUAGE internal AS 'set_config_by_name';
+		CREATE FUNCTION take_lock(bigint) RETURNS void LANGUAGE internal AS 'pg_advisory_lock_int8'`)
+	conn, other := f.connectClient("app@1"), f.connectClient("app@2")
+	f.executeSQL(conn, "SELECT assign('shop.customer', '1', false), assign('work_mem', '9MB', false), take_lock(1)")
+	require.Equal(t, "4MB0", f.queryText(other, `SELECT concat(current_setting('shop.customer', true), current_setting('work_mem'), count(*))
+		FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'advisory'`))
+}
+
+func TestPreviousClientDoesNotWaitForTheNextStatement(t *testing.T) {
+	f := newFixture(t, withPoolSize(2, 2))
+	f.createStatefulFunctions()
+	first, second, blocked := f.connectClient("app@1"), f.connectClient("app@1"), f.connectClient("app@2")
+	f.executeSQL(first, "SELECT 1")
+	f.executeSQL(second, "SELECT 1")
+	f.executeSQL(f.admins[0], "SELECT pg_advisory_lock(1)")
+	result := f.startSQL(blocked, "SELECT pg_advisory_xact_lock(1)")
+	f.waitForActivity(0, "wait_event = 'advisory'")
+	f.executeSQL(first, "SELECT 1")
+	f.executeSQL(second, "SELECT 1")
+	f.executeSQL(f.admins[0], "SELECT pg_advisory_unlock(1)")
+	require.NoError(t, <-result)
+}
+
+func TestStateOfFunctionsAtCutoverAndDisconnect(t *testing.T) {
+	f := newFixture(t)
+	f.createStatefulFunctions()
+	carried, locking, leaving := f.connectClient("app@1"), f.connectClient("app@1"), f.connectClient("app@1")
+	f.executeSQL(carried, "SELECT log_in('7')")
+	f.executeSQL(locking, "SELECT take_lock(1)")
+	f.executeSQL(leaving, "SELECT take_lock(2)")
+	require.NoError(t, leaving.Close(f.ctx))
+	f.executeSQL(f.admins[0], "SELECT pg_advisory_lock(0, 2)")
+	f.moveTenant()
+	require.Equal(t, "7", f.queryText(carried, "SELECT current_setting('shop.customer')"))
+	require.Error(t, f.trySQL(locking, counterSQL))
+	require.True(t, locking.IsClosed())
+}
+
+func TestLostBackendWithPossibleStateEndsTheSession(t *testing.T) {
+	f := newFixture(t)
+	f.createStatefulFunctions()
+	conn := f.connectClient("app@1")
+	f.executeSQL(conn, "SELECT take_lock(1)")
+	f.executeSQL(f.admins[0], terminateBackendsSQL)
+	f.requireCode(pgerrcode.ConnectionFailure, f.trySQL(conn, incrementSQL))
+}
+
+func TestResetRestoresStartupValueAtOnce(t *testing.T) {
+	f := newFixture(t)
+	conn := f.connectClient("app@1", "search_path", "tenant_1", "shop.customer", "7")
+	const showSQL = "SELECT current_setting('search_path') || current_setting('shop.customer')"
+	for _, resetSQL := range []string{"RESET ALL", "RESET search_path; SET shop.customer TO DEFAULT"} {
+		f.executeSQL(conn, "SET search_path = other", "SET shop.customer = ''", "BEGIN", resetSQL)
+		require.Equal(t, "tenant_17", f.queryText(conn, showSQL))
+		f.executeSQL(conn, "COMMIT")
+	}
+	f.executeSQL(conn, "DISCARD ALL")
+	require.Equal(t, "tenant_17", f.queryText(conn, showSQL))
+}
+
+func TestNewClientGetsCurrentDefaults(t *testing.T) {
+	f := newFixture(t)
+	f.executeSQL(f.connectClient("app@1"), "SELECT 1")
+	f.executeSQL(f.admins[0], "ALTER ROLE app IN DATABASE "+f.cells[0].Name+" SET TimeZone = 'Asia/Tokyo'")
+	require.Eventually(t, func() bool {
+		conn := f.connectClient("app@1")
+		return conn.PgConn().ParameterStatus("TimeZone") == "Asia/Tokyo" && f.queryText(conn, "SHOW TimeZone") == "Asia/Tokyo"
+	}, testTimeout, 100*time.Millisecond)
+}

@@ -1,0 +1,111 @@
+package router_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+)
+
+func (f *fixture) runCutover() {
+	f.publishBuffering()
+	f.finishCutover(f.freezeTenant())
+}
+
+// beginKnownMove returns when the router knows that tenant 1 is moving, which it shows by opening a connection to the target.
+func (f *fixture) beginKnownMove() {
+	conn := f.connectClient("app@1")
+	f.beginMove()
+	for f.queryText(f.admins[1], "SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND query LIKE '%pg_type%' AND usename = 'app'") == "0" {
+		f.executeSQL(conn, "SELECT 1")
+	}
+}
+
+func TestTransactionWithOnlyLocksDoesNotCommitAfterTheFlip(t *testing.T) {
+	commits := map[string]func(*fixture, *pgx.Conn) error{
+		"simple": func(f *fixture, conn *pgx.Conn) error { return f.trySQL(conn, "COMMIT") },
+		"script": func(f *fixture, conn *pgx.Conn) error { return f.trySQL(conn, "SAVEPOINT a; COMMIT") },
+		"extended": func(f *fixture, conn *pgx.Conn) error {
+			return conn.PgConn().ExecParams(f.ctx, "COMMIT", nil, nil, nil, nil).Read().Err
+		},
+	}
+	for name, commit := range commits {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, withPoolSize(4, 4))
+			var conns []*pgx.Conn
+			for _, sql := range []string{counterSQL, counterSQL + " FOR UPDATE", "SELECT pg_advisory_xact_lock(1)", "LOCK org IN SHARE MODE"} {
+				conns = append(conns, f.connectClient("app@1"))
+				f.executeSQL(conns[len(conns)-1], "BEGIN", sql)
+			}
+			f.moveTenantUnannounced()
+			require.NoError(t, commit(f, conns[0]))
+			for _, conn := range conns[1:] {
+				f.requireCode(pgerrcode.SerializationFailure, commit(f, conn))
+				require.EqualValues(t, 'I', conn.PgConn().TxStatus())
+				f.requireCell(1, conn)
+			}
+		})
+	}
+}
+
+func TestTransactionThatHasOnlyReadContinuesOnTheNewOwner(t *testing.T) {
+	for _, isolation := range []string{"READ COMMITTED", "REPEATABLE READ"} {
+		t.Run(isolation, func(t *testing.T) {
+			f := newFixture(t)
+			f.beginKnownMove()
+			conn := f.connectClient("app")
+			f.executeSQL(conn, "BEGIN ISOLATION LEVEL "+isolation, "SELECT set_config('cellshift.tenant', '1', true), set_config('shop.user', '7', true)", "SAVEPOINT a")
+			_, err := conn.Exec(f.ctx, counterSQL+" AND $1 FOR UPDATE", true)
+			require.NoError(t, err)
+			f.runCutover()
+			f.executeSQL(conn, "UPDATE item SET n = current_setting('shop.user')::int WHERE org_id = '1'", "RELEASE a")
+			var counter int
+			require.NoError(t, conn.QueryRow(f.ctx, counterSQL+" AND $1 FOR UPDATE", true).Scan(&counter))
+			require.Equal(t, 7, counter)
+			f.executeSQL(conn, "COMMIT")
+			require.Equal(t, "7", f.queryText(f.admins[1], counterSQL))
+			require.Equal(t, "0", f.queryText(f.admins[0], counterSQL))
+		})
+	}
+}
+
+func TestTransactionWhoseResultHasChangedIsNotContinued(t *testing.T) {
+	for _, statements := range [][]string{{"BEGIN ISOLATION LEVEL REPEATABLE READ", counterSQL}, {"BEGIN", counterSQL + " FOR UPDATE"}} {
+		t.Run(statements[0], func(t *testing.T) {
+			f := newFixture(t)
+			f.beginKnownMove()
+			conn := f.connectClient("app@1")
+			f.executeSQL(conn, statements...)
+			_, err := conn.Prepare(f.ctx, "kept", counterSQL)
+			require.NoError(t, err)
+			f.runCutover()
+			f.executeSQL(f.connectClient("app@1"), incrementSQL)
+			f.requireCode(pgerrcode.SerializationFailure, f.trySQL(conn, "UPDATE item SET n = 100 WHERE org_id = '1'"))
+			f.requireCode(pgerrcode.InFailedSQLTransaction, f.trySQL(conn, counterSQL))
+			tag, err := conn.Exec(f.ctx, "COMMIT")
+			require.NoError(t, err)
+			require.Equal(t, "ROLLBACK", tag.String())
+			var counter int
+			require.NoError(t, conn.QueryRow(f.ctx, "kept").Scan(&counter))
+			require.Equal(t, 1, counter)
+		})
+	}
+}
+
+func TestReplayAfterNoticeRepeatsNoAcknowledgement(t *testing.T) {
+	f := newFixture(t)
+	conn := f.connectClient("app@1")
+	f.beginMove()
+	frozen := f.freezeTenant()
+	var responses []string
+	result := runInBackground(func() error {
+		responses = recordResponses(t, conn, []messages{newPipeline(fmt.Sprintf("DO $$ BEGIN RAISE WARNING 'starting'; %s; END $$", incrementSQL))})
+		return nil
+	})
+	f.requireWaiting(result)
+	f.finishCutover(frozen)
+	require.NoError(t, <-result)
+	require.Equal(t, []string{"*pgproto3.ParseComplete&{}", "*pgproto3.BindComplete&{}", "*pgproto3.NoData&{}", "DO", "ready I"}, responses[:5])
+}

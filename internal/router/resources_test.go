@@ -1,0 +1,91 @@
+package router_test
+
+import (
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/router"
+)
+
+func TestBusyTenantsLeaveCapacityForAnother(t *testing.T) {
+	f := newFixture(t, withPoolSize(8, 6))
+	var results []<-chan error
+	for _, database := range []string{"app@1", "app@2"} {
+		for range 4 {
+			conn := f.connectClient(database)
+			if database == "app@1" {
+				f.executeSQL(conn, "BEGIN", "SELECT 1")
+			} else {
+				results = append(results, f.startSQL(conn, "BEGIN; SELECT 1"))
+			}
+		}
+	}
+	f.waitUntil(0, "(SELECT count(*) >= 7 FROM pg_stat_activity WHERE datname = current_database() AND state = 'idle in transaction')")
+	f.requireCell(0, f.connectClient("app@"+unusualKey))
+	f.stopRouter()
+	for _, result := range results {
+		<-result
+	}
+}
+
+func TestRequestOfVanishedClientIsCancelled(t *testing.T) {
+	f := newFixture(t, withPoolSize(1, 1))
+	running, queued, conn := f.connectClient("app@1"), f.connectClient("app@1"), f.connectClient("app@1")
+	for _, vanishing := range []*pgx.Conn{running, queued} {
+		_, err := vanishing.PgConn().Conn().Write([]byte(encodeQuery(incrementSQL+"; SELECT pg_sleep(1000)") + encodeQuery(incrementSQL)))
+		require.NoError(t, err)
+		f.waitForActivity(0, "wait_event = 'PgSleep'")
+	}
+	require.NoError(t, running.PgConn().Conn().Close())
+	require.NoError(t, queued.PgConn().Conn().Close())
+	require.Equal(t, "0", f.queryText(conn, counterSQL))
+}
+
+func TestLargeRequestsShareTheMemoryLimit(t *testing.T) {
+	f := newFixture(t, func(config *router.Config) { config.MaxBufferedSize = 1 << 20 })
+	first, second, small := f.connectClient("app@1"), f.connectClient("app@1"), f.connectClient("app@1")
+	padding := strings.Repeat(" ", 200<<10)
+	f.executeSQL(f.admins[0], "SELECT pg_advisory_lock(1)")
+	blocked := f.startSQL(first, "SELECT pg_advisory_xact_lock(1)"+padding)
+	f.waitForActivity(0, "wait_event = 'advisory'")
+	waiting := f.startSQL(second, "SELECT 1"+padding)
+	f.requireWaiting(waiting)
+	// Large rows and COPY data need no reservation.
+	require.Len(t, f.queryText(small, "SELECT repeat('x', 5000000)"), 5000000)
+	responses := recordResponses(t, small, []messages{newQuery("COPY item (org_id, id) FROM STDIN"), newCopyData("1\t2" + strings.Repeat(" ", 5<<20) + "\n")})
+	require.Contains(t, responses, "COPY 1")
+	f.executeSQL(f.admins[0], "SELECT pg_advisory_unlock(1)")
+	require.NoError(t, <-blocked)
+	require.NoError(t, <-waiting)
+}
+
+// The test is not parallel, because it measures the heap of the process.
+func TestIdleClientsKeepNoBuffers(t *testing.T) {
+	const clientCount, maxSizePerClient = 200, 12 << 10
+	f := newFixtureIn(t, [2]pgtest.Database{pgtest.NewDatabase(t), pgtest.NewDatabase(t)})
+	measureHeap := func() int {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.GC()
+		runtime.ReadMemStats(&statistics)
+		return int(statistics.HeapAlloc)
+	}
+	initialSize := measureHeap()
+	for range clientCount {
+		conn, err := f.tryConnectUnmanaged("app@1")
+		require.NoError(t, err)
+		f.executeSQL(conn, "SELECT repeat('x', 1000) FROM generate_series(1, 60)"+strings.Repeat(" ", 30000))
+		hijacked, err := conn.PgConn().Hijack()
+		require.NoError(t, err)
+		socket := hijacked.Conn
+		t.Cleanup(func() { _ = socket.Close() })
+	}
+	sizePerClient := (measureHeap() - initialSize) / clientCount
+	t.Logf("%d bytes per client", sizePerClient)
+	require.Less(t, sizePerClient, maxSizePerClient)
+}

@@ -1,0 +1,59 @@
+package router
+
+import (
+	"sync"
+
+	"github.com/cellshift/cellshift/internal/router/sqlscan"
+)
+
+const (
+	// maxTextCacheSize is the size at which the cache is emptied.
+	maxTextCacheSize = 16 << 20
+	// textOverhead is the approximate size of an entry without its SQL.
+	textOverhead = 256
+)
+
+// statementText is the immutable SQL of a Parse message, with its classification.
+type statementText struct {
+	sql  string
+	info sqlscan.Statement
+}
+
+// textCache lets the clients of an application share one copy and one scan of each statement.
+type textCache struct {
+	mutex sync.RWMutex
+	texts map[string]*statementText
+	size  int
+}
+
+func (s *session) findStatementText(sql []byte) *statementText {
+	cache := &s.router.texts
+	isCacheable := len(sql) <= maxUnreservedSize && !s.parameters.HasBackslashEscapes
+	if isCacheable {
+		cache.mutex.RLock()
+		text := cache.texts[string(sql)]
+		cache.mutex.RUnlock()
+		if text != nil {
+			return text
+		}
+	}
+	text := &statementText{sql: string(sql)}
+	// The server rejects a text with several statements.
+	if scanned := s.scanStatements(text.sql); len(scanned) == 1 {
+		text.info = scanned[0]
+	}
+	if isCacheable {
+		cache.addText(text)
+	}
+	return text
+}
+
+func (c *textCache) addText(text *statementText) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.texts == nil || c.size > maxTextCacheSize {
+		c.texts, c.size = map[string]*statementText{}, 0
+	}
+	c.texts[text.sql] = text
+	c.size += len(text.sql) + textOverhead
+}
