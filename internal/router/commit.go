@@ -13,8 +13,11 @@ import (
 const commitGuardFormat = `SELECT cellshift.check_owner(%[1]s) WHERE CASE
 	WHEN pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL THEN true
 	WHEN cellshift.is_owned(%[1]s) THEN false
-	ELSE EXISTS (SELECT FROM pg_catalog.pg_lock_status() WHERE pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid()
-		AND (locktype OPERATOR(pg_catalog.=) 'advisory' OR relation IS NOT NULL AND mode OPERATOR(pg_catalog.<>) 'AccessShareLock')) END`
+	ELSE ` + holdsLocksSQL + ` END`
+
+// holdsLocksSQL is true if the session has a table or advisory lock that a plain read does not take.
+const holdsLocksSQL = `EXISTS (SELECT FROM pg_catalog.pg_lock_status() WHERE pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid()
+		AND (locktype OPERATOR(pg_catalog.=) 'advisory' OR relation IS NOT NULL AND mode OPERATOR(pg_catalog.<>) 'AccessShareLock'))`
 
 var commitGuardStatement = pool.NewInternalStatement(fmt.Sprintf(commitGuardFormat, encodedKeySQL))
 

@@ -33,7 +33,7 @@ var (
 	encodedGuardStatement = pool.NewInternalStatement(fmt.Sprintf(guardFormat, encodedKeySQL, "$2"))
 	// sessionGuardStatement runs in its own transaction, so its settings have session scope.
 	sessionGuardStatement = pool.NewInternalStatement(fmt.Sprintf(`SELECT cellshift.check_owner(%[1]s),
-		pg_catalog.set_config('%[2]s', %[1]s, false), pg_catalog.set_config('cellshift.max_wait_ms', $2::int4::text, false)`,
+		pg_catalog.set_config('%[2]s', %[1]s, false), pg_catalog.set_config('cellshift.max_wait_ms', $2::integer::pg_catalog.text, false)`,
 		encodedKeySQL, sqlscan.TenantSetting))
 	// failingStatement aborts the backend's transaction when the router itself fails a statement.
 	failingStatement = pool.NewInternalStatement("the Cellshift router failed a statement")
@@ -77,6 +77,7 @@ func (s *session) admitStatement(info *sqlscan.Statement) error {
 		if !isASCII(string(t.tenant.Key)) {
 			statement = encodedGuardStatement
 		}
+		s.sendLockProbe()
 		s.sendGuard(statement, !isIrreversible && !s.round.mayCommit)
 	}
 	if t.isStarted = true; isIrreversible && info.Kind == sqlscan.KindStandalone {
@@ -95,6 +96,7 @@ func (s *session) checkStatement(info *sqlscan.Statement) error {
 		return s.failStatement(newError(pgerrcode.ReadOnlySQLTransaction, "cannot create session state in a transaction that runs on a standby"))
 	}
 	s.transaction.effects |= info.Flags
+	s.round.assignsSettings = s.round.assignsSettings || info.Flags.Has(sqlscan.FlagLocal|sqlscan.FlagChangesSettings)
 	s.addCustomSettings(info.CustomSettings)
 	s.router.pools.SettingNames.AddNames(info.ReadSettings)
 	return nil

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
@@ -19,7 +20,14 @@ const (
 	unrepeatableEffects = sqlscan.FlagMayPin | sqlscan.FlagDeallocatesAll | sqlscan.FlagHidesSettingName
 )
 
-var historySeed = maphash.MakeSeed()
+var (
+	historySeed = maphash.MakeSeed()
+	// lockProbeStatement returns a row if no later statement of the transaction depends on what it has read.
+	// It must precede the refused statement, because a refusal releases the locks.
+	lockProbeStatement = pool.NewInternalStatement(`SELECT WHERE pg_catalog.current_setting('transaction_isolation') OPERATOR(pg_catalog.=) 'read committed'
+		AND pg_catalog.pg_current_xact_id_if_assigned() IS NULL AND NOT ` + holdsLocksSQL + `
+		AND NOT EXISTS (SELECT FROM pg_catalog.pg_cursor() WHERE name OPERATOR(pg_catalog.<>) ALL ('{"",` + internalPortal + `}'))`)
+)
 
 // history records the open transaction of a moving tenant. If the tenant leaves, the old cell rolls the
 // transaction back, and it can continue on the new owner if its requests give the same results there.
@@ -32,16 +40,20 @@ type history struct {
 	isMoving bool
 
 	// These describe the current request.
-	requestStart  time.Time
-	results       maphash.Hash
-	hasSentOutput bool
-	isReplaying   bool
+	requestStart time.Time
+	// results hashes the rows and tags, and outcomes the errors and transaction statuses.
+	results, outcomes maphash.Hash
+	hasSentOutput     bool
+	hasLastingResult  bool
+	isReplaying       bool
 }
 
 type recordedRequest struct {
 	request
-	changes []statementChange
-	digest  uint64
+	changes           []statementChange
+	results, outcomes uint64
+	// hasLastingResult means that the request assigns settings or leaves a portal suspended.
+	hasLastingResult bool
 }
 
 // startRecording begins the history's entry for a request, and a new history if the request can begin a transaction.
@@ -55,14 +67,14 @@ func (s *session) startRecording() {
 			return
 		}
 		s.history = &history{start: *t, isMoving: t.tenant != nil}
-		s.history.results.SetSeed(historySeed)
 	}
 	s.history.startRequest()
 }
 
 func (h *history) startRequest() {
-	h.requestStart, h.hasSentOutput = time.Now(), false
-	h.results.Reset()
+	h.requestStart, h.hasSentOutput, h.hasLastingResult = time.Now(), false, false
+	h.results.SetSeed(historySeed)
+	h.outcomes.SetSeed(historySeed)
 }
 
 // finishRecording adds the request to the history, or drops the history if no replay can need or use it.
@@ -79,7 +91,10 @@ func (s *session) finishRecording() {
 		s.history = nil
 		return
 	}
-	recorded := recordedRequest{request: s.request, changes: slices.Clone(s.undoLog), digest: h.results.Sum64()}
+	recorded := recordedRequest{
+		request: s.request, changes: slices.Clone(s.undoLog), results: h.results.Sum64(), outcomes: h.outcomes.Sum64(),
+		hasLastingResult: h.hasLastingResult || s.round.assignsSettings,
+	}
 	recorded.frames = slices.Clone(recorded.frames)
 	h.requests = append(h.requests, recorded)
 }
@@ -91,10 +106,13 @@ func (h *history) recordOutput(output []byte) {
 		var message wire.Message
 		message, output = wire.CutMessage(output)
 		switch message.GetType() {
-		case wire.DataRow, wire.CopyData, wire.CommandComplete, wire.PortalSuspended, wire.ReadyForQuery:
+		case wire.DataRow, wire.CopyData, wire.CommandComplete:
 			_, _ = h.results.Write(message) // Never fails.
+		case wire.PortalSuspended, wire.ReadyForQuery:
+			h.hasLastingResult = h.hasLastingResult || message.GetType() == wire.PortalSuspended
+			_, _ = h.outcomes.Write(message) // Never fails.
 		case wire.ErrorResponse:
-			_, _ = h.results.WriteString(wire.DecodeError(message).Code) // Never fails.
+			_, _ = h.outcomes.WriteString(wire.DecodeError(message).Code) // Never fails.
 		}
 	}
 }
@@ -110,6 +128,13 @@ func (s *session) flushOutput() error {
 		}
 	}
 	return s.client.Flush()
+}
+
+// sendLockProbe precedes the guard of a transaction that has a history.
+func (s *session) sendLockProbe() {
+	if s.history != nil && !s.history.isReplaying && s.transaction.isStarted {
+		s.sendInternal(lockProbeStatement, noArguments, originLockProbe)
+	}
 }
 
 // canReplayTransaction reports whether the request has failed only because the tenant has left, and the client does not know yet.
@@ -133,7 +158,7 @@ func (s *session) replayTransaction() error {
 	}
 	s.portals.removeAll()
 	s.transaction, s.client.Output, s.wait.inherited = h.start, s.client.Output[:0], time.Since(h.requestStart)
-	isEqual, err := s.repeatHistory()
+	isEqual, err := s.repeatHistory(failedRound.isIndependentOfReads)
 	s.request, s.history = current, nil
 	if err != nil {
 		return err
@@ -151,7 +176,8 @@ func (s *session) replayTransaction() error {
 	return nil
 }
 
-func (s *session) repeatHistory() (isEqual bool, err error) {
+// repeatHistory with mayDiffer accepts other rows, as READ COMMITTED does between two statements.
+func (s *session) repeatHistory(mayDiffer bool) (isEqual bool, err error) {
 	h := s.history
 	h.isReplaying = true
 	for _, recorded := range h.requests {
@@ -160,8 +186,11 @@ func (s *session) repeatHistory() (isEqual bool, err error) {
 		if err := s.runWithRetries(s.translateRequest); err != nil {
 			return false, err
 		}
-		if err := s.finishRound(); err != nil || h.results.Sum64() != recorded.digest {
+		if err := s.finishRound(); err != nil {
 			return false, err
+		}
+		if h.outcomes.Sum64() != recorded.outcomes || h.results.Sum64() != recorded.results && (!mayDiffer || recorded.hasLastingResult) {
+			return false, nil
 		}
 	}
 	return true, nil

@@ -72,8 +72,14 @@ func TestTransactionThatHasOnlyReadContinuesOnTheNewOwner(t *testing.T) {
 }
 
 func TestTransactionWhoseResultHasChangedIsNotContinued(t *testing.T) {
-	for _, statements := range [][]string{{"BEGIN ISOLATION LEVEL REPEATABLE READ", counterSQL}, {"BEGIN", counterSQL + " FOR UPDATE"}} {
-		t.Run(statements[0], func(t *testing.T) {
+	for _, statements := range [][]string{
+		{"BEGIN ISOLATION LEVEL REPEATABLE READ", counterSQL},
+		{"BEGIN", counterSQL + " FOR UPDATE"},
+		{"BEGIN", "SELECT pg_advisory_xact_lock(1)", counterSQL},
+		{"BEGIN", "DECLARE items CURSOR FOR " + counterSQL, "FETCH items"},
+		{"BEGIN", "SELECT set_config('shop.count', (" + counterSQL + ")::text, true)"},
+	} {
+		t.Run(statements[1], func(t *testing.T) {
 			f := newFixture(t)
 			f.beginKnownMove()
 			conn := f.connectClient("app@1")
@@ -92,6 +98,17 @@ func TestTransactionWhoseResultHasChangedIsNotContinued(t *testing.T) {
 			require.Equal(t, 1, counter)
 		})
 	}
+}
+
+func TestPlainReadsOfReadCommittedMayChange(t *testing.T) {
+	f := newFixture(t)
+	f.beginKnownMove()
+	conn := f.connectClient("app@1")
+	f.executeSQL(conn, "BEGIN", "SET LOCAL shop.step = 5", counterSQL)
+	f.runCutover()
+	f.executeSQL(f.connectClient("app@1"), incrementSQL)
+	f.executeSQL(conn, "UPDATE item SET n = n + current_setting('shop.step')::int WHERE org_id = '1'", "COMMIT")
+	require.Equal(t, "6", f.queryText(f.admins[1], counterSQL))
 }
 
 func TestReplayAfterNoticeRepeatsNoAcknowledgement(t *testing.T) {

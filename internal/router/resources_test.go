@@ -14,12 +14,14 @@ import (
 
 func TestBusyTenantsLeaveCapacityForAnother(t *testing.T) {
 	f := newFixture(t, withPoolSize(8, 6))
+	var open []*pgx.Conn
 	var results []<-chan error
 	for _, database := range []string{"app@1", "app@2"} {
 		for range 4 {
 			conn := f.connectClient(database)
 			if database == "app@1" {
 				f.executeSQL(conn, "BEGIN", "SELECT 1")
+				open = append(open, conn)
 			} else {
 				results = append(results, f.startSQL(conn, "BEGIN; SELECT 1"))
 			}
@@ -27,9 +29,11 @@ func TestBusyTenantsLeaveCapacityForAnother(t *testing.T) {
 	}
 	f.waitUntil(0, "(SELECT count(*) >= 7 FROM pg_stat_activity WHERE datname = current_database() AND state = 'idle in transaction')")
 	f.requireCell(0, f.connectClient("app@"+unusualKey))
-	f.stopRouter()
+	for _, conn := range open {
+		f.executeSQL(conn, "COMMIT")
+	}
 	for _, result := range results {
-		<-result
+		require.NoError(t, <-result)
 	}
 }
 

@@ -30,6 +30,7 @@ const (
 	originGuard
 	originBegin
 	originCommitGuard
+	originLockProbe
 	// originHandOver stands for all the statements of a hand-over.
 	originHandOver
 )
@@ -263,6 +264,8 @@ func (s *session) handleCompletion(source origin, tag []byte) {
 	switch source {
 	case originGuard:
 		s.recordGuardSuccess()
+	case originLockProbe:
+		s.round.isIndependentOfReads = string(tag) == "SELECT 1\x00"
 	case originClient:
 		switch string(tag) {
 		case "COMMIT\x00", "PREPARE TRANSACTION\x00":

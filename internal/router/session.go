@@ -72,6 +72,9 @@ type round struct {
 	hasPassedGuard bool
 	// hasTenantLeft means that failure is a refusal by a cell that no longer owns the tenant.
 	hasTenantLeft bool
+	// isIndependentOfReads is the result of lockProbeStatement.
+	isIndependentOfReads bool
+	assignsSettings      bool
 	// isComplete means that the client expects ReadyForQuery.
 	isComplete bool
 	// hasStandbyBarrier means that the standby has caught up since the request arrived.
