@@ -124,6 +124,11 @@ func (job *job) removeCopy(ctx context.Context, target *cells.Endpoint, deletesR
 		if err := deletion.DeleteRows(ctx); err != nil {
 			return err
 		}
+		if err := deletion.DeletePreservedRows(ctx); err != nil {
+			return err
+		}
+	} else if err := deletion.DeleteDanglingRows(ctx); err != nil {
+		return err
 	}
 	if err := indexbuild.Build(ctx, target.Reads, deletion.Throttle); err != nil {
 		// Unlike a move, a cleanup cannot fail: it retries, so the cause is not wrapped.

@@ -59,7 +59,24 @@ func TestRandomSchemaMatchesOracle(t *testing.T) {
 				require.Empty(t, cluster.GetMove(tenant).GetProgress().GetVerification().GetMismatches(), "apply needed no repair")
 			}
 			require.Empty(t, diffRows(expected, schema.readRows(t, cluster.GetAdminDSN(2))))
+			if seed%3 != 2 {
+				requireAuditsPassUnderWrites(t, cluster, schema, seed)
+			}
 		})
+	}
+}
+
+// requireAuditsPassUnderWrites reverts the move, because the random transactions use the keys of cell-1.
+func requireAuditsPassUnderWrites(t *testing.T, cluster *testcluster.Cluster, schema *randomSchema, seed uint64) {
+	requirePassedAudit := func() {
+		require.Contains(t, cluster.MustRun("move", "audit", tenant), "copy audit: passed")
+	}
+	requirePassedAudit()
+	cluster.MustRun("move", "revert", tenant)
+	writers := startWriters(t, cluster.GetAppDSN(1), schema, seed+1000)
+	for range 4 {
+		writers.waitForCommits(cluster, 20)
+		requirePassedAudit()
 	}
 }
 

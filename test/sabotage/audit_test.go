@@ -106,7 +106,7 @@ func (f *fixture) checkFailedAuditProtectsTheOldCopy(t *testing.T) {
 		tenant.runMoveCommand("audit")
 		tenant.runMoveCommand("purge")
 		require.Equal(t, expected, tenant.listRows(targetCell))
-		require.Empty(t, tenant.listRows(sourceCell))
+		require.Empty(t, append(tenant.listRows(sourceCell), tenant.listPreservedRows()...))
 	})
 	f.runWithTenant(t, "from later rounds and a waived revert", func(t *testing.T, tenant *tenant) {
 		expected := tenant.startMoveWithLostNote()
@@ -137,7 +137,7 @@ func (f *fixture) checkFailedAuditProtectsTheOldCopy(t *testing.T) {
 		require.Contains(t, tenant.WaitForPhase(tenant.key, cellshiftv1.Phase_PHASE_FAILED).GetError(), "copy audit")
 		require.Equal(t, expected, tenant.listRows(sourceCell))
 		tenant.runMoveCommand("purge", "--waive-audit")
-		require.Empty(t, tenant.listRows(sourceCell))
+		require.Empty(t, append(tenant.listRows(sourceCell), tenant.listPreservedRows()...))
 	})
 	f.runWithTenant(t, "across a restart of the mover", func(t *testing.T, tenant *tenant) {
 		expected := tenant.startMoveWithLostNote()

@@ -69,6 +69,13 @@ func TestDefectsOfCopyAndApply(t *testing.T) {
 		})
 		tenant.waitForRound(sourceCell, targetCell)
 	})
+	f.runAuditedDefect(t, "dropped log message", func(tenant *tenant) {
+		tenant.startReadyMove()
+		tenant.runUntilFailpoint("sabotage/drop-log-message", func() {
+			tenant.execSQL(sourceCell, "INSERT INTO notes VALUES (%d, %d)", tenant.firstID+noteCount, tenant.firstID)
+		})
+	})
+	t.Run("reverse job that stops in a round", f.checkReverseJobThatStopsInARound)
 }
 
 func (f *fixture) checkDroppedChunk(t *testing.T) {

@@ -178,6 +178,13 @@ func (t Tenant) IsDeletingRows() bool {
 		(job.GetKind() == authorityv1.JobKind_JOB_KIND_ABORT && !slices.Contains(t.GetRetainedCells(), job.GetTarget()))
 }
 
+// ReleaseCopy creates the cleanup of an import on cell that has lost its job, unless the tenant has another job.
+func (t Tenant) ReleaseCopy(cell string) {
+	if t.Job == nil {
+		t.createJob(authorityv1.JobKind_JOB_KIND_RELEASE, cell)
+	}
+}
+
 // EndReverseJob replaces a reverse job with a cleanup that keeps the copy. cause is empty at its time limit.
 func (t Tenant) EndReverseJob(jobID, cause string) {
 	if t.Job.GetId() == jobID && t.Job.GetKind() == authorityv1.JobKind_JOB_KIND_REVERSE {

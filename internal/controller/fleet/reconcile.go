@@ -198,6 +198,8 @@ func recordCorrection(step correction, name string, tenant authority.Tenant) {
 	case correctionEndImport, correctionRecordCopy:
 		if step == correctionEndImport {
 			tenant.Generation++
+			// Only a mover can delete the rows that violate a foreign key. Its job replaces the correction.
+			tenant.ReleaseCopy(name)
 		}
 		if !slices.Contains(tenant.RetainedCells, name) {
 			tenant.RetainedCells = slices.Insert(tenant.RetainedCells, 0, name)

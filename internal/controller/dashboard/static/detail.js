@@ -21,6 +21,7 @@ export function renderDetail(move, samples, actionError) {
       actionError && createElement("p", { class: "notice error", role: "alert" }, actionError),
       move.error && createElement("p", { class: "notice error" }, move.error),
       move.waitingFor && createElement("p", { class: "notice" }, createElement("strong", {}, "Waiting for: "), move.waitingFor),
+      createAuditNotices(move),
       createReverseNotice(move)),
     createElement("dl", { class: "figures" }, listFigures(move)),
     createElement("div", { class: "charts" }, plottedSeries.map((series) => createTimeSeries(series, samples))),
@@ -51,6 +52,13 @@ function createPhaseSteps(move) {
     createElement("li", { class: index <= reachedIndex && "reached", "aria-current": index === currentIndex && "step" },
       phase,
       createElement("small", {}, index <= reachedIndex && entryTimes.has(phase) && formatTime(entryTimes.get(phase))))));
+}
+
+function createAuditNotices(move) {
+  return (move.copyAudits ?? [])
+    .filter((audit) => audit.state === "COPY_AUDIT_STATE_FAILED" && move.retainedCells?.includes(audit.cell))
+    .map((audit) => createElement("p", { class: "notice error" },
+      `The copy audit on ${audit.cell} has failed. Keys that differ: ${audit.unexplainedCount}, such as ${audit.differences[0]}`));
 }
 
 function createReverseNotice(move) {
