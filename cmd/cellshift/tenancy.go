@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 func newTenancyCommand() *cobra.Command {
@@ -30,6 +31,9 @@ func newTenancyApplyCommand() *cobra.Command {
 			file, err := readInputFile(cmd, args[0])
 			if err != nil {
 				return err
+			}
+			if err := tenancy.CheckFileSize(file); err != nil {
+				return fmt.Errorf("apply %s: %w", args[0], err)
 			}
 			response, err := client.ApplyTenancy(cmd.Context(), &cellshiftv1.ApplyTenancyRequest{File: file})
 			if err != nil {

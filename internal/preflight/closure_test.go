@@ -16,7 +16,9 @@ const (
 	rolesDDL    = `CREATE TABLE roles (id int PRIMARY KEY, name text, seeded_at timestamptz DEFAULT clock_timestamp()); CREATE TABLE members (org int, role int REFERENCES roles)`
 	lettersDDL  = `CREATE TABLE letters (id int PRIMARY KEY, org int);`
 	profilesDDL = `CREATE TABLE profiles (id int PRIMARY KEY, org int, name text); CREATE TABLE seats (id int PRIMARY KEY, org int, profile int);`
-	seatsEntry  = "- {from: seats, column: profile, to: profiles}"
+	trailDDL    = lettersDDL + `CREATE TABLE trail (letter int, part int) PARTITION BY LIST (part); CREATE TABLE trail_2 PARTITION OF trail DEFAULT;
+		CREATE TABLE trail_1 (part int, letter int REFERENCES letters); ALTER TABLE trail ATTACH PARTITION trail_1 FOR VALUES IN (1);`
+	seatsEntry = "- {from: seats, column: profile, to: profiles}"
 )
 
 // closureScenario has at most one violation.
@@ -66,6 +68,9 @@ var closureScenarios = map[string]closureScenario{
 		sourceSQL: `INSERT INTO letters VALUES (1, 1); INSERT INTO lines VALUES (1, 1, 1), (2, NULL, 1), (3, NULL, 1)`}, "", "referenced by 2 rows with no tenant"},
 	"local child": {scenario{ddl: lettersDDL + `CREATE TABLE trail (letter int REFERENCES letters)`, rules: "trail: local",
 		sourceSQL: `INSERT INTO letters VALUES (1, 1); INSERT INTO trail VALUES (1)`}, "", "referenced by 1 row with no tenant"},
+	"foreign key of every partition": {scenario{ddl: trailDDL + `ALTER TABLE trail_2 ADD FOREIGN KEY (letter) REFERENCES letters`, rules: "trail: local",
+		sourceSQL: `INSERT INTO letters VALUES (1, 1); INSERT INTO trail VALUES (1, 2)`}, "", "referenced by 1 row with no tenant"},
+	"foreign key of one partition": {scenario{ddl: trailDDL, rules: "trail: local"}, "", "exists on only some partitions"},
 	"parent rule contradicts a foreign key": {scenario{ddl: lettersDDL + `CREATE TABLE binders (id int PRIMARY KEY, org int); CREATE TABLE stamps (letter int REFERENCES letters)`,
 		rules: "stamps: {parent: {column: letter, table: binders}}"}, "", "reads column letter as public.binders.id, which contradicts foreign key stamps_letter_fkey"},
 	"column rule contradicts a foreign key": {scenario{ddl: lettersDDL + `CREATE TABLE stamps (letter int REFERENCES letters)`,

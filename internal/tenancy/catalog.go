@@ -50,11 +50,10 @@ type indexRecord struct {
 }
 
 type foreignKeyRecord struct {
-	Relation, Referenced  uint32
-	Name, OnDelete        string
-	Columns               []int
-	ReferencedColumns     []string
-	Deferrable, Validated bool
+	Relation, Referenced       uint32
+	Name, OnDelete             string
+	Columns, ReferencedColumns []string
+	Deferrable, Validated      bool
 }
 
 var referentialActions = map[string]ReferentialAction{
@@ -76,6 +75,9 @@ type relation struct {
 	inherits            []*relation
 	isInherited         bool
 	hasForeignPartition bool
+	// leaves has the OIDs of the partitions that store rows.
+	leaves        []uint32
+	partitionKeys []partitionKey
 }
 
 // candidateKey is a valid unique index on plain columns, with no predicate.
@@ -105,9 +107,12 @@ func loadCatalog(ctx context.Context, querier pg.Querier) (*catalog, error) {
 		}
 	}
 	for _, record := range document.ForeignKeys {
-		// A partition's own constraint does not hold for the whole table.
-		if owner, referenced := byOID[record.Relation], byOID[record.Referenced]; owner != nil && referenced != nil && owner.OID == record.Relation {
+		switch owner, referenced := byOID[record.Relation], byOID[record.Referenced]; {
+		case owner == nil || referenced == nil:
+		case owner.OID == record.Relation:
 			owner.addForeignKey(record, referenced)
+		default:
+			owner.addPartitionKey(record, referenced)
 		}
 	}
 	return result, nil
@@ -136,6 +141,9 @@ func (catalog *catalog) addRelations(records []relationRecord) map[uint32]*relat
 		root.EstimatedBytes += record.Bytes
 		if record.OID != record.Root {
 			byOID[record.OID] = root
+			if record.Kind == "r" {
+				root.leaves = append(root.leaves, record.OID)
+			}
 			root.Partitions = append(root.Partitions, record.getName())
 			catalog.partitionRoots[record.getName()] = root.Name
 		}
@@ -198,16 +206,13 @@ func compareCandidateKeys(left, right candidateKey) int {
 
 func (relation *relation) addForeignKey(record foreignKeyRecord, referenced *relation) {
 	relation.ForeignKeys = append(relation.ForeignKeys, ForeignKey{
-		Name:       record.Name,
-		Columns:    relation.getColumnsByNumber(record.Columns),
-		Referenced: referenced.Table,
-		ReferencedColumns: mapSlice(record.ReferencedColumns, func(name string) Column {
-			column, _ := referenced.GetColumn(name)
-			return column
-		}),
-		Deferrable: record.Deferrable,
-		Validated:  record.Validated,
-		OnDelete:   referentialActions[record.OnDelete],
+		Name:              record.Name,
+		Columns:           relation.getColumnsByName(record.Columns),
+		Referenced:        referenced.Table,
+		ReferencedColumns: referenced.getColumnsByName(record.ReferencedColumns),
+		Deferrable:        record.Deferrable,
+		Validated:         record.Validated,
+		OnDelete:          referentialActions[record.OnDelete],
 	})
 }
 

@@ -79,6 +79,8 @@ type RuleError struct {
 
 func (err *RuleError) Error() string { return fmt.Sprintf("line %d: %s", err.Line, err.Cause) }
 
+const maxReportedErrors = 100
+
 // errorList collects the mistakes of one file.
 type errorList []RuleError
 
@@ -92,8 +94,12 @@ func (list *errorList) joinErrors() error {
 		return cmp.Or(cmp.Compare(left.Line, right.Line), cmp.Compare(left.Cause, right.Cause))
 	})
 	var joined []error
-	for _, ruleError := range slices.Compact(*list) {
+	distinct := slices.Compact(*list)
+	for _, ruleError := range distinct[:min(len(distinct), maxReportedErrors)] {
 		joined = append(joined, &ruleError)
+	}
+	if omittedCount := len(distinct) - len(joined); omittedCount > 0 {
+		joined = append(joined, fmt.Errorf("and %d more mistakes", omittedCount))
 	}
 	return errors.Join(joined...)
 }

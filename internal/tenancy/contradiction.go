@@ -6,7 +6,7 @@ import (
 )
 
 // Contradiction is a rule that reads a column as the key of one table, while a foreign key makes it the key of another.
-// Such a rule gives rows to the wrong tenant.
+// Such a rule gives rows to the wrong tenant. A foreign key of only some partitions, which the file does not mention, is one too.
 type Contradiction struct {
 	Description, Remedy string
 }
@@ -27,7 +27,7 @@ func (schema *Schema) ListContradictions() (contradictions []Contradiction) {
 			}
 		}
 	}
-	return contradictions
+	return append(contradictions, schema.partialKeys...)
 }
 
 // getRuleTarget returns the column whose values the rule expects.

@@ -15,7 +15,7 @@ func (binder *binder) bindReferences() {
 		rulesByChild[rule.child] = append(rulesByChild[rule.child], rule)
 	}
 	for _, child := range binder.catalog.relations {
-		for _, key := range child.ForeignKeys {
+		for _, key := range child.listForeignKeys() {
 			reference := child.findOrAddReference(binder.catalog.byName[key.Referenced.Name], key.Columns, key.ReferencedColumns, nil)
 			if reference.ForeignKey == nil || key.Validated && !reference.ForeignKey.Validated {
 				reference.ForeignKey = &key
@@ -28,6 +28,7 @@ func (binder *binder) bindReferences() {
 			binder.bindReferenceRule(child, rule)
 		}
 		child.References = slices.DeleteFunc(child.References, func(reference *Reference) bool { return binder.schema.GetTable(reference.Parent.Name) == nil })
+		binder.schema.partialKeys = append(binder.schema.partialKeys, child.listPartialKeys(binder.schema)...)
 		for _, reference := range child.References {
 			reference.Parent.ReferencedBy = append(reference.Parent.ReferencedBy, reference)
 		}

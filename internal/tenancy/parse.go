@@ -13,15 +13,9 @@ import (
 
 const fileVersion = "1"
 
-// MaxFileBytes is the size limit of a tenancy file. The authority stores the file in one etcd request.
-const MaxFileBytes = 1 << 20
-
 // Parse reads a tenancy file in UTF-8, or in UTF-16 with a byte order mark.
 // The error gives the line and the cause of every mistake.
 func Parse(file []byte) (*Config, error) {
-	if len(file) > MaxFileBytes {
-		return nil, fmt.Errorf("the file is larger than the limit of %d bytes (1 MiB): use default_columns instead of one rule for each table", MaxFileBytes)
-	}
 	document, err := decodeDocument(file)
 	if err != nil {
 		return nil, err
@@ -238,6 +232,9 @@ func (parser *parser) parseAlternative(node *yaml.Node, values fields, subject s
 }
 
 func (parser *parser) parseConditions(node *yaml.Node) []conditionRule {
+	if !parser.checkColumnCount(node.Line, "when", len(node.Content)/2) {
+		return nil
+	}
 	var rules []conditionRule
 	for _, entry := range parser.parseEntries(node, "when") {
 		rule := conditionRule{column: parser.parseColumn(entry.key)}

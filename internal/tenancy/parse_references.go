@@ -53,6 +53,9 @@ func (parser *parser) parseColumnList(values fields, key string) []columnReferen
 		return nil
 	}
 	columns := []columnReference{}
+	if !parser.checkColumnCount(values[key].Line, key, len(values[key].Content)) {
+		return columns
+	}
 	for _, item := range listItems(values[key]) {
 		column := parser.parseColumn(item)
 		if slices.ContainsFunc(columns, func(other columnReference) bool { return other.name == column.name }) {
@@ -61,4 +64,14 @@ func (parser *parser) parseColumnList(values fields, key string) []columnReferen
 		columns = append(columns, column)
 	}
 	return columns
+}
+
+// maxColumnCount is PostgreSQL's limit for a table.
+const maxColumnCount = 1600
+
+func (parser *parser) checkColumnCount(line int, key string, count int) bool {
+	if count > maxColumnCount {
+		parser.addError(line, "%s names %d columns: a table has at most %d", key, count, maxColumnCount)
+	}
+	return count <= maxColumnCount
 }

@@ -59,8 +59,11 @@ func TestParseReportsLineAndCause(t *testing.T) {
 		{fileHeader + "references:\n  - {from: a, column: x, to: none, dangling: true}", "line 4: `to: none` takes only from and column"},
 		{fileHeader + "references:\n  - {from: a, column: x, to: b, dangling: true, compare: [y]}", "line 4: compare has no effect beside `dangling: true`"},
 		{fileHeader + "#" + strings.Repeat("x", tenancy.MaxFileBytes), "larger than the limit of 1048576 bytes"},
+		{fileHeader + "  a: &rule {any_of: [*rule]}", "aliases expand to more than"},
+		{fileHeader + "references:\n  - {from: a, to: b, column: [" + strings.Repeat("x,", 100_000) + "]}", "column names 100000 columns"},
+		{fileHeader + strings.Repeat("  a: local\n", 151), "and 50 more mistakes"},
 	} {
-		_, err := tenancy.Parse([]byte(test.file))
+		_, err := tenancy.ParseNewFile([]byte(test.file))
 		require.ErrorContains(t, err, test.expected, test.file)
 	}
 }

@@ -54,7 +54,7 @@ func (reference *Reference) FormatCompareEntry(columns []Column) string {
 // belong to the owner of the row that they reference. It returns "" if a parent rule cannot express that.
 func (reference *Reference) FormatFallbackRule() string {
 	child := reference.Child
-	if len(reference.Columns) != 1 || reference.Link != nil || child.IsAssigned || child.Kind != KindLocal && child.Kind != KindOwned {
+	if len(reference.Columns) != 1 || reference.Link != nil || child.IsAssigned || child.HasAssignedAncestor() || child.Kind != KindLocal && child.Kind != KindOwned {
 		return ""
 	}
 	return child.formatRule(append(slices.Clone(child.alternatives), reference.createAlternative()))

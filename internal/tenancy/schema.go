@@ -58,6 +58,7 @@ type Schema struct {
 
 	tablesByName map[TableName]*Table
 	functionDDL  []string
+	partialKeys  []Contradiction
 }
 
 // GetTable returns the table called name, or nil if it is absent or has no rule.

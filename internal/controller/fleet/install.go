@@ -108,7 +108,7 @@ func (f *Fleet) readTenancy(ctx context.Context) (*tenancy.Config, error) {
 
 // ApplyTenancy stores a tenancy file that matches every reachable cell, and updates their fences.
 func (f *Fleet) ApplyTenancy(ctx context.Context, file []byte) (*cellshiftv1.ApplyTenancyResponse, error) {
-	config, err := tenancy.Parse(file)
+	config, err := tenancy.ParseNewFile(file)
 	if err != nil {
 		return nil, authority.NewError(authority.ErrInvalidArgument, "%w", err)
 	}
