@@ -18,6 +18,7 @@ import (
 	"github.com/cellshift/cellshift/internal/mover/throttle"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/remap"
+	"github.com/cellshift/cellshift/internal/schemadiff"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -29,6 +30,8 @@ type Request struct {
 	Source, Target             *pg.Pool
 	SourceSchema, TargetSchema *tenancy.Schema
 	OnCollision                cellshiftv1.CollisionPolicy
+	// Comparisons, if not nil, caches the comparison of the cells' definitions.
+	Comparisons *schemadiff.Cache
 	// Thorough adds the advisory checks of `move plan`.
 	Thorough bool
 	// MaxSessions bounds the connections to each cell. Zero selects the default.
@@ -71,7 +74,9 @@ func Run(ctx context.Context, request Request) (*cellshiftv1.Plan, error) {
 		}
 		return err
 	})
-	problems, err := current.runStages(ctx, []check{(*run).checkSettings, (*run).checkSchemas, (*run).checkUnsupported, (*run).checkExpressions, (*run).checkTenant})
+	problems, err := current.runStages(ctx, []check{
+		(*run).checkSettings, (*run).checkSchemas, (*run).checkUnsupported, (*run).checkExpressions, (*run).checkTenant, (*run).checkTenantContainers,
+	})
 	var rowErr error
 	if err == nil && !slices.ContainsFunc(problems, (*problem).GetBlocking) {
 		rowChecks := []check{(*run).checkConflicts, (*run).checkClosure, (*run).checkConstraints}

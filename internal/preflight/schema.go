@@ -1,15 +1,23 @@
 package preflight
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
+	"github.com/jackc/pgerrcode"
+
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/schemadiff"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
+// maxListedDifferences bounds a plan, which the authority stores.
+const maxListedDifferences = 50
+
 // checkSchemas requires a rule for every table, and equal tables on both cells.
-func (r *run) checkSchemas(context.Context) ([]*problem, error) {
+func (r *run) checkSchemas(ctx context.Context) ([]*problem, error) {
 	var problems []*problem
 	const ruleRemedy = "add a rule for each table to the tenancy file (column, parent, shared, reference or local) and run `cellshift tenancy apply`"
 	for _, name := range r.SourceSchema.Unclassified {
@@ -24,5 +32,54 @@ func (r *run) checkSchemas(context.Context) ([]*problem, error) {
 		problems = append(problems, newBlocker("schema", difference.String(),
 			fmt.Sprintf("run the same migrations on cells %s and %s", r.SourceName, r.TargetName)))
 	}
-	return problems, nil
+	if len(problems) > 0 {
+		return problems, nil
+	}
+	for {
+		problems, err := r.checkDefinitions(ctx)
+		if !pg.HasCode(err, pgerrcode.LockNotAvailable) {
+			return problems, err
+		}
+	}
+}
+
+// checkDefinitions requires the cells to answer a client's statements in the same way.
+func (r *run) checkDefinitions(ctx context.Context) (problems []*problem, err error) {
+	source := schemadiff.Cell{Name: r.SourceName, Pool: r.Source, Schema: r.SourceSchema}
+	target := schemadiff.Cell{Name: r.TargetName, Pool: r.Target, Schema: r.TargetSchema}
+	result, err := cmp.Or(r.Comparisons, &schemadiff.Cache{}).Compare(ctx, source, target)
+	if err != nil {
+		return nil, err
+	}
+	blocking := result.ListBlocking()
+	remedy := schemadiff.GetRemedy(r.SourceName, r.TargetName, blocking)
+	for _, difference := range blocking[:min(len(blocking), maxListedDifferences)] {
+		problems = append(problems, newBlocker("schema", difference.Description, remedy))
+	}
+	if len(blocking) > maxListedDifferences {
+		problems = append(problems, newBlocker("schema", fmt.Sprintf("%d more definitions differ", len(blocking)-maxListedDifferences), remedy))
+	}
+	if !r.Thorough {
+		return problems, nil
+	}
+	for _, difference := range result.Differences {
+		if !difference.IsBlocking && len(problems) < 2*maxListedDifferences {
+			problems = append(problems, newAdvisory("schema", difference.Description, "create it there if the application uses it"))
+		}
+	}
+	views, err := schemadiff.ListStaleViews(ctx, source, target)
+	for _, view := range views {
+		problems = append(problems, r.adviseOnView(view))
+	}
+	return problems, err
+}
+
+func (r *run) adviseOnView(view schemadiff.MaterializedView) *problem {
+	description := fmt.Sprintf("before the cutover, the move runs %s on cell %s", view.GetRefreshSQL(), r.TargetName)
+	remedy := fmt.Sprintf("refresh it on cell %s after the purge, until when it shows the tenant's rows there", r.SourceName)
+	if view.IsPopulated && !view.IsConcurrent() {
+		description += ", which blocks the view's readers"
+		remedy = "give the view a unique index, for a concurrent refresh; " + remedy
+	}
+	return newAdvisory("materialized-view", description, fmt.Sprintf("%s; to skip the move's refresh, add %q to allowed_differences in the tenancy file", remedy, view.GetContentName()))
 }

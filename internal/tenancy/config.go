@@ -9,11 +9,12 @@ import (
 
 // Config is a parsed tenancy file. It is immutable.
 type Config struct {
-	root           TableName
-	rootKey        columnReference
-	defaultColumns []columnReference
-	tables         map[TableName]*tableRule
-	references     []referenceRule
+	root               TableName
+	rootKey            columnReference
+	defaultColumns     []columnReference
+	tables             map[TableName]*tableRule
+	references         []referenceRule
+	allowedDifferences []string
 }
 
 // GetRootTable returns the name of the table whose key identifies a tenant.

@@ -17,6 +17,7 @@ func LoadSchema(ctx context.Context, querier pg.Querier, config *Config) (*Schem
 	}
 	binder := &binder{config: config, catalog: catalog, schema: &Schema{tablesByName: map[TableName]*Table{}}}
 	binder.schema.DefaultColumns = mapSlice(config.defaultColumns, func(column columnReference) string { return column.name })
+	binder.schema.AllowedDifferences = config.allowedDifferences
 	if binder.bindRoot() {
 		binder.bindTables()
 		binder.checkAssignedParents()

@@ -82,7 +82,7 @@ type parser struct {
 type fields map[string]*yaml.Node
 
 func (parser *parser) parseFile(document *yaml.Node) {
-	file := parser.parseFields(document, "the file", "version", "root", "default_columns", "tables", "references")
+	file := parser.parseFields(document, "the file", "version", "root", "default_columns", "tables", "references", "allowed_differences")
 	if file == nil {
 		return
 	}
@@ -94,6 +94,14 @@ func (parser *parser) parseFile(document *yaml.Node) {
 		if parser.requireFields(file["root"], root, "root", "table", "key") {
 			parser.config.root, _ = parser.parseTable(root["table"])
 			parser.config.rootKey = parser.parseColumn(root["key"])
+		}
+	}
+	if node := file["allowed_differences"]; !isNull(node) {
+		for _, item := range listItems(node) {
+			if item.Kind != yaml.ScalarNode || item.Value == "" {
+				parser.addError(item.Line, `an entry of allowed_differences must be one quoted name, such as "table public.notes: owner"`)
+			}
+			parser.config.allowedDifferences = append(parser.config.allowedDifferences, item.Value)
 		}
 	}
 	if node := file["default_columns"]; !isNull(node) {

@@ -55,6 +55,8 @@ type Schema struct {
 	Missing []TableName
 	// DefaultColumns has the names under default_columns, in order of precedence.
 	DefaultColumns []string
+	// AllowedDifferences has the patterns under allowed_differences.
+	AllowedDifferences []string
 
 	tablesByName map[TableName]*Table
 	functionDDL  []string

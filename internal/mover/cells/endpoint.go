@@ -100,6 +100,6 @@ func NewPreflightRequest(tenant domain.TenantKey, source, target *Endpoint, poli
 	return preflight.Request{
 		Tenant: tenant, OnCollision: policy, MaxSessions: int(min(source.Capacity.MaxConnections, target.Capacity.MaxConnections) / 35),
 		SourceName: source.Name, Source: source.Preflights, SourceSchema: source.Catalog.Schema,
-		TargetName: target.Name, Target: target.Preflights, TargetSchema: target.Catalog.Schema,
+		TargetName: target.Name, Target: target.Preflights, TargetSchema: target.Catalog.Schema, Comparisons: &target.Comparisons,
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/preflight"
+	"github.com/cellshift/cellshift/internal/schemadiff"
 )
 
 const (
@@ -38,10 +39,12 @@ type Pools struct {
 	JobSlots                 [jobClassCount]*semaphore.Weighted
 	Snapshots, Reads, Writes *pg.Pool
 	// The checks in a cutover's pause have their own connections, whose caches are warm.
-	catalogChecks, SequenceChecks *pg.Pool
+	catalogChecks, SequenceChecks, DefinitionChecks *pg.Pool
 	// Preflights keeps the servers' table caches warm from one move's checks to the next.
 	Preflights *pg.Pool
 	Limiter    *throttle.CellLimiter
+	// Comparisons has those in which this cell is the target.
+	Comparisons schemadiff.Cache
 
 	catalogs  *catalog.Cache
 	lockCheck lockCheck
@@ -64,6 +67,7 @@ func openPools(registry *Registry, name domain.CellName, dsn domain.DSN, identit
 		return pool
 	}
 	pools.Snapshots, pools.catalogChecks, pools.SequenceChecks = openPool(unboundedPoolSize, nil), openPool(capacity.getCheckerCount(), nil), openPool(unboundedPoolSize, nil)
+	pools.DefinitionChecks = openPool(capacity.getCheckerCount(), nil)
 	pools.Preflights = openPool(unboundedPoolSize, nil, preflight.ConfigureSession)
 	pools.Reads, pools.Writes = openPool(capacity.getReaderCount(), transfer.SetUpReadSession), openPool(capacity.getWriterCount(), transfer.SetUpWriteSession)
 	if err != nil {
@@ -96,6 +100,7 @@ func (pools *Pools) close() {
 	pools.Snapshots.Close()
 	pools.catalogChecks.Close()
 	pools.SequenceChecks.Close()
+	pools.DefinitionChecks.Close()
 }
 
 // SequenceState records when a target's sequences were last put above one source's.

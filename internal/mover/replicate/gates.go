@@ -39,6 +39,9 @@ var cutoverGates = []gate{
 	(*run).checkClosure,
 	(*run).checkStandbys,
 	(*run).checkChunkRecords,
+	(*run).checkDefinitions,
+	(*run).refreshViews,
+	(*run).checkLogins,
 }
 
 // drainChecks run inside the pause, concurrently with each other and with the final round. Each should take
@@ -47,6 +50,7 @@ var drainChecks = []runStep{
 	func(run *run, ctx context.Context) error { return run.source.CheckCatalog(ctx) },
 	func(run *run, ctx context.Context) error { return run.target.CheckCatalog(ctx) },
 	(*run).checkSequences,
+	(*run).checkDefinitionVersions,
 }
 
 // checkStandbys exists because the pause waits only for streaming standbys. Another one, if promoted, would know nothing of the cutover.

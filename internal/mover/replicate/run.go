@@ -52,6 +52,8 @@ type run struct {
 
 	// hasRepaired tells the round loop that the verifier has found a difference.
 	hasRepaired atomic.Bool
+	// definitions is written by gates on the round loop, and read by the attempt that follows them.
+	definitions definitionState
 	// pairRequests asks the round loop for the snapshots of its next complete round.
 	pairRequests chan chan *snapshotPair
 	// wake starts the next round at once.

@@ -1,0 +1,112 @@
+package replicate
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/jackc/pgerrcode"
+	"golang.org/x/sync/errgroup"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/failpoint"
+	"github.com/cellshift/cellshift/internal/mover/cells"
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/schemadiff"
+)
+
+const (
+	// A later attempt refreshes a view again after minViewLifetime, or viewLifetimeFactor times the refresh's duration.
+	minViewLifetime    = 30 * time.Second
+	viewLifetimeFactor = 10
+)
+
+// definitionState is what the gates have established about the target.
+type definitionState struct {
+	comparison schemadiff.Result
+	// viewExpiries has, by name, the time until which a materialized view counts as refreshed.
+	viewExpiries map[string]time.Time
+}
+
+func newComparedCell(endpoint *cells.Endpoint) schemadiff.Cell {
+	return schemadiff.Cell{Name: endpoint.Name, Pool: endpoint.DefinitionChecks, Schema: endpoint.Catalog.Schema}
+}
+
+// checkDefinitions waits instead of failing the move, since a migration reaches one cell before the other.
+func (run *run) checkDefinitions(ctx context.Context) (*waitReason, error) {
+	result, err := run.target.Comparisons.Compare(ctx, newComparedCell(run.source), newComparedCell(run.target))
+	if pg.HasCode(err, pgerrcode.LockNotAvailable) {
+		return newWaitReason("a migration to release its locks: %v", err), nil
+	} else if err != nil {
+		return nil, err
+	}
+	if blocking := result.ListBlocking(); len(blocking) > 0 {
+		return newWaitReason("the cells' schemas to become equal (%d differences): %s; remedy: %s",
+			len(blocking), blocking[0].Description, schemadiff.GetRemedy(run.source.Name, run.target.Name, blocking)), nil
+	}
+	run.definitions.comparison = result
+	// This makes the same check fast in the drain, which reports any error.
+	_ = run.checkDefinitionVersions(ctx)
+	failpoint.Reach("gate/after-definitions")
+	return nil, nil
+}
+
+// checkDefinitionVersions fails if a definition has changed since checkDefinitions.
+func (run *run) checkDefinitionVersions(ctx context.Context) error {
+	var group errgroup.Group
+	compared := run.definitions.comparison
+	for endpoint, expected := range map[*cells.Endpoint]schemadiff.Version{run.source: compared.SourceVersion, run.target: compared.TargetVersion} {
+		group.Go(func() error {
+			version, err := schemadiff.ReadVersion(ctx, endpoint.DefinitionChecks)
+			if err == nil && version != expected {
+				return fmt.Errorf("%w: a definition on cell %s has changed since the cells were compared", errNotDrained, endpoint.Name)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// refreshViews adds the tenant's rows to the target's materialized views.
+func (run *run) refreshViews(ctx context.Context) (*waitReason, error) {
+	views, err := schemadiff.ListStaleViews(ctx, newComparedCell(run.source), newComparedCell(run.target))
+	if err != nil {
+		return nil, err
+	}
+	if run.definitions.viewExpiries == nil {
+		run.definitions.viewExpiries = map[string]time.Time{}
+	}
+	hasRefreshed := false // A view can read those before it.
+	for _, view := range views {
+		start := time.Now()
+		if !hasRefreshed && start.Before(run.definitions.viewExpiries[view.Name]) {
+			continue
+		}
+		description := fmt.Sprintf("%s on cell %s", view.GetRefreshSQL(), run.target.Name)
+		run.Status.SetWaitingFor(description)
+		delete(run.definitions.viewExpiries, view.Name)
+		if err := view.Refresh(ctx, run.target.DefinitionChecks); err != nil {
+			return newWaitReason("%s, which has failed: %v; to skip it, add %q to allowed_differences in the tenancy file",
+				description, err, view.GetContentName()), context.Cause(ctx)
+		}
+		run.definitions.viewExpiries[view.Name] = time.Now().Add(max(minViewLifetime, viewLifetimeFactor*time.Since(start)))
+		hasRefreshed = true
+	}
+	return nil, nil
+}
+
+// checkLogins keeps a cutover from sending the tenant's clients to a cell that refuses them.
+func (run *run) checkLogins(ctx context.Context) (*waitReason, error) {
+	response, err := run.Authority.CheckLogins(ctx, &cellshiftv1.CheckLoginsRequest{Lease: run.JobLease})
+	switch {
+	case connect.CodeOf(err) == connect.CodeAborted:
+		return newWaitReason("the routers to log in to the target: %v", err), nil
+	case err != nil:
+		return nil, fmt.Errorf("check the routers' logins: %w", err)
+	case response.GetFailure() != "":
+		return newWaitReason("the routers to log in to the target: %s", response.GetFailure()), nil
+	default:
+		return nil, nil
+	}
+}

@@ -1,0 +1,136 @@
+package schemadiff
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
+)
+
+// Version changes with every compared definition that catalog.Catalog does not watch, except for the server's configuration
+// files and the columns of views and of foreign and local tables. Temporary objects, the fence's functions and the shares of sequences do not change it.
+type Version string
+
+const (
+	versionSQL = `
+		WITH namespace AS MATERIALIZED (SELECT oid FROM pg_namespace WHERE NOT starts_with(nspname, 'pg_') AND nspname <> 'cellshift')
+		SELECT concat(count(*), '/', sum(hashtextextended(version COLLATE "C", 0))) FROM (
+			SELECT xmin::text FROM pg_policy
+			UNION ALL SELECT xmin::text FROM pg_rewrite WHERE oid >= 16384
+			UNION ALL SELECT xmin::text FROM pg_proc WHERE oid >= 16384 AND pronamespace IN (TABLE namespace)
+			UNION ALL SELECT xmin::text FROM pg_constraint WHERE contype = 'c' AND connamespace IN (TABLE namespace)
+			UNION ALL SELECT xmin::text FROM pg_type WHERE typtype IN ('d', 'e', 'r') AND typnamespace IN (TABLE namespace)
+			UNION ALL SELECT concat(oid, relname, relowner, relacl, reloptions, relrowsecurity, relforcerowsecurity) FROM pg_class
+				WHERE (relkind IN ('v', 'm', 'S', 'f') OR relrowsecurity OR relacl IS NOT NULL) AND oid >= 16384 AND relnamespace IN (TABLE namespace)
+			UNION ALL SELECT xmin::text FROM pg_collation WHERE oid >= 16384
+			UNION ALL SELECT xmin::text FROM pg_operator WHERE oid >= 16384
+			UNION ALL SELECT xmin::text FROM pg_cast WHERE oid >= 16384
+			UNION ALL SELECT xmin::text FROM pg_ts_dict WHERE oid >= 16384
+			UNION ALL SELECT xmin::text FROM pg_ts_config WHERE oid >= 16384
+			UNION ALL SELECT xmin::text FROM pg_ts_config_map WHERE mapcfg >= 16384
+			UNION ALL SELECT xmin::text FROM pg_extension
+			UNION ALL SELECT xmin::text FROM pg_db_role_setting
+			UNION ALL SELECT xmin::text FROM pg_auth_members
+			UNION ALL SELECT concat(oid, rolname, rolsuper, rolbypassrls, rolcanlogin, rolinherit) FROM pg_roles
+			UNION ALL SELECT concat(datdba, datacl) FROM pg_database WHERE datname = current_database()
+		) AS versions(version)`
+	// remainderSQL changes with everything else that a snapshot reads.
+	remainderSQL = `
+		SELECT concat_ws('/', ` + pg.IdentitySQL + `, current_database(), current_user, pg_conf_load_time(), count(*), sum(xmin::text::bigint)) FROM (
+			SELECT xmin FROM pg_class WHERE relkind IN ('r', 'p', 'c') AND relpersistence <> 't'
+			UNION ALL SELECT xmin FROM pg_attribute WHERE attrelid >= 16384 AND attnum > 0
+			UNION ALL SELECT xmin FROM pg_attrdef
+			UNION ALL SELECT xmin FROM pg_trigger WHERE NOT tgisinternal
+			UNION ALL SELECT xmin FROM pg_constraint
+			UNION ALL SELECT xmin FROM pg_inherits
+			UNION ALL SELECT xmin FROM pg_namespace
+			UNION ALL SELECT xmin FROM pg_enum
+		) AS versions`
+)
+
+// ReadVersion takes one round trip on a connection that has called it before.
+func ReadVersion(ctx context.Context, pool *pg.Pool) (version Version, err error) {
+	err = pool.Use(ctx, func(conn *pgx.Conn) error { return conn.QueryRow(ctx, versionSQL).Scan(&version) })
+	return version, err
+}
+
+// Result is the outcome of a comparison.
+type Result struct {
+	// Differences has those that the tenancy file does not allow, in the order of their names.
+	Differences []Difference
+	// SourceVersion and TargetVersion were read before the definitions.
+	SourceVersion, TargetVersion Version
+}
+
+// ListBlocking returns the differences that block a move.
+func (result Result) ListBlocking() []Difference {
+	return slices.DeleteFunc(slices.Clone(result.Differences), func(difference Difference) bool { return !difference.IsBlocking })
+}
+
+// Cache keeps the latest comparison of one target with each source. The zero value is empty. It is safe for concurrent use.
+type Cache struct {
+	// entries maps a source's domain.CellName to its *cacheEntry.
+	entries sync.Map
+}
+
+// cellState is equal for two moments only if the cell's snapshot is.
+type cellState struct {
+	version     Version
+	remainder   string
+	localTables string
+}
+
+type cacheEntry struct {
+	source, target cellState
+	differences    []Difference
+}
+
+// Compare reads the definitions only if a cell has changed since the last call. It fails with
+// SQLSTATE 55P03 while a migration holds a table's lock. tenancy.CompareSchemas must have found no difference.
+func (cache *Cache) Compare(ctx context.Context, source, target Cell) (Result, error) {
+	current := &cacheEntry{}
+	var group errgroup.Group
+	group.Go(func() error { return current.source.readState(ctx, source) })
+	group.Go(func() error { return current.target.readState(ctx, target) })
+	if err := group.Wait(); err != nil {
+		return Result{}, err
+	}
+	if latest := cache.getEntry(source.Name); latest.source == current.source && latest.target == current.target {
+		current = latest
+	} else {
+		differences, err := findDifferences(ctx, source, target)
+		if err != nil {
+			return Result{}, err
+		}
+		current.differences = differences
+		cache.entries.Store(source.Name, current)
+	}
+	isAllowed := func(difference Difference) bool { return IsAllowed(source.Schema.AllowedDifferences, difference.Name) }
+	return Result{
+		Differences: slices.DeleteFunc(slices.Clone(current.differences), isAllowed), SourceVersion: current.source.version, TargetVersion: current.target.version,
+	}, nil
+}
+
+func (cache *Cache) getEntry(source domain.CellName) *cacheEntry {
+	if entry, isPresent := cache.entries.Load(source); isPresent {
+		return entry.(*cacheEntry)
+	}
+	return &cacheEntry{}
+}
+
+func (state *cellState) readState(ctx context.Context, cell Cell) error {
+	state.localTables = fmt.Sprint(listLocalOIDs(cell.Schema))
+	err := cell.Pool.Use(ctx, func(conn *pgx.Conn) error {
+		return conn.QueryRow(ctx, "SELECT ("+versionSQL+"), ("+remainderSQL+")").Scan(&state.version, &state.remainder)
+	})
+	if err != nil {
+		return fmt.Errorf("read the version of the definitions of cell %s: %w", cell.Name, err)
+	}
+	return nil
+}
