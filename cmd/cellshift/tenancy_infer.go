@@ -9,6 +9,7 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
+	"github.com/cellshift/cellshift/internal/tenancy/infer"
 )
 
 func newTenancyInferCommand() *cobra.Command {
@@ -37,14 +38,14 @@ The command changes nothing, and needs no controller.`,
 				return err
 			}
 			defer pg.Close(conn)
-			draft, err := tenancy.Infer(cmd.Context(), conn, tenancy.InferOptions{Root: names[0], Key: key, Shared: names[1:]})
+			draft, err := infer.CreateDraft(cmd.Context(), conn, infer.Options{Root: names[0], Key: key, Shared: names[1:]})
 			if err != nil {
 				return err
 			}
 			return printResult(cmd, draft, func(out io.Writer) {
 				fmt.Fprint(out, draft.File)
 				fmt.Fprintf(cmd.ErrOrStderr(), "Tables: %d declared, %d guessed, %d unclassified.\nNext: review the comments, then run cellshift tenancy apply FILE\n",
-					draft.CountTables(tenancy.ConfidenceDeclared), draft.CountTables(tenancy.ConfidenceGuessed), draft.CountTables(tenancy.ConfidenceUnclassified))
+					draft.CountTables(infer.ConfidenceDeclared), draft.CountTables(infer.ConfidenceGuessed), draft.CountTables(infer.ConfidenceUnclassified))
 			})
 		},
 	}

@@ -1,4 +1,5 @@
-package tenancy
+// Package infer drafts a tenancy file from a database's catalog.
+package infer
 
 import (
 	"cmp"
@@ -8,15 +9,17 @@ import (
 	"strings"
 
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/sliceutil"
+	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-// InferOptions are the facts that a catalog does not show.
-type InferOptions struct {
-	Root TableName
+// Options are the facts that a catalog does not show.
+type Options struct {
+	Root tenancy.TableName
 	// Key is the root's tenant key column as an SQL identifier. It defaults to the primary key.
 	Key string
 	// Shared tables are known to be used by several tenants, so they own no other table.
-	Shared []TableName
+	Shared []tenancy.TableName
 }
 
 var (
@@ -26,31 +29,31 @@ var (
 	userTableNames = []string{"users", "user", "auth_user"}
 )
 
-// Infer drafts a tenancy file from the foreign keys and names in the catalog behind querier.
+// CreateDraft drafts a tenancy file from the foreign keys and names in the catalog behind querier.
 // It reads no application data, except for a sample of each polymorphic type column.
-func Infer(ctx context.Context, querier pg.Querier, options InferOptions) (*Draft, error) {
-	catalog, err := loadCatalog(ctx, querier)
+func CreateDraft(ctx context.Context, querier pg.Querier, options Options) (*Draft, error) {
+	catalog, err := tenancy.LoadUnboundCatalog(ctx, querier)
 	if err != nil {
 		return nil, err
 	}
-	inference := &inference{catalog: catalog, nodes: map[*relation]*node{}}
-	if err := inference.findRoot(options); err != nil {
+	inference := &inference{catalog: catalog, nodes: map[*tenancy.UnboundTable]*node{}}
+	if inference.root, inference.rootKey, err = catalog.FindRoot(options.Root, options.Key); err != nil {
 		return nil, err
 	}
 	finder := newReferenceFinder(catalog)
-	for _, relation := range catalog.relations {
+	for _, relation := range catalog.Tables {
 		references, notes, err := finder.listReferences(ctx, querier, relation)
 		if err != nil {
 			return nil, err
 		}
-		inference.nodes[relation] = &node{relation: relation, references: references, notes: notes}
+		inference.nodes[relation] = &node{UnboundTable: relation, references: references, notes: notes}
 	}
 	for _, name := range options.Shared {
-		relation := catalog.byName[name]
+		relation := catalog.GetTable(name)
 		if relation == nil || relation == inference.root {
 			return nil, fmt.Errorf("shared table %s does not exist, or is the root table", name)
 		}
-		inference.nodes[relation].setKind(KindShared, "")
+		inference.nodes[relation].setKind(tenancy.KindShared, "")
 	}
 	inference.classifyByName()
 	inference.classifyOwned()
@@ -60,54 +63,32 @@ func Infer(ctx context.Context, querier pg.Querier, options InferOptions) (*Draf
 
 // node is a table in the graph of references.
 type node struct {
-	*relation
+	*tenancy.UnboundTable
 	references []reference
 	// parents has the candidates for an owned table's rule, and then the rule.
 	parents      []reference
 	isClassified bool
-	kind         Kind
+	kind         tenancy.Kind
 	guess        string
 	notes        []string
 	distance     int // links to the root
 }
 
-func (node *node) setKind(kind Kind, guess string) {
+func (node *node) setKind(kind tenancy.Kind, guess string) {
 	node.isClassified, node.kind, node.guess = true, kind, guess
 }
 
-func (node *node) isOwned() bool { return node.isClassified && node.kind == KindOwned }
+func (node *node) isOwned() bool { return node.isClassified && node.kind == tenancy.KindOwned }
 
 type inference struct {
-	catalog *catalog
-	root    *relation
-	rootKey Column
-	nodes   map[*relation]*node
+	catalog *tenancy.UnboundCatalog
+	root    *tenancy.UnboundTable
+	rootKey tenancy.Column
+	nodes   map[*tenancy.UnboundTable]*node
 }
 
 func (inference *inference) listNodes() []*node {
-	return mapSlice(inference.catalog.relations, func(relation *relation) *node { return inference.nodes[relation] })
-}
-
-func (inference *inference) findRoot(options InferOptions) error {
-	config := &Config{root: options.Root}
-	var err error
-	if options.Key != "" {
-		if config.rootKey.name, err = parseColumnName(options.Key); err != nil {
-			return err
-		}
-	} else if root := inference.catalog.byName[options.Root]; root != nil {
-		key, found := root.getPrimaryColumn()
-		if !found {
-			return fmt.Errorf("root table %s has no single-column primary key: name the tenant key column", root.Name)
-		}
-		config.rootKey.name = key.Name
-	}
-	binder := &binder{config: config, catalog: inference.catalog, schema: &Schema{}}
-	if !binder.bindRoot() {
-		return fmt.Errorf("invalid root: %s", binder.errorList[0].Cause)
-	}
-	inference.root, inference.rootKey = inference.catalog.byName[options.Root], binder.schema.RootKey
-	return nil
+	return sliceutil.Map(inference.catalog.Tables, func(relation *tenancy.UnboundTable) *node { return inference.nodes[relation] })
 }
 
 func (inference *inference) classifyByName() {
@@ -115,11 +96,11 @@ func (inference *inference) classifyByName() {
 		name := toSnakeCase(current.Name.Name)
 		requiresRoot := slices.ContainsFunc(current.references, func(reference reference) bool { return reference.target == inference.root && reference.isMandatory() })
 		switch {
-		case current.isClassified || current.relation == inference.root:
+		case current.isClassified || current.UnboundTable == inference.root:
 		case slices.Contains(migrationTableNames, name):
-			current.setKind(KindLocal, "")
+			current.setKind(tenancy.KindLocal, "")
 		case slices.Contains(userTableNames, name) && !requiresRoot:
-			current.setKind(KindShared, "a user can belong to several tenants")
+			current.setKind(tenancy.KindShared, "a user can belong to several tenants")
 		}
 	}
 }
@@ -127,7 +108,7 @@ func (inference *inference) classifyByName() {
 // classifyOwned marks the tables from which references lead to the root, nearest first, and chooses their rules.
 func (inference *inference) classifyOwned() {
 	root := inference.nodes[inference.root]
-	root.setKind(KindOwned, "")
+	root.setKind(tenancy.KindOwned, "")
 	if root.parents = root.listTreeReferences(); len(root.parents) > 0 {
 		root.guess = "a tenant is a top-level row with its descendants"
 	}
@@ -143,7 +124,7 @@ func (inference *inference) classifyOwned() {
 			break
 		}
 		for _, current := range level {
-			current.setKind(KindOwned, "")
+			current.setKind(tenancy.KindOwned, "")
 			current.distance = distance
 		}
 		owned = append(owned, level...)
@@ -159,23 +140,23 @@ func (inference *inference) classifyOwned() {
 // listTreeReferences returns the table's optional references to itself that are named after a parent.
 func (node *node) listTreeReferences() []reference {
 	return slices.DeleteFunc(slices.Clone(node.references), func(reference reference) bool {
-		return reference.target != node.relation || reference.isWeak() || !strings.Contains(toSnakeCase(reference.column.Name), "parent")
+		return reference.target != node.UnboundTable || reference.isWeak() || !strings.Contains(toSnakeCase(reference.column.Name), "parent")
 	})
 }
 
 // chooseParents picks the best mandatory reference, or else all optional ones.
 func (inference *inference) chooseParents(current *node) {
 	candidates := slices.DeleteFunc(slices.Clone(current.parents), func(reference reference) bool {
-		return !inference.reachesRoot(reference.target, map[*relation]bool{current.relation: true})
+		return !inference.reachesRoot(reference.target, map[*tenancy.UnboundTable]bool{current.UnboundTable: true})
 	})
 	slices.SortStableFunc(candidates, func(left, right reference) int {
 		return cmp.Or(
-			compareBooleans(right.isMandatory(), left.isMandatory()),
-			compareBooleans(left.guess != "" && left.guess != guessByName, right.guess != "" && right.guess != guessByName),
-			compareBooleans(current.endsWithNoun(left.column), current.endsWithNoun(right.column)),
+			sliceutil.CompareBooleans(right.isMandatory(), left.isMandatory()),
+			sliceutil.CompareBooleans(left.guess != "" && left.guess != guessByName, right.guess != "" && right.guess != guessByName),
+			sliceutil.CompareBooleans(current.endsWithNoun(left.column), current.endsWithNoun(right.column)),
 			cmp.Compare(inference.nodes[left.target].distance, inference.nodes[right.target].distance),
-			compareBooleans(left.guess != "", right.guess != ""),
-			compareBooleans(right.onDelete == ActionCascade, left.onDelete == ActionCascade),
+			sliceutil.CompareBooleans(left.guess != "", right.guess != ""),
+			sliceutil.CompareBooleans(right.onDelete == tenancy.ActionCascade, left.onDelete == tenancy.ActionCascade),
 			cmp.Compare(len(left.column.Name), len(right.column.Name)),
 		)
 	})
@@ -193,19 +174,19 @@ func (inference *inference) chooseParents(current *node) {
 	}
 	for _, parent := range current.parents {
 		if parent.guess != "" {
-			guesses = appendDistinct(guesses, fmt.Sprintf("%s has no foreign key (%s)", parent.column.Name, parent.guess))
+			guesses = sliceutil.AppendDistinct(guesses, fmt.Sprintf("%s has no foreign key (%s)", parent.column.Name, parent.guess))
 		}
 	}
 	current.guess = strings.Join(guesses, "; ")
 }
 
 // endsWithNoun is true for group_id in rules_groups: by convention, a join table's owner comes first.
-func (node *node) endsWithNoun(column Column) bool {
+func (node *node) endsWithNoun(column tenancy.Column) bool {
 	return strings.HasSuffix(toSnakeCase(node.Name.Name), "s_"+strings.TrimSuffix(toSnakeCase(column.Name), "_id")+"s")
 }
 
 // reachesRoot reports whether parents lead from start to the root without passing through excluded.
-func (inference *inference) reachesRoot(start *relation, excluded map[*relation]bool) bool {
+func (inference *inference) reachesRoot(start *tenancy.UnboundTable, excluded map[*tenancy.UnboundTable]bool) bool {
 	if excluded[start] {
 		return false
 	}
@@ -224,10 +205,10 @@ func (inference *inference) classifyReferenced() {
 			if target.isClassified || reference.guess != "" && reference.guess != guessByName {
 				continue
 			}
-			if len(target.references) == 0 && !slices.ContainsFunc(target.Columns, func(column Column) bool { return column.dataType.getClass() == classTime }) {
-				target.setKind(KindReference, queue[0].Name.String()+" references it, and it looks like a lookup table; use shared if cells insert rows")
+			if len(target.references) == 0 && !slices.ContainsFunc(target.Columns, func(column tenancy.Column) bool { return column.IsTime() }) {
+				target.setKind(tenancy.KindReference, queue[0].Name.String()+" references it, and it looks like a lookup table; use shared if cells insert rows")
 			} else {
-				target.setKind(KindShared, queue[0].Name.String()+" references it; use reference if every cell has the same rows")
+				target.setKind(tenancy.KindShared, queue[0].Name.String()+" references it; use reference if every cell has the same rows")
 			}
 			queue = append(queue, target)
 		}

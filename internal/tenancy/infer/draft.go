@@ -1,11 +1,13 @@
-package tenancy
+package infer
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/cellshift/cellshift/internal/sliceutil"
+	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 // Confidence says how much of a drafted rule the catalog proves.
@@ -53,13 +55,13 @@ const draftHeader = `# A draft from "cellshift tenancy infer". Review each GUESS
 func (inference *inference) buildDraft() *Draft {
 	draft := &Draft{}
 	var file strings.Builder
-	fmt.Fprintf(&file, "%sversion: %s\nroot: {table: %s, key: %s}\n", draftHeader, fileVersion, formatScalar(inference.root.Name.String()), formatColumn(inference.rootKey.Name))
+	fmt.Fprintf(&file, "%sversion: %s\nroot: {table: %s, key: %s}\n", draftHeader, tenancy.FileVersion, tenancy.FormatScalar(inference.root.Name.String()), tenancy.FormatColumn(inference.rootKey.Name))
 	if column := inference.chooseDefaultColumn(); column != "" {
-		fmt.Fprintf(&file, "default_columns: [%s] # for tables that are added later\n", formatColumn(column))
+		fmt.Fprintf(&file, "default_columns: [%s] # for tables that are added later\n", tenancy.FormatColumn(column))
 	}
 	file.WriteString("tables:\n")
 	for _, current := range inference.listNodes() {
-		table, name := current.describeOutcome(), formatScalar(current.Name.String())
+		table, name := current.describeOutcome(), tenancy.FormatScalar(current.Name.String())
 		draft.Tables = append(draft.Tables, table)
 		comment := ""
 		if table.Confidence != ConfidenceDeclared {
@@ -70,7 +72,7 @@ func (inference *inference) buildDraft() *Draft {
 		switch rules := inference.formatRules(current); {
 		case !current.isClassified:
 			fmt.Fprintf(&file, "  # %s: local%s\n", name, comment)
-		case current.kind != KindOwned:
+		case current.kind != tenancy.KindOwned:
 			fmt.Fprintf(&file, "  %s: %s%s\n", name, current.kind, comment)
 		case len(rules) == 1:
 			fmt.Fprintf(&file, "  %s: {%s}%s\n", name, strings.Join(rules[0], ", "), comment)
@@ -91,8 +93,8 @@ func (node *node) describeOutcome() DraftTable {
 	case !node.isClassified:
 		reason := "no reference leads to the root"
 		if len(node.references) > 0 {
-			targets := mapSlice(node.references, func(reference reference) string { return reference.target.Name.String() })
-			reason = "references " + strings.Join(appendDistinct(nil, targets...), ", ") + ", but nothing that owns it"
+			targets := sliceutil.Map(node.references, func(reference reference) string { return reference.target.Name.String() })
+			reason = "references " + strings.Join(sliceutil.AppendDistinct(nil, targets...), ", ") + ", but nothing that owns it"
 		}
 		table.Confidence, table.Reason = ConfidenceUnclassified, strings.Join(append([]string{reason}, node.notes...), "; ")
 	case node.guess != "":
@@ -108,22 +110,22 @@ func (inference *inference) holdsTenantKey(reference reference) bool {
 
 // formatRules returns the YAML fields of each alternative.
 func (inference *inference) formatRules(current *node) [][]string {
-	rules := mapSlice(current.parents, func(parent reference) []string {
-		fields := []string{"column: " + formatColumn(parent.column.Name)}
+	rules := sliceutil.Map(current.parents, func(parent reference) []string {
+		fields := []string{"column: " + tenancy.FormatColumn(parent.column.Name)}
 		if !inference.holdsTenantKey(parent) {
 			key := ""
-			if primary, _ := parent.target.getPrimaryColumn(); primary != parent.key {
-				key = ", key: " + formatColumn(parent.key.Name)
+			if primary, _ := parent.target.GetPrimaryColumn(); primary != parent.key {
+				key = ", key: " + tenancy.FormatColumn(parent.key.Name)
 			}
-			fields[0] = fmt.Sprintf("parent: {%s, table: %s%s}", fields[0], formatScalar(parent.target.Name.String()), key)
+			fields[0] = fmt.Sprintf("parent: {%s, table: %s%s}", fields[0], tenancy.FormatScalar(parent.target.Name.String()), key)
 		}
 		if parent.typeColumn != "" {
-			fields = append(fields, fmt.Sprintf("when: {%s: %s}", formatColumn(parent.typeColumn), formatScalar(parent.typeValue)))
+			fields = append(fields, fmt.Sprintf("when: {%s: %s}", tenancy.FormatColumn(parent.typeColumn), tenancy.FormatScalar(parent.typeValue)))
 		}
 		return fields
 	})
-	if current.relation == inference.root {
-		rules = append(rules, []string{"column: " + formatColumn(inference.rootKey.Name)})
+	if current.UnboundTable == inference.root {
+		rules = append(rules, []string{"column: " + tenancy.FormatColumn(inference.rootKey.Name)})
 	}
 	return rules
 }
@@ -148,14 +150,3 @@ func (inference *inference) chooseDefaultColumn() string {
 	}
 	return best
 }
-
-var plainScalarPattern = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_.]*$`)
-
-func formatScalar(text string) string {
-	if plainScalarPattern.MatchString(text) && !strings.EqualFold(text, "null") {
-		return text
-	}
-	return strconv.Quote(text)
-}
-
-func formatColumn(name string) string { return formatScalar(formatIdentifier(name)) }

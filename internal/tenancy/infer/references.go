@@ -1,4 +1,4 @@
-package tenancy
+package infer
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 // typeSampleRowCount bounds the rows that are read to find the values of a polymorphic type column.
@@ -21,11 +22,11 @@ const guessByName = "column name"
 
 // reference is a column that points to another table's row, by declaration or by convention.
 type reference struct {
-	column, key Column
-	target      *relation
+	column, key tenancy.Column
+	target      *tenancy.UnboundTable
 	// guess explains an undeclared reference. It is empty for a foreign key.
 	guess    string
-	onDelete ReferentialAction
+	onDelete tenancy.ReferentialAction
 	// typeColumn has typeValue in the rows to which a polymorphic reference applies.
 	typeColumn, typeValue string
 }
@@ -37,27 +38,27 @@ func (reference reference) isMandatory() bool {
 
 // isWeak is true if the row outlives its target, which therefore does not own it.
 func (reference reference) isWeak() bool {
-	return reference.onDelete == ActionSetNull || reference.onDelete == ActionSetDefault
+	return reference.onDelete == tenancy.ActionSetNull || reference.onDelete == tenancy.ActionSetDefault
 }
 
 // referenceFinder finds the references of a catalog.
 type referenceFinder struct {
-	catalog *catalog
+	catalog *tenancy.UnboundCatalog
 	// byWords indexes the tables by their name in snake case.
-	byWords map[string][]*relation
+	byWords map[string][]*tenancy.UnboundTable
 	// declaredTargets counts, for a column name, the foreign keys to each table.
-	declaredTargets map[string]map[*relation]int
+	declaredTargets map[string]map[*tenancy.UnboundTable]int
 }
 
-func newReferenceFinder(catalog *catalog) *referenceFinder {
-	finder := &referenceFinder{catalog: catalog, byWords: map[string][]*relation{}, declaredTargets: map[string]map[*relation]int{}}
-	for _, current := range catalog.relations {
+func newReferenceFinder(catalog *tenancy.UnboundCatalog) *referenceFinder {
+	finder := &referenceFinder{catalog: catalog, byWords: map[string][]*tenancy.UnboundTable{}, declaredTargets: map[string]map[*tenancy.UnboundTable]int{}}
+	for _, current := range catalog.Tables {
 		words := toSnakeCase(current.Name.Name)
 		finder.byWords[words] = append(finder.byWords[words], current)
 		for _, declared := range finder.listDeclared(current) {
 			name := toSnakeCase(declared.column.Name)
 			if finder.declaredTargets[name] == nil {
-				finder.declaredTargets[name] = map[*relation]int{}
+				finder.declaredTargets[name] = map[*tenancy.UnboundTable]int{}
 			}
 			finder.declaredTargets[name][declared.target]++
 		}
@@ -66,10 +67,10 @@ func newReferenceFinder(catalog *catalog) *referenceFinder {
 }
 
 // listDeclared returns one reference for each foreign key that a parent rule can express.
-func (finder *referenceFinder) listDeclared(source *relation) []reference {
+func (finder *referenceFinder) listDeclared(source *tenancy.UnboundTable) []reference {
 	var references []reference
 	for _, key := range source.ForeignKeys {
-		target := finder.catalog.byName[key.Referenced.Name]
+		target := finder.catalog.GetTable(key.Referenced.Name)
 		for index, column := range key.Columns {
 			declared := reference{column: column, key: key.ReferencedColumns[index], target: target, onDelete: key.OnDelete}
 			isDuplicate := slices.ContainsFunc(references, func(other reference) bool { return other.column == column && other.target == target })
@@ -83,12 +84,11 @@ func (finder *referenceFinder) listDeclared(source *relation) []reference {
 }
 
 func (reference reference) isExpressible() bool {
-	_, hasIndex := reference.target.findLookupKey(reference.key.Name)
-	return hasIndex && !reference.target.isInherited && !reference.column.virtual && areComparable(reference.column, reference.key)
+	return reference.target.IsReferenceable(reference.key, reference.column)
 }
 
 // listReferences also returns a note for each polymorphic column that it cannot resolve completely.
-func (finder *referenceFinder) listReferences(ctx context.Context, querier pg.Querier, source *relation) ([]reference, []string, error) {
+func (finder *referenceFinder) listReferences(ctx context.Context, querier pg.Querier, source *tenancy.UnboundTable) ([]reference, []string, error) {
 	references := finder.listDeclared(source)
 	var notes []string
 	for _, column := range source.Columns {
@@ -96,7 +96,7 @@ func (finder *referenceFinder) listReferences(ctx context.Context, querier pg.Qu
 		if !isIdentifier || slices.ContainsFunc(references, func(declared reference) bool { return declared.column == column }) {
 			continue
 		}
-		typeIndex := slices.IndexFunc(source.Columns, func(other Column) bool { return toSnakeCase(other.Name) == stem+"_type" })
+		typeIndex := slices.IndexFunc(source.Columns, func(other tenancy.Column) bool { return toSnakeCase(other.Name) == stem+"_type" })
 		target, guess := finder.guessTarget(source, stem)
 		if typeIndex < 0 || target != nil && finder.findTable(source, stem) == target {
 			references = appendGuess(references, reference{column: column, target: target, guess: guess})
@@ -130,17 +130,17 @@ func appendGuess(references []reference, guessed reference) []reference {
 	if guessed.target == nil {
 		return references
 	}
-	key, found := guessed.target.getPrimaryColumn()
+	key, found := guessed.target.GetPrimaryColumn()
 	guessed.key = key
 	// A text column with a key's name is usually another system's identifier.
-	if !found || !guessed.isExpressible() || guessed.typeColumn == "" && guessed.column.dataType.getClass().isString() != key.dataType.getClass().isString() {
+	if !found || !guessed.isExpressible() || guessed.typeColumn == "" && guessed.column.IsString() != key.IsString() {
 		return references
 	}
 	return append(references, guessed)
 }
 
 // guessTarget returns the table that a column called stem_id points to, and the evidence.
-func (finder *referenceFinder) guessTarget(source *relation, stem string) (*relation, string) {
+func (finder *referenceFinder) guessTarget(source *tenancy.UnboundTable, stem string) (*tenancy.UnboundTable, string) {
 	if stem == "parent" {
 		return source, guessByName
 	}
@@ -157,13 +157,13 @@ func (finder *referenceFinder) guessTarget(source *relation, stem string) (*rela
 }
 
 // findTable returns the table named after noun, or else after a prefix of source's name and noun. It prefers source's schema.
-func (finder *referenceFinder) findTable(source *relation, noun string) *relation {
+func (finder *referenceFinder) findTable(source *tenancy.UnboundTable, noun string) *tenancy.UnboundTable {
 	words := strings.Split(toSnakeCase(source.Name.Name), "_")
 	for prefixLength := range words {
 		name := strings.Join(append(slices.Clone(words[:prefixLength]), noun), "_")
 		for _, form := range []string{name + "s", name + "es", strings.TrimSuffix(name, "y") + "ies", name} {
-			matches := slices.DeleteFunc(slices.Clone(finder.byWords[form]), func(match *relation) bool { return match == source && prefixLength > 0 })
-			if index := slices.IndexFunc(matches, func(match *relation) bool { return match.Name.Schema == source.Name.Schema }); index >= 0 {
+			matches := slices.DeleteFunc(slices.Clone(finder.byWords[form]), func(match *tenancy.UnboundTable) bool { return match == source && prefixLength > 0 })
+			if index := slices.IndexFunc(matches, func(match *tenancy.UnboundTable) bool { return match.Name.Schema == source.Name.Schema }); index >= 0 {
 				return matches[index]
 			}
 			if len(matches) == 1 {
@@ -175,13 +175,13 @@ func (finder *referenceFinder) findTable(source *relation, noun string) *relatio
 }
 
 // sampleValues returns the distinct values of column in the table's first rows and in the planner's statistics.
-func sampleValues(ctx context.Context, querier pg.Querier, source *relation, column Column) ([]string, error) {
-	if column.dataType.getClass() == classEnum {
-		return column.dataType.base.Labels, nil
+func sampleValues(ctx context.Context, querier pg.Querier, source *tenancy.UnboundTable, column tenancy.Column) ([]string, error) {
+	if labels := column.ListEnumLabels(); len(labels) > 0 {
+		return labels, nil
 	}
 	query := fmt.Sprintf(`(SELECT %s FROM %s AS sample WHERE %s IS NOT NULL LIMIT %d)
 		UNION SELECT unnest(most_common_vals::text::text[]) FROM pg_catalog.pg_stats WHERE (schemaname, tablename, attname) = ($1, $2, $3) ORDER BY 1`,
-		getText(column, "sample"), source.GetRelation(), column.qualify("sample"), typeSampleRowCount)
+		column.GetText("sample"), source.GetRelation(), "sample."+column.Quote(), typeSampleRowCount)
 	rows, _ := querier.Query(ctx, query, source.Name.Schema, source.Name.Name, column.Name) // CollectRows returns the error.
 	values, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err != nil {

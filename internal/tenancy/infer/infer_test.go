@@ -1,13 +1,26 @@
-package tenancy_test
+package infer_test
 
 import (
 	"regexp"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
+	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/internal/tenancy"
+	"github.com/cellshift/cellshift/internal/tenancy/infer"
 )
+
+func TestMain(m *testing.M) { pgtest.Main(m) }
+
+const rootDDL = `CREATE TABLE organizations (id bigint PRIMARY KEY);`
+
+func createDatabase(t *testing.T, ddl string) *pgx.Conn {
+	dsn := pgtest.NewDatabase(t).AdminDSN
+	pgtest.Exec(t, dsn, ddl)
+	return pgtest.Connect(t, dsn)
+}
 
 var (
 	rootName       = tenancy.TableName{Schema: "public", Name: "organizations"}
@@ -15,10 +28,14 @@ var (
 )
 
 // inferFile returns the draft without its header and reasons, after checking that it loads.
-func inferFile(database testDatabase, options tenancy.InferOptions) string {
-	draft, err := tenancy.Infer(database.t.Context(), database.conn, options)
-	require.NoError(database.t, err)
-	require.Len(database.t, database.loadSchema(draft.File).Unclassified, draft.CountTables(tenancy.ConfidenceUnclassified))
+func inferFile(t *testing.T, database *pgx.Conn, options infer.Options) string {
+	draft, err := infer.CreateDraft(t.Context(), database, options)
+	require.NoError(t, err)
+	config, err := tenancy.Parse([]byte(draft.File))
+	require.NoError(t, err, draft.File)
+	schema, err := tenancy.LoadSchema(t.Context(), database, config)
+	require.NoError(t, err, draft.File)
+	require.Len(t, schema.Unclassified, draft.CountTables(infer.ConfidenceUnclassified))
 	return commentPattern.ReplaceAllString(draft.File, "$1")
 }
 
@@ -59,7 +76,7 @@ tables:
       - parent: {column: model_id, table: "public.\"Ticket\""}
         when: {model_type: "App::Ticket"}
   public.users: shared # GUESSED
-`, inferFile(database, tenancy.InferOptions{Root: rootName, Shared: []tenancy.TableName{{Schema: "public", Name: "avatars"}}}))
+`, inferFile(t, database, infer.Options{Root: rootName, Shared: []tenancy.TableName{{Schema: "public", Name: "avatars"}}}))
 }
 
 func TestInferDraftsRootTreeAndForeignKeyCycle(t *testing.T) {
@@ -78,8 +95,8 @@ tables:
       - parent: {column: parent_id, table: public.organizations}
       - column: id
   public.teams: {parent: {column: organization_id, table: public.organizations}} # GUESSED
-`, inferFile(database, tenancy.InferOptions{Root: rootName}))
+`, inferFile(t, database, infer.Options{Root: rootName}))
 
-	_, err := tenancy.Infer(t.Context(), database.conn, tenancy.InferOptions{Root: tenancy.TableName{Schema: "public", Name: "accounts"}})
+	_, err := infer.CreateDraft(t.Context(), database, infer.Options{Root: tenancy.TableName{Schema: "public", Name: "accounts"}})
 	require.ErrorContains(t, err, "root table public.accounts does not exist")
 }
