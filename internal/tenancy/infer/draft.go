@@ -28,6 +28,8 @@ type Draft struct {
 	// File is YAML that Parse and LoadSchema accept. Comments mark what needs a review.
 	File   string       `json:"file"`
 	Tables []DraftTable `json:"tables"`
+	// Warnings describe tenant data that no tenancy file can cover.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // DraftTable is the outcome for one table.
@@ -53,9 +55,13 @@ const draftHeader = `# A draft from "cellshift tenancy infer". Review each GUESS
 `
 
 func (inference *inference) buildDraft() *Draft {
-	draft := &Draft{}
+	draft := &Draft{Warnings: inference.listWarnings()}
 	var file strings.Builder
-	fmt.Fprintf(&file, "%sversion: %s\nroot: {table: %s, key: %s}\n", draftHeader, tenancy.FileVersion, tenancy.FormatScalar(inference.root.Name.String()), tenancy.FormatColumn(inference.rootKey.Name))
+	file.WriteString(draftHeader)
+	for _, warning := range draft.Warnings {
+		file.WriteString(formatComment("UNSUPPORTED", warning) + "\n")
+	}
+	fmt.Fprintf(&file, "version: %s\nroot: {table: %s, key: %s}\n", tenancy.FileVersion, tenancy.FormatScalar(inference.root.Name.String()), tenancy.FormatColumn(inference.rootKey.Name))
 	if column := inference.chooseDefaultColumn(); column != "" {
 		fmt.Fprintf(&file, "default_columns: [%s] # for tables that are added later\n", tenancy.FormatColumn(column))
 	}
@@ -65,11 +71,12 @@ func (inference *inference) buildDraft() *Draft {
 		draft.Tables = append(draft.Tables, table)
 		comment := ""
 		if table.Confidence != ConfidenceDeclared {
-			// Identifiers and sampled values can contain line breaks.
-			escaped := strings.ReplaceAll(strconv.Quote(table.Reason), `\"`, `"`)
-			comment = " # " + strings.ToUpper(string(table.Confidence)) + ": " + escaped[1:len(escaped)-1]
+			comment = " " + formatComment(strings.ToUpper(string(table.Confidence)), table.Reason)
 		}
 		switch rules := inference.formatRules(current); {
+		case !current.isClassified && current.isInTenantSchema: // The warning covers it.
+		case !current.isClassified && len(current.unresolved) > 0:
+			fmt.Fprintf(&file, "  # %s: {parent: {column: %s, table: TABLE}}%s\n", name, tenancy.FormatColumn(current.unresolved[0].Name), comment)
 		case !current.isClassified:
 			fmt.Fprintf(&file, "  # %s: local%s\n", name, comment)
 		case current.kind != tenancy.KindOwned:
@@ -83,13 +90,56 @@ func (inference *inference) buildDraft() *Draft {
 			}
 		}
 	}
+	inference.writeReferences(&file)
 	draft.File = file.String()
 	return draft
+}
+
+// formatComment escapes line breaks, which identifiers and sampled values can contain.
+func formatComment(label, text string) string {
+	escaped := strings.ReplaceAll(strconv.Quote(text), `\"`, `"`)
+	return "# " + label + ": " + escaped[1:len(escaped)-1]
+}
+
+// writeReferences declares the references that neither a foreign key nor a rule states.
+func (inference *inference) writeReferences(file *strings.Builder) {
+	var lines []string
+	for _, current := range inference.listNodes() {
+		if !current.isClassified || current.kind == tenancy.KindLocal {
+			continue
+		}
+		formatStart := func(column tenancy.Column) string {
+			return fmt.Sprintf("- {from: %s, column: %s, to: ", tenancy.FormatScalar(current.Name.String()), tenancy.FormatColumn(column.Name))
+		}
+		for _, guessed := range current.references {
+			if guessed.guess == "" || slices.Contains(current.parents, guessed) {
+				continue
+			}
+			fields := append([]string{tenancy.FormatScalar(guessed.target.Name.String())}, guessed.formatCondition()...)
+			lines = append(lines, formatStart(guessed.column)+strings.Join(fields, ", ")+"} "+formatComment("GUESSED", guessed.guess))
+		}
+		for _, column := range current.unresolved {
+			lines = append(lines, "# "+formatStart(column)+"TABLE} "+formatComment("UNRESOLVED", "name the table of this "+column.Type+" column, or none"))
+		}
+	}
+	if len(lines) > 0 {
+		file.WriteString("references:\n  " + strings.Join(lines, "\n  ") + "\n")
+	}
+}
+
+// formatCondition returns the `when` field of a polymorphic reference, or nothing.
+func (reference reference) formatCondition() []string {
+	if reference.typeColumn == "" {
+		return nil
+	}
+	return []string{fmt.Sprintf("when: {%s: %s}", tenancy.FormatColumn(reference.typeColumn), tenancy.FormatScalar(reference.typeValue))}
 }
 
 func (node *node) describeOutcome() DraftTable {
 	table := DraftTable{Name: node.Name.String(), Confidence: ConfidenceDeclared}
 	switch {
+	case !node.isClassified && node.isInTenantSchema:
+		table.Confidence, table.Reason = ConfidenceUnclassified, "its schema appears to belong to one tenant"
 	case !node.isClassified:
 		reason := "no reference leads to the root"
 		if len(node.references) > 0 {
@@ -119,10 +169,7 @@ func (inference *inference) formatRules(current *node) [][]string {
 			}
 			fields[0] = fmt.Sprintf("parent: {%s, table: %s%s}", fields[0], tenancy.FormatScalar(parent.target.Name.String()), key)
 		}
-		if parent.typeColumn != "" {
-			fields = append(fields, fmt.Sprintf("when: {%s: %s}", tenancy.FormatColumn(parent.typeColumn), tenancy.FormatScalar(parent.typeValue)))
-		}
-		return fields
+		return append(fields, parent.formatCondition()...)
 	})
 	if current.UnboundTable == inference.root {
 		rules = append(rules, []string{"column: " + tenancy.FormatColumn(inference.rootKey.Name)})

@@ -30,7 +30,7 @@ var (
 )
 
 // CreateDraft drafts a tenancy file from the foreign keys and names in the catalog behind querier.
-// It reads no application data, except for a sample of each polymorphic type column.
+// It reads no application data, except for a sample of each polymorphic type column and the root table.
 func CreateDraft(ctx context.Context, querier pg.Querier, options Options) (*Draft, error) {
 	catalog, err := tenancy.LoadUnboundCatalog(ctx, querier)
 	if err != nil {
@@ -42,11 +42,13 @@ func CreateDraft(ctx context.Context, querier pg.Querier, options Options) (*Dra
 	}
 	finder := newReferenceFinder(catalog)
 	for _, relation := range catalog.Tables {
-		references, notes, err := finder.listReferences(ctx, querier, relation)
-		if err != nil {
+		inference.nodes[relation] = &node{UnboundTable: relation}
+		if err := finder.findReferences(ctx, querier, inference.nodes[relation]); err != nil {
 			return nil, err
 		}
-		inference.nodes[relation] = &node{UnboundTable: relation, references: references, notes: notes}
+	}
+	if err := inference.findTenantContainers(ctx, querier); err != nil {
+		return nil, err
 	}
 	for _, name := range options.Shared {
 		relation := catalog.GetTable(name)
@@ -57,7 +59,7 @@ func CreateDraft(ctx context.Context, querier pg.Querier, options Options) (*Dra
 	}
 	inference.classifyByName()
 	inference.classifyOwned()
-	inference.classifyReferenced()
+	inference.classifyDependent()
 	return inference.buildDraft(), nil
 }
 
@@ -65,6 +67,10 @@ func CreateDraft(ctx context.Context, querier pg.Querier, options Options) (*Dra
 type node struct {
 	*tenancy.UnboundTable
 	references []reference
+	// unresolved has the columns that are named like a reference, and have no known target.
+	unresolved []tenancy.Column
+	// isInTenantSchema is true if the table's schema appears to belong to one tenant.
+	isInTenantSchema bool
 	// parents has the candidates for an owned table's rule, and then the rule.
 	parents      []reference
 	isClassified bool
@@ -85,6 +91,8 @@ type inference struct {
 	root    *tenancy.UnboundTable
 	rootKey tenancy.Column
 	nodes   map[*tenancy.UnboundTable]*node
+	// containers has the schemas and databases that are named after a tenant.
+	containers []tenancy.Container
 }
 
 func (inference *inference) listNodes() []*node {
@@ -96,8 +104,8 @@ func (inference *inference) classifyByName() {
 		name := toSnakeCase(current.Name.Name)
 		requiresRoot := slices.ContainsFunc(current.references, func(reference reference) bool { return reference.target == inference.root && reference.isMandatory() })
 		switch {
-		case current.isClassified || current.UnboundTable == inference.root:
-		case slices.Contains(migrationTableNames, name):
+		case current.isClassified || current.isInTenantSchema || current.UnboundTable == inference.root:
+		case slices.Contains(migrationTableNames, name) && len(current.references) == 0:
 			current.setKind(tenancy.KindLocal, "")
 		case slices.Contains(userTableNames, name) && !requiresRoot:
 			current.setKind(tenancy.KindShared, "a user can belong to several tenants")
@@ -194,23 +202,4 @@ func (inference *inference) reachesRoot(start *tenancy.UnboundTable, excluded ma
 	return start == inference.root || slices.ContainsFunc(inference.nodes[start].parents, func(parent reference) bool {
 		return inference.reachesRoot(parent.target, excluded)
 	})
-}
-
-// classifyReferenced marks the tables whose rows must be on a tenant's cell, although no tenant owns them.
-func (inference *inference) classifyReferenced() {
-	queue := slices.DeleteFunc(inference.listNodes(), func(current *node) bool { return !current.isClassified })
-	for ; len(queue) > 0; queue = queue[1:] {
-		for _, reference := range queue[0].references {
-			target := inference.nodes[reference.target]
-			if target.isClassified || reference.guess != "" && reference.guess != guessByName {
-				continue
-			}
-			if len(target.references) == 0 && !slices.ContainsFunc(target.Columns, func(column tenancy.Column) bool { return column.IsTime() }) {
-				target.setKind(tenancy.KindReference, queue[0].Name.String()+" references it, and it looks like a lookup table; use shared if cells insert rows")
-			} else {
-				target.setKind(tenancy.KindShared, queue[0].Name.String()+" references it; use reference if every cell has the same rows")
-			}
-			queue = append(queue, target)
-		}
-	}
 }

@@ -68,7 +68,7 @@ tables:
   public.plans: reference # GUESSED
   public.projects: {column: organization_id}
   public.schema_migrations: local
-  # public.settings: local # UNCLASSIFIED
+  public.settings: {parent: {column: project_id, table: public.projects}} # GUESSED
   public.uploads: # GUESSED
     any_of:
       - parent: {column: model_id, table: public.projects}
@@ -76,6 +76,8 @@ tables:
       - parent: {column: model_id, table: "public.\"Ticket\""}
         when: {model_type: "App::Ticket"}
   public.users: shared # GUESSED
+references:
+  # - {from: public.uploads, column: model_id, to: TABLE} # UNRESOLVED
 `, inferFile(t, database, infer.Options{Root: rootName, Shared: []tenancy.TableName{{Schema: "public", Name: "avatars"}}}))
 }
 
@@ -99,4 +101,68 @@ tables:
 
 	_, err := infer.CreateDraft(t.Context(), database, infer.Options{Root: tenancy.TableName{Schema: "public", Name: "accounts"}})
 	require.ErrorContains(t, err, "root table public.accounts does not exist")
+}
+
+func TestInferDraftsReferencesAndChildrenOfSharedTables(t *testing.T) {
+	t.Parallel()
+	database := createDatabase(t, rootDDL+`
+		CREATE TABLE users (user_id bigint PRIMARY KEY);
+		CREATE TABLE archives (id uuid PRIMARY KEY, created_at timestamptz);
+		CREATE TABLE labels (id bigint PRIMARY KEY, organization_id bigint NOT NULL REFERENCES organizations);
+		CREATE TABLE builds (id bigint PRIMARY KEY, organization_id bigint NOT NULL REFERENCES organizations,
+			archive_id uuid, label_id bigint, stripe_id text, subject_type text, subject_id bigint);
+		INSERT INTO organizations VALUES (1); INSERT INTO builds (id, organization_id, subject_type) VALUES (1, 1, 'Label');
+		CREATE TABLE types (id int PRIMARY KEY); CREATE TABLE permissions (id int PRIMARY KEY, type_id int REFERENCES types);
+		CREATE TABLE type_aliases (type_id int REFERENCES types);
+		CREATE TABLE grants (id bigint PRIMARY KEY, permission_id int NOT NULL REFERENCES permissions, user_id bigint NOT NULL REFERENCES users);
+		CREATE TABLE grant_uses (grant_id bigint NOT NULL);
+		CREATE TABLE alerts (organization_id bigint REFERENCES organizations, user_id bigint NOT NULL REFERENCES users);
+		CREATE TABLE jobs (id bigint PRIMARY KEY, worker_id bigint); CREATE TABLE sessions (key text PRIMARY KEY)`)
+	require.Equal(t, `version: 1
+root: {table: public.organizations, key: id}
+default_columns: [organization_id] # for tables that are added later
+tables:
+  public.alerts: # GUESSED
+    any_of:
+      - column: organization_id
+      - parent: {column: user_id, table: public.users}
+  public.archives: shared # GUESSED
+  public.builds: {column: organization_id}
+  public.grant_uses: {parent: {column: grant_id, table: public.grants}} # GUESSED
+  public.grants: {parent: {column: user_id, table: public.users}} # GUESSED
+  # public.jobs: {parent: {column: worker_id, table: TABLE}} # UNCLASSIFIED
+  public.labels: {column: organization_id}
+  public.organizations: {column: id}
+  public.permissions: reference # GUESSED
+  # public.sessions: local # UNCLASSIFIED
+  public.type_aliases: reference # GUESSED
+  public.types: reference # GUESSED
+  public.users: shared # GUESSED
+references:
+  - {from: public.builds, column: archive_id, to: public.archives} # GUESSED
+  - {from: public.builds, column: label_id, to: public.labels} # GUESSED
+  - {from: public.builds, column: subject_id, to: public.labels, when: {subject_type: Label}} # GUESSED
+  # - {from: public.builds, column: stripe_id, to: TABLE} # UNRESOLVED
+`, inferFile(t, database, infer.Options{Root: rootName}))
+}
+
+func TestInferReportsSchemasAndDatabasesOfTenants(t *testing.T) {
+	t.Parallel()
+	database := createDatabase(t, `
+		CREATE TABLE organizations (id bigint PRIMARY KEY, name text, schema_name text, db_name text);
+		INSERT INTO organizations VALUES (1, 'Acme Inc', 'acme', NULL), (2, 'billing', NULL, NULL), (3, 'Initech', NULL, 'initech_data');
+		CREATE SCHEMA acme; CREATE TABLE acme.users (id int PRIMARY KEY); CREATE TABLE acme.schema_migrations (version text);
+		CREATE SCHEMA tenant_3; CREATE TABLE tenant_3.notes (id int PRIMARY KEY);
+		CREATE SCHEMA billing; CREATE TABLE billing.rates (id int PRIMARY KEY)`)
+	_, err := database.Exec(t.Context(), `CREATE DATABASE initech_data`)
+	require.NoError(t, err)
+	draft, err := infer.CreateDraft(t.Context(), database, infer.Options{Root: rootName})
+	require.NoError(t, err)
+	require.Equal(t, []string{
+		`a database per tenant is not supported, and such a tenant cannot move: found 1, including ["initech_data"]`,
+		`a schema per tenant is not supported, and such a tenant cannot move: found 2, including ["acme" "tenant_3"]`,
+	}, draft.Warnings)
+	require.Contains(t, draft.File, "# UNSUPPORTED: a schema per tenant")
+	require.Contains(t, draft.File, "# billing.rates: local")
+	require.NotContains(t, draft.File, "acme.")
 }

@@ -87,25 +87,32 @@ func (reference reference) isExpressible() bool {
 	return reference.target.IsReferenceable(reference.key, reference.column)
 }
 
-// listReferences also returns a note for each polymorphic column that it cannot resolve completely.
-func (finder *referenceFinder) listReferences(ctx context.Context, querier pg.Querier, source *tenancy.UnboundTable) ([]reference, []string, error) {
+// findReferences sets references and unresolved, and adds a note for each polymorphic column that it cannot resolve completely.
+func (finder *referenceFinder) findReferences(ctx context.Context, querier pg.Querier, current *node) error {
+	source := current.UnboundTable
 	references := finder.listDeclared(source)
-	var notes []string
 	for _, column := range source.Columns {
 		stem, isIdentifier := strings.CutSuffix(toSnakeCase(column.Name), "_id")
-		if !isIdentifier || slices.ContainsFunc(references, func(declared reference) bool { return declared.column == column }) {
+		if !isIdentifier || slices.ContainsFunc(source.ForeignKeys, func(key tenancy.ForeignKey) bool { return slices.Contains(key.Columns, column) }) {
 			continue
 		}
 		typeIndex := slices.IndexFunc(source.Columns, func(other tenancy.Column) bool { return toSnakeCase(other.Name) == stem+"_type" })
 		target, guess := finder.guessTarget(source, stem)
 		if typeIndex < 0 || target != nil && finder.findTable(source, stem) == target {
+			count := len(references)
+			if primary, _ := source.GetPrimaryColumn(); column == primary && (target == nil || target == source) {
+				continue
+			}
 			references = appendGuess(references, reference{column: column, target: target, guess: guess})
+			if len(references) == count {
+				current.unresolved = append(current.unresolved, column)
+			}
 			continue
 		}
 		typeColumn := source.Columns[typeIndex]
 		values, err := sampleValues(ctx, querier, source, typeColumn)
 		if err != nil {
-			return nil, nil, err
+			return err
 		}
 		var unknownValues []string
 		for _, value := range values {
@@ -116,13 +123,17 @@ func (finder *referenceFinder) listReferences(ctx context.Context, querier pg.Qu
 				unknownValues = append(unknownValues, value)
 			}
 		}
+		if len(values) == 0 || len(unknownValues) > 0 {
+			current.unresolved = append(current.unresolved, column)
+		}
 		if pair := fmt.Sprintf("polymorphic pair (%s, %s)", typeColumn.Name, column.Name); len(values) == 0 {
-			notes = append(notes, pair+" has no rows to show its types")
+			current.notes = append(current.notes, pair+" has no rows to show its types")
 		} else if len(unknownValues) > 0 {
-			notes = append(notes, fmt.Sprintf("%s has no table for %q", pair, unknownValues))
+			current.notes = append(current.notes, fmt.Sprintf("%s has no table for %q", pair, unknownValues))
 		}
 	}
-	return references, notes, nil
+	current.references = references
+	return nil
 }
 
 // appendGuess appends guessed if its target has a primary key of the same kind of type.
