@@ -13,8 +13,10 @@ import (
 func (r *run) checkTenantContainers(ctx context.Context) (problems []*problem, err error) {
 	schema := r.SourceSchema
 	var schemaNames []string
-	for _, table := range listTables(schema, tenancy.KindLocal, tenancy.KindReference) {
-		schemaNames = append(schemaNames, table.Name.Schema)
+	for _, table := range schema.Tables {
+		if table.Kind != tenancy.KindOwned || table.IsOwnedByAssignment() {
+			schemaNames = append(schemaNames, table.Name.Schema)
+		}
 	}
 	for _, name := range schema.Unclassified {
 		schemaNames = append(schemaNames, name.Schema)

@@ -53,6 +53,7 @@ func TestRowsThatTheTargetWouldRefuseOrChange(t *testing.T) {
 			t.Parallel()
 			request := testCase.createRequest(t)
 			request.Thorough = true
+			request.SourceSchema.AllowedDifferences = []string{"*"} // The rows are checked even if the operator allows the difference.
 			requireBlockers(t, runPlan(t, request), testCase.expected...)
 			require.Zero(t, pgtest.QueryValue[int](t, request.Target, "SELECT count(*) FROM items WHERE org = 1"), "the sample is rolled back")
 		})

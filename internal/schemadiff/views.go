@@ -21,14 +21,15 @@ const materializedViewsSQL = `
 		JOIN pg_rewrite w ON ev_class = relation AND ev_type = '1' AND NOT is_function
 		JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = w.oid AND refclassid IN ('pg_class'::regclass, 'pg_proc'::regclass) AND refobjid <> ALL (path)
 	)
-	SELECT format('%s.%I', relnamespace::regnamespace, relname), relispopulated, EXISTS (
+	SELECT c.oid, format('%s.%I', relnamespace::regnamespace, relname), relispopulated, EXISTS (
 			SELECT FROM pg_index WHERE indrelid = c.oid AND indisunique AND indisvalid AND indimmediate AND indpred IS NULL AND indexprs IS NULL),
 		bool_or(is_function OR coalesce(pg_partition_root(relation)::oid, relation) = ANY ($1::oid[]))
 	FROM pg_class c JOIN dependency ON view = c.oid
-	GROUP BY c.oid, relnamespace, relname, relispopulated ORDER BY max(cardinality(path)), 1`
+	GROUP BY c.oid, relnamespace, relname, relispopulated ORDER BY max(cardinality(path)), 2`
 
 // MaterializedView is a materialized view of one cell.
 type MaterializedView struct {
+	OID uint32
 	// Name is qualified and quoted.
 	Name                                         string
 	IsPopulated, HasUniqueIndex, ReadsTenantRows bool
@@ -81,14 +82,16 @@ func listMaterializedViews(ctx context.Context, cell Cell) (views []Materialized
 	return views, nil
 }
 
-// Refresh runs with the database's default settings, on which a view's result can depend. It fails with
+// Refresh runs with the settings of the view's owner, on which the result can depend. It fails with
 // SQLSTATE 55P03 instead of making other readers queue behind its lock request.
 func (view MaterializedView) Refresh(ctx context.Context, pool *pg.Pool) error {
-	conn, err := pool.ConnectWithDefaults(ctx)
-	if err != nil {
+	return pool.Use(ctx, func(conn *pgx.Conn) error {
+		contexts, err := pg.ReadExpressionContexts(ctx, conn)
+		if err != nil {
+			return err
+		}
+		// The server itself runs the view's query as its owner. One query string is one transaction.
+		_, err = conn.Exec(ctx, "SET LOCAL lock_timeout = '50ms'; SET LOCAL row_security = on; "+contexts[view.OID].GetEnterSQL()+view.GetRefreshSQL())
 		return err
-	}
-	defer pg.Close(conn)
-	_, err = conn.Exec(ctx, "SET lock_timeout = '50ms'; SET statement_timeout = 0; SET client_connection_check_interval = '1s'; "+view.GetRefreshSQL())
-	return err
+	})
 }

@@ -77,6 +77,7 @@ func getTableShares(count int) []float64 {
 func (dataset *Dataset) GetTenancyFile() []byte {
 	file := []byte(`root: {table: public.organizations, key: id}
 default_columns: [organization_id]
+allowed_differences: ["function public.get_cell_index(): body"]
 tables:
   public.plans: reference
   public.schema_migrations: local

@@ -86,7 +86,7 @@ func (run *run) refreshViews(ctx context.Context) (*waitReason, error) {
 		description := fmt.Sprintf("%s on cell %s", view.GetRefreshSQL(), run.target.Name)
 		run.Status.SetWaitingFor(description)
 		delete(run.definitions.viewExpiries, view.Name)
-		if err := view.Refresh(ctx, run.target.DefinitionChecks); err != nil {
+		if err := view.Refresh(ctx, run.target.Snapshots); err != nil {
 			return newWaitReason("%s, which has failed: %v; to skip it, add %q to allowed_differences in the tenancy file",
 				description, err, view.GetContentName()), context.Cause(ctx)
 		}
