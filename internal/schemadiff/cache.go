@@ -26,7 +26,7 @@ const (
 			UNION ALL SELECT xmin::text FROM pg_proc WHERE oid >= 16384 AND pronamespace IN (TABLE namespace)
 			UNION ALL SELECT xmin::text FROM pg_constraint WHERE contype = 'c' AND connamespace IN (TABLE namespace)
 			UNION ALL SELECT xmin::text FROM pg_type WHERE typtype IN ('d', 'e', 'r') AND typnamespace IN (TABLE namespace)
-			UNION ALL SELECT concat(oid, relname, relowner, relacl, reloptions, relrowsecurity, relforcerowsecurity) FROM pg_class
+			UNION ALL SELECT concat(oid, relname, relowner, hash_array(relacl), reloptions, relrowsecurity, relforcerowsecurity) FROM pg_class
 				WHERE (relkind IN ('v', 'm', 'S', 'f') OR relrowsecurity OR relacl IS NOT NULL) AND oid >= 16384 AND relnamespace IN (TABLE namespace)
 			UNION ALL SELECT xmin::text FROM pg_collation WHERE oid >= 16384
 			UNION ALL SELECT xmin::text FROM pg_operator WHERE oid >= 16384

@@ -57,13 +57,13 @@ type testCell struct {
 	catalog *catalog.Catalog
 }
 
-func createDatabase(t *testing.T, binDirectory string) domain.DSN {
+func createDatabase(t testing.TB, binDirectory string) domain.DSN {
 	dsn := pgtest.NewServer(t, pgtest.Options{BinDirectory: binDirectory}).NewDatabase(t).AdminDSN
 	pgtest.Exec(t, dsn, rolesSQL)
 	return dsn
 }
 
-func openCell(t *testing.T, name domain.CellName, dsn domain.DSN) *testCell {
+func openCell(t testing.TB, name domain.CellName, dsn domain.DSN) *testCell {
 	pool, err := pg.NewPool(dsn, pgtest.QueryValue[pg.Identity](t, dsn, "SELECT "+pg.IdentitySQL), 2, nil)
 	require.NoError(t, err)
 	t.Cleanup(pool.Close)
@@ -74,7 +74,7 @@ func openCell(t *testing.T, name domain.CellName, dsn domain.DSN) *testCell {
 	return cell
 }
 
-func (cell *testCell) readCatalog(t *testing.T, file string) {
+func (cell *testCell) readCatalog(t testing.TB, file string) {
 	config, err := tenancy.Parse([]byte(file))
 	require.NoError(t, err)
 	require.NoError(t, cell.Pool.UseSnapshot(t.Context(), "", func(conn *pgx.Conn) (err error) {
