@@ -33,6 +33,7 @@ const schemaSQL = `
 		SELECT id, value, (SELECT count(*) FROM entries WHERE counter_id = counters.id) AS entry_count, pg_is_in_recovery() AS is_standby FROM counters`
 
 const tenancyFile = `root: {table: organizations, key: id}
+allowed_differences: ["database: setting app.cell"]
 default_columns: [organization_id]
 tables:
   entries: {parent: {column: counter_id, table: counters}}
