@@ -84,7 +84,10 @@ func (side *endpoint) resetDatabase(ctx context.Context) (err error) {
 	if err = side.CreateDatabase(ctx, database); err == nil {
 		side.conn, err = pg.Connect(ctx, side.getDSN())
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return executeSQL(ctx, side.conn, "SET search_path = public")
 }
 
 // executeSQL runs each statement in its own transaction.

@@ -210,6 +210,7 @@ func applyImages(ctx context.Context, conn *pgx.Conn, table string, images table
 	}
 	const rowsSQL = "unnest($2::bigint[], $3::bigint[], $4::text[], $5::text[]) image(id, counter, title, body)"
 	var batch pgx.Batch
+	table = "public." + table
 	batch.Queue("DELETE FROM "+table+" WHERE organization_id = $1 AND id = ANY ($2)", movingOrganization, deleted.ids)
 	batch.Queue("UPDATE "+table+" t SET counter = image.counter, title = image.title, body = coalesce(image.body, t.body) FROM "+rowsSQL+
 		" WHERE t.organization_id = $1 AND t.id = image.id", movingOrganization, updated.ids, updated.counters, updated.titles, updated.bodies)

@@ -140,7 +140,7 @@ func describeIndexes(ctx context.Context, dsn domain.DSN) (indexDescription, err
 		return indexDescription{}, err
 	}
 	defer pg.Close(conn)
-	rows, _ := conn.Query(ctx, `SELECT string_agg(indexdef, ';' ORDER BY indexname), sum(pg_relation_size(indexname::text::regclass)), pg_current_wal_lsn() - '0/0'
+	rows, _ := conn.Query(ctx, `SELECT string_agg(indexdef, ';' ORDER BY indexname), sum(pg_relation_size(format('public.%I', indexname)::regclass)), pg_current_wal_lsn() - '0/0'
 		FROM pg_indexes WHERE schemaname = 'public'`)
 	return pgx.CollectOneRow(rows, pgx.RowToStructByPos[indexDescription])
 }

@@ -34,7 +34,7 @@ func measureSteps(ctx context.Context, group *postgres.Group, tableCount int) er
 	}
 	install := func() error { return fence.Install(ctx, conn, schema, "cell-1") }
 	migrate := func() error {
-		_, err := conn.Exec(ctx, "ALTER TABLE table_0 ALTER bid SET DEFAULT 1")
+		_, err := conn.Exec(ctx, "ALTER TABLE public.table_0 ALTER bid SET DEFAULT 1")
 		return err
 	}
 	fmt.Printf("%d tables:\n", len(schema.Tables))

@@ -139,18 +139,18 @@ func (scope ExpressionContext) WithoutRole() ExpressionContext {
 // GetEnterSQL returns a statement that applies the context until GetLeaveSQL or the end of the transaction.
 // The statements in between cannot use the schema cellshift, and can resolve names in the application's schemas.
 func (scope ExpressionContext) GetEnterSQL() string {
-	return scope.getAssignmentSQL(QuoteLiteral[string])
+	return scope.getAssignmentSQL(func(value string) string { return QuoteLiteral(value) + ", true" })
 }
 
-// GetLeaveSQL returns a statement that restores the session's role and settings.
+// GetLeaveSQL returns a statement that restores the session's role and settings, also if a function has changed them for the whole session.
 func (scope ExpressionContext) GetLeaveSQL() string {
-	return scope.getAssignmentSQL(func(string) string { return "NULL" })
+	return scope.getAssignmentSQL(func(string) string { return "NULL, false" })
 }
 
-func (scope ExpressionContext) getAssignmentSQL(formatValue func(string) string) string {
+func (scope ExpressionContext) getAssignmentSQL(formatArguments func(string) string) string {
 	var calls []string
 	assign := func(name, value string) {
-		calls = append(calls, fmt.Sprintf("pg_catalog.set_config(%s, %s, true)", QuoteLiteral(name), formatValue(value)))
+		calls = append(calls, fmt.Sprintf("pg_catalog.set_config(%s, %s)", QuoteLiteral(name), formatArguments(value)))
 	}
 	if scope.CanAssumeOwner {
 		assign("role", scope.Owner)

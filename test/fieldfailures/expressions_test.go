@@ -18,6 +18,7 @@ var expressionsApplication = application{
 		CREATE FUNCTION billing.get_region() RETURNS text LANGUAGE sql STABLE AS $$ SELECT current_setting('billing.region') $$;
 		CREATE FUNCTION get_day(timestamptz) RETURNS date LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
 			IF current_user <> 'app' OR get_region() <> 'east' THEN RAISE 'get_day runs as %', current_user; END IF;
+			PERFORM set_config('search_path', 'public, billing', false);
 			RETURN $1::date; END $$;
 		CREATE FUNCTION starts_with(name, text) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN RAISE 'an overload runs as %', current_user; END $$;
 		CREATE FUNCTION unnest(text[]) RETURNS SETOF text LANGUAGE plpgsql AS $$ BEGIN RAISE 'an overload runs as %', current_user; END $$;
@@ -139,4 +140,22 @@ func TestKeylessTableRewritesOnlyTheChangedRows(t *testing.T) {
 	f.finishMove()
 	f.requireCopied("SELECT * FROM events WHERE organization_id = 1")
 	f.requireRows(target, "SELECT count(*) FROM events WHERE xmin = '"+copyTransactionID[0]+"'", "(1000)")
+}
+
+// Most columns of a keyless table are in its key, so ordinary migrations change what the fence logs.
+func TestKeylessTableFollowsMigrations(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, application{
+		schema:     "CREATE TABLE events (organization_id bigint NOT NULL, kind text, amount int, created_at timestamptz)",
+		sourceRows: "INSERT INTO events VALUES (1, 'view', 1, now()), (1, NULL, NULL, NULL), (2, 'view', 1, now())",
+	})
+	f.startReadyMove()
+	for _, migration := range []string{"ADD actor text", "DROP kind", "ALTER amount TYPE numeric", "RENAME created_at TO seen_at"} {
+		f.ExecOnCells("ALTER TABLE events " + migration)
+		f.execSQL(source, "INSERT INTO events (organization_id) VALUES (1), (2); UPDATE events SET amount = coalesce(amount, 0) + 1")
+	}
+	f.finishMoveWithRepairs()
+	f.requireCopied("SELECT * FROM events WHERE organization_id = 1")
+	f.requireRefusedSQL(source, "UPDATE events SET amount = 0 WHERE organization_id = 1")
+	f.execSQL(source, "UPDATE events SET amount = 0 WHERE organization_id = 2")
 }
