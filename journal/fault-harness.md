@@ -113,7 +113,8 @@ Commit 0e62bd1 passed every run above, and yet lost rows in two ways and refused
 | An old generation detaches its successor's backlog | A second mover always took the job; the cutover followed at once | A single mover, a delayed round, a late cutover, an idle period | 519 lost writes in 4 steps |
 | A restored target stays verified | Only controllers got old disks | A snapshot of the suspended primary, restored later | 76 lost writes in `TestCopyThatIsRestoredFromAnOldDiskLosesNoWrite` |
 
-The first two rows are from `-run Random/cluster-1 -long -clusters 2 -operations 'some time' -faults delayed`, with `-cutovers` 12 and 8.
+The first two rows are from `-run Random/cluster-1 -long -clusters 2 -operations 'some time' -faults delayed`, with `-cutovers` 12 and 8,
+before the workload had shared rows, whose declarations 0e62bd1 cannot parse.
 
 - **A wrong guess:** a single mover, the delayed round and a late cutover would be enough. Those 6 steps lost nothing. The reader dropped a
   detached backlog only when it was empty, and constant traffic never let that happen. The steps now pause the tenant for 1.5 s.

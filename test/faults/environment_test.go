@@ -54,7 +54,8 @@ func newEnvironment(t *testing.T, options environmentOptions) *environment {
 
 	neighbours := workload.Neighbours{TenantCount: 10, RowCount: 5_000}
 	e.dataset = workload.NewDataset(workload.Options{
-		TableCount: 12, ParentChurn: true, MovingRowCount: selectSize[int64](10_000, 30_000), Neighbours: []workload.Neighbours{neighbours, neighbours},
+		TableCount: 12, ParentChurn: true, SharedRows: true,
+		MovingRowCount: selectSize[int64](10_000, 30_000), Neighbours: []workload.Neighbours{neighbours, neighbours},
 	})
 	e.tenant = workload.GetTenantKey(e.dataset.MovingTenants[0])
 	require.NoError(t, e.dataset.Seed(t.Context(), e.listAppDSNs()))

@@ -94,12 +94,19 @@ func (e *environment) beginOutage(cellNumbers ...int) (endOutage func()) {
 	}
 }
 
+func (e *environment) requireNoFailedAudit() {
+	for _, audit := range e.GetMove(e.tenant).GetCopyAudits() {
+		require.NotEqual(e.t, cellshiftv1.CopyAuditState_COPY_AUDIT_STATE_FAILED, audit.GetState(), "%v", audit)
+	}
+}
+
 // checkModel purges the old copy under load, stops the clients, and checks the history
 // and that the moves left nothing behind. The last move must have finished.
 func (e *environment) checkModel() *history.Report {
 	owner := e.getOwner()
 	require.True(e.t, e.isOwnedBy(owner), "cell %d has the route but refuses the tenant", owner)
 	require.False(e.t, e.isOwnedBy(getOtherCell(owner)), "both cells accept the tenant")
+	e.requireNoFailedAudit()
 	e.requestChange(e.API.Operator.PurgeMove)
 	e.WaitForPhase(e.tenant, cellshiftv1.Phase_PHASE_DONE)
 

@@ -40,6 +40,7 @@ const (
 	operationCutover             operation = "cutover, some time after the faults"
 	operationCutoverAfterRestore operation = "cutover after the target was restored from an old disk"
 	operationRevertAfterRestore  operation = "revert after the old copy was restored from an old disk"
+	operationMoveAfterContention operation = "move after one in which a shared row was contended"
 	operationRevert              operation = "revert"
 	operationAbort               operation = "abort"
 	operationPurge               operation = "purge"
@@ -50,7 +51,7 @@ func listOperations() []operation {
 	return slices.DeleteFunc([]operation{
 		operationMove, operationMove, operationMoveAfterPurge, operationMoveAfterPurge, operationMoveAfterPurge,
 		operationRevert, operationRevert, operationAbort, operationPurge,
-		operationCutover, operationCutover, operationCutoverAfterRestore, operationRevertAfterRestore,
+		operationCutover, operationCutover, operationCutoverAfterRestore, operationRevertAfterRestore, operationMoveAfterContention,
 	}, func(candidate operation) bool { return !strings.Contains(string(candidate), *operationFilter) })
 }
 
@@ -149,14 +150,17 @@ func runRandomSteps(t *testing.T, random *rand.Rand, moverCount, stepCount int, 
 	report.add("history: rows checked", result.RowCount)
 	report.add("history: gaps checked only by count", result.UnresolvedGapCount)
 	report.add("history: neighbours' errors during an outage", result.ExplainedErrorCount)
+	for _, name := range run.listNames(local.RoleMover) {
+		report.add("verifications that the ledger voided", int64(strings.Count(run.ReadLog(name), "verification is void")))
+	}
 	report.add("cutovers committed in all", run.epoch-1)
 }
 
 func (r *randomRun) runStep(drawn step) {
+	start, finalPhase := r.prepareOperation(drawn)
 	state := injection{environment: r.environment, random: rand.New(rand.NewPCG(drawn.seed, 0)), clock: r.clock, delays: &r.delays, source: r.getOwner()}
 	state.lifetime, state.endLifetime = context.WithCancel(r.t.Context())
 	state.target = getOtherCell(state.source)
-	start, finalPhase := r.prepareOperation(drawn)
 	state.leader = r.GetLeader()
 	epoch := r.GetRoute(r.tenant).GetEpoch() + 1
 	waitForOperation := func() {
@@ -206,6 +210,7 @@ func (r *randomRun) runStep(drawn step) {
 		}
 	}
 	r.waitForService(r.clients)
+	r.requireNoFailedAudit()
 	r.report.add("operation: "+string(drawn.operation), 1)
 	r.report.add("steps, each with faults and a cutover", 1)
 }
@@ -226,6 +231,10 @@ func (r *randomRun) prepareOperation(drawn step) (start func(), finalPhase cells
 	case operationMoveAfterPurge:
 		r.requestChange(operator.PurgeMove)
 		r.WaitForPhase(r.tenant, cellshiftv1.Phase_PHASE_DONE)
+	case operationMoveAfterContention:
+		moment := contentionTimes[drawn.seed%uint64(len(contentionTimes))]
+		hasMoved := r.runContendedMove(moment, drawn.delay/4)
+		r.report.add(fmt.Sprintf("shared row contended %s, tenant moved: %t", moment, hasMoved), 1)
 	case operationCutover:
 		r.prepareMove(nil)
 		return func() {}, cellshiftv1.Phase_PHASE_MOVED

@@ -32,6 +32,9 @@ type Options struct {
 	// ParentChurn makes a fifth of the writes insert or delete parent rows, with IDs from their sequences. It exercises
 	// the claims of an import. It is off by default, so that the benchmarks' mix stays comparable; see journal/fault-harness.md.
 	ParentChurn bool
+	// SharedRows adds the shared table users, which shared.go describes, and makes it the parent of every eighth
+	// table, from the ninth on. It excludes CollidingIDs and NativeReplication, and is off for the reason above.
+	SharedRows bool
 	// NativeReplication puts organization_id in every table and its replica identity,
 	// as a publication with row filters requires.
 	NativeReplication bool
@@ -50,6 +53,8 @@ type Dataset struct {
 
 	options Options
 	tables  []*table
+	// parents are the parent tables other than the root.
+	parents []*table
 	tenants map[history.TenantID]tenant
 }
 
@@ -61,6 +66,7 @@ type tenant struct {
 // NewDataset computes the tables and the tenants' sizes. It touches no database.
 func NewDataset(options Options) *Dataset {
 	dataset := &Dataset{options: options, tables: newTables(options), tenants: map[history.TenantID]tenant{}}
+	dataset.parents = slices.DeleteFunc(slices.Clone(dataset.tables[1:]), func(table *table) bool { return !table.isParent() })
 	addTenant := func(cell int, rowCount float64) history.TenantID {
 		id := history.TenantID(len(dataset.tenants) + 1)
 		dataset.tenants[id] = tenant{cell: history.CellIndex(cell), rowCount: rowCount}
@@ -82,7 +88,7 @@ func NewDataset(options Options) *Dataset {
 // GetTenantKey returns the key by which Cellshift knows a tenant.
 func GetTenantKey(id history.TenantID) domain.TenantKey { return domain.TenantKey(id.String()) }
 
-// GetTableNames returns the unqualified names of the tenant tables, parents first.
+// GetTableNames returns the unqualified names of the tables that have a history.
 func (dataset *Dataset) GetTableNames() []string {
 	names := make([]string, len(dataset.tables))
 	for index, table := range dataset.tables {

@@ -89,13 +89,18 @@ func (generator *generator) generateInsert(tenantIndex int) step {
 	return generator.newInsert(table)
 }
 
-// generateParentWrite inserts a parent row without children, or deletes one that this client inserted.
+// generateParentWrite inserts a parent row without children, deletes one that this client inserted, or updates a shared one.
 func (generator *generator) generateParentWrite(tenantIndex int) step {
+	parents := generator.group.traffic.dataset.parents
+	table := parents[rand.IntN(len(parents))]
+	if table.isShared && rand.IntN(2) == 0 {
+		return newUpdate(rowReference{table, rand.N(table.fixedRowCount)})
+	}
 	if inserted := generator.insertedParents[tenantIndex]; len(inserted) > 0 && rand.IntN(2) == 0 {
 		generator.insertedParents[tenantIndex] = inserted[1:]
 		return step{inserted[0], inserted[0].table.statements.delete, history.KindDelete, true}
 	}
-	return generator.newInsert(generator.group.traffic.dataset.tables[1+rand.N(largestTable-1)])
+	return generator.newInsert(table)
 }
 
 func (generator *generator) newInsert(table *table) step {

@@ -30,6 +30,7 @@ type table struct {
 	parent        *table  // nil if ownerColumn holds the tenant's key.
 	fixedRowCount int32   // Rows per tenant in a parent table, otherwise 0.
 	share         float64 // Of a tenant's rows, for the other tables.
+	isShared      bool
 	statements    statements
 }
 
@@ -39,6 +40,7 @@ func (table *table) isParent() bool { return table.fixedRowCount > 0 }
 func newTables(options Options) []*table {
 	projects := &table{name: "projects", ownerColumn: "organization_id", fixedRowCount: parentRowCount}
 	pipelines := &table{name: "pipelines", ownerColumn: "project_id", parent: projects, fixedRowCount: parentRowCount}
+	users := &table{name: "users", ownerColumn: "creator_id", fixedRowCount: parentRowCount, isShared: true}
 	tables := []*table{{name: "organizations", ownerColumn: "id", fixedRowCount: 1}, projects, pipelines}
 	for rank, share := range getTableShares(max(options.TableCount, minTableCount) - len(tables)) {
 		next := &table{name: tableNames[rank%len(tableNames)], ownerColumn: "organization_id", share: share}
@@ -52,8 +54,15 @@ func newTables(options Options) []*table {
 			next.ownerColumn = "org_id"
 		case 4:
 			next.ownerColumn, next.parent = "pipeline_id", pipelines
+		case 5:
+			if options.SharedRows {
+				next.ownerColumn, next.parent = "user_id", users
+			}
 		}
 		tables = append(tables, next)
+	}
+	if options.SharedRows {
+		tables = append(tables, users)
 	}
 	for index, table := range tables {
 		table.index = history.TableIndex(index)
@@ -83,6 +92,10 @@ tables:
   public.schema_migrations: local
 `)
 	for _, table := range dataset.tables[1:] {
+		if table.isShared {
+			file = append(file, sharedTenancyRules...)
+			continue
+		}
 		rule := "column: " + table.ownerColumn
 		if table.parent != nil {
 			rule = fmt.Sprintf("parent: {column: %s, table: public.%s}", table.ownerColumn, table.parent.name)
@@ -140,7 +153,7 @@ func (table *table) getPrimaryKeyDDL(options Options) string {
 // getForeignKeyDDL returns statements for separate transactions, so that the
 // validation holds no lock that serializes the children of one parent.
 func (table *table) getForeignKeyDDL() []string {
-	if table.isRoot() {
+	if table.isRoot() || table.isShared {
 		return nil
 	}
 	referenced := "organizations"

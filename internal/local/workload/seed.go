@@ -49,7 +49,7 @@ func (dataset *Dataset) seedCell(ctx context.Context, cell history.CellIndex, ds
 		return err
 	}
 	defer pool.Close()
-	var create, load, index, primaryKey, finish []task
+	var create, load, index, primaryKey, finish, link []task
 	for _, table := range dataset.tables {
 		create = append(create, task{statements: []string{table.getCreateDDL()}})
 		load = append(load, dataset.getLoadTasks(cell, table)...)
@@ -59,7 +59,10 @@ func (dataset *Dataset) seedCell(ctx context.Context, cell history.CellIndex, ds
 		primaryKey = append(primaryKey, task{statements: []string{table.getPrimaryKeyDDL(dataset.options), "VACUUM ANALYZE " + table.name}})
 		finish = append(finish, task{statements: table.getForeignKeyDDL()})
 	}
-	for _, stage := range [][]task{{{statements: []string{getCellDDL(cell)}}}, create, load, index, primaryKey, finish} {
+	if dataset.options.SharedRows {
+		link = []task{{statements: []string{dataset.getMembershipDDL(cell)}}}
+	}
+	for _, stage := range [][]task{{{statements: []string{getCellDDL(cell)}}}, create, load, index, primaryKey, finish, link} {
 		if err := runTasks(ctx, pool, stage); err != nil {
 			return err
 		}

@@ -19,7 +19,7 @@ func newStatements(table *table) statements {
 		return fmt.Sprintf("UPDATE %s SET %s WHERE %s RETURNING %s", table.name, assignments, condition, response)
 	}
 	const write = "version = version + 1, checksum = checksum + $3, title = md5((checksum + $3)::text), updated_at = now()"
-	return statements{
+	result := statements{
 		read: fmt.Sprintf("SELECT %s FROM %s WHERE %s", response, table.name, condition),
 		insert: fmt.Sprintf("INSERT INTO %s (%s, number, version, checksum, %s) VALUES (%s, $2::bigint, 1, $3::bigint, %s) RETURNING %s",
 			table.name, table.ownerColumn, contentColumns, table.getOwnerSQL(), getContentSQL("$1::bigint", "$2::bigint", "$3::bigint"), response),
@@ -29,6 +29,10 @@ func newStatements(table *table) statements {
 		swap:      getUpdate(write + ", position = position # 1"),
 		endSwap:   getUpdate("position = (-position) # 1"),
 	}
+	if table.isShared {
+		result.insert = addMembership(result.insert)
+	}
+	return result
 }
 
 // getOwnerSQL returns the value of the owner column for tenant $1 and row number $2.
@@ -48,6 +52,9 @@ func (table *table) getScanSQL() string {
 		from += fmt.Sprintf(" LEFT JOIN %s ON %[1]s.id = %s.%s", parent, alias, ancestor.ownerColumn)
 		hasRightParents += fmt.Sprintf(" AND %s.number = t.number %% %d", parent, parentRowCount)
 		alias = parent
+	}
+	if table.isShared {
+		hasRightParents += hasMembershipSQL
 	}
 	tenant := alias + "." + ancestor.ownerColumn
 	// The lowest bit of the position depends on the number of swaps.

@@ -56,6 +56,7 @@ func TestTrafficWithoutFaultsIsCorrect(t *testing.T) {
 	t.Parallel()
 	for name, options := range map[string]workload.Options{
 		"default": {MovingRowCount: 1000, MovingTenantCount: 2, ParentChurn: true},
+		"shared":  {MovingRowCount: 1000, ParentChurn: true, SharedRows: true},
 		"native":  {MovingRowCount: 1000, NativeReplication: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -93,12 +94,14 @@ func TestCheckDetectsChangedRows(t *testing.T) {
 	for sql, expected := range map[string]history.ViolationKind{
 		"UPDATE builds SET body = upper(body) WHERE id = " + untouchedRow:                 history.CorruptRow,
 		"UPDATE notes SET attachment = NULL":                                              history.CorruptRow,
+		"DELETE FROM memberships WHERE organization_id = 1":                               history.CorruptRow,
+		"UPDATE memberships SET avatar_id = NULL":                                         history.CorruptRow,
 		"DELETE FROM builds WHERE id = " + untouchedRow:                                   history.MissingRow,
 		"UPDATE notes SET version = 0, checksum = 0, title = md5('0') WHERE number < 1e6": history.LostWrite,
 	} {
+		// Each seeding opens up to 40 connections, so the cases run one at a time.
 		t.Run(string(expected), func(t *testing.T) {
-			t.Parallel()
-			dataset, cells := seedCells(t, workload.Options{MovingRowCount: 3000})
+			dataset, cells := seedCells(t, workload.Options{MovingRowCount: 3000, SharedRows: true})
 			traffic, group := startTraffic(t, dataset, cells)
 			waitForWrites(t, group, 300)
 			group.Stop()
