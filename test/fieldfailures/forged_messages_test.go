@@ -24,6 +24,8 @@ func TestForgedLogMessagesNeitherStopAMoveNorChangeARow(t *testing.T) {
 		"r|\xff\xfe|@|1", "r||@|1", "r|unknown|@|1", "r|2|@|3", "r|" + strings.Repeat("7", 1<<20) + "|@|1",
 		"r|1|0|1", "r|1|1259|1", "r|1|@", "r|1|@|1|2", "r|1|@|3", "r|1|@|900",
 		"t|1|@", "t|1|@|absent|1", "t|1|@|id|3", "t|1|@|id|900", "d|1|@|id|900", "c|1|@|id|900",
+		"r|1|@|text", "r|1|@|", "r|1|@|99999999999999999999", "r|1|@|\xfe", "r|1|@|\xff\xfe", "r|1|@|1'); --", "r|1|@|\"\\{",
+		"t|1|@|id|text", "d|1|@|id|\xfe", "d|1|@|\xfe|1",
 		"m||0|0", "m|1|0|1", "m|1|0|x", "m|\xff|0|18446744073709551615",
 	}
 	conn := f.openSession(source, "")
