@@ -37,7 +37,7 @@ type tableDefinition struct {
 
 	// The following fields are SQL expressions.
 	Owner string `json:"owner"`
-	// UsualOwner is NULL or equals Owner, and can be cheaper.
+	// UsualOwner is NULL or equals Owner, and can be cheaper. It is empty for an unassigned shared row and its descendants.
 	UsualOwner string `json:"usual_owner"`
 	// OwnerColumns is text that changes if a column that Owner reads changes.
 	OwnerColumns string `json:"owner_columns"`
@@ -155,7 +155,9 @@ func listOwnerForeignKeys(schema *tenancy.Schema, table *tenancy.Table) []string
 // Only a plain column of the row or of its parent needs no unqualified operator, function or cast.
 func formatUsualOwner(table *tenancy.Table) (owner string, isQualified bool) {
 	owner = table.GetOwnerExpression(imageAlias)
-	switch {
+	switch marked := table.GetMarkedOwnerExpression(imageAlias); {
+	case marked != "":
+		return marked, false
 	case strings.Contains(owner, "COALESCE"):
 		return table.GetFenceOwnerExpression(imageAlias), false
 	case strings.Contains(owner, "CASE") || !hasPlainOwnerColumn(table):

@@ -54,6 +54,8 @@ type resolver struct {
 	resolution resolution
 	tenant     string // an SQL expression, for resolveImport
 	aliasCount int
+	// marksUnassigned makes a shared row without an assignment yield the empty string.
+	marksUnassigned bool
 }
 
 func newResolver(resolution resolution, tenant string) *resolver {
@@ -76,6 +78,8 @@ func (resolver *resolver) resolveAlternative(table *Table, alternative *alternat
 	switch {
 	case link == nil && resolver.resolution == resolveAbsence:
 		return nullText
+	case table.IsAssigned && resolver.marksUnassigned:
+		return coalesceValues(table.GetAssigneeExpression(table.GetAssignmentKey(alias)), "''")
 	case table.IsAssigned:
 		return table.GetAssigneeExpression(table.GetAssignmentKey(alias))
 	case link == nil:
