@@ -133,7 +133,7 @@ func (builder *scanBuilder) listAlternativePaths(table *Table, alternative *alte
 	condition, link := alternative.getCondition(alias), alternative.link
 	switch {
 	case table.IsAssigned:
-		return []path{{rowCondition: table.matchAssignment(alias, builder.createAlias(), builder.tenant)}}
+		return []path{{rowCondition: builder.matchAssignment(table, alias)}}
 	case link == nil:
 		return []path{{rowCondition: joinAnd(condition, compareWithTenant(alternative.column, table.rootKey, alias, builder.tenant))}}
 	case link.Parent.cycle != nil && builder.usesMembers(link.Parent.cycle):
