@@ -144,7 +144,10 @@ BEGIN
     WHERE o.tenant OPERATOR(pg_catalog.=) $1 COLLATE pg_catalog."C" AND o.xmax OPERATOR(pg_catalog.=) '0'::pg_catalog.xid;
     IF visible_state OPERATOR(pg_catalog.=) 'active' THEN
         RETURN;
-    ELSIF visible_state OPERATOR(pg_catalog.=) 'exporting' AND confirmed_timeline OPERATOR(pg_catalog.=) cellshift.get_timeline() THEN
+    END IF;
+    -- The shared rows that this transaction creates are the tenant's; see assign_new_row.
+    FOUND := pg_catalog.set_config('cellshift.checked_tenant', $1, true) IS NULL;
+    IF visible_state OPERATOR(pg_catalog.=) 'exporting' AND confirmed_timeline OPERATOR(pg_catalog.=) cellshift.get_timeline() THEN
         RETURN;
     END IF;
     FOUND := cellshift.resolve_ownership($1, true);
