@@ -43,7 +43,10 @@ func startPreviousRelease(t *testing.T, sourceSQL string, isSuperuser bool) *tes
 
 func upgradeCluster(t *testing.T, c *testcluster.Cluster, afterStep func()) {
 	c.MustRun("backup", c.Directory+"/backup")
-	c.MustRun("move", "pause", "1")
+	canPause := c.GetMove(movingTenant).GetPhase() != cellshiftv1.Phase_PHASE_MOVED
+	if canPause {
+		c.MustRun("move", "pause", "1")
+	}
 	c.Executable = testcluster.GetBinary(t)
 	leader := c.GetLeader()
 	for _, node := range c.ListNodes(local.RoleController) {
@@ -63,7 +66,9 @@ func upgradeCluster(t *testing.T, c *testcluster.Cluster, afterStep func()) {
 		c.Restart(node.Name)
 		afterStep()
 	}
-	c.MustRun("move", "resume", "1")
+	if canPause {
+		c.MustRun("move", "resume", "1")
+	}
 	waitForValue(t, c, c.GetAdminDSN(2), `SELECT bool_and(coalesce(definition ->> 'link_hashes' LIKE '%get_key_digest%', true)) FROM cellshift.fenced_table`)
 }
 
