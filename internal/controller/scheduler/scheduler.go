@@ -132,8 +132,8 @@ func (s *Scheduler) getUnreachableCell(move *cellshiftv1.Move) string {
 	return ""
 }
 
-// getObstacle returns why a queued move cannot start, or "".
-func (s *Scheduler) getObstacle(tenant authority.Tenant, used *usage, settings *cellshiftv1.Settings) string {
+// getQueueReason returns why a queued move cannot start, or "".
+func (s *Scheduler) getQueueReason(tenant authority.Tenant, used *usage, settings *cellshiftv1.Settings) string {
 	switch move := tenant.GetMove(); {
 	case move.GetPaused():
 		return "`cellshift move resume`"
@@ -157,7 +157,7 @@ func (s *Scheduler) getObstacle(tenant authority.Tenant, used *usage, settings *
 // dequeueMoves starts moves in order of priority and then of age. One that cannot start is skipped.
 func (s *Scheduler) dequeueMoves(running []authority.Tenant) []transition {
 	used, settings := s.countUsage(running), s.store.GetSettings()
-	queued := slices.DeleteFunc(s.fleet.ListQueuedTenants(), func(tenant authority.Tenant) bool { return s.getObstacle(tenant, used, settings) != "" })
+	queued := slices.DeleteFunc(s.fleet.ListQueuedTenants(), func(tenant authority.Tenant) bool { return s.getQueueReason(tenant, used, settings) != "" })
 	slices.SortFunc(queued, func(a, b authority.Tenant) int {
 		return cmp.Or(
 			cmp.Compare(b.GetMove().GetOptions().GetPriority(), a.GetMove().GetOptions().GetPriority()),
@@ -165,7 +165,7 @@ func (s *Scheduler) dequeueMoves(running []authority.Tenant) []transition {
 	})
 	var transitions []transition
 	for _, tenant := range queued {
-		if s.getObstacle(tenant, used, settings) == "" {
+		if s.getQueueReason(tenant, used, settings) == "" {
 			used.addMove(tenant.GetMove())
 			transitions = append(transitions, transition{tenant.Key, authority.Tenant.DequeueMove})
 		}

@@ -63,7 +63,7 @@ func (v StatusView) getWaitingFor(tenant authority.Tenant, reported *cellshiftv1
 	case job.GetFailure() != "":
 		return "a retry after this failure: " + job.GetFailure()
 	case move.GetPhase() == cellshiftv1.Phase_PHASE_QUEUED, move.GetPaused():
-		return s.getObstacle(tenant, v.used, v.settings)
+		return s.getQueueReason(tenant, v.used, v.settings)
 	case s.getUnreachableCell(move) != "":
 		return "cell " + s.getUnreachableCell(move) + " to be reachable"
 	case v.movers.findMover(job.GetMover()) == nil && v.movers.selectLeastLoaded() == nil:
