@@ -26,6 +26,9 @@ import (
 // evaluation the delay is four times its duration, so that the gates do not load the cells.
 const gateRetryDelay = maxRoundInterval
 
+// minPreparationLifetime is how long gates that have passed count as passed. For slow ones it is ten times their duration.
+const minPreparationLifetime = 15 * time.Second
+
 // errNotDrained aborts an attempt without ending the run.
 var errNotDrained = errors.New("the target is not complete")
 
@@ -61,6 +64,7 @@ func (loop *roundLoop) prepareTarget(ctx context.Context) error {
 	}
 	loop.Status.SetWaitingFor("")
 	loop.state.isTargetPrepared, loop.state.latest = true, nil
+	loop.state.preparedUntil = time.Now().Add(max(minPreparationLifetime, 10*time.Since(start)))
 	return nil
 }
 

@@ -20,6 +20,8 @@ type roundState struct {
 	closedGate deferredCheck
 	// isTargetPrepared is true if the gates have passed, and the target was prepared, since the last attempt.
 	isTargetPrepared bool
+	// preparedUntil is when that result is too old for an attempt, which a long writer can delay for hours.
+	preparedUntil time.Time
 }
 
 // deferredCheck is the result of a slow check that has not passed.
@@ -111,6 +113,7 @@ func chooseStep(state roundState, job jobState, now time.Time) step {
 // chooseCutoverStep continues chooseStep for a move that is ready.
 func chooseCutoverStep(state roundState, job jobState, now time.Time) step {
 	latest, budget := state.latest, job.schedule.getDrainBudget(now)
+	isPrepared := state.isTargetPrepared && now.Before(state.preparedUntil)
 	switch {
 	case !job.isCutoverAllowed:
 		// No reason is shown: the controllers know whether a request or a window is missing.
@@ -123,9 +126,9 @@ func chooseCutoverStep(state roundState, job jobState, now time.Time) step {
 		return step{action: actionCheckWriters}
 	case latest.longWriter != nil:
 		return step{action: actionWait, reason: latest.longWriter}
-	case !state.isTargetPrepared && now.Before(state.closedGate.retryAt):
+	case !isPrepared && now.Before(state.closedGate.retryAt):
 		return step{action: actionWait, reason: state.closedGate.reason}
-	case !state.isTargetPrepared:
+	case !isPrepared:
 		return step{action: actionPrepareTarget}
 	case latest.duration <= budget:
 		return step{action: actionAttemptCutover}

@@ -43,7 +43,7 @@ type simulation struct {
 	hasBuiltIndexes, hasPassedGates, hasRound  bool
 	hasSwept, hasSearched, hasCheckedWriters   bool
 	stepsSinceRound, attemptCount, failedCount int
-	lastFailureAt                              time.Time
+	lastFailureAt, lastGateAt                  time.Time
 }
 
 func (s *simulation) getReason(which condition) *waitReason {
@@ -128,6 +128,7 @@ func (s *simulation) executeStep() {
 		s.requireCompleteCopy()
 		reason := s.getReason(conditionClosedGate)
 		s.state.isTargetPrepared, s.hasPassedGates = reason == nil, reason == nil
+		s.state.preparedUntil, s.lastGateAt = s.now.Add(minPreparationLifetime), s.now
 		if reason == nil {
 			s.outdateRound()
 		} else {
@@ -143,6 +144,7 @@ func (s *simulation) abortAttempt() {
 	require.True(s.t, s.hasPassedGates && s.hasCheckedWriters && s.job.isCutoverAllowed, "%+v", s)
 	require.Equal(s.t, [conditionCount]bool{}, s.observed)
 	require.Equal(s.t, cellshiftv1.Phase_PHASE_READY, s.job.recordedPhase)
+	require.Less(s.t, s.now.Sub(s.lastGateAt), minPreparationLifetime)
 	if s.failedCount > 0 {
 		require.GreaterOrEqual(s.t, s.now.Sub(s.lastFailureAt), min(maxAttemptDelay, initialAttemptDelay<<min(10, s.failedCount-1)))
 	}
