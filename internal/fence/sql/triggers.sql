@@ -103,9 +103,7 @@ BEGIN
         OR cellshift.quote_table(root) IS DISTINCT FROM new_definition ->> 'name' THEN
         RAISE EXCEPTION 'table % has changed since its schema was loaded', new_definition ->> 'name' USING ERRCODE = 'undefined_column';
     END IF;
-    UPDATE cellshift.row_assignment SET relation = new_definition ->> 'name'
-    WHERE relation = (SELECT quoted_name FROM cellshift.fenced_table WHERE relation = root AND quoted_name <> new_definition ->> 'name' AND definition_digest <> '')
-        AND NOT EXISTS (SELECT FROM cellshift.row_assignment WHERE relation = new_definition ->> 'name') AND to_regclass(relation) IS NULL;
+    PERFORM cellshift.migrate_assignments(root, new_definition);
     DELETE FROM cellshift.fenced_table WHERE relation = root;
     INSERT INTO cellshift.fenced_table VALUES (root, new_definition, digest, new_definition ->> 'name',
         cellshift.get_array(new_definition, 'ancestors')::oid[], fenced.column_names, fenced.column_numbers, fenced.column_types);
