@@ -63,19 +63,25 @@ func (checker *Checker) CheckTenant(ctx context.Context) ([]Violation, error) {
 		return describeContradictions(contradictions), nil
 	}
 	checker.resolved.clear()
+	isEqual, err := checker.findEqualTables(ctx)
+	if err != nil {
+		return nil, err
+	}
+	selectRange := func(table *tenancy.Table, keyRange transfer.Range) []selection {
+		selections := selectForReferences(table, transfer.Side{Table: table, Tenant: checker.Tenant}.GetRangeSQL(keyRange))
+		return slices.DeleteFunc(selections, func(current selection) bool { return isEqual[current.reference.Parent] })
+	}
 	scan := &scan{cell: checker.Source, tenant: checker.Tenant, limiter: checker.Limiter, findings: &findings{}}
 	outgoing := &outgoingCheck{Checker: checker, findings: scan.findings}
 	referrers := Referrers{Tenant: checker.Tenant, Cell: checker.Source}
 	ranges, err := scan.planRanges(ctx, func(table *tenancy.Table) bool {
-		return len(listOutgoingReferences(table)) > 0 || len(referrers.ListReferences(table)) > 0
+		return len(selectRange(table, transfer.Range{})) > 0 || len(referrers.ListReferences(table)) > 0
 	})
 	if err != nil {
 		return nil, err
 	}
 	var tasks []task
-	for _, group := range groupStatements(ranges, func(table *tenancy.Table, keyRange transfer.Range) []selection {
-		return selectForReferences(table, transfer.Side{Table: table, Tenant: checker.Tenant}.GetRangeSQL(keyRange))
-	}) {
+	for _, group := range groupSelections(ranges, selectRange) {
 		tasks = append(tasks, func(ctx context.Context) error { return outgoing.checkSelections(ctx, group) })
 	}
 	incoming, err := referrers.listTasks(ctx, scan, ranges)
@@ -134,15 +140,15 @@ func (scan *scan) planGroup(ctx context.Context, group []tableRanges) error {
 	return err
 }
 
-// groupStatements lists the statements of every range. Those of a table with several ranges form one group per range.
-func groupStatements[Statement any](planned []tableRanges, listStatements func(*tenancy.Table, transfer.Range) []Statement) (groups [][]Statement) {
-	var small []Statement
+// groupSelections lists the selections of every range. Those of a table with several ranges form one group per range.
+func groupSelections(planned []tableRanges, listSelections func(*tenancy.Table, transfer.Range) []selection) (groups [][]selection) {
+	var small []selection
 	for _, current := range planned {
 		for _, keyRange := range current.ranges {
-			if statements := listStatements(current.table, keyRange); len(current.ranges) == 1 {
-				small = append(small, statements...)
+			if selections := listSelections(current.table, keyRange); len(current.ranges) == 1 {
+				small = append(small, selections...)
 			} else {
-				groups = slices.AppendSeq(groups, slices.Chunk(statements, statementsPerScript))
+				groups = slices.AppendSeq(groups, slices.Chunk(selections, statementsPerScript))
 			}
 		}
 	}

@@ -21,16 +21,27 @@ const childAlias = "cellshift_referrer"
 type Referrers struct {
 	Tenant domain.TenantKey
 	Cell   Cell
-	// IsAbortedImport is set for a copy that was never served. Deleting it restores the cell's previous state,
-	// so only the foreign keys of rows that the cell serves can prevent that.
-	IsAbortedImport bool
+	Event  Event
 }
 
-// ListReferences returns the references through which a row that stays can name a row of parent that is purged.
+// Event is what is about to happen to the tenant's rows on a cell.
+type Event int
+
+const (
+	// EventPurge deletes rows that the cell has served. No row may reference them.
+	EventPurge Event = iota
+	// EventAbort deletes an import. That restores the cell's previous state, so only a foreign key can prevent it.
+	EventAbort
+	// EventActivation serves an import. A resident's reference that dangles must not start to name one of its rows.
+	// A foreign key excludes such a reference, and the key claims exclude it for a parent rule.
+	EventActivation
+)
+
+// ListReferences returns the references to parent that can prevent the event.
 func (referrers Referrers) ListReferences(parent *tenancy.Table) []*tenancy.Reference {
 	return slices.DeleteFunc(slices.Clone(parent.ReferencedBy), func(reference *tenancy.Reference) bool {
-		return reference.AllowsDangling || reference.PassesOwnerToChild() ||
-			referrers.IsAbortedImport && (reference.ForeignKey == nil || !reference.ForeignKey.Validated)
+		return reference.AllowsDangling || reference.PassesOwnerToChild() || referrers.Event == EventAbort && !reference.IsValidated() ||
+			referrers.Event == EventActivation && (reference.IsValidated() || reference.Link != nil)
 	})
 }
 
@@ -56,7 +67,7 @@ func (referrers Referrers) listTasks(ctx context.Context, scan *scan, planned []
 			err = referrers.Cell.markUnindexed(ctx, referrers.ListReferences(current.table), unindexed)
 		}
 	}
-	groups := groupStatements(planned, func(table *tenancy.Table, keyRange transfer.Range) (selections []selection) {
+	groups := groupSelections(planned, func(table *tenancy.Table, keyRange transfer.Range) (selections []selection) {
 		side := transfer.Side{Table: table, Tenant: referrers.Tenant}
 		for _, reference := range referrers.ListReferences(table) {
 			if !unindexed[reference] {
@@ -71,7 +82,7 @@ func (referrers Referrers) listTasks(ctx context.Context, scan *scan, planned []
 		tasks = append(tasks, func(ctx context.Context) error {
 			results, err := referrers.Cell.runScript(ctx, "", referrers.listStatements(group))
 			for index, rows := range results {
-				scan.findings.addReferrers(group[index].reference, rows)
+				scan.findings.addReferrers(group[index].reference, referrers.Event, rows)
 			}
 			return err
 		})
@@ -103,9 +114,10 @@ func (referrers Referrers) listStatements(selections []selection) []string {
 			// A purge deletes parents before some of their children, which then resolve through cellshift.detached_parent.
 			owner, stays = child.GetOwnerExpression(childAlias), "("+child.GetImportedPredicate(childAlias, referrers.Tenant)+") IS NOT TRUE"
 		}
-		if referrers.IsAbortedImport && child.Kind == tenancy.KindOwned {
+		// The rows of other imports, and the shared rows that this one has copied, are not residents.
+		if referrers.Event != EventPurge && child.Kind == tenancy.KindOwned {
 			stays += " AND cellshift.is_owned(" + child.GetClaimantExpression(childAlias) + ")"
-		} else if referrers.IsAbortedImport && child.Kind == tenancy.KindShared {
+		} else if referrers.Event != EventPurge && child.Kind == tenancy.KindShared {
 			stays = fmt.Sprintf("EXISTS (SELECT FROM (SELECT %s.*) %s WHERE NOT %s)", childAlias, alias, transfer.Side{Table: child, Tenant: referrers.Tenant}.GetCopiedPredicate())
 		}
 		// The planner would evaluate stays, and its lookups, for every row of the child table unless it depended on the join.
@@ -117,13 +129,8 @@ func (referrers Referrers) listStatements(selections []selection) []string {
 }
 
 // listSampleColumns returns the columns that identify a referrer in a message.
-func listSampleColumns(reference *tenancy.Reference) (columns []tenancy.Column) {
-	for _, column := range slices.Concat(reference.Child.Key, reference.Columns) {
-		if !slices.Contains(columns, column) {
-			columns = append(columns, column)
-		}
-	}
-	return columns
+func listSampleColumns(reference *tenancy.Reference) []tenancy.Column {
+	return appendNewColumns(nil, slices.Concat(reference.Child.Key, reference.Columns))
 }
 
 func getSampleSQL(reference *tenancy.Reference) string {
@@ -142,11 +149,10 @@ func (referrers Referrers) DeleteUnreferenced(ctx context.Context, conn *pgx.Con
 	var columns []tenancy.Column
 	resultSQL := "count(*)"
 	for _, reference := range references {
-		for _, column := range reference.ParentColumns {
-			if !slices.Contains(columns, column) {
-				columns, resultSQL = append(columns, column), resultSQL+fmt.Sprintf(", array_agg(%s.%s::text)", alias, column.Quote())
-			}
-		}
+		columns = appendNewColumns(columns, reference.ParentColumns)
+	}
+	for _, column := range columns {
+		resultSQL += fmt.Sprintf(", array_agg(%s.%s::text)", alias, column.Quote())
 	}
 	results, err := conn.PgConn().Exec(ctx, getDeleteSQL(resultSQL)).ReadAll()
 	if err != nil {
@@ -167,7 +173,7 @@ func (referrers Referrers) DeleteUnreferenced(ctx context.Context, conn *pgx.Con
 			return 0, nil, fmt.Errorf("search for references to deleted rows: %w", err)
 		}
 		for index, result := range results {
-			found.addReferrers(group[index].reference, result.Rows)
+			found.addReferrers(group[index].reference, referrers.Event, result.Rows)
 		}
 	}
 	return rowCount, found.listViolations(referrers.Cell.Name, ""), nil

@@ -15,8 +15,7 @@ import (
 // listOutgoingReferences returns the references through which a moved row of table can name a row that does not move with it.
 func listOutgoingReferences(table *tenancy.Table) []*tenancy.Reference {
 	return slices.DeleteFunc(slices.Clone(table.References), func(reference *tenancy.Reference) bool {
-		isEnforced := reference.ForeignKey != nil && reference.ForeignKey.Validated
-		return reference.AllowsDangling || reference.IsOwnerPreserving() || reference.Parent.IsAssigned && isEnforced
+		return reference.AllowsDangling || reference.IsOwnerPreserving() || reference.Parent.IsAssigned && reference.IsValidated()
 	})
 }
 

@@ -61,6 +61,8 @@ const (
 	// A row that stays references a row of the tenant.
 	causeUnownedReferrer
 	causeOtherTenantReferrer
+	// A row on the target references a key that it lacked, and that the tenant brings.
+	causeResidentReferrer
 )
 
 // finding accumulates one Violation.
@@ -92,11 +94,7 @@ func (findings *findings) add(added finding) {
 			current.samples = append(current.samples, sample)
 		}
 	}
-	for _, column := range added.differentColumns {
-		if !slices.Contains(current.differentColumns, column) {
-			current.differentColumns = append(current.differentColumns, column)
-		}
-	}
+	current.differentColumns = appendNewColumns(current.differentColumns, added.differentColumns)
 }
 
 func (findings *findings) addKey(reference *tenancy.Reference, cause cause, key externalKey, differentColumns []tenancy.Column) {
@@ -105,10 +103,12 @@ func (findings *findings) addKey(reference *tenancy.Reference, cause cause, key 
 }
 
 // addReferrers records the result of a query of Referrers.listStatements.
-func (findings *findings) addReferrers(reference *tenancy.Reference, rows []resultRow) {
+func (findings *findings) addReferrers(reference *tenancy.Reference, event Event, rows []resultRow) {
 	for _, row := range rows {
 		added := finding{reference: reference, cause: causeOtherTenantReferrer}
-		if row[0] == nil {
+		if event == EventActivation {
+			added.cause = causeResidentReferrer
+		} else if row[0] == nil {
 			added.cause = causeUnownedReferrer
 		}
 		added.count, _ = strconv.ParseInt(string(row[1]), 10, 64) // It is the server's count(*).
@@ -160,6 +160,8 @@ func (current *finding) describe(source, target domain.CellName) (problem, remed
 		return fmt.Sprintf("the tenant references %s of other tenants, which the move leaves on cell %s", rows, source), "clear the references, or correct the rules of the two tables"
 	case causeCaptured:
 		return fmt.Sprintf("the tenant references %s missing on cell %s, whose keys name unrelated rows on cell %s", rows, source, target), "clear the references"
+	case causeResidentReferrer:
+		return fmt.Sprintf("the tenant's keys are named by %s that cell %s already had", rows, source), "clear the references, which dangled before the move"
 	case causeUnownedReferrer:
 		remedy = "delete the rows or clear their references"
 		if rule := reference.FormatFallbackRule(); rule != "" {

@@ -36,6 +36,11 @@ func (reference *Reference) GetCondition(childAlias string) string {
 // IsConditional reports whether the reference has a `when` condition.
 func (reference *Reference) IsConditional() bool { return len(reference.conditions) > 0 }
 
+// IsValidated reports whether a validated foreign key keeps the reference from dangling.
+func (reference *Reference) IsValidated() bool {
+	return reference.ForeignKey != nil && reference.ForeignKey.Validated
+}
+
 // GetParentValues returns the child row's Columns in types that compare with ParentColumns.
 // A value is NULL, and raises no error, for text that is not a valid integer or uuid key.
 func (reference *Reference) GetParentValues(childAlias string) []string {

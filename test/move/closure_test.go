@@ -20,9 +20,10 @@ func startReferenceCluster(t *testing.T) *testcluster.Cluster {
 		CREATE TABLE roles (id int PRIMARY KEY, name text); INSERT INTO roles VALUES (1, 'viewer');
 		CREATE TABLE letters (id int PRIMARY KEY, firm_id int, role_id int REFERENCES roles);
 		CREATE TABLE lines (id int PRIMARY KEY, firm_id int, letter_id int REFERENCES letters);
-		CREATE TABLE stamps (letter_id int)`)
+		CREATE TABLE stamps (letter_id int); CREATE TABLE pins (firm_id int, letter_id int)`)
 	pgtest.Exec(t, cluster.GetAppDSN(1), `INSERT INTO firms VALUES (1), (2); INSERT INTO letters VALUES (1, 1, 1), (2, 2, 1); INSERT INTO lines VALUES (1, 1, 1), (2, 2, 2)`)
-	cluster.RegisterCells("root: {table: firms, key: id}\ndefault_columns: [firm_id]\ntables: {roles: reference, stamps: {parent: {column: letter_id, table: letters}}}")
+	cluster.RegisterCells("root: {table: firms, key: id}\ndefault_columns: [firm_id]\ntables: {roles: reference, stamps: {parent: {column: letter_id, table: letters}}}\n" +
+		"references: [{from: pins, column: letter_id, to: letters}]")
 	return cluster
 }
 
@@ -51,10 +52,13 @@ func TestCutoverAndRevertWaitForBrokenReferences(t *testing.T) {
 
 	// Neither of these changes is logged for the tenant.
 	pgtest.Exec(t, source, `INSERT INTO lines VALUES (3, 2, 1)`)
+	cluster.ArmFailpoint("mover-1", "closure/before-scan", "sleep=1100ms") // The round loop does not wait for such a scan.
 	requestWithoutWaiting(t, cluster, "cutover")
 	waitForRefusal(t, cluster, "(id, letter_id)=(3, 1) of tenant 2")
-	pgtest.Exec(t, target, `UPDATE roles SET name = 'admin'`)
+	pgtest.Exec(t, target, `INSERT INTO pins VALUES (9, 1)`)
 	pgtest.Exec(t, source, `DELETE FROM lines WHERE id = 3`)
+	waitForRefusal(t, cluster, "named by 1 row that cell cell-2 already had")
+	pgtest.Exec(t, target, `UPDATE roles SET name = 'admin'; DELETE FROM pins`)
 	waitForRefusal(t, cluster, "with another name on cell cell-2")
 
 	// These commit after the scan, so only the final round can find them.
@@ -73,6 +77,7 @@ func TestCutoverAndRevertWaitForBrokenReferences(t *testing.T) {
 		waitForRefusal(t, cluster, late.expected)
 		repair = func() { pgtest.Exec(t, source, late.undo) }
 	}
+	require.Equal(t, 2, strings.Count(cluster.ReadLog("mover-1"), "drain: the target is not complete: waiting for the operator"))
 	repair()
 	cluster.WaitForPhase(tenant, cellshiftv1.Phase_PHASE_MOVED)
 

@@ -9,8 +9,12 @@ import (
 )
 
 func (purge Purge) getReferrers() closure.Referrers {
+	event := closure.EventAbort
+	if purge.WasServed {
+		event = closure.EventPurge
+	}
 	return closure.Referrers{
-		Tenant: purge.Lease.Tenant, IsAbortedImport: !purge.WasServed,
+		Tenant: purge.Lease.Tenant, Event: event,
 		Cell: closure.Cell{Name: purge.CellName, Schema: purge.Schema, Pool: purge.Pool},
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cellshift/cellshift/internal/closure"
+	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
@@ -25,7 +26,9 @@ const (
 // closureGate keeps a cutover from breaking a reference. A scan covers the rows as of its start, and from then on
 // every round, including the final one, checks the keys that it applies. Only the round loop uses the fields below the channels.
 type closureGate struct {
-	checker  *closure.Checker
+	checker *closure.Checker
+	// isRevert permits references to the old copy: the revert is what repairs them.
+	isRevert bool
 	requests chan struct{}
 	results  chan *closureScan
 
@@ -45,7 +48,8 @@ type closureScan struct {
 var closureScanWait = newWaitReason("the check of the tenant's references")
 
 func (run *run) newClosureGate(mapping *remap.Mapping) *closureGate {
-	return &closureGate{requests: make(chan struct{}, 1), results: make(chan *closureScan, 1), checker: &closure.Checker{
+	isRevert := run.specification.GetIsReverse() || run.specification.GetIsRevert()
+	return &closureGate{isRevert: isRevert, requests: make(chan struct{}, 1), results: make(chan *closureScan, 1), checker: &closure.Checker{
 		Tenant: run.Lease.Tenant, Mapping: mapping, Limiter: run.throttle.RunRead,
 		Source: closure.Cell{Name: run.source.Name, Schema: run.source.Catalog.Schema, Pool: run.source.Reads},
 		Target: closure.Cell{Name: run.target.Name, Schema: run.target.Catalog.Schema, Pool: run.target.Reads},
@@ -68,12 +72,22 @@ func (gate *closureGate) serveScans(ctx context.Context) error {
 		case <-gate.requests:
 		}
 		start := time.Now()
-		violations, err := gate.checker.CheckTenant(ctx)
+		violations, err := gate.scanCells(ctx)
 		if err != nil {
 			return err
 		}
 		gate.results <- &closureScan{violation: describeViolations(violations), endedAt: time.Now(), duration: time.Since(start)}
 	}
+}
+
+func (gate *closureGate) scanCells(ctx context.Context) ([]closure.Violation, error) {
+	failpoint.Reach("closure/before-scan")
+	checker := gate.checker
+	violations, err := checker.CheckTenant(ctx)
+	if err != nil || len(violations) > 0 || gate.isRevert {
+		return violations, err
+	}
+	return closure.Referrers{Tenant: checker.Tenant, Cell: checker.Target, Event: closure.EventActivation}.CheckTenant(ctx, checker.Limiter)
 }
 
 // checkClosure is a cutover gate.
