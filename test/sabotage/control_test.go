@@ -6,10 +6,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The control case: without a defect, no check reports anything.
-func TestMoveWithoutDefectPasses(t *testing.T) {
-	t.Parallel()
-	newFixture(t).runWithTenant(t, "move", func(t *testing.T, tenant *tenant) {
+// checkMoveWithoutDefect is the control case: without a defect, no check reports anything.
+func (f *fixture) checkMoveWithoutDefect(t *testing.T) {
+	f.runWithTenant(t, "move", func(t *testing.T, tenant *tenant) {
 		move := tenant.startReadyMove()
 		require.Greater(t, move.GetProgress().GetChunksTotal(), int64(4))
 		tenant.execSQL(sourceCell, "UPDATE projects SET counter = 1 WHERE id = %d", tenant.firstID)

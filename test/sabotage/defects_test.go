@@ -58,6 +58,7 @@ func startMoveWithFailpoints(points ...failpoint.Name) func(*tenant) {
 func TestDefectsOfCopyAndApply(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
+	t.Run("no defect", f.checkMoveWithoutDefect)
 	t.Run("dropped chunk", f.checkDroppedChunk)
 	t.Run("dropped last row of each chunk", f.checkDroppedLastRows)
 	f.runAuditedDefect(t, "stale value", func(tenant *tenant) {
