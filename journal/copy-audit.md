@@ -18,6 +18,11 @@ repaired the old copy from the owner, which destroyed the lost row sooner. `test
 So only a reverse job can audit, and `--no-reverse` now ends that job after the audit instead of never starting it.
 For the same reason the time limit, the limit of reverse jobs and a move to a third cell all wait for the audit.
 Audits have their own job slots: reverse jobs hold theirs for a day, so a purge would have waited behind them.
+The first version restarted the job to change its slots. A new run waits for both cells' open transactions, which
+`TestReverseReplicationClaimsKeys` showed by hanging, so the slots are now exchanged in place.
+
+The audit's first catch was real. In `TestRestoreNeverMovesARouteBackwards` an export was ended without a cleanup, the
+tenant wrote a row, and the next move resumed the old verification and flipped without it.
 
 ## What explains a difference
 

@@ -27,10 +27,13 @@ func getJobClass(current *assignment) cells.JobClass {
 // meanwhile, and a replication job's changes are spooled as if it were paused.
 func (job *job) waitForCapacity(ctx context.Context, current *assignment, accesses ...*cellshiftv1.CellAccess) (release func(), err error) {
 	class := getJobClass(current)
-	var held []*cells.Pools
+	held := &jobSlots{class: class}
 	release = func() {
-		for _, pools := range held {
-			pools.JobSlots[class].Release(1)
+		job.mutex.Lock()
+		job.slots = nil
+		job.mutex.Unlock()
+		for _, pools := range held.pools {
+			pools.JobSlots[held.class].Release(1)
 			pools.Release()
 		}
 	}
@@ -42,12 +45,44 @@ func (job *job) waitForCapacity(ctx context.Context, current *assignment, access
 			release()
 			return nil, fmt.Errorf("cell %s: %w", access.GetName(), err)
 		}
-		held = append(held, pools)
+		held.pools = append(held.pools, pools)
 		if class == cells.ClassMove && !current.GetLimits().GetUnthrottled() {
 			pools.Limiter.StartControlLoop() // It measures a baseline while the job reads the catalogs.
 		}
 	}
+	job.mutex.Lock()
+	defer job.mutex.Unlock()
+	job.slots = held
+	job.releaseAuditSlots()
 	return release, nil
+}
+
+// jobSlots is one slot of class in each of pools.
+type jobSlots struct {
+	class cells.JobClass
+	pools []*cells.Pools
+}
+
+// releaseAuditSlots exchanges the slots of a finished copy audit for those of a reverse job. It restarts the
+// job only if those are taken, because a new run waits for both cells' open transactions. It requires job.mutex.
+func (job *job) releaseAuditSlots() {
+	held := job.slots
+	if held == nil || held.class != cells.ClassCopyAudit || getJobClass(job.assignment.Load()) != cells.ClassReverse {
+		return
+	}
+	for index, pools := range held.pools {
+		if !pools.JobSlots[cells.ClassReverse].TryAcquire(1) {
+			for _, acquired := range held.pools[:index] {
+				acquired.JobSlots[cells.ClassReverse].Release(1)
+			}
+			job.interrupt(errReassigned)
+			return
+		}
+	}
+	for _, pools := range held.pools {
+		pools.JobSlots[cells.ClassCopyAudit].Release(1)
+	}
+	held.class = cells.ClassReverse
 }
 
 // acquirePools retains the cell's pools and takes one of their job slots.

@@ -50,6 +50,8 @@ type job struct {
 	// interrupt cancels the current try, and applyLimits updates its throttle.
 	interrupt   context.CancelCauseFunc
 	applyLimits func(*cellshiftv1.Limits)
+	// slots is the capacity that the current try holds.
+	slots *jobSlots
 }
 
 func newJob(mover *Mover, first *assignment, cancel context.CancelFunc) *job {
@@ -70,6 +72,7 @@ func (job *job) setAssignment(next *assignment) {
 	if job.interrupt != nil && (next.requiresRestart(previous) || job.isQueued.Load() && getJobClass(next) != getJobClass(previous)) {
 		job.interrupt(errReassigned)
 	}
+	job.releaseAuditSlots()
 	if !proto.Equal(next.Job, previous.Job) {
 		if job.applyLimits != nil {
 			job.applyLimits(next.GetLimits())

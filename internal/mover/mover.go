@@ -175,8 +175,6 @@ func (next *assignment) requiresRestart(previous *assignment) bool {
 	audit := next.GetReplication().GetCopyAudit()
 	return next.GetPaused() != previous.GetPaused() ||
 		audit != nil && audit.GetRequest() != previous.GetReplication().GetCopyAudit().GetRequest() ||
-		// A reverse job releases the capacity of its audit.
-		next.GetReplication().GetIsReverse() && getJobClass(next) != getJobClass(previous) ||
 		next.GetReplication().GetVerificationRequest() != previous.GetReplication().GetVerificationRequest() ||
 		next.GetSource().GetDsn() != previous.GetSource().GetDsn() || next.GetTarget().GetDsn() != previous.GetTarget().GetDsn() ||
 		!bytes.Equal(next.tenancyFile, previous.tenancyFile)

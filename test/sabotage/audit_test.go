@@ -2,6 +2,7 @@ package sabotage
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,6 +10,7 @@ import (
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/test/testcluster"
 )
 
 const (
@@ -149,6 +151,23 @@ func (f *fixture) checkFailedAuditProtectsTheOldCopy(t *testing.T) {
 		require.Zero(t, tenant.countHits("audit/before-batch"), "the audit resumes after its last chunk")
 		require.Equal(t, expected, tenant.listRows(sourceCell))
 	})
+}
+
+func TestAuditRunsWhileReverseJobsHoldAllCapacity(t *testing.T) {
+	t.Parallel()
+	// The setting allows two reverse jobs and two audits.
+	f := newFixture(t, testcluster.WithSetting("max_connections", "80"))
+	const moveCount = 5
+	var tenants []*tenant
+	for range moveCount {
+		tenant := f.createTenant(t)
+		tenant.runMoveCommand("start", "--to", "cell-2", "--unthrottled", "--wait")
+		tenant.requireAuditState(auditPassed)
+		tenants = append(tenants, tenant)
+	}
+	for _, tenant := range slices.Backward(tenants) {
+		tenant.runMoveCommand("purge")
+	}
 }
 
 func (f *fixture) checkAuditOfRemappedMove(t *testing.T) {
