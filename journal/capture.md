@@ -87,3 +87,20 @@ tables with parent rules cannot use, and faster than unfiltered ones. Images win
 
 The benchmark's ninth run hung, which is why those figures are missing. Each run dropped its database and left eight replication origins,
 which belong to the server. It now drops them first.
+
+## Forged messages
+
+Any role may call `pg_logical_emit_message`. A test that emits about 40 malformed messages stopped a move for ever: a kind above 0x7f was spooled as
+two bytes, which no round could read back. A tenant name that is not valid text reached a query of the reader, which every move of the cell shares.
+
+A secret in each message was considered and not built. The triggers would have to read it on every write or hold it in a cached plan, which
+`debug_print_plan` shows to any role, and a wrong secret would drop real changes silently. A message carries no data and only asks for the
+tenant's rows to be copied again, so it is enough to ignore what cannot be parsed. A marker has a random value that only the WAL shows.
+An invalid key makes its table be verified again, so a role that keeps forging such keys can delay a cutover, as it can with DDL.
+
+## Creating the slot
+
+In a DO block, creation failed on a busy PostgreSQL 18 with "relcache reference is not owned by resource owner". The guess was that decoding a
+concurrent transaction's DDL changes the resource owner while the block's query has `pg_database` open. A test with overlapping transactions and DDL
+gave that error in 0.2 s, and passes on 15 and 18 with a top-level statement that reads no table. The block had existed to hold a lock
+that a paused client could not keep. The slot's name already excludes a second creator, who now polls.
