@@ -38,6 +38,8 @@ Wrong guesses:
 
 - I expected the existing tests to need no exception. The project's own workload has a function that returns the cell's number, and the promise tests have a
   setting with the cell's name. Real fleets have shard numbers too, hence `allowed_differences`.
+- I took the existing comparison of unique indexes for correct. A restore of about 60 views of `information_schema` and other unusual objects, from 15 to 18,
+  showed that it refused any partial unique index with `IN` on `varchar`. That run also found ICU's `de_DE` against `de-DE`, and the text of argument defaults.
 - The first digest omitted text search configurations. The test that changes each kind of object, and expects both a difference and a changed digest, found it.
 - The first rule for a database per tenant accepted any common prefix before the key. It took the test server's `test_1` and `test_2` for
   tenants 1 and 2. Databases now need a telling prefix, a telling column name or exact names.

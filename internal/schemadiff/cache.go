@@ -48,6 +48,7 @@ const (
 			UNION ALL SELECT xmin FROM pg_attrdef
 			UNION ALL SELECT xmin FROM pg_trigger WHERE NOT tgisinternal
 			UNION ALL SELECT xmin FROM pg_constraint
+			UNION ALL SELECT xmin FROM pg_index WHERE indisunique OR indisexclusion
 			UNION ALL SELECT xmin FROM pg_inherits
 			UNION ALL SELECT xmin FROM pg_namespace
 			UNION ALL SELECT xmin FROM pg_enum

@@ -54,7 +54,7 @@ plain(object, property, value) AS (
     UNION ALL SELECT 'extension ' || quote_ident(extname), 'schema', extnamespace::regnamespace::text FROM pg_extension
     UNION ALL SELECT 'database', '', ''
     UNION ALL SELECT 'database', 'collation', translate(lower(concat_ws(' ', datcollate, nullif(datctype, datcollate),
-        to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticulocale', to_jsonb(d) ->> 'daticurules')), '-', '') FROM current_db d
+        to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticulocale', to_jsonb(d) ->> 'daticurules')), '-_', '') FROM current_db d
     UNION ALL SELECT object, 'owner', description FROM relation JOIN role ON role.oid = relowner
     UNION ALL SELECT object, 'owner', description FROM routine JOIN role ON role.oid = proowner WHERE prosecdef
     UNION ALL SELECT object, 'row security', CASE WHEN relforcerowsecurity THEN 'enabled and forced' ELSE 'enabled' END FROM relation WHERE relrowsecurity
@@ -65,7 +65,7 @@ plain(object, property, value) AS (
     UNION ALL SELECT object, property || ' nullability', 'NOT NULL' FROM attribute WHERE attnotnull AND NOT is_local
     UNION ALL SELECT object, property || ' identity', CASE attidentity WHEN 'a' THEN 'ALWAYS' ELSE 'BY DEFAULT' END FROM attribute WHERE attidentity <> '' AND NOT is_local
     UNION ALL SELECT object, property, format_type(atttypid, atttypmod) FROM attribute WHERE relkind = 'f'
-    UNION ALL SELECT object, 'signature', concat('(', pg_get_function_arguments(r.oid), ') RETURNS ', pg_get_function_result(r.oid)) FROM routine r
+    UNION ALL SELECT object, 'signature', concat('(', pg_get_function_identity_arguments(r.oid), ') RETURNS ', pg_get_function_result(r.oid)) FROM routine r
     UNION ALL SELECT object, 'attributes', concat_ws(' ', 'LANGUAGE ' || (SELECT lanname FROM pg_language WHERE oid = prolang),
         CASE provolatile WHEN 'i' THEN 'IMMUTABLE' WHEN 's' THEN 'STABLE' END, CASE WHEN proisstrict THEN 'STRICT' END,
         CASE WHEN prosecdef THEN 'SECURITY DEFINER' END, CASE WHEN proleakproof THEN 'LEAKPROOF' END) FROM routine
@@ -81,8 +81,8 @@ plain(object, property, value) AS (
         END FROM data_type t
     -- These objects have one property.
     UNION ALL SELECT object, unnest('{"", definition}'::text[]), unnest(ARRAY['', value]) FROM (
-        SELECT 'collation ' || c.oid::regcollation, concat_ws(' ', collprovider, collcollate, nullif(collctype, collcollate), to_jsonb(c) ->> 'colllocale',
-            to_jsonb(c) ->> 'colliculocale', to_jsonb(c) ->> 'collicurules', CASE WHEN NOT collisdeterministic THEN 'nondeterministic' END), c.tableoid, c.oid
+        SELECT 'collation ' || c.oid::regcollation, concat_ws(' ', collprovider, collcollate, nullif(collctype, collcollate),
+            translate(coalesce(to_jsonb(c) ->> 'colllocale', to_jsonb(c) ->> 'colliculocale'), '_', '-'), to_jsonb(c) ->> 'collicurules', CASE WHEN NOT collisdeterministic THEN 'nondeterministic' END), c.tableoid, c.oid
         FROM pg_collation c WHERE collnamespace IN (SELECT oid FROM namespace)
         UNION ALL SELECT 'operator ' || oid::regoperator, oprcode::regprocedure::text, tableoid, oid FROM pg_operator WHERE oprnamespace IN (SELECT oid FROM namespace)
         UNION ALL SELECT format('cast %s to %s', castsource::regtype, casttarget::regtype), concat_ws(' ', nullif(castfunc, 0)::regprocedure, castcontext, castmethod), tableoid, oid
@@ -129,6 +129,13 @@ parsed(object, property, value, form, context, sql) AS (
     UNION ALL SELECT object, 'constraint ' || quote_ident(conname), 'CHECK', 'expression',
         format('(SELECT NULL::%s) AS domain(value)', format_type(typbasetype, typtypmod)), pg_get_expr(conbin, 0)
     FROM data_type t JOIN pg_constraint ON contypid = t.oid WHERE contype = 'c'
+    -- tenancy.CompareSchemas has compared the rest of these indexes.
+    UNION ALL SELECT object, 'constraint ' || (SELECT quote_ident(relname) FROM pg_class WHERE oid = indexrelid),
+        concat(CASE WHEN indisunique THEN 'UNIQUE' ELSE 'EXCLUDE' END, CASE WHEN indpred IS NOT NULL THEN ' with a predicate' END), 'expression', name,
+        array_to_string(ARRAY(SELECT pg_get_indexdef(indexrelid, key, false) FROM generate_series(1, indnkeyatts) AS key) || pg_get_expr(indpred, indrelid), ', ')
+    FROM relation r JOIN pg_index ON indrelid = r.oid
+    WHERE (indisunique OR indisexclusion) AND (indpred IS NOT NULL OR indexprs IS NOT NULL) AND indisready AND indislive AND NOT is_local AND starts_with(object, 'table ')
+    UNION ALL SELECT object, 'argument defaults', '', 'expression', '(SELECT) AS routine', pg_get_expr(proargdefaults, 0) FROM routine WHERE proargdefaults IS NOT NULL
     UNION ALL SELECT object, 'default', '', 'expression', '(SELECT) AS domain', pg_get_expr(typdefaultbin, 0) FROM data_type WHERE typdefaultbin IS NOT NULL
     UNION ALL SELECT object, 'trigger ' || quote_ident(tgname), CASE WHEN tgenabled IN ('D', 'R') THEN 'disabled:' ELSE '' END, 'trigger', name, pg_get_triggerdef(t.oid)
     FROM relation r JOIN pg_trigger t ON tgrelid = r.oid

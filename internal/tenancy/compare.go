@@ -99,13 +99,29 @@ func describeKey(table *Table) string {
 // listMissingIndexes describes the unique indexes of table that other, on the cell called otherRole, lacks.
 func listMissingIndexes(table, other *Table, otherRole string) []string {
 	var descriptions []string
-	otherDefinitions := mapSlice(other.UniqueIndexes, describeIndex)
+	otherDefinitions := mapSlice(other.UniqueIndexes, describeIndexStructure)
 	for _, index := range table.UniqueIndexes {
-		if definition := describeIndex(index); !slices.Contains(otherDefinitions, definition) {
-			descriptions = append(descriptions, fmt.Sprintf("constraint %s, %s, is missing on the %s", formatIdentifier(index.Name), definition, otherRole))
+		if !slices.Contains(otherDefinitions, describeIndexStructure(index)) {
+			descriptions = append(descriptions, fmt.Sprintf("constraint %s, %s, is missing on the %s", formatIdentifier(index.Name), describeIndex(index), otherRole))
 		}
 	}
 	return descriptions
+}
+
+// describeIndexStructure omits the text of expressions and of the predicate, which differs
+// between a database and its restored dump. Package schemadiff compares their meaning.
+func describeIndexStructure(index UniqueIndex) string {
+	const placeholder = "(...)"
+	if index.Predicate != "" {
+		index.Predicate = placeholder
+	}
+	index.Expressions = mapSlice(index.Expressions, func(expression string) string {
+		if strings.Contains(expression, "(") {
+			return placeholder
+		}
+		return expression
+	})
+	return describeIndex(index)
 }
 
 func describeIndex(index UniqueIndex) string {

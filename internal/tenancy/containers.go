@@ -17,7 +17,6 @@ import (
 type Container struct {
 	// Kind is "schema" or "database".
 	Kind, Name string
-	Tenant     domain.TenantKey
 	// Column is the root table's column whose value names the container.
 	Column string
 }
@@ -41,16 +40,17 @@ const containerSQL = `
 		FROM container, generate_series(0, length(name) - 1) AS cut
 		WHERE cut = 0 OR substr(name, cut, 1) IN ('_', '-') OR substr(name, cut, 2) ~ '^[[:alpha:]][0-9]'
 	), pair AS (
-		SELECT kind, name, tenant, column_name, prefix, count(*) OVER (PARTITION BY kind, column_name, prefix) AS pair_count
-		FROM (SELECT %s AS tenant, field.* FROM %s AS cellshift_root, LATERAL (VALUES %s) AS field(column_name, value) WHERE EXISTS (TABLE container)) AS root
+		SELECT kind, name, is_selected, column_name, prefix, count(*) OVER (PARTITION BY kind, column_name, prefix) AS pair_count
+		FROM (SELECT %s AS is_selected, field.* FROM %s AS cellshift_root, LATERAL (VALUES %s) AS field(column_name, value) WHERE EXISTS (TABLE container) AND %s) AS root
 		JOIN spelling ON spelling.value = translate(lower(root.value), '-', '_') COLLATE "C"
 	)
-	SELECT DISTINCT ON (kind, name) kind, name, tenant, column_name FROM pair
-	WHERE tenant = coalesce(nullif($2, ''), tenant) AND (prefix ~* $3 OR prefix = '' AND column_name ~* 'schema|database|(^|_)db($|_)'
-		OR pair_count > 1 AND (kind = 'schema' OR prefix = ''))
+	SELECT DISTINCT ON (kind, name) kind, name, column_name FROM pair
+	WHERE is_selected AND (prefix ~* $2 OR prefix = '' AND column_name ~* 'schema|database|(^|_)db($|_)'
+		OR pair_count >= $3 AND (kind = 'schema' OR prefix = ''))
 	ORDER BY kind, name, column_name`
 
 // FindContainers returns the containers of tenant, or of all tenants if it is empty, among schemaNames and the server's databases.
+// root needs its rule only for a tenant.
 func FindContainers(ctx context.Context, querier pg.Querier, root *Table, key Column, schemaNames []string, tenant domain.TenantKey) ([]Container, error) {
 	var fields []string
 	for _, column := range root.Columns {
@@ -59,12 +59,23 @@ func FindContainers(ctx context.Context, querier pg.Querier, root *Table, key Co
 		}
 	}
 	prefixPattern := "^(tenant|org|organization|account|customer|client|" + regexp.QuoteMeta(strings.TrimSuffix(root.Name.Name, "s")) + ")s?[_-]?$"
-	query := fmt.Sprintf(containerSQL, getText(key, "cellshift_root"), root.GetRelation(), strings.Join(fields, ", "))
 	schemaNames = slices.DeleteFunc(slices.Clone(schemaNames), func(name string) bool { return name == root.Name.Schema || name == defaultSchema })
-	rows, _ := querier.Query(ctx, query, schemaNames, string(tenant), prefixPattern) // CollectRows returns the error.
-	containers, err := pgx.CollectRows(rows, pgx.RowToStructByPos[Container])
-	if err != nil {
-		return nil, fmt.Errorf("look for schemas and databases of single tenants: %w", err)
+	selection := "true"
+	queryContainers := func(scanned string, minPairCount int) ([]Container, error) {
+		query := fmt.Sprintf(containerSQL, selection, root.GetRelation(), strings.Join(fields, ", "), scanned)
+		rows, _ := querier.Query(ctx, query, schemaNames, prefixPattern, minPairCount) // CollectRows returns the error.
+		containers, err := pgx.CollectRows(rows, pgx.RowToStructByPos[Container])
+		if err != nil {
+			return nil, fmt.Errorf("look for schemas and databases of single tenants: %w", err)
+		}
+		return containers, nil
 	}
-	return containers, nil
+	// The other tenants' rows are read only if something is named after this one.
+	if tenant != "" {
+		selection = root.GetOwnedPredicate("cellshift_root", tenant)
+		if candidates, err := queryContainers(selection, 1); err != nil || len(candidates) == 0 {
+			return nil, err
+		}
+	}
+	return queryContainers("true", 2)
 }
