@@ -23,13 +23,13 @@ The hard part is that PostgreSQL's text for one definition is not stable:
 | Let the target parse and print both texts, twice, in temporary objects that are rolled back | Chosen. One mechanism for checks, defaults, policies, views, triggers, rules and SQL bodies, in one round trip, and only for objects whose text differs. |
 
 `go test ./internal/schemadiff -run none -bench .` has 400 tables, each with a check whose text differs, which is the worst case for that step.
-One run on PostgreSQL 18, on a 32-core machine with a load average above 100:
+The range of three runs on PostgreSQL 18, on a 32-core machine with a load average of about 100:
 
 | Step | Time |
 |---|---|
-| First comparison | 839 ms |
-| Later ones, with unchanged catalogs | 13 ms |
-| The digest inside the pause, per cell, concurrent with the final round | 3.2 ms |
+| First comparison | 0.74 to 1.35 s |
+| Later ones, with unchanged catalogs | 16 to 17 ms |
+| The digest inside the pause, per cell, concurrent with the final round | 2.1 to 3.5 ms |
 
 The digest could have joined the catalog check's statement. It is separate because a change of that check ends the run and
 reloads everything, which a `GRANT` or `CREATE OR REPLACE FUNCTION` does not justify.

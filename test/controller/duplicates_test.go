@@ -24,7 +24,7 @@ func TestDuplicateTenantKeys(t *testing.T) {
 	t.Log("cell add refuses a duplicate, also of a key that is not registered yet, and changes nothing")
 	c.ExecOnCells(`INSERT INTO organizations VALUES (7)`)
 	pgtest.Exec(t, c.GetAppDSN(2), `INSERT INTO organizations VALUES (6), (8)`)
-	requireFailure(t, c, `2 duplicate tenant keys, which other cells own, including "6" (cell cell-1), "7" (cell cell-1)`,
+	requireFailure(t, c, `duplicate tenant keys, which other cells own (2 in all): "6" (cell cell-1), "7" (cell cell-1)`,
 		"cell", "add", "cell-2", "--dsn", string(c.GetAdminDSN(2)))
 	require.False(t, pgtest.QueryValue[bool](t, c.GetAdminDSN(2), `SELECT to_regnamespace('cellshift') IS NOT NULL`))
 	require.NotContains(t, c.MustRun("cell", "list"), "cell-2")

@@ -53,8 +53,9 @@ func (f *Fleet) checkUniqueKeys(ctx context.Context, s session, schema *tenancy.
 		return nil
 	}
 	return authority.NewError(authority.ErrInvalidState,
-		"cell %s was not added: table %s has %d duplicate tenant keys, which other cells own, including %s; "+
-			"change the key of these tenants or delete their rows in one of the two databases",
+		"cell %s was not added: table %s has duplicate tenant keys, which other cells own (%d in all): %s; "+
+			"change the key of these tenants or delete their rows in one of the two databases, or remove the cells and "+
+			"make a column that is unique across them the root's key",
 		s.name, schema.Root.Name, len(duplicates), strings.Join(duplicates[:min(len(duplicates), maxListedDuplicates)], ", "))
 }
 

@@ -42,7 +42,7 @@ func (run *run) checkDefinitions(ctx context.Context) (*waitReason, error) {
 		return nil, err
 	}
 	if blocking := result.ListBlocking(); len(blocking) > 0 {
-		return newWaitReason("the cells' schemas to become equal (%d differences): %s; remedy: %s",
+		return newWaitReason("the cells' schemas to become equal; difference 1 of %d: %s; remedy: %s",
 			len(blocking), blocking[0].Description, schemadiff.GetRemedy(run.source.Name, run.target.Name, blocking)), nil
 	}
 	run.definitions.comparison = result
