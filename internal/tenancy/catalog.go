@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
 //go:embed catalog.sql
@@ -181,7 +182,7 @@ func (document *catalogDocument) buildColumn(record columnRecord) Column {
 }
 
 func (relation *relation) getColumnsByNumber(numbers []int) []Column {
-	return mapSlice(numbers, func(number int) Column { return relation.columnsByNumber[number] })
+	return sliceutil.Map(numbers, func(number int) Column { return relation.columnsByNumber[number] })
 }
 
 func (relation *relation) addIndex(record indexRecord) {
@@ -196,8 +197,8 @@ func (relation *relation) addIndex(record indexRecord) {
 // compareCandidateKeys ignores index names and column positions, which can differ between cells.
 func compareCandidateKeys(left, right candidateKey) int {
 	return cmp.Or(
-		compareBooleans(right.Primary, left.Primary),
-		compareBooleans(left.Deferrable, right.Deferrable),
+		sliceutil.CompareBooleans(right.Primary, left.Primary),
+		sliceutil.CompareBooleans(left.Deferrable, right.Deferrable),
 		cmp.Compare(len(left.columns), len(right.columns)),
 		cmp.Compare(left.columns[0].dataType.getKeyRank(), right.columns[0].dataType.getKeyRank()),
 		slices.Compare(getColumnNames(left.columns), getColumnNames(right.columns)),
@@ -262,9 +263,9 @@ func (relation *relation) chooseKey() {
 	}
 	slices.SortFunc(relation.Key, func(left, right Column) int {
 		return cmp.Or(
-			compareBooleans(slices.Contains(relation.OwnerColumns, right), slices.Contains(relation.OwnerColumns, left)),
+			sliceutil.CompareBooleans(slices.Contains(relation.OwnerColumns, right), slices.Contains(relation.OwnerColumns, left)),
 			cmp.Compare(left.dataType.getKeyRank(), right.dataType.getKeyRank()),
-			compareBooleans(right.NotNull, left.NotNull),
+			sliceutil.CompareBooleans(right.NotNull, left.NotNull),
 			cmp.Compare(left.Name, right.Name),
 		)
 	})

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
 // Difference is one reason why a table cannot be copied between two cells.
@@ -99,7 +101,7 @@ func describeKey(table *Table) string {
 // listMissingIndexes describes the unique indexes of table that other, on the cell called otherRole, lacks.
 func listMissingIndexes(table, other *Table, otherRole string) []string {
 	var descriptions []string
-	otherDefinitions := mapSlice(other.UniqueIndexes, describeIndexStructure)
+	otherDefinitions := sliceutil.Map(other.UniqueIndexes, describeIndexStructure)
 	for _, index := range table.UniqueIndexes {
 		if !slices.Contains(otherDefinitions, describeIndexStructure(index)) {
 			descriptions = append(descriptions, fmt.Sprintf("constraint %s, %s, is missing on the %s", formatIdentifier(index.Name), describeIndex(index), otherRole))
@@ -115,7 +117,7 @@ func describeIndexStructure(index UniqueIndex) string {
 	if index.Predicate != "" {
 		index.Predicate = placeholder
 	}
-	index.Expressions = mapSlice(index.Expressions, func(expression string) string {
+	index.Expressions = sliceutil.Map(index.Expressions, func(expression string) string {
 		if strings.Contains(expression, "(") {
 			return placeholder
 		}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
 // condition is a conditionRule bound to a column. Its values are in canonical form.
@@ -69,8 +70,8 @@ func normalizeConstant(column Column, value string) (string, error) {
 
 // getPredicate returns "true" if there are no conditions.
 func (conditions conditions) getPredicate(alias string) string {
-	return joinAnd(mapSlice(conditions, func(condition condition) string {
-		terms := mapSlice(condition.values, func(value string) string { return compareWithConstant(condition.column, alias, value) })
+	return joinAnd(sliceutil.Map(conditions, func(condition condition) string {
+		terms := sliceutil.Map(condition.values, func(value string) string { return compareWithConstant(condition.column, alias, value) })
 		if condition.matchesNull {
 			terms = append(terms, condition.column.qualify(alias)+" IS NULL")
 		}

@@ -3,6 +3,8 @@ package tenancy
 import (
 	"fmt"
 	"slices"
+
+	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
 // Contradiction is a rule that reads a column as the key of one table, while a foreign key makes it the key of another.
@@ -67,12 +69,12 @@ func (schema *Schema) listKeySources(start tableColumn, ignored *alternative) []
 		current := sources[position]
 		for _, reference := range current.table.References {
 			if index := slices.Index(reference.Columns, current.column); index >= 0 && (reference.ForeignKey != nil || reference.IsDeclared) {
-				sources = appendDistinct(sources, tableColumn{reference.Parent, reference.ParentColumns[index]})
+				sources = sliceutil.AppendDistinct(sources, tableColumn{reference.Parent, reference.ParentColumns[index]})
 			}
 		}
 		for _, rule := range current.table.alternatives {
 			if rule != ignored && rule.column == current.column {
-				sources = appendDistinct(sources, schema.getRuleTarget(rule))
+				sources = sliceutil.AppendDistinct(sources, schema.getRuleTarget(rule))
 			}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
 // cycle is a set of tables that are each other's ancestors, or one table that is a tree.
@@ -62,7 +63,7 @@ func newCycle(component []*Table, root *Table) *cycle {
 	for _, table := range component {
 		table.cycle = result
 		for _, link := range table.Children {
-			result.keys = appendDistinct(result.keys, link.getParentKey())
+			result.keys = sliceutil.AppendDistinct(result.keys, link.getParentKey())
 		}
 	}
 	return result
@@ -76,7 +77,7 @@ func (cycle *cycle) getKeyColumns(table *Table) []Column {
 	var columns []Column
 	for _, link := range table.Children {
 		if link.Child.cycle == cycle {
-			columns = appendDistinct(columns, link.ParentColumn)
+			columns = sliceutil.AppendDistinct(columns, link.ParentColumn)
 		}
 	}
 	return columns
@@ -84,7 +85,7 @@ func (cycle *cycle) getKeyColumns(table *Table) []Column {
 
 // getRowIdentity returns text that distinguishes a row from all others that a walk can return to.
 func (cycle *cycle) getRowIdentity(table *Table, alias string) string {
-	columns := mapSlice(cycle.getKeyColumns(table), func(column Column) string { return column.qualify(alias) })
+	columns := sliceutil.Map(cycle.getKeyColumns(table), func(column Column) string { return column.qualify(alias) })
 	return fmt.Sprintf("ROW(%d, %s)::pg_catalog.text", slices.Index(cycle.tables, table), strings.Join(columns, ", "))
 }
 
@@ -140,7 +141,7 @@ END
 // The cycles of its ancestors must be defined first.
 func (cycle *cycle) defineFunctions() []string {
 	resolutions := []resolution{resolveOwner, resolveAbsence, resolveImport}
-	bodies := mapSlice(resolutions, func(resolution resolution) string {
+	bodies := sliceutil.Map(resolutions, func(resolution resolution) string {
 		var branches strings.Builder
 		for _, key := range cycle.keys {
 			branches.WriteString(cycle.formatBranch(newResolver(resolution, tenantParameter), key))

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
 // LoadSchema binds config to the catalog of the database behind querier, with one statement.
@@ -16,7 +17,7 @@ func LoadSchema(ctx context.Context, querier pg.Querier, config *Config) (*Schem
 		return nil, err
 	}
 	binder := &binder{config: config, catalog: catalog, schema: &Schema{tablesByName: map[TableName]*Table{}}}
-	binder.schema.DefaultColumns = mapSlice(config.defaultColumns, func(column columnReference) string { return column.name })
+	binder.schema.DefaultColumns = sliceutil.Map(config.defaultColumns, func(column columnReference) string { return column.name })
 	binder.schema.AllowedDifferences = config.allowedDifferences
 	if binder.bindRoot() {
 		binder.bindTables()
@@ -274,14 +275,14 @@ func (binder *binder) completeTables() {
 	for _, table := range schema.Tables {
 		for _, alternative := range table.alternatives {
 			if !table.IsAssigned {
-				table.OwnerColumns = appendDistinct(table.OwnerColumns, alternative.column)
+				table.OwnerColumns = sliceutil.AppendDistinct(table.OwnerColumns, alternative.column)
 			}
 			for _, condition := range alternative.conditions {
-				table.OwnerColumns = appendDistinct(table.OwnerColumns, condition.column)
+				table.OwnerColumns = sliceutil.AppendDistinct(table.OwnerColumns, condition.column)
 			}
 		}
 		if table.cycle != nil {
-			table.OwnerColumns = appendDistinct(table.OwnerColumns, table.cycle.getKeyColumns(table)...)
+			table.OwnerColumns = sliceutil.AppendDistinct(table.OwnerColumns, table.cycle.getKeyColumns(table)...)
 		}
 		table.ForeignKeys = slices.DeleteFunc(table.ForeignKeys, func(key ForeignKey) bool { return schema.GetTable(key.Referenced.Name) == nil })
 		binder.catalog.byName[table.Name].chooseKey()

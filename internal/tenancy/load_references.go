@@ -3,6 +3,8 @@ package tenancy
 import (
 	"slices"
 	"strings"
+
+	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
 // bindReferences sets References and ReferencedBy. The tables' rules must be bound.
@@ -47,7 +49,7 @@ func (binder *binder) bindReferenceRule(child *relation, rule referenceRule) {
 	errorCount := len(binder.errorList)
 	columns := binder.findColumns(child, rule.columns)
 	if rule.parent == (TableName{}) {
-		child.OpaqueColumns = appendDistinct(child.OpaqueColumns, columns...)
+		child.OpaqueColumns = sliceutil.AppendDistinct(child.OpaqueColumns, columns...)
 		return
 	}
 	if binder.catalog.byName[rule.parent] == nil && binder.config.tables[rule.parent] != nil {
@@ -95,7 +97,7 @@ func (binder *binder) findReferencedColumns(child *relation, columns []Column, p
 }
 
 func (binder *binder) findColumns(relation *relation, references []columnReference) []Column {
-	return mapSlice(references, func(reference columnReference) Column {
+	return sliceutil.Map(references, func(reference columnReference) Column {
 		column, _ := binder.findColumn(relation, reference)
 		return column
 	})

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
 // selectArrayDDL defines a function that runs a query with the caller's privileges. The planner
@@ -69,7 +70,7 @@ func (builder *scanBuilder) selectCandidates(cycle *cycle) string {
 	for _, table := range cycle.tables {
 		alias := builder.createAlias()
 		for index, current := range table.alternatives {
-			isFirst := joinAnd(mapSlice(table.listPrecedingAlternatives(index), func(preceding *alternative) string {
+			isFirst := joinAnd(sliceutil.Map(table.listPrecedingAlternatives(index), func(preceding *alternative) string {
 				return preceding.isApplicable(alias) + " IS NOT TRUE"
 			})...)
 			if link := current.link; link != nil && link.Parent.cycle == cycle {

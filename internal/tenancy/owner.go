@@ -5,6 +5,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
 // GetOwnerExpression returns a text expression for the tenant key of the row called alias,
@@ -68,7 +69,7 @@ func (resolver *resolver) createAlias() string {
 }
 
 func (resolver *resolver) resolveAlternatives(table *Table, alternatives []*alternative, alias string) string {
-	return coalesceValues(mapSlice(alternatives, func(alternative *alternative) string {
+	return coalesceValues(sliceutil.Map(alternatives, func(alternative *alternative) string {
 		return resolver.resolveAlternative(table, alternative, alias)
 	})...)
 }

@@ -9,9 +9,12 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
-const fileVersion = "1"
+// FileVersion is the value of `version` in a tenancy file.
+const FileVersion = "1"
 
 // Parse reads a tenancy file in UTF-8, or in UTF-16 with a byte order mark.
 // The error gives the line and the cause of every mistake.
@@ -86,8 +89,8 @@ func (parser *parser) parseFile(document *yaml.Node) {
 	if file == nil {
 		return
 	}
-	if version := file["version"]; version != nil && version.Value != fileVersion {
-		parser.addError(version.Line, "unsupported version %q: expected %s", version.Value, fileVersion)
+	if version := file["version"]; version != nil && version.Value != FileVersion {
+		parser.addError(version.Line, "unsupported version %q: expected %s", version.Value, FileVersion)
 	}
 	if parser.requireFields(document, file, "the file", "root") {
 		root := parser.parseFields(file["root"], "root", "table", "key")
@@ -354,7 +357,7 @@ func listItems(node *yaml.Node) []*yaml.Node {
 	if node.Kind != yaml.SequenceNode {
 		return []*yaml.Node{node}
 	}
-	return mapSlice(node.Content, resolveAlias)
+	return sliceutil.Map(node.Content, resolveAlias)
 }
 
 func resolveAlias(node *yaml.Node) *yaml.Node {

@@ -3,6 +3,8 @@ package tenancy
 import (
 	"fmt"
 	"slices"
+
+	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
 // partitionKey is a foreign key that partitions declare themselves, and their root table does not.
@@ -22,12 +24,12 @@ func (relation *relation) addPartitionKey(record foreignKeyRecord, referenced *r
 		index, relation.partitionKeys = len(relation.partitionKeys), append(relation.partitionKeys, partitionKey{ForeignKey: key})
 	}
 	if slices.Contains(relation.leaves, record.Relation) {
-		relation.partitionKeys[index].leaves = appendDistinct(relation.partitionKeys[index].leaves, record.Relation)
+		relation.partitionKeys[index].leaves = sliceutil.AppendDistinct(relation.partitionKeys[index].leaves, record.Relation)
 	}
 }
 
 func (relation *relation) getColumnsByName(names []string) []Column {
-	return mapSlice(names, func(name string) Column {
+	return sliceutil.Map(names, func(name string) Column {
 		column, _ := relation.GetColumn(name)
 		return column
 	})

@@ -3,6 +3,8 @@ package tenancy
 import (
 	"fmt"
 	"strings"
+
+	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
 // Reference says that Columns of a row of Child name the row of Parent that has them as ParentColumns.
@@ -44,12 +46,12 @@ func (reference *Reference) IsValidated() bool {
 // GetParentValues returns the child row's Columns in types that compare with ParentColumns.
 // A value is NULL, and raises no error, for text that is not a valid integer or uuid key.
 func (reference *Reference) GetParentValues(childAlias string) []string {
-	return mapSlice(reference.pairs, func(pair *ParentLink) string { return pair.GetParentValue(childAlias) })
+	return sliceutil.Map(reference.pairs, func(pair *ParentLink) string { return pair.GetParentValue(childAlias) })
 }
 
 // GetJoinCondition is true if the child row references the parent row. It includes GetCondition.
 func (reference *Reference) GetJoinCondition(childAlias, parentAlias string) string {
-	terms := mapSlice(reference.pairs, func(pair *ParentLink) string { return pair.GetJoinCondition(childAlias, parentAlias) })
+	terms := sliceutil.Map(reference.pairs, func(pair *ParentLink) string { return pair.GetJoinCondition(childAlias, parentAlias) })
 	return joinAnd(append(terms, reference.GetCondition(childAlias))...)
 }
 
@@ -64,7 +66,7 @@ func (reference *Reference) GetLookupCondition(parentAlias string, texts []strin
 
 // GetNamingPredicate is true if the child row names a parent row, whether or not that row exists.
 func (reference *Reference) GetNamingPredicate(childAlias string) string {
-	terms := mapSlice(reference.GetParentValues(childAlias), func(value string) string { return value + " IS NOT NULL" })
+	terms := sliceutil.Map(reference.GetParentValues(childAlias), func(value string) string { return value + " IS NOT NULL" })
 	return joinAnd(append(terms, reference.GetCondition(childAlias))...)
 }
 
@@ -77,5 +79,5 @@ func (reference *Reference) String() string {
 		origin = "parent rule"
 	}
 	return fmt.Sprintf("%s from %s (%s) to %s", origin, reference.Child.Name,
-		strings.Join(mapSlice(getColumnNames(reference.Columns), formatIdentifier), ", "), reference.Parent.Name)
+		strings.Join(sliceutil.Map(getColumnNames(reference.Columns), formatIdentifier), ", "), reference.Parent.Name)
 }

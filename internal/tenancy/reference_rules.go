@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
 // IsOwnerPreserving reports whether the rules alone give both rows of the reference the same owner.
@@ -38,7 +40,7 @@ func (reference *Reference) PassesOwnerToChild() bool {
 
 // FormatEntry returns the reference as an item of `references`, with further YAML fields.
 func (reference *Reference) FormatEntry(extraFields ...string) string {
-	fields := []string{"from: " + formatScalar(reference.Child.Name.String()), "column: " + formatColumnList(reference.Columns), "to: " + formatScalar(reference.Parent.Name.String())}
+	fields := []string{"from: " + FormatScalar(reference.Child.Name.String()), "column: " + formatColumnList(reference.Columns), "to: " + FormatScalar(reference.Parent.Name.String())}
 	if !reference.Parent.isPrimaryKey(reference.ParentColumns) {
 		fields = append(fields, "key: "+formatColumnList(reference.ParentColumns))
 	}
@@ -47,7 +49,7 @@ func (reference *Reference) FormatEntry(extraFields ...string) string {
 
 // FormatCompareEntry returns the item of `references` that compares only columns.
 func (reference *Reference) FormatCompareEntry(columns []Column) string {
-	return reference.FormatEntry("compare: [" + strings.Join(mapSlice(getColumnNames(columns), formatColumn), ", ") + "]")
+	return reference.FormatEntry("compare: [" + strings.Join(sliceutil.Map(getColumnNames(columns), FormatColumn), ", ") + "]")
 }
 
 // FormatFallbackRule returns an entry of `tables` under which the child rows that have no owner
@@ -69,20 +71,20 @@ func (reference *Reference) createAlternative() *alternative {
 func (table *Table) formatRule(alternatives []*alternative) string {
 	rule := alternatives[0].formatFields()
 	if len(alternatives) > 1 {
-		rule = "any_of: [{" + strings.Join(mapSlice(alternatives, (*alternative).formatFields), "}, {") + "}]"
+		rule = "any_of: [{" + strings.Join(sliceutil.Map(alternatives, (*alternative).formatFields), "}, {") + "}]"
 	}
 	if table.Remap {
 		rule += ", remap: true"
 	}
-	return fmt.Sprintf("%s: {%s}", formatScalar(table.Name.String()), rule)
+	return fmt.Sprintf("%s: {%s}", FormatScalar(table.Name.String()), rule)
 }
 
 func (alternative *alternative) formatFields() string {
-	field := "column: " + formatColumn(alternative.column.Name)
+	field := "column: " + FormatColumn(alternative.column.Name)
 	if link := alternative.link; link != nil {
-		field += ", table: " + formatScalar(link.Parent.Name.String())
+		field += ", table: " + FormatScalar(link.Parent.Name.String())
 		if !link.Parent.isPrimaryKey([]Column{link.ParentColumn}) {
-			field += ", key: " + formatColumn(link.ParentColumn.Name)
+			field += ", key: " + FormatColumn(link.ParentColumn.Name)
 		}
 		field = "parent: {" + field + "}"
 	}
@@ -94,17 +96,17 @@ func (conditions conditions) formatFields() []string {
 	if len(conditions) == 0 {
 		return nil
 	}
-	return []string{"when: {" + strings.Join(mapSlice(conditions, func(condition condition) string {
-		values := mapSlice(condition.values, formatScalar)
+	return []string{"when: {" + strings.Join(sliceutil.Map(conditions, func(condition condition) string {
+		values := sliceutil.Map(condition.values, FormatScalar)
 		if condition.matchesNull {
 			values = append(values, "null")
 		}
-		return formatColumn(condition.column.Name) + ": [" + strings.Join(values, ", ") + "]"
+		return FormatColumn(condition.column.Name) + ": [" + strings.Join(values, ", ") + "]"
 	}), ", ") + "}"}
 }
 
 func formatColumnList(columns []Column) string {
-	names := strings.Join(mapSlice(getColumnNames(columns), formatColumn), ", ")
+	names := strings.Join(sliceutil.Map(getColumnNames(columns), FormatColumn), ", ")
 	if len(columns) == 1 {
 		return names
 	}

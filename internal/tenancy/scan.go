@@ -7,6 +7,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
 // RowFilter returns a predicate, such as a key range, on the row called alias. Alias is a row of
@@ -31,7 +32,7 @@ func (table *Table) GetOwnedRangePredicate(alias string, tenant domain.TenantKey
 	paths := builder.listPaths(table, alias)
 	needsInnerJoins := builder.isRange && slices.ContainsFunc(paths, func(path path) bool { return path.endsInMembers && len(path.ancestors) > 0 })
 	if len(table.Parents) == 0 || len(paths) <= 1 && !needsInnerJoins {
-		return joinAnd(filter(alias), joinOr(mapSlice(paths, path.formatPredicate)...))
+		return joinAnd(filter(alias), joinOr(sliceutil.Map(paths, path.formatPredicate)...))
 	}
 	// The planner cannot turn subqueries under OR into joins, nor join a range with its parents first and
 	// with a tree's members last inside one semi-join. So each path becomes the inner joins of a union branch.
@@ -50,7 +51,7 @@ func (table *Table) GetOwnedRangePredicate(alias string, tenant domain.TenantKey
 		addOutput("ctid", "=")
 		addOutput("tableoid", "=")
 	}
-	branches := mapSlice(builder.listPaths(table, branchAlias), func(path path) string {
+	branches := sliceutil.Map(builder.listPaths(table, branchAlias), func(path path) string {
 		relations := append([]string{table.GetRelation() + " AS " + branchAlias}, path.ancestors...)
 		return fmt.Sprintf("SELECT %s FROM %s WHERE %s", strings.Join(outputs, ", "), strings.Join(relations, ", "),
 			joinAnd(filter(branchAlias), path.rowCondition, joinAnd(path.joinConditions...)))
@@ -141,7 +142,7 @@ func (builder *scanBuilder) listAlternativePaths(table *Table, alternative *alte
 		return []path{{rowCondition: joinAnd(condition, builder.matchMember(link.getParentKey(), compare)), endsInMembers: true}}
 	}
 	parentAlias := builder.createAlias()
-	return mapSlice(builder.listPaths(link.Parent, parentAlias), func(parentPath path) path {
+	return sliceutil.Map(builder.listPaths(link.Parent, parentAlias), func(parentPath path) path {
 		return path{
 			rowCondition:   condition,
 			ancestors:      append([]string{link.Parent.GetRelation() + " AS " + parentAlias}, parentPath.ancestors...),

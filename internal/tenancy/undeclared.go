@@ -59,7 +59,7 @@ func (undeclared UndeclaredColumn) HoldsIntegers() bool {
 // It returns "" if the column's type cannot name a row of parent.
 func (undeclared UndeclaredColumn) FormatEntry(parent *Table) string {
 	if parent == nil {
-		return "- {from: " + formatScalar(undeclared.Table.Name.String()) + ", column: " + formatColumn(undeclared.Column.Name) + ", to: " + noTable + "}"
+		return "- {from: " + FormatScalar(undeclared.Table.Name.String()) + ", column: " + FormatColumn(undeclared.Column.Name) + ", to: " + noTable + "}"
 	}
 	if !areComparable(undeclared.Column, parent.Key[0]) {
 		return ""

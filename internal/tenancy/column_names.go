@@ -1,0 +1,7 @@
+package tenancy
+
+import "github.com/cellshift/cellshift/internal/sliceutil"
+
+func getColumnNames(columns []Column) []string {
+	return sliceutil.Map(columns, func(column Column) string { return column.Name })
+}
