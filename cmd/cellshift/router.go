@@ -55,6 +55,7 @@ SIGHUP reloads the users file and the TLS certificate.`,
 	flags.StringVar(&options.metricsAddress, "metrics-listen", "", "address for /healthz, /readyz and /metrics (default: none)")
 	flags.StringVar(&options.usersFile, "users-file", "", "file with one user:password or user:verifier per line, for clients and for the cells")
 	flags.StringVar((*string)(&config.DefaultCell), "default-cell", "", "cell for connections without a tenant, such as login and sign-up (default: they read only the system catalogs)")
+	flags.StringSliceVar(&config.CustomSettings, "custom-settings", nil, "names of settings that follow a client although no statement, function or policy spells them out")
 	flags.IntVar(&config.Pool.Size, "pool-size", config.Pool.Size, "most connections of one role to one server")
 	flags.IntVar(&config.Pool.TenantSize, "tenant-pool-size", 0, "most of a pool's connections that one tenant holds (default: three quarters)")
 	flags.IntVar(&config.MaxClientCount, "max-clients", config.MaxClientCount, "most client connections")

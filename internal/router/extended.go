@@ -107,6 +107,7 @@ func (s *session) translateBind(message wire.Message) error {
 	if err := s.admitStatement(bound.info); err != nil {
 		return err
 	}
+	s.recordComputedNames(bound.SQL, arguments)
 	if err := s.ensurePrepared(bound); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/router"
 )
 
 func (f *fixture) createStatefulFunctions() {
@@ -52,6 +53,30 @@ func TestUnpredictedStateReachesNoOtherClient(t *testing.T) {
 	f.executeSQL(conn, "SELECT assign('shop.customer', '1', false), assign('work_mem', '9MB', false), take_lock(1)")
 	require.Equal(t, "4MB0", f.queryText(other, `SELECT concat(current_setting('shop.customer', true), current_setting('work_mem'), count(*))
 		FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'advisory'`))
+}
+
+func TestSettingsWithComputedNamesFollowTheirClient(t *testing.T) {
+	f := newFixture(t, withPoolSize(1, 1), func(config *router.Config) { config.CustomSettings = []string{"shop.key_7"} })
+	pgtest.Exec(t, f.cells[0].AppDSN, `
+		CREATE FUNCTION set_context(key text, value text) RETURNS text LANGUAGE sql AS $$ SELECT set_config('shop.' || key, value, false) $$;
+		CREATE FUNCTION get_context(key text) RETURNS text LANGUAGE sql AS $$ SELECT current_setting('shop.' || key, true) $$`)
+	conn, other := f.connectClient("app@1"), f.connectClient("app@2")
+	const showSQL = "SELECT concat(get_context('constant'), get_context('parameter'), get_context('key_7'))"
+	f.executeSQL(conn, "SELECT set_context('constant', 'a')")
+	_, err := conn.Exec(f.ctx, "SELECT set_context($1, 'b'), set_context('key_' || 7, 'c')", "parameter")
+	require.NoError(t, err)
+	require.Empty(t, f.queryText(other, showSQL))
+	require.Equal(t, "abc", f.queryText(conn, showSQL))
+}
+
+func TestShortStatementTimeoutDoesNotPreventHandOvers(t *testing.T) {
+	f := newFixture(t, withPoolSize(1, 1))
+	f.createStatefulFunctions()
+	conn, other := f.connectClient("app@1", "statement_timeout", "1ms"), f.connectClient("app@2")
+	for range 5 {
+		f.requireCode(pgerrcode.QueryCanceled, f.trySQL(conn, "SELECT pg_sleep(100)"))
+		require.Equal(t, "0", f.queryText(other, "SHOW statement_timeout"))
+	}
 }
 
 func TestPreviousClientDoesNotWaitForTheNextStatement(t *testing.T) {

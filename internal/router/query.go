@@ -61,6 +61,7 @@ func (s *session) forwardQuery(message wire.Message, info *sqlscan.Statement, sq
 	if err := s.admitStatement(info); err != nil {
 		return err
 	}
+	s.recordComputedNames(sql, nil)
 	s.recordExecution(info, sql)
 	s.backend.Unnamed = nil
 	s.forwardMessage(message).readsTypes = info.Flags.Has(sqlscan.FlagReadsTypes)

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,7 @@ import (
 	"github.com/cellshift/cellshift/internal/router/auth"
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/routes"
+	"github.com/cellshift/cellshift/internal/router/sqlscan"
 )
 
 // shutdownTimeout is how long running statements may continue after the router is told to stop.
@@ -50,6 +52,8 @@ type Config struct {
 	QueueTimeout time.Duration
 	// DefaultCell serves connections that name no tenant. If it is empty, they can only read the system catalogs.
 	DefaultCell domain.CellName
+	// CustomSettings are names of settings that functions compute, and that the router therefore cannot find by itself.
+	CustomSettings []string
 	// ClientTLS, if not nil, is required of every client.
 	ClientTLS *tls.Config
 	CellTLS   pool.TLSOptions
@@ -105,6 +109,7 @@ func (r *Router) Serve(ctx context.Context, listener net.Listener) error {
 	defer background.Wait()
 	defer endLifetime()
 	r.ctx, r.pools = lifetime, pool.NewManager(lifetime, r.routes, r.config.Pool, r.config.CellTLS)
+	r.pools.SettingNames.AddNames(sqlscan.AppendSettingNames(nil, strings.Join(r.config.CustomSettings, " ")))
 	r.warmer = newWarmer(r)
 	background.Go(func() { r.routes.Watch(lifetime) })
 	background.Go(r.pools.Run)

@@ -55,6 +55,7 @@ func (s *session) sendScript(sql string, statements []sqlscan.Statement) error {
 		if info.Kind == sqlscan.KindCommit || info.Kind == sqlscan.KindRollback {
 			needsGuard, canReplay = s.transaction.tenant != nil && s.hasScannableEncoding(), false
 		}
+		s.recordComputedNames(sql[info.Start:info.End], nil)
 		s.recordExecution(info, sql[info.Start:info.End])
 		edited.results = append(edited.results, originClient)
 		readsTypes = readsTypes || info.Flags.Has(sqlscan.FlagReadsTypes)

@@ -19,7 +19,6 @@ import (
 
 	"github.com/cellshift/cellshift/internal/router/auth"
 	"github.com/cellshift/cellshift/internal/router/pool"
-	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
 
@@ -88,9 +87,7 @@ func (s *session) startSession(parameters map[string]string) error {
 		return err
 	}
 	s.cell, s.startupSettings = cmp.Or(options.cell, s.router.config.DefaultCell), pool.NewSettings(options.settings)
-	for name := range options.settings {
-		s.router.pools.SettingNames.AddNames(sqlscan.AppendSettingNames(nil, name))
-	}
+	s.router.pools.SettingNames.AddSettings(s.startupSettings)
 	s.setSettings(s.startupSettings)
 	if options.tenantKey != "" {
 		var failure *pgconn.PgError

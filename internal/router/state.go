@@ -70,6 +70,7 @@ func (s *session) recordSessionState(effects sqlscan.Flags, customSettings []str
 		settings, err = s.backend.RecordSettings(customSettings, s.startupSettings)
 		if err == nil {
 			s.setSettings(settings)
+			s.router.pools.SettingNames.AddSettings(settings)
 		}
 	}
 	if err != nil {
@@ -77,6 +78,27 @@ func (s *session) recordSessionState(effects sqlscan.Flags, customSettings []str
 		return newLostBackendError(err, false)
 	}
 	return nil
+}
+
+// recordComputedNames finds the settings that a statement can assign through a function that takes their name. arguments are those of Bind, or nil.
+func (s *session) recordComputedNames(sql string, arguments []byte) {
+	namePrefixes := s.group.Catalog.GetNamePrefixes()
+	if len(namePrefixes) == 0 {
+		return
+	}
+	t := &s.transaction
+	_, functions := sqlscan.ListObjectNames(sql, s.parameters.HasBackslashEscapes)
+	for _, function := range functions {
+		for _, prefix := range namePrefixes[function] {
+			t.effects |= sqlscan.FlagChangesSettings
+			for _, constant := range sqlscan.ListStrings(sql, s.parameters.HasBackslashEscapes) {
+				t.customSettings = sqlscan.AppendSettingNames(t.customSettings, prefix+constant)
+			}
+			for _, value := range listParameters(arguments) {
+				t.customSettings = sqlscan.AppendSettingNames(t.customSettings, prefix+string(value))
+			}
+		}
+	}
 }
 
 func (s *session) setPinned(isPinned bool) {

@@ -97,15 +97,20 @@ func (s *session) addCustomSettings(names []string) {
 	s.router.pools.SettingNames.AddNames(names)
 }
 
+// listParameters returns the values in the arguments of Bind.
+func listParameters(arguments []byte) [][]byte {
+	if len(arguments) < 2 {
+		return nil
+	}
+	valuesOffset := min(2+2*int(binary.BigEndian.Uint16(arguments)), len(arguments))
+	return slices.Collect(wire.IterateValues(arguments[valuesOffset:]))
+}
+
 func resolveOperand(operand sqlscan.Operand, arguments []byte) (value string, isKnown bool) {
 	if operand.IsComputed || operand.Parameter == 0 {
 		return operand.Text, !operand.IsComputed
 	}
-	if len(arguments) < 2 {
-		return "", false
-	}
-	valuesOffset := min(2+2*int(binary.BigEndian.Uint16(arguments)), len(arguments))
-	values := slices.Collect(wire.IterateValues(arguments[valuesOffset:]))
+	values := listParameters(arguments)
 	if operand.Parameter > len(values) || values[operand.Parameter-1] == nil {
 		return "", false
 	}

@@ -40,17 +40,17 @@ var (
 			WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
 				AND setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user)))
 		FROM (SELECT xmin FROM routines UNION ALL SELECT xmin FROM rules UNION ALL SELECT xmin FROM policies UNION ALL SELECT xmin FROM defaults) AS objects (version)`
-	// codeSQL returns the kind and text of all code that can create or name session state. Printing
+	// codeSQL returns the name, language and text of all code that can create or name session state. Printing
 	// an expression locks its table, so only those that call a relevant function are printed.
 	codeSQL = applicationObjectsSQL + `, calls AS (SELECT ':funcid (' || string_agg(oid::text, '|') || ') ' AS pattern FROM pg_proc
 			WHERE pronamespace = 'pg_catalog'::regnamespace AND proname ~ '^(set_config|current_setting|query_to_xml.*|pg_(try_)?advisory_lock.*)$')
-		SELECT lanname::text, concat(prosrc, pg_get_function_sqlbody(routines.oid), ';', pg_get_expr(proargdefaults, 0))
+		SELECT proname::text, lanname::text, concat(prosrc, pg_get_function_sqlbody(routines.oid), ';', pg_get_expr(proargdefaults, 0))
 			FROM routines JOIN pg_language ON pg_language.oid = prolang WHERE lanname NOT IN ('c', 'internal')
-		UNION ALL SELECT 'sql', pg_get_ruledef(oid) FROM rules, calls WHERE concat(ev_qual, ev_action) ~ pattern
-		UNION ALL SELECT 'sql', concat(pg_get_expr(polqual, polrelid), ';', pg_get_expr(polwithcheck, polrelid))
+		UNION ALL SELECT '', 'sql', pg_get_ruledef(oid) FROM rules, calls WHERE concat(ev_qual, ev_action) ~ pattern
+		UNION ALL SELECT '', 'sql', concat(pg_get_expr(polqual, polrelid), ';', pg_get_expr(polwithcheck, polrelid))
 			FROM policies, calls WHERE concat(polqual, polwithcheck) ~ pattern
-		UNION ALL SELECT 'sql', pg_get_expr(adbin, adrelid) FROM defaults, calls WHERE adbin::text ~ pattern
-		UNION ALL SELECT '', name FROM pg_settings
+		UNION ALL SELECT '', 'sql', pg_get_expr(adbin, adrelid) FROM defaults, calls WHERE adbin::text ~ pattern
+		UNION ALL SELECT '', '', name FROM pg_settings
 			WHERE (context = 'user' OR name = 'session_replication_role') AND name NOT IN ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable')`
 )
 
@@ -90,6 +90,8 @@ type codeSummary struct {
 	digest                   string
 	risks                    Risks
 	listedNames, customNames []string
+	// namePrefixes has the functions that compute the name of a setting, with the prefixes that they can give it.
+	namePrefixes map[string][]string
 }
 
 var unknownCode = &codeSummary{risks: allRisks}
@@ -106,6 +108,9 @@ type handOverChecks struct {
 
 // GetRisks returns the risks of the cell's code, as last read.
 func (c *StateCatalog) GetRisks() Risks { return c.code.Load().risks }
+
+// GetNamePrefixes returns the functions that compute the name of a setting, with the prefixes that they can add to an argument.
+func (c *StateCatalog) GetNamePrefixes() map[string][]string { return c.code.Load().namePrefixes }
 
 // Invalidate makes the next Refresh read the catalog.
 func (c *StateCatalog) Invalidate() {
@@ -175,9 +180,9 @@ func (c *StateCatalog) readCatalog() error {
 }
 
 func summarizeCode(digest string, rows [][]string) *codeSummary {
-	summary := &codeSummary{digest: digest}
+	summary := &codeSummary{digest: digest, namePrefixes: map[string][]string{}}
 	for _, row := range rows {
-		switch language, text := row[0], row[1]; language {
+		switch name, language, text := row[0], row[1], row[2]; language {
 		case "":
 			summary.listedNames = append(summary.listedNames, text)
 		case "sql", "plpgsql":
@@ -185,6 +190,9 @@ func summarizeCode(digest string, rows [][]string) *codeSummary {
 			summary.customNames = slices.Concat(summary.customNames, effects.CustomSettings, effects.ReadSettings)
 			if effects.Flags.Has(sqlscan.FlagChangesSettings) {
 				summary.risks |= RiskSettings
+			}
+			if effects.Flags.Has(sqlscan.FlagHidesSettingName) && name != "" {
+				summary.namePrefixes[name] = slices.Concat(summary.namePrefixes[name], []string{""}, sqlscan.ListSettingPrefixes(text))
 			}
 			if effects.Flags.Has(sqlscan.FlagMayPin) {
 				summary.risks |= RiskPinningState
@@ -238,6 +246,13 @@ func (n *SettingNames) AddNames(names []string) {
 		if known := n.names.Load(); known == nil || !(*known)[name] && len(*known) < maxLearnedNameCount {
 			n.addName(name)
 		}
+	}
+}
+
+// AddSettings records the names of the custom ones among settings.
+func (n *SettingNames) AddSettings(settings *Settings) {
+	for name := range settings.Values {
+		n.AddNames(sqlscan.AppendSettingNames(nil, name))
 	}
 }
 

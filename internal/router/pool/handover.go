@@ -95,7 +95,7 @@ func (b *Backend) AppendHandOver(settings *Settings) error {
 	b.appendStep(resetStatement, noArguments)
 	b.appendStep(discardSequencesStatement, noArguments)
 	b.appendStep(settings.assignment, settings.arguments)
-	if checks.fingerprint != nil && !b.fingerprint.isCurrent(checks, settings) {
+	if checks.fingerprint != nil && !b.fingerprint.isCurrent(checks, settings) && !settings.hasShortTimeout.Load() {
 		b.appendStep(checks.fingerprint, noArguments)
 		b.handOver.nextFingerprint = fingerprint{checks: checks, settings: settings}
 	}
@@ -164,6 +164,7 @@ func (b *Backend) endPreviousLease() {
 func (b *Backend) AbortHandOver(cause error, hasSentSync bool) error {
 	if b.handOver.completedCount >= checkPosition {
 		b.Discard()
+		b.handOver.settings.hasShortTimeout.Store(pg.HasCode(cause, pgerrcode.QueryCanceled))
 		// The previous client's statement_timeout can cancel the reset, and its functions can deallocate a step.
 		if pg.HasCode(cause, pgerrcode.QueryCanceled, pgerrcode.InvalidSQLStatementName) {
 			return ErrHandOverRefused

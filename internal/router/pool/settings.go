@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"unique"
 
 	"github.com/jackc/pgerrcode"
@@ -35,6 +36,8 @@ type Settings struct {
 	// assignment, bound to arguments, gives these settings to a backend after RESET ALL.
 	assignment *Statement
 	arguments  []byte
+	// hasShortTimeout means that a hand-over to these settings has been cancelled, probably by their statement_timeout.
+	hasShortTimeout atomic.Bool
 }
 
 // DefaultSettings are those of a new backend.

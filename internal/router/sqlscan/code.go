@@ -1,6 +1,11 @@
 package sqlscan
 
-import "strings"
+import (
+	"regexp"
+	"strings"
+)
+
+var settingPrefixPattern = regexp.MustCompile(`'([\w.]+\.)(?:%[sI])?'`)
 
 // opaqueFlags are the effects of SQL whose text is not known.
 const opaqueFlags = FlagChangesSettings | FlagMayPin
@@ -118,4 +123,25 @@ func ListObjectNames(sql string, hasBackslashEscapes bool) (relations, functions
 		}
 	}
 	return relations, functions
+}
+
+// ListSettingPrefixes returns the constants of code that end with a dot, such as that of 'app.' || name.
+func ListSettingPrefixes(code string) []string {
+	var prefixes []string
+	for _, match := range settingPrefixPattern.FindAllStringSubmatch(code, -1) {
+		prefixes = append(prefixes, match[1])
+	}
+	return prefixes
+}
+
+// ListStrings returns the string constants of one statement.
+func ListStrings(sql string, hasBackslashEscapes bool) []string {
+	var constants []string
+	tokens := lexer{sql: sql, hasBackslashEscapes: hasBackslashEscapes}
+	for current := tokens.readToken(); current.kind != tokenEnd; current = tokens.readToken() {
+		if text, _ := current.decodeValue(); current.isString() {
+			constants = append(constants, text)
+		}
+	}
+	return constants
 }
