@@ -1,0 +1,20 @@
+# Transactions that span a flip without having written
+
+**Problem.** The freeze waits only for writers. A transaction that had only read got 40001 at its next statement, which failed the drivers'
+test under load. One that held only row or advisory locks committed on the old cell, while another client held the same locks on the new one.
+
+**COMMIT.** A plain guard before COMMIT would also fail every transaction that has only read, whose results are all valid. The guard therefore raises only
+if the transaction has an ID or a lock above ACCESS SHARE. It reads the lock table only after the tenant has left. It cannot be limited to tenants
+that the router knows to be moving, because a router can be stale. It shares the round trip of COMMIT, and is left out if that already has a guard.
+A refused COMMIT is never replayed: the client has finished the work that the lock was to protect.
+
+**Replay.** The router records the requests of a moving tenant's transaction, and a hash of each one's results. Other tenants record nothing. After a refusal it
+runs them again through the ordinary request path, with the output discarded, so waiting, prepared statements and type OIDs need no second implementation.
+
+| Question | Choice |
+|---|---|
+| What is compared? | Rows, tags, error codes and transaction statuses. Descriptions hold the OIDs of one cell's tables, and always differ. |
+| May rows differ? | Under READ COMMITTED, if a probe before the refused statement showed no transaction ID, lock or cursor. A request that assigns a setting or suspends a portal must still be equal. |
+| After a difference? | The client gets the original 40001, and only a rollback of the whole transaction works. A savepoint's name could otherwise resolve to an earlier one. |
+
+The cost of the probe and of the COMMIT guard was not measured.
