@@ -131,6 +131,7 @@ func joinNames(columns []tenancy.Column) string {
 	return transfer.JoinColumns(columns, func(column tenancy.Column) string { return column.Name })
 }
 
+// listViolations takes an empty target for the findings of Referrers on the one cell source.
 func (findings *findings) listViolations(source, target domain.CellName) (violations []Violation) {
 	for _, current := range findings.all {
 		problem, remedy := current.describe(source, target)
@@ -165,7 +166,11 @@ func (current *finding) describe(source, target domain.CellName) (problem, remed
 	case causeUnownedReferrer:
 		remedy = "delete the rows or clear their references"
 		if rule := reference.FormatFallbackRule(); rule != "" {
-			remedy = "to move the rows with the tenant, write under tables: `" + rule + "`; or " + remedy
+			precondition := ""
+			if target == "" { // The tenant has left.
+				precondition = "run `cellshift move revert`, and then "
+			}
+			remedy = "to move the rows with the tenant, " + precondition + "write under tables: `" + rule + "`; or " + remedy
 		}
 		return fmt.Sprintf("the tenant's rows are referenced by %s with no tenant, which a purge leaves on cell %s", rows, source), remedy
 	default:

@@ -3,6 +3,7 @@ package fence
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -17,7 +18,8 @@ type RuleChange struct {
 	// ReassignedTable names an owned table in which the file can take a row from its tenant, or is empty.
 	ReassignedTable string
 	// IsUnknown is true while the fence has a table's definition from format version 2, which has no rule.
-	IsUnknown bool
+	IsUnknown  bool
+	Extensions []RuleExtension
 }
 
 // installedTable is an owned table of cellshift.fenced_table that still exists.
@@ -44,7 +46,10 @@ func CompareRules(ctx context.Context, querier pg.Querier, next *tenancy.Schema)
 	if err != nil {
 		return change, fmt.Errorf("read the installed rules: %w", err)
 	}
+	enforcedCounts := map[tenancy.TableName]int{}
 	for _, installed := range tables {
+		// After a migration has dropped an alternative, its replacement selects rows that were copied.
+		enforcedCounts[installed.Name] = math.MaxInt
 		if installed.Rule == nil {
 			change.IsUnknown = true
 			continue
@@ -56,10 +61,15 @@ func CompareRules(ctx context.Context, querier pg.Querier, next *tenancy.Schema)
 		if rootKey := installed.CurrentColumns[installed.Rule.RootKey]; rootKey != "" && (nextRule == nil || nextRule.RootKey != rootKey) {
 			change.ChangesRoot = true
 		}
+		registeredCount := len(installed.Rule.Alternatives)
 		if installed.bindRule(tables) && installed.Rule.CanReassignRows(nextRule) {
 			change.ReassignedTable = installed.Name.String()
 		}
+		if len(installed.Rule.Alternatives) == registeredCount {
+			enforcedCounts[installed.Name] = registeredCount
+		}
 	}
+	change.Extensions = listExtensions(next, enforcedCounts)
 	return change, nil
 }
 

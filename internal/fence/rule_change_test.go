@@ -46,6 +46,11 @@ func TestCompareRulesFollowsMigrations(t *testing.T) {
 			require.NoError(t, err)
 			change, err := fence.CompareRules(f.ctx, f.admin, f.loadSchema())
 			require.NoError(t, err)
+			if name == "appended alternative" {
+				require.Len(t, change.Extensions, 1)
+				require.Equal(t, 2, change.Extensions[0].PreviousCount)
+				change.Extensions = nil
+			}
 			require.Equal(t, test.expected, change)
 		})
 	}

@@ -1,6 +1,11 @@
 package tenancy
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
+)
 
 // OwnerRule describes an owned table's rule by quoted names. The fence stores it, so that a new
 // tenancy file can be compared with it after a migration has made the previous file unloadable.
@@ -55,6 +60,12 @@ func (rule *OwnerRule) CanReassignRows(next *OwnerRule) bool {
 	return next == nil || len(next.Alternatives) < count ||
 		!slices.EqualFunc(rule.Alternatives, next.Alternatives[:count], OwnerAlternative.isEqual) ||
 		len(next.Alternatives) > count && (count == 0 || rule.HasFallbackDescendants)
+}
+
+// GetNewlyOwnedPredicate is true for the tenant's rows that the first previousCount alternatives do not give to it, also in an import.
+func (table *Table) GetNewlyOwnedPredicate(alias string, tenant domain.TenantKey, previousCount int) string {
+	previousOwner := newResolver(resolveImport, pg.QuoteLiteral(tenant)).resolveAlternatives(table, table.alternatives[:previousCount], alias)
+	return joinAnd(table.GetOwnedPredicate(alias, tenant), previousOwner+" IS NULL")
 }
 
 func (described OwnerAlternative) isEqual(other OwnerAlternative) bool {

@@ -12,6 +12,11 @@ import (
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
+const referenceTenancy = `root: {table: firms, key: id}
+default_columns: [firm_id]
+tables: {roles: reference, stamps: {parent: {column: letter_id, table: letters}}}
+references: [{from: pins, column: letter_id, to: letters}]`
+
 // startReferenceCluster has tenants 1 and 2 on cell 1, each with one letter and one line.
 func startReferenceCluster(t *testing.T) *testcluster.Cluster {
 	t.Helper()
@@ -22,8 +27,7 @@ func startReferenceCluster(t *testing.T) *testcluster.Cluster {
 		CREATE TABLE lines (id int PRIMARY KEY, firm_id int, letter_id int REFERENCES letters);
 		CREATE TABLE stamps (letter_id int); CREATE TABLE pins (firm_id int, letter_id int)`)
 	pgtest.Exec(t, cluster.GetAppDSN(1), `INSERT INTO firms VALUES (1), (2); INSERT INTO letters VALUES (1, 1, 1), (2, 2, 1); INSERT INTO lines VALUES (1, 1, 1), (2, 2, 2)`)
-	cluster.RegisterCells("root: {table: firms, key: id}\ndefault_columns: [firm_id]\ntables: {roles: reference, stamps: {parent: {column: letter_id, table: letters}}}\n" +
-		"references: [{from: pins, column: letter_id, to: letters}]")
+	cluster.RegisterCells(referenceTenancy)
 	return cluster
 }
 
@@ -99,6 +103,9 @@ func TestPurgeKeepsReferencedRows(t *testing.T) {
 	pgtest.Exec(t, source, `INSERT INTO lines VALUES (3, NULL, 1)`)
 	require.Contains(t, cluster.Run("move", "purge", tenant).Stderr, "referenced by 1 row with no tenant")
 	require.Equal(t, 3, countRows("firms, letters WHERE firms.id = 1")+countRows("lines WHERE firm_id = 1"), "a refused purge deletes nothing")
+	// This rule would make the line a part of the old copy, although it was never moved.
+	extended := strings.Replace(referenceTenancy, "tables: {", "tables: {lines: {any_of: [{column: firm_id}, {parent: {column: letter_id, table: letters}}]}, ", 1)
+	require.Contains(t, cluster.Run("tenancy", "apply", cluster.WriteFile("extended.yaml", extended)).Stderr, "rows that no move has copied")
 	pgtest.Exec(t, source, `DELETE FROM lines WHERE id = 3`)
 
 	// The purge's first search cannot see this reference, whose transaction commits while the DELETE waits for its lock.
@@ -117,6 +124,7 @@ func TestPurgeKeepsReferencedRows(t *testing.T) {
 	require.Zero(t, countRows("lines WHERE letter_id NOT IN (SELECT id FROM letters)"))
 
 	pgtest.Exec(t, source, `DELETE FROM lines WHERE id = 4`)
+	cluster.MustRun("tenancy", "apply", cluster.WriteFile("extended.yaml", extended))
 	cluster.MustRun("move", "purge", tenant)
 	require.Zero(t, countRows("letters WHERE firm_id = 1")+countRows("lines WHERE firm_id = 1"))
 }

@@ -16,7 +16,8 @@ const removeCopyRemedy = "run `cellshift move abort` or `cellshift move purge` f
 
 // checkTenancy fails if config does not fit a reachable cell, would give the registered keys another
 // meaning, or takes rows from a tenant while a cell holds a fenced copy. No rule would select those
-// rows of the copy again, so no move or purge would delete them. An unreachable cell gets the file later.
+// rows of the copy again, so no move or purge would delete them. It also fails if config adds
+// rows to such a copy. An unreachable cell gets the file later.
 func (f *Fleet) checkTenancy(ctx context.Context, config *tenancy.Config) error {
 	var mutex sync.Mutex
 	var mismatch error
@@ -70,7 +71,7 @@ func checkCellTenancy(ctx context.Context, s session, config *tenancy.Config) (r
 		return "", err
 	case change.ChangesRoot:
 		return "", errors.New("the root table and its key cannot change while cells are registered")
-	case change.ReassignedTable == "" && !change.IsUnknown:
+	case change.ReassignedTable == "" && !change.IsUnknown && len(change.Extensions) == 0:
 		return "", nil
 	}
 	copies, err := fence.ListStatuses(ctx, s, fence.StateImporting, fence.StateSealed)
@@ -79,6 +80,13 @@ func checkCellTenancy(ctx context.Context, s session, config *tenancy.Config) (r
 		return change.ReassignedTable, err
 	case change.IsUnknown:
 		return "", fmt.Errorf("the cell holds a copy of tenant %q, and the controllers have not upgraded its fence yet: see `cellshift cell list`", copies[0].Tenant)
+	case change.ReassignedTable == "":
+		table, tenant, err := fence.FindExtendedCopy(ctx, s.Conn, schema, change.Extensions, copies)
+		if err != nil || table == nil {
+			return "", err
+		}
+		return "", fmt.Errorf("the rule of table %s gives tenant %q rows that no move has copied, and that would be deleted with its copy on this cell: "+
+			"to keep them with the tenant run `cellshift move revert` first, and otherwise %s", table.Name, tenant, removeCopyRemedy)
 	}
 	return "", fmt.Errorf("the rule of table %s cannot change while the cell holds a copy of tenant %q (%d copies in all): %s",
 		change.ReassignedTable, copies[0].Tenant, len(copies), removeCopyRemedy)
