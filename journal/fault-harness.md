@@ -123,3 +123,12 @@ before the workload had shared rows, whose declarations 0e62bd1 cannot parse.
   simpler, but could not have been tried on the old binary. The injector reads each node's list of reached failpoints, so it covers new ones.
 - A restore of the *owner's* disk loses acknowledged writes with or without a move, so it is not drawn.
 - `ParentChurn` is off in the benchmarks, whose mix must equal that of earlier figures.
+
+With these additions and shared rows, on one overloaded machine (load average 50 to 120), after the round ledger and the copy audit had been added:
+
+| Flags after `-run Random -long -clusters 2` | PostgreSQL | Result |
+|---|---|---|
+| `-cutovers 50 -seed 102` | 18 | Passed: 59 cutovers, 1,138,689 operations, 327 neighbours' errors, all during an outage |
+| `-cutovers 40 -seed 103` | 15 | Passed: 45 cutovers, 721,107 operations, 116 such errors |
+
+Before the ledger, seed 101 had 3,210 lost writes on one of its two clusters, in a run with restores.
