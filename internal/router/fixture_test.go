@@ -58,6 +58,8 @@ var (
 
 // fixture is a router in front of two fenced databases. The test plays the mover and the authority.
 type fixture struct {
+	// isRemap makes the published move one that changes IDs.
+	isRemap   bool
 	t         testing.TB
 	ctx       context.Context
 	cells     [2]pgtest.Database
@@ -252,11 +254,11 @@ func (f *fixture) beginMove() {
 	require.NoError(f.t, fence.BeginExport(f.ctx, f.admins[0], lease))
 	_, err := fence.BeginImport(f.ctx, f.admins[1], lease)
 	require.NoError(f.t, err)
-	f.authority.publishRoute(&cellshiftv1.Route{Tenant: "1", Cell: "cell-1", Epoch: 1, NextCell: "cell-2"})
+	f.authority.publishRoute(&cellshiftv1.Route{Tenant: "1", Cell: "cell-1", Epoch: 1, NextCell: "cell-2", ChangesIds: f.isRemap})
 }
 
 func (f *fixture) publishBuffering() {
-	f.authority.publishRoute(&cellshiftv1.Route{Tenant: "1", Cell: "cell-1", Epoch: 1, NextCell: "cell-2", Buffering: true})
+	f.authority.publishRoute(&cellshiftv1.Route{Tenant: "1", Cell: "cell-1", Epoch: 1, NextCell: "cell-2", ChangesIds: f.isRemap, Buffering: true})
 }
 
 func (f *fixture) freezeTenant() *fence.Frozen {

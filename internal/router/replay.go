@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cellshift/cellshift/internal/router/pool"
+	"github.com/cellshift/cellshift/internal/router/routes"
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
@@ -38,6 +39,8 @@ type history struct {
 	duration time.Duration
 	// isMoving means that the tenant was moving when a request began or ended.
 	isMoving bool
+	// changesIDs means that such a move was a remap. An ID that the client has read can then name another tenant's row.
+	changesIDs bool
 
 	// These describe the current request.
 	requestStart time.Time
@@ -66,9 +69,17 @@ func (s *session) startRecording() {
 		if t.isExplicit || t.isStarted || len(t.prelude) > 0 {
 			return
 		}
-		s.history = &history{start: *t, isMoving: t.tenant != nil}
+		s.history = &history{start: *t}
 	}
+	s.history.observeRoute(t.tenant)
 	s.history.startRequest()
+}
+
+func (h *history) observeRoute(tenant *routes.Tenant) {
+	if tenant != nil {
+		route := tenant.GetRoute()
+		h.isMoving, h.changesIDs = h.isMoving || route.NextCell != "", h.changesIDs || route.ChangesIDs
+	}
 }
 
 func (h *history) startRequest() {
@@ -85,7 +96,7 @@ func (s *session) finishRecording() {
 	}
 	h.size += len(s.request.frames)
 	h.duration += time.Since(h.requestStart)
-	h.isMoving = h.isMoving || t.tenant != nil && t.tenant.GetRoute().NextCell != ""
+	h.observeRoute(t.tenant)
 	if !t.isExplicit || t.isStarted && !h.isMoving || !s.round.isComplete || s.round.hasCommitted || s.isPinned || t.effects.Has(unrepeatableEffects) ||
 		h.size > maxHistorySize || h.duration > maxHistoryDuration {
 		s.history = nil
@@ -158,7 +169,7 @@ func (s *session) replayTransaction() error {
 	}
 	s.portals.removeAll()
 	s.transaction, s.client.Output, s.wait.inherited = h.start, s.client.Output[:0], time.Since(h.requestStart)
-	isEqual, err := s.repeatHistory(failedRound.isIndependentOfReads)
+	isEqual, err := s.repeatHistory(failedRound.isIndependentOfReads && !h.changesIDs)
 	s.request, s.history = current, nil
 	if err != nil {
 		return err

@@ -100,6 +100,17 @@ func TestTransactionWhoseResultHasChangedIsNotContinued(t *testing.T) {
 	}
 }
 
+func TestPlainReadsMustNotChangeAcrossARemap(t *testing.T) {
+	f := newFixture(t)
+	f.isRemap = true
+	f.beginKnownMove()
+	conn := f.connectClient("app@1")
+	f.executeSQL(conn, "BEGIN", counterSQL)
+	f.runCutover()
+	f.executeSQL(f.connectClient("app@1"), incrementSQL)
+	f.requireCode(pgerrcode.SerializationFailure, f.trySQL(conn, "UPDATE item SET n = 100 WHERE org_id = '1'"))
+}
+
 func TestPlainReadsOfReadCommittedMayChange(t *testing.T) {
 	f := newFixture(t)
 	f.beginKnownMove()

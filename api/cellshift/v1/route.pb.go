@@ -34,7 +34,9 @@ type Route struct {
 	// The target of the move in progress, to which routers can open connections early.
 	NextCell string `protobuf:"bytes,5,opt,name=next_cell,json=nextCell,proto3" json:"next_cell,omitempty"`
 	// A new value asks every router to log in to next_cell, and to report the result.
-	LoginCheck    string `protobuf:"bytes,6,opt,name=login_check,json=loginCheck,proto3" json:"login_check,omitempty"`
+	LoginCheck string `protobuf:"bytes,6,opt,name=login_check,json=loginCheck,proto3" json:"login_check,omitempty"`
+	// True if the move to next_cell can give rows other IDs: it is a remap, or the revert of one.
+	ChangesIds    bool `protobuf:"varint,7,opt,name=changes_ids,json=changesIds,proto3" json:"changes_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +111,13 @@ func (x *Route) GetLoginCheck() string {
 		return x.LoginCheck
 	}
 	return ""
+}
+
+func (x *Route) GetChangesIds() bool {
+	if x != nil {
+		return x.ChangesIds
+	}
+	return false
 }
 
 // CellAddress locates a cell's servers. It holds no credentials.
@@ -576,7 +585,7 @@ var File_cellshift_v1_route_proto protoreflect.FileDescriptor
 
 const file_cellshift_v1_route_proto_rawDesc = "" +
 	"\n" +
-	"\x18cellshift/v1/route.proto\x12\fcellshift.v1\"\xa5\x01\n" +
+	"\x18cellshift/v1/route.proto\x12\fcellshift.v1\"\xc6\x01\n" +
 	"\x05Route\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x14\n" +
@@ -584,7 +593,9 @@ const file_cellshift_v1_route_proto_rawDesc = "" +
 	"\tbuffering\x18\x04 \x01(\bR\tbuffering\x12\x1b\n" +
 	"\tnext_cell\x18\x05 \x01(\tR\bnextCell\x12\x1f\n" +
 	"\vlogin_check\x18\x06 \x01(\tR\n" +
-	"loginCheck\"S\n" +
+	"loginCheck\x12\x1f\n" +
+	"\vchanges_ids\x18\a \x01(\bR\n" +
+	"changesIds\"S\n" +
 	"\vCellAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\x12\x1a\n" +

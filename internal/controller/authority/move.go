@@ -77,6 +77,7 @@ func (t Tenant) StartMove(requestID, target string, options *cellshiftv1.MoveOpt
 	}
 	t.AddMissingCopyAudit()
 	t.StartRequestId = requestID
+	t.HasRemapped = t.HasRemapped || isRemap(t.Move)
 	t.Move = &cellshiftv1.Move{
 		Id: NewID(), Tenant: string(t.Key), Source: t.Cell, Target: target,
 		Options: &cellshiftv1.MoveOptions{}, CreateTime: timestamppb.Now(),

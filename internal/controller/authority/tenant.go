@@ -91,8 +91,13 @@ func (t Tenant) GetRoute() *cellshiftv1.Route {
 	route := &cellshiftv1.Route{Tenant: string(t.Key), Cell: t.GetCell(), Epoch: t.GetEpoch(), Buffering: t.GetCutover() != nil}
 	if job := t.GetJob(); job.GetKind() == authorityv1.JobKind_JOB_KIND_FORWARD && job.GetTarget() != t.GetCell() {
 		route.NextCell, route.LoginCheck = job.GetTarget(), job.GetLoginCheck()
+		route.ChangesIds = isRemap(t.GetMove()) || t.GetMove().GetIsRevert() && t.GetHasRemapped()
 	}
 	return route
+}
+
+func isRemap(move *cellshiftv1.Move) bool {
+	return move.GetOptions().GetOnCollision() == cellshiftv1.CollisionPolicy_COLLISION_POLICY_REMAP
 }
 
 // CheckRoute fails if the tenant has no route.

@@ -20,7 +20,9 @@ type Route struct {
 	Cell domain.CellName
 	// NextCell is the target of a move in progress, or empty.
 	NextCell domain.CellName
-	Epoch    domain.Epoch
+	// ChangesIDs is true if rows can have other IDs on NextCell.
+	ChangesIDs bool
+	Epoch      domain.Epoch
 	// Changed is closed when the route is replaced.
 	Changed chan struct{}
 
@@ -68,7 +70,7 @@ func (t *Tenant) applyRoute(update *cellshiftv1.Route) {
 	defer t.mutex.Unlock()
 	route := &Route{
 		Cell: domain.CellName(update.GetCell()), NextCell: domain.CellName(update.GetNextCell()),
-		Epoch: domain.Epoch(update.GetEpoch()), isBuffering: update.GetBuffering(),
+		Epoch: domain.Epoch(update.GetEpoch()), isBuffering: update.GetBuffering(), ChangesIDs: update.GetChangesIds(),
 	}
 	previous := t.route.Load()
 	switch {

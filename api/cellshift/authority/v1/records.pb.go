@@ -267,6 +267,8 @@ type Tenant struct {
 	// The request that started the move, and the one that prepared the latest attempt.
 	StartRequestId   string `protobuf:"bytes,12,opt,name=start_request_id,json=startRequestId,proto3" json:"start_request_id,omitempty"`
 	PrepareRequestId string `protobuf:"bytes,13,opt,name=prepare_request_id,json=prepareRequestId,proto3" json:"prepare_request_id,omitempty"`
+	// A move before the latest had the policy remap, so a revert can change IDs.
+	HasRemapped bool `protobuf:"varint,20,opt,name=has_remapped,json=hasRemapped,proto3" json:"has_remapped,omitempty"`
 	// At most one per cell, oldest first.
 	CopyAudits    []*v1.CopyAudit `protobuf:"bytes,14,rep,name=copy_audits,json=copyAudits,proto3" json:"copy_audits,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -392,6 +394,13 @@ func (x *Tenant) GetPrepareRequestId() string {
 		return x.PrepareRequestId
 	}
 	return ""
+}
+
+func (x *Tenant) GetHasRemapped() bool {
+	if x != nil {
+		return x.HasRemapped
+	}
+	return false
 }
 
 func (x *Tenant) GetCopyAudits() []*v1.CopyAudit {
@@ -1556,7 +1565,7 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"$cellshift/authority/v1/records.proto\x12\x16cellshift.authority.v1\x1a\x1bcellshift/v1/operator.proto\x1a\x18cellshift/v1/route.proto\x1a\x17cellshift/v1/work.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"A\n" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\x05R\rformatVersion\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xb6\x04\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xd9\x04\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x03R\x05epoch\x12\x1e\n" +
@@ -1573,7 +1582,8 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	" \x01(\v2\x1b.cellshift.authority.v1.JobR\x03job\x129\n" +
 	"\acutover\x18\v \x01(\v2\x1f.cellshift.authority.v1.CutoverR\acutover\x12(\n" +
 	"\x10start_request_id\x18\f \x01(\tR\x0estartRequestId\x12,\n" +
-	"\x12prepare_request_id\x18\r \x01(\tR\x10prepareRequestId\x128\n" +
+	"\x12prepare_request_id\x18\r \x01(\tR\x10prepareRequestId\x12!\n" +
+	"\fhas_remapped\x18\x14 \x01(\bR\vhasRemapped\x128\n" +
 	"\vcopy_audits\x18\x0e \x03(\v2\x17.cellshift.v1.CopyAuditR\n" +
 	"copyAudits\"?\n" +
 	"\aMoverId\x12\x12\n" +

@@ -1,0 +1,24 @@
+package authority
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+)
+
+func TestRouteOfARevertSaysWhetherIDsChange(t *testing.T) {
+	for policy, expected := range map[cellshiftv1.CollisionPolicy]bool{
+		cellshiftv1.CollisionPolicy_COLLISION_POLICY_REMAP: true, cellshiftv1.CollisionPolicy_COLLISION_POLICY_REFUSE: false,
+	} {
+		tenant := Tenant{Key: "1", Tenant: &authorityv1.Tenant{
+			Cell: "cell-2", Epoch: 2, RetainedCells: []string{"cell-1"},
+			Move: &cellshiftv1.Move{Phase: cellshiftv1.Phase_PHASE_MOVED, Options: &cellshiftv1.MoveOptions{OnCollision: policy}},
+		}}
+		require.NoError(t, tenant.RevertMove("request"))
+		tenant.createJob(authorityv1.JobKind_JOB_KIND_FORWARD, "cell-1")
+		require.Equal(t, expected, tenant.GetRoute().GetChangesIds(), policy)
+	}
+}
