@@ -37,6 +37,8 @@ var bulkSchemaSQL = fmt.Sprintf(`
 
 const bulkTenancyFile = tenancyFile + `  documents: {parent: {column: counter_id, table: counters}, remap: true}
   revisions: {parent: {column: document_id, table: documents}, remap: true}
+references:
+  - {from: entries, column: request_id, to: none}
 `
 
 // newBulkEnvironment starts each cell's document and revision IDs at its element of firstIDs.
