@@ -69,13 +69,20 @@ func (r *cancelRegistry) addSession(s *session) *pgproto3.BackendKeyData {
 	if r.sessions == nil {
 		r.sessions = map[uint32]*cancelState{}
 	}
-	for r.lastID = r.lastID%math.MaxInt32 + 1; r.sessions[r.lastID] != nil; {
-		r.lastID = r.lastID%math.MaxInt32 + 1
+	r.advanceID()
+	for r.sessions[r.lastID] != nil {
+		r.advanceID()
 	}
 	s.cancel.processID = r.lastID
 	_, _ = rand.Read(s.cancel.secret[:]) // Never fails.
 	r.sessions[r.lastID] = &s.cancel
 	return &pgproto3.BackendKeyData{ProcessID: r.lastID, SecretKey: s.cancel.secret[:]}
+}
+
+// advanceID stays above every process ID of a server, so that pg_terminate_backend with a client's ID cannot end another's session.
+func (r *cancelRegistry) advanceID() {
+	const firstID = 1 << 30
+	r.lastID = max(firstID, r.lastID%math.MaxInt32+1)
 }
 
 func (r *cancelRegistry) removeSession(s *session) {
