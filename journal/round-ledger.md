@@ -60,6 +60,6 @@ round trip to a round or to the pause, and nothing is added per chunk. A pair of
 
 ## Not detected
 
-- A source that is restored after the target has applied, but not recorded, the only round with changes since the disk copy. Closing this needs a write in every
-  transfer, or one more round trip per round.
+- At first, a source that was restored after the target had applied, but not recorded, the only round with changes since the disk copy. Every transfer now
+  records the marker; see [independent-check-rows.md](independent-check-rows.md).
 - A round that is recorded although it wrote the wrong rows, and a message that the reader never queued. The read-back and the copy audit cover those.

@@ -22,6 +22,7 @@
 #define SPOOL_COUNT 7           /* the spool has the number of keys that the ledger has counted */
 #define SIGNATURE_HAS_ID 8      /* a verification holds only for the ledger under which it was made */
 #define VERIFICATION_MARKER 9   /* the target records the marker of a round whose snapshot verifies chunks */
+#define TRANSFER_MARKER 10      /* the target records a round's marker in the commits that write its rows */
 #ifndef REMOVED
 #define REMOVED NO_GUARD
 #endif
@@ -39,7 +40,7 @@ mtype copied_cell = NEITHER;
 
 /* Index 0 is the live cell, and index 1 the copy of its disk. Index 2 stays empty. */
 typedef Source { byte rows; byte log; byte spool; byte spooled_count; byte ledger_id; byte round };
-typedef Target { byte rows; byte marker; byte ledger_id; byte round; byte verified_id; bool has_unrecorded_rows };
+typedef Target { byte rows; byte marker; byte ledger_id; byte round; byte verified_id };
 Source source[3];
 Target target[3];
 
@@ -70,8 +71,7 @@ inline copy_source(to, from) {
 
 inline copy_target(to, from) {
     target[to].rows = target[from].rows; target[to].marker = target[from].marker; target[to].ledger_id = target[from].ledger_id;
-    target[to].round = target[from].round; target[to].verified_id = target[from].verified_id;
-    target[to].has_unrecorded_rows = target[from].has_unrecorded_rows
+    target[to].round = target[from].round; target[to].verified_id = target[from].verified_id
 }
 
 inline end_round() { stage = IDLE; logged_keys = 0; spooled_keys = 0; marker = 0 }
@@ -125,7 +125,7 @@ init {
     :: d_step {
         is_running && stage == IDLE && !IS_VERIFIED && queue == 0 && source[0].spool == 0 ->
         target[0].marker = (REMOVED == VERIFICATION_MARKER -> target[0].marker : NEW_MARKER);
-        target[0].rows = source[0].rows; target[0].verified_id = target[0].ledger_id; target[0].has_unrecorded_rows = false
+        target[0].rows = source[0].rows; target[0].verified_id = target[0].ledger_id
     }
 
     /* A round. */
@@ -134,11 +134,15 @@ init {
         logged_keys = queue; spooled_keys = source[0].spool; last_round++;
         marker = NEW_MARKER; stage = TAKEN
     }
-    :: d_step { stage == TAKEN -> apply_keys(logged_keys | spooled_keys); target[0].has_unrecorded_rows = true; stage = APPLIED }
+    :: d_step {
+        stage == TAKEN ->
+        apply_keys(logged_keys | spooled_keys); stage = APPLIED;
+        target[0].marker = (REMOVED == TRANSFER_MARKER -> target[0].marker : marker)
+    }
     :: d_step {
         stage == APPLIED ->
         if
-        :: HAS_NO_GAP -> target[0].round = last_round; target[0].marker = marker; target[0].has_unrecorded_rows = false; stage = RECORDED
+        :: HAS_NO_GAP -> target[0].round = last_round; target[0].marker = marker; stage = RECORDED
         :: else -> end_run()
         fi
     }
@@ -163,8 +167,7 @@ init {
     :: d_step { fault_count < MAX_FAULTS && copied_cell == NEITHER -> copied_cell = SOURCE; copy_source(1, 0) }
     :: d_step { fault_count < MAX_FAULTS && copied_cell == NEITHER -> copied_cell = TARGET; copy_target(1, 0) }
     :: d_step {
-        /* Assumption: the target has recorded the last round that it applied. */
-        fault_count < MAX_FAULTS && copied_cell == SOURCE && !target[0].has_unrecorded_rows ->
+        fault_count < MAX_FAULTS && copied_cell == SOURCE ->
         fault_count++; copied_cell = NEITHER; copy_source(0, 1); copy_source(1, 2); restart_reader();
         target[0].marker = (target[0].marker == KEPT -> KEPT : LOST)
     }

@@ -193,7 +193,7 @@ func applyBatch(ctx context.Context, applier *transfer.Applier, batch *changelog
 			deferred.Add(changelog.Change{Kind: changelog.KindRow, TableOID: table.Source.OID, Key: key})
 		}
 	}
-	if err := applier.ReplaceKeys(ctx, batch.Snapshot.ID, applicable); err != nil {
+	if err := applier.ReplaceKeys(ctx, batch.Snapshot.ID, "", applicable); err != nil {
 		return err
 	}
 	return batch.PrepareSettlement(deferred).Commit(ctx)

@@ -118,8 +118,8 @@ func TestLedgerStopsDroppedWork(t *testing.T) {
 	})
 }
 
-// restoreAfterWrites copies the disk of restoredCell, replicates ten new rows from ownerCell to copyCell, and restores that disk.
-func (tenant *tenant) restoreAfterWrites(restoredCell, ownerCell, copyCell int) {
+// copyDisk returns a function that restores restoredCell to its disk as of now.
+func (tenant *tenant) copyDisk(restoredCell int) (restore func()) {
 	t, server := tenant.t, tenant.Cells[restoredCell-1].GetPrimary().Name
 	directory, backup := tenant.GetDataDirectory(server), filepath.Join(t.TempDir(), "backup")
 	copyDirectory := func(source, destination string) {
@@ -129,16 +129,39 @@ func (tenant *tenant) restoreAfterWrites(restoredCell, ownerCell, copyCell int) 
 		require.NoError(t, err, "%s", output)
 		tenant.StartAll()
 	}
-	waitForDurableRound := func() {
-		tenant.waitForRound(ownerCell, copyCell)
-		tenant.waitForRound(ownerCell, copyCell) // It starts after the first one was recorded.
-	}
-	// Otherwise the backup could lack the verification, which would be repeated without any check.
-	waitForDurableRound()
 	copyDirectory(directory, backup)
+	return func() { copyDirectory(backup, directory) }
+}
+
+func (tenant *tenant) waitForDurableRound(ownerCell, copyCell int) {
+	tenant.waitForRound(ownerCell, copyCell)
+	tenant.waitForRound(ownerCell, copyCell) // It starts after the first one was recorded.
+}
+
+// restoreAfterWrites copies the disk of restoredCell, replicates ten new rows from ownerCell to copyCell, and restores that disk.
+func (tenant *tenant) restoreAfterWrites(restoredCell, ownerCell, copyCell int) {
+	// Otherwise the backup could lack the verification, which would be repeated without any check.
+	tenant.waitForDurableRound(ownerCell, copyCell)
+	restore := tenant.copyDisk(restoredCell)
 	tenant.insertNotes(ownerCell)
-	waitForDurableRound()
-	copyDirectory(backup, directory)
+	tenant.waitForDurableRound(ownerCell, copyCell)
+	restore()
+}
+
+func TestLedgerStopsSourceRestoredBeforeARoundIsRecorded(t *testing.T) {
+	t.Parallel()
+	moved := newFixture(t).createTenant(t)
+	expected, actual := moved.flipWithDefect(ledgerDefect{inject: func(tenant *tenant) {
+		restore := tenant.copyDisk(sourceCell)
+		tenant.ArmFailpoint(moverName, "round/after-apply", "kill")
+		tenant.insertNotes(sourceCell)
+		tenant.WaitForExit(moverName)
+		require.Equal(t, tenant.listRows(sourceCell), tenant.listRows(targetCell))
+		restore()
+	}})
+	require.Len(t, actual, len(expected))
+	require.Equal(t, expected, actual)
+	require.Contains(t, moved.ReadLog(moverName), "whose marker the source has lost")
 }
 
 func TestLedgerStopsRestoredDisk(t *testing.T) {

@@ -19,6 +19,13 @@ type Marker struct {
 	Number   int64
 }
 
+// GetRecordSQL returns the statement that records marker on the target. It belongs in every transaction that writes
+// the round's rows, so that a source that later loses them voids the verification, even if the round is never recorded.
+func (marker Marker) GetRecordSQL(tenant domain.TenantKey) string {
+	return fmt.Sprintf("UPDATE cellshift.target_ledger SET reader_id = %s, marker_number = %d WHERE tenant = %s AND (reader_id, marker_number) IS DISTINCT FROM (%[1]s, %[2]d)",
+		pg.QuoteLiteral(marker.ReaderID), marker.Number, pg.QuoteLiteral(tenant))
+}
+
 // Round is the log reader's account of one round.
 type Round struct {
 	// Start is the end of the last round whose changes the reader has released. The
@@ -50,8 +57,7 @@ func RecordApplied(ctx context.Context, target *pgx.Conn, lease fence.Lease, rou
 // RecordMarker precedes a comparison under the snapshot of marker's round, which may have had nothing to record.
 // A source that later loses that snapshot then voids the result. The commit is asynchronous, like that of the result.
 func RecordMarker(ctx context.Context, target *pgx.Conn, lease fence.Lease, marker Marker) error {
-	err := executeUnderLease(ctx, target, lease, fmt.Sprintf("SET LOCAL synchronous_commit = off; UPDATE cellshift.target_ledger SET reader_id = %s, marker_number = %d WHERE tenant = %s",
-		pg.QuoteLiteral(marker.ReaderID), marker.Number, pg.QuoteLiteral(lease.Tenant)))
+	err := executeUnderLease(ctx, target, lease, "SET LOCAL synchronous_commit = off;"+marker.GetRecordSQL(lease.Tenant))
 	if err != nil {
 		return fmt.Errorf("record marker %d on the target: %w", marker.Number, err)
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
-	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/remap"
 )
 
@@ -121,10 +120,10 @@ func (run *run) checkClosure(ctx context.Context) (*waitReason, error) {
 }
 
 // replaceKeys applies keys, and once a scan has begun checks their references meanwhile, on other connections.
-func (run *run) replaceKeys(ctx context.Context, snapshot pg.SnapshotID, keys map[*transfer.Table][]changelog.Key) error {
-	gate := run.closure
+func (run *run) replaceKeys(ctx context.Context, batch *changelog.Batch, keys map[*transfer.Table][]changelog.Key) error {
+	gate, snapshot, markerSQL := run.closure, batch.Snapshot.ID, batch.GetMarker().GetRecordSQL(run.Lease.Tenant)
 	if !gate.isScanning && gate.latest == nil || gate.roundViolation != nil {
-		return run.applier.ReplaceKeys(ctx, snapshot, keys)
+		return run.applier.ReplaceKeys(ctx, snapshot, markerSQL, keys)
 	}
 	// ReplaceKeys sorts the slices in place.
 	checked := map[*transfer.Table][]changelog.Key{}
@@ -132,7 +131,7 @@ func (run *run) replaceKeys(ctx context.Context, snapshot pg.SnapshotID, keys ma
 		checked[table] = append(checked[table], tableKeys...)
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return run.applier.ReplaceKeys(ctx, snapshot, keys) })
+	group.Go(func() error { return run.applier.ReplaceKeys(ctx, snapshot, markerSQL, keys) })
 	group.Go(func() error {
 		violations, err := gate.checker.CheckChanges(ctx, snapshot, checked)
 		gate.roundViolation = describeViolations(violations)

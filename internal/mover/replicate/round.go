@@ -108,7 +108,7 @@ func (run *run) applyBatch(ctx context.Context, result *round, isFinal bool) err
 
 	if keyCount > 0 {
 		failpoint.Reach("round/before-apply")
-		if err := run.replaceKeys(ctx, batch.Snapshot.ID, owned); err != nil {
+		if err := run.replaceKeys(ctx, batch, owned); err != nil {
 			return err
 		}
 		failpoint.Reach("round/after-apply")

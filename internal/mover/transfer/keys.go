@@ -20,8 +20,8 @@ const (
 )
 
 // ReplaceKeys makes the tenant's target rows with the given keys equal to its source
-// rows under snapshot, and compares what the target stored. Flush makes them durable.
-func (applier *Applier) ReplaceKeys(ctx context.Context, snapshot pg.SnapshotID, keys map[*Table][]changelog.Key) error {
+// rows under snapshot, and compares what the target stored. Each of its transactions ends with markerSQL, and commits asynchronously.
+func (applier *Applier) ReplaceKeys(ctx context.Context, snapshot pg.SnapshotID, markerSQL string, keys map[*Table][]changelog.Key) error {
 	snapshot = applier.replaceSnapshotForTest(ctx, snapshot)
 	transfers := distributeKeys(keys)
 	conflicted := make([]bool, len(transfers))
@@ -33,7 +33,7 @@ func (applier *Applier) ReplaceKeys(ctx context.Context, snapshot pg.SnapshotID,
 				return nil
 			}
 			// Two parts of one table can wait for each other's unique values.
-			_, err := applier.runTransfer(groupContext, transfer{snapshot: snapshot, items: items, prologue: "SET LOCAL lock_timeout = '200ms';"})
+			_, err := applier.runTransfer(groupContext, transfer{snapshot: snapshot, items: items, markerSQL: markerSQL, prologue: "SET LOCAL lock_timeout = '200ms';"})
 			if conflicted[index] = isConflict(err); conflicted[index] {
 				return nil
 			}
@@ -49,7 +49,7 @@ func (applier *Applier) ReplaceKeys(ctx context.Context, snapshot pg.SnapshotID,
 			continue
 		}
 		for _, single := range items {
-			remaining[single.table] = append(remaining[single.table], transfer{snapshot: snapshot, items: []item{single}, evicts: len(items) == 1})
+			remaining[single.table] = append(remaining[single.table], transfer{snapshot: snapshot, items: []item{single}, markerSQL: markerSQL, evicts: len(items) == 1})
 		}
 	}
 	return applier.resolveConflicts(ctx, remaining)

@@ -72,6 +72,8 @@ type transfer struct {
 	prologue    string
 	getEpilogue func(itemIndex int, volume Volume) string
 	pace        func(byteCount int) error
+	// markerSQL immediately precedes the commit, so that its row lock delays no concurrent transfer.
+	markerSQL string
 	// sourcePrologue runs first in the source's transaction.
 	sourcePrologue string
 	// evicts loads the rows through a staging table and resolves conflicts first.
@@ -163,7 +165,7 @@ func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, so
 	if hasAssigned {
 		epilogue += fence.CountAssignmentsSQL + ";"
 	}
-	if _, err := target.PgConn().Exec(ctx, epilogue+"COMMIT").ReadAll(); err != nil {
+	if _, err := target.PgConn().Exec(ctx, epilogue+transfer.markerSQL+";COMMIT").ReadAll(); err != nil {
 		return Volume{}, fmt.Errorf("commit on target: %w", err)
 	}
 	if hasMissingReference {
