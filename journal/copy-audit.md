@@ -33,7 +33,7 @@ remapped move, which inherits no chunks, and for `move verify`, which voids them
 
 An explained difference does not block the purge: otherwise every failover under load would need an operator. This
 is the audit's blind spot, since such an event also explains a real loss in the same table. The old rows are stored
-anyway, until the purge.
+anyway, until the purge. [independent-check-rows.md](independent-check-rows.md) narrowed the events, and made missing rows survive the purge.
 
 One difference is neither: a child written by a transaction that was open when its parent changed tenant is not
 logged, and differs until the subtree is listed again. Waiting for a round with no such subtree could starve under

@@ -23,11 +23,21 @@ type Catalog struct {
 	// rewritten or truncated, or when its columns, their types, its partitions, its fence triggers
 	// or its foreign keys to shared and reference tables change.
 	Fingerprints map[uint32]string
+	// Storage has the parts of each fingerprint that say which stored values DDL can have changed.
+	Storage map[uint32]StorageVersion
 
 	// Collation identifies the database's default collation, and the library's version of it and of each collation that a column has.
 	Collation string
 
 	digest splitDigest
+}
+
+// StorageVersion identifies a table's stored values. If Table and a column's entry are unchanged, every change of that column was logged.
+type StorageVersion struct {
+	// Table changes when the table is rewritten or truncated, or when its partitions or fence triggers change.
+	Table string
+	// Columns has, by name, a value that survives a rename, and changes with the table's user-defined types if the column has one.
+	Columns map[string]string
 }
 
 // fingerprintSQL includes the user-defined types in a table's columns, at any depth: a renamed
@@ -42,14 +52,21 @@ const fingerprintSQL = `
 		SELECT table_oid, string_agg(concat_ws(' ', t.oid,
 			(SELECT string_agg(xmin::text, ',' ORDER BY oid) FROM pg_enum WHERE enumtypid = t.oid),
 			(SELECT string_agg(xmin::text, ',' ORDER BY attnum) FROM pg_attribute WHERE attrelid = t.typrelid)), ';' ORDER BY t.oid) AS version
-		FROM used_types JOIN pg_type t ON t.oid = type_oid GROUP BY 1)
-	SELECT coalesce(pg_partition_root(c.oid), c.oid)::oid, md5(string_agg(concat_ws('/', c.oid, c.relfilenode, type_versions.version,
-		(SELECT string_agg(concat_ws(' ', attnum, attname, atttypid, atttypmod), ',' ORDER BY attnum) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0),
-		(SELECT string_agg(xmin::text, ',' ORDER BY inhparent) FROM pg_inherits WHERE inhrelid = c.oid),
-		(SELECT string_agg(t.xmin || ' ' || (SELECT xmin FROM pg_proc WHERE oid = t.tgfoid), ',' ORDER BY t.tgname)
-			FROM pg_trigger t WHERE t.tgrelid = c.oid AND starts_with(t.tgname, 'cellshift_'))), ';' ORDER BY c.oid))
-	FROM pg_class c LEFT JOIN type_versions ON table_oid = c.oid
-	WHERE c.oid >= 16384 AND c.relkind IN ('r', 'p') AND c.relpersistence <> 't' GROUP BY 1`
+		FROM used_types JOIN pg_type t ON t.oid = type_oid GROUP BY 1),
+	tables AS (
+		SELECT coalesce(pg_partition_root(c.oid), c.oid)::oid AS table_oid,
+			md5(string_agg(concat_ws('/', c.oid, c.relfilenode,
+				(SELECT string_agg(xmin::text, ',' ORDER BY inhparent) FROM pg_inherits WHERE inhrelid = c.oid),
+				(SELECT string_agg(t.xmin || ' ' || (SELECT xmin FROM pg_proc WHERE oid = t.tgfoid), ',' ORDER BY t.tgname)
+					FROM pg_trigger t WHERE t.tgrelid = c.oid AND starts_with(t.tgname, 'cellshift_'))), ';' ORDER BY c.oid)) AS storage_version,
+			md5(string_agg(concat_ws('/', type_versions.version,
+				(SELECT string_agg(concat_ws(' ', attnum, attname, atttypid, atttypmod), ',' ORDER BY attnum) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0)),
+				';' ORDER BY c.oid)) AS definition_version
+		FROM pg_class c LEFT JOIN type_versions ON table_oid = c.oid
+		WHERE c.oid >= 16384 AND c.relkind IN ('r', 'p') AND c.relpersistence <> 't' GROUP BY 1)
+	SELECT table_oid, storage_version, definition_version, columns.* FROM tables LEFT JOIN type_versions USING (table_oid), LATERAL (
+		SELECT array_agg(attname::text), array_agg(concat_ws(' ', attnum, CASE WHEN atttypid >= 16384 THEN md5(version) END))
+		FROM pg_attribute WHERE attrelid = table_oid AND attnum > 0 AND NOT attisdropped) columns`
 
 // ReadCatalog reads the schema and its fingerprints. querier must be a REPEATABLE READ transaction.
 func ReadCatalog(ctx context.Context, querier pg.Querier, config *tenancy.Config) (*Catalog, error) {
@@ -57,7 +74,7 @@ func ReadCatalog(ctx context.Context, querier pg.Querier, config *tenancy.Config
 	if err != nil {
 		return nil, err
 	}
-	catalog := &Catalog{Schema: schema, Fingerprints: map[uint32]string{}}
+	catalog := &Catalog{Schema: schema, Fingerprints: map[uint32]string{}, Storage: map[uint32]StorageVersion{}}
 	localOIDs := []uint32{}
 	for _, table := range schema.Tables {
 		if table.Kind == tenancy.KindLocal {
@@ -77,9 +94,14 @@ func ReadCatalog(ctx context.Context, querier pg.Querier, config *tenancy.Config
 	}
 	rows, _ := querier.Query(ctx, fingerprintSQL)
 	var oid uint32
-	var fingerprint string
-	_, err = pgx.ForEachRow(rows, []any{&oid, &fingerprint}, func() error {
-		catalog.Fingerprints[oid] = fingerprint
+	var storageVersion, definitionVersion string
+	var columnNames, columnVersions []string
+	_, err = pgx.ForEachRow(rows, []any{&oid, &storageVersion, &definitionVersion, &columnNames, &columnVersions}, func() error {
+		storage := StorageVersion{Table: storageVersion, Columns: make(map[string]string, len(columnNames))}
+		for index, name := range columnNames {
+			storage.Columns[name] = columnVersions[index]
+		}
+		catalog.Fingerprints[oid], catalog.Storage[oid] = storageVersion+definitionVersion, storage
 		return nil
 	})
 	if err != nil {

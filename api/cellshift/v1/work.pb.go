@@ -632,9 +632,11 @@ type CopyAudit struct {
 	// A sample of those keys, unexplained ones first.
 	Differences []string `protobuf:"bytes,8,rep,name=differences,proto3" json:"differences,omitempty"`
 	// Why the audit was interrupted.
-	Error         string `protobuf:"bytes,9,opt,name=error,proto3" json:"error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Error string `protobuf:"bytes,9,opt,name=error,proto3" json:"error,omitempty"`
+	// The keys that are missing on the owner with an explanation. Their stored rows survive the purge.
+	PreservedCount int64 `protobuf:"varint,10,opt,name=preserved_count,json=preservedCount,proto3" json:"preserved_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CopyAudit) Reset() {
@@ -728,6 +730,13 @@ func (x *CopyAudit) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *CopyAudit) GetPreservedCount() int64 {
+	if x != nil {
+		return x.PreservedCount
+	}
+	return 0
 }
 
 // Cleanup ends an import on the target. Abort and purge are both cleanups.
@@ -2524,7 +2533,7 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"is_reverse\x18\x06 \x01(\bR\tisReverse\x12\x1b\n" +
 	"\tis_revert\x18\a \x01(\bR\bisRevert\x126\n" +
 	"\n" +
-	"copy_audit\x18\b \x01(\v2\x17.cellshift.v1.CopyAuditR\tcopyAudit\"\xb1\x02\n" +
+	"copy_audit\x18\b \x01(\v2\x17.cellshift.v1.CopyAuditR\tcopyAudit\"\xda\x02\n" +
 	"\tCopyAudit\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x03R\x05epoch\x122\n" +
@@ -2534,7 +2543,9 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\x11unexplained_count\x18\x06 \x01(\x03R\x10unexplainedCount\x12'\n" +
 	"\x0fexplained_count\x18\a \x01(\x03R\x0eexplainedCount\x12 \n" +
 	"\vdifferences\x18\b \x03(\tR\vdifferences\x12\x14\n" +
-	"\x05error\x18\t \x01(\tR\x05error\"I\n" +
+	"\x05error\x18\t \x01(\tR\x05error\x12'\n" +
+	"\x0fpreserved_count\x18\n" +
+	" \x01(\x03R\x0epreservedCount\"I\n" +
 	"\aCleanup\x12\x1f\n" +
 	"\vdelete_rows\x18\x01 \x01(\bR\n" +
 	"deleteRows\x12\x1d\n" +

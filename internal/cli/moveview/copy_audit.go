@@ -44,6 +44,12 @@ func listAuditFields(move *cellshiftv1.Move) (fields []field) {
 	for _, audit := range listRetainedAudits(move) {
 		fields = append(fields, field{label: "copy audit", value: formatAudit(move, audit)})
 	}
+	for _, audit := range move.GetCopyAudits() {
+		if audit.GetPreservedCount() > 0 {
+			fields = append(fields, field{label: "preserved", value: fmt.Sprintf("the rows of %s keys that the owner has deleted or lost stay in cellshift.copy_audit_difference on %s until you delete them",
+				textformat.FormatCount(audit.GetPreservedCount()), audit.GetCell())})
+		}
+	}
 	return fields
 }
 

@@ -156,6 +156,7 @@ func (t Tenant) FinishCopyAudit(lease *cellshiftv1.JobLease, result *cellshiftv1
 		return nil
 	}
 	audit.UnexplainedCount, audit.ExplainedCount, audit.Differences = result.GetUnexplainedCount(), result.GetExplainedCount(), result.GetDifferences()
+	audit.PreservedCount = result.GetPreservedCount()
 	switch {
 	case audit.GetUnexplainedCount() > 0:
 		audit.State = auditFailed

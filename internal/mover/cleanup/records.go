@@ -10,6 +10,8 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/mover/copyaudit"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
 )
 
 // beginSQL lets the server release the row locks of a suspended mover, for which its successor would wait.
@@ -46,7 +48,10 @@ func ClearRecords(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey) 
 	return assignment.Release(ctx, conn, tenant)
 }
 
-// DeletePreservedRows deletes the differences that copy audits have recorded.
+// DeletePreservedRows deletes the differences that copy audits have recorded, except those that can be the only copy of a row.
 func (purge Purge) DeletePreservedRows(ctx context.Context) error {
-	return purge.deleteRecords(ctx, "copy_audit_difference")
+	return transfer.UseLease(ctx, purge.Pool, purge.Lease, func(conn *pgx.Conn) error {
+		_, err := conn.Exec(ctx, "DELETE FROM cellshift.copy_audit_difference WHERE tenant = $1 AND NOT ("+copyaudit.SurvivesPurgeSQL+")", purge.Lease.Tenant)
+		return err
+	})
 }

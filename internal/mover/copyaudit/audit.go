@@ -7,12 +7,14 @@
 package copyaudit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 
@@ -55,7 +57,10 @@ type Audit struct {
 	// Request numbers the audit, as in cellshiftv1.CopyAudit.
 	Request int64
 	// ContinuousTables is the result of ListContinuousTables.
-	ContinuousTables map[string]bool
+	ContinuousTables map[string]*transfer.Table
+
+	// storedBytes is the size of the records of this epoch.
+	storedBytes atomic.Int64
 
 	mutex sync.Mutex
 	// suspects has the differences that waiting subtrees can explain, for each chunk that must be compared again.
@@ -66,6 +71,9 @@ type Audit struct {
 func (audit *Audit) CompareChunks(ctx context.Context) error {
 	audit.suspects = map[*chunk.Chunk]map[changelog.Key]verify.KeyVersion{}
 	if err := audit.Tracker.CheckCoverage(ctx); err != nil {
+		return err
+	}
+	if err := audit.readStoredBytes(ctx); err != nil {
 		return err
 	}
 	for {
@@ -83,7 +91,11 @@ func (audit *Audit) CompareChunks(ctx context.Context) error {
 
 func (audit *Audit) compareBatch(ctx context.Context, snapshots Snapshots, batch chunk.Batch) error {
 	failpoint.Reach("audit/before-batch")
-	areEqual, err := snapshots.CompareRanges(ctx, batch.GetRanges())
+	ranges := batch.GetRanges()
+	for index, compared := range ranges {
+		ranges[index].Table = cmp.Or(audit.ContinuousTables[compared.Table.GetName()], compared.Table)
+	}
+	areEqual, err := snapshots.CompareRanges(ctx, ranges)
 	if err != nil {
 		return fmt.Errorf("audit %s: %w", batch, err)
 	}
@@ -93,9 +105,9 @@ func (audit *Audit) compareBatch(ctx context.Context, snapshots Snapshots, batch
 			matched = append(matched, chunk)
 			continue
 		}
-		isContinuous := audit.ContinuousTables[chunk.Table.GetName()]
+		_, isContinuous := audit.ContinuousTables[chunk.Table.GetName()]
 		if isContinuous && snapshots.HasWaitingSubtrees {
-			outcome, err := audit.checkSuspects(ctx, snapshots.Pair, chunk)
+			outcome, err := audit.checkSuspects(ctx, snapshots.Pair, chunk, ranges[index].Table)
 			if err != nil {
 				return err
 			}
@@ -109,7 +121,7 @@ func (audit *Audit) compareBatch(ctx context.Context, snapshots Snapshots, batch
 		if err := audit.checkContinuity(ctx); err != nil {
 			return err
 		}
-		if err := audit.recordDifferences(ctx, snapshots.Pair, chunk, !isContinuous); err != nil {
+		if err := audit.recordDifferences(ctx, snapshots.Pair, ranges[index], !isContinuous); err != nil {
 			return err
 		}
 		differing = append(differing, chunk)
@@ -144,13 +156,13 @@ const (
 	outcomeConfirmed
 )
 
-func (audit *Audit) checkSuspects(ctx context.Context, pair verify.Pair, chunk *chunk.Chunk) (outcome, error) {
+func (audit *Audit) checkSuspects(ctx context.Context, pair verify.Pair, chunk *chunk.Chunk, table *transfer.Table) (outcome, error) {
 	audit.mutex.Lock()
 	previous := audit.suspects[chunk]
 	delete(audit.suspects, chunk)
 	audit.mutex.Unlock()
 	if previous != nil {
-		current, err := pair.GetKeyVersions(ctx, chunk.Table, chunk.Range, slices.Collect(maps.Keys(previous)))
+		current, err := pair.GetKeyVersions(ctx, table, chunk.Range, slices.Collect(maps.Keys(previous)))
 		if err != nil {
 			return outcomeSuspect, err
 		}
@@ -164,7 +176,7 @@ func (audit *Audit) checkSuspects(ctx context.Context, pair verify.Pair, chunk *
 		}
 	}
 	var keys []changelog.Key
-	err := pair.ListDifferences(ctx, chunk.Table, chunk.Range, func(key changelog.Key, _ verify.DifferenceKind) error {
+	err := pair.ListDifferences(ctx, table, chunk.Range, func(key changelog.Key, _ verify.DifferenceKind) error {
 		if keys = append(keys, key); len(keys) == maxSuspectCount {
 			return errSuspectLimit
 		}
@@ -173,7 +185,7 @@ func (audit *Audit) checkSuspects(ctx context.Context, pair verify.Pair, chunk *
 	if err != nil && !errors.Is(err, errSuspectLimit) {
 		return outcomeSuspect, err
 	}
-	versions, err := pair.GetKeyVersions(ctx, chunk.Table, chunk.Range, keys)
+	versions, err := pair.GetKeyVersions(ctx, table, chunk.Range, keys)
 	audit.mutex.Lock()
 	defer audit.mutex.Unlock()
 	audit.suspects[chunk] = versions

@@ -3,22 +3,35 @@ package copyaudit
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/mover/chunk"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-// Baseline maps the name of each owned table to a signature that changes with every event that can change
-// its rows without a logged key: DDL, a failover of either cell, or a gap in the log.
-type Baseline map[string]chunk.Signature
+// Baseline describes each owned table, by its name.
+type Baseline map[string]TableVersion
 
-// insertBaselineSQL takes the tenant, the epoch, the table names and their signatures.
-const insertBaselineSQL = `INSERT INTO cellshift.copy_audit_baseline (tenant, epoch, relation, signature)
-	SELECT $1::text, $2::bigint, * FROM unnest($3::text[], $4::text[]) AS baseline(relation, signature) WHERE %s
-	ON CONFLICT (tenant, relation) DO UPDATE SET epoch = excluded.epoch, signature = excluded.signature`
+// TableVersion changes with every event that can change a table's rows without a logged key.
+type TableVersion struct {
+	// Signature changes if keys can have appeared or disappeared: after a rewrite, a change of
+	// the partitions or the fence triggers, a failover of either cell, or a gap in the log.
+	Signature chunk.Signature
+	// Columns has, by name, a value without a comma that changes if DDL can have changed only that column.
+	Columns map[string]string
+}
+
+// insertBaselineSQL takes the tenant, the epoch, the table names, their signatures and their column versions.
+const insertBaselineSQL = `INSERT INTO cellshift.copy_audit_baseline (tenant, epoch, relation, signature, column_versions)
+	SELECT $1::text, $2::bigint, relation, signature, string_to_array(versions, ',')
+	FROM unnest($3::text[], $4::text[], $5::text[]) AS baseline(relation, signature, versions) WHERE %s
+	ON CONFLICT (tenant, relation) DO UPDATE SET epoch = excluded.epoch, signature = excluded.signature, column_versions = excluded.column_versions`
 
 // WriteBeforeFlip stores the baseline on the exporting cell, for the epoch that follows lease's.
 func (baseline Baseline) WriteBeforeFlip(ctx context.Context, source *pgx.Conn, lease fence.Lease) error {
@@ -28,21 +41,26 @@ func (baseline Baseline) WriteBeforeFlip(ctx context.Context, source *pgx.Conn, 
 }
 
 func (baseline Baseline) insertRecords(ctx context.Context, conn *pgx.Conn, lease fence.Lease, condition string) error {
-	var names, signatures []string
-	for name, signature := range baseline {
-		names, signatures = append(names, name), append(signatures, string(signature))
+	var names, signatures, columnVersions []string
+	for name, version := range baseline {
+		names, signatures = append(names, name), append(signatures, string(version.Signature))
+		columnVersions = append(columnVersions, strings.Join(slices.Collect(maps.Values(version.Columns)), ","))
 	}
-	if _, err := conn.Exec(ctx, fmt.Sprintf(insertBaselineSQL, condition), pgx.QueryExecModeDescribeExec, lease.Tenant, lease.Epoch, names, signatures); err != nil {
+	if _, err := conn.Exec(ctx, fmt.Sprintf(insertBaselineSQL, condition), pgx.QueryExecModeDescribeExec, lease.Tenant, lease.Epoch, names, signatures, columnVersions); err != nil {
 		return fmt.Errorf("record the baseline of the copy audit: %w", err)
 	}
 	return nil
 }
 
-// ListContinuousTables returns the names of the tables whose every change since the flip was logged, given their
-// current signatures. It must precede chunk.Load, which deletes the record of referential actions on the old copy.
-func ListContinuousTables(ctx context.Context, applier *transfer.Applier, current Baseline, hasLogGap bool) (names map[string]bool, err error) {
-	names, lease := map[string]bool{}, applier.Lease
-	return names, applier.UseTarget(ctx, func(conn *pgx.Conn) error {
+// ListContinuousTables returns, by name, the tables whose every change since the flip was logged, given their current versions.
+// Each is restricted to the columns of which that is true. It must precede chunk.Load, which deletes the record of referential actions on the old copy.
+func ListContinuousTables(ctx context.Context, applier *transfer.Applier, current Baseline, hasLogGap bool) (map[string]*transfer.Table, error) {
+	tables, lease := map[string]*transfer.Table{}, applier.Lease
+	owned := map[string]*transfer.Table{}
+	for _, table := range applier.Catalog.Owned {
+		owned[table.GetName()] = table
+	}
+	return tables, applier.UseTarget(ctx, func(conn *pgx.Conn) error {
 		// A release without copy audits has stored no baseline. Its reverse job has verified a table after each such event.
 		err := current.insertRecords(ctx, conn, lease, `NOT EXISTS (SELECT FROM cellshift.copy_audit_baseline WHERE tenant = $1 AND epoch = $2)
 			AND (SELECT bool_and(verified_signature <> '') FROM cellshift.chunk c WHERE c.tenant = $1 AND c.epoch = $2 AND c.relation = baseline.relation)`)
@@ -54,11 +72,16 @@ func ListContinuousTables(ctx context.Context, applier *transfer.Applier, curren
 		if err != nil {
 			return fmt.Errorf("void the baseline of the copy audit: %w", err)
 		}
-		rows, _ := conn.Query(ctx, `SELECT relation, signature FROM cellshift.copy_audit_baseline WHERE tenant = $1 AND epoch = $2`, lease.Tenant, lease.Epoch)
+		rows, _ := conn.Query(ctx, `SELECT relation, signature, column_versions FROM cellshift.copy_audit_baseline WHERE tenant = $1 AND epoch = $2`, lease.Tenant, lease.Epoch)
 		var name string
 		var signature chunk.Signature
-		_, err = pgx.ForEachRow(rows, []any{&name, &signature}, func() error {
-			names[name] = signature != "" && signature == current[name]
+		var columnVersions []string
+		_, err = pgx.ForEachRow(rows, []any{&name, &signature, &columnVersions}, func() error {
+			if signature != "" && signature == current[name].Signature {
+				tables[name] = owned[name].RestrictComparison(func(column tenancy.Column) bool {
+					return slices.Contains(columnVersions, current[name].Columns[column.Name])
+				})
+			}
 			return nil
 		})
 		return err

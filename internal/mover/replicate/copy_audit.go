@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,16 +17,29 @@ import (
 	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/mover/verify"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 // auditPollInterval is the delay between two tests of a condition that the copy audit waits for.
 const auditPollInterval = 50 * time.Millisecond
 
-// getAuditBaseline leaves out the key mapping and the operator's requests, which change no row.
+// getAuditBaseline leaves out what changes no stored value: the key mapping, the operator's requests, constraints, and the names of columns.
 func (run *run) getAuditBaseline(owner, oldCopy *cells.Endpoint, ledgerID ledger.ID) copyaudit.Baseline {
 	baseline := copyaudit.Baseline{}
+	getColumnVersion := func(table *transfer.Table, column tenancy.Column) string {
+		return owner.Catalog.Storage[table.Source.OID].Columns[column.Name] + "/" + oldCopy.Catalog.Storage[table.Target.OID].Columns[column.Name]
+	}
 	for _, table := range transfer.NewCatalog(owner.Catalog.Schema, oldCopy.Catalog.Schema, run.Lease.Tenant).Owned {
-		baseline[table.GetName()] = getSignature(table, owner, oldCopy, ledgerID, &cellshiftv1.Replication{IsReverse: true})
+		version := copyaudit.TableVersion{Columns: map[string]string{}}
+		version.Signature = hashDependencies(table, fmt.Sprintln(owner.Identity, oldCopy.Identity, ledgerID), func(dependency *transfer.Table) string {
+			// These columns decide which rows are the tenant's, and how the log names them.
+			return fmt.Sprintln(owner.Catalog.Storage[dependency.Source.OID].Table, oldCopy.Catalog.Storage[dependency.Target.OID].Table,
+				transfer.JoinColumns(slices.Concat(dependency.Source.Key, dependency.Source.OwnerColumns), func(column tenancy.Column) string { return getColumnVersion(dependency, column) }))
+		})
+		for _, column := range table.Source.Columns {
+			version.Columns[column.Name] = getColumnVersion(table, column)
+		}
+		baseline[table.GetName()] = version
 	}
 	return baseline
 }

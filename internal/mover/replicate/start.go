@@ -145,12 +145,19 @@ func (run *run) checkCells(ctx context.Context) error {
 // getSignature covers every event that can change a table's rows, or the meaning of its
 // rule, without a logged key reaching the target. A ledger ends with its slot incarnation.
 func getSignature(table *transfer.Table, source, target *cells.Endpoint, ledgerID ledger.ID, specification *cellshiftv1.Replication) chunk.Signature {
-	hash := sha256.New()
-	fmt.Fprintln(hash, source.Identity, target.Identity, ledgerID, specification.GetVerificationRequest())
 	// Only a reverse job's export has run since the cutover, so only it can use what was handed over.
-	fmt.Fprintln(hash, specification.GetIsReverse() || specification.GetIsRevert())
+	prefix := fmt.Sprintln(source.Identity, target.Identity, ledgerID, specification.GetVerificationRequest(), specification.GetIsReverse() || specification.GetIsRevert())
+	return hashDependencies(table, prefix, func(dependency *transfer.Table) string {
+		return fmt.Sprintln(source.Catalog.Fingerprints[dependency.Source.OID], target.Catalog.Fingerprints[dependency.Target.OID], dependency.GetMappingFingerprint())
+	})
+}
+
+// hashDependencies combines prefix with the versions of table and of its ancestors.
+func hashDependencies(table *transfer.Table, prefix string, getVersion func(*transfer.Table) string) chunk.Signature {
+	hash := sha256.New()
+	fmt.Fprint(hash, prefix)
 	for _, dependency := range append([]*transfer.Table{table}, table.Ancestors...) {
-		fmt.Fprintln(hash, source.Catalog.Fingerprints[dependency.Source.OID], target.Catalog.Fingerprints[dependency.Target.OID], dependency.GetMappingFingerprint())
+		fmt.Fprint(hash, getVersion(dependency))
 		if dependency.Source.Unlogged || dependency.Target.Unlogged {
 			fmt.Fprintln(hash, rand.Text()) // A crash empties the table, and ends the run.
 		}

@@ -17,10 +17,25 @@ func (catalog *Catalog) SetMapping(mapping *remap.Mapping) {
 // ListComparedColumns returns the columns that verification compares. A generated column is left
 // out if the table has shifted columns, since the target computes it from other values than the source.
 func (table *Table) ListComparedColumns() []tenancy.Column {
+	if table.comparedColumns != nil {
+		return table.comparedColumns
+	}
 	if table.GetMappingFingerprint() != "" {
 		return table.copyColumns
 	}
 	return table.Source.Columns
+}
+
+// RestrictComparison returns a copy of the table, only for comparisons, that ignores the columns for which isCompared is false.
+func (table *Table) RestrictComparison(isCompared func(tenancy.Column) bool) *Table {
+	restricted := *table
+	restricted.comparedColumns = []tenancy.Column{}
+	for _, column := range table.ListComparedColumns() {
+		if isCompared(column) {
+			restricted.comparedColumns = append(restricted.comparedColumns, column)
+		}
+	}
+	return &restricted
 }
 
 // GetMappingFingerprint identifies how the table's columns are shifted. It is empty if none is.

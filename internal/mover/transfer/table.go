@@ -40,6 +40,8 @@ type Table struct {
 	copyColumns []tenancy.Column
 	copyOptions string
 	references  []*reference
+	// comparedColumns is nil except in a result of RestrictComparison.
+	comparedColumns []tenancy.Column
 	// assigningReferences are those of the source to assigned tables.
 	assigningReferences []*tenancy.Reference
 
