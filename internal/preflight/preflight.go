@@ -83,8 +83,7 @@ func Run(ctx context.Context, request Request) (*cellshiftv1.Plan, error) {
 		if request.Thorough {
 			rowChecks = append(rowChecks, (*run).checkIndexes)
 		}
-		rowProblems, rowErr = current.runStages(rowContext, []check{(*run).checkRemap, (*run).loadTargetCatalog, (*run).checkSharedRows}, rowChecks, []check{(*run).checkSample})
-		rowErr = cmp.Or(rowErr, current.releaseSharedRows(ctx, rowProblems))
+		rowProblems, rowErr = current.runRowStages(rowContext, []check{(*run).checkRemap, (*run).loadTargetCatalog, (*run).checkSharedRows}, rowChecks, []check{(*run).checkSample})
 	}
 	if err = cmp.Or(fenceCheck.Wait(), err); err == nil && len(fenceProblems) > 0 {
 		return &cellshiftv1.Plan{Problems: append(problems, fenceProblems...)}, nil

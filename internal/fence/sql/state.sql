@@ -120,6 +120,9 @@ BEGIN
         END IF;
         EXECUTE (SELECT format(CASE WHEN key_type LIKE '%citext' THEN 'SELECT lower($1)' ELSE 'SELECT $1::%s::text' END, key_type)
                  FROM cellshift.installation) INTO tenant_key USING tenant_key;
+        IF raises_refusal THEN
+            PERFORM set_config('cellshift.checked_tenant', tenant_key, true);
+        END IF;
         current_state := coalesce(cellshift.get_state(tenant_key), 'active');
     END IF;
     IF current_state IN ('active', 'exporting') THEN
@@ -142,12 +145,12 @@ BEGIN
     END IF;
     SELECT o.state, o.timeline INTO visible_state, confirmed_timeline FROM cellshift.ownership AS o
     WHERE o.tenant OPERATOR(pg_catalog.=) $1 COLLATE pg_catalog."C" AND o.xmax OPERATOR(pg_catalog.=) '0'::pg_catalog.xid;
-    IF visible_state OPERATOR(pg_catalog.=) 'active' THEN
+    IF visible_state OPERATOR(pg_catalog.=) 'active' AND NOT cellshift.has_assignments() THEN
         RETURN;
     END IF;
     -- The shared rows that this transaction creates are the tenant's; see assign_new_row.
     FOUND := pg_catalog.set_config('cellshift.checked_tenant', $1, true) IS NULL;
-    IF visible_state OPERATOR(pg_catalog.=) 'exporting' AND confirmed_timeline OPERATOR(pg_catalog.=) cellshift.get_timeline() THEN
+    IF visible_state OPERATOR(pg_catalog.=) 'active' OR visible_state OPERATOR(pg_catalog.=) 'exporting' AND confirmed_timeline OPERATOR(pg_catalog.=) cellshift.get_timeline() THEN
         RETURN;
     END IF;
     FOUND := cellshift.resolve_ownership($1, true);

@@ -138,11 +138,13 @@ DECLARE
 BEGIN
     PERFORM cellshift.take_generation(status, new_generation, status.state IN ('active', 'exporting') AND status.epoch = route_epoch);
     IF status.state = 'active' THEN
-        -- Nothing was logged since an earlier export ended, so its ledger cannot continue.
+        -- Nothing was logged since an earlier export ended, so its ledger and its scan cannot continue.
         DELETE FROM cellshift.source_ledger WHERE tenant = tenant_key;
+        DELETE FROM cellshift.assignment_scan WHERE tenant = tenant_key;
         UPDATE cellshift.ownership SET state = 'exporting', timeline = cellshift.get_timeline() WHERE tenant = tenant_key;
         PERFORM cellshift.add_to_filter(ARRAY[tenant_key]);
         PERFORM cellshift.count_move(tenant_key);
+        PERFORM cellshift.count_assignments();
     END IF;
 END $$;
 
