@@ -147,6 +147,8 @@ func TestAbortReturnsATenantWhoseTargetHasLostTheFinalRound(t *testing.T) {
 	requireFailure(t, c, "has committed", "move", "abort", "1")
 	// A promoted asynchronous standby that was not streaming holds this state.
 	pgtest.Exec(t, c.GetAdminDSN(2), `UPDATE cellshift.lease SET drained_attempt = NULL WHERE tenant = '1'`)
+	// It can also have a part of an earlier round.
+	pgtest.Exec(t, c.GetAdminDSN(2), `SET cellshift.mover = on; SET session_replication_role = replica; DELETE FROM organizations`)
 	c.GetNode("controller-1").Arguments = nil
 	c.Restart("controller-1")
 	c.WaitForMove("1", func(move *cellshiftv1.Move) bool {
@@ -158,6 +160,7 @@ func TestAbortReturnsATenantWhoseTargetHasLostTheFinalRound(t *testing.T) {
 	requireOnlyOwner(t, c, "1", 1)
 	require.EqualValues(t, 3, c.GetRoute("1").GetEpoch())
 	c.StartAll()
+	waitForValue(t, c, 2, `SELECT count(*)::text FROM public.notes`, "0") // They violate their foreign key.
 	c.MustRun("move", "start", "1", "--to", "cell-2", "--wait")
 	require.Equal(t, noteCount+1, pgtest.QueryValue[int](t, c.GetAppDSN(2), `SELECT count(*) FROM notes`))
 }

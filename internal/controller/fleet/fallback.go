@@ -65,6 +65,7 @@ func (f *Fleet) ReturnToSource(ctx context.Context, stalled authority.Tenant) er
 			tenant.DropJob("cell " + job.GetTarget() + " lost the final round in a failover, so the tenant was returned to cell " + job.GetSource())
 			tenant.Adopt(job.GetSource(), tenant.Epoch+1, int64(attempt))
 			tenant.RetainedCells = authority.SetMembership(tenant.RetainedCells, job.GetTarget(), true)
+			tenant.ReleaseCopy(job.GetTarget()) // The target can hold a part of a round.
 		}
 		return nil
 	})
