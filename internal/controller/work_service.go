@@ -82,7 +82,9 @@ func (s workService) describeJob(tenant authority.Tenant) *cellshiftv1.Job {
 		Paused: move.GetPaused() && record.GetKind() != authorityv1.JobKind_JOB_KIND_RELEASE,
 	}
 	if !authority.IsReplication(record) {
-		job.Action = &cellshiftv1.Job_Cleanup{Cleanup: &cellshiftv1.Cleanup{DeleteRows: tenant.IsDeletingRows(), EndExport: true}}
+		job.Action = &cellshiftv1.Job_Cleanup{Cleanup: &cellshiftv1.Cleanup{
+			DeleteRows: tenant.IsDeletingRows(), EndExport: true, RequiresOwner: record.GetKind() == authorityv1.JobKind_JOB_KIND_PURGE,
+		}}
 		return job
 	}
 	replication := &cellshiftv1.Replication{

@@ -17,7 +17,7 @@ import (
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
-// cleanUp is one try of an abort or a purge. Neither cell waits for the other.
+// cleanUp is one try of an abort or a purge. In an abort, neither cell waits for the other.
 func (job *job) cleanUp(ctx context.Context, current *assignment) error {
 	if current.GetPaused() {
 		return job.waitWhilePaused(ctx)
@@ -25,6 +25,10 @@ func (job *job) cleanUp(ctx context.Context, current *assignment) error {
 	var exportErr error
 	if current.GetCleanup().GetEndExport() {
 		exportErr = job.endExport(ctx, domain.DSN(current.GetSource().GetDsn()), false)
+	}
+	// An owner that was destroyed, or restored to a time before the flip, leaves the old copy as the only one.
+	if exportErr != nil && current.GetCleanup().GetRequiresOwner() {
+		return fmt.Errorf("the old copy is kept until cell %s confirms that it owns the tenant: %w", current.GetSource().GetName(), exportErr)
 	}
 	if err := errors.Join(exportErr, job.endImport(ctx, current)); err != nil || !current.GetCleanup().GetEndExport() {
 		return err

@@ -745,7 +745,9 @@ type Cleanup struct {
 	// False leaves the rows behind the fence.
 	DeleteRows bool `protobuf:"varint,1,opt,name=delete_rows,json=deleteRows,proto3" json:"delete_rows,omitempty"`
 	// Also returns the source from exporting to active.
-	EndExport     bool `protobuf:"varint,2,opt,name=end_export,json=endExport,proto3" json:"end_export,omitempty"`
+	EndExport bool `protobuf:"varint,2,opt,name=end_export,json=endExport,proto3" json:"end_export,omitempty"`
+	// Nothing is deleted until the source has confirmed that it owns the tenant.
+	RequiresOwner bool `protobuf:"varint,3,opt,name=requires_owner,json=requiresOwner,proto3" json:"requires_owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -790,6 +792,13 @@ func (x *Cleanup) GetDeleteRows() bool {
 func (x *Cleanup) GetEndExport() bool {
 	if x != nil {
 		return x.EndExport
+	}
+	return false
+}
+
+func (x *Cleanup) GetRequiresOwner() bool {
+	if x != nil {
+		return x.RequiresOwner
 	}
 	return false
 }
@@ -2545,12 +2554,13 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\vdifferences\x18\b \x03(\tR\vdifferences\x12\x14\n" +
 	"\x05error\x18\t \x01(\tR\x05error\x12'\n" +
 	"\x0fpreserved_count\x18\n" +
-	" \x01(\x03R\x0epreservedCount\"I\n" +
+	" \x01(\x03R\x0epreservedCount\"p\n" +
 	"\aCleanup\x12\x1f\n" +
 	"\vdelete_rows\x18\x01 \x01(\bR\n" +
 	"deleteRows\x12\x1d\n" +
 	"\n" +
-	"end_export\x18\x02 \x01(\bR\tendExport\"L\n" +
+	"end_export\x18\x02 \x01(\bR\tendExport\x12%\n" +
+	"\x0erequires_owner\x18\x03 \x01(\bR\rrequiresOwner\"L\n" +
 	"\bPlanning\x12@\n" +
 	"\fon_collision\x18\x01 \x01(\x0e2\x1d.cellshift.v1.CollisionPolicyR\vonCollision\"\xb7\x01\n" +
 	"\rTableProgress\x12\x14\n" +
