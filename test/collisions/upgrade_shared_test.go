@@ -62,5 +62,11 @@ func TestUpgradeDuringReverseReplicationOfSharedRows(t *testing.T) {
 		require.Contains(t, result.Stderr+c.MustRun("move", "status", "1"), "users_pkey")
 		require.Equal(t, "Abc", pgtest.QueryValue[string](t, c.GetTenantDSN(1, "1"), tenantPasswordsSQL))
 		require.Equal(t, "abc", pgtest.QueryValue[string](t, c.GetAppDSN(1), tenantPasswordsSQL))
+
+		// The operator decides that the owner's version is right.
+		pgtest.Exec(t, c.GetAppDSN(1), `UPDATE users SET password = 'A' WHERE id = 1`)
+		c.MustRun("move", "revert", "1")
+		require.Equal(t, "cell-1", c.GetRoute(movingTenant).GetCell())
+		require.Equal(t, "Abc", pgtest.QueryValue[string](t, c.GetTenantDSN(1, "1"), tenantPasswordsSQL))
 	})
 }

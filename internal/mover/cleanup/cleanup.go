@@ -61,6 +61,9 @@ func (purge Purge) deleteRecords(ctx context.Context, table string) error {
 // DeleteRows deletes the tenant's rows, and the shared rows that only its import needed.
 func (purge Purge) DeleteRows(ctx context.Context) error {
 	if err := transfer.UseLease(ctx, purge.Pool, purge.Lease, func(conn *pgx.Conn) error {
+		if err := transfer.ConvertAssignments(ctx, conn, purge.Schema, purge.Lease.Tenant); err != nil {
+			return err
+		}
 		return transfer.DeleteInvalidParentKeys(ctx, conn, purge.Schema, purge.Lease.Tenant)
 	}); err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
@@ -55,6 +56,30 @@ func (applier *Applier) RefreshAllSharedRows(ctx context.Context) error {
 		if err := applier.RefreshSharedRows(ctx, table, nil); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// ConvertAssignments records, as copies of this import, the rows that it has assigned in tables which the tenancy file
+// has since declared immutable or synchronized. The rows of a former owner are no copies, and stay.
+func ConvertAssignments(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, tenant domain.TenantKey) error {
+	var script strings.Builder
+	for _, table := range schema.Tables {
+		if table.Kind != tenancy.KindShared {
+			continue
+		}
+		side := Side{Table: table, Tenant: tenant}
+		fmt.Fprintf(&script, `WITH former AS (DELETE FROM cellshift.row_assignment WHERE tenant = %[1]s AND relation = %[2]s
+				AND NOT EXISTS (SELECT FROM cellshift.lease WHERE tenant = %[1]s AND has_retained_rows) RETURNING key, is_adopted)
+			INSERT INTO cellshift.imported_shared_row SELECT %[1]s, %[3]s, %[4]s FROM former JOIN %[5]s %[6]s ON %[7]s WHERE NOT former.is_adopted ON CONFLICT DO NOTHING;`,
+			pg.QuoteLiteral(tenant), table.GetAssignmentRelation(), pg.QuoteLiteral(table.Name.String()), side.GetKeySQL(table.Key),
+			table.GetRelation(), Alias, table.GetAssignmentKeyMatch(Alias, "former.key"))
+	}
+	if script.Len() == 0 {
+		return nil
+	}
+	if _, err := conn.Exec(ctx, script.String()); err != nil {
+		return fmt.Errorf("convert the assignments of immutable and synchronized tables: %w", err)
 	}
 	return nil
 }
