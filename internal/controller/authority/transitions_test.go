@@ -121,7 +121,7 @@ func TestRandomTransitionsKeepTheInvariants(t *testing.T) {
 		tenant := authority.Tenant{Key: "1"}.Clone()
 		tenant.Claim("a")
 		leases, decisions := []*cellshiftv1.JobLease{{}}, map[int64]bool{}
-		for range 300 {
+		for range 600 {
 			next := tenant.Clone()
 			lease := leases[max(0, len(leases)-1-rapid.IntRange(0, 4).Draw(t, "lease age")/3)]
 			attempt := next.Attempt - int64(rapid.IntRange(0, 4).Draw(t, "attempt age")/3)
