@@ -1,10 +1,39 @@
 /* The controllers' recovery (internal/controller/fleet). It needs no leader, and races with the movers. */
 
-/* Applies a decision to the cells. source and old_epoch are those of the attempt. */
-inline apply_decision(is_committed, source, old_epoch, attempt_number) {
+/* The source and the epoch of the open attempt. */
+#define ATTEMPT_SOURCE (decision == COMMITTED -> OTHER(owner) : owner)
+#define ATTEMPT_EPOCH (epoch - (decision == COMMITTED) - 2 * (decision == ROLLED_BACK))
+
+inline apply_decision(applied_decision, source, old_epoch, attempt_number) {
+    ok = true;
+    is_void = false;
     if
-    :: is_committed -> activate(OTHER(source), old_epoch, attempt_number, true)
-    :: else -> unseal(source, old_epoch, attempt_number); ok = true
+    :: applied_decision == COMMITTED -> activate(OTHER(source), old_epoch, attempt_number, true, false)
+    :: applied_decision == ROLLED_BACK -> reinstate(source, old_epoch, attempt_number)
+    :: else -> unseal(source, old_epoch, attempt_number)
+    fi
+}
+
+inline record_outcome(applied_decision, attempt_number, is_applied, needs_rollback) {
+    if
+    :: is_applied -> complete_attempt(attempt_number, (applied_decision == ROLLED_BACK))
+    :: needs_rollback -> roll_back(attempt_number)
+    :: else
+    fi
+}
+
+hidden mtype immediate_decision;
+hidden byte immediate_source;
+hidden byte immediate_epoch;
+
+inline recover_attempt_without_delay() {
+    if
+    :: decision != COMPLETED ->
+        decide(attempt, false);
+        immediate_decision = decision; immediate_source = ATTEMPT_SOURCE; immediate_epoch = ATTEMPT_EPOCH;
+        apply_decision(immediate_decision, immediate_source, immediate_epoch, attempt);
+        record_outcome(immediate_decision, attempt, ok, is_void)
+    :: else
     fi
 }
 
@@ -13,56 +42,87 @@ proctype recover_attempts() provided (!halted) {
     byte seen_attempt;
     byte old_epoch;
     bit source;
-    bool is_committed;
+    mtype seen_decision;
     bool succeeded;
+    bool needs_rollback;
 
     do
     :: d_step {
-            decision != COMPLETED ->
+            seen_attempt == 0 && decision != COMPLETED ->
             decide(attempt, false);
-            seen_attempt = attempt;
-            is_committed = (decision == COMMITTED);
-            old_epoch = epoch - is_committed;
-            source = (is_committed -> OTHER(owner) : owner)
+            seen_attempt = attempt; seen_decision = decision; old_epoch = ATTEMPT_EPOCH; source = ATTEMPT_SOURCE
         }
-        d_step { apply_decision(is_committed, source, old_epoch, seen_attempt); succeeded = ok; old_epoch = 0; source = 0; is_committed = 0 }
-        d_step {
-            if
-            :: succeeded -> complete_attempt(seen_attempt)
-            :: else
-            fi;
-            seen_attempt = 0; succeeded = false
+    :: d_step {
+            old_epoch != 0 ->
+            apply_decision(seen_decision, source, old_epoch, seen_attempt);
+            succeeded = ok; needs_rollback = is_void; old_epoch = 0; source = 0
         }
+    :: d_step {
+            seen_attempt != 0 && old_epoch == 0 ->
+            record_outcome(seen_decision, seen_attempt, succeeded, needs_rollback);
+            seen_attempt = 0; seen_decision = 0; succeeded = false; needs_rollback = false
+        }
+    :: d_step { old_epoch != 0 && decision == ROLLED_BACK -> recover_attempt_without_delay() }  /* another controller overtakes this one */
     od
 }
 
-mtype = { CONFIRM, FORCE_SEAL, UNSEAL, ACTIVATE };
+/*
+ * A mover or a controller that gets no decision. Its knowledge can be arbitrarily stale,
+ * so it tries any attempt that the target has drained, at any time.
+ */
+proctype break_ties() provided (!halted) {
+    byte seen_attempt;
+    byte old_epoch;
+    bit source;
+
+    do
+    :: d_step {
+            seen_attempt == 0 && MAX(primary[0].drained_attempt, primary[1].drained_attempt) > 0 &&
+                MAX(primary[0].drained_attempt, primary[1].drained_attempt) <= MAX_VOIDED_ATTEMPT ->
+            source = (primary[0].drained_attempt > 0);
+            void_attempt(OTHER(source), primary[OTHER(source)].epoch, primary[OTHER(source)].drained_attempt);
+            if
+            :: ok -> seen_attempt = primary[OTHER(source)].drained_attempt; old_epoch = primary[OTHER(source)].epoch
+            :: else -> source = 0
+            fi
+        }
+    :: d_step {
+            REMOVED == VOID_BEFORE_UNSEAL && decision == UNDECIDED ->
+            seen_attempt = attempt; old_epoch = epoch; source = owner
+        }
+    :: d_step { seen_attempt != 0 -> unseal(source, old_epoch, seen_attempt); seen_attempt = 0; old_epoch = 0; source = 0 }
+    od
+}
+
+mtype = { CONFIRM, FORCE_SEAL, UNSEAL, ACTIVATE, REINSTATE };
 
 /* getCorrection: compares a fence row with the authority's record, as both were at one instant. */
 inline choose_correction(cell, correction) {
     if
-    :: cell != owner && IS_OWNING(cell) && primary[cell].epoch < epoch -> correction = FORCE_SEAL
+    :: cell != owner && IS_OWNING(cell) && primary[cell].epoch < epoch && GUARD(SEAL_AFTER_COMPLETION, decision == COMPLETED) -> correction = FORCE_SEAL
     :: cell == owner && primary[cell].epoch == epoch && !IS_CONFIRMED(cell) ->
         correction = CONFIRM;
         /* The deposed primary may hold the seal of an undecided attempt. */
         decision = (decision == UNDECIDED && REMOVED != ABORT_BEFORE_CONFIRM -> ABORTED : decision)
     :: cell == owner && decision == COMPLETED && primary[cell].epoch == epoch && primary[cell].state == SEALED -> correction = UNSEAL
     :: cell == owner && decision == COMPLETED && primary[cell].epoch == epoch - 1 && primary[cell].state == IMPORTING -> correction = ACTIVATE
+    :: cell == owner && decision == COMPLETED && primary[cell].epoch == epoch - 2 && rolled_back_attempt != 0 -> correction = REINSTATE
     :: else -> correction = 0
     fi
 }
 
-inline apply_correction(cell, correction, route_epoch, attempt_number) {
+inline apply_correction(cell, correction, owner_route_epoch, attempt_number) {
     if
-    :: correction == FORCE_SEAL -> force_seal(cell, route_epoch)
-    :: correction == CONFIRM -> confirm_timeline(cell, route_epoch)
-    :: correction == UNSEAL -> unseal(cell, route_epoch, attempt_number)
-    :: correction == ACTIVATE -> activate(cell, route_epoch - 1, attempt_number, true)
+    :: correction == FORCE_SEAL -> force_seal(cell, owner_route_epoch)
+    :: correction == CONFIRM -> confirm_timeline(cell, owner_route_epoch)
+    :: correction == UNSEAL -> unseal(cell, owner_route_epoch, attempt_number)
+    :: correction == ACTIVATE -> activate(cell, owner_route_epoch - 1, attempt_number, true, true)
+    :: correction == REINSTATE -> reinstate(cell, owner_route_epoch - 2, attempt_number)
     :: else
     fi
 }
 
-#define GET_CORRECTED_ATTEMPT(cell, correction) (correction == UNSEAL -> primary[cell].sealed_attempt : committed_attempt)
+#define GET_CORRECTED_ATTEMPT(cell, correction) (correction == UNSEAL -> primary[cell].sealed_attempt : MAX(committed_attempt, rolled_back_attempt))
 
 hidden mtype immediate_step;
 hidden byte immediate_attempt;
@@ -106,16 +166,10 @@ proctype reconcile_cell(bit own_cell) provided (!halted) {
 
 /* Both kinds of recovery, with no other action in between. */
 inline recover_without_delay() {
-    if
-    :: decision != COMPLETED ->
-        decide(attempt, false);
-        if
-        :: decision == COMMITTED -> apply_decision(true, OTHER(owner), epoch - 1, attempt)
-        :: else -> apply_decision(false, owner, epoch, attempt)
-        fi;
-        decision = (ok -> COMPLETED : decision)
-    :: else
-    fi;
+    /* The second pass applies a rollback. */
+    for (loop_index : 1 .. 2) {
+        recover_attempt_without_delay()
+    }
     /* An unsealed row can need a confirmation as well. */
     for (loop_index : 1 .. 2) {
         correct_without_delay(0);

@@ -17,6 +17,9 @@
 #ifndef MAX_FAILOVERS
 #define MAX_FAILOVERS 0
 #endif
+#ifndef MAX_VOIDED_ATTEMPT
+#define MAX_VOIDED_ATTEMPT 0    /* later attempts get a decision in time */
+#endif
 
 /*
  * The guards. With -DREMOVED=NAME, the condition of GUARD(NAME, condition) is not checked.
@@ -43,6 +46,13 @@
 #define DRAIN_SESSION 18            /* the drain is recorded on the timeline that applied it */
 #define TARGET_STANDBY 19           /* the target's standby replays the drain before the seal */
 #define SOURCE_STANDBY 20           /* a standby of the source that can be promoted has replayed begin_export */
+#define VOID_BEFORE_UNSEAL 21       /* without a decision, the source is unsealed only after a void has succeeded */
+#define ACTIVATE_VOIDED 22          /* a voided attempt cannot be activated */
+#define ACTIVATE_TIMELINE 23        /* an open attempt is activated only on the timeline of its drain record */
+#define VOID_TIMELINE 24            /* an attempt is voided only on the timeline of its drain record */
+#define FIRST_DRAIN_TIMELINE 25     /* a repeated drain of an attempt keeps the timeline of the first */
+#define SEAL_AFTER_COMPLETION 26    /* reconciliation does not seal the source of an open attempt */
+#define ROLL_BACK_OPEN_ATTEMPT 27   /* the authority does not roll back a completed attempt */
 #ifndef REMOVED
 #define REMOVED NO_GUARD
 #endif
@@ -50,18 +60,20 @@
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 
 hidden byte ok;     /* the result of a compare-and-swap, within one d_step */
+hidden byte is_void; /* the activation has failed, and can never succeed */
 hidden byte loop_index;
 bool halted;        /* set by check_invariants, to end an execution */
 
 #include "fence.pml"
 
 /* The authority's record of the tenant (internal/controller/authority). Each d_step on it is one compare-and-swap. */
-mtype = { COMPLETED, UNDECIDED, COMMITTED, ABORTED, REPLICATE, CLEAN_UP };
+mtype = { COMPLETED, UNDECIDED, COMMITTED, ABORTED, ROLLED_BACK };
 byte owner = 0;
 byte epoch = 1;
 byte generation;
 byte attempt;
 byte committed_attempt;
+byte rolled_back_attempt;       /* its rollback established the current epoch */
 mtype decision = COMPLETED;     /* of the latest attempt */
 
 /* Per generation: no write was made without a log record since the mover waited for writers. */
@@ -69,20 +81,30 @@ bool log_is_complete[MAX_GENERATIONS + 1];
 /* Per generation: the mover has read rows from the source, and no write has followed. */
 bool snapshot_is_current[MAX_GENERATIONS + 1];
 
-/* The only commit point. */
+/* The only grant of ownership. It takes effect at the activation. */
 inline decide(attempt_number, is_commit) {
     if
     :: attempt == attempt_number && (decision == UNDECIDED || REMOVED == FIRST_DECISION && decision != COMPLETED) ->
         if
-        :: is_commit -> decision = COMMITTED; committed_attempt = attempt; owner = OTHER(owner); epoch++
+        :: is_commit -> decision = COMMITTED; committed_attempt = attempt; rolled_back_attempt = 0; owner = OTHER(owner); epoch++
         :: else -> decision = ABORTED
         fi
     :: else
     fi
 }
 
-inline complete_attempt(attempt_number) {
-    decision = (attempt == attempt_number && decision != UNDECIDED -> COMPLETED : decision)
+/* Routes the tenant back to the source of a committed attempt that can never be activated. */
+inline roll_back(attempt_number) {
+    if
+    :: committed_attempt == attempt_number && attempt == attempt_number && GUARD(ROLL_BACK_OPEN_ATTEMPT, decision == COMMITTED) ->
+        decision = ROLLED_BACK; committed_attempt = 0; rolled_back_attempt = attempt; owner = OTHER(owner); epoch++
+    :: else
+    fi
+}
+
+/* Only the caller that has applied a rollback completes it. */
+inline complete_attempt(attempt_number, is_rollback) {
+    decision = (attempt == attempt_number && decision != UNDECIDED && (decision == ROLLED_BACK) == is_rollback -> COMPLETED : decision)
 }
 
 #include "mover.pml"
@@ -156,12 +178,14 @@ proctype check_invariants() {
         assert(!IS_SERVING(1) || primary[1].complete);
         /* Without a failover, a completed attempt leaves the route's cell serving. */
         assert(decision != COMPLETED || timeline[0] + timeline[1] > 0 || IS_SERVING(owner));
+        /* Without a failover, a tenant that no cell serves can be unsealed without the authority. */
+        assert(timeline[0] + timeline[1] > 0 || IS_SERVING(0) || IS_SERVING(1) || MAY_BREAK_TIE(0) || MAY_BREAK_TIE(1));
         /* If every mover stops now, one pass of a controller makes the route's cell serve, and no other. */
         recover_without_delay();
         assert(decision == COMPLETED && IS_SERVING(owner) && primary[owner].complete && !IS_OWNING(OTHER(owner)));
 #ifdef FINAL_EPOCH
-        /* Expected to fail: shows that the bounds allow FINAL_EPOCH - 1 cutovers. */
-        assert(epoch < FINAL_EPOCH);
+        /* Expected to fail: shows that the bounds allow a cutover that establishes FINAL_EPOCH. */
+        assert(epoch < FINAL_EPOCH || committed_attempt == 0);
 #endif
         halted = true
     }
@@ -177,7 +201,7 @@ init {
         run check_invariants();
         run write_to(0); run write_to(1);
         run run_server(0); run run_server(1);
-        run recover_attempts();
+        run recover_attempts(); run break_ties();
         if
         :: MAX_FAILOVERS > 0 -> run reconcile_cell(0); run reconcile_cell(1)
         :: else

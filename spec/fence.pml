@@ -14,6 +14,8 @@ typedef FenceRow {
     byte aborted_attempt;   /* source: the highest attempt that can no longer seal */
     byte sealed_attempt;    /* source: the attempt that produced SEALED, or 0 */
     byte drained_attempt;   /* target: the highest attempt whose final round is durable */
+    byte drained_timeline;
+    byte voided_attempt;    /* target: the highest attempt that can no longer be activated */
     byte activated_attempt;
     byte confirmed_timeline;
     bool complete           /* the cell's copy holds every acknowledged write */
@@ -40,6 +42,15 @@ bool writer_is_open[2];
 #define MAY_SEAL(cell, route_epoch, held_generation, attempt_number) \
     (primary[cell].state == EXPORTING && primary[cell].epoch == route_epoch && primary[cell].generation == held_generation \
     && GUARD(ABORTED_ATTEMPT, attempt_number > primary[cell].aborted_attempt) && IS_CONFIRMED(cell))
+#define HAS_DRAINED(cell, route_epoch, attempt_number) \
+    (primary[cell].state == IMPORTING && primary[cell].epoch == route_epoch && primary[cell].drained_attempt == attempt_number)
+#define IS_ON_DRAIN_TIMELINE(cell) (primary[cell].drained_timeline == timeline[cell])
+#define MAY_VOID(cell, route_epoch, attempt_number) \
+    (attempt_number != 0 && HAS_DRAINED(cell, route_epoch, attempt_number) && GUARD(VOID_TIMELINE, IS_ON_DRAIN_TIMELINE(cell)))
+#define MAY_BREAK_TIE(source) (primary[source].state == SEALED && MAY_VOID(OTHER(source), primary[source].epoch, primary[source].sealed_attempt))
+/* The attempt is voided, or a failover may have lost its void. */
+#define IS_VOID(cell, attempt_number) \
+    !(GUARD(ACTIVATE_VOIDED, attempt_number > primary[cell].voided_attempt) && GUARD(ACTIVATE_TIMELINE, IS_ON_DRAIN_TIMELINE(cell)))
 
 inline copy_row(to, from) {
     to.state = from.state;
@@ -48,6 +59,8 @@ inline copy_row(to, from) {
     to.aborted_attempt = from.aborted_attempt;
     to.sealed_attempt = from.sealed_attempt;
     to.drained_attempt = from.drained_attempt;
+    to.drained_timeline = from.drained_timeline;
+    to.voided_attempt = from.voided_attempt;
     to.activated_attempt = from.activated_attempt;
     to.confirmed_timeline = from.confirmed_timeline;
     to.complete = from.complete
@@ -64,6 +77,11 @@ inline replay_log(cell) {
 inline end_freeze(cell) {
     freeze_holder[cell] = 0;
     freeze_attempt[cell] = 0
+}
+
+inline clear_drain(cell) {
+    primary[cell].drained_attempt = 0;
+    primary[cell].drained_timeline = 0
 }
 
 inline begin_export(cell, route_epoch, new_generation) {
@@ -103,7 +121,7 @@ inline begin_import(cell, route_epoch, new_generation) {
         primary[cell].state = IMPORTING;
         primary[cell].epoch = route_epoch;
         primary[cell].sealed_attempt = 0;
-        primary[cell].drained_attempt = 0
+        clear_drain(cell)
     :: else
     fi
 }
@@ -113,7 +131,7 @@ inline end_import(cell, route_epoch, new_generation, rows_retained) {
     if
     :: ok && primary[cell].state == IMPORTING ->
         primary[cell].state = (rows_retained -> SEALED : FOREIGN);
-        primary[cell].drained_attempt = 0
+        clear_drain(cell)
     :: else
     fi
 }
@@ -143,15 +161,42 @@ inline unseal(cell, route_epoch, attempt_number) {
     fi
 }
 
-inline activate(cell, old_epoch, attempt_number, is_exporting) {
+inline mark_drained(cell, attempt_number) {
+    ok = attempt_number > primary[cell].voided_attempt;
     if
-    :: primary[cell].state == IMPORTING &&
+    :: ok && GUARD(FIRST_DRAIN_TIMELINE, attempt_number > primary[cell].drained_attempt) ->
+        primary[cell].drained_attempt = MAX(primary[cell].drained_attempt, attempt_number);
+        primary[cell].drained_timeline = timeline[cell]
+    :: else
+    fi
+}
+
+inline void_attempt(cell, route_epoch, attempt_number) {
+    ok = MAY_VOID(cell, route_epoch, attempt_number);
+    primary[cell].voided_attempt = (ok -> MAX(primary[cell].voided_attempt, attempt_number) : primary[cell].voided_attempt)
+}
+
+/* Unseals the source of a rolled back attempt, and gives it the epoch of the new route. */
+inline reinstate(cell, old_epoch, attempt_number) {
+    if
+    :: primary[cell].epoch == old_epoch ->
+        unseal(cell, old_epoch, attempt_number);
+        primary[cell].epoch = old_epoch + 2
+    :: else
+    fi
+}
+
+/* is_forced repeats an activation that has succeeded before. */
+inline activate(cell, old_epoch, attempt_number, is_exporting, is_forced) {
+    is_void = !is_forced && HAS_DRAINED(cell, old_epoch, attempt_number) && IS_VOID(cell, attempt_number);
+    if
+    :: primary[cell].state == IMPORTING && !is_void &&
         GUARD(ACTIVATE_ATTEMPT, primary[cell].epoch == old_epoch && primary[cell].drained_attempt == attempt_number) ->
         primary[cell].state = (is_exporting -> EXPORTING : ACTIVE);
         primary[cell].epoch = old_epoch + 1;
         primary[cell].confirmed_timeline = timeline[cell];
         primary[cell].activated_attempt = attempt_number;
-        primary[cell].drained_attempt = 0
+        clear_drain(cell)
     :: else
     fi;
     ok = primary[cell].epoch > old_epoch && primary[cell].activated_attempt >= attempt_number

@@ -63,7 +63,8 @@ start:
             target_timeline = 0;
             if
             :: succeeded ->
-                primary[OTHER(source)].drained_attempt = MAX(primary[OTHER(source)].drained_attempt, own_attempt);
+                mark_drained(OTHER(source), own_attempt);
+                succeeded = ok;
                 if
                 :: REMOVED != TARGET_STANDBY -> replay_log(OTHER(source))
                 :: else
@@ -84,27 +85,31 @@ start:
             fi
         }
         /* 5 Commit. A mover that gives up on a seal which is still in flight behaves like recover_attempts. */
-        d_step {
-            if
-            :: generation == lease -> decide(own_attempt, GUARD(COMMIT_AFTER_SEAL, succeeded))
-            :: else
-            fi;
-            succeeded = (committed_attempt == own_attempt)
-        }
+        if
+        :: /* The request is lost. */
+            atomic { own_attempt <= MAX_VOIDED_ATTEMPT -> succeeded = false; own_attempt = 0; log_is_complete[lease] = false; goto start }
+        :: d_step {
+                if
+                :: generation == lease -> decide(own_attempt, GUARD(COMMIT_AFTER_SEAL, succeeded))
+                :: else
+                fi;
+                succeeded = (committed_attempt == own_attempt)
+            }
+        fi;
         /* 6 Activate, or unseal. */
         if
-        :: /* The authority's answer is lost. */
+        :: /* The authority's answer is lost. The mover then behaves like break_ties. */
             atomic { succeeded = false; own_attempt = 0; log_is_complete[lease] = false; goto start }
         :: succeeded ->
             if
-            :: d_step { activate(OTHER(source), route_epoch, own_attempt, true); succeeded = ok }
-            :: d_step { activate(OTHER(source), route_epoch, own_attempt, false); succeeded = ok }
+            :: d_step { activate(OTHER(source), route_epoch, own_attempt, true, false); succeeded = ok }
+            :: d_step { activate(OTHER(source), route_epoch, own_attempt, false, false); succeeded = ok }
             fi;
-            d_step { succeeded -> complete_attempt(own_attempt) }
+            d_step { succeeded -> complete_attempt(own_attempt, false) }
             break
         :: !succeeded ->
             d_step { unseal(source, route_epoch, own_attempt) }
-            d_step { complete_attempt(own_attempt); own_attempt = 0; succeeded = true }
+            d_step { complete_attempt(own_attempt, false); own_attempt = 0; succeeded = true }
         fi
     od
 }
