@@ -111,15 +111,15 @@ func MarkDrainedWith(ctx context.Context, conn *pgx.Conn, lease Lease, attempt d
 
 // Activate makes the target the owner at oldEpoch+1, after the authority has committed attempt.
 // The state is StateExporting if exporting, and otherwise StateActive. It succeeds if that was
-// done before, and returns ErrNotDrained if MarkDrained is not recorded for attempt.
+// done before, and returns ErrNotDrained if MarkDrained is not recorded for attempt, or ErrVoid.
 func Activate(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey, oldEpoch domain.Epoch, attempt domain.Attempt, exporting bool) error {
 	return wrapError("activation", tenant, executeSQL(ctx, conn,
-		formatCall("activate", tenant, formatInteger(oldEpoch), formatInteger(attempt), formatBoolean(exporting))))
+		formatCall("activate", tenant, formatInteger(oldEpoch), formatInteger(attempt), formatBoolean(exporting), formatBoolean(false))))
 }
 
-// Unseal undoes attempt on the source, after the authority has aborted it: the attempt can no
-// longer freeze or seal, a session that holds its freeze is terminated, and its seal returns
-// to StateExporting. Later attempts and other epochs are not affected.
+// Unseal undoes attempt on the source, after the authority has aborted it or VoidAttempt has
+// succeeded: the attempt can no longer freeze or seal, a session that holds its freeze is terminated,
+// and its seal returns to StateExporting. Later attempts and other epochs are not affected.
 func Unseal(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey, epoch domain.Epoch, attempt domain.Attempt) error {
 	// A freeze that starts after the search for sessions must see the commit.
 	err := executeSQL(ctx, conn, formatCall("unseal", tenant, formatInteger(epoch), formatInteger(attempt)))

@@ -19,6 +19,8 @@ var (
 	ErrNotRegistered = errors.New("tenant is not registered on the cell")
 	// ErrNotDrained means that the cell has no record of the attempt's final round.
 	ErrNotDrained = errors.New("attempt is not drained")
+	// ErrVoid means that a drained attempt can never be activated: it was voided, or the cell has failed over since the drain.
+	ErrVoid = errors.New("attempt is void")
 	// ErrImportChanged means that imported rows need verification again; see ClearCascadedChanges.
 	ErrImportChanged = errors.New("imported rows have changed")
 	// ErrUnconfirmed means that the cell has failed over, and ConfirmTimeline has not run since.
@@ -45,6 +47,7 @@ var errorsByCode = map[string]error{
 	"CS003":        ErrNotDrained,
 	"CS004":        ErrImportChanged,
 	"CS005":        ErrUnconfirmed,
+	"CS007":        ErrVoid,
 	"CS040":        ErrUncheckedAssignment,
 }
 

@@ -56,7 +56,7 @@ func TestConcurrentActivationsSucceed(t *testing.T) {
 	f.beginImport(importLease)
 	require.NoError(t, fence.MarkDrained(f.ctx, f.admin, importLease, 1, 0))
 	first, second := f.connectAdmin(), f.connectAdmin()
-	f.execute(first, "BEGIN; SELECT cellshift.activate('3', 1, 1, false)")
+	f.execute(first, "BEGIN; SELECT cellshift.activate('3', 1, 1, false, false)")
 	result := f.startBlocked(second, func() error { return fence.Activate(f.ctx, second, "3", 1, 1, false) })
 	f.execute(first, "COMMIT")
 	require.NoError(t, <-result)

@@ -42,6 +42,7 @@ var (
 		"filter",
 		"guard",
 		"transitions",
+		"void",
 		"ledger",
 		"waits",
 		"assignments",

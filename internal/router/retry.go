@@ -274,8 +274,10 @@ func (s *session) selectNextCell(failed retry) time.Duration {
 	case failed.tenant != nil && elapsed > refreshDelay && refusal.State != fence.StateFrozen:
 		s.router.routes.Refresh(s.router.ctx, failed.tenant)
 	}
-	if failed.hasTenantLeft && refusal.Owner != failed.cell && s.router.routes.GetCell(refusal.Owner) != nil {
-		if s.wait.cell = refusal.Owner; !wasHinted {
+	// The routed cell is still importing if a committed attempt was voided, and its source then serves the tenant.
+	mayBeVoided := refusal.State == fence.StateImporting && s.isOwnRefusal(refusal) && !wasHinted && elapsed > refreshDelay
+	if (failed.hasTenantLeft || mayBeVoided) && refusal.Owner != failed.cell && s.router.routes.GetCell(refusal.Owner) != nil {
+		if s.wait.cell = refusal.Owner; !wasHinted && !mayBeVoided {
 			return 0
 		}
 	}

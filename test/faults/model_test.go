@@ -37,10 +37,10 @@ func (e *environment) recordRoute(route *cellshiftv1.Route) {
 	defer e.routeMutex.Unlock()
 	owner := getOwnerOfEpoch(route.GetEpoch())
 	assert.EqualValues(e.t, e.GetCellName(owner), route.GetCell(), "owner at epoch %d", route.GetEpoch())
-	if route.GetEpoch() > e.epoch {
-		assert.Equal(e.t, e.epoch+1, route.GetEpoch(), "the route skipped an epoch")
-		e.epoch = route.GetEpoch()
-		e.traffic.Log.RecordMove(e.dataset.MovingTenants[0], history.CellIndex(owner-1))
+	// One update can hold a commit and its rollback. waitForCutover accounts for every epoch.
+	for e.epoch < route.GetEpoch() {
+		e.epoch++
+		e.traffic.Log.RecordMove(e.dataset.MovingTenants[0], history.CellIndex(getOwnerOfEpoch(e.epoch)-1))
 	}
 }
 

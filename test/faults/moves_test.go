@@ -60,12 +60,15 @@ func (e *environment) callUntilAvailable(call func(context.Context) error) {
 	require.NoError(e.t, result)
 }
 
-// waitForCutover waits until the move has finished, and requires that it committed exactly one cutover.
+// waitForCutover waits until the move has finished, and requires that exactly one cutover took effect.
+// expectedEpoch does not include the two epochs of each commit that was rolled back.
 func (e *environment) waitForCutover(expectedEpoch int64) *cellshiftv1.Move {
 	move := e.WaitForPhase(e.tenant, cellshiftv1.Phase_PHASE_MOVED)
 	route := e.GetRoute(e.tenant)
-	require.Equal(e.t, expectedEpoch, route.GetEpoch())
+	rollbackCount := countRollbacks(move)
+	require.Equal(e.t, expectedEpoch+2*int64(rollbackCount), route.GetEpoch())
 	e.recordRoute(route)
+	e.traffic.Log.DiscardRollbacks(e.dataset.MovingTenants[0], rollbackCount)
 	return move
 }
 

@@ -65,7 +65,7 @@ func TestCopyThatIsRestoredFromAnOldDiskLosesNoWrite(t *testing.T) {
 		restore()
 		cutOver()
 		e.waitForCutover(epoch)
-		epoch++
+		epoch = e.GetRoute(e.tenant).GetEpoch() + 1
 	}
 	e.checkModel()
 }

@@ -36,9 +36,11 @@ func getOtherCell(name string) string {
 type environment struct {
 	*testcluster.Cluster
 	*recorder
-	t       *testing.T
-	owners  map[int][]string
-	outages []period
+	t      *testing.T
+	owners map[int][]string
+	// rollbackCounts has each tenant's commits that never took effect. Each uses two epochs.
+	rollbackCounts map[int]int
+	outages        []period
 	// onCollision and limits apply to every move that starts.
 	onCollision cellshiftv1.CollisionPolicy
 	limits      *cellshiftv1.Limits
@@ -51,7 +53,7 @@ func newEnvironment(t *testing.T, options ...testcluster.Option) *environment {
 }
 
 func newUnregisteredEnvironment(t *testing.T, options ...testcluster.Option) *environment {
-	e := &environment{Cluster: testcluster.Start(t, options...), recorder: &recorder{writeCounts: map[int]int{}}, t: t, owners: map[int][]string{}}
+	e := &environment{Cluster: testcluster.Start(t, options...), recorder: &recorder{writeCounts: map[int]int{}}, t: t, owners: map[int][]string{}, rollbackCounts: map[int]int{}}
 	for cellNumber := 1; cellNumber <= 2; cellNumber++ {
 		pgtest.Exec(t, e.GetAdminDSN(cellNumber), fmt.Sprintf("ALTER DATABASE app SET app.cell = '%s'", e.GetCellName(cellNumber)))
 	}
@@ -134,13 +136,18 @@ func (e *environment) requestForMoves(call func(context.Context, *cellshiftv1.Mo
 // waitForMoves waits until every moving tenant is in phase, and is writable on the expected owner.
 func (e *environment) waitForMoves(phase cellshiftv1.Phase) {
 	for _, tenantID := range movingTenantIDs {
-		e.WaitForPhase(getTenantKey(tenantID), phase)
+		move := e.WaitForPhase(getTenantKey(tenantID), phase)
 		if phase == cellshiftv1.Phase_PHASE_MOVED {
+			for _, attempt := range move.GetAttempts() {
+				if attempt.GetRolledBack() {
+					e.rollbackCounts[tenantID]++
+				}
+			}
 			e.owners[tenantID] = append(e.owners[tenantID], getOtherCell(e.getOwner(tenantID)))
 		}
 		route := e.GetRoute(getTenantKey(tenantID))
 		require.Equal(e.t, e.getOwner(tenantID), route.GetCell())
-		require.EqualValues(e.t, len(e.owners[tenantID]), route.GetEpoch())
+		require.EqualValues(e.t, len(e.owners[tenantID])+2*e.rollbackCounts[tenantID], route.GetEpoch())
 	}
 	e.waitForWrites(1, 2, 3, 4, 5)
 }

@@ -255,12 +255,14 @@ func (x *PhaseChange) GetTime() *timestamppb.Timestamp {
 
 // CutoverAttempt is the result of one completed attempt.
 type CutoverAttempt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attempt       int64                  `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Committed     bool                   `protobuf:"varint,2,opt,name=committed,proto3" json:"committed,omitempty"`
-	Timeline      *CutoverTimeline       `protobuf:"bytes,3,opt,name=timeline,proto3" json:"timeline,omitempty"`
-	Error         string                 `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
-	Time          *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Attempt   int64                  `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Committed bool                   `protobuf:"varint,2,opt,name=committed,proto3" json:"committed,omitempty"`
+	Timeline  *CutoverTimeline       `protobuf:"bytes,3,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Error     string                 `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	Time      *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
+	// The attempt was committed but never took effect, so the route changed twice.
+	RolledBack    bool `protobuf:"varint,10,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,6 +330,13 @@ func (x *CutoverAttempt) GetTime() *timestamppb.Timestamp {
 		return x.Time
 	}
 	return nil
+}
+
+func (x *CutoverAttempt) GetRolledBack() bool {
+	if x != nil {
+		return x.RolledBack
+	}
+	return false
 }
 
 // ReverseStatus describes the job that keeps the previous owner's copy current.
@@ -3851,13 +3860,16 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\bpriority\x18\x05 \x01(\x05R\bpriority\"h\n" +
 	"\vPhaseChange\x12)\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x13.cellshift.v1.PhaseR\x05phase\x12.\n" +
-	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\xc9\x01\n" +
+	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\xea\x01\n" +
 	"\x0eCutoverAttempt\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x03R\aattempt\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\bR\tcommitted\x129\n" +
 	"\btimeline\x18\x03 \x01(\v2\x1d.cellshift.v1.CutoverTimelineR\btimeline\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12.\n" +
-	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\xdb\x01\n" +
+	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1f\n" +
+	"\vrolled_back\x18\n" +
+	" \x01(\bR\n" +
+	"rolledBack\"\xdb\x01\n" +
 	"\rReverseStatus\x12\x18\n" +
 	"\arunning\x18\x01 \x01(\bR\arunning\x12)\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x13.cellshift.v1.PhaseR\x05phase\x122\n" +

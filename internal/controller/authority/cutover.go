@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -46,7 +47,7 @@ func (t Tenant) PrepareCutover(requestID string, request *cellshiftv1.PrepareCut
 }
 
 // DecideCutover records the first decision on attempt, and ignores any later one. A commit
-// here is the only event that changes a tenant's owner. The result is IsCommitted(attempt).
+// here is the only grant of ownership to another cell. The result is IsCommitted(attempt).
 func (t Tenant) DecideCutover(lease *cellshiftv1.JobLease, attempt int64, commit bool) error {
 	if attempt > 0 && (attempt == t.CommittedAttempt || attempt == t.AbortedAttempt) {
 		return nil
@@ -62,6 +63,7 @@ func (t Tenant) DecideCutover(lease *cellshiftv1.JobLease, attempt int64, commit
 		return nil
 	}
 	t.Cutover.Decision = authorityv1.Decision_DECISION_COMMIT
+	t.Cutover.WasTargetRetained = slices.Contains(t.RetainedCells, t.Job.GetTarget())
 	t.RetainedCells = append(SetMembership(t.RetainedCells, t.Cell, false), t.Cell)
 	t.setOwner(t.Job.GetTarget(), t.Epoch+1, attempt)
 	t.addCopyAudit(t.Job.GetSource())
@@ -78,6 +80,18 @@ func (t Tenant) AbortCutover(attempt int64) {
 	if cutover := t.Cutover; cutover != nil && cutover.GetAttempt() == attempt && cutover.GetDecision() == authorityv1.Decision_DECISION_UNSPECIFIED {
 		cutover.Decision, t.AbortedAttempt = authorityv1.Decision_DECISION_ABORT, attempt
 	}
+}
+
+// RollBackCutover routes the tenant back to the source, at a new epoch. The target must have shown that
+// it can never activate attempt. It does nothing unless attempt is committed and not completed.
+func (t Tenant) RollBackCutover(attempt int64) {
+	cutover := t.Cutover
+	if cutover.GetAttempt() != attempt || cutover.GetDecision() != authorityv1.Decision_DECISION_COMMIT {
+		return
+	}
+	t.setOwner(t.Job.GetSource(), t.Epoch+1, 0)
+	cutover.Decision, t.AbortedAttempt, t.RolledBackAttempt = authorityv1.Decision_DECISION_ROLLBACK, attempt, attempt
+	t.RetainedCells = SetMembership(t.RetainedCells, t.Job.GetTarget(), cutover.GetWasTargetRetained())
 }
 
 // Completion describes how an attempt ended.
@@ -99,7 +113,11 @@ func (t Tenant) CompleteCutover(attempt int64, completion Completion) {
 	result := &cellshiftv1.CutoverAttempt{Attempt: attempt, Committed: t.IsCommitted(attempt), Timeline: completion.Timeline, Time: timestamppb.Now()}
 	move.Attempts = appendBounded(move.Attempts, result)
 	if !result.GetCommitted() {
-		result.Error = completion.Cause
+		result.Error, result.RolledBack = completion.Cause, cutover.GetDecision() == authorityv1.Decision_DECISION_ROLLBACK
+		if result.GetRolledBack() {
+			result.Error = "the commit was rolled back, because the authority did not answer in time or the target failed over"
+			job.Epoch, job.Mover, job.Generation = t.Epoch, nil, 0
+		}
 		if move.GetPhase() == cellshiftv1.Phase_PHASE_ABORTING {
 			t.changeJobKind(authorityv1.JobKind_JOB_KIND_ABORT)
 		} else {
@@ -121,7 +139,10 @@ func (t Tenant) ReportCompletion(attempt int64, completion Completion) error {
 	if t.Cutover != nil && t.Cutover.GetAttempt() == attempt && t.Cutover.GetDecision() == authorityv1.Decision_DECISION_UNSPECIFIED {
 		return NewError(ErrInvalidArgument, "attempt %d of tenant %q is undecided: call DecideCutover first", attempt, t.Key)
 	}
-	t.CompleteCutover(attempt, completion)
+	// A mover does not apply a rollback.
+	if t.Cutover.GetDecision() != authorityv1.Decision_DECISION_ROLLBACK {
+		t.CompleteCutover(attempt, completion)
+	}
 	for _, result := range t.Move.GetAttempts() {
 		if result.GetAttempt() == attempt && result.Timeline == nil {
 			if result.Timeline = completion.Timeline; result.GetCommitted() {

@@ -145,7 +145,7 @@ func (t Tenant) RaiseCounters(generation, attempt int64) {
 }
 
 func (t Tenant) setOwner(cell string, epoch, attempt int64) {
-	t.Cell, t.Epoch, t.CommittedAttempt, t.AbortedAttempt = cell, epoch, attempt, 0
+	t.Cell, t.Epoch, t.CommittedAttempt, t.AbortedAttempt, t.RolledBackAttempt = cell, epoch, attempt, 0, 0
 	t.RetainedCells = SetMembership(t.RetainedCells, cell, false)
 	t.DuplicateCells = SetMembership(t.DuplicateCells, cell, false)
 	t.removeCopyAudit(cell)

@@ -127,7 +127,7 @@ func TestRandomTransitionsKeepTheInvariants(t *testing.T) {
 			attempt := next.Attempt - int64(rapid.IntRange(0, 4).Draw(t, "attempt age")/3)
 			isSet := rapid.Bool().Draw(t, "flag")
 			var err error
-			switch rapid.IntRange(0, 19).Draw(t, "transition") {
+			switch rapid.IntRange(0, 21).Draw(t, "transition") {
 			case 0:
 				err = next.StartMove("", rapid.SampledFrom([]string{"a", "b", "c"}).Draw(t, "target"), &cellshiftv1.MoveOptions{NoReverse: isSet})
 			case 1, 2:
@@ -168,6 +168,12 @@ func TestRandomTransitionsKeepTheInvariants(t *testing.T) {
 				if isSet && next.Cutover == nil {
 					next.DropJob("restore")
 				}
+			case 20:
+				if next.RollBackCutover(attempt); next.RolledBackAttempt == attempt {
+					decisions[attempt] = false
+				}
+			case 21:
+				next.CompleteCutover(attempt, authority.Completion{})
 			}
 			if err == nil {
 				checkInvariants(t, tenant, next)
@@ -186,7 +192,9 @@ func checkInvariants(t *rapid.T, before, after authority.Tenant) {
 		require.Equal(t, before.Epoch, after.Epoch)
 	} else {
 		require.Equal(t, before.Epoch+1, after.Epoch)
-		require.Equal(t, authorityv1.Decision_DECISION_UNSPECIFIED, before.Cutover.GetDecision())
+		isRollback := after.Cutover.GetDecision() == authorityv1.Decision_DECISION_ROLLBACK
+		expectedDecision := map[bool]authorityv1.Decision{true: authorityv1.Decision_DECISION_COMMIT}[isRollback]
+		require.Equal(t, expectedDecision, before.Cutover.GetDecision())
 		require.Equal(t, cellshiftv1.Phase_PHASE_CUTOVER, before.Move.GetPhase())
 	}
 	if before.Cutover != nil && after.Cutover != nil {
@@ -196,7 +204,8 @@ func checkInvariants(t *rapid.T, before, after authority.Tenant) {
 	if job := after.Job; job != nil && after.Cutover.GetDecision() != authorityv1.Decision_DECISION_COMMIT {
 		require.NotEqual(t, after.Cell, job.GetTarget(), "no job targets the owner")
 		require.Equal(t, after.Cell, job.GetSource())
-		require.Equal(t, after.Epoch, job.GetEpoch())
+		pendingEpochs := map[authorityv1.Decision]int64{authorityv1.Decision_DECISION_ROLLBACK: 2}[after.Cutover.GetDecision()]
+		require.Equal(t, after.Epoch, job.GetEpoch()+pendingEpochs)
 	}
 	if authority.IsActive(after.Move) && after.Move.GetPhase() != cellshiftv1.Phase_PHASE_QUEUED {
 		require.NotNil(t, after.Job, "an unfinished move has a job")

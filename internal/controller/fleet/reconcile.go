@@ -31,6 +31,7 @@ const (
 	correctionSeal            correction = "seal"
 	correctionUnseal          correction = "unseal"
 	correctionActivate        correction = "activate"
+	correctionReinstate       correction = "reinstate"
 	// These end what a job has left behind.
 	correctionEndExport correction = "end export"
 	correctionEndImport correction = "end import"
@@ -56,6 +57,9 @@ func getCorrection(name string, row fence.Status, tenant authority.Tenant) corre
 		return correctionNone
 	case tenant.GetCell() == name:
 		return getOwnerCorrection(row, tenant)
+	case tenant.GetCutover() != nil && tenant.GetJob().GetSource() == name:
+		// Until the activation, the attempt can be voided and the source unsealed.
+		return correctionWait
 	case isOwning(row) && epoch < tenant.GetEpoch():
 		return correctionSeal
 	case isOwning(row):
@@ -86,9 +90,16 @@ func getOwnerCorrection(row fence.Status, tenant authority.Tenant) correction {
 		return correctionUnseal
 	case row.State == fence.StateImporting && int64(row.Epoch) == tenant.GetEpoch()-1:
 		return correctionActivate
+	case needsReinstatement(row, tenant):
+		return correctionReinstate
 	default:
 		return correctionReportLoss
 	}
+}
+
+// needsReinstatement reports whether the owner's row lacks the rollback that established the tenant's epoch.
+func needsReinstatement(row fence.Status, tenant authority.Tenant) bool {
+	return tenant.GetRolledBackAttempt() != 0 && int64(row.Epoch) == tenant.GetEpoch()-2
 }
 
 // reconcileCell corrects the fence rows that disagree with the records. isSettled is true if there was none.
@@ -103,7 +114,7 @@ func (f *Fleet) reconcileCell(ctx context.Context, s session) (isSettled bool, e
 		case correctionNone:
 		case correctionAdopt:
 			adoptions = append(adoptions, row)
-		case correctionConfirmTimeline, correctionSeal, correctionUnseal, correctionActivate:
+		case correctionConfirmTimeline, correctionSeal, correctionUnseal, correctionActivate, correctionReinstate:
 			urgent = append(urgent, row)
 		default:
 			others = append(others, row)
@@ -223,7 +234,9 @@ func applyCorrection(ctx context.Context, s session, step correction, row fence.
 		return fence.Unseal(ctx, s.Conn, lease.Tenant, lease.Epoch, row.Attempt)
 	case correctionActivate:
 		isExporting := tenant.GetJob().GetKind() == authorityv1.JobKind_JOB_KIND_REVERSE
-		return fence.Activate(ctx, s.Conn, lease.Tenant, row.Epoch, domain.Attempt(tenant.GetCommittedAttempt()), isExporting)
+		return fence.ForceActivation(ctx, s.Conn, lease.Tenant, row.Epoch, domain.Attempt(tenant.GetCommittedAttempt()), isExporting)
+	case correctionReinstate:
+		return fence.Reinstate(ctx, s.Conn, lease.Tenant, row.Epoch, domain.Attempt(tenant.GetRolledBackAttempt()))
 	case correctionEndExport:
 		return fence.EndExport(ctx, s.Conn, lease)
 	case correctionEndImport:

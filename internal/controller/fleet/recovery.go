@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -41,7 +42,11 @@ func (f *Fleet) RunRecovery(ctx context.Context, cutoverTimeout time.Duration, o
 				timerContext, cancel := context.WithCancel(ctx)
 				pending[key] = cancel
 				workers.Go(func() {
-					for delay := cutoverTimeout; authority.Sleep(timerContext, delay); delay = recoveryRetryDelay {
+					if !authority.Sleep(timerContext, cutoverTimeout) {
+						return
+					}
+					workers.Go(func() { f.serveWithoutAuthority(timerContext, key.tenant, key.attempt) })
+					for ; timerContext.Err() == nil; authority.Sleep(timerContext, recoveryRetryDelay) {
 						f.tryRecovery(ctx, key.tenant, key.attempt, onRecovered)
 					}
 				})
@@ -91,19 +96,29 @@ func (f *Fleet) recoverAttempt(ctx context.Context, key domain.TenantKey, attemp
 		return err
 	}
 	failpoint.Reach("controller/after-recovery-decide")
-	job, isCommitted := tenant.GetJob(), tenant.GetCutover().GetDecision() == authorityv1.Decision_DECISION_COMMIT
-	epoch := domain.Epoch(job.GetEpoch())
-	err = f.useCell(ctx, tenant.GetCell(), func(owner session) error {
-		if isCommitted {
-			return fence.Activate(ctx, owner.Conn, key, epoch, domain.Attempt(attempt), tenant.GetCutover().GetReverse())
+	if err = f.applyDecision(ctx, tenant); errors.Is(err, fence.ErrVoid) {
+		slog.Warn("rolling back a cutover", "tenant", key, "attempt", attempt, "cause", err)
+		failpoint.Reach("controller/before-rollback")
+		tenant, err = f.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
+			tenant.RollBackCutover(attempt)
+			return nil
+		})
+		if err != nil || tenant.GetCutover().GetAttempt() != attempt {
+			return err
 		}
-		return fence.Unseal(ctx, owner.Conn, key, epoch, domain.Attempt(attempt))
-	})
+		failpoint.Reach("controller/after-rollback")
+		err = f.applyDecision(ctx, tenant)
+	}
 	if err != nil {
 		return err
 	}
+	decision := tenant.GetCutover().GetDecision()
+	isCommitted := decision == authorityv1.Decision_DECISION_COMMIT
 	failpoint.Reach("controller/after-recovery-apply")
 	if _, err := f.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
+		if tenant.GetCutover().GetDecision() != decision {
+			return nil // Another controller has rolled the commit back.
+		}
 		tenant.CompleteCutover(attempt, authority.Completion{
 			Cause: "the mover did not finish the attempt in time", ReverseDuration: f.store.GetSettings().GetReverseDuration().AsDuration(),
 		})
@@ -115,4 +130,22 @@ func (f *Fleet) recoverAttempt(ctx context.Context, key domain.TenantKey, attemp
 	slog.Warn("recovered a cutover", "tenant", key, "attempt", attempt, "committed", isCommitted)
 	onRecovered(isCommitted)
 	return nil
+}
+
+// applyDecision opens the cell that the decision on the tenant's attempt has made the owner.
+func (f *Fleet) applyDecision(ctx context.Context, tenant authority.Tenant) error {
+	cutover := tenant.GetCutover()
+	epoch, attempt := domain.Epoch(tenant.GetJob().GetEpoch()), domain.Attempt(cutover.GetAttempt())
+	return f.useCell(ctx, tenant.GetCell(), func(owner session) error {
+		switch cutover.GetDecision() {
+		case authorityv1.Decision_DECISION_COMMIT:
+			return fence.Activate(ctx, owner.Conn, tenant.Key, epoch, attempt, cutover.GetReverse())
+		case authorityv1.Decision_DECISION_ROLLBACK:
+			return fence.Reinstate(ctx, owner.Conn, tenant.Key, epoch, attempt)
+		case authorityv1.Decision_DECISION_ABORT:
+			return fence.Unseal(ctx, owner.Conn, tenant.Key, epoch, attempt)
+		default:
+			return fmt.Errorf("attempt %d of tenant %q is undecided", attempt, tenant.Key)
+		}
+	})
 }

@@ -169,6 +169,9 @@ func (r *restoration) reconcileTenant(ctx context.Context, tenant authority.Tena
 			tenant.Adopt(name, int64(row.Epoch), int64(row.Attempt))
 		}
 	}
+	if err := r.finishRollback(ctx, tenant, known); err != nil {
+		return err
+	}
 	if !isOwning(known.rows[tenant.Cell]) || tenant.Epoch < known.epoch {
 		if err := r.finishCutover(ctx, tenant, known); err != nil {
 			return err
@@ -183,6 +186,30 @@ func (r *restoration) reconcileTenant(ctx context.Context, tenant authority.Tena
 	// No lease survives, and a move that an operator may have aborted since the backup must not continue.
 	tenant.DropJob("the authority was restored from a backup: check the route, and start the move again if it is still needed")
 	return nil
+}
+
+// finishRollback rolls back the backup's open commit if its source has been unsealed since, and applies a rollback that the source lacks.
+func (r *restoration) finishRollback(ctx context.Context, tenant authority.Tenant, known *evidence) error {
+	job := tenant.GetJob()
+	source, target := known.rows[job.GetSource()], known.rows[job.GetTarget()]
+	if tenant.GetCutover().GetDecision() == authorityv1.Decision_DECISION_COMMIT && known.epoch <= tenant.Epoch &&
+		isOwning(source) && int64(source.Epoch) == job.GetEpoch() && !isOwning(target) {
+		// This fails if a delayed activation has arrived, and makes any later one fail.
+		lease := fence.Lease{Tenant: tenant.Key, Epoch: source.Epoch, Generation: domain.Generation(tenant.Generation)}
+		if err := r.useCell(ctx, job.GetTarget(), func(s session) error { return endImport(ctx, s, lease) }); err != nil {
+			return err
+		}
+		tenant.RollBackCutover(tenant.GetCutover().GetAttempt())
+	}
+	if !needsReinstatement(known.rows[tenant.Cell], tenant) {
+		return nil
+	}
+	return r.useCell(ctx, tenant.Cell, func(s session) (err error) {
+		if err = fence.Reinstate(ctx, s.Conn, tenant.Key, domain.Epoch(tenant.Epoch-2), domain.Attempt(tenant.RolledBackAttempt)); err == nil {
+			known.rows[tenant.Cell], err = fence.GetStatus(ctx, s, tenant.Key)
+		}
+		return err
+	})
 }
 
 // finishCutover commits an attempt whose source is sealed and whose target is drained. The lost
@@ -207,7 +234,7 @@ func (r *restoration) finishCutover(ctx context.Context, tenant authority.Tenant
 		}
 		failpoint.Reach("controller/after-restore-seal")
 		if err := r.useCell(ctx, targetName, func(s session) error {
-			return fence.Activate(ctx, s.Conn, tenant.Key, target.Epoch, target.Attempt, false)
+			return fence.ForceActivation(ctx, s.Conn, tenant.Key, target.Epoch, target.Attempt, false)
 		}); err != nil {
 			return err
 		}

@@ -1,7 +1,7 @@
 -- The changes of state. Each is a compare-and-swap under the tenant's lease lock, an advisory
 -- lock that a mover's transactions on the target hold in shared mode.
 -- SQLSTATEs: CS001 superseded, CS002 unregistered, CS003 not drained, CS004 import changed, CS005 unconfirmed timeline,
--- CS006 internal rollback.
+-- CS006 internal rollback, CS007 void attempt.
 
 CREATE OR REPLACE VIEW cellshift.status AS
 SELECT ownership.*, lease.generation, lease.has_retained_rows, lease.aborted_attempt, lease.sealed_attempt,
@@ -299,10 +299,14 @@ BEGIN
         RAISE EXCEPTION 'a referential action has changed imported rows of tenant %', tenant_key USING ERRCODE = 'CS004';
     END IF;
     PERFORM set_config('synchronous_commit', 'on', true);
-    UPDATE cellshift.lease SET drained_attempt = greatest(drained_attempt, attempt) WHERE tenant = tenant_key;
+    -- A repeated drain keeps the first timeline, on which the attempt may have been voided.
+    UPDATE cellshift.lease SET drained_attempt = greatest(drained_attempt, attempt),
+        drained_timeline = CASE WHEN drained_attempt >= attempt THEN drained_timeline ELSE cellshift.get_timeline() END
+    WHERE tenant = tenant_key;
+    PERFORM cellshift.check_not_void(tenant_key, attempt);
 END $$;
 
-CREATE OR REPLACE FUNCTION cellshift.activate(tenant_key text, old_epoch bigint, attempt bigint, is_exporting boolean) RETURNS void
+CREATE OR REPLACE FUNCTION cellshift.activate(tenant_key text, old_epoch bigint, attempt bigint, is_exporting boolean, is_forced boolean) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
     status cellshift.status := cellshift.get_status(tenant_key);
@@ -322,6 +326,9 @@ BEGIN
     IF status.drained_attempt IS DISTINCT FROM attempt THEN
         RAISE EXCEPTION 'the last drained attempt of tenant % on this cell is %, expected %', tenant_key,
             coalesce(status.drained_attempt::text, 'none'), attempt USING ERRCODE = 'CS003';
+    END IF;
+    IF NOT is_forced THEN
+        PERFORM cellshift.check_not_void(tenant_key, attempt);
     END IF;
     UPDATE cellshift.ownership SET state = CASE WHEN is_exporting THEN 'exporting' ELSE 'active' END, epoch = old_epoch + 1,
         owner = (SELECT cell_name FROM cellshift.installation), timeline = cellshift.get_timeline(), has_departed = false
@@ -388,7 +395,7 @@ BEGIN
         PERFORM cellshift.seal(tenant_key, attempt, 0, attempt, '');
         UPDATE cellshift.ownership SET state = 'importing' WHERE tenant = tenant_key;
         PERFORM cellshift.mark_drained(tenant_key, attempt, 0, attempt);
-        PERFORM cellshift.activate(tenant_key, attempt, attempt, false);
+        PERFORM cellshift.activate(tenant_key, attempt, attempt, false, false);
         UPDATE cellshift.ownership SET state = 'exporting' WHERE tenant = tenant_key;
     END LOOP;
     PERFORM cellshift.request_replay_position();

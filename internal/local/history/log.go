@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 )
@@ -70,6 +71,15 @@ func (log *Log) RecordMove(tenant TenantID, target CellIndex) {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	log.moves[tenant] = append(log.moves[tenant], move{target: target, deadline: log.GetTime()})
+}
+
+// DiscardRollbacks deletes the 2*rollbackCount moves of tenant that precede its last one. Each pair
+// is a commit that never took effect and its rollback, so the source must have served the tenant throughout.
+func (log *Log) DiscardRollbacks(tenant TenantID, rollbackCount int) {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	lastIndex := len(log.moves[tenant]) - 1
+	log.moves[tenant] = slices.Delete(log.moves[tenant], lastIndex-2*rollbackCount, lastIndex)
 }
 
 // GetSummary returns the statistics of a group's operations so far.

@@ -1,8 +1,8 @@
 // Package cutover runs one attempt to flip a tenant's ownership.
 //
-// The authority's decision is the only commit point. If the mover stops at any line,
-// the freeze ends with its connection or its idle timeout, and a controller aborts the
-// undecided attempt or finishes the committed one.
+// Only the authority's commit grants ownership, and the grant takes effect at the target's
+// activation. If the mover stops at any line, the freeze ends with its connection or its
+// idle timeout, and a controller aborts the undecided attempt or finishes the committed one.
 package cutover
 
 import (
@@ -30,6 +30,8 @@ const (
 	DrainTimeout = 500 * time.Millisecond
 	// freezeIdleTimeout ends the freeze of a mover that hangs.
 	freezeIdleTimeout = time.Second
+	// decisionTimeout is how long the tenant stays sealed without an answer of the authority. It exceeds an election.
+	decisionTimeout = 1200 * time.Millisecond
 	// attemptTimeout exceeds the time after which the controllers take over.
 	attemptTimeout = 3 * time.Second
 )
@@ -37,11 +39,11 @@ const (
 // Cutover describes an attempt. Source and Target must have been connected before the
 // verification that it relies on, so that a failover in between fails the attempt.
 type Cutover struct {
-	Authority      cellshiftv1connect.WorkServiceClient
-	JobLease       *cellshiftv1.JobLease
-	Lease          fence.Lease
-	Source, Target *pgx.Conn
-	TargetName     domain.CellName
+	Authority              cellshiftv1connect.WorkServiceClient
+	JobLease               *cellshiftv1.JobLease
+	Lease                  fence.Lease
+	Source, Target         *pgx.Conn
+	SourceName, TargetName domain.CellName
 	// ExportsAfterwards activates the tenant as exporting, for reverse replication.
 	ExportsAfterwards bool
 	// LockTimeout bounds the wait for the tenant's writers in flight.
@@ -52,6 +54,8 @@ type Cutover struct {
 
 	attempt  domain.Attempt
 	timeline cellshiftv1.CutoverTimeline
+	// hasSentSeal is true if the source is or may be sealed.
+	hasSentSeal bool
 }
 
 // Run returns nil if the target now owns the tenant. It does not stop when ctx is
@@ -73,7 +77,7 @@ func (cutover *Cutover) Run(ctx context.Context) error {
 	})
 	switch {
 	case err != nil:
-		return errors.Join(cause, err) // The outcome is unknown, so neither cell may open.
+		return errors.Join(cause, err, cutover.breakTie(ctx))
 	case isCommitted:
 		err = runStep("activate", &timeline.ActivateMs, func() error {
 			return fence.Activate(ctx, cutover.Target, cutover.Lease.Tenant, cutover.Lease.Epoch, cutover.attempt, cutover.ExportsAfterwards)
@@ -82,9 +86,7 @@ func (cutover *Cutover) Run(ctx context.Context) error {
 		if cause == nil {
 			cause = errors.New("the authority aborted the attempt")
 		}
-		err = runStep("unseal", new(float64), func() error {
-			return fence.Unseal(ctx, cutover.Source, cutover.Lease.Tenant, cutover.Lease.Epoch, cutover.attempt)
-		})
+		err = cutover.unsealSource(ctx)
 	}
 	if err != nil {
 		return errors.Join(cause, err)
@@ -114,7 +116,30 @@ func (cutover *Cutover) sealSource(ctx context.Context) error {
 	if err != nil {
 		return errors.Join(err, frozen.Release(ctx))
 	}
+	cutover.hasSentSeal = true
 	return runStep("seal", &cutover.timeline.SealMs, func() error { return ledger.ClassifyError(frozen.Seal(ctx, cutover.TargetName, ledgerCheck)) })
+}
+
+// breakTie serves the tenant on the source again while the authority's decision is unknown.
+// If that was a commit, the controllers roll it back.
+func (cutover *Cutover) breakTie(ctx context.Context) error {
+	if !cutover.hasSentSeal {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), attemptTimeout)
+	defer cancel()
+	if err := runStep("void", new(float64), func() error {
+		return fence.VoidAttempt(ctx, cutover.Target, cutover.Lease.Tenant, cutover.Lease.Epoch, cutover.attempt, cutover.SourceName)
+	}); err != nil {
+		return err
+	}
+	return cutover.unsealSource(ctx)
+}
+
+func (cutover *Cutover) unsealSource(ctx context.Context) error {
+	return runStep("unseal", new(float64), func() error {
+		return fence.Unseal(ctx, cutover.Source, cutover.Lease.Tenant, cutover.Lease.Epoch, cutover.attempt)
+	})
 }
 
 // drainChanges makes the final round durable. The result is the statement by which the source checks the target's ledger.
@@ -140,6 +165,8 @@ func (cutover *Cutover) prepareAttempt(ctx context.Context) error {
 }
 
 func (cutover *Cutover) decideAttempt(ctx context.Context, commit bool) (isCommitted bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, decisionTimeout)
+	defer cancel()
 	response, err := cutover.Authority.DecideCutover(ctx, &cellshiftv1.DecideCutoverRequest{Lease: cutover.JobLease, Attempt: int64(cutover.attempt), Commit: commit})
 	return response.GetCommitted(), err
 }

@@ -87,7 +87,7 @@ func (loop *roundLoop) attemptCutover(ctx context.Context) error {
 	run.Status.SetWaitingFor("")
 	attempt := &cutover.Cutover{
 		Authority: run.Authority, JobLease: run.JobLease, Lease: run.Lease,
-		Source: run.source.Control, Target: run.target.Control, TargetName: run.target.Name,
+		Source: run.source.Control, Target: run.target.Control, SourceName: run.source.Name, TargetName: run.target.Name,
 		ExportsAfterwards: run.GetSpecification().GetReverseAfterCutover(), LockTimeout: run.schedule.getLockTimeout(time.Now()),
 		Drain: func(ctx context.Context) (ledger.Round, error) { return run.drainChanges(ctx, drainRequests) }, Progress: run.GetProgress(),
 	}

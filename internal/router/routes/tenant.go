@@ -10,9 +10,9 @@ import (
 	"github.com/cellshift/cellshift/internal/router/auth"
 )
 
-// holdTimeout bounds the effect of a buffering hint whose end never arrives. The
-// controllers abort an undecided attempt well before it.
-const holdTimeout = 2 * time.Second
+// holdTimeout bounds the effect of a buffering hint whose end never arrives. Without a
+// quorum, a mover or a controller unseals the source at about this time.
+const holdTimeout = 1500 * time.Millisecond
 
 // Route is an immutable state of a tenant's route.
 type Route struct {

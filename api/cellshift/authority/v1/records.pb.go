@@ -94,6 +94,8 @@ const (
 	Decision_DECISION_UNSPECIFIED Decision = 0
 	Decision_DECISION_COMMIT      Decision = 1
 	Decision_DECISION_ABORT       Decision = 2
+	// Replaces a commit whose activation can never succeed. The source is the owner again.
+	Decision_DECISION_ROLLBACK Decision = 3
 )
 
 // Enum value maps for Decision.
@@ -102,11 +104,13 @@ var (
 		0: "DECISION_UNSPECIFIED",
 		1: "DECISION_COMMIT",
 		2: "DECISION_ABORT",
+		3: "DECISION_ROLLBACK",
 	}
 	Decision_value = map[string]int32{
 		"DECISION_UNSPECIFIED": 0,
 		"DECISION_COMMIT":      1,
 		"DECISION_ABORT":       2,
+		"DECISION_ROLLBACK":    3,
 	}
 )
 
@@ -270,9 +274,11 @@ type Tenant struct {
 	// A move before the latest had the policy remap, so a revert can change IDs.
 	HasRemapped bool `protobuf:"varint,20,opt,name=has_remapped,json=hasRemapped,proto3" json:"has_remapped,omitempty"`
 	// At most one per cell, oldest first.
-	CopyAudits    []*v1.CopyAudit `protobuf:"bytes,14,rep,name=copy_audits,json=copyAudits,proto3" json:"copy_audits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CopyAudits []*v1.CopyAudit `protobuf:"bytes,14,rep,name=copy_audits,json=copyAudits,proto3" json:"copy_audits,omitempty"`
+	// The attempt whose rollback established the current epoch, or 0. The owner was the source of that attempt.
+	RolledBackAttempt int64 `protobuf:"varint,15,opt,name=rolled_back_attempt,json=rolledBackAttempt,proto3" json:"rolled_back_attempt,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Tenant) Reset() {
@@ -408,6 +414,13 @@ func (x *Tenant) GetCopyAudits() []*v1.CopyAudit {
 		return x.CopyAudits
 	}
 	return nil
+}
+
+func (x *Tenant) GetRolledBackAttempt() int64 {
+	if x != nil {
+		return x.RolledBackAttempt
+	}
+	return 0
 }
 
 // MoverId names one run of a mover.
@@ -622,9 +635,11 @@ type Cutover struct {
 	Attempt  int64                  `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Decision Decision               `protobuf:"varint,2,opt,name=decision,proto3,enum=cellshift.authority.v1.Decision" json:"decision,omitempty"`
 	// The target is activated as exporting.
-	Reverse       bool `protobuf:"varint,3,opt,name=reverse,proto3" json:"reverse,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Reverse bool `protobuf:"varint,3,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	// The target was one of Tenant.retained_cells before the commit.
+	WasTargetRetained bool `protobuf:"varint,4,opt,name=was_target_retained,json=wasTargetRetained,proto3" json:"was_target_retained,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Cutover) Reset() {
@@ -674,6 +689,13 @@ func (x *Cutover) GetDecision() Decision {
 func (x *Cutover) GetReverse() bool {
 	if x != nil {
 		return x.Reverse
+	}
+	return false
+}
+
+func (x *Cutover) GetWasTargetRetained() bool {
+	if x != nil {
+		return x.WasTargetRetained
 	}
 	return false
 }
@@ -1565,7 +1587,7 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"$cellshift/authority/v1/records.proto\x12\x16cellshift.authority.v1\x1a\x1bcellshift/v1/operator.proto\x1a\x18cellshift/v1/route.proto\x1a\x17cellshift/v1/work.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"A\n" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\x05R\rformatVersion\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xd9\x04\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\x89\x05\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x03R\x05epoch\x12\x1e\n" +
@@ -1585,7 +1607,8 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"\x12prepare_request_id\x18\r \x01(\tR\x10prepareRequestId\x12!\n" +
 	"\fhas_remapped\x18\x14 \x01(\bR\vhasRemapped\x128\n" +
 	"\vcopy_audits\x18\x0e \x03(\v2\x17.cellshift.v1.CopyAuditR\n" +
-	"copyAudits\"?\n" +
+	"copyAudits\x12.\n" +
+	"\x13rolled_back_attempt\x18\x0f \x01(\x03R\x11rolledBackAttempt\"?\n" +
 	"\aMoverId\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\tR\vincarnation\"\xd8\x03\n" +
@@ -1608,11 +1631,12 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"afterError\x12\x1a\n" +
 	"\bisolated\x18\r \x01(\bR\bisolated\x12\x1f\n" +
 	"\vlogin_check\x18\x14 \x01(\tR\n" +
-	"loginCheck\"{\n" +
+	"loginCheck\"\xab\x01\n" +
 	"\aCutover\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x03R\aattempt\x12<\n" +
 	"\bdecision\x18\x02 \x01(\x0e2 .cellshift.authority.v1.DecisionR\bdecision\x12\x18\n" +
-	"\areverse\x18\x03 \x01(\bR\areverse\"\xda\x01\n" +
+	"\areverse\x18\x03 \x01(\bR\areverse\x12.\n" +
+	"\x13was_target_retained\x18\x04 \x01(\bR\x11wasTargetRetained\"\xda\x01\n" +
 	"\x04Cell\x12\x10\n" +
 	"\x03dsn\x18\x01 \x01(\tR\x03dsn\x123\n" +
 	"\aaddress\x18\x02 \x01(\v2\x19.cellshift.v1.CellAddressR\aaddress\x127\n" +
@@ -1708,11 +1732,12 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"\x10JOB_KIND_REVERSE\x10\x02\x12\x12\n" +
 	"\x0eJOB_KIND_ABORT\x10\x03\x12\x14\n" +
 	"\x10JOB_KIND_RELEASE\x10\x04\x12\x12\n" +
-	"\x0eJOB_KIND_PURGE\x10\x05*M\n" +
+	"\x0eJOB_KIND_PURGE\x10\x05*d\n" +
 	"\bDecision\x12\x18\n" +
 	"\x14DECISION_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fDECISION_COMMIT\x10\x01\x12\x12\n" +
-	"\x0eDECISION_ABORT\x10\x02*m\n" +
+	"\x0eDECISION_ABORT\x10\x02\x12\x15\n" +
+	"\x11DECISION_ROLLBACK\x10\x03*m\n" +
 	"\tCellState\x12\x1a\n" +
 	"\x16CELL_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11CELL_STATE_ADDING\x10\x01\x12\x14\n" +

@@ -1,0 +1,73 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	"github.com/cellshift/cellshift/internal/controller/authority"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/failpoint"
+	"github.com/cellshift/cellshift/internal/fence"
+)
+
+// tieBreakDelay is the time that recovery has to record a decision, before the attempt is voided without one.
+const tieBreakDelay = 400 * time.Millisecond
+
+// serveWithoutAuthority makes one of the attempt's cells serve the tenant, from the mirror alone. It runs
+// beside the recovery, which blocks without a quorum. It returns when it has succeeded or ctx ends.
+func (f *Fleet) serveWithoutAuthority(ctx context.Context, key domain.TenantKey, attempt int64) {
+	for start := time.Now(); ; {
+		tenant := f.store.GetTenant(key)
+		isDecided := tenant.GetCutover().GetDecision() != authorityv1.Decision_DECISION_UNSPECIFIED
+		if tenant.GetCutover().GetAttempt() != attempt {
+			return
+		}
+		if isDecided && !f.store.IsAvailable() || !isDecided && time.Since(start) >= tieBreakDelay {
+			isServed, err := f.applyMirroredDecision(ctx, tenant)
+			if isServed {
+				slog.Warn("ended a cutover's pause without the authority", "tenant", key, "attempt", attempt)
+				return
+			}
+			slog.Debug("the attempt has not ended", "tenant", key, "attempt", attempt, "error", err)
+		}
+		if !authority.Sleep(ctx, recoveryRetryDelay) {
+			return
+		}
+	}
+}
+
+// applyMirroredDecision is safe with any stale record: an abort and a rollback are final,
+// and a commit is rolled back only if its activation can no longer succeed.
+func (f *Fleet) applyMirroredDecision(ctx context.Context, tenant authority.Tenant) (isServed bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	if tenant.GetCutover().GetDecision() != authorityv1.Decision_DECISION_UNSPECIFIED {
+		if err := f.applyDecision(ctx, tenant); !errors.Is(err, fence.ErrVoid) {
+			return err == nil, err
+		}
+	}
+	job, attempt := tenant.GetJob(), domain.Attempt(tenant.GetCutover().GetAttempt())
+	epoch := domain.Epoch(job.GetEpoch())
+	err = f.useCell(ctx, job.GetSource(), func(source session) error {
+		row, err := fence.GetStatus(ctx, source, tenant.Key)
+		if err != nil || row.State != fence.StateSealed {
+			// Until the source has recorded the attempt's end, a delayed mover can still seal it.
+			isServed = err == nil && row.Attempt >= attempt
+			return err
+		}
+		failpoint.Reach("controller/before-void")
+		if err := f.useCell(ctx, job.GetTarget(), func(target session) error {
+			return fence.VoidAttempt(ctx, target.Conn, tenant.Key, epoch, attempt, domain.CellName(source.name))
+		}); err != nil {
+			return err
+		}
+		failpoint.Reach("controller/after-void")
+		err = fence.Unseal(ctx, source.Conn, tenant.Key, epoch, attempt)
+		isServed = err == nil
+		return err
+	})
+	return isServed, err
+}

@@ -1,0 +1,51 @@
+-- The end of an attempt that gets no decision from the authority. The target's lease row breaks the tie:
+-- of the activation and the void of one attempt, only the first succeeds.
+
+-- Only the timeline of the drain record can show that the attempt was never activated.
+CREATE OR REPLACE FUNCTION cellshift.check_voidable(status cellshift.status, route_epoch bigint, attempt bigint) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM cellshift.require_status(status, status.state = 'importing' AND status.epoch = route_epoch AND status.drained_attempt = attempt
+        AND (SELECT drained_timeline FROM cellshift.lease WHERE tenant = status.tenant) = cellshift.get_timeline());
+END $$;
+
+CREATE OR REPLACE FUNCTION cellshift.void_attempt(tenant_key text, route_epoch bigint, attempt bigint, source_name text) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    -- A stale caller must not terminate the sessions of a later attempt.
+    PERFORM cellshift.check_voidable(cellshift.get_status(tenant_key), route_epoch, attempt);
+    PERFORM cellshift.check_voidable(cellshift.preempt_lease(tenant_key, route_epoch, NULL), route_epoch, attempt);
+    UPDATE cellshift.lease SET voided_attempt = greatest(voided_attempt, attempt) WHERE tenant = tenant_key;
+    -- A router that has seen the authority's commit finds the source by this hint.
+    UPDATE cellshift.ownership SET owner = source_name WHERE tenant = tenant_key AND owner <> source_name;
+END $$;
+
+-- Raises CS007 if the drained attempt is voided, or if a failover may have lost its void.
+CREATE OR REPLACE FUNCTION cellshift.check_not_void(tenant_key text, attempt bigint) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    lease cellshift.lease;
+BEGIN
+    SELECT * INTO lease FROM cellshift.lease WHERE tenant = tenant_key;
+    IF lease.voided_attempt >= attempt THEN
+        RAISE EXCEPTION 'attempt % of tenant % was voided while the authority did not answer', attempt, tenant_key USING ERRCODE = 'CS007';
+    ELSIF lease.drained_timeline <> cellshift.get_timeline() THEN
+        RAISE EXCEPTION 'attempt % of tenant % was drained on timeline %, and the server is on timeline %',
+            attempt, tenant_key, lease.drained_timeline, cellshift.get_timeline() USING ERRCODE = 'CS007';
+    END IF;
+END $$;
+
+-- The commit and its rollback have each incremented the route's epoch.
+CREATE OR REPLACE FUNCTION cellshift.reinstate(tenant_key text, old_epoch bigint, attempt bigint) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    known_epoch bigint := (cellshift.get_status(tenant_key)).epoch;
+BEGIN
+    IF known_epoch = old_epoch THEN
+        PERFORM cellshift.unseal(tenant_key, old_epoch, attempt);
+        UPDATE cellshift.ownership SET epoch = old_epoch + 2 WHERE tenant = tenant_key AND epoch = old_epoch AND state IN ('active', 'exporting');
+    ELSIF known_epoch = old_epoch + 2 THEN
+        PERFORM cellshift.make_durable(tenant_key);
+    END IF;
+    PERFORM cellshift.require_status(status, status.epoch >= old_epoch + 2) FROM cellshift.status WHERE tenant = tenant_key;
+END $$;
