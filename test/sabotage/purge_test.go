@@ -1,6 +1,8 @@
 package sabotage
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -32,4 +34,29 @@ func TestPurgeKeepsTheOldCopyOfAnOwnerThatHasLostTheMove(t *testing.T) {
 	tenant.WaitForPhase(tenant.key, cellshiftv1.Phase_PHASE_DONE)
 	require.Empty(t, tenant.listRows(sourceCell))
 	require.Equal(t, expected, tenant.listRows(targetCell))
+}
+
+func TestPurgeAuditsACopyThatARestoredAuthorityHasAdopted(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	audited, damaged := f.createTenant(t), f.createTenant(t)
+	audited.startReadyMove()
+	expected := damaged.startMoveWithLostNote()
+	backupFile := filepath.Join(t.TempDir(), "backup")
+	f.MustRun("backup", backupFile)
+	audited.runMoveCommand("cutover")
+	damaged.runMoveCommand("cutover")
+	damaged.requireAuditState(auditFailed)
+
+	f.Kill("controller-1")
+	require.NoError(t, os.RemoveAll(f.GetDataDirectory("controller-1")))
+	f.StartAll()
+	f.MustRun("restore", backupFile)
+	for _, tenant := range []*tenant{audited, damaged} {
+		f.WaitForMove(tenant.key, func(move *cellshiftv1.Move) bool { return len(move.GetRetainedCells()) > 0 })
+	}
+	damaged.requireRefusedCommand("purge")
+	require.Equal(t, expected, damaged.listRows(sourceCell))
+	audited.runMoveCommand("purge")
+	require.Empty(t, audited.listRows(sourceCell))
 }

@@ -103,12 +103,26 @@ func (t Tenant) RestartCopyAudit() error {
 	return nil
 }
 
-// addInterruptedCopyAudit gives a move of an earlier release its audit, in the state that fits its job.
+// addInterruptedCopyAudit gives the newest copy without an audit one, in the state that fits its job. An earlier release has left such a
+// copy, or the authority has learned of it from its cell. A tenant has one audit at a time, so it does nothing while the latest one's copy exists.
 func (t Tenant) addInterruptedCopyAudit() {
-	if t.AddMissingCopyAudit(); t.NeedsCopyAudit() {
-		t.addCopyAudit(t.Move.GetSource())
-		t.CopyAudits[0].State = auditInterrupted
+	if t.AddMissingCopyAudit(); t.getLatestCopyAudit() != nil {
+		return
 	}
+	for _, cell := range slices.Backward(t.RetainedCells) {
+		if t.findCopyAudit(cell) == nil {
+			t.addCopyAudit(cell)
+			t.findCopyAudit(cell).State = auditInterrupted
+			return
+		}
+	}
+}
+
+// removePassedCopyAudits forgets the results that would allow a purge without an operator's decision.
+func (t Tenant) removePassedCopyAudits() {
+	t.CopyAudits = slices.DeleteFunc(t.CopyAudits, func(audit *cellshiftv1.CopyAudit) bool {
+		return audit.GetState() == auditPassed || audit.GetState() == auditExplained
+	})
 }
 
 // getLatestCopyAudit returns the audit of the previous owner's copy, or nil if that copy is gone.

@@ -91,3 +91,22 @@ func TestMoveWithoutStoredAuditIsAuditedBeforeItsPurge(t *testing.T) {
 		require.True(t, tenant.IsDeletingRows())
 	}
 }
+
+func TestPurgeAuditsEachAdoptedCopy(t *testing.T) {
+	t.Parallel()
+	tenant := newMovedTenant(t)
+	finishAudit(t, tenant, 0)
+	tenant.Adopt("c", tenant.Epoch+3, 9)
+	tenant.RetainedCells = []string{"a", "b"}
+	require.NoError(t, tenant.PurgeCopies())
+	for _, cell := range []string{"b", "a"} {
+		require.True(t, tenant.IsAuditingCopy())
+		require.Equal(t, cell, tenant.Job.GetTarget())
+		finishAudit(t, tenant, 0)
+		require.True(t, tenant.IsDeletingRows())
+		require.Equal(t, cell, tenant.Job.GetTarget())
+		assignJob(tenant)
+		require.NoError(t, tenant.FinishJob(getLease(tenant), "", nil))
+	}
+	require.Equal(t, cellshiftv1.Phase_PHASE_DONE, tenant.Move.GetPhase())
+}

@@ -261,15 +261,20 @@ func (t Tenant) startPurgeJob() {
 	t.purgeNextCopy()
 }
 
-// purgeNextCopy creates the job for one retained copy, or finishes the purge.
+// purgeNextCopy creates the job that deletes an audited copy or audits another one, or finishes the purge.
 func (t Tenant) purgeNextCopy() {
-	index := slices.IndexFunc(t.RetainedCells, func(cell string) bool { return cell != t.Cell })
-	if index < 0 {
-		t.Job, t.Move.Paused = nil, false
-		t.setPhase(cellshiftv1.Phase_PHASE_DONE)
+	if index := slices.IndexFunc(t.RetainedCells, func(cell string) bool { return cell != t.Cell && t.findCopyAudit(cell) != nil }); index >= 0 {
+		t.createJob(authorityv1.JobKind_JOB_KIND_PURGE, t.RetainedCells[index])
 		return
 	}
-	t.createJob(authorityv1.JobKind_JOB_KIND_PURGE, t.RetainedCells[index])
+	t.Job = nil
+	t.addInterruptedCopyAudit()
+	if audit := t.getLatestCopyAudit(); audit != nil {
+		t.restartCopyAudit(audit)
+		return
+	}
+	t.Move.Paused = false
+	t.setPhase(cellshiftv1.Phase_PHASE_DONE)
 }
 
 func (t Tenant) setPhase(phase cellshiftv1.Phase) {

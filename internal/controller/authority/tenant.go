@@ -133,6 +133,9 @@ func (t Tenant) Adopt(cell string, epoch, attempt int64) {
 		return
 	}
 	t.DropJob("the cells record a newer owner than the authority did")
+	if epoch > t.Epoch+1 {
+		t.removePassedCopyAudits() // Their cells may have owned the tenant again.
+	}
 	t.setOwner(cell, epoch, attempt)
 	t.RaiseCounters(t.Generation, max(t.Attempt, attempt))
 }
