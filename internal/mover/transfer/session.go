@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -46,6 +47,13 @@ func SetUpWriteSession(ctx context.Context, conn *pgx.Conn) error {
 		}
 		name := pg.QuoteLiteral(origin)
 		err = createOrigin(ctx, conn, name)
+		if errors.Is(err, pg.ErrSessionLimit) {
+			// Origins that no session uses can fill a limit that has fallen, as it does when a standby stops answering.
+			if err := DropIdleOrigins(ctx, conn); err != nil && !pg.HasCode(err, pgerrcode.ObjectInUse) {
+				return fmt.Errorf("drop idle replication origins: %w", err)
+			}
+			err = createOrigin(ctx, conn, name)
+		}
 		if err == nil {
 			_, err = conn.Exec(ctx, fmt.Sprintf(`SELECT pg_replication_origin_session_setup(%s)`, name))
 		}

@@ -48,3 +48,10 @@ func TestWriteSessionsStayWithinTheOriginSlotsOfTheStandby(t *testing.T) {
 	pgtest.Exec(t, first.AdminDSN, "SET synchronous_commit = remote_apply; CREATE TABLE replayed ()")
 	require.Equal(t, 4, pgtest.QueryValue[int](t, standby.GetAdminDSN(first.Name), "SELECT count(*) FROM pg_replication_origin"))
 }
+
+func TestIdleOriginsDoNotBlockAWriteSession(t *testing.T) {
+	t.Parallel()
+	database := pgtest.NewServer(t, pgtest.Options{}).NewDatabase(t)
+	pgtest.Exec(t, database.AdminDSN, "SELECT pg_replication_origin_create("+originPrefixSQL+" || i) FROM generate_series(1, 100) i")
+	require.NoError(t, SetUpWriteSession(t.Context(), pgtest.Connect(t, database.AdminDSN)))
+}
