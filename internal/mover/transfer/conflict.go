@@ -33,6 +33,11 @@ func (applier *Applier) insertStagedRows(ctx context.Context, source, target *pg
 		if _, err := target.Exec(ctx, "ANALYZE "+staging); err != nil {
 			return err
 		}
+		if transfer.updates {
+			if err := item.updateFromStaging(ctx, target, staging); err != nil {
+				return err
+			}
+		}
 		if err := table.adoptEqualRows(ctx, target, staging); err != nil {
 			return err
 		}

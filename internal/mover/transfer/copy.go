@@ -111,7 +111,7 @@ func (applier *Applier) getTargetScript(transfer transfer) string {
 			}
 		}
 		switch {
-		case item.keys == nil:
+		case item.keys == nil || transfer.updates:
 		case transfer.isTrial:
 			script.WriteString("DELETE " + target.getImportedKeysSQL(item.keys) + ";")
 		default:
@@ -137,7 +137,10 @@ func (transfer transfer) getReadBackScript() string {
 	var script strings.Builder
 	for _, item := range transfer.items {
 		table, target := item.table, item.table.Target
-		storedSQL := target.getFromSQL(target.getKeyPredicate(target.Key, item.keys) + " AND " + Alias + ".xmin = pg_current_xact_id()::xid")
+		storedSQL := target.getFromSQL(item.getInsertedPredicate())
+		if transfer.updates {
+			storedSQL = target.getImportedKeysSQL(item.keys)
+		}
 		script.WriteString(table.getCopyOutSQL(target, storedSQL) + table.getGeneratedChecksumSQL(target, storedSQL))
 	}
 	return script.String()

@@ -78,6 +78,8 @@ type transfer struct {
 	sourcePrologue string
 	// evicts loads the rows through a staging table and resolves conflicts first.
 	evicts bool
+	// updates changes the rows that the target has, instead of replacing them. It implies evicts.
+	updates bool
 	// isTrial needs no lease and records nothing, since the caller rolls the transaction back.
 	isTrial bool
 }
@@ -95,12 +97,14 @@ func isConflict(err error) bool {
 }
 
 func (applier *Applier) runResolvingConflicts(ctx context.Context, transfer transfer) (volume Volume, err error) {
-	transfer.evicts = transfer.evicts || slices.ContainsFunc(transfer.items, func(item item) bool { return item.table.hasDeferrableIndex() })
+	transfer.evicts = transfer.evicts || transfer.updates || slices.ContainsFunc(transfer.items, func(item item) bool { return item.table.hasDeferrableIndex() })
 	for range maxConflictAttempts {
 		if volume, err = applier.runTransfer(ctx, transfer); !isConflict(err) {
 			break
 		}
 		transfer.evicts = true
+		// Rows that exchange unique values can only be replaced.
+		transfer.updates = transfer.updates && !pg.HasCode(err, pgerrcode.UniqueViolation, pgerrcode.ExclusionViolation)
 	}
 	return volume, err
 }
