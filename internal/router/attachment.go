@@ -172,6 +172,9 @@ func (s *session) selectGroup() (*pool.Group, *routes.Route, error) {
 		if failure != nil {
 			return nil, nil, s.failStatement(failure)
 		}
+		if t.namedTenant == t.tenant {
+			t.namedTenant = tenant
+		}
 		t.tenant = tenant
 	}
 	route := t.tenant.GetRoute()

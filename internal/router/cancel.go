@@ -24,7 +24,8 @@ const clientCheckInterval = time.Second
 // cancelState connects a session to the cancel requests that arrive on other connections.
 type cancelState struct {
 	processID uint32
-	secret    [4]byte
+	// secret has the length that the version of the protocol allows.
+	secret []byte
 	// requests interrupts a wait in the router.
 	requests chan struct{}
 
@@ -74,9 +75,9 @@ func (r *cancelRegistry) addSession(s *session) *pgproto3.BackendKeyData {
 		r.advanceID()
 	}
 	s.cancel.processID = r.lastID
-	_, _ = rand.Read(s.cancel.secret[:]) // Never fails.
+	_, _ = rand.Read(s.cancel.secret) // Never fails.
 	r.sessions[r.lastID] = &s.cancel
-	return &pgproto3.BackendKeyData{ProcessID: r.lastID, SecretKey: s.cancel.secret[:]}
+	return &pgproto3.BackendKeyData{ProcessID: r.lastID, SecretKey: s.cancel.secret}
 }
 
 // advanceID stays above every process ID of a server, so that pg_terminate_backend with a client's ID cannot end another's session.
@@ -93,13 +94,13 @@ func (r *cancelRegistry) removeSession(s *session) {
 
 // cancelStatement serves a CancelRequest. key is its process ID and secret.
 func (r *cancelRegistry) cancelStatement(ctx context.Context, key []byte) {
-	if len(key) != 8 {
+	if len(key) < 8 {
 		return
 	}
 	r.mutex.Lock()
 	state := r.sessions[binary.BigEndian.Uint32(key)]
 	r.mutex.Unlock()
-	if state == nil || subtle.ConstantTimeCompare(state.secret[:], key[4:]) != 1 {
+	if state == nil || subtle.ConstantTimeCompare(state.secret, key[4:]) != 1 {
 		return
 	}
 	state.cancelRequest(ctx)

@@ -64,8 +64,12 @@ func (s *session) admitPreparation(target *statement) error {
 
 // attachForDescription attaches a backend for Parse or Describe, which access no data and may therefore run on any cell.
 func (s *session) attachForDescription(target *statement) error {
-	if !s.transaction.isStarted {
-		if err := s.applyTenantComment(target.info, false); err != nil {
+	if t := &s.transaction; !t.isStarted {
+		// The comment selects the cell, but names the tenant only when the statement runs.
+		named := t.namedTenant
+		err := s.applyTenantComment(target.info, false)
+		t.namedTenant = named
+		if err != nil {
 			return err
 		}
 	}
@@ -107,7 +111,9 @@ func (s *session) translateBind(message wire.Message) error {
 	if err := s.admitStatement(bound.info); err != nil {
 		return err
 	}
-	s.recordComputedNames(bound.SQL, arguments)
+	if err := s.admitCalls(bound.info, bound.SQL, arguments); err != nil {
+		return err
+	}
 	if err := s.ensurePrepared(bound); err != nil {
 		return err
 	}
@@ -198,7 +204,7 @@ func (s *session) translateExecute(message wire.Message) error {
 			return err
 		}
 	}
-	s.restoreStartupSettings(info)
+	s.restoreStartupSettings(info, executed.SQL)
 	return nil
 }
 

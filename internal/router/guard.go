@@ -96,7 +96,7 @@ func (s *session) checkStatement(info *sqlscan.Statement) error {
 		return s.failStatement(newError(pgerrcode.ReadOnlySQLTransaction, "cannot create session state in a transaction that runs on a standby"))
 	}
 	s.transaction.effects |= info.Flags
-	s.round.assignsSettings = s.round.assignsSettings || info.Flags.Has(sqlscan.FlagLocal|sqlscan.FlagChangesSettings)
+	s.round.hasLastingValue = s.round.hasLastingValue || info.Flags.Has(sqlscan.FlagLocal|sqlscan.FlagChangesSettings|sqlscan.FlagReadsTransactionTime)
 	s.addCustomSettings(info.CustomSettings)
 	s.router.pools.SettingNames.AddNames(info.ReadSettings)
 	return nil

@@ -223,3 +223,15 @@ func TestShutdownLetsStatementsFinish(t *testing.T) {
 	require.NoError(t, <-result)
 	require.Equal(t, "1", f.queryText(f.admins[0], counterSQL))
 }
+
+func TestCancelSecretHasTheSizeOfTheProtocolVersion(t *testing.T) {
+	f := newFixture(t)
+	for version, expectedSize := range map[string]int{"3.0": 4, "3.2": 32} {
+		conn := f.connectClient("app@1", "min_protocol_version", version, "max_protocol_version", version)
+		require.Len(t, conn.PgConn().SecretKey(), expectedSize)
+		result := f.startSQL(conn, "SELECT pg_sleep(1000)")
+		f.waitForActivity(0, "wait_event = 'PgSleep'")
+		require.NoError(t, conn.PgConn().CancelRequest(f.ctx))
+		f.requireCode(pgerrcode.QueryCanceled, <-result)
+	}
+}

@@ -1,12 +1,14 @@
 package router
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/cellshift/cellshift/internal/router/routes"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
 
@@ -70,7 +72,10 @@ func (s *session) relayNotification() error {
 // checkPinnedRoute ends a pinned session whose tenant has moved. An open transaction is left to the guard.
 func (s *session) checkPinnedRoute() error {
 	t := &s.transaction
-	if t.tenant == nil || t.isExplicit || t.isStarted || t.tenant.GetRoute().Cell == s.group.Address.Name {
+	hasLeft := func(tenant *routes.Tenant) bool {
+		return tenant != nil && tenant.GetRoute().Cell != s.group.Address.Name
+	}
+	if t.isExplicit || t.isStarted || !hasLeft(t.tenant) && !slices.ContainsFunc(s.pinningTenants, hasLeft) {
 		return nil
 	}
 	return s.newPinnedCutoverError()

@@ -53,7 +53,7 @@ func (s *session) sendQuery(message wire.Message) error {
 	if err := s.receiveResponses(); err != nil {
 		return err
 	}
-	s.restoreStartupSettings(info)
+	s.restoreStartupSettings(info, sql)
 	return nil
 }
 
@@ -61,7 +61,9 @@ func (s *session) forwardQuery(message wire.Message, info *sqlscan.Statement, sq
 	if err := s.admitStatement(info); err != nil {
 		return err
 	}
-	s.recordComputedNames(sql, nil)
+	if err := s.admitCalls(info, sql, nil); err != nil {
+		return err
+	}
 	s.recordExecution(info, sql)
 	s.backend.Unnamed = nil
 	s.forwardMessage(message).readsTypes = info.Flags.Has(sqlscan.FlagReadsTypes)

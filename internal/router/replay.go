@@ -23,9 +23,12 @@ const (
 
 var (
 	historySeed = maphash.MakeSeed()
-	// lockProbeStatement returns a row if no later statement of the transaction depends on what it has read.
+	// lockProbeStatement returns a row if the transaction holds no advisory lock, whose loss no result would show,
+	// and a second if none of its later statements depends on what it has read.
 	// It must precede the refused statement, because a refusal releases the locks.
-	lockProbeStatement = pool.NewInternalStatement(`SELECT WHERE pg_catalog.current_setting('transaction_isolation') OPERATOR(pg_catalog.=) 'read committed'
+	lockProbeStatement = pool.NewInternalStatement(`SELECT WHERE NOT EXISTS (SELECT FROM pg_catalog.pg_lock_status()
+			WHERE pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid() AND locktype OPERATOR(pg_catalog.=) 'advisory')
+		UNION ALL SELECT WHERE pg_catalog.current_setting('transaction_isolation') OPERATOR(pg_catalog.=) 'read committed'
 		AND pg_catalog.pg_current_xact_id_if_assigned() IS NULL AND NOT ` + holdsLocksSQL + `
 		AND NOT EXISTS (SELECT FROM pg_catalog.pg_cursor() WHERE name OPERATOR(pg_catalog.<>) ALL ('{"",` + internalPortal + `}'))`)
 )
@@ -37,6 +40,8 @@ type history struct {
 	requests []recordedRequest
 	size     int
 	duration time.Duration
+	// hasStarted means that one of the requests has accessed data.
+	hasStarted bool
 	// isMoving means that the tenant was moving when a request began or ended.
 	isMoving bool
 	// changesIDs means that such a move was a remap. An ID that the client has read can then name another tenant's row.
@@ -55,7 +60,7 @@ type recordedRequest struct {
 	request
 	changes           []statementChange
 	results, outcomes uint64
-	// hasLastingResult means that the request assigns settings or leaves a portal suspended.
+	// hasLastingResult means that the request assigns settings, reads the transaction's time or leaves a portal suspended.
 	hasLastingResult bool
 }
 
@@ -104,10 +109,10 @@ func (s *session) finishRecording() {
 	}
 	recorded := recordedRequest{
 		request: s.request, changes: slices.Clone(s.undoLog), results: h.results.Sum64(), outcomes: h.outcomes.Sum64(),
-		hasLastingResult: h.hasLastingResult || s.round.assignsSettings,
+		hasLastingResult: h.hasLastingResult || s.round.hasLastingValue,
 	}
 	recorded.frames = slices.Clone(recorded.frames)
-	h.requests = append(h.requests, recorded)
+	h.requests, h.hasStarted = append(h.requests, recorded), t.isStarted
 }
 
 // recordOutput hashes the results in output. Descriptions are left out, because they hold the OIDs of one cell's tables.
@@ -152,7 +157,7 @@ func (s *session) sendLockProbe() {
 func (s *session) canReplayTransaction() bool {
 	h, t := s.history, &s.transaction
 	return h != nil && len(h.requests) > 0 && !h.hasSentOutput && s.round.hasTenantLeft && s.round.isComplete && !s.round.hasCommitted &&
-		t.isFailed && !t.isCommitFailed && !t.effects.Has(unrepeatableEffects)
+		t.isFailed && !t.isCommitFailed && !t.effects.Has(unrepeatableEffects) && (s.round.hasNoAdvisoryLock || !h.hasStarted)
 }
 
 // replayTransaction repeats the history and then the request. If a result differs, it leaves the request's failure as it was.
@@ -161,6 +166,7 @@ func (s *session) replayTransaction() error {
 	failed, failedRound, failedOutput := s.transaction, s.round, slices.Clone(s.client.Output)
 	failedStatements := namespace{unnamed: s.statements.unnamed, named: maps.Clone(s.statements.named)}
 	current := s.request
+	mayDiffer := s.round.isIndependentOfReads && !h.changesIDs && !s.group.Catalog.AssignsSettings()
 	s.abandonBackend()
 	s.undoStatementChanges(0)
 	for _, recorded := range slices.Backward(h.requests) {
@@ -169,7 +175,7 @@ func (s *session) replayTransaction() error {
 	}
 	s.portals.removeAll()
 	s.transaction, s.client.Output, s.wait.inherited = h.start, s.client.Output[:0], time.Since(h.requestStart)
-	isEqual, err := s.repeatHistory(failedRound.isIndependentOfReads && !h.changesIDs)
+	isEqual, err := s.repeatHistory(mayDiffer)
 	s.request, s.history = current, nil
 	if err != nil {
 		return err

@@ -7,6 +7,8 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
+
+	"github.com/cellshift/cellshift/internal/local/pgtest"
 )
 
 func (f *fixture) runCutover() {
@@ -136,4 +138,37 @@ func TestReplayAfterNoticeRepeatsNoAcknowledgement(t *testing.T) {
 	f.finishCutover(frozen)
 	require.NoError(t, <-result)
 	require.Equal(t, []string{"*pgproto3.ParseComplete&{}", "*pgproto3.BindComplete&{}", "*pgproto3.NoData&{}", "DO", "ready I"}, responses[:5])
+}
+
+// An advisory lock protects something that the comparison of results cannot see.
+func TestTransactionWithAnAdvisoryLockIsNotContinued(t *testing.T) {
+	for _, sql := range []string{incrementSQL, "SELECT 1; " + incrementSQL} {
+		t.Run(sql, func(t *testing.T) {
+			f := newFixture(t)
+			f.beginKnownMove()
+			locking, reading := f.connectClient("app@1"), f.connectClient("app@1")
+			f.executeSQL(locking, "BEGIN", "SELECT pg_advisory_xact_lock(1)")
+			f.executeSQL(reading, "BEGIN", counterSQL+" FOR UPDATE")
+			f.runCutover()
+			f.executeSQL(f.connectClient("app@1"), "SELECT pg_advisory_xact_lock(1)")
+			f.requireCode(pgerrcode.SerializationFailure, f.trySQL(locking, sql))
+			f.executeSQL(reading, sql, "COMMIT")
+		})
+	}
+}
+
+func TestValueThatLastsForTheTransactionMustNotChange(t *testing.T) {
+	for _, sql := range []string{"SELECT now()", "SELECT CURRENT_TIMESTAMP", "SELECT begin_request()"} {
+		t.Run(sql, func(t *testing.T) {
+			f := newFixture(t)
+			for _, cell := range f.cells {
+				pgtest.Exec(t, cell.AppDSN, "CREATE FUNCTION begin_request() RETURNS text RETURN set_config('shop.request', gen_random_uuid()::text, true)")
+			}
+			f.beginKnownMove()
+			conn := f.connectClient("app@1")
+			f.executeSQL(conn, "BEGIN", sql)
+			f.runCutover()
+			f.requireCode(pgerrcode.SerializationFailure, f.trySQL(conn, incrementSQL))
+		})
+	}
 }

@@ -265,7 +265,7 @@ func (s *session) handleCompletion(source origin, tag []byte) {
 	case originGuard:
 		s.recordGuardSuccess()
 	case originLockProbe:
-		s.round.isIndependentOfReads = string(tag) == "SELECT 1\x00"
+		s.round.hasNoAdvisoryLock, s.round.isIndependentOfReads = string(tag) != "SELECT 0\x00", string(tag) == "SELECT 2\x00"
 	case originClient:
 		switch string(tag) {
 		case "COMMIT\x00", "PREPARE TRANSACTION\x00":

@@ -38,6 +38,9 @@ func (s *session) sendScript(sql string, statements []sqlscan.Statement) error {
 		}
 		return err
 	}
+	if t := &s.transaction; t.isExplicit && !t.isFailed {
+		s.sendLockProbe()
+	}
 	edited := &s.script
 	*edited = script{original: sql, edits: edited.edits[:0], results: edited.results[:0]}
 	needsGuard, canReplay, readsTypes := s.transaction.tenant != nil, !hasCopyIn(statements), false
@@ -55,13 +58,16 @@ func (s *session) sendScript(sql string, statements []sqlscan.Statement) error {
 		if info.Kind == sqlscan.KindCommit || info.Kind == sqlscan.KindRollback {
 			needsGuard, canReplay = s.transaction.tenant != nil && s.hasScannableEncoding(), false
 		}
-		s.recordComputedNames(sql[info.Start:info.End], nil)
-		s.recordExecution(info, sql[info.Start:info.End])
+		if info.Kind == sqlscan.KindSetup {
+			// RESET ALL and ROLLBACK TO undo the guard's settings.
+			needsGuard = needsGuard || s.transaction.tenant != nil && s.hasScannableEncoding()
+		}
+		s.recordProgress(info, sql[info.Start:info.End])
 		edited.results = append(edited.results, originClient)
 		readsTypes = readsTypes || info.Flags.Has(sqlscan.FlagReadsTypes)
 		if info.Kind == sqlscan.KindSetTenant {
 			edited.edits = append(edited.edits, scriptEdit{info.Start, info.End, tenantPlaceholderSQL})
-		} else if assignment := s.formatStartupAssignment(info); assignment != "" {
+		} else if assignment := s.formatStartupAssignment(info, sql[info.Start:info.End]); assignment != "" {
 			edited.edits = append(edited.edits, scriptEdit{info.End, info.End, "\n;" + assignment})
 			edited.results = append(edited.results, originRouter)
 		}
@@ -97,12 +103,13 @@ func (s *session) admitScript(sql string, statements []sqlscan.Statement) error 
 		case isPrelude:
 			err = s.setTenant(info)
 		default:
-			t.pendingTenant, t.previousTenant = nil, nil
+			t.forgetSessionTenant()
 			err = s.failStatement(newError(pgerrcode.ActiveSQLTransaction, "SET %s must precede the queries and transaction ends of its query string", sqlscan.TenantSetting))
 		}
 		if err != nil {
 			return err
 		}
+		s.trackTenant(info, sql[info.Start:info.End])
 		accessesData = accessesData || info.Kind.AccessesData()
 		isPrelude = isPrelude && !accessesData && info.Kind != sqlscan.KindCommit && info.Kind != sqlscan.KindRollback && info.Kind != sqlscan.KindLock
 	}
@@ -119,8 +126,17 @@ func (s *session) admitScript(sql string, statements []sqlscan.Statement) error 
 	if err := s.holdBeforeFreeze(only); err != nil {
 		return err
 	}
-	if err := s.attachBackend(only); err != nil || !accessesData {
+	if err := s.attachBackend(only); err != nil {
 		return err
+	}
+	for index := range statements {
+		info := &statements[index]
+		if err := s.admitCalls(info, sql[info.Start:info.End], nil); err != nil {
+			return err
+		}
+	}
+	if !accessesData {
+		return nil
 	}
 	return s.waitForStandby()
 }

@@ -39,6 +39,8 @@ type session struct {
 	attachment
 	// isPinned means that the backend holds session state, and stays attached.
 	isPinned bool
+	// pinningTenants are those whose transactions have created that state.
+	pinningTenants []*routes.Tenant
 	// hasHiddenSettings means that the backend can have a setting whose name the router does not know.
 	hasHiddenSettings bool
 	poolClient        pool.Client
@@ -72,9 +74,10 @@ type round struct {
 	hasPassedGuard bool
 	// hasTenantLeft means that failure is a refusal by a cell that no longer owns the tenant.
 	hasTenantLeft bool
-	// isIndependentOfReads is the result of lockProbeStatement.
-	isIndependentOfReads bool
-	assignsSettings      bool
+	// hasNoAdvisoryLock and isIndependentOfReads are the results of lockProbeStatement.
+	hasNoAdvisoryLock, isIndependentOfReads bool
+	// hasLastingValue means that a result can show a value that lasts for the transaction: a setting, or its time.
+	hasLastingValue bool
 	// isComplete means that the client expects ReadyForQuery.
 	isComplete bool
 	// hasStandbyBarrier means that the standby has caught up since the request arrived.

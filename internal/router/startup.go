@@ -27,6 +27,11 @@ const (
 	// maxLoginMessageSize limits what a client that has not authenticated can make the router buffer.
 	maxLoginMessageSize = 10000
 
+	// Protocol 3.2 differs from 3.0 only in the size of the secret for cancel requests.
+	newestMinorVersion = 2
+	shortSecretSize    = 4
+	longSecretSize     = 32
+
 	cancelRequestCode = 80877102
 	tlsRequestCode    = 80877103
 	gssRequestCode    = 80877104
@@ -138,7 +143,7 @@ func (s *session) readStartupParameters() (map[string]string, error) {
 				return nil, err
 			}
 		case code>>16 != 3:
-			return nil, newFatalError(pgerrcode.FeatureNotSupported, "unsupported frontend protocol %d.%d: the router supports 3.0", code>>16, code&0xffff)
+			return nil, newFatalError(pgerrcode.FeatureNotSupported, "unsupported frontend protocol %d.%d: the router supports 3.0 to 3.2", code>>16, code&0xffff)
 		case tlsConfig != nil && !isEncrypted:
 			return nil, newFatalError(pgerrcode.InvalidAuthorizationSpecification, "the router requires TLS")
 		default:
@@ -161,9 +166,13 @@ func (s *session) decodeStartupMessage(minorVersion uint32, pairs []byte) (map[s
 			parameters[strings.ToLower(string(name))] = string(value)
 		}
 	}
-	if minorVersion > 0 || len(extensions) > 0 {
+	s.cancel.secret = make([]byte, shortSecretSize)
+	if minorVersion >= newestMinorVersion {
+		s.cancel.secret = make([]byte, longSecretSize)
+	}
+	if minorVersion > newestMinorVersion || len(extensions) > 0 {
 		s.client.Output = wire.AppendEncoded(s.client.Output,
-			&pgproto3.NegotiateProtocolVersion{NewestMinorProtocol: pgproto3.ProtocolVersion30, UnrecognizedOptions: extensions})
+			&pgproto3.NegotiateProtocolVersion{NewestMinorProtocol: pgproto3.ProtocolVersion30 | min(minorVersion, newestMinorVersion), UnrecognizedOptions: extensions})
 	}
 	return parameters, nil
 }

@@ -1,7 +1,7 @@
 package router
 
 import (
-	"maps"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -39,10 +39,28 @@ func (s *session) finishBackendRound() error {
 		if err := s.recordSessionState(t.effects, t.customSettings); err != nil {
 			return err
 		}
+		if s.isPinned && t.tenant != nil && t.effects.Has(sqlscan.FlagMayPin) && !slices.Contains(s.pinningTenants, t.tenant) {
+			s.pinningTenants = append(s.pinningTenants, t.tenant)
+		}
+		if err := s.resetTenantSetting(); err != nil {
+			return err
+		}
 	}
 	s.relayBackendReports()
 	if isIdle && !s.isPinned {
 		s.releaseBackend(false)
+	}
+	return nil
+}
+
+// resetTenantSetting removes the value that a session-level set_config has left on the backend. The router answers RESET by itself.
+func (s *session) resetTenantSetting() error {
+	if !s.transaction.assignsTenantSetting {
+		return nil
+	}
+	if _, err := s.backend.Query("RESET " + sqlscan.TenantSetting); err != nil {
+		s.discardBackend()
+		return newLostBackendError(err, false)
 	}
 	return nil
 }
@@ -80,32 +98,12 @@ func (s *session) recordSessionState(effects sqlscan.Flags, customSettings []str
 	return nil
 }
 
-// recordComputedNames finds the settings that a statement can assign through a function that takes their name. arguments are those of Bind, or nil.
-func (s *session) recordComputedNames(sql string, arguments []byte) {
-	namePrefixes := s.group.Catalog.GetNamePrefixes()
-	if len(namePrefixes) == 0 {
-		return
-	}
-	t := &s.transaction
-	_, functions := sqlscan.ListObjectNames(sql, s.parameters.HasBackslashEscapes)
-	for _, function := range functions {
-		for _, prefix := range namePrefixes[function] {
-			t.effects |= sqlscan.FlagChangesSettings
-			for _, constant := range sqlscan.ListStrings(sql, s.parameters.HasBackslashEscapes) {
-				t.customSettings = sqlscan.AppendSettingNames(t.customSettings, prefix+constant)
-			}
-			for _, value := range listParameters(arguments) {
-				t.customSettings = sqlscan.AppendSettingNames(t.customSettings, prefix+string(value))
-			}
-		}
-	}
-}
-
 func (s *session) setPinned(isPinned bool) {
 	if isPinned && !s.isPinned {
 		pinnedSessions.Inc()
 	} else if !isPinned && s.isPinned {
 		pinnedSessions.Dec()
+		s.pinningTenants = nil
 	}
 	s.isPinned = isPinned
 }
@@ -165,31 +163,4 @@ func newLostStateError() *pgconn.PgError {
 	failure := newFatalError(pgerrcode.ConnectionFailure, "the connection to the cell that held the state of this session was lost")
 	failure.Detail = "A function can have changed a setting, taken a session lock or created a temporary object on it."
 	return addHint(failure, "Reconnect.")
-}
-
-// formatStartupAssignment returns the query that must follow a statement which resets settings, or "".
-// On a direct connection they return to the client's startup values, but a backend was opened without those.
-func (s *session) formatStartupAssignment(info *sqlscan.Statement) string {
-	if info.Argument == "" || info.Kind != sqlscan.KindSetup && info.Kind != sqlscan.KindSession {
-		return ""
-	}
-	values := maps.Clone(s.startupSettings.Values)
-	maps.DeleteFunc(values, func(name, _ string) bool {
-		if info.Argument != sqlscan.AllSettings {
-			return name != info.Argument
-		}
-		// RESET ALL leaves these, and DISCARD ALL does not.
-		return info.Kind == sqlscan.KindSetup && (name == "role" || name == "session_authorization")
-	})
-	if len(values) == 0 {
-		return ""
-	}
-	return pool.FormatAssignment(values, info.Flags.Has(sqlscan.FlagLocal))
-}
-
-// restoreStartupSettings queues formatStartupAssignment's query, if there is one.
-func (s *session) restoreStartupSettings(info *sqlscan.Statement) {
-	if sql := s.formatStartupAssignment(info); sql != "" {
-		s.sendInternal(pool.NewInternalStatement(sql), noArguments, originRouter)
-	}
 }

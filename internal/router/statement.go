@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 
@@ -82,20 +83,27 @@ func (s *session) newStatement(sql []byte, parameterTypes []uint32, isNamed bool
 	text := s.findStatementText(sql)
 	created := &statement{Statement: pool.Statement{SQL: text.sql, ParameterTypes: parameterTypes}, info: &text.info}
 	if isNamed {
-		scope := s.settings.Scope
-		// The OID of a user-defined type has a meaning only for this client, and uncommitted settings only on this backend.
-		if created.hasUserTypes() || s.isPinned || s.transaction.mayHaveChangedSettings() {
-			scope += strconv.FormatUint(uint64(s.cancel.processID), 10)
-		} else {
+		switch {
+		case created.info.Flags.Has(sqlscan.FlagHasRelativeTime):
+			created.AssignName(s.getPrivateScope() + time.Now().String())
+		case created.hasUserTypes() || s.hasUnrecordedSettings():
+			// The OID of a user-defined type has a meaning only for this client, and uncommitted settings only on this backend.
+			created.AssignName(s.getPrivateScope())
+		default:
 			created.settings = s.settings
+			created.AssignName(s.settings.Scope)
 		}
-		created.AssignName(scope)
 	}
 	return created
 }
 
-func (t *transaction) mayHaveChangedSettings() bool {
-	return t.effects.Has(sqlscan.FlagChangesSettings | sqlscan.FlagLocal)
+// getPrivateScope returns a scope of statements that no other client shares.
+func (s *session) getPrivateScope() string {
+	return s.settings.Scope + strconv.FormatUint(uint64(s.cancel.processID), 10)
+}
+
+func (s *session) hasUnrecordedSettings() bool {
+	return s.isPinned || s.transaction.effects.Has(sqlscan.FlagChangesSettings|sqlscan.FlagLocal)
 }
 
 func (c *statement) hasUserTypes() bool {
@@ -148,6 +156,11 @@ func (s *session) ensurePrepared(target *statement) error {
 	prepared := s.backend.FindPrepared(target.Name)
 	if prepared != nil && (prepared.Source == &target.Statement || prepared.Signature != 0 && prepared.Signature == target.Signature) {
 		return nil
+	}
+	if target.settings != nil && (target.settings.Scope != s.settings.Scope || s.hasUnrecordedSettings()) {
+		// Parsing converts constants under the current settings, which the shared name no longer describes.
+		target.settings = nil
+		target.AssignName(s.getPrivateScope())
 	}
 	prepared = s.sendParse(target, originRouter)
 	if err := s.receiveResponses(); err != nil {

@@ -27,9 +27,10 @@ const applicationObjectSQL = `SET LOCAL search_path = pg_catalog;
 
 // tenantChange is an assignment of the tenant, in any syntax.
 type tenantChange struct {
-	// key is empty for no tenant.
-	key                string
-	isDefault, isLocal bool
+	// key names the tenant. If it is empty, the change is to tenant, which can be nil.
+	key     string
+	tenant  *routes.Tenant
+	isLocal bool
 	// isLate means that an earlier statement of the same Query has needed the current tenant's cell.
 	isLate  bool
 	failure *pgconn.PgError
@@ -40,7 +41,10 @@ func (s *session) setTenant(info *sqlscan.Statement) error {
 	if err := s.requireUsableTransaction(); err != nil {
 		return err
 	}
-	change := tenantChange{key: info.Argument, isDefault: info.Flags.Has(sqlscan.FlagDefault), isLocal: info.Flags.Has(sqlscan.FlagLocal)}
+	change := tenantChange{key: info.Argument, isLocal: info.Flags.Has(sqlscan.FlagLocal)}
+	if info.Flags.Has(sqlscan.FlagDefault) {
+		change.tenant = s.startupTenant
+	}
 	if info.Flags.Has(sqlscan.FlagInvalidTenant) {
 		change.failure = newError(pgerrcode.SyntaxError, "SET %s takes one string, number or name", sqlscan.TenantSetting)
 	}
@@ -55,11 +59,17 @@ func (s *session) resolveTenant(info *sqlscan.Statement, sql string, arguments [
 	if err := s.applySetConfigCalls(info, arguments, isLate); err != nil {
 		return err
 	}
+	if err := s.enterNamedTenant(info, isLate); err != nil {
+		return err
+	}
 	return s.checkRestrictedQuery(info, sql)
 }
 
 // applyTenantComment serves a comment that names the tenant of the statement's transaction.
 func (s *session) applyTenantComment(info *sqlscan.Statement, isLate bool) error {
+	if info.Flags.Has(sqlscan.FlagEmptyTenantComment) && !s.transaction.isFailed {
+		return s.failStatement(newError(pgerrcode.SyntaxError, "the comment before the statement gives %s no key", sqlscan.TenantSetting))
+	}
 	if info.CommentTenant == "" || s.transaction.isFailed {
 		return nil
 	}
@@ -76,8 +86,8 @@ func (s *session) applySetConfigCalls(info *sqlscan.Statement, arguments []byte,
 		if !strings.EqualFold(name, sqlscan.TenantSetting) {
 			if !hasName && !change.isLocal {
 				s.transaction.effects |= sqlscan.FlagHidesSettingName
-			} else if !change.isLocal {
-				s.addCustomSettings(sqlscan.AppendSettingNames(nil, name))
+			} else if !change.isLocal && call.Name.Parameter != 0 && isSettingName(name) {
+				s.addCustomSettings([]string{strings.ToLower(name)})
 			}
 			continue
 		}
@@ -88,12 +98,22 @@ func (s *session) applySetConfigCalls(info *sqlscan.Statement, arguments []byte,
 		if err := s.changeTenant(change); err != nil {
 			return err
 		}
+		s.transaction.assignsTenantSetting = s.transaction.assignsTenantSetting || !change.isLocal
 	}
 	return nil
 }
 
+// isSettingName reports whether a parameter's value can name a custom setting.
+func isSettingName(value string) bool {
+	return strings.Contains(value, ".") && !strings.ContainsRune(value, 0)
+}
+
 func (s *session) addCustomSettings(names []string) {
-	s.transaction.customSettings = append(s.transaction.customSettings, names...)
+	for _, name := range names {
+		if t := &s.transaction; !slices.Contains(t.customSettings, name) {
+			t.customSettings = append(t.customSettings, strings.Clone(name))
+		}
+	}
 	s.router.pools.SettingNames.AddNames(names)
 }
 
@@ -120,13 +140,8 @@ func resolveOperand(operand sqlscan.Operand, arguments []byte) (value string, is
 // changeTenant moves a transaction that has not accessed data to the new tenant's cell.
 func (s *session) changeTenant(change tenantChange) error {
 	t := &s.transaction
-	var tenant *routes.Tenant
-	failure := change.failure
-	switch {
-	case failure != nil:
-	case change.isDefault:
-		tenant = s.startupTenant
-	case change.key != "":
+	tenant, failure := change.tenant, change.failure
+	if failure == nil && change.key != "" {
 		tenant, failure = s.findTenant(change.key)
 	}
 	if failure != nil || tenant != t.tenant {
@@ -138,9 +153,8 @@ func (s *session) changeTenant(change tenantChange) error {
 		failure = s.checkTenantChange(tenant, change.isLate)
 	}
 	if failure != nil {
-		// A client that ignores the error must not continue as the previous tenant.
 		if !change.isLocal {
-			t.pendingTenant, t.previousTenant = nil, nil
+			t.forgetSessionTenant()
 		}
 		return s.failStatement(failure)
 	}
@@ -150,6 +164,7 @@ func (s *session) changeTenant(change tenantChange) error {
 		}
 		t.tenant, s.round.isGuarded, s.wait.cell = tenant, false, ""
 	}
+	t.namedTenant = tenant
 	if !change.isLocal {
 		t.pendingTenant = tenant
 	}
@@ -175,7 +190,8 @@ func (s *session) leaveBackend() error {
 func (s *session) checkTenantChange(tenant *routes.Tenant, isLate bool) *pgconn.PgError {
 	switch {
 	case s.transaction.isStarted || isLate:
-		return newError(pgerrcode.ActiveSQLTransaction, "%s cannot change in a transaction that has accessed data", sqlscan.TenantSetting)
+		return addHint(newError(pgerrcode.ActiveSQLTransaction, "%s cannot change in a transaction that has accessed data", sqlscan.TenantSetting),
+			"COMMIT, ROLLBACK and RESET can change it too. A query string, a pipeline or a chain of transactions has one tenant.")
 	case s.isPinned && tenant != nil && tenant.GetRoute().Cell != s.group.Address.Name:
 		return addHint(newError(pgerrcode.ObjectNotInPrerequisiteState, "tenant %q is on another cell than the state of this session", tenant.Key),
 			"Run DISCARD ALL first.")

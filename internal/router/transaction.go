@@ -16,6 +16,9 @@ const maxPreludeLength = 64
 type transaction struct {
 	// tenant is in effect now. pendingTenant follows a commit, and previousTenant a rollback.
 	tenant, pendingTenant, previousTenant *routes.Tenant
+	tenantScope
+	// assignsTenantSetting means that a statement assigns the tenant's setting on the backend, for the session.
+	assignsTenantSetting bool
 
 	// isExplicit follows the translated statements, and each ReadyForQuery corrects it.
 	isExplicit bool
@@ -40,7 +43,7 @@ type transaction struct {
 }
 
 func newTransaction(tenant *routes.Tenant) transaction {
-	return transaction{tenant: tenant, pendingTenant: tenant, previousTenant: tenant}
+	return transaction{tenant: tenant, pendingTenant: tenant, previousTenant: tenant, tenantScope: tenantScope{namedTenant: tenant, committedTenant: tenant}}
 }
 
 func (t *transaction) getStatus() byte {
@@ -70,10 +73,13 @@ func (s *session) endTransaction() {
 
 // recordExecution updates the transaction for a statement that is about to run.
 func (s *session) recordExecution(info *sqlscan.Statement, sql string) {
+	s.trackTenant(info, sql)
+	s.recordProgress(info, sql)
+}
+
+// recordProgress is the part of recordExecution that does not concern the tenant.
+func (s *session) recordProgress(info *sqlscan.Statement, sql string) {
 	t := &s.transaction
-	if info.Flags.Has(sqlscan.FlagDefault) && info.Kind != sqlscan.KindSetTenant {
-		t.pendingTenant = s.startupTenant
-	}
 	switch info.Kind {
 	case sqlscan.KindBegin, sqlscan.KindSetup:
 		t.isExplicit = t.isExplicit || info.Kind == sqlscan.KindBegin
@@ -84,7 +90,7 @@ func (s *session) recordExecution(info *sqlscan.Statement, sql string) {
 		t.isFailed = t.isBeginFailed
 		if t.isStarted = t.isStarted || len(t.prelude) >= maxPreludeLength; !t.isStarted {
 			t.prelude = append(t.prelude, s.newInternalStatement(sql))
-			if assignment := s.formatStartupAssignment(info); assignment != "" {
+			if assignment := s.formatStartupAssignment(info, sql); assignment != "" {
 				t.prelude = append(t.prelude, pool.NewInternalStatement(assignment))
 			}
 		}

@@ -64,12 +64,12 @@ func (s *session) updateWarmUp() {
 }
 
 func (s *session) addToWarmUp(used *statement) {
-	// The signature is set last, after which the statement no longer changes.
+	// The signature is set last, after which only the statement's name can change.
 	if used.Signature == 0 {
 		return
 	}
 	if used.warmedFor = s.warmUp; s.warmUp != nil && used.settings != nil {
-		s.warmUp.addStatement(used.settings, &used.Statement)
+		s.warmUp.addStatement(used.settings, new(used.Statement))
 	}
 }
 

@@ -50,6 +50,8 @@ type Backend struct {
 	IsStandby bool
 	// Unnamed is the statement that the server's unnamed statement holds, or nil.
 	Unnamed *Statement
+	// IsProcessChanged means that a client has left state which no reset undoes, so that no other client may get the backend.
+	IsProcessChanged bool
 	// Notifications are the messages that arrived during Query. The holder forwards and clears them.
 	Notifications []byte
 

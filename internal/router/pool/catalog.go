@@ -40,17 +40,17 @@ var (
 			WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
 				AND setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user)))
 		FROM (SELECT xmin FROM routines UNION ALL SELECT xmin FROM rules UNION ALL SELECT xmin FROM policies UNION ALL SELECT xmin FROM defaults) AS objects (version)`
-	// codeSQL returns the name, language and text of all code that can create or name session state. Printing
+	// codeSQL returns the name, language, text and immutability of all code that can create or name session state. Printing
 	// an expression locks its table, so only those that call a relevant function are printed.
 	codeSQL = applicationObjectsSQL + `, calls AS (SELECT ':funcid (' || string_agg(oid::text, '|') || ') ' AS pattern FROM pg_proc
 			WHERE pronamespace = 'pg_catalog'::regnamespace AND proname ~ '^(set_config|current_setting|query_to_xml.*|pg_(try_)?advisory_lock.*)$')
-		SELECT proname::text, lanname::text, concat(prosrc, pg_get_function_sqlbody(routines.oid), ';', pg_get_expr(proargdefaults, 0))
+		SELECT proname::text, lanname::text, concat(prosrc, pg_get_function_sqlbody(routines.oid), ';', pg_get_expr(proargdefaults, 0)), provolatile = 'i'
 			FROM routines JOIN pg_language ON pg_language.oid = prolang WHERE lanname NOT IN ('c', 'internal')
-		UNION ALL SELECT '', 'sql', pg_get_ruledef(oid) FROM rules, calls WHERE concat(ev_qual, ev_action) ~ pattern
-		UNION ALL SELECT '', 'sql', concat(pg_get_expr(polqual, polrelid), ';', pg_get_expr(polwithcheck, polrelid))
+		UNION ALL SELECT '', 'sql', pg_get_ruledef(oid), false FROM rules, calls WHERE concat(ev_qual, ev_action) ~ pattern
+		UNION ALL SELECT '', 'sql', concat(pg_get_expr(polqual, polrelid), ';', pg_get_expr(polwithcheck, polrelid)), false
 			FROM policies, calls WHERE concat(polqual, polwithcheck) ~ pattern
-		UNION ALL SELECT '', 'sql', pg_get_expr(adbin, adrelid) FROM defaults, calls WHERE adbin::text ~ pattern
-		UNION ALL SELECT '', '', name FROM pg_settings
+		UNION ALL SELECT '', 'sql', pg_get_expr(adbin, adrelid), false FROM defaults, calls WHERE adbin::text ~ pattern
+		UNION ALL SELECT '', '', name, false FROM pg_settings
 			WHERE (context = 'user' OR name = 'session_replication_role') AND name NOT IN ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable')`
 )
 
@@ -85,17 +85,6 @@ type StateCatalog struct {
 	defaultsDigest    string
 }
 
-type codeSummary struct {
-	// digest is empty if the code could not be read.
-	digest                   string
-	risks                    Risks
-	listedNames, customNames []string
-	// namePrefixes has the functions that compute the name of a setting, with the prefixes that they can give it.
-	namePrefixes map[string][]string
-}
-
-var unknownCode = &codeSummary{risks: allRisks}
-
 // handOverChecks are the statements for one codeSummary and one set of learned names.
 type handOverChecks struct {
 	code        *codeSummary
@@ -109,8 +98,11 @@ type handOverChecks struct {
 // GetRisks returns the risks of the cell's code, as last read.
 func (c *StateCatalog) GetRisks() Risks { return c.code.Load().risks }
 
-// GetNamePrefixes returns the functions that compute the name of a setting, with the prefixes that they can add to an argument.
-func (c *StateCatalog) GetNamePrefixes() map[string][]string { return c.code.Load().namePrefixes }
+// GetCallEffects returns the functions whose calls need the router's attention, by name.
+func (c *StateCatalog) GetCallEffects() map[string]CallEffects { return c.code.Load().callEffects }
+
+// AssignsSettings reports whether the cell's code can assign a setting, if only for its transaction.
+func (c *StateCatalog) AssignsSettings() bool { return c.code.Load().assignsSettings }
 
 // Invalidate makes the next Refresh read the catalog.
 func (c *StateCatalog) Invalidate() {
@@ -179,31 +171,6 @@ func (c *StateCatalog) readCatalog() error {
 	return nil
 }
 
-func summarizeCode(digest string, rows [][]string) *codeSummary {
-	summary := &codeSummary{digest: digest, namePrefixes: map[string][]string{}}
-	for _, row := range rows {
-		switch name, language, text := row[0], row[1], row[2]; language {
-		case "":
-			summary.listedNames = append(summary.listedNames, text)
-		case "sql", "plpgsql":
-			effects := sqlscan.ScanCode(text)
-			summary.customNames = slices.Concat(summary.customNames, effects.CustomSettings, effects.ReadSettings)
-			if effects.Flags.Has(sqlscan.FlagChangesSettings) {
-				summary.risks |= RiskSettings
-			}
-			if effects.Flags.Has(sqlscan.FlagHidesSettingName) && name != "" {
-				summary.namePrefixes[name] = slices.Concat(summary.namePrefixes[name], []string{""}, sqlscan.ListSettingPrefixes(text))
-			}
-			if effects.Flags.Has(sqlscan.FlagMayPin) {
-				summary.risks |= RiskPinningState
-			}
-		default:
-			summary.risks, summary.customNames = allRisks, sqlscan.AppendSettingNames(summary.customNames, text)
-		}
-	}
-	return summary
-}
-
 func (c *StateCatalog) getChecks() *handOverChecks {
 	code, learned, previous := c.code.Load(), c.learned.names.Load(), c.checks.Load()
 	if previous != nil && previous.code == code && previous.learned == learned {
@@ -240,7 +207,7 @@ type SettingNames struct {
 	names atomic.Pointer[nameSet]
 }
 
-// AddNames records those of names that are new.
+// AddNames records those of names that are new. Every client's queries contain them, so it omits any that could make one fail.
 func (n *SettingNames) AddNames(names []string) {
 	for _, name := range names {
 		if known := n.names.Load(); known == nil || !(*known)[name] && len(*known) < maxLearnedNameCount {
@@ -257,6 +224,9 @@ func (n *SettingNames) AddSettings(settings *Settings) {
 }
 
 func (n *SettingNames) addName(name string) {
+	if !sqlscan.IsPlainSettingName(name) {
+		return
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	extended := nameSet{strings.Clone(name): true}

@@ -36,6 +36,7 @@ var (
 	beginStatement            = NewInternalStatement("BEGIN ISOLATION LEVEL READ COMMITTED")
 	resetStatement            = NewInternalStatement("RESET ALL")
 	discardSequencesStatement = NewInternalStatement("DISCARD SEQUENCES")
+	discardPlansStatement     = NewInternalStatement("DISCARD PLANS")
 	commitStatement           = NewInternalStatement("COMMIT")
 )
 
@@ -76,6 +77,14 @@ func (b *Backend) AppendHandOver(settings *Settings) error {
 		// The previous client changes this field only while its lease is active.
 		risks = b.previousLease.risks
 	}
+	if b.IsProcessChanged {
+		if risks == 0 {
+			b.Discard()
+		} else {
+			b.returnToPreviousClient()
+		}
+		return ErrHandOverRefused
+	}
 	arguments := noArguments
 	if risks&RiskSettings != 0 {
 		if !b.fingerprint.isCurrent(checks, b.settings) {
@@ -94,6 +103,9 @@ func (b *Backend) AppendHandOver(settings *Settings) error {
 	}
 	b.appendStep(resetStatement, noArguments)
 	b.appendStep(discardSequencesStatement, noArguments)
+	if checks.code.plansHoldSettings {
+		b.appendStep(discardPlansStatement, noArguments)
+	}
 	b.appendStep(settings.assignment, settings.arguments)
 	if checks.fingerprint != nil && !b.fingerprint.isCurrent(checks, settings) && !settings.hasShortTimeout.Load() {
 		b.appendStep(checks.fingerprint, noArguments)

@@ -80,6 +80,22 @@ func FormatAssignment(values map[string]string, isLocal bool) string {
 	return "SELECT " + strings.Join(calls, ", ")
 }
 
+// FormatRestoration is FormatAssignment, for the session, of those settings of values that have been reset.
+// The server does not tell that of a custom setting or of the role, so their value must.
+func FormatRestoration(values map[string]string) string {
+	var cases []string
+	for _, name := range sortSettingNames(values) {
+		condition := "EXISTS (SELECT FROM pg_catalog.pg_settings WHERE pg_catalog.lower(name) OPERATOR(pg_catalog.=) %[1]s AND source OPERATOR(pg_catalog.<>) 'session')"
+		if name == "role" {
+			condition = "pg_catalog.current_setting('role') OPERATOR(pg_catalog.=) 'none'"
+		} else if strings.Contains(name, ".") {
+			condition = "pg_catalog.current_setting(%[1]s) OPERATOR(pg_catalog.=) '' OR " + condition
+		}
+		cases = append(cases, fmt.Sprintf("CASE WHEN "+condition+" THEN pg_catalog.set_config(%[1]s, %[2]s, false) END", EncodeText(name), EncodeText(values[name])))
+	}
+	return "SELECT " + strings.Join(cases, ", ")
+}
+
 // EncodeText returns an SQL expression for UTF-8 text that is valid under every client encoding and quoting mode.
 func EncodeText(text string) string {
 	return "pg_catalog.convert_from(pg_catalog.decode('" + hex.EncodeToString([]byte(text)) + "', 'hex'), 'UTF8')"

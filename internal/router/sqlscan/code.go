@@ -5,7 +5,10 @@ import (
 	"strings"
 )
 
-var settingPrefixPattern = regexp.MustCompile(`'([\w.]+\.)(?:%[sI])?'`)
+var settingPrefixPattern = regexp.MustCompile(`(?i)(?:'|\bset\s+(?:session\s+)?)([\w.]+\.)['%]`)
+
+// rawPlaceholderPattern matches a placeholder of format() that inserts its argument unquoted.
+var rawPlaceholderPattern = regexp.MustCompile(`%[\d$*-]*s`)
 
 // opaqueFlags are the effects of SQL whose text is not known.
 const opaqueFlags = FlagChangesSettings | FlagMayPin
@@ -21,15 +24,25 @@ func (s *Statement) scanCode(code string) {
 	for offset := 0; offset < len(code); {
 		tokens := lexer{sql: code, offset: offset}
 		var previous token
+		isMessage := false
 		for current := tokens.readToken(); current.kind != tokenEnd; previous, current = current, tokens.readToken() {
-			s.scanCodeToken(previous, current, &tokens)
+			// The literals of RAISE are not SQL.
+			isMessage = isMessage || current.isWord("raise") && beginsStatement(previous)
+			if !isMessage || !current.isString() {
+				s.scanCodeToken(previous, current, &tokens)
+			}
 		}
 		offset = tokens.offset + 1
 	}
 }
 
+// beginsStatement reports whether the token after previous is the first of a statement in code.
+func beginsStatement(previous token) bool {
+	return previous.kind == tokenEnd || previous.isAnyWord("begin", "atomic", "then", "else", "loop")
+}
+
 func (s *Statement) scanCodeToken(previous, current token, tokens *lexer) {
-	isFirst := previous.kind == tokenEnd || previous.isAnyWord("begin", "atomic", "then", "else", "loop")
+	isFirst := beginsStatement(previous)
 	switch {
 	case current.isString():
 		// The literal can be a part of dynamic SQL.
@@ -38,14 +51,12 @@ func (s *Statement) scanCodeToken(previous, current token, tokens *lexer) {
 		}
 	case current.isWord("execute"):
 		if !startsWithKnownCommand(*tokens) {
-			s.Flags |= opaqueFlags
+			s.Flags |= opaqueFlags | FlagRunsDynamicSQL
 		}
-	case isFirst && current.isAnyWord("set", "reset", "discard"):
-		arguments := *tokens
-		if !arguments.acceptWord("local", "constraints", "transaction") {
-			arguments.acceptWord("session")
-			s.addSetting(arguments.readDottedName())
-		}
+	case isFirst && current.isWord("discard"):
+		s.Flags |= FlagChangesSettings
+	case isFirst && current.isAnyWord("set", "reset"):
+		s.scanCodeAssignment(current, *tokens)
 	case isFirst && current.isAnyWord("listen", "prepare"):
 		s.Flags |= FlagMayPin
 	default:
@@ -54,16 +65,47 @@ func (s *Statement) scanCodeToken(previous, current token, tokens *lexer) {
 	}
 }
 
-// startsWithKnownCommand reports whether the argument of EXECUTE begins with a literal command that creates no session state by itself.
+// scanCodeAssignment adds the effects of a SET or RESET in code.
+func (s *Statement) scanCodeAssignment(first token, arguments lexer) {
+	var assignment Statement
+	assignment.classifyTokens(first, &arguments)
+	if assignment.Kind == KindSetTenant {
+		s.SetConfigCalls = append(s.SetConfigCalls, SetConfigCall{Name: Operand{Text: TenantSetting}, Value: Operand{IsComputed: true}})
+		return
+	}
+	s.Flags |= assignment.Flags & (FlagLocal | FlagChangesSettings | FlagChangesProcess)
+	s.CustomSettings = append(s.CustomSettings, assignment.CustomSettings...)
+	if assignment.Argument != "" && !assignment.Flags.Has(FlagLocal) {
+		s.ResetSettings = append(s.ResetSettings, assignment.Argument)
+	}
+}
+
+// concatenatesRawText reports whether the rest of a statement appends anything but literals and quoted values to a string.
+func concatenatesRawText(tokens lexer) bool {
+	var previous token
+	for current := tokens.readToken(); current.kind != tokenEnd && !current.isAnyWord("using", "loop"); previous, current = current, tokens.readToken() {
+		if previous.isSymbol('|') && !current.isSymbol('|') && !current.isString() && !current.isAnyWord("quote_ident", "quote_literal", "quote_nullable") {
+			return true
+		}
+	}
+	return false
+}
+
+// startsWithKnownCommand reports whether the argument of EXECUTE is a command that creates
+// no session state by itself, and whose variable parts are only names and values.
 func startsWithKnownCommand(tokens lexer) bool {
 	if tokens.acceptWord("function", "procedure", "on") {
 		// This is CREATE TRIGGER or GRANT.
 		return true
 	}
-	if tokens.acceptWord("format") {
+	isFormat := tokens.acceptWord("format")
+	if isFormat {
 		tokens.readToken()
 	}
 	literal := tokens.readToken()
+	if isFormat && rawPlaceholderPattern.MatchString(literal.text) || concatenatesRawText(tokens) {
+		return false
+	}
 	command := lexer{sql: literal.text}
 	return literal.isString() && (command.acceptWord("select", "insert", "update", "delete", "merge", "with", "alter", "drop", "truncate", "refresh", "analyze", "lock") ||
 		command.acceptWord("create") && command.acceptWord("table", "index", "unique", "sequence", "schema", "trigger"))
@@ -123,6 +165,31 @@ func ListObjectNames(sql string, hasBackslashEscapes bool) (relations, functions
 		}
 	}
 	return relations, functions
+}
+
+// ListCalledFunctions returns the names of the functions that one statement calls when it runs.
+func ListCalledFunctions(sql string, hasBackslashEscapes bool) (functions []string) {
+	switch first := (&lexer{sql: sql}).readToken(); {
+	case first.isAnyWord("create", "alter", "drop", "grant", "revoke", "comment"):
+	case first.isWord("do"):
+		for _, code := range ListStrings(sql, hasBackslashEscapes) {
+			called, _ := ListCalls(code)
+			functions = append(functions, called...)
+		}
+	default:
+		_, functions = ListObjectNames(sql, hasBackslashEscapes)
+	}
+	return functions
+}
+
+// ListCalls returns the names of the functions that code can call, and its string constants.
+func ListCalls(code string) (functions, constants []string) {
+	for _, statement := range AppendStatements(nil, code, false) {
+		sql := code[statement.Start:statement.End]
+		_, called := ListObjectNames(sql, false)
+		functions, constants = append(functions, called...), append(constants, ListStrings(sql, false)...)
+	}
+	return functions, constants
 }
 
 // ListSettingPrefixes returns the constants of code that end with a dot, such as that of 'app.' || name.

@@ -41,6 +41,9 @@ func (s *Statement) scanKeywords(first token, tokens *lexer) {
 		if current.isSymbol('(') {
 			s.Flags |= FlagMayReadRelation
 		}
+		if current.isString() && hasRelativeTime(current.text) {
+			s.Flags |= FlagHasRelativeTime
+		}
 		if !current.isName() {
 			continue
 		}
@@ -49,6 +52,15 @@ func (s *Statement) scanKeywords(first token, tokens *lexer) {
 			s.scanSessionEffect(name, previous, tokens)
 		}
 	}
+}
+
+func hasRelativeTime(constant string) bool {
+	const maxLength = 40
+	if len(constant) > maxLength {
+		return false
+	}
+	word, _, _ := strings.Cut(strings.TrimSpace(constant), " ")
+	return token{tokenWord, word}.isAnyWord("now", "today", "tomorrow", "yesterday")
 }
 
 // scanKeyword reports whether word is one of the keywords that affect a statement's classification.
@@ -103,9 +115,13 @@ func (s *Statement) scanSessionEffect(name []byte, previous token, tokens *lexer
 	case "pg_type", "regtype", "to_regtype":
 		s.Flags |= FlagReadsTypes
 	case "pg_settings":
-		if previous.isWord("update") || previous.isSymbol('.') {
+		if previous.isAnyWord("update", "only") || previous.isSymbol('.') {
 			s.Flags |= FlagChangesSettings
 		}
+	case "setseed", "dblink_connect", "dblink_connect_u":
+		s.Flags |= FlagChangesProcess
+	case "now", "transaction_timestamp", "current_timestamp", "current_time", "current_date", "localtimestamp", "localtime":
+		s.Flags |= FlagReadsTransactionTime
 	case "set_limit":
 		s.Flags |= FlagChangesSettings
 	case "query_to_xml", "query_to_xml_and_xmlschema", "ts_stat", "ts_rewrite":

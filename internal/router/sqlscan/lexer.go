@@ -144,6 +144,16 @@ func (l *lexer) acceptWord(lowercase ...string) bool {
 	return false
 }
 
+// acceptModifier is acceptWord for a word that can also begin a dotted name, as in SET session.user_id.
+func (l *lexer) acceptModifier(lowercase ...string) bool {
+	saved := *l
+	if l.acceptWord(lowercase...) && !l.peekToken().isSymbol('.') {
+		return true
+	}
+	*l = saved
+	return false
+}
+
 func (l *lexer) isAtEnd() bool { return l.peekToken().kind == tokenEnd }
 
 // readDottedName consumes a name such as a."b" and returns it in lower case.

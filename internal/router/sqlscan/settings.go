@@ -10,7 +10,7 @@ import (
 const AllSettings = "*"
 
 var (
-	tenantCommentPattern = regexp.MustCompile(`(?:^|[\s,*])cellshift\.tenant\s*=\s*(?:'((?:[^']|'')*)'|([^\s,'*]+))`)
+	tenantCommentPattern = regexp.MustCompile(`(?:^|[\s,*])cellshift\.tenant\s*=\s*(?:'((?:[^']|'')*)'|([^\s,'*]*))`)
 	// settingAliases maps the first word of SQL's special forms to the setting.
 	settingAliases = map[string]string{"time": "timezone", "names": "client_encoding", "authorization": "session_authorization"}
 )
@@ -47,6 +47,9 @@ func (s *Statement) scanTenantComment(comments string) {
 	}
 	if match := tenantCommentPattern.FindStringSubmatch(comments); match != nil {
 		s.CommentTenant = strings.ReplaceAll(match[1], "''", "'") + match[2]
+		if s.CommentTenant == "" {
+			s.Flags |= FlagEmptyTenantComment
+		}
 	}
 }
 
@@ -83,7 +86,9 @@ func (s *Statement) scanSetConfig(arguments lexer) {
 	if !arguments.readToken().isSymbol('(') {
 		return
 	}
-	call := SetConfigCall{Name: readOperand(&arguments), Value: readOperand(&arguments), IsLocal: readOperand(&arguments)}
+	call := SetConfigCall{Name: readOperand(&arguments)}
+	isReset := arguments.peekToken().isWord("null")
+	call.Value, call.IsLocal = readOperand(&arguments), readOperand(&arguments)
 	call.Name.Text = strings.ToLower(call.Name.Text)
 	if !call.Name.IsComputed && (call.Name.Parameter != 0 || call.Name.Text == TenantSetting) {
 		s.SetConfigCalls = append(s.SetConfigCalls, call)
@@ -96,6 +101,9 @@ func (s *Statement) scanSetConfig(arguments lexer) {
 		s.Flags |= FlagChangesSettings | FlagHidesSettingName
 	default:
 		s.addSetting(call.Name.Text)
+		if isReset {
+			s.ResetSettings = append(s.ResetSettings, call.Name.Text)
+		}
 	}
 }
 
@@ -124,10 +132,10 @@ func readSettingName(tokens *lexer) string {
 
 func (s *Statement) classifySet(tokens *lexer) {
 	s.Kind = KindSetup
-	if tokens.acceptWord("local") {
+	if tokens.acceptModifier("local") {
 		s.Flags = FlagLocal
 	} else {
-		tokens.acceptWord("session")
+		tokens.acceptModifier("session")
 	}
 	name := readSettingName(tokens)
 	switch name {
@@ -155,6 +163,9 @@ func (s *Statement) classifySet(tokens *lexer) {
 
 func (s *Statement) addSetting(name string) {
 	s.Flags |= FlagChangesSettings
+	if name == "seed" {
+		s.Flags |= FlagChangesProcess
+	}
 	if strings.Contains(name, ".") {
 		s.CustomSettings = append(s.CustomSettings, name)
 	}
@@ -189,6 +200,12 @@ func (s *Statement) classifyReset(tokens *lexer) {
 	default:
 		s.Argument = name
 	}
+}
+
+// IsPlainSettingName reports whether name is that of a custom setting, and valid under every encoding.
+func IsPlainSettingName(name string) bool {
+	names := AppendSettingNames(nil, name)
+	return len(names) == 1 && len(names[0]) == len(name)
 }
 
 // AppendSettingNames appends a copy of every part of text that can be the name of a custom setting.

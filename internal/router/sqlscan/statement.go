@@ -77,6 +77,16 @@ const (
 	FlagReadsTypes
 	// FlagMayReadRelation marks a statement with a FROM clause or a function call.
 	FlagMayReadRelation
+	// FlagEmptyTenantComment marks a leading comment that assigns no key to TenantSetting.
+	FlagEmptyTenantComment
+	// FlagChangesProcess marks a change of the server's process that no reset undoes, such as the seed of random().
+	FlagChangesProcess
+	// FlagRunsDynamicSQL marks code that executes text which it does not show.
+	FlagRunsDynamicSQL
+	// FlagReadsTransactionTime marks a use of now() or of one of its equivalents.
+	FlagReadsTransactionTime
+	// FlagHasRelativeTime marks a constant such as 'today', whose value depends on the time of parsing.
+	FlagHasRelativeTime
 )
 
 // Has reports whether any of the flags in mask is set.
@@ -95,7 +105,9 @@ type Statement struct {
 	CommentTenant string
 	// CustomSettings and ReadSettings are the names with a dot that the statement can assign and read.
 	CustomSettings, ReadSettings []string
-	SetConfigCalls               []SetConfigCall
+	// ResetSettings are those that code or set_config can return to their defaults for the session. AllSettings can be one.
+	ResetSettings  []string
+	SetConfigCalls []SetConfigCall
 }
 
 // AppendStatements appends the non-empty statements of sql, or one empty statement if there is none.
@@ -108,8 +120,8 @@ func AppendStatements(statements []Statement, sql string, hasBackslashEscapes bo
 		comments := sql[offset:tokens.offset]
 		if first := tokens.readToken(); first.kind != tokenEnd {
 			statement := Statement{Start: offset}
-			statement.scanTenantComment(comments)
 			statement.classifyTokens(first, &tokens)
+			statement.scanTenantComment(comments)
 			for tokens.readToken().kind != tokenEnd {
 				continue
 			}

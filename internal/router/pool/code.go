@@ -1,0 +1,152 @@
+package pool
+
+import (
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/cellshift/cellshift/internal/router/sqlscan"
+)
+
+// codeSummary is what the router knows about the functions, views and policies of a cell.
+type codeSummary struct {
+	// digest is empty if the code could not be read.
+	digest                   string
+	risks                    Risks
+	listedNames, customNames []string
+	callEffects              map[string]CallEffects
+	assignsSettings          bool
+	// plansHoldSettings means that an immutable function reads a setting, whose value the planner then stores in a plan.
+	plansHoldSettings bool
+}
+
+var unknownCode = &codeSummary{risks: allRisks, assignsSettings: true, plansHoldSettings: true}
+
+// CallEffects are what a function can do, by itself or through others, that no check of a hand-over finds.
+type CallEffects struct {
+	// NamePrefixes are those that it can add to an argument to make the name of a setting.
+	NamePrefixes []string
+	// ResetSettings are those of sqlscan.Statement.
+	ResetSettings  []string
+	AssignsTenant  bool
+	ChangesProcess bool
+}
+
+func newCallEffects(code string, scanned sqlscan.Statement) CallEffects {
+	effects := CallEffects{
+		ResetSettings: scanned.ResetSettings, ChangesProcess: scanned.Flags.Has(sqlscan.FlagChangesProcess),
+		AssignsTenant: slices.ContainsFunc(scanned.SetConfigCalls, func(call sqlscan.SetConfigCall) bool { return call.Name.Text == sqlscan.TenantSetting }),
+	}
+	if scanned.Flags.Has(sqlscan.FlagHidesSettingName | sqlscan.FlagRunsDynamicSQL) {
+		effects.NamePrefixes = append(sqlscan.ListSettingPrefixes(code), "")
+	}
+	return effects
+}
+
+// Merge returns the effects of both calls.
+func (e CallEffects) Merge(other CallEffects) CallEffects {
+	return CallEffects{
+		NamePrefixes: mergeSets(e.NamePrefixes, other.NamePrefixes), ResetSettings: mergeSets(e.ResetSettings, other.ResetSettings),
+		AssignsTenant: e.AssignsTenant || other.AssignsTenant, ChangesProcess: e.ChangesProcess || other.ChangesProcess,
+	}
+}
+
+func (e CallEffects) isEmpty() bool {
+	return len(e.NamePrefixes) == 0 && len(e.ResetSettings) == 0 && !e.AssignsTenant && !e.ChangesProcess
+}
+
+func mergeSets(first, second []string) []string {
+	merged := slices.Concat(first, second)
+	slices.Sort(merged)
+	return slices.Compact(merged)
+}
+
+// callGraph relates functions by name, so overloads count as one function.
+type callGraph struct {
+	callers, constants map[string][]string
+}
+
+func (g callGraph) addFunction(name, code string) {
+	functions, constants := sqlscan.ListCalls(code)
+	g.constants[name] = append(g.constants[name], constants...)
+	for _, callee := range mergeSets(functions, nil) {
+		g.callers[callee] = append(g.callers[callee], name)
+	}
+}
+
+// findCallers returns the functions of names, and those that call one of them directly or indirectly.
+func (g callGraph) findCallers(names ...string) map[string]bool {
+	found := map[string]bool{}
+	for index := 0; index < len(names); index++ {
+		if name := names[index]; !found[name] {
+			found[name], names = true, append(names, g.callers[name]...)
+		}
+	}
+	return found
+}
+
+// summarizeCode takes the rows of codeSQL.
+func summarizeCode(digest string, rows [][]string) *codeSummary {
+	summary := &codeSummary{digest: digest, callEffects: map[string]CallEffects{}}
+	graph := callGraph{callers: map[string][]string{}, constants: map[string][]string{}}
+	ownEffects := map[string]CallEffects{}
+	var immutableNames, readerNames []string
+	for _, row := range rows {
+		name, language, text := row[0], row[1], row[2]
+		switch language {
+		case "":
+			summary.listedNames = append(summary.listedNames, text)
+		case "sql", "plpgsql":
+			scanned := sqlscan.ScanCode(text)
+			summary.addScannedCode(scanned)
+			ownEffects[name] = ownEffects[name].Merge(newCallEffects(text, scanned))
+		default:
+			summary.risks, summary.assignsSettings, summary.customNames = allRisks, true, sqlscan.AppendSettingNames(summary.customNames, text)
+		}
+		if name == "" {
+			continue
+		}
+		graph.addFunction(name, text)
+		if row[3] == "t" {
+			immutableNames = append(immutableNames, name)
+		}
+		if strings.Contains(strings.ToLower(text), "current_setting") {
+			readerNames = append(readerNames, name)
+		}
+	}
+	for name, effects := range ownEffects {
+		if name != "" && !effects.isEmpty() {
+			summary.addCallEffects(graph, name, effects)
+		}
+	}
+	readers := graph.findCallers(readerNames...)
+	summary.plansHoldSettings = slices.ContainsFunc(immutableNames, func(name string) bool { return readers[name] })
+	// The text is in the encoding of the database.
+	summary.customNames = slices.DeleteFunc(summary.customNames, func(name string) bool { return !utf8.ValidString(name) })
+	return summary
+}
+
+func (s *codeSummary) addScannedCode(scanned sqlscan.Statement) {
+	s.customNames = append(append(s.customNames, scanned.CustomSettings...), scanned.ReadSettings...)
+	s.assignsSettings = s.assignsSettings || scanned.Flags.Has(sqlscan.FlagLocal|sqlscan.FlagChangesSettings)
+	if scanned.Flags.Has(sqlscan.FlagChangesSettings) {
+		s.risks |= RiskSettings
+	}
+	if scanned.Flags.Has(sqlscan.FlagMayPin) {
+		s.risks |= RiskPinningState
+	}
+}
+
+// addCallEffects gives a function's effects to its callers too, and records the names of settings that their constants can make.
+func (s *codeSummary) addCallEffects(graph callGraph, name string, effects CallEffects) {
+	for caller := range graph.findCallers(name) {
+		s.callEffects[caller] = s.callEffects[caller].Merge(effects)
+		for _, prefix := range effects.NamePrefixes {
+			for _, constant := range graph.constants[caller] {
+				if sqlscan.IsPlainSettingName(prefix + constant) {
+					s.customNames = append(s.customNames, strings.ToLower(prefix+constant))
+				}
+			}
+		}
+	}
+}

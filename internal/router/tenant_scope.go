@@ -1,0 +1,74 @@
+package router
+
+import (
+	"strings"
+
+	"github.com/cellshift/cellshift/internal/router/routes"
+	"github.com/cellshift/cellshift/internal/router/sqlscan"
+)
+
+// tenantScope follows the value of the tenant's setting through the statements that undo an assignment.
+type tenantScope struct {
+	// namedTenant is the value that a direct connection would have. A statement that accesses data runs only as that tenant.
+	namedTenant *routes.Tenant
+	// committedTenant is the session's after the last COMMIT that has been translated, which need not have run yet.
+	committedTenant *routes.Tenant
+	lastSavepoint   *savepoint
+}
+
+// savepoint is immutable, because a retry restores an earlier copy of the transaction.
+type savepoint struct {
+	name                       string
+	namedTenant, pendingTenant *routes.Tenant
+	previous                   *savepoint
+}
+
+// trackTenant applies what a statement that is about to run does to earlier assignments of the tenant.
+func (s *session) trackTenant(info *sqlscan.Statement, sql string) {
+	switch t := &s.transaction; {
+	case info.Flags.Has(sqlscan.FlagDefault) && info.Kind != sqlscan.KindSetTenant:
+		t.namedTenant, t.pendingTenant = s.startupTenant, s.startupTenant
+	case info.Kind == sqlscan.KindCommit && !t.isFailed:
+		t.namedTenant, t.committedTenant = t.pendingTenant, t.pendingTenant
+	case info.Kind == sqlscan.KindCommit || info.Kind == sqlscan.KindRollback:
+		t.namedTenant, t.pendingTenant = t.committedTenant, t.committedTenant
+	case info.Kind == sqlscan.KindSetup:
+		t.applySavepointCommand(sqlscan.ParseSavepoint(sql))
+	}
+}
+
+func (t *transaction) applySavepointCommand(command sqlscan.SavepointCommand, name string) {
+	if command == sqlscan.SavepointNone {
+		return
+	}
+	if command == sqlscan.SavepointCreate {
+		t.lastSavepoint = &savepoint{name: strings.Clone(name), namedTenant: t.namedTenant, pendingTenant: t.pendingTenant, previous: t.lastSavepoint}
+		return
+	}
+	found := t.lastSavepoint
+	for found != nil && found.name != name {
+		found = found.previous
+	}
+	switch {
+	case found == nil:
+		// The server reports the error.
+	case command == sqlscan.SavepointRelease:
+		t.lastSavepoint = found.previous
+	default:
+		t.lastSavepoint, t.namedTenant, t.pendingTenant = found, found.namedTenant, found.pendingTenant
+	}
+}
+
+// forgetSessionTenant keeps a client that ignores a failed change from continuing as the previous tenant.
+func (t *transaction) forgetSessionTenant() {
+	t.pendingTenant, t.previousTenant, t.committedTenant, t.lastSavepoint = nil, nil, nil, nil
+}
+
+// enterNamedTenant moves the transaction to the tenant that a rollback or reset has restored, or fails the statement.
+func (s *session) enterNamedTenant(info *sqlscan.Statement, isLate bool) error {
+	t := &s.transaction
+	if t.namedTenant == t.tenant || !info.Kind.AccessesData() && info.Kind != sqlscan.KindLock {
+		return nil
+	}
+	return s.changeTenant(tenantChange{tenant: t.namedTenant, isLocal: true, isLate: isLate})
+}
