@@ -35,6 +35,13 @@ Seven guards are new, each with a counterexample. Two more switches had none at 
 
 Voids in the existing bounds multiplied the states: 2.1 to 9.5 million for 3 leases without a failover, and the search with
 2 leases, 2 attempts and a failover had not ended after 150 s. The test therefore keeps the old bounds without voids, and adds four smaller ones with them.
+It took 53 s against 29 s before, on a machine that other work was loading unevenly. These larger searches, with every attempt voidable, passed once:
+
+| Leases, attempts, failovers | States | Search |
+|---|---|---|
+| 1, 2, 2 | 4.9 million | 33 s |
+| 2, 2, 1 | 44.8 million | 262 s |
+| 3, 3, 0 | 59.1 million | 268 s |
 
 Reading the restore against the new protocol found a loss of data: a backup with an open commit, a source that was unsealed
 afterwards, and a reconciliation that would seal it and activate the stale target. The restore now rolls such a commit back.

@@ -40,7 +40,7 @@ func newSettingsGetCommand() *cobra.Command {
 
 func newSettingsSetCommand() *cobra.Command {
 	values := &cellshiftv1.Settings{}
-	var reverseDuration time.Duration
+	var reverseDuration, maxPause time.Duration
 	cmd := &cobra.Command{
 		Use:   "set",
 		Short: "Change settings; a flag that is not given keeps its value, and 0 selects the default",
@@ -56,6 +56,7 @@ func newSettingsSetCommand() *cobra.Command {
 				MaxMovesPerTarget: getChangedFlag(cmd, "max-moves-per-target", &values.MaxMovesPerTarget),
 				CutoverWindows:    getChangedFlag(cmd, "cutover-window", &cellshiftv1.CutoverWindows{Windows: windows}),
 				ReverseDuration:   getChangedFlag(cmd, "reverse-duration", durationpb.New(reverseDuration)),
+				MaxPause:          getChangedFlag(cmd, "max-pause", durationpb.New(maxPause)),
 				MaxReverseJobs:    getChangedFlag(cmd, "max-reverse-jobs", &values.MaxReverseJobs),
 				WalBudgetBytes:    getChangedFlag(cmd, "wal-budget", &values.WalBudgetBytes),
 				WebhookUrl:        getChangedFlag(cmd, "webhook-url", &values.WebhookUrl),
@@ -71,12 +72,13 @@ func newSettingsSetCommand() *cobra.Command {
 	flags.Var(countValue{&values.MaxMovesPerSource}, "max-moves-per-source", "most concurrent moves out of one cell")
 	flags.Var(countValue{&values.MaxMovesPerTarget}, "max-moves-per-target", "most concurrent moves into one cell")
 	flags.StringArrayVar(&values.CutoverWindows, "cutover-window", nil, "'[DAYS] HH:MM-HH:MM [ZONE]' for automatic cutovers; repeatable; '' allows any time")
+	flags.DurationVar(&maxPause, "max-pause", 0, "longest time for which a cutover attempt may pause writes, from 100ms to 5s")
 	flags.DurationVar(&reverseDuration, "reverse-duration", 0, "how long the old copy is kept current after a cutover")
 	flags.Var(countValue{&values.MaxReverseJobs}, "max-reverse-jobs", "most old copies kept current; those of the smallest tenants end first")
 	flags.Var(sizeValue{&values.WalBudgetBytes}, "wal-budget", "most WAL to retain on a source cell, such as 4GiB")
 	flags.StringVar(&values.WebhookUrl, "webhook-url", "", "URL that receives a POST for each change of phase; '' removes it")
 	cmd.MarkFlagsOneRequired("max-moves", "max-moves-per-source", "max-moves-per-target", "cutover-window",
-		"reverse-duration", "max-reverse-jobs", "wal-budget", "webhook-url")
+		"max-pause", "reverse-duration", "max-reverse-jobs", "wal-budget", "webhook-url")
 	return cmd
 }
 
@@ -87,6 +89,7 @@ func printSettings(cmd *cobra.Command, settings *cellshiftv1.Settings) error {
 			{"max-moves-per-source", strconv.Itoa(int(settings.GetMaxMovesPerSource()))},
 			{"max-moves-per-target", strconv.Itoa(int(settings.GetMaxMovesPerTarget()))},
 			{"cutover-window", cmp.Or(strings.Join(settings.GetCutoverWindows(), "; "), "any time")},
+			{"max-pause", settings.GetMaxPause().AsDuration().String()},
 			{"reverse-duration", settings.GetReverseDuration().AsDuration().String()},
 			{"max-reverse-jobs", strconv.Itoa(int(settings.GetMaxReverseJobs()))},
 			{"wal-budget", textformat.FormatBytes(settings.GetWalBudgetBytes())},

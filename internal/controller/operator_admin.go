@@ -12,6 +12,7 @@ import (
 	"github.com/cellshift/cellshift/api/cellshift/v1/cellshiftv1connect"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/controller/scheduler"
+	"github.com/cellshift/cellshift/internal/domain"
 )
 
 const backupChunkBytes = 1 << 20
@@ -42,6 +43,9 @@ func (s operatorService) UpdateSettings(ctx context.Context, request *cellshiftv
 		if request.ReverseDuration != nil {
 			settings.ReverseDuration = request.GetReverseDuration()
 		}
+		if request.MaxPause != nil {
+			settings.MaxPause = request.GetMaxPause()
+		}
 		return checkSettings(settings)
 	})
 	return describeSettings(settings), err
@@ -51,6 +55,9 @@ func checkSettings(settings *cellshiftv1.Settings) error {
 	if min(settings.GetMaxMoves(), settings.GetMaxMovesPerSource(), settings.GetMaxMovesPerTarget(), settings.GetMaxReverseJobs()) < 0 ||
 		settings.GetWalBudgetBytes() < 0 || settings.GetReverseDuration().AsDuration() < 0 {
 		return authority.NewError(authority.ErrInvalidArgument, "a limit, a budget or a duration is negative")
+	}
+	if pause := settings.GetMaxPause().AsDuration(); pause != 0 && (pause < domain.MinMaxPause || pause > domain.MaxWriteWait) {
+		return authority.NewError(authority.ErrInvalidArgument, "max-pause is %v, expected %v to %v, or 0 for the default", pause, domain.MinMaxPause, domain.MaxWriteWait)
 	}
 	for _, text := range settings.GetCutoverWindows() {
 		if _, err := scheduler.ParseWindow(text); err != nil {

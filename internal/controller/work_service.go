@@ -89,6 +89,7 @@ func (s workService) describeJob(tenant authority.Tenant) *cellshiftv1.Job {
 	}
 	replication := &cellshiftv1.Replication{
 		Phase: record.GetPhase(), OnCollision: cellshiftv1.CollisionPolicy_COLLISION_POLICY_REFUSE,
+		MaxPause:            s.store.GetSettings().GetMaxPause(),
 		ReverseAfterCutover: true, CopyAudit: tenant.GetJobCopyAudit(), IsReverse: record.GetKind() == authorityv1.JobKind_JOB_KIND_REVERSE,
 	}
 	if !replication.GetIsReverse() {

@@ -30,9 +30,11 @@ type Network struct {
 	changed *sync.Cond
 	blocked map[direction]bool
 	// affected has the processes that blocked names. Connections to others skip the search for their client.
-	affected  map[string]bool
-	listeners []net.Listener
-	links     map[*link]struct{}
+	affected map[string]bool
+	// roundTrips has the added delay of each client process.
+	roundTrips map[string]time.Duration
+	listeners  []net.Listener
+	links      map[*link]struct{}
 }
 
 // link is one proxied connection.
@@ -43,9 +45,9 @@ type link struct {
 }
 
 // NewNetwork returns a network without proxies. listPIDs returns the running processes
-// by name; it is called only while a partition exists.
+// by name; it is called only while a partition or a delay exists.
 func NewNetwork(listPIDs func() map[string]int) *Network {
-	network := &Network{owners: socketOwners{listPIDs: listPIDs}, blocked: map[direction]bool{}, affected: map[string]bool{}, links: map[*link]struct{}{}}
+	network := &Network{owners: socketOwners{listPIDs: listPIDs}, blocked: map[direction]bool{}, affected: map[string]bool{}, links: map[*link]struct{}{}, roundTrips: map[string]time.Duration{}}
 	network.changed = sync.NewCond(&network.mutex)
 	return network
 }
@@ -105,9 +107,11 @@ func (n *Network) serveConnection(client net.Conn, serverName, serverAddress str
 
 func (n *Network) forward(connection *link, destination net.Conn, source io.Reader, isFromClient bool) {
 	defer func() { _ = destination.Close() }()
+	delayed := n.addDelay(connection, source)
+	defer func() { _ = delayed.Close() }()
 	buffer := make([]byte, bufferSize)
 	for {
-		byteCount, readErr := source.Read(buffer)
+		byteCount, readErr := delayed.Read(buffer)
 		n.waitUntilUnblocked(connection, isFromClient)
 		if _, err := destination.Write(buffer[:byteCount]); err != nil || readErr != nil {
 			return

@@ -2597,8 +2597,10 @@ type Settings struct {
 	WebhookUrl string `protobuf:"bytes,7,opt,name=webhook_url,json=webhookUrl,proto3" json:"webhook_url,omitempty"`
 	// Above this number, the reverse jobs of the smallest tenants end early. A revert then compares the whole copy.
 	MaxReverseJobs int32 `protobuf:"varint,8,opt,name=max_reverse_jobs,json=maxReverseJobs,proto3" json:"max_reverse_jobs,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The longest time for which a cutover attempt may pause writes. At most 5 s.
+	MaxPause      *durationpb.Duration `protobuf:"bytes,9,opt,name=max_pause,json=maxPause,proto3" json:"max_pause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -2685,6 +2687,13 @@ func (x *Settings) GetMaxReverseJobs() int32 {
 		return x.MaxReverseJobs
 	}
 	return 0
+}
+
+func (x *Settings) GetMaxPause() *durationpb.Duration {
+	if x != nil {
+		return x.MaxPause
+	}
+	return nil
 }
 
 type GetSettingsRequest struct {
@@ -2777,6 +2786,7 @@ type UpdateSettingsRequest struct {
 	WalBudgetBytes    *int64                 `protobuf:"varint,6,opt,name=wal_budget_bytes,json=walBudgetBytes,proto3,oneof" json:"wal_budget_bytes,omitempty"`
 	WebhookUrl        *string                `protobuf:"bytes,7,opt,name=webhook_url,json=webhookUrl,proto3,oneof" json:"webhook_url,omitempty"`
 	MaxReverseJobs    *int32                 `protobuf:"varint,8,opt,name=max_reverse_jobs,json=maxReverseJobs,proto3,oneof" json:"max_reverse_jobs,omitempty"`
+	MaxPause          *durationpb.Duration   `protobuf:"bytes,9,opt,name=max_pause,json=maxPause,proto3" json:"max_pause,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2865,6 +2875,13 @@ func (x *UpdateSettingsRequest) GetMaxReverseJobs() int32 {
 		return *x.MaxReverseJobs
 	}
 	return 0
+}
+
+func (x *UpdateSettingsRequest) GetMaxPause() *durationpb.Duration {
+	if x != nil {
+		return x.MaxPause
+	}
+	return nil
 }
 
 type SettingsResponse struct {
@@ -4036,7 +4053,7 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\f_max_streamsB\x17\n" +
 	"\x15_max_bytes_per_secondB\x0e\n" +
 	"\f_unthrottledB\x13\n" +
-	"\x11_wal_budget_bytes\"\xed\x02\n" +
+	"\x11_wal_budget_bytes\"\xa5\x03\n" +
 	"\bSettings\x12\x1b\n" +
 	"\tmax_moves\x18\x01 \x01(\x05R\bmaxMoves\x12/\n" +
 	"\x14max_moves_per_source\x18\x02 \x01(\x05R\x11maxMovesPerSource\x12/\n" +
@@ -4046,10 +4063,11 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\x10wal_budget_bytes\x18\x06 \x01(\x03R\x0ewalBudgetBytes\x12\x1f\n" +
 	"\vwebhook_url\x18\a \x01(\tR\n" +
 	"webhookUrl\x12(\n" +
-	"\x10max_reverse_jobs\x18\b \x01(\x05R\x0emaxReverseJobs\"\x14\n" +
+	"\x10max_reverse_jobs\x18\b \x01(\x05R\x0emaxReverseJobs\x126\n" +
+	"\tmax_pause\x18\t \x01(\v2\x19.google.protobuf.DurationR\bmaxPause\"\x14\n" +
 	"\x12GetSettingsRequest\"*\n" +
 	"\x0eCutoverWindows\x12\x18\n" +
-	"\awindows\x18\x01 \x03(\tR\awindows\"\xb0\x04\n" +
+	"\awindows\x18\x01 \x03(\tR\awindows\"\xe8\x04\n" +
 	"\x15UpdateSettingsRequest\x12 \n" +
 	"\tmax_moves\x18\x01 \x01(\x05H\x00R\bmaxMoves\x88\x01\x01\x124\n" +
 	"\x14max_moves_per_source\x18\x02 \x01(\x05H\x01R\x11maxMovesPerSource\x88\x01\x01\x124\n" +
@@ -4059,7 +4077,8 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\x10wal_budget_bytes\x18\x06 \x01(\x03H\x03R\x0ewalBudgetBytes\x88\x01\x01\x12$\n" +
 	"\vwebhook_url\x18\a \x01(\tH\x04R\n" +
 	"webhookUrl\x88\x01\x01\x12-\n" +
-	"\x10max_reverse_jobs\x18\b \x01(\x05H\x05R\x0emaxReverseJobs\x88\x01\x01B\f\n" +
+	"\x10max_reverse_jobs\x18\b \x01(\x05H\x05R\x0emaxReverseJobs\x88\x01\x01\x126\n" +
+	"\tmax_pause\x18\t \x01(\v2\x19.google.protobuf.DurationR\bmaxPauseB\f\n" +
 	"\n" +
 	"_max_movesB\x17\n" +
 	"\x15_max_moves_per_sourceB\x17\n" +
@@ -4314,91 +4333,93 @@ var file_cellshift_v1_operator_proto_depIdxs = []int32{
 	68, // 42: cellshift.v1.ProgressSample.time:type_name -> google.protobuf.Timestamp
 	38, // 43: cellshift.v1.GetMoveHistoryResponse.samples:type_name -> cellshift.v1.ProgressSample
 	76, // 44: cellshift.v1.Settings.reverse_duration:type_name -> google.protobuf.Duration
-	43, // 45: cellshift.v1.UpdateSettingsRequest.cutover_windows:type_name -> cellshift.v1.CutoverWindows
-	76, // 46: cellshift.v1.UpdateSettingsRequest.reverse_duration:type_name -> google.protobuf.Duration
-	41, // 47: cellshift.v1.SettingsResponse.settings:type_name -> cellshift.v1.Settings
-	46, // 48: cellshift.v1.ListMoversResponse.movers:type_name -> cellshift.v1.Mover
-	51, // 49: cellshift.v1.ListMembersResponse.members:type_name -> cellshift.v1.Member
-	74, // 50: cellshift.v1.RestoreResponse.advanced_routes:type_name -> cellshift.v1.Route
-	68, // 51: cellshift.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
-	62, // 52: cellshift.v1.ListAuditEventsResponse.events:type_name -> cellshift.v1.AuditEvent
-	9,  // 53: cellshift.v1.OperatorService.ApplyTenancy:input_type -> cellshift.v1.ApplyTenancyRequest
-	11, // 54: cellshift.v1.OperatorService.GetTenancy:input_type -> cellshift.v1.GetTenancyRequest
-	14, // 55: cellshift.v1.OperatorService.AddCell:input_type -> cellshift.v1.AddCellRequest
-	16, // 56: cellshift.v1.OperatorService.ListCells:input_type -> cellshift.v1.ListCellsRequest
-	18, // 57: cellshift.v1.OperatorService.RemoveCell:input_type -> cellshift.v1.RemoveCellRequest
-	21, // 58: cellshift.v1.OperatorService.DrainCell:input_type -> cellshift.v1.DrainCellRequest
-	23, // 59: cellshift.v1.OperatorService.Rebalance:input_type -> cellshift.v1.RebalanceRequest
-	25, // 60: cellshift.v1.OperatorService.CreateTenant:input_type -> cellshift.v1.CreateTenantRequest
-	28, // 61: cellshift.v1.OperatorService.ListTenants:input_type -> cellshift.v1.ListTenantsRequest
-	30, // 62: cellshift.v1.OperatorService.PlanMove:input_type -> cellshift.v1.PlanMoveRequest
-	32, // 63: cellshift.v1.OperatorService.StartMove:input_type -> cellshift.v1.StartMoveRequest
-	33, // 64: cellshift.v1.OperatorService.StartMoves:input_type -> cellshift.v1.StartMovesRequest
-	7,  // 65: cellshift.v1.OperatorService.GetMove:input_type -> cellshift.v1.MoveRequest
-	36, // 66: cellshift.v1.OperatorService.ListMoves:input_type -> cellshift.v1.ListMovesRequest
-	7,  // 67: cellshift.v1.OperatorService.WatchMove:input_type -> cellshift.v1.MoveRequest
-	7,  // 68: cellshift.v1.OperatorService.GetMoveHistory:input_type -> cellshift.v1.MoveRequest
-	7,  // 69: cellshift.v1.OperatorService.PauseMove:input_type -> cellshift.v1.MoveRequest
-	7,  // 70: cellshift.v1.OperatorService.ResumeMove:input_type -> cellshift.v1.MoveRequest
-	7,  // 71: cellshift.v1.OperatorService.VerifyMove:input_type -> cellshift.v1.MoveRequest
-	7,  // 72: cellshift.v1.OperatorService.AbortMove:input_type -> cellshift.v1.MoveRequest
-	7,  // 73: cellshift.v1.OperatorService.CutoverMove:input_type -> cellshift.v1.MoveRequest
-	7,  // 74: cellshift.v1.OperatorService.RevertMove:input_type -> cellshift.v1.MoveRequest
-	7,  // 75: cellshift.v1.OperatorService.PurgeMove:input_type -> cellshift.v1.MoveRequest
-	7,  // 76: cellshift.v1.OperatorService.RestartCopyAudit:input_type -> cellshift.v1.MoveRequest
-	7,  // 77: cellshift.v1.OperatorService.WaiveCopyAudits:input_type -> cellshift.v1.MoveRequest
-	40, // 78: cellshift.v1.OperatorService.SetMoveLimits:input_type -> cellshift.v1.SetMoveLimitsRequest
-	42, // 79: cellshift.v1.OperatorService.GetSettings:input_type -> cellshift.v1.GetSettingsRequest
-	44, // 80: cellshift.v1.OperatorService.UpdateSettings:input_type -> cellshift.v1.UpdateSettingsRequest
-	47, // 81: cellshift.v1.OperatorService.ListMovers:input_type -> cellshift.v1.ListMoversRequest
-	49, // 82: cellshift.v1.OperatorService.DrainMover:input_type -> cellshift.v1.DrainMoverRequest
-	52, // 83: cellshift.v1.OperatorService.ListMembers:input_type -> cellshift.v1.ListMembersRequest
-	54, // 84: cellshift.v1.OperatorService.AddMember:input_type -> cellshift.v1.AddMemberRequest
-	56, // 85: cellshift.v1.OperatorService.RemoveMember:input_type -> cellshift.v1.RemoveMemberRequest
-	58, // 86: cellshift.v1.OperatorService.Backup:input_type -> cellshift.v1.BackupRequest
-	60, // 87: cellshift.v1.OperatorService.Restore:input_type -> cellshift.v1.RestoreRequest
-	63, // 88: cellshift.v1.OperatorService.ListAuditEvents:input_type -> cellshift.v1.ListAuditEventsRequest
-	10, // 89: cellshift.v1.OperatorService.ApplyTenancy:output_type -> cellshift.v1.ApplyTenancyResponse
-	12, // 90: cellshift.v1.OperatorService.GetTenancy:output_type -> cellshift.v1.GetTenancyResponse
-	15, // 91: cellshift.v1.OperatorService.AddCell:output_type -> cellshift.v1.AddCellResponse
-	17, // 92: cellshift.v1.OperatorService.ListCells:output_type -> cellshift.v1.ListCellsResponse
-	19, // 93: cellshift.v1.OperatorService.RemoveCell:output_type -> cellshift.v1.RemoveCellResponse
-	22, // 94: cellshift.v1.OperatorService.DrainCell:output_type -> cellshift.v1.DrainCellResponse
-	24, // 95: cellshift.v1.OperatorService.Rebalance:output_type -> cellshift.v1.RebalanceResponse
-	26, // 96: cellshift.v1.OperatorService.CreateTenant:output_type -> cellshift.v1.CreateTenantResponse
-	29, // 97: cellshift.v1.OperatorService.ListTenants:output_type -> cellshift.v1.ListTenantsResponse
-	31, // 98: cellshift.v1.OperatorService.PlanMove:output_type -> cellshift.v1.PlanMoveResponse
-	8,  // 99: cellshift.v1.OperatorService.StartMove:output_type -> cellshift.v1.MoveResponse
-	35, // 100: cellshift.v1.OperatorService.StartMoves:output_type -> cellshift.v1.StartMovesResponse
-	8,  // 101: cellshift.v1.OperatorService.GetMove:output_type -> cellshift.v1.MoveResponse
-	37, // 102: cellshift.v1.OperatorService.ListMoves:output_type -> cellshift.v1.ListMovesResponse
-	8,  // 103: cellshift.v1.OperatorService.WatchMove:output_type -> cellshift.v1.MoveResponse
-	39, // 104: cellshift.v1.OperatorService.GetMoveHistory:output_type -> cellshift.v1.GetMoveHistoryResponse
-	8,  // 105: cellshift.v1.OperatorService.PauseMove:output_type -> cellshift.v1.MoveResponse
-	8,  // 106: cellshift.v1.OperatorService.ResumeMove:output_type -> cellshift.v1.MoveResponse
-	8,  // 107: cellshift.v1.OperatorService.VerifyMove:output_type -> cellshift.v1.MoveResponse
-	8,  // 108: cellshift.v1.OperatorService.AbortMove:output_type -> cellshift.v1.MoveResponse
-	8,  // 109: cellshift.v1.OperatorService.CutoverMove:output_type -> cellshift.v1.MoveResponse
-	8,  // 110: cellshift.v1.OperatorService.RevertMove:output_type -> cellshift.v1.MoveResponse
-	8,  // 111: cellshift.v1.OperatorService.PurgeMove:output_type -> cellshift.v1.MoveResponse
-	8,  // 112: cellshift.v1.OperatorService.RestartCopyAudit:output_type -> cellshift.v1.MoveResponse
-	8,  // 113: cellshift.v1.OperatorService.WaiveCopyAudits:output_type -> cellshift.v1.MoveResponse
-	8,  // 114: cellshift.v1.OperatorService.SetMoveLimits:output_type -> cellshift.v1.MoveResponse
-	45, // 115: cellshift.v1.OperatorService.GetSettings:output_type -> cellshift.v1.SettingsResponse
-	45, // 116: cellshift.v1.OperatorService.UpdateSettings:output_type -> cellshift.v1.SettingsResponse
-	48, // 117: cellshift.v1.OperatorService.ListMovers:output_type -> cellshift.v1.ListMoversResponse
-	50, // 118: cellshift.v1.OperatorService.DrainMover:output_type -> cellshift.v1.DrainMoverResponse
-	53, // 119: cellshift.v1.OperatorService.ListMembers:output_type -> cellshift.v1.ListMembersResponse
-	55, // 120: cellshift.v1.OperatorService.AddMember:output_type -> cellshift.v1.AddMemberResponse
-	57, // 121: cellshift.v1.OperatorService.RemoveMember:output_type -> cellshift.v1.RemoveMemberResponse
-	59, // 122: cellshift.v1.OperatorService.Backup:output_type -> cellshift.v1.BackupResponse
-	61, // 123: cellshift.v1.OperatorService.Restore:output_type -> cellshift.v1.RestoreResponse
-	64, // 124: cellshift.v1.OperatorService.ListAuditEvents:output_type -> cellshift.v1.ListAuditEventsResponse
-	89, // [89:125] is the sub-list for method output_type
-	53, // [53:89] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	76, // 45: cellshift.v1.Settings.max_pause:type_name -> google.protobuf.Duration
+	43, // 46: cellshift.v1.UpdateSettingsRequest.cutover_windows:type_name -> cellshift.v1.CutoverWindows
+	76, // 47: cellshift.v1.UpdateSettingsRequest.reverse_duration:type_name -> google.protobuf.Duration
+	76, // 48: cellshift.v1.UpdateSettingsRequest.max_pause:type_name -> google.protobuf.Duration
+	41, // 49: cellshift.v1.SettingsResponse.settings:type_name -> cellshift.v1.Settings
+	46, // 50: cellshift.v1.ListMoversResponse.movers:type_name -> cellshift.v1.Mover
+	51, // 51: cellshift.v1.ListMembersResponse.members:type_name -> cellshift.v1.Member
+	74, // 52: cellshift.v1.RestoreResponse.advanced_routes:type_name -> cellshift.v1.Route
+	68, // 53: cellshift.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
+	62, // 54: cellshift.v1.ListAuditEventsResponse.events:type_name -> cellshift.v1.AuditEvent
+	9,  // 55: cellshift.v1.OperatorService.ApplyTenancy:input_type -> cellshift.v1.ApplyTenancyRequest
+	11, // 56: cellshift.v1.OperatorService.GetTenancy:input_type -> cellshift.v1.GetTenancyRequest
+	14, // 57: cellshift.v1.OperatorService.AddCell:input_type -> cellshift.v1.AddCellRequest
+	16, // 58: cellshift.v1.OperatorService.ListCells:input_type -> cellshift.v1.ListCellsRequest
+	18, // 59: cellshift.v1.OperatorService.RemoveCell:input_type -> cellshift.v1.RemoveCellRequest
+	21, // 60: cellshift.v1.OperatorService.DrainCell:input_type -> cellshift.v1.DrainCellRequest
+	23, // 61: cellshift.v1.OperatorService.Rebalance:input_type -> cellshift.v1.RebalanceRequest
+	25, // 62: cellshift.v1.OperatorService.CreateTenant:input_type -> cellshift.v1.CreateTenantRequest
+	28, // 63: cellshift.v1.OperatorService.ListTenants:input_type -> cellshift.v1.ListTenantsRequest
+	30, // 64: cellshift.v1.OperatorService.PlanMove:input_type -> cellshift.v1.PlanMoveRequest
+	32, // 65: cellshift.v1.OperatorService.StartMove:input_type -> cellshift.v1.StartMoveRequest
+	33, // 66: cellshift.v1.OperatorService.StartMoves:input_type -> cellshift.v1.StartMovesRequest
+	7,  // 67: cellshift.v1.OperatorService.GetMove:input_type -> cellshift.v1.MoveRequest
+	36, // 68: cellshift.v1.OperatorService.ListMoves:input_type -> cellshift.v1.ListMovesRequest
+	7,  // 69: cellshift.v1.OperatorService.WatchMove:input_type -> cellshift.v1.MoveRequest
+	7,  // 70: cellshift.v1.OperatorService.GetMoveHistory:input_type -> cellshift.v1.MoveRequest
+	7,  // 71: cellshift.v1.OperatorService.PauseMove:input_type -> cellshift.v1.MoveRequest
+	7,  // 72: cellshift.v1.OperatorService.ResumeMove:input_type -> cellshift.v1.MoveRequest
+	7,  // 73: cellshift.v1.OperatorService.VerifyMove:input_type -> cellshift.v1.MoveRequest
+	7,  // 74: cellshift.v1.OperatorService.AbortMove:input_type -> cellshift.v1.MoveRequest
+	7,  // 75: cellshift.v1.OperatorService.CutoverMove:input_type -> cellshift.v1.MoveRequest
+	7,  // 76: cellshift.v1.OperatorService.RevertMove:input_type -> cellshift.v1.MoveRequest
+	7,  // 77: cellshift.v1.OperatorService.PurgeMove:input_type -> cellshift.v1.MoveRequest
+	7,  // 78: cellshift.v1.OperatorService.RestartCopyAudit:input_type -> cellshift.v1.MoveRequest
+	7,  // 79: cellshift.v1.OperatorService.WaiveCopyAudits:input_type -> cellshift.v1.MoveRequest
+	40, // 80: cellshift.v1.OperatorService.SetMoveLimits:input_type -> cellshift.v1.SetMoveLimitsRequest
+	42, // 81: cellshift.v1.OperatorService.GetSettings:input_type -> cellshift.v1.GetSettingsRequest
+	44, // 82: cellshift.v1.OperatorService.UpdateSettings:input_type -> cellshift.v1.UpdateSettingsRequest
+	47, // 83: cellshift.v1.OperatorService.ListMovers:input_type -> cellshift.v1.ListMoversRequest
+	49, // 84: cellshift.v1.OperatorService.DrainMover:input_type -> cellshift.v1.DrainMoverRequest
+	52, // 85: cellshift.v1.OperatorService.ListMembers:input_type -> cellshift.v1.ListMembersRequest
+	54, // 86: cellshift.v1.OperatorService.AddMember:input_type -> cellshift.v1.AddMemberRequest
+	56, // 87: cellshift.v1.OperatorService.RemoveMember:input_type -> cellshift.v1.RemoveMemberRequest
+	58, // 88: cellshift.v1.OperatorService.Backup:input_type -> cellshift.v1.BackupRequest
+	60, // 89: cellshift.v1.OperatorService.Restore:input_type -> cellshift.v1.RestoreRequest
+	63, // 90: cellshift.v1.OperatorService.ListAuditEvents:input_type -> cellshift.v1.ListAuditEventsRequest
+	10, // 91: cellshift.v1.OperatorService.ApplyTenancy:output_type -> cellshift.v1.ApplyTenancyResponse
+	12, // 92: cellshift.v1.OperatorService.GetTenancy:output_type -> cellshift.v1.GetTenancyResponse
+	15, // 93: cellshift.v1.OperatorService.AddCell:output_type -> cellshift.v1.AddCellResponse
+	17, // 94: cellshift.v1.OperatorService.ListCells:output_type -> cellshift.v1.ListCellsResponse
+	19, // 95: cellshift.v1.OperatorService.RemoveCell:output_type -> cellshift.v1.RemoveCellResponse
+	22, // 96: cellshift.v1.OperatorService.DrainCell:output_type -> cellshift.v1.DrainCellResponse
+	24, // 97: cellshift.v1.OperatorService.Rebalance:output_type -> cellshift.v1.RebalanceResponse
+	26, // 98: cellshift.v1.OperatorService.CreateTenant:output_type -> cellshift.v1.CreateTenantResponse
+	29, // 99: cellshift.v1.OperatorService.ListTenants:output_type -> cellshift.v1.ListTenantsResponse
+	31, // 100: cellshift.v1.OperatorService.PlanMove:output_type -> cellshift.v1.PlanMoveResponse
+	8,  // 101: cellshift.v1.OperatorService.StartMove:output_type -> cellshift.v1.MoveResponse
+	35, // 102: cellshift.v1.OperatorService.StartMoves:output_type -> cellshift.v1.StartMovesResponse
+	8,  // 103: cellshift.v1.OperatorService.GetMove:output_type -> cellshift.v1.MoveResponse
+	37, // 104: cellshift.v1.OperatorService.ListMoves:output_type -> cellshift.v1.ListMovesResponse
+	8,  // 105: cellshift.v1.OperatorService.WatchMove:output_type -> cellshift.v1.MoveResponse
+	39, // 106: cellshift.v1.OperatorService.GetMoveHistory:output_type -> cellshift.v1.GetMoveHistoryResponse
+	8,  // 107: cellshift.v1.OperatorService.PauseMove:output_type -> cellshift.v1.MoveResponse
+	8,  // 108: cellshift.v1.OperatorService.ResumeMove:output_type -> cellshift.v1.MoveResponse
+	8,  // 109: cellshift.v1.OperatorService.VerifyMove:output_type -> cellshift.v1.MoveResponse
+	8,  // 110: cellshift.v1.OperatorService.AbortMove:output_type -> cellshift.v1.MoveResponse
+	8,  // 111: cellshift.v1.OperatorService.CutoverMove:output_type -> cellshift.v1.MoveResponse
+	8,  // 112: cellshift.v1.OperatorService.RevertMove:output_type -> cellshift.v1.MoveResponse
+	8,  // 113: cellshift.v1.OperatorService.PurgeMove:output_type -> cellshift.v1.MoveResponse
+	8,  // 114: cellshift.v1.OperatorService.RestartCopyAudit:output_type -> cellshift.v1.MoveResponse
+	8,  // 115: cellshift.v1.OperatorService.WaiveCopyAudits:output_type -> cellshift.v1.MoveResponse
+	8,  // 116: cellshift.v1.OperatorService.SetMoveLimits:output_type -> cellshift.v1.MoveResponse
+	45, // 117: cellshift.v1.OperatorService.GetSettings:output_type -> cellshift.v1.SettingsResponse
+	45, // 118: cellshift.v1.OperatorService.UpdateSettings:output_type -> cellshift.v1.SettingsResponse
+	48, // 119: cellshift.v1.OperatorService.ListMovers:output_type -> cellshift.v1.ListMoversResponse
+	50, // 120: cellshift.v1.OperatorService.DrainMover:output_type -> cellshift.v1.DrainMoverResponse
+	53, // 121: cellshift.v1.OperatorService.ListMembers:output_type -> cellshift.v1.ListMembersResponse
+	55, // 122: cellshift.v1.OperatorService.AddMember:output_type -> cellshift.v1.AddMemberResponse
+	57, // 123: cellshift.v1.OperatorService.RemoveMember:output_type -> cellshift.v1.RemoveMemberResponse
+	59, // 124: cellshift.v1.OperatorService.Backup:output_type -> cellshift.v1.BackupResponse
+	61, // 125: cellshift.v1.OperatorService.Restore:output_type -> cellshift.v1.RestoreResponse
+	64, // 126: cellshift.v1.OperatorService.ListAuditEvents:output_type -> cellshift.v1.ListAuditEventsResponse
+	91, // [91:127] is the sub-list for method output_type
+	55, // [55:91] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_v1_operator_proto_init() }

@@ -9,6 +9,7 @@ package cellshiftv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -523,7 +524,9 @@ type Replication struct {
 	// The job returns the tenant to its previous owner, and so undoes a remap.
 	IsRevert bool `protobuf:"varint,7,opt,name=is_revert,json=isRevert,proto3" json:"is_revert,omitempty"`
 	// Present while the target is an old copy whose audit is running or has failed. The job must not repair it.
-	CopyAudit     *CopyAudit `protobuf:"bytes,8,opt,name=copy_audit,json=copyAudit,proto3" json:"copy_audit,omitempty"`
+	CopyAudit *CopyAudit `protobuf:"bytes,8,opt,name=copy_audit,json=copyAudit,proto3" json:"copy_audit,omitempty"`
+	// Settings.max_pause.
+	MaxPause      *durationpb.Duration `protobuf:"bytes,20,opt,name=max_pause,json=maxPause,proto3" json:"max_pause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -610,6 +613,13 @@ func (x *Replication) GetIsRevert() bool {
 func (x *Replication) GetCopyAudit() *CopyAudit {
 	if x != nil {
 		return x.CopyAudit
+	}
+	return nil
+}
+
+func (x *Replication) GetMaxPause() *durationpb.Duration {
+	if x != nil {
+		return x.MaxPause
 	}
 	return nil
 }
@@ -2109,7 +2119,9 @@ type PrepareCutoverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Lease *JobLease              `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
 	// Stored with the move, as its final progress if the attempt commits.
-	Progress      *Progress `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
+	Progress *Progress `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
+	// The longest pause of this attempt. The controllers do not take it over earlier.
+	PauseTimeout  *durationpb.Duration `protobuf:"bytes,3,opt,name=pause_timeout,json=pauseTimeout,proto3" json:"pause_timeout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2154,6 +2166,13 @@ func (x *PrepareCutoverRequest) GetLease() *JobLease {
 func (x *PrepareCutoverRequest) GetProgress() *Progress {
 	if x != nil {
 		return x.Progress
+	}
+	return nil
+}
+
+func (x *PrepareCutoverRequest) GetPauseTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.PauseTimeout
 	}
 	return nil
 }
@@ -2505,7 +2524,7 @@ var File_cellshift_v1_work_proto protoreflect.FileDescriptor
 
 const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\n" +
-	"\x17cellshift/v1/work.proto\x12\fcellshift.v1\"2\n" +
+	"\x17cellshift/v1/work.proto\x12\fcellshift.v1\x1a\x1egoogle/protobuf/duration.proto\"2\n" +
 	"\n" +
 	"CellAccess\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
@@ -2531,7 +2550,7 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\acleanup\x18\n" +
 	" \x01(\v2\x15.cellshift.v1.CleanupH\x00R\acleanup\x124\n" +
 	"\bplanning\x18\v \x01(\v2\x16.cellshift.v1.PlanningH\x00R\bplanningB\b\n" +
-	"\x06action\"\xfe\x02\n" +
+	"\x06action\"\xb6\x03\n" +
 	"\vReplication\x12)\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x13.cellshift.v1.PhaseR\x05phase\x12'\n" +
 	"\x0fcutover_allowed\x18\x02 \x01(\bR\x0ecutoverAllowed\x121\n" +
@@ -2542,7 +2561,8 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"is_reverse\x18\x06 \x01(\bR\tisReverse\x12\x1b\n" +
 	"\tis_revert\x18\a \x01(\bR\bisRevert\x126\n" +
 	"\n" +
-	"copy_audit\x18\b \x01(\v2\x17.cellshift.v1.CopyAuditR\tcopyAudit\"\xda\x02\n" +
+	"copy_audit\x18\b \x01(\v2\x17.cellshift.v1.CopyAuditR\tcopyAudit\x126\n" +
+	"\tmax_pause\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\bmaxPause\"\xda\x02\n" +
 	"\tCopyAudit\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x03R\x05epoch\x122\n" +
@@ -2661,10 +2681,11 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\x12CheckLoginsRequest\x12,\n" +
 	"\x05lease\x18\x01 \x01(\v2\x16.cellshift.v1.JobLeaseR\x05lease\"/\n" +
 	"\x13CheckLoginsResponse\x12\x18\n" +
-	"\afailure\x18\x01 \x01(\tR\afailure\"y\n" +
+	"\afailure\x18\x01 \x01(\tR\afailure\"\xb9\x01\n" +
 	"\x15PrepareCutoverRequest\x12,\n" +
 	"\x05lease\x18\x01 \x01(\v2\x16.cellshift.v1.JobLeaseR\x05lease\x122\n" +
-	"\bprogress\x18\x02 \x01(\v2\x16.cellshift.v1.ProgressR\bprogress\"2\n" +
+	"\bprogress\x18\x02 \x01(\v2\x16.cellshift.v1.ProgressR\bprogress\x12>\n" +
+	"\rpause_timeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\fpauseTimeout\"2\n" +
 	"\x16PrepareCutoverResponse\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x03R\aattempt\"v\n" +
 	"\x14DecideCutoverRequest\x12,\n" +
@@ -2777,6 +2798,7 @@ var file_cellshift_v1_work_proto_goTypes = []any{
 	(*CompleteCutoverResponse)(nil),  // 35: cellshift.v1.CompleteCutoverResponse
 	(*FinishCopyAuditRequest)(nil),   // 36: cellshift.v1.FinishCopyAuditRequest
 	(*FinishCopyAuditResponse)(nil),  // 37: cellshift.v1.FinishCopyAuditResponse
+	(*durationpb.Duration)(nil),      // 38: google.protobuf.Duration
 }
 var file_cellshift_v1_work_proto_depIdxs = []int32{
 	3,  // 0: cellshift.v1.Job.source:type_name -> cellshift.v1.CellAccess
@@ -2788,53 +2810,55 @@ var file_cellshift_v1_work_proto_depIdxs = []int32{
 	0,  // 6: cellshift.v1.Replication.phase:type_name -> cellshift.v1.Phase
 	1,  // 7: cellshift.v1.Replication.on_collision:type_name -> cellshift.v1.CollisionPolicy
 	7,  // 8: cellshift.v1.Replication.copy_audit:type_name -> cellshift.v1.CopyAudit
-	2,  // 9: cellshift.v1.CopyAudit.state:type_name -> cellshift.v1.CopyAuditState
-	1,  // 10: cellshift.v1.Planning.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	11, // 11: cellshift.v1.Progress.verification:type_name -> cellshift.v1.Verification
-	10, // 12: cellshift.v1.Progress.tables:type_name -> cellshift.v1.TableProgress
-	13, // 13: cellshift.v1.Plan.problems:type_name -> cellshift.v1.Problem
-	14, // 14: cellshift.v1.Plan.tables:type_name -> cellshift.v1.TableSize
-	5,  // 15: cellshift.v1.WatchJobsResponse.jobs:type_name -> cellshift.v1.Job
-	12, // 16: cellshift.v1.HeartbeatRequest.progress:type_name -> cellshift.v1.Progress
-	21, // 17: cellshift.v1.SetPhaseRequest.lease:type_name -> cellshift.v1.JobLease
-	0,  // 18: cellshift.v1.SetPhaseRequest.phase:type_name -> cellshift.v1.Phase
-	21, // 19: cellshift.v1.FinishJobRequest.lease:type_name -> cellshift.v1.JobLease
-	15, // 20: cellshift.v1.FinishJobRequest.plan:type_name -> cellshift.v1.Plan
-	12, // 21: cellshift.v1.FinishJobRequest.progress:type_name -> cellshift.v1.Progress
-	21, // 22: cellshift.v1.PrepareSequencesRequest.lease:type_name -> cellshift.v1.JobLease
-	21, // 23: cellshift.v1.CheckLoginsRequest.lease:type_name -> cellshift.v1.JobLease
-	21, // 24: cellshift.v1.PrepareCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	12, // 25: cellshift.v1.PrepareCutoverRequest.progress:type_name -> cellshift.v1.Progress
-	21, // 26: cellshift.v1.DecideCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	21, // 27: cellshift.v1.CompleteCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	16, // 28: cellshift.v1.CompleteCutoverRequest.timeline:type_name -> cellshift.v1.CutoverTimeline
-	21, // 29: cellshift.v1.FinishCopyAuditRequest.lease:type_name -> cellshift.v1.JobLease
-	7,  // 30: cellshift.v1.FinishCopyAuditRequest.result:type_name -> cellshift.v1.CopyAudit
-	17, // 31: cellshift.v1.WorkService.WatchJobs:input_type -> cellshift.v1.WatchJobsRequest
-	19, // 32: cellshift.v1.WorkService.Heartbeat:input_type -> cellshift.v1.HeartbeatRequest
-	22, // 33: cellshift.v1.WorkService.SetPhase:input_type -> cellshift.v1.SetPhaseRequest
-	24, // 34: cellshift.v1.WorkService.FinishJob:input_type -> cellshift.v1.FinishJobRequest
-	26, // 35: cellshift.v1.WorkService.PrepareSequences:input_type -> cellshift.v1.PrepareSequencesRequest
-	28, // 36: cellshift.v1.WorkService.CheckLogins:input_type -> cellshift.v1.CheckLoginsRequest
-	30, // 37: cellshift.v1.WorkService.PrepareCutover:input_type -> cellshift.v1.PrepareCutoverRequest
-	32, // 38: cellshift.v1.WorkService.DecideCutover:input_type -> cellshift.v1.DecideCutoverRequest
-	34, // 39: cellshift.v1.WorkService.CompleteCutover:input_type -> cellshift.v1.CompleteCutoverRequest
-	36, // 40: cellshift.v1.WorkService.FinishCopyAudit:input_type -> cellshift.v1.FinishCopyAuditRequest
-	18, // 41: cellshift.v1.WorkService.WatchJobs:output_type -> cellshift.v1.WatchJobsResponse
-	20, // 42: cellshift.v1.WorkService.Heartbeat:output_type -> cellshift.v1.HeartbeatResponse
-	23, // 43: cellshift.v1.WorkService.SetPhase:output_type -> cellshift.v1.SetPhaseResponse
-	25, // 44: cellshift.v1.WorkService.FinishJob:output_type -> cellshift.v1.FinishJobResponse
-	27, // 45: cellshift.v1.WorkService.PrepareSequences:output_type -> cellshift.v1.PrepareSequencesResponse
-	29, // 46: cellshift.v1.WorkService.CheckLogins:output_type -> cellshift.v1.CheckLoginsResponse
-	31, // 47: cellshift.v1.WorkService.PrepareCutover:output_type -> cellshift.v1.PrepareCutoverResponse
-	33, // 48: cellshift.v1.WorkService.DecideCutover:output_type -> cellshift.v1.DecideCutoverResponse
-	35, // 49: cellshift.v1.WorkService.CompleteCutover:output_type -> cellshift.v1.CompleteCutoverResponse
-	37, // 50: cellshift.v1.WorkService.FinishCopyAudit:output_type -> cellshift.v1.FinishCopyAuditResponse
-	41, // [41:51] is the sub-list for method output_type
-	31, // [31:41] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	38, // 9: cellshift.v1.Replication.max_pause:type_name -> google.protobuf.Duration
+	2,  // 10: cellshift.v1.CopyAudit.state:type_name -> cellshift.v1.CopyAuditState
+	1,  // 11: cellshift.v1.Planning.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	11, // 12: cellshift.v1.Progress.verification:type_name -> cellshift.v1.Verification
+	10, // 13: cellshift.v1.Progress.tables:type_name -> cellshift.v1.TableProgress
+	13, // 14: cellshift.v1.Plan.problems:type_name -> cellshift.v1.Problem
+	14, // 15: cellshift.v1.Plan.tables:type_name -> cellshift.v1.TableSize
+	5,  // 16: cellshift.v1.WatchJobsResponse.jobs:type_name -> cellshift.v1.Job
+	12, // 17: cellshift.v1.HeartbeatRequest.progress:type_name -> cellshift.v1.Progress
+	21, // 18: cellshift.v1.SetPhaseRequest.lease:type_name -> cellshift.v1.JobLease
+	0,  // 19: cellshift.v1.SetPhaseRequest.phase:type_name -> cellshift.v1.Phase
+	21, // 20: cellshift.v1.FinishJobRequest.lease:type_name -> cellshift.v1.JobLease
+	15, // 21: cellshift.v1.FinishJobRequest.plan:type_name -> cellshift.v1.Plan
+	12, // 22: cellshift.v1.FinishJobRequest.progress:type_name -> cellshift.v1.Progress
+	21, // 23: cellshift.v1.PrepareSequencesRequest.lease:type_name -> cellshift.v1.JobLease
+	21, // 24: cellshift.v1.CheckLoginsRequest.lease:type_name -> cellshift.v1.JobLease
+	21, // 25: cellshift.v1.PrepareCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	12, // 26: cellshift.v1.PrepareCutoverRequest.progress:type_name -> cellshift.v1.Progress
+	38, // 27: cellshift.v1.PrepareCutoverRequest.pause_timeout:type_name -> google.protobuf.Duration
+	21, // 28: cellshift.v1.DecideCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	21, // 29: cellshift.v1.CompleteCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	16, // 30: cellshift.v1.CompleteCutoverRequest.timeline:type_name -> cellshift.v1.CutoverTimeline
+	21, // 31: cellshift.v1.FinishCopyAuditRequest.lease:type_name -> cellshift.v1.JobLease
+	7,  // 32: cellshift.v1.FinishCopyAuditRequest.result:type_name -> cellshift.v1.CopyAudit
+	17, // 33: cellshift.v1.WorkService.WatchJobs:input_type -> cellshift.v1.WatchJobsRequest
+	19, // 34: cellshift.v1.WorkService.Heartbeat:input_type -> cellshift.v1.HeartbeatRequest
+	22, // 35: cellshift.v1.WorkService.SetPhase:input_type -> cellshift.v1.SetPhaseRequest
+	24, // 36: cellshift.v1.WorkService.FinishJob:input_type -> cellshift.v1.FinishJobRequest
+	26, // 37: cellshift.v1.WorkService.PrepareSequences:input_type -> cellshift.v1.PrepareSequencesRequest
+	28, // 38: cellshift.v1.WorkService.CheckLogins:input_type -> cellshift.v1.CheckLoginsRequest
+	30, // 39: cellshift.v1.WorkService.PrepareCutover:input_type -> cellshift.v1.PrepareCutoverRequest
+	32, // 40: cellshift.v1.WorkService.DecideCutover:input_type -> cellshift.v1.DecideCutoverRequest
+	34, // 41: cellshift.v1.WorkService.CompleteCutover:input_type -> cellshift.v1.CompleteCutoverRequest
+	36, // 42: cellshift.v1.WorkService.FinishCopyAudit:input_type -> cellshift.v1.FinishCopyAuditRequest
+	18, // 43: cellshift.v1.WorkService.WatchJobs:output_type -> cellshift.v1.WatchJobsResponse
+	20, // 44: cellshift.v1.WorkService.Heartbeat:output_type -> cellshift.v1.HeartbeatResponse
+	23, // 45: cellshift.v1.WorkService.SetPhase:output_type -> cellshift.v1.SetPhaseResponse
+	25, // 46: cellshift.v1.WorkService.FinishJob:output_type -> cellshift.v1.FinishJobResponse
+	27, // 47: cellshift.v1.WorkService.PrepareSequences:output_type -> cellshift.v1.PrepareSequencesResponse
+	29, // 48: cellshift.v1.WorkService.CheckLogins:output_type -> cellshift.v1.CheckLoginsResponse
+	31, // 49: cellshift.v1.WorkService.PrepareCutover:output_type -> cellshift.v1.PrepareCutoverResponse
+	33, // 50: cellshift.v1.WorkService.DecideCutover:output_type -> cellshift.v1.DecideCutoverResponse
+	35, // 51: cellshift.v1.WorkService.CompleteCutover:output_type -> cellshift.v1.CompleteCutoverResponse
+	37, // 52: cellshift.v1.WorkService.FinishCopyAudit:output_type -> cellshift.v1.FinishCopyAuditResponse
+	43, // [43:53] is the sub-list for method output_type
+	33, // [33:43] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_v1_work_proto_init() }

@@ -40,7 +40,7 @@ func (t Tenant) PrepareCutover(requestID string, request *cellshiftv1.PrepareCut
 	}
 	t.Attempt++
 	t.PrepareRequestId = requestID
-	t.Cutover = &authorityv1.Cutover{Attempt: t.Attempt, Reverse: true}
+	t.Cutover = &authorityv1.Cutover{Attempt: t.Attempt, Reverse: true, PauseTimeout: request.GetPauseTimeout()}
 	t.recordProgress(request.GetProgress())
 	t.setPhase(cellshiftv1.Phase_PHASE_CUTOVER)
 	return nil

@@ -10,6 +10,7 @@ import (
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/domain"
 )
 
 // ApplyDefaults returns stored with the default of each field that is zero.
@@ -20,6 +21,9 @@ func ApplyDefaults(stored *cellshiftv1.Settings) *cellshiftv1.Settings {
 	proto.Merge(settings, stored)
 	if settings.GetReverseDuration().AsDuration() == 0 {
 		settings.ReverseDuration = durationpb.New(24 * time.Hour)
+	}
+	if settings.GetMaxPause().AsDuration() == 0 {
+		settings.MaxPause = durationpb.New(domain.DefaultMaxPause)
 	}
 	return settings
 }

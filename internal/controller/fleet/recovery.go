@@ -20,8 +20,8 @@ const (
 	recoveryRetryDelay = 100 * time.Millisecond
 )
 
-// RunRecovery finishes every attempt that is not completed cutoverTimeout after this process
-// learned of it. Every controller runs it, so it depends on no election. It returns when ctx ends.
+// RunRecovery finishes every attempt that is not completed cutoverTimeout, or its own longer pause timeout,
+// after this process learned of it. Every controller runs it, so it depends on no election. It returns when ctx ends.
 func (f *Fleet) RunRecovery(ctx context.Context, cutoverTimeout time.Duration, onRecovered func(isCommitted bool)) {
 	type attemptKey struct {
 		tenant  domain.TenantKey
@@ -41,8 +41,9 @@ func (f *Fleet) RunRecovery(ctx context.Context, cutoverTimeout time.Duration, o
 			if pending[key] = cancels[key]; pending[key] == nil {
 				timerContext, cancel := context.WithCancel(ctx)
 				pending[key] = cancel
+				pauseTimeout := min(tenant.GetCutover().GetPauseTimeout().AsDuration(), domain.MaxWriteWait)
 				workers.Go(func() {
-					if !authority.Sleep(timerContext, cutoverTimeout) {
+					if !authority.Sleep(timerContext, max(cutoverTimeout, pauseTimeout)) {
 						return
 					}
 					workers.Go(func() { f.serveWithoutAuthority(timerContext, key.tenant, key.attempt) })

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/api/cellshift/v1/cellshiftv1connect"
@@ -26,14 +27,12 @@ const (
 	// routerGracePeriod lets the short transactions that routers have admitted reach their
 	// first write. One that has only read when the freeze begins cannot be replayed.
 	routerGracePeriod = 5 * time.Millisecond
-	// DrainTimeout is the longest that an attempt keeps the tenant frozen for the drain.
-	DrainTimeout = 500 * time.Millisecond
-	// freezeIdleTimeout ends the freeze of a mover that hangs.
-	freezeIdleTimeout = time.Second
+	// freezeIdleMargin is the time after the drain's timeout at which the server ends the freeze of a mover that hangs.
+	freezeIdleMargin = 500 * time.Millisecond
 	// decisionTimeout is how long the tenant stays sealed without an answer of the authority. It exceeds an election.
 	decisionTimeout = 1200 * time.Millisecond
-	// attemptTimeout exceeds the time after which the controllers take over.
-	attemptTimeout = 3 * time.Second
+	// attemptMargin, added to the pause's timeout, exceeds the time after which the controllers take over.
+	attemptMargin = 2500 * time.Millisecond
 )
 
 // Cutover describes an attempt. Source and Target must have been connected before the
@@ -46,7 +45,8 @@ type Cutover struct {
 	SourceName, TargetName domain.CellName
 	// ExportsAfterwards activates the tenant as exporting, for reverse replication.
 	ExportsAfterwards bool
-	// LockTimeout bounds the wait for the tenant's writers in flight.
+	Limits            Limits
+	// LockTimeout bounds the wait for the tenant's writers in flight. It must not exceed Limits.GetMaxLockTimeout.
 	LockTimeout time.Duration
 	// Drain makes the target equal to the frozen source, verifies that, and returns the final round.
 	Drain    func(context.Context) (ledger.Round, error)
@@ -61,7 +61,7 @@ type Cutover struct {
 // Run returns nil if the target now owns the tenant. It does not stop when ctx is
 // cancelled, so that the tenant is never left waiting for recovery without need.
 func (cutover *Cutover) Run(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), attemptTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cutover.Limits.getPauseTimeout(cutover.LockTimeout)+attemptMargin)
 	defer cancel()
 	timeline := &cutover.timeline
 
@@ -100,8 +100,9 @@ func (cutover *Cutover) sealSource(ctx context.Context) error {
 	var frozen *fence.Frozen
 	err := runStep("freeze", &cutover.timeline.FreezeMs, func() (err error) {
 		if err = pg.Sleep(ctx, routerGracePeriod); err == nil {
-			frozen, err = fence.Freeze(ctx, cutover.Source, cutover.Lease, cutover.attempt,
-				fence.FreezeOptions{LockTimeout: cutover.LockTimeout, IdleTimeout: freezeIdleTimeout, StandbyTimeout: DrainTimeout})
+			frozen, err = fence.Freeze(ctx, cutover.Source, cutover.Lease, cutover.attempt, fence.FreezeOptions{
+				LockTimeout: cutover.LockTimeout, IdleTimeout: cutover.Limits.GetDrainTimeout() + freezeIdleMargin, StandbyTimeout: cutover.Limits.getStandbyTimeout(),
+			})
 		}
 		return err
 	})
@@ -126,7 +127,7 @@ func (cutover *Cutover) breakTie(ctx context.Context) error {
 	if !cutover.hasSentSeal {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), attemptTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), attemptMargin)
 	defer cancel()
 	if err := runStep("void", new(float64), func() error {
 		return fence.VoidAttempt(ctx, cutover.Target, cutover.Lease.Tenant, cutover.Lease.Epoch, cutover.attempt, cutover.SourceName)
@@ -144,14 +145,14 @@ func (cutover *Cutover) unsealSource(ctx context.Context) error {
 
 // drainChanges makes the final round durable. The result is the statement by which the source checks the target's ledger.
 func (cutover *Cutover) drainChanges(ctx context.Context) (ledgerCheck string, err error) {
-	ctx, cancel := context.WithTimeout(ctx, DrainTimeout)
+	ctx, cancel := context.WithTimeout(ctx, cutover.Limits.GetDrainTimeout())
 	defer cancel()
 	final, err := cutover.Drain(ctx)
 	if err != nil {
 		return "", err
 	}
 	tenant := cutover.Lease.Tenant
-	entries, err := fence.MarkDrainedWith(ctx, cutover.Target, cutover.Lease, cutover.attempt, DrainTimeout, final.GetDrainSQL(tenant)...)
+	entries, err := fence.MarkDrainedWith(ctx, cutover.Target, cutover.Lease, cutover.attempt, cutover.Limits.getStandbyTimeout(), final.GetDrainSQL(tenant)...)
 	if err != nil {
 		return "", ledger.ClassifyError(err)
 	}
@@ -159,7 +160,9 @@ func (cutover *Cutover) drainChanges(ctx context.Context) (ledgerCheck string, e
 }
 
 func (cutover *Cutover) prepareAttempt(ctx context.Context) error {
-	response, err := cutover.Authority.PrepareCutover(ctx, &cellshiftv1.PrepareCutoverRequest{Lease: cutover.JobLease, Progress: cutover.Progress})
+	response, err := cutover.Authority.PrepareCutover(ctx, &cellshiftv1.PrepareCutoverRequest{
+		Lease: cutover.JobLease, Progress: cutover.Progress, PauseTimeout: durationpb.New(cutover.Limits.getPauseTimeout(cutover.LockTimeout)),
+	})
 	cutover.attempt = domain.Attempt(response.GetAttempt())
 	return err
 }

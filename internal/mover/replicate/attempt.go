@@ -46,6 +46,9 @@ func (loop *roundLoop) prepareTarget(ctx context.Context) error {
 		}
 	}
 	loop.Status.SetWaitingFor("the target's sequences and replication slot to be prepared")
+	if err := loop.measureLimits(ctx); err != nil {
+		return err
+	}
 	run := loop.run
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return run.prepareSequences(ctx) })
@@ -65,6 +68,19 @@ func (loop *roundLoop) prepareTarget(ctx context.Context) error {
 	loop.Status.SetWaitingFor("")
 	loop.state.isTargetPrepared, loop.state.latest = true, nil
 	loop.state.preparedUntil = time.Now().Add(max(minPreparationLifetime, 10*time.Since(start)))
+	return nil
+}
+
+func (run *run) measureLimits(ctx context.Context) error {
+	limits := cutover.Limits{MaxPause: run.GetSpecification().GetMaxPause().AsDuration()}
+	for _, endpoint := range []*cells.Endpoint{run.source, run.target} {
+		roundTrip, err := cutover.MeasureRoundTrip(ctx, endpoint.Control)
+		if err != nil {
+			return err
+		}
+		limits.RoundTrip = max(limits.RoundTrip, roundTrip)
+	}
+	run.schedule.limits = limits
 	return nil
 }
 
@@ -88,7 +104,7 @@ func (loop *roundLoop) attemptCutover(ctx context.Context) error {
 	attempt := &cutover.Cutover{
 		Authority: run.Authority, JobLease: run.JobLease, Lease: run.Lease,
 		Source: run.source.Control, Target: run.target.Control, SourceName: run.source.Name, TargetName: run.target.Name,
-		ExportsAfterwards: run.GetSpecification().GetReverseAfterCutover(), LockTimeout: run.schedule.getLockTimeout(time.Now()),
+		ExportsAfterwards: run.GetSpecification().GetReverseAfterCutover(), Limits: run.schedule.limits, LockTimeout: run.schedule.getLockTimeout(time.Now()),
 		Drain: func(ctx context.Context) (ledger.Round, error) { return run.drainChanges(ctx, drainRequests) }, Progress: run.GetProgress(),
 	}
 	var goroutines sync.WaitGroup

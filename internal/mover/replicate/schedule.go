@@ -8,12 +8,12 @@ import (
 )
 
 const (
-	// A cutover first waits for a round as short as initialDrainBudget, and for writers
-	// that finish within initialLockTimeout. Both limits relax if they prevent it.
-	initialDrainBudget = 15 * time.Millisecond
-	maxDrainBudget     = cutover.DrainTimeout / 2
-	initialLockTimeout = 30 * time.Millisecond
-	maxLockTimeout     = 480 * time.Millisecond
+	// A cutover first waits for a round as short as initialDrainBudget plus initialDrainRoundTrips,
+	// and for writers that finish within initialLockTimeout. Both limits relax if they prevent it.
+	initialDrainBudget     = 15 * time.Millisecond
+	initialDrainRoundTrips = 8
+	initialLockTimeout     = 30 * time.Millisecond
+	maxLockTimeout         = 480 * time.Millisecond
 	// After each aborted attempt the delay doubles, so the tenant is not frozen again and again.
 	initialAttemptDelay = 250 * time.Millisecond
 	maxAttemptDelay     = time.Minute
@@ -21,6 +21,8 @@ const (
 
 // cutoverSchedule decides when the next attempt may start.
 type cutoverSchedule struct {
+	// limits are measured whenever the target is prepared.
+	limits cutover.Limits
 	// waitingSince is when the move began to wait for a short round.
 	waitingSince time.Time
 	// blockedSince is when a long writer first delayed an attempt.
@@ -32,10 +34,11 @@ type cutoverSchedule struct {
 
 // getDrainBudget doubles every half second of waiting.
 func (schedule cutoverSchedule) getDrainBudget(now time.Time) time.Duration {
-	if schedule.waitingSince.IsZero() {
-		return initialDrainBudget
+	budget := initialDrainBudget + initialDrainRoundTrips*schedule.limits.RoundTrip
+	if !schedule.waitingSince.IsZero() {
+		budget <<= min(8, now.Sub(schedule.waitingSince)/(500*time.Millisecond))
 	}
-	return min(maxDrainBudget, initialDrainBudget<<min(8, now.Sub(schedule.waitingSince)/(500*time.Millisecond)))
+	return min(schedule.limits.GetMaxRoundDuration(), budget)
 }
 
 // getLockTimeout doubles with every second aborted attempt, and every two seconds after long writers first appeared.
@@ -44,7 +47,7 @@ func (schedule cutoverSchedule) getLockTimeout(now time.Time) time.Duration {
 	if !schedule.blockedSince.IsZero() {
 		doublings += int(now.Sub(schedule.blockedSince) / (2 * time.Second))
 	}
-	return min(maxLockTimeout, initialLockTimeout<<min(8, doublings))
+	return min(maxLockTimeout, schedule.limits.GetMaxLockTimeout(), initialLockTimeout<<min(8, doublings))
 }
 
 // recordWriters starts the relaxation of the limit that is the next to delay an attempt.

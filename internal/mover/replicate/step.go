@@ -132,8 +132,9 @@ func chooseCutoverStep(state roundState, job jobState, now time.Time) step {
 		return step{action: actionPrepareTarget}
 	case latest.duration <= budget:
 		return step{action: actionAttemptCutover}
-	case budget < maxDrainBudget:
+	case budget < job.schedule.limits.GetMaxRoundDuration():
 		return step{action: actionRunRound}
 	}
-	return step{action: actionWait, reason: newWaitReason("the changes to converge: applying them takes %s per round, and a cutover needs less than %s", latest.duration.Round(time.Millisecond), budget)}
+	return step{action: actionWait, reason: newWaitReason("the changes to converge: applying them takes %s per round, and a cutover needs less than %s; the round trip to the cells is %s, and the setting max-pause is %s",
+		latest.duration.Round(time.Millisecond), budget.Round(time.Millisecond), job.schedule.limits.RoundTrip.Round(100*time.Microsecond), job.schedule.limits.MaxPause)}
 }

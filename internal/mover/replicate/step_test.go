@@ -64,7 +64,7 @@ func (s *simulation) runRound() {
 		latest.chunkPhase = cellshiftv1.Phase_PHASE_VERIFYING
 	}
 	if s.getReason(conditionSlowRounds) != nil {
-		latest.duration += maxDrainBudget
+		latest.duration += s.job.schedule.limits.GetMaxRoundDuration()
 	}
 	if s.conditions[conditionOrphans] { // A row has changed tenant.
 		s.state.needsSweep, s.hasSwept = true, false

@@ -12,6 +12,7 @@ import (
 	v1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
@@ -638,8 +639,10 @@ type Cutover struct {
 	Reverse bool `protobuf:"varint,3,opt,name=reverse,proto3" json:"reverse,omitempty"`
 	// The target was one of Tenant.retained_cells before the commit.
 	WasTargetRetained bool `protobuf:"varint,4,opt,name=was_target_retained,json=wasTargetRetained,proto3" json:"was_target_retained,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// PrepareCutoverRequest.pause_timeout.
+	PauseTimeout  *durationpb.Duration `protobuf:"bytes,5,opt,name=pause_timeout,json=pauseTimeout,proto3" json:"pause_timeout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cutover) Reset() {
@@ -698,6 +701,13 @@ func (x *Cutover) GetWasTargetRetained() bool {
 		return x.WasTargetRetained
 	}
 	return false
+}
+
+func (x *Cutover) GetPauseTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.PauseTimeout
+	}
+	return nil
 }
 
 type Cell struct {
@@ -1584,7 +1594,7 @@ var File_cellshift_authority_v1_records_proto protoreflect.FileDescriptor
 
 const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"$cellshift/authority/v1/records.proto\x12\x16cellshift.authority.v1\x1a\x1bcellshift/v1/operator.proto\x1a\x18cellshift/v1/route.proto\x1a\x17cellshift/v1/work.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"A\n" +
+	"$cellshift/authority/v1/records.proto\x12\x16cellshift.authority.v1\x1a\x1bcellshift/v1/operator.proto\x1a\x18cellshift/v1/route.proto\x1a\x17cellshift/v1/work.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"A\n" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\x05R\rformatVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"\x89\x05\n" +
@@ -1631,12 +1641,13 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"afterError\x12\x1a\n" +
 	"\bisolated\x18\r \x01(\bR\bisolated\x12\x1f\n" +
 	"\vlogin_check\x18\x14 \x01(\tR\n" +
-	"loginCheck\"\xab\x01\n" +
+	"loginCheck\"\xeb\x01\n" +
 	"\aCutover\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x03R\aattempt\x12<\n" +
 	"\bdecision\x18\x02 \x01(\x0e2 .cellshift.authority.v1.DecisionR\bdecision\x12\x18\n" +
 	"\areverse\x18\x03 \x01(\bR\areverse\x12.\n" +
-	"\x13was_target_retained\x18\x04 \x01(\bR\x11wasTargetRetained\"\xda\x01\n" +
+	"\x13was_target_retained\x18\x04 \x01(\bR\x11wasTargetRetained\x12>\n" +
+	"\rpause_timeout\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\fpauseTimeout\"\xda\x01\n" +
 	"\x04Cell\x12\x10\n" +
 	"\x03dsn\x18\x01 \x01(\tR\x03dsn\x123\n" +
 	"\aaddress\x18\x02 \x01(\v2\x19.cellshift.v1.CellAddressR\aaddress\x127\n" +
@@ -1788,15 +1799,16 @@ var file_cellshift_authority_v1_records_proto_goTypes = []any{
 	(*v1.Move)(nil),               // 26: cellshift.v1.Move
 	(*v1.CopyAudit)(nil),          // 27: cellshift.v1.CopyAudit
 	(v1.Phase)(0),                 // 28: cellshift.v1.Phase
-	(*v1.CellAddress)(nil),        // 29: cellshift.v1.CellAddress
-	(*v1.Progress)(nil),           // 30: cellshift.v1.Progress
-	(*v1.LoginResult)(nil),        // 31: cellshift.v1.LoginResult
-	(*v1.TableProgress)(nil),      // 32: cellshift.v1.TableProgress
-	(v1.CollisionPolicy)(0),       // 33: cellshift.v1.CollisionPolicy
-	(*v1.Plan)(nil),               // 34: cellshift.v1.Plan
-	(*timestamppb.Timestamp)(nil), // 35: google.protobuf.Timestamp
-	(*v1.Settings)(nil),           // 36: cellshift.v1.Settings
-	(*v1.AuditEvent)(nil),         // 37: cellshift.v1.AuditEvent
+	(*durationpb.Duration)(nil),   // 29: google.protobuf.Duration
+	(*v1.CellAddress)(nil),        // 30: cellshift.v1.CellAddress
+	(*v1.Progress)(nil),           // 31: cellshift.v1.Progress
+	(*v1.LoginResult)(nil),        // 32: cellshift.v1.LoginResult
+	(*v1.TableProgress)(nil),      // 33: cellshift.v1.TableProgress
+	(v1.CollisionPolicy)(0),       // 34: cellshift.v1.CollisionPolicy
+	(*v1.Plan)(nil),               // 35: cellshift.v1.Plan
+	(*timestamppb.Timestamp)(nil), // 36: google.protobuf.Timestamp
+	(*v1.Settings)(nil),           // 37: cellshift.v1.Settings
+	(*v1.AuditEvent)(nil),         // 38: cellshift.v1.AuditEvent
 }
 var file_cellshift_authority_v1_records_proto_depIdxs = []int32{
 	26, // 0: cellshift.authority.v1.Tenant.move:type_name -> cellshift.v1.Move
@@ -1807,35 +1819,36 @@ var file_cellshift_authority_v1_records_proto_depIdxs = []int32{
 	5,  // 5: cellshift.authority.v1.Job.mover:type_name -> cellshift.authority.v1.MoverId
 	28, // 6: cellshift.authority.v1.Job.phase:type_name -> cellshift.v1.Phase
 	1,  // 7: cellshift.authority.v1.Cutover.decision:type_name -> cellshift.authority.v1.Decision
-	29, // 8: cellshift.authority.v1.Cell.address:type_name -> cellshift.v1.CellAddress
-	2,  // 9: cellshift.authority.v1.Cell.state:type_name -> cellshift.authority.v1.CellState
-	5,  // 10: cellshift.authority.v1.Mover.id:type_name -> cellshift.authority.v1.MoverId
-	30, // 11: cellshift.authority.v1.Mover.progress:type_name -> cellshift.v1.Progress
-	31, // 12: cellshift.authority.v1.Router.results:type_name -> cellshift.v1.LoginResult
-	32, // 13: cellshift.authority.v1.TableProgressList.tables:type_name -> cellshift.v1.TableProgress
-	33, // 14: cellshift.authority.v1.PlanJob.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	5,  // 15: cellshift.authority.v1.PlanJob.mover:type_name -> cellshift.authority.v1.MoverId
-	34, // 16: cellshift.authority.v1.PlanJob.plan:type_name -> cellshift.v1.Plan
-	21, // 17: cellshift.authority.v1.FleetStatus.cells:type_name -> cellshift.authority.v1.FleetStatus.CellsEntry
-	28, // 18: cellshift.authority.v1.PhaseEvent.phase:type_name -> cellshift.v1.Phase
-	35, // 19: cellshift.authority.v1.PhaseEvent.time:type_name -> google.protobuf.Timestamp
-	22, // 20: cellshift.authority.v1.Backup.tenants:type_name -> cellshift.authority.v1.Backup.TenantsEntry
-	23, // 21: cellshift.authority.v1.Backup.cells:type_name -> cellshift.authority.v1.Backup.CellsEntry
-	9,  // 22: cellshift.authority.v1.Backup.tenancy:type_name -> cellshift.authority.v1.Document
-	9,  // 23: cellshift.authority.v1.Backup.ledger:type_name -> cellshift.authority.v1.Document
-	36, // 24: cellshift.authority.v1.Backup.settings:type_name -> cellshift.v1.Settings
-	24, // 25: cellshift.authority.v1.Backup.audit_events:type_name -> cellshift.authority.v1.Backup.AuditEventsEntry
-	25, // 26: cellshift.authority.v1.Backup.earlier_moves:type_name -> cellshift.authority.v1.Backup.EarlierMovesEntry
-	16, // 27: cellshift.authority.v1.FleetStatus.CellsEntry.value:type_name -> cellshift.authority.v1.CellStatus
-	4,  // 28: cellshift.authority.v1.Backup.TenantsEntry.value:type_name -> cellshift.authority.v1.Tenant
-	8,  // 29: cellshift.authority.v1.Backup.CellsEntry.value:type_name -> cellshift.authority.v1.Cell
-	37, // 30: cellshift.authority.v1.Backup.AuditEventsEntry.value:type_name -> cellshift.v1.AuditEvent
-	26, // 31: cellshift.authority.v1.Backup.EarlierMovesEntry.value:type_name -> cellshift.v1.Move
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	29, // 8: cellshift.authority.v1.Cutover.pause_timeout:type_name -> google.protobuf.Duration
+	30, // 9: cellshift.authority.v1.Cell.address:type_name -> cellshift.v1.CellAddress
+	2,  // 10: cellshift.authority.v1.Cell.state:type_name -> cellshift.authority.v1.CellState
+	5,  // 11: cellshift.authority.v1.Mover.id:type_name -> cellshift.authority.v1.MoverId
+	31, // 12: cellshift.authority.v1.Mover.progress:type_name -> cellshift.v1.Progress
+	32, // 13: cellshift.authority.v1.Router.results:type_name -> cellshift.v1.LoginResult
+	33, // 14: cellshift.authority.v1.TableProgressList.tables:type_name -> cellshift.v1.TableProgress
+	34, // 15: cellshift.authority.v1.PlanJob.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	5,  // 16: cellshift.authority.v1.PlanJob.mover:type_name -> cellshift.authority.v1.MoverId
+	35, // 17: cellshift.authority.v1.PlanJob.plan:type_name -> cellshift.v1.Plan
+	21, // 18: cellshift.authority.v1.FleetStatus.cells:type_name -> cellshift.authority.v1.FleetStatus.CellsEntry
+	28, // 19: cellshift.authority.v1.PhaseEvent.phase:type_name -> cellshift.v1.Phase
+	36, // 20: cellshift.authority.v1.PhaseEvent.time:type_name -> google.protobuf.Timestamp
+	22, // 21: cellshift.authority.v1.Backup.tenants:type_name -> cellshift.authority.v1.Backup.TenantsEntry
+	23, // 22: cellshift.authority.v1.Backup.cells:type_name -> cellshift.authority.v1.Backup.CellsEntry
+	9,  // 23: cellshift.authority.v1.Backup.tenancy:type_name -> cellshift.authority.v1.Document
+	9,  // 24: cellshift.authority.v1.Backup.ledger:type_name -> cellshift.authority.v1.Document
+	37, // 25: cellshift.authority.v1.Backup.settings:type_name -> cellshift.v1.Settings
+	24, // 26: cellshift.authority.v1.Backup.audit_events:type_name -> cellshift.authority.v1.Backup.AuditEventsEntry
+	25, // 27: cellshift.authority.v1.Backup.earlier_moves:type_name -> cellshift.authority.v1.Backup.EarlierMovesEntry
+	16, // 28: cellshift.authority.v1.FleetStatus.CellsEntry.value:type_name -> cellshift.authority.v1.CellStatus
+	4,  // 29: cellshift.authority.v1.Backup.TenantsEntry.value:type_name -> cellshift.authority.v1.Tenant
+	8,  // 30: cellshift.authority.v1.Backup.CellsEntry.value:type_name -> cellshift.authority.v1.Cell
+	38, // 31: cellshift.authority.v1.Backup.AuditEventsEntry.value:type_name -> cellshift.v1.AuditEvent
+	26, // 32: cellshift.authority.v1.Backup.EarlierMovesEntry.value:type_name -> cellshift.v1.Move
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_authority_v1_records_proto_init() }

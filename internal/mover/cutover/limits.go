@@ -1,0 +1,75 @@
+package cutover
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/domain"
+)
+
+const (
+	// baseDrainTimeout is the drain's time on the servers, and drainRoundTrips is about twice the round trips of a usual drain.
+	baseDrainTimeout = 500 * time.Millisecond
+	drainRoundTrips  = 20
+	// otherRoundTrips covers the freeze, the seal, the authority's commit and the activation.
+	otherRoundTrips = 6
+	// standbyRoundTrips covers the polls for a standby's replay.
+	standbyRoundTrips    = 4
+	roundTripSampleCount = 3
+)
+
+// Limits derives the timeouts of an attempt. The zero value is valid.
+type Limits struct {
+	// RoundTrip is the time of an empty query from the mover to the more distant cell.
+	RoundTrip time.Duration
+	// MaxPause bounds the pause of an attempt whose servers all answer. Zero selects domain.DefaultMaxPause.
+	MaxPause time.Duration
+}
+
+// MeasureRoundTrip returns the shortest time of a few empty queries, so that load on the cell does not raise it.
+func MeasureRoundTrip(ctx context.Context, conn *pgx.Conn) (time.Duration, error) {
+	shortest := time.Duration(math.MaxInt64)
+	for range roundTripSampleCount {
+		start := time.Now()
+		if err := conn.Ping(ctx); err != nil {
+			return 0, fmt.Errorf("measure the round trip: %w", err)
+		}
+		shortest = min(shortest, time.Since(start))
+	}
+	return shortest, nil
+}
+
+// getFreezeBudget is the part of MaxPause that the wait for writers and the drain share.
+func (limits Limits) getFreezeBudget() time.Duration {
+	return max(0, cmp.Or(limits.MaxPause, domain.DefaultMaxPause)-otherRoundTrips*limits.RoundTrip)
+}
+
+// GetDrainTimeout returns the longest time for which an attempt keeps the tenant frozen for the drain.
+func (limits Limits) GetDrainTimeout() time.Duration {
+	return min(baseDrainTimeout+drainRoundTrips*limits.RoundTrip, limits.getFreezeBudget()*3/4)
+}
+
+// GetMaxRoundDuration returns the duration of the slowest round after which a drain is expected to finish in time.
+func (limits Limits) GetMaxRoundDuration() time.Duration {
+	drainTimeout := limits.GetDrainTimeout()
+	return drainTimeout - min(drainTimeout, baseDrainTimeout)/2
+}
+
+// GetMaxLockTimeout returns the longest wait for the tenant's writers in flight.
+func (limits Limits) GetMaxLockTimeout() time.Duration {
+	return max(time.Millisecond, limits.getFreezeBudget()-limits.GetDrainTimeout())
+}
+
+func (limits Limits) getStandbyTimeout() time.Duration {
+	return max(time.Millisecond, min(baseDrainTimeout+standbyRoundTrips*limits.RoundTrip, limits.GetDrainTimeout()))
+}
+
+// getPauseTimeout returns the longest pause of an attempt that waits up to lockTimeout for writers.
+func (limits Limits) getPauseTimeout(lockTimeout time.Duration) time.Duration {
+	return lockTimeout + limits.GetDrainTimeout() + otherRoundTrips*limits.RoundTrip
+}
