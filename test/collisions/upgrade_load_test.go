@@ -48,7 +48,7 @@ func TestUpgradeUnderLoad(t *testing.T) {
 				})
 			}
 			upgradeCluster(t, c, func() {})
-			waitForValue(t, c, c.GetAdminDSN(1), `SELECT bool_and(coalesce(definition ->> 'link_hashes' LIKE '%get_key_digest%', true)) FROM cellshift.fenced_table`)
+			waitForCurrentFence(t, c, 1)
 			isStopped.Store(true)
 			group.Wait()
 			queries := []string{"SELECT * FROM proj WHERE org = 1", "TABLE label", "TABLE note"}

@@ -1,15 +1,20 @@
 package collisions
 
 import (
+	"context"
 	"net/url"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/local"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/tenancy"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
@@ -69,7 +74,25 @@ func upgradeCluster(t *testing.T, c *testcluster.Cluster, afterStep func()) {
 	if canPause {
 		c.MustRun("move", "resume", "1")
 	}
-	waitForValue(t, c, c.GetAdminDSN(2), `SELECT bool_and(coalesce(definition ->> 'link_hashes' LIKE '%get_key_digest%', true)) FROM cellshift.fenced_table`)
+	waitForCurrentFence(t, c, 2)
+}
+
+// waitForCurrentFence waits until every table of a cell has this release's definition and triggers.
+func waitForCurrentFence(t *testing.T, c *testcluster.Cluster, cellNumber int) {
+	file, err := os.ReadFile(filepath.Join(c.Directory, "tenancy.yaml"))
+	require.NoError(t, err)
+	config, err := tenancy.Parse(file)
+	require.NoError(t, err)
+	conn, err := pg.Connect(t.Context(), c.GetAdminDSN(cellNumber))
+	require.NoError(t, err)
+	defer pg.Close(conn)
+	c.WaitUntil(func(ctx context.Context) error {
+		schema, err := tenancy.LoadSchema(ctx, conn, config)
+		if err != nil {
+			return err
+		}
+		return fence.CheckInstalled(ctx, conn, schema)
+	})
 }
 
 func TestUpgradeInMidCopy(t *testing.T) {
