@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/jackc/pgerrcode"
-
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
@@ -60,6 +58,7 @@ func (s *session) releaseBuffers() {
 	s.buffers, s.client.Output, s.round.failure = nil, nil, nil
 	s.client.ReleaseInput()
 	s.releaseMemory()
+	s.accountStatements()
 }
 
 // resetSlice empties a slice, and drops its references to other memory.
@@ -70,44 +69,6 @@ func resetSlice[T any](slice []T) []T {
 	}
 	clear(slice[:cap(slice)])
 	return slice[:0]
-}
-
-func (s *session) getReservation(size int) int64 {
-	rounded := (size + maxUnreservedSize - 1) / maxUnreservedSize * maxUnreservedSize
-	return min(copyCount*int64(rounded), int64(s.router.config.MaxBufferedSize))
-}
-
-// tryReserveMemory extends the session's reservation to cover size bytes of messages, if that needs no wait.
-func (s *session) tryReserveMemory(size int) bool {
-	if missing := s.getReservation(size) - s.reservedSize; missing > 0 {
-		if !s.router.memory.TryAcquire(missing) {
-			return false
-		}
-		s.reservedSize += missing
-	}
-	return true
-}
-
-// reserveMemory is tryReserveMemory with a wait. It first gives up a smaller reservation, so that two sessions cannot wait for each other.
-func (s *session) reserveMemory(size int) error {
-	if s.tryReserveMemory(size) {
-		return nil
-	}
-	s.releaseMemory()
-	ctx, cancel := context.WithTimeout(s.shutdown, s.router.config.QueueTimeout)
-	defer cancel()
-	if s.router.memory.Acquire(ctx, s.getReservation(size)) != nil {
-		return addHint(newFatalError(pgerrcode.OutOfMemory, "the router had no memory for a message of %d bytes", size), "Raise --max-buffered-bytes.")
-	}
-	s.reservedSize = s.getReservation(size)
-	return nil
-}
-
-func (s *session) releaseMemory() {
-	if s.reservedSize > 0 {
-		s.router.memory.Release(s.reservedSize)
-		s.reservedSize = 0
-	}
 }
 
 // returnUnusedMemory collects the garbage of a burst, which the runtime keeps for minutes if little is allocated afterwards.

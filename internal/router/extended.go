@@ -30,6 +30,11 @@ func (s *session) translateParse(message wire.Message) error {
 	for rest = rest[2:]; len(rest) > 0; rest = rest[4:] {
 		parameterTypes = append(parameterTypes, binary.BigEndian.Uint32(rest))
 	}
+	if len(name) > 0 {
+		if err := s.checkStatementsSize(); err != nil {
+			return err
+		}
+	}
 	parsed := s.newStatement(sql, parameterTypes, len(name) > 0)
 	if err := s.admitPreparation(parsed); err != nil {
 		return err

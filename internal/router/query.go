@@ -31,6 +31,9 @@ func (s *session) sendQuery(message wire.Message) error {
 		return newMalformedError(wire.Query)
 	}
 	sql := string(text)
+	if err := s.reserveScanMemory(sql); err != nil {
+		return err
+	}
 	statements := s.scanStatements(sql)
 	// Outside a transaction block the guard must be in the text. On PostgreSQL 18, neither a Query
 	// with one statement nor a Sync after it commits the transaction that an Execute has begun.

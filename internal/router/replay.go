@@ -164,7 +164,8 @@ func (s *session) canReplayTransaction() bool {
 func (s *session) replayTransaction() error {
 	h := s.history
 	failed, failedRound, failedOutput := s.transaction, s.round, slices.Clone(s.client.Output)
-	failedStatements := namespace{unnamed: s.statements.unnamed, named: maps.Clone(s.statements.named)}
+	failedStatements := s.statements
+	failedStatements.named = maps.Clone(failedStatements.named)
 	current := s.request
 	mayDiffer := s.round.isIndependentOfReads && !h.changesIDs && !s.group.Catalog.AssignsSettings()
 	s.abandonBackend()

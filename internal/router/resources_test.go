@@ -1,10 +1,12 @@
 package router_test
 
 import (
+	"fmt"
 	"runtime"
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
@@ -92,4 +94,55 @@ func TestIdleClientsKeepNoBuffers(t *testing.T) {
 	sizePerClient := (measureHeap() - initialSize) / clientCount
 	t.Logf("%d bytes per client", sizePerClient)
 	require.Less(t, sizePerClient, maxSizePerClient)
+}
+
+func TestLargeRequestsOfOneTenantLeaveMemoryForAnother(t *testing.T) {
+	f := newFixture(t, func(config *router.Config) { config.MaxBufferedSize = 4 << 20 })
+	const lockSQL = "SELECT pg_advisory_xact_lock(1)"
+	f.executeSQL(f.admins[0], "SELECT pg_advisory_lock(1)")
+	blocked := f.startSQL(f.connectClient("app@1"), lockSQL+strings.Repeat(" ", 1<<20))
+	f.waitForActivity(0, "wait_event = 'advisory'")
+	waiting := f.startSQL(f.connectClient("app@1"), lockSQL+strings.Repeat(" ", 1<<20))
+	f.requireWaiting(waiting)
+	f.executeSQL(f.connectClient("app@2"), "SELECT 1"+strings.Repeat(" ", 100<<10))
+	f.executeSQL(f.admins[0], "SELECT pg_advisory_unlock(1)")
+	require.NoError(t, <-blocked)
+	require.NoError(t, <-waiting)
+}
+
+func TestStatementsOfAQueryStringCountTowardsTheMemoryLimit(t *testing.T) {
+	f := newFixture(t, func(config *router.Config) { config.MaxBufferedSize = 4 << 20 })
+	conn := f.connectClient("app@1")
+	f.requireCode(pgerrcode.ProgramLimitExceeded, f.trySQL(conn, strings.Repeat("SELECT;", 50000)))
+	f.executeSQL(conn, strings.Repeat("SELECT;", 2000), "SELECT '"+strings.Repeat(";", 350000)+"'")
+}
+
+func TestPreparedStatementsShareTheMemoryLimit(t *testing.T) {
+	f := newFixture(t, func(config *router.Config) { config.MaxBufferedSize = 4 << 20 })
+	prepareUntilFailure := func(conn *pgx.Conn) (count int) {
+		for ; count < 1000; count++ {
+			if _, err := conn.PgConn().Prepare(f.ctx, fmt.Sprint("s", count), fmt.Sprintf("SELECT %-50000d", count), nil); err != nil {
+				f.requireCode(pgerrcode.OutOfMemory, err)
+				break
+			}
+		}
+		return count
+	}
+	leaking, other := f.connectClient("app@1"), f.connectClient("app@2")
+	require.InDelta(t, 104, prepareUntilFailure(leaking), 2, "1 MiB of its own and the shared 4 MiB")
+	require.InDelta(t, 21, prepareUntilFailure(other), 2, "1 MiB of its own")
+	f.executeSQL(leaking, "DEALLOCATE ALL")
+	f.executeSQL(other, "DEALLOCATE ALL")
+	require.InDelta(t, 104, prepareUntilFailure(other), 2)
+}
+
+func TestBackendDropsLargeStatementsOfPastClients(t *testing.T) {
+	f := newFixture(t, withPoolSize(1, 1))
+	conn := f.connectClient("app@1")
+	for index := range 40 {
+		_, err := conn.PgConn().Prepare(f.ctx, "large", fmt.Sprint("SELECT ", index, strings.Repeat(" ", 1<<20)), nil)
+		require.NoError(t, err)
+		require.NoError(t, conn.PgConn().Deallocate(f.ctx, "large"))
+	}
+	require.Equal(t, "t", f.queryText(conn, "SELECT sum(length(statement)) < 20e6 FROM pg_prepared_statements"))
 }

@@ -276,7 +276,7 @@ func (s *session) handleCompletion(source origin, tag []byte) {
 		case "DEALLOCATE ALL\x00", "DISCARD ALL\x00":
 			s.round.isReplayable = false
 			s.backend.ForgetAllPrepared()
-			clear(s.statements.named)
+			s.statements.removeNamed()
 		}
 	default:
 	}

@@ -20,8 +20,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/cellshift/cellshift/internal/apiclient"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
@@ -44,7 +42,7 @@ type Config struct {
 	MaxClientCount int
 	// MaxMessageSize limits one message of a client, in bytes.
 	MaxMessageSize int
-	// MaxBufferedSize limits the memory of all large requests and messages together, in bytes.
+	// MaxBufferedSize limits the memory of all large requests and messages together, in bytes, and separately that of prepared statements.
 	MaxBufferedSize int
 	// BufferTimeout limits how long a statement waits for a cutover or an unreachable cell.
 	BufferTimeout time.Duration
@@ -81,8 +79,7 @@ type Router struct {
 	clientCount      atomic.Int64
 	activationProbes activationProbes
 	texts            textCache
-	// memory has a unit for each byte of Config.MaxBufferedSize.
-	memory *semaphore.Weighted
+	memory           *memoryBudget
 
 	// Serve sets these.
 	ctx    context.Context
@@ -95,7 +92,7 @@ func New(config Config, client *apiclient.Client) (*Router, error) {
 	if config.Pool.TenantSize < 1 || config.Pool.TenantSize > config.Pool.Size {
 		return nil, fmt.Errorf("tenant pool size is %d, expected 1 to the pool size %d", config.Pool.TenantSize, config.Pool.Size)
 	}
-	return &Router{config: config, client: client, routes: routes.NewCache(client), memory: semaphore.NewWeighted(int64(config.MaxBufferedSize))}, nil
+	return &Router{config: config, client: client, routes: routes.NewCache(client), memory: newMemoryBudget(config.MaxBufferedSize)}, nil
 }
 
 // IsReady reports whether the router has received the routes. It stays true while the authority is down.

@@ -56,8 +56,7 @@ type session struct {
 
 	// buffers is nil between requests.
 	*buffers
-	// reservedSize is the session's part of Config.MaxBufferedSize.
-	reservedSize int64
+	memoryUse
 }
 
 // round is the state of one attempt to serve a request.

@@ -52,6 +52,8 @@ func (r *Router) serveClient(ctx context.Context, conn net.Conn) {
 		}
 		r.cancelKeys.removeSession(s)
 		s.releaseMemory()
+		s.statements.removeAll()
+		s.accountStatements()
 		_ = s.client.Close()
 		clientConnections.Set(float64(r.clientCount.Add(-1)))
 	}()

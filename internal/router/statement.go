@@ -31,6 +31,8 @@ type statement struct {
 type namespace struct {
 	unnamed *statement
 	named   map[string]*statement
+	// namedSize is the approximate memory of named, in bytes.
+	namedSize int
 }
 
 func (n *namespace) getStatement(name []byte) *statement {
@@ -42,9 +44,12 @@ func (n *namespace) getStatement(name []byte) *statement {
 
 // setStatement removes the name if value is nil.
 func (n *namespace) setStatement(name string, value *statement) {
-	switch {
-	case name == "":
+	if name == "" {
 		n.unnamed = value
+		return
+	}
+	n.namedSize += value.getSize(name) - n.named[name].getSize(name)
+	switch {
 	case value == nil:
 		delete(n.named, name)
 	case n.named == nil:
@@ -56,7 +61,20 @@ func (n *namespace) setStatement(name string, value *statement) {
 
 func (n *namespace) removeAll() {
 	n.unnamed = nil
+	n.removeNamed()
+}
+
+func (n *namespace) removeNamed() {
 	clear(n.named)
+	n.namedSize = 0
+}
+
+// getSize returns 0 for nil.
+func (c *statement) getSize(name string) int {
+	if c == nil {
+		return 0
+	}
+	return len(name) + len(c.SQL) + statementOverhead
 }
 
 // statementChange is an entry of the undo log. Statements change when a message is

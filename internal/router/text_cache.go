@@ -1,6 +1,7 @@
 package router
 
 import (
+	"strings"
 	"sync"
 
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
@@ -39,8 +40,8 @@ func (s *session) findStatementText(sql []byte) *statementText {
 	}
 	text := &statementText{sql: string(sql)}
 	// The server rejects a text with several statements.
-	if scanned := s.scanStatements(text.sql); len(scanned) == 1 {
-		text.info = scanned[0]
+	if !strings.Contains(text.sql, ";") || sqlscan.CountStatements(text.sql, s.parameters.HasBackslashEscapes) <= 1 {
+		text.info = s.scanStatements(text.sql)[0]
 	}
 	if isCacheable {
 		cache.addText(text)

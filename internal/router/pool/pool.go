@@ -143,6 +143,9 @@ func (p *Pool) removeIdle(backend *Backend) {
 func (b *Backend) Release(isRecorded bool) {
 	p := b.pool
 	b.releasedAt = time.Now()
+	if b.Unnamed != nil && len(b.Unnamed.SQL) > maxIdleUnnamedSize {
+		b.Unnamed = nil
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if !b.needsHandOver {

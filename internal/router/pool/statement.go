@@ -11,8 +11,13 @@ import (
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
 
-// maxPreparedCount bounds the server memory that one backend's statements hold.
-const maxPreparedCount = 1000
+const (
+	// maxPreparedCount and maxPreparedSize, in bytes of SQL, bound the memory that one backend's statements hold in the server and the router.
+	maxPreparedCount = 1000
+	maxPreparedSize  = 16 << 20
+	// maxIdleUnnamedSize is the largest unnamed statement that an idle backend refers to.
+	maxIdleUnnamedSize = 64 << 10
+)
 
 // Statement is a prepared statement that any backend can hold.
 type Statement struct {
@@ -56,6 +61,7 @@ type Prepared struct {
 	// Signature is zero until the server has described the instance.
 	Signature wire.Signature
 	lastUse   uint64
+	size      int
 }
 
 // FindPrepared returns the instance with the given name, or nil.
@@ -73,28 +79,41 @@ func (b *Backend) AppendPrepare(statement *Statement, parameterTypes []uint32) *
 	b.Output = wire.AppendTargeted(b.Output, wire.Close, wire.TargetStatement, statement.Name)
 	b.Output = wire.AppendParse(b.Output, statement.Name, statement.SQL, parameterTypes)
 	b.useCount++
-	prepared := &Prepared{Source: statement, lastUse: b.useCount}
+	prepared := &Prepared{Source: statement, lastUse: b.useCount, size: len(statement.SQL)}
+	b.ForgetPrepared(statement.Name)
+	b.preparedSize += prepared.size
 	b.prepared[statement.Name] = prepared
 	return prepared
 }
 
 // ForgetPrepared records that the Parse of a statement failed or was skipped.
-func (b *Backend) ForgetPrepared(name string) { delete(b.prepared, name) }
+func (b *Backend) ForgetPrepared(name string) {
+	if prepared := b.prepared[name]; prepared != nil {
+		b.preparedSize -= prepared.size
+		delete(b.prepared, name)
+	}
+}
 
 // ForgetAllPrepared records a DEALLOCATE ALL.
-func (b *Backend) ForgetAllPrepared() { clear(b.prepared) }
+func (b *Backend) ForgetAllPrepared() {
+	clear(b.prepared)
+	b.preparedSize = 0
+}
 
 // EvictPrepared closes the least recently used statements of an idle backend that holds too many.
 func (b *Backend) EvictPrepared() error {
-	if len(b.prepared) <= maxPreparedCount {
+	if len(b.prepared) <= maxPreparedCount && b.preparedSize <= maxPreparedSize {
 		return nil
 	}
 	names := slices.SortedFunc(maps.Keys(b.prepared), func(first, second string) int {
 		return cmp.Compare(b.prepared[first].lastUse, b.prepared[second].lastUse)
 	})
-	for _, name := range names[:min(len(names)-maxPreparedCount*9/10, maxPreparedCount)] {
+	for _, name := range names[:min(len(names), maxPreparedCount)] {
+		if len(b.prepared) <= maxPreparedCount*9/10 && b.preparedSize <= maxPreparedSize*9/10 {
+			break
+		}
 		b.Output = wire.AppendTargeted(b.Output, wire.Close, wire.TargetStatement, name)
-		delete(b.prepared, name)
+		b.ForgetPrepared(name)
 	}
 	return b.syncPipeline()
 }

@@ -116,16 +116,7 @@ func AppendStatements(statements []Statement, sql string, hasBackslashEscapes bo
 	initialCount := len(statements)
 	for offset := 0; offset < len(sql); {
 		tokens := lexer{sql: sql, offset: offset, hasBackslashEscapes: hasBackslashEscapes}
-		tokens.skipSpace()
-		comments := sql[offset:tokens.offset]
-		if first := tokens.readToken(); first.kind != tokenEnd {
-			statement := Statement{Start: offset}
-			statement.classifyTokens(first, &tokens)
-			statement.scanTenantComment(comments)
-			for tokens.readToken().kind != tokenEnd {
-				continue
-			}
-			statement.End = tokens.offset
+		if statement, isPresent := scanStatement(&tokens); isPresent {
 			statements = append(statements, statement)
 		}
 		offset = tokens.offset + 1
@@ -134,6 +125,36 @@ func AppendStatements(statements []Statement, sql string, hasBackslashEscapes bo
 		statements = append(statements, Statement{Kind: KindSession, End: len(sql)})
 	}
 	return statements
+}
+
+// CountStatements returns the number of non-empty statements of sql, and needs no memory for them.
+func CountStatements(sql string, hasBackslashEscapes bool) (count int) {
+	for offset := 0; offset < len(sql); {
+		tokens := lexer{sql: sql, offset: offset, hasBackslashEscapes: hasBackslashEscapes}
+		if _, isPresent := scanStatement(&tokens); isPresent {
+			count++
+		}
+		offset = tokens.offset + 1
+	}
+	return count
+}
+
+// scanStatement consumes the tokens up to the semicolon that ends a statement.
+func scanStatement(tokens *lexer) (statement Statement, isPresent bool) {
+	statement.Start = tokens.offset
+	tokens.skipSpace()
+	comments := tokens.sql[statement.Start:tokens.offset]
+	first := tokens.readToken()
+	if first.kind == tokenEnd {
+		return statement, false
+	}
+	statement.classifyTokens(first, tokens)
+	statement.scanTenantComment(comments)
+	for tokens.readToken().kind != tokenEnd {
+		continue
+	}
+	statement.End = tokens.offset
+	return statement, true
 }
 
 func (s *Statement) classifyTokens(first token, tokens *lexer) {
