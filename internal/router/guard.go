@@ -33,7 +33,8 @@ var (
 	encodedGuardStatement = pool.NewInternalStatement(fmt.Sprintf(guardFormat, encodedKeySQL, "$2"))
 	// sessionGuardStatement runs in its own transaction, so its settings have session scope.
 	sessionGuardStatement = pool.NewInternalStatement(fmt.Sprintf(`SELECT cellshift.check_owner(%[1]s),
-		pg_catalog.set_config('%[2]s', %[1]s, false), pg_catalog.set_config('cellshift.max_wait_ms', $2::integer::pg_catalog.text, false)`,
+		pg_catalog.set_config('%[2]s', %[1]s, false), pg_catalog.set_config('cellshift.checked_tenant', %[1]s, false),
+		pg_catalog.set_config('cellshift.max_wait_ms', $2::integer::pg_catalog.text, false)`,
 		encodedKeySQL, sqlscan.TenantSetting))
 	// failingStatement aborts the backend's transaction when the router itself fails a statement.
 	failingStatement = pool.NewInternalStatement("the Cellshift router failed a statement")

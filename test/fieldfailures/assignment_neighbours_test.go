@@ -110,3 +110,16 @@ func TestTableBecomesSynchronizedDuringAMove(t *testing.T) {
 	f.finishMoveWithRepairs()
 	f.requireRows(target, allUsers, "(1,anne)", "(2,bob)", "(3,cy)", "(4,di)")
 }
+
+func TestRowsThatAProcedureCreatesTravel(t *testing.T) {
+	t.Parallel()
+	app := exclusiveApplication
+	app.schema += `; CREATE PROCEDURE add_users(first_id int) LANGUAGE plpgsql AS
+		'BEGIN INSERT INTO users VALUES (first_id); COMMIT; INSERT INTO users VALUES (first_id + 1); END'`
+	f := newFixture(t, app)
+	f.startReadyMove()
+	f.execThroughRouter("CALL add_users(20)")
+	f.execInSession(pgtest.Connect(t, f.GetTenantDSN(1, "2")), "CALL add_users(30)")
+	f.finishMove()
+	f.requireRows(target, "SELECT id FROM users WHERE id BETWEEN 20 AND 40", "(20)", "(21)")
+}

@@ -18,7 +18,7 @@ import (
 )
 
 // guardSettings are assigned by the router's guard, and are no part of a client's state.
-var guardSettings = []string{sqlscan.TenantSetting, "cellshift.max_wait_ms"}
+var guardSettings = []string{sqlscan.TenantSetting, "cellshift.checked_tenant", "cellshift.max_wait_ms"}
 
 // finalSettings are assigned last and in this order, since they can make the assignment of others fail.
 var finalSettings = []string{"session_authorization", "role", "statement_timeout"}
