@@ -21,3 +21,12 @@ func (s workService) FinishCopyAudit(ctx context.Context, request *cellshiftv1.F
 	})
 	return &cellshiftv1.FinishCopyAuditResponse{}, err
 }
+
+func (s workService) ReportLostLedger(ctx context.Context, request *cellshiftv1.ReportLostLedgerRequest) (*cellshiftv1.ReportLostLedgerResponse, error) {
+	response := &cellshiftv1.ReportLostLedgerResponse{}
+	_, err := s.updateJob(ctx, "report-lost-ledger", request.GetLease(), func(tenant authority.Tenant) (err error) {
+		response.IsAuditRunning, err = tenant.ReportLostLedger(request.GetLease(), request.GetLedgerId())
+		return err
+	})
+	return response, err
+}

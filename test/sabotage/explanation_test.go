@@ -75,6 +75,16 @@ func TestExplainedDifferencesDestroyNoRow(t *testing.T) {
 		tenant.runMoveCommand("abort")
 		require.Equal(t, lost, tenant.listPreservedRows())
 	})
+	f.ExecOnCells("CREATE TABLE events (organization_id bigint NOT NULL, weight float)")
+	f.runWithTenant(t, "so does one of several rows without a unique key", func(t *testing.T, tenant *tenant) {
+		tenant.execSQL(sourceCell, "INSERT INTO events VALUES (%[1]s, 1), (%[1]s, 2)", tenant.key)
+		tenant.startReadyMove()
+		tenant.execUnlogged(targetCell, "DELETE FROM events WHERE weight = 1")
+		tenant.flipBeforeAudit(func() { tenant.execSQL(targetCell, "VACUUM FULL events") })
+		tenant.requireAuditState(auditExplained)
+		tenant.runMoveCommand("purge")
+		require.Equal(t, 1, tenant.countStoredDifferences("cardinality(old_rows) = 2"))
+	})
 	runWithSizeLimit := func(name, statement string, check func(*testing.T, *tenant, []string)) {
 		f.runWithTenant(t, name, func(t *testing.T, tenant *tenant) {
 			// One stream, because each can exceed the limit by a page.

@@ -1,6 +1,7 @@
 package sabotage
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -59,4 +60,24 @@ func TestPurgeAuditsACopyThatARestoredAuthorityHasAdopted(t *testing.T) {
 	require.Equal(t, expected, damaged.listRows(sourceCell))
 	audited.runMoveCommand("purge")
 	require.Empty(t, audited.listRows(sourceCell))
+}
+
+func TestRowsThatARestoredOwnerHasLostSurviveRepairsAndThePurge(t *testing.T) {
+	t.Parallel()
+	tenant := newFixture(t).createTenant(t)
+	tenant.runMoveCommand("start", "--to", "cell-2", "--unthrottled", "--wait")
+	tenant.requireAuditState(auditPassed)
+	restore := tenant.copyDisk(targetCell)
+	tenant.insertNotes(targetCell)
+	tenant.waitForDurableRound(targetCell, sourceCell)
+	acknowledged := tenant.listRows(targetCell)
+	restore()
+	lost := tenant.listMissingRows(targetCell, acknowledged)
+	require.Len(t, lost, 10)
+
+	tenant.waitForCondition(sourceCell, fmt.Sprintf("SELECT count(*) = %d FROM notes", noteCount))
+	require.ElementsMatch(t, lost, tenant.listPreservedRows())
+	require.EqualValues(t, len(lost), tenant.requireAuditState(auditExplained).GetPreservedCount())
+	tenant.runMoveCommand("purge")
+	require.ElementsMatch(t, lost, tenant.listPreservedRows())
 }

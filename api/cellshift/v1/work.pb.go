@@ -645,8 +645,10 @@ type CopyAudit struct {
 	Error string `protobuf:"bytes,9,opt,name=error,proto3" json:"error,omitempty"`
 	// The keys that are missing on the owner with an explanation. Their stored rows survive the purge.
 	PreservedCount int64 `protobuf:"varint,10,opt,name=preserved_count,json=preservedCount,proto3" json:"preserved_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The latest ledger for which ReportLostLedger has restarted the audit.
+	LostLedgerId  string `protobuf:"bytes,11,opt,name=lost_ledger_id,json=lostLedgerId,proto3" json:"lost_ledger_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CopyAudit) Reset() {
@@ -747,6 +749,13 @@ func (x *CopyAudit) GetPreservedCount() int64 {
 		return x.PreservedCount
 	}
 	return 0
+}
+
+func (x *CopyAudit) GetLostLedgerId() string {
+	if x != nil {
+		return x.LostLedgerId
+	}
+	return ""
 }
 
 // Cleanup ends an import on the target. Abort and purge are both cleanups.
@@ -2520,6 +2529,103 @@ func (*FinishCopyAuditResponse) Descriptor() ([]byte, []int) {
 	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{34}
 }
 
+type ReportLostLedgerRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lease         *JobLease              `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	LedgerId      string                 `protobuf:"bytes,2,opt,name=ledger_id,json=ledgerId,proto3" json:"ledger_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportLostLedgerRequest) Reset() {
+	*x = ReportLostLedgerRequest{}
+	mi := &file_cellshift_v1_work_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportLostLedgerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportLostLedgerRequest) ProtoMessage() {}
+
+func (x *ReportLostLedgerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_work_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportLostLedgerRequest.ProtoReflect.Descriptor instead.
+func (*ReportLostLedgerRequest) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *ReportLostLedgerRequest) GetLease() *JobLease {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
+func (x *ReportLostLedgerRequest) GetLedgerId() string {
+	if x != nil {
+		return x.LedgerId
+	}
+	return ""
+}
+
+type ReportLostLedgerResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The job must not continue until it has been assigned that audit.
+	IsAuditRunning bool `protobuf:"varint,1,opt,name=is_audit_running,json=isAuditRunning,proto3" json:"is_audit_running,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ReportLostLedgerResponse) Reset() {
+	*x = ReportLostLedgerResponse{}
+	mi := &file_cellshift_v1_work_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportLostLedgerResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportLostLedgerResponse) ProtoMessage() {}
+
+func (x *ReportLostLedgerResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_work_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportLostLedgerResponse.ProtoReflect.Descriptor instead.
+func (*ReportLostLedgerResponse) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *ReportLostLedgerResponse) GetIsAuditRunning() bool {
+	if x != nil {
+		return x.IsAuditRunning
+	}
+	return false
+}
+
 var File_cellshift_v1_work_proto protoreflect.FileDescriptor
 
 const file_cellshift_v1_work_proto_rawDesc = "" +
@@ -2562,7 +2668,7 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\tis_revert\x18\a \x01(\bR\bisRevert\x126\n" +
 	"\n" +
 	"copy_audit\x18\b \x01(\v2\x17.cellshift.v1.CopyAuditR\tcopyAudit\x126\n" +
-	"\tmax_pause\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\bmaxPause\"\xda\x02\n" +
+	"\tmax_pause\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\bmaxPause\"\x80\x03\n" +
 	"\tCopyAudit\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x03R\x05epoch\x122\n" +
@@ -2574,7 +2680,8 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\vdifferences\x18\b \x03(\tR\vdifferences\x12\x14\n" +
 	"\x05error\x18\t \x01(\tR\x05error\x12'\n" +
 	"\x0fpreserved_count\x18\n" +
-	" \x01(\x03R\x0epreservedCount\"p\n" +
+	" \x01(\x03R\x0epreservedCount\x12$\n" +
+	"\x0elost_ledger_id\x18\v \x01(\tR\flostLedgerId\"p\n" +
 	"\aCleanup\x12\x1f\n" +
 	"\vdelete_rows\x18\x01 \x01(\bR\n" +
 	"deleteRows\x12\x1d\n" +
@@ -2703,7 +2810,12 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\x16FinishCopyAuditRequest\x12,\n" +
 	"\x05lease\x18\x01 \x01(\v2\x16.cellshift.v1.JobLeaseR\x05lease\x12/\n" +
 	"\x06result\x18\x02 \x01(\v2\x17.cellshift.v1.CopyAuditR\x06result\"\x19\n" +
-	"\x17FinishCopyAuditResponse*\xfe\x01\n" +
+	"\x17FinishCopyAuditResponse\"d\n" +
+	"\x17ReportLostLedgerRequest\x12,\n" +
+	"\x05lease\x18\x01 \x01(\v2\x16.cellshift.v1.JobLeaseR\x05lease\x12\x1b\n" +
+	"\tledger_id\x18\x02 \x01(\tR\bledgerId\"D\n" +
+	"\x18ReportLostLedgerResponse\x12(\n" +
+	"\x10is_audit_running\x18\x01 \x01(\bR\x0eisAuditRunning*\xfe\x01\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fPHASE_QUEUED\x10\x01\x12\x13\n" +
@@ -2732,7 +2844,7 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\x1aCOPY_AUDIT_STATE_EXPLAINED\x10\x03\x12\x1b\n" +
 	"\x17COPY_AUDIT_STATE_FAILED\x10\x04\x12 \n" +
 	"\x1cCOPY_AUDIT_STATE_INTERRUPTED\x10\x05\x12\x1b\n" +
-	"\x17COPY_AUDIT_STATE_WAIVED\x10\x062\xf2\x06\n" +
+	"\x17COPY_AUDIT_STATE_WAIVED\x10\x062\xd5\a\n" +
 	"\vWorkService\x12N\n" +
 	"\tWatchJobs\x12\x1e.cellshift.v1.WatchJobsRequest\x1a\x1f.cellshift.v1.WatchJobsResponse0\x01\x12L\n" +
 	"\tHeartbeat\x12\x1e.cellshift.v1.HeartbeatRequest\x1a\x1f.cellshift.v1.HeartbeatResponse\x12I\n" +
@@ -2743,7 +2855,8 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\x0ePrepareCutover\x12#.cellshift.v1.PrepareCutoverRequest\x1a$.cellshift.v1.PrepareCutoverResponse\x12X\n" +
 	"\rDecideCutover\x12\".cellshift.v1.DecideCutoverRequest\x1a#.cellshift.v1.DecideCutoverResponse\x12^\n" +
 	"\x0fCompleteCutover\x12$.cellshift.v1.CompleteCutoverRequest\x1a%.cellshift.v1.CompleteCutoverResponse\x12^\n" +
-	"\x0fFinishCopyAudit\x12$.cellshift.v1.FinishCopyAuditRequest\x1a%.cellshift.v1.FinishCopyAuditResponseB=Z;github.com/cellshift/cellshift/api/cellshift/v1;cellshiftv1b\x06proto3"
+	"\x0fFinishCopyAudit\x12$.cellshift.v1.FinishCopyAuditRequest\x1a%.cellshift.v1.FinishCopyAuditResponse\x12a\n" +
+	"\x10ReportLostLedger\x12%.cellshift.v1.ReportLostLedgerRequest\x1a&.cellshift.v1.ReportLostLedgerResponseB=Z;github.com/cellshift/cellshift/api/cellshift/v1;cellshiftv1b\x06proto3"
 
 var (
 	file_cellshift_v1_work_proto_rawDescOnce sync.Once
@@ -2758,7 +2871,7 @@ func file_cellshift_v1_work_proto_rawDescGZIP() []byte {
 }
 
 var file_cellshift_v1_work_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cellshift_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_cellshift_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_cellshift_v1_work_proto_goTypes = []any{
 	(Phase)(0),                       // 0: cellshift.v1.Phase
 	(CollisionPolicy)(0),             // 1: cellshift.v1.CollisionPolicy
@@ -2798,7 +2911,9 @@ var file_cellshift_v1_work_proto_goTypes = []any{
 	(*CompleteCutoverResponse)(nil),  // 35: cellshift.v1.CompleteCutoverResponse
 	(*FinishCopyAuditRequest)(nil),   // 36: cellshift.v1.FinishCopyAuditRequest
 	(*FinishCopyAuditResponse)(nil),  // 37: cellshift.v1.FinishCopyAuditResponse
-	(*durationpb.Duration)(nil),      // 38: google.protobuf.Duration
+	(*ReportLostLedgerRequest)(nil),  // 38: cellshift.v1.ReportLostLedgerRequest
+	(*ReportLostLedgerResponse)(nil), // 39: cellshift.v1.ReportLostLedgerResponse
+	(*durationpb.Duration)(nil),      // 40: google.protobuf.Duration
 }
 var file_cellshift_v1_work_proto_depIdxs = []int32{
 	3,  // 0: cellshift.v1.Job.source:type_name -> cellshift.v1.CellAccess
@@ -2810,7 +2925,7 @@ var file_cellshift_v1_work_proto_depIdxs = []int32{
 	0,  // 6: cellshift.v1.Replication.phase:type_name -> cellshift.v1.Phase
 	1,  // 7: cellshift.v1.Replication.on_collision:type_name -> cellshift.v1.CollisionPolicy
 	7,  // 8: cellshift.v1.Replication.copy_audit:type_name -> cellshift.v1.CopyAudit
-	38, // 9: cellshift.v1.Replication.max_pause:type_name -> google.protobuf.Duration
+	40, // 9: cellshift.v1.Replication.max_pause:type_name -> google.protobuf.Duration
 	2,  // 10: cellshift.v1.CopyAudit.state:type_name -> cellshift.v1.CopyAuditState
 	1,  // 11: cellshift.v1.Planning.on_collision:type_name -> cellshift.v1.CollisionPolicy
 	11, // 12: cellshift.v1.Progress.verification:type_name -> cellshift.v1.Verification
@@ -2828,37 +2943,40 @@ var file_cellshift_v1_work_proto_depIdxs = []int32{
 	21, // 24: cellshift.v1.CheckLoginsRequest.lease:type_name -> cellshift.v1.JobLease
 	21, // 25: cellshift.v1.PrepareCutoverRequest.lease:type_name -> cellshift.v1.JobLease
 	12, // 26: cellshift.v1.PrepareCutoverRequest.progress:type_name -> cellshift.v1.Progress
-	38, // 27: cellshift.v1.PrepareCutoverRequest.pause_timeout:type_name -> google.protobuf.Duration
+	40, // 27: cellshift.v1.PrepareCutoverRequest.pause_timeout:type_name -> google.protobuf.Duration
 	21, // 28: cellshift.v1.DecideCutoverRequest.lease:type_name -> cellshift.v1.JobLease
 	21, // 29: cellshift.v1.CompleteCutoverRequest.lease:type_name -> cellshift.v1.JobLease
 	16, // 30: cellshift.v1.CompleteCutoverRequest.timeline:type_name -> cellshift.v1.CutoverTimeline
 	21, // 31: cellshift.v1.FinishCopyAuditRequest.lease:type_name -> cellshift.v1.JobLease
 	7,  // 32: cellshift.v1.FinishCopyAuditRequest.result:type_name -> cellshift.v1.CopyAudit
-	17, // 33: cellshift.v1.WorkService.WatchJobs:input_type -> cellshift.v1.WatchJobsRequest
-	19, // 34: cellshift.v1.WorkService.Heartbeat:input_type -> cellshift.v1.HeartbeatRequest
-	22, // 35: cellshift.v1.WorkService.SetPhase:input_type -> cellshift.v1.SetPhaseRequest
-	24, // 36: cellshift.v1.WorkService.FinishJob:input_type -> cellshift.v1.FinishJobRequest
-	26, // 37: cellshift.v1.WorkService.PrepareSequences:input_type -> cellshift.v1.PrepareSequencesRequest
-	28, // 38: cellshift.v1.WorkService.CheckLogins:input_type -> cellshift.v1.CheckLoginsRequest
-	30, // 39: cellshift.v1.WorkService.PrepareCutover:input_type -> cellshift.v1.PrepareCutoverRequest
-	32, // 40: cellshift.v1.WorkService.DecideCutover:input_type -> cellshift.v1.DecideCutoverRequest
-	34, // 41: cellshift.v1.WorkService.CompleteCutover:input_type -> cellshift.v1.CompleteCutoverRequest
-	36, // 42: cellshift.v1.WorkService.FinishCopyAudit:input_type -> cellshift.v1.FinishCopyAuditRequest
-	18, // 43: cellshift.v1.WorkService.WatchJobs:output_type -> cellshift.v1.WatchJobsResponse
-	20, // 44: cellshift.v1.WorkService.Heartbeat:output_type -> cellshift.v1.HeartbeatResponse
-	23, // 45: cellshift.v1.WorkService.SetPhase:output_type -> cellshift.v1.SetPhaseResponse
-	25, // 46: cellshift.v1.WorkService.FinishJob:output_type -> cellshift.v1.FinishJobResponse
-	27, // 47: cellshift.v1.WorkService.PrepareSequences:output_type -> cellshift.v1.PrepareSequencesResponse
-	29, // 48: cellshift.v1.WorkService.CheckLogins:output_type -> cellshift.v1.CheckLoginsResponse
-	31, // 49: cellshift.v1.WorkService.PrepareCutover:output_type -> cellshift.v1.PrepareCutoverResponse
-	33, // 50: cellshift.v1.WorkService.DecideCutover:output_type -> cellshift.v1.DecideCutoverResponse
-	35, // 51: cellshift.v1.WorkService.CompleteCutover:output_type -> cellshift.v1.CompleteCutoverResponse
-	37, // 52: cellshift.v1.WorkService.FinishCopyAudit:output_type -> cellshift.v1.FinishCopyAuditResponse
-	43, // [43:53] is the sub-list for method output_type
-	33, // [33:43] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	21, // 33: cellshift.v1.ReportLostLedgerRequest.lease:type_name -> cellshift.v1.JobLease
+	17, // 34: cellshift.v1.WorkService.WatchJobs:input_type -> cellshift.v1.WatchJobsRequest
+	19, // 35: cellshift.v1.WorkService.Heartbeat:input_type -> cellshift.v1.HeartbeatRequest
+	22, // 36: cellshift.v1.WorkService.SetPhase:input_type -> cellshift.v1.SetPhaseRequest
+	24, // 37: cellshift.v1.WorkService.FinishJob:input_type -> cellshift.v1.FinishJobRequest
+	26, // 38: cellshift.v1.WorkService.PrepareSequences:input_type -> cellshift.v1.PrepareSequencesRequest
+	28, // 39: cellshift.v1.WorkService.CheckLogins:input_type -> cellshift.v1.CheckLoginsRequest
+	30, // 40: cellshift.v1.WorkService.PrepareCutover:input_type -> cellshift.v1.PrepareCutoverRequest
+	32, // 41: cellshift.v1.WorkService.DecideCutover:input_type -> cellshift.v1.DecideCutoverRequest
+	34, // 42: cellshift.v1.WorkService.CompleteCutover:input_type -> cellshift.v1.CompleteCutoverRequest
+	36, // 43: cellshift.v1.WorkService.FinishCopyAudit:input_type -> cellshift.v1.FinishCopyAuditRequest
+	38, // 44: cellshift.v1.WorkService.ReportLostLedger:input_type -> cellshift.v1.ReportLostLedgerRequest
+	18, // 45: cellshift.v1.WorkService.WatchJobs:output_type -> cellshift.v1.WatchJobsResponse
+	20, // 46: cellshift.v1.WorkService.Heartbeat:output_type -> cellshift.v1.HeartbeatResponse
+	23, // 47: cellshift.v1.WorkService.SetPhase:output_type -> cellshift.v1.SetPhaseResponse
+	25, // 48: cellshift.v1.WorkService.FinishJob:output_type -> cellshift.v1.FinishJobResponse
+	27, // 49: cellshift.v1.WorkService.PrepareSequences:output_type -> cellshift.v1.PrepareSequencesResponse
+	29, // 50: cellshift.v1.WorkService.CheckLogins:output_type -> cellshift.v1.CheckLoginsResponse
+	31, // 51: cellshift.v1.WorkService.PrepareCutover:output_type -> cellshift.v1.PrepareCutoverResponse
+	33, // 52: cellshift.v1.WorkService.DecideCutover:output_type -> cellshift.v1.DecideCutoverResponse
+	35, // 53: cellshift.v1.WorkService.CompleteCutover:output_type -> cellshift.v1.CompleteCutoverResponse
+	37, // 54: cellshift.v1.WorkService.FinishCopyAudit:output_type -> cellshift.v1.FinishCopyAuditResponse
+	39, // 55: cellshift.v1.WorkService.ReportLostLedger:output_type -> cellshift.v1.ReportLostLedgerResponse
+	45, // [45:56] is the sub-list for method output_type
+	34, // [34:45] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_v1_work_proto_init() }
@@ -2877,7 +2995,7 @@ func file_cellshift_v1_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellshift_v1_work_proto_rawDesc), len(file_cellshift_v1_work_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   35,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

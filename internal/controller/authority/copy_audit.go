@@ -189,6 +189,23 @@ func (t Tenant) FinishCopyAudit(lease *cellshiftv1.JobLease, result *cellshiftv1
 	return nil
 }
 
+// ReportLostLedger restarts the audit of the job's target, once for each ledger of which the owner has lost commits.
+// A failed audit protects the copy already, and a waived one stays waived.
+func (t Tenant) ReportLostLedger(lease *cellshiftv1.JobLease, ledgerID string) (isAuditRunning bool, err error) {
+	if err := t.CheckLease(lease); err != nil {
+		return false, err
+	}
+	audit := t.getLatestCopyAudit()
+	if audit == nil || !IsReplication(t.Job) || audit.GetCell() != t.Job.GetTarget() {
+		return false, nil
+	}
+	if audit.GetLostLedgerId() != ledgerID && slices.Contains([]cellshiftv1.CopyAuditState{auditRunning, auditPassed, auditExplained}, audit.GetState()) {
+		audit.LostLedgerId = ledgerID
+		t.restartCopyAudit(audit)
+	}
+	return audit.GetState() == auditRunning, nil
+}
+
 // WaiveCopyAudits overrides every audit that blocks a purge.
 func (t Tenant) WaiveCopyAudits() error {
 	if err := t.CheckMove(); err != nil {

@@ -161,7 +161,11 @@ func TestRandomTransitionsKeepTheInvariants(t *testing.T) {
 			case 15, 16:
 				err = next.FinishCopyAudit(lease, &cellshiftv1.CopyAudit{Request: next.GetJobCopyAudit().GetRequest(), UnexplainedCount: map[bool]int64{true: 1}[isSet]})
 			case 17:
-				err = next.RestartCopyAudit()
+				if isSet {
+					_, err = next.ReportLostLedger(lease, authority.NewID())
+				} else {
+					err = next.RestartCopyAudit()
+				}
 			case 18:
 				err = next.WaiveCopyAudits()
 			case 19:

@@ -36,6 +36,7 @@ var descriptions = map[verify.DifferenceKind]string{
 	verify.DifferenceMissing: "exists only on the owner",
 	verify.DifferenceExtra:   "is missing on the owner",
 	verify.DifferenceChanged: "has other values on the owner",
+	verify.DifferenceSurplus: "has fewer rows on the owner",
 }
 
 // differencePage holds keys of one table that differ in the same way.
@@ -46,7 +47,9 @@ type differencePage struct {
 	keys        []changelog.Key
 }
 
-func (page *differencePage) isMissing() bool { return page.kind == verify.DifferenceExtra }
+func (page *differencePage) isMissing() bool {
+	return page.kind == verify.DifferenceExtra || page.kind == verify.DifferenceSurplus
+}
 
 // isExpendable is true if the owner's rows are presumably newer than the old ones, which may then be repaired without a record.
 func (page *differencePage) isExpendable() bool { return page.isExplained && !page.isMissing() }

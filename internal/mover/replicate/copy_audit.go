@@ -44,6 +44,20 @@ func (run *run) getAuditBaseline(owner, oldCopy *cells.Endpoint, ledgerID ledger
 	return baseline
 }
 
+// protectOldCopy precedes openLedger. If the owner has lost commits that the old copy has, as after a restore or an
+// asynchronous failover, it fails until a new audit is assigned, which stores the lost rows before they are repaired.
+func (run *run) protectOldCopy(ctx context.Context) error {
+	ledgerID, err := ledger.FindLostLedger(ctx, run.source.Control, run.target.Control, run.Lease.Tenant)
+	if err != nil || ledgerID == "" || string(ledgerID) == run.specification.GetCopyAudit().GetLostLedgerId() {
+		return err
+	}
+	response, err := run.Authority.ReportLostLedger(ctx, &cellshiftv1.ReportLostLedgerRequest{Lease: run.JobLease, LedgerId: string(ledgerID)})
+	if err == nil && response.GetIsAuditRunning() {
+		return fmt.Errorf("cell %s has lost commits that the old copy has, so the copy audit starts again", run.source.Name)
+	}
+	return err
+}
+
 // prepareCopyAudit sets run.copyAudit if the target is an old copy under audit. It precedes the loading of the chunks.
 func (run *run) prepareCopyAudit(ctx context.Context, ledgerID ledger.ID) error {
 	request := run.specification.GetCopyAudit()

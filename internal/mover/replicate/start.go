@@ -74,6 +74,11 @@ func (run *run) startReplication(ctx context.Context) error {
 			return err
 		}
 	}
+	if hasRetainedRows {
+		if err := run.protectOldCopy(ctx); err != nil {
+			return err
+		}
+	}
 	ledgerID, err := run.openLedger(ctx)
 	if err != nil {
 		return err

@@ -81,6 +81,8 @@ const (
 	DifferenceMissing DifferenceKind = "is missing on the target"
 	DifferenceExtra   DifferenceKind = "exists only on the target"
 	DifferenceChanged DifferenceKind = "has other values on the target"
+	// DifferenceSurplus occurs only if the key is not unique.
+	DifferenceSurplus DifferenceKind = "has more rows on the target"
 )
 
 type keyChecksum struct {
@@ -110,7 +112,9 @@ func (pair Pair) ListDifferences(ctx context.Context, table *transfer.Table, key
 			err = visit(changelog.NewKey(target.values...), DifferenceExtra)
 			target, hasTarget = nextTarget()
 		default:
-			if source.checksum != target.checksum {
+			if source.rowCount < target.rowCount {
+				err = visit(changelog.NewKey(source.values...), DifferenceSurplus)
+			} else if source.checksum != target.checksum {
 				err = visit(changelog.NewKey(source.values...), DifferenceChanged)
 			}
 			source, hasSource = nextSource()

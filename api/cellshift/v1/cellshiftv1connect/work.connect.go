@@ -58,6 +58,9 @@ const (
 	// WorkServiceFinishCopyAuditProcedure is the fully-qualified name of the WorkService's
 	// FinishCopyAudit RPC.
 	WorkServiceFinishCopyAuditProcedure = "/cellshift.v1.WorkService/FinishCopyAudit"
+	// WorkServiceReportLostLedgerProcedure is the fully-qualified name of the WorkService's
+	// ReportLostLedger RPC.
+	WorkServiceReportLostLedgerProcedure = "/cellshift.v1.WorkService/ReportLostLedger"
 )
 
 // WorkServiceClient is a client for the cellshift.v1.WorkService service.
@@ -82,6 +85,8 @@ type WorkServiceClient interface {
 	CompleteCutover(context.Context, *v1.CompleteCutoverRequest) (*v1.CompleteCutoverResponse, error)
 	// FinishCopyAudit durably records the result of Replication.copy_audit.
 	FinishCopyAudit(context.Context, *v1.FinishCopyAuditRequest) (*v1.FinishCopyAuditResponse, error)
+	// ReportLostLedger restarts the copy audit of the job's target, because the source has lost commits that the target has.
+	ReportLostLedger(context.Context, *v1.ReportLostLedgerRequest) (*v1.ReportLostLedgerResponse, error)
 }
 
 // NewWorkServiceClient constructs a client for the cellshift.v1.WorkService service. By default, it
@@ -155,6 +160,12 @@ func NewWorkServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(workServiceMethods.ByName("FinishCopyAudit")),
 			connect.WithClientOptions(opts...),
 		),
+		reportLostLedger: connect.NewClient[v1.ReportLostLedgerRequest, v1.ReportLostLedgerResponse](
+			httpClient,
+			baseURL+WorkServiceReportLostLedgerProcedure,
+			connect.WithSchema(workServiceMethods.ByName("ReportLostLedger")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -170,6 +181,7 @@ type workServiceClient struct {
 	decideCutover    *connect.Client[v1.DecideCutoverRequest, v1.DecideCutoverResponse]
 	completeCutover  *connect.Client[v1.CompleteCutoverRequest, v1.CompleteCutoverResponse]
 	finishCopyAudit  *connect.Client[v1.FinishCopyAuditRequest, v1.FinishCopyAuditResponse]
+	reportLostLedger *connect.Client[v1.ReportLostLedgerRequest, v1.ReportLostLedgerResponse]
 }
 
 // WatchJobs calls cellshift.v1.WorkService.WatchJobs.
@@ -258,6 +270,15 @@ func (c *workServiceClient) FinishCopyAudit(ctx context.Context, req *v1.FinishC
 	return nil, err
 }
 
+// ReportLostLedger calls cellshift.v1.WorkService.ReportLostLedger.
+func (c *workServiceClient) ReportLostLedger(ctx context.Context, req *v1.ReportLostLedgerRequest) (*v1.ReportLostLedgerResponse, error) {
+	response, err := c.reportLostLedger.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // WorkServiceHandler is an implementation of the cellshift.v1.WorkService service.
 type WorkServiceHandler interface {
 	// WatchJobs sends the mover's complete job list on each change, and at least once per second.
@@ -280,6 +301,8 @@ type WorkServiceHandler interface {
 	CompleteCutover(context.Context, *v1.CompleteCutoverRequest) (*v1.CompleteCutoverResponse, error)
 	// FinishCopyAudit durably records the result of Replication.copy_audit.
 	FinishCopyAudit(context.Context, *v1.FinishCopyAuditRequest) (*v1.FinishCopyAuditResponse, error)
+	// ReportLostLedger restarts the copy audit of the job's target, because the source has lost commits that the target has.
+	ReportLostLedger(context.Context, *v1.ReportLostLedgerRequest) (*v1.ReportLostLedgerResponse, error)
 }
 
 // NewWorkServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -349,6 +372,12 @@ func NewWorkServiceHandler(svc WorkServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(workServiceMethods.ByName("FinishCopyAudit")),
 		connect.WithHandlerOptions(opts...),
 	)
+	workServiceReportLostLedgerHandler := connect.NewUnaryHandlerSimple(
+		WorkServiceReportLostLedgerProcedure,
+		svc.ReportLostLedger,
+		connect.WithSchema(workServiceMethods.ByName("ReportLostLedger")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/cellshift.v1.WorkService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case WorkServiceWatchJobsProcedure:
@@ -371,6 +400,8 @@ func NewWorkServiceHandler(svc WorkServiceHandler, opts ...connect.HandlerOption
 			workServiceCompleteCutoverHandler.ServeHTTP(w, r)
 		case WorkServiceFinishCopyAuditProcedure:
 			workServiceFinishCopyAuditHandler.ServeHTTP(w, r)
+		case WorkServiceReportLostLedgerProcedure:
+			workServiceReportLostLedgerHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -418,4 +449,8 @@ func (UnimplementedWorkServiceHandler) CompleteCutover(context.Context, *v1.Comp
 
 func (UnimplementedWorkServiceHandler) FinishCopyAudit(context.Context, *v1.FinishCopyAuditRequest) (*v1.FinishCopyAuditResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.WorkService.FinishCopyAudit is not implemented"))
+}
+
+func (UnimplementedWorkServiceHandler) ReportLostLedger(context.Context, *v1.ReportLostLedgerRequest) (*v1.ReportLostLedgerResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.WorkService.ReportLostLedger is not implemented"))
 }

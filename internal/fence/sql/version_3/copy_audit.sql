@@ -22,7 +22,7 @@ CREATE TABLE IF NOT EXISTS cellshift.copy_audit_difference (
     request bigint NOT NULL,
     description text NOT NULL,
     is_explained boolean NOT NULL,
-    -- The owner has no row with the key.
+    -- The owner has fewer rows with the key, or none.
     is_missing boolean NOT NULL,
     old_rows text[],
     -- A record without a key counts the differences that exceeded the size limit.
