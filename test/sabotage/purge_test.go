@@ -7,9 +7,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 func TestPurgeKeepsTheOldCopyOfAnOwnerThatHasLostTheMove(t *testing.T) {
@@ -80,4 +83,27 @@ func TestRowsThatARestoredOwnerHasLostSurviveRepairsAndThePurge(t *testing.T) {
 	require.EqualValues(t, len(lost), tenant.requireAuditState(auditExplained).GetPreservedCount())
 	tenant.runMoveCommand("purge")
 	require.ElementsMatch(t, lost, tenant.listPreservedRows())
+}
+
+func TestOwnerThatIsRestoredToAnEarlierOwnershipRefusesTheTenant(t *testing.T) {
+	t.Parallel()
+	tenant := newFixture(t).createTenant(t)
+	tenant.waitForCondition(sourceCell, fmt.Sprintf("SELECT state = 'active' FROM cellshift.ownership WHERE tenant = '%s'", tenant.key))
+	restoreEarlierDisk := tenant.copyDisk(sourceCell)
+	tenant.runMoveCommand("start", "--to", "cell-2", "--unthrottled", "--wait")
+	tenant.insertNotes(targetCell)
+	expected := tenant.listRows(targetCell)
+	tenant.runMoveCommand("revert")
+	tenant.requireAuditState(auditPassed)
+	restoreLaterDisk := tenant.copyDisk(sourceCell)
+	restoreEarlierDisk()
+
+	tenant.waitForCondition(sourceCell, fmt.Sprintf("SELECT state = 'sealed' FROM cellshift.ownership WHERE tenant = '%s'", tenant.key))
+	_, err := pgtest.Connect(t, tenant.GetAppDSN(sourceCell)).Exec(t.Context(), "UPDATE organizations SET revision = 1")
+	require.True(t, pg.HasCode(err, pgerrcode.SerializationFailure), "%v", err)
+	require.Equal(t, expected, tenant.listRows(targetCell))
+
+	restoreLaterDisk()
+	tenant.waitForRound(sourceCell, targetCell)
+	require.Equal(t, expected, tenant.listRows(sourceCell))
 }

@@ -37,6 +37,8 @@ const (
 	correctionEndImport correction = "end import"
 	// correctionFenceDuplicate ends the writes on a cell that has registered the owner's key at the owner's epoch.
 	correctionFenceDuplicate correction = "fence duplicate"
+	// correctionSealOutdated stops an owner that was restored to a time before the tenant last left it.
+	correctionSealOutdated correction = "seal outdated"
 	// These record a fact about the cell.
 	correctionRecordCopy correction = "record copy"
 	correctionReportLoss correction = "report loss"
@@ -92,6 +94,9 @@ func getOwnerCorrection(row fence.Status, tenant authority.Tenant) correction {
 		return correctionActivate
 	case needsReinstatement(row, tenant):
 		return correctionReinstate
+	// After a rollback, the tenant may never have left.
+	case isOwning(row) && int64(row.Epoch) < tenant.GetEpoch()-1 && tenant.GetRolledBackAttempt() == 0:
+		return correctionSealOutdated
 	default:
 		return correctionReportLoss
 	}
@@ -114,7 +119,7 @@ func (f *Fleet) reconcileCell(ctx context.Context, s session) (isSettled bool, e
 		case correctionNone:
 		case correctionAdopt:
 			adoptions = append(adoptions, row)
-		case correctionConfirmTimeline, correctionSeal, correctionUnseal, correctionActivate, correctionReinstate:
+		case correctionConfirmTimeline, correctionSeal, correctionSealOutdated, correctionUnseal, correctionActivate, correctionReinstate:
 			urgent = append(urgent, row)
 		default:
 			others = append(others, row)
@@ -228,6 +233,9 @@ func applyCorrection(ctx context.Context, s session, step correction, row fence.
 		return fence.ConfirmTimeline(ctx, s.Conn, lease.Tenant, lease.Epoch)
 	case correctionSeal:
 		return fence.ForceSeal(ctx, s.Conn, lease.Tenant, lease.Epoch, domain.CellName(tenant.GetCell()))
+	case correctionSealOutdated:
+		// That is the epoch at which it left, so no later correction unseals it.
+		return fence.ForceSeal(ctx, s.Conn, lease.Tenant, row.Epoch+1, "")
 	case correctionFenceDuplicate:
 		return fence.RevokeDuplicate(ctx, s.Conn, lease.Tenant, lease.Epoch, domain.CellName(tenant.GetCell()))
 	case correctionUnseal:
