@@ -111,9 +111,10 @@ func newCellRemoveCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "remove NAME",
 		Short: "Uninstall everything that 'cell add' installed",
-		Long: `Uninstall everything that 'cell add' installed, and delete the routes of the cell's tenants.
+		Long: `Uninstall everything that 'cell add' installed. The application's rows stay.
 
-The application's rows stay. To keep the tenants routed, run 'cell drain' first.`,
+The command refuses a cell that owns tenants: run 'cell drain' first, or pass --delete-routes.
+It also refuses while a view, policy or other object depends on the schema cellshift.`,
 		Example: "  cellshift cell remove cell-1",
 		Args:    requireArguments("NAME"),
 		RunE: runWithOperator(func(cmd *cobra.Command, client operatorClient, args []string) error {
@@ -126,6 +127,7 @@ The application's rows stay. To keep the tenants routed, run 'cell drain' first.
 				args[0], textformat.FormatCount(response.GetRemovedTenantCount()))
 		}),
 	}
-	cmd.Flags().BoolVar(&request.Force, "force", false, "also remove a cell that is unreachable or holds old copies of tenants")
+	cmd.Flags().BoolVar(&request.Force, "force", false, "also remove a cell that is unreachable or holds old copies of tenants; implies --delete-routes")
+	cmd.Flags().BoolVar(&request.DeleteRoutes, "delete-routes", false, "also remove a cell that owns tenants, which routers then refuse")
 	return cmd
 }

@@ -79,7 +79,7 @@ func (s operatorService) ListCells(context.Context, *cellshiftv1.ListCellsReques
 }
 
 func (s operatorService) RemoveCell(ctx context.Context, request *cellshiftv1.RemoveCellRequest) (*cellshiftv1.RemoveCellResponse, error) {
-	count, err := s.fleet.RemoveCell(ctx, request.GetName(), request.GetForce())
+	count, err := s.fleet.RemoveCell(ctx, request)
 	return &cellshiftv1.RemoveCellResponse{RemovedTenantCount: count}, err
 }
 

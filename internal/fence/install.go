@@ -28,6 +28,9 @@ func Install(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name d
 	if err := saveSettings(ctx, conn, schema, name); err != nil {
 		return err
 	}
+	if err := executeDDL(ctx, conn, "SELECT cellshift.rebind_restored_tables()"); err != nil {
+		return fmt.Errorf("bind the fence to restored tables: %w", err)
+	}
 	repairs, err := listRepairs(ctx, conn, schema)
 	if err != nil {
 		return err

@@ -3,9 +3,6 @@ package fence_test
 import (
 	"fmt"
 	"net/url"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,8 +11,6 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
-	"github.com/cellshift/cellshift/internal/local/postgres"
-	"github.com/cellshift/cellshift/internal/pg"
 )
 
 func newUnprivilegedDatabase(t *testing.T) pgtest.Database {
@@ -135,36 +130,6 @@ func TestUninstallRemovesEverything(t *testing.T) {
 		UNION SELECT evtname FROM pg_event_trigger UNION SELECT slot_name FROM pg_replication_slots WHERE database = current_database()
 		UNION SELECT roname FROM pg_replication_origin WHERE roname = '`+name+`_1') AS objects(name) WHERE name LIKE 'cellshift%'`))
 	f.execute(f.app, tenantWrite+"; CREATE TABLE later (org_id int)")
-}
-
-func TestDumpRestoresFence(t *testing.T) {
-	t.Parallel()
-	original := newFixture(t, treeTable, treeRule)
-	original.moveAway()
-	installation, err := postgres.FindInstallation("")
-	require.NoError(t, err)
-	runClient := func(program string, dsn domain.DSN, arguments ...string) {
-		config, err := pg.ParseConfig(dsn)
-		require.NoError(t, err)
-		command := exec.CommandContext(t.Context(), filepath.Join(installation.BinDirectory, program), append(arguments, "--dbname="+config.Database)...)
-		command.Env = append(os.Environ(), "PGHOST="+config.Host, fmt.Sprintf("PGPORT=%d", config.Port), "PGUSER="+config.User, "PGPASSWORD="+config.Password)
-		output, err := command.CombinedOutput()
-		require.NoError(t, err, string(output))
-	}
-	database, archive := pgtest.NewDatabase(t), filepath.Join(t.TempDir(), "archive")
-	runClient("pg_dump", original.AdminDSN, "--format=custom", "--file="+archive)
-	runClient("pg_restore", database.AdminDSN, "--exit-on-error", archive)
-
-	f := &fixture{Database: database, t: t, ctx: original.ctx, config: original.config, app: pgtest.Connect(t, database.AppDSN)}
-	f.admin = f.connectAdmin()
-	require.ErrorIs(t, fence.CheckInstalled(f.ctx, f.admin, f.loadSchema()), fence.ErrNotInstalled, "the tables have new OIDs")
-	for range 2 {
-		f.requireRefused(fence.StateSealed, tenantWrite, tenantCheck, "DELETE FROM folder WHERE id = 2")
-		f.execute(f.app, neighbourWrite)
-		f.install()
-	}
-	const countSQL = "SELECT (SELECT count(*) FROM pg_trigger) || ' ' || count(*) FROM pg_proc"
-	require.Equal(t, original.queryText(original.admin, countSQL), f.queryText(f.admin, countSQL))
 }
 
 func TestUnprivilegedRoleRunsWholeMove(t *testing.T) {

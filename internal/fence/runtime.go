@@ -54,6 +54,7 @@ var (
 		"trigger_function",
 		"triggers",
 		"migrations",
+		"restore",
 		"privileges",
 	)
 	runtimeDigest = getDigest(runtimeSQL)

@@ -12,7 +12,11 @@ import (
 
 // Uninstall removes the triggers, the schema, the publication, and this database's replication
 // slots and origins whose names start with "cellshift_". The cell then accepts every write.
+// It drops no object of the application: see CheckUninstallable.
 func Uninstall(ctx context.Context, conn *pgx.Conn) error {
+	if err := CheckUninstallable(ctx, conn); err != nil {
+		return err
+	}
 	if err := dropReplicationObjects(ctx, conn); err != nil {
 		return fmt.Errorf("drop replication slots and origins: %w", err)
 	}
@@ -30,7 +34,8 @@ func Uninstall(ctx context.Context, conn *pgx.Conn) error {
 	if err := removeObsolete(ctx, conn, relations); err != nil {
 		return err
 	}
-	err = executeDDL(ctx, conn, "SET LOCAL cellshift.is_installing = 'on'; DROP PUBLICATION IF EXISTS "+Publication+"; DROP SCHEMA IF EXISTS cellshift CASCADE")
+	err = executeDDL(ctx, conn, requireNoDependentsSQL+
+		"; SET LOCAL cellshift.is_installing = 'on'; DROP PUBLICATION IF EXISTS "+Publication+"; DROP SCHEMA IF EXISTS cellshift CASCADE")
 	if err != nil {
 		return fmt.Errorf("drop schema cellshift: %w", err)
 	}

@@ -134,11 +134,14 @@ func TestRestoreNeverMovesARouteBackwards(t *testing.T) {
 	seedCells(t, c)
 	c.RegisterCells(tenancyFile)
 	c.MustRun("cell", "remove", "cell-3")
+	c.MustRun("move", "start", "6", "--to", "cell-2", "--cutover", "manual")
+	c.WaitForPhase("6", cellshiftv1.Phase_PHASE_READY)
 	backupFile := filepath.Join(t.TempDir(), "backup")
 	c.MustRun("backup", backupFile)
 	requireFailure(t, c, "expected none", "restore", backupFile)
 
 	// Each tenant is in another state that the backup does not know.
+	c.MustRun("move", "cutover", "6")
 	c.MustRun("move", "start", "1", "--to", "cell-2", "--wait")
 	c.MustRun("cell", "add", "cell-3", "--dsn", string(c.GetAdminDSN(3)))
 	c.MustRun("move", "start", "2", "--to", "cell-3", "--wait")
@@ -158,6 +161,7 @@ func TestRestoreNeverMovesARouteBackwards(t *testing.T) {
 		requireOnlyOwner(t, c, tenant, owner)
 	}
 	require.EqualValues(t, 2, c.GetRoute("1").GetEpoch())
+	require.Regexp(t, `owner +cell-2`, c.MustRun("move", "status", "6"))
 	requireFailure(t, c, "not registered", "route", "get", "2")
 	requireFailure(t, c, "add that cell again", "tenant", "create", "2", "--cell", "cell-1")
 	c.MustRun("cell", "add", "cell-3", "--dsn", string(c.GetAdminDSN(3)))

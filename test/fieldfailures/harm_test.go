@@ -100,7 +100,7 @@ func TestMoverThatWakesAfterTheMoveChangesNothing(t *testing.T) {
 			f.requireRows(target, firstCounter, "(9)")
 			f.requireRows(target, tenantProjects, expected...)
 			f.waitForNoSlots()
-			f.MustRun("cell", "remove", "cell-1")
+			f.MustRun("cell", "remove", "cell-1", "--delete-routes")
 			f.requireRows(source, "SELECT pubname FROM pg_publication")
 		})
 	}

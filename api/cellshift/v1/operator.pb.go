@@ -447,7 +447,9 @@ type Move struct {
 	IsRevert         bool     `protobuf:"varint,20,opt,name=is_revert,json=isRevert,proto3" json:"is_revert,omitempty"`
 	CutoverRequested bool     `protobuf:"varint,21,opt,name=cutover_requested,json=cutoverRequested,proto3" json:"cutover_requested,omitempty"`
 	// The audits of the tenant's old copies, oldest first. They remain after the purge, until the next flip.
-	CopyAudits    []*CopyAudit `protobuf:"bytes,22,rep,name=copy_audits,json=copyAudits,proto3" json:"copy_audits,omitempty"`
+	CopyAudits []*CopyAudit `protobuf:"bytes,22,rep,name=copy_audits,json=copyAudits,proto3" json:"copy_audits,omitempty"`
+	// The cell of the tenant's route now. After a restore it can contradict the phase. Empty without a route, and in an earlier move.
+	Owner         string `protobuf:"bytes,23,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -634,6 +636,13 @@ func (x *Move) GetCopyAudits() []*CopyAudit {
 		return x.CopyAudits
 	}
 	return nil
+}
+
+func (x *Move) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
 }
 
 type MoveRequest struct {
@@ -1232,8 +1241,10 @@ func (x *ListCellsResponse) GetCells() []*Cell {
 type RemoveCellRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Also removes a cell that is unreachable or holds retained copies.
-	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	// Also removes a cell that is unreachable or holds retained copies. Implies delete_routes.
+	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	// Also removes a cell that owns tenants, which routers then refuse.
+	DeleteRoutes  bool `protobuf:"varint,3,opt,name=delete_routes,json=deleteRoutes,proto3" json:"delete_routes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1278,6 +1289,13 @@ func (x *RemoveCellRequest) GetName() string {
 func (x *RemoveCellRequest) GetForce() bool {
 	if x != nil {
 		return x.Force
+	}
+	return false
+}
+
+func (x *RemoveCellRequest) GetDeleteRoutes() bool {
+	if x != nil {
+		return x.DeleteRoutes
 	}
 	return false
 }
@@ -3893,7 +3911,7 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\bprogress\x18\x03 \x01(\v2\x16.cellshift.v1.ProgressR\bprogress\x12;\n" +
 	"\vexpire_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"expireTime\x12\x14\n" +
-	"\x05error\x18\x05 \x01(\tR\x05error\"\xfb\x06\n" +
+	"\x05error\x18\x05 \x01(\tR\x05error\"\x91\a\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x16\n" +
@@ -3921,7 +3939,8 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\tis_revert\x18\x14 \x01(\bR\bisRevert\x12+\n" +
 	"\x11cutover_requested\x18\x15 \x01(\bR\x10cutoverRequested\x128\n" +
 	"\vcopy_audits\x18\x16 \x03(\v2\x17.cellshift.v1.CopyAuditR\n" +
-	"copyAudits\"%\n" +
+	"copyAudits\x12\x14\n" +
+	"\x05owner\x18\x17 \x01(\tR\x05owner\"%\n" +
 	"\vMoveRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"6\n" +
 	"\fMoveResponse\x12&\n" +
@@ -3958,10 +3977,11 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\x11duplicate_tenants\x18\x03 \x03(\tR\x10duplicateTenants\"\x12\n" +
 	"\x10ListCellsRequest\"=\n" +
 	"\x11ListCellsResponse\x12(\n" +
-	"\x05cells\x18\x01 \x03(\v2\x12.cellshift.v1.CellR\x05cells\"=\n" +
+	"\x05cells\x18\x01 \x03(\v2\x12.cellshift.v1.CellR\x05cells\"b\n" +
 	"\x11RemoveCellRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"F\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\x12#\n" +
+	"\rdelete_routes\x18\x03 \x01(\bR\fdeleteRoutes\"F\n" +
 	"\x12RemoveCellResponse\x120\n" +
 	"\x14removed_tenant_count\x18\x01 \x01(\x03R\x12removedTenantCount\"\xb7\x01\n" +
 	"\fProposedMove\x12\x16\n" +

@@ -76,8 +76,10 @@ func listFields(move *cellshiftv1.Move) []field {
 		fields = []field{{label: "rows deleted", value: textformat.FormatCount(move.GetProgress().GetRowsDeleted())}}
 	case isCommitted(phase):
 		fields = listResultFields(move)
-	case isUnsuccessful(phase):
-		fields = []field{{label: "owner", value: move.GetSource()}}
+	}
+	// After a restore, the tenant can have moved since the recorded phase.
+	if owner := move.GetOwner(); owner != "" && (isUnsuccessful(move.GetPhase()) || isCommitted(move.GetPhase()) && owner != move.GetTarget()) {
+		fields = append(fields, field{label: "owner", value: owner})
 	}
 	fields = append(fields, listAuditFields(move)...)
 	if move.GetWaitingFor() != "" {

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgerrcode"
+
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/controller/authority"
@@ -132,6 +134,7 @@ func (f *Fleet) readUniqueIdentity(ctx context.Context, s session) (string, erro
 }
 
 func (f *Fleet) setUpCell(ctx context.Context, s session, dsn domain.DSN) error {
+	f.forgetInstallation(s.name) // The catalog's digest does not cover a renamed role.
 	schema, err := f.ensureInstalled(ctx, s)
 	if err != nil {
 		return err
@@ -163,7 +166,8 @@ func (f *Fleet) setUpCell(ctx context.Context, s session, dsn domain.DSN) error 
 }
 
 // RemoveCell uninstalls the fence and forgets the cell. It returns the number of routes that it deleted.
-func (f *Fleet) RemoveCell(ctx context.Context, name string, force bool) (int64, error) {
+func (f *Fleet) RemoveCell(ctx context.Context, request *cellshiftv1.RemoveCellRequest) (int64, error) {
+	name, force := request.GetName(), request.GetForce()
 	if f.store.Cells.Get(name) == nil {
 		return 0, newCellNotFoundError(name)
 	}
@@ -172,9 +176,23 @@ func (f *Fleet) RemoveCell(ctx context.Context, name string, force bool) (int64,
 			return 0, err
 		}
 	}
+	err := f.useCell(ctx, name, func(s session) error { return fence.CheckUninstallable(ctx, s) })
+	switch {
+	case pg.HasCode(err, pgerrcode.DependentObjectsStillExist):
+		return 0, authority.NewError(authority.ErrInvalidState, "%w", err)
+	case errors.Is(err, ErrUnreachable) && !force:
+		return 0, fmt.Errorf("cannot uninstall the fence, and --force is not given: %w", err)
+	case err != nil && !errors.Is(err, ErrUnreachable):
+		return 0, err
+	}
 	record, err := f.store.Cells.Update(ctx, name, func(record *authorityv1.Cell) error {
 		if record.GetDsn() == "" {
 			return newCellNotFoundError(name)
+		}
+		// A cell in another state has an unfinished `cell add` or `cell remove`.
+		if count := f.CountTenants(name); count > 0 && record.GetState() == authorityv1.CellState_CELL_STATE_READY && !force && !request.GetDeleteRoutes() {
+			return authority.NewError(authority.ErrInvalidState,
+				"cell %s owns %d tenants, which routers would refuse: run `cellshift cell drain` first, or confirm with --delete-routes", name, count)
 		}
 		record.State = authorityv1.CellState_CELL_STATE_REMOVING
 		return nil
@@ -246,9 +264,6 @@ func (f *Fleet) checkRemovable(ctx context.Context, name string) error {
 		slices.Sort(causes)
 		return authority.NewError(authority.ErrInvalidState, "cell %s is in use by %d tenants, and --force is not given: %s",
 			name, len(causes), strings.Join(causes[:min(len(causes), maxExamples)], "; "))
-	}
-	if err := f.useCell(ctx, name, func(session) error { return nil }); err != nil {
-		return fmt.Errorf("cannot uninstall the fence, and --force is not given: %w", err)
 	}
 	return nil
 }

@@ -86,6 +86,13 @@ func (f *Fleet) getInstallation(name string) installation {
 	return f.installations[name]
 }
 
+// forgetInstallation makes the next ensureInstalled compare the cell's fence with its schema.
+func (f *Fleet) forgetInstallation(name string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	delete(f.installations, name)
+}
+
 // readCellGuard returns a guard that holds until the cell's removal starts, or earlier.
 func (f *Fleet) readCellGuard(ctx context.Context, name string) (authority.Guard, error) {
 	entry, err := f.store.Cells.Read(ctx, name)

@@ -28,7 +28,7 @@ func (s *Scheduler) NewStatusView() StatusView {
 // GetMove returns a tenant's latest move as operators see it. The tenant must have one.
 func (v StatusView) GetMove(tenant authority.Tenant, includesTables bool) *cellshiftv1.Move {
 	move, job := proto.CloneOf(tenant.GetMove()), tenant.GetJob()
-	move.RetainedCells = slices.Clone(tenant.GetRetainedCells())
+	move.Owner, move.RetainedCells = tenant.GetCell(), slices.Clone(tenant.GetRetainedCells())
 	for _, audit := range tenant.GetCopyAudits() {
 		move.CopyAudits = append(move.CopyAudits, proto.CloneOf(audit))
 	}

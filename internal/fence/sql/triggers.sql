@@ -39,13 +39,24 @@ JOIN LATERAL (VALUES
     ('cellshift_truncate', 'A', 34, 'guard_truncate', (NOT tree.is_shared OR fenced.definition ? 'is_immutable') AND member.relkind = 'r')
 ) AS expected(name, mode, type, function_name, is_needed) ON expected.is_needed;
 
+-- How the name of the schema's owner starts in a stored WHEN clause, where char is signed and where it is unsigned.
+-- The clause does not follow a renamed role or a new owner, and pg_get_triggerdef would lock the table.
+CREATE OR REPLACE FUNCTION cellshift.list_owner_constants() RETURNS text[]
+LANGUAGE sql STABLE AS $$
+    SELECT ARRAY['[ ' || string_agg((byte - byte / 128 * 256)::text, ' ' ORDER BY byte_index) || ' 0 ', '[ ' || string_agg(byte::text, ' ' ORDER BY byte_index) || ' 0 ']
+    FROM pg_namespace, convert_to(pg_get_userbyid(nspowner), getdatabaseencoding()) AS owner_name,
+        generate_series(0, length(owner_name) - 1) AS byte_index, get_byte(owner_name, byte_index) AS byte
+    WHERE nspname = 'cellshift'
+$$;
+
 CREATE OR REPLACE VIEW cellshift.defective_trigger AS
 SELECT expected.*, actual.oid IS NULL AS is_missing
 FROM cellshift.expected_trigger AS expected
 LEFT JOIN LATERAL (
     SELECT oid, tgenabled FROM pg_trigger
     WHERE tgrelid = expected.relation AND tgname = expected.name::name AND tgtype = expected.type AND tgattr = ''
-        AND (tgqual IS NULL OR expected.mode = 'R' OR expected.function_name = 'mark_nested_change')
+        AND (tgqual IS NULL OR expected.function_name = 'mark_nested_change' OR expected.mode = 'R' AND (
+            strpos(tgqual::text, (SELECT (cellshift.list_owner_constants())[1])) > 0 OR strpos(tgqual::text, (SELECT (cellshift.list_owner_constants())[2])) > 0))
         AND tgfoid = to_regproc('cellshift.' || expected.function_name)
     OFFSET 0
 ) AS actual ON true
@@ -203,7 +214,7 @@ DECLARE
     unused regprocedure;
 BEGIN
     DELETE FROM cellshift.fenced_table AS fenced WHERE relation = ANY (unfenced_tables) OR coalesce(
-        (SELECT relispartition FROM pg_class WHERE oid = relation),
+        (SELECT relispartition OR relkind NOT IN ('r', 'p') FROM pg_class WHERE oid = relation),
         NOT EXISTS (SELECT FROM cellshift.fenced_table AS child JOIN pg_class ON oid = child.relation WHERE fenced.relation = ANY (child.ancestors)));
     FOR unused IN
         SELECT oid FROM pg_proc WHERE pronamespace = 'cellshift'::regnamespace AND proname ~ '^fence_[0-9]+$'
