@@ -24,6 +24,7 @@ func newCellCommand() *cobra.Command {
 
 func newCellAddCommand() *cobra.Command {
 	var dsn, dsnFile string
+	request := &cellshiftv1.AddCellRequest{}
 	cmd := &cobra.Command{
 		Use:   "add NAME --dsn DSN",
 		Short: "Check a cell's settings, install the fence and register its tenants",
@@ -45,7 +46,8 @@ command to replace the DSN of a registered cell, for example after a password ch
 			if dsn == "" {
 				return newUsageError("the DSN is empty")
 			}
-			response, err := client.AddCell(cmd.Context(), &cellshiftv1.AddCellRequest{Name: args[0], Dsn: dsn})
+			request.Name, request.Dsn = args[0], dsn
+			response, err := client.AddCell(cmd.Context(), request)
 			if err != nil {
 				return err
 			}
@@ -54,6 +56,8 @@ command to replace the DSN of a registered cell, for example after a password ch
 	}
 	cmd.Flags().StringVar(&dsn, "dsn", "", "administrator connection string of the cell's database")
 	cmd.Flags().StringVar(&dsnFile, "dsn-file", "", "file that holds the DSN, or - for standard input; keeps the password out of the process list")
+	cmd.Flags().BoolVar(&request.AllowAllTablesPublication, "allow-all-tables-publication", false,
+		"confirm that the consumers of the database's publications FOR ALL TABLES ignore unknown tables")
 	cmd.MarkFlagsOneRequired("dsn", "dsn-file")
 	cmd.MarkFlagsMutuallyExclusive("dsn", "dsn-file")
 	return cmd

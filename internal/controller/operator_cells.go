@@ -42,7 +42,7 @@ func (s operatorService) AddCell(ctx context.Context, request *cellshiftv1.AddCe
 	if request.GetDsn() == "" {
 		return nil, authority.NewError(authority.ErrInvalidArgument, "the DSN of cell %q is empty", request.GetName())
 	}
-	response, err := s.fleet.AddCell(ctx, request.GetName(), domain.DSN(request.GetDsn()), false)
+	response, err := s.fleet.AddCell(ctx, request, false)
 	if err = cmp.Or(err, s.store.Synchronize(ctx)); err != nil {
 		return nil, err
 	}

@@ -76,3 +76,28 @@ func TestRestoreOnAnotherServerRebindsEveryTable(t *testing.T) {
 		f.requireRefused(fence.StateSealed, fmt.Sprintf("INSERT INTO item_%d VALUES (4, 1)", number))
 	}
 }
+
+func TestOnlyReadersOfEveryRowCanReadTheSchema(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "", "")
+	runClient(t, "pg_dump", f.AppDSN, "--file="+filepath.Join(t.TempDir(), "dump"))
+	require.ErrorContains(t, f.try(f.app, "DELETE FROM cellshift.ownership"), "permission denied")
+
+	role := f.Name + "_reader"
+	f.execute(f.admin, "CREATE ROLE "+role)
+	for _, step := range []struct{ change, expected string }{
+		{"GRANT SELECT ON org, project TO " + role, "owner: true, reader: false"},
+		{"GRANT SELECT ON ALL TABLES IN SCHEMA public TO " + role, "owner: true, reader: true"},
+		{"ALTER TABLE note ENABLE ROW LEVEL SECURITY", "owner: true, reader: false"},
+		{"ALTER TABLE note FORCE ROW LEVEL SECURITY", "owner: false, reader: false"},
+		{"ALTER TABLE note DISABLE ROW LEVEL SECURITY", "owner: true, reader: true"},
+		{"REVOKE SELECT ON note FROM " + role, "owner: true, reader: false"},
+		// An administrator's own grant stays.
+		{"GRANT SELECT ON ALL TABLES IN SCHEMA cellshift TO " + role, "owner: true, reader: true"},
+	} {
+		f.execute(f.admin, step.change)
+		f.install()
+		require.Equal(t, step.expected, f.queryText(f.admin, fmt.Sprintf(`SELECT 'owner: ' || has_table_privilege('app', saved_rows, 'SELECT')
+			|| ', reader: ' || has_table_privilege('%s', saved_rows, 'SELECT') FROM text('cellshift.copy_audit_difference') AS saved_rows`, role)), step.change)
+	}
+}

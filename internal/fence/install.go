@@ -46,6 +46,9 @@ func Install(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name d
 		}
 	}
 	failures = append(failures, removeObsolete(ctx, conn, listUnfencedTables(schema)), pruneReleasedKeys(ctx, conn), addClaimDigests(ctx, conn, schema))
+	if err := executeDDL(ctx, conn, "SELECT cellshift.grant_readers()"); err != nil {
+		failures = append(failures, fmt.Errorf("update the privileges on schema cellshift: %w", err))
+	}
 	if len(repairs) > 0 {
 		failures = append(failures, flushLog(ctx, conn))
 	}

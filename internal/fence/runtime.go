@@ -55,6 +55,7 @@ var (
 		"triggers",
 		"migrations",
 		"restore",
+		"readers",
 		"privileges",
 	)
 	runtimeDigest = getDigest(runtimeSQL)

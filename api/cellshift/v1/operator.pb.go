@@ -1045,11 +1045,13 @@ func (x *Cell) GetServerVersion() string {
 }
 
 type AddCellRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Dsn           string                 `protobuf:"bytes,2,opt,name=dsn,proto3" json:"dsn,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Dsn   string                 `protobuf:"bytes,2,opt,name=dsn,proto3" json:"dsn,omitempty"`
+	// Also adds a database whose publication FOR ALL TABLES may have a consumer, which then receives the tables of the schema cellshift.
+	AllowAllTablesPublication bool `protobuf:"varint,3,opt,name=allow_all_tables_publication,json=allowAllTablesPublication,proto3" json:"allow_all_tables_publication,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *AddCellRequest) Reset() {
@@ -1094,6 +1096,13 @@ func (x *AddCellRequest) GetDsn() string {
 		return x.Dsn
 	}
 	return ""
+}
+
+func (x *AddCellRequest) GetAllowAllTablesPublication() bool {
+	if x != nil {
+		return x.AllowAllTablesPublication
+	}
+	return false
 }
 
 type AddCellResponse struct {
@@ -3967,10 +3976,11 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\treachable\x18\n" +
 	" \x01(\bR\treachable\x12\x14\n" +
 	"\x05error\x18\v \x01(\tR\x05error\x12%\n" +
-	"\x0eserver_version\x18\f \x01(\tR\rserverVersion\"6\n" +
+	"\x0eserver_version\x18\f \x01(\tR\rserverVersion\"w\n" +
 	"\x0eAddCellRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
-	"\x03dsn\x18\x02 \x01(\tR\x03dsn\"\x99\x01\n" +
+	"\x03dsn\x18\x02 \x01(\tR\x03dsn\x12?\n" +
+	"\x1callow_all_tables_publication\x18\x03 \x01(\bR\x19allowAllTablesPublication\"\x99\x01\n" +
 	"\x0fAddCellResponse\x12&\n" +
 	"\x04cell\x18\x01 \x01(\v2\x12.cellshift.v1.CellR\x04cell\x121\n" +
 	"\bproblems\x18\x02 \x03(\v2\x15.cellshift.v1.ProblemR\bproblems\x12+\n" +

@@ -26,16 +26,13 @@ import (
 
 var cellNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
 
-// identitySQL yields the database's identity, which a physical copy shares, and the server's run, which it does not.
-const identitySQL = `SELECT (pg_control_system()).system_identifier || '/' || oid, pg_postmaster_start_time()::text
-	FROM pg_database WHERE datname = current_database()`
-
 // A mover's idle sessions hold replication origins, which cannot be dropped while they are in use.
 const endOtherSessionsSQL = `SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity
 	WHERE datname = current_database() AND usename = session_user AND application_name = 'cellshift' AND pid <> pg_backend_pid()`
 
 // AddCell registers a database as a cell. It can be repeated after any failure.
-func (f *Fleet) AddCell(ctx context.Context, name string, dsn domain.DSN, isIsolated bool) (*cellshiftv1.AddCellResponse, error) {
+func (f *Fleet) AddCell(ctx context.Context, request *cellshiftv1.AddCellRequest, isIsolated bool) (*cellshiftv1.AddCellResponse, error) {
+	name, dsn := request.GetName(), domain.DSN(request.GetDsn())
 	if !cellNamePattern.MatchString(name) {
 		return nil, authority.NewError(authority.ErrInvalidArgument, "cell name %q must be up to 128 letters, digits, dots, hyphens and underscores", name)
 	}
@@ -52,6 +49,11 @@ func (f *Fleet) AddCell(ctx context.Context, name string, dsn domain.DSN, isIsol
 	if err != nil {
 		return nil, err
 	}
+	publicationProblems, err := preflight.CheckSubscribers(ctx, s, request.GetAllowAllTablesPublication())
+	if err != nil {
+		return nil, err
+	}
+	problems = append(problems, publicationProblems...)
 	if err := preflight.GetBlockingError(&cellshiftv1.Plan{Problems: problems}); err != nil {
 		return nil, authority.NewError(authority.ErrInvalidState, "%w", err)
 	}
@@ -100,37 +102,16 @@ func (f *Fleet) recordCell(ctx context.Context, s session, schema *tenancy.Schem
 	_, err = f.store.Cells.Update(ctx, s.name, func(record *authorityv1.Cell) error {
 		switch state := record.GetState(); {
 		case state == authorityv1.CellState_CELL_STATE_UNSPECIFIED:
-			record.State, record.Identity, record.Isolated = authorityv1.CellState_CELL_STATE_ADDING, identity, isIsolated
+			record.State, record.Identity, record.Isolated = authorityv1.CellState_CELL_STATE_ADDING, identity.physicalID, isIsolated
 		case state == authorityv1.CellState_CELL_STATE_REMOVING:
 			return authority.NewError(authority.ErrInvalidState, "cell %s is being removed: finish `cellshift cell remove` first", s.name)
-		case record.GetIdentity() != identity, state == authorityv1.CellState_CELL_STATE_READY && !isInstalled:
+		case !identity.matchesCell(s.name, record.GetIdentity()), state == authorityv1.CellState_CELL_STATE_READY && !isInstalled:
 			return authority.NewError(authority.ErrInvalidState, "cell %s is already registered, with another database", s.name)
 		}
 		record.Dsn, record.Address = string(dsn), address
 		return nil
 	})
 	return errors.Join(err, f.store.Synchronize(ctx))
-}
-
-// readUniqueIdentity fails if the database is registered under another name.
-func (f *Fleet) readUniqueIdentity(ctx context.Context, s session) (string, error) {
-	var identity, run string
-	if err := s.QueryRow(ctx, identitySQL).Scan(&identity, &run); err != nil {
-		return "", fmt.Errorf("read the database's identity: %w", err)
-	}
-	for name, entry := range f.store.Cells.List() {
-		if name == s.name || entry.Value.GetIdentity() != identity {
-			continue
-		}
-		var otherRun string
-		if err := f.useCell(ctx, name, func(other session) error { return other.QueryRow(ctx, identitySQL).Scan(nil, &otherRun) }); err != nil {
-			return "", fmt.Errorf("compare the database with a cell that has the same system identifier: %w", err)
-		}
-		if otherRun == run {
-			return "", authority.NewError(authority.ErrInvalidState, "this database is already registered as cell %s", name)
-		}
-	}
-	return identity, nil
 }
 
 func (f *Fleet) setUpCell(ctx context.Context, s session, dsn domain.DSN) error {
@@ -153,6 +134,10 @@ func (f *Fleet) setUpCell(ctx context.Context, s session, dsn domain.DSN) error 
 	if err := idrange.AssignShares(ctx, authority.LedgerStore{Store: f.store}, domain.CellName(s.name), cells, schema); err != nil {
 		return err
 	}
+	// AssignShares can have created tables, which the roles that dump the database must be able to read.
+	if _, err := f.ensureInstalled(ctx, s); err != nil {
+		return err
+	}
 	_, err = f.store.Cells.Update(ctx, s.name, func(record *authorityv1.Cell) error {
 		if record.GetState() == authorityv1.CellState_CELL_STATE_ADDING {
 			record.State = authorityv1.CellState_CELL_STATE_READY
@@ -172,7 +157,7 @@ func (f *Fleet) RemoveCell(ctx context.Context, request *cellshiftv1.RemoveCellR
 		return 0, newCellNotFoundError(name)
 	}
 	if !force {
-		if err := f.checkRemovable(ctx, name); err != nil {
+		if err := f.checkRemovable(name); err != nil {
 			return 0, err
 		}
 	}
@@ -249,7 +234,7 @@ func (f *Fleet) listReferences(name string) []authority.Tenant {
 	return tenants
 }
 
-func (f *Fleet) checkRemovable(ctx context.Context, name string) error {
+func (f *Fleet) checkRemovable(name string) error {
 	const maxExamples = 5
 	var causes []string
 	for _, tenant := range f.listReferences(name) {

@@ -69,7 +69,14 @@ func (f *Fleet) ensureInstalled(ctx context.Context, s session) (*tenancy.Schema
 		if schema, err = tenancy.LoadSchema(ctx, s, config); err != nil {
 			return authority.NewError(authority.ErrInvalidState, "the tenancy file does not match the schema: %w", err)
 		}
-		return fence.Install(ctx, s.Conn, schema, domain.CellName(s.name))
+		if err := fence.Install(ctx, s.Conn, schema, domain.CellName(s.name)); err != nil {
+			return err
+		}
+		entry, err := f.store.Cells.Read(ctx, s.name)
+		if err != nil {
+			return err
+		}
+		return fence.SaveCellIdentity(ctx, s.Conn, fence.CellIdentity{Name: domain.CellName(s.name), ID: entry.Value.GetIdentity()})
 	})
 	if err != nil {
 		return nil, err

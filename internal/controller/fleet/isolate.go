@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/isolate"
 )
@@ -24,6 +25,6 @@ func (f *Fleet) AddIsolatedCell(ctx context.Context, target string, key domain.T
 	if err != nil {
 		return "", fmt.Errorf("create a database for tenant %q beside cell %s: %w", key, target, err)
 	}
-	_, err = f.AddCell(ctx, name, dsn, true)
+	_, err = f.AddCell(ctx, &cellshiftv1.AddCellRequest{Name: name, Dsn: string(dsn)}, true)
 	return name, err
 }

@@ -716,7 +716,7 @@ type Cell struct {
 	Address  *v1.CellAddress        `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	State    CellState              `protobuf:"varint,3,opt,name=state,proto3,enum=cellshift.authority.v1.CellState" json:"state,omitempty"`
 	Draining bool                   `protobuf:"varint,4,opt,name=draining,proto3" json:"draining,omitempty"`
-	// The server's system identifier and the database's OID.
+	// The cell's ID, which its database stores too: the server's system identifier and the database's OID at the first registration.
 	Identity string `protobuf:"bytes,5,opt,name=identity,proto3" json:"identity,omitempty"`
 	// The cell was created for one tenant, and receives no other by a drain or a rebalance.
 	Isolated      bool `protobuf:"varint,6,opt,name=isolated,proto3" json:"isolated,omitempty"`
