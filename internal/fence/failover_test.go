@@ -118,3 +118,31 @@ func TestPromotedStandbyThatMissedSealRefusesTenant(t *testing.T) {
 	f.execute(f.app, neighbourWrite)
 	require.True(t, f.beginImport(fence.Lease{Tenant: "1", Epoch: 2, Generation: 2}))
 }
+
+func TestDelayedStandbyDoesNotDelayTheSealAndHasItAfterAPromotion(t *testing.T) {
+	t.Parallel()
+	f, _, standby := newReplicatedFixture(t)
+	f.execute(standby, "ALTER SYSTEM SET recovery_min_apply_delay = '1h'")
+	f.execute(standby, "SELECT pg_reload_conf()")
+	var lagging []fence.LaggingStandby
+	for len(lagging) == 0 { // The startup process reloads the setting asynchronously.
+		position, err := fence.GetReplayTarget(f.ctx, f.admin)
+		require.NoError(t, err)
+		lagging, err = fence.ListLaggingStandbys(f.ctx, f.admin, position, time.Second)
+		require.NoError(t, err)
+		if len(lagging) > 0 && !lagging[0].HasFlushed {
+			lagging = nil
+		}
+	}
+	require.False(t, lagging[0].IsSynchronous)
+	require.NoError(t, fence.SetDelayedStandbys(f.ctx, f.admin, lagging))
+
+	options := freezeOptions
+	options.StandbyTimeout = testTimeout
+	frozen, err := fence.Freeze(f.ctx, f.admin, lease, 1, options)
+	require.NoError(t, err)
+	require.NoError(t, frozen.Seal(f.ctx, "cell-2"))
+	f.execute(standby, tenantCheck)
+	f.execute(standby, "SELECT pg_promote()")
+	f.requireRefusal(f.try(standby, tenantCheck), fence.StateSealed)
+}

@@ -22,6 +22,21 @@ const (
 // FindDetachedStandby returns the address of a host of dsn that runs as a standby but
 // receives no WAL, or "". Hosts that do not answer are skipped.
 func FindDetachedStandby(ctx context.Context, dsn domain.DSN) (string, error) {
+	return findHost(ctx, dsn, isDetachedStandby)
+}
+
+// FindLaggingStandby returns the address of a host of dsn that runs as a standby, has no recovery_min_apply_delay
+// and has not replayed position, or "". Hosts that do not answer are skipped.
+func FindLaggingStandby(ctx context.Context, dsn domain.DSN, position string) (string, error) {
+	return findHost(ctx, dsn, func(ctx context.Context, conn *pgx.Conn) (isLagging bool) {
+		err := conn.QueryRow(ctx, `SELECT pg_is_in_recovery() AND current_setting('recovery_min_apply_delay') = '0'
+			AND pg_last_wal_replay_lsn() < $1::pg_lsn`, pgx.QueryExecModeExec, position).Scan(&isLagging)
+		return err == nil && isLagging
+	})
+}
+
+// findHost returns the address of the first host for which isMatch is true, or "". A DSN with one host has no standby.
+func findHost(ctx context.Context, dsn domain.DSN, isMatch func(context.Context, *pgx.Conn) bool) (string, error) {
 	config, err := ParseConfig(dsn)
 	if err != nil {
 		return "", err
@@ -31,7 +46,7 @@ func FindDetachedStandby(ctx context.Context, dsn domain.DSN) (string, error) {
 		return "", nil
 	}
 	for index, host := range hosts {
-		if isDetachedStandby(ctx, host) {
+		if checkHost(ctx, host, isMatch) {
 			return addresses[index], nil
 		}
 	}
@@ -61,7 +76,7 @@ func connectToAnyServer(ctx context.Context, config *pgx.ConnConfig) (*pgx.Conn,
 	return pgx.ConnectConfig(ctx, config)
 }
 
-func isDetachedStandby(ctx context.Context, config *pgx.ConnConfig) bool {
+func checkHost(ctx context.Context, config *pgx.ConnConfig, isMatch func(context.Context, *pgx.Conn) bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, standbyTimeout)
 	defer cancel()
 	conn, err := connectToAnyServer(ctx, config)
@@ -69,6 +84,10 @@ func isDetachedStandby(ctx context.Context, config *pgx.ConnConfig) bool {
 		return false
 	}
 	defer Close(conn)
+	return isMatch(ctx, conn)
+}
+
+func isDetachedStandby(ctx context.Context, conn *pgx.Conn) bool {
 	const receiverSQL = `SELECT pg_is_in_recovery(), coalesce((SELECT pid FROM pg_stat_wal_receiver WHERE status = 'streaming'), 0)`
 	var isStandby bool
 	var firstPID, secondPID int32

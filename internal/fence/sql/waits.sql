@@ -51,16 +51,39 @@ BEGIN
     END IF;
 END $$;
 
--- The lowest position that a streaming standby has replayed, or NULL if there is none. A logical
--- walsender has a database, and a log archiver replays nothing.
-CREATE OR REPLACE FUNCTION cellshift.get_replay_position() RETURNS pg_lsn
+-- The streaming physical standbys. A logical walsender has a database, and a log archiver replays nothing.
+CREATE OR REPLACE FUNCTION cellshift.list_standbys() RETURNS TABLE (pid integer, flush_lsn pg_lsn, replay_lsn pg_lsn, is_synchronous boolean)
 LANGUAGE plpgsql AS $$
 BEGIN
     IF NOT pg_has_role('pg_read_all_stats', 'USAGE') THEN
         RAISE EXCEPTION 'role % must be a member of pg_read_all_stats to see the standbys', CURRENT_USER USING ERRCODE = 'insufficient_privilege';
     END IF;
-    RETURN (SELECT min(sender.replay_lsn) FROM pg_stat_get_wal_senders() AS sender
-            WHERE sender.state = 'streaming' AND (SELECT datid FROM pg_stat_get_activity(sender.pid)) IS NULL);
+    RETURN QUERY SELECT sender.pid, sender.flush_lsn, sender.replay_lsn, sender.sync_priority > 0 FROM pg_stat_get_wal_senders() AS sender
+    WHERE sender.state = 'streaming' AND sender.replay_lsn IS NOT NULL AND (SELECT datid FROM pg_stat_get_activity(sender.pid)) IS NULL;
+END $$;
+
+-- The lowest position that a streaming standby has replayed, or NULL if there is none. For a standby
+-- that the session has set as delayed, it is the position that a promotion would replay.
+CREATE OR REPLACE FUNCTION cellshift.get_replay_position() RETURNS pg_lsn
+LANGUAGE plpgsql AS $$
+DECLARE
+    delayed_pids integer[] := nullif(current_setting('cellshift.delayed_standbys', true), '');
+BEGIN
+    RETURN (SELECT min(CASE WHEN pid = ANY (delayed_pids) AND NOT is_synchronous THEN flush_lsn ELSE replay_lsn END) FROM cellshift.list_standbys());
+END $$;
+
+-- If a standby has not replayed target_lsn, this also commits a record, whose receipt makes the standby report again.
+CREATE OR REPLACE FUNCTION cellshift.list_lagging_standbys(target_lsn pg_lsn)
+RETURNS TABLE (sender_pid integer, description text, has_flushed boolean, is_synchronous boolean)
+LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN QUERY SELECT standby.pid, format('standby "%s" at %s', activity.application_name, coalesce(host(activity.client_addr), 'a Unix socket')),
+        coalesce(standby.flush_lsn >= target_lsn, false), standby.is_synchronous
+    FROM cellshift.list_standbys() AS standby, pg_stat_get_activity(standby.pid) AS activity WHERE standby.replay_lsn < target_lsn;
+    IF FOUND THEN
+        PERFORM set_config('synchronous_commit', 'local', true);
+        PERFORM pg_logical_emit_message(true, 'cellshift_barrier', '');
+    END IF;
 END $$;
 
 -- Returns NULL if every standby is current, and otherwise the position to wait for. A standby

@@ -3,9 +3,6 @@ package replicate
 import (
 	"context"
 	"fmt"
-
-	"github.com/cellshift/cellshift/internal/mover/cells"
-	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // waitReason says why a move cannot proceed yet. A nil *waitReason means that it can.
@@ -51,18 +48,4 @@ var drainChecks = []runStep{
 	func(run *run, ctx context.Context) error { return run.target.CheckCatalog(ctx) },
 	(*run).checkSequences,
 	(*run).checkDefinitionVersions,
-}
-
-// checkStandbys exists because the pause waits only for streaming standbys. Another one, if promoted, would know nothing of the cutover.
-func (run *run) checkStandbys(ctx context.Context) (*waitReason, error) {
-	for _, endpoint := range []*cells.Endpoint{run.source, run.target} {
-		address, err := pg.FindDetachedStandby(ctx, endpoint.DSN)
-		if err != nil {
-			return nil, err
-		}
-		if address != "" {
-			return newWaitReason("standby %s of %s to stream from its primary, or to be stopped", address, endpoint.Name), nil
-		}
-	}
-	return nil, nil
 }

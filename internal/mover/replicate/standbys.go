@@ -1,0 +1,70 @@
+package replicate
+
+import (
+	"context"
+	"time"
+
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/mover/cells"
+	"github.com/cellshift/cellshift/internal/pg"
+)
+
+const (
+	// maxReplayLag is about the time for which the pause waits for a standby.
+	maxReplayLag = 500 * time.Millisecond
+	// replayReportTimeout lets a standby's report of its replay reach the primary.
+	replayReportTimeout = 100 * time.Millisecond
+)
+
+// checkStandbys keeps an attempt from starting while a standby would fail it, or would know nothing of it if promoted.
+func (run *run) checkStandbys(ctx context.Context) (*waitReason, error) {
+	for _, endpoint := range []*cells.Endpoint{run.source, run.target} {
+		address, err := pg.FindDetachedStandby(ctx, endpoint.DSN)
+		if err != nil {
+			return nil, err
+		}
+		if address != "" {
+			return newWaitReason("standby %s of %s to stream from its primary, or to be stopped", address, endpoint.Name), nil
+		}
+		if reason, err := checkStandbyReplay(ctx, endpoint); reason != nil || err != nil {
+			return reason, err
+		}
+	}
+	return nil, nil
+}
+
+// checkStandbyReplay selects the delayed standbys, for which the pause waits only until they have flushed its commits.
+// A promotion replays all flushed WAL, and a router's read waits for the standby's replay by itself. A standby that is
+// synchronous, or that the DSN lists and has no recovery_min_apply_delay, may have other readers and must replay.
+func checkStandbyReplay(ctx context.Context, endpoint *cells.Endpoint) (*waitReason, error) {
+	position, err := fence.GetReplayTarget(ctx, endpoint.Control)
+	if err != nil || position == "" {
+		return nil, err
+	}
+	lagging, err := fence.ListLaggingStandbys(ctx, endpoint.Control, position, maxReplayLag)
+	if err != nil {
+		return nil, err
+	}
+	if len(lagging) > 0 {
+		address, err := pg.FindLaggingStandby(ctx, endpoint.DSN, position)
+		if err != nil {
+			return nil, err
+		}
+		if address != "" {
+			return newWaitReason("standby %s of %s to replay its WAL within %s, or to be stopped", address, endpoint.Name, maxReplayLag), nil
+		}
+		// A listed standby may have caught up meanwhile.
+		if lagging, err = fence.ListLaggingStandbys(ctx, endpoint.Control, position, replayReportTimeout); err != nil {
+			return nil, err
+		}
+	}
+	for _, standby := range lagging {
+		if !standby.HasFlushed {
+			return newWaitReason("%s of %s to receive its WAL within %s, or to be stopped", standby.Description, endpoint.Name, maxReplayLag), nil
+		}
+		if standby.IsSynchronous {
+			return newWaitReason("%s of %s to replay its WAL within %s, or to leave synchronous_standby_names", standby.Description, endpoint.Name, maxReplayLag), nil
+		}
+	}
+	return nil, fence.SetDelayedStandbys(ctx, endpoint.Control, lagging)
+}
