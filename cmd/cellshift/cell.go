@@ -13,7 +13,7 @@ import (
 	"github.com/cellshift/cellshift/internal/cli/textformat"
 )
 
-const maxListedDuplicates = 10
+const maxListedTenants = 10
 
 func newCellCommand() *cobra.Command {
 	return newGroupCommand("cell", "Register, list, drain and remove cells",
@@ -67,7 +67,7 @@ func writeAddedCell(out io.Writer, response *cellshiftv1.AddCellResponse) {
 	writeProblems(out, response.GetProblems())
 	if duplicates := response.GetDuplicateTenants(); len(duplicates) > 0 {
 		fmt.Fprintf(out, "Warning: %d tenant keys have just appeared on another cell and are not routed, including %q.\n",
-			len(duplicates), duplicates[:min(len(duplicates), maxListedDuplicates)])
+			len(duplicates), duplicates[:min(len(duplicates), maxListedTenants)])
 	}
 	fmt.Fprintf(out, "Added cell %s. Tenants: %s.\n", response.GetCell().GetName(), textformat.FormatCount(response.GetCell().GetTenantCount()))
 }

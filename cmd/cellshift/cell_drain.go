@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+
 	"github.com/spf13/cobra"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
@@ -31,6 +33,10 @@ func newCellDrainCommand() *cobra.Command {
 		}
 		if request.GetCancel() {
 			return printMessage(cmd, apijson.ConvertMessage(response), "Cell %s can receive tenants again.", args[0])
+		}
+		if skipped := response.GetSkippedTenants(); len(skipped) > 0 {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Warning: %d tenants have no root row and stay on the cell, including %q.\n",
+				len(skipped), skipped[:min(len(skipped), maxListedTenants)])
 		}
 		return reportProposal(cmd, client, response, proposalMode{queued: !request.GetDryRun(), wait: *wait})
 	})

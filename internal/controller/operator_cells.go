@@ -203,11 +203,27 @@ func (s operatorService) DrainCell(ctx context.Context, request *cellshiftv1.Dra
 		return nil, err
 	}
 	delete(sizes, name)
-	proposals := scheduler.ProposeDrain(slices.DeleteFunc(tenants, func(tenant *cellshiftv1.Tenant) bool { return tenant.GetRoute().GetCell() != name }), sizes)
-	if !request.GetDryRun() {
-		err = s.queueProposals(ctx, proposals, request.GetOptions())
+	hasRootRow, err := s.fleet.ReadRootKeys(ctx, name)
+	if err != nil {
+		return nil, err
 	}
-	return &cellshiftv1.DrainCellResponse{Moves: proposals}, err
+	response := &cellshiftv1.DrainCellResponse{}
+	var movable []*cellshiftv1.Tenant
+	for _, tenant := range tenants {
+		switch route := tenant.GetRoute(); {
+		case route.GetCell() != name:
+		case hasRootRow[domain.TenantKey(route.GetTenant())]:
+			movable = append(movable, tenant)
+		default:
+			response.SkippedTenants = append(response.SkippedTenants, route.GetTenant())
+		}
+	}
+	slices.Sort(response.SkippedTenants)
+	response.Moves = scheduler.ProposeDrain(movable, sizes)
+	if !request.GetDryRun() {
+		err = s.queueProposals(ctx, response.Moves, request.GetOptions())
+	}
+	return response, err
 }
 
 func (s operatorService) Rebalance(ctx context.Context, request *cellshiftv1.RebalanceRequest) (*cellshiftv1.RebalanceResponse, error) {

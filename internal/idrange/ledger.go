@@ -2,7 +2,6 @@ package idrange
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"hash/fnv"
 	"maps"
@@ -71,16 +70,14 @@ type grant struct {
 func updateLedger(ctx context.Context, store Store, change func(*ledger)) error {
 	err := store.Update(ctx, func(stored []byte) ([]byte, error) {
 		current := ledger{Version: ledgerVersion, CellIndexes: map[domain.CellName]int{}, Sequences: map[string]*ledgerEntry{}}
-		if len(stored) > 0 {
-			if err := json.Unmarshal(stored, &current); err != nil {
-				return nil, err
-			}
+		if err := decodeLedger(stored, &current); err != nil {
+			return nil, err
 		}
 		if current.Version != ledgerVersion {
 			return nil, fmt.Errorf("format version is %d, expected %d", current.Version, ledgerVersion)
 		}
 		change(&current)
-		return json.Marshal(current)
+		return encodeLedger(&current)
 	})
 	if err != nil {
 		return fmt.Errorf("update sequence ledger: %w", err)

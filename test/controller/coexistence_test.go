@@ -69,3 +69,15 @@ func TestRestoredDumpReplacesItsCell(t *testing.T) {
 	c.MustRun("move", "start", "3", "--to", "cell-2", "--wait")
 	waitForValue(t, c, 2, "SELECT count(*) FROM notes WHERE organization_id = 3", fmt.Sprint(3*noteCount+1))
 }
+
+func TestDrainSkipsADeletedTenant(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, testcluster.WithSingleNodes())
+	pgtest.Exec(t, c.GetAppDSN(1), "DELETE FROM notes WHERE organization_id > 1; DELETE FROM organizations WHERE id > 2")
+	result := c.Run("cell", "drain", "cell-1", "--wait")
+	require.Zero(t, result.ExitCode, result.Stderr)
+	require.Contains(t, result.Stderr, `["3" "4" "5" "6"]`)
+	requireOnlyOwner(t, c, "1", 2)
+	requireOnlyOwner(t, c, "2", 2)
+	require.Equal(t, "cell-1", c.GetRoute("3").GetCell())
+}

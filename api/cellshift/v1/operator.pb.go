@@ -1518,10 +1518,12 @@ func (x *DrainCellRequest) GetCancel() bool {
 }
 
 type DrainCellResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Moves         []*ProposedMove        `protobuf:"bytes,1,rep,name=moves,proto3" json:"moves,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Moves []*ProposedMove        `protobuf:"bytes,1,rep,name=moves,proto3" json:"moves,omitempty"`
+	// The cell's tenants that have no root row, and keep their routes: deleted ones, and unfinished sign-ups.
+	SkippedTenants []string `protobuf:"bytes,2,rep,name=skipped_tenants,json=skippedTenants,proto3" json:"skipped_tenants,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DrainCellResponse) Reset() {
@@ -1557,6 +1559,13 @@ func (*DrainCellResponse) Descriptor() ([]byte, []int) {
 func (x *DrainCellResponse) GetMoves() []*ProposedMove {
 	if x != nil {
 		return x.Moves
+	}
+	return nil
+}
+
+func (x *DrainCellResponse) GetSkippedTenants() []string {
+	if x != nil {
+		return x.SkippedTenants
 	}
 	return nil
 }
@@ -4007,9 +4016,10 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\atargets\x18\x02 \x03(\tR\atargets\x123\n" +
 	"\aoptions\x18\x03 \x01(\v2\x19.cellshift.v1.MoveOptionsR\aoptions\x12\x17\n" +
 	"\adry_run\x18\x04 \x01(\bR\x06dryRun\x12\x16\n" +
-	"\x06cancel\x18\x05 \x01(\bR\x06cancel\"E\n" +
+	"\x06cancel\x18\x05 \x01(\bR\x06cancel\"n\n" +
 	"\x11DrainCellResponse\x120\n" +
-	"\x05moves\x18\x01 \x03(\v2\x1a.cellshift.v1.ProposedMoveR\x05moves\"\xac\x01\n" +
+	"\x05moves\x18\x01 \x03(\v2\x1a.cellshift.v1.ProposedMoveR\x05moves\x12'\n" +
+	"\x0fskipped_tenants\x18\x02 \x03(\tR\x0eskippedTenants\"\xac\x01\n" +
 	"\x10RebalanceRequest\x120\n" +
 	"\x06metric\x18\x01 \x01(\x0e2\x18.cellshift.v1.LoadMetricR\x06metric\x12\x1b\n" +
 	"\tmax_moves\x18\x02 \x01(\x05R\bmaxMoves\x12\x14\n" +

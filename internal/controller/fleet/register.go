@@ -106,6 +106,22 @@ func hasRootRow(ctx context.Context, s session, schema *tenancy.Schema, key doma
 	return exists, nil
 }
 
+// ReadRootKeys returns the set of keys that have a root row on the cell.
+func (f *Fleet) ReadRootKeys(ctx context.Context, name string) (map[domain.TenantKey]bool, error) {
+	hasRow := map[domain.TenantKey]bool{}
+	return hasRow, f.useCell(ctx, name, func(s session) error {
+		schema, err := f.ensureInstalled(ctx, s)
+		if err != nil {
+			return err
+		}
+		keys, err := fence.ListRoots(ctx, s, schema)
+		for _, key := range keys {
+			hasRow[key] = true
+		}
+		return err
+	})
+}
+
 // DiscoverTenants registers now what the coordinator would register within a second. It skips unreachable cells.
 func (f *Fleet) DiscoverTenants(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)

@@ -1,0 +1,32 @@
+package idrange
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cellshift/cellshift/internal/idrange/idrangetest"
+)
+
+func TestLargeLedgerFitsOneEtcdRequest(t *testing.T) {
+	t.Parallel()
+	const sequenceCount, maxRequestBytes = 40_000, 3 << 19
+	random := rand.New(rand.NewPCG(1, 1))
+	store := &idrangetest.Store{Value: []byte(`{"version":1,"cell_indexes":{"a":0},"sequences":{"first":{"base":1,"high":2}}}`)}
+	expected := map[string]*ledgerEntry{"first": {Base: 1, High: 2}}
+	require.NoError(t, updateLedger(t.Context(), store, func(current *ledger) {
+		for number := range sequenceCount {
+			name, base := fmt.Sprintf("public.invoice_number_of_organization_%d", number), ordinal(1<<63+minWideGap+random.Uint64N(100_000))
+			expected[name] = &ledgerEntry{Base: base, High: base + minWideShareSize, GrantRequest: random.Uint64(), GrantFirst: base + 1}
+			current.Sequences[name] = expected[name]
+		}
+	}))
+	require.Less(t, len(store.Value), maxRequestBytes)
+	require.NoError(t, updateLedger(t.Context(), store, func(current *ledger) { require.Equal(t, expected, current.Sequences) }))
+	t.Logf("%d sequences take %d bytes", sequenceCount, len(store.Value))
+
+	store.Value[len(store.Value)/2]++
+	require.Error(t, updateLedger(t.Context(), store, func(*ledger) {}))
+}
