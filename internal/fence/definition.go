@@ -30,6 +30,8 @@ type tableDefinition struct {
 	Columns     []string `json:"columns"`
 	ColumnTypes []string `json:"column_types"`
 	Ancestors   []uint32 `json:"ancestors"`
+	// HasEnforcedAncestors is true if the table has a parent, and foreign keys enforce every link to its ancestors.
+	HasEnforcedAncestors bool `json:"has_enforced_ancestors,omitempty"`
 	// OwnerForeignKeys reference a row of the same tenant, so they never cascade from a neighbour.
 	OwnerForeignKeys []string `json:"owner_foreign_keys"`
 	// Rule is for CompareRules.
@@ -93,6 +95,7 @@ func encodeDefinition(schema *tenancy.Schema, table *tenancy.Table) string {
 		definition.OwnerColumns = formatOwnerColumns(table.OwnerColumns)
 		definition.LinkHashes, definition.ParentOwners = formatLinkHashes(links), table.GetParentOwnersExpression(imageAlias)
 		definition.HasFallbackDescendants = table.HasFallbackDescendants()
+		definition.HasEnforcedAncestors = len(table.Parents) > 0 && areLinksEnforced(table)
 		definition.UsualOwner, definition.HasQualifiedOwner = formatUsualOwner(table)
 	}
 	if table.IsAssigned {
@@ -131,6 +134,13 @@ func appendAncestors(ancestors []uint32, table *tenancy.Table) []uint32 {
 		}
 	}
 	return ancestors
+}
+
+// areLinksEnforced is false for a tree and its descendants, since a foreign key admits a cycle of rows without a tenant.
+func areLinksEnforced(table *tenancy.Table, descendants ...*tenancy.Table) bool {
+	return !slices.Contains(descendants, table) && !slices.ContainsFunc(table.Parents, func(link *tenancy.ParentLink) bool {
+		return !link.Enforced || !areLinksEnforced(link.Parent, append(descendants, table)...)
+	})
 }
 
 func listOwnerForeignKeys(schema *tenancy.Schema, table *tenancy.Table) []string {

@@ -17,6 +17,8 @@ const (
 
 	openTransactions     = "cellshift.open_transaction"
 	preparedTransactions = "cellshift.prepared_transaction"
+	// applicationTransactions omits Cellshift's own and pg_dump's.
+	applicationTransactions = openTransactions + " WHERE NOT is_cellshift AND (is_writer OR NOT is_dump)"
 )
 
 // WaitForWriters returns when every transaction that may have written to this database without
@@ -29,31 +31,37 @@ func WaitForWriters(ctx context.Context, conn *pgx.Conn, report func(description
 // WaitForSnapshots returns when every transaction that is now open in this database has ended,
 // except Cellshift's own and pg_dump's. report is as for WaitForWriters.
 func WaitForSnapshots(ctx context.Context, conn *pgx.Conn, report func(description string)) error {
-	return waitForTransactions(ctx, conn, openTransactions+" WHERE NOT is_cellshift AND (is_writer OR NOT is_dump)", report)
+	return waitForTransactions(ctx, conn, applicationTransactions, report)
 }
 
 // waitForTransactions waits for the open transactions that selection lists now. It lists the
 // prepared transactions afterwards, because an open one can end by becoming prepared.
 func waitForTransactions(ctx context.Context, conn *pgx.Conn, selection string, report func(description string)) error {
-	for _, group := range []struct{ selection, view string }{{selection, openTransactions}, {preparedTransactions, preparedTransactions}} {
-		var identifiers []string
-		if err := conn.QueryRow(ctx, "SELECT array_agg(identifier) FROM "+group.selection).Scan(&identifiers); err != nil {
-			return fmt.Errorf("list open transactions: %w", err)
+	if err := waitForSelection(ctx, conn, selection, openTransactions, report); err != nil {
+		return err
+	}
+	return waitForSelection(ctx, conn, preparedTransactions, preparedTransactions, report)
+}
+
+// waitForSelection returns when view has none of the transactions that selection lists now.
+func waitForSelection(ctx context.Context, conn *pgx.Conn, selection, view string, report func(description string)) error {
+	var identifiers []string
+	if err := conn.QueryRow(ctx, "SELECT array_agg(identifier) FROM "+selection).Scan(&identifiers); err != nil {
+		return fmt.Errorf("list open transactions: %w", err)
+	}
+	if len(identifiers) == 0 {
+		return nil
+	}
+	err := pollUntil(ctx, func() (bool, error) {
+		var oldest *string
+		err := conn.QueryRow(ctx, "SELECT (array_agg(description ORDER BY start_time))[1] FROM "+view+" WHERE identifier = ANY ($1)", identifiers).Scan(&oldest)
+		if oldest != nil && report != nil {
+			report(*oldest)
 		}
-		if len(identifiers) == 0 {
-			continue
-		}
-		err := pollUntil(ctx, func() (bool, error) {
-			var oldest *string
-			err := conn.QueryRow(ctx, "SELECT (array_agg(description ORDER BY start_time))[1] FROM "+group.view+" WHERE identifier = ANY ($1)", identifiers).Scan(&oldest)
-			if oldest != nil && report != nil {
-				report(*oldest)
-			}
-			return oldest == nil, err
-		})
-		if err != nil {
-			return fmt.Errorf("wait for open transactions: %w", err)
-		}
+		return oldest == nil, err
+	})
+	if err != nil {
+		return fmt.Errorf("wait for open transactions: %w", err)
 	}
 	return nil
 }

@@ -25,7 +25,7 @@ func TestSlotOfADeadMoverIsDroppedAtTheWALBudget(t *testing.T) {
 	f.Kill(moverName)
 	f.execSQL(source, incrementSQL)
 	f.execSQL(source, "DO $$ BEGIN FOR i IN 1..1000 LOOP UPDATE projects SET body = repeat(md5(random()::text), 300) WHERE id = 3; COMMIT; END LOOP; END $$")
-	f.waitForNoSlots()
+	f.waitForCondition(source, "SELECT count(*) = 0 FROM pg_replication_slots")
 	f.waitForReason("mover")
 
 	f.Restart(moverName)

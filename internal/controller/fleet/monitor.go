@@ -35,6 +35,7 @@ const (
 
 // monitor holds two sessions on one cell: a fast loop for what a tenant or the source's disk
 // waits for, and a slow loop for everything that can block on an application's locks.
+// The target of a move has a third one, for its replication slot.
 type monitor struct {
 	fleet  *Fleet
 	name   string
@@ -81,6 +82,7 @@ func (f *Fleet) startMonitor(ctx context.Context, name string, dsn domain.DSN, w
 	ctx, m.cancel = context.WithCancel(ctx)
 	workers.Go(func() { m.keepSession(ctx, m.runFastLoop) })
 	workers.Go(func() { m.keepSession(ctx, m.runSlowLoop) })
+	workers.Go(func() { m.runTargetSlotLoop(ctx) })
 	return m
 }
 

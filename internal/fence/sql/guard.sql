@@ -195,7 +195,15 @@ BEGIN
             fenced := CASE WHEN current_state <> 'exporting' THEN ARRAY[old_owner, current_state] END;
         END IF;
     ELSIF old_is_dangling THEN
-        old_tenants := cellshift.lock_exporting_tenants();
+        old_tenants := cellshift.list_exporting_tenants();
+        IF old_tenants <> '{}' THEN
+            -- Under foreign keys this transaction has removed the ancestor, whose own trigger locks the tenant that it had.
+            PERFORM FROM cellshift.fenced_table WHERE relation = root AND definition ? 'has_enforced_ancestors'
+                AND current_setting('session_replication_role') <> 'replica';
+            IF NOT FOUND THEN
+                old_tenants := cellshift.lock_exporting_tenants();
+            END IF;
+        END IF;
     END IF;
 
     IF new_owner = old_owner THEN

@@ -125,6 +125,10 @@ BEGIN
         END IF;
         current_state := coalesce(cellshift.get_state(tenant_key), 'active');
     END IF;
+    IF current_state = 'exporting' THEN
+        LOCK TABLE cellshift.export_reader IN ACCESS SHARE MODE;
+        current_state := cellshift.get_state(tenant_key);
+    END IF;
     IF current_state IN ('active', 'exporting') THEN
         RETURN true;
     ELSIF raises_refusal THEN
@@ -150,6 +154,12 @@ BEGIN
     END IF;
     -- The shared rows that this transaction creates are the tenant's; see assign_new_row.
     FOUND := pg_catalog.set_config('cellshift.checked_tenant', $1, true) IS NULL;
+    IF visible_state OPERATOR(pg_catalog.=) 'exporting' THEN
+        -- The state that admits the reader must be read after the lock, or a later search for readers could miss it.
+        LOCK TABLE cellshift.export_reader IN ACCESS SHARE MODE;
+        SELECT o.state, o.timeline INTO visible_state, confirmed_timeline FROM cellshift.ownership AS o
+        WHERE o.tenant OPERATOR(pg_catalog.=) $1 COLLATE pg_catalog."C" AND o.xmax OPERATOR(pg_catalog.=) '0'::pg_catalog.xid;
+    END IF;
     IF visible_state OPERATOR(pg_catalog.=) 'active' OR visible_state OPERATOR(pg_catalog.=) 'exporting' AND confirmed_timeline OPERATOR(pg_catalog.=) cellshift.get_timeline() THEN
         RETURN;
     END IF;

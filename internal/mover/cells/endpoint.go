@@ -86,13 +86,18 @@ func (endpoint *Endpoint) WatchCatalog(ctx context.Context) error {
 	}
 }
 
-// WaitForOldReaders must precede any write to a former owner's rows: a transaction that
-// passed the read guard before the seal may still be reading them.
+// WaitForOldReaders must precede the deletion of a former owner's rows: a transaction that
+// began before the seal may still be reading them, with or without the read guard.
 func (endpoint *Endpoint) WaitForOldReaders(ctx context.Context, setWaitingFor func(description string)) error {
 	defer setWaitingFor("")
-	return fence.WaitForSnapshots(ctx, endpoint.Control, func(description string) {
+	return fence.WaitForSnapshots(ctx, endpoint.Control, endpoint.NewOldReaderReport(setWaitingFor))
+}
+
+// NewOldReaderReport returns the argument report of a wait for a former owner's readers.
+func (endpoint *Endpoint) NewOldReaderReport(setWaitingFor func(description string)) func(description string) {
+	return func(description string) {
 		setWaitingFor(fmt.Sprintf("a transaction on %s that may still read the tenant's rows: %s", endpoint.Name, description))
-	})
+	}
 }
 
 // NewPreflightRequest describes the checks of a move from source to target.

@@ -31,6 +31,10 @@ const isSlotUsableSQL = `EXISTS (SELECT FROM pg_replication_slots WHERE slot_nam
 const dropLostSlotSQL = `SELECT pg_advisory_xact_lock(hashtextextended('replication slot', 4));
 	SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE wal_status = 'lost' AND slot_name = ` + slotNameSQL
 
+const requestRestartPointSQL = `DO $$ BEGIN
+	IF has_function_privilege(to_regproc('pg_catalog.pg_log_standby_snapshot'), 'EXECUTE') THEN PERFORM pg_log_standby_snapshot(); END IF;
+END $$`
+
 // GetSlotName returns the name of a cell's replication slot.
 func GetSlotName(databaseOID uint32) string {
 	return fmt.Sprintf("%s%d", slotPrefix, databaseOID)
@@ -103,6 +107,32 @@ func createSlot(ctx context.Context, conn *pgx.Conn, slotName string) error {
 	return err
 }
 
+// AdvanceIdleSlot releases the log that the slot retains, without ending incarnation. It does nothing
+// if a reader is connected, or if a tenant is exporting or can return to that state from its seal.
+func AdvanceIdleSlot(ctx context.Context, conn *pgx.Conn, incarnation Incarnation) error {
+	if _, err := conn.Exec(ctx, requestRestartPointSQL); err != nil {
+		return fmt.Errorf("request a restart point: %w", err)
+	}
+	// The position precedes the snapshot that shows no export, and so every change of a later export.
+	var position, slotName string
+	if err := conn.QueryRow(ctx, `SELECT pg_current_wal_flush_lsn()::text, `+slotNameSQL).Scan(&position, &slotName); err != nil {
+		return fmt.Errorf("read the log position: %w", err)
+	}
+	tag, err := conn.Exec(ctx, `UPDATE cellshift.log_position SET acknowledged_lsn = greatest(acknowledged_lsn, $2::text::pg_lsn)
+		WHERE incarnation = $1 AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE active AND slot_name = `+slotNameSQL+`)
+			AND NOT EXISTS (SELECT FROM cellshift.ownership WHERE state = 'exporting' OR state = 'sealed' AND tenant IN (SELECT tenant FROM cellshift.source_ledger))`,
+		incarnation, position)
+	if err == nil && tag.RowsAffected() > 0 {
+		// As in createSlot, the statement must read no table.
+		_, err = conn.Exec(ctx, `SELECT pg_replication_slot_advance(slot_name, $1::text::pg_lsn) FROM pg_get_replication_slots()
+			WHERE slot_name = $2 AND confirmed_flush_lsn < $1::text::pg_lsn`, position, slotName)
+	}
+	if err != nil && !pg.HasCode(err, pgerrcode.ObjectInUse, pgerrcode.UndefinedObject) {
+		return fmt.Errorf("advance replication slot: %w", err)
+	}
+	return nil
+}
+
 // DropIdleSlot drops the cell's slot unless a reader is using it.
 func DropIdleSlot(ctx context.Context, conn *pgx.Conn) error {
 	_, err := conn.Exec(ctx, `SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE NOT active AND slot_name = `+slotNameSQL)
@@ -121,9 +151,7 @@ func (reader *Reader) requestRestartPoints(ctx context.Context) error {
 			return nil
 		}
 		return reader.pool.Use(ctx, func(conn *pgx.Conn) error {
-			_, err := conn.Exec(ctx, `DO $$ BEGIN
-				IF has_function_privilege(to_regproc('pg_catalog.pg_log_standby_snapshot'), 'EXECUTE') THEN PERFORM pg_log_standby_snapshot(); END IF;
-			END $$`)
+			_, err := conn.Exec(ctx, requestRestartPointSQL)
 			return err
 		})
 	})

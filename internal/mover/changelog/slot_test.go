@@ -94,3 +94,23 @@ func TestLostSlotIsReplacedWithNewIncarnation(t *testing.T) {
 	require.Equal(t, "reserved", pgtest.QueryValue[string](t, dsn, "SELECT wal_status FROM pg_replication_slots WHERE database = current_database()"))
 	require.NoError(t, changelog.DropIdleSlot(t.Context(), conn))
 }
+
+func TestIdleSlotAdvancesOnlyWhileNoTenantNeedsItsLog(t *testing.T) {
+	dsn := createSlotDatabase(t)
+	pgtest.Exec(t, dsn, `CREATE TABLE cellshift.ownership (tenant text, state text); CREATE TABLE cellshift.source_ledger (tenant text);
+		INSERT INTO cellshift.ownership VALUES ('1', ''), ('2', 'sealed'); INSERT INTO cellshift.source_ledger VALUES ('1')`)
+	conn := pgtest.Connect(t, dsn)
+	incarnation, err := changelog.EnsureSlot(t.Context(), conn)
+	require.NoError(t, err)
+	const positionSQL = "SELECT (confirmed_flush_lsn - '0/0')::bigint FROM pg_replication_slots WHERE database = current_database()"
+	for state, isAdvanced := range map[string]bool{"importing": true, "exporting": false, "sealed": false} {
+		position := pgtest.QueryValue[int64](t, dsn, positionSQL)
+		pgtest.Exec(t, dsn, "SET synchronous_commit = on; UPDATE cellshift.ownership SET state = '"+state+"' WHERE tenant = '1'")
+		require.NoError(t, changelog.AdvanceIdleSlot(t.Context(), conn, incarnation))
+		require.Equal(t, isAdvanced, pgtest.QueryValue[int64](t, dsn, positionSQL) > position, state)
+		current, err := changelog.EnsureSlot(t.Context(), conn)
+		require.NoError(t, err)
+		require.Equal(t, incarnation, current, state)
+	}
+	require.NoError(t, changelog.DropIdleSlot(t.Context(), conn))
+}

@@ -34,6 +34,9 @@ func ClearRecords(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey) 
 		if status.State == fence.StateActive || status.State == fence.StateExporting {
 			tables = append(tables, "chunk", "target_ledger", "copy_audit_baseline", "detached_parent", "imported_shared_row")
 		}
+		if status.State == fence.StateActive {
+			tables = append(tables, "export_reader")
+		}
 		for _, table := range tables {
 			if _, err := transaction.Exec(ctx, "DELETE FROM cellshift."+table+" WHERE tenant = $1", tenant); err != nil {
 				return err

@@ -36,6 +36,9 @@ func (run *run) startReplication(ctx context.Context) error {
 	if err := cleanup.ClearRecords(ctx, source.Control, run.Lease.Tenant); err != nil {
 		return err
 	}
+	if err := fence.RecordEarlierReaders(ctx, source.Control, run.Lease); err != nil {
+		return err
+	}
 	hasRetainedRows, err := fence.BeginImport(ctx, target.Control, run.Lease)
 	if err != nil {
 		return fmt.Errorf("begin import on %s: %w", target.Name, err)
@@ -45,8 +48,9 @@ func (run *run) startReplication(ctx context.Context) error {
 		run.Status.SetWaitingFor("a transaction that began before the move: " + description)
 	})
 	if err == nil && hasRetainedRows {
-		err = target.WaitForOldReaders(ctx, run.Status.SetWaitingFor)
-	} else if err == nil {
+		err = fence.WaitForTenantReaders(ctx, target.Control, run.Lease, target.NewOldReaderReport(run.Status.SetWaitingFor))
+	}
+	if err == nil {
 		err = fence.WaitForLinkWriters(ctx, target.Control, target.Catalog.Schema, func(description string) {
 			run.Status.SetWaitingFor(fmt.Sprintf("a transaction on %s that began before the move: %s", target.Name, description))
 		})

@@ -1,0 +1,69 @@
+package fleet
+
+import (
+	"context"
+	"time"
+
+	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	"github.com/cellshift/cellshift/internal/controller/authority"
+	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/pg"
+)
+
+const (
+	targetSlotInterval = time.Second
+	// Each advance reads the log from the slot's restart position, which the server can move every 15 s.
+	slotAdvanceInterval = 15 * time.Second
+)
+
+// runTargetSlotLoop keeps a replication slot on a cell from the start of a move to it, for the reverse job. Creating
+// a slot waits for every write transaction of the server, so it must not be left to the cutover.
+func (m *monitor) runTargetSlotLoop(ctx context.Context) {
+	for authority.Sleep(ctx, checkInterval) {
+		if m.fleet.needsIdleSlot(m.name) {
+			m.reportStep(ctx, "target slot", m.maintainIdleSlot(ctx))
+			authority.Sleep(ctx, targetSlotInterval)
+		}
+	}
+}
+
+// maintainIdleSlot returns when the slot is not needed or has a reader.
+func (m *monitor) maintainIdleSlot(ctx context.Context) error {
+	connectContext, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	s, err := openSession(connectContext, m.name, m.dsn)
+	if err != nil {
+		return err
+	}
+	defer pg.Close(s.Conn)
+	// A session on a primary that hangs is replaced at this timeout.
+	ctx, cancel = context.WithTimeout(ctx, maintenanceTimeout)
+	defer cancel()
+	for advanceTime := time.Now(); m.fleet.needsIdleSlot(m.name); authority.Sleep(ctx, targetSlotInterval) {
+		incarnation, err := changelog.EnsureSlot(ctx, s.Conn)
+		if err == nil && time.Since(advanceTime) >= slotAdvanceInterval {
+			err = changelog.AdvanceIdleSlot(ctx, s.Conn, incarnation)
+			advanceTime = time.Now()
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// needsIdleSlot reports whether the cell is the target of an admitted move, and the source of no replication.
+func (f *Fleet) needsIdleSlot(name string) bool {
+	isTarget := false
+	for _, tenant := range f.ListTenantsWithJob() {
+		job := tenant.GetJob()
+		if authority.IsReplication(job) && job.GetSource() == name {
+			return false
+		}
+		isTarget = isTarget || job.GetKind() == authorityv1.JobKind_JOB_KIND_FORWARD && job.GetTarget() == name && !job.GetNeedsAdmission()
+	}
+	return isTarget && f.store.IsAvailable()
+}
