@@ -128,6 +128,13 @@ func (s workService) SetPhase(ctx context.Context, request *cellshiftv1.SetPhase
 	return &cellshiftv1.SetPhaseResponse{}, err
 }
 
+func (s workService) HoldLongTransactions(ctx context.Context, request *cellshiftv1.HoldLongTransactionsRequest) (*cellshiftv1.HoldLongTransactionsResponse, error) {
+	_, err := s.updateJob(ctx, "hold", request.GetLease(), func(tenant authority.Tenant) error {
+		return tenant.HoldLongTransactions(request.GetLease(), request.GetHold())
+	})
+	return &cellshiftv1.HoldLongTransactionsResponse{}, err
+}
+
 // FinishJob succeeds for a superseded lease too: a repeated call finds its own lease gone.
 func (s workService) FinishJob(ctx context.Context, request *cellshiftv1.FinishJobRequest) (*cellshiftv1.FinishJobResponse, error) {
 	lease := request.GetLease()

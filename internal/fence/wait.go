@@ -66,12 +66,18 @@ func waitForSelection(ctx context.Context, conn *pgx.Conn, selection, view strin
 	return nil
 }
 
-// ListLongWriters describes the open and prepared transactions that hold the exporting tenant's
+// Writer is a transaction that holds an exporting tenant's lock.
+type Writer struct {
+	Description string
+	Age         time.Duration
+}
+
+// ListLongWriters returns the open and prepared transactions that hold the exporting tenant's
 // lock and are at least age old, oldest first. Each would make a freeze wait.
-func ListLongWriters(ctx context.Context, querier pg.Querier, tenant domain.TenantKey, age time.Duration) ([]string, error) {
-	rows, _ := querier.Query(ctx, "SELECT cellshift.list_long_writers($1, $2)", tenant, age) // CollectRows reports the error.
-	descriptions, err := pgx.CollectRows(rows, pgx.RowTo[string])
-	return descriptions, wrapError("list long writers", tenant, err)
+func ListLongWriters(ctx context.Context, querier pg.Querier, tenant domain.TenantKey, age time.Duration) ([]Writer, error) {
+	rows, _ := querier.Query(ctx, "SELECT * FROM cellshift.list_writers($1, $2)", tenant, age) // CollectRows reports the error.
+	writers, err := pgx.CollectRows(rows, pgx.RowToStructByPos[Writer])
+	return writers, wrapError("list long writers", tenant, err)
 }
 
 // pollUntil calls check until it returns true or an error. The interval is a quarter of the

@@ -30,6 +30,7 @@ type retryReason string
 
 const (
 	retryHeld           retryReason = "held"
+	retryHeldAsLong     retryReason = "long_transaction"
 	retryRefused        retryReason = "refused"
 	retryRerouted       retryReason = "rerouted"
 	retryUnavailable    retryReason = "unavailable"
@@ -266,6 +267,8 @@ func (s *session) selectNextCell(failed retry) time.Duration {
 		return maxBackoff
 	case failed.reason == retryHeld:
 		return failed.route.GetHoldDuration()
+	case failed.reason == retryHeldAsLong:
+		return s.getLongHoldDuration(failed.route)
 	case failed.route == nil:
 		return backoff
 	case refusal.State == fence.StateFrozen && failed.route.GetHoldDuration() > 0:

@@ -80,6 +80,7 @@ type Router struct {
 	activationProbes activationProbes
 	texts            textCache
 	memory           *memoryBudget
+	classes          transactionClasses
 
 	// Serve sets these.
 	ctx    context.Context

@@ -62,7 +62,10 @@ func (s *session) resolveTenant(info *sqlscan.Statement, sql string, arguments [
 	if err := s.enterNamedTenant(info, isLate); err != nil {
 		return err
 	}
-	return s.checkRestrictedQuery(info, sql)
+	if err := s.checkRestrictedQuery(info, sql); err != nil {
+		return err
+	}
+	return s.holdLongTransaction(info, sql)
 }
 
 // applyTenantComment serves a comment that names the tenant of the statement's transaction.

@@ -40,6 +40,7 @@ type transaction struct {
 	// effects and customSettings accumulate those of the transaction's statements.
 	effects        sqlscan.Flags
 	customSettings []string
+	timing         transactionTiming
 }
 
 func newTransaction(tenant *routes.Tenant) transaction {
@@ -67,7 +68,9 @@ func (s *session) endTransaction() {
 	if s.transaction.isAborted {
 		tenant = s.transaction.previousTenant
 	}
+	timing := s.finishTiming()
 	s.transaction = newTransaction(tenant)
+	s.transaction.timing = timing
 	s.portals.removeAll()
 }
 

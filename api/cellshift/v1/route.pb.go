@@ -36,9 +36,11 @@ type Route struct {
 	// A new value asks every router to log in to next_cell, and to report the result.
 	LoginCheck string `protobuf:"bytes,6,opt,name=login_check,json=loginCheck,proto3" json:"login_check,omitempty"`
 	// True if the move to next_cell can give rows other IDs: it is a remap, or the revert of one.
-	ChangesIds    bool `protobuf:"varint,7,opt,name=changes_ids,json=changesIds,proto3" json:"changes_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ChangesIds bool `protobuf:"varint,7,opt,name=changes_ids,json=changesIds,proto3" json:"changes_ids,omitempty"`
+	// The latest hold of the move in progress. Like buffering, it is a hint.
+	LongTransactionHold *LongTransactionHold `protobuf:"bytes,8,opt,name=long_transaction_hold,json=longTransactionHold,proto3" json:"long_transaction_hold,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
@@ -120,6 +122,67 @@ func (x *Route) GetChangesIds() bool {
 	return false
 }
 
+func (x *Route) GetLongTransactionHold() *LongTransactionHold {
+	if x != nil {
+		return x.LongTransactionHold
+	}
+	return nil
+}
+
+// LongTransactionHold asks routers to delay a tenant's new write transactions that they expect to run long.
+type LongTransactionHold struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A router starts the hold when it sees a new value.
+	Id            string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	DurationMs    int64  `protobuf:"varint,2,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LongTransactionHold) Reset() {
+	*x = LongTransactionHold{}
+	mi := &file_cellshift_v1_route_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LongTransactionHold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LongTransactionHold) ProtoMessage() {}
+
+func (x *LongTransactionHold) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_route_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LongTransactionHold.ProtoReflect.Descriptor instead.
+func (*LongTransactionHold) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LongTransactionHold) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *LongTransactionHold) GetDurationMs() int64 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
 // CellAddress locates a cell's servers. It holds no credentials.
 type CellAddress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -133,7 +196,7 @@ type CellAddress struct {
 
 func (x *CellAddress) Reset() {
 	*x = CellAddress{}
-	mi := &file_cellshift_v1_route_proto_msgTypes[1]
+	mi := &file_cellshift_v1_route_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -145,7 +208,7 @@ func (x *CellAddress) String() string {
 func (*CellAddress) ProtoMessage() {}
 
 func (x *CellAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_route_proto_msgTypes[1]
+	mi := &file_cellshift_v1_route_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -158,7 +221,7 @@ func (x *CellAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellAddress.ProtoReflect.Descriptor instead.
 func (*CellAddress) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{1}
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CellAddress) GetName() string {
@@ -191,7 +254,7 @@ type GetRouteRequest struct {
 
 func (x *GetRouteRequest) Reset() {
 	*x = GetRouteRequest{}
-	mi := &file_cellshift_v1_route_proto_msgTypes[2]
+	mi := &file_cellshift_v1_route_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -203,7 +266,7 @@ func (x *GetRouteRequest) String() string {
 func (*GetRouteRequest) ProtoMessage() {}
 
 func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_route_proto_msgTypes[2]
+	mi := &file_cellshift_v1_route_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -216,7 +279,7 @@ func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRouteRequest.ProtoReflect.Descriptor instead.
 func (*GetRouteRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{2}
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetRouteRequest) GetTenant() string {
@@ -236,7 +299,7 @@ type GetRouteResponse struct {
 
 func (x *GetRouteResponse) Reset() {
 	*x = GetRouteResponse{}
-	mi := &file_cellshift_v1_route_proto_msgTypes[3]
+	mi := &file_cellshift_v1_route_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -248,7 +311,7 @@ func (x *GetRouteResponse) String() string {
 func (*GetRouteResponse) ProtoMessage() {}
 
 func (x *GetRouteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_route_proto_msgTypes[3]
+	mi := &file_cellshift_v1_route_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -261,7 +324,7 @@ func (x *GetRouteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRouteResponse.ProtoReflect.Descriptor instead.
 func (*GetRouteResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{3}
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetRouteResponse) GetRoute() *Route {
@@ -289,7 +352,7 @@ type WatchRoutesRequest struct {
 
 func (x *WatchRoutesRequest) Reset() {
 	*x = WatchRoutesRequest{}
-	mi := &file_cellshift_v1_route_proto_msgTypes[4]
+	mi := &file_cellshift_v1_route_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +364,7 @@ func (x *WatchRoutesRequest) String() string {
 func (*WatchRoutesRequest) ProtoMessage() {}
 
 func (x *WatchRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_route_proto_msgTypes[4]
+	mi := &file_cellshift_v1_route_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +377,7 @@ func (x *WatchRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoutesRequest.ProtoReflect.Descriptor instead.
 func (*WatchRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{4}
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WatchRoutesRequest) GetCursor() string {
@@ -343,7 +406,7 @@ type WatchRoutesResponse struct {
 
 func (x *WatchRoutesResponse) Reset() {
 	*x = WatchRoutesResponse{}
-	mi := &file_cellshift_v1_route_proto_msgTypes[5]
+	mi := &file_cellshift_v1_route_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +418,7 @@ func (x *WatchRoutesResponse) String() string {
 func (*WatchRoutesResponse) ProtoMessage() {}
 
 func (x *WatchRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_route_proto_msgTypes[5]
+	mi := &file_cellshift_v1_route_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +431,7 @@ func (x *WatchRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoutesResponse.ProtoReflect.Descriptor instead.
 func (*WatchRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{5}
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WatchRoutesResponse) GetRoutes() []*Route {
@@ -435,7 +498,7 @@ type LoginResult struct {
 
 func (x *LoginResult) Reset() {
 	*x = LoginResult{}
-	mi := &file_cellshift_v1_route_proto_msgTypes[6]
+	mi := &file_cellshift_v1_route_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +510,7 @@ func (x *LoginResult) String() string {
 func (*LoginResult) ProtoMessage() {}
 
 func (x *LoginResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_route_proto_msgTypes[6]
+	mi := &file_cellshift_v1_route_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +523,7 @@ func (x *LoginResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoginResult.ProtoReflect.Descriptor instead.
 func (*LoginResult) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{6}
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LoginResult) GetLoginCheck() string {
@@ -503,7 +566,7 @@ type ReportLoginsRequest struct {
 
 func (x *ReportLoginsRequest) Reset() {
 	*x = ReportLoginsRequest{}
-	mi := &file_cellshift_v1_route_proto_msgTypes[7]
+	mi := &file_cellshift_v1_route_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +578,7 @@ func (x *ReportLoginsRequest) String() string {
 func (*ReportLoginsRequest) ProtoMessage() {}
 
 func (x *ReportLoginsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_route_proto_msgTypes[7]
+	mi := &file_cellshift_v1_route_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +591,7 @@ func (x *ReportLoginsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLoginsRequest.ProtoReflect.Descriptor instead.
 func (*ReportLoginsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{7}
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReportLoginsRequest) GetRouter() string {
@@ -553,7 +616,7 @@ type ReportLoginsResponse struct {
 
 func (x *ReportLoginsResponse) Reset() {
 	*x = ReportLoginsResponse{}
-	mi := &file_cellshift_v1_route_proto_msgTypes[8]
+	mi := &file_cellshift_v1_route_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +628,7 @@ func (x *ReportLoginsResponse) String() string {
 func (*ReportLoginsResponse) ProtoMessage() {}
 
 func (x *ReportLoginsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_route_proto_msgTypes[8]
+	mi := &file_cellshift_v1_route_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,14 +641,14 @@ func (x *ReportLoginsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLoginsResponse.ProtoReflect.Descriptor instead.
 func (*ReportLoginsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{8}
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{9}
 }
 
 var File_cellshift_v1_route_proto protoreflect.FileDescriptor
 
 const file_cellshift_v1_route_proto_rawDesc = "" +
 	"\n" +
-	"\x18cellshift/v1/route.proto\x12\fcellshift.v1\"\xc6\x01\n" +
+	"\x18cellshift/v1/route.proto\x12\fcellshift.v1\"\x9d\x02\n" +
 	"\x05Route\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x14\n" +
@@ -595,7 +658,12 @@ const file_cellshift_v1_route_proto_rawDesc = "" +
 	"\vlogin_check\x18\x06 \x01(\tR\n" +
 	"loginCheck\x12\x1f\n" +
 	"\vchanges_ids\x18\a \x01(\bR\n" +
-	"changesIds\"S\n" +
+	"changesIds\x12U\n" +
+	"\x15long_transaction_hold\x18\b \x01(\v2!.cellshift.v1.LongTransactionHoldR\x13longTransactionHold\"F\n" +
+	"\x13LongTransactionHold\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1f\n" +
+	"\vduration_ms\x18\x02 \x01(\x03R\n" +
+	"durationMs\"S\n" +
 	"\vCellAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\x12\x1a\n" +
@@ -642,35 +710,37 @@ func file_cellshift_v1_route_proto_rawDescGZIP() []byte {
 	return file_cellshift_v1_route_proto_rawDescData
 }
 
-var file_cellshift_v1_route_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_cellshift_v1_route_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_cellshift_v1_route_proto_goTypes = []any{
 	(*Route)(nil),                // 0: cellshift.v1.Route
-	(*CellAddress)(nil),          // 1: cellshift.v1.CellAddress
-	(*GetRouteRequest)(nil),      // 2: cellshift.v1.GetRouteRequest
-	(*GetRouteResponse)(nil),     // 3: cellshift.v1.GetRouteResponse
-	(*WatchRoutesRequest)(nil),   // 4: cellshift.v1.WatchRoutesRequest
-	(*WatchRoutesResponse)(nil),  // 5: cellshift.v1.WatchRoutesResponse
-	(*LoginResult)(nil),          // 6: cellshift.v1.LoginResult
-	(*ReportLoginsRequest)(nil),  // 7: cellshift.v1.ReportLoginsRequest
-	(*ReportLoginsResponse)(nil), // 8: cellshift.v1.ReportLoginsResponse
+	(*LongTransactionHold)(nil),  // 1: cellshift.v1.LongTransactionHold
+	(*CellAddress)(nil),          // 2: cellshift.v1.CellAddress
+	(*GetRouteRequest)(nil),      // 3: cellshift.v1.GetRouteRequest
+	(*GetRouteResponse)(nil),     // 4: cellshift.v1.GetRouteResponse
+	(*WatchRoutesRequest)(nil),   // 5: cellshift.v1.WatchRoutesRequest
+	(*WatchRoutesResponse)(nil),  // 6: cellshift.v1.WatchRoutesResponse
+	(*LoginResult)(nil),          // 7: cellshift.v1.LoginResult
+	(*ReportLoginsRequest)(nil),  // 8: cellshift.v1.ReportLoginsRequest
+	(*ReportLoginsResponse)(nil), // 9: cellshift.v1.ReportLoginsResponse
 }
 var file_cellshift_v1_route_proto_depIdxs = []int32{
-	0, // 0: cellshift.v1.GetRouteResponse.route:type_name -> cellshift.v1.Route
-	1, // 1: cellshift.v1.GetRouteResponse.cell:type_name -> cellshift.v1.CellAddress
-	0, // 2: cellshift.v1.WatchRoutesResponse.routes:type_name -> cellshift.v1.Route
-	1, // 3: cellshift.v1.WatchRoutesResponse.cells:type_name -> cellshift.v1.CellAddress
-	6, // 4: cellshift.v1.ReportLoginsRequest.results:type_name -> cellshift.v1.LoginResult
-	2, // 5: cellshift.v1.RouteService.GetRoute:input_type -> cellshift.v1.GetRouteRequest
-	4, // 6: cellshift.v1.RouteService.WatchRoutes:input_type -> cellshift.v1.WatchRoutesRequest
-	7, // 7: cellshift.v1.RouteService.ReportLogins:input_type -> cellshift.v1.ReportLoginsRequest
-	3, // 8: cellshift.v1.RouteService.GetRoute:output_type -> cellshift.v1.GetRouteResponse
-	5, // 9: cellshift.v1.RouteService.WatchRoutes:output_type -> cellshift.v1.WatchRoutesResponse
-	8, // 10: cellshift.v1.RouteService.ReportLogins:output_type -> cellshift.v1.ReportLoginsResponse
-	8, // [8:11] is the sub-list for method output_type
-	5, // [5:8] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	1, // 0: cellshift.v1.Route.long_transaction_hold:type_name -> cellshift.v1.LongTransactionHold
+	0, // 1: cellshift.v1.GetRouteResponse.route:type_name -> cellshift.v1.Route
+	2, // 2: cellshift.v1.GetRouteResponse.cell:type_name -> cellshift.v1.CellAddress
+	0, // 3: cellshift.v1.WatchRoutesResponse.routes:type_name -> cellshift.v1.Route
+	2, // 4: cellshift.v1.WatchRoutesResponse.cells:type_name -> cellshift.v1.CellAddress
+	7, // 5: cellshift.v1.ReportLoginsRequest.results:type_name -> cellshift.v1.LoginResult
+	3, // 6: cellshift.v1.RouteService.GetRoute:input_type -> cellshift.v1.GetRouteRequest
+	5, // 7: cellshift.v1.RouteService.WatchRoutes:input_type -> cellshift.v1.WatchRoutesRequest
+	8, // 8: cellshift.v1.RouteService.ReportLogins:input_type -> cellshift.v1.ReportLoginsRequest
+	4, // 9: cellshift.v1.RouteService.GetRoute:output_type -> cellshift.v1.GetRouteResponse
+	6, // 10: cellshift.v1.RouteService.WatchRoutes:output_type -> cellshift.v1.WatchRoutesResponse
+	9, // 11: cellshift.v1.RouteService.ReportLogins:output_type -> cellshift.v1.ReportLoginsResponse
+	9, // [9:12] is the sub-list for method output_type
+	6, // [6:9] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_v1_route_proto_init() }
@@ -684,7 +754,7 @@ func file_cellshift_v1_route_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellshift_v1_route_proto_rawDesc), len(file_cellshift_v1_route_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

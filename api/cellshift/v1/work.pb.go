@@ -1851,6 +1851,94 @@ func (*SetPhaseResponse) Descriptor() ([]byte, []int) {
 	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{20}
 }
 
+type HoldLongTransactionsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lease         *JobLease              `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	Hold          *LongTransactionHold   `protobuf:"bytes,2,opt,name=hold,proto3" json:"hold,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldLongTransactionsRequest) Reset() {
+	*x = HoldLongTransactionsRequest{}
+	mi := &file_cellshift_v1_work_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldLongTransactionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldLongTransactionsRequest) ProtoMessage() {}
+
+func (x *HoldLongTransactionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_work_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldLongTransactionsRequest.ProtoReflect.Descriptor instead.
+func (*HoldLongTransactionsRequest) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *HoldLongTransactionsRequest) GetLease() *JobLease {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
+func (x *HoldLongTransactionsRequest) GetHold() *LongTransactionHold {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
+}
+
+type HoldLongTransactionsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldLongTransactionsResponse) Reset() {
+	*x = HoldLongTransactionsResponse{}
+	mi := &file_cellshift_v1_work_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldLongTransactionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldLongTransactionsResponse) ProtoMessage() {}
+
+func (x *HoldLongTransactionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_work_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldLongTransactionsResponse.ProtoReflect.Descriptor instead.
+func (*HoldLongTransactionsResponse) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{22}
+}
+
 type FinishJobRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lease         *JobLease              `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
@@ -1863,7 +1951,7 @@ type FinishJobRequest struct {
 
 func (x *FinishJobRequest) Reset() {
 	*x = FinishJobRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[21]
+	mi := &file_cellshift_v1_work_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +1963,7 @@ func (x *FinishJobRequest) String() string {
 func (*FinishJobRequest) ProtoMessage() {}
 
 func (x *FinishJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[21]
+	mi := &file_cellshift_v1_work_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +1976,7 @@ func (x *FinishJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishJobRequest.ProtoReflect.Descriptor instead.
 func (*FinishJobRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{21}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FinishJobRequest) GetLease() *JobLease {
@@ -1927,7 +2015,7 @@ type FinishJobResponse struct {
 
 func (x *FinishJobResponse) Reset() {
 	*x = FinishJobResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[22]
+	mi := &file_cellshift_v1_work_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2027,7 @@ func (x *FinishJobResponse) String() string {
 func (*FinishJobResponse) ProtoMessage() {}
 
 func (x *FinishJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[22]
+	mi := &file_cellshift_v1_work_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2040,7 @@ func (x *FinishJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishJobResponse.ProtoReflect.Descriptor instead.
 func (*FinishJobResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{22}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{24}
 }
 
 type PrepareSequencesRequest struct {
@@ -1964,7 +2052,7 @@ type PrepareSequencesRequest struct {
 
 func (x *PrepareSequencesRequest) Reset() {
 	*x = PrepareSequencesRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[23]
+	mi := &file_cellshift_v1_work_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2064,7 @@ func (x *PrepareSequencesRequest) String() string {
 func (*PrepareSequencesRequest) ProtoMessage() {}
 
 func (x *PrepareSequencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[23]
+	mi := &file_cellshift_v1_work_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2077,7 @@ func (x *PrepareSequencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareSequencesRequest.ProtoReflect.Descriptor instead.
 func (*PrepareSequencesRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{23}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PrepareSequencesRequest) GetLease() *JobLease {
@@ -2007,7 +2095,7 @@ type PrepareSequencesResponse struct {
 
 func (x *PrepareSequencesResponse) Reset() {
 	*x = PrepareSequencesResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[24]
+	mi := &file_cellshift_v1_work_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2019,7 +2107,7 @@ func (x *PrepareSequencesResponse) String() string {
 func (*PrepareSequencesResponse) ProtoMessage() {}
 
 func (x *PrepareSequencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[24]
+	mi := &file_cellshift_v1_work_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2120,7 @@ func (x *PrepareSequencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareSequencesResponse.ProtoReflect.Descriptor instead.
 func (*PrepareSequencesResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{24}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{26}
 }
 
 type CheckLoginsRequest struct {
@@ -2044,7 +2132,7 @@ type CheckLoginsRequest struct {
 
 func (x *CheckLoginsRequest) Reset() {
 	*x = CheckLoginsRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[25]
+	mi := &file_cellshift_v1_work_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2144,7 @@ func (x *CheckLoginsRequest) String() string {
 func (*CheckLoginsRequest) ProtoMessage() {}
 
 func (x *CheckLoginsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[25]
+	mi := &file_cellshift_v1_work_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2157,7 @@ func (x *CheckLoginsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckLoginsRequest.ProtoReflect.Descriptor instead.
 func (*CheckLoginsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{25}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CheckLoginsRequest) GetLease() *JobLease {
@@ -2089,7 +2177,7 @@ type CheckLoginsResponse struct {
 
 func (x *CheckLoginsResponse) Reset() {
 	*x = CheckLoginsResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[26]
+	mi := &file_cellshift_v1_work_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2189,7 @@ func (x *CheckLoginsResponse) String() string {
 func (*CheckLoginsResponse) ProtoMessage() {}
 
 func (x *CheckLoginsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[26]
+	mi := &file_cellshift_v1_work_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2202,7 @@ func (x *CheckLoginsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckLoginsResponse.ProtoReflect.Descriptor instead.
 func (*CheckLoginsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{26}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CheckLoginsResponse) GetFailure() string {
@@ -2137,7 +2225,7 @@ type PrepareCutoverRequest struct {
 
 func (x *PrepareCutoverRequest) Reset() {
 	*x = PrepareCutoverRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[27]
+	mi := &file_cellshift_v1_work_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2237,7 @@ func (x *PrepareCutoverRequest) String() string {
 func (*PrepareCutoverRequest) ProtoMessage() {}
 
 func (x *PrepareCutoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[27]
+	mi := &file_cellshift_v1_work_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2250,7 @@ func (x *PrepareCutoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareCutoverRequest.ProtoReflect.Descriptor instead.
 func (*PrepareCutoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{27}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PrepareCutoverRequest) GetLease() *JobLease {
@@ -2196,7 +2284,7 @@ type PrepareCutoverResponse struct {
 
 func (x *PrepareCutoverResponse) Reset() {
 	*x = PrepareCutoverResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[28]
+	mi := &file_cellshift_v1_work_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2296,7 @@ func (x *PrepareCutoverResponse) String() string {
 func (*PrepareCutoverResponse) ProtoMessage() {}
 
 func (x *PrepareCutoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[28]
+	mi := &file_cellshift_v1_work_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2309,7 @@ func (x *PrepareCutoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareCutoverResponse.ProtoReflect.Descriptor instead.
 func (*PrepareCutoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{28}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PrepareCutoverResponse) GetAttempt() int64 {
@@ -2242,7 +2330,7 @@ type DecideCutoverRequest struct {
 
 func (x *DecideCutoverRequest) Reset() {
 	*x = DecideCutoverRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[29]
+	mi := &file_cellshift_v1_work_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2342,7 @@ func (x *DecideCutoverRequest) String() string {
 func (*DecideCutoverRequest) ProtoMessage() {}
 
 func (x *DecideCutoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[29]
+	mi := &file_cellshift_v1_work_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2355,7 @@ func (x *DecideCutoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideCutoverRequest.ProtoReflect.Descriptor instead.
 func (*DecideCutoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{29}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DecideCutoverRequest) GetLease() *JobLease {
@@ -2300,7 +2388,7 @@ type DecideCutoverResponse struct {
 
 func (x *DecideCutoverResponse) Reset() {
 	*x = DecideCutoverResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[30]
+	mi := &file_cellshift_v1_work_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2400,7 @@ func (x *DecideCutoverResponse) String() string {
 func (*DecideCutoverResponse) ProtoMessage() {}
 
 func (x *DecideCutoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[30]
+	mi := &file_cellshift_v1_work_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2413,7 @@ func (x *DecideCutoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideCutoverResponse.ProtoReflect.Descriptor instead.
 func (*DecideCutoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{30}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DecideCutoverResponse) GetCommitted() bool {
@@ -2348,7 +2436,7 @@ type CompleteCutoverRequest struct {
 
 func (x *CompleteCutoverRequest) Reset() {
 	*x = CompleteCutoverRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[31]
+	mi := &file_cellshift_v1_work_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2448,7 @@ func (x *CompleteCutoverRequest) String() string {
 func (*CompleteCutoverRequest) ProtoMessage() {}
 
 func (x *CompleteCutoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[31]
+	mi := &file_cellshift_v1_work_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2461,7 @@ func (x *CompleteCutoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteCutoverRequest.ProtoReflect.Descriptor instead.
 func (*CompleteCutoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{31}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CompleteCutoverRequest) GetLease() *JobLease {
@@ -2412,7 +2500,7 @@ type CompleteCutoverResponse struct {
 
 func (x *CompleteCutoverResponse) Reset() {
 	*x = CompleteCutoverResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[32]
+	mi := &file_cellshift_v1_work_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2512,7 @@ func (x *CompleteCutoverResponse) String() string {
 func (*CompleteCutoverResponse) ProtoMessage() {}
 
 func (x *CompleteCutoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[32]
+	mi := &file_cellshift_v1_work_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2525,7 @@ func (x *CompleteCutoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteCutoverResponse.ProtoReflect.Descriptor instead.
 func (*CompleteCutoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{32}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{34}
 }
 
 type FinishCopyAuditRequest struct {
@@ -2451,7 +2539,7 @@ type FinishCopyAuditRequest struct {
 
 func (x *FinishCopyAuditRequest) Reset() {
 	*x = FinishCopyAuditRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[33]
+	mi := &file_cellshift_v1_work_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2463,7 +2551,7 @@ func (x *FinishCopyAuditRequest) String() string {
 func (*FinishCopyAuditRequest) ProtoMessage() {}
 
 func (x *FinishCopyAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[33]
+	mi := &file_cellshift_v1_work_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2476,7 +2564,7 @@ func (x *FinishCopyAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCopyAuditRequest.ProtoReflect.Descriptor instead.
 func (*FinishCopyAuditRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{33}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FinishCopyAuditRequest) GetLease() *JobLease {
@@ -2501,7 +2589,7 @@ type FinishCopyAuditResponse struct {
 
 func (x *FinishCopyAuditResponse) Reset() {
 	*x = FinishCopyAuditResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[34]
+	mi := &file_cellshift_v1_work_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2513,7 +2601,7 @@ func (x *FinishCopyAuditResponse) String() string {
 func (*FinishCopyAuditResponse) ProtoMessage() {}
 
 func (x *FinishCopyAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[34]
+	mi := &file_cellshift_v1_work_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2526,7 +2614,7 @@ func (x *FinishCopyAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCopyAuditResponse.ProtoReflect.Descriptor instead.
 func (*FinishCopyAuditResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{34}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{36}
 }
 
 type ReportLostLedgerRequest struct {
@@ -2539,7 +2627,7 @@ type ReportLostLedgerRequest struct {
 
 func (x *ReportLostLedgerRequest) Reset() {
 	*x = ReportLostLedgerRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[35]
+	mi := &file_cellshift_v1_work_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +2639,7 @@ func (x *ReportLostLedgerRequest) String() string {
 func (*ReportLostLedgerRequest) ProtoMessage() {}
 
 func (x *ReportLostLedgerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[35]
+	mi := &file_cellshift_v1_work_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +2652,7 @@ func (x *ReportLostLedgerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLostLedgerRequest.ProtoReflect.Descriptor instead.
 func (*ReportLostLedgerRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{35}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReportLostLedgerRequest) GetLease() *JobLease {
@@ -2591,7 +2679,7 @@ type ReportLostLedgerResponse struct {
 
 func (x *ReportLostLedgerResponse) Reset() {
 	*x = ReportLostLedgerResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[36]
+	mi := &file_cellshift_v1_work_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2603,7 +2691,7 @@ func (x *ReportLostLedgerResponse) String() string {
 func (*ReportLostLedgerResponse) ProtoMessage() {}
 
 func (x *ReportLostLedgerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[36]
+	mi := &file_cellshift_v1_work_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2616,7 +2704,7 @@ func (x *ReportLostLedgerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLostLedgerResponse.ProtoReflect.Descriptor instead.
 func (*ReportLostLedgerResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{36}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReportLostLedgerResponse) GetIsAuditRunning() bool {
@@ -2630,7 +2718,7 @@ var File_cellshift_v1_work_proto protoreflect.FileDescriptor
 
 const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\n" +
-	"\x17cellshift/v1/work.proto\x12\fcellshift.v1\x1a\x1egoogle/protobuf/duration.proto\"2\n" +
+	"\x17cellshift/v1/work.proto\x12\fcellshift.v1\x1a\x18cellshift/v1/route.proto\x1a\x1egoogle/protobuf/duration.proto\"2\n" +
 	"\n" +
 	"CellAccess\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
@@ -2775,7 +2863,11 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\x0fSetPhaseRequest\x12,\n" +
 	"\x05lease\x18\x01 \x01(\v2\x16.cellshift.v1.JobLeaseR\x05lease\x12)\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x13.cellshift.v1.PhaseR\x05phase\"\x12\n" +
-	"\x10SetPhaseResponse\"\xb2\x01\n" +
+	"\x10SetPhaseResponse\"\x82\x01\n" +
+	"\x1bHoldLongTransactionsRequest\x12,\n" +
+	"\x05lease\x18\x01 \x01(\v2\x16.cellshift.v1.JobLeaseR\x05lease\x125\n" +
+	"\x04hold\x18\x02 \x01(\v2!.cellshift.v1.LongTransactionHoldR\x04hold\"\x1e\n" +
+	"\x1cHoldLongTransactionsResponse\"\xb2\x01\n" +
 	"\x10FinishJobRequest\x12,\n" +
 	"\x05lease\x18\x01 \x01(\v2\x16.cellshift.v1.JobLeaseR\x05lease\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12&\n" +
@@ -2844,14 +2936,15 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\x1aCOPY_AUDIT_STATE_EXPLAINED\x10\x03\x12\x1b\n" +
 	"\x17COPY_AUDIT_STATE_FAILED\x10\x04\x12 \n" +
 	"\x1cCOPY_AUDIT_STATE_INTERRUPTED\x10\x05\x12\x1b\n" +
-	"\x17COPY_AUDIT_STATE_WAIVED\x10\x062\xd5\a\n" +
+	"\x17COPY_AUDIT_STATE_WAIVED\x10\x062\xc4\b\n" +
 	"\vWorkService\x12N\n" +
 	"\tWatchJobs\x12\x1e.cellshift.v1.WatchJobsRequest\x1a\x1f.cellshift.v1.WatchJobsResponse0\x01\x12L\n" +
 	"\tHeartbeat\x12\x1e.cellshift.v1.HeartbeatRequest\x1a\x1f.cellshift.v1.HeartbeatResponse\x12I\n" +
 	"\bSetPhase\x12\x1d.cellshift.v1.SetPhaseRequest\x1a\x1e.cellshift.v1.SetPhaseResponse\x12L\n" +
 	"\tFinishJob\x12\x1e.cellshift.v1.FinishJobRequest\x1a\x1f.cellshift.v1.FinishJobResponse\x12a\n" +
 	"\x10PrepareSequences\x12%.cellshift.v1.PrepareSequencesRequest\x1a&.cellshift.v1.PrepareSequencesResponse\x12R\n" +
-	"\vCheckLogins\x12 .cellshift.v1.CheckLoginsRequest\x1a!.cellshift.v1.CheckLoginsResponse\x12[\n" +
+	"\vCheckLogins\x12 .cellshift.v1.CheckLoginsRequest\x1a!.cellshift.v1.CheckLoginsResponse\x12m\n" +
+	"\x14HoldLongTransactions\x12).cellshift.v1.HoldLongTransactionsRequest\x1a*.cellshift.v1.HoldLongTransactionsResponse\x12[\n" +
 	"\x0ePrepareCutover\x12#.cellshift.v1.PrepareCutoverRequest\x1a$.cellshift.v1.PrepareCutoverResponse\x12X\n" +
 	"\rDecideCutover\x12\".cellshift.v1.DecideCutoverRequest\x1a#.cellshift.v1.DecideCutoverResponse\x12^\n" +
 	"\x0fCompleteCutover\x12$.cellshift.v1.CompleteCutoverRequest\x1a%.cellshift.v1.CompleteCutoverResponse\x12^\n" +
@@ -2871,49 +2964,52 @@ func file_cellshift_v1_work_proto_rawDescGZIP() []byte {
 }
 
 var file_cellshift_v1_work_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cellshift_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_cellshift_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_cellshift_v1_work_proto_goTypes = []any{
-	(Phase)(0),                       // 0: cellshift.v1.Phase
-	(CollisionPolicy)(0),             // 1: cellshift.v1.CollisionPolicy
-	(CopyAuditState)(0),              // 2: cellshift.v1.CopyAuditState
-	(*CellAccess)(nil),               // 3: cellshift.v1.CellAccess
-	(*Limits)(nil),                   // 4: cellshift.v1.Limits
-	(*Job)(nil),                      // 5: cellshift.v1.Job
-	(*Replication)(nil),              // 6: cellshift.v1.Replication
-	(*CopyAudit)(nil),                // 7: cellshift.v1.CopyAudit
-	(*Cleanup)(nil),                  // 8: cellshift.v1.Cleanup
-	(*Planning)(nil),                 // 9: cellshift.v1.Planning
-	(*TableProgress)(nil),            // 10: cellshift.v1.TableProgress
-	(*Verification)(nil),             // 11: cellshift.v1.Verification
-	(*Progress)(nil),                 // 12: cellshift.v1.Progress
-	(*Problem)(nil),                  // 13: cellshift.v1.Problem
-	(*TableSize)(nil),                // 14: cellshift.v1.TableSize
-	(*Plan)(nil),                     // 15: cellshift.v1.Plan
-	(*CutoverTimeline)(nil),          // 16: cellshift.v1.CutoverTimeline
-	(*WatchJobsRequest)(nil),         // 17: cellshift.v1.WatchJobsRequest
-	(*WatchJobsResponse)(nil),        // 18: cellshift.v1.WatchJobsResponse
-	(*HeartbeatRequest)(nil),         // 19: cellshift.v1.HeartbeatRequest
-	(*HeartbeatResponse)(nil),        // 20: cellshift.v1.HeartbeatResponse
-	(*JobLease)(nil),                 // 21: cellshift.v1.JobLease
-	(*SetPhaseRequest)(nil),          // 22: cellshift.v1.SetPhaseRequest
-	(*SetPhaseResponse)(nil),         // 23: cellshift.v1.SetPhaseResponse
-	(*FinishJobRequest)(nil),         // 24: cellshift.v1.FinishJobRequest
-	(*FinishJobResponse)(nil),        // 25: cellshift.v1.FinishJobResponse
-	(*PrepareSequencesRequest)(nil),  // 26: cellshift.v1.PrepareSequencesRequest
-	(*PrepareSequencesResponse)(nil), // 27: cellshift.v1.PrepareSequencesResponse
-	(*CheckLoginsRequest)(nil),       // 28: cellshift.v1.CheckLoginsRequest
-	(*CheckLoginsResponse)(nil),      // 29: cellshift.v1.CheckLoginsResponse
-	(*PrepareCutoverRequest)(nil),    // 30: cellshift.v1.PrepareCutoverRequest
-	(*PrepareCutoverResponse)(nil),   // 31: cellshift.v1.PrepareCutoverResponse
-	(*DecideCutoverRequest)(nil),     // 32: cellshift.v1.DecideCutoverRequest
-	(*DecideCutoverResponse)(nil),    // 33: cellshift.v1.DecideCutoverResponse
-	(*CompleteCutoverRequest)(nil),   // 34: cellshift.v1.CompleteCutoverRequest
-	(*CompleteCutoverResponse)(nil),  // 35: cellshift.v1.CompleteCutoverResponse
-	(*FinishCopyAuditRequest)(nil),   // 36: cellshift.v1.FinishCopyAuditRequest
-	(*FinishCopyAuditResponse)(nil),  // 37: cellshift.v1.FinishCopyAuditResponse
-	(*ReportLostLedgerRequest)(nil),  // 38: cellshift.v1.ReportLostLedgerRequest
-	(*ReportLostLedgerResponse)(nil), // 39: cellshift.v1.ReportLostLedgerResponse
-	(*durationpb.Duration)(nil),      // 40: google.protobuf.Duration
+	(Phase)(0),                           // 0: cellshift.v1.Phase
+	(CollisionPolicy)(0),                 // 1: cellshift.v1.CollisionPolicy
+	(CopyAuditState)(0),                  // 2: cellshift.v1.CopyAuditState
+	(*CellAccess)(nil),                   // 3: cellshift.v1.CellAccess
+	(*Limits)(nil),                       // 4: cellshift.v1.Limits
+	(*Job)(nil),                          // 5: cellshift.v1.Job
+	(*Replication)(nil),                  // 6: cellshift.v1.Replication
+	(*CopyAudit)(nil),                    // 7: cellshift.v1.CopyAudit
+	(*Cleanup)(nil),                      // 8: cellshift.v1.Cleanup
+	(*Planning)(nil),                     // 9: cellshift.v1.Planning
+	(*TableProgress)(nil),                // 10: cellshift.v1.TableProgress
+	(*Verification)(nil),                 // 11: cellshift.v1.Verification
+	(*Progress)(nil),                     // 12: cellshift.v1.Progress
+	(*Problem)(nil),                      // 13: cellshift.v1.Problem
+	(*TableSize)(nil),                    // 14: cellshift.v1.TableSize
+	(*Plan)(nil),                         // 15: cellshift.v1.Plan
+	(*CutoverTimeline)(nil),              // 16: cellshift.v1.CutoverTimeline
+	(*WatchJobsRequest)(nil),             // 17: cellshift.v1.WatchJobsRequest
+	(*WatchJobsResponse)(nil),            // 18: cellshift.v1.WatchJobsResponse
+	(*HeartbeatRequest)(nil),             // 19: cellshift.v1.HeartbeatRequest
+	(*HeartbeatResponse)(nil),            // 20: cellshift.v1.HeartbeatResponse
+	(*JobLease)(nil),                     // 21: cellshift.v1.JobLease
+	(*SetPhaseRequest)(nil),              // 22: cellshift.v1.SetPhaseRequest
+	(*SetPhaseResponse)(nil),             // 23: cellshift.v1.SetPhaseResponse
+	(*HoldLongTransactionsRequest)(nil),  // 24: cellshift.v1.HoldLongTransactionsRequest
+	(*HoldLongTransactionsResponse)(nil), // 25: cellshift.v1.HoldLongTransactionsResponse
+	(*FinishJobRequest)(nil),             // 26: cellshift.v1.FinishJobRequest
+	(*FinishJobResponse)(nil),            // 27: cellshift.v1.FinishJobResponse
+	(*PrepareSequencesRequest)(nil),      // 28: cellshift.v1.PrepareSequencesRequest
+	(*PrepareSequencesResponse)(nil),     // 29: cellshift.v1.PrepareSequencesResponse
+	(*CheckLoginsRequest)(nil),           // 30: cellshift.v1.CheckLoginsRequest
+	(*CheckLoginsResponse)(nil),          // 31: cellshift.v1.CheckLoginsResponse
+	(*PrepareCutoverRequest)(nil),        // 32: cellshift.v1.PrepareCutoverRequest
+	(*PrepareCutoverResponse)(nil),       // 33: cellshift.v1.PrepareCutoverResponse
+	(*DecideCutoverRequest)(nil),         // 34: cellshift.v1.DecideCutoverRequest
+	(*DecideCutoverResponse)(nil),        // 35: cellshift.v1.DecideCutoverResponse
+	(*CompleteCutoverRequest)(nil),       // 36: cellshift.v1.CompleteCutoverRequest
+	(*CompleteCutoverResponse)(nil),      // 37: cellshift.v1.CompleteCutoverResponse
+	(*FinishCopyAuditRequest)(nil),       // 38: cellshift.v1.FinishCopyAuditRequest
+	(*FinishCopyAuditResponse)(nil),      // 39: cellshift.v1.FinishCopyAuditResponse
+	(*ReportLostLedgerRequest)(nil),      // 40: cellshift.v1.ReportLostLedgerRequest
+	(*ReportLostLedgerResponse)(nil),     // 41: cellshift.v1.ReportLostLedgerResponse
+	(*durationpb.Duration)(nil),          // 42: google.protobuf.Duration
+	(*LongTransactionHold)(nil),          // 43: cellshift.v1.LongTransactionHold
 }
 var file_cellshift_v1_work_proto_depIdxs = []int32{
 	3,  // 0: cellshift.v1.Job.source:type_name -> cellshift.v1.CellAccess
@@ -2925,7 +3021,7 @@ var file_cellshift_v1_work_proto_depIdxs = []int32{
 	0,  // 6: cellshift.v1.Replication.phase:type_name -> cellshift.v1.Phase
 	1,  // 7: cellshift.v1.Replication.on_collision:type_name -> cellshift.v1.CollisionPolicy
 	7,  // 8: cellshift.v1.Replication.copy_audit:type_name -> cellshift.v1.CopyAudit
-	40, // 9: cellshift.v1.Replication.max_pause:type_name -> google.protobuf.Duration
+	42, // 9: cellshift.v1.Replication.max_pause:type_name -> google.protobuf.Duration
 	2,  // 10: cellshift.v1.CopyAudit.state:type_name -> cellshift.v1.CopyAuditState
 	1,  // 11: cellshift.v1.Planning.on_collision:type_name -> cellshift.v1.CollisionPolicy
 	11, // 12: cellshift.v1.Progress.verification:type_name -> cellshift.v1.Verification
@@ -2936,47 +3032,51 @@ var file_cellshift_v1_work_proto_depIdxs = []int32{
 	12, // 17: cellshift.v1.HeartbeatRequest.progress:type_name -> cellshift.v1.Progress
 	21, // 18: cellshift.v1.SetPhaseRequest.lease:type_name -> cellshift.v1.JobLease
 	0,  // 19: cellshift.v1.SetPhaseRequest.phase:type_name -> cellshift.v1.Phase
-	21, // 20: cellshift.v1.FinishJobRequest.lease:type_name -> cellshift.v1.JobLease
-	15, // 21: cellshift.v1.FinishJobRequest.plan:type_name -> cellshift.v1.Plan
-	12, // 22: cellshift.v1.FinishJobRequest.progress:type_name -> cellshift.v1.Progress
-	21, // 23: cellshift.v1.PrepareSequencesRequest.lease:type_name -> cellshift.v1.JobLease
-	21, // 24: cellshift.v1.CheckLoginsRequest.lease:type_name -> cellshift.v1.JobLease
-	21, // 25: cellshift.v1.PrepareCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	12, // 26: cellshift.v1.PrepareCutoverRequest.progress:type_name -> cellshift.v1.Progress
-	40, // 27: cellshift.v1.PrepareCutoverRequest.pause_timeout:type_name -> google.protobuf.Duration
-	21, // 28: cellshift.v1.DecideCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	21, // 29: cellshift.v1.CompleteCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	16, // 30: cellshift.v1.CompleteCutoverRequest.timeline:type_name -> cellshift.v1.CutoverTimeline
-	21, // 31: cellshift.v1.FinishCopyAuditRequest.lease:type_name -> cellshift.v1.JobLease
-	7,  // 32: cellshift.v1.FinishCopyAuditRequest.result:type_name -> cellshift.v1.CopyAudit
-	21, // 33: cellshift.v1.ReportLostLedgerRequest.lease:type_name -> cellshift.v1.JobLease
-	17, // 34: cellshift.v1.WorkService.WatchJobs:input_type -> cellshift.v1.WatchJobsRequest
-	19, // 35: cellshift.v1.WorkService.Heartbeat:input_type -> cellshift.v1.HeartbeatRequest
-	22, // 36: cellshift.v1.WorkService.SetPhase:input_type -> cellshift.v1.SetPhaseRequest
-	24, // 37: cellshift.v1.WorkService.FinishJob:input_type -> cellshift.v1.FinishJobRequest
-	26, // 38: cellshift.v1.WorkService.PrepareSequences:input_type -> cellshift.v1.PrepareSequencesRequest
-	28, // 39: cellshift.v1.WorkService.CheckLogins:input_type -> cellshift.v1.CheckLoginsRequest
-	30, // 40: cellshift.v1.WorkService.PrepareCutover:input_type -> cellshift.v1.PrepareCutoverRequest
-	32, // 41: cellshift.v1.WorkService.DecideCutover:input_type -> cellshift.v1.DecideCutoverRequest
-	34, // 42: cellshift.v1.WorkService.CompleteCutover:input_type -> cellshift.v1.CompleteCutoverRequest
-	36, // 43: cellshift.v1.WorkService.FinishCopyAudit:input_type -> cellshift.v1.FinishCopyAuditRequest
-	38, // 44: cellshift.v1.WorkService.ReportLostLedger:input_type -> cellshift.v1.ReportLostLedgerRequest
-	18, // 45: cellshift.v1.WorkService.WatchJobs:output_type -> cellshift.v1.WatchJobsResponse
-	20, // 46: cellshift.v1.WorkService.Heartbeat:output_type -> cellshift.v1.HeartbeatResponse
-	23, // 47: cellshift.v1.WorkService.SetPhase:output_type -> cellshift.v1.SetPhaseResponse
-	25, // 48: cellshift.v1.WorkService.FinishJob:output_type -> cellshift.v1.FinishJobResponse
-	27, // 49: cellshift.v1.WorkService.PrepareSequences:output_type -> cellshift.v1.PrepareSequencesResponse
-	29, // 50: cellshift.v1.WorkService.CheckLogins:output_type -> cellshift.v1.CheckLoginsResponse
-	31, // 51: cellshift.v1.WorkService.PrepareCutover:output_type -> cellshift.v1.PrepareCutoverResponse
-	33, // 52: cellshift.v1.WorkService.DecideCutover:output_type -> cellshift.v1.DecideCutoverResponse
-	35, // 53: cellshift.v1.WorkService.CompleteCutover:output_type -> cellshift.v1.CompleteCutoverResponse
-	37, // 54: cellshift.v1.WorkService.FinishCopyAudit:output_type -> cellshift.v1.FinishCopyAuditResponse
-	39, // 55: cellshift.v1.WorkService.ReportLostLedger:output_type -> cellshift.v1.ReportLostLedgerResponse
-	45, // [45:56] is the sub-list for method output_type
-	34, // [34:45] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	21, // 20: cellshift.v1.HoldLongTransactionsRequest.lease:type_name -> cellshift.v1.JobLease
+	43, // 21: cellshift.v1.HoldLongTransactionsRequest.hold:type_name -> cellshift.v1.LongTransactionHold
+	21, // 22: cellshift.v1.FinishJobRequest.lease:type_name -> cellshift.v1.JobLease
+	15, // 23: cellshift.v1.FinishJobRequest.plan:type_name -> cellshift.v1.Plan
+	12, // 24: cellshift.v1.FinishJobRequest.progress:type_name -> cellshift.v1.Progress
+	21, // 25: cellshift.v1.PrepareSequencesRequest.lease:type_name -> cellshift.v1.JobLease
+	21, // 26: cellshift.v1.CheckLoginsRequest.lease:type_name -> cellshift.v1.JobLease
+	21, // 27: cellshift.v1.PrepareCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	12, // 28: cellshift.v1.PrepareCutoverRequest.progress:type_name -> cellshift.v1.Progress
+	42, // 29: cellshift.v1.PrepareCutoverRequest.pause_timeout:type_name -> google.protobuf.Duration
+	21, // 30: cellshift.v1.DecideCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	21, // 31: cellshift.v1.CompleteCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	16, // 32: cellshift.v1.CompleteCutoverRequest.timeline:type_name -> cellshift.v1.CutoverTimeline
+	21, // 33: cellshift.v1.FinishCopyAuditRequest.lease:type_name -> cellshift.v1.JobLease
+	7,  // 34: cellshift.v1.FinishCopyAuditRequest.result:type_name -> cellshift.v1.CopyAudit
+	21, // 35: cellshift.v1.ReportLostLedgerRequest.lease:type_name -> cellshift.v1.JobLease
+	17, // 36: cellshift.v1.WorkService.WatchJobs:input_type -> cellshift.v1.WatchJobsRequest
+	19, // 37: cellshift.v1.WorkService.Heartbeat:input_type -> cellshift.v1.HeartbeatRequest
+	22, // 38: cellshift.v1.WorkService.SetPhase:input_type -> cellshift.v1.SetPhaseRequest
+	26, // 39: cellshift.v1.WorkService.FinishJob:input_type -> cellshift.v1.FinishJobRequest
+	28, // 40: cellshift.v1.WorkService.PrepareSequences:input_type -> cellshift.v1.PrepareSequencesRequest
+	30, // 41: cellshift.v1.WorkService.CheckLogins:input_type -> cellshift.v1.CheckLoginsRequest
+	24, // 42: cellshift.v1.WorkService.HoldLongTransactions:input_type -> cellshift.v1.HoldLongTransactionsRequest
+	32, // 43: cellshift.v1.WorkService.PrepareCutover:input_type -> cellshift.v1.PrepareCutoverRequest
+	34, // 44: cellshift.v1.WorkService.DecideCutover:input_type -> cellshift.v1.DecideCutoverRequest
+	36, // 45: cellshift.v1.WorkService.CompleteCutover:input_type -> cellshift.v1.CompleteCutoverRequest
+	38, // 46: cellshift.v1.WorkService.FinishCopyAudit:input_type -> cellshift.v1.FinishCopyAuditRequest
+	40, // 47: cellshift.v1.WorkService.ReportLostLedger:input_type -> cellshift.v1.ReportLostLedgerRequest
+	18, // 48: cellshift.v1.WorkService.WatchJobs:output_type -> cellshift.v1.WatchJobsResponse
+	20, // 49: cellshift.v1.WorkService.Heartbeat:output_type -> cellshift.v1.HeartbeatResponse
+	23, // 50: cellshift.v1.WorkService.SetPhase:output_type -> cellshift.v1.SetPhaseResponse
+	27, // 51: cellshift.v1.WorkService.FinishJob:output_type -> cellshift.v1.FinishJobResponse
+	29, // 52: cellshift.v1.WorkService.PrepareSequences:output_type -> cellshift.v1.PrepareSequencesResponse
+	31, // 53: cellshift.v1.WorkService.CheckLogins:output_type -> cellshift.v1.CheckLoginsResponse
+	25, // 54: cellshift.v1.WorkService.HoldLongTransactions:output_type -> cellshift.v1.HoldLongTransactionsResponse
+	33, // 55: cellshift.v1.WorkService.PrepareCutover:output_type -> cellshift.v1.PrepareCutoverResponse
+	35, // 56: cellshift.v1.WorkService.DecideCutover:output_type -> cellshift.v1.DecideCutoverResponse
+	37, // 57: cellshift.v1.WorkService.CompleteCutover:output_type -> cellshift.v1.CompleteCutoverResponse
+	39, // 58: cellshift.v1.WorkService.FinishCopyAudit:output_type -> cellshift.v1.FinishCopyAuditResponse
+	41, // 59: cellshift.v1.WorkService.ReportLostLedger:output_type -> cellshift.v1.ReportLostLedgerResponse
+	48, // [48:60] is the sub-list for method output_type
+	36, // [36:48] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_v1_work_proto_init() }
@@ -2984,6 +3084,7 @@ func file_cellshift_v1_work_proto_init() {
 	if File_cellshift_v1_work_proto != nil {
 		return
 	}
+	file_cellshift_v1_route_proto_init()
 	file_cellshift_v1_work_proto_msgTypes[2].OneofWrappers = []any{
 		(*Job_Replication)(nil),
 		(*Job_Cleanup)(nil),
@@ -2995,7 +3096,7 @@ func file_cellshift_v1_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellshift_v1_work_proto_rawDesc), len(file_cellshift_v1_work_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   37,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

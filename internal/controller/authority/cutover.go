@@ -20,6 +20,15 @@ func (t Tenant) IsCutoverAllowed(isWindowOpen bool) bool {
 	return move.GetCutoverRequested() || (isAutomatic && isWindowOpen)
 }
 
+// HoldLongTransactions adds hold to the tenant's route.
+func (t Tenant) HoldLongTransactions(lease *cellshiftv1.JobLease, hold *cellshiftv1.LongTransactionHold) error {
+	if err := t.CheckLease(lease); err != nil {
+		return err
+	}
+	t.Job.LongTransactionHold = hold
+	return nil
+}
+
 // PrepareCutover starts an attempt, whose number is then t.Attempt.
 func (t Tenant) PrepareCutover(requestID string, request *cellshiftv1.PrepareCutoverRequest, isWindowOpen bool) error {
 	if err := t.CheckLease(request.GetLease()); err != nil {

@@ -90,7 +90,7 @@ func (t Tenant) GetRoute() *cellshiftv1.Route {
 	}
 	route := &cellshiftv1.Route{Tenant: string(t.Key), Cell: t.GetCell(), Epoch: t.GetEpoch(), Buffering: t.GetCutover() != nil}
 	if job := t.GetJob(); job.GetKind() == authorityv1.JobKind_JOB_KIND_FORWARD && job.GetTarget() != t.GetCell() {
-		route.NextCell, route.LoginCheck = job.GetTarget(), job.GetLoginCheck()
+		route.NextCell, route.LoginCheck, route.LongTransactionHold = job.GetTarget(), job.GetLoginCheck(), job.GetLongTransactionHold()
 		route.ChangesIds = isRemap(t.GetMove()) || t.GetMove().GetIsRevert() && t.GetHasRemapped()
 	}
 	return route

@@ -34,7 +34,7 @@ WHERE CASE WHEN is_cellshift THEN is_writer AND pid NOT IN (
         SELECT max(registration_xid) FROM cellshift.ownership JOIN cellshift.lease USING (tenant)
         WHERE state = 'exporting' AND registration_xid < pg_snapshot_xmax(pg_current_snapshot())) END;
 
-CREATE OR REPLACE FUNCTION cellshift.list_long_writers(tenant_key text, minimum_age interval) RETURNS SETOF text
+CREATE OR REPLACE FUNCTION cellshift.list_writers(tenant_key text, minimum_age interval) RETURNS TABLE (writer_description text, age interval)
 LANGUAGE plpgsql AS $$
 DECLARE
     holders text[] := ARRAY(SELECT virtualtransaction FROM cellshift.advisory_lock
@@ -42,7 +42,7 @@ DECLARE
 BEGIN
     IF holders <> '{}' THEN
         PERFORM pg_stat_clear_snapshot();
-        RETURN QUERY SELECT description FROM (
+        RETURN QUERY SELECT description, clock_timestamp() - start_time FROM (
             SELECT description, start_time FROM cellshift.open_transaction WHERE identifier = ANY (holders)
             UNION ALL
             SELECT description, start_time FROM cellshift.prepared_transaction WHERE identifier IN (

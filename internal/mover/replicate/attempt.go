@@ -97,14 +97,14 @@ type drainResult struct {
 
 // attemptCutover runs the attempt on another goroutine. Meanwhile the round loop runs one round, so that the
 // final one has few keys, and then the final rounds when the tenant is frozen. After a commit the error is errMoved.
-func (loop *roundLoop) attemptCutover(ctx context.Context) error {
+func (loop *roundLoop) attemptCutover(ctx context.Context, lockTimeout time.Duration) error {
 	run, drainRequests := loop.run, make(chan drainRequest)
 	defer run.backlog.RequestLowLatency()()
 	run.Status.SetWaitingFor("")
 	attempt := &cutover.Cutover{
 		Authority: run.Authority, JobLease: run.JobLease, Lease: run.Lease,
 		Source: run.source.Control, Target: run.target.Control, SourceName: run.source.Name, TargetName: run.target.Name,
-		ExportsAfterwards: run.GetSpecification().GetReverseAfterCutover(), Limits: run.schedule.limits, LockTimeout: run.schedule.getLockTimeout(time.Now()),
+		ExportsAfterwards: run.GetSpecification().GetReverseAfterCutover(), Limits: run.schedule.limits, LockTimeout: lockTimeout,
 		Drain: func(ctx context.Context) (ledger.Round, error) { return run.drainChanges(ctx, drainRequests) }, Progress: run.GetProgress(),
 	}
 	var goroutines sync.WaitGroup

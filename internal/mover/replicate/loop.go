@@ -8,7 +8,6 @@ import (
 	"time"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/verify"
 )
@@ -82,7 +81,11 @@ func (loop *roundLoop) executeStep(ctx context.Context, next step) error {
 	case actionPrepareTarget:
 		return loop.prepareTarget(ctx)
 	case actionAttemptCutover:
-		return loop.attemptCutover(ctx)
+		return loop.attemptCutover(ctx, loop.schedule.getLockTimeout(time.Now()))
+	case actionHoldLongTransactions:
+		return loop.holdLongTransactions(ctx)
+	case actionAttemptLongFreeze:
+		return loop.attemptLongFreeze(ctx)
 	}
 	return fmt.Errorf("the round loop has no action %d", next.action)
 }
@@ -161,19 +164,5 @@ func (loop *roundLoop) searchOrphans(ctx context.Context) error {
 		loop.Status.PublishVerification()
 	}
 	loop.state.foreignOrphan = deferredCheck{reason: reason, retryAt: time.Now().Add(orphanSearchDelay)}
-	return nil
-}
-
-func (loop *roundLoop) checkWriters(ctx context.Context) error {
-	schedule, latest := &loop.schedule, loop.state.latest
-	writers, err := fence.ListLongWriters(ctx, loop.source.Control, loop.Lease.Tenant, schedule.getLockTimeout(time.Now()))
-	if err != nil {
-		return err
-	}
-	latest.areWritersChecked = true
-	if len(writers) > 0 {
-		latest.longWriter = newWaitReason("a long write transaction of the tenant to end: %s", writers[0])
-	}
-	schedule.recordWriters(len(writers) > 0, loop.state.isTargetPrepared, time.Now())
 	return nil
 }

@@ -25,8 +25,7 @@ type cutoverSchedule struct {
 	limits cutover.Limits
 	// waitingSince is when the move began to wait for a short round.
 	waitingSince time.Time
-	// blockedSince is when a long writer first delayed an attempt.
-	blockedSince time.Time
+	writers      writerHistory
 	failureCount int
 	notBefore    time.Time
 	lastFailure  error
@@ -42,18 +41,19 @@ func (schedule cutoverSchedule) getDrainBudget(now time.Time) time.Duration {
 }
 
 // getLockTimeout doubles with every second aborted attempt, and every two seconds after long writers first appeared.
+// The latter does not apply if those outlast maxLockTimeout, since a freeze would then stall the other writers in vain.
 func (schedule cutoverSchedule) getLockTimeout(now time.Time) time.Duration {
 	doublings := schedule.failureCount / 2
-	if !schedule.blockedSince.IsZero() {
-		doublings += int(now.Sub(schedule.blockedSince) / (2 * time.Second))
+	if history := schedule.writers; !history.blockedSince.IsZero() && history.greatestAge < maxLockTimeout {
+		doublings += int(now.Sub(history.blockedSince) / (2 * time.Second))
 	}
 	return min(maxLockTimeout, schedule.limits.GetMaxLockTimeout(), initialLockTimeout<<min(8, doublings))
 }
 
-// recordWriters starts the relaxation of the limit that is the next to delay an attempt.
-func (schedule *cutoverSchedule) recordWriters(hasLongWriter, isTargetPrepared bool, now time.Time) {
-	if hasLongWriter {
-		schedule.blockedSince = cmp.Or(schedule.blockedSince, now)
+// recordWriters starts the relaxation of the limit that is the next to delay an attempt. oldestAge is zero without a long writer.
+func (schedule *cutoverSchedule) recordWriters(oldestAge time.Duration, isTargetPrepared bool, now time.Time) {
+	if oldestAge > 0 {
+		schedule.writers.recordWriter(oldestAge, now)
 	} else if isTargetPrepared {
 		schedule.waitingSince = cmp.Or(schedule.waitingSince, now)
 	}

@@ -65,6 +65,9 @@ const (
 	actionCheckWriters
 	actionPrepareTarget
 	actionAttemptCutover
+	// These are the interventions against long writers.
+	actionHoldLongTransactions
+	actionAttemptLongFreeze
 )
 
 // step is what the round loop does next.
@@ -113,7 +116,14 @@ func chooseStep(state roundState, job jobState, now time.Time) step {
 // chooseCutoverStep continues chooseStep for a move that is ready.
 func chooseCutoverStep(state roundState, job jobState, now time.Time) step {
 	latest, budget := state.latest, job.schedule.getDrainBudget(now)
-	isPrepared := state.isTargetPrepared && now.Before(state.preparedUntil)
+	next, attemptAt := interventionNone, now
+	if latest.longWriter != nil {
+		next = job.schedule.chooseIntervention(now)
+	}
+	if next == interventionHold {
+		attemptAt = now.Add(maxHoldDuration)
+	}
+	isPrepared := state.isTargetPrepared && attemptAt.Before(state.preparedUntil)
 	switch {
 	case !job.isCutoverAllowed:
 		// No reason is shown: the controllers know whether a request or a window is missing.
@@ -124,12 +134,16 @@ func chooseCutoverStep(state roundState, job jobState, now time.Time) step {
 		return step{action: actionWait, reason: latest.subtreeWait}
 	case !latest.areWritersChecked:
 		return step{action: actionCheckWriters}
-	case latest.longWriter != nil:
+	case latest.longWriter != nil && next == interventionNone:
 		return step{action: actionWait, reason: latest.longWriter}
 	case !isPrepared && now.Before(state.closedGate.retryAt):
 		return step{action: actionWait, reason: state.closedGate.reason}
 	case !isPrepared:
 		return step{action: actionPrepareTarget}
+	case next == interventionHold:
+		return step{action: actionHoldLongTransactions}
+	case latest.duration <= budget && next == interventionLongFreeze:
+		return step{action: actionAttemptLongFreeze}
 	case latest.duration <= budget:
 		return step{action: actionAttemptCutover}
 	case budget < job.schedule.limits.GetMaxRoundDuration():

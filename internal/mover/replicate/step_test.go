@@ -123,7 +123,20 @@ func (s *simulation) executeStep() {
 		s.state.latest.isReported, s.job.recordedPhase = true, cellshiftv1.Phase_PHASE_READY
 	case actionCheckWriters:
 		s.state.latest.areWritersChecked, s.state.latest.longWriter, s.hasCheckedWriters = true, s.getReason(conditionLongWriter), true
-		s.job.schedule.recordWriters(s.state.latest.longWriter != nil, s.state.isTargetPrepared, s.now)
+		var oldestAge time.Duration
+		if s.state.latest.longWriter != nil {
+			oldestAge = time.Duration(1+s.random.IntN(3000)) * time.Millisecond
+		}
+		s.job.schedule.recordWriters(oldestAge, s.state.isTargetPrepared, s.now)
+	case actionHoldLongTransactions:
+		s.requireCompleteCopy()
+		require.True(s.t, s.hasPassedGates && s.observed[conditionLongWriter] && s.job.isCutoverAllowed, "%+v", s)
+		s.job.schedule.recordIntervention(s.now, s.now.Add(maxHoldDuration))
+	case actionAttemptLongFreeze:
+		require.True(s.t, s.observed[conditionLongWriter])
+		s.observed[conditionLongWriter] = false
+		s.job.schedule.recordIntervention(s.now, s.now.Add(maxHoldDuration))
+		s.abortAttempt()
 	case actionPrepareTarget:
 		s.requireCompleteCopy()
 		reason := s.getReason(conditionClosedGate)

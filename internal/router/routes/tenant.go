@@ -28,6 +28,9 @@ type Route struct {
 
 	isBuffering  bool
 	holdDeadline time.Time
+	// longHoldID identifies the latest hold of long transactions, which ends at longHoldDeadline.
+	longHoldID       string
+	longHoldDeadline time.Time
 }
 
 // GetHoldDuration returns how much longer new read-write transactions should wait
@@ -38,6 +41,10 @@ func (r *Route) GetHoldDuration() time.Duration {
 	}
 	return time.Until(r.holdDeadline)
 }
+
+// GetLongHoldDuration returns how much longer new write transactions that are expected
+// to run long should wait. It is zero or negative if they need not.
+func (r *Route) GetLongHoldDuration() time.Duration { return time.Until(r.longHoldDeadline) }
 
 // Tenant is the cache entry of one tenant. Sessions keep it, so a statement needs no lookup.
 type Tenant struct {
@@ -82,6 +89,15 @@ func (t *Tenant) applyRoute(update *cellshiftv1.Route) {
 		route.holdDeadline = previous.holdDeadline
 	case route.isBuffering && route.NextCell != route.Cell && previous.NextCell != "":
 		route.holdDeadline = time.Now().Add(holdTimeout)
+	}
+	hold := update.GetLongTransactionHold()
+	route.longHoldID = hold.GetId()
+	switch {
+	case previous == nil || route.Epoch > previous.Epoch:
+	case route.longHoldID == previous.longHoldID:
+		route.longHoldDeadline = previous.longHoldDeadline
+	default:
+		route.longHoldDeadline = time.Now().Add(time.Duration(hold.GetDurationMs()) * time.Millisecond)
 	}
 	t.replaceRoute(route)
 }

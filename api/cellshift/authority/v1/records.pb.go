@@ -498,9 +498,10 @@ type Job struct {
 	// The target is a database that was created for this tenant.
 	Isolated bool `protobuf:"varint,13,opt,name=isolated,proto3" json:"isolated,omitempty"`
 	// The latest request for the routers to log in to the target.
-	LoginCheck    string `protobuf:"bytes,20,opt,name=login_check,json=loginCheck,proto3" json:"login_check,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LoginCheck          string                  `protobuf:"bytes,20,opt,name=login_check,json=loginCheck,proto3" json:"login_check,omitempty"`
+	LongTransactionHold *v1.LongTransactionHold `protobuf:"bytes,30,opt,name=long_transaction_hold,json=longTransactionHold,proto3" json:"long_transaction_hold,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -629,6 +630,13 @@ func (x *Job) GetLoginCheck() string {
 		return x.LoginCheck
 	}
 	return ""
+}
+
+func (x *Job) GetLongTransactionHold() *v1.LongTransactionHold {
+	if x != nil {
+		return x.LongTransactionHold
+	}
+	return nil
 }
 
 type Cutover struct {
@@ -1621,7 +1629,7 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"\x13rolled_back_attempt\x18\x0f \x01(\x03R\x11rolledBackAttempt\"?\n" +
 	"\aMoverId\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\tR\vincarnation\"\xd8\x03\n" +
+	"\vincarnation\x18\x02 \x01(\tR\vincarnation\"\xaf\x04\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x123\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1f.cellshift.authority.v1.JobKindR\x04kind\x12\x16\n" +
@@ -1641,7 +1649,8 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"afterError\x12\x1a\n" +
 	"\bisolated\x18\r \x01(\bR\bisolated\x12\x1f\n" +
 	"\vlogin_check\x18\x14 \x01(\tR\n" +
-	"loginCheck\"\xeb\x01\n" +
+	"loginCheck\x12U\n" +
+	"\x15long_transaction_hold\x18\x1e \x01(\v2!.cellshift.v1.LongTransactionHoldR\x13longTransactionHold\"\xeb\x01\n" +
 	"\aCutover\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x03R\aattempt\x12<\n" +
 	"\bdecision\x18\x02 \x01(\x0e2 .cellshift.authority.v1.DecisionR\bdecision\x12\x18\n" +
@@ -1770,45 +1779,46 @@ func file_cellshift_authority_v1_records_proto_rawDescGZIP() []byte {
 var file_cellshift_authority_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_cellshift_authority_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_cellshift_authority_v1_records_proto_goTypes = []any{
-	(JobKind)(0),                  // 0: cellshift.authority.v1.JobKind
-	(Decision)(0),                 // 1: cellshift.authority.v1.Decision
-	(CellState)(0),                // 2: cellshift.authority.v1.CellState
-	(*Identity)(nil),              // 3: cellshift.authority.v1.Identity
-	(*Tenant)(nil),                // 4: cellshift.authority.v1.Tenant
-	(*MoverId)(nil),               // 5: cellshift.authority.v1.MoverId
-	(*Job)(nil),                   // 6: cellshift.authority.v1.Job
-	(*Cutover)(nil),               // 7: cellshift.authority.v1.Cutover
-	(*Cell)(nil),                  // 8: cellshift.authority.v1.Cell
-	(*Document)(nil),              // 9: cellshift.authority.v1.Document
-	(*Mover)(nil),                 // 10: cellshift.authority.v1.Mover
-	(*Router)(nil),                // 11: cellshift.authority.v1.Router
-	(*MoverDrain)(nil),            // 12: cellshift.authority.v1.MoverDrain
-	(*TableProgressList)(nil),     // 13: cellshift.authority.v1.TableProgressList
-	(*PlanJob)(nil),               // 14: cellshift.authority.v1.PlanJob
-	(*Coordinator)(nil),           // 15: cellshift.authority.v1.Coordinator
-	(*CellStatus)(nil),            // 16: cellshift.authority.v1.CellStatus
-	(*FleetStatus)(nil),           // 17: cellshift.authority.v1.FleetStatus
-	(*PhaseEvent)(nil),            // 18: cellshift.authority.v1.PhaseEvent
-	(*Watermark)(nil),             // 19: cellshift.authority.v1.Watermark
-	(*Backup)(nil),                // 20: cellshift.authority.v1.Backup
-	nil,                           // 21: cellshift.authority.v1.FleetStatus.CellsEntry
-	nil,                           // 22: cellshift.authority.v1.Backup.TenantsEntry
-	nil,                           // 23: cellshift.authority.v1.Backup.CellsEntry
-	nil,                           // 24: cellshift.authority.v1.Backup.AuditEventsEntry
-	nil,                           // 25: cellshift.authority.v1.Backup.EarlierMovesEntry
-	(*v1.Move)(nil),               // 26: cellshift.v1.Move
-	(*v1.CopyAudit)(nil),          // 27: cellshift.v1.CopyAudit
-	(v1.Phase)(0),                 // 28: cellshift.v1.Phase
-	(*durationpb.Duration)(nil),   // 29: google.protobuf.Duration
-	(*v1.CellAddress)(nil),        // 30: cellshift.v1.CellAddress
-	(*v1.Progress)(nil),           // 31: cellshift.v1.Progress
-	(*v1.LoginResult)(nil),        // 32: cellshift.v1.LoginResult
-	(*v1.TableProgress)(nil),      // 33: cellshift.v1.TableProgress
-	(v1.CollisionPolicy)(0),       // 34: cellshift.v1.CollisionPolicy
-	(*v1.Plan)(nil),               // 35: cellshift.v1.Plan
-	(*timestamppb.Timestamp)(nil), // 36: google.protobuf.Timestamp
-	(*v1.Settings)(nil),           // 37: cellshift.v1.Settings
-	(*v1.AuditEvent)(nil),         // 38: cellshift.v1.AuditEvent
+	(JobKind)(0),                   // 0: cellshift.authority.v1.JobKind
+	(Decision)(0),                  // 1: cellshift.authority.v1.Decision
+	(CellState)(0),                 // 2: cellshift.authority.v1.CellState
+	(*Identity)(nil),               // 3: cellshift.authority.v1.Identity
+	(*Tenant)(nil),                 // 4: cellshift.authority.v1.Tenant
+	(*MoverId)(nil),                // 5: cellshift.authority.v1.MoverId
+	(*Job)(nil),                    // 6: cellshift.authority.v1.Job
+	(*Cutover)(nil),                // 7: cellshift.authority.v1.Cutover
+	(*Cell)(nil),                   // 8: cellshift.authority.v1.Cell
+	(*Document)(nil),               // 9: cellshift.authority.v1.Document
+	(*Mover)(nil),                  // 10: cellshift.authority.v1.Mover
+	(*Router)(nil),                 // 11: cellshift.authority.v1.Router
+	(*MoverDrain)(nil),             // 12: cellshift.authority.v1.MoverDrain
+	(*TableProgressList)(nil),      // 13: cellshift.authority.v1.TableProgressList
+	(*PlanJob)(nil),                // 14: cellshift.authority.v1.PlanJob
+	(*Coordinator)(nil),            // 15: cellshift.authority.v1.Coordinator
+	(*CellStatus)(nil),             // 16: cellshift.authority.v1.CellStatus
+	(*FleetStatus)(nil),            // 17: cellshift.authority.v1.FleetStatus
+	(*PhaseEvent)(nil),             // 18: cellshift.authority.v1.PhaseEvent
+	(*Watermark)(nil),              // 19: cellshift.authority.v1.Watermark
+	(*Backup)(nil),                 // 20: cellshift.authority.v1.Backup
+	nil,                            // 21: cellshift.authority.v1.FleetStatus.CellsEntry
+	nil,                            // 22: cellshift.authority.v1.Backup.TenantsEntry
+	nil,                            // 23: cellshift.authority.v1.Backup.CellsEntry
+	nil,                            // 24: cellshift.authority.v1.Backup.AuditEventsEntry
+	nil,                            // 25: cellshift.authority.v1.Backup.EarlierMovesEntry
+	(*v1.Move)(nil),                // 26: cellshift.v1.Move
+	(*v1.CopyAudit)(nil),           // 27: cellshift.v1.CopyAudit
+	(v1.Phase)(0),                  // 28: cellshift.v1.Phase
+	(*v1.LongTransactionHold)(nil), // 29: cellshift.v1.LongTransactionHold
+	(*durationpb.Duration)(nil),    // 30: google.protobuf.Duration
+	(*v1.CellAddress)(nil),         // 31: cellshift.v1.CellAddress
+	(*v1.Progress)(nil),            // 32: cellshift.v1.Progress
+	(*v1.LoginResult)(nil),         // 33: cellshift.v1.LoginResult
+	(*v1.TableProgress)(nil),       // 34: cellshift.v1.TableProgress
+	(v1.CollisionPolicy)(0),        // 35: cellshift.v1.CollisionPolicy
+	(*v1.Plan)(nil),                // 36: cellshift.v1.Plan
+	(*timestamppb.Timestamp)(nil),  // 37: google.protobuf.Timestamp
+	(*v1.Settings)(nil),            // 38: cellshift.v1.Settings
+	(*v1.AuditEvent)(nil),          // 39: cellshift.v1.AuditEvent
 }
 var file_cellshift_authority_v1_records_proto_depIdxs = []int32{
 	26, // 0: cellshift.authority.v1.Tenant.move:type_name -> cellshift.v1.Move
@@ -1818,37 +1828,38 @@ var file_cellshift_authority_v1_records_proto_depIdxs = []int32{
 	0,  // 4: cellshift.authority.v1.Job.kind:type_name -> cellshift.authority.v1.JobKind
 	5,  // 5: cellshift.authority.v1.Job.mover:type_name -> cellshift.authority.v1.MoverId
 	28, // 6: cellshift.authority.v1.Job.phase:type_name -> cellshift.v1.Phase
-	1,  // 7: cellshift.authority.v1.Cutover.decision:type_name -> cellshift.authority.v1.Decision
-	29, // 8: cellshift.authority.v1.Cutover.pause_timeout:type_name -> google.protobuf.Duration
-	30, // 9: cellshift.authority.v1.Cell.address:type_name -> cellshift.v1.CellAddress
-	2,  // 10: cellshift.authority.v1.Cell.state:type_name -> cellshift.authority.v1.CellState
-	5,  // 11: cellshift.authority.v1.Mover.id:type_name -> cellshift.authority.v1.MoverId
-	31, // 12: cellshift.authority.v1.Mover.progress:type_name -> cellshift.v1.Progress
-	32, // 13: cellshift.authority.v1.Router.results:type_name -> cellshift.v1.LoginResult
-	33, // 14: cellshift.authority.v1.TableProgressList.tables:type_name -> cellshift.v1.TableProgress
-	34, // 15: cellshift.authority.v1.PlanJob.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	5,  // 16: cellshift.authority.v1.PlanJob.mover:type_name -> cellshift.authority.v1.MoverId
-	35, // 17: cellshift.authority.v1.PlanJob.plan:type_name -> cellshift.v1.Plan
-	21, // 18: cellshift.authority.v1.FleetStatus.cells:type_name -> cellshift.authority.v1.FleetStatus.CellsEntry
-	28, // 19: cellshift.authority.v1.PhaseEvent.phase:type_name -> cellshift.v1.Phase
-	36, // 20: cellshift.authority.v1.PhaseEvent.time:type_name -> google.protobuf.Timestamp
-	22, // 21: cellshift.authority.v1.Backup.tenants:type_name -> cellshift.authority.v1.Backup.TenantsEntry
-	23, // 22: cellshift.authority.v1.Backup.cells:type_name -> cellshift.authority.v1.Backup.CellsEntry
-	9,  // 23: cellshift.authority.v1.Backup.tenancy:type_name -> cellshift.authority.v1.Document
-	9,  // 24: cellshift.authority.v1.Backup.ledger:type_name -> cellshift.authority.v1.Document
-	37, // 25: cellshift.authority.v1.Backup.settings:type_name -> cellshift.v1.Settings
-	24, // 26: cellshift.authority.v1.Backup.audit_events:type_name -> cellshift.authority.v1.Backup.AuditEventsEntry
-	25, // 27: cellshift.authority.v1.Backup.earlier_moves:type_name -> cellshift.authority.v1.Backup.EarlierMovesEntry
-	16, // 28: cellshift.authority.v1.FleetStatus.CellsEntry.value:type_name -> cellshift.authority.v1.CellStatus
-	4,  // 29: cellshift.authority.v1.Backup.TenantsEntry.value:type_name -> cellshift.authority.v1.Tenant
-	8,  // 30: cellshift.authority.v1.Backup.CellsEntry.value:type_name -> cellshift.authority.v1.Cell
-	38, // 31: cellshift.authority.v1.Backup.AuditEventsEntry.value:type_name -> cellshift.v1.AuditEvent
-	26, // 32: cellshift.authority.v1.Backup.EarlierMovesEntry.value:type_name -> cellshift.v1.Move
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	29, // 7: cellshift.authority.v1.Job.long_transaction_hold:type_name -> cellshift.v1.LongTransactionHold
+	1,  // 8: cellshift.authority.v1.Cutover.decision:type_name -> cellshift.authority.v1.Decision
+	30, // 9: cellshift.authority.v1.Cutover.pause_timeout:type_name -> google.protobuf.Duration
+	31, // 10: cellshift.authority.v1.Cell.address:type_name -> cellshift.v1.CellAddress
+	2,  // 11: cellshift.authority.v1.Cell.state:type_name -> cellshift.authority.v1.CellState
+	5,  // 12: cellshift.authority.v1.Mover.id:type_name -> cellshift.authority.v1.MoverId
+	32, // 13: cellshift.authority.v1.Mover.progress:type_name -> cellshift.v1.Progress
+	33, // 14: cellshift.authority.v1.Router.results:type_name -> cellshift.v1.LoginResult
+	34, // 15: cellshift.authority.v1.TableProgressList.tables:type_name -> cellshift.v1.TableProgress
+	35, // 16: cellshift.authority.v1.PlanJob.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	5,  // 17: cellshift.authority.v1.PlanJob.mover:type_name -> cellshift.authority.v1.MoverId
+	36, // 18: cellshift.authority.v1.PlanJob.plan:type_name -> cellshift.v1.Plan
+	21, // 19: cellshift.authority.v1.FleetStatus.cells:type_name -> cellshift.authority.v1.FleetStatus.CellsEntry
+	28, // 20: cellshift.authority.v1.PhaseEvent.phase:type_name -> cellshift.v1.Phase
+	37, // 21: cellshift.authority.v1.PhaseEvent.time:type_name -> google.protobuf.Timestamp
+	22, // 22: cellshift.authority.v1.Backup.tenants:type_name -> cellshift.authority.v1.Backup.TenantsEntry
+	23, // 23: cellshift.authority.v1.Backup.cells:type_name -> cellshift.authority.v1.Backup.CellsEntry
+	9,  // 24: cellshift.authority.v1.Backup.tenancy:type_name -> cellshift.authority.v1.Document
+	9,  // 25: cellshift.authority.v1.Backup.ledger:type_name -> cellshift.authority.v1.Document
+	38, // 26: cellshift.authority.v1.Backup.settings:type_name -> cellshift.v1.Settings
+	24, // 27: cellshift.authority.v1.Backup.audit_events:type_name -> cellshift.authority.v1.Backup.AuditEventsEntry
+	25, // 28: cellshift.authority.v1.Backup.earlier_moves:type_name -> cellshift.authority.v1.Backup.EarlierMovesEntry
+	16, // 29: cellshift.authority.v1.FleetStatus.CellsEntry.value:type_name -> cellshift.authority.v1.CellStatus
+	4,  // 30: cellshift.authority.v1.Backup.TenantsEntry.value:type_name -> cellshift.authority.v1.Tenant
+	8,  // 31: cellshift.authority.v1.Backup.CellsEntry.value:type_name -> cellshift.authority.v1.Cell
+	39, // 32: cellshift.authority.v1.Backup.AuditEventsEntry.value:type_name -> cellshift.v1.AuditEvent
+	26, // 33: cellshift.authority.v1.Backup.EarlierMovesEntry.value:type_name -> cellshift.v1.Move
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_authority_v1_records_proto_init() }

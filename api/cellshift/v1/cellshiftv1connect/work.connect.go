@@ -46,6 +46,9 @@ const (
 	WorkServicePrepareSequencesProcedure = "/cellshift.v1.WorkService/PrepareSequences"
 	// WorkServiceCheckLoginsProcedure is the fully-qualified name of the WorkService's CheckLogins RPC.
 	WorkServiceCheckLoginsProcedure = "/cellshift.v1.WorkService/CheckLogins"
+	// WorkServiceHoldLongTransactionsProcedure is the fully-qualified name of the WorkService's
+	// HoldLongTransactions RPC.
+	WorkServiceHoldLongTransactionsProcedure = "/cellshift.v1.WorkService/HoldLongTransactions"
 	// WorkServicePrepareCutoverProcedure is the fully-qualified name of the WorkService's
 	// PrepareCutover RPC.
 	WorkServicePrepareCutoverProcedure = "/cellshift.v1.WorkService/PrepareCutover"
@@ -77,6 +80,8 @@ type WorkServiceClient interface {
 	PrepareSequences(context.Context, *v1.PrepareSequencesRequest) (*v1.PrepareSequencesResponse, error)
 	// CheckLogins makes the routers log in to the target, and waits for their results.
 	CheckLogins(context.Context, *v1.CheckLoginsRequest) (*v1.CheckLoginsResponse, error)
+	// HoldLongTransactions passes a hold to the routers, so that the tenant's long writers stop overlapping.
+	HoldLongTransactions(context.Context, *v1.HoldLongTransactionsRequest) (*v1.HoldLongTransactionsResponse, error)
 	// PrepareCutover records a new attempt and asks routers to buffer.
 	PrepareCutover(context.Context, *v1.PrepareCutoverRequest) (*v1.PrepareCutoverResponse, error)
 	// DecideCutover commits or aborts an attempt. The first decision is final, and is returned.
@@ -136,6 +141,12 @@ func NewWorkServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(workServiceMethods.ByName("CheckLogins")),
 			connect.WithClientOptions(opts...),
 		),
+		holdLongTransactions: connect.NewClient[v1.HoldLongTransactionsRequest, v1.HoldLongTransactionsResponse](
+			httpClient,
+			baseURL+WorkServiceHoldLongTransactionsProcedure,
+			connect.WithSchema(workServiceMethods.ByName("HoldLongTransactions")),
+			connect.WithClientOptions(opts...),
+		),
 		prepareCutover: connect.NewClient[v1.PrepareCutoverRequest, v1.PrepareCutoverResponse](
 			httpClient,
 			baseURL+WorkServicePrepareCutoverProcedure,
@@ -171,17 +182,18 @@ func NewWorkServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 
 // workServiceClient implements WorkServiceClient.
 type workServiceClient struct {
-	watchJobs        *connect.Client[v1.WatchJobsRequest, v1.WatchJobsResponse]
-	heartbeat        *connect.Client[v1.HeartbeatRequest, v1.HeartbeatResponse]
-	setPhase         *connect.Client[v1.SetPhaseRequest, v1.SetPhaseResponse]
-	finishJob        *connect.Client[v1.FinishJobRequest, v1.FinishJobResponse]
-	prepareSequences *connect.Client[v1.PrepareSequencesRequest, v1.PrepareSequencesResponse]
-	checkLogins      *connect.Client[v1.CheckLoginsRequest, v1.CheckLoginsResponse]
-	prepareCutover   *connect.Client[v1.PrepareCutoverRequest, v1.PrepareCutoverResponse]
-	decideCutover    *connect.Client[v1.DecideCutoverRequest, v1.DecideCutoverResponse]
-	completeCutover  *connect.Client[v1.CompleteCutoverRequest, v1.CompleteCutoverResponse]
-	finishCopyAudit  *connect.Client[v1.FinishCopyAuditRequest, v1.FinishCopyAuditResponse]
-	reportLostLedger *connect.Client[v1.ReportLostLedgerRequest, v1.ReportLostLedgerResponse]
+	watchJobs            *connect.Client[v1.WatchJobsRequest, v1.WatchJobsResponse]
+	heartbeat            *connect.Client[v1.HeartbeatRequest, v1.HeartbeatResponse]
+	setPhase             *connect.Client[v1.SetPhaseRequest, v1.SetPhaseResponse]
+	finishJob            *connect.Client[v1.FinishJobRequest, v1.FinishJobResponse]
+	prepareSequences     *connect.Client[v1.PrepareSequencesRequest, v1.PrepareSequencesResponse]
+	checkLogins          *connect.Client[v1.CheckLoginsRequest, v1.CheckLoginsResponse]
+	holdLongTransactions *connect.Client[v1.HoldLongTransactionsRequest, v1.HoldLongTransactionsResponse]
+	prepareCutover       *connect.Client[v1.PrepareCutoverRequest, v1.PrepareCutoverResponse]
+	decideCutover        *connect.Client[v1.DecideCutoverRequest, v1.DecideCutoverResponse]
+	completeCutover      *connect.Client[v1.CompleteCutoverRequest, v1.CompleteCutoverResponse]
+	finishCopyAudit      *connect.Client[v1.FinishCopyAuditRequest, v1.FinishCopyAuditResponse]
+	reportLostLedger     *connect.Client[v1.ReportLostLedgerRequest, v1.ReportLostLedgerResponse]
 }
 
 // WatchJobs calls cellshift.v1.WorkService.WatchJobs.
@@ -228,6 +240,15 @@ func (c *workServiceClient) PrepareSequences(ctx context.Context, req *v1.Prepar
 // CheckLogins calls cellshift.v1.WorkService.CheckLogins.
 func (c *workServiceClient) CheckLogins(ctx context.Context, req *v1.CheckLoginsRequest) (*v1.CheckLoginsResponse, error) {
 	response, err := c.checkLogins.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// HoldLongTransactions calls cellshift.v1.WorkService.HoldLongTransactions.
+func (c *workServiceClient) HoldLongTransactions(ctx context.Context, req *v1.HoldLongTransactionsRequest) (*v1.HoldLongTransactionsResponse, error) {
+	response, err := c.holdLongTransactions.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -293,6 +314,8 @@ type WorkServiceHandler interface {
 	PrepareSequences(context.Context, *v1.PrepareSequencesRequest) (*v1.PrepareSequencesResponse, error)
 	// CheckLogins makes the routers log in to the target, and waits for their results.
 	CheckLogins(context.Context, *v1.CheckLoginsRequest) (*v1.CheckLoginsResponse, error)
+	// HoldLongTransactions passes a hold to the routers, so that the tenant's long writers stop overlapping.
+	HoldLongTransactions(context.Context, *v1.HoldLongTransactionsRequest) (*v1.HoldLongTransactionsResponse, error)
 	// PrepareCutover records a new attempt and asks routers to buffer.
 	PrepareCutover(context.Context, *v1.PrepareCutoverRequest) (*v1.PrepareCutoverResponse, error)
 	// DecideCutover commits or aborts an attempt. The first decision is final, and is returned.
@@ -348,6 +371,12 @@ func NewWorkServiceHandler(svc WorkServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(workServiceMethods.ByName("CheckLogins")),
 		connect.WithHandlerOptions(opts...),
 	)
+	workServiceHoldLongTransactionsHandler := connect.NewUnaryHandlerSimple(
+		WorkServiceHoldLongTransactionsProcedure,
+		svc.HoldLongTransactions,
+		connect.WithSchema(workServiceMethods.ByName("HoldLongTransactions")),
+		connect.WithHandlerOptions(opts...),
+	)
 	workServicePrepareCutoverHandler := connect.NewUnaryHandlerSimple(
 		WorkServicePrepareCutoverProcedure,
 		svc.PrepareCutover,
@@ -392,6 +421,8 @@ func NewWorkServiceHandler(svc WorkServiceHandler, opts ...connect.HandlerOption
 			workServicePrepareSequencesHandler.ServeHTTP(w, r)
 		case WorkServiceCheckLoginsProcedure:
 			workServiceCheckLoginsHandler.ServeHTTP(w, r)
+		case WorkServiceHoldLongTransactionsProcedure:
+			workServiceHoldLongTransactionsHandler.ServeHTTP(w, r)
 		case WorkServicePrepareCutoverProcedure:
 			workServicePrepareCutoverHandler.ServeHTTP(w, r)
 		case WorkServiceDecideCutoverProcedure:
@@ -433,6 +464,10 @@ func (UnimplementedWorkServiceHandler) PrepareSequences(context.Context, *v1.Pre
 
 func (UnimplementedWorkServiceHandler) CheckLogins(context.Context, *v1.CheckLoginsRequest) (*v1.CheckLoginsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.WorkService.CheckLogins is not implemented"))
+}
+
+func (UnimplementedWorkServiceHandler) HoldLongTransactions(context.Context, *v1.HoldLongTransactionsRequest) (*v1.HoldLongTransactionsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.WorkService.HoldLongTransactions is not implemented"))
 }
 
 func (UnimplementedWorkServiceHandler) PrepareCutover(context.Context, *v1.PrepareCutoverRequest) (*v1.PrepareCutoverResponse, error) {

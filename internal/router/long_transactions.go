@@ -1,0 +1,121 @@
+package router
+
+import (
+	"hash/maphash"
+	"sync"
+	"time"
+
+	"github.com/cellshift/cellshift/internal/router/routes"
+	"github.com/cellshift/cellshift/internal/router/sqlscan"
+)
+
+const (
+	// A write transaction of at least minLongDuration counts as long for its class. One of
+	// minSessionLongDuration also predicts the session's next one, whatever the rest of the class does.
+	minLongDuration        = 100 * time.Millisecond
+	minSessionLongDuration = 400 * time.Millisecond
+	// sampleWeight is the weight of the latest transaction in the long fraction of its class.
+	sampleWeight  = 0.125
+	maxClassCount = 16384
+)
+
+var classSeed = maphash.MakeSeed()
+
+// transactionClass is a hash of a transaction's tenant, role, application name and first query.
+type transactionClass uint64
+
+// transactionClasses learns which transactions of moving tenants are long writers. The zero value is empty.
+type transactionClasses struct {
+	mutex         sync.Mutex
+	longFractions map[transactionClass]float64
+}
+
+func (c *transactionClasses) recordSample(sample transactionSample) {
+	value := 0.0
+	if sample.duration >= minLongDuration {
+		value = 1
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if fraction, isKnown := c.longFractions[sample.class]; isKnown {
+		value = fraction + sampleWeight*(value-fraction)
+	} else if c.longFractions == nil || len(c.longFractions) >= maxClassCount {
+		c.longFractions = map[transactionClass]float64{}
+	}
+	c.longFractions[sample.class] = value
+}
+
+// isExpectedLong prefers previous, the session's last transaction, since long and short ones can share a class.
+func (c *transactionClasses) isExpectedLong(class transactionClass, previous transactionSample) bool {
+	if previous.class == class && (previous.duration < minLongDuration || previous.duration >= minSessionLongDuration) {
+		return previous.duration >= minSessionLongDuration
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.longFractions[class] >= 0.5
+}
+
+// transactionSample describes a transaction that has ended. duration is zero if it has not written.
+type transactionSample struct {
+	class    transactionClass
+	duration time.Duration
+}
+
+// transactionTiming measures an open transaction. start is zero unless its tenant is moving.
+type transactionTiming struct {
+	class    transactionClass
+	start    time.Time
+	hasWrite bool
+	// previous is the session's last measured transaction.
+	previous transactionSample
+}
+
+// holdLongTransaction keeps a transaction that is expected to be a long writer from starting while
+// the mover asks for that. Otherwise it adds the statement to the transaction's timing.
+func (s *session) holdLongTransaction(info *sqlscan.Statement, sql string) error {
+	t := &s.transaction
+	if t.tenant == nil || t.isReadOnly || !info.Kind.AccessesData() {
+		return nil
+	}
+	t.timing.hasWrite = t.timing.hasWrite || info.Kind != sqlscan.KindSelect
+	if t.isStarted || !t.timing.start.IsZero() {
+		return nil
+	}
+	route := t.tenant.GetRoute()
+	if route.NextCell == "" {
+		return nil
+	}
+	class := s.classifyTransaction(sql)
+	if s.round.isReplayable && !s.wait.hasFailed() && s.getLongHoldDuration(route) > 0 && s.router.classes.isExpectedLong(class, t.timing.previous) {
+		return s.scheduleRetry(retry{reason: retryHeldAsLong, route: route, cell: route.Cell, tenant: t.tenant})
+	}
+	t.timing.class, t.timing.start = class, time.Now()
+	return nil
+}
+
+// getLongHoldDuration leaves a fifth of the buffer timeout for the cutover itself, so that a hold fails no request.
+func (s *session) getLongHoldDuration(route *routes.Route) time.Duration {
+	return min(route.GetLongHoldDuration(), s.router.config.BufferTimeout*4/5-s.wait.getElapsed())
+}
+
+func (s *session) classifyTransaction(sql string) transactionClass {
+	var hash maphash.Hash
+	hash.SetSeed(classSeed)
+	maphash.WriteComparable(&hash, [...]string{string(s.transaction.tenant.Key), s.user.Name, s.settings.Values["application_name"]})
+	sqlscan.WriteFingerprint(&hash, sql, s.parameters.HasBackslashEscapes)
+	return transactionClass(hash.Sum64())
+}
+
+// finishTiming records the transaction that has ended, and returns the timing of the next one.
+func (s *session) finishTiming() transactionTiming {
+	timing := s.transaction.timing
+	if timing.start.IsZero() {
+		return transactionTiming{previous: timing.previous}
+	}
+	sample := transactionSample{class: timing.class}
+	if timing.hasWrite {
+		sample.duration = time.Since(timing.start)
+	}
+	s.router.classes.recordSample(sample)
+	return transactionTiming{previous: sample}
+}

@@ -1,0 +1,60 @@
+package router_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/router"
+)
+
+// publishHold gives the router time to receive the route.
+func (f *fixture) publishHold(id string, duration time.Duration) {
+	f.authority.publishRoute(&cellshiftv1.Route{
+		Tenant: "1", Cell: "cell-1", Epoch: 1, NextCell: "cell-2", LongTransactionHold: &cellshiftv1.LongTransactionHold{Id: id, DurationMs: duration.Milliseconds()},
+	})
+	time.Sleep(300 * time.Millisecond)
+}
+
+func formatSlowIncrement(seconds float64) string {
+	return fmt.Sprintf("%s AND pg_sleep(%g) IS NOT NULL", incrementSQL, seconds)
+}
+
+func TestOnlyLongWritersAreHeldUntilTheCutover(t *testing.T) {
+	f := newFixture(t, func(config *router.Config) { config.BufferTimeout = time.Hour })
+	f.beginMove()
+	f.publishHold("none", 0)
+	worker, other := f.connectClient("app@1"), f.connectClient("app@1")
+	const slowRead = "SELECT pg_sleep(0.2)"
+	f.executeSQL(worker, formatSlowIncrement(0.2))
+	f.executeSQL(other, "BEGIN", slowRead, "COMMIT")
+	f.publishHold("first", time.Hour)
+
+	// The class ignores the session and the literals.
+	held := f.startSQL(f.connectClient("app@1"), formatSlowIncrement(0.01))
+	f.executeSQL(other, incrementSQL, "BEGIN", slowRead, "COMMIT", "SET application_name = other", formatSlowIncrement(0.01))
+	f.requireWaiting(held)
+	require.Equal(t, "3", f.queryText(f.admins[0], counterSQL))
+	f.moveTenant()
+	require.NoError(t, <-held)
+	require.Equal(t, "4", f.queryText(f.admins[1], counterSQL))
+}
+
+func TestHoldEndsWithoutAnError(t *testing.T) {
+	f := newFixture(t, func(config *router.Config) { config.BufferTimeout = 2 * time.Second })
+	f.beginMove()
+	f.publishHold("none", 0)
+	worker := f.connectClient("app@1")
+	f.executeSQL(worker, formatSlowIncrement(0.2))
+	// The first hold ends by its duration, and the second by the request's timeout.
+	for _, duration := range []time.Duration{time.Second, time.Hour} {
+		start := time.Now()
+		f.publishHold(duration.String(), duration)
+		f.executeSQL(worker, "BEGIN", formatSlowIncrement(0.2), "COMMIT")
+		require.Greater(t, time.Since(start), time.Second)
+	}
+	require.Equal(t, "3", f.queryText(f.admins[0], counterSQL))
+}
