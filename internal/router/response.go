@@ -270,7 +270,7 @@ func (s *session) handleCompletion(source origin, tag []byte) {
 		switch string(tag) {
 		case "COMMIT\x00", "PREPARE TRANSACTION\x00":
 			s.round.hasCommitted, s.round.isReplayable = true, false
-			s.transaction.isAborted, s.transaction.previousTenant = false, s.transaction.pendingTenant
+			s.recordCommit()
 		case "ROLLBACK\x00":
 			s.transaction.isAborted, s.transaction.isFailed = true, false
 		case "DEALLOCATE ALL\x00", "DISCARD ALL\x00":

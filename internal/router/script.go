@@ -109,7 +109,7 @@ func (s *session) admitScript(sql string, statements []sqlscan.Statement) error 
 		if err != nil {
 			return err
 		}
-		s.trackTenant(info, sql[info.Start:info.End])
+		s.trackTenant(info, sql[info.Start:info.End], t.isFailed && index == 0)
 		accessesData = accessesData || info.Kind.AccessesData()
 		isPrelude = isPrelude && !accessesData && info.Kind != sqlscan.KindCommit && info.Kind != sqlscan.KindRollback && info.Kind != sqlscan.KindLock
 	}

@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/router"
+	"github.com/cellshift/cellshift/internal/router/auth"
 )
 
 func (f *fixture) prepareStatement(conn *pgx.Conn, sql string) {
@@ -21,6 +23,18 @@ func (f *fixture) queryPrepared(conn *pgx.Conn) string {
 	result := conn.PgConn().ExecPrepared(f.ctx, "prepared", nil, nil, nil).Read()
 	require.NoError(f.t, result.Err)
 	return string(result.Rows[0][0])
+}
+
+func TestSessionAuthorizationReachesNoOtherClient(t *testing.T) {
+	users := auth.NewStore()
+	f := newFixture(t, withPoolSize(1, 1), func(config *router.Config) { config.Users = users })
+	role := f.cells[0].Name + "_admin"
+	f.executeSQL(f.admins[0], "CREATE ROLE "+role+" LOGIN SUPERUSER PASSWORD 'secret'")
+	require.NoError(t, users.Load([]byte(role+":secret")))
+	conn, other := f.connectClient("app@1", "user", role, "password", "secret"), f.connectClient("app@2", "user", role, "password", "secret")
+	f.executeSQL(conn, "SET SESSION AUTHORIZATION app")
+	require.Equal(t, role, f.queryText(other, "SELECT session_user"))
+	require.Equal(t, "app", f.queryText(conn, "SELECT session_user"))
 }
 
 // Applications declare such a function IMMUTABLE so that the planner prunes partitions.

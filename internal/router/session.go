@@ -83,6 +83,8 @@ type round struct {
 	hasStandbyBarrier bool
 	// acknowledgementCount counts those that preceded a notice. repeatedCount is how many more the client has from earlier attempts.
 	acknowledgementCount, repeatedCount int
+	// committingTenants has the session's tenant at each translated COMMIT that has not completed.
+	committingTenants []*routes.Tenant
 	// undoLength is the length of the undo log before the message that is being translated.
 	undoLength int
 	failure    *pgconn.PgError
@@ -193,6 +195,12 @@ func (s *session) translateSync() error {
 	if s.round.retry.isScheduled() {
 		return errInterrupted
 	}
+	if t := &s.transaction; s.backend == nil && !t.isExplicit && !t.isAborted && len(t.prelude) > 0 {
+		// A change of tenant has rolled back the settings that this Sync commits.
+		if err := s.attachBackend(nil); ignoreInterruption(err) != nil || s.round.retry.isScheduled() {
+			return err
+		}
+	}
 	if s.backend != nil && !s.isSynchronized {
 		s.sendSync()
 	}
@@ -204,6 +212,8 @@ func (s *session) translateSync() error {
 // finishRound releases the backend if its transaction has ended, and sends the responses.
 func (s *session) finishRound() error {
 	var stateErr error
+	// An error can have skipped a translated COMMIT.
+	s.transaction.committedTenant = s.transaction.previousTenant
 	if s.standby != nil {
 		standbyRequestCount.Inc()
 	}

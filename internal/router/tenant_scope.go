@@ -24,16 +24,26 @@ type savepoint struct {
 }
 
 // trackTenant applies what a statement that is about to run does to earlier assignments of the tenant.
-func (s *session) trackTenant(info *sqlscan.Statement, sql string) {
+// isFailed means that the transaction has failed before the statement.
+func (s *session) trackTenant(info *sqlscan.Statement, sql string, isFailed bool) {
 	switch t := &s.transaction; {
 	case info.Flags.Has(sqlscan.FlagDefault) && info.Kind != sqlscan.KindSetTenant:
 		t.namedTenant, t.pendingTenant = s.startupTenant, s.startupTenant
-	case info.Kind == sqlscan.KindCommit && !t.isFailed:
+	case info.Kind == sqlscan.KindCommit && !isFailed:
 		t.namedTenant, t.committedTenant = t.pendingTenant, t.pendingTenant
+		s.round.committingTenants = append(s.round.committingTenants, t.pendingTenant)
 	case info.Kind == sqlscan.KindCommit || info.Kind == sqlscan.KindRollback:
 		t.namedTenant, t.pendingTenant = t.committedTenant, t.committedTenant
 	case info.Kind == sqlscan.KindSetup:
 		t.applySavepointCommand(sqlscan.ParseSavepoint(sql))
+	}
+}
+
+// recordCommit handles the completion of a COMMIT, after which no rollback undoes an earlier assignment.
+func (s *session) recordCommit() {
+	s.transaction.isAborted = false
+	if tenants := s.round.committingTenants; len(tenants) > 0 {
+		s.transaction.previousTenant, s.round.committingTenants = tenants[0], tenants[1:]
 	}
 }
 

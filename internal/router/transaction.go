@@ -76,7 +76,7 @@ func (s *session) endTransaction() {
 
 // recordExecution updates the transaction for a statement that is about to run.
 func (s *session) recordExecution(info *sqlscan.Statement, sql string) {
-	s.trackTenant(info, sql)
+	s.trackTenant(info, sql, s.transaction.isFailed)
 	s.recordProgress(info, sql)
 }
 
