@@ -75,6 +75,14 @@ func (t Tenant) addCopyAudit(cell string) {
 	t.CopyAudits = append(t.CopyAudits, &cellshiftv1.CopyAudit{Cell: cell, Epoch: t.Epoch, State: auditRunning, Request: 1})
 }
 
+// restoreCopyAudit follows a rollback. The commit has removed the audit of the target's old copy, which may have had no result yet.
+func (t Tenant) restoreCopyAudit() {
+	if target := t.Job.GetTarget(); slices.Contains(t.RetainedCells, target) {
+		t.addCopyAudit(target)
+		t.findCopyAudit(target).HasLogGap = true // The new epoch has no baseline.
+	}
+}
+
 // startReverseJob replaces the job with one that replicates to cell.
 func (t Tenant) startReverseJob(cell string, duration time.Duration) {
 	t.createJob(authorityv1.JobKind_JOB_KIND_REVERSE, cell)

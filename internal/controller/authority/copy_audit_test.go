@@ -110,3 +110,16 @@ func TestPurgeAuditsEachAdoptedCopy(t *testing.T) {
 	}
 	require.Equal(t, cellshiftv1.Phase_PHASE_DONE, tenant.Move.GetPhase())
 }
+
+func TestRolledBackRevertStillProtectsTheOldCopy(t *testing.T) {
+	t.Parallel()
+	tenant := newMovedTenant(t)
+	require.NoError(t, tenant.RevertMove(""))
+	assignJob(tenant)
+	attempt := prepare(t, tenant)
+	require.NoError(t, tenant.DecideCutover(getLease(tenant), attempt, true))
+	tenant.RollBackCutover(attempt)
+	tenant.CompleteCutover(attempt, authority.Completion{})
+	require.Equal(t, "a", tenant.GetJobCopyAudit().GetCell())
+	require.True(t, authority.IsBlockingPurge(tenant.GetJobCopyAudit()))
+}

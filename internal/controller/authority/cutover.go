@@ -101,6 +101,7 @@ func (t Tenant) RollBackCutover(attempt int64) {
 	t.setOwner(t.Job.GetSource(), t.Epoch+1, 0)
 	cutover.Decision, t.AbortedAttempt, t.RolledBackAttempt = authorityv1.Decision_DECISION_ROLLBACK, attempt, attempt
 	t.RetainedCells = SetMembership(t.RetainedCells, t.Job.GetTarget(), cutover.GetWasTargetRetained())
+	t.restoreCopyAudit()
 }
 
 // Completion describes how an attempt ended.
