@@ -10,6 +10,7 @@ package closure
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -194,6 +195,9 @@ const maxResolvedKeys = 100_000
 type resolvedKeys struct {
 	mutex sync.Mutex
 	keys  map[resolvedKey]bool
+	// equalTables and equalKeys are what HasChangedRows compares again.
+	equalTables []comparison
+	equalKeys   map[*tenancy.Reference][]externalKey
 }
 
 // resolvedKey includes the row's content on the source, so that a changed row is compared again.
@@ -205,7 +209,7 @@ type resolvedKey struct {
 func (resolved *resolvedKeys) clear() {
 	resolved.mutex.Lock()
 	defer resolved.mutex.Unlock()
-	resolved.keys = nil
+	resolved.keys, resolved.equalTables, resolved.equalKeys = nil, nil, nil
 }
 
 func (resolved *resolvedKeys) contains(key resolvedKey) bool {
@@ -214,13 +218,31 @@ func (resolved *resolvedKeys) contains(key resolvedKey) bool {
 	return resolved.keys[key]
 }
 
-func (resolved *resolvedKeys) add(key resolvedKey) {
+// add records key. isEqual says that the key is resolved only while both cells have the same row, or none.
+func (resolved *resolvedKeys) add(reference *tenancy.Reference, key externalKey, isEqual bool) {
 	resolved.mutex.Lock()
 	defer resolved.mutex.Unlock()
 	if resolved.keys == nil {
-		resolved.keys = map[resolvedKey]bool{}
+		resolved.keys, resolved.equalKeys = map[resolvedKey]bool{}, map[*tenancy.Reference][]externalKey{}
 	}
-	if len(resolved.keys) < maxResolvedKeys {
-		resolved.keys[key] = true
+	identity := key.identify(reference)
+	if len(resolved.keys) >= maxResolvedKeys || resolved.keys[identity] {
+		return
 	}
+	resolved.keys[identity] = true
+	if isEqual {
+		resolved.equalKeys[reference] = append(resolved.equalKeys[reference], key)
+	}
+}
+
+func (resolved *resolvedKeys) addEqualTable(digests comparison) {
+	resolved.mutex.Lock()
+	defer resolved.mutex.Unlock()
+	resolved.equalTables = append(resolved.equalTables, digests)
+}
+
+func (resolved *resolvedKeys) getEqualRows() ([]comparison, map[*tenancy.Reference][]externalKey) {
+	resolved.mutex.Lock()
+	defer resolved.mutex.Unlock()
+	return slices.Clone(resolved.equalTables), maps.Clone(resolved.equalKeys)
 }

@@ -5,15 +5,17 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cellshift/cellshift/internal/mover/chunk"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
+
+// maxEqualTableBytes bounds a table that is compared as a whole, because the pause of a cutover repeats the comparison.
+const maxEqualTableBytes = 128 << 10
 
 // findEqualTables returns the small reference and local tables that have the same rows on both cells. No reference
 // to such a table can break, so the common case of a lookup table needs no scan of the tenant's rows.
 func (checker *Checker) findEqualTables(ctx context.Context) (map[*tenancy.Table]bool, error) {
 	var tables []*tenancy.Table
-	var sourceStatements, targetStatements []string
+	var comparisons []comparison
 	for _, table := range checker.Source.Schema.Tables {
 		var columns []tenancy.Column
 		for _, reference := range table.ReferencedBy {
@@ -23,29 +25,24 @@ func (checker *Checker) findEqualTables(ctx context.Context) (map[*tenancy.Table
 		}
 		counterpart := checker.Target.Schema.GetTable(table.Name)
 		if table.Kind != tenancy.KindReference && table.Kind != tenancy.KindLocal || len(columns) == 0 ||
-			counterpart == nil || max(table.EstimatedBytes, counterpart.EstimatedBytes) > chunk.DefaultChunkBytes {
+			counterpart == nil || max(table.EstimatedBytes, counterpart.EstimatedBytes) > maxEqualTableBytes {
 			continue
 		}
 		getDigestSQL := func(table *tenancy.Table) string {
 			return fmt.Sprintf("SELECT concat(count(*), ' ', sum(hashtextextended(%s, 0))) FROM %s %s", getHashesSQL(columns, table), table.GetRelation(), alias)
 		}
-		tables, sourceStatements, targetStatements = append(tables, table), append(sourceStatements, getDigestSQL(table)), append(targetStatements, getDigestSQL(counterpart))
+		tables, comparisons = append(tables, table), append(comparisons, comparison{getDigestSQL(table), getDigestSQL(counterpart)})
 	}
-	var sourceDigests, targetDigests [][]resultRow
-	err := checker.Limiter(ctx, func() (err error) {
-		if sourceDigests, err = checker.Source.runScript(ctx, "", sourceStatements); err == nil {
-			targetDigests, err = checker.Target.runScript(ctx, "", targetStatements)
+	isEqual := map[*tenancy.Table]bool{}
+	return isEqual, checker.Limiter(ctx, func() error {
+		results, err := checker.compareCells(ctx, comparisons)
+		for index, result := range results {
+			if isEqual[tables[index]] = result; result {
+				checker.resolved.addEqualTable(comparisons[index])
+			}
 		}
 		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	isEqual := map[*tenancy.Table]bool{}
-	for index, table := range tables {
-		isEqual[table] = slices.Equal(sourceDigests[index][0][0], targetDigests[index][0][0])
-	}
-	return isEqual, nil
 }
 
 func appendNewColumns(columns, additions []tenancy.Column) []tenancy.Column {

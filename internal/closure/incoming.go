@@ -15,7 +15,7 @@ import (
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-const childAlias = "cellshift_referrer"
+const childAlias = transfer.ReferrerAlias
 
 // Referrers finds the rows that stay on a cell and reference a row of the tenant.
 type Referrers struct {
@@ -114,29 +114,15 @@ func (referrers Referrers) listStatements(selections []selection) []string {
 			// A purge deletes parents before some of their children, which then resolve through cellshift.detached_parent.
 			owner, stays = child.GetOwnerExpression(childAlias), "("+child.GetImportedPredicate(childAlias, referrers.Tenant)+") IS NOT TRUE"
 		}
-		// The rows of other imports, and the shared rows that this one has copied, are not residents.
-		if referrers.Event != EventPurge && child.Kind == tenancy.KindOwned {
-			stays += " AND cellshift.is_owned(" + child.GetClaimantExpression(childAlias) + ")"
-		} else if referrers.Event != EventPurge && child.Kind == tenancy.KindShared {
-			stays = fmt.Sprintf("EXISTS (SELECT FROM (SELECT %s.*) %s WHERE NOT %s)", childAlias, alias, transfer.Side{Table: child, Tenant: referrers.Tenant}.GetCopiedPredicate())
+		if referrers.Event != EventPurge {
+			stays = transfer.GetResidentPredicate(child, referrers.Tenant)
 		}
 		// The planner would evaluate stays, and its lookups, for every row of the child table unless it depended on the join.
 		statements[index] = fmt.Sprintf(`SELECT owner, count(*), min(sample), max(sample) FROM (SELECT %s AS owner, %s AS sample
 			FROM (SELECT %[3]s.* FROM (SELECT %[4]s.* %[5]s) referenced JOIN %[6]s %[3]s ON %[7]s OFFSET 0) %[3]s WHERE %[8]s) staying GROUP BY 1 ORDER BY 1`,
-			owner, getSampleSQL(current.reference), childAlias, alias, current.fromSQL, child.GetRelation(), current.reference.GetJoinCondition(childAlias, "referenced"), stays)
+			owner, transfer.GetReferrerSampleSQL(current.reference), childAlias, alias, current.fromSQL, child.GetRelation(), current.reference.GetJoinCondition(childAlias, "referenced"), stays)
 	}
 	return statements
-}
-
-// listSampleColumns returns the columns that identify a referrer in a message.
-func listSampleColumns(reference *tenancy.Reference) []tenancy.Column {
-	return appendNewColumns(nil, slices.Concat(reference.Child.Key, reference.Columns))
-}
-
-func getSampleSQL(reference *tenancy.Reference) string {
-	return `concat_ws(', ', ` + transfer.JoinColumns(listSampleColumns(reference), func(column tenancy.Column) string {
-		return childAlias + "." + column.Quote() + `::text COLLATE "C"`
-	}) + ")"
 }
 
 // DeleteUnreferenced deletes the rows of a FROM clause, in conn's READ COMMITTED transaction. If a row that stays references one of
@@ -164,7 +150,9 @@ func (referrers Referrers) DeleteUnreferenced(ctx context.Context, conn *pgx.Con
 	}
 	selections := make([]selection, len(references))
 	for index, reference := range references {
-		selections[index] = selection{reference, formatDeletedRows(reference.ParentColumns, func(column tenancy.Column) []byte { return deleted[1+slices.Index(columns, column)] })}
+		selections[index] = selection{reference, transfer.FormatRows(reference.ParentColumns, func(column tenancy.Column) string {
+			return pg.QuoteLiteral(string(deleted[1+slices.Index(columns, column)]))
+		})}
 	}
 	found := &findings{}
 	// Each statement repeats the keys, so a table with many references is searched in several round trips.
@@ -177,18 +165,4 @@ func (referrers Referrers) DeleteUnreferenced(ctx context.Context, conn *pgx.Con
 		}
 	}
 	return rowCount, found.listViolations(referrers.Cell.Name, ""), nil
-}
-
-// formatDeletedRows returns a FROM clause whose rows have columns. getArray returns the text of a column's values.
-func formatDeletedRows(columns []tenancy.Column, getArray func(tenancy.Column) []byte) string {
-	return fmt.Sprintf("FROM (SELECT %s FROM unnest(%s) k(%s)) %s",
-		transfer.JoinColumns(columns, func(column tenancy.Column) string {
-			value := fmt.Sprintf("k.%s::%s", column.Quote(), column.GetBaseType())
-			if column.Collation != "" {
-				value += " COLLATE " + column.Collation
-			}
-			return value + " AS " + column.Quote()
-		}),
-		transfer.JoinColumns(columns, func(column tenancy.Column) string { return pg.QuoteLiteral(string(getArray(column))) + "::text[]" }),
-		transfer.JoinColumns(columns, tenancy.Column.Quote), alias)
 }

@@ -145,8 +145,8 @@ func getHashesSQL(columns []tenancy.Column, table *tenancy.Table) string {
 
 // getTargetSQL returns a query with one row for each of keys: the hashes of the target's row, or NULL. The tenant's
 // own copy does not count, since it follows the source. The second column is false for a row of a tenant that lives elsewhere.
-func (check *outgoingCheck) getTargetSQL(reference *tenancy.Reference, keys []externalKey) string {
-	parent := check.Target.Schema.GetTable(reference.Parent.Name)
+func (checker *Checker) getTargetSQL(reference *tenancy.Reference, keys []externalKey) string {
+	parent := checker.Target.Schema.GetTable(reference.Parent.Name)
 	if parent == nil || slices.ContainsFunc(reference.ParentColumns, func(column tenancy.Column) bool {
 		counterpart, _ := parent.GetColumn(column.Name)
 		return counterpart.Type != column.Type
@@ -155,7 +155,7 @@ func (check *outgoingCheck) getTargetSQL(reference *tenancy.Reference, keys []ex
 	}
 	condition, isOwnedHere := "true", "true"
 	if parent.Kind == tenancy.KindOwned || parent.Kind == tenancy.KindShared {
-		condition = "NOT " + transfer.Side{Table: parent, Tenant: check.Tenant}.GetCopiedPredicate()
+		condition = "NOT " + transfer.Side{Table: parent, Tenant: checker.Tenant}.GetCopiedPredicate()
 	}
 	if parent.Kind == tenancy.KindOwned {
 		isOwnedHere = "cellshift.is_owned(" + parent.GetClaimantExpression(alias) + ")"
@@ -188,12 +188,13 @@ func (check *outgoingCheck) compareRows(reference *tenancy.Reference, keys []ext
 		case key.hashes == "" && targetHashes != "":
 			check.findings.addKey(reference, causeCaptured, key, nil)
 		case key.hashes == "":
-			check.resolved.add(key.identify(reference))
+			// The tenant may yet insert an owned row with the key, and a move copies a shared one.
+			check.resolved.add(reference, key, reference.Parent.Kind == tenancy.KindReference || reference.Parent.Kind == tenancy.KindLocal)
 		case targetHashes == "" && reference.Parent.Kind == tenancy.KindShared:
 			copied = append(copied, key)
-			check.resolved.add(key.identify(reference))
+			check.resolved.add(reference, key, false)
 		case key.hashes == targetHashes && isOwnedHere:
-			check.resolved.add(key.identify(reference))
+			check.resolved.add(reference, key, true)
 		case key.owner != "":
 			check.findings.addKey(reference, causeOtherTenant, key, nil)
 		case !isOwnedHere:

@@ -113,7 +113,7 @@ func (findings *findings) addReferrers(reference *tenancy.Reference, event Event
 		}
 		added.count, _ = strconv.ParseInt(string(row[1]), 10, 64) // It is the server's count(*).
 		for _, values := range row[2:] {
-			added.samples = append(added.samples, formatSample(listSampleColumns(reference), string(values), string(row[0])))
+			added.samples = append(added.samples, formatSample(transfer.ListSampleColumns(reference), string(values), string(row[0])))
 		}
 		findings.add(added)
 	}

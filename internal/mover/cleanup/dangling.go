@@ -55,7 +55,11 @@ func (purge Purge) deleteRowsThatReference(ctx context.Context, isSelected func(
 				start := time.Now()
 				var rowCount int64
 				err := transfer.UseLease(ctx, purge.Pool, purge.Lease, func(conn *pgx.Conn) error {
-					return conn.QueryRow(ctx, side.GetDeleteSQL(selection+" AND ("+isDangling+")", "count(*)"), pgx.QueryExecModeExec).Scan(&rowCount)
+					err := conn.QueryRow(ctx, side.GetDeleteSQL(selection+" AND ("+isDangling+")", "count(*)"), pgx.QueryExecModeExec).Scan(&rowCount)
+					if err != nil || rowCount == 0 {
+						return err
+					}
+					return conn.PgConn().Exec(ctx, side.GetReferrerCheckSQL()).Close()
 				})
 				if err != nil {
 					return fmt.Errorf("delete the rows of %s that violate a foreign key: %w", table.Name, err)

@@ -2,6 +2,9 @@ package replicate
 
 import (
 	"context"
+	"fmt"
+	"math"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,6 +23,8 @@ const (
 	closureReuseFactor = 4
 	// minClosureValidity exceeds the time between two evaluations of cutoverGates.
 	minClosureValidity = 10 * time.Second
+	// maxKeysInPause bounds the referenced rows that the pause compares again. The last gate compares all.
+	maxKeysInPause = 2000
 )
 
 // closureGate keeps a cutover from breaking a reference. A scan covers the rows as of its start, and from then on
@@ -30,6 +35,8 @@ type closureGate struct {
 	isRevert bool
 	requests chan struct{}
 	results  chan *closureScan
+	// isOutdated is set when a referenced row has changed since the latest scan.
+	isOutdated atomic.Bool
 
 	isScanning bool
 	latest     *closureScan
@@ -93,10 +100,11 @@ func (gate *closureGate) scanCells(ctx context.Context) ([]closure.Violation, er
 func (run *run) checkClosure(ctx context.Context) (*waitReason, error) {
 	gate := run.closure
 	if !gate.isScanning {
-		if latest := gate.latest; latest != nil && gate.roundViolation == nil && latest.duration > maxClosureWait && time.Since(latest.endedAt) < closureReuseFactor*latest.duration {
+		if latest := gate.latest; latest != nil && gate.roundViolation == nil && !gate.isOutdated.Load() && latest.duration > maxClosureWait && time.Since(latest.endedAt) < closureReuseFactor*latest.duration {
 			return latest.violation, nil
 		}
 		gate.isScanning, gate.roundViolation = true, nil
+		gate.isOutdated.Store(false)
 		gate.requests <- struct{}{}
 	}
 	select {
@@ -117,6 +125,31 @@ func (run *run) checkClosure(ctx context.Context) (*waitReason, error) {
 		return closureScanWait, nil
 	}
 	return gate.roundViolation, nil
+}
+
+var changedRowWait = newWaitReason("another check of the tenant's references, because a referenced row has changed on one cell")
+
+func (gate *closureGate) compareReferencedRows(ctx context.Context, maxKeyCount int) (*waitReason, error) {
+	hasChanged, err := gate.checker.HasChangedRows(ctx, maxKeyCount)
+	if err != nil || !hasChanged {
+		return nil, err
+	}
+	gate.isOutdated.Store(true)
+	return changedRowWait, nil
+}
+
+// checkReferencedRows is the last cutover gate, since the scan and the other gates can be slow.
+func (run *run) checkReferencedRows(ctx context.Context) (*waitReason, error) {
+	return run.closure.compareReferencedRows(ctx, math.MaxInt)
+}
+
+// checkReferencedRowsInPause is a drain check.
+func (run *run) checkReferencedRowsInPause(ctx context.Context) error {
+	reason, err := run.closure.compareReferencedRows(ctx, maxKeysInPause)
+	if reason != nil {
+		return fmt.Errorf("%w: waiting for %s", errNotDrained, reason.description)
+	}
+	return err
 }
 
 // replaceKeys applies keys, and once a scan has begun checks their references meanwhile, on other connections.

@@ -39,6 +39,7 @@ var cutoverGates = []gate{
 	(*run).checkDefinitions,
 	(*run).refreshViews,
 	(*run).checkLogins,
+	(*run).checkReferencedRows,
 }
 
 // drainChecks run inside the pause, concurrently with each other and with the final round. Each should take
@@ -48,4 +49,5 @@ var drainChecks = []runStep{
 	func(run *run, ctx context.Context) error { return run.target.CheckCatalog(ctx) },
 	(*run).checkSequences,
 	(*run).checkDefinitionVersions,
+	(*run).checkReferencedRowsInPause,
 }

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -145,6 +146,9 @@ func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, so
 		if transfer.getEpilogue != nil {
 			epilogue += transfer.getEpilogue(index, Volume{sent[index].rowCount, sent[index].byteCount}) + ";"
 		}
+		if !transfer.isTrial && (transfer.evicts || transfer.items[index].keys != nil) {
+			epilogue += transfer.items[index].table.Target.GetReferrerCheckSQL()
+		}
 		volume.RowCount += sent[index].rowCount
 		volume.ByteCount += sent[index].byteCount
 	}
@@ -179,10 +183,10 @@ func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, so
 }
 
 // GetDeleteSQL returns a statement that deletes the rows of a FROM clause, and records
-// the keys by which their children name them. It yields the result columns, if given.
+// the keys by which their children name them, and those for GetReferrerCheckSQL. It yields the result columns, if given.
 func (side Side) GetDeleteSQL(fromSQL, resultSQL string) string {
-	parentColumns := side.getParentColumns()
-	if len(parentColumns) == 0 && resultSQL == "" {
+	parentColumns, saveSQL := side.getParentColumns(), side.getSaveDeletedValuesSQL()
+	if len(parentColumns) == 0 && resultSQL == "" && saveSQL == "" {
 		return "DELETE " + fromSQL
 	}
 	var statement strings.Builder
@@ -190,10 +194,11 @@ func (side Side) GetDeleteSQL(fromSQL, resultSQL string) string {
 	for index, column := range parentColumns {
 		fmt.Fprintf(&statement, ", detached_%d AS (%s)", index, side.getDetachSQL(column.Name, "SELECT "+column.Quote()+"::text FROM deleted"))
 	}
+	saveSQL = cmp.Or(saveSQL, "true")
 	if resultSQL == "" {
-		return statement.String() + " SELECT LIMIT 0"
+		return statement.String() + " SELECT WHERE NOT " + saveSQL
 	}
-	return fmt.Sprintf("%s SELECT %s FROM deleted %s", statement.String(), resultSQL, Alias)
+	return fmt.Sprintf("%s SELECT %s FROM deleted %s WHERE %s", statement.String(), resultSQL, Alias, saveSQL)
 }
 
 // getDetachSQL returns a statement that records the values of keysSQL as keys of this
