@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cellshift/cellshift/internal/sliceutil"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -22,6 +23,7 @@ var variablePattern = regexp.MustCompile(`"(root|tg_op|found|old|new|cellshift_\
 // tableDefinition is the input of sql/trigger_function.sql.
 type tableDefinition struct {
 	referenceDefinition
+	oldIDDefinition
 	Name     string `json:"name"`
 	IsShared bool   `json:"is_shared"`
 	// HasQualifiedOwner is true if UsualOwner does not depend on search_path.
@@ -101,9 +103,12 @@ func encodeDefinition(schema *tenancy.Schema, table *tenancy.Table) string {
 	if table.IsAssigned {
 		definition.OwnerColumns = formatOwnerColumns(table.Key)
 	}
-	var referenceColumns []tenancy.Column
+	var referenceColumns, shiftedColumns []tenancy.Column
+	var remappedTables []uint32
 	definition.referenceDefinition, referenceColumns = defineReferences(table)
-	for _, column := range slices.Concat(table.OwnerColumns, table.Key, linkColumns, referenceColumns) {
+	definition.oldIDDefinition, shiftedColumns, remappedTables = defineOldIDs(table)
+	definition.Referenced = sliceutil.AppendDistinct(definition.Referenced, remappedTables...)
+	for _, column := range slices.Concat(table.OwnerColumns, table.Key, linkColumns, referenceColumns, shiftedColumns) {
 		if !slices.Contains(definition.Columns, column.Name) {
 			definition.Columns = append(definition.Columns, column.Name)
 			definition.ColumnTypes = append(definition.ColumnTypes, column.Type)

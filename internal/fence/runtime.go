@@ -46,6 +46,7 @@ var (
 		"ledger",
 		"waits",
 		"assignments",
+		"old_ids",
 		"values",
 		"claims",
 		"binding",

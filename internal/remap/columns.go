@@ -34,13 +34,12 @@ type edge struct {
 
 // columnGraph holds the references of the tables that a move copies.
 type columnGraph struct {
-	schema      *tenancy.Schema
-	edges       map[columnID][]edge
-	isReference map[columnID]bool
+	schema *tenancy.Schema
+	edges  map[columnID][]edge
 }
 
 func newColumnGraph(schema *tenancy.Schema) columnGraph {
-	graph := columnGraph{schema, map[columnID][]edge{}, map[columnID]bool{}}
+	graph := columnGraph{schema, map[columnID][]edge{}}
 	for _, table := range schema.Tables {
 		if table.Kind != tenancy.KindOwned && table.Kind != tenancy.KindShared {
 			continue
@@ -53,21 +52,10 @@ func newColumnGraph(schema *tenancy.Schema) columnGraph {
 				}
 				parent := columnID{reference.Parent.Name, reference.ParentColumns[index].Name}
 				graph.edges[parent] = append(graph.edges[parent], added)
-				graph.isReference[columnID{table.Name, column.Name}] = true
 			}
 		}
 	}
 	return graph
-}
-
-// listOriginCandidates returns the integer key columns that the table itself defines.
-func (g columnGraph) listOriginCandidates(table *tenancy.Table) []tenancy.Column {
-	if !table.Remap || !table.KeyIsUnique {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(table.Key), func(column tenancy.Column) bool {
-		return !column.IsInteger() || column.Generated || g.isReference[columnID{table.Name, column.Name}] || slices.Contains(table.OwnerColumns, column)
-	})
 }
 
 // visitReferences calls visit for origin and for each column that references it, directly or not.

@@ -80,7 +80,7 @@ func readKeyRanges(ctx context.Context, move Move, graph columnGraph) ([]*keyRan
 	var ranges []*keyRange
 	sourceBatch, targetBatch := &pgx.Batch{}, &pgx.Batch{}
 	for _, table := range move.SourceSchema.Tables {
-		candidates := graph.listOriginCandidates(table)
+		candidates := table.ListRemappableColumns()
 		if len(candidates) == 0 || move.TargetSchema.GetTable(table.Name) == nil {
 			continue
 		}

@@ -116,3 +116,24 @@ func formatColumnList(columns []Column) string {
 func (table *Table) isPrimaryKey(columns []Column) bool {
 	return slices.Equal(table.Key, columns) && slices.ContainsFunc(table.UniqueIndexes, func(index UniqueIndex) bool { return index.Primary })
 }
+
+// ListRemappableColumns returns the integer key columns that a table marked `remap` defines itself. A remap shifts one of them.
+func (table *Table) ListRemappableColumns() []Column {
+	if !table.Remap || !table.KeyIsUnique {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(table.Key), func(column Column) bool {
+		return !column.IsInteger() || column.Generated || slices.Contains(table.OwnerColumns, column) ||
+			slices.ContainsFunc(table.References, func(reference *Reference) bool { return slices.Contains(reference.Columns, column) })
+	})
+}
+
+// ListUnenforcedReferences returns the references through which a row can name another owner's row
+// without locking it, because they have no foreign key. It omits those to an assigned table.
+func ListUnenforcedReferences(references []*Reference) []*Reference {
+	return slices.DeleteFunc(slices.Clone(references), func(reference *Reference) bool {
+		child, parent := reference.Child, reference.Parent
+		return reference.ForeignKey != nil || reference.AllowsDangling || parent.Kind != KindOwned || parent.IsAssigned ||
+			child.Kind != KindOwned && child.Kind != KindShared || reference.PassesOwnerToChild()
+	})
+}

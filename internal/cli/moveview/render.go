@@ -127,6 +127,9 @@ func listResultFields(move *cellshiftv1.Move) []field {
 	if reverse := move.GetReverse(); reverse.GetRunning() {
 		fields = append(fields, field{label: "reverse", value: fmt.Sprintf("replicating to %s until %s",
 			move.GetSource(), reverse.GetExpireTime().AsTime().Local().Format("2006-01-02 15:04 MST"))})
+		if waitingFor := reverse.GetProgress().GetWaitingFor(); strings.Contains(waitingFor, "a retry: ") {
+			fields = append(fields, field{label: "reverse", value: "waiting for " + waitingFor})
+		}
 	} else if reverse.GetError() != "" {
 		fields = append(fields, field{label: "reverse", value: "stopped: " + reverse.GetError()})
 	}

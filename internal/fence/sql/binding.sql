@@ -76,7 +76,7 @@ BEGIN
     bound := fenced.definition || jsonb_strip_nulls(jsonb_build_object('changed_types', changed_columns.bound_types));
 
     FOREACH field IN ARRAY '{owner, owner_columns, is_dangling, key, links, successor, link_hashes, parent_owners, claimant,
-        assignment_key, reference_columns, references_assigned_row, reference_conflicts}'::text[] LOOP
+        assignment_key, reference_columns, references_assigned_row, reference_conflicts, selecting_old_id, referenced_old_id, shifted_columns}'::text[] LOOP
         expression := bound ->> field;
         CONTINUE WHEN expression IS NULL;
         IF strpos(expression, ' AS ') > 0 THEN

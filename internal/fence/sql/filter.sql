@@ -34,6 +34,7 @@ BEGIN
     PERFORM cellshift.define_predicate('cellshift.is_export_expected(text)', format('pg_catalog.jsonb_exists(%L, $1)',
         (SELECT coalesce(jsonb_object_agg(tenant, true), '{}') FROM cellshift.ownership WHERE state IN ('exporting', 'importing'))));
     PERFORM cellshift.refresh_assignment_flag();
+    PERFORM cellshift.refresh_remap_flag();
 END $$;
 
 -- The caller holds the lock of lock_filter.

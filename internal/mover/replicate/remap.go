@@ -5,11 +5,20 @@ import (
 	"fmt"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/remap"
 )
 
 // reserveMapping returns how the job shifts keys, or nil. The import must have begun.
 func (run *run) reserveMapping(ctx context.Context) (*remap.Mapping, error) {
+	mapping, err := run.chooseMapping(ctx)
+	if err != nil || mapping == nil {
+		return nil, err
+	}
+	return mapping, fence.RefuseOldIDs(ctx, run.target.Control)
+}
+
+func (run *run) chooseMapping(ctx context.Context) (*remap.Mapping, error) {
 	source, target, specification := run.source, run.target, run.specification
 	move := remap.Move{
 		Tenant: run.Lease.Tenant, SourceName: source.Name, Source: source.Control, Target: target.Control,

@@ -1,0 +1,79 @@
+package fence_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cellshift/cellshift/internal/fence"
+)
+
+func TestDeclaredReferenceCannotRaceWithThePurge(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, `CREATE TABLE pin (id int PRIMARY KEY, org_id bigint, note_id bigint, n int); INSERT INTO pin VALUES (1, 2, 100), (2, 2, 200)`,
+		"references: [{from: pin, column: note_id, to: note}]")
+	f.moveAway()
+	_, err := fence.BeginImport(f.ctx, f.admin, fence.Lease{Tenant: "1", Epoch: 2, Generation: 2})
+	require.NoError(t, err)
+	references := []string{"INSERT INTO pin VALUES (3, 2, 100)", "INSERT INTO pin VALUES (3, NULL, 100)", "UPDATE pin SET note_id = 100 WHERE id = 2"}
+	f.requireRefused(fence.StateImporting, references...)
+	f.execute(f.app, "UPDATE pin SET n = 1; UPDATE pin SET note_id = NULL WHERE id = 1; INSERT INTO pin VALUES (4, 2, 200), (5, 2, 999)")
+
+	// The purge has searched for referrers, and has not committed.
+	purge := f.connectMover()
+	f.execute(purge, "BEGIN; DELETE FROM note WHERE id = 100")
+	f.requireRefused(fence.StateImporting, references...)
+	f.execute(purge, "ROLLBACK")
+
+	f.execute(f.app, "ALTER TABLE pin RENAME note_id TO memo_id; ALTER TABLE note RENAME TO memo")
+	f.requireRefused(fence.StateImporting, references[0])
+}
+
+func TestRemappedTenantCannotWriteWithOldIDs(t *testing.T) {
+	t.Parallel()
+	// Tenant 1 has arrived, and its IDs from 1 to 9 have become 101 to 109. Board 3 is built in.
+	f := newFixture(t, `
+		CREATE TABLE person (id int PRIMARY KEY, n int); INSERT INTO person VALUES (1), (2), (101);
+		CREATE TABLE board (id int PRIMARY KEY, org_id bigint, n int); INSERT INTO board VALUES (1, 2), (3, NULL), (50, 2), (101, 1);
+		CREATE TABLE cover (board_id int PRIMARY KEY REFERENCES board, n int); INSERT INTO cover VALUES (1), (101);
+		CREATE TABLE sticker (cover_id int REFERENCES cover); INSERT INTO sticker VALUES (1), (101);
+		CREATE TABLE star (org_id bigint, kind text, subject text, person_id int REFERENCES person); INSERT INTO star VALUES (1, 'Board', '101', 101)`, `
+  person: {kind: shared, remap: true}
+  board: {remap: true}
+  cover: {parent: {column: board_id, table: board}}
+  sticker: {parent: {column: cover_id, table: cover}}
+references: [{from: star, column: subject, to: board, when: {kind: Board}}]`)
+	try := func(tenant, sql string) error {
+		defer f.execute(f.app, "ROLLBACK")
+		return f.try(f.app, "BEGIN; SET LOCAL cellshift.tenant = '"+tenant+"';"+sql)
+	}
+	misdirected := []string{
+		"UPDATE board SET n = 1 WHERE id = 1", "UPDATE cover SET n = 1 WHERE board_id = 1", "DELETE FROM sticker WHERE cover_id = 1", "INSERT INTO sticker VALUES (1)",
+		"UPDATE sticker SET cover_id = 1 WHERE cover_id = 101", "INSERT INTO star VALUES (1, 'Board', '1')", "UPDATE star SET subject = '2'",
+		"UPDATE person SET n = 1 WHERE id = 1", "UPDATE star SET person_id = 1",
+	}
+	requireAccepted := func(tenant string, statements ...string) {
+		t.Helper()
+		for _, sql := range statements {
+			require.NoError(t, try(tenant, sql), sql)
+		}
+	}
+	requireAccepted("1", misdirected...)
+	require.Equal(t, "SELECT false", f.queryText(f.admin, "SELECT prosrc FROM pg_proc WHERE proname = 'is_remapped'"))
+	f.execute(f.admin, `INSERT INTO cellshift.key_mapping SELECT '1', 1, 'cell-2', 'public', unnest('{board, person}'::text[]), 'id', 1, 9, 100`)
+	require.NoError(t, fence.RefuseOldIDs(f.ctx, f.admin))
+
+	for _, sql := range misdirected {
+		require.ErrorContains(t, try("1", sql), "which a move of tenant 1 has remapped", sql)
+	}
+	requireAccepted("2", misdirected...)
+	requireAccepted("", misdirected...)
+	requireAccepted("1", "UPDATE board SET n = 1 WHERE id > 1", "UPDATE star SET subject = '3'", "INSERT INTO star VALUES (1, 'Other', '1'), (1, 'Board', 'x')",
+		"DELETE FROM sticker WHERE cover_id = 101; DELETE FROM cover WHERE board_id = 101", "UPDATE person SET n = 1 WHERE id > 1", "UPDATE star SET person_id = 2",
+		"INSERT INTO board VALUES (4, 1); INSERT INTO cover VALUES (4); UPDATE board SET n = 1 WHERE id = 4", "UPDATE board SET org_id = 2 WHERE id = 101")
+
+	f.execute(f.app, "ALTER TABLE board RENAME id TO number; ALTER TABLE board RENAME TO panel")
+	require.ErrorContains(t, try("1", "INSERT INTO sticker VALUES (1)"), "uses ID 1 of public.board")
+	f.execute(f.admin, "UPDATE cellshift.key_mapping SET refuses_old_ids = false")
+	requireAccepted("1", "INSERT INTO sticker VALUES (1)")
+}
