@@ -51,6 +51,7 @@ func TestCutoverAndRevertWaitForBrokenReferences(t *testing.T) {
 	t.Parallel()
 	cluster := startReferenceCluster(t)
 	source, target := cluster.GetAppDSN(1), cluster.GetAppDSN(2)
+	pgtest.Exec(t, target, `INSERT INTO pins VALUES (9, 1)`) // The fence refuses this once the letter is imported.
 	cluster.MustRun("move", "start", tenant, "--to", "cell-2", "--cutover", "manual")
 	cluster.WaitForPhase(tenant, cellshiftv1.Phase_PHASE_READY)
 
@@ -59,7 +60,6 @@ func TestCutoverAndRevertWaitForBrokenReferences(t *testing.T) {
 	cluster.ArmFailpoint("mover-1", "closure/before-scan", "sleep=1100ms") // The round loop does not wait for such a scan.
 	requestWithoutWaiting(t, cluster, "cutover")
 	waitForRefusal(t, cluster, "(id, letter_id)=(3, 1) of tenant 2")
-	pgtest.Exec(t, target, `INSERT INTO pins VALUES (9, 1)`)
 	pgtest.Exec(t, source, `DELETE FROM lines WHERE id = 3`)
 	waitForRefusal(t, cluster, "named by 1 row that cell cell-2 already had")
 	pgtest.Exec(t, target, `UPDATE roles SET name = 'admin'; DELETE FROM pins`)
