@@ -94,12 +94,15 @@ func TestOldSnapshotCannotNameAReplacedParent(t *testing.T) {
 
 func TestSecondAlternativeCannotNameAnImportedParent(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, "CREATE TABLE star (id int PRIMARY KEY, project_id bigint, note_id bigint)",
-		"  public.star: {any_of: [{parent: {column: project_id, table: public.project}}, {parent: {column: note_id, table: public.note}}]}\n")
-	f.beginNewImport()
-	f.execute(f.connectMover(), "INSERT INTO project VALUES (30, 3); INSERT INTO note VALUES (300, 30)")
-	f.execute(f.app, "INSERT INTO star VALUES (1, 20, 100)")
-	require.ErrorContains(t, f.try(f.app, "INSERT INTO star VALUES (2, 20, 300)"), "reserved for tenant 3")
-	f.execute(f.app, "ALTER TABLE note RENAME TO comment")
-	require.ErrorContains(t, f.try(f.app, "UPDATE star SET note_id = 300"), "reserved for tenant 3")
+	// Without a foreign key, the guard of declared references refuses the row first.
+	for constraint, expected := range map[string]string{"REFERENCES note": "reserved for tenant 3", "": "does not own tenant 3"} {
+		f := newFixture(t, "CREATE TABLE star (id int PRIMARY KEY, project_id bigint, note_id bigint "+constraint+")",
+			"  public.star: {any_of: [{parent: {column: project_id, table: public.project}}, {parent: {column: note_id, table: public.note}}]}\n")
+		f.beginNewImport()
+		f.execute(f.connectMover(), "INSERT INTO project VALUES (30, 3); INSERT INTO note VALUES (300, 30)")
+		f.execute(f.app, "INSERT INTO star VALUES (1, 20, 100)")
+		require.ErrorContains(t, f.try(f.app, "INSERT INTO star VALUES (2, 20, 300)"), expected)
+		f.execute(f.app, "ALTER TABLE note RENAME TO comment")
+		require.ErrorContains(t, f.try(f.app, "UPDATE star SET note_id = 300"), expected)
+	}
 }
