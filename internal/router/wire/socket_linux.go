@@ -99,6 +99,10 @@ func (s *socket) readWith(callback func(uintptr) bool, buffer []byte) (int, erro
 }
 
 func (s *socket) Write(data []byte) (int, error) {
+	if s.yieldsBeforeSend {
+		// This second yield puts responses behind the requests of exchangeBytes, whose servers keep other cores awake.
+		runtime.Gosched()
+	}
 	s.output = data
 	err := s.raw.Write(s.send)
 	if err == nil && s.writeErr != 0 {
