@@ -20,3 +20,34 @@ idle 32-core AMD EPYC virtual machine with PostgreSQL 18 and 64 clients. Its pro
 PgBouncer 1.18 ran 25.0 to 28.9 thousand extended queries/s on one core in the same eight runs.
 
 **Decision.** The loop wins nowhere, and loses clearly on 4 cores. It is removed; commit 0e62bd1 has its code.
+
+## What is left against PgBouncer
+
+The goal is PgBouncer's throughput per core. `perf record -e cpu-clock` on the proxy's reserved core of an idle 8-core virtual machine, extended
+protocol, with the shares applied to that run's CPU time per query:
+
+| µs per query | `sendto` | `recvfrom` | Rest of the kernel | User space | Sum |
+|---|---|---|---|---|---|
+| PgBouncer | 24.3 | 2.5 | 1.1 | 1.3 | 29.2 |
+| Router | 25.0 | 2.7 | 1.1 | 7.4 | 36.2 |
+
+**Limit.** The kernel's part alone is 28.8 µs, so a router with no user-space time would reach 101% of PgBouncer, and one with half of its
+present time 90%. Only fewer wake-ups in `sendto` can do more. Two attempts, each four alternating runs on seven such machines; means in thousand queries/s:
+
+| Variant | Mean | Machines on which it beat the unchanged router |
+|---|---|---|
+| PgBouncer | 31.5 | 7 |
+| Unchanged | 25.0 | |
+| A second yield before a send to a client, so that requests to servers go first | 26.7 | 5 |
+| A yield before a read from a client, so that the read is seldom empty | 26.2 | 5 |
+| Both | 26.8 | 4 |
+
+Five alternating runs of the first attempt on 32 cores, as a ratio to PgBouncer in the same run:
+
+| | Unchanged | Servers first |
+|---|---|---|
+| Simple | 0.79, 0.80, 0.82, 0.75, 0.71 | 0.81, 0.93, 0.89, 0.89, 0.85 |
+| Extended | 0.79, 0.81, 0.83, 0.80, 0.83 | 0.79, 0.80, 0.82, 0.86, 0.84 |
+
+It gains with the simple protocol, and nothing measurable with the extended one. It is kept; the second attempt adds nothing to it. **The goal is missed.**
+Not tried: io_uring, and clients on other machines, where a send wakes no local process.
