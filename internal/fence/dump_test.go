@@ -101,3 +101,15 @@ func TestOnlyReadersOfEveryRowCanReadTheSchema(t *testing.T) {
 			|| ', reader: ' || has_table_privilege('%s', saved_rows, 'SELECT') FROM text('cellshift.copy_audit_difference') AS saved_rows`, role)), step.change)
 	}
 }
+
+func TestDefaultPrivilegesDoNotExposeSavedRows(t *testing.T) {
+	t.Parallel()
+	database := pgtest.NewDatabase(t)
+	pgtest.Exec(t, database.AdminDSN, "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO app, PUBLIC")
+	f := newFixtureIn(t, database, "ALTER TABLE note ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY", "")
+	const readSQL = "SELECT FROM cellshift.copy_audit_difference"
+	require.ErrorContains(t, f.try(f.app, readSQL), "permission denied")
+	f.execute(f.app, "ALTER TABLE note DISABLE ROW LEVEL SECURITY")
+	f.install()
+	f.execute(f.app, readSQL)
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/internal/local/postgres"
@@ -80,4 +81,19 @@ func TestDrainSkipsADeletedTenant(t *testing.T) {
 	requireOnlyOwner(t, c, "1", 2)
 	requireOnlyOwner(t, c, "2", 2)
 	require.Equal(t, "cell-1", c.GetRoute("3").GetCell())
+}
+
+func TestAbortContinuesOnceAPublishedTableHasAReplicaIdentity(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, testcluster.WithSingleNodes())
+	c.ExecOnCells("CREATE TABLE audit_log (organization_id bigint)")
+	pgtest.Exec(t, c.GetAppDSN(1), "INSERT INTO audit_log VALUES (1)")
+	c.MustRun("move", "start", "1", "--to", "cell-2", "--cutover", "manual")
+	c.WaitForPhase("1", cellshiftv1.Phase_PHASE_READY)
+	pgtest.Exec(t, c.GetAdminDSN(2), "CREATE PUBLICATION capture FOR ALL TABLES")
+	c.Run("move", "abort", "1", "--timeout", "1s") // It cannot finish yet.
+	c.WaitForMove("1", func(move *cellshiftv1.Move) bool { return strings.Contains(move.GetWaitingFor(), "replica identity") })
+	pgtest.Exec(t, c.GetAppDSN(2), "ALTER TABLE audit_log REPLICA IDENTITY FULL")
+	c.WaitForPhase("1", cellshiftv1.Phase_PHASE_ABORTED)
+	c.MustRun("move", "start", "1", "--to", "cell-2", "--wait")
 }

@@ -16,3 +16,18 @@ BEGIN
             CASE privilege.grantee WHEN 0 THEN 'PUBLIC' ELSE privilege.grantee::regrole::text END);
     END LOOP;
 END $$;
+
+-- Default privileges would also let a role read saved rows whose originals it cannot read. grant_readers restores the access of those that can.
+DO $$
+DECLARE
+    privilege record;
+BEGIN
+    FOR privilege IN
+        SELECT DISTINCT pg_class.oid::regclass AS relation, grantee FROM pg_class JOIN pg_default_acl ON defaclrole = relowner, aclexplode(defaclacl)
+        WHERE relnamespace = 'cellshift'::regnamespace AND relkind IN ('r', 'v') AND relname <> 'key_mapping'
+            AND defaclnamespace = 0 AND defaclobjtype = 'r' AND privilege_type = 'SELECT' AND grantee <> relowner
+            AND grantee NOT IN (SELECT oid FROM pg_roles WHERE rolbypassrls)
+    LOOP
+        EXECUTE format('REVOKE SELECT ON %s FROM %s', privilege.relation, CASE privilege.grantee WHEN 0 THEN 'PUBLIC' ELSE privilege.grantee::regrole::text END);
+    END LOOP;
+END $$;
