@@ -42,11 +42,12 @@ a list, it waits for all. So does the purge, which also protects readers that ca
 
 The freeze's lock timeout used to double up to 480 ms, so writers that always overlap for longer were never waited for.
 `TestRoutersHoldOnlyLongTransactionsForTheCutover` has four routed writers of 0.5 to 3 s and one short writer, all with the same first statement.
-`TestFreezeWaitsForLongWritersOnDirectConnections` has two direct writers of 2 s. PostgreSQL 18, loopback, a shared 32-core machine at a load average of 25 to 77:
+`TestFreezeWaitsForLongWritersOnDirectConnections` has two direct writers of 2 s. PostgreSQL 18, loopback, a shared 32-core machine at a load average of 25 to 110:
 
 | Intervention | Request to commit | Longest delay of a short write | Errors of routed clients |
 |---|---|---|---|
 | Hold, 4 runs | 2.93, 2.95, 2.86, 2.92 s | 32, 29, 73, 72 ms | 0 |
+| Hold, with four writers of 3 s that start 0.75 s apart, 3 runs | 3.58, 3.48, 3.47 s | 37, 41, 61 ms | 0 |
 | Long freeze after two holds without effect, 1 run | 12.1 s | 1,327 ms | 0 |
 
 The class alone cannot separate long and short writers that share a first statement, so a session's own last transaction takes precedence.
