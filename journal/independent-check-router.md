@@ -19,7 +19,8 @@ sees another client's state; no read is stale and no write is lost across a cuto
 
 ## Findings
 
-Each was predicted from the code or found by the random test below, and reproduced against real PostgreSQL before its fix.
+Each was predicted from the code or found by the random test below, and has a test on real PostgreSQL that failed before its fix.
+Some tests cover several spellings and stopped at the first that failed.
 
 | Promise | What a client did | What happened | Fix |
 |---|---|---|---|
@@ -38,9 +39,12 @@ Each was predicted from the code or found by the random test below, and reproduc
 | 4 | `LISTEN` with the tenant in a comment | Stayed on the old cell with no error | The session remembers which tenants pinned it |
 | 5 | An advisory lock across the flip | Another client held it in between, and both succeeded | Not replayed |
 | 5 | `SELECT now()`, or a function that assigns a local setting | The transaction continued with another value than the client had seen | Those results must be equal |
-| 8 | `SET shop.größe` in LATIN1 | The name was learned, and **another tenant's next `SET` failed** | Only plain names are learned |
+| 8 | `SET shop.größe` on a LATIN1 database | The name was learned, and **another tenant's session ended at its next `SET`** | Only plain names are learned, and any other pins its session |
 | 8 | Prepared statements that are never closed; large ones of past clients; a string of many short statements | Outside every limit | Limits for each |
 | 8 | One large request that waits for a lock | It held the whole memory budget, and another tenant's request waited | A tenant gets 3/4 |
+
+The first fix of the LATIN1 name was incomplete, and its test failed before it for another reason: it used a UTF8 database, which accepts the U+FFFD that
+the scanner puts in place of such bytes.
 
 `TestRandomChangesOfTenantEqualADirectConnection` was written to check the fix of promise 1. It found the pipeline's lost `SET`, the error
 after `COMMIT`, and one defect of the fix itself: a `COMMIT` that the server had skipped still counted. 12,000 trials then showed no difference; 40% ended with a refusal.

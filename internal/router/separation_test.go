@@ -136,17 +136,6 @@ func TestLockOfAConcatenatedQueryIsKept(t *testing.T) {
 	}
 }
 
-func TestSettingNamesOutsideASCII(t *testing.T) {
-	f := newFixture(t, withPoolSize(1, 1))
-	conn, other := f.connectClient("app@1"), f.connectClient("app@2", "client_encoding", "LATIN1")
-	// This client may fail, but must affect no other.
-	_ = f.trySQL(other, "SET shop.gr\xf6\xdfe = 1")
-	_, err := conn.Exec(f.ctx, "SELECT set_config($1, '7', false)", "shop.größe$")
-	require.NoError(t, err)
-	f.executeSQL(f.connectClient("app@2"), "SELECT 1")
-	require.Equal(t, "7", f.queryText(conn, "SELECT current_setting('shop.größe$')"))
-}
-
 func TestResetInAFunctionRestoresTheStartupValue(t *testing.T) {
 	f := newFixture(t)
 	pgtest.Exec(t, f.cells[0].AppDSN, `
@@ -169,4 +158,35 @@ func TestResetInAFunctionRestoresTheStartupValue(t *testing.T) {
 		require.Equal(t, expected, f.queryText(conn, showSQL), sql)
 		f.executeSQL(conn, "COMMIT")
 	}
+}
+
+func TestSettingNamesOutsideASCII(t *testing.T) {
+	t.Parallel()
+	encoded := pgtest.NewDatabase(t)
+	other := pgtest.NewDatabase(t)
+	pgtest.Exec(t, other.AdminDSN, "DROP DATABASE "+encoded.Name)
+	pgtest.Exec(t, other.AdminDSN, "CREATE DATABASE "+encoded.Name+" OWNER app TEMPLATE template0 LOCALE 'C' ENCODING LATIN1")
+	f := newFixtureIn(t, [2]pgtest.Database{encoded, other}, withPoolSize(2, 2))
+	// Each statement assigns the setting of its key.
+	for name, sql := range map[string]string{
+		"shop.gr\xf6\xdfe": "SET shop.gr\xf6\xdfe = 7",
+		"shop.\xdc":        "SELECT set_config('shop.\xdc', '7', false)",
+	} {
+		conn := f.connectClient("app@1", "client_encoding", "LATIN1")
+		f.executeSQL(conn, sql, "CREATE OR REPLACE FUNCTION read_it() RETURNS text RETURN current_setting('"+name+"')")
+		for range 3 {
+			neighbour := f.connectClient("app@2")
+			f.executeSQL(neighbour, "SET work_mem = '9MB'")
+			require.Equal(t, "9MB", f.queryText(neighbour, "SHOW work_mem"))
+		}
+		require.Equal(t, "7", f.queryText(conn, "SELECT read_it()"))
+		require.NoError(t, conn.Close(f.ctx))
+	}
+	conn := f.connectClient("app@3")
+	_, err := conn.Exec(f.ctx, "SELECT set_config($1, '7', false)", "shop.Ü$")
+	require.NoError(t, err)
+	for range 3 {
+		f.executeSQL(f.connectClient("app@3"), "SELECT 1")
+	}
+	require.Equal(t, "7", f.queryText(conn, "SELECT current_setting('shop.Ü$')"))
 }

@@ -113,7 +113,10 @@ func isSettingName(value string) bool {
 
 func (s *session) addCustomSettings(names []string) {
 	for _, name := range names {
-		if t := &s.transaction; !slices.Contains(t.customSettings, name) {
+		if t := &s.transaction; !isASCII(name) {
+			// The router's queries cannot spell it under every encoding.
+			t.effects |= sqlscan.FlagHidesSettingName
+		} else if !slices.Contains(t.customSettings, name) {
 			t.customSettings = append(t.customSettings, strings.Clone(name))
 		}
 	}

@@ -121,8 +121,8 @@ func summarizeCode(digest string, rows [][]string) *codeSummary {
 	}
 	readers := graph.findCallers(readerNames...)
 	summary.plansHoldSettings = slices.ContainsFunc(immutableNames, func(name string) bool { return readers[name] })
-	// The text is in the encoding of the database.
-	summary.customNames = slices.DeleteFunc(summary.customNames, func(name string) bool { return !utf8.ValidString(name) })
+	// The text is in the encoding of the database, and the scanner replaces bytes that are not UTF-8.
+	summary.customNames = slices.DeleteFunc(summary.customNames, func(name string) bool { return strings.ContainsRune(name, utf8.RuneError) })
 	return summary
 }
 
