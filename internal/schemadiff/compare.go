@@ -22,7 +22,7 @@ type Difference struct {
 	Name string
 	// Description is a sentence that starts with Name. It has no value of a custom setting and no function body.
 	Description string
-	// IsBlocking is false for a missing role, whose privileges are separate differences, and for a missing local table.
+	// IsBlocking is false for a missing role, whose privileges are separate differences.
 	IsBlocking bool
 }
 
@@ -122,7 +122,7 @@ func (c *comparison) addMissingObject(missing definition) {
 		return
 	}
 	c.differences = append(c.differences, Difference{
-		Name: missing.Object, Description: fmt.Sprintf("%s is missing on cell %s", missing.Object, c.target.Name), IsBlocking: kind != "table" && kind != "role",
+		Name: missing.Object, Description: fmt.Sprintf("%s is missing on cell %s", missing.Object, c.target.Name), IsBlocking: kind != "role",
 	})
 }
 

@@ -1,5 +1,5 @@
 -- One row for each object, with an empty property, and one for each of its properties. $1 has the local tables,
--- of which only the access rules are read. A property is a value, and SQL whose text depends on the server that
+-- whose columns no other check compares. A property is a value, and SQL whose text depends on the server that
 -- has printed it: form and context say how to parse that SQL again. grantee names the role that a property is about.
 WITH
 namespace AS MATERIALIZED (
@@ -59,12 +59,12 @@ plain(object, property, value) AS (
     UNION ALL SELECT object, 'owner', description FROM routine JOIN role ON role.oid = proowner WHERE prosecdef
     UNION ALL SELECT object, 'row security', CASE WHEN relforcerowsecurity THEN 'enabled and forced' ELSE 'enabled' END FROM relation WHERE relrowsecurity
     UNION ALL SELECT object, 'inherited tables', string_agg(inhparent::regclass::text, ', ' ORDER BY inhparent::regclass::text COLLATE "C")
-        FROM relation JOIN pg_inherits ON inhrelid = oid WHERE NOT starts_with(object, 'partition ') AND NOT is_local GROUP BY object
+        FROM relation JOIN pg_inherits ON inhrelid = oid WHERE NOT starts_with(object, 'partition ') GROUP BY object
     UNION ALL SELECT object, 'option ' || option_name, CASE WHEN option_name = 'check_option' THEN lower(option_value) ELSE 'on' END
         FROM relation, pg_options_to_table(reloptions) WHERE relkind = 'v' AND lower(option_value) NOT IN ('false', 'off', 'no', '0', 'f', 'n')
-    UNION ALL SELECT object, property || ' nullability', 'NOT NULL' FROM attribute WHERE attnotnull AND NOT is_local
-    UNION ALL SELECT object, property || ' identity', CASE attidentity WHEN 'a' THEN 'ALWAYS' ELSE 'BY DEFAULT' END FROM attribute WHERE attidentity <> '' AND NOT is_local
-    UNION ALL SELECT object, property, format_type(atttypid, atttypmod) FROM attribute WHERE relkind = 'f'
+    UNION ALL SELECT object, property || ' nullability', 'NOT NULL' FROM attribute WHERE attnotnull
+    UNION ALL SELECT object, property || ' identity', CASE attidentity WHEN 'a' THEN 'ALWAYS' ELSE 'BY DEFAULT' END FROM attribute WHERE attidentity <> ''
+    UNION ALL SELECT object, property, format_type(atttypid, atttypmod) FROM attribute WHERE relkind = 'f' OR is_local AND starts_with(object, 'table ')
     UNION ALL SELECT object, 'signature', concat('(', pg_get_function_identity_arguments(r.oid), ') RETURNS ', pg_get_function_result(r.oid)) FROM routine r
     UNION ALL SELECT object, 'attributes', concat_ws(' ', 'LANGUAGE ' || (SELECT lanname FROM pg_language WHERE oid = prolang),
         CASE provolatile WHEN 'i' THEN 'IMMUTABLE' WHEN 's' THEN 'STABLE' END, CASE WHEN proisstrict THEN 'STRICT' END,
@@ -113,7 +113,7 @@ setting AS (
 parsed(object, property, value, form, context, sql) AS (
     SELECT object, property || CASE attgenerated WHEN '' THEN ' default' ELSE ' generation expression' END, '', 'expression', name,
         pg_get_expr(adbin, CASE attgenerated WHEN '' THEN 0::oid ELSE adrelid END)
-    FROM attribute a JOIN pg_attrdef ON (adrelid, adnum) = (a.oid, attnum) WHERE NOT is_local
+    FROM attribute a JOIN pg_attrdef ON (adrelid, adnum) = (a.oid, attnum)
     UNION ALL SELECT object, 'policy ' || quote_ident(polname),
         concat_ws(' ', CASE WHEN NOT polpermissive THEN 'AS RESTRICTIVE' END,
             'FOR', CASE polcmd WHEN 'r' THEN 'SELECT' WHEN 'a' THEN 'INSERT' WHEN 'w' THEN 'UPDATE' WHEN 'd' THEN 'DELETE' ELSE 'ALL' END,
@@ -123,9 +123,9 @@ parsed(object, property, value, form, context, sql) AS (
     FROM relation r JOIN pg_policy ON polrelid = r.oid
     UNION ALL SELECT object, 'constraint ' || quote_ident(conname),
         concat_ws(' ', 'CHECK', CASE WHEN to_jsonb(c) ->> 'conenforced' = 'false' THEN 'NOT ENFORCED' END), 'expression', name, pg_get_expr(conbin, conrelid)
-    FROM relation r JOIN pg_constraint c ON conrelid = r.oid WHERE contype = 'c' AND NOT is_local AND (conislocal OR NOT starts_with(object, 'partition '))
+    FROM relation r JOIN pg_constraint c ON conrelid = r.oid WHERE contype = 'c' AND (conislocal OR NOT starts_with(object, 'partition '))
     UNION ALL SELECT object, 'constraint ' || quote_ident(conname), regexp_replace(pg_get_constraintdef(c.oid), ' NOT VALID$', ''), '', '', ''
-    FROM relation r JOIN pg_constraint c ON conrelid = r.oid WHERE contype = 'f' AND conparentid = 0 AND NOT is_local
+    FROM relation r JOIN pg_constraint c ON conrelid = r.oid WHERE contype = 'f' AND conparentid = 0
     UNION ALL SELECT object, 'constraint ' || quote_ident(conname), 'CHECK', 'expression',
         format('(SELECT NULL::%s) AS domain(value)', format_type(typbasetype, typtypmod)), pg_get_expr(conbin, 0)
     FROM data_type t JOIN pg_constraint ON contypid = t.oid WHERE contype = 'c'
@@ -134,14 +134,14 @@ parsed(object, property, value, form, context, sql) AS (
         concat(CASE WHEN indisunique THEN 'UNIQUE' ELSE 'EXCLUDE' END, CASE WHEN indpred IS NOT NULL THEN ' with a predicate' END), 'expression', name,
         array_to_string(ARRAY(SELECT pg_get_indexdef(indexrelid, key, false) FROM generate_series(1, indnkeyatts) AS key) || pg_get_expr(indpred, indrelid), ', ')
     FROM relation r JOIN pg_index ON indrelid = r.oid
-    WHERE (indisunique OR indisexclusion) AND (indpred IS NOT NULL OR indexprs IS NOT NULL) AND indisready AND indislive AND NOT is_local AND starts_with(object, 'table ')
+    WHERE (indisunique OR indisexclusion) AND (indpred IS NOT NULL OR indexprs IS NOT NULL) AND indisready AND indislive AND starts_with(object, 'table ')
     UNION ALL SELECT object, 'argument defaults', '', 'expression', '(SELECT) AS routine', pg_get_expr(proargdefaults, 0) FROM routine WHERE proargdefaults IS NOT NULL
     UNION ALL SELECT object, 'default', '', 'expression', '(SELECT) AS domain', pg_get_expr(typdefaultbin, 0) FROM data_type WHERE typdefaultbin IS NOT NULL
     UNION ALL SELECT object, 'trigger ' || quote_ident(tgname), CASE WHEN tgenabled IN ('D', 'R') THEN 'disabled:' ELSE '' END, 'trigger', name, pg_get_triggerdef(t.oid)
     FROM relation r JOIN pg_trigger t ON tgrelid = r.oid
-    WHERE NOT tgisinternal AND tgparentid = 0 AND NOT is_local AND tgfoid NOT IN (SELECT oid FROM pg_proc WHERE pronamespace = to_regnamespace('cellshift'))
+    WHERE NOT tgisinternal AND tgparentid = 0 AND tgfoid NOT IN (SELECT oid FROM pg_proc WHERE pronamespace = to_regnamespace('cellshift'))
     UNION ALL SELECT object, 'rule ' || quote_ident(rulename), CASE WHEN ev_enabled IN ('D', 'R') THEN 'disabled:' ELSE '' END, 'rule', name, pg_get_ruledef(w.oid)
-    FROM relation r JOIN pg_rewrite w ON ev_class = r.oid WHERE ev_type <> '1' AND NOT is_local
+    FROM relation r JOIN pg_rewrite w ON ev_class = r.oid WHERE ev_type <> '1'
     UNION ALL SELECT object, 'query', '', 'query', '', pg_get_viewdef(oid) FROM relation WHERE relkind IN ('v', 'm')
     UNION ALL SELECT object, 'body', '', 'function', format('%s pg_temp.%I(%s) %s', CASE prokind WHEN 'p' THEN 'PROCEDURE' ELSE 'FUNCTION' END,
         proname, pg_get_function_arguments(oid), 'RETURNS ' || pg_get_function_result(oid)), pg_get_function_sqlbody(oid)

@@ -177,7 +177,7 @@ func TestEachChangeIsOneDifference(t *testing.T) {
 	t.Log("what no client can observe is no difference")
 	pgtest.Exec(t, target.dsn, `ALTER TABLE notes RENAME CONSTRAINT notes_state_check TO state_is_known; CREATE INDEX ON notes (size);
 		ALTER SEQUENCE notes_id_seq INCREMENT 4; CREATE TABLE events_first PARTITION OF events FOR VALUES FROM (1) TO (2);
-		ALTER TABLE sessions ADD extra int NOT NULL DEFAULT 1; ALTER ROLE web SET work_mem = '1GB'; CREATE VIEW later AS SELECT 1`)
+		ALTER ROLE web SET work_mem = '1GB'; CREATE VIEW later AS SELECT 1`)
 	pgtest.Exec(t, source.dsn, `CREATE EXTENSION pgstattuple; CREATE ROLE operator LOGIN`)
 	result := compareCells()
 	require.Equal(t, []schemadiff.Difference{{Name: "role operator", Description: "role operator is missing on cell cell-2"}}, result.Differences)
@@ -186,6 +186,11 @@ func TestEachChangeIsOneDifference(t *testing.T) {
 	pgtest.Exec(t, source.dsn, `ALTER TABLE orgs OWNER TO reader; ALTER TABLE events OWNER TO reader; CREATE VIEW monitor AS SELECT 1; ALTER ROLE web NOLOGIN`)
 	source.readCatalog(t, tenancyFile+`allowed_differences: ["table public.o*: owner", view public.monitor, role web, "table public.event"]`)
 	require.Equal(t, []string{"table public.events: owner"}, listNames(compareCells()))
+
+	t.Log("a missing table and the columns of a local table block the move")
+	pgtest.Exec(t, source.dsn, `CREATE TABLE jobs (); ALTER TABLE sessions ADD extra int`)
+	source.readCatalog(t, tenancyFile+`allowed_differences: [table public.orgs, view public.monitor, role web, table public.events]`)
+	require.Equal(t, []string{"table public.jobs", "table public.sessions: column extra"}, listNames(compareCells()))
 
 	t.Log("views are refreshed in the order of their dependencies, and only if they read moved tables")
 	pgtest.Exec(t, target.dsn, `INSERT INTO orgs VALUES (1); INSERT INTO notes (org) VALUES (1), (1)`)
