@@ -36,7 +36,7 @@ var sqlFiles embed.FS
 
 var (
 	tablesSQL = readSQL("tables", "mover")
-	// runtimeSQL has the migration to format version 3, and then the functions and views, which a new release replaces.
+	// runtimeSQL has the idempotent migration to format version 3, and then the functions and views, which a new release replaces.
 	runtimeSQL = readSQLDirectory("version_3") + readSQL(
 		"state",
 		"filter",

@@ -1,2 +1,0 @@
--- The files of this directory migrate the tables from format version 2 to 3, one topic each.
--- They run whenever the functions are replaced, so every statement is idempotent.
