@@ -16,10 +16,25 @@ its copies, so the tables of one owner share one pair of statements and no round
   connection without the overrides reads it, once per try.
 - `public` was on the path for `citext`. Without it `citext = citext` does not fail: it becomes `text = text`, with another order
   and no index. Operators are now qualified, and a row comparison whose operators are in different schemas is expanded.
-- `SET ROLE` is no security boundary, since a function can reset it. A `SECURITY DEFINER` function is one, but cannot run `COPY FROM STDIN`,
-  so every row would be written twice. The planner also folds an index's constant calls in any query on the table. A role without superuser is the boundary.
+- `SET ROLE` is no security boundary, since a function can reset it. See the next section.
 - The planner inlines the SQL functions of a table's indexes for every query, and parses their bodies under the current path. Warming
   the relation cache under the application's path would last only until the next vacuum, so preflight refuses such an index instead.
+
+## A boundary for the application's code
+
+A function that ran `set_config('role', 'none', true)` became `postgres` in preflight's search of a unique index; the copy used the same `SET ROLE`.
+
+| Option | Verdict |
+|---|---|
+| A `SECURITY DEFINER` function of the owner | It forbids a change of role, but not a deferred trigger on a temporary table, a held cursor or a replaced prepared statement, which run later in the session's role. Not built. |
+| Cellshift creates a login role without superuser | The only option that also covers the planner and the fence's triggers. It needs `pg_hba.conf` to admit the role, and a change of owner for every installed object. Not built: operators can do it by hand. |
+| A security-restricted operation | Chosen. SQL has no statement for one, but `CREATE INDEX` on a temporary table of the owner evaluates its expression in one, and that expression can execute a statement. |
+
+- A restricted operation cannot run `COPY FROM STDIN`, so the rows first go to a temporary table without domains. Tables without application code keep the direct `COPY`.
+- Under `FORCE ROW LEVEL SECURITY` the owner cannot write other tenants' rows. A temporary view of the DSN's role bypasses the policies while
+  `current_user` stays the owner, so the refusal of such tables is gone, and no role with `BYPASSRLS` is created.
+- The functions and the view are created and dropped for each statement, so that the application's code cannot alter them for the next.
+- `pg_depend` does not record built-in functions, and a CHECK can call `query_to_xml` or `set_config`. A CHECK with a volatile function counts as application code.
 
 ## Data errors
 
@@ -33,5 +48,6 @@ Failing on the first data error would be wrong: a migration that commits between
 
 A multiset's key had only its NOT NULL columns, so each insert into an event log `(org, kind, payload, created_at)` replaced all
 300,000 rows. The key now has nullable columns too, with the empty string for NULL. Merging NULL and `''` is harmless, because a multiset's key only
-has to partition the rows. The same move now inserts 300,020 rows on the target for 21 concurrent inserts. A table whose rows differ only in
-columns of other types, such as `jsonb`, still has large groups.
+has to partition the rows. The same move now inserts 300,020 rows on the target for 21 concurrent inserts. `numeric`, floats, `inet` and `jsonb`
+were left out because equal values can have different texts. That is harmless too: each text selects the whole group. The fence logs a key whole, so
+`jsonb` is used only in a table without a time column. `json`, arrays, enums and other types still do not divide the rows.

@@ -20,12 +20,15 @@ WITH fenced AS MATERIALIZED (
     FROM pg_trigger t JOIN pg_proc p ON p.oid = t.tgfoid WHERE p.pronamespace = 'cellshift'::regnamespace
 )
 SELECT format('%I.%I', n.nspname, c.relname),
-       COALESCE((SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) FROM pg_attribute
-                 WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''), ''),
+       columns.names, columns.text_definitions, columns.conversions,
        COALESCE((SELECT string_agg((SELECT format('num_nulls(%s) > 0', string_agg(quote_ident(attname), ', '))
                                     FROM pg_attribute WHERE attrelid = c.oid AND attnum = ANY (k.conkey)), ' AND ')
                  FROM pg_constraint k WHERE k.conrelid = c.oid AND k.contype = 'f' AND k.confrelid IN (SELECT oid FROM fenced)), 'true')
-FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace,
+     LATERAL (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum), string_agg(format('%I text', attname), ', ' ORDER BY attnum),
+                     string_agg(format('%I::%s', attname, format_type(atttypid, atttypmod)), ', ' ORDER BY attnum)
+              FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
+              HAVING count(*) > 0) columns(names, text_definitions, conversions)
 WHERE c.relkind = 'r' AND c.relpersistence <> 't' AND n.nspname NOT IN ('pg_catalog', 'information_schema', 'cellshift')
   AND COALESCE(pg_partition_root(c.oid), c.oid) NOT IN (SELECT oid FROM fenced)
   AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')`
@@ -39,7 +42,7 @@ WHERE last_value IS NOT NULL AND schemaname <> 'cellshift' AND schemaname !~ '^p
   AND name NOT IN (SELECT sequence_name FROM cellshift.sequence_share)`
 
 type unownedTable struct {
-	Name, Columns, Filter string
+	Name, Columns, TextDefinitions, Conversions, Filter string
 }
 
 // copyUnownedRows copies the rows of reference and local tables, under one snapshot.
@@ -56,14 +59,12 @@ func copyUnownedRows(ctx context.Context, template *pgx.Conn, to domain.DSN) err
 	if err != nil {
 		return err
 	}
-	useOwnerContext := func(relationName string, work func() error) error {
+	useContext := func(relationName string, work func(pg.ExpressionContext) error) error {
 		var oid uint32
 		if err := writer.QueryRow(ctx, "SELECT $1::text::regclass::oid", relationName).Scan(&oid); err != nil {
 			return err
 		}
-		return pgx.BeginFunc(ctx, writer, func(pgx.Tx) error {
-			return pg.UseExpressionContext(ctx, writer, contexts[oid].WithoutSetting("lc_monetary"), work)
-		})
+		return pgx.BeginFunc(ctx, writer, func(pgx.Tx) error { return work(contexts[oid].WithoutSetting("lc_monetary")) })
 	}
 	return pgx.BeginTxFunc(ctx, template, pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}, func(tx pgx.Tx) error {
 		rows, _ := tx.Query(ctx, listUnownedTablesSQL)
@@ -72,7 +73,7 @@ func copyUnownedRows(ctx context.Context, template *pgx.Conn, to domain.DSN) err
 			return fmt.Errorf("list reference and local tables: %w", err)
 		}
 		for _, table := range tables {
-			if err := useOwnerContext(table.Name, func() error { return table.copyRows(ctx, template, writer) }); err != nil {
+			if err := useContext(table.Name, func(scope pg.ExpressionContext) error { return table.copyRows(ctx, template, writer, scope) }); err != nil {
 				return fmt.Errorf("copy rows of %s: %w", table.Name, err)
 			}
 		}
@@ -82,7 +83,11 @@ func copyUnownedRows(ctx context.Context, template *pgx.Conn, to domain.DSN) err
 		rows, _ = tx.Query(ctx, "SELECT oid::regclass::text FROM pg_class WHERE relkind = 'm' AND relispopulated ORDER BY pg_class.oid")
 		viewNames, err := pgx.CollectRows(rows, pgx.RowTo[string])
 		for _, name := range viewNames {
-			if err := useOwnerContext(name, func() error { return writer.PgConn().Exec(ctx, "REFRESH MATERIALIZED VIEW "+name).Close() }); err != nil {
+			// The server itself makes a refresh a security-restricted operation.
+			err := useContext(name, func(scope pg.ExpressionContext) error {
+				return writer.PgConn().Exec(ctx, scope.GetEnterSQL()+"REFRESH MATERIALIZED VIEW "+name).Close()
+			})
+			if err != nil {
 				return fmt.Errorf("refresh materialized view %s: %w", name, err)
 			}
 		}
@@ -90,10 +95,24 @@ func copyUnownedRows(ctx context.Context, template *pgx.Conn, to domain.DSN) err
 	})
 }
 
-func (table unownedTable) copyRows(ctx context.Context, from, to *pgx.Conn) error {
-	if table.Columns == "" {
-		return nil
+// copyRows evaluates the table's expressions in scope. to must be in a transaction.
+func (table unownedTable) copyRows(ctx context.Context, from, to *pgx.Conn, scope pg.ExpressionContext) error {
+	if !scope.IsRestricted {
+		return pg.UseExpressionContext(ctx, to, scope, func() error { return table.streamRows(ctx, from, to, table.Name) })
 	}
+	const input = "pg_temp.cellshift_input"
+	if _, err := to.Exec(ctx, scope.GetTemporaryTableSQL(input, table.TextDefinitions)); err != nil {
+		return err
+	}
+	if err := table.streamRows(ctx, from, to, input); err != nil {
+		return err
+	}
+	_, err := to.Exec(ctx, scope.GetRestrictedSQL(table.Name,
+		fmt.Sprintf("INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM %s", pg.RestrictedView, table.Columns, table.Conversions, input)))
+	return err
+}
+
+func (table unownedTable) streamRows(ctx context.Context, from, to *pgx.Conn, destination string) error {
 	reader, writer := io.Pipe()
 	var group errgroup.Group
 	group.Go(func() error {
@@ -102,7 +121,7 @@ func (table unownedTable) copyRows(ctx context.Context, from, to *pgx.Conn) erro
 		return err
 	})
 	group.Go(func() error {
-		_, err := to.PgConn().CopyFrom(ctx, reader, fmt.Sprintf("COPY %s (%s) FROM STDIN", table.Name, table.Columns))
+		_, err := to.PgConn().CopyFrom(ctx, reader, fmt.Sprintf("COPY %s (%s) FROM STDIN", destination, table.Columns))
 		reader.CloseWithError(err)
 		return err
 	})

@@ -7,7 +7,6 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/cellshift/cellshift/internal/mover/transfer"
-	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/remap"
 )
 
@@ -31,8 +30,7 @@ func (classifier *errorClassifier) classifyError(err error) error {
 	if description := remap.DescribeUnmappableKey(err); description != "" {
 		return fmt.Errorf("%w: %s", transfer.ErrUnmovable, description)
 	}
-	if errors.Is(err, remap.ErrImpossible) || errors.Is(err, pg.ErrPrivilegedSession) ||
-		transfer.IsDataError(err) && classifier.countDataError(err) >= maxDataErrorCount {
+	if errors.Is(err, remap.ErrImpossible) || transfer.IsDataError(err) && classifier.countDataError(err) >= maxDataErrorCount {
 		return fmt.Errorf("%w: %w", transfer.ErrUnmovable, err)
 	}
 	return err

@@ -8,10 +8,6 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-// ErrPrivilegedSession is the error for an ExpressionContext with NeedsUnprivilegedSession.
-var ErrPrivilegedSession = errors.New("the table's constraints or indexes call the application's functions, which would run as a superuser, " +
-	"because its owner is subject to FORCE ROW LEVEL SECURITY or lacks INSERT or SELECT on it; use a role that is not a superuser in the cell's DSN")
-
 // dataErrorClasses are the SQLSTATE classes in which a value, a constraint or a function refuses a row.
 var dataErrorClasses = []string{"22", "23", "2F", "38", "39", "54", "P0"}
 

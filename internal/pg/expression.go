@@ -27,10 +27,12 @@ type ExpressionContext struct {
 	// CanAssumeOwner is false if the session cannot take the owner's role, or that role cannot copy rows
 	// into the table, as under FORCE ROW LEVEL SECURITY. The session then keeps its own role.
 	CanAssumeOwner bool
-	// NeedsUnprivilegedSession is true if the application's code would then run as a superuser.
-	NeedsUnprivilegedSession bool
+	// IsRestricted is true if the application's code must run through GetRestrictedSQL, because it could
+	// otherwise return to the session's role. It is false if the owner is a superuser.
+	IsRestricted bool
 
-	settings map[string]string
+	canRestrict bool
+	settings    map[string]string
 }
 
 const tableOwnersSQL = `
@@ -38,7 +40,10 @@ const tableOwnersSQL = `
 		SELECT classid, objid FROM pg_depend d WHERE refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass) AND refobjid >= 16384
 		AND classid IN ('pg_class'::regclass, 'pg_constraint'::regclass, 'pg_attrdef'::regclass)
 		AND NOT EXISTS (SELECT FROM pg_depend e WHERE e.classid = d.refclassid AND e.objid = d.refobjid AND e.deptype = 'e')),
-	checks AS MATERIALIZED (SELECT conrelid, contypid FROM callers JOIN pg_constraint ON oid = objid WHERE classid = 'pg_constraint'::regclass),
+	checks AS MATERIALIZED (SELECT conrelid, contypid FROM callers JOIN pg_constraint ON oid = objid WHERE classid = 'pg_constraint'::regclass
+		-- The volatile functions of PostgreSQL include those that change the role or run a query.
+		UNION SELECT conrelid, contypid FROM pg_constraint, regexp_matches(conbin::text, ':funcid (\d+)', 'g') call
+			WHERE contype = 'c' AND (SELECT provolatile = 'v' FROM pg_proc WHERE oid = call[1]::oid)),
 	calling_tables(table_oid) AS MATERIALIZED (
 		SELECT coalesce(indrelid, objid) FROM callers LEFT JOIN pg_index ON indexrelid = objid WHERE classid = 'pg_class'::regclass
 		UNION SELECT conrelid FROM checks WHERE conrelid <> 0
@@ -47,11 +52,12 @@ const tableOwnersSQL = `
 		-- Any user-defined type can contain a domain.
 		UNION SELECT attrelid FROM pg_attribute WHERE atttypid >= 16384 AND EXISTS (SELECT FROM checks WHERE contypid <> 0))
 	SELECT c.oid, r.rolname, c.oid IN (SELECT unnest(ARRAY[table_oid, coalesce(pg_partition_root(table_oid)::oid, table_oid)]) FROM calling_tables),
-		pg_has_role(r.oid, CASE WHEN current_setting('server_version_num')::int >= 160000 THEN 'SET' ELSE 'MEMBER' END)
-			AND has_schema_privilege(r.oid, c.relnamespace, 'USAGE') AND has_table_privilege(r.oid, c.oid, 'INSERT') AND has_table_privilege(r.oid, c.oid, 'SELECT')
+		is_member AND has_schema_privilege(r.oid, c.relnamespace, 'USAGE') AND has_table_privilege(r.oid, c.oid, 'INSERT') AND has_table_privilege(r.oid, c.oid, 'SELECT')
 			AND (r.rolsuper OR r.rolbypassrls OR NOT (c.relrowsecurity AND c.relforcerowsecurity)),
-		current_setting('is_superuser')::boolean
-	FROM pg_class c JOIN pg_roles r ON r.oid = c.relowner WHERE c.oid >= 16384 AND c.relkind IN ('r', 'p', 'm') AND c.relpersistence <> 't'`
+		NOT r.rolsuper AND (current_setting('is_superuser')::boolean OR is_member AND has_database_privilege(r.oid, current_database(), 'TEMPORARY'))
+	FROM pg_class c JOIN pg_roles r ON r.oid = c.relowner,
+		pg_has_role(r.oid, CASE WHEN current_setting('server_version_num')::int >= 160000 THEN 'SET' ELSE 'MEMBER' END) is_member
+	WHERE c.oid >= 16384 AND c.relkind IN ('r', 'p', 'm') AND c.relpersistence <> 't'`
 
 // roleSettingsSQL lists the defaults of ALTER ROLE and ALTER DATABASE, from the lowest precedence. The role is empty if they apply to all.
 const roleSettingsSQL = `
@@ -84,9 +90,8 @@ func ReadExpressionContexts(ctx context.Context, conn *pgx.Conn) (map[uint32]Exp
 	rows, _ = conn.Query(ctx, tableOwnersSQL)
 	var oid uint32
 	var current ExpressionContext
-	var isSuperuser bool
-	if _, err := pgx.ForEachRow(rows, []any{&oid, &current.Owner, &current.CallsApplicationCode, &current.CanAssumeOwner, &isSuperuser}, func() error {
-		current.NeedsUnprivilegedSession = isSuperuser && current.CallsApplicationCode && !current.CanAssumeOwner
+	if _, err := pgx.ForEachRow(rows, []any{&oid, &current.Owner, &current.CallsApplicationCode, &current.CanAssumeOwner, &current.canRestrict}, func() error {
+		current.IsRestricted = current.canRestrict && current.CallsApplicationCode
 		current.settings = settingsByRole[current.Owner]
 		if current.settings == nil {
 			current.settings = defaults
@@ -131,6 +136,12 @@ func (scope ExpressionContext) WithoutSetting(name string) ExpressionContext {
 	return scope
 }
 
+// WithApplicationCode returns the context for an expression that calls the application's code, even if the table's own do not.
+func (scope ExpressionContext) WithApplicationCode() ExpressionContext {
+	scope.CallsApplicationCode, scope.IsRestricted = true, scope.canRestrict
+	return scope
+}
+
 // WithoutRole returns a context for built-in functions, which keeps the session's role and search_path.
 func (scope ExpressionContext) WithoutRole() ExpressionContext {
 	return ExpressionContext{Owner: scope.Owner, settings: scope.settings}
@@ -167,9 +178,6 @@ func (scope ExpressionContext) getAssignmentSQL(formatArguments func(string) str
 
 // UseExpressionContext runs work in scope. conn must be in a transaction, which must be rolled back if work fails.
 func UseExpressionContext(ctx context.Context, conn *pgx.Conn, scope ExpressionContext, work func() error) error {
-	if scope.NeedsUnprivilegedSession {
-		return ErrPrivilegedSession
-	}
 	if _, err := conn.Exec(ctx, scope.GetEnterSQL()); err != nil {
 		return fmt.Errorf("assume the role and the settings of %s: %w", scope.Owner, err)
 	}

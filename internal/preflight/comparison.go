@@ -42,6 +42,8 @@ type keySet struct {
 	getScanFilter func(tenancy.RowFilter) string
 	// isIndexed is true if a row can be looked up by key.
 	isIndexed bool
+	// expressionContext is set if the expressions or the predicate call the application's code.
+	expressionContext pg.ExpressionContext
 }
 
 // comparison finds the keys that are in both sets.
@@ -138,10 +140,8 @@ func joinConditions(conditions ...string) string {
 	return "(" + strings.Join(conditions, ") AND (") + ")"
 }
 
-// scanKeys streams the result of sql to handle, in batches.
-func scanKeys(ctx context.Context, conn *pgx.Conn, sql string, handle func([]key) error) error {
-	rows, _ := conn.Query(ctx, sql)
-	defer rows.Close()
+// scanKeys streams rows to handle, in batches.
+func scanKeys(rows pgx.Rows, handle func([]key) error) error {
 	var keys []key
 	for rows.Next() {
 		if keys = append(keys, copyKey(rows.RawValues())); len(keys) == probeBatchSize {
@@ -171,17 +171,31 @@ func (c *comparison) describeTypes(ctx context.Context, source *pgx.Conn) error 
 		if c.types[index] != "" {
 			continue
 		}
-		if err := source.QueryRow(ctx, fmt.Sprintf(`SELECT format_type(pg_typeof(%s), -1) FROM (SELECT) AS cellshift_row LEFT JOIN %s AS %s ON false`,
-			expression, c.source.relation, rowAlias)).Scan(&c.types[index]); err != nil {
+		typeName, err := c.source.getFirstValue(ctx, source, func(set keySet) string {
+			return fmt.Sprintf(`SELECT pg_catalog.format_type(pg_catalog.pg_typeof(%s), -1) FROM (SELECT) AS cellshift_row LEFT JOIN %s AS %s ON false`, expression, set.relation, rowAlias)
+		})
+		if err != nil {
 			return fmt.Errorf("describe %s of %s: %w", expression, c.source.table.Name, err)
 		}
+		c.types[index] = *typeName
 	}
 	return nil
 }
 
 // queueProbes adds the statements that look keys up in set, and record the matches.
 func (c *comparison) queueProbes(batch *pgx.Batch, set keySet, keys []key) {
-	// IS NOT DISTINCT FROM cannot use an index, so each pattern of NULLs has its own statement.
+	for _, group := range c.groupKeys(keys) {
+		batch.Queue(c.getProbeSQL(set, group)).Query(func(rows pgx.Rows) error {
+			if err := c.matches.addRows(rows); err != nil {
+				return fmt.Errorf("look up keys in %s: %w", set.table.Name, err)
+			}
+			return nil
+		})
+	}
+}
+
+// groupKeys groups the keys that can match by their pattern of NULLs, since IS NOT DISTINCT FROM cannot use an index.
+func (c *comparison) groupKeys(keys []key) map[uint64][]key {
 	keysByPattern := map[uint64][]key{}
 	for _, current := range keys {
 		var nullPattern uint64
@@ -194,19 +208,11 @@ func (c *comparison) queueProbes(batch *pgx.Batch, set keySet, keys []key) {
 			keysByPattern[nullPattern] = append(keysByPattern[nullPattern], current)
 		}
 	}
-	for _, group := range keysByPattern {
-		sql, arguments := c.getProbeSQL(set, group)
-		batch.Queue(sql, arguments...).Query(func(rows pgx.Rows) error {
-			if err := c.matches.addRows(rows); err != nil {
-				return fmt.Errorf("look up keys in %s: %w", set.table.Name, err)
-			}
-			return nil
-		})
-	}
+	return keysByPattern
 }
 
 // getProbeSQL returns the query for those of keys that are in set. All keys have the same pattern of NULLs.
-func (c *comparison) getProbeSQL(set keySet, keys []key) (sql string, arguments []any) {
+func (c *comparison) getProbeSQL(set keySet, keys []key) string {
 	conditions := []string{set.predicate, set.rowFilter}
 	if c.isUnique && len(set.expressions) == 1 && keys[0][0].Valid && !strings.HasSuffix(c.types[0], "]") {
 		values := make([]string, len(keys))
@@ -216,7 +222,7 @@ func (c *comparison) getProbeSQL(set keySet, keys []key) (sql string, arguments 
 		// One index scan over a sorted array is faster than a scan per key. The subquery hides
 		// the array's length, which would make the planner read the table for every batch.
 		conditions = append(conditions, fmt.Sprintf("(%s) %s ANY ((SELECT %s::%s[])::%[4]s[])", set.expressions[0], c.operators[0], pg.QuoteArray(values), c.types[0]))
-		return fmt.Sprintf("SELECT %s FROM %s AS %s WHERE %s", set.expressions[0], set.relation, rowAlias, joinConditions(conditions...)), nil
+		return fmt.Sprintf("SELECT %s FROM %s AS %s WHERE %s", set.expressions[0], set.relation, rowAlias, joinConditions(conditions...))
 	}
 	for index, expression := range set.expressions {
 		if keys[0][index].Valid {
@@ -225,25 +231,26 @@ func (c *comparison) getProbeSQL(set keySet, keys []key) (sql string, arguments 
 			conditions = append(conditions, "("+expression+") IS NULL")
 		}
 	}
-	keyRelation, arguments := buildKeyRelation(keys)
 	// LIMIT forces one index lookup per key; a hash join would scan the table for every batch.
 	return fmt.Sprintf(`SELECT cellshift_keys.* FROM %s, LATERAL (SELECT FROM %s AS %s WHERE %s LIMIT 1) AS cellshift_match`,
-		keyRelation, set.relation, rowAlias, joinConditions(conditions...)), arguments
+		buildKeyRelation(keys), set.relation, rowAlias, joinConditions(conditions...))
 }
 
 func getKeyColumn(index int) string { return fmt.Sprintf("cellshift_key_%d", index) }
 
-// buildKeyRelation returns a FROM item called cellshift_keys that yields keys, and its arguments.
-func buildKeyRelation(keys []key) (fromItem string, arguments []any) {
-	var parameters, names []string
+// buildKeyRelation returns a FROM item called cellshift_keys that yields keys, which have the same pattern of NULLs.
+func buildKeyRelation(keys []key) string {
+	var columns, names []string
 	for index := range keys[0] {
-		values := make([]pgtype.Text, len(keys))
+		values := make([]string, len(keys))
 		for row, current := range keys {
-			values[row] = current[index]
+			values[row] = current[index].String
 		}
-		arguments = append(arguments, values)
-		parameters = append(parameters, fmt.Sprintf("$%d::text[]", index+1))
-		names = append(names, getKeyColumn(index))
+		array := "'{NULL}'" // ROWS FROM pads the shorter columns with NULL.
+		if keys[0][index].Valid {
+			array = pg.QuoteArray(values)
+		}
+		columns, names = append(columns, "pg_catalog.unnest("+array+"::pg_catalog.text[])"), append(names, getKeyColumn(index))
 	}
-	return fmt.Sprintf("unnest(%s) AS cellshift_keys(%s)", strings.Join(parameters, ", "), strings.Join(names, ", ")), arguments
+	return fmt.Sprintf("ROWS FROM (%s) AS cellshift_keys(%s)", strings.Join(columns, ", "), strings.Join(names, ", "))
 }

@@ -1,6 +1,7 @@
 package preflight
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
@@ -75,8 +77,12 @@ var errViolationFound = errors.New("a row violates the constraint")
 func (r *run) findViolation(ctx context.Context, table *tenancy.Table, constraint rowConstraint) ([]*problem, error) {
 	side, set := transfer.Side{Table: table, Tenant: r.Tenant}, r.newOwnedSet(table)
 	set.expressions, set.predicate = []string{side.GetKeySQL(table.Key)}, "NOT ("+constraint.Condition+")"
+	callsApplicationCode := r.targetContexts[constraint.TableOID].CallsApplicationCode
+	if callsApplicationCode {
+		set.expressionContext = r.sourceContexts[table.OID].WithApplicationCode()
+	}
 	useSession := func(work func(session) error) error {
-		if r.targetContexts[constraint.TableOID].CallsApplicationCode {
+		if callsApplicationCode {
 			return r.useOwnerSession(ctx, table.Name, work)
 		}
 		// A CHECK, unlike an index, can use built-in functions that depend on settings.
@@ -97,9 +103,14 @@ func (r *run) findViolation(ctx context.Context, table *tenancy.Table, constrain
 			break
 		}
 		err = useSession(func(current session) error {
-			return transfer.ForEachKey(ctx, current.source, set.getScanSQL(filter)+" LIMIT 1", func(found changelog.Key) error {
-				key = found
-				return errViolationFound
+			return set.runQuery(ctx, current.source, func(set keySet) string { return set.getScanSQL(filter) + " LIMIT 1" }, func(rows pgx.Rows) error {
+				if !rows.Next() {
+					return rows.Err()
+				}
+				var values []string
+				err := current.source.TypeMap().Scan(pgtype.TextArrayOID, rows.FieldDescriptions()[0].Format, rows.RawValues()[0], &values)
+				key = changelog.NewKey(values...)
+				return cmp.Or(err, errViolationFound)
 			})
 		})
 	}

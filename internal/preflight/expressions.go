@@ -29,28 +29,12 @@ func (r *run) checkExpressions(ctx context.Context) (problems []*problem, err er
 		problems = append(sourceProblems, problems...)
 		return err
 	})
-	for _, table := range listTables(r.SourceSchema, tenancy.KindOwned, tenancy.KindShared) {
-		for _, column := range table.Columns {
-			if !column.HasExactValue() {
-				problems = append(problems, newBlocker("unsupported",
-					fmt.Sprintf("column %s of table %s has xml in an array of composites or of arrays, whose output drops the XML declaration", column.Name, table.Name),
-					"change the type of that xml to text"))
-			}
-		}
-	}
 	return problems, err
 }
 
 func findUnusableExpressions(ctx context.Context, conn *pgx.Conn, name domain.CellName, schema *tenancy.Schema, contexts *map[uint32]pg.ExpressionContext) (problems []*problem, err error) {
 	if *contexts, err = pg.ReadExpressionContexts(ctx, conn); err != nil {
 		return nil, fmt.Errorf("cell %s: %w", name, err)
-	}
-	for _, table := range listTables(schema, tenancy.KindOwned, tenancy.KindShared) {
-		if scope := (*contexts)[table.OID]; scope.NeedsUnprivilegedSession {
-			problems = append(problems, newBlocker("privileges",
-				fmt.Sprintf("table %s on cell %s calls the application's functions, which would run as a superuser: its owner %s is subject to FORCE ROW LEVEL SECURITY, or lacks INSERT or SELECT on it", table.Name, name, scope.Owner),
-				"use a role that is not a superuser in the cell's DSN"))
-		}
 	}
 	rows, _ := conn.Query(ctx, inlinedIndexTablesSQL, listMovedOIDs(schema))
 	calls, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct{ Table, Function string }])
@@ -74,6 +58,9 @@ func findUnusableExpressions(ctx context.Context, conn *pgx.Conn, name domain.Ce
 // the owner may not run, such as ownership SQL that uses the schema cellshift: the copy finds what that work would have found.
 func (r *run) useOwnerSession(ctx context.Context, name tenancy.TableName, work func(session) error) error {
 	useContext := func(conn *pgx.Conn, scope pg.ExpressionContext, work func() error) error {
+		if scope.WithApplicationCode().IsRestricted {
+			return work() // keySet.runQuery enters the context for each query.
+		}
 		return pgx.BeginFunc(ctx, conn, func(pgx.Tx) error { return pg.UseExpressionContext(ctx, conn, scope, work) })
 	}
 	err := r.sessions.useSession(ctx, func(current session) error {

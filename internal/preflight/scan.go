@@ -35,7 +35,7 @@ func (r *run) compareLargeSets(ctx context.Context, c *comparison) error {
 		if err := c.describeTypes(ctx, current.source); err != nil {
 			return err
 		}
-		if c.hasIntegerPrefix {
+		if c.hasIntegerPrefix && !c.callsApplicationCode {
 			if isDisjoint, err := c.proveDisjoint(ctx, current); err != nil || isDisjoint {
 				return err
 			}
@@ -53,25 +53,29 @@ func (r *run) compareLargeSets(ctx context.Context, c *comparison) error {
 	return runConcurrently(ctx, ranges, func(ctx context.Context, _ int, filter tenancy.RowFilter) error {
 		return r.useComparisonSession(ctx, c, func(current session) error {
 			if scansTarget {
-				return c.scanAndProbe(ctx, current.target, c.target.getScanSQL(filter), current.source, c.source)
+				return c.scanAndProbe(ctx, current.target, c.target, filter, current.source, c.source)
 			}
-			return c.scanAndProbe(ctx, current.source, c.source.getScanSQL(filter), current.target, c.target)
+			return c.scanAndProbe(ctx, current.source, c.source, filter, current.target, c.target)
 		})
 	})
 }
 
-func (c *comparison) scanAndProbe(ctx context.Context, scanned *pgx.Conn, scanSQL string, probed *pgx.Conn, probedSet keySet) error {
+func (c *comparison) scanAndProbe(ctx context.Context, scanned *pgx.Conn, scannedSet keySet, filter tenancy.RowFilter, probed *pgx.Conn, probedSet keySet) error {
 	if c.matches.isComplete() {
 		return nil
 	}
-	err := scanKeys(ctx, scanned, scanSQL, func(keys []key) error {
+	probeKeys := func(keys []key) error {
 		if c.matches.isComplete() {
 			return errEnoughMatches
 		}
-		batch := &pgx.Batch{}
-		c.queueProbes(batch, probedSet, keys)
-		return probed.SendBatch(ctx, batch).Close()
-	})
+		for _, group := range c.groupKeys(keys) {
+			if err := probedSet.runQuery(ctx, probed, func(set keySet) string { return c.getProbeSQL(set, group) }, c.matches.addRows); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	err := scannedSet.runQuery(ctx, scanned, func(set keySet) string { return set.getScanSQL(filter) }, func(rows pgx.Rows) error { return scanKeys(rows, probeKeys) })
 	if err != nil && !errors.Is(err, errEnoughMatches) {
 		return fmt.Errorf("compare the keys of %s: %w", c.source.table.Name, err)
 	}
@@ -92,9 +96,14 @@ func (set keySet) splitIntoRanges(ctx context.Context, conn *pgx.Conn) ([]tenanc
 		) AS relation(size)`, set.table.OID, pageBytes).Scan(&maxPageCount, &totalPageCount); err != nil {
 		return nil, fmt.Errorf("read the size of %s: %w", set.table.Name, err)
 	}
-	plan, err := explainQuery(ctx, conn, set.getScanSQL(acceptAllRows))
-	if err != nil || plan.TotalCost < float64(totalPageCount)/2 || totalPageCount == 0 {
-		return whole, err
+	if totalPageCount == 0 {
+		return whole, nil
+	}
+	if !set.expressionContext.IsRestricted { // The planner can call the functions in a query.
+		plan, err := explainQuery(ctx, conn, set.getScanSQL(acceptAllRows))
+		if err != nil || plan.TotalCost < float64(totalPageCount)/2 {
+			return whole, err
+		}
 	}
 	// A filter selects the same page numbers in every partition.
 	step := max(1, rangePageCount*maxPageCount/totalPageCount)

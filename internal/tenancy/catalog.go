@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgtype"
+
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/sliceutil"
 )
@@ -256,8 +258,12 @@ func (relation *relation) chooseKey() {
 			return
 		}
 	}
+	// A document is logged whole, so it is in the key only if no time divides the rows.
+	hasTime := slices.ContainsFunc(relation.Columns, func(column Column) bool { return column.dataType.getKeyRank() == rankTime && !column.Generated })
 	for _, column := range relation.Columns {
-		if (column.NotNull || relation.isUsableWithNulls(column)) && !column.Generated && !column.nondeterministic && column.dataType.getKeyRank() != rankUnsuitable {
+		isUsable := column.dataType.getKeyRank() != rankUnsuitable && (column.NotNull || relation.isUsableWithNulls(column)) ||
+			column.dataType.isSecondaryKeyType() && relation.isUsableWithNulls(column) && (!hasTime || column.dataType.base.OID != pgtype.JSONBOID)
+		if isUsable && !column.Generated && !column.nondeterministic {
 			relation.Key = append(relation.Key, column)
 		}
 	}

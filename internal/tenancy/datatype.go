@@ -2,6 +2,7 @@ package tenancy
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -119,6 +120,12 @@ func (dataType *dataType) getKeyRank() int {
 	default:
 		return rankUnsuitable
 	}
+}
+
+// isSecondaryKeyType is true for the types of rankUnsuitable that can still divide the rows of a multiset. Equal values
+// can have different texts, such as 1.0 and 1.00, and each of them then names the whole group.
+func (dataType *dataType) isSecondaryKeyType() bool {
+	return slices.Contains([]uint32{pgtype.NumericOID, pgtype.Float4OID, pgtype.Float8OID, pgtype.InetOID, pgtype.JSONBOID}, dataType.base.OID)
 }
 
 func (dataType *dataType) hasPortableBinary() bool {

@@ -68,7 +68,7 @@ func TestLoadSchemaChoosesKeys(t *testing.T) {
 		CREATE TABLE multiset (body text NOT NULL, score float8 NOT NULL, at timestamptz NOT NULL, org integer NOT NULL, a integer NOT NULL, b integer);
 		CREATE TABLE nullable (org integer);`).loadSchema("default_columns: org\n" + fileHeader)
 	for name, expected := range map[string]string{
-		"deferred": "[org a] true", "indexed": "[b] true", "multiset": "[org a b at body] false", "nullable": "[org] false",
+		"deferred": "[org a] true", "indexed": "[b] true", "multiset": "[org a b at body score] false", "nullable": "[org] false",
 	} {
 		table := getTable(t, schema, name)
 		require.Equal(t, expected, fmt.Sprint(listColumnNames(table.Key), table.KeyIsUnique), name)

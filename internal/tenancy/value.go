@@ -36,20 +36,20 @@ func (column Column) GetBaseValue(alias string) string { return getBaseValue(col
 // HasNoEmptyText is true for the types in a multiset's key of which the empty string is not a value.
 func (column Column) HasNoEmptyText() bool {
 	rank := column.dataType.getKeyRank()
-	return rank != rankText && rank != rankUnsuitable
+	return rank != rankText && rank != rankUnsuitable || column.dataType.isSecondaryKeyType()
 }
 
 // GetExactValue returns valueSQL, a value of the column, in a type whose text form loses nothing.
 // The output functions of xml drop or rewrite the XML declaration, and its cast to text does not.
 func (column Column) GetExactValue(valueSQL string) string {
-	exact, _ := column.dataType.getExactValue(valueSQL)
-	return exact
+	return column.dataType.getExactValue(valueSQL)
 }
 
-// HasExactValue is false if the column has xml where GetExactValue cannot reach it, as in an array of composites.
-func (column Column) HasExactValue() bool {
-	_, isExact := column.dataType.getExactValue("")
-	return isExact
+// HasNestedDomain is true if the column's base type has a domain among its elements or attributes.
+func (column Column) HasNestedDomain() bool { return containsDomain(column.dataType.base) }
+
+func containsDomain(dataType *dataType) bool {
+	return dataType.Kind == "d" || dataType.element != nil && containsDomain(dataType.element) || slices.ContainsFunc(dataType.attributeTypes, containsDomain)
 }
 
 func containsXML(dataType *dataType) bool {
@@ -57,25 +57,31 @@ func containsXML(dataType *dataType) bool {
 	return base.OID == pgtype.XMLOID || base.element != nil && containsXML(base.element) || slices.ContainsFunc(base.attributeTypes, containsXML)
 }
 
-func (dataType *dataType) getExactValue(valueSQL string) (exact string, isExact bool) {
+// exactArraySQL is the text of the array %[1]s whose elements have the text %[2]s. An array of
+// format specifiers with the same dimensions and bounds is the template for the quoted elements.
+const exactArraySQL = `CASE WHEN cardinality(%[1]s) = 0 THEN '{}' WHEN cardinality(%[1]s) > 0 THEN format(
+	(SELECT array_fill('%%s'::text, array_agg(array_length(%[1]s, cellshift_dimension)), array_agg(array_lower(%[1]s, cellshift_dimension)))::text
+		FROM generate_series(1, array_ndims(%[1]s)) cellshift_dimension),
+	VARIADIC ARRAY(SELECT coalesce('"' || replace(replace((%[2]s)::text, '\', '\\'), '"', '\"') || '"', 'NULL') FROM (SELECT unnest(%[1]s) AS element) cellshift_array)) END`
+
+func (dataType *dataType) getExactValue(valueSQL string) string {
 	switch base := dataType.base; {
 	case !containsXML(base):
-		return valueSQL, true
+		return valueSQL
 	case base.OID == pgtype.XMLOID:
-		return "(" + valueSQL + ")::text", true
+		return "(" + valueSQL + ")::text"
 	case base.IsArray && base.element.base.OID == pgtype.XMLOID:
-		return "(" + valueSQL + ")::text[]", true
+		return "(" + valueSQL + ")::text[]"
+	case base.IsArray:
+		return fmt.Sprintf(exactArraySQL, valueSQL, base.element.getExactValue("cellshift_array.element"))
 	case base.Kind == "c":
 		fields := make([]string, len(base.Attributes))
 		for index, attribute := range base.Attributes {
-			fields[index], isExact = base.attributeTypes[index].getExactValue("(" + valueSQL + ")." + pg.QuoteIdentifier(attribute.Name))
-			if !isExact {
-				return valueSQL, false
-			}
+			fields[index] = base.attributeTypes[index].getExactValue("(" + valueSQL + ")." + pg.QuoteIdentifier(attribute.Name))
 		}
-		return fmt.Sprintf("CASE WHEN num_nulls(%s) = 0 THEN ROW(%s)::text END", valueSQL, strings.Join(fields, ", ")), true
+		return fmt.Sprintf("CASE WHEN num_nulls(%s) = 0 THEN ROW(%s)::text END", valueSQL, strings.Join(fields, ", "))
 	}
-	return valueSQL, false
+	return valueSQL // A range has no values with xml, which has no order.
 }
 
 var (

@@ -1,6 +1,7 @@
 package fieldfailures
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,6 +19,8 @@ var expressionsApplication = application{
 		CREATE FUNCTION billing.get_region() RETURNS text LANGUAGE sql STABLE AS $$ SELECT current_setting('billing.region') $$;
 		CREATE FUNCTION get_day(timestamptz) RETURNS date LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
 			IF current_user <> 'app' OR get_region() <> 'east' THEN RAISE 'get_day runs as %', current_user; END IF;
+			BEGIN PERFORM set_config('role', 'none', true) WHERE current_setting('application_name') = 'cellshift'; EXCEPTION WHEN insufficient_privilege THEN END;
+			IF current_user <> 'app' THEN RAISE 'after RESET ROLE, get_day runs as %', current_user; END IF;
 			PERFORM set_config('search_path', 'public, billing', false);
 			RETURN $1::date; END $$;
 		CREATE FUNCTION starts_with(name, text) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN RAISE 'an overload runs as %', current_user; END $$;
@@ -70,6 +73,37 @@ func TestXMLKeepsItsDeclaration(t *testing.T) {
 	f.execSQL(source, insertSQL)
 	f.finishMoveWithRepairs()
 	f.requireCopied("SELECT id, plain::text, elements::text[], typed::text, (wrapped).body::text, num_nulls(wrapped) FROM documents")
+}
+
+func TestXMLInAnArrayOfCompositesKeepsItsDeclaration(t *testing.T) {
+	t.Parallel()
+	const envelope = `ROW('<?xml version="1.0" encoding="UTF-8"?><a b="%s">\ {,}</a>')::envelope`
+	f := newFixture(t, application{
+		schema: `CREATE TYPE envelope AS (body xml); CREATE TYPE batch AS (envelopes envelope[]);
+			CREATE TABLE documents (id int PRIMARY KEY, organization_id bigint NOT NULL, envelopes envelope[], batches batch[])`,
+		sourceRows: "INSERT INTO documents VALUES (1, 1, NULL, '{}'), (2, 1, ARRAY[" + envelope + ", NULL, ROW(NULL)::envelope], ARRAY[ROW(ARRAY[" + envelope + "])::batch])",
+	})
+	f.startReadyMove()
+	f.execSQL(source, "INSERT INTO documents VALUES (3, 1, array_fill("+envelope+", '{2,3}', '{0,-1}'))")
+	f.finishMove()
+	f.requireCopied("TABLE documents", "SELECT id, envelopes[1].body::text, envelopes[0][1].body::text, batches[1].envelopes[1].body::text FROM documents")
+}
+
+func TestKeylessTableIsDividedByNumbersAndDocuments(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, application{
+		schema: "CREATE TABLE readings (organization_id bigint NOT NULL, amount numeric, ratio float8, payload jsonb)",
+		sourceRows: `INSERT INTO readings SELECT 1, g / 4.0, NULL, NULL FROM generate_series(10, 1009) g;
+			INSERT INTO readings SELECT 1, NULL, NULL, jsonb_build_object('n', g) FROM generate_series(1, 1000) g;
+			INSERT INTO readings VALUES (1, 1.0, 0, '[1.0]'), (1, 1.00, '-0', '[1.00]'), (1, 'NaN', 'NaN', 'null'), (1, NULL, NULL, '""')`,
+	})
+	f.startReadyMove()
+	copiedVersions := f.queryStrings(target, "SELECT DISTINCT xmin::text FROM readings")
+	f.execSQL(source, `INSERT INTO readings VALUES (1, 0.5, 0.1, NULL), (1, NULL, NULL, '{"n": "a\"b"}'), (1, NULL, NULL, NULL), (1, 1, 0, '[1]');
+		DELETE FROM readings WHERE amount::text IN ('1.0', 'NaN') OR payload = '""'`)
+	f.finishMove()
+	f.requireCopied("TABLE readings")
+	f.requireRows(target, "SELECT count(*) FROM readings WHERE xmin::text IN ('"+strings.Join(copiedVersions, "', '")+"')", "(2000)")
 }
 
 func TestDataErrorFailsTheMoveAndNamesTheRow(t *testing.T) {

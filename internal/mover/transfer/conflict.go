@@ -63,9 +63,7 @@ func (applier *Applier) insertStagedRows(ctx context.Context, source, target *pg
 				return err
 			}
 		}
-		columns := JoinColumns(table.copyColumns, tenancy.Column.Quote)
-		insertSQL := fmt.Sprintf("INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %[2]s FROM %s;", table.Target.Name.Quote(), columns, staging)
-		_, err := target.Exec(ctx, table.enterSQL+insertSQL+table.leaveSQL)
+		_, err := target.Exec(ctx, table.getInsertSQL(table.Target.Name.Quote(), "SELECT "+JoinColumns(table.copyColumns, tenancy.Column.Quote)+" FROM "+staging))
 		if err != nil {
 			return fmt.Errorf("insert into %s: %w", table.GetName(), err)
 		}
@@ -91,17 +89,13 @@ func (table *Table) findConflicts(ctx context.Context, target *pgx.Conn, index t
 	if !table.expressionContext.CallsApplicationCode || !table.Target.HasExpressions(index) {
 		return conflicts, nil
 	}
-	var locations, rowIDs, values []string
-	err := pg.UseExpressionContext(ctx, target, table.expressionContext, func() error {
-		rows, _ := target.Query(ctx, fmt.Sprintf("SELECT %s.tableoid, %[1]s.ctid, %s %s", Alias, conflicts.valueSQL, conflicts.fromSQL), pgx.QueryExecModeExec)
-		for rows.Next() {
-			row := rows.RawValues()
-			rowIDs, locations, values = append(rowIDs, string(row[0])+string(row[1])), append(locations, string(row[1])), append(values, string(row[2]))
-		}
-		return rows.Err()
-	})
+	rows, err := table.evaluateOnRows(ctx, target, conflicts.valueSQL, getConflictPredicate(index, staging))
 	if err != nil {
 		return conflictSet{}, fmt.Errorf("evaluate index %s of %s: %w", index.Name, table.GetName(), err)
+	}
+	var locations, rowIDs, values []string
+	for _, row := range rows {
+		rowIDs, locations, values = append(rowIDs, string(row[0])+string(row[1])), append(locations, string(row[1])), append(values, string(row[2]))
 	}
 	positionSQL := fmt.Sprintf("array_position(%s::text[], concat(%s.tableoid, %[2]s.ctid))", pg.QuoteArray(rowIDs), Alias)
 	return conflictSet{

@@ -31,18 +31,16 @@ func (catalog *Catalog) SetExpressionContexts(contexts map[uint32]pg.ExpressionC
 			// The input of money, unlike that of other types, must have the settings of the output.
 			table.expressionContext = table.expressionContext.WithoutSetting("lc_monetary")
 		}
-		table.enterSQL, table.leaveSQL = table.expressionContext.GetEnterSQL(), table.expressionContext.GetLeaveSQL()
+		table.enterSQL, table.leaveSQL = "", ""
+		if !table.expressionContext.IsRestricted {
+			table.enterSQL, table.leaveSQL = table.expressionContext.GetEnterSQL(), table.expressionContext.GetLeaveSQL()
+		}
 	}
 }
 
 // copyRows begins the target's transaction, and replaces the rows of transfer in it. It reads
 // back those that are selected by key. It returns the source's output for each item.
 func (applier *Applier) copyRows(ctx context.Context, transfer transfer, source, target *pgx.Conn) ([]copyOutput, error) {
-	for _, item := range transfer.items {
-		if item.table.expressionContext.NeedsUnprivilegedSession {
-			return nil, fmt.Errorf("%s: %w", item.table.GetName(), pg.ErrPrivilegedSession)
-		}
-	}
 	isByKey := transfer.items[0].keys != nil
 	targetScript, readBackScript := applier.getTargetScript(transfer), ""
 	if isByKey {
@@ -105,10 +103,7 @@ func (applier *Applier) getTargetScript(transfer transfer) string {
 	for index, item := range transfer.items {
 		target := item.table.Target
 		if transfer.evicts {
-			fmt.Fprintf(&script, "CREATE TEMPORARY TABLE %s (LIKE %s INCLUDING GENERATED) ON COMMIT DROP;", getStagingName(index), target.Name.Quote())
-			if scope := item.table.expressionContext; scope.CanAssumeOwner {
-				fmt.Fprintf(&script, "GRANT SELECT, INSERT ON %s TO %s;", getStagingName(index), pg.QuoteIdentifier(scope.Owner))
-			}
+			script.WriteString(item.table.expressionContext.GetTemporaryTableSQL(getStagingName(index), "LIKE "+target.Name.Quote()+" INCLUDING GENERATED"))
 		}
 		switch {
 		case item.keys == nil || transfer.updates:
@@ -127,6 +122,10 @@ func (applier *Applier) getTargetScript(transfer transfer) string {
 		}
 		if transfer.evicts {
 			destination = getStagingName(index)
+		}
+		if table.expressionContext.IsRestricted {
+			script.WriteString(table.getRestrictedCopySQL(destination))
+			continue
 		}
 		fmt.Fprintf(&script, "COPY %s (%s) FROM STDIN%s;", destination, JoinColumns(table.copyColumns, tenancy.Column.Quote), table.copyOptions)
 	}
@@ -171,8 +170,8 @@ func (table *Table) compareStoredRows(sent, stored copyOutput) error {
 			errStoredRowsDiffer, table.GetName(), stored.rowCount, sent.rowCount)
 	}
 	if len(stored.results) > 0 && !slices.Equal(sent.results[len(sent.results)-1], stored.results[0]) {
-		return fmt.Errorf("%w in %s: the target computes another value than the source has stored in one of the generated columns (%s); compare the cells' expressions, settings and major versions",
-			errStoredRowsDiffer, table.GetName(), JoinColumns(table.listGeneratedColumns(), getColumnName))
+		return fmt.Errorf("%w in %s: the target computes another value than the source has stored in one of the generated columns (%s); it uses the settings of role %s, so give that role those of the application's sessions, and compare the cells' expressions and major versions",
+			errStoredRowsDiffer, table.GetName(), JoinColumns(table.listGeneratedColumns(), getColumnName), table.expressionContext.Owner)
 	}
 	return nil
 }

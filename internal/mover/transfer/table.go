@@ -45,7 +45,7 @@ type Table struct {
 	// assigningReferences are those of the source to assigned tables.
 	assigningReferences []*tenancy.Reference
 
-	// expressionContext is that of the target. enterSQL and leaveSQL are its statements.
+	// expressionContext is that of the target. enterSQL and leaveSQL are its statements, or empty if it is restricted.
 	expressionContext  pg.ExpressionContext
 	enterSQL, leaveSQL string
 }

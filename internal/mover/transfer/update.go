@@ -38,8 +38,10 @@ func (item item) updateFromStaging(ctx context.Context, target *pgx.Conn, stagin
 		side.GetDeleteSQL(fmt.Sprintf("%s AND NOT EXISTS (SELECT FROM %s s WHERE %s)", importedSQL, staging, isMatch), ""))
 	if columns := table.listUpdatedColumns(); len(columns) > 0 {
 		staged := JoinColumns(columns, func(column tenancy.Column) string { return "s." + column.Quote() })
-		script += fmt.Sprintf("%sUPDATE %s %s SET (%s) = ROW(%s) FROM %s s WHERE %s AND pg_catalog.record_image_ne(ROW(%s), ROW(%[5]s));%[9]s", table.enterSQL,
-			side.GetRelation(), Alias, JoinColumns(columns, tenancy.Column.Quote), staged, staging, isMatch, JoinColumns(columns, qualifyColumn), table.leaveSQL)
+		script += table.getOwnerSQL(side.GetRelation(), func(relation string) string {
+			return fmt.Sprintf("UPDATE %s %s SET (%s) = ROW(%s) FROM %s s WHERE %s AND pg_catalog.record_image_ne(ROW(%s), ROW(%[4]s))",
+				relation, Alias, JoinColumns(columns, tenancy.Column.Quote), staged, staging, isMatch, JoinColumns(columns, qualifyColumn))
+		})
 	}
 	script += fmt.Sprintf("DELETE FROM %s s WHERE EXISTS (SELECT %s)", staging, side.getFromSQL(isMatch))
 	if _, err := target.Exec(ctx, script); err != nil {
