@@ -3,6 +3,7 @@ package pg
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net"
 	"slices"
 	"strconv"
@@ -17,6 +18,16 @@ var primaryTimes = struct {
 	sync.Mutex
 	byAddress map[string]int64
 }{byAddress: map[string]int64{}}
+
+// requirePrimary replaces pgconn's check, whose unqualified function call would resolve in the application's
+// search_path in a session that keeps the database's defaults.
+func requirePrimary(ctx context.Context, conn *pgconn.PgConn) error {
+	results, err := conn.Exec(ctx, "SELECT pg_catalog.pg_is_in_recovery()").ReadAll()
+	if err == nil && string(results[0].Rows[0][0]) == "t" {
+		return errors.New("server is in standby mode")
+	}
+	return err
+}
 
 // selectPrimary makes config accept only a primary, and try the last known one first.
 // Otherwise every connection after a failover would wait for a dead host to time out.
@@ -42,7 +53,7 @@ func selectPrimary(config *pgconn.Config) {
 		return addresses, err
 	}
 	config.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
-		if err := pgconn.ValidateConnectTargetSessionAttrsPrimary(ctx, conn); err != nil {
+		if err := requirePrimary(ctx, conn); err != nil {
 			return err
 		}
 		ip, port, _ := net.SplitHostPort(conn.Conn().RemoteAddr().String()) // A Unix socket matches no name.

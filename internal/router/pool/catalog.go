@@ -184,7 +184,8 @@ func (c *StateCatalog) getChecks() *handOverChecks {
 	names = slices.DeleteFunc(slices.Compact(names), func(name string) bool { return slices.Contains(guardSettings, name) })
 	checks := &handOverChecks{code: code, learned: learned, customNames: names}
 	// A custom setting that was never assigned and one that was reset must give the same result.
-	fingerprintSQL := `SELECT pg_catalog.md5(pg_catalog.string_agg(name OPERATOR(pg_catalog.||) NULLIF(pg_catalog.current_setting(name, true), ''), '|'))
+	fingerprintSQL := `SELECT pg_catalog.md5(pg_catalog.string_agg(CASE WHEN pg_catalog.current_setting(name, true) OPERATOR(pg_catalog.<>) ''
+			THEN name OPERATOR(pg_catalog.||) pg_catalog.current_setting(name, true) END, '|'))
 		FROM (SELECT pg_catalog.unnest(` + pg.QuoteLiteral("{"+strings.Join(append([]string{"role", "session_authorization"}, code.listedNames...), ",")+"}") + `::pg_catalog.text[])
 		UNION ALL SELECT name FROM pg_catalog.unnest(` + EncodeTextArray(names) + `) AS name WHERE ` + isUnlistedSettingSQL + `) AS names (name)`
 	if code != unknownCode && code.risks&RiskSettings != 0 {

@@ -174,8 +174,9 @@ func (b *Backend) readSettings(prefix string, assignedNames, otherNames []string
 	names = append(slices.Compact(names), "role", "session_authorization")
 	const encodedRow = `SELECT pg_catalog.encode(pg_catalog.convert_to(pg_catalog.concat(name, '=', pg_catalog.current_setting(name)), 'UTF8'), 'hex')`
 	rows, err := b.Query(prefix + "RESET " + strings.Join(guardSettings, "; RESET ") + ";" +
-		encodedRow + `, true FROM pg_catalog.pg_settings WHERE source = 'session' AND name NOT IN ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable');` +
-		encodedRow + `, pg_catalog.current_setting(name) <> pg_catalog.set_config(name, NULL, true)
+		encodedRow + `, true FROM pg_catalog.pg_settings WHERE source OPERATOR(pg_catalog.=) 'session'
+		AND name OPERATOR(pg_catalog.<>) ALL ('{transaction_isolation, transaction_read_only, transaction_deferrable}');` +
+		encodedRow + `, pg_catalog.current_setting(name) OPERATOR(pg_catalog.<>) pg_catalog.set_config(name, NULL, true)
 		FROM pg_catalog.unnest(` + EncodeTextArray(names) + `) AS name WHERE ` + isUnlistedSettingSQL)
 	if err != nil {
 		return nil, err
