@@ -25,3 +25,20 @@ One table, 20 writes/s, a delaying proxy between the mover and both cells, contr
 | 20 | 273 |
 | 40 | 445 |
 | 100 | 1,523 |
+
+## Round trips in the pause
+
+A round runs while an attempt is prepared, so that the final one has few keys. On loopback it ends at about the freeze. On a slower link
+it is mostly round trips, and the frozen tenant waits for it before the final round can start. It now runs only up to a round trip of 1 ms;
+that threshold is an estimate from the 5 ms before the freeze, and no link between loopback and 25 ms was measured.
+
+The fault tests' 12 tables at 100 writes/s, `faultproxy` with 25 ms between the mover and every other process, 7 cutovers per run.
+The runs overlapped on a machine with a load of 50 to 100 on 32 cores, where a step of one round trip took about 29 ms.
+
+| | Median pause of three runs, ms | In round trips of 25 ms | Longest, ms |
+|---|---|---|---|
+| Before | 569, 549, 639 | 22 to 26 | 656, 892, 964 |
+| After | 411, 351, 373 | 14 to 16 | 500, 733, 506 |
+
+The freeze, the seal, the commit and the activation take one round trip each. The drain takes the rest, because the snapshot, the copy,
+the checks of references and claims, the commit on the target and the drain record follow each other. The goal of 7 needs those in one pipeline, which was not tried.

@@ -29,6 +29,10 @@ const gateRetryDelay = maxRoundInterval
 // minPreparationLifetime is how long gates that have passed count as passed. For slow ones it is ten times their duration.
 const minPreparationLifetime = 15 * time.Second
 
+// maxRoundTripForEarlyRound limits the round that runs while an attempt is prepared. On a slower
+// link it would outlast the freeze's start, and the final round would wait for it.
+const maxRoundTripForEarlyRound = time.Millisecond
+
 // errNotDrained aborts an attempt without ending the run.
 var errNotDrained = errors.New("the target is not complete")
 
@@ -95,8 +99,8 @@ type drainResult struct {
 	err   error
 }
 
-// attemptCutover runs the attempt on another goroutine. Meanwhile the round loop runs one round, so that the
-// final one has few keys, and then the final rounds when the tenant is frozen. After a commit the error is errMoved.
+// attemptCutover runs the attempt on another goroutine. Meanwhile, on a fast link, the round loop runs one round, so that
+// the final one has few keys. It runs the final rounds when the tenant is frozen. After a commit the error is errMoved.
 func (loop *roundLoop) attemptCutover(ctx context.Context, lockTimeout time.Duration) error {
 	run, drainRequests := loop.run, make(chan drainRequest)
 	defer run.backlog.RequestLowLatency()()
@@ -138,10 +142,12 @@ func (loop *roundLoop) attemptCutover(ctx context.Context, lockTimeout time.Dura
 }
 
 // serveDrain returns, when requests is closed, the error of the round that precedes the final ones.
-func (loop *roundLoop) serveDrain(ctx context.Context, requests <-chan drainRequest) error {
-	latest, err := loop.runRound(ctx, false)
-	if err == nil {
-		latest.batch.Snapshot.Close()
+func (loop *roundLoop) serveDrain(ctx context.Context, requests <-chan drainRequest) (err error) {
+	if loop.schedule.limits.RoundTrip <= maxRoundTripForEarlyRound {
+		var latest *round
+		if latest, err = loop.runRound(ctx, false); err == nil {
+			latest.batch.Snapshot.Close()
+		}
 	}
 	for request := range requests {
 		result := drainResult{err: err}
