@@ -151,6 +151,7 @@ func (cutover *Cutover) drainChanges(ctx context.Context) (ledgerCheck string, e
 	if err != nil {
 		return "", err
 	}
+	failpoint.Reach("cutover/before-drain-record")
 	tenant := cutover.Lease.Tenant
 	entries, err := fence.MarkDrainedWith(ctx, cutover.Target, cutover.Lease, cutover.attempt, cutover.Limits.getStandbyTimeout(), final.GetDrainSQL(tenant)...)
 	if err != nil {
