@@ -22,7 +22,9 @@ func newControllerCommand() *cobra.Command {
 
 Environment:
   CELLSHIFT_TOKEN        the operator token (required)
-  CELLSHIFT_READ_TOKEN   a token that can only read, for routers and dashboards
+  CELLSHIFT_READ_TOKEN   a token that can only read, for dashboards and direct clients
+  CELLSHIFT_ROUTER_TOKEN if set, routers use it instead of the read token, which
+                         then cannot send login reports
   CELLSHIFT_MOVER_TOKEN  if set, the only token that receives the cells' DSNs
   CELLSHIFT_BACKUP_KEY   encrypts backups (default: the operator token)
   CELLSHIFT_TLS_CA, CELLSHIFT_TLS_CERT, CELLSHIFT_TLS_KEY
@@ -45,6 +47,7 @@ Environment:
 			}
 			config.Tokens = controller.Tokens{
 				Operator: os.Getenv("CELLSHIFT_TOKEN"), ReadOnly: os.Getenv("CELLSHIFT_READ_TOKEN"), Mover: os.Getenv("CELLSHIFT_MOVER_TOKEN"),
+				Router: os.Getenv("CELLSHIFT_ROUTER_TOKEN"),
 			}
 			config.BackupKey, config.TLS = os.Getenv("CELLSHIFT_BACKUP_KEY"), apiclient.GetTLSFilesFromEnvironment()
 			return controller.Run(cmd.Context(), config)

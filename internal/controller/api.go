@@ -35,6 +35,7 @@ const (
 	roleOperator role = "operator"
 	roleReadOnly role = "read-only"
 	roleMover    role = "mover"
+	roleRouter   role = "router"
 )
 
 // caller describes the request that a context belongs to.
@@ -86,7 +87,7 @@ func (c *controller) authorizeRequests(next http.Handler) http.Handler {
 // getRole returns "" unless authorization holds one of the tokens.
 func (tokens Tokens) getRole(authorization string) role {
 	presented := sha256.Sum256([]byte(authorization))
-	for candidate, token := range map[role]string{roleOperator: tokens.Operator, roleReadOnly: tokens.ReadOnly, roleMover: tokens.Mover} {
+	for candidate, token := range map[role]string{roleOperator: tokens.Operator, roleReadOnly: tokens.ReadOnly, roleMover: tokens.Mover, roleRouter: tokens.Router} {
 		if expected := sha256.Sum256([]byte("Bearer " + token)); token != "" && subtle.ConstantTimeCompare(presented[:], expected[:]) == 1 {
 			return candidate
 		}
@@ -98,10 +99,12 @@ func (tokens Tokens) isPermitted(tokenRole role, procedure string) bool {
 	switch {
 	case strings.HasPrefix(procedure, workPath):
 		return tokenRole == roleMover || (tokenRole == roleOperator && tokens.Mover == "")
+	case procedure == cellshiftv1connect.RouteServiceReportLoginsProcedure: // A report can delay a cutover.
+		return tokenRole == roleRouter || tokenRole == roleOperator || (tokenRole == roleReadOnly && tokens.Router == "")
 	case strings.HasPrefix(procedure, routePath):
 		return true
 	default:
-		return tokenRole == roleOperator || (tokenRole == roleReadOnly && isReadOnly(procedure))
+		return tokenRole == roleOperator || ((tokenRole == roleReadOnly || tokenRole == roleRouter) && isReadOnly(procedure))
 	}
 }
 

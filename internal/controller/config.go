@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"net/url"
 	"time"
 
@@ -51,8 +52,10 @@ type Config struct {
 type Tokens struct {
 	// Operator is required. It also serves movers, unless Mover is set.
 	Operator string
-	// ReadOnly, if set, permits only reads of routes and status.
+	// ReadOnly, if set, permits reads of routes and status. It also serves routers, unless Router is set.
 	ReadOnly string
+	// Router, if set, permits those reads and the routers' login reports.
+	Router string
 	// Mover, if set, is the only token that receives the cells' DSNs.
 	Mover string
 }
@@ -69,8 +72,9 @@ func (config Config) validate() error {
 	switch {
 	case tokens.Operator == "":
 		return errors.New("CELLSHIFT_TOKEN is not set: the API requires a token, such as the output of `openssl rand -hex 32`")
-	case tokens.Operator == tokens.ReadOnly, tokens.Operator == tokens.Mover, tokens.Mover != "" && tokens.Mover == tokens.ReadOnly:
-		return errors.New("CELLSHIFT_TOKEN, CELLSHIFT_READ_TOKEN and CELLSHIFT_MOVER_TOKEN must differ")
+	case tokens.Operator == tokens.ReadOnly, tokens.Operator == tokens.Mover, tokens.Mover != "" && tokens.Mover == tokens.ReadOnly,
+		tokens.Router != "" && slices.Contains([]string{tokens.Operator, tokens.ReadOnly, tokens.Mover}, tokens.Router):
+		return errors.New("CELLSHIFT_TOKEN, CELLSHIFT_READ_TOKEN, CELLSHIFT_ROUTER_TOKEN and CELLSHIFT_MOVER_TOKEN must differ")
 	case !hasTLS && len(config.PeerHosts) > 0:
 		return errors.New("--peer-hosts needs mutual TLS: set CELLSHIFT_TLS_CA, CELLSHIFT_TLS_CERT and CELLSHIFT_TLS_KEY")
 	case hasTLS && (config.TLS.CA == "" || config.TLS.Certificate == "" || config.TLS.Key == ""):
