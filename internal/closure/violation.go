@@ -10,6 +10,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -25,6 +26,18 @@ type Violation struct {
 	Description string
 	// Remedy has the lines of the tenancy file that would resolve the violation.
 	Remedy string
+	// unassignedSamples is set if the rows can be shared rows, or their children, that are newer than the tenant's assignments.
+	unassignedSamples []string
+}
+
+// MayPrecedeAssignment reports whether assigning the tenant's shared rows again can resolve the violation.
+func (violation Violation) MayPrecedeAssignment() bool { return len(violation.unassignedSamples) > 0 }
+
+// IsConfirmedBy reports whether the violation is independent of assignments, or has a row of an earlier one that an assignment has followed.
+func (violation Violation) IsConfirmedBy(earlier []Violation) bool {
+	return !violation.MayPrecedeAssignment() || slices.ContainsFunc(earlier, func(other Violation) bool {
+		return slices.ContainsFunc(other.unassignedSamples, func(sample string) bool { return slices.Contains(violation.unassignedSamples, sample) })
+	})
 }
 
 // Summarize returns violations as the text of one message.
@@ -42,7 +55,7 @@ func Summarize(violations []Violation) string {
 func describeContradictions(contradictions []tenancy.Contradiction) []Violation {
 	violations := make([]Violation, len(contradictions))
 	for index, contradiction := range contradictions {
-		violations[index] = Violation(contradiction)
+		violations[index] = Violation{Description: contradiction.Description, Remedy: contradiction.Remedy}
 	}
 	return violations
 }
@@ -136,10 +149,23 @@ func (findings *findings) listViolations(source, target domain.CellName) (violat
 	for _, current := range findings.all {
 		problem, remedy := current.describe(source, target)
 		description := fmt.Sprintf("%s: %s, such as %s", current.reference, problem, strings.Join(current.samples, ", "))
-		violations = append(violations, Violation{Description: description, Remedy: remedy + "; or " + current.describeException()})
+		violations = append(violations, Violation{Description: description, Remedy: remedy + "; or " + current.describeException(), unassignedSamples: current.listUnassignedSamples()})
 	}
 	slices.SortFunc(violations, func(left, right Violation) int { return cmp.Compare(left.Description, right.Description) })
 	return violations
+}
+
+func (current *finding) listUnassignedSamples() []string {
+	unowned := current.reference.Parent
+	if current.cause == causeUnownedReferrer {
+		unowned = current.reference.Child
+	} else if current.cause != causeMissing && current.cause != causeDifferent {
+		return nil
+	}
+	if !unowned.IsAssigned && !unowned.HasAssignedAncestor() {
+		return nil
+	}
+	return sliceutil.Map(current.samples, func(sample string) string { return current.reference.String() + sample })
 }
 
 func (current *finding) describe(source, target domain.CellName) (problem, remedy string) {

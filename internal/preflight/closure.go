@@ -3,6 +3,7 @@ package preflight
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/cellshift/cellshift/internal/closure"
 	"github.com/cellshift/cellshift/internal/tenancy"
@@ -17,6 +18,14 @@ func (r *run) checkClosure(ctx context.Context) ([]*problem, error) {
 	}
 	violations, err := checker.CheckTenant(ctx)
 	problems := r.checkUndeclaredSharedReferences()
+	// The tenant keeps adding shared rows after checkSharedRows, so such a row counts only if another assignment leaves it out.
+	if earlier := violations; slices.ContainsFunc(earlier, closure.Violation.MayPrecedeAssignment) {
+		if contentions, err := r.checkSharedRows(ctx); err != nil || len(contentions) > 0 {
+			return append(problems, contentions...), err
+		}
+		violations, err = checker.CheckTenant(ctx)
+		violations = slices.DeleteFunc(violations, func(violation closure.Violation) bool { return !violation.IsConfirmedBy(earlier) })
+	}
 	for _, violation := range violations {
 		problems = append(problems, newBlocker("reference", violation.Description, violation.Remedy))
 	}
