@@ -70,7 +70,6 @@ join, as with a text column that holds integer keys, that would be quadratic.
 references, so it also judges a remap. Seeds 0 to 131 passed. Seeds 12 to 131 had 36 remaps and these refusals: 2 at
 `tenancy apply`, 66 at the start or the cutover, 13 at the purge, 15 at the revert, and 4 writes. With the findings of package
 `closure` discarded, 3 of the 12 default seeds fail; the faults of the others are stopped by the checks of contradictions,
-shared rows and undeclared columns, or there is none. Its writes come between the steps. Concurrent writes are left to
-`TestRandomSchemaMatchesOracle`, whose parents are declared `dangling`.
+shared rows and undeclared columns, or there is none. Its writes then came between the steps; see [closure-races.md](closure-races.md).
 
 Not measured: the pause with and without the round's check, and the scan on GitLab's schema.

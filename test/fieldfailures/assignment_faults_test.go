@@ -135,7 +135,11 @@ func (traffic *assignmentTraffic) requireAcknowledgedWrites() {
 	for index := range unusedUserCount {
 		logins, uses, owner := traffic.loginCounts[index].Load(), traffic.useCounts[index].Load(), traffic.owners[index].Load()
 		row := fmt.Sprintf("(%d,%d,%d,%d)", firstUnusedID+index, logins, uses, owner)
-		require.Equal(f.t, 1, copyCounts[row], "copies of (id, login_count, use_count, organization_id) = %s", row)
+		if copyCounts[row] != 1 {
+			userQuery := fmt.Sprintf("%s AND coalesce(users.id, tokens.id, memberships.id) = %d", query, firstUnusedID+index)
+			require.FailNow(f.t, "lost or duplicated write", "expected one (id, login_count, use_count, organization_id) = %s; the source has %v, and the target %v",
+				row, f.listRows(source, userQuery), f.listRows(target, userQuery))
+		}
 		delete(copyCounts, row)
 		writeCount, membershipCount = writeCount+logins+uses, membershipCount+min(owner, 1)
 	}

@@ -6,7 +6,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
@@ -16,7 +18,7 @@ import (
 )
 
 var (
-	boundarySeedCount = flag.Int("boundary-seeds", 12, "number of random boundaries to move")
+	boundarySeedCount = flag.Int("boundary-seeds", 14, "number of random boundaries to move")
 	firstBoundarySeed = flag.Int("first-boundary-seed", 0, "the first of these seeds")
 )
 
@@ -28,13 +30,15 @@ const (
 	faultInTenancyFile
 	faultBeforeStart
 	faultBeforeCutover
+	// faultDuringCutover races with the cutover, so either it or the purge can be refused.
+	faultDuringCutover
 	faultBeforePurge
 	faultBeforeRevert
 	faultTimeCount
 )
 
 // TestRandomBoundaryIsKeptOrRefused moves tenants of random schemas that have shared rows, declared and undeclared references,
-// and at most one fault. Each step must end correct, or refused with nothing changed; and must succeed once the fault is undone.
+// and at most one fault, while all three tenants write. Each step must end correct, or refused with nothing changed; and must succeed once the fault is undone.
 func TestRandomBoundaryIsKeptOrRefused(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.WithSingleNodes())
@@ -54,6 +58,7 @@ func TestRandomBoundaryIsKeptOrRefused(t *testing.T) {
 			defer run.ExecOnCells(run.model.getDropSQL())
 			pgtest.Exec(t, run.GetAppDSN(1), run.model.getSeedSQL(false))
 			pgtest.Exec(t, run.GetAppDSN(2), run.model.getSeedSQL(true))
+			defer run.startWriters()()
 			run.moveTenant()
 		})
 	}
@@ -68,6 +73,8 @@ type boundaryRun struct {
 	faultTime faultTime
 	// undoFault is nil while nothing justifies a refusal.
 	undoFault func()
+	// writers is indexed by group.
+	writers []*boundaryWriter
 }
 
 var sourceGroups = []group{groupNeighbour, groupUnowned}
@@ -95,7 +102,10 @@ func (run *boundaryRun) moveTenant() {
 		run.requireContent(append(sourceGroups, groupMoving), []group{groupResident})
 		run.acceptRefusal("move", refusal)
 	}
-	run.requireContent(append(sourceGroups, groupMoving), []group{groupResident, groupMoving})
+	// A refused purge ends reverse replication, after which the old copy would miss further writes.
+	run.writers[groupMoving].setPaused(run.faultTime != faultBeforeRevert)
+	run.waitForOldCopy()
+	run.requireCellContent(2, groupResident, groupMoving)
 
 	if run.faultTime == faultBeforeRevert {
 		run.revertMove()
@@ -113,7 +123,11 @@ func (run *boundaryRun) moveTenant() {
 func (run *boundaryRun) revertMove() {
 	run.updateMovingRows(2)
 	run.injectFault(faultBeforeRevert, 2)
-	for refusal := run.waitForFlip("revert"); refusal != ""; refusal = run.waitForFlip("revert") {
+	tryRevert := func() (refusal string) {
+		run.Run("move", "revert", run.tenant, "--timeout", "1ms")
+		return run.waitForFlip()
+	}
+	for refusal := tryRevert(); refusal != ""; refusal = tryRevert() {
 		run.requireCellContent(2, groupResident, groupMoving)
 		run.acceptRefusal("revert", refusal)
 	}
@@ -143,12 +157,16 @@ func (run *boundaryRun) tryMove() (refusal string) {
 	}
 	run.updateMovingRows(1)
 	run.injectFault(faultBeforeCutover, 1)
-	return run.waitForFlip("cutover")
+	run.Run("move", "cutover", run.tenant, "--timeout", "1ms") // The move's state shows the outcome.
+	if run.faultTime == faultDuringCutover {
+		time.Sleep(time.Duration(run.model.random.IntN(150)) * time.Millisecond)
+		run.injectFault(faultDuringCutover, 1)
+	}
+	return run.waitForFlip()
 }
 
 // waitForFlip aborts a move that waits for the operator.
-func (run *boundaryRun) waitForFlip(subcommand string) (refusal string) {
-	run.Run("move", subcommand, run.tenant, "--timeout", "1ms") // The move's state shows the outcome.
+func (run *boundaryRun) waitForFlip() (refusal string) {
 	move := run.WaitForMove(domain.TenantKey(run.tenant), func(move *cellshiftv1.Move) bool {
 		refusal = move.GetProgress().GetWaitingFor()
 		return move.GetPhase() == cellshiftv1.Phase_PHASE_MOVED || move.GetPhase() == cellshiftv1.Phase_PHASE_FAILED || strings.HasPrefix(refusal, "the operator to")
@@ -176,7 +194,7 @@ func (run *boundaryRun) updateMovingRows(cellNumber int) {
 func (run *boundaryRun) injectFault(current faultTime, cellNumber int) {
 	model := run.model
 	tables := model.listTables(func(table *boundaryTable) bool {
-		return table.hasTenantRows() && table.style != linkUndeclared && (table.linked.hasTenantRows() || table.linked.kind == kindReference && current != faultBeforePurge)
+		return table.hasTenantRows() && table.style != linkUndeclared && (table.linked.hasTenantRows() || table.linked.kind == kindReference && current != faultBeforePurge && current != faultDuringCutover)
 	})
 	if run.faultTime != current || len(tables) == 0 {
 		return
@@ -214,10 +232,22 @@ func (run *boundaryRun) injectFault(current faultTime, cellNumber int) {
 	previous := row.linked
 	if err := setLink(choose(model.random, model.listRows(table.linked, to)...)); err != nil {
 		run.t.Log("refused write:", err)
-		require.Equal(run.t, faultBeforePurge, current, "only a reference to a row that has left may be refused: %v", err)
+		require.Contains(run.t, []faultTime{faultDuringCutover, faultBeforePurge}, current, "only a reference to a row that has left may be refused: %v", err)
 		return
 	}
 	run.undoFault = func() { require.NoError(run.t, setLink(previous)) }
+}
+
+// waitForOldCopy waits until reverse replication has applied the writers' last changes.
+func (run *boundaryRun) waitForOldCopy() {
+	model, unlock := run.lockWriters()
+	defer unlock()
+	conn := pgtest.Connect(run.t, run.GetAdminDSN(1))
+	require.EventuallyWithT(run.t, func(collect *assert.CollectT) {
+		var actual []string
+		require.NoError(collect, conn.QueryRow(run.t.Context(), model.getContentSQL()).Scan(&actual))
+		require.ElementsMatch(collect, model.listContent(append(sourceGroups, groupMoving)...), actual)
+	}, time.Minute, 20*time.Millisecond, "content of the old copy")
 }
 
 func (run *boundaryRun) requireContent(onSource, onTarget []group) {
@@ -228,8 +258,10 @@ func (run *boundaryRun) requireContent(onSource, onTarget []group) {
 
 func (run *boundaryRun) requireCellContent(cellNumber int, groups ...group) {
 	run.t.Helper()
+	model, unlock := run.lockWriters()
+	defer unlock()
 	actual := pgtest.QueryValue[[]string](run.t, run.GetAdminDSN(cellNumber), run.model.getContentSQL())
-	require.ElementsMatch(run.t, run.model.listContent(groups...), actual, "content of cell %d", cellNumber)
+	require.ElementsMatch(run.t, model.listContent(groups...), actual, "content of cell %d", cellNumber)
 	// The content shows every foreign key except that of org.
 	for _, table := range run.model.listTables(func(table *boundaryTable) bool { return table.kind == kindColumn }) {
 		require.Zero(run.t, pgtest.QueryValue[int](run.t, run.GetAdminDSN(cellNumber), "SELECT count(*) FROM "+table.name+" WHERE org NOT IN (SELECT id FROM organizations)"))
