@@ -77,3 +77,22 @@ references: [{from: star, column: subject, to: board, when: {kind: Board}}]`)
 	f.execute(f.admin, "UPDATE cellshift.key_mapping SET refuses_old_ids = false")
 	requireAccepted("1", "INSERT INTO sticker VALUES (1)")
 }
+
+// A round commits each table separately, so a child can arrive before its parent.
+func TestImportedRowIsFencedBeforeItsParentArrives(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, personTables, personRules)
+	f.beginNewImport()
+	f.execute(f.connectMover(), `INSERT INTO token VALUES (9, 9); INSERT INTO note VALUES (300, 30); INSERT INTO attachment VALUES (3000, 300);
+		INSERT INTO cellshift.detached_parent (tenant, relation, parent_column, key) VALUES ('3', 'public.person', 'id', '9'), ('3', 'public.project', 'id', '30')`)
+	writes := []string{
+		"UPDATE token SET n = 1 WHERE id = 9", "DELETE FROM token WHERE id = 9", "UPDATE token SET person_id = 2 WHERE id = 9",
+		"UPDATE note SET n = 1 WHERE id = 300", "DELETE FROM note WHERE id = 300", "UPDATE attachment SET n = 1 WHERE id = 3000",
+	}
+	f.requireRefused(fence.StateImporting, writes...)
+	f.execute(f.app, "UPDATE token SET n = 1 WHERE id = 2; DELETE FROM project WHERE id = 20; UPDATE attachment SET n = 1 WHERE id = 2000")
+
+	// Without the event triggers, each write binds the names again.
+	f.execute(f.admin, "DROP EVENT TRIGGER cellshift_ddl_command_end; ALTER TABLE project RENAME TO venture; ALTER TABLE person RENAME TO human")
+	f.requireRefused(fence.StateImporting, writes...)
+}

@@ -140,6 +140,9 @@ BEGIN
     BEGIN
         IF operation <> 'INSERT' THEN
             SELECT * INTO old_owner, old_is_dangling, old_key, old_links, old_hashes FROM cellshift.evaluate_image(bound, old_row);
+            IF old_owner IS NULL AND cellshift.has_import() AND bound ? 'claimant' THEN
+                EXECUTE format('SELECT %s FROM (SELECT ($1).*) AS cellshift_image', bound ->> 'claimant') INTO old_owner USING old_row;
+            END IF;
         END IF;
         IF operation <> 'DELETE' THEN
             SELECT * INTO new_owner, new_is_dangling, new_key, new_links, new_hashes, parent_owners FROM cellshift.evaluate_image(bound, new_row);

@@ -30,6 +30,8 @@ LANGUAGE sql IMMUTABLE RETURN format($template$
     IF TG_OP <> 'INSERT' THEN
         old_key := %7$s;
         old_links := %9$s;
+        -- An import's row can precede its parent, also under a foreign key.
+        IF old_owner IS NULL AND cellshift.has_import() THEN old_owner := %12$s; END IF;
         IF old_owner IS NULL THEN old_is_dangling := %5$s; END IF;
     END IF;
     IF TG_OP <> 'DELETE' THEN
@@ -43,7 +45,7 @@ $template$,
     cellshift.substitute_image(bound, 'is_dangling', 'OLD'), cellshift.substitute_image(bound, 'is_dangling', 'NEW'),
     cellshift.substitute_image(bound, 'key', 'OLD'), cellshift.substitute_image(bound, 'key', 'NEW'),
     cellshift.substitute_image(bound, 'links', 'OLD'), cellshift.substitute_image(bound, 'links', 'NEW'),
-    cellshift.substitute_image(bound, 'successor', 'OLD'));
+    cellshift.substitute_image(bound, 'successor', 'OLD'), coalesce(cellshift.substitute_image(bound, 'claimant', 'OLD'), 'NULL'));
 
 -- Makes statements survive SQL that no longer matches the catalog: a write excludes concurrent DDL on its own
 -- table, but not on an ancestor. They must not include the logging, which would assign an xid to the subtransaction.
