@@ -58,7 +58,10 @@ func (run *boundaryRun) startWriters() (stop func()) {
 		snapshot.rows = slices.Clone(snapshot.rows)
 		run.writers = append(run.writers, writer)
 		goroutines.Go(func() {
-			for pg.Sleep(ctx, time.Duration(writer.random.IntN(10))*time.Millisecond) == nil && writer.commitWrite(&snapshot) {
+			for pg.Sleep(ctx, time.Duration(writer.random.IntN(10))*time.Millisecond) == nil {
+				if !writer.commitWrite(&snapshot) {
+					return
+				}
 			}
 		})
 	}
