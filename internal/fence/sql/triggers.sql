@@ -13,7 +13,7 @@ $$;
 
 -- The triggers that each fenced table and partition needs. A WHEN clause is parsed for every
 -- statement, so ordinary sessions fire a trigger without one, and sessions in replica role fire
--- a twin whose clause exempts the mover. The names contain the root's OID, so that a fenced
+-- a second trigger whose clause exempts the mover. The names contain the root's OID, so that a fenced
 -- table can be attached to another. Triggers fire in the order of their names.
 CREATE OR REPLACE VIEW cellshift.expected_trigger AS
 SELECT fenced.relation AS root, member.oid AS relation, expected.name, expected.mode, expected.type, expected.function_name
