@@ -34,6 +34,9 @@ A function that ran `set_config('role', 'none', true)` became `postgres` in pref
 - Under `FORCE ROW LEVEL SECURITY` the owner cannot write other tenants' rows. A temporary view of the DSN's role bypasses the policies while
   `current_user` stays the owner, so the refusal of such tables is gone, and no role with `BYPASSRLS` is created.
 - The functions and the view are created and dropped for each statement, so that the application's code cannot alter them for the next.
+- One restricted statement took 5.5, 7.1 and 7.7 ms (means of 30, PostgreSQL 18, load average 45 on 32 cores). A round pays it once for each such table that has changed.
+- Still open, by experiment: with an index on `id + probe()` of a parent table, `probe` ran as `postgres` both in a plain `SELECT` of the DSN's role
+  and in the fence's trigger on the child table.
 - `pg_depend` does not record built-in functions, and a CHECK can call `query_to_xml` or `set_config`. A CHECK with a volatile function counts as application code.
 
 ## Data errors
