@@ -14,6 +14,8 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"connectrpc.com/connect"
+
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
@@ -62,7 +64,9 @@ func (c *loginChecker) run(ctx context.Context) {
 		case <-reportTimer.C:
 			c.startChecks(ctx, &checks)
 			reportTimer.Reset(loginReportInterval)
-			if err := c.reportResults(ctx); err != nil {
+			if err := c.reportResults(ctx); connect.CodeOf(err) == connect.CodePermissionDenied {
+				slog.Warn("cutovers do not check this router's logins: set its CELLSHIFT_TOKEN to the controllers' CELLSHIFT_ROUTER_TOKEN", "error", err)
+			} else if err != nil {
 				slog.Debug("login results were not reported", "error", err)
 				reportTimer.Reset(loginReportRetryDelay)
 			}
