@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/cellshift/cellshift/internal/sliceutil"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -24,6 +25,15 @@ func (table *Table) listUpdatedColumns() []tenancy.Column {
 	})
 }
 
+// listReferencedColumns returns the columns by which other rows name the table's rows.
+func (side Side) listReferencedColumns() []tenancy.Column {
+	columns := side.getParentColumns()
+	for _, reference := range side.ReferencedBy {
+		columns = sliceutil.AppendDistinct(columns, reference.ParentColumns...)
+	}
+	return columns
+}
+
 // updateFromStaging gives the item's rows their staged values, and leaves in staging only the rows that the target lacks.
 // Other tenants can use these rows. If one were deleted and inserted again, a concurrent foreign key check
 // would fail and a concurrent UPDATE would miss it.
@@ -34,8 +44,13 @@ func (item item) updateFromStaging(ctx context.Context, target *pgx.Conn, stagin
 		matches = append(matches, column.GetComparison(Alias, "=", column.GetBaseValue("s")))
 	}
 	isMatch, importedSQL := strings.Join(matches, " AND "), side.getImportedKeysSQL(item.keys)
+	isUpdatable := isMatch
+	// Only GetDeleteSQL records a referenced value that goes away, so a row that changes one is replaced.
+	for _, column := range side.listReferencedColumns() {
+		isUpdatable += fmt.Sprintf(" AND pg_catalog.record_image_eq(ROW(%s), ROW(s.%s))", qualifyColumn(column), column.Quote())
+	}
 	script := fmt.Sprintf("SELECT count(*) FROM (SELECT %s FOR NO KEY UPDATE OF %s) locked; %s;", importedSQL, Alias,
-		side.GetDeleteSQL(fmt.Sprintf("%s AND NOT EXISTS (SELECT FROM %s s WHERE %s)", importedSQL, staging, isMatch), ""))
+		side.GetDeleteSQL(fmt.Sprintf("%s AND NOT EXISTS (SELECT FROM %s s WHERE %s)", importedSQL, staging, isUpdatable), ""))
 	if columns := table.listUpdatedColumns(); len(columns) > 0 {
 		staged := JoinColumns(columns, func(column tenancy.Column) string { return "s." + column.Quote() })
 		script += table.getOwnerSQL(side.GetRelation(), func(relation string) string {
