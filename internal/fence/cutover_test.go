@@ -66,6 +66,7 @@ func TestWaitForFreezeExpires(t *testing.T) {
 	f.requireRefused(fence.StateFrozen,
 		"SELECT cellshift.check_owner('1', 0); "+tenantWrite,
 		"SELECT cellshift.check_owner('1', 30); "+tenantWrite,
+		"SELECT cellshift.check_owner('2', 0); DELETE FROM project WHERE id = 10",
 		"SELECT cellshift.check_owner('2', 0); DELETE FROM project WHERE id = 20; DELETE FROM attachment WHERE id = 2000")
 
 	// Both writes wait for one row. The deadline of the second has passed when it gets the row.

@@ -24,13 +24,19 @@ func TestSlotOfADeadMoverIsDroppedAtTheWALBudget(t *testing.T) {
 	f.startReadyMove("--wal-budget", "8MiB")
 	f.Kill(moverName)
 	f.execSQL(source, incrementSQL)
-	f.execSQL(source, "DO $$ BEGIN FOR i IN 1..1000 LOOP UPDATE projects SET body = repeat(md5(random()::text), 300) WHERE id = 3; COMMIT; END LOOP; END $$")
+	const writeWALSQL = "DO $$ BEGIN FOR i IN 1..1000 LOOP UPDATE projects SET body = repeat(md5(random()::text), 300) WHERE id IN (3, 900); COMMIT; END LOOP; END $$"
+	f.execSQL(source, writeWALSQL)
 	f.waitForCondition(source, "SELECT count(*) = 0 FROM pg_replication_slots")
+	// The target keeps a slot for the reverse job, under the same budget.
+	f.waitForCondition(target, hasUsableSlotSQL)
+	f.execSQL(target, writeWALSQL)
+	f.waitForCondition(target, "SELECT count(*) = 0 FROM pg_replication_slots WHERE pg_current_wal_lsn() - restart_lsn > pg_size_bytes('8MB')")
 	f.waitForReason("mover")
 
 	f.Restart(moverName)
 	f.finishMoveWithRepairs()
 	f.requireRows(target, firstCounter, "(1)")
+	f.waitForNoSlots()
 }
 
 // Source: https://github.com/2ndQuadrant/bdr/issues/233
