@@ -133,7 +133,7 @@ func TestQueryCostFollowsSelection(t *testing.T) {
 		INSERT INTO organizations SELECT n, CASE WHEN n > 3000 THEN 1 END FROM generate_series(1, 5000) n;
 		INSERT INTO projects SELECT n, 1 + n % 5000 FROM generate_series(1, 50000) n;
 		INSERT INTO labels SELECT n, CASE WHEN n % 3 > 0 THEN 1 + n * 7 % 50000 END, CASE WHEN n % 3 = 0 THEN 1 + n * 7 % 5000 END FROM generate_series(1, 200000) n;
-		ANALYZE`)
+		SET default_statistics_target = 700; ANALYZE`) // The sample has every row, so the plans do not vary between runs.
 	labels := getTable(t, database.loadSchema(fileHeader+`
   organizations: {any_of: [{parent: {column: parent_id, table: organizations}}, {column: id}]}
   projects: {parent: {column: org_id, table: organizations}}
