@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -56,6 +57,8 @@ type Server struct {
 	replayBarrier     barrier
 	visibilityBarrier barrier
 	monitorError      atomic.Pointer[error]
+	// isProbed is true once the first query of the role has ended.
+	isProbed atomic.Bool
 }
 
 func newGroup(ctx context.Context, address *routes.Cell, user *auth.User, limits Limits, tls TLSOptions, names *SettingNames) *Group {
@@ -85,6 +88,10 @@ func (g *Group) GetPrimary() (*Server, error) {
 	if primary := g.primary.Load(); primary != nil {
 		return primary, nil
 	}
+	// A lagging standby can refuse a login that the primary is about to accept.
+	if slices.ContainsFunc(g.servers, func(server *Server) bool { return !server.isProbed.Load() }) || g.primary.Load() != nil {
+		return nil, fmt.Errorf("no primary is known: %w", ErrUnavailable)
+	}
 	for _, server := range g.servers {
 		if err := server.monitorError.Load(); err != nil {
 			return nil, fmt.Errorf("no primary is known: %w", *err)
@@ -107,6 +114,7 @@ func (s *Server) monitorRole() {
 			s.standbyTimeline.Store(0)
 			s.group.recordPrimary(s, parseTimeline(row[1]))
 		}
+		s.isProbed.Store(true)
 		if pg.Sleep(s.ctx, monitorInterval) != nil {
 			return
 		}
