@@ -26,6 +26,7 @@ func TestRestoreAndReconciliationKeepTheWritesAfterAVoidedCommit(t *testing.T) {
 	require.NoError(t, fence.VoidAttempt(t.Context(), target, "1", 1, sealed.Attempt, "cell-1"))
 	require.NoError(t, fence.Unseal(t.Context(), source, "1", 1, sealed.Attempt))
 	pgtest.Exec(t, c.GetAppDSN(1), `INSERT INTO notes (organization_id) VALUES (1)`)
+	require.Contains(t, c.Run("cell", "remove", "cell-1", "--force").Stderr, "a cutover on cell cell-1 is not completed")
 
 	wipeController(t, c, "controller-1")
 	c.StartAll()

@@ -169,6 +169,9 @@ func (f *Fleet) RemoveCell(ctx context.Context, request *cellshiftv1.RemoveCellR
 		return 0, fmt.Errorf("cannot uninstall the fence, and --force is not given: %w", err)
 	case err != nil && !errors.Is(err, ErrUnreachable):
 		return 0, err
+	case err == nil && slices.ContainsFunc(f.listReferences(name), func(tenant authority.Tenant) bool { return tenant.Cutover != nil && tenant.IsUsingCell(name) }):
+		// A committed attempt can still be rolled back to its source, which then has the only copy of later writes.
+		return 0, authority.NewError(authority.ErrInvalidState, "a cutover on cell %s is not completed: try again in a few seconds", name)
 	}
 	record, err := f.store.Cells.Update(ctx, name, func(record *authorityv1.Cell) error {
 		if record.GetDsn() == "" {
