@@ -75,11 +75,12 @@ func TestExplainedDifferencesDestroyNoRow(t *testing.T) {
 		tenant.runMoveCommand("abort")
 		require.Equal(t, lost, tenant.listPreservedRows())
 	})
-	f.ExecOnCells("CREATE TABLE events (organization_id bigint NOT NULL, weight float)")
+	// A json column is never part of the key, so both rows have the same one.
+	f.ExecOnCells("CREATE TABLE events (organization_id bigint NOT NULL, weight json)")
 	f.runWithTenant(t, "so does one of several rows without a unique key", func(t *testing.T, tenant *tenant) {
-		tenant.execSQL(sourceCell, "INSERT INTO events VALUES (%[1]s, 1), (%[1]s, 2)", tenant.key)
+		tenant.execSQL(sourceCell, "INSERT INTO events VALUES (%[1]s, '1'), (%[1]s, '2')", tenant.key)
 		tenant.startReadyMove()
-		tenant.execUnlogged(targetCell, "DELETE FROM events WHERE weight = 1")
+		tenant.execUnlogged(targetCell, "DELETE FROM events WHERE weight::text = '1'")
 		tenant.flipBeforeAudit(func() { tenant.execSQL(targetCell, "VACUUM FULL events") })
 		tenant.requireAuditState(auditExplained)
 		tenant.runMoveCommand("purge")
