@@ -132,3 +132,23 @@ With these additions and shared rows, on one overloaded machine (load average 50
 | `-cutovers 40 -seed 103` | 15 | Passed: 45 cutovers, 721,107 operations, 116 such errors |
 
 Before the ledger, seed 101 had 3,210 lost writes on one of its two clusters, in a run with restores.
+
+## Long runs with the stronger faults
+
+`-run Random -long -clusters 2`, one seed per 8-core virtual machine; PostgreSQL 18 for odd seeds and 15 for even ones.
+
+| Commit | Seeds, steps each | Result |
+|---|---|---|
+| 2d5c8ed | 100 to 105, 84 | **Seed 100 failed on both clusters.** The other five passed, with 489 cutovers. |
+| 5127703 | The same | Passed: 606 cutovers |
+| 6f85c9e | 201 to 205, 60 | Passed: 360 cutovers |
+| fb02c30 | 314 to 325, 44 | Passed: 619 cutovers, 9,831,232 operations. Steal time 0.3% to 6.0%. |
+
+The two failures were faults of the product:
+
+- **A neighbour got 23503.** Each try of a job refreshed every copied `immutable` row by DELETE and COPY. A resident's foreign key check waited for the
+  deleted version, and could not see the new one. Such rows are now updated in place, and only if they differ. The check of neighbours' errors found this.
+- **A move never got a replication origin.** After a failover with a standby that did not answer, the limit fell to 10, and the inherited
+  origins already exceeded it. Each session dropped only its own. It now drops the idle ones first.
+
+These runs did not find the write that an importing cell accepted for a row whose parent had not arrived; a test with direct writers did.

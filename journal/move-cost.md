@@ -58,3 +58,15 @@ Together, in three alternating runs against c058444, with huge pages:
 - **Six streams per table, not three**, so that the largest table ends sooner: 8.7 and 8.7 s, against 8.6 and 9.2. It was not tried on 32 cores.
 - **Eight streams, not 16:** 16.7 and 17.3 s against 17.7 and 18.3, without huge pages. A search for the best count could not resolve that within a short copy, so none was built.
   Eight streams did lower the neighbours' p99 by a fifth to a half.
+
+## The cost of the ledger, the partition check and the checks of the boundary
+
+`go run ./bench/move basic -unthrottled -warm-up 6s -window 4s`, alternating, on an idle 32-core virtual machine without huge pages. Seconds:
+
+| Commit | Move | Preflight | Copying | Ready |
+|---|---|---|---|---|
+| 0e62bd1 | 18.42, 18.49, 19.26, 19.03 | 1.24 to 1.55 | 16.3 to 17.4 | 0.09 to 0.11 |
+| f98f25e | 19.77, 19.16, 19.26, 19.11 | 1.55 to 1.71 | 16.9 to 17.4 | 0.21 to 0.23 |
+
+The median is 2.4% higher, inside the first commit's range. But preflight and the gates before the cutover add about 0.45 s in every run, so that is probably real.
+An earlier comparison, with 2922071, gave 22.46, 19.20, 18.92 against 19.14, 19.18, 20.25. The pause was 18 to 47 ms before and 20 to 37 ms after.

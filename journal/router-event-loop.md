@@ -51,3 +51,12 @@ Five alternating runs of the first attempt on 32 cores, as a ratio to PgBouncer 
 
 It gains with the simple protocol, and nothing measurable with the extended one. It is kept; the second attempt adds nothing to it. **The goal is missed.**
 Not tried: io_uring, and clients on other machines, where a send wakes no local process.
+
+Three alternating runs of 0e62bd1 and of 628cd83, which also has the hand-overs and the fixes of the independent check; ratios to PgBouncer:
+
+| | 0e62bd1 | 628cd83 |
+|---|---|---|
+| Simple | 0.64, 0.73, 0.78 | 0.91, 0.85, 0.75 |
+| Extended | 0.49, 0.75, 0.59 | 0.71, 0.79, 0.83 |
+
+The host withheld 14% of the processors' time in the first run of 0e62bd1.
