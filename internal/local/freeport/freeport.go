@@ -6,12 +6,15 @@
 package freeport
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"os"
 	"strconv"
+	"syscall"
 )
 
 // Host is the address on which the ports are reserved.
@@ -82,11 +85,24 @@ func (r *Range) Release() {
 
 // CheckAvailable returns an error if a server cannot listen on port now.
 func CheckAvailable(port int) error {
-	listener, err := net.Listen("tcp4", FormatAddress(port))
-	if err != nil {
-		return err
+	// The socket does not listen, because a child that is forked meanwhile would hold the port until its exec.
+	syscall.ForkLock.RLock()
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err == nil {
+		syscall.CloseOnExec(socket)
 	}
-	return listener.Close()
+	syscall.ForkLock.RUnlock()
+	if err != nil {
+		return os.NewSyscallError("socket", err)
+	}
+	err = syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1)
+	if err == nil {
+		err = syscall.Bind(socket, &syscall.SockaddrInet4{Port: port, Addr: netip.MustParseAddr(Host).As4()})
+	}
+	if err := errors.Join(err, syscall.Close(socket)); err != nil {
+		return fmt.Errorf("bind %s: %w", FormatAddress(port), err)
+	}
+	return nil
 }
 
 // FormatAddress returns the loopback host:port address of port.
