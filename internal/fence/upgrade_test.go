@@ -82,14 +82,22 @@ func TestMigratedSchemaEqualsNewSchema(t *testing.T) {
 }
 
 func TestTenantRegisteredDuringAnUpgradeIsFenced(t *testing.T) {
-	for run := range 5 {
+	// A run counts only if its polls see the upgrade in progress.
+	for run, overlapCount := 0, 0; overlapCount < 5 && !t.Failed(); run++ {
+		require.Less(t, run, 50, "too few registrations overlapped an upgrade")
 		t.Run(fmt.Sprint(run), func(t *testing.T) {
 			f := newFormat2Fixture(t)
 			schema, installer, controller := f.loadSchema(), f.connectAdmin(), f.connectAdmin()
 			installed := make(chan error, 1)
 			go func() { installed <- fence.Install(f.ctx, installer, schema, "cell-1") }()
 			// The upgrade holds the installation's lock and the filter's.
-			f.waitUntil(fmt.Sprintf("SELECT count(*) > 0 FROM pg_locks WHERE objid::bigint = hashtextextended('filter', 4) & 4294967295 AND pid = %d", installer.PgConn().PID()))
+			isLockedSQL := fmt.Sprintf("SELECT count(*) > 0 FROM pg_locks WHERE objid::bigint = hashtextextended('filter', 4) & 4294967295 AND pid = %d", installer.PgConn().PID())
+			for len(installed) == 0 {
+				if f.queryText(f.admin, isLockedSQL) == "true" {
+					overlapCount++
+					break
+				}
+			}
 			registration := []fence.Status{{Tenant: "3", State: fence.StateForeign, Epoch: 1, Owner: "cell-2"}}
 			if err := fence.Register(f.ctx, controller, registration); err != nil {
 				require.NoError(t, fence.Register(f.ctx, controller, registration), "retry after %v", err)
