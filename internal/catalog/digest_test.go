@@ -1,6 +1,9 @@
 package catalog
 
 import (
+	"os"
+	"path/filepath"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -65,4 +68,33 @@ func TestCheckUnchangedDetectsEachKindOfDDL(t *testing.T) {
 	catalog := readCheckedCatalog()
 	pgtest.Exec(t, dsn, "INSERT INTO org VALUES (1); ANALYZE org")
 	require.NoError(t, catalog.CheckUnchanged(t.Context(), conn))
+}
+
+// The fence replaces these functions during any tenant's move, which must not restart the cell's jobs.
+func TestCheckUnchangedIgnoresEachFencePredicate(t *testing.T) {
+	paths, err := filepath.Glob("../fence/sql/*.sql")
+	require.NoError(t, err)
+	var signatures []string
+	for _, path := range paths {
+		source, err := os.ReadFile(path)
+		require.NoError(t, err)
+		for _, match := range regexp.MustCompile(`define_predicate\('([^']+)'`).FindAllSubmatch(source, -1) {
+			signatures = append(signatures, string(match[1]))
+		}
+	}
+	require.Contains(t, signatures, "cellshift.is_remapped(text)")
+
+	dsn := pgtest.NewDatabase(t).AdminDSN
+	pgtest.Exec(t, dsn, "CREATE SCHEMA cellshift; CREATE TABLE org (id int PRIMARY KEY)")
+	config, err := tenancy.Parse([]byte("root: {table: org, key: id}"))
+	require.NoError(t, err)
+	conn := pgtest.Connect(t, dsn)
+	catalog, err := ReadCatalog(t.Context(), conn, config)
+	require.NoError(t, err)
+	for _, signature := range signatures {
+		pgtest.Exec(t, dsn, "CREATE FUNCTION "+signature+" RETURNS boolean LANGUAGE sql RETURN true")
+		require.NoError(t, catalog.CheckUnchanged(t.Context(), conn), signature)
+	}
+	pgtest.Exec(t, dsn, "CREATE FUNCTION cellshift.other_function() RETURNS boolean LANGUAGE sql RETURN true")
+	require.ErrorIs(t, catalog.CheckUnchanged(t.Context(), conn), ErrChanged)
 }
