@@ -34,3 +34,16 @@ no change, and keys stay in source values everywhere in the mover.
 - **Revert kept the shifted IDs** and rewrote the whole old copy, because remap moves had no reverse job. The reverse
   job and the revert now apply the inverse mapping.
 - **Generated columns** that depend on a shifted key differ between the cells by design, and are left out of the hash.
+
+## Two reverts that ignored the mapping
+
+`TestPromisesHoldUnderRemap` failed in 2 of 6 runs with a collision on `revisions_pkey`. The first guess, a child row without
+a `detached_parent` record after a recent change, was wrong. The logs showed two separate causes:
+
+- A rolled-back commit advances the owner's epoch by 2, and `cellshift.key_mapping` is looked up by that epoch. The resumed revert found
+  no mapping and copied the shifted IDs; the fence also stopped refusing old IDs. `cellshift.reinstate` now advances the mapping's epoch too.
+- A revert runs the preflight checks if no reverse job has passed that phase. They compared the shifted IDs with the target's.
+  They now use the inverse mapping. Skipping them would also have skipped the schema and closure checks.
+
+Not fixed, and known only from reading the code: a `move start` that takes over a reverse job reads the inverse mapping from the target,
+where a rollback does not advance its epoch. After a rollback, that move continues without the inverse mapping.

@@ -69,3 +69,18 @@ func TestReinstatementAdvancesTheEpochOnce(t *testing.T) {
 	require.NoError(t, fence.Reinstate(f.ctx, f.admin, "1", 1, 1))
 	f.requireRefused(fence.StateSealed, tenantCheck)
 }
+
+func TestReinstatementAdvancesTheEpochOfTheKeyMapping(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "", "")
+	f.execute(f.admin, "INSERT INTO cellshift.key_mapping VALUES ('1', 1, 'cell-2', 'public', 'note', 'id', 1, 100, 1000)")
+	f.beginExport()
+	require.NoError(t, f.freeze(1).Seal(f.ctx, "cell-2"))
+	f.execute(f.admin, "SET cellshift.tenant = '1'")
+	for range 2 {
+		require.NoError(t, fence.Reinstate(f.ctx, f.admin, "1", 1, 1))
+		var newID int64
+		require.NoError(t, f.admin.QueryRow(f.ctx, "SELECT cellshift.find_new_id('public', 'note', 'id', 7)").Scan(&newID))
+		require.EqualValues(t, 1007, newID)
+	}
+}

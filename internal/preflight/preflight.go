@@ -30,6 +30,8 @@ type Request struct {
 	Source, Target             *pg.Pool
 	SourceSchema, TargetSchema *tenancy.Schema
 	OnCollision                cellshiftv1.CollisionPolicy
+	// RevertEpoch is the route's epoch if the move is a revert, which undoes that epoch's mapping. Otherwise it is zero.
+	RevertEpoch domain.Epoch
 	// Comparisons, if not nil, caches the comparison of the cells' definitions.
 	Comparisons *schemadiff.Cache
 	// Thorough adds the advisory checks of `move plan`.
@@ -47,7 +49,7 @@ type run struct {
 	Request
 	sessions *sessionPool
 	catalog  *targetCatalog
-	// mapping is nil unless the policy is remap.
+	// mapping is nil unless the policy is remap, or the move reverts a remap.
 	mapping *remap.Mapping
 	// sizes has an entry for every owned table of the source.
 	sizes map[*tenancy.Table]*tenantSize

@@ -14,12 +14,17 @@ import (
 
 // checkRemap plans the mapping, so that the conflict checks compare the keys that the target would get.
 func (r *run) checkRemap(ctx context.Context) ([]*problem, error) {
-	if r.OnCollision != cellshiftv1.CollisionPolicy_COLLISION_POLICY_REMAP {
+	if r.RevertEpoch == 0 && r.OnCollision != cellshiftv1.CollisionPolicy_COLLISION_POLICY_REMAP {
 		return nil, nil
 	}
 	err := r.sessions.useSession(ctx, func(current session) (err error) {
-		r.mapping, err = remap.Plan(ctx, remap.Move{Tenant: r.Tenant, SourceName: r.SourceName,
-			Source: current.source, Target: current.target, SourceSchema: r.SourceSchema, TargetSchema: r.TargetSchema})
+		move := remap.Move{Tenant: r.Tenant, SourceName: r.SourceName,
+			Source: current.source, Target: current.target, SourceSchema: r.SourceSchema, TargetSchema: r.TargetSchema}
+		if r.RevertEpoch != 0 {
+			r.mapping, err = remap.PlanInverse(ctx, move, r.RevertEpoch)
+		} else {
+			r.mapping, err = remap.Plan(ctx, move)
+		}
 		return err
 	})
 	if !errors.Is(err, remap.ErrImpossible) {
@@ -35,7 +40,7 @@ func (r *run) checkRemap(ctx context.Context) ([]*problem, error) {
 // checkUndeclaredColumns refuses a shift while a moved column may hold shifted keys, by its name, and would not be shifted itself.
 // Such a value would name another tenant's row on the target.
 func (r *run) checkUndeclaredColumns() (problems []*problem) {
-	if r.mapping == nil {
+	if r.mapping == nil || r.RevertEpoch != 0 {
 		return nil
 	}
 	for _, undeclared := range r.SourceSchema.ListUndeclaredColumns() {

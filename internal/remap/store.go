@@ -32,12 +32,25 @@ func Reserve(ctx context.Context, move Move, lease fence.Lease) (*Mapping, error
 // brought the tenant to the source, because the target's retained copy has the original keys.
 func ReserveInverse(ctx context.Context, move Move, lease fence.Lease) (*Mapping, error) {
 	return storeMapping(ctx, move, lease, newColumnGraph(move.SourceSchema), func() (map[columnID]shift, error) {
-		shifts, err := readShifts(ctx, move.Source, move.Tenant, lease.Epoch)
-		for id, forward := range shifts {
-			shifts[id] = forward.invert()
-		}
-		return shifts, err
+		return readInverseShifts(ctx, move, lease.Epoch)
 	})
+}
+
+// PlanInverse returns the mapping that ReserveInverse would choose at the route's epoch, and changes nothing.
+func PlanInverse(ctx context.Context, move Move, epoch domain.Epoch) (*Mapping, error) {
+	shifts, err := readInverseShifts(ctx, move, epoch)
+	if err != nil || len(shifts) == 0 {
+		return nil, err
+	}
+	return newColumnGraph(move.SourceSchema).buildMapping(shifts)
+}
+
+func readInverseShifts(ctx context.Context, move Move, epoch domain.Epoch) (map[columnID]shift, error) {
+	shifts, err := readShifts(ctx, move.Source, move.Tenant, epoch)
+	for id, forward := range shifts {
+		shifts[id] = forward.invert()
+	}
+	return shifts, err
 }
 
 // Load returns the stored mapping of the import, if an earlier job left one, and chooses none.

@@ -44,6 +44,10 @@ BEGIN
     IF known_epoch = old_epoch THEN
         PERFORM cellshift.unseal(tenant_key, old_epoch, attempt);
         UPDATE cellshift.ownership SET epoch = old_epoch + 2 WHERE tenant = tenant_key AND epoch = old_epoch AND state IN ('active', 'exporting');
+        IF FOUND THEN
+            -- A revert and the refusal of old IDs look up the mapping by the owner's epoch.
+            UPDATE cellshift.key_mapping SET epoch = old_epoch + 2 WHERE tenant = tenant_key AND epoch = old_epoch;
+        END IF;
     ELSIF known_epoch = old_epoch + 2 THEN
         PERFORM cellshift.make_durable(tenant_key);
     END IF;

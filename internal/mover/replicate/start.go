@@ -117,6 +117,9 @@ func (run *run) checkCells(ctx context.Context) error {
 		run.Status.SetWaitingFor("")
 		request := cells.NewPreflightRequest(run.Lease.Tenant, source, target, specification.GetOnCollision())
 		request.Throttle = run.throttle
+		if specification.GetIsRevert() {
+			request.RevertEpoch = run.Lease.Epoch
+		}
 		plan, err := preflight.Run(ctx, request)
 		if err != nil {
 			return fmt.Errorf("preflight: %w", err)
