@@ -143,6 +143,7 @@ Before the ledger, seed 101 had 3,210 lost writes on one of its two clusters, in
 | 5127703 | The same | Passed: 606 cutovers |
 | 6f85c9e | 201 to 205, 60 | Passed: 360 cutovers |
 | fb02c30 | 314 to 325, 44 | Passed: 619 cutovers, 9,831,232 operations. Steal time 0.3% to 6.0%. |
+| 8e7c94a | 414 to 425, 40 | Passed: 570 cutovers, 8,560,477 operations |
 
 The two failures were faults of the product:
 
