@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/domain"
@@ -17,9 +18,9 @@ func (job *job) replicateTenant(ctx context.Context) error {
 	replication := job.newReplication()
 	shared := job.mover.cells.RetainReader(domain.DSN(job.assignment.Load().GetSource().GetDsn()))
 	defer func() { shared.Release() }()
-	var classifier errorClassifier
+	classifier := newErrorClassifier(time.Now())
 	return job.retryWork(ctx, func(ctx context.Context, current *assignment) (err error) {
-		defer func() { err = classifier.classifyError(err) }()
+		defer func() { err = classifier.classifyError(err, job.getProgress(), time.Now()) }()
 		if dsn := domain.DSN(current.GetSource().GetDsn()); shared.DSN != dsn {
 			shared.Release()
 			shared = job.mover.cells.RetainReader(dsn)
