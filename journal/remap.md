@@ -45,5 +45,19 @@ a `detached_parent` record after a recent change, was wrong. The logs showed two
 - A revert runs the preflight checks if no reverse job has passed that phase. They compared the shifted IDs with the target's.
   They now use the inverse mapping. Skipping them would also have skipped the schema and closure checks.
 
-Not fixed, and known only from reading the code: a `move start` that takes over a reverse job reads the inverse mapping from the target,
-where a rollback does not advance its epoch. After a rollback, that move continues without the inverse mapping.
+## The mapping belongs to the job
+
+The target stored a mapping under the epoch that the cutover would establish, and three functions chose among reading, inverting and
+shifting by the job's current kind. Both change during a job: a rollback advances the epoch, and `move start` turns a reverse job into a forward one.
+Reading the code gave four faults; `test/collisions/rollback_test.go` covers them, and both of its tests failed before the fix.
+
+| Sequence | Result |
+|---|---|
+| A move takes over a reverse job, and its commit is rolled back | It continued without the inverse mapping. |
+| A remap's commit is rolled back | It chose a second mapping. The target had the tenant's rows by then, so a table that needed no shift got one, which preflight had not checked. |
+| A move takes over a reverse job that has not started | It ran without a mapping against an old copy with the original keys. |
+| Any takeover after a remap | The route lacked `changes_ids`, so routers could replay a transaction with IDs from before the cutover. |
+
+Advancing the target's rows in `begin_import` was rejected: an import at the epoch before last can also be an abandoned one, whose
+mapping must not be used. The job's ID survives both events, so the rows now carry it, and the authority records a takeover in the job.
+One function returns the stored mapping, or else chooses by the job's policy; preflight and the copy both call it.

@@ -95,9 +95,9 @@ func (s workService) describeJob(tenant authority.Tenant) *cellshiftv1.Job {
 	if !replication.GetIsReverse() {
 		replication.CutoverAllowed = tenant.IsCutoverAllowed(s.scheduler.IsWindowOpen())
 		replication.VerificationRequest = move.GetVerificationRequest()
-		replication.IsRevert = move.GetIsRevert()
+		replication.IsRevert = tenant.IsReverting()
 		// The admission has already resolved ISOLATE, so any collision that remains fails the move.
-		if policy := move.GetOptions().GetOnCollision(); policy == cellshiftv1.CollisionPolicy_COLLISION_POLICY_REMAP && !move.GetIsRevert() {
+		if policy := move.GetOptions().GetOnCollision(); policy == cellshiftv1.CollisionPolicy_COLLISION_POLICY_REMAP && !tenant.IsReverting() {
 			replication.OnCollision = policy
 		}
 	}

@@ -114,7 +114,7 @@ func (job *job) takeOverAndRemoveCopy(ctx context.Context, target *cells.Endpoin
 
 func (job *job) removeCopy(ctx context.Context, target *cells.Endpoint, deletesRows, hasRetainedRows bool) error {
 	deletion := cleanup.Purge{Lease: job.lease, Schema: target.Catalog.Schema, Pool: target.Writes, Throttle: job.startThrottle(target), RowsDeleted: &job.status.RowsDeleted}
-	deletion.CellName, deletion.WasServed = target.Name, hasRetainedRows
+	deletion.JobID, deletion.CellName, deletion.WasServed = job.jobLease.GetJobId(), target.Name, hasRetainedRows
 	if err := deletion.ForgetChunks(ctx); err != nil {
 		return err
 	}

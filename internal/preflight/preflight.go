@@ -30,8 +30,8 @@ type Request struct {
 	Source, Target             *pg.Pool
 	SourceSchema, TargetSchema *tenancy.Schema
 	OnCollision                cellshiftv1.CollisionPolicy
-	// RevertEpoch is the route's epoch if the move is a revert, which undoes that epoch's mapping. Otherwise it is zero.
-	RevertEpoch domain.Epoch
+	// Job selects the key mapping of a replication job. If it is zero, OnCollision does.
+	Job remap.Job
 	// Comparisons, if not nil, caches the comparison of the cells' definitions.
 	Comparisons *schemadiff.Cache
 	// Thorough adds the advisory checks of `move plan`.

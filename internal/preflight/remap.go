@@ -14,17 +14,16 @@ import (
 
 // checkRemap plans the mapping, so that the conflict checks compare the keys that the target would get.
 func (r *run) checkRemap(ctx context.Context) ([]*problem, error) {
-	if r.RevertEpoch == 0 && r.OnCollision != cellshiftv1.CollisionPolicy_COLLISION_POLICY_REMAP {
-		return nil, nil
+	job := r.Job
+	if job.ID == "" {
+		if r.OnCollision != cellshiftv1.CollisionPolicy_COLLISION_POLICY_REMAP {
+			return nil, nil
+		}
+		job.Policy = remap.PolicyShift
 	}
 	err := r.sessions.useSession(ctx, func(current session) (err error) {
-		move := remap.Move{Tenant: r.Tenant, SourceName: r.SourceName,
-			Source: current.source, Target: current.target, SourceSchema: r.SourceSchema, TargetSchema: r.TargetSchema}
-		if r.RevertEpoch != 0 {
-			r.mapping, err = remap.PlanInverse(ctx, move, r.RevertEpoch)
-		} else {
-			r.mapping, err = remap.Plan(ctx, move)
-		}
+		r.mapping, err = remap.Plan(ctx, remap.Move{Tenant: r.Tenant, SourceName: r.SourceName,
+			Source: current.source, Target: current.target, SourceSchema: r.SourceSchema, TargetSchema: r.TargetSchema}, job)
 		return err
 	})
 	if !errors.Is(err, remap.ErrImpossible) {
@@ -40,7 +39,7 @@ func (r *run) checkRemap(ctx context.Context) ([]*problem, error) {
 // checkUndeclaredColumns refuses a shift while a moved column may hold shifted keys, by its name, and would not be shifted itself.
 // Such a value would name another tenant's row on the target.
 func (r *run) checkUndeclaredColumns() (problems []*problem) {
-	if r.mapping == nil || r.RevertEpoch != 0 {
+	if r.mapping == nil || r.Job.Policy == remap.PolicyInvert {
 		return nil
 	}
 	for _, undeclared := range r.SourceSchema.ListUndeclaredColumns() {

@@ -40,16 +40,6 @@ type keyRange struct {
 	targetLow, targetHigh *int64
 }
 
-// Plan returns the mapping that Reserve would choose now, and changes nothing. It is nil if no key is shifted.
-func Plan(ctx context.Context, move Move) (*Mapping, error) {
-	graph := newColumnGraph(move.SourceSchema)
-	shifts, err := chooseShifts(ctx, move, graph)
-	if err != nil {
-		return nil, err
-	}
-	return graph.buildMapping(shifts)
-}
-
 func chooseShifts(ctx context.Context, move Move, graph columnGraph) (map[columnID]shift, error) {
 	ranges, err := readKeyRanges(ctx, move, graph)
 	if err != nil {

@@ -21,77 +21,94 @@ type reservation struct {
 	sourceName domain.CellName
 }
 
-// Reserve returns the mapping of the import that lease names. The first call chooses it and stores
-// it in the target's cellshift.key_mapping; later calls, also of other movers, read it from there.
-func Reserve(ctx context.Context, move Move, lease fence.Lease) (*Mapping, error) {
-	graph := newColumnGraph(move.SourceSchema)
-	return storeMapping(ctx, move, lease, graph, func() (map[columnID]shift, error) { return chooseShifts(ctx, move, graph) })
+// Policy says how a job without a stored mapping chooses one.
+type Policy int
+
+const (
+	// PolicyKeep changes no key.
+	PolicyKeep Policy = iota
+	// PolicyShift moves the keys that can collide into an unused range.
+	PolicyShift
+	// PolicyInvert undoes the mapping, if any, of the move that brought the tenant to the source,
+	// because the target's retained copy has the original keys.
+	PolicyInvert
+)
+
+// Job identifies the one mapping of a replication job. The ID stays when a move takes the job over and when
+// a rollback advances its epoch. The zero ID is that of a plan, which has no stored mapping.
+type Job struct {
+	ID     string
+	Epoch  domain.Epoch
+	Policy Policy
 }
 
-// ReserveInverse is Reserve for a reverse job or a revert. It undoes the mapping, if any, of the move that
-// brought the tenant to the source, because the target's retained copy has the original keys.
-func ReserveInverse(ctx context.Context, move Move, lease fence.Lease) (*Mapping, error) {
-	return storeMapping(ctx, move, lease, newColumnGraph(move.SourceSchema), func() (map[columnID]shift, error) {
-		return readInverseShifts(ctx, move, lease.Epoch)
-	})
+// These conditions take the result of listArguments.
+const (
+	// jobCondition selects the job's rows. Those of format version 2 have no job_id.
+	jobCondition = `tenant = $1 AND (job_id = $2 OR job_id IS NULL AND epoch = $3)`
+	// uncommittedCondition also selects the rows that an abandoned job has left under the same epoch.
+	uncommittedCondition = `tenant = $1 AND (job_id = $2 OR epoch = $3)`
+)
+
+func (job Job) listArguments(tenant domain.TenantKey) []any {
+	return []any{tenant, job.ID, job.Epoch + 1}
 }
 
-// PlanInverse returns the mapping that ReserveInverse would choose at the route's epoch, and changes nothing.
-func PlanInverse(ctx context.Context, move Move, epoch domain.Epoch) (*Mapping, error) {
-	shifts, err := readInverseShifts(ctx, move, epoch)
+// Plan returns the mapping that Reserve would return now, and changes nothing. It is nil if no key is shifted.
+func Plan(ctx context.Context, move Move, job Job) (*Mapping, error) {
+	shifts, err := resolveShifts(ctx, move, job)
 	if err != nil || len(shifts) == 0 {
 		return nil, err
 	}
 	return newColumnGraph(move.SourceSchema).buildMapping(shifts)
 }
 
-func readInverseShifts(ctx context.Context, move Move, epoch domain.Epoch) (map[columnID]shift, error) {
-	shifts, err := readShifts(ctx, move.Source, move.Tenant, epoch)
-	for id, forward := range shifts {
-		shifts[id] = forward.invert()
+func resolveShifts(ctx context.Context, move Move, job Job) (map[columnID]shift, error) {
+	if job.ID != "" {
+		stored, err := readShifts(ctx, move.Target, jobCondition, job.listArguments(move.Tenant)...)
+		if err != nil || len(stored) > 0 {
+			return stored, err
+		}
 	}
-	return shifts, err
+	switch job.Policy {
+	case PolicyShift:
+		return chooseShifts(ctx, move, newColumnGraph(move.SourceSchema))
+	case PolicyInvert:
+		shifts, err := readShifts(ctx, move.Source, `tenant = $1 AND epoch = $2`, move.Tenant, job.Epoch)
+		for id, forward := range shifts {
+			shifts[id] = forward.invert()
+		}
+		return shifts, err
+	default:
+		return nil, nil
+	}
 }
 
-// Load returns the stored mapping of the import, if an earlier job left one, and chooses none.
-func Load(ctx context.Context, move Move, lease fence.Lease) (*Mapping, error) {
-	shifts, err := readShifts(ctx, move.Target, move.Tenant, lease.Epoch+1)
-	if err != nil || len(shifts) == 0 {
-		return nil, err
+// Reserve returns the job's mapping, and stores it in the target's cellshift.key_mapping under the epoch that the job's
+// cutover would establish. The first call chooses it; later calls, also of other movers, read it from there.
+func Reserve(ctx context.Context, move Move, job Job, lease fence.Lease) (mapping *Mapping, err error) {
+	if job.Policy == PolicyKeep {
+		stored, err := readShifts(ctx, move.Target, uncommittedCondition, job.listArguments(move.Tenant)...)
+		if err != nil || len(stored) == 0 {
+			return nil, err
+		}
 	}
-	return newColumnGraph(move.SourceSchema).buildMapping(shifts)
-}
-
-// Discard deletes the mapping of an import that has ended without a cutover.
-func Discard(ctx context.Context, target pg.Querier, lease fence.Lease) error {
-	_, err := target.Exec(ctx, `DELETE FROM cellshift.key_mapping WHERE tenant = $1 AND epoch = $2`, lease.Tenant, lease.Epoch+1)
-	if err != nil {
-		return fmt.Errorf("delete key mapping: %w", err)
-	}
-	return nil
-}
-
-func storeMapping(ctx context.Context, move Move, lease fence.Lease, graph columnGraph, choose func() (map[columnID]shift, error)) (mapping *Mapping, err error) {
 	// The table lock serialises the reservations of concurrent moves; the timeout frees it if this process is paused.
 	begin := "BEGIN; SET LOCAL idle_in_transaction_session_timeout = '30s';" + fence.GetLeaseCheckSQL(lease) + "; LOCK cellshift.key_mapping IN EXCLUSIVE MODE"
 	err = pgx.BeginTxFunc(ctx, move.Target, pgx.TxOptions{BeginQuery: begin}, func(tx pgx.Tx) error {
-		shifts, err := readShifts(ctx, tx, move.Tenant, lease.Epoch+1)
+		shifts, err := resolveShifts(ctx, move, job)
 		if err != nil {
 			return err
 		}
-		batch := &pgx.Batch{}
-		if len(shifts) == 0 {
-			if shifts, err = choose(); err != nil {
-				return err
-			}
-			for id, chosen := range shifts {
-				batch.Queue(`INSERT INTO cellshift.key_mapping (tenant, epoch, source_cell, table_schema, table_name, column_name, first_id, last_id, id_offset)
-					VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9)`,
-					move.Tenant, lease.Epoch+1, move.SourceName, id.table.Schema, id.table.Name, id.name, chosen.first, chosen.last, chosen.offset)
-			}
-		}
-		if mapping, err = graph.buildMapping(shifts); err != nil {
+		if mapping, err = newColumnGraph(move.SourceSchema).buildMapping(shifts); err != nil {
 			return err
+		}
+		batch := &pgx.Batch{}
+		batch.Queue(`DELETE FROM cellshift.key_mapping WHERE `+uncommittedCondition, job.listArguments(move.Tenant)...)
+		for id, chosen := range shifts {
+			batch.Queue(`INSERT INTO cellshift.key_mapping (tenant, job_id, epoch, source_cell, table_schema, table_name, column_name, first_id, last_id, id_offset)
+				VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10)`,
+				append(job.listArguments(move.Tenant), move.SourceName, id.table.Schema, id.table.Name, id.name, chosen.first, chosen.last, chosen.offset)...)
 		}
 		return tx.SendBatch(ctx, batch).Close()
 	})
@@ -101,10 +118,18 @@ func storeMapping(ctx context.Context, move Move, lease fence.Lease, graph colum
 	return mapping, nil
 }
 
-// readShifts returns the mapping of the move that gives, or gave, the tenant's route the epoch.
-func readShifts(ctx context.Context, q pg.Querier, tenant domain.TenantKey, epoch domain.Epoch) (map[columnID]shift, error) {
+// Discard deletes the mapping of an import that has ended without a cutover.
+func Discard(ctx context.Context, target pg.Querier, tenant domain.TenantKey, job Job) error {
+	_, err := target.Exec(ctx, `DELETE FROM cellshift.key_mapping WHERE `+uncommittedCondition, job.listArguments(tenant)...)
+	if err != nil {
+		return fmt.Errorf("delete key mapping: %w", err)
+	}
+	return nil
+}
+
+func readShifts(ctx context.Context, q pg.Querier, condition string, arguments ...any) (map[columnID]shift, error) {
 	shifts := map[columnID]shift{}
-	return shifts, visitMappingRows(ctx, q, `tenant = $1 AND epoch = $2`, []any{tenant, epoch}, func(id columnID, row reservation) { shifts[id] = row.shift })
+	return shifts, visitMappingRows(ctx, q, condition, arguments, func(id columnID, row reservation) { shifts[id] = row.shift })
 }
 
 func listReservations(ctx context.Context, q pg.Querier) (map[columnID][]reservation, error) {

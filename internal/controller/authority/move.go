@@ -92,7 +92,7 @@ func (t Tenant) StartMove(requestID, target string, options *cellshiftv1.MoveOpt
 			return nil
 		}
 		// The lease stays, so the mover carries on with the copy that it has verified.
-		job.Kind = authorityv1.JobKind_JOB_KIND_FORWARD
+		job.Kind, job.WasReverse = authorityv1.JobKind_JOB_KIND_FORWARD, true
 		t.setPhase(job.GetPhase())
 	}
 	return nil

@@ -91,9 +91,14 @@ func (t Tenant) GetRoute() *cellshiftv1.Route {
 	route := &cellshiftv1.Route{Tenant: string(t.Key), Cell: t.GetCell(), Epoch: t.GetEpoch(), Buffering: t.GetCutover() != nil}
 	if job := t.GetJob(); job.GetKind() == authorityv1.JobKind_JOB_KIND_FORWARD && job.GetTarget() != t.GetCell() {
 		route.NextCell, route.LoginCheck, route.LongTransactionHold = job.GetTarget(), job.GetLoginCheck(), job.GetLongTransactionHold()
-		route.ChangesIds = isRemap(t.GetMove()) || t.GetMove().GetIsRevert() && t.GetHasRemapped()
+		route.ChangesIds = isRemap(t.GetMove()) || t.IsReverting() && t.GetHasRemapped()
 	}
 	return route
+}
+
+// IsReverting reports whether the forward job restores the keys that the tenant had on the previous owner.
+func (t Tenant) IsReverting() bool {
+	return t.GetMove().GetIsRevert() || t.GetJob().GetWasReverse()
 }
 
 func isRemap(move *cellshiftv1.Move) bool {

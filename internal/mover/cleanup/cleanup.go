@@ -30,7 +30,9 @@ import (
 // Purge is one run of a deletion. A new run resumes an interrupted one, since the
 // remaining rows are its only state.
 type Purge struct {
-	Lease  fence.Lease
+	Lease fence.Lease
+	// JobID is also that of the replication job which the deletion has replaced, if there was one.
+	JobID  string
 	Schema *tenancy.Schema
 	// Pool has the sessions of transfer.SetUpWriteSession.
 	Pool        *pg.Pool
@@ -48,7 +50,9 @@ func (purge Purge) ForgetChunks(ctx context.Context) error {
 			return err
 		}
 	}
-	return transfer.UseLease(ctx, purge.Pool, purge.Lease, func(conn *pgx.Conn) error { return remap.Discard(ctx, conn, purge.Lease) })
+	return transfer.UseLease(ctx, purge.Pool, purge.Lease, func(conn *pgx.Conn) error {
+		return remap.Discard(ctx, conn, purge.Lease.Tenant, remap.Job{ID: purge.JobID, Epoch: purge.Lease.Epoch})
+	})
 }
 
 func (purge Purge) deleteRecords(ctx context.Context, table string) error {

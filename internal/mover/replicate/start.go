@@ -116,10 +116,7 @@ func (run *run) checkCells(ctx context.Context) error {
 	if run.phase <= cellshiftv1.Phase_PHASE_PREFLIGHT && !specification.GetIsReverse() {
 		run.Status.SetWaitingFor("")
 		request := cells.NewPreflightRequest(run.Lease.Tenant, source, target, specification.GetOnCollision())
-		request.Throttle = run.throttle
-		if specification.GetIsRevert() {
-			request.RevertEpoch = run.Lease.Epoch
-		}
+		request.Throttle, request.Job = run.throttle, run.getRemapJob()
 		plan, err := preflight.Run(ctx, request)
 		if err != nil {
 			return fmt.Errorf("preflight: %w", err)

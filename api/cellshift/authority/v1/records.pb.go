@@ -497,6 +497,8 @@ type Job struct {
 	AfterError bool `protobuf:"varint,12,opt,name=after_error,json=afterError,proto3" json:"after_error,omitempty"`
 	// The target is a database that was created for this tenant.
 	Isolated bool `protobuf:"varint,13,opt,name=isolated,proto3" json:"isolated,omitempty"`
+	// A move has taken over this reverse job, so it returns the tenant as a revert does.
+	WasReverse bool `protobuf:"varint,45,opt,name=was_reverse,json=wasReverse,proto3" json:"was_reverse,omitempty"`
 	// The latest request for the routers to log in to the target.
 	LoginCheck          string                  `protobuf:"bytes,20,opt,name=login_check,json=loginCheck,proto3" json:"login_check,omitempty"`
 	LongTransactionHold *v1.LongTransactionHold `protobuf:"bytes,30,opt,name=long_transaction_hold,json=longTransactionHold,proto3" json:"long_transaction_hold,omitempty"`
@@ -621,6 +623,13 @@ func (x *Job) GetAfterError() bool {
 func (x *Job) GetIsolated() bool {
 	if x != nil {
 		return x.Isolated
+	}
+	return false
+}
+
+func (x *Job) GetWasReverse() bool {
+	if x != nil {
+		return x.WasReverse
 	}
 	return false
 }
@@ -1629,7 +1638,7 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"\x13rolled_back_attempt\x18\x0f \x01(\x03R\x11rolledBackAttempt\"?\n" +
 	"\aMoverId\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\tR\vincarnation\"\xaf\x04\n" +
+	"\vincarnation\x18\x02 \x01(\tR\vincarnation\"\xd0\x04\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x123\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1f.cellshift.authority.v1.JobKindR\x04kind\x12\x16\n" +
@@ -1648,6 +1657,8 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"\vafter_error\x18\f \x01(\bR\n" +
 	"afterError\x12\x1a\n" +
 	"\bisolated\x18\r \x01(\bR\bisolated\x12\x1f\n" +
+	"\vwas_reverse\x18- \x01(\bR\n" +
+	"wasReverse\x12\x1f\n" +
 	"\vlogin_check\x18\x14 \x01(\tR\n" +
 	"loginCheck\x12U\n" +
 	"\x15long_transaction_hold\x18\x1e \x01(\v2!.cellshift.v1.LongTransactionHoldR\x13longTransactionHold\"\xeb\x01\n" +
