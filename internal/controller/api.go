@@ -99,7 +99,8 @@ func (tokens Tokens) isPermitted(tokenRole role, procedure string) bool {
 	switch {
 	case strings.HasPrefix(procedure, workPath):
 		return tokenRole == roleMover || (tokenRole == roleOperator && tokens.Mover == "")
-	case procedure == cellshiftv1connect.RouteServiceReportLoginsProcedure: // A report can delay a cutover.
+	case procedure == cellshiftv1connect.RouteServiceReportLoginsProcedure || procedure == cellshiftv1connect.RouteServiceReportLatencyProcedure:
+		// A report can delay a cutover, or slow a copy.
 		return tokenRole == roleRouter || tokenRole == roleOperator || (tokenRole == roleReadOnly && tokens.Router == "")
 	case strings.HasPrefix(procedure, routePath):
 		return true

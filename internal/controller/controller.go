@@ -26,6 +26,7 @@ import (
 	"github.com/cellshift/cellshift/internal/controller/fleet"
 	"github.com/cellshift/cellshift/internal/controller/routehub"
 	"github.com/cellshift/cellshift/internal/controller/scheduler"
+	"github.com/cellshift/cellshift/internal/latency"
 	"github.com/cellshift/cellshift/internal/telemetry"
 )
 
@@ -38,6 +39,7 @@ type controller struct {
 	hub       *routehub.Hub
 	history   *progressHistory
 	metrics   *metrics
+	latencies latency.Aggregator
 	// member is nil with an external etcd.
 	member        *member.Member
 	isCoordinator atomic.Bool
@@ -125,6 +127,7 @@ func (c *controller) run(ctx context.Context, api *atomic.Pointer[http.ServeMux]
 	defer cancel()
 	workers.Go(func() { c.fleet.RunRecovery(ctx, c.config.CutoverTimeout, c.metrics.countRecovery) })
 	workers.Go(func() { c.sampleProgress(ctx) })
+	workers.Go(func() { c.publishLatencies(ctx) })
 	workers.Go(func() {
 		c.runCoordinator(ctx, c.scheduler.Run, c.scheduler.RemoveExpiredRecords, c.fleet.RunMonitors, c.deliverPhaseEvents)
 	})

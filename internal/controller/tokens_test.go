@@ -22,6 +22,7 @@ func TestOnlyTheRoutersTokenSendsLoginReports(t *testing.T) {
 	require.Equal(t, []string{"operator", "read"}, listPermitted(tokens, cellshiftv1connect.RouteServiceReportLoginsProcedure))
 	tokens.Router = "router"
 	for procedure, expected := range map[string][]string{
+		cellshiftv1connect.RouteServiceReportLatencyProcedure:     {"operator", "router"},
 		cellshiftv1connect.RouteServiceReportLoginsProcedure:      {"operator", "router"},
 		cellshiftv1connect.RouteServiceWatchRoutesProcedure:       {"operator", "read", "mover", "router"},
 		cellshiftv1connect.OperatorServiceUpdateSettingsProcedure: {"operator"},

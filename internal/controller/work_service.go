@@ -109,7 +109,8 @@ func (s workService) Heartbeat(ctx context.Context, request *cellshiftv1.Heartbe
 	if request.GetMover() == "" || request.GetIncarnation() == "" {
 		return nil, authority.NewError(authority.ErrInvalidArgument, "a heartbeat needs a mover and an incarnation")
 	}
-	return &cellshiftv1.HeartbeatResponse{}, s.scheduler.RecordHeartbeat(ctx, request)
+	err := s.scheduler.RecordHeartbeat(ctx, request)
+	return &cellshiftv1.HeartbeatResponse{Latencies: s.listLatencies(request.GetObservedCells())}, err
 }
 
 // updateJob is one durable step, between the failpoints controller/before-STEP and controller/after-STEP.

@@ -22,6 +22,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/apiclient"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/latency"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/auth"
 	"github.com/cellshift/cellshift/internal/router/pool"
@@ -81,6 +82,7 @@ type Router struct {
 	texts            textCache
 	memory           *memoryBudget
 	classes          transactionClasses
+	latencies        latency.Recorder
 
 	// Serve sets these.
 	ctx    context.Context
@@ -113,6 +115,7 @@ func (r *Router) Serve(ctx context.Context, listener net.Listener) error {
 	background.Go(r.pools.Run)
 	background.Go(func() { r.cancelKeys.cancelVanishedClients(lifetime) })
 	background.Go(func() { returnUnusedMemory(lifetime) })
+	background.Go(func() { r.reportLatencies(lifetime) })
 	background.Go(func() { newLoginChecker(r, listener.Addr()).run(lifetime) })
 
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()

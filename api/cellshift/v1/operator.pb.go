@@ -73,6 +73,62 @@ func (CutoverMode) EnumDescriptor() ([]byte, []int) {
 	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{0}
 }
 
+type DeadlineState int32
+
+const (
+	// There is no estimate yet.
+	DeadlineState_DEADLINE_STATE_UNSPECIFIED     DeadlineState = 0
+	DeadlineState_DEADLINE_STATE_ON_SCHEDULE     DeadlineState = 1
+	DeadlineState_DEADLINE_STATE_BEHIND_SCHEDULE DeadlineState = 2
+	DeadlineState_DEADLINE_STATE_MET             DeadlineState = 3
+	DeadlineState_DEADLINE_STATE_MISSED          DeadlineState = 4
+)
+
+// Enum value maps for DeadlineState.
+var (
+	DeadlineState_name = map[int32]string{
+		0: "DEADLINE_STATE_UNSPECIFIED",
+		1: "DEADLINE_STATE_ON_SCHEDULE",
+		2: "DEADLINE_STATE_BEHIND_SCHEDULE",
+		3: "DEADLINE_STATE_MET",
+		4: "DEADLINE_STATE_MISSED",
+	}
+	DeadlineState_value = map[string]int32{
+		"DEADLINE_STATE_UNSPECIFIED":     0,
+		"DEADLINE_STATE_ON_SCHEDULE":     1,
+		"DEADLINE_STATE_BEHIND_SCHEDULE": 2,
+		"DEADLINE_STATE_MET":             3,
+		"DEADLINE_STATE_MISSED":          4,
+	}
+)
+
+func (x DeadlineState) Enum() *DeadlineState {
+	p := new(DeadlineState)
+	*p = x
+	return p
+}
+
+func (x DeadlineState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DeadlineState) Descriptor() protoreflect.EnumDescriptor {
+	return file_cellshift_v1_operator_proto_enumTypes[1].Descriptor()
+}
+
+func (DeadlineState) Type() protoreflect.EnumType {
+	return &file_cellshift_v1_operator_proto_enumTypes[1]
+}
+
+func (x DeadlineState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DeadlineState.Descriptor instead.
+func (DeadlineState) EnumDescriptor() ([]byte, []int) {
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{1}
+}
+
 type LoadMetric int32
 
 const (
@@ -107,11 +163,11 @@ func (x LoadMetric) String() string {
 }
 
 func (LoadMetric) Descriptor() protoreflect.EnumDescriptor {
-	return file_cellshift_v1_operator_proto_enumTypes[1].Descriptor()
+	return file_cellshift_v1_operator_proto_enumTypes[2].Descriptor()
 }
 
 func (LoadMetric) Type() protoreflect.EnumType {
-	return &file_cellshift_v1_operator_proto_enumTypes[1]
+	return &file_cellshift_v1_operator_proto_enumTypes[2]
 }
 
 func (x LoadMetric) Number() protoreflect.EnumNumber {
@@ -120,7 +176,7 @@ func (x LoadMetric) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LoadMetric.Descriptor instead.
 func (LoadMetric) EnumDescriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{1}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{2}
 }
 
 type MoveOptions struct {
@@ -417,6 +473,69 @@ func (x *ReverseStatus) GetError() string {
 	return ""
 }
 
+// DeadlineStatus compares a move's progress with Limits.deadline.
+type DeadlineStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	State DeadlineState          `protobuf:"varint,1,opt,name=state,proto3,enum=cellshift.v1.DeadlineState" json:"state,omitempty"`
+	// Absent without an estimate.
+	ExpectedFinishTime *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=expected_finish_time,json=expectedFinishTime,proto3" json:"expected_finish_time,omitempty"`
+	// What the operator can change to finish sooner.
+	Remedy        string `protobuf:"bytes,3,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeadlineStatus) Reset() {
+	*x = DeadlineStatus{}
+	mi := &file_cellshift_v1_operator_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeadlineStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeadlineStatus) ProtoMessage() {}
+
+func (x *DeadlineStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_operator_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeadlineStatus.ProtoReflect.Descriptor instead.
+func (*DeadlineStatus) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DeadlineStatus) GetState() DeadlineState {
+	if x != nil {
+		return x.State
+	}
+	return DeadlineState_DEADLINE_STATE_UNSPECIFIED
+}
+
+func (x *DeadlineStatus) GetExpectedFinishTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpectedFinishTime
+	}
+	return nil
+}
+
+func (x *DeadlineStatus) GetRemedy() string {
+	if x != nil {
+		return x.Remedy
+	}
+	return ""
+}
+
 type Move struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -449,14 +568,16 @@ type Move struct {
 	// The audits of the tenant's old copies, oldest first. They remain after the purge, until the next flip.
 	CopyAudits []*CopyAudit `protobuf:"bytes,22,rep,name=copy_audits,json=copyAudits,proto3" json:"copy_audits,omitempty"`
 	// The cell of the tenant's route now. After a restore it can contradict the phase. Empty without a route, and in an earlier move.
-	Owner         string `protobuf:"bytes,23,opt,name=owner,proto3" json:"owner,omitempty"`
+	Owner string `protobuf:"bytes,23,opt,name=owner,proto3" json:"owner,omitempty"`
+	// Absent without a deadline, and after an abort or a failure.
+	Deadline      *DeadlineStatus `protobuf:"bytes,30,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[4]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +589,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[4]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +602,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{4}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Move) GetId() string {
@@ -645,6 +766,13 @@ func (x *Move) GetOwner() string {
 	return ""
 }
 
+func (x *Move) GetDeadline() *DeadlineStatus {
+	if x != nil {
+		return x.Deadline
+	}
+	return nil
+}
+
 type MoveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -654,7 +782,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[5]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +794,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[5]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +807,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{5}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MoveRequest) GetTenant() string {
@@ -698,7 +826,7 @@ type MoveResponse struct {
 
 func (x *MoveResponse) Reset() {
 	*x = MoveResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[6]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +838,7 @@ func (x *MoveResponse) String() string {
 func (*MoveResponse) ProtoMessage() {}
 
 func (x *MoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[6]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +851,7 @@ func (x *MoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveResponse.ProtoReflect.Descriptor instead.
 func (*MoveResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{6}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MoveResponse) GetMove() *Move {
@@ -742,7 +870,7 @@ type ApplyTenancyRequest struct {
 
 func (x *ApplyTenancyRequest) Reset() {
 	*x = ApplyTenancyRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[7]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +882,7 @@ func (x *ApplyTenancyRequest) String() string {
 func (*ApplyTenancyRequest) ProtoMessage() {}
 
 func (x *ApplyTenancyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[7]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +895,7 @@ func (x *ApplyTenancyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTenancyRequest.ProtoReflect.Descriptor instead.
 func (*ApplyTenancyRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{7}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ApplyTenancyRequest) GetFile() []byte {
@@ -788,7 +916,7 @@ type ApplyTenancyResponse struct {
 
 func (x *ApplyTenancyResponse) Reset() {
 	*x = ApplyTenancyResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[8]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +928,7 @@ func (x *ApplyTenancyResponse) String() string {
 func (*ApplyTenancyResponse) ProtoMessage() {}
 
 func (x *ApplyTenancyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[8]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +941,7 @@ func (x *ApplyTenancyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTenancyResponse.ProtoReflect.Descriptor instead.
 func (*ApplyTenancyResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{8}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ApplyTenancyResponse) GetCells() []string {
@@ -838,7 +966,7 @@ type GetTenancyRequest struct {
 
 func (x *GetTenancyRequest) Reset() {
 	*x = GetTenancyRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[9]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +978,7 @@ func (x *GetTenancyRequest) String() string {
 func (*GetTenancyRequest) ProtoMessage() {}
 
 func (x *GetTenancyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[9]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +991,7 @@ func (x *GetTenancyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTenancyRequest.ProtoReflect.Descriptor instead.
 func (*GetTenancyRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{9}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{10}
 }
 
 type GetTenancyResponse struct {
@@ -875,7 +1003,7 @@ type GetTenancyResponse struct {
 
 func (x *GetTenancyResponse) Reset() {
 	*x = GetTenancyResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[10]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +1015,7 @@ func (x *GetTenancyResponse) String() string {
 func (*GetTenancyResponse) ProtoMessage() {}
 
 func (x *GetTenancyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[10]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +1028,7 @@ func (x *GetTenancyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTenancyResponse.ProtoReflect.Descriptor instead.
 func (*GetTenancyResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{10}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetTenancyResponse) GetFile() []byte {
@@ -926,13 +1054,15 @@ type Cell struct {
 	// The last failure of the cell's reconciliation.
 	Error         string `protobuf:"bytes,11,opt,name=error,proto3" json:"error,omitempty"`
 	ServerVersion string `protobuf:"bytes,12,opt,name=server_version,json=serverVersion,proto3" json:"server_version,omitempty"`
+	// The disk space for the database and its WAL. Zero if the operator has not given it.
+	CapacityBytes int64 `protobuf:"varint,30,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[11]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1074,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[11]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1087,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{11}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Cell) GetAddress() *CellAddress {
@@ -1044,19 +1174,28 @@ func (x *Cell) GetServerVersion() string {
 	return ""
 }
 
+func (x *Cell) GetCapacityBytes() int64 {
+	if x != nil {
+		return x.CapacityBytes
+	}
+	return 0
+}
+
 type AddCellRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Dsn   string                 `protobuf:"bytes,2,opt,name=dsn,proto3" json:"dsn,omitempty"`
 	// Also adds a database whose publication FOR ALL TABLES may have a consumer, which then receives the tables of the schema cellshift.
 	AllowAllTablesPublication bool `protobuf:"varint,3,opt,name=allow_all_tables_publication,json=allowAllTablesPublication,proto3" json:"allow_all_tables_publication,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// Cell.capacity_bytes. Absent keeps the value of a registered cell.
+	CapacityBytes *int64 `protobuf:"varint,30,opt,name=capacity_bytes,json=capacityBytes,proto3,oneof" json:"capacity_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AddCellRequest) Reset() {
 	*x = AddCellRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[12]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1207,7 @@ func (x *AddCellRequest) String() string {
 func (*AddCellRequest) ProtoMessage() {}
 
 func (x *AddCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[12]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1220,7 @@ func (x *AddCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddCellRequest.ProtoReflect.Descriptor instead.
 func (*AddCellRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{12}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AddCellRequest) GetName() string {
@@ -1105,6 +1244,13 @@ func (x *AddCellRequest) GetAllowAllTablesPublication() bool {
 	return false
 }
 
+func (x *AddCellRequest) GetCapacityBytes() int64 {
+	if x != nil && x.CapacityBytes != nil {
+		return *x.CapacityBytes
+	}
+	return 0
+}
+
 type AddCellResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cell  *Cell                  `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -1118,7 +1264,7 @@ type AddCellResponse struct {
 
 func (x *AddCellResponse) Reset() {
 	*x = AddCellResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[13]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1276,7 @@ func (x *AddCellResponse) String() string {
 func (*AddCellResponse) ProtoMessage() {}
 
 func (x *AddCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[13]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1289,7 @@ func (x *AddCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddCellResponse.ProtoReflect.Descriptor instead.
 func (*AddCellResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{13}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AddCellResponse) GetCell() *Cell {
@@ -1175,7 +1321,7 @@ type ListCellsRequest struct {
 
 func (x *ListCellsRequest) Reset() {
 	*x = ListCellsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[14]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1333,7 @@ func (x *ListCellsRequest) String() string {
 func (*ListCellsRequest) ProtoMessage() {}
 
 func (x *ListCellsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[14]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1346,7 @@ func (x *ListCellsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCellsRequest.ProtoReflect.Descriptor instead.
 func (*ListCellsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{14}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{15}
 }
 
 type ListCellsResponse struct {
@@ -1212,7 +1358,7 @@ type ListCellsResponse struct {
 
 func (x *ListCellsResponse) Reset() {
 	*x = ListCellsResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[15]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1370,7 @@ func (x *ListCellsResponse) String() string {
 func (*ListCellsResponse) ProtoMessage() {}
 
 func (x *ListCellsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[15]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1383,7 @@ func (x *ListCellsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCellsResponse.ProtoReflect.Descriptor instead.
 func (*ListCellsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{15}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListCellsResponse) GetCells() []*Cell {
@@ -1260,7 +1406,7 @@ type RemoveCellRequest struct {
 
 func (x *RemoveCellRequest) Reset() {
 	*x = RemoveCellRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[16]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1418,7 @@ func (x *RemoveCellRequest) String() string {
 func (*RemoveCellRequest) ProtoMessage() {}
 
 func (x *RemoveCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[16]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1431,7 @@ func (x *RemoveCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveCellRequest.ProtoReflect.Descriptor instead.
 func (*RemoveCellRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{16}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RemoveCellRequest) GetName() string {
@@ -1318,7 +1464,7 @@ type RemoveCellResponse struct {
 
 func (x *RemoveCellResponse) Reset() {
 	*x = RemoveCellResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[17]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1476,7 @@ func (x *RemoveCellResponse) String() string {
 func (*RemoveCellResponse) ProtoMessage() {}
 
 func (x *RemoveCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[17]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1489,7 @@ func (x *RemoveCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveCellResponse.ProtoReflect.Descriptor instead.
 func (*RemoveCellResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{17}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RemoveCellResponse) GetRemovedTenantCount() int64 {
@@ -1368,7 +1514,7 @@ type ProposedMove struct {
 
 func (x *ProposedMove) Reset() {
 	*x = ProposedMove{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[18]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1526,7 @@ func (x *ProposedMove) String() string {
 func (*ProposedMove) ProtoMessage() {}
 
 func (x *ProposedMove) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[18]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1539,7 @@ func (x *ProposedMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposedMove.ProtoReflect.Descriptor instead.
 func (*ProposedMove) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{18}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProposedMove) GetTenant() string {
@@ -1454,7 +1600,7 @@ type DrainCellRequest struct {
 
 func (x *DrainCellRequest) Reset() {
 	*x = DrainCellRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[19]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1612,7 @@ func (x *DrainCellRequest) String() string {
 func (*DrainCellRequest) ProtoMessage() {}
 
 func (x *DrainCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[19]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1625,7 @@ func (x *DrainCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainCellRequest.ProtoReflect.Descriptor instead.
 func (*DrainCellRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{19}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DrainCellRequest) GetName() string {
@@ -1528,7 +1674,7 @@ type DrainCellResponse struct {
 
 func (x *DrainCellResponse) Reset() {
 	*x = DrainCellResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[20]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1686,7 @@ func (x *DrainCellResponse) String() string {
 func (*DrainCellResponse) ProtoMessage() {}
 
 func (x *DrainCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[20]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1699,7 @@ func (x *DrainCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainCellResponse.ProtoReflect.Descriptor instead.
 func (*DrainCellResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{20}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DrainCellResponse) GetMoves() []*ProposedMove {
@@ -1584,7 +1730,7 @@ type RebalanceRequest struct {
 
 func (x *RebalanceRequest) Reset() {
 	*x = RebalanceRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[21]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1742,7 @@ func (x *RebalanceRequest) String() string {
 func (*RebalanceRequest) ProtoMessage() {}
 
 func (x *RebalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[21]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1755,7 @@ func (x *RebalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceRequest.ProtoReflect.Descriptor instead.
 func (*RebalanceRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{21}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RebalanceRequest) GetMetric() LoadMetric {
@@ -1649,7 +1795,7 @@ type RebalanceResponse struct {
 
 func (x *RebalanceResponse) Reset() {
 	*x = RebalanceResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[22]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1807,7 @@ func (x *RebalanceResponse) String() string {
 func (*RebalanceResponse) ProtoMessage() {}
 
 func (x *RebalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[22]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1820,7 @@ func (x *RebalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceResponse.ProtoReflect.Descriptor instead.
 func (*RebalanceResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{22}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RebalanceResponse) GetMoves() []*ProposedMove {
@@ -1694,7 +1840,7 @@ type CreateTenantRequest struct {
 
 func (x *CreateTenantRequest) Reset() {
 	*x = CreateTenantRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[23]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1852,7 @@ func (x *CreateTenantRequest) String() string {
 func (*CreateTenantRequest) ProtoMessage() {}
 
 func (x *CreateTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[23]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1865,7 @@ func (x *CreateTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenantRequest.ProtoReflect.Descriptor instead.
 func (*CreateTenantRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{23}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CreateTenantRequest) GetTenant() string {
@@ -1745,7 +1891,7 @@ type CreateTenantResponse struct {
 
 func (x *CreateTenantResponse) Reset() {
 	*x = CreateTenantResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[24]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +1903,7 @@ func (x *CreateTenantResponse) String() string {
 func (*CreateTenantResponse) ProtoMessage() {}
 
 func (x *CreateTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[24]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +1916,7 @@ func (x *CreateTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenantResponse.ProtoReflect.Descriptor instead.
 func (*CreateTenantResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{24}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CreateTenantResponse) GetRoute() *Route {
@@ -1797,7 +1943,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[25]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1955,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[25]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1968,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{25}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Tenant) GetRoute() *Route {
@@ -1881,7 +2027,7 @@ type ListTenantsRequest struct {
 
 func (x *ListTenantsRequest) Reset() {
 	*x = ListTenantsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[26]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +2039,7 @@ func (x *ListTenantsRequest) String() string {
 func (*ListTenantsRequest) ProtoMessage() {}
 
 func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[26]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +2052,7 @@ func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsRequest.ProtoReflect.Descriptor instead.
 func (*ListTenantsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{26}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListTenantsRequest) GetCell() string {
@@ -1941,7 +2087,7 @@ type ListTenantsResponse struct {
 
 func (x *ListTenantsResponse) Reset() {
 	*x = ListTenantsResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[27]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2099,7 @@ func (x *ListTenantsResponse) String() string {
 func (*ListTenantsResponse) ProtoMessage() {}
 
 func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[27]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2112,7 @@ func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsResponse.ProtoReflect.Descriptor instead.
 func (*ListTenantsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{27}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListTenantsResponse) GetTenants() []*Tenant {
@@ -1994,7 +2140,7 @@ type PlanMoveRequest struct {
 
 func (x *PlanMoveRequest) Reset() {
 	*x = PlanMoveRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[28]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2152,7 @@ func (x *PlanMoveRequest) String() string {
 func (*PlanMoveRequest) ProtoMessage() {}
 
 func (x *PlanMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[28]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2165,7 @@ func (x *PlanMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanMoveRequest.ProtoReflect.Descriptor instead.
 func (*PlanMoveRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{28}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PlanMoveRequest) GetTenant() string {
@@ -2054,7 +2200,7 @@ type PlanMoveResponse struct {
 
 func (x *PlanMoveResponse) Reset() {
 	*x = PlanMoveResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[29]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2212,7 @@ func (x *PlanMoveResponse) String() string {
 func (*PlanMoveResponse) ProtoMessage() {}
 
 func (x *PlanMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[29]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2225,7 @@ func (x *PlanMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanMoveResponse.ProtoReflect.Descriptor instead.
 func (*PlanMoveResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{29}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PlanMoveResponse) GetSource() string {
@@ -2114,7 +2260,7 @@ type StartMoveRequest struct {
 
 func (x *StartMoveRequest) Reset() {
 	*x = StartMoveRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[30]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2126,7 +2272,7 @@ func (x *StartMoveRequest) String() string {
 func (*StartMoveRequest) ProtoMessage() {}
 
 func (x *StartMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[30]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2139,7 +2285,7 @@ func (x *StartMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoveRequest.ProtoReflect.Descriptor instead.
 func (*StartMoveRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{30}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StartMoveRequest) GetTenant() string {
@@ -2172,7 +2318,7 @@ type StartMovesRequest struct {
 
 func (x *StartMovesRequest) Reset() {
 	*x = StartMovesRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[31]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2184,7 +2330,7 @@ func (x *StartMovesRequest) String() string {
 func (*StartMovesRequest) ProtoMessage() {}
 
 func (x *StartMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[31]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2197,7 +2343,7 @@ func (x *StartMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMovesRequest.ProtoReflect.Descriptor instead.
 func (*StartMovesRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{31}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StartMovesRequest) GetMoves() []*StartMoveRequest {
@@ -2218,7 +2364,7 @@ type StartMoveResult struct {
 
 func (x *StartMoveResult) Reset() {
 	*x = StartMoveResult{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[32]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2376,7 @@ func (x *StartMoveResult) String() string {
 func (*StartMoveResult) ProtoMessage() {}
 
 func (x *StartMoveResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[32]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2389,7 @@ func (x *StartMoveResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoveResult.ProtoReflect.Descriptor instead.
 func (*StartMoveResult) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{32}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StartMoveResult) GetTenant() string {
@@ -2277,7 +2423,7 @@ type StartMovesResponse struct {
 
 func (x *StartMovesResponse) Reset() {
 	*x = StartMovesResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[33]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2435,7 @@ func (x *StartMovesResponse) String() string {
 func (*StartMovesResponse) ProtoMessage() {}
 
 func (x *StartMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[33]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2448,7 @@ func (x *StartMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMovesResponse.ProtoReflect.Descriptor instead.
 func (*StartMovesResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{33}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StartMovesResponse) GetResults() []*StartMoveResult {
@@ -2326,7 +2472,7 @@ type ListMovesRequest struct {
 
 func (x *ListMovesRequest) Reset() {
 	*x = ListMovesRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[34]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2338,7 +2484,7 @@ func (x *ListMovesRequest) String() string {
 func (*ListMovesRequest) ProtoMessage() {}
 
 func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[34]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2351,7 +2497,7 @@ func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesRequest.ProtoReflect.Descriptor instead.
 func (*ListMovesRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{34}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListMovesRequest) GetActiveOnly() bool {
@@ -2385,7 +2531,7 @@ type ListMovesResponse struct {
 
 func (x *ListMovesResponse) Reset() {
 	*x = ListMovesResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[35]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2397,7 +2543,7 @@ func (x *ListMovesResponse) String() string {
 func (*ListMovesResponse) ProtoMessage() {}
 
 func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[35]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2410,7 +2556,7 @@ func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesResponse.ProtoReflect.Descriptor instead.
 func (*ListMovesResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{35}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListMovesResponse) GetMoves() []*Move {
@@ -2433,7 +2579,7 @@ type ProgressSample struct {
 
 func (x *ProgressSample) Reset() {
 	*x = ProgressSample{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[36]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2445,7 +2591,7 @@ func (x *ProgressSample) String() string {
 func (*ProgressSample) ProtoMessage() {}
 
 func (x *ProgressSample) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[36]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2458,7 +2604,7 @@ func (x *ProgressSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressSample.ProtoReflect.Descriptor instead.
 func (*ProgressSample) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{36}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ProgressSample) GetTime() *timestamppb.Timestamp {
@@ -2505,7 +2651,7 @@ type GetMoveHistoryResponse struct {
 
 func (x *GetMoveHistoryResponse) Reset() {
 	*x = GetMoveHistoryResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[37]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2663,7 @@ func (x *GetMoveHistoryResponse) String() string {
 func (*GetMoveHistoryResponse) ProtoMessage() {}
 
 func (x *GetMoveHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[37]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2676,7 @@ func (x *GetMoveHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMoveHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetMoveHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{37}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetMoveHistoryResponse) GetSamples() []*ProgressSample {
@@ -2548,13 +2694,15 @@ type SetMoveLimitsRequest struct {
 	MaxBytesPerSecond *int64 `protobuf:"varint,3,opt,name=max_bytes_per_second,json=maxBytesPerSecond,proto3,oneof" json:"max_bytes_per_second,omitempty"`
 	Unthrottled       *bool  `protobuf:"varint,4,opt,name=unthrottled,proto3,oneof" json:"unthrottled,omitempty"`
 	WalBudgetBytes    *int64 `protobuf:"varint,5,opt,name=wal_budget_bytes,json=walBudgetBytes,proto3,oneof" json:"wal_budget_bytes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The Unix epoch removes the deadline.
+	Deadline      *timestamppb.Timestamp `protobuf:"bytes,30,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetMoveLimitsRequest) Reset() {
 	*x = SetMoveLimitsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[38]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2566,7 +2714,7 @@ func (x *SetMoveLimitsRequest) String() string {
 func (*SetMoveLimitsRequest) ProtoMessage() {}
 
 func (x *SetMoveLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[38]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +2727,7 @@ func (x *SetMoveLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMoveLimitsRequest.ProtoReflect.Descriptor instead.
 func (*SetMoveLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{38}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SetMoveLimitsRequest) GetTenant() string {
@@ -2617,6 +2765,13 @@ func (x *SetMoveLimitsRequest) GetWalBudgetBytes() int64 {
 	return 0
 }
 
+func (x *SetMoveLimitsRequest) GetDeadline() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Deadline
+	}
+	return nil
+}
+
 // Settings holds the fleet's scheduler settings.
 type Settings struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -2641,7 +2796,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[39]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2653,7 +2808,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[39]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2666,7 +2821,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{39}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Settings) GetMaxMoves() int32 {
@@ -2740,7 +2895,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[40]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2752,7 +2907,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[40]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2765,7 +2920,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{40}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{41}
 }
 
 type CutoverWindows struct {
@@ -2777,7 +2932,7 @@ type CutoverWindows struct {
 
 func (x *CutoverWindows) Reset() {
 	*x = CutoverWindows{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[41]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2789,7 +2944,7 @@ func (x *CutoverWindows) String() string {
 func (*CutoverWindows) ProtoMessage() {}
 
 func (x *CutoverWindows) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[41]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2802,7 +2957,7 @@ func (x *CutoverWindows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutoverWindows.ProtoReflect.Descriptor instead.
 func (*CutoverWindows) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{41}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CutoverWindows) GetWindows() []string {
@@ -2829,7 +2984,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[42]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2841,7 +2996,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[42]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2854,7 +3009,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{42}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *UpdateSettingsRequest) GetMaxMoves() int32 {
@@ -2929,7 +3084,7 @@ type SettingsResponse struct {
 
 func (x *SettingsResponse) Reset() {
 	*x = SettingsResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[43]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2941,7 +3096,7 @@ func (x *SettingsResponse) String() string {
 func (*SettingsResponse) ProtoMessage() {}
 
 func (x *SettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[43]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2954,7 +3109,7 @@ func (x *SettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsResponse.ProtoReflect.Descriptor instead.
 func (*SettingsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{43}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SettingsResponse) GetSettings() *Settings {
@@ -2976,7 +3131,7 @@ type Mover struct {
 
 func (x *Mover) Reset() {
 	*x = Mover{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[44]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2988,7 +3143,7 @@ func (x *Mover) String() string {
 func (*Mover) ProtoMessage() {}
 
 func (x *Mover) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[44]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3001,7 +3156,7 @@ func (x *Mover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mover.ProtoReflect.Descriptor instead.
 func (*Mover) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{44}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Mover) GetName() string {
@@ -3040,7 +3195,7 @@ type ListMoversRequest struct {
 
 func (x *ListMoversRequest) Reset() {
 	*x = ListMoversRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[45]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3052,7 +3207,7 @@ func (x *ListMoversRequest) String() string {
 func (*ListMoversRequest) ProtoMessage() {}
 
 func (x *ListMoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[45]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3065,7 +3220,7 @@ func (x *ListMoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMoversRequest.ProtoReflect.Descriptor instead.
 func (*ListMoversRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{45}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{46}
 }
 
 type ListMoversResponse struct {
@@ -3077,7 +3232,7 @@ type ListMoversResponse struct {
 
 func (x *ListMoversResponse) Reset() {
 	*x = ListMoversResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[46]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3089,7 +3244,7 @@ func (x *ListMoversResponse) String() string {
 func (*ListMoversResponse) ProtoMessage() {}
 
 func (x *ListMoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[46]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3102,7 +3257,7 @@ func (x *ListMoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMoversResponse.ProtoReflect.Descriptor instead.
 func (*ListMoversResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{46}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListMoversResponse) GetMovers() []*Mover {
@@ -3123,7 +3278,7 @@ type DrainMoverRequest struct {
 
 func (x *DrainMoverRequest) Reset() {
 	*x = DrainMoverRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[47]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3135,7 +3290,7 @@ func (x *DrainMoverRequest) String() string {
 func (*DrainMoverRequest) ProtoMessage() {}
 
 func (x *DrainMoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[47]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3148,7 +3303,7 @@ func (x *DrainMoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainMoverRequest.ProtoReflect.Descriptor instead.
 func (*DrainMoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{47}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *DrainMoverRequest) GetName() string {
@@ -3173,7 +3328,7 @@ type DrainMoverResponse struct {
 
 func (x *DrainMoverResponse) Reset() {
 	*x = DrainMoverResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[48]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3185,7 +3340,7 @@ func (x *DrainMoverResponse) String() string {
 func (*DrainMoverResponse) ProtoMessage() {}
 
 func (x *DrainMoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[48]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3198,7 +3353,7 @@ func (x *DrainMoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainMoverResponse.ProtoReflect.Descriptor instead.
 func (*DrainMoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{48}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{49}
 }
 
 type Member struct {
@@ -3216,7 +3371,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[49]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3228,7 +3383,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[49]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3241,7 +3396,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{49}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Member) GetName() string {
@@ -3287,7 +3442,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[50]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3299,7 +3454,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[50]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3312,7 +3467,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{50}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{51}
 }
 
 type ListMembersResponse struct {
@@ -3324,7 +3479,7 @@ type ListMembersResponse struct {
 
 func (x *ListMembersResponse) Reset() {
 	*x = ListMembersResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[51]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3336,7 +3491,7 @@ func (x *ListMembersResponse) String() string {
 func (*ListMembersResponse) ProtoMessage() {}
 
 func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[51]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3349,7 +3504,7 @@ func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersResponse.ProtoReflect.Descriptor instead.
 func (*ListMembersResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{51}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListMembersResponse) GetMembers() []*Member {
@@ -3369,7 +3524,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[52]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3381,7 +3536,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[52]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3394,7 +3549,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{52}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *AddMemberRequest) GetName() string {
@@ -3421,7 +3576,7 @@ type AddMemberResponse struct {
 
 func (x *AddMemberResponse) Reset() {
 	*x = AddMemberResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[53]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3433,7 +3588,7 @@ func (x *AddMemberResponse) String() string {
 func (*AddMemberResponse) ProtoMessage() {}
 
 func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[53]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3446,7 +3601,7 @@ func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberResponse.ProtoReflect.Descriptor instead.
 func (*AddMemberResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{53}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *AddMemberResponse) GetPeers() string {
@@ -3465,7 +3620,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[54]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3477,7 +3632,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[54]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3490,7 +3645,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{54}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -3508,7 +3663,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[55]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3520,7 +3675,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[55]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3533,7 +3688,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{55}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{56}
 }
 
 type BackupRequest struct {
@@ -3544,7 +3699,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[56]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3556,7 +3711,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[56]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3569,7 +3724,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{56}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{57}
 }
 
 type BackupResponse struct {
@@ -3582,7 +3737,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[57]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3594,7 +3749,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[57]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3607,7 +3762,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{57}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *BackupResponse) GetChunk() []byte {
@@ -3626,7 +3781,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[58]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3638,7 +3793,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[58]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3651,7 +3806,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{58}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *RestoreRequest) GetBackup() []byte {
@@ -3674,7 +3829,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[59]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3686,7 +3841,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[59]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3699,7 +3854,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{59}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *RestoreResponse) GetCellCount() int64 {
@@ -3746,7 +3901,7 @@ type AuditEvent struct {
 
 func (x *AuditEvent) Reset() {
 	*x = AuditEvent{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[60]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3758,7 +3913,7 @@ func (x *AuditEvent) String() string {
 func (*AuditEvent) ProtoMessage() {}
 
 func (x *AuditEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[60]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3771,7 +3926,7 @@ func (x *AuditEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEvent.ProtoReflect.Descriptor instead.
 func (*AuditEvent) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{60}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *AuditEvent) GetTime() *timestamppb.Timestamp {
@@ -3819,7 +3974,7 @@ type ListAuditEventsRequest struct {
 
 func (x *ListAuditEventsRequest) Reset() {
 	*x = ListAuditEventsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[61]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3831,7 +3986,7 @@ func (x *ListAuditEventsRequest) String() string {
 func (*ListAuditEventsRequest) ProtoMessage() {}
 
 func (x *ListAuditEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[61]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3844,7 +3999,7 @@ func (x *ListAuditEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditEventsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{61}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ListAuditEventsRequest) GetLimit() int32 {
@@ -3864,7 +4019,7 @@ type ListAuditEventsResponse struct {
 
 func (x *ListAuditEventsResponse) Reset() {
 	*x = ListAuditEventsResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[62]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3876,7 +4031,7 @@ func (x *ListAuditEventsResponse) String() string {
 func (*ListAuditEventsResponse) ProtoMessage() {}
 
 func (x *ListAuditEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[62]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3889,7 +4044,7 @@ func (x *ListAuditEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditEventsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{62}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ListAuditEventsResponse) GetEvents() []*AuditEvent {
@@ -3929,7 +4084,11 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\bprogress\x18\x03 \x01(\v2\x16.cellshift.v1.ProgressR\bprogress\x12;\n" +
 	"\vexpire_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"expireTime\x12\x14\n" +
-	"\x05error\x18\x05 \x01(\tR\x05error\"\x91\a\n" +
+	"\x05error\x18\x05 \x01(\tR\x05error\"\xa9\x01\n" +
+	"\x0eDeadlineStatus\x121\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x1b.cellshift.v1.DeadlineStateR\x05state\x12L\n" +
+	"\x14expected_finish_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x12expectedFinishTime\x12\x16\n" +
+	"\x06remedy\x18\x03 \x01(\tR\x06remedy\"\xcb\a\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x16\n" +
@@ -3958,7 +4117,8 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\x11cutover_requested\x18\x15 \x01(\bR\x10cutoverRequested\x128\n" +
 	"\vcopy_audits\x18\x16 \x03(\v2\x17.cellshift.v1.CopyAuditR\n" +
 	"copyAudits\x12\x14\n" +
-	"\x05owner\x18\x17 \x01(\tR\x05owner\"%\n" +
+	"\x05owner\x18\x17 \x01(\tR\x05owner\x128\n" +
+	"\bdeadline\x18\x1e \x01(\v2\x1c.cellshift.v1.DeadlineStatusR\bdeadline\"%\n" +
 	"\vMoveRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"6\n" +
 	"\fMoveResponse\x12&\n" +
@@ -3970,7 +4130,7 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\bproblems\x18\x02 \x03(\v2\x15.cellshift.v1.ProblemR\bproblems\"\x13\n" +
 	"\x11GetTenancyRequest\"(\n" +
 	"\x12GetTenancyResponse\x12\x12\n" +
-	"\x04file\x18\x01 \x01(\fR\x04file\"\xb0\x03\n" +
+	"\x04file\x18\x01 \x01(\fR\x04file\"\xd7\x03\n" +
 	"\x04Cell\x123\n" +
 	"\aaddress\x18\x01 \x01(\v2\x19.cellshift.v1.CellAddressR\aaddress\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -3985,11 +4145,14 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\treachable\x18\n" +
 	" \x01(\bR\treachable\x12\x14\n" +
 	"\x05error\x18\v \x01(\tR\x05error\x12%\n" +
-	"\x0eserver_version\x18\f \x01(\tR\rserverVersion\"w\n" +
+	"\x0eserver_version\x18\f \x01(\tR\rserverVersion\x12%\n" +
+	"\x0ecapacity_bytes\x18\x1e \x01(\x03R\rcapacityBytes\"\xb6\x01\n" +
 	"\x0eAddCellRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03dsn\x18\x02 \x01(\tR\x03dsn\x12?\n" +
-	"\x1callow_all_tables_publication\x18\x03 \x01(\bR\x19allowAllTablesPublication\"\x99\x01\n" +
+	"\x1callow_all_tables_publication\x18\x03 \x01(\bR\x19allowAllTablesPublication\x12*\n" +
+	"\x0ecapacity_bytes\x18\x1e \x01(\x03H\x00R\rcapacityBytes\x88\x01\x01B\x11\n" +
+	"\x0f_capacity_bytes\"\x99\x01\n" +
 	"\x0fAddCellResponse\x12&\n" +
 	"\x04cell\x18\x01 \x01(\v2\x12.cellshift.v1.CellR\x04cell\x121\n" +
 	"\bproblems\x18\x02 \x03(\v2\x15.cellshift.v1.ProblemR\bproblems\x12+\n" +
@@ -4082,14 +4245,15 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"rowsCopied\x12(\n" +
 	"\x10bytes_per_second\x18\x05 \x01(\x01R\x0ebytesPerSecond\"P\n" +
 	"\x16GetMoveHistoryResponse\x126\n" +
-	"\asamples\x18\x01 \x03(\v2\x1c.cellshift.v1.ProgressSampleR\asamples\"\xae\x02\n" +
+	"\asamples\x18\x01 \x03(\v2\x1c.cellshift.v1.ProgressSampleR\asamples\"\xe6\x02\n" +
 	"\x14SetMoveLimitsRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12$\n" +
 	"\vmax_streams\x18\x02 \x01(\x05H\x00R\n" +
 	"maxStreams\x88\x01\x01\x124\n" +
 	"\x14max_bytes_per_second\x18\x03 \x01(\x03H\x01R\x11maxBytesPerSecond\x88\x01\x01\x12%\n" +
 	"\vunthrottled\x18\x04 \x01(\bH\x02R\vunthrottled\x88\x01\x01\x12-\n" +
-	"\x10wal_budget_bytes\x18\x05 \x01(\x03H\x03R\x0ewalBudgetBytes\x88\x01\x01B\x0e\n" +
+	"\x10wal_budget_bytes\x18\x05 \x01(\x03H\x03R\x0ewalBudgetBytes\x88\x01\x01\x126\n" +
+	"\bdeadline\x18\x1e \x01(\v2\x1a.google.protobuf.TimestampR\bdeadlineB\x0e\n" +
 	"\f_max_streamsB\x17\n" +
 	"\x15_max_bytes_per_secondB\x0e\n" +
 	"\f_unthrottledB\x13\n" +
@@ -4182,7 +4346,13 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\vCutoverMode\x12\x1c\n" +
 	"\x18CUTOVER_MODE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11CUTOVER_MODE_AUTO\x10\x01\x12\x17\n" +
-	"\x13CUTOVER_MODE_MANUAL\x10\x02*W\n" +
+	"\x13CUTOVER_MODE_MANUAL\x10\x02*\xa6\x01\n" +
+	"\rDeadlineState\x12\x1e\n" +
+	"\x1aDEADLINE_STATE_UNSPECIFIED\x10\x00\x12\x1e\n" +
+	"\x1aDEADLINE_STATE_ON_SCHEDULE\x10\x01\x12\"\n" +
+	"\x1eDEADLINE_STATE_BEHIND_SCHEDULE\x10\x02\x12\x16\n" +
+	"\x12DEADLINE_STATE_MET\x10\x03\x12\x19\n" +
+	"\x15DEADLINE_STATE_MISSED\x10\x04*W\n" +
 	"\n" +
 	"LoadMetric\x12\x1b\n" +
 	"\x17LOAD_METRIC_UNSPECIFIED\x10\x00\x12\x14\n" +
@@ -4246,220 +4416,226 @@ func file_cellshift_v1_operator_proto_rawDescGZIP() []byte {
 	return file_cellshift_v1_operator_proto_rawDescData
 }
 
-var file_cellshift_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cellshift_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
+var file_cellshift_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_cellshift_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_cellshift_v1_operator_proto_goTypes = []any{
 	(CutoverMode)(0),                // 0: cellshift.v1.CutoverMode
-	(LoadMetric)(0),                 // 1: cellshift.v1.LoadMetric
-	(*MoveOptions)(nil),             // 2: cellshift.v1.MoveOptions
-	(*PhaseChange)(nil),             // 3: cellshift.v1.PhaseChange
-	(*CutoverAttempt)(nil),          // 4: cellshift.v1.CutoverAttempt
-	(*ReverseStatus)(nil),           // 5: cellshift.v1.ReverseStatus
-	(*Move)(nil),                    // 6: cellshift.v1.Move
-	(*MoveRequest)(nil),             // 7: cellshift.v1.MoveRequest
-	(*MoveResponse)(nil),            // 8: cellshift.v1.MoveResponse
-	(*ApplyTenancyRequest)(nil),     // 9: cellshift.v1.ApplyTenancyRequest
-	(*ApplyTenancyResponse)(nil),    // 10: cellshift.v1.ApplyTenancyResponse
-	(*GetTenancyRequest)(nil),       // 11: cellshift.v1.GetTenancyRequest
-	(*GetTenancyResponse)(nil),      // 12: cellshift.v1.GetTenancyResponse
-	(*Cell)(nil),                    // 13: cellshift.v1.Cell
-	(*AddCellRequest)(nil),          // 14: cellshift.v1.AddCellRequest
-	(*AddCellResponse)(nil),         // 15: cellshift.v1.AddCellResponse
-	(*ListCellsRequest)(nil),        // 16: cellshift.v1.ListCellsRequest
-	(*ListCellsResponse)(nil),       // 17: cellshift.v1.ListCellsResponse
-	(*RemoveCellRequest)(nil),       // 18: cellshift.v1.RemoveCellRequest
-	(*RemoveCellResponse)(nil),      // 19: cellshift.v1.RemoveCellResponse
-	(*ProposedMove)(nil),            // 20: cellshift.v1.ProposedMove
-	(*DrainCellRequest)(nil),        // 21: cellshift.v1.DrainCellRequest
-	(*DrainCellResponse)(nil),       // 22: cellshift.v1.DrainCellResponse
-	(*RebalanceRequest)(nil),        // 23: cellshift.v1.RebalanceRequest
-	(*RebalanceResponse)(nil),       // 24: cellshift.v1.RebalanceResponse
-	(*CreateTenantRequest)(nil),     // 25: cellshift.v1.CreateTenantRequest
-	(*CreateTenantResponse)(nil),    // 26: cellshift.v1.CreateTenantResponse
-	(*Tenant)(nil),                  // 27: cellshift.v1.Tenant
-	(*ListTenantsRequest)(nil),      // 28: cellshift.v1.ListTenantsRequest
-	(*ListTenantsResponse)(nil),     // 29: cellshift.v1.ListTenantsResponse
-	(*PlanMoveRequest)(nil),         // 30: cellshift.v1.PlanMoveRequest
-	(*PlanMoveResponse)(nil),        // 31: cellshift.v1.PlanMoveResponse
-	(*StartMoveRequest)(nil),        // 32: cellshift.v1.StartMoveRequest
-	(*StartMovesRequest)(nil),       // 33: cellshift.v1.StartMovesRequest
-	(*StartMoveResult)(nil),         // 34: cellshift.v1.StartMoveResult
-	(*StartMovesResponse)(nil),      // 35: cellshift.v1.StartMovesResponse
-	(*ListMovesRequest)(nil),        // 36: cellshift.v1.ListMovesRequest
-	(*ListMovesResponse)(nil),       // 37: cellshift.v1.ListMovesResponse
-	(*ProgressSample)(nil),          // 38: cellshift.v1.ProgressSample
-	(*GetMoveHistoryResponse)(nil),  // 39: cellshift.v1.GetMoveHistoryResponse
-	(*SetMoveLimitsRequest)(nil),    // 40: cellshift.v1.SetMoveLimitsRequest
-	(*Settings)(nil),                // 41: cellshift.v1.Settings
-	(*GetSettingsRequest)(nil),      // 42: cellshift.v1.GetSettingsRequest
-	(*CutoverWindows)(nil),          // 43: cellshift.v1.CutoverWindows
-	(*UpdateSettingsRequest)(nil),   // 44: cellshift.v1.UpdateSettingsRequest
-	(*SettingsResponse)(nil),        // 45: cellshift.v1.SettingsResponse
-	(*Mover)(nil),                   // 46: cellshift.v1.Mover
-	(*ListMoversRequest)(nil),       // 47: cellshift.v1.ListMoversRequest
-	(*ListMoversResponse)(nil),      // 48: cellshift.v1.ListMoversResponse
-	(*DrainMoverRequest)(nil),       // 49: cellshift.v1.DrainMoverRequest
-	(*DrainMoverResponse)(nil),      // 50: cellshift.v1.DrainMoverResponse
-	(*Member)(nil),                  // 51: cellshift.v1.Member
-	(*ListMembersRequest)(nil),      // 52: cellshift.v1.ListMembersRequest
-	(*ListMembersResponse)(nil),     // 53: cellshift.v1.ListMembersResponse
-	(*AddMemberRequest)(nil),        // 54: cellshift.v1.AddMemberRequest
-	(*AddMemberResponse)(nil),       // 55: cellshift.v1.AddMemberResponse
-	(*RemoveMemberRequest)(nil),     // 56: cellshift.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),    // 57: cellshift.v1.RemoveMemberResponse
-	(*BackupRequest)(nil),           // 58: cellshift.v1.BackupRequest
-	(*BackupResponse)(nil),          // 59: cellshift.v1.BackupResponse
-	(*RestoreRequest)(nil),          // 60: cellshift.v1.RestoreRequest
-	(*RestoreResponse)(nil),         // 61: cellshift.v1.RestoreResponse
-	(*AuditEvent)(nil),              // 62: cellshift.v1.AuditEvent
-	(*ListAuditEventsRequest)(nil),  // 63: cellshift.v1.ListAuditEventsRequest
-	(*ListAuditEventsResponse)(nil), // 64: cellshift.v1.ListAuditEventsResponse
-	(CollisionPolicy)(0),            // 65: cellshift.v1.CollisionPolicy
-	(*Limits)(nil),                  // 66: cellshift.v1.Limits
-	(Phase)(0),                      // 67: cellshift.v1.Phase
-	(*timestamppb.Timestamp)(nil),   // 68: google.protobuf.Timestamp
-	(*CutoverTimeline)(nil),         // 69: cellshift.v1.CutoverTimeline
-	(*Progress)(nil),                // 70: cellshift.v1.Progress
-	(*CopyAudit)(nil),               // 71: cellshift.v1.CopyAudit
-	(*Problem)(nil),                 // 72: cellshift.v1.Problem
-	(*CellAddress)(nil),             // 73: cellshift.v1.CellAddress
-	(*Route)(nil),                   // 74: cellshift.v1.Route
-	(*Plan)(nil),                    // 75: cellshift.v1.Plan
-	(*durationpb.Duration)(nil),     // 76: google.protobuf.Duration
+	(DeadlineState)(0),              // 1: cellshift.v1.DeadlineState
+	(LoadMetric)(0),                 // 2: cellshift.v1.LoadMetric
+	(*MoveOptions)(nil),             // 3: cellshift.v1.MoveOptions
+	(*PhaseChange)(nil),             // 4: cellshift.v1.PhaseChange
+	(*CutoverAttempt)(nil),          // 5: cellshift.v1.CutoverAttempt
+	(*ReverseStatus)(nil),           // 6: cellshift.v1.ReverseStatus
+	(*DeadlineStatus)(nil),          // 7: cellshift.v1.DeadlineStatus
+	(*Move)(nil),                    // 8: cellshift.v1.Move
+	(*MoveRequest)(nil),             // 9: cellshift.v1.MoveRequest
+	(*MoveResponse)(nil),            // 10: cellshift.v1.MoveResponse
+	(*ApplyTenancyRequest)(nil),     // 11: cellshift.v1.ApplyTenancyRequest
+	(*ApplyTenancyResponse)(nil),    // 12: cellshift.v1.ApplyTenancyResponse
+	(*GetTenancyRequest)(nil),       // 13: cellshift.v1.GetTenancyRequest
+	(*GetTenancyResponse)(nil),      // 14: cellshift.v1.GetTenancyResponse
+	(*Cell)(nil),                    // 15: cellshift.v1.Cell
+	(*AddCellRequest)(nil),          // 16: cellshift.v1.AddCellRequest
+	(*AddCellResponse)(nil),         // 17: cellshift.v1.AddCellResponse
+	(*ListCellsRequest)(nil),        // 18: cellshift.v1.ListCellsRequest
+	(*ListCellsResponse)(nil),       // 19: cellshift.v1.ListCellsResponse
+	(*RemoveCellRequest)(nil),       // 20: cellshift.v1.RemoveCellRequest
+	(*RemoveCellResponse)(nil),      // 21: cellshift.v1.RemoveCellResponse
+	(*ProposedMove)(nil),            // 22: cellshift.v1.ProposedMove
+	(*DrainCellRequest)(nil),        // 23: cellshift.v1.DrainCellRequest
+	(*DrainCellResponse)(nil),       // 24: cellshift.v1.DrainCellResponse
+	(*RebalanceRequest)(nil),        // 25: cellshift.v1.RebalanceRequest
+	(*RebalanceResponse)(nil),       // 26: cellshift.v1.RebalanceResponse
+	(*CreateTenantRequest)(nil),     // 27: cellshift.v1.CreateTenantRequest
+	(*CreateTenantResponse)(nil),    // 28: cellshift.v1.CreateTenantResponse
+	(*Tenant)(nil),                  // 29: cellshift.v1.Tenant
+	(*ListTenantsRequest)(nil),      // 30: cellshift.v1.ListTenantsRequest
+	(*ListTenantsResponse)(nil),     // 31: cellshift.v1.ListTenantsResponse
+	(*PlanMoveRequest)(nil),         // 32: cellshift.v1.PlanMoveRequest
+	(*PlanMoveResponse)(nil),        // 33: cellshift.v1.PlanMoveResponse
+	(*StartMoveRequest)(nil),        // 34: cellshift.v1.StartMoveRequest
+	(*StartMovesRequest)(nil),       // 35: cellshift.v1.StartMovesRequest
+	(*StartMoveResult)(nil),         // 36: cellshift.v1.StartMoveResult
+	(*StartMovesResponse)(nil),      // 37: cellshift.v1.StartMovesResponse
+	(*ListMovesRequest)(nil),        // 38: cellshift.v1.ListMovesRequest
+	(*ListMovesResponse)(nil),       // 39: cellshift.v1.ListMovesResponse
+	(*ProgressSample)(nil),          // 40: cellshift.v1.ProgressSample
+	(*GetMoveHistoryResponse)(nil),  // 41: cellshift.v1.GetMoveHistoryResponse
+	(*SetMoveLimitsRequest)(nil),    // 42: cellshift.v1.SetMoveLimitsRequest
+	(*Settings)(nil),                // 43: cellshift.v1.Settings
+	(*GetSettingsRequest)(nil),      // 44: cellshift.v1.GetSettingsRequest
+	(*CutoverWindows)(nil),          // 45: cellshift.v1.CutoverWindows
+	(*UpdateSettingsRequest)(nil),   // 46: cellshift.v1.UpdateSettingsRequest
+	(*SettingsResponse)(nil),        // 47: cellshift.v1.SettingsResponse
+	(*Mover)(nil),                   // 48: cellshift.v1.Mover
+	(*ListMoversRequest)(nil),       // 49: cellshift.v1.ListMoversRequest
+	(*ListMoversResponse)(nil),      // 50: cellshift.v1.ListMoversResponse
+	(*DrainMoverRequest)(nil),       // 51: cellshift.v1.DrainMoverRequest
+	(*DrainMoverResponse)(nil),      // 52: cellshift.v1.DrainMoverResponse
+	(*Member)(nil),                  // 53: cellshift.v1.Member
+	(*ListMembersRequest)(nil),      // 54: cellshift.v1.ListMembersRequest
+	(*ListMembersResponse)(nil),     // 55: cellshift.v1.ListMembersResponse
+	(*AddMemberRequest)(nil),        // 56: cellshift.v1.AddMemberRequest
+	(*AddMemberResponse)(nil),       // 57: cellshift.v1.AddMemberResponse
+	(*RemoveMemberRequest)(nil),     // 58: cellshift.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),    // 59: cellshift.v1.RemoveMemberResponse
+	(*BackupRequest)(nil),           // 60: cellshift.v1.BackupRequest
+	(*BackupResponse)(nil),          // 61: cellshift.v1.BackupResponse
+	(*RestoreRequest)(nil),          // 62: cellshift.v1.RestoreRequest
+	(*RestoreResponse)(nil),         // 63: cellshift.v1.RestoreResponse
+	(*AuditEvent)(nil),              // 64: cellshift.v1.AuditEvent
+	(*ListAuditEventsRequest)(nil),  // 65: cellshift.v1.ListAuditEventsRequest
+	(*ListAuditEventsResponse)(nil), // 66: cellshift.v1.ListAuditEventsResponse
+	(CollisionPolicy)(0),            // 67: cellshift.v1.CollisionPolicy
+	(*Limits)(nil),                  // 68: cellshift.v1.Limits
+	(Phase)(0),                      // 69: cellshift.v1.Phase
+	(*timestamppb.Timestamp)(nil),   // 70: google.protobuf.Timestamp
+	(*CutoverTimeline)(nil),         // 71: cellshift.v1.CutoverTimeline
+	(*Progress)(nil),                // 72: cellshift.v1.Progress
+	(*CopyAudit)(nil),               // 73: cellshift.v1.CopyAudit
+	(*Problem)(nil),                 // 74: cellshift.v1.Problem
+	(*CellAddress)(nil),             // 75: cellshift.v1.CellAddress
+	(*Route)(nil),                   // 76: cellshift.v1.Route
+	(*Plan)(nil),                    // 77: cellshift.v1.Plan
+	(*durationpb.Duration)(nil),     // 78: google.protobuf.Duration
 }
 var file_cellshift_v1_operator_proto_depIdxs = []int32{
 	0,  // 0: cellshift.v1.MoveOptions.cutover:type_name -> cellshift.v1.CutoverMode
-	65, // 1: cellshift.v1.MoveOptions.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	66, // 2: cellshift.v1.MoveOptions.limits:type_name -> cellshift.v1.Limits
-	67, // 3: cellshift.v1.PhaseChange.phase:type_name -> cellshift.v1.Phase
-	68, // 4: cellshift.v1.PhaseChange.time:type_name -> google.protobuf.Timestamp
-	69, // 5: cellshift.v1.CutoverAttempt.timeline:type_name -> cellshift.v1.CutoverTimeline
-	68, // 6: cellshift.v1.CutoverAttempt.time:type_name -> google.protobuf.Timestamp
-	67, // 7: cellshift.v1.ReverseStatus.phase:type_name -> cellshift.v1.Phase
-	70, // 8: cellshift.v1.ReverseStatus.progress:type_name -> cellshift.v1.Progress
-	68, // 9: cellshift.v1.ReverseStatus.expire_time:type_name -> google.protobuf.Timestamp
-	67, // 10: cellshift.v1.Move.phase:type_name -> cellshift.v1.Phase
-	2,  // 11: cellshift.v1.Move.options:type_name -> cellshift.v1.MoveOptions
-	70, // 12: cellshift.v1.Move.progress:type_name -> cellshift.v1.Progress
-	4,  // 13: cellshift.v1.Move.attempts:type_name -> cellshift.v1.CutoverAttempt
-	3,  // 14: cellshift.v1.Move.phase_changes:type_name -> cellshift.v1.PhaseChange
-	68, // 15: cellshift.v1.Move.create_time:type_name -> google.protobuf.Timestamp
-	68, // 16: cellshift.v1.Move.finish_time:type_name -> google.protobuf.Timestamp
-	5,  // 17: cellshift.v1.Move.reverse:type_name -> cellshift.v1.ReverseStatus
-	71, // 18: cellshift.v1.Move.copy_audits:type_name -> cellshift.v1.CopyAudit
-	6,  // 19: cellshift.v1.MoveResponse.move:type_name -> cellshift.v1.Move
-	72, // 20: cellshift.v1.ApplyTenancyResponse.problems:type_name -> cellshift.v1.Problem
-	73, // 21: cellshift.v1.Cell.address:type_name -> cellshift.v1.CellAddress
-	13, // 22: cellshift.v1.AddCellResponse.cell:type_name -> cellshift.v1.Cell
-	72, // 23: cellshift.v1.AddCellResponse.problems:type_name -> cellshift.v1.Problem
-	13, // 24: cellshift.v1.ListCellsResponse.cells:type_name -> cellshift.v1.Cell
-	2,  // 25: cellshift.v1.DrainCellRequest.options:type_name -> cellshift.v1.MoveOptions
-	20, // 26: cellshift.v1.DrainCellResponse.moves:type_name -> cellshift.v1.ProposedMove
-	1,  // 27: cellshift.v1.RebalanceRequest.metric:type_name -> cellshift.v1.LoadMetric
-	2,  // 28: cellshift.v1.RebalanceRequest.options:type_name -> cellshift.v1.MoveOptions
-	20, // 29: cellshift.v1.RebalanceResponse.moves:type_name -> cellshift.v1.ProposedMove
-	74, // 30: cellshift.v1.CreateTenantResponse.route:type_name -> cellshift.v1.Route
-	74, // 31: cellshift.v1.Tenant.route:type_name -> cellshift.v1.Route
-	67, // 32: cellshift.v1.Tenant.phase:type_name -> cellshift.v1.Phase
-	1,  // 33: cellshift.v1.ListTenantsRequest.order:type_name -> cellshift.v1.LoadMetric
-	27, // 34: cellshift.v1.ListTenantsResponse.tenants:type_name -> cellshift.v1.Tenant
-	65, // 35: cellshift.v1.PlanMoveRequest.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	75, // 36: cellshift.v1.PlanMoveResponse.plan:type_name -> cellshift.v1.Plan
-	2,  // 37: cellshift.v1.StartMoveRequest.options:type_name -> cellshift.v1.MoveOptions
-	32, // 38: cellshift.v1.StartMovesRequest.moves:type_name -> cellshift.v1.StartMoveRequest
-	6,  // 39: cellshift.v1.StartMoveResult.move:type_name -> cellshift.v1.Move
-	34, // 40: cellshift.v1.StartMovesResponse.results:type_name -> cellshift.v1.StartMoveResult
-	6,  // 41: cellshift.v1.ListMovesResponse.moves:type_name -> cellshift.v1.Move
-	68, // 42: cellshift.v1.ProgressSample.time:type_name -> google.protobuf.Timestamp
-	38, // 43: cellshift.v1.GetMoveHistoryResponse.samples:type_name -> cellshift.v1.ProgressSample
-	76, // 44: cellshift.v1.Settings.reverse_duration:type_name -> google.protobuf.Duration
-	76, // 45: cellshift.v1.Settings.max_pause:type_name -> google.protobuf.Duration
-	43, // 46: cellshift.v1.UpdateSettingsRequest.cutover_windows:type_name -> cellshift.v1.CutoverWindows
-	76, // 47: cellshift.v1.UpdateSettingsRequest.reverse_duration:type_name -> google.protobuf.Duration
-	76, // 48: cellshift.v1.UpdateSettingsRequest.max_pause:type_name -> google.protobuf.Duration
-	41, // 49: cellshift.v1.SettingsResponse.settings:type_name -> cellshift.v1.Settings
-	46, // 50: cellshift.v1.ListMoversResponse.movers:type_name -> cellshift.v1.Mover
-	51, // 51: cellshift.v1.ListMembersResponse.members:type_name -> cellshift.v1.Member
-	74, // 52: cellshift.v1.RestoreResponse.advanced_routes:type_name -> cellshift.v1.Route
-	68, // 53: cellshift.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
-	62, // 54: cellshift.v1.ListAuditEventsResponse.events:type_name -> cellshift.v1.AuditEvent
-	9,  // 55: cellshift.v1.OperatorService.ApplyTenancy:input_type -> cellshift.v1.ApplyTenancyRequest
-	11, // 56: cellshift.v1.OperatorService.GetTenancy:input_type -> cellshift.v1.GetTenancyRequest
-	14, // 57: cellshift.v1.OperatorService.AddCell:input_type -> cellshift.v1.AddCellRequest
-	16, // 58: cellshift.v1.OperatorService.ListCells:input_type -> cellshift.v1.ListCellsRequest
-	18, // 59: cellshift.v1.OperatorService.RemoveCell:input_type -> cellshift.v1.RemoveCellRequest
-	21, // 60: cellshift.v1.OperatorService.DrainCell:input_type -> cellshift.v1.DrainCellRequest
-	23, // 61: cellshift.v1.OperatorService.Rebalance:input_type -> cellshift.v1.RebalanceRequest
-	25, // 62: cellshift.v1.OperatorService.CreateTenant:input_type -> cellshift.v1.CreateTenantRequest
-	28, // 63: cellshift.v1.OperatorService.ListTenants:input_type -> cellshift.v1.ListTenantsRequest
-	30, // 64: cellshift.v1.OperatorService.PlanMove:input_type -> cellshift.v1.PlanMoveRequest
-	32, // 65: cellshift.v1.OperatorService.StartMove:input_type -> cellshift.v1.StartMoveRequest
-	33, // 66: cellshift.v1.OperatorService.StartMoves:input_type -> cellshift.v1.StartMovesRequest
-	7,  // 67: cellshift.v1.OperatorService.GetMove:input_type -> cellshift.v1.MoveRequest
-	36, // 68: cellshift.v1.OperatorService.ListMoves:input_type -> cellshift.v1.ListMovesRequest
-	7,  // 69: cellshift.v1.OperatorService.WatchMove:input_type -> cellshift.v1.MoveRequest
-	7,  // 70: cellshift.v1.OperatorService.GetMoveHistory:input_type -> cellshift.v1.MoveRequest
-	7,  // 71: cellshift.v1.OperatorService.PauseMove:input_type -> cellshift.v1.MoveRequest
-	7,  // 72: cellshift.v1.OperatorService.ResumeMove:input_type -> cellshift.v1.MoveRequest
-	7,  // 73: cellshift.v1.OperatorService.VerifyMove:input_type -> cellshift.v1.MoveRequest
-	7,  // 74: cellshift.v1.OperatorService.AbortMove:input_type -> cellshift.v1.MoveRequest
-	7,  // 75: cellshift.v1.OperatorService.CutoverMove:input_type -> cellshift.v1.MoveRequest
-	7,  // 76: cellshift.v1.OperatorService.RevertMove:input_type -> cellshift.v1.MoveRequest
-	7,  // 77: cellshift.v1.OperatorService.PurgeMove:input_type -> cellshift.v1.MoveRequest
-	7,  // 78: cellshift.v1.OperatorService.RestartCopyAudit:input_type -> cellshift.v1.MoveRequest
-	7,  // 79: cellshift.v1.OperatorService.WaiveCopyAudits:input_type -> cellshift.v1.MoveRequest
-	40, // 80: cellshift.v1.OperatorService.SetMoveLimits:input_type -> cellshift.v1.SetMoveLimitsRequest
-	42, // 81: cellshift.v1.OperatorService.GetSettings:input_type -> cellshift.v1.GetSettingsRequest
-	44, // 82: cellshift.v1.OperatorService.UpdateSettings:input_type -> cellshift.v1.UpdateSettingsRequest
-	47, // 83: cellshift.v1.OperatorService.ListMovers:input_type -> cellshift.v1.ListMoversRequest
-	49, // 84: cellshift.v1.OperatorService.DrainMover:input_type -> cellshift.v1.DrainMoverRequest
-	52, // 85: cellshift.v1.OperatorService.ListMembers:input_type -> cellshift.v1.ListMembersRequest
-	54, // 86: cellshift.v1.OperatorService.AddMember:input_type -> cellshift.v1.AddMemberRequest
-	56, // 87: cellshift.v1.OperatorService.RemoveMember:input_type -> cellshift.v1.RemoveMemberRequest
-	58, // 88: cellshift.v1.OperatorService.Backup:input_type -> cellshift.v1.BackupRequest
-	60, // 89: cellshift.v1.OperatorService.Restore:input_type -> cellshift.v1.RestoreRequest
-	63, // 90: cellshift.v1.OperatorService.ListAuditEvents:input_type -> cellshift.v1.ListAuditEventsRequest
-	10, // 91: cellshift.v1.OperatorService.ApplyTenancy:output_type -> cellshift.v1.ApplyTenancyResponse
-	12, // 92: cellshift.v1.OperatorService.GetTenancy:output_type -> cellshift.v1.GetTenancyResponse
-	15, // 93: cellshift.v1.OperatorService.AddCell:output_type -> cellshift.v1.AddCellResponse
-	17, // 94: cellshift.v1.OperatorService.ListCells:output_type -> cellshift.v1.ListCellsResponse
-	19, // 95: cellshift.v1.OperatorService.RemoveCell:output_type -> cellshift.v1.RemoveCellResponse
-	22, // 96: cellshift.v1.OperatorService.DrainCell:output_type -> cellshift.v1.DrainCellResponse
-	24, // 97: cellshift.v1.OperatorService.Rebalance:output_type -> cellshift.v1.RebalanceResponse
-	26, // 98: cellshift.v1.OperatorService.CreateTenant:output_type -> cellshift.v1.CreateTenantResponse
-	29, // 99: cellshift.v1.OperatorService.ListTenants:output_type -> cellshift.v1.ListTenantsResponse
-	31, // 100: cellshift.v1.OperatorService.PlanMove:output_type -> cellshift.v1.PlanMoveResponse
-	8,  // 101: cellshift.v1.OperatorService.StartMove:output_type -> cellshift.v1.MoveResponse
-	35, // 102: cellshift.v1.OperatorService.StartMoves:output_type -> cellshift.v1.StartMovesResponse
-	8,  // 103: cellshift.v1.OperatorService.GetMove:output_type -> cellshift.v1.MoveResponse
-	37, // 104: cellshift.v1.OperatorService.ListMoves:output_type -> cellshift.v1.ListMovesResponse
-	8,  // 105: cellshift.v1.OperatorService.WatchMove:output_type -> cellshift.v1.MoveResponse
-	39, // 106: cellshift.v1.OperatorService.GetMoveHistory:output_type -> cellshift.v1.GetMoveHistoryResponse
-	8,  // 107: cellshift.v1.OperatorService.PauseMove:output_type -> cellshift.v1.MoveResponse
-	8,  // 108: cellshift.v1.OperatorService.ResumeMove:output_type -> cellshift.v1.MoveResponse
-	8,  // 109: cellshift.v1.OperatorService.VerifyMove:output_type -> cellshift.v1.MoveResponse
-	8,  // 110: cellshift.v1.OperatorService.AbortMove:output_type -> cellshift.v1.MoveResponse
-	8,  // 111: cellshift.v1.OperatorService.CutoverMove:output_type -> cellshift.v1.MoveResponse
-	8,  // 112: cellshift.v1.OperatorService.RevertMove:output_type -> cellshift.v1.MoveResponse
-	8,  // 113: cellshift.v1.OperatorService.PurgeMove:output_type -> cellshift.v1.MoveResponse
-	8,  // 114: cellshift.v1.OperatorService.RestartCopyAudit:output_type -> cellshift.v1.MoveResponse
-	8,  // 115: cellshift.v1.OperatorService.WaiveCopyAudits:output_type -> cellshift.v1.MoveResponse
-	8,  // 116: cellshift.v1.OperatorService.SetMoveLimits:output_type -> cellshift.v1.MoveResponse
-	45, // 117: cellshift.v1.OperatorService.GetSettings:output_type -> cellshift.v1.SettingsResponse
-	45, // 118: cellshift.v1.OperatorService.UpdateSettings:output_type -> cellshift.v1.SettingsResponse
-	48, // 119: cellshift.v1.OperatorService.ListMovers:output_type -> cellshift.v1.ListMoversResponse
-	50, // 120: cellshift.v1.OperatorService.DrainMover:output_type -> cellshift.v1.DrainMoverResponse
-	53, // 121: cellshift.v1.OperatorService.ListMembers:output_type -> cellshift.v1.ListMembersResponse
-	55, // 122: cellshift.v1.OperatorService.AddMember:output_type -> cellshift.v1.AddMemberResponse
-	57, // 123: cellshift.v1.OperatorService.RemoveMember:output_type -> cellshift.v1.RemoveMemberResponse
-	59, // 124: cellshift.v1.OperatorService.Backup:output_type -> cellshift.v1.BackupResponse
-	61, // 125: cellshift.v1.OperatorService.Restore:output_type -> cellshift.v1.RestoreResponse
-	64, // 126: cellshift.v1.OperatorService.ListAuditEvents:output_type -> cellshift.v1.ListAuditEventsResponse
-	91, // [91:127] is the sub-list for method output_type
-	55, // [55:91] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	67, // 1: cellshift.v1.MoveOptions.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	68, // 2: cellshift.v1.MoveOptions.limits:type_name -> cellshift.v1.Limits
+	69, // 3: cellshift.v1.PhaseChange.phase:type_name -> cellshift.v1.Phase
+	70, // 4: cellshift.v1.PhaseChange.time:type_name -> google.protobuf.Timestamp
+	71, // 5: cellshift.v1.CutoverAttempt.timeline:type_name -> cellshift.v1.CutoverTimeline
+	70, // 6: cellshift.v1.CutoverAttempt.time:type_name -> google.protobuf.Timestamp
+	69, // 7: cellshift.v1.ReverseStatus.phase:type_name -> cellshift.v1.Phase
+	72, // 8: cellshift.v1.ReverseStatus.progress:type_name -> cellshift.v1.Progress
+	70, // 9: cellshift.v1.ReverseStatus.expire_time:type_name -> google.protobuf.Timestamp
+	1,  // 10: cellshift.v1.DeadlineStatus.state:type_name -> cellshift.v1.DeadlineState
+	70, // 11: cellshift.v1.DeadlineStatus.expected_finish_time:type_name -> google.protobuf.Timestamp
+	69, // 12: cellshift.v1.Move.phase:type_name -> cellshift.v1.Phase
+	3,  // 13: cellshift.v1.Move.options:type_name -> cellshift.v1.MoveOptions
+	72, // 14: cellshift.v1.Move.progress:type_name -> cellshift.v1.Progress
+	5,  // 15: cellshift.v1.Move.attempts:type_name -> cellshift.v1.CutoverAttempt
+	4,  // 16: cellshift.v1.Move.phase_changes:type_name -> cellshift.v1.PhaseChange
+	70, // 17: cellshift.v1.Move.create_time:type_name -> google.protobuf.Timestamp
+	70, // 18: cellshift.v1.Move.finish_time:type_name -> google.protobuf.Timestamp
+	6,  // 19: cellshift.v1.Move.reverse:type_name -> cellshift.v1.ReverseStatus
+	73, // 20: cellshift.v1.Move.copy_audits:type_name -> cellshift.v1.CopyAudit
+	7,  // 21: cellshift.v1.Move.deadline:type_name -> cellshift.v1.DeadlineStatus
+	8,  // 22: cellshift.v1.MoveResponse.move:type_name -> cellshift.v1.Move
+	74, // 23: cellshift.v1.ApplyTenancyResponse.problems:type_name -> cellshift.v1.Problem
+	75, // 24: cellshift.v1.Cell.address:type_name -> cellshift.v1.CellAddress
+	15, // 25: cellshift.v1.AddCellResponse.cell:type_name -> cellshift.v1.Cell
+	74, // 26: cellshift.v1.AddCellResponse.problems:type_name -> cellshift.v1.Problem
+	15, // 27: cellshift.v1.ListCellsResponse.cells:type_name -> cellshift.v1.Cell
+	3,  // 28: cellshift.v1.DrainCellRequest.options:type_name -> cellshift.v1.MoveOptions
+	22, // 29: cellshift.v1.DrainCellResponse.moves:type_name -> cellshift.v1.ProposedMove
+	2,  // 30: cellshift.v1.RebalanceRequest.metric:type_name -> cellshift.v1.LoadMetric
+	3,  // 31: cellshift.v1.RebalanceRequest.options:type_name -> cellshift.v1.MoveOptions
+	22, // 32: cellshift.v1.RebalanceResponse.moves:type_name -> cellshift.v1.ProposedMove
+	76, // 33: cellshift.v1.CreateTenantResponse.route:type_name -> cellshift.v1.Route
+	76, // 34: cellshift.v1.Tenant.route:type_name -> cellshift.v1.Route
+	69, // 35: cellshift.v1.Tenant.phase:type_name -> cellshift.v1.Phase
+	2,  // 36: cellshift.v1.ListTenantsRequest.order:type_name -> cellshift.v1.LoadMetric
+	29, // 37: cellshift.v1.ListTenantsResponse.tenants:type_name -> cellshift.v1.Tenant
+	67, // 38: cellshift.v1.PlanMoveRequest.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	77, // 39: cellshift.v1.PlanMoveResponse.plan:type_name -> cellshift.v1.Plan
+	3,  // 40: cellshift.v1.StartMoveRequest.options:type_name -> cellshift.v1.MoveOptions
+	34, // 41: cellshift.v1.StartMovesRequest.moves:type_name -> cellshift.v1.StartMoveRequest
+	8,  // 42: cellshift.v1.StartMoveResult.move:type_name -> cellshift.v1.Move
+	36, // 43: cellshift.v1.StartMovesResponse.results:type_name -> cellshift.v1.StartMoveResult
+	8,  // 44: cellshift.v1.ListMovesResponse.moves:type_name -> cellshift.v1.Move
+	70, // 45: cellshift.v1.ProgressSample.time:type_name -> google.protobuf.Timestamp
+	40, // 46: cellshift.v1.GetMoveHistoryResponse.samples:type_name -> cellshift.v1.ProgressSample
+	70, // 47: cellshift.v1.SetMoveLimitsRequest.deadline:type_name -> google.protobuf.Timestamp
+	78, // 48: cellshift.v1.Settings.reverse_duration:type_name -> google.protobuf.Duration
+	78, // 49: cellshift.v1.Settings.max_pause:type_name -> google.protobuf.Duration
+	45, // 50: cellshift.v1.UpdateSettingsRequest.cutover_windows:type_name -> cellshift.v1.CutoverWindows
+	78, // 51: cellshift.v1.UpdateSettingsRequest.reverse_duration:type_name -> google.protobuf.Duration
+	78, // 52: cellshift.v1.UpdateSettingsRequest.max_pause:type_name -> google.protobuf.Duration
+	43, // 53: cellshift.v1.SettingsResponse.settings:type_name -> cellshift.v1.Settings
+	48, // 54: cellshift.v1.ListMoversResponse.movers:type_name -> cellshift.v1.Mover
+	53, // 55: cellshift.v1.ListMembersResponse.members:type_name -> cellshift.v1.Member
+	76, // 56: cellshift.v1.RestoreResponse.advanced_routes:type_name -> cellshift.v1.Route
+	70, // 57: cellshift.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
+	64, // 58: cellshift.v1.ListAuditEventsResponse.events:type_name -> cellshift.v1.AuditEvent
+	11, // 59: cellshift.v1.OperatorService.ApplyTenancy:input_type -> cellshift.v1.ApplyTenancyRequest
+	13, // 60: cellshift.v1.OperatorService.GetTenancy:input_type -> cellshift.v1.GetTenancyRequest
+	16, // 61: cellshift.v1.OperatorService.AddCell:input_type -> cellshift.v1.AddCellRequest
+	18, // 62: cellshift.v1.OperatorService.ListCells:input_type -> cellshift.v1.ListCellsRequest
+	20, // 63: cellshift.v1.OperatorService.RemoveCell:input_type -> cellshift.v1.RemoveCellRequest
+	23, // 64: cellshift.v1.OperatorService.DrainCell:input_type -> cellshift.v1.DrainCellRequest
+	25, // 65: cellshift.v1.OperatorService.Rebalance:input_type -> cellshift.v1.RebalanceRequest
+	27, // 66: cellshift.v1.OperatorService.CreateTenant:input_type -> cellshift.v1.CreateTenantRequest
+	30, // 67: cellshift.v1.OperatorService.ListTenants:input_type -> cellshift.v1.ListTenantsRequest
+	32, // 68: cellshift.v1.OperatorService.PlanMove:input_type -> cellshift.v1.PlanMoveRequest
+	34, // 69: cellshift.v1.OperatorService.StartMove:input_type -> cellshift.v1.StartMoveRequest
+	35, // 70: cellshift.v1.OperatorService.StartMoves:input_type -> cellshift.v1.StartMovesRequest
+	9,  // 71: cellshift.v1.OperatorService.GetMove:input_type -> cellshift.v1.MoveRequest
+	38, // 72: cellshift.v1.OperatorService.ListMoves:input_type -> cellshift.v1.ListMovesRequest
+	9,  // 73: cellshift.v1.OperatorService.WatchMove:input_type -> cellshift.v1.MoveRequest
+	9,  // 74: cellshift.v1.OperatorService.GetMoveHistory:input_type -> cellshift.v1.MoveRequest
+	9,  // 75: cellshift.v1.OperatorService.PauseMove:input_type -> cellshift.v1.MoveRequest
+	9,  // 76: cellshift.v1.OperatorService.ResumeMove:input_type -> cellshift.v1.MoveRequest
+	9,  // 77: cellshift.v1.OperatorService.VerifyMove:input_type -> cellshift.v1.MoveRequest
+	9,  // 78: cellshift.v1.OperatorService.AbortMove:input_type -> cellshift.v1.MoveRequest
+	9,  // 79: cellshift.v1.OperatorService.CutoverMove:input_type -> cellshift.v1.MoveRequest
+	9,  // 80: cellshift.v1.OperatorService.RevertMove:input_type -> cellshift.v1.MoveRequest
+	9,  // 81: cellshift.v1.OperatorService.PurgeMove:input_type -> cellshift.v1.MoveRequest
+	9,  // 82: cellshift.v1.OperatorService.RestartCopyAudit:input_type -> cellshift.v1.MoveRequest
+	9,  // 83: cellshift.v1.OperatorService.WaiveCopyAudits:input_type -> cellshift.v1.MoveRequest
+	42, // 84: cellshift.v1.OperatorService.SetMoveLimits:input_type -> cellshift.v1.SetMoveLimitsRequest
+	44, // 85: cellshift.v1.OperatorService.GetSettings:input_type -> cellshift.v1.GetSettingsRequest
+	46, // 86: cellshift.v1.OperatorService.UpdateSettings:input_type -> cellshift.v1.UpdateSettingsRequest
+	49, // 87: cellshift.v1.OperatorService.ListMovers:input_type -> cellshift.v1.ListMoversRequest
+	51, // 88: cellshift.v1.OperatorService.DrainMover:input_type -> cellshift.v1.DrainMoverRequest
+	54, // 89: cellshift.v1.OperatorService.ListMembers:input_type -> cellshift.v1.ListMembersRequest
+	56, // 90: cellshift.v1.OperatorService.AddMember:input_type -> cellshift.v1.AddMemberRequest
+	58, // 91: cellshift.v1.OperatorService.RemoveMember:input_type -> cellshift.v1.RemoveMemberRequest
+	60, // 92: cellshift.v1.OperatorService.Backup:input_type -> cellshift.v1.BackupRequest
+	62, // 93: cellshift.v1.OperatorService.Restore:input_type -> cellshift.v1.RestoreRequest
+	65, // 94: cellshift.v1.OperatorService.ListAuditEvents:input_type -> cellshift.v1.ListAuditEventsRequest
+	12, // 95: cellshift.v1.OperatorService.ApplyTenancy:output_type -> cellshift.v1.ApplyTenancyResponse
+	14, // 96: cellshift.v1.OperatorService.GetTenancy:output_type -> cellshift.v1.GetTenancyResponse
+	17, // 97: cellshift.v1.OperatorService.AddCell:output_type -> cellshift.v1.AddCellResponse
+	19, // 98: cellshift.v1.OperatorService.ListCells:output_type -> cellshift.v1.ListCellsResponse
+	21, // 99: cellshift.v1.OperatorService.RemoveCell:output_type -> cellshift.v1.RemoveCellResponse
+	24, // 100: cellshift.v1.OperatorService.DrainCell:output_type -> cellshift.v1.DrainCellResponse
+	26, // 101: cellshift.v1.OperatorService.Rebalance:output_type -> cellshift.v1.RebalanceResponse
+	28, // 102: cellshift.v1.OperatorService.CreateTenant:output_type -> cellshift.v1.CreateTenantResponse
+	31, // 103: cellshift.v1.OperatorService.ListTenants:output_type -> cellshift.v1.ListTenantsResponse
+	33, // 104: cellshift.v1.OperatorService.PlanMove:output_type -> cellshift.v1.PlanMoveResponse
+	10, // 105: cellshift.v1.OperatorService.StartMove:output_type -> cellshift.v1.MoveResponse
+	37, // 106: cellshift.v1.OperatorService.StartMoves:output_type -> cellshift.v1.StartMovesResponse
+	10, // 107: cellshift.v1.OperatorService.GetMove:output_type -> cellshift.v1.MoveResponse
+	39, // 108: cellshift.v1.OperatorService.ListMoves:output_type -> cellshift.v1.ListMovesResponse
+	10, // 109: cellshift.v1.OperatorService.WatchMove:output_type -> cellshift.v1.MoveResponse
+	41, // 110: cellshift.v1.OperatorService.GetMoveHistory:output_type -> cellshift.v1.GetMoveHistoryResponse
+	10, // 111: cellshift.v1.OperatorService.PauseMove:output_type -> cellshift.v1.MoveResponse
+	10, // 112: cellshift.v1.OperatorService.ResumeMove:output_type -> cellshift.v1.MoveResponse
+	10, // 113: cellshift.v1.OperatorService.VerifyMove:output_type -> cellshift.v1.MoveResponse
+	10, // 114: cellshift.v1.OperatorService.AbortMove:output_type -> cellshift.v1.MoveResponse
+	10, // 115: cellshift.v1.OperatorService.CutoverMove:output_type -> cellshift.v1.MoveResponse
+	10, // 116: cellshift.v1.OperatorService.RevertMove:output_type -> cellshift.v1.MoveResponse
+	10, // 117: cellshift.v1.OperatorService.PurgeMove:output_type -> cellshift.v1.MoveResponse
+	10, // 118: cellshift.v1.OperatorService.RestartCopyAudit:output_type -> cellshift.v1.MoveResponse
+	10, // 119: cellshift.v1.OperatorService.WaiveCopyAudits:output_type -> cellshift.v1.MoveResponse
+	10, // 120: cellshift.v1.OperatorService.SetMoveLimits:output_type -> cellshift.v1.MoveResponse
+	47, // 121: cellshift.v1.OperatorService.GetSettings:output_type -> cellshift.v1.SettingsResponse
+	47, // 122: cellshift.v1.OperatorService.UpdateSettings:output_type -> cellshift.v1.SettingsResponse
+	50, // 123: cellshift.v1.OperatorService.ListMovers:output_type -> cellshift.v1.ListMoversResponse
+	52, // 124: cellshift.v1.OperatorService.DrainMover:output_type -> cellshift.v1.DrainMoverResponse
+	55, // 125: cellshift.v1.OperatorService.ListMembers:output_type -> cellshift.v1.ListMembersResponse
+	57, // 126: cellshift.v1.OperatorService.AddMember:output_type -> cellshift.v1.AddMemberResponse
+	59, // 127: cellshift.v1.OperatorService.RemoveMember:output_type -> cellshift.v1.RemoveMemberResponse
+	61, // 128: cellshift.v1.OperatorService.Backup:output_type -> cellshift.v1.BackupResponse
+	63, // 129: cellshift.v1.OperatorService.Restore:output_type -> cellshift.v1.RestoreResponse
+	66, // 130: cellshift.v1.OperatorService.ListAuditEvents:output_type -> cellshift.v1.ListAuditEventsResponse
+	95, // [95:131] is the sub-list for method output_type
+	59, // [59:95] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_v1_operator_proto_init() }
@@ -4469,15 +4645,16 @@ func file_cellshift_v1_operator_proto_init() {
 	}
 	file_cellshift_v1_route_proto_init()
 	file_cellshift_v1_work_proto_init()
-	file_cellshift_v1_operator_proto_msgTypes[38].OneofWrappers = []any{}
-	file_cellshift_v1_operator_proto_msgTypes[42].OneofWrappers = []any{}
+	file_cellshift_v1_operator_proto_msgTypes[13].OneofWrappers = []any{}
+	file_cellshift_v1_operator_proto_msgTypes[39].OneofWrappers = []any{}
+	file_cellshift_v1_operator_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellshift_v1_operator_proto_rawDesc), len(file_cellshift_v1_operator_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   63,
+			NumEnums:      3,
+			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

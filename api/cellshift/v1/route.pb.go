@@ -644,6 +644,281 @@ func (*ReportLoginsResponse) Descriptor() ([]byte, []int) {
 	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{9}
 }
 
+// LatencyHistogram counts requests. Bucket i starts at 16 microseconds times 2^(i/8).
+type LatencyHistogram struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstBucket   int32                  `protobuf:"varint,1,opt,name=first_bucket,json=firstBucket,proto3" json:"first_bucket,omitempty"`
+	Counts        []float64              `protobuf:"fixed64,2,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LatencyHistogram) Reset() {
+	*x = LatencyHistogram{}
+	mi := &file_cellshift_v1_route_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LatencyHistogram) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LatencyHistogram) ProtoMessage() {}
+
+func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_route_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
+func (*LatencyHistogram) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LatencyHistogram) GetFirstBucket() int32 {
+	if x != nil {
+		return x.FirstBucket
+	}
+	return 0
+}
+
+func (x *LatencyHistogram) GetCounts() []float64 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+// RequestLatency describes the requests of the tenants that are not moving.
+type RequestLatency struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Requests that commit no write.
+	Statements    *LatencyHistogram `protobuf:"bytes,1,opt,name=statements,proto3" json:"statements,omitempty"`
+	Commits       *LatencyHistogram `protobuf:"bytes,2,opt,name=commits,proto3" json:"commits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestLatency) Reset() {
+	*x = RequestLatency{}
+	mi := &file_cellshift_v1_route_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestLatency) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestLatency) ProtoMessage() {}
+
+func (x *RequestLatency) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_route_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestLatency.ProtoReflect.Descriptor instead.
+func (*RequestLatency) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RequestLatency) GetStatements() *LatencyHistogram {
+	if x != nil {
+		return x.Statements
+	}
+	return nil
+}
+
+func (x *RequestLatency) GetCommits() *LatencyHistogram {
+	if x != nil {
+		return x.Commits
+	}
+	return nil
+}
+
+type CellLatency struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	// From a router: the requests since its last report. From a controller: all requests of series_id.
+	Observed *RequestLatency `protobuf:"bytes,2,opt,name=observed,proto3" json:"observed,omitempty"`
+	// The requests of the last 30 s before the cell was observed.
+	Baseline *RequestLatency `protobuf:"bytes,3,opt,name=baseline,proto3" json:"baseline,omitempty"`
+	// Identifies one controller's cumulative counts.
+	SeriesId      string `protobuf:"bytes,4,opt,name=series_id,json=seriesId,proto3" json:"series_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellLatency) Reset() {
+	*x = CellLatency{}
+	mi := &file_cellshift_v1_route_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellLatency) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellLatency) ProtoMessage() {}
+
+func (x *CellLatency) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_route_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellLatency.ProtoReflect.Descriptor instead.
+func (*CellLatency) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CellLatency) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *CellLatency) GetObserved() *RequestLatency {
+	if x != nil {
+		return x.Observed
+	}
+	return nil
+}
+
+func (x *CellLatency) GetBaseline() *RequestLatency {
+	if x != nil {
+		return x.Baseline
+	}
+	return nil
+}
+
+func (x *CellLatency) GetSeriesId() string {
+	if x != nil {
+		return x.SeriesId
+	}
+	return ""
+}
+
+type ReportLatencyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Router        string                 `protobuf:"bytes,1,opt,name=router,proto3" json:"router,omitempty"`
+	Cells         []*CellLatency         `protobuf:"bytes,2,rep,name=cells,proto3" json:"cells,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportLatencyRequest) Reset() {
+	*x = ReportLatencyRequest{}
+	mi := &file_cellshift_v1_route_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportLatencyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportLatencyRequest) ProtoMessage() {}
+
+func (x *ReportLatencyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_route_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportLatencyRequest.ProtoReflect.Descriptor instead.
+func (*ReportLatencyRequest) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ReportLatencyRequest) GetRouter() string {
+	if x != nil {
+		return x.Router
+	}
+	return ""
+}
+
+func (x *ReportLatencyRequest) GetCells() []*CellLatency {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+type ReportLatencyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cells on which a mover throttles bulk work.
+	ObservedCells []string `protobuf:"bytes,1,rep,name=observed_cells,json=observedCells,proto3" json:"observed_cells,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportLatencyResponse) Reset() {
+	*x = ReportLatencyResponse{}
+	mi := &file_cellshift_v1_route_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportLatencyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportLatencyResponse) ProtoMessage() {}
+
+func (x *ReportLatencyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_route_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportLatencyResponse.ProtoReflect.Descriptor instead.
+func (*ReportLatencyResponse) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ReportLatencyResponse) GetObservedCells() []string {
+	if x != nil {
+		return x.ObservedCells
+	}
+	return nil
+}
+
 var File_cellshift_v1_route_proto protoreflect.FileDescriptor
 
 const file_cellshift_v1_route_proto_rawDesc = "" +
@@ -692,11 +967,30 @@ const file_cellshift_v1_route_proto_rawDesc = "" +
 	"\x13ReportLoginsRequest\x12\x16\n" +
 	"\x06router\x18\x01 \x01(\tR\x06router\x123\n" +
 	"\aresults\x18\x02 \x03(\v2\x19.cellshift.v1.LoginResultR\aresults\"\x16\n" +
-	"\x14ReportLoginsResponse2\x86\x02\n" +
+	"\x14ReportLoginsResponse\"M\n" +
+	"\x10LatencyHistogram\x12!\n" +
+	"\ffirst_bucket\x18\x01 \x01(\x05R\vfirstBucket\x12\x16\n" +
+	"\x06counts\x18\x02 \x03(\x01R\x06counts\"\x8a\x01\n" +
+	"\x0eRequestLatency\x12>\n" +
+	"\n" +
+	"statements\x18\x01 \x01(\v2\x1e.cellshift.v1.LatencyHistogramR\n" +
+	"statements\x128\n" +
+	"\acommits\x18\x02 \x01(\v2\x1e.cellshift.v1.LatencyHistogramR\acommits\"\xb2\x01\n" +
+	"\vCellLatency\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\x128\n" +
+	"\bobserved\x18\x02 \x01(\v2\x1c.cellshift.v1.RequestLatencyR\bobserved\x128\n" +
+	"\bbaseline\x18\x03 \x01(\v2\x1c.cellshift.v1.RequestLatencyR\bbaseline\x12\x1b\n" +
+	"\tseries_id\x18\x04 \x01(\tR\bseriesId\"_\n" +
+	"\x14ReportLatencyRequest\x12\x16\n" +
+	"\x06router\x18\x01 \x01(\tR\x06router\x12/\n" +
+	"\x05cells\x18\x02 \x03(\v2\x19.cellshift.v1.CellLatencyR\x05cells\">\n" +
+	"\x15ReportLatencyResponse\x12%\n" +
+	"\x0eobserved_cells\x18\x01 \x03(\tR\robservedCells2\xe0\x02\n" +
 	"\fRouteService\x12I\n" +
 	"\bGetRoute\x12\x1d.cellshift.v1.GetRouteRequest\x1a\x1e.cellshift.v1.GetRouteResponse\x12T\n" +
 	"\vWatchRoutes\x12 .cellshift.v1.WatchRoutesRequest\x1a!.cellshift.v1.WatchRoutesResponse0\x01\x12U\n" +
-	"\fReportLogins\x12!.cellshift.v1.ReportLoginsRequest\x1a\".cellshift.v1.ReportLoginsResponseB=Z;github.com/cellshift/cellshift/api/cellshift/v1;cellshiftv1b\x06proto3"
+	"\fReportLogins\x12!.cellshift.v1.ReportLoginsRequest\x1a\".cellshift.v1.ReportLoginsResponse\x12X\n" +
+	"\rReportLatency\x12\".cellshift.v1.ReportLatencyRequest\x1a#.cellshift.v1.ReportLatencyResponseB=Z;github.com/cellshift/cellshift/api/cellshift/v1;cellshiftv1b\x06proto3"
 
 var (
 	file_cellshift_v1_route_proto_rawDescOnce sync.Once
@@ -710,37 +1004,49 @@ func file_cellshift_v1_route_proto_rawDescGZIP() []byte {
 	return file_cellshift_v1_route_proto_rawDescData
 }
 
-var file_cellshift_v1_route_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_cellshift_v1_route_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_cellshift_v1_route_proto_goTypes = []any{
-	(*Route)(nil),                // 0: cellshift.v1.Route
-	(*LongTransactionHold)(nil),  // 1: cellshift.v1.LongTransactionHold
-	(*CellAddress)(nil),          // 2: cellshift.v1.CellAddress
-	(*GetRouteRequest)(nil),      // 3: cellshift.v1.GetRouteRequest
-	(*GetRouteResponse)(nil),     // 4: cellshift.v1.GetRouteResponse
-	(*WatchRoutesRequest)(nil),   // 5: cellshift.v1.WatchRoutesRequest
-	(*WatchRoutesResponse)(nil),  // 6: cellshift.v1.WatchRoutesResponse
-	(*LoginResult)(nil),          // 7: cellshift.v1.LoginResult
-	(*ReportLoginsRequest)(nil),  // 8: cellshift.v1.ReportLoginsRequest
-	(*ReportLoginsResponse)(nil), // 9: cellshift.v1.ReportLoginsResponse
+	(*Route)(nil),                 // 0: cellshift.v1.Route
+	(*LongTransactionHold)(nil),   // 1: cellshift.v1.LongTransactionHold
+	(*CellAddress)(nil),           // 2: cellshift.v1.CellAddress
+	(*GetRouteRequest)(nil),       // 3: cellshift.v1.GetRouteRequest
+	(*GetRouteResponse)(nil),      // 4: cellshift.v1.GetRouteResponse
+	(*WatchRoutesRequest)(nil),    // 5: cellshift.v1.WatchRoutesRequest
+	(*WatchRoutesResponse)(nil),   // 6: cellshift.v1.WatchRoutesResponse
+	(*LoginResult)(nil),           // 7: cellshift.v1.LoginResult
+	(*ReportLoginsRequest)(nil),   // 8: cellshift.v1.ReportLoginsRequest
+	(*ReportLoginsResponse)(nil),  // 9: cellshift.v1.ReportLoginsResponse
+	(*LatencyHistogram)(nil),      // 10: cellshift.v1.LatencyHistogram
+	(*RequestLatency)(nil),        // 11: cellshift.v1.RequestLatency
+	(*CellLatency)(nil),           // 12: cellshift.v1.CellLatency
+	(*ReportLatencyRequest)(nil),  // 13: cellshift.v1.ReportLatencyRequest
+	(*ReportLatencyResponse)(nil), // 14: cellshift.v1.ReportLatencyResponse
 }
 var file_cellshift_v1_route_proto_depIdxs = []int32{
-	1, // 0: cellshift.v1.Route.long_transaction_hold:type_name -> cellshift.v1.LongTransactionHold
-	0, // 1: cellshift.v1.GetRouteResponse.route:type_name -> cellshift.v1.Route
-	2, // 2: cellshift.v1.GetRouteResponse.cell:type_name -> cellshift.v1.CellAddress
-	0, // 3: cellshift.v1.WatchRoutesResponse.routes:type_name -> cellshift.v1.Route
-	2, // 4: cellshift.v1.WatchRoutesResponse.cells:type_name -> cellshift.v1.CellAddress
-	7, // 5: cellshift.v1.ReportLoginsRequest.results:type_name -> cellshift.v1.LoginResult
-	3, // 6: cellshift.v1.RouteService.GetRoute:input_type -> cellshift.v1.GetRouteRequest
-	5, // 7: cellshift.v1.RouteService.WatchRoutes:input_type -> cellshift.v1.WatchRoutesRequest
-	8, // 8: cellshift.v1.RouteService.ReportLogins:input_type -> cellshift.v1.ReportLoginsRequest
-	4, // 9: cellshift.v1.RouteService.GetRoute:output_type -> cellshift.v1.GetRouteResponse
-	6, // 10: cellshift.v1.RouteService.WatchRoutes:output_type -> cellshift.v1.WatchRoutesResponse
-	9, // 11: cellshift.v1.RouteService.ReportLogins:output_type -> cellshift.v1.ReportLoginsResponse
-	9, // [9:12] is the sub-list for method output_type
-	6, // [6:9] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	1,  // 0: cellshift.v1.Route.long_transaction_hold:type_name -> cellshift.v1.LongTransactionHold
+	0,  // 1: cellshift.v1.GetRouteResponse.route:type_name -> cellshift.v1.Route
+	2,  // 2: cellshift.v1.GetRouteResponse.cell:type_name -> cellshift.v1.CellAddress
+	0,  // 3: cellshift.v1.WatchRoutesResponse.routes:type_name -> cellshift.v1.Route
+	2,  // 4: cellshift.v1.WatchRoutesResponse.cells:type_name -> cellshift.v1.CellAddress
+	7,  // 5: cellshift.v1.ReportLoginsRequest.results:type_name -> cellshift.v1.LoginResult
+	10, // 6: cellshift.v1.RequestLatency.statements:type_name -> cellshift.v1.LatencyHistogram
+	10, // 7: cellshift.v1.RequestLatency.commits:type_name -> cellshift.v1.LatencyHistogram
+	11, // 8: cellshift.v1.CellLatency.observed:type_name -> cellshift.v1.RequestLatency
+	11, // 9: cellshift.v1.CellLatency.baseline:type_name -> cellshift.v1.RequestLatency
+	12, // 10: cellshift.v1.ReportLatencyRequest.cells:type_name -> cellshift.v1.CellLatency
+	3,  // 11: cellshift.v1.RouteService.GetRoute:input_type -> cellshift.v1.GetRouteRequest
+	5,  // 12: cellshift.v1.RouteService.WatchRoutes:input_type -> cellshift.v1.WatchRoutesRequest
+	8,  // 13: cellshift.v1.RouteService.ReportLogins:input_type -> cellshift.v1.ReportLoginsRequest
+	13, // 14: cellshift.v1.RouteService.ReportLatency:input_type -> cellshift.v1.ReportLatencyRequest
+	4,  // 15: cellshift.v1.RouteService.GetRoute:output_type -> cellshift.v1.GetRouteResponse
+	6,  // 16: cellshift.v1.RouteService.WatchRoutes:output_type -> cellshift.v1.WatchRoutesResponse
+	9,  // 17: cellshift.v1.RouteService.ReportLogins:output_type -> cellshift.v1.ReportLoginsResponse
+	14, // 18: cellshift.v1.RouteService.ReportLatency:output_type -> cellshift.v1.ReportLatencyResponse
+	15, // [15:19] is the sub-list for method output_type
+	11, // [11:15] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_v1_route_proto_init() }
@@ -754,7 +1060,7 @@ func file_cellshift_v1_route_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellshift_v1_route_proto_rawDesc), len(file_cellshift_v1_route_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

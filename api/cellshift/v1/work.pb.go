@@ -10,6 +10,7 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -219,6 +220,63 @@ func (CopyAuditState) EnumDescriptor() ([]byte, []int) {
 	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{2}
 }
 
+// Bottleneck is what limits the rate of a job's bulk work.
+type Bottleneck int32
+
+const (
+	// The cells, the network or the mover.
+	Bottleneck_BOTTLENECK_UNSPECIFIED       Bottleneck = 0
+	Bottleneck_BOTTLENECK_MAX_RATE          Bottleneck = 1
+	Bottleneck_BOTTLENECK_MAX_STREAMS       Bottleneck = 2
+	Bottleneck_BOTTLENECK_NEIGHBOUR_LATENCY Bottleneck = 3
+	Bottleneck_BOTTLENECK_STANDBY_LAG       Bottleneck = 4
+)
+
+// Enum value maps for Bottleneck.
+var (
+	Bottleneck_name = map[int32]string{
+		0: "BOTTLENECK_UNSPECIFIED",
+		1: "BOTTLENECK_MAX_RATE",
+		2: "BOTTLENECK_MAX_STREAMS",
+		3: "BOTTLENECK_NEIGHBOUR_LATENCY",
+		4: "BOTTLENECK_STANDBY_LAG",
+	}
+	Bottleneck_value = map[string]int32{
+		"BOTTLENECK_UNSPECIFIED":       0,
+		"BOTTLENECK_MAX_RATE":          1,
+		"BOTTLENECK_MAX_STREAMS":       2,
+		"BOTTLENECK_NEIGHBOUR_LATENCY": 3,
+		"BOTTLENECK_STANDBY_LAG":       4,
+	}
+)
+
+func (x Bottleneck) Enum() *Bottleneck {
+	p := new(Bottleneck)
+	*p = x
+	return p
+}
+
+func (x Bottleneck) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Bottleneck) Descriptor() protoreflect.EnumDescriptor {
+	return file_cellshift_v1_work_proto_enumTypes[3].Descriptor()
+}
+
+func (Bottleneck) Type() protoreflect.EnumType {
+	return &file_cellshift_v1_work_proto_enumTypes[3]
+}
+
+func (x Bottleneck) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Bottleneck.Descriptor instead.
+func (Bottleneck) EnumDescriptor() ([]byte, []int) {
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{3}
+}
+
 // CellAccess holds a cell's administrator DSN. Only movers receive it.
 type CellAccess struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -280,8 +338,10 @@ type Limits struct {
 	// Disables the adaptive throttle.
 	Unthrottled    bool  `protobuf:"varint,3,opt,name=unthrottled,proto3" json:"unthrottled,omitempty"`
 	WalBudgetBytes int64 `protobuf:"varint,4,opt,name=wal_budget_bytes,json=walBudgetBytes,proto3" json:"wal_budget_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// When the move should have finished. Move.deadline reports against it; it changes and cancels nothing.
+	Deadline      *timestamppb.Timestamp `protobuf:"bytes,30,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Limits) Reset() {
@@ -340,6 +400,13 @@ func (x *Limits) GetWalBudgetBytes() int64 {
 		return x.WalBudgetBytes
 	}
 	return 0
+}
+
+func (x *Limits) GetDeadline() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Deadline
+	}
+	return nil
 }
 
 // Job is a unit of data-plane work. Replication jobs with one source cell run on one mover.
@@ -1021,15 +1088,22 @@ type Progress struct {
 	ChangesApplied   int64                  `protobuf:"varint,11,opt,name=changes_applied,json=changesApplied,proto3" json:"changes_applied,omitempty"`
 	LagMs            float64                `protobuf:"fixed64,12,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	RetainedWalBytes int64                  `protobuf:"varint,13,opt,name=retained_wal_bytes,json=retainedWalBytes,proto3" json:"retained_wal_bytes,omitempty"`
-	EtaSeconds       float64                `protobuf:"fixed64,14,opt,name=eta_seconds,json=etaSeconds,proto3" json:"eta_seconds,omitempty"`
-	WaitingFor       string                 `protobuf:"bytes,15,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
-	Streams          int32                  `protobuf:"varint,16,opt,name=streams,proto3" json:"streams,omitempty"`
-	RowsDeleted      int64                  `protobuf:"varint,17,opt,name=rows_deleted,json=rowsDeleted,proto3" json:"rows_deleted,omitempty"`
-	Verification     *Verification          `protobuf:"bytes,18,opt,name=verification,proto3" json:"verification,omitempty"`
-	Tables           []*TableProgress       `protobuf:"bytes,19,rep,name=tables,proto3" json:"tables,omitempty"`
-	ChunksAudited    int64                  `protobuf:"varint,20,opt,name=chunks_audited,json=chunksAudited,proto3" json:"chunks_audited,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The time until the copy is verified. Zero if it is unknown.
+	EtaSeconds    float64          `protobuf:"fixed64,14,opt,name=eta_seconds,json=etaSeconds,proto3" json:"eta_seconds,omitempty"`
+	WaitingFor    string           `protobuf:"bytes,15,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	Streams       int32            `protobuf:"varint,16,opt,name=streams,proto3" json:"streams,omitempty"`
+	RowsDeleted   int64            `protobuf:"varint,17,opt,name=rows_deleted,json=rowsDeleted,proto3" json:"rows_deleted,omitempty"`
+	Verification  *Verification    `protobuf:"bytes,18,opt,name=verification,proto3" json:"verification,omitempty"`
+	Tables        []*TableProgress `protobuf:"bytes,19,rep,name=tables,proto3" json:"tables,omitempty"`
+	ChunksAudited int64            `protobuf:"varint,20,opt,name=chunks_audited,json=chunksAudited,proto3" json:"chunks_audited,omitempty"`
+	// The share of the copy and its verification that is done, from 0 to 100.
+	PercentComplete float64    `protobuf:"fixed64,30,opt,name=percent_complete,json=percentComplete,proto3" json:"percent_complete,omitempty"`
+	BytesEstimated  int64      `protobuf:"varint,31,opt,name=bytes_estimated,json=bytesEstimated,proto3" json:"bytes_estimated,omitempty"`
+	Bottleneck      Bottleneck `protobuf:"varint,32,opt,name=bottleneck,proto3,enum=cellshift.v1.Bottleneck" json:"bottleneck,omitempty"`
+	// The cell whose neighbours or standby are the bottleneck.
+	BottleneckCell string `protobuf:"bytes,33,opt,name=bottleneck_cell,json=bottleneckCell,proto3" json:"bottleneck_cell,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -1202,6 +1276,34 @@ func (x *Progress) GetChunksAudited() int64 {
 	return 0
 }
 
+func (x *Progress) GetPercentComplete() float64 {
+	if x != nil {
+		return x.PercentComplete
+	}
+	return 0
+}
+
+func (x *Progress) GetBytesEstimated() int64 {
+	if x != nil {
+		return x.BytesEstimated
+	}
+	return 0
+}
+
+func (x *Progress) GetBottleneck() Bottleneck {
+	if x != nil {
+		return x.Bottleneck
+	}
+	return Bottleneck_BOTTLENECK_UNSPECIFIED
+}
+
+func (x *Progress) GetBottleneckCell() string {
+	if x != nil {
+		return x.BottleneckCell
+	}
+	return ""
+}
+
 type Problem struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// True if the problem prevents the move.
@@ -1332,14 +1434,25 @@ func (x *TableSize) GetBytes() int64 {
 }
 
 type Plan struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Problems         []*Problem             `protobuf:"bytes,1,rep,name=problems,proto3" json:"problems,omitempty"`
-	Tables           []*TableSize           `protobuf:"bytes,2,rep,name=tables,proto3" json:"tables,omitempty"`
-	Rows             int64                  `protobuf:"varint,3,opt,name=rows,proto3" json:"rows,omitempty"`
-	Bytes            int64                  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	EstimatedSeconds float64                `protobuf:"fixed64,5,opt,name=estimated_seconds,json=estimatedSeconds,proto3" json:"estimated_seconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Problems []*Problem             `protobuf:"bytes,1,rep,name=problems,proto3" json:"problems,omitempty"`
+	Tables   []*TableSize           `protobuf:"bytes,2,rep,name=tables,proto3" json:"tables,omitempty"`
+	Rows     int64                  `protobuf:"varint,3,opt,name=rows,proto3" json:"rows,omitempty"`
+	Bytes    int64                  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// The duration between cells with spare capacity.
+	EstimatedSeconds float64 `protobuf:"fixed64,5,opt,name=estimated_seconds,json=estimatedSeconds,proto3" json:"estimated_seconds,omitempty"`
+	// The duration if the throttle stays at its minimum.
+	MaxEstimatedSeconds float64 `protobuf:"fixed64,30,opt,name=max_estimated_seconds,json=maxEstimatedSeconds,proto3" json:"max_estimated_seconds,omitempty"`
+	// The space that the rows and their indexes need on the target.
+	TargetBytes int64 `protobuf:"varint,31,opt,name=target_bytes,json=targetBytes,proto3" json:"target_bytes,omitempty"`
+	// The WAL that the copy writes on the target, and the most of it that is on disk at once.
+	TargetWalBytes     int64 `protobuf:"varint,32,opt,name=target_wal_bytes,json=targetWalBytes,proto3" json:"target_wal_bytes,omitempty"`
+	TargetPeakWalBytes int64 `protobuf:"varint,33,opt,name=target_peak_wal_bytes,json=targetPeakWalBytes,proto3" json:"target_peak_wal_bytes,omitempty"`
+	// The target's Cell.capacity_bytes, and how much of it its database and other moves take.
+	TargetCapacityBytes int64 `protobuf:"varint,34,opt,name=target_capacity_bytes,json=targetCapacityBytes,proto3" json:"target_capacity_bytes,omitempty"`
+	TargetUsedBytes     int64 `protobuf:"varint,35,opt,name=target_used_bytes,json=targetUsedBytes,proto3" json:"target_used_bytes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
@@ -1403,6 +1516,48 @@ func (x *Plan) GetBytes() int64 {
 func (x *Plan) GetEstimatedSeconds() float64 {
 	if x != nil {
 		return x.EstimatedSeconds
+	}
+	return 0
+}
+
+func (x *Plan) GetMaxEstimatedSeconds() float64 {
+	if x != nil {
+		return x.MaxEstimatedSeconds
+	}
+	return 0
+}
+
+func (x *Plan) GetTargetBytes() int64 {
+	if x != nil {
+		return x.TargetBytes
+	}
+	return 0
+}
+
+func (x *Plan) GetTargetWalBytes() int64 {
+	if x != nil {
+		return x.TargetWalBytes
+	}
+	return 0
+}
+
+func (x *Plan) GetTargetPeakWalBytes() int64 {
+	if x != nil {
+		return x.TargetPeakWalBytes
+	}
+	return 0
+}
+
+func (x *Plan) GetTargetCapacityBytes() int64 {
+	if x != nil {
+		return x.TargetCapacityBytes
+	}
+	return 0
+}
+
+func (x *Plan) GetTargetUsedBytes() int64 {
+	if x != nil {
+		return x.TargetUsedBytes
 	}
 	return 0
 }
@@ -1612,7 +1767,9 @@ type HeartbeatRequest struct {
 	Incarnation string                 `protobuf:"bytes,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Progress    []*Progress            `protobuf:"bytes,3,rep,name=progress,proto3" json:"progress,omitempty"`
 	// Sent on shutdown: the mover's jobs are reassigned at once.
-	Stopping      bool `protobuf:"varint,4,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	Stopping bool `protobuf:"varint,4,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	// The cells whose clients' latency the mover's throttles need.
+	ObservedCells []string `protobuf:"bytes,30,rep,name=observed_cells,json=observedCells,proto3" json:"observed_cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1675,8 +1832,17 @@ func (x *HeartbeatRequest) GetStopping() bool {
 	return false
 }
 
+func (x *HeartbeatRequest) GetObservedCells() []string {
+	if x != nil {
+		return x.ObservedCells
+	}
+	return nil
+}
+
 type HeartbeatResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One entry for each observed cell and each controller that routers report to.
+	Latencies     []*CellLatency `protobuf:"bytes,30,rep,name=latencies,proto3" json:"latencies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1709,6 +1875,13 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
 	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *HeartbeatResponse) GetLatencies() []*CellLatency {
+	if x != nil {
+		return x.Latencies
+	}
+	return nil
 }
 
 type JobLease struct {
@@ -2718,17 +2891,18 @@ var File_cellshift_v1_work_proto protoreflect.FileDescriptor
 
 const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\n" +
-	"\x17cellshift/v1/work.proto\x12\fcellshift.v1\x1a\x18cellshift/v1/route.proto\x1a\x1egoogle/protobuf/duration.proto\"2\n" +
+	"\x17cellshift/v1/work.proto\x12\fcellshift.v1\x1a\x18cellshift/v1/route.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"2\n" +
 	"\n" +
 	"CellAccess\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
-	"\x03dsn\x18\x02 \x01(\tR\x03dsn\"\xa6\x01\n" +
+	"\x03dsn\x18\x02 \x01(\tR\x03dsn\"\xde\x01\n" +
 	"\x06Limits\x12\x1f\n" +
 	"\vmax_streams\x18\x01 \x01(\x05R\n" +
 	"maxStreams\x12/\n" +
 	"\x14max_bytes_per_second\x18\x02 \x01(\x03R\x11maxBytesPerSecond\x12 \n" +
 	"\vunthrottled\x18\x03 \x01(\bR\vunthrottled\x12(\n" +
-	"\x10wal_budget_bytes\x18\x04 \x01(\x03R\x0ewalBudgetBytes\"\xbf\x03\n" +
+	"\x10wal_budget_bytes\x18\x04 \x01(\x03R\x0ewalBudgetBytes\x126\n" +
+	"\bdeadline\x18\x1e \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\"\xbf\x03\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
@@ -2790,7 +2964,7 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\x0emismatch_count\x18\x02 \x01(\x03R\rmismatchCount\x12\x1e\n" +
 	"\n" +
 	"mismatches\x18\x03 \x03(\tR\n" +
-	"mismatches\"\xf8\x05\n" +
+	"mismatches\"\xaf\a\n" +
 	"\bProgress\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x1e\n" +
 	"\n" +
@@ -2817,7 +2991,13 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\frows_deleted\x18\x11 \x01(\x03R\vrowsDeleted\x12>\n" +
 	"\fverification\x18\x12 \x01(\v2\x1a.cellshift.v1.VerificationR\fverification\x123\n" +
 	"\x06tables\x18\x13 \x03(\v2\x1b.cellshift.v1.TableProgressR\x06tables\x12%\n" +
-	"\x0echunks_audited\x18\x14 \x01(\x03R\rchunksAudited\"u\n" +
+	"\x0echunks_audited\x18\x14 \x01(\x03R\rchunksAudited\x12)\n" +
+	"\x10percent_complete\x18\x1e \x01(\x01R\x0fpercentComplete\x12'\n" +
+	"\x0fbytes_estimated\x18\x1f \x01(\x03R\x0ebytesEstimated\x128\n" +
+	"\n" +
+	"bottleneck\x18  \x01(\x0e2\x18.cellshift.v1.BottleneckR\n" +
+	"bottleneck\x12'\n" +
+	"\x0fbottleneck_cell\x18! \x01(\tR\x0ebottleneckCell\"u\n" +
 	"\aProblem\x12\x1a\n" +
 	"\bblocking\x18\x01 \x01(\bR\bblocking\x12\x14\n" +
 	"\x05check\x18\x02 \x01(\tR\x05check\x12 \n" +
@@ -2826,13 +3006,19 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\tTableSize\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x03R\x04rows\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xc1\x01\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xd5\x03\n" +
 	"\x04Plan\x121\n" +
 	"\bproblems\x18\x01 \x03(\v2\x15.cellshift.v1.ProblemR\bproblems\x12/\n" +
 	"\x06tables\x18\x02 \x03(\v2\x17.cellshift.v1.TableSizeR\x06tables\x12\x12\n" +
 	"\x04rows\x18\x03 \x01(\x03R\x04rows\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12+\n" +
-	"\x11estimated_seconds\x18\x05 \x01(\x01R\x10estimatedSeconds\"\xda\x01\n" +
+	"\x11estimated_seconds\x18\x05 \x01(\x01R\x10estimatedSeconds\x122\n" +
+	"\x15max_estimated_seconds\x18\x1e \x01(\x01R\x13maxEstimatedSeconds\x12!\n" +
+	"\ftarget_bytes\x18\x1f \x01(\x03R\vtargetBytes\x12(\n" +
+	"\x10target_wal_bytes\x18  \x01(\x03R\x0etargetWalBytes\x121\n" +
+	"\x15target_peak_wal_bytes\x18! \x01(\x03R\x12targetPeakWalBytes\x122\n" +
+	"\x15target_capacity_bytes\x18\" \x01(\x03R\x13targetCapacityBytes\x12*\n" +
+	"\x11target_used_bytes\x18# \x01(\x03R\x0ftargetUsedBytes\"\xda\x01\n" +
 	"\x0fCutoverTimeline\x12\x1d\n" +
 	"\n" +
 	"prepare_ms\x18\x01 \x01(\x01R\tprepareMs\x12\x1b\n" +
@@ -2848,13 +3034,15 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\tR\vincarnation\"]\n" +
 	"\x11WatchJobsResponse\x12%\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x11.cellshift.v1.JobR\x04jobs\x12!\n" +
-	"\ftenancy_file\x18\x02 \x01(\fR\vtenancyFile\"\x9a\x01\n" +
+	"\ftenancy_file\x18\x02 \x01(\fR\vtenancyFile\"\xc1\x01\n" +
 	"\x10HeartbeatRequest\x12\x14\n" +
 	"\x05mover\x18\x01 \x01(\tR\x05mover\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\tR\vincarnation\x122\n" +
 	"\bprogress\x18\x03 \x03(\v2\x16.cellshift.v1.ProgressR\bprogress\x12\x1a\n" +
-	"\bstopping\x18\x04 \x01(\bR\bstopping\"\x13\n" +
-	"\x11HeartbeatResponse\"A\n" +
+	"\bstopping\x18\x04 \x01(\bR\bstopping\x12%\n" +
+	"\x0eobserved_cells\x18\x1e \x03(\tR\robservedCells\"L\n" +
+	"\x11HeartbeatResponse\x127\n" +
+	"\tlatencies\x18\x1e \x03(\v2\x19.cellshift.v1.CellLatencyR\tlatencies\"A\n" +
 	"\bJobLease\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x1e\n" +
 	"\n" +
@@ -2936,7 +3124,14 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\x1aCOPY_AUDIT_STATE_EXPLAINED\x10\x03\x12\x1b\n" +
 	"\x17COPY_AUDIT_STATE_FAILED\x10\x04\x12 \n" +
 	"\x1cCOPY_AUDIT_STATE_INTERRUPTED\x10\x05\x12\x1b\n" +
-	"\x17COPY_AUDIT_STATE_WAIVED\x10\x062\xc4\b\n" +
+	"\x17COPY_AUDIT_STATE_WAIVED\x10\x06*\x9b\x01\n" +
+	"\n" +
+	"Bottleneck\x12\x1a\n" +
+	"\x16BOTTLENECK_UNSPECIFIED\x10\x00\x12\x17\n" +
+	"\x13BOTTLENECK_MAX_RATE\x10\x01\x12\x1a\n" +
+	"\x16BOTTLENECK_MAX_STREAMS\x10\x02\x12 \n" +
+	"\x1cBOTTLENECK_NEIGHBOUR_LATENCY\x10\x03\x12\x1a\n" +
+	"\x16BOTTLENECK_STANDBY_LAG\x10\x042\xc4\b\n" +
 	"\vWorkService\x12N\n" +
 	"\tWatchJobs\x12\x1e.cellshift.v1.WatchJobsRequest\x1a\x1f.cellshift.v1.WatchJobsResponse0\x01\x12L\n" +
 	"\tHeartbeat\x12\x1e.cellshift.v1.HeartbeatRequest\x1a\x1f.cellshift.v1.HeartbeatResponse\x12I\n" +
@@ -2963,120 +3158,126 @@ func file_cellshift_v1_work_proto_rawDescGZIP() []byte {
 	return file_cellshift_v1_work_proto_rawDescData
 }
 
-var file_cellshift_v1_work_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_cellshift_v1_work_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_cellshift_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_cellshift_v1_work_proto_goTypes = []any{
 	(Phase)(0),                           // 0: cellshift.v1.Phase
 	(CollisionPolicy)(0),                 // 1: cellshift.v1.CollisionPolicy
 	(CopyAuditState)(0),                  // 2: cellshift.v1.CopyAuditState
-	(*CellAccess)(nil),                   // 3: cellshift.v1.CellAccess
-	(*Limits)(nil),                       // 4: cellshift.v1.Limits
-	(*Job)(nil),                          // 5: cellshift.v1.Job
-	(*Replication)(nil),                  // 6: cellshift.v1.Replication
-	(*CopyAudit)(nil),                    // 7: cellshift.v1.CopyAudit
-	(*Cleanup)(nil),                      // 8: cellshift.v1.Cleanup
-	(*Planning)(nil),                     // 9: cellshift.v1.Planning
-	(*TableProgress)(nil),                // 10: cellshift.v1.TableProgress
-	(*Verification)(nil),                 // 11: cellshift.v1.Verification
-	(*Progress)(nil),                     // 12: cellshift.v1.Progress
-	(*Problem)(nil),                      // 13: cellshift.v1.Problem
-	(*TableSize)(nil),                    // 14: cellshift.v1.TableSize
-	(*Plan)(nil),                         // 15: cellshift.v1.Plan
-	(*CutoverTimeline)(nil),              // 16: cellshift.v1.CutoverTimeline
-	(*WatchJobsRequest)(nil),             // 17: cellshift.v1.WatchJobsRequest
-	(*WatchJobsResponse)(nil),            // 18: cellshift.v1.WatchJobsResponse
-	(*HeartbeatRequest)(nil),             // 19: cellshift.v1.HeartbeatRequest
-	(*HeartbeatResponse)(nil),            // 20: cellshift.v1.HeartbeatResponse
-	(*JobLease)(nil),                     // 21: cellshift.v1.JobLease
-	(*SetPhaseRequest)(nil),              // 22: cellshift.v1.SetPhaseRequest
-	(*SetPhaseResponse)(nil),             // 23: cellshift.v1.SetPhaseResponse
-	(*HoldLongTransactionsRequest)(nil),  // 24: cellshift.v1.HoldLongTransactionsRequest
-	(*HoldLongTransactionsResponse)(nil), // 25: cellshift.v1.HoldLongTransactionsResponse
-	(*FinishJobRequest)(nil),             // 26: cellshift.v1.FinishJobRequest
-	(*FinishJobResponse)(nil),            // 27: cellshift.v1.FinishJobResponse
-	(*PrepareSequencesRequest)(nil),      // 28: cellshift.v1.PrepareSequencesRequest
-	(*PrepareSequencesResponse)(nil),     // 29: cellshift.v1.PrepareSequencesResponse
-	(*CheckLoginsRequest)(nil),           // 30: cellshift.v1.CheckLoginsRequest
-	(*CheckLoginsResponse)(nil),          // 31: cellshift.v1.CheckLoginsResponse
-	(*PrepareCutoverRequest)(nil),        // 32: cellshift.v1.PrepareCutoverRequest
-	(*PrepareCutoverResponse)(nil),       // 33: cellshift.v1.PrepareCutoverResponse
-	(*DecideCutoverRequest)(nil),         // 34: cellshift.v1.DecideCutoverRequest
-	(*DecideCutoverResponse)(nil),        // 35: cellshift.v1.DecideCutoverResponse
-	(*CompleteCutoverRequest)(nil),       // 36: cellshift.v1.CompleteCutoverRequest
-	(*CompleteCutoverResponse)(nil),      // 37: cellshift.v1.CompleteCutoverResponse
-	(*FinishCopyAuditRequest)(nil),       // 38: cellshift.v1.FinishCopyAuditRequest
-	(*FinishCopyAuditResponse)(nil),      // 39: cellshift.v1.FinishCopyAuditResponse
-	(*ReportLostLedgerRequest)(nil),      // 40: cellshift.v1.ReportLostLedgerRequest
-	(*ReportLostLedgerResponse)(nil),     // 41: cellshift.v1.ReportLostLedgerResponse
-	(*durationpb.Duration)(nil),          // 42: google.protobuf.Duration
-	(*LongTransactionHold)(nil),          // 43: cellshift.v1.LongTransactionHold
+	(Bottleneck)(0),                      // 3: cellshift.v1.Bottleneck
+	(*CellAccess)(nil),                   // 4: cellshift.v1.CellAccess
+	(*Limits)(nil),                       // 5: cellshift.v1.Limits
+	(*Job)(nil),                          // 6: cellshift.v1.Job
+	(*Replication)(nil),                  // 7: cellshift.v1.Replication
+	(*CopyAudit)(nil),                    // 8: cellshift.v1.CopyAudit
+	(*Cleanup)(nil),                      // 9: cellshift.v1.Cleanup
+	(*Planning)(nil),                     // 10: cellshift.v1.Planning
+	(*TableProgress)(nil),                // 11: cellshift.v1.TableProgress
+	(*Verification)(nil),                 // 12: cellshift.v1.Verification
+	(*Progress)(nil),                     // 13: cellshift.v1.Progress
+	(*Problem)(nil),                      // 14: cellshift.v1.Problem
+	(*TableSize)(nil),                    // 15: cellshift.v1.TableSize
+	(*Plan)(nil),                         // 16: cellshift.v1.Plan
+	(*CutoverTimeline)(nil),              // 17: cellshift.v1.CutoverTimeline
+	(*WatchJobsRequest)(nil),             // 18: cellshift.v1.WatchJobsRequest
+	(*WatchJobsResponse)(nil),            // 19: cellshift.v1.WatchJobsResponse
+	(*HeartbeatRequest)(nil),             // 20: cellshift.v1.HeartbeatRequest
+	(*HeartbeatResponse)(nil),            // 21: cellshift.v1.HeartbeatResponse
+	(*JobLease)(nil),                     // 22: cellshift.v1.JobLease
+	(*SetPhaseRequest)(nil),              // 23: cellshift.v1.SetPhaseRequest
+	(*SetPhaseResponse)(nil),             // 24: cellshift.v1.SetPhaseResponse
+	(*HoldLongTransactionsRequest)(nil),  // 25: cellshift.v1.HoldLongTransactionsRequest
+	(*HoldLongTransactionsResponse)(nil), // 26: cellshift.v1.HoldLongTransactionsResponse
+	(*FinishJobRequest)(nil),             // 27: cellshift.v1.FinishJobRequest
+	(*FinishJobResponse)(nil),            // 28: cellshift.v1.FinishJobResponse
+	(*PrepareSequencesRequest)(nil),      // 29: cellshift.v1.PrepareSequencesRequest
+	(*PrepareSequencesResponse)(nil),     // 30: cellshift.v1.PrepareSequencesResponse
+	(*CheckLoginsRequest)(nil),           // 31: cellshift.v1.CheckLoginsRequest
+	(*CheckLoginsResponse)(nil),          // 32: cellshift.v1.CheckLoginsResponse
+	(*PrepareCutoverRequest)(nil),        // 33: cellshift.v1.PrepareCutoverRequest
+	(*PrepareCutoverResponse)(nil),       // 34: cellshift.v1.PrepareCutoverResponse
+	(*DecideCutoverRequest)(nil),         // 35: cellshift.v1.DecideCutoverRequest
+	(*DecideCutoverResponse)(nil),        // 36: cellshift.v1.DecideCutoverResponse
+	(*CompleteCutoverRequest)(nil),       // 37: cellshift.v1.CompleteCutoverRequest
+	(*CompleteCutoverResponse)(nil),      // 38: cellshift.v1.CompleteCutoverResponse
+	(*FinishCopyAuditRequest)(nil),       // 39: cellshift.v1.FinishCopyAuditRequest
+	(*FinishCopyAuditResponse)(nil),      // 40: cellshift.v1.FinishCopyAuditResponse
+	(*ReportLostLedgerRequest)(nil),      // 41: cellshift.v1.ReportLostLedgerRequest
+	(*ReportLostLedgerResponse)(nil),     // 42: cellshift.v1.ReportLostLedgerResponse
+	(*timestamppb.Timestamp)(nil),        // 43: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),          // 44: google.protobuf.Duration
+	(*CellLatency)(nil),                  // 45: cellshift.v1.CellLatency
+	(*LongTransactionHold)(nil),          // 46: cellshift.v1.LongTransactionHold
 }
 var file_cellshift_v1_work_proto_depIdxs = []int32{
-	3,  // 0: cellshift.v1.Job.source:type_name -> cellshift.v1.CellAccess
-	3,  // 1: cellshift.v1.Job.target:type_name -> cellshift.v1.CellAccess
-	4,  // 2: cellshift.v1.Job.limits:type_name -> cellshift.v1.Limits
-	6,  // 3: cellshift.v1.Job.replication:type_name -> cellshift.v1.Replication
-	8,  // 4: cellshift.v1.Job.cleanup:type_name -> cellshift.v1.Cleanup
-	9,  // 5: cellshift.v1.Job.planning:type_name -> cellshift.v1.Planning
-	0,  // 6: cellshift.v1.Replication.phase:type_name -> cellshift.v1.Phase
-	1,  // 7: cellshift.v1.Replication.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	7,  // 8: cellshift.v1.Replication.copy_audit:type_name -> cellshift.v1.CopyAudit
-	42, // 9: cellshift.v1.Replication.max_pause:type_name -> google.protobuf.Duration
-	2,  // 10: cellshift.v1.CopyAudit.state:type_name -> cellshift.v1.CopyAuditState
-	1,  // 11: cellshift.v1.Planning.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	11, // 12: cellshift.v1.Progress.verification:type_name -> cellshift.v1.Verification
-	10, // 13: cellshift.v1.Progress.tables:type_name -> cellshift.v1.TableProgress
-	13, // 14: cellshift.v1.Plan.problems:type_name -> cellshift.v1.Problem
-	14, // 15: cellshift.v1.Plan.tables:type_name -> cellshift.v1.TableSize
-	5,  // 16: cellshift.v1.WatchJobsResponse.jobs:type_name -> cellshift.v1.Job
-	12, // 17: cellshift.v1.HeartbeatRequest.progress:type_name -> cellshift.v1.Progress
-	21, // 18: cellshift.v1.SetPhaseRequest.lease:type_name -> cellshift.v1.JobLease
-	0,  // 19: cellshift.v1.SetPhaseRequest.phase:type_name -> cellshift.v1.Phase
-	21, // 20: cellshift.v1.HoldLongTransactionsRequest.lease:type_name -> cellshift.v1.JobLease
-	43, // 21: cellshift.v1.HoldLongTransactionsRequest.hold:type_name -> cellshift.v1.LongTransactionHold
-	21, // 22: cellshift.v1.FinishJobRequest.lease:type_name -> cellshift.v1.JobLease
-	15, // 23: cellshift.v1.FinishJobRequest.plan:type_name -> cellshift.v1.Plan
-	12, // 24: cellshift.v1.FinishJobRequest.progress:type_name -> cellshift.v1.Progress
-	21, // 25: cellshift.v1.PrepareSequencesRequest.lease:type_name -> cellshift.v1.JobLease
-	21, // 26: cellshift.v1.CheckLoginsRequest.lease:type_name -> cellshift.v1.JobLease
-	21, // 27: cellshift.v1.PrepareCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	12, // 28: cellshift.v1.PrepareCutoverRequest.progress:type_name -> cellshift.v1.Progress
-	42, // 29: cellshift.v1.PrepareCutoverRequest.pause_timeout:type_name -> google.protobuf.Duration
-	21, // 30: cellshift.v1.DecideCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	21, // 31: cellshift.v1.CompleteCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	16, // 32: cellshift.v1.CompleteCutoverRequest.timeline:type_name -> cellshift.v1.CutoverTimeline
-	21, // 33: cellshift.v1.FinishCopyAuditRequest.lease:type_name -> cellshift.v1.JobLease
-	7,  // 34: cellshift.v1.FinishCopyAuditRequest.result:type_name -> cellshift.v1.CopyAudit
-	21, // 35: cellshift.v1.ReportLostLedgerRequest.lease:type_name -> cellshift.v1.JobLease
-	17, // 36: cellshift.v1.WorkService.WatchJobs:input_type -> cellshift.v1.WatchJobsRequest
-	19, // 37: cellshift.v1.WorkService.Heartbeat:input_type -> cellshift.v1.HeartbeatRequest
-	22, // 38: cellshift.v1.WorkService.SetPhase:input_type -> cellshift.v1.SetPhaseRequest
-	26, // 39: cellshift.v1.WorkService.FinishJob:input_type -> cellshift.v1.FinishJobRequest
-	28, // 40: cellshift.v1.WorkService.PrepareSequences:input_type -> cellshift.v1.PrepareSequencesRequest
-	30, // 41: cellshift.v1.WorkService.CheckLogins:input_type -> cellshift.v1.CheckLoginsRequest
-	24, // 42: cellshift.v1.WorkService.HoldLongTransactions:input_type -> cellshift.v1.HoldLongTransactionsRequest
-	32, // 43: cellshift.v1.WorkService.PrepareCutover:input_type -> cellshift.v1.PrepareCutoverRequest
-	34, // 44: cellshift.v1.WorkService.DecideCutover:input_type -> cellshift.v1.DecideCutoverRequest
-	36, // 45: cellshift.v1.WorkService.CompleteCutover:input_type -> cellshift.v1.CompleteCutoverRequest
-	38, // 46: cellshift.v1.WorkService.FinishCopyAudit:input_type -> cellshift.v1.FinishCopyAuditRequest
-	40, // 47: cellshift.v1.WorkService.ReportLostLedger:input_type -> cellshift.v1.ReportLostLedgerRequest
-	18, // 48: cellshift.v1.WorkService.WatchJobs:output_type -> cellshift.v1.WatchJobsResponse
-	20, // 49: cellshift.v1.WorkService.Heartbeat:output_type -> cellshift.v1.HeartbeatResponse
-	23, // 50: cellshift.v1.WorkService.SetPhase:output_type -> cellshift.v1.SetPhaseResponse
-	27, // 51: cellshift.v1.WorkService.FinishJob:output_type -> cellshift.v1.FinishJobResponse
-	29, // 52: cellshift.v1.WorkService.PrepareSequences:output_type -> cellshift.v1.PrepareSequencesResponse
-	31, // 53: cellshift.v1.WorkService.CheckLogins:output_type -> cellshift.v1.CheckLoginsResponse
-	25, // 54: cellshift.v1.WorkService.HoldLongTransactions:output_type -> cellshift.v1.HoldLongTransactionsResponse
-	33, // 55: cellshift.v1.WorkService.PrepareCutover:output_type -> cellshift.v1.PrepareCutoverResponse
-	35, // 56: cellshift.v1.WorkService.DecideCutover:output_type -> cellshift.v1.DecideCutoverResponse
-	37, // 57: cellshift.v1.WorkService.CompleteCutover:output_type -> cellshift.v1.CompleteCutoverResponse
-	39, // 58: cellshift.v1.WorkService.FinishCopyAudit:output_type -> cellshift.v1.FinishCopyAuditResponse
-	41, // 59: cellshift.v1.WorkService.ReportLostLedger:output_type -> cellshift.v1.ReportLostLedgerResponse
-	48, // [48:60] is the sub-list for method output_type
-	36, // [36:48] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	43, // 0: cellshift.v1.Limits.deadline:type_name -> google.protobuf.Timestamp
+	4,  // 1: cellshift.v1.Job.source:type_name -> cellshift.v1.CellAccess
+	4,  // 2: cellshift.v1.Job.target:type_name -> cellshift.v1.CellAccess
+	5,  // 3: cellshift.v1.Job.limits:type_name -> cellshift.v1.Limits
+	7,  // 4: cellshift.v1.Job.replication:type_name -> cellshift.v1.Replication
+	9,  // 5: cellshift.v1.Job.cleanup:type_name -> cellshift.v1.Cleanup
+	10, // 6: cellshift.v1.Job.planning:type_name -> cellshift.v1.Planning
+	0,  // 7: cellshift.v1.Replication.phase:type_name -> cellshift.v1.Phase
+	1,  // 8: cellshift.v1.Replication.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	8,  // 9: cellshift.v1.Replication.copy_audit:type_name -> cellshift.v1.CopyAudit
+	44, // 10: cellshift.v1.Replication.max_pause:type_name -> google.protobuf.Duration
+	2,  // 11: cellshift.v1.CopyAudit.state:type_name -> cellshift.v1.CopyAuditState
+	1,  // 12: cellshift.v1.Planning.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	12, // 13: cellshift.v1.Progress.verification:type_name -> cellshift.v1.Verification
+	11, // 14: cellshift.v1.Progress.tables:type_name -> cellshift.v1.TableProgress
+	3,  // 15: cellshift.v1.Progress.bottleneck:type_name -> cellshift.v1.Bottleneck
+	14, // 16: cellshift.v1.Plan.problems:type_name -> cellshift.v1.Problem
+	15, // 17: cellshift.v1.Plan.tables:type_name -> cellshift.v1.TableSize
+	6,  // 18: cellshift.v1.WatchJobsResponse.jobs:type_name -> cellshift.v1.Job
+	13, // 19: cellshift.v1.HeartbeatRequest.progress:type_name -> cellshift.v1.Progress
+	45, // 20: cellshift.v1.HeartbeatResponse.latencies:type_name -> cellshift.v1.CellLatency
+	22, // 21: cellshift.v1.SetPhaseRequest.lease:type_name -> cellshift.v1.JobLease
+	0,  // 22: cellshift.v1.SetPhaseRequest.phase:type_name -> cellshift.v1.Phase
+	22, // 23: cellshift.v1.HoldLongTransactionsRequest.lease:type_name -> cellshift.v1.JobLease
+	46, // 24: cellshift.v1.HoldLongTransactionsRequest.hold:type_name -> cellshift.v1.LongTransactionHold
+	22, // 25: cellshift.v1.FinishJobRequest.lease:type_name -> cellshift.v1.JobLease
+	16, // 26: cellshift.v1.FinishJobRequest.plan:type_name -> cellshift.v1.Plan
+	13, // 27: cellshift.v1.FinishJobRequest.progress:type_name -> cellshift.v1.Progress
+	22, // 28: cellshift.v1.PrepareSequencesRequest.lease:type_name -> cellshift.v1.JobLease
+	22, // 29: cellshift.v1.CheckLoginsRequest.lease:type_name -> cellshift.v1.JobLease
+	22, // 30: cellshift.v1.PrepareCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	13, // 31: cellshift.v1.PrepareCutoverRequest.progress:type_name -> cellshift.v1.Progress
+	44, // 32: cellshift.v1.PrepareCutoverRequest.pause_timeout:type_name -> google.protobuf.Duration
+	22, // 33: cellshift.v1.DecideCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	22, // 34: cellshift.v1.CompleteCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	17, // 35: cellshift.v1.CompleteCutoverRequest.timeline:type_name -> cellshift.v1.CutoverTimeline
+	22, // 36: cellshift.v1.FinishCopyAuditRequest.lease:type_name -> cellshift.v1.JobLease
+	8,  // 37: cellshift.v1.FinishCopyAuditRequest.result:type_name -> cellshift.v1.CopyAudit
+	22, // 38: cellshift.v1.ReportLostLedgerRequest.lease:type_name -> cellshift.v1.JobLease
+	18, // 39: cellshift.v1.WorkService.WatchJobs:input_type -> cellshift.v1.WatchJobsRequest
+	20, // 40: cellshift.v1.WorkService.Heartbeat:input_type -> cellshift.v1.HeartbeatRequest
+	23, // 41: cellshift.v1.WorkService.SetPhase:input_type -> cellshift.v1.SetPhaseRequest
+	27, // 42: cellshift.v1.WorkService.FinishJob:input_type -> cellshift.v1.FinishJobRequest
+	29, // 43: cellshift.v1.WorkService.PrepareSequences:input_type -> cellshift.v1.PrepareSequencesRequest
+	31, // 44: cellshift.v1.WorkService.CheckLogins:input_type -> cellshift.v1.CheckLoginsRequest
+	25, // 45: cellshift.v1.WorkService.HoldLongTransactions:input_type -> cellshift.v1.HoldLongTransactionsRequest
+	33, // 46: cellshift.v1.WorkService.PrepareCutover:input_type -> cellshift.v1.PrepareCutoverRequest
+	35, // 47: cellshift.v1.WorkService.DecideCutover:input_type -> cellshift.v1.DecideCutoverRequest
+	37, // 48: cellshift.v1.WorkService.CompleteCutover:input_type -> cellshift.v1.CompleteCutoverRequest
+	39, // 49: cellshift.v1.WorkService.FinishCopyAudit:input_type -> cellshift.v1.FinishCopyAuditRequest
+	41, // 50: cellshift.v1.WorkService.ReportLostLedger:input_type -> cellshift.v1.ReportLostLedgerRequest
+	19, // 51: cellshift.v1.WorkService.WatchJobs:output_type -> cellshift.v1.WatchJobsResponse
+	21, // 52: cellshift.v1.WorkService.Heartbeat:output_type -> cellshift.v1.HeartbeatResponse
+	24, // 53: cellshift.v1.WorkService.SetPhase:output_type -> cellshift.v1.SetPhaseResponse
+	28, // 54: cellshift.v1.WorkService.FinishJob:output_type -> cellshift.v1.FinishJobResponse
+	30, // 55: cellshift.v1.WorkService.PrepareSequences:output_type -> cellshift.v1.PrepareSequencesResponse
+	32, // 56: cellshift.v1.WorkService.CheckLogins:output_type -> cellshift.v1.CheckLoginsResponse
+	26, // 57: cellshift.v1.WorkService.HoldLongTransactions:output_type -> cellshift.v1.HoldLongTransactionsResponse
+	34, // 58: cellshift.v1.WorkService.PrepareCutover:output_type -> cellshift.v1.PrepareCutoverResponse
+	36, // 59: cellshift.v1.WorkService.DecideCutover:output_type -> cellshift.v1.DecideCutoverResponse
+	38, // 60: cellshift.v1.WorkService.CompleteCutover:output_type -> cellshift.v1.CompleteCutoverResponse
+	40, // 61: cellshift.v1.WorkService.FinishCopyAudit:output_type -> cellshift.v1.FinishCopyAuditResponse
+	42, // 62: cellshift.v1.WorkService.ReportLostLedger:output_type -> cellshift.v1.ReportLostLedgerResponse
+	51, // [51:63] is the sub-list for method output_type
+	39, // [39:51] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_v1_work_proto_init() }
@@ -3095,7 +3296,7 @@ func file_cellshift_v1_work_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellshift_v1_work_proto_rawDesc), len(file_cellshift_v1_work_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,

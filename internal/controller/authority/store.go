@@ -50,6 +50,7 @@ type Store struct {
 	Cells         *Table[*authorityv1.Cell]
 	Movers        *Table[*authorityv1.Mover]
 	Routers       *Table[*authorityv1.Router]
+	Latencies     *Table[*authorityv1.LatencyReport]
 	MoverDrains   *Table[*authorityv1.MoverDrain]
 	TableProgress *Table[*authorityv1.TableProgressList]
 	Plans         *Table[*authorityv1.PlanJob]
@@ -87,6 +88,7 @@ func Open(ctx context.Context, backend Backend) (*Store, error) {
 	s.Cells = newMirroredTable[*authorityv1.Cell](s, "cell")
 	s.Movers = newMirroredTable[*authorityv1.Mover](s, "mover")
 	s.Routers = newMirroredTable[*authorityv1.Router](s, "router")
+	s.Latencies = newMirroredTable[*authorityv1.LatencyReport](s, "latency")
 	s.MoverDrains = newMirroredTable[*authorityv1.MoverDrain](s, "mover-drain")
 	s.TableProgress = newMirroredTable[*authorityv1.TableProgressList](s, "table-progress")
 	s.Plans = newMirroredTable[*authorityv1.PlanJob](s, "plan")

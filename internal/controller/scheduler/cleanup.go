@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cellshift/cellshift/internal/controller/authority"
+	"github.com/cellshift/cellshift/internal/latency"
 )
 
 const (
@@ -29,6 +30,11 @@ func (s *Scheduler) RemoveExpiredRecords(ctx context.Context) {
 		for key, entry := range s.store.Movers.List() {
 			if s.store.GetAge(entry.ObserveTime) > 2*LeaseTimeout {
 				_ = s.store.Movers.Delete(ctx, key, s.store.Movers.NewGuard(key, entry.Revision))
+			}
+		}
+		for key, entry := range s.store.Latencies.List() {
+			if s.store.GetAge(entry.ObserveTime) > latency.ReportTimeout {
+				_ = s.store.Latencies.Delete(ctx, key, s.store.Latencies.NewGuard(key, entry.Revision))
 			}
 		}
 		for key, entry := range s.store.Plans.List() {

@@ -173,7 +173,7 @@ const (
 
 // RecordHeartbeat renews a mover's lease and stores its progress, where every controller can read it.
 func (s *Scheduler) RecordHeartbeat(ctx context.Context, request *cellshiftv1.HeartbeatRequest) error {
-	record := &authorityv1.Mover{Id: &authorityv1.MoverId{Name: request.GetMover(), Incarnation: request.GetIncarnation()}}
+	record := &authorityv1.Mover{Id: &authorityv1.MoverId{Name: request.GetMover(), Incarnation: request.GetIncarnation()}, ObservedCells: request.GetObservedCells()}
 	key := GetMoverKey(record.GetId())
 	if request.GetStopping() {
 		return s.store.Movers.Delete(ctx, key)

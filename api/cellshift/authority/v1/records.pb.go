@@ -736,7 +736,8 @@ type Cell struct {
 	// The cell's ID, which its database stores too: the server's system identifier and the database's OID at the first registration.
 	Identity string `protobuf:"bytes,5,opt,name=identity,proto3" json:"identity,omitempty"`
 	// The cell was created for one tenant, and receives no other by a drain or a rebalance.
-	Isolated      bool `protobuf:"varint,6,opt,name=isolated,proto3" json:"isolated,omitempty"`
+	Isolated      bool  `protobuf:"varint,6,opt,name=isolated,proto3" json:"isolated,omitempty"`
+	CapacityBytes int64 `protobuf:"varint,30,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -813,6 +814,13 @@ func (x *Cell) GetIsolated() bool {
 	return false
 }
 
+func (x *Cell) GetCapacityBytes() int64 {
+	if x != nil {
+		return x.CapacityBytes
+	}
+	return 0
+}
+
 // Document is an opaque value: the tenancy file, or the ledger of sequence shares.
 type Document struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -864,6 +872,7 @@ type Mover struct {
 	Id    *MoverId               `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Without per-table progress.
 	Progress      []*v1.Progress `protobuf:"bytes,2,rep,name=progress,proto3" json:"progress,omitempty"`
+	ObservedCells []string       `protobuf:"bytes,30,rep,name=observed_cells,json=observedCells,proto3" json:"observed_cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -908,6 +917,13 @@ func (x *Mover) GetId() *MoverId {
 func (x *Mover) GetProgress() []*v1.Progress {
 	if x != nil {
 		return x.Progress
+	}
+	return nil
+}
+
+func (x *Mover) GetObservedCells() []string {
+	if x != nil {
+		return x.ObservedCells
 	}
 	return nil
 }
@@ -966,6 +982,51 @@ func (x *Router) GetResults() []*v1.LoginResult {
 	return nil
 }
 
+// LatencyReport is the sum of the routers' reports to one controller.
+type LatencyReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cells         []*v1.CellLatency      `protobuf:"bytes,1,rep,name=cells,proto3" json:"cells,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LatencyReport) Reset() {
+	*x = LatencyReport{}
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LatencyReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LatencyReport) ProtoMessage() {}
+
+func (x *LatencyReport) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LatencyReport.ProtoReflect.Descriptor instead.
+func (*LatencyReport) Descriptor() ([]byte, []int) {
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LatencyReport) GetCells() []*v1.CellLatency {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
 type MoverDrain struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Draining      bool                   `protobuf:"varint,1,opt,name=draining,proto3" json:"draining,omitempty"`
@@ -975,7 +1036,7 @@ type MoverDrain struct {
 
 func (x *MoverDrain) Reset() {
 	*x = MoverDrain{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[9]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1048,7 @@ func (x *MoverDrain) String() string {
 func (*MoverDrain) ProtoMessage() {}
 
 func (x *MoverDrain) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[9]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1061,7 @@ func (x *MoverDrain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoverDrain.ProtoReflect.Descriptor instead.
 func (*MoverDrain) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MoverDrain) GetDraining() bool {
@@ -1019,7 +1080,7 @@ type TableProgressList struct {
 
 func (x *TableProgressList) Reset() {
 	*x = TableProgressList{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[10]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1092,7 @@ func (x *TableProgressList) String() string {
 func (*TableProgressList) ProtoMessage() {}
 
 func (x *TableProgressList) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[10]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1105,7 @@ func (x *TableProgressList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableProgressList.ProtoReflect.Descriptor instead.
 func (*TableProgressList) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TableProgressList) GetTables() []*v1.TableProgress {
@@ -1073,7 +1134,7 @@ type PlanJob struct {
 
 func (x *PlanJob) Reset() {
 	*x = PlanJob{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[11]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1146,7 @@ func (x *PlanJob) String() string {
 func (*PlanJob) ProtoMessage() {}
 
 func (x *PlanJob) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[11]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1159,7 @@ func (x *PlanJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanJob.ProtoReflect.Descriptor instead.
 func (*PlanJob) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PlanJob) GetTenant() string {
@@ -1182,7 +1243,7 @@ type Coordinator struct {
 
 func (x *Coordinator) Reset() {
 	*x = Coordinator{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[12]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1255,7 @@ func (x *Coordinator) String() string {
 func (*Coordinator) ProtoMessage() {}
 
 func (x *Coordinator) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[12]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1268,7 @@ func (x *Coordinator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coordinator.ProtoReflect.Descriptor instead.
 func (*Coordinator) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Coordinator) GetIncarnation() string {
@@ -1240,7 +1301,7 @@ type CellStatus struct {
 
 func (x *CellStatus) Reset() {
 	*x = CellStatus{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[13]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1313,7 @@ func (x *CellStatus) String() string {
 func (*CellStatus) ProtoMessage() {}
 
 func (x *CellStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[13]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1326,7 @@ func (x *CellStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellStatus.ProtoReflect.Descriptor instead.
 func (*CellStatus) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CellStatus) GetReachable() bool {
@@ -1326,7 +1387,7 @@ type FleetStatus struct {
 
 func (x *FleetStatus) Reset() {
 	*x = FleetStatus{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[14]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1399,7 @@ func (x *FleetStatus) String() string {
 func (*FleetStatus) ProtoMessage() {}
 
 func (x *FleetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[14]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1412,7 @@ func (x *FleetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetStatus.ProtoReflect.Descriptor instead.
 func (*FleetStatus) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FleetStatus) GetCells() map[string]*CellStatus {
@@ -1378,7 +1439,7 @@ type PhaseEvent struct {
 
 func (x *PhaseEvent) Reset() {
 	*x = PhaseEvent{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[15]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1451,7 @@ func (x *PhaseEvent) String() string {
 func (*PhaseEvent) ProtoMessage() {}
 
 func (x *PhaseEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[15]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1464,7 @@ func (x *PhaseEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseEvent.ProtoReflect.Descriptor instead.
 func (*PhaseEvent) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PhaseEvent) GetId() string {
@@ -1472,7 +1533,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[16]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1545,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[16]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1558,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Watermark) GetCounter() int64 {
@@ -1523,7 +1584,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[17]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1596,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[17]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1609,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Backup) GetFormatVersion() int32 {
@@ -1667,24 +1728,28 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"\bdecision\x18\x02 \x01(\x0e2 .cellshift.authority.v1.DecisionR\bdecision\x12\x18\n" +
 	"\areverse\x18\x03 \x01(\bR\areverse\x12.\n" +
 	"\x13was_target_retained\x18\x04 \x01(\bR\x11wasTargetRetained\x12>\n" +
-	"\rpause_timeout\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\fpauseTimeout\"\xda\x01\n" +
+	"\rpause_timeout\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\fpauseTimeout\"\x81\x02\n" +
 	"\x04Cell\x12\x10\n" +
 	"\x03dsn\x18\x01 \x01(\tR\x03dsn\x123\n" +
 	"\aaddress\x18\x02 \x01(\v2\x19.cellshift.v1.CellAddressR\aaddress\x127\n" +
 	"\x05state\x18\x03 \x01(\x0e2!.cellshift.authority.v1.CellStateR\x05state\x12\x1a\n" +
 	"\bdraining\x18\x04 \x01(\bR\bdraining\x12\x1a\n" +
 	"\bidentity\x18\x05 \x01(\tR\bidentity\x12\x1a\n" +
-	"\bisolated\x18\x06 \x01(\bR\bisolated\"$\n" +
+	"\bisolated\x18\x06 \x01(\bR\bisolated\x12%\n" +
+	"\x0ecapacity_bytes\x18\x1e \x01(\x03R\rcapacityBytes\"$\n" +
 	"\bDocument\x12\x18\n" +
-	"\acontent\x18\x01 \x01(\fR\acontent\"l\n" +
+	"\acontent\x18\x01 \x01(\fR\acontent\"\x93\x01\n" +
 	"\x05Mover\x12/\n" +
 	"\x02id\x18\x01 \x01(\v2\x1f.cellshift.authority.v1.MoverIdR\x02id\x122\n" +
-	"\bprogress\x18\x02 \x03(\v2\x16.cellshift.v1.ProgressR\bprogress\"]\n" +
+	"\bprogress\x18\x02 \x03(\v2\x16.cellshift.v1.ProgressR\bprogress\x12%\n" +
+	"\x0eobserved_cells\x18\x1e \x03(\tR\robservedCells\"]\n" +
 	"\x06Router\x12\x1e\n" +
 	"\n" +
 	"registered\x18\x01 \x01(\bR\n" +
 	"registered\x123\n" +
-	"\aresults\x18\x02 \x03(\v2\x19.cellshift.v1.LoginResultR\aresults\"(\n" +
+	"\aresults\x18\x02 \x03(\v2\x19.cellshift.v1.LoginResultR\aresults\"@\n" +
+	"\rLatencyReport\x12/\n" +
+	"\x05cells\x18\x01 \x03(\v2\x19.cellshift.v1.CellLatencyR\x05cells\"(\n" +
 	"\n" +
 	"MoverDrain\x12\x1a\n" +
 	"\bdraining\x18\x01 \x01(\bR\bdraining\"H\n" +
@@ -1788,7 +1853,7 @@ func file_cellshift_authority_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_cellshift_authority_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cellshift_authority_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_cellshift_authority_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_cellshift_authority_v1_records_proto_goTypes = []any{
 	(JobKind)(0),                   // 0: cellshift.authority.v1.JobKind
 	(Decision)(0),                  // 1: cellshift.authority.v1.Decision
@@ -1802,75 +1867,78 @@ var file_cellshift_authority_v1_records_proto_goTypes = []any{
 	(*Document)(nil),               // 9: cellshift.authority.v1.Document
 	(*Mover)(nil),                  // 10: cellshift.authority.v1.Mover
 	(*Router)(nil),                 // 11: cellshift.authority.v1.Router
-	(*MoverDrain)(nil),             // 12: cellshift.authority.v1.MoverDrain
-	(*TableProgressList)(nil),      // 13: cellshift.authority.v1.TableProgressList
-	(*PlanJob)(nil),                // 14: cellshift.authority.v1.PlanJob
-	(*Coordinator)(nil),            // 15: cellshift.authority.v1.Coordinator
-	(*CellStatus)(nil),             // 16: cellshift.authority.v1.CellStatus
-	(*FleetStatus)(nil),            // 17: cellshift.authority.v1.FleetStatus
-	(*PhaseEvent)(nil),             // 18: cellshift.authority.v1.PhaseEvent
-	(*Watermark)(nil),              // 19: cellshift.authority.v1.Watermark
-	(*Backup)(nil),                 // 20: cellshift.authority.v1.Backup
-	nil,                            // 21: cellshift.authority.v1.FleetStatus.CellsEntry
-	nil,                            // 22: cellshift.authority.v1.Backup.TenantsEntry
-	nil,                            // 23: cellshift.authority.v1.Backup.CellsEntry
-	nil,                            // 24: cellshift.authority.v1.Backup.AuditEventsEntry
-	nil,                            // 25: cellshift.authority.v1.Backup.EarlierMovesEntry
-	(*v1.Move)(nil),                // 26: cellshift.v1.Move
-	(*v1.CopyAudit)(nil),           // 27: cellshift.v1.CopyAudit
-	(v1.Phase)(0),                  // 28: cellshift.v1.Phase
-	(*v1.LongTransactionHold)(nil), // 29: cellshift.v1.LongTransactionHold
-	(*durationpb.Duration)(nil),    // 30: google.protobuf.Duration
-	(*v1.CellAddress)(nil),         // 31: cellshift.v1.CellAddress
-	(*v1.Progress)(nil),            // 32: cellshift.v1.Progress
-	(*v1.LoginResult)(nil),         // 33: cellshift.v1.LoginResult
-	(*v1.TableProgress)(nil),       // 34: cellshift.v1.TableProgress
-	(v1.CollisionPolicy)(0),        // 35: cellshift.v1.CollisionPolicy
-	(*v1.Plan)(nil),                // 36: cellshift.v1.Plan
-	(*timestamppb.Timestamp)(nil),  // 37: google.protobuf.Timestamp
-	(*v1.Settings)(nil),            // 38: cellshift.v1.Settings
-	(*v1.AuditEvent)(nil),          // 39: cellshift.v1.AuditEvent
+	(*LatencyReport)(nil),          // 12: cellshift.authority.v1.LatencyReport
+	(*MoverDrain)(nil),             // 13: cellshift.authority.v1.MoverDrain
+	(*TableProgressList)(nil),      // 14: cellshift.authority.v1.TableProgressList
+	(*PlanJob)(nil),                // 15: cellshift.authority.v1.PlanJob
+	(*Coordinator)(nil),            // 16: cellshift.authority.v1.Coordinator
+	(*CellStatus)(nil),             // 17: cellshift.authority.v1.CellStatus
+	(*FleetStatus)(nil),            // 18: cellshift.authority.v1.FleetStatus
+	(*PhaseEvent)(nil),             // 19: cellshift.authority.v1.PhaseEvent
+	(*Watermark)(nil),              // 20: cellshift.authority.v1.Watermark
+	(*Backup)(nil),                 // 21: cellshift.authority.v1.Backup
+	nil,                            // 22: cellshift.authority.v1.FleetStatus.CellsEntry
+	nil,                            // 23: cellshift.authority.v1.Backup.TenantsEntry
+	nil,                            // 24: cellshift.authority.v1.Backup.CellsEntry
+	nil,                            // 25: cellshift.authority.v1.Backup.AuditEventsEntry
+	nil,                            // 26: cellshift.authority.v1.Backup.EarlierMovesEntry
+	(*v1.Move)(nil),                // 27: cellshift.v1.Move
+	(*v1.CopyAudit)(nil),           // 28: cellshift.v1.CopyAudit
+	(v1.Phase)(0),                  // 29: cellshift.v1.Phase
+	(*v1.LongTransactionHold)(nil), // 30: cellshift.v1.LongTransactionHold
+	(*durationpb.Duration)(nil),    // 31: google.protobuf.Duration
+	(*v1.CellAddress)(nil),         // 32: cellshift.v1.CellAddress
+	(*v1.Progress)(nil),            // 33: cellshift.v1.Progress
+	(*v1.LoginResult)(nil),         // 34: cellshift.v1.LoginResult
+	(*v1.CellLatency)(nil),         // 35: cellshift.v1.CellLatency
+	(*v1.TableProgress)(nil),       // 36: cellshift.v1.TableProgress
+	(v1.CollisionPolicy)(0),        // 37: cellshift.v1.CollisionPolicy
+	(*v1.Plan)(nil),                // 38: cellshift.v1.Plan
+	(*timestamppb.Timestamp)(nil),  // 39: google.protobuf.Timestamp
+	(*v1.Settings)(nil),            // 40: cellshift.v1.Settings
+	(*v1.AuditEvent)(nil),          // 41: cellshift.v1.AuditEvent
 }
 var file_cellshift_authority_v1_records_proto_depIdxs = []int32{
-	26, // 0: cellshift.authority.v1.Tenant.move:type_name -> cellshift.v1.Move
+	27, // 0: cellshift.authority.v1.Tenant.move:type_name -> cellshift.v1.Move
 	6,  // 1: cellshift.authority.v1.Tenant.job:type_name -> cellshift.authority.v1.Job
 	7,  // 2: cellshift.authority.v1.Tenant.cutover:type_name -> cellshift.authority.v1.Cutover
-	27, // 3: cellshift.authority.v1.Tenant.copy_audits:type_name -> cellshift.v1.CopyAudit
+	28, // 3: cellshift.authority.v1.Tenant.copy_audits:type_name -> cellshift.v1.CopyAudit
 	0,  // 4: cellshift.authority.v1.Job.kind:type_name -> cellshift.authority.v1.JobKind
 	5,  // 5: cellshift.authority.v1.Job.mover:type_name -> cellshift.authority.v1.MoverId
-	28, // 6: cellshift.authority.v1.Job.phase:type_name -> cellshift.v1.Phase
-	29, // 7: cellshift.authority.v1.Job.long_transaction_hold:type_name -> cellshift.v1.LongTransactionHold
+	29, // 6: cellshift.authority.v1.Job.phase:type_name -> cellshift.v1.Phase
+	30, // 7: cellshift.authority.v1.Job.long_transaction_hold:type_name -> cellshift.v1.LongTransactionHold
 	1,  // 8: cellshift.authority.v1.Cutover.decision:type_name -> cellshift.authority.v1.Decision
-	30, // 9: cellshift.authority.v1.Cutover.pause_timeout:type_name -> google.protobuf.Duration
-	31, // 10: cellshift.authority.v1.Cell.address:type_name -> cellshift.v1.CellAddress
+	31, // 9: cellshift.authority.v1.Cutover.pause_timeout:type_name -> google.protobuf.Duration
+	32, // 10: cellshift.authority.v1.Cell.address:type_name -> cellshift.v1.CellAddress
 	2,  // 11: cellshift.authority.v1.Cell.state:type_name -> cellshift.authority.v1.CellState
 	5,  // 12: cellshift.authority.v1.Mover.id:type_name -> cellshift.authority.v1.MoverId
-	32, // 13: cellshift.authority.v1.Mover.progress:type_name -> cellshift.v1.Progress
-	33, // 14: cellshift.authority.v1.Router.results:type_name -> cellshift.v1.LoginResult
-	34, // 15: cellshift.authority.v1.TableProgressList.tables:type_name -> cellshift.v1.TableProgress
-	35, // 16: cellshift.authority.v1.PlanJob.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	5,  // 17: cellshift.authority.v1.PlanJob.mover:type_name -> cellshift.authority.v1.MoverId
-	36, // 18: cellshift.authority.v1.PlanJob.plan:type_name -> cellshift.v1.Plan
-	21, // 19: cellshift.authority.v1.FleetStatus.cells:type_name -> cellshift.authority.v1.FleetStatus.CellsEntry
-	28, // 20: cellshift.authority.v1.PhaseEvent.phase:type_name -> cellshift.v1.Phase
-	37, // 21: cellshift.authority.v1.PhaseEvent.time:type_name -> google.protobuf.Timestamp
-	22, // 22: cellshift.authority.v1.Backup.tenants:type_name -> cellshift.authority.v1.Backup.TenantsEntry
-	23, // 23: cellshift.authority.v1.Backup.cells:type_name -> cellshift.authority.v1.Backup.CellsEntry
-	9,  // 24: cellshift.authority.v1.Backup.tenancy:type_name -> cellshift.authority.v1.Document
-	9,  // 25: cellshift.authority.v1.Backup.ledger:type_name -> cellshift.authority.v1.Document
-	38, // 26: cellshift.authority.v1.Backup.settings:type_name -> cellshift.v1.Settings
-	24, // 27: cellshift.authority.v1.Backup.audit_events:type_name -> cellshift.authority.v1.Backup.AuditEventsEntry
-	25, // 28: cellshift.authority.v1.Backup.earlier_moves:type_name -> cellshift.authority.v1.Backup.EarlierMovesEntry
-	16, // 29: cellshift.authority.v1.FleetStatus.CellsEntry.value:type_name -> cellshift.authority.v1.CellStatus
-	4,  // 30: cellshift.authority.v1.Backup.TenantsEntry.value:type_name -> cellshift.authority.v1.Tenant
-	8,  // 31: cellshift.authority.v1.Backup.CellsEntry.value:type_name -> cellshift.authority.v1.Cell
-	39, // 32: cellshift.authority.v1.Backup.AuditEventsEntry.value:type_name -> cellshift.v1.AuditEvent
-	26, // 33: cellshift.authority.v1.Backup.EarlierMovesEntry.value:type_name -> cellshift.v1.Move
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	33, // 13: cellshift.authority.v1.Mover.progress:type_name -> cellshift.v1.Progress
+	34, // 14: cellshift.authority.v1.Router.results:type_name -> cellshift.v1.LoginResult
+	35, // 15: cellshift.authority.v1.LatencyReport.cells:type_name -> cellshift.v1.CellLatency
+	36, // 16: cellshift.authority.v1.TableProgressList.tables:type_name -> cellshift.v1.TableProgress
+	37, // 17: cellshift.authority.v1.PlanJob.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	5,  // 18: cellshift.authority.v1.PlanJob.mover:type_name -> cellshift.authority.v1.MoverId
+	38, // 19: cellshift.authority.v1.PlanJob.plan:type_name -> cellshift.v1.Plan
+	22, // 20: cellshift.authority.v1.FleetStatus.cells:type_name -> cellshift.authority.v1.FleetStatus.CellsEntry
+	29, // 21: cellshift.authority.v1.PhaseEvent.phase:type_name -> cellshift.v1.Phase
+	39, // 22: cellshift.authority.v1.PhaseEvent.time:type_name -> google.protobuf.Timestamp
+	23, // 23: cellshift.authority.v1.Backup.tenants:type_name -> cellshift.authority.v1.Backup.TenantsEntry
+	24, // 24: cellshift.authority.v1.Backup.cells:type_name -> cellshift.authority.v1.Backup.CellsEntry
+	9,  // 25: cellshift.authority.v1.Backup.tenancy:type_name -> cellshift.authority.v1.Document
+	9,  // 26: cellshift.authority.v1.Backup.ledger:type_name -> cellshift.authority.v1.Document
+	40, // 27: cellshift.authority.v1.Backup.settings:type_name -> cellshift.v1.Settings
+	25, // 28: cellshift.authority.v1.Backup.audit_events:type_name -> cellshift.authority.v1.Backup.AuditEventsEntry
+	26, // 29: cellshift.authority.v1.Backup.earlier_moves:type_name -> cellshift.authority.v1.Backup.EarlierMovesEntry
+	17, // 30: cellshift.authority.v1.FleetStatus.CellsEntry.value:type_name -> cellshift.authority.v1.CellStatus
+	4,  // 31: cellshift.authority.v1.Backup.TenantsEntry.value:type_name -> cellshift.authority.v1.Tenant
+	8,  // 32: cellshift.authority.v1.Backup.CellsEntry.value:type_name -> cellshift.authority.v1.Cell
+	41, // 33: cellshift.authority.v1.Backup.AuditEventsEntry.value:type_name -> cellshift.v1.AuditEvent
+	27, // 34: cellshift.authority.v1.Backup.EarlierMovesEntry.value:type_name -> cellshift.v1.Move
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_authority_v1_records_proto_init() }
@@ -1884,7 +1952,7 @@ func file_cellshift_authority_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellshift_authority_v1_records_proto_rawDesc), len(file_cellshift_authority_v1_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

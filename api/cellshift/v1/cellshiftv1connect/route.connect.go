@@ -41,6 +41,9 @@ const (
 	// RouteServiceReportLoginsProcedure is the fully-qualified name of the RouteService's ReportLogins
 	// RPC.
 	RouteServiceReportLoginsProcedure = "/cellshift.v1.RouteService/ReportLogins"
+	// RouteServiceReportLatencyProcedure is the fully-qualified name of the RouteService's
+	// ReportLatency RPC.
+	RouteServiceReportLatencyProcedure = "/cellshift.v1.RouteService/ReportLatency"
 )
 
 // RouteServiceClient is a client for the cellshift.v1.RouteService service.
@@ -53,6 +56,9 @@ type RouteServiceClient interface {
 	// ReportLogins registers a router, and carries its answers to login checks. A router calls it
 	// when it has a new answer, and at least every 10 s.
 	ReportLogins(context.Context, *v1.ReportLoginsRequest) (*v1.ReportLoginsResponse, error)
+	// ReportLatency carries the latency that a router's clients see to the movers' throttles.
+	// A router calls it every second, and twice as often while a cell is observed.
+	ReportLatency(context.Context, *v1.ReportLatencyRequest) (*v1.ReportLatencyResponse, error)
 }
 
 // NewRouteServiceClient constructs a client for the cellshift.v1.RouteService service. By default,
@@ -84,14 +90,21 @@ func NewRouteServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(routeServiceMethods.ByName("ReportLogins")),
 			connect.WithClientOptions(opts...),
 		),
+		reportLatency: connect.NewClient[v1.ReportLatencyRequest, v1.ReportLatencyResponse](
+			httpClient,
+			baseURL+RouteServiceReportLatencyProcedure,
+			connect.WithSchema(routeServiceMethods.ByName("ReportLatency")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // routeServiceClient implements RouteServiceClient.
 type routeServiceClient struct {
-	getRoute     *connect.Client[v1.GetRouteRequest, v1.GetRouteResponse]
-	watchRoutes  *connect.Client[v1.WatchRoutesRequest, v1.WatchRoutesResponse]
-	reportLogins *connect.Client[v1.ReportLoginsRequest, v1.ReportLoginsResponse]
+	getRoute      *connect.Client[v1.GetRouteRequest, v1.GetRouteResponse]
+	watchRoutes   *connect.Client[v1.WatchRoutesRequest, v1.WatchRoutesResponse]
+	reportLogins  *connect.Client[v1.ReportLoginsRequest, v1.ReportLoginsResponse]
+	reportLatency *connect.Client[v1.ReportLatencyRequest, v1.ReportLatencyResponse]
 }
 
 // GetRoute calls cellshift.v1.RouteService.GetRoute.
@@ -117,6 +130,15 @@ func (c *routeServiceClient) ReportLogins(ctx context.Context, req *v1.ReportLog
 	return nil, err
 }
 
+// ReportLatency calls cellshift.v1.RouteService.ReportLatency.
+func (c *routeServiceClient) ReportLatency(ctx context.Context, req *v1.ReportLatencyRequest) (*v1.ReportLatencyResponse, error) {
+	response, err := c.reportLatency.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // RouteServiceHandler is an implementation of the cellshift.v1.RouteService service.
 type RouteServiceHandler interface {
 	// GetRoute is a linearizable read of one route.
@@ -127,6 +149,9 @@ type RouteServiceHandler interface {
 	// ReportLogins registers a router, and carries its answers to login checks. A router calls it
 	// when it has a new answer, and at least every 10 s.
 	ReportLogins(context.Context, *v1.ReportLoginsRequest) (*v1.ReportLoginsResponse, error)
+	// ReportLatency carries the latency that a router's clients see to the movers' throttles.
+	// A router calls it every second, and twice as often while a cell is observed.
+	ReportLatency(context.Context, *v1.ReportLatencyRequest) (*v1.ReportLatencyResponse, error)
 }
 
 // NewRouteServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -154,6 +179,12 @@ func NewRouteServiceHandler(svc RouteServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(routeServiceMethods.ByName("ReportLogins")),
 		connect.WithHandlerOptions(opts...),
 	)
+	routeServiceReportLatencyHandler := connect.NewUnaryHandlerSimple(
+		RouteServiceReportLatencyProcedure,
+		svc.ReportLatency,
+		connect.WithSchema(routeServiceMethods.ByName("ReportLatency")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/cellshift.v1.RouteService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case RouteServiceGetRouteProcedure:
@@ -162,6 +193,8 @@ func NewRouteServiceHandler(svc RouteServiceHandler, opts ...connect.HandlerOpti
 			routeServiceWatchRoutesHandler.ServeHTTP(w, r)
 		case RouteServiceReportLoginsProcedure:
 			routeServiceReportLoginsHandler.ServeHTTP(w, r)
+		case RouteServiceReportLatencyProcedure:
+			routeServiceReportLatencyHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -181,4 +214,8 @@ func (UnimplementedRouteServiceHandler) WatchRoutes(context.Context, *v1.WatchRo
 
 func (UnimplementedRouteServiceHandler) ReportLogins(context.Context, *v1.ReportLoginsRequest) (*v1.ReportLoginsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.RouteService.ReportLogins is not implemented"))
+}
+
+func (UnimplementedRouteServiceHandler) ReportLatency(context.Context, *v1.ReportLatencyRequest) (*v1.ReportLatencyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.RouteService.ReportLatency is not implemented"))
 }
