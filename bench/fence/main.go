@@ -1,8 +1,6 @@
-// Command fence measures what the fence costs: pgbench's throughput and latency without it,
-// with an empty trigger, for an active tenant and for an exporting tenant, a session's cached plans
-// and first writes, and the duration of an installation and of each cutover step.
+// Command fence measures what Cellshift costs a cell's primary, against an unfenced server behind PgBouncer.
 //
-//	go run ./bench/fence
+//	go run ./bench/fence -scenario cpu -states idle,moving -workloads writes
 package main
 
 import (
@@ -12,72 +10,136 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
+	"strings"
+	"sync"
 	"syscall"
-	"time"
 
-	"github.com/cellshift/cellshift/internal/local/freeport"
-	"github.com/cellshift/cellshift/internal/local/postgres"
+	"github.com/cellshift/cellshift/bench/internal/harness"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
-type options struct {
-	roundCount, clientCount, tableCount int
-	foreignTenantCount                  int
-	runDuration                         time.Duration
-	workloadPattern                     string
-	synchronousCommit                   string
-	isLatencyOnly, hasImport            bool
+// warmUpRound precedes the reported rounds.
+const warmUpRound = 0
+
+type benchmark struct {
+	roundCount, clientCount      int
+	transactionCount, tableCount int
+	protocol                     string
+	interleavesParents           bool
+	binaries                     []string
+	states                       []state
+	workloads                    []workload
+
+	directory string
+	subjects  []*subject
+
+	cleanupMutex sync.Mutex
+	cleanups     []func(context.Context) error
+}
+
+var scenarios = map[string]func(*benchmark, context.Context) error{
+	"cpu":     (*benchmark).compareCPUTimes,
+	"bulk":    (*benchmark).compareBulkStatements,
+	"session": (*benchmark).compareSessions,
+	"steps":   (*benchmark).measureSteps,
 }
 
 func main() {
-	var options options
-	flag.IntVar(&options.roundCount, "rounds", 7, "alternating runs of each variant")
-	flag.IntVar(&options.clientCount, "clients", 8, "pgbench clients")
-	flag.IntVar(&options.tableCount, "tables", 600, "tables for the timing of the installation; 0 skips it, the cached plans and the cutover steps")
-	flag.IntVar(&options.foreignTenantCount, "foreign-tenants", 0, "tenants of other cells, which enlarge and fill the filter")
-	flag.DurationVar(&options.runDuration, "duration", 3*time.Second, "duration of one pgbench run, in whole seconds")
-	flag.StringVar(&options.workloadPattern, "workloads", ".", "regular expression that selects workloads by name")
-	flag.StringVar(&options.synchronousCommit, "synchronous-commit", "on", "off removes the wait for the disk, which hides part of the cost")
-	flag.BoolVar(&options.isLatencyOnly, "latency-only", false, "skip the runs of single variants, which vary more than the mixed run")
-	flag.BoolVar(&options.hasImport, "import", false, "run the workloads while the cell imports another tenant")
+	b := &benchmark{states: states, workloads: workloads}
+	scenario := flag.String("scenario", "cpu", "cpu: the primary's CPU time per transaction; bulk: 100,000-row statements; session: a backend's memory; steps: installation and cutover calls")
+	flag.IntVar(&b.roundCount, "rounds", 3, "alternating runs of each subject")
+	flag.IntVar(&b.clientCount, "clients", 8, "pgbench clients")
+	flag.IntVar(&b.transactionCount, "transactions", 8000, "transactions of one run")
+	flag.IntVar(&b.tableCount, "tables", 400, "tables of the scenarios session and steps")
+	flag.StringVar(&b.protocol, "protocol", "prepared", "pgbench's protocol: simple, extended or prepared")
+	flag.BoolVar(&b.interleavesParents, "interleave", false, "bulk: adjacent rows have different parents")
+	flag.Func("binary", "a cellshift binary to measure; repeat the flag to alternate several (default: build the working tree)", func(path string) error {
+		b.binaries = append(b.binaries, path)
+		return nil
+	})
+	defineSelectionFlag("states", &b.states, state.getName)
+	defineSelectionFlag("workloads", &b.workloads, workload.getName)
 	flag.Parse()
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := runBenchmark(ctx, options)
-	stop()
-	if err != nil {
-		fmt.Fprintln(os.Stderr, "fence benchmark:", err)
+	if scenarios[*scenario] == nil || min(b.roundCount, b.clientCount, b.tableCount) < 1 || b.transactionCount < 4*b.clientCount {
+		flag.Usage()
+		os.Exit(2)
+	}
+	if err := b.runScenario(scenarios[*scenario]); err != nil {
+		fmt.Fprintln(os.Stderr, "Error:", err)
 		os.Exit(1)
 	}
 }
 
-func runBenchmark(ctx context.Context, options options) (err error) {
-	ports, err := freeport.Reserve(1)
-	if err != nil {
-		return err
-	}
-	defer ports.Release()
-	directory, err := os.MkdirTemp("", "cellshift-bench-fence-")
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	group, err := postgres.NewGroup(postgres.GroupOptions{
-		Name: "postgres", Directory: directory, FirstPort: ports.First,
-		Settings: postgres.Settings{"shared_buffers": "1GB", "max_wal_size": "2GB", "synchronous_commit": options.synchronousCommit},
+// defineSelectionFlag defines a flag that reduces items to those that it names, in their original order.
+func defineSelectionFlag[Item any](name string, items *[]Item, getName func(Item) string) {
+	allNames := sliceutil.Map(*items, getName)
+	flag.Func(name, "a subset of "+strings.Join(allNames, ","), func(value string) error {
+		names := strings.Split(value, ",")
+		*items = slices.DeleteFunc(slices.Clone(*items), func(item Item) bool { return !slices.Contains(names, getName(item)) })
+		if len(*items) != len(names) {
+			return fmt.Errorf("expected a subset of %s", strings.Join(allNames, ","))
+		}
+		return nil
 	})
-	if err != nil {
+}
+
+func (b *benchmark) addCleanup(cleanup func(context.Context) error) {
+	b.cleanupMutex.Lock()
+	defer b.cleanupMutex.Unlock()
+	b.cleanups = append(b.cleanups, cleanup)
+}
+
+func (b *benchmark) runScenario(scenario func(*benchmark, context.Context) error) (err error) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if b.directory, err = os.MkdirTemp("", "cellshift-bench-fence-"); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, group.Crash(context.WithoutCancel(ctx))) }()
-	if err := group.Initialize(ctx); err != nil {
+	defer func() {
+		for _, cleanup := range slices.Backward(b.cleanups) {
+			err = errors.Join(err, cleanup(context.WithoutCancel(ctx)))
+		}
+		err = errors.Join(err, os.RemoveAll(b.directory))
+	}()
+	// The servers run as another user when this program runs as root.
+	if err := os.Chmod(b.directory, 0o755); err != nil {
 		return err
 	}
-	fmt.Printf("PostgreSQL %d, %d clients, synchronous_commit=%s, %d runs of %v\n",
-		group.MajorVersion, options.clientCount, options.synchronousCommit, options.roundCount, options.runDuration)
-	if err := measureThroughput(ctx, group, options); err != nil || options.tableCount == 0 {
-		return err
+	if len(b.binaries) == 0 {
+		b.binaries = make([]string, 1)
+		if b.binaries[0], err = harness.BuildBinary(ctx, b.directory); err != nil {
+			return err
+		}
 	}
-	if err := measurePlans(ctx, group, options.foreignTenantCount); err != nil {
-		return err
+	return scenario(b, ctx)
+}
+
+// compareSubjects measures every subject once per round, and divides by the unfenced server's value of the same round.
+func (b *benchmark) compareSubjects(label, unit string, measure func(s *subject, round int) (float64, error)) error {
+	values := make([][]float64, len(b.subjects))
+	for round := range b.roundCount + 1 {
+		for offset := range b.subjects {
+			index := (round + offset) % len(b.subjects) // Each round starts with another subject.
+			value, err := measure(b.subjects[index], round)
+			if err != nil {
+				return fmt.Errorf("%s, %s: %w", label, b.subjects[index].name, err)
+			}
+			if round != warmUpRound {
+				values[index] = append(values[index], value)
+			}
+		}
 	}
-	return measureSteps(ctx, group, options.tableCount)
+	for index, s := range b.subjects {
+		ratios := make([]float64, b.roundCount)
+		for round := range ratios {
+			ratios[round] = values[index][round] / values[0][round]
+		}
+		fmt.Printf("%-26s %-22s ratio %.2f %.2f  %s %.0f\n", label, s.name, getMedian(ratios), ratios, unit, values[index])
+	}
+	return nil
+}
+
+func getMedian(values []float64) float64 {
+	return slices.Sorted(slices.Values(values))[len(values)/2]
 }

@@ -2,13 +2,18 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
+	"github.com/cellshift/cellshift/bench/internal/harness"
+	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/local/postgres"
+	"github.com/cellshift/cellshift/internal/local"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 // step is a call to time. An empty name excludes it from the report.
@@ -17,24 +22,36 @@ type step struct {
 	run  func() error
 }
 
-// measureSteps times the calls of the fence package on an idle cell with tableCount more tables.
-func measureSteps(ctx context.Context, group *postgres.Group, tableCount int) error {
-	statements := make([]string, tableCount)
-	for index := range statements {
-		statements[index] = fmt.Sprintf("CREATE TABLE table_%d (id bigint PRIMARY KEY, bid int)", index)
+func getLease(tenant int) fence.Lease {
+	return fence.Lease{Tenant: domain.TenantKey(strconv.Itoa(tenant)), Epoch: 1, Generation: 1}
+}
+
+// measureSteps times the calls of the working tree's fence package on an idle cell.
+func (b *benchmark) measureSteps(ctx context.Context) error {
+	group, err := b.startServer(ctx)
+	if err != nil {
+		return err
 	}
-	conn, err := createDatabase(ctx, group, "steps", statements...)
+	data := b.defineWideDataset()
+	if err := harness.ExecuteSQL(ctx, group.GetAppDSN(local.Database), data.formatSQL(1)); err != nil {
+		return err
+	}
+	config, err := tenancy.Parse([]byte(data.tenancyFile))
+	if err != nil {
+		return err
+	}
+	conn, err := pg.Connect(ctx, group.GetAdminDSN(local.Database))
 	if err != nil {
 		return err
 	}
 	defer pg.Close(conn)
-	schema, err := loadSchema(ctx, conn, "")
+	schema, err := tenancy.LoadSchema(ctx, conn, config)
 	if err != nil {
 		return err
 	}
 	install := func() error { return fence.Install(ctx, conn, schema, "cell-1") }
 	migrate := func() error {
-		_, err := conn.Exec(ctx, "ALTER TABLE public.table_0 ALTER bid SET DEFAULT 1")
+		_, err := conn.Exec(ctx, "ALTER TABLE public.table_0 ALTER parent_id SET DEFAULT 1")
 		return err
 	}
 	fmt.Printf("%d tables:\n", len(schema.Tables))
@@ -44,7 +61,11 @@ func measureSteps(ctx context.Context, group *postgres.Group, tableCount int) er
 	if err != nil {
 		return err
 	}
-	if err := installFence(ctx, conn, "", 0); err != nil {
+	statuses := make([]fence.Status, tenantsPerCell)
+	for index := range statuses {
+		statuses[index] = fence.Status{Tenant: getLease(index + 1).Tenant, State: fence.StateActive, Epoch: 1}
+	}
+	if err := errors.Join(install(), fence.Register(ctx, conn, statuses)); err != nil {
 		return err
 	}
 	// Each round moves another tenant away and back.

@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/cellshift/cellshift/bench/internal/harness"
 )
 
 // reserveCores binds the proxy to coreCount cores, and the primary and the clients to all others.
@@ -33,7 +35,7 @@ func (b *benchmark) reserveCores(ctx context.Context, proxyPID, coreCount int) e
 		} else if stat, _ := current.Stat(); stat.PID != os.Getpid() && stat.PID != primaryPID && stat.PPID != primaryPID {
 			continue
 		}
-		_, err := runCommand(ctx, nil, "taskset", "--all-tasks", "--cpu-list", "--pid", strings.Join(cores, ","), strconv.Itoa(current.PID))
+		_, err := harness.RunCommand(ctx, nil, "taskset", "--all-tasks", "--cpu-list", "--pid", strings.Join(cores, ","), strconv.Itoa(current.PID))
 		// A backend can have exited since it was listed.
 		if _, statErr := current.Stat(); err != nil && statErr == nil {
 			return err

@@ -5,16 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strconv"
-	"syscall"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
+	"github.com/cellshift/cellshift/bench/internal/harness"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/local"
-	"github.com/cellshift/cellshift/internal/local/freeport"
 	"github.com/cellshift/cellshift/internal/local/postgres"
 	"github.com/cellshift/cellshift/internal/local/process"
 )
@@ -48,8 +44,8 @@ func (b *benchmark) createCluster(ctx context.Context) (err error) {
 		return err
 	}
 	if len(b.binaries) == 0 {
-		b.binaries = []string{filepath.Join(b.directory, "cellshift")}
-		if _, err := runCommand(ctx, nil, "go", "build", "-o", b.binaries[0], "github.com/cellshift/cellshift/cmd/cellshift"); err != nil {
+		b.binaries = make([]string, 1)
+		if b.binaries[0], err = harness.BuildBinary(ctx, b.directory); err != nil {
 			return err
 		}
 	}
@@ -65,15 +61,15 @@ func (b *benchmark) createCluster(ctx context.Context) (err error) {
 		return err
 	}
 	tenancyPath := filepath.Join(b.directory, "tenancy.yaml")
-	if err := errors.Join(executeSQL(ctx, b.cluster.GetAppDSN(1), schemaSQL), os.WriteFile(tenancyPath, []byte(tenancyFile), 0o600)); err != nil {
+	if err := errors.Join(harness.ExecuteSQL(ctx, b.cluster.GetAppDSN(1), schemaSQL), os.WriteFile(tenancyPath, []byte(tenancyFile), 0o600)); err != nil {
 		return err
 	}
 	for _, arguments := range [][]string{{"tenancy", "apply", tenancyPath}, {"cell", "add", "cell-1", "--dsn", string(b.cluster.GetAdminDSN(1))}} {
-		if _, err := runCommand(ctx, b.cluster.GetClientEnvironment(), b.binaries[0], arguments...); err != nil {
+		if _, err := harness.RunCommand(ctx, b.cluster.GetClientEnvironment(), b.binaries[0], arguments...); err != nil {
 			return err
 		}
 	}
-	return executeSQL(ctx, b.cluster.GetAdminDSN(1), "VACUUM ANALYZE")
+	return harness.ExecuteSQL(ctx, b.cluster.GetAdminDSN(1), "VACUUM ANALYZE")
 }
 
 func (b *benchmark) deleteCluster(ctx context.Context) (err error) {
@@ -96,51 +92,4 @@ func (b *benchmark) restartRouter(ctx context.Context, binary string, coreCount 
 	}
 	b.cluster.Executable, node.Environment = binary, []string{fmt.Sprint("GOMAXPROCS=", coreCount)}
 	return handle, b.cluster.StartNode(ctx, node)
-}
-
-// startPgBouncer starts PgBouncer in transaction mode, as the owner of the cell's files. Its clients send
-// a plain password, because it derives the SCRAM keys again for each login, which would count as query time.
-func (b *benchmark) startPgBouncer(ctx context.Context, port int) (process.Handle, domain.DSN, error) {
-	basePath, primary := filepath.Join(b.directory, "pgbouncer"), b.cluster.Cells[0].GetPrimary()
-	handle := process.NewHandle(basePath)
-	dsn := postgres.FormatDSN(postgres.AppRole, b.cluster.AppPassword, local.Database, freeport.FormatAddress(port))
-	info, err := os.Stat(primary.GetDataDirectory())
-	if err != nil {
-		return handle, dsn, err
-	}
-	owner := info.Sys().(*syscall.Stat_t)
-	for path, content := range map[string]string{
-		basePath + ".users": fmt.Sprintf("%q %q\n", postgres.AppRole, b.cluster.AppPassword),
-		basePath + ".ini": fmt.Sprintf("[databases]\n* = host=127.0.0.1 port=%d\n[pgbouncer]\nlisten_addr = 127.0.0.1\nlisten_port = %d\n"+
-			"unix_socket_dir =\nauth_type = plain\nauth_file = %s.users\npool_mode = transaction\ndefault_pool_size = %d\n"+
-			"max_client_conn = 10000\n", primary.Port, port, basePath, b.poolSize),
-	} {
-		if err := errors.Join(os.WriteFile(path, []byte(content), 0o600), os.Chown(path, int(owner.Uid), -1)); err != nil {
-			return handle, dsn, err
-		}
-	}
-	command := exec.Command("pgbouncer", "--quiet", basePath+".ini")
-	if os.Geteuid() == 0 {
-		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: owner.Uid, Gid: owner.Gid}}
-	}
-	start := func() error { return handle.Start(command, false) }
-	return handle, dsn, handle.EnsureReady(ctx, start, func(ctx context.Context) error { return executeSQL(ctx, dsn, "SELECT 1") })
-}
-
-func executeSQL(ctx context.Context, dsn domain.DSN, sql string) error {
-	conn, err := pgconn.Connect(ctx, string(dsn))
-	if err != nil {
-		return err
-	}
-	return errors.Join(conn.Exec(ctx, sql).Close(), conn.Close(ctx))
-}
-
-func runCommand(ctx context.Context, environment []string, program string, arguments ...string) (string, error) {
-	command := exec.CommandContext(ctx, program, arguments...)
-	command.Env = environment
-	output, err := command.CombinedOutput()
-	if err != nil {
-		return "", fmt.Errorf("%s %s: %w\n%s", filepath.Base(program), arguments[0], err, output)
-	}
-	return string(output), nil
 }

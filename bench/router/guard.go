@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cellshift/cellshift/bench/internal/harness"
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
@@ -89,7 +90,7 @@ func closeGuardClients(clients []*guardClient) {
 }
 
 func (b *benchmark) compareGuards(ctx context.Context) error {
-	if err := executeSQL(ctx, b.cluster.GetAppDSN(1), registrationSchemaSQL); err != nil {
+	if err := harness.ExecuteSQL(ctx, b.cluster.GetAppDSN(1), registrationSchemaSQL); err != nil {
 		return err
 	}
 	var clients []*guardClient

@@ -8,7 +8,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/prometheus/procfs"
+	"github.com/cellshift/cellshift/bench/internal/harness"
 )
 
 // target is one row of the results.
@@ -64,7 +64,7 @@ func (b *benchmark) measureTarget(ctx context.Context, current target) (sample, 
 		return sample{}, err
 	}
 	primaryPID := b.getPrimaryPID()
-	before, err := readCPUTimes(proxyPID, primaryPID)
+	before, err := harness.ReadCPUTimes(proxyPID, primaryPID)
 	if err != nil {
 		return sample{}, err
 	}
@@ -72,29 +72,7 @@ func (b *benchmark) measureTarget(ctx context.Context, current target) (sample, 
 	if err != nil {
 		return sample{}, err
 	}
-	after, err := readCPUTimes(proxyPID, primaryPID)
+	after, err := harness.ReadCPUTimes(proxyPID, primaryPID)
 	getTimePerQuery := func(pid int) float64 { return (after[pid] - before[pid]) * 1e6 / load.queryCount }
 	return sample{load.rate, getTimePerQuery(proxyPID), getTimePerQuery(primaryPID)}, err
-}
-
-// readCPUTimes returns the CPU seconds of each process, with its running and ended children.
-func readCPUTimes(pids ...int) (map[int]float64, error) {
-	const ticksPerSecond = 100
-	// A backend's time passes to its parent only when it has exited.
-	time.Sleep(200 * time.Millisecond)
-	processes, err := procfs.AllProcs()
-	if err != nil {
-		return nil, fmt.Errorf("list processes: %w", err)
-	}
-	seconds := map[int]float64{}
-	for _, current := range processes {
-		// An error means that the process has ended.
-		stat, err := current.Stat()
-		for _, pid := range pids {
-			if err == nil && pid != 0 && (stat.PID == pid || stat.PPID == pid) {
-				seconds[pid] += stat.CPUTime() + float64(stat.CUTime+stat.CSTime)/ticksPerSecond
-			}
-		}
-	}
-	return seconds, nil
 }

@@ -6,12 +6,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
-	"strconv"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
+	"github.com/cellshift/cellshift/bench/internal/harness"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/local/freeport"
 )
@@ -24,8 +21,6 @@ SELECT value FROM items WHERE org_id = 1 AND id = :id \gset
 \endif
 `, rowCount, valueFactor)
 	writeScript = fmt.Sprintf("\\set id random_zipfian(1, %d, 1.1)\nUPDATE items SET value = value WHERE org_id = 1 AND id = %[1]d + 1 - :id\n", rowCount)
-
-	resultPattern = regexp.MustCompile(`(?s)transactions actually processed: (\d+).*tps = ([\d.]+)`)
 )
 
 func (b *benchmark) compareProxies(ctx context.Context) (err error) {
@@ -34,7 +29,8 @@ func (b *benchmark) compareProxies(ctx context.Context) (err error) {
 		return err
 	}
 	defer port.Release()
-	pooler, poolerDSN, err := b.startPgBouncer(ctx, port.First)
+	pooler, poolerDSN, err := harness.StartPgBouncer(ctx, b.cluster.Cells[0], b.directory, port.First,
+		fmt.Sprint("pool_mode = transaction\ndefault_pool_size = ", b.poolSize))
 	defer func() { err = errors.Join(err, pooler.Kill(context.WithoutCancel(ctx))) }()
 	if err != nil {
 		return err
@@ -102,10 +98,6 @@ func (b *benchmark) newPgbenchTarget(name, protocol string, dsn domain.DSN, opti
 
 // runPgbench connects to the first host of dsn.
 func (b *benchmark) runPgbench(ctx context.Context, dsn domain.DSN, options, script string, arguments ...string) (loadResult, error) {
-	connection, err := pgconn.ParseConfig(string(dsn))
-	if err != nil {
-		return loadResult{}, err
-	}
 	file, err := os.CreateTemp(b.directory, "*.sql")
 	if err != nil {
 		return loadResult{}, err
@@ -114,14 +106,6 @@ func (b *benchmark) runPgbench(ctx context.Context, dsn domain.DSN, options, scr
 	if err = errors.Join(err, file.Close()); err != nil {
 		return loadResult{}, err
 	}
-	environment := []string{"PGUSER=" + connection.User, "PGPASSWORD=" + connection.Password, "PGDATABASE=" + connection.Database, "PGSSLMODE=disable", "PGOPTIONS=" + options}
-	arguments = append(arguments, "--no-vacuum", "--file="+file.Name(), "--host="+connection.Host, fmt.Sprint("--port=", connection.Port))
-	output, err := runCommand(ctx, environment, filepath.Join(b.cluster.Cells[0].GetPrimary().BinDirectory, "pgbench"), arguments...)
-	match := resultPattern.FindStringSubmatch(output)
-	if match == nil {
-		return loadResult{}, errors.Join(err, errors.New("pgbench printed no transaction count"))
-	}
-	queryCount, countErr := strconv.ParseFloat(match[1], 64)
-	rate, rateErr := strconv.ParseFloat(match[2], 64)
-	return loadResult{queryCount, rate}, errors.Join(countErr, rateErr)
+	queryCount, rate, err := harness.RunPgbench(ctx, b.cluster.Cells[0].GetPrimary().BinDirectory, dsn, options, append(arguments, "--file="+file.Name())...)
+	return loadResult{queryCount, rate}, err
 }
