@@ -67,3 +67,11 @@ A round commits its tables separately, so a reverse job that stops can leave a c
 more round needs the owner and a working job, and one transaction per round is broken by spool pages and evictions.
 The cleanup instead deletes the copy's rows that violate a foreign key, until none is left. It needs only the old
 cell, and costs one throttled pass over the tenant's referencing rows.
+
+## The baseline of a move from the previous release
+
+`TestMovesOfThePreviousReleaseAreAudited` failed once in about ten runs: a lost row was "explained". Such a move has no
+baseline, so its first run stores one. That run had read the catalog while the controller was still replacing the
+trigger functions, and had checked the fence only afterwards. The rest of the upgrade then looked like a change of the
+triggers since the flip. The run now checks that its catalogs are current before it stores a baseline. The test forces
+that order, and fails without the check.

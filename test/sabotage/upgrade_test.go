@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
@@ -31,12 +32,25 @@ func TestMovesOfThePreviousReleaseAreAudited(t *testing.T) {
 
 	f.Kill(moverName)
 	f.Executable = testcluster.GetBinary(t)
-	for index, name := range []string{"controller-1", moverName} {
+	updateNotes := func(offset int) {
 		for _, tenant := range tenants {
-			tenant.execSQL(targetCell, "UPDATE notes SET body = 'new' WHERE id = %d", tenant.firstID+index+1)
+			tenant.execSQL(targetCell, "UPDATE notes SET body = 'new' WHERE id = %d", tenant.firstID+offset)
 		}
-		f.Restart(name)
 	}
+	updateNotes(1)
+	f.Restart("controller-1")
+	complete.waitForCondition(targetCell, "SELECT format_version > 2 FROM cellshift.installation")
+	// Each job writes this table after it has read the catalogs, and before it stores the baseline.
+	blocker := pgtest.Connect(t, f.GetAdminDSN(targetCell))
+	_, err := blocker.Exec(t.Context(), "BEGIN; LOCK TABLE cellshift.export_reader IN EXCLUSIVE MODE")
+	require.NoError(t, err)
+	f.Restart(moverName)
+	complete.waitForCondition(targetCell, "SELECT count(*) > 0 FROM pg_locks WHERE relation = 'cellshift.export_reader'::regclass AND NOT granted")
+	// The upgrade can replace a trigger function after the mover has read the catalog. That explains no difference.
+	pgtest.Exec(t, f.GetAdminDSN(sourceCell), `DO $$ BEGIN EXECUTE format('ALTER FUNCTION %s COST 101',
+		(SELECT tgfoid::regprocedure FROM pg_trigger WHERE tgrelid = 'notes'::regclass AND tgname LIKE 'cellshift_fence%' LIMIT 1)); END $$`)
+	updateNotes(2)
+	require.NoError(t, blocker.Close(t.Context()))
 
 	complete.requireAuditState(auditPassed)
 	complete.runMoveCommand("purge")

@@ -64,6 +64,10 @@ func (run *run) prepareCopyAudit(ctx context.Context, ledgerID ledger.ID) error 
 	if request == nil {
 		return nil
 	}
+	// A catalog from the middle of an upgrade would become the baseline, and the rest of the upgrade would explain every difference.
+	if err := (auditedRun{run}).CheckCatalogs(ctx); err != nil {
+		return err
+	}
 	tables, err := copyaudit.ListContinuousTables(ctx, run.applier, run.getAuditBaseline(run.source, run.target, ledgerID), request.GetHasLogGap())
 	run.copyAudit = &copyaudit.Audit{Replication: auditedRun{run}, Applier: run.applier, Request: request.GetRequest(), ContinuousTables: tables}
 	return err
