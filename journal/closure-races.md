@@ -27,6 +27,9 @@ Such a write takes no row lock, so only the fence can order it with the DELETE. 
 referenced row. The purge already waits for the transactions from before its import, and its uncommitted DELETE leaves the row visible, so the
 write is either seen by the search or refused. References with a foreign key pay nothing.
 
+`local` and `reference` tables had no trigger, and so kept the window. One that declares such a reference now gets a trigger with only this lookup.
+A table lock in each deleting transaction was rejected: it stalls a job queue for the whole purge, and the waiting INSERT then dangles anyway.
+
 ## An old ID after a remap
 
 | Option | Result |

@@ -12,8 +12,12 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 )
 
-// registrationTimeout covers the time until the coordinator finds a root row that was inserted directly.
-const registrationTimeout = 1200 * time.Millisecond
+const (
+	// registrationTimeout covers the time until the coordinator finds a root row that was inserted directly.
+	registrationTimeout = 1200 * time.Millisecond
+	// confirmationTimeout also covers the other cells' checks of that key. A router's lookup ends after 3 s.
+	confirmationTimeout = 2800 * time.Millisecond
+)
 
 type routeService struct{ *controller }
 
@@ -22,20 +26,35 @@ func (s routeService) GetRoute(ctx context.Context, request *cellshiftv1.GetRout
 	if err != nil {
 		return nil, err
 	}
-	for deadline := time.Now().Add(registrationTimeout); tenant.GetCell() == "" && time.Now().Before(deadline); {
+	for start := time.Now(); time.Since(start) < getRouteTimeout(tenant); {
 		changed := s.store.Tenants.Changed.GetChannel()
-		if s.store.GetTenant(tenant.Key).GetCell() == "" && authority.Wait(ctx, changed, time.Until(deadline)) {
+		if remaining := getRouteTimeout(s.store.GetTenant(tenant.Key)) - time.Since(start); remaining > 0 && authority.Wait(ctx, changed, remaining) {
 			continue
 		}
 		if tenant, err = s.store.ReadTenant(ctx, tenant.Key); err != nil {
 			return nil, err
 		}
 	}
+	if tenant.GetIsClaimPending() {
+		return nil, authority.NewError(authority.ErrTryLater, "tenant %q is new, and the other cells have not confirmed yet that its key is unique", tenant.Key)
+	}
 	if err := cmp.Or(tenant.CheckRoute(), tenant.CheckUnique()); err != nil {
 		return nil, err
 	}
 	cell, err := s.store.Cells.Read(ctx, tenant.GetCell())
 	return &cellshiftv1.GetRouteResponse{Route: tenant.GetRoute(), Cell: cell.Value.GetAddress()}, err
+}
+
+// getRouteTimeout returns how long a request waits for the tenant's route, which is zero if it has one.
+func getRouteTimeout(tenant authority.Tenant) time.Duration {
+	switch {
+	case tenant.GetCell() == "":
+		return registrationTimeout
+	case tenant.GetIsClaimPending():
+		return confirmationTimeout
+	default:
+		return 0
+	}
 }
 
 func (s routeService) WatchRoutes(ctx context.Context, request *cellshiftv1.WatchRoutesRequest, stream *connect.ServerStream[cellshiftv1.WatchRoutesResponse]) error {

@@ -24,8 +24,12 @@ var variablePattern = regexp.MustCompile(`"(root|tg_op|found|old|new|cellshift_\
 type tableDefinition struct {
 	referenceDefinition
 	oldIDDefinition
-	Name     string `json:"name"`
-	IsShared bool   `json:"is_shared"`
+	Name string `json:"name"`
+	// IsShared is true if the rows have no owner.
+	IsShared bool `json:"is_shared"`
+	// IsLocal is true for a local or reference table, whose trigger only guards its references.
+	IsLocal bool `json:"is_local,omitempty"`
+	IsRoot  bool `json:"is_root,omitempty"`
 	// HasQualifiedOwner is true if UsualOwner does not depend on search_path.
 	HasQualifiedOwner bool `json:"has_qualified_owner,omitempty"`
 	// Columns has the columns of this table that any definition reads.
@@ -65,8 +69,13 @@ type tableDefinition struct {
 	HasFallbackDescendants bool `json:"has_fallback_descendants"`
 }
 
+// isFenced reports whether the table needs a trigger.
 func isFenced(table *tenancy.Table) bool {
-	return table.Kind == tenancy.KindOwned || table.Kind == tenancy.KindShared
+	return !isLocal(table) || len(tenancy.ListUnenforcedReferences(table.References)) > 0
+}
+
+func isLocal(table *tenancy.Table) bool {
+	return table.Kind != tenancy.KindOwned && table.Kind != tenancy.KindShared
 }
 
 // encodeDefinition returns the JSON definition of a fenced table.
@@ -78,7 +87,9 @@ func encodeDefinition(schema *tenancy.Schema, table *tenancy.Table) string {
 	}
 	definition := tableDefinition{
 		Name:             table.Name.Quote(),
-		IsShared:         table.Kind == tenancy.KindShared,
+		IsShared:         table.Kind != tenancy.KindOwned,
+		IsLocal:          isLocal(table),
+		IsRoot:           table == schema.Root,
 		Columns:          []string{},
 		Ancestors:        appendAncestors([]uint32{}, table),
 		OwnerForeignKeys: listOwnerForeignKeys(schema, table),

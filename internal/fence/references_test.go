@@ -96,3 +96,28 @@ func TestImportedRowIsFencedBeforeItsParentArrives(t *testing.T) {
 	f.execute(f.admin, "DROP EVENT TRIGGER cellshift_ddl_command_end; ALTER TABLE project RENAME TO venture; ALTER TABLE person RENAME TO human")
 	f.requireRefused(fence.StateImporting, writes...)
 }
+
+func TestReferenceOfALocalTableCannotRaceWithThePurge(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, `CREATE TABLE person (id int PRIMARY KEY); INSERT INTO person VALUES (7), (8);
+		CREATE TABLE job (payload json, note_id bigint, person_id int); INSERT INTO job VALUES ('1', 200)`, `
+  person: shared
+  job: local
+references: [{from: job, column: note_id, to: note}, {from: job, column: person_id, to: person}]`)
+	f.execute(f.admin, `INSERT INTO cellshift.row_assignment VALUES ('"public"."person"', '{7}', '1')`)
+	f.moveAway()
+	_, err := fence.BeginImport(f.ctx, f.admin, fence.Lease{Tenant: "1", Epoch: 2, Generation: 2})
+	require.NoError(t, err)
+
+	// The purge has searched for referrers, and has not committed.
+	purge := f.connectMover()
+	f.execute(purge, "BEGIN; DELETE FROM note WHERE id = 100; DELETE FROM person WHERE id = 7")
+	references := []string{"INSERT INTO job VALUES ('2', 100)", "UPDATE job SET note_id = 100", "UPDATE job SET person_id = 7"}
+	f.requireRefused(fence.StateImporting, references...)
+	f.execute(f.app, "UPDATE job SET payload = '3', person_id = 8; INSERT INTO job VALUES ('4', 999); DELETE FROM job WHERE note_id = 999")
+	f.execute(purge, "ROLLBACK")
+
+	f.execute(f.app, "ALTER TABLE job RENAME note_id TO memo_id")
+	f.requireRefused(fence.StateImporting, references[0])
+	f.execute(f.app, "TRUNCATE job")
+}

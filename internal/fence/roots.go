@@ -17,7 +17,7 @@ func ListRoots(ctx context.Context, querier pg.Querier, schema *tenancy.Schema) 
 }
 
 // ListUnexpectedRoots returns the keys that have a root row, and no fence row or one in StateForeign. The
-// second kind is a sign-up that was uncommitted when another cell registered its key.
+// second kind is a sign-up that committed while another cell claimed its key.
 func ListUnexpectedRoots(ctx context.Context, querier pg.Querier, schema *tenancy.Schema) ([]domain.TenantKey, error) {
 	return listRoots(ctx, querier, schema, "NOT EXISTS (SELECT FROM cellshift.ownership WHERE tenant = tenant_key AND state <> 'foreign')")
 }
@@ -38,4 +38,19 @@ func listRoots(ctx context.Context, querier pg.Querier, schema *tenancy.Schema, 
 // that epoch. Unlike a seal, it does not mark the rows as an old copy: they are another customer's, and no purge may delete them.
 func RevokeDuplicate(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey, ownerEpoch domain.Epoch, owner domain.CellName) error {
 	return wrapError("revocation", tenant, executeSQL(ctx, conn, formatCall("revoke_duplicate", tenant, formatInteger(ownerEpoch), pg.QuoteLiteral(owner))))
+}
+
+// WaitForSignUps returns when ListUnexpectedRoots sees every root row that can still commit under a key that
+// is now in StateForeign. It waits only for transactions that are committing or prepared, or have run their deferred checks early.
+func WaitForSignUps(ctx context.Context, querier pg.Querier) error {
+	var identifiers []string
+	err := pollUntil(ctx, func() (bool, error) {
+		err := querier.QueryRow(ctx, `SELECT array_agg(identifier) FROM cellshift.checked_sign_up
+			WHERE identifier = 'prepared' OR coalesce(identifier = ANY ($1), true)`, identifiers).Scan(&identifiers)
+		return len(identifiers) == 0, err
+	})
+	if err != nil {
+		return fmt.Errorf("wait for committing sign-ups: %w", err)
+	}
+	return nil
 }

@@ -47,6 +47,7 @@ var (
 		"waits",
 		"assignments",
 		"old_ids",
+		"sign_ups",
 		"values",
 		"claims",
 		"binding",

@@ -32,6 +32,7 @@ BEGIN
             FROM pg_event_trigger_ddl_commands() command
             JOIN pg_trigger t ON t.tgrelid = command.objid AND command.classid = 'pg_class'::regclass
             JOIN pg_proc p ON p.oid = t.tgfoid AND p.pronamespace = 'cellshift'::regnamespace
+            WHERE NOT EXISTS (SELECT FROM cellshift.fenced_table WHERE relation = t.tgrelid AND definition ? 'is_local')
         ), used_sequence AS (
             SELECT d.objid AS oid FROM fenced_table t
             JOIN pg_depend d ON d.refclassid = 'pg_class'::regclass AND d.refobjid = t.oid AND d.classid = 'pg_class'::regclass

@@ -129,11 +129,11 @@ func (table *Table) ListRemappableColumns() []Column {
 }
 
 // ListUnenforcedReferences returns the references through which a row can name another owner's row
-// without locking it, because they have no foreign key. It omits those to an assigned table.
+// without locking it, because they have no foreign key. It omits those of ListAssigningReferences.
 func ListUnenforcedReferences(references []*Reference) []*Reference {
 	return slices.DeleteFunc(slices.Clone(references), func(reference *Reference) bool {
 		child, parent := reference.Child, reference.Parent
-		return reference.ForeignKey != nil || reference.AllowsDangling || parent.Kind != KindOwned || parent.IsAssigned ||
-			child.Kind != KindOwned && child.Kind != KindShared || reference.PassesOwnerToChild()
+		return reference.ForeignKey != nil || reference.AllowsDangling || parent.Kind != KindOwned ||
+			parent.IsAssigned && (child.Kind == KindOwned || child.Kind == KindShared) || reference.PassesOwnerToChild()
 	})
 }

@@ -131,6 +131,24 @@ func (t Tenant) Claim(cell string) {
 	}
 }
 
+// ClaimPending is Claim, and withholds the route of a new key until ConfirmClaim.
+func (t Tenant) ClaimPending(cell string) {
+	isNew := t.Cell == "" && t.Epoch == 0
+	t.Claim(cell)
+	t.IsClaimPending = t.IsClaimPending || isNew
+}
+
+// ConfirmClaim records the other cells that have a root row with the key of a pending claim.
+func (t Tenant) ConfirmClaim(duplicateCells []string) {
+	if !t.IsClaimPending {
+		return
+	}
+	t.IsClaimPending = false
+	for _, cell := range duplicateCells {
+		t.DuplicateCells = SetMembership(t.DuplicateCells, cell, true)
+	}
+}
+
 // Adopt advances the route to an owner that a cell's fence records and this authority does not:
 // the authority was restored from a backup, or created after the cell. It never lowers the epoch.
 func (t Tenant) Adopt(cell string, epoch, attempt int64) {
@@ -155,7 +173,7 @@ func (t Tenant) RaiseCounters(generation, attempt int64) {
 func (t Tenant) setOwner(cell string, epoch, attempt int64) {
 	t.Cell, t.Epoch, t.CommittedAttempt, t.AbortedAttempt, t.RolledBackAttempt = cell, epoch, attempt, 0, 0
 	t.RetainedCells = SetMembership(t.RetainedCells, cell, false)
-	t.DuplicateCells = SetMembership(t.DuplicateCells, cell, false)
+	t.DuplicateCells, t.IsClaimPending = SetMembership(t.DuplicateCells, cell, false), false
 	t.removeCopyAudit(cell)
 }
 

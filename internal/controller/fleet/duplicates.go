@@ -2,13 +2,16 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync"
 
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
@@ -59,18 +62,42 @@ func (f *Fleet) checkUniqueKeys(ctx context.Context, s session, schema *tenancy.
 		s.name, schema.Root.Name, len(duplicates), strings.Join(duplicates[:min(len(duplicates), maxListedDuplicates)], ", "))
 }
 
-// findUnclaimedRoots returns the cells other than name that have an unregistered root row with one of keys. It
-// skips a cell that does not answer, so that sign-ups do not depend on every cell: its monitor finds the row later.
-func (f *Fleet) findUnclaimedRoots(ctx context.Context, name string, keys []domain.TenantKey) map[domain.TenantKey][]string {
-	isUnclaimed := map[domain.TenantKey]bool{}
-	for _, key := range keys {
-		if f.store.GetTenant(key).GetEpoch() == 0 {
-			isUnclaimed[key] = true
+// listPendingClaims returns the keys of cell name that confirmClaims has yet to check.
+func (f *Fleet) listPendingClaims(name string) (keys []domain.TenantKey) {
+	for _, tenant := range f.tenants.listTenants(f.tenants.pending) {
+		if tenant.GetCell() == name {
+			keys = append(keys, tenant.Key)
 		}
 	}
+	return keys
+}
+
+// confirmClaims publishes the routes of keys, which cell name has claimed, or records them as duplicates. The mirror must have the claims.
+func (f *Fleet) confirmClaims(ctx context.Context, name string, keys []domain.TenantKey) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	failpoint.Reach("controller/before-confirm-claim")
+	otherCells := f.fenceKeysOnOtherCells(ctx, name, keys)
+	err := forEach(ctx, keys, func(ctx context.Context, key domain.TenantKey) error {
+		_, err := f.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
+			tenant.ConfirmClaim(otherCells[key])
+			return nil
+		})
+		if len(otherCells[key]) > 0 {
+			slog.Warn("a tenant key exists on two cells and is not routed", "tenant", key, "owner", name, "cells", otherCells[key])
+		}
+		return err
+	})
+	return errors.Join(err, f.store.Synchronize(ctx))
+}
+
+// fenceKeysOnOtherCells makes the cells other than name refuse keys, and returns the cells of each root row that is not registered there.
+// It skips a cell that does not answer, so that sign-ups do not depend on every cell: its monitor finds the row later.
+func (f *Fleet) fenceKeysOnOtherCells(ctx context.Context, name string, keys []domain.TenantKey) map[domain.TenantKey][]string {
 	var others []string
 	for other := range f.listDSNs() {
-		if len(isUnclaimed) > 0 && string(other) != name && !f.IsUnreachable(string(other)) {
+		if string(other) != name && !f.IsUnreachable(string(other)) {
 			others = append(others, string(other))
 		}
 	}
@@ -84,13 +111,17 @@ func (f *Fleet) findUnclaimedRoots(ctx context.Context, name string, keys []doma
 			if err != nil {
 				return err
 			}
+			if err := f.insertFenceRows(ctx, s, keys); err != nil {
+				return err
+			}
+			if err := fence.WaitForSignUps(ctx, s); err != nil {
+				return err
+			}
 			roots, err := fence.ListUnexpectedRoots(ctx, s, schema)
 			mutex.Lock()
 			defer mutex.Unlock()
 			for _, key := range roots {
-				if isUnclaimed[key] {
-					cells[key] = append(cells[key], other)
-				}
+				cells[key] = append(cells[key], other)
 			}
 			return err
 		})

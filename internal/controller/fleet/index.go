@@ -18,15 +18,15 @@ type tenantIndex struct {
 
 	mutex sync.Mutex
 	// claims lists the tenants in the order in which they got a route. It only grows.
-	claims                     []domain.TenantKey
-	withJob, queued, duplicate map[domain.TenantKey]authority.Tenant
-	countByCell                map[string]int64
+	claims                              []domain.TenantKey
+	withJob, queued, duplicate, pending map[domain.TenantKey]authority.Tenant
+	countByCell                         map[string]int64
 }
 
 func newTenantIndex(store *authority.Store) *tenantIndex {
 	index := &tenantIndex{
 		withJob: map[domain.TenantKey]authority.Tenant{}, queued: map[domain.TenantKey]authority.Tenant{},
-		duplicate: map[domain.TenantKey]authority.Tenant{}, countByCell: map[string]int64{},
+		duplicate: map[domain.TenantKey]authority.Tenant{}, pending: map[domain.TenantKey]authority.Tenant{}, countByCell: map[string]int64{},
 	}
 	store.Tenants.Observe(index.applyChanges)
 	return index
@@ -46,6 +46,7 @@ func (i *tenantIndex) applyChanges(changes []authority.Change[*authorityv1.Tenan
 		}
 		setMembership(i.withJob, tenant, tenant.GetJob() != nil)
 		setMembership(i.queued, tenant, tenant.GetMove().GetPhase() == cellshiftv1.Phase_PHASE_QUEUED)
+		setMembership(i.pending, tenant, tenant.GetIsClaimPending())
 		setMembership(i.duplicate, tenant, len(tenant.GetDuplicateCells()) > 0)
 	}
 }

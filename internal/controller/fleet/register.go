@@ -37,7 +37,10 @@ func (f *Fleet) claimRootRows(ctx context.Context, s session, schema *tenancy.Sc
 	if err := f.claimKeys(ctx, s.name, unrecorded); err != nil {
 		return err
 	}
-	return f.insertFenceRows(ctx, s, keys)
+	if err := f.insertFenceRows(ctx, s, keys); err != nil {
+		return err
+	}
+	return f.confirmClaims(ctx, s.name, f.listPendingClaims(s.name))
 }
 
 func (f *Fleet) claimKeys(ctx context.Context, name string, keys []domain.TenantKey) error {
@@ -48,14 +51,16 @@ func (f *Fleet) claimKeys(ctx context.Context, name string, keys []domain.Tenant
 	if err != nil {
 		return err
 	}
-	// The claim publishes the route, so it must already record a concurrent sign-up on another cell.
-	otherCells := f.findUnclaimedRoots(ctx, name, keys)
+	// `cell add` has just compared the keys of a cell that is not ready.
+	dsns := f.listDSNs()
+	_, isReady := dsns[domain.CellName(name)]
 	err = forEach(ctx, keys, func(ctx context.Context, key domain.TenantKey) error {
 		tenant, err := f.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
-			if tenant.Cell == "" && tenant.Epoch == 0 {
-				tenant.DuplicateCells = slices.Clone(otherCells[key])
+			if isReady && len(dsns) > 1 {
+				tenant.ClaimPending(name)
+			} else {
+				tenant.Claim(name)
 			}
-			tenant.Claim(name)
 			if isDuplicateOn(name, tenant) {
 				tenant.DuplicateCells = authority.SetMembership(tenant.DuplicateCells, name, true)
 			}
@@ -183,7 +188,7 @@ func (f *Fleet) normalizeKey(ctx context.Context, s session, text string) (domai
 }
 
 // CreateTenant claims a key for a cell, and returns when the cell accepts the tenant's writes.
-// The coordinator adds the other cells' rows.
+// It fails if another cell has a root row with that key.
 func (f *Fleet) CreateTenant(ctx context.Context, text, name string) (tenant authority.Tenant, err error) {
 	record, err := f.GetReadyCell(name)
 	if err != nil {
@@ -206,7 +211,7 @@ func (f *Fleet) CreateTenant(ctx context.Context, text, name string) (tenant aut
 			if tenant.Cell == "" && tenant.Epoch > 0 {
 				return authority.NewError(authority.ErrInvalidState, "tenant %q belongs to a cell that is not registered: add that cell again", key)
 			}
-			if tenant.Claim(name); tenant.Cell != name {
+			if tenant.ClaimPending(name); tenant.Cell != name {
 				return authority.NewError(authority.ErrInvalidState, "tenant %q already exists on cell %s", key, tenant.Cell)
 			}
 			return nil
@@ -219,7 +224,17 @@ func (f *Fleet) CreateTenant(ctx context.Context, text, name string) (tenant aut
 		}
 		return fence.Register(ctx, s.Conn, []fence.Status{newFenceRow(name, tenant)})
 	})
-	return tenant, err
+	if err != nil || !tenant.GetIsClaimPending() {
+		return tenant, err
+	}
+	if err := f.store.Synchronize(ctx); err != nil {
+		return tenant, err
+	}
+	if err := f.confirmClaims(ctx, name, []domain.TenantKey{tenant.Key}); err != nil {
+		return tenant, err
+	}
+	tenant = f.store.GetTenant(tenant.Key)
+	return tenant, tenant.CheckUnique()
 }
 
 // CheckCells brings the fence of both cells of a move up to date, and fails if target

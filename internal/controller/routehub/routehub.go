@@ -76,7 +76,7 @@ func (h *Hub) applyTenantChanges(changes []authority.Change[*authorityv1.Tenant]
 	for _, change := range changes {
 		tenant := authority.Tenant{Key: domain.TenantKey(change.Key), Tenant: change.Current.Value}
 		route := tenant.GetRoute()
-		if route == nil || tenant.CheckUnique() != nil {
+		if route == nil || tenant.GetIsClaimPending() || tenant.CheckUnique() != nil {
 			route = &cellshiftv1.Route{Tenant: change.Key}
 		}
 		if previous := h.entries[change.Key]; previous != nil && proto.Equal(previous.route, route) {

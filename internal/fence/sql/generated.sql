@@ -47,3 +47,14 @@ BEGIN
         END LOOP;
     END IF;
 END $$;
+
+-- Creates a function that checks one write to the table of bound, with a pinned search_path, and returns its qualified name.
+-- Cached plans fail after a column's type has changed, so the types are part of the source.
+CREATE OR REPLACE FUNCTION cellshift.create_guard_function(prefix text, bound jsonb, salt text, declarations text, statements text) RETURNS text
+LANGUAGE sql RETURN cellshift.create_generated_function(prefix,
+    format('root oid, TG_OP text, OLD anyelement, NEW anyelement /* %s */%s', hashtext(concat(bound -> 'column_types', bound -> 'changed_types')), salt), 'void', true,
+    format(E'\nDECLARE %s\nBEGIN%s\nEND', declarations, statements));
+
+-- The statement of a trigger function that calls a result of create_guard_function if condition holds.
+CREATE OR REPLACE FUNCTION cellshift.render_guard_call(condition text, function_name text, root oid) RETURNS text
+LANGUAGE sql STABLE RETURN format(E'\n    IF %s THEN FOUND := %s(%L, TG_OP, OLD, NEW) IS NULL; END IF;', condition, function_name, root);

@@ -67,10 +67,8 @@ BEGIN
             cellshift.substitute_image(bound, 'shifted_columns', 'OLD'), cellshift.substitute_image(bound, 'shifted_columns', 'NEW'),
             cellshift.substitute_image(bound, 'referenced_old_id', 'NEW'));
     END IF;
-    function_name := cellshift.create_generated_function('guard_old_ids',
-        format('root oid, TG_OP text, OLD anyelement, NEW anyelement /* %s */%s', hashtext(concat(bound -> 'column_types', bound -> 'changed_types')), salt), 'void', true,
-        format(E'\nDECLARE cellshift_description text;\nBEGIN%s    IF cellshift_description IS NOT NULL THEN PERFORM cellshift.raise_old_id(root, cellshift_description); END IF;\nEND',
-            cellshift.render_handler(checks, 'cellshift_description := cellshift.find_unbound_old_id(root, TG_OP, OLD, NEW);')));
-    statement := format($sql$
-    IF cellshift.is_remapped(pg_catalog.current_setting('cellshift.tenant', true)) THEN FOUND := %s(%L, TG_OP, OLD, NEW) IS NULL; END IF;$sql$, function_name, root);
+    function_name := cellshift.create_guard_function('guard_old_ids', bound, salt, 'cellshift_description text;',
+        cellshift.render_handler(checks, 'cellshift_description := cellshift.find_unbound_old_id(root, TG_OP, OLD, NEW);')
+        || '    IF cellshift_description IS NOT NULL THEN PERFORM cellshift.raise_old_id(root, cellshift_description); END IF;');
+    statement := cellshift.render_guard_call($sql$cellshift.is_remapped(pg_catalog.current_setting('cellshift.tenant', true))$sql$, function_name, root);
 END $$;

@@ -278,8 +278,10 @@ type Tenant struct {
 	CopyAudits []*v1.CopyAudit `protobuf:"bytes,14,rep,name=copy_audits,json=copyAudits,proto3" json:"copy_audits,omitempty"`
 	// The attempt whose rollback established the current epoch, or 0. The owner was the source of that attempt.
 	RolledBackAttempt int64 `protobuf:"varint,15,opt,name=rolled_back_attempt,json=rolledBackAttempt,proto3" json:"rolled_back_attempt,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The key is claimed, and the other cells have yet to fence it and search for a root row with it. Routers get no route until then.
+	IsClaimPending bool `protobuf:"varint,45,opt,name=is_claim_pending,json=isClaimPending,proto3" json:"is_claim_pending,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Tenant) Reset() {
@@ -422,6 +424,13 @@ func (x *Tenant) GetRolledBackAttempt() int64 {
 		return x.RolledBackAttempt
 	}
 	return 0
+}
+
+func (x *Tenant) GetIsClaimPending() bool {
+	if x != nil {
+		return x.IsClaimPending
+	}
+	return false
 }
 
 // MoverId names one run of a mover.
@@ -1675,7 +1684,7 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"$cellshift/authority/v1/records.proto\x12\x16cellshift.authority.v1\x1a\x1bcellshift/v1/operator.proto\x1a\x18cellshift/v1/route.proto\x1a\x17cellshift/v1/work.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"A\n" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\x05R\rformatVersion\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\x89\x05\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xb3\x05\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x03R\x05epoch\x12\x1e\n" +
@@ -1696,7 +1705,8 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"\fhas_remapped\x18\x14 \x01(\bR\vhasRemapped\x128\n" +
 	"\vcopy_audits\x18\x0e \x03(\v2\x17.cellshift.v1.CopyAuditR\n" +
 	"copyAudits\x12.\n" +
-	"\x13rolled_back_attempt\x18\x0f \x01(\x03R\x11rolledBackAttempt\"?\n" +
+	"\x13rolled_back_attempt\x18\x0f \x01(\x03R\x11rolledBackAttempt\x12(\n" +
+	"\x10is_claim_pending\x18- \x01(\bR\x0eisClaimPending\"?\n" +
 	"\aMoverId\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\tR\vincarnation\"\xd0\x04\n" +

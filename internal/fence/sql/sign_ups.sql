@@ -1,0 +1,64 @@
+-- Another cell can claim a tenant key while a transaction that has written a root row with that key is open here:
+--
+--   That transaction, at its commit                  The controller, before it publishes the route
+--   locks pending_sign_up in ROW SHARE mode          registers the key here as foreign
+--   fails if the key is foreign                      waits for the transactions that hold that lock now
+--                                                    searches for a root row with the key
+--
+-- So the root row is either refused, or found before the key is routed. Nothing requests a conflicting lock.
+
+CREATE OR REPLACE FUNCTION cellshift.check_sign_up() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    visible_state text;
+BEGIN
+    DELETE FROM cellshift.pending_sign_up WHERE ctid = NEW.ctid;
+    -- A new lock also makes the session process invalidations, so the filter is current at any isolation level.
+    LOCK TABLE cellshift.pending_sign_up IN ROW SHARE MODE;
+    IF cellshift.probe_filter(NEW.tenant) THEN
+        RETURN NULL;
+    END IF;
+    SELECT state INTO visible_state FROM cellshift.ownership WHERE tenant = NEW.tenant;
+    IF visible_state = 'foreign' THEN
+        PERFORM cellshift.raise_refusal(NEW.tenant, visible_state);
+    ELSIF visible_state IS NULL AND cellshift.uses_transaction_snapshot() THEN
+        BEGIN -- This raises a serialization failure if the key was registered after the snapshot.
+            INSERT INTO cellshift.ownership (tenant, state, epoch) VALUES (NEW.tenant, 'active', 0) ON CONFLICT DO NOTHING;
+            RAISE SQLSTATE 'CS006';
+        EXCEPTION WHEN SQLSTATE 'CS006' THEN
+            NULL;
+        END;
+    END IF;
+    RETURN NULL;
+END $$;
+
+DO $$
+BEGIN
+    IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'cellshift.pending_sign_up'::regclass AND tgname = 'check_sign_up') THEN
+        CREATE CONSTRAINT TRIGGER check_sign_up AFTER INSERT ON cellshift.pending_sign_up
+            INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION cellshift.check_sign_up();
+        ALTER TABLE cellshift.pending_sign_up ENABLE ALWAYS TRIGGER check_sign_up;
+    END IF;
+END $$;
+
+-- The transactions that have passed check_sign_up. A prepared one gets another virtual ID, so all of those share an identifier.
+CREATE OR REPLACE VIEW cellshift.checked_sign_up AS
+SELECT CASE WHEN pid IS NULL THEN 'prepared' ELSE virtualtransaction END AS identifier FROM pg_locks
+WHERE relation = to_regclass('cellshift.pending_sign_up') AND mode = 'RowShareLock'
+    AND database = (SELECT oid FROM pg_database WHERE datname = current_database());
+
+-- The statement of the root table's trigger function that schedules check_sign_up. Both results are NULL for another table.
+CREATE OR REPLACE FUNCTION cellshift.create_sign_up_guard(root oid, bound jsonb, salt text, OUT statement text, OUT function_name text)
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF NOT bound ? 'is_root' THEN
+        RETURN;
+    END IF;
+    function_name := cellshift.create_guard_function('record_sign_up', bound, salt, 'cellshift_key text;', cellshift.render_handler(
+        format($sql$IF TG_OP = 'INSERT' OR %s IS DISTINCT FROM %s COLLATE "C" THEN cellshift_key := %s; END IF;$sql$,
+            cellshift.substitute_image(bound, 'owner_columns', 'OLD'), cellshift.substitute_image(bound, 'owner_columns', 'NEW'),
+            cellshift.substitute_image(bound, 'owner', 'NEW')),
+        'cellshift_key := (cellshift.evaluate_image(cellshift.bind_definition(root), NEW)).owner;')
+        || '    IF cellshift_key IS NOT NULL THEN INSERT INTO cellshift.pending_sign_up VALUES (cellshift_key); END IF;');
+    statement := cellshift.render_guard_call($sql$TG_OP OPERATOR(pg_catalog.<>) 'DELETE'$sql$, function_name, root);
+END $$;
