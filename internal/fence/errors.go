@@ -19,7 +19,7 @@ var (
 	ErrNotRegistered = errors.New("tenant is not registered on the cell")
 	// ErrNotDrained means that the cell has no record of the attempt's final round.
 	ErrNotDrained = errors.New("attempt is not drained")
-	// ErrVoid means that a drained attempt can never be activated: it was voided, or the cell has failed over since the drain.
+	// ErrVoid means that a drained attempt can never be activated: it was voided, or the cell has restarted or failed over since it began.
 	ErrVoid = errors.New("attempt is void")
 	// ErrImportChanged means that imported rows need verification again; see ClearCascadedChanges.
 	ErrImportChanged = errors.New("imported rows have changed")

@@ -11,7 +11,7 @@ import (
 
 // VoidAttempt makes every later Activate of attempt fail on the target. It needs no decision of the authority,
 // and after it succeeds the caller may Unseal the source. It returns ErrSuperseded if the attempt
-// is not drained, if it is activated, or if the target has failed over since the drain.
+// has not begun there, if it is activated, or if the target has restarted or failed over since it began.
 func VoidAttempt(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey, epoch domain.Epoch, attempt domain.Attempt, source domain.CellName) error {
 	return wrapError("void attempt", tenant, executeSQL(ctx, conn,
 		formatCall("void_attempt", tenant, formatInteger(epoch), formatInteger(attempt), pg.QuoteLiteral(source))))

@@ -16,7 +16,7 @@ import (
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
-// A disk copy from between the drain and the void is on the drain's timeline, so the target alone would accept the activation.
+// A disk copy from between the drain and the void is on the drain's timeline, and has no record of the void.
 func TestTargetThatLostAVoidToAnOldDiskIsNotActivated(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, application{}, testcluster.WithArguments(local.RoleController, "--cutover-timeout", "5s"))
@@ -28,10 +28,11 @@ func TestTargetThatLostAVoidToAnOldDiskIsNotActivated(t *testing.T) {
 
 	group := f.Cells[target-1]
 	dataDirectory, backupDirectory := f.GetDataDirectory(group.GetPrimary().Name), filepath.Join(f.Directory, "disk-copy")
-	require.NoError(t, group.Crash(t.Context()))
+	f.Suspend(group.GetPrimary().Name)
+	f.WaitForSuspension(group.GetPrimary().Name)
 	output, err := exec.Command("cp", "-a", dataDirectory, backupDirectory).CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	require.NoError(t, group.Start(t.Context()))
+	f.Resume(group.GetPrimary().Name)
 
 	sourceConn := pgtest.Connect(t, f.GetAdminDSN(source))
 	sealed, err := fence.GetStatus(t.Context(), sourceConn, f.tenant)
@@ -43,6 +44,14 @@ func TestTargetThatLostAVoidToAnOldDiskIsNotActivated(t *testing.T) {
 	require.NoError(t, group.Crash(t.Context()))
 	require.NoError(t, os.RemoveAll(dataDirectory))
 	require.NoError(t, os.Rename(backupDirectory, dataDirectory))
+	// Only the source has a trace of the void, and it does not answer.
+	require.NoError(t, f.Cells[source-1].Crash(t.Context()))
+	require.NoError(t, group.Start(t.Context()))
+	f.Restart("controller-1")
+	f.waitForMove(func(move *cellshiftv1.Move) bool {
+		require.NotEqual(t, cellshiftv1.Phase_PHASE_MOVED, move.GetPhase(), "the target was activated without the source's last write")
+		return f.GetRoute(f.tenant).GetCell() == "cell-1"
+	})
 	f.StartAll()
 	move := f.waitForCutover()
 	f.requireRows(target, firstCounter, "(1)")

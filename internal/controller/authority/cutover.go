@@ -29,7 +29,8 @@ func (t Tenant) HoldLongTransactions(lease *cellshiftv1.JobLease, hold *cellshif
 	return nil
 }
 
-// PrepareCutover starts an attempt, whose number is then t.Attempt.
+// PrepareCutover starts an attempt, whose number is then t.Attempt. Only one request gets each number: a second
+// execution of an attempt could activate a target that has lost the first one's void.
 func (t Tenant) PrepareCutover(requestID string, request *cellshiftv1.PrepareCutoverRequest, isWindowOpen bool) error {
 	if err := t.CheckLease(request.GetLease()); err != nil {
 		return err
@@ -37,8 +38,6 @@ func (t Tenant) PrepareCutover(requestID string, request *cellshiftv1.PrepareCut
 	verification := request.GetProgress().GetVerification()
 	switch {
 	case requestID != "" && requestID == t.PrepareRequestId:
-		return nil
-	case t.Cutover != nil && t.Cutover.GetDecision() == authorityv1.Decision_DECISION_UNSPECIFIED:
 		return nil
 	case t.Cutover != nil:
 		return NewError(ErrTryLater, "attempt %d of tenant %q is not completed", t.Cutover.GetAttempt(), t.Key)
@@ -125,7 +124,7 @@ func (t Tenant) CompleteCutover(attempt int64, completion Completion) {
 	if !result.GetCommitted() {
 		result.Error, result.RolledBack = completion.Cause, cutover.GetDecision() == authorityv1.Decision_DECISION_ROLLBACK
 		if result.GetRolledBack() {
-			result.Error = "the commit was rolled back, because the authority did not answer in time or the target failed over"
+			result.Error = "the commit was rolled back, because the authority did not answer in time or the target restarted or failed over"
 			job.Epoch, job.Mover, job.Generation = t.Epoch, nil, 0
 		}
 		if move.GetPhase() == cellshiftv1.Phase_PHASE_ABORTING {

@@ -107,6 +107,7 @@ func TestDelayedPrepareStartsNoSecondAttempt(t *testing.T) {
 	tenant := newReadyTenant(t)
 	request := &cellshiftv1.PrepareCutoverRequest{Lease: getLease(tenant)}
 	require.NoError(t, tenant.PrepareCutover("request", request, true))
+	require.ErrorIs(t, tenant.PrepareCutover("other", request, true), authority.ErrTryLater, "another request must not get the undecided attempt")
 	require.NoError(t, tenant.DecideCutover(getLease(tenant), tenant.Attempt, false))
 	require.NoError(t, tenant.ReportCompletion(tenant.Attempt, authority.Completion{}))
 	require.NoError(t, tenant.PrepareCutover("request", request, true))

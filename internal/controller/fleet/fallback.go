@@ -39,9 +39,6 @@ func (f *Fleet) ReturnToSource(ctx context.Context, stalled authority.Tenant) er
 	lease := fence.Lease{Tenant: tenant.Key, Epoch: domain.Epoch(job.GetEpoch()), Generation: domain.Generation(tenant.GetGeneration())}
 	attempt, isLost := domain.Attempt(cutover.GetAttempt()), false
 	if err := f.useCell(ctx, job.GetTarget(), func(target session) error {
-		if err := f.repeatLostVoid(ctx, tenant, target); err != nil {
-			return err
-		}
 		err := fence.Activate(ctx, target.Conn, lease.Tenant, lease.Epoch, attempt, cutover.GetReverse())
 		if isLost = isImportLost(err) || errors.Is(err, fence.ErrVoid); !isLost {
 			return err

@@ -137,13 +137,9 @@ func (f *Fleet) recoverAttempt(ctx context.Context, key domain.TenantKey, attemp
 func (f *Fleet) applyDecision(ctx context.Context, tenant authority.Tenant) error {
 	cutover := tenant.GetCutover()
 	epoch, attempt := domain.Epoch(tenant.GetJob().GetEpoch()), domain.Attempt(cutover.GetAttempt())
-	// The activation's connection is the older one, so a target that is restored after the check of the source fails it.
 	return f.useCell(ctx, tenant.GetCell(), func(owner session) error {
 		switch cutover.GetDecision() {
 		case authorityv1.Decision_DECISION_COMMIT:
-			if err := f.repeatLostVoid(ctx, tenant, owner); err != nil {
-				return err
-			}
 			return fence.Activate(ctx, owner.Conn, tenant.Key, epoch, attempt, cutover.GetReverse())
 		case authorityv1.Decision_DECISION_ROLLBACK:
 			return fence.Reinstate(ctx, owner.Conn, tenant.Key, epoch, attempt)

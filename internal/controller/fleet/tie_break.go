@@ -16,30 +16,6 @@ import (
 // tieBreakDelay is the time that recovery has to record a decision, before the attempt is voided without one.
 const tieBreakDelay = 400 * time.Millisecond
 
-// sourceCheckTimeout bounds the delay that a source which hangs adds to the recovery of a commit.
-const sourceCheckTimeout = 400 * time.Millisecond
-
-// repeatLostVoid voids a committed attempt whose source has been unsealed. The target lacks that void if it was
-// restored from a disk copy of the same timeline. A source that does not answer must not prevent the activation.
-func (f *Fleet) repeatLostVoid(ctx context.Context, tenant authority.Tenant, target session) error {
-	job, attempt := tenant.GetJob(), domain.Attempt(tenant.GetCutover().GetAttempt())
-	checkContext, cancel := context.WithTimeout(ctx, sourceCheckTimeout)
-	defer cancel()
-	var row fence.Status
-	if err := f.useCell(checkContext, job.GetSource(), func(source session) (err error) {
-		row, err = fence.GetStatus(checkContext, source, tenant.Key)
-		return err
-	}); err != nil {
-		slog.Debug("the source's seal was not checked", "tenant", tenant.Key, "attempt", attempt, "error", err)
-	} else if isOwning(row) && int64(row.Epoch) == job.GetEpoch() && row.Attempt >= attempt {
-		// If the attempt cannot be voided, the activation reports why.
-		if err := fence.VoidAttempt(ctx, target.Conn, tenant.Key, row.Epoch, attempt, domain.CellName(job.GetSource())); !fence.IsSuperseded(err) {
-			return err
-		}
-	}
-	return nil
-}
-
 // serveWithoutAuthority makes one of the attempt's cells serve the tenant, from the mirror alone. It runs
 // beside the recovery, which blocks without a quorum. It returns when it has succeeded or ctx ends.
 func (f *Fleet) serveWithoutAuthority(ctx context.Context, key domain.TenantKey, attempt int64) {

@@ -180,7 +180,7 @@ DECLARE
 BEGIN
     IF status.state <> 'importing' OR status.epoch < route_epoch THEN
         UPDATE cellshift.ownership SET state = 'importing', epoch = route_epoch WHERE tenant = tenant_key;
-        UPDATE cellshift.lease SET sealed_attempt = NULL, drained_attempt = NULL, has_retained_rows = has_old_copy WHERE tenant = tenant_key;
+        UPDATE cellshift.lease SET sealed_attempt = NULL, drained_attempt = NULL, begun_attempt = NULL, has_retained_rows = has_old_copy WHERE tenant = tenant_key;
         PERFORM cellshift.refresh_import_flag();
         PERFORM cellshift.count_move(tenant_key);
     END IF;
@@ -194,7 +194,7 @@ DECLARE
 BEGIN
     IF status.state = 'importing' THEN
         UPDATE cellshift.ownership SET state = CASE WHEN rows_retained THEN 'sealed' ELSE 'foreign' END WHERE tenant = tenant_key;
-        UPDATE cellshift.lease SET has_retained_rows = rows_retained, drained_attempt = NULL WHERE tenant = tenant_key;
+        UPDATE cellshift.lease SET has_retained_rows = rows_retained, drained_attempt = NULL, begun_attempt = NULL WHERE tenant = tenant_key;
         DELETE FROM cellshift.cascaded_change WHERE tenant = tenant_key AND NOT rows_retained;
     END IF;
 END $$;
@@ -294,16 +294,12 @@ $$;
 CREATE OR REPLACE FUNCTION cellshift.mark_drained(tenant_key text, route_epoch bigint, held_generation bigint, attempt bigint) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM cellshift.check_lease(tenant_key, route_epoch, held_generation);
+    PERFORM cellshift.begin_attempt(tenant_key, route_epoch, held_generation, attempt);
     IF EXISTS (SELECT FROM cellshift.cascaded_change WHERE tenant = tenant_key) THEN
         RAISE EXCEPTION 'a referential action has changed imported rows of tenant %', tenant_key USING ERRCODE = 'CS004';
     END IF;
     PERFORM set_config('synchronous_commit', 'on', true);
-    -- A repeated drain keeps the first timeline, on which the attempt may have been voided.
-    UPDATE cellshift.lease SET drained_attempt = greatest(drained_attempt, attempt),
-        drained_timeline = CASE WHEN drained_attempt >= attempt THEN drained_timeline ELSE cellshift.get_timeline() END
-    WHERE tenant = tenant_key;
-    PERFORM cellshift.check_not_void(tenant_key, attempt);
+    UPDATE cellshift.lease SET drained_attempt = greatest(drained_attempt, attempt) WHERE tenant = tenant_key;
 END $$;
 
 CREATE OR REPLACE FUNCTION cellshift.activate(tenant_key text, old_epoch bigint, attempt bigint, is_exporting boolean, is_forced boolean) RETURNS void
@@ -333,7 +329,7 @@ BEGIN
     UPDATE cellshift.ownership SET state = CASE WHEN is_exporting THEN 'exporting' ELSE 'active' END, epoch = old_epoch + 1,
         owner = (SELECT cell_name FROM cellshift.installation), timeline = cellshift.get_timeline(), has_departed = false
     WHERE tenant = tenant_key;
-    UPDATE cellshift.lease SET activated_attempt = attempt, drained_attempt = NULL, has_retained_rows = false WHERE tenant = tenant_key;
+    UPDATE cellshift.lease SET activated_attempt = attempt, drained_attempt = NULL, begun_attempt = NULL, has_retained_rows = false WHERE tenant = tenant_key;
     DELETE FROM cellshift.cascaded_change WHERE tenant = tenant_key;
     IF is_exporting THEN
         PERFORM cellshift.count_move(tenant_key);

@@ -1,12 +1,26 @@
 -- The end of an attempt that gets no decision from the authority. The target's lease row breaks the tie:
 -- of the activation and the void of one attempt, only the first succeeds.
 
--- Only the timeline of the drain record can show that the attempt was never activated.
+-- Changes whenever the server may have lost a commit: a promotion starts a timeline, and a restore from a disk copy needs a restart.
+CREATE OR REPLACE FUNCTION cellshift.get_incarnation() RETURNS text
+LANGUAGE sql RETURN concat(cellshift.get_timeline(), '/', extract(epoch FROM pg_postmaster_start_time()));
+
+-- Precedes the source's seal, so that every sealed attempt can be voided.
+CREATE OR REPLACE FUNCTION cellshift.begin_attempt(tenant_key text, route_epoch bigint, held_generation bigint, attempt bigint) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM cellshift.check_lease(tenant_key, route_epoch, held_generation);
+    UPDATE cellshift.lease SET begun_attempt = attempt, begun_incarnation = cellshift.get_incarnation()
+    WHERE tenant = tenant_key AND attempt > coalesce(begun_attempt, -1);
+    PERFORM cellshift.check_not_void(tenant_key, attempt);
+END $$;
+
+-- Only the incarnation that began the attempt can show that it was never activated.
 CREATE OR REPLACE FUNCTION cellshift.check_voidable(status cellshift.status, route_epoch bigint, attempt bigint) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM cellshift.require_status(status, status.state = 'importing' AND status.epoch = route_epoch AND status.drained_attempt = attempt
-        AND (SELECT drained_timeline FROM cellshift.lease WHERE tenant = status.tenant) = cellshift.get_timeline());
+    PERFORM cellshift.require_status(status, status.state = 'importing' AND status.epoch = route_epoch
+        AND (SELECT begun_attempt = attempt AND begun_incarnation = cellshift.get_incarnation() FROM cellshift.lease WHERE tenant = status.tenant));
 END $$;
 
 CREATE OR REPLACE FUNCTION cellshift.void_attempt(tenant_key text, route_epoch bigint, attempt bigint, source_name text) RETURNS void
@@ -20,7 +34,7 @@ BEGIN
     UPDATE cellshift.ownership SET owner = source_name WHERE tenant = tenant_key AND owner <> source_name;
 END $$;
 
--- Raises CS007 if the drained attempt is voided, or if a failover may have lost its void.
+-- Raises CS007 if the attempt is voided, or if a failover or restore may have lost its void.
 CREATE OR REPLACE FUNCTION cellshift.check_not_void(tenant_key text, attempt bigint) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -29,9 +43,9 @@ BEGIN
     SELECT * INTO lease FROM cellshift.lease WHERE tenant = tenant_key;
     IF lease.voided_attempt >= attempt THEN
         RAISE EXCEPTION 'attempt % of tenant % was voided while the authority did not answer', attempt, tenant_key USING ERRCODE = 'CS007';
-    ELSIF lease.drained_timeline <> cellshift.get_timeline() THEN
-        RAISE EXCEPTION 'attempt % of tenant % was drained on timeline %, and the server is on timeline %',
-            attempt, tenant_key, lease.drained_timeline, cellshift.get_timeline() USING ERRCODE = 'CS007';
+    ELSIF lease.begun_incarnation <> cellshift.get_incarnation() THEN
+        RAISE EXCEPTION 'the server has restarted or failed over since attempt % of tenant % began: its timeline and start time were %, and are %',
+            attempt, tenant_key, lease.begun_incarnation, cellshift.get_incarnation() USING ERRCODE = 'CS007';
     END IF;
 END $$;
 
