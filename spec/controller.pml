@@ -68,7 +68,7 @@ proctype recover_attempts() provided (!halted) {
 
 /*
  * A mover or a controller that gets no decision. Its knowledge can be arbitrarily stale,
- * so it tries any attempt that the target has drained, at any time.
+ * so it tries any attempt that the target has begun, at any time.
  */
 proctype break_ties() provided (!halted) {
     byte seen_attempt;
@@ -77,12 +77,12 @@ proctype break_ties() provided (!halted) {
 
     do
     :: d_step {
-            seen_attempt == 0 && MAX(primary[0].drained_attempt, primary[1].drained_attempt) > 0 &&
-                MAX(primary[0].drained_attempt, primary[1].drained_attempt) <= MAX_VOIDED_ATTEMPT ->
-            source = (primary[0].drained_attempt > 0);
-            void_attempt(OTHER(source), primary[OTHER(source)].epoch, primary[OTHER(source)].drained_attempt);
+            seen_attempt == 0 && MAX(primary[0].begun_attempt, primary[1].begun_attempt) > 0 &&
+                MAX(primary[0].begun_attempt, primary[1].begun_attempt) <= MAX_VOIDED_ATTEMPT ->
+            source = (primary[0].begun_attempt > 0);
+            void_attempt(OTHER(source), primary[OTHER(source)].epoch, primary[OTHER(source)].begun_attempt);
             if
-            :: ok -> seen_attempt = primary[OTHER(source)].drained_attempt; old_epoch = primary[OTHER(source)].epoch
+            :: ok -> seen_attempt = primary[OTHER(source)].begun_attempt; old_epoch = primary[OTHER(source)].epoch
             :: else -> source = 0
             fi
         }
@@ -139,7 +139,7 @@ inline correct_without_delay(cell) {
  */
 proctype reconcile_cell(bit own_cell) provided (!halted) {
     mtype step;
-    byte session_timeline;
+    byte session_start_count;
     byte seen_epoch;
     byte seen_attempt;
 
@@ -148,17 +148,17 @@ proctype reconcile_cell(bit own_cell) provided (!halted) {
             step == 0 ->
             choose_correction(own_cell, step);
             if
-            :: step != 0 -> session_timeline = timeline[own_cell]; seen_epoch = epoch; seen_attempt = GET_CORRECTED_ATTEMPT(own_cell, step)
+            :: step != 0 -> session_start_count = START_COUNT(own_cell); seen_epoch = epoch; seen_attempt = GET_CORRECTED_ATTEMPT(own_cell, step)
             :: else
             fi
         }
     :: d_step {
             step != 0 ->
             if
-            :: GUARD(CORRECTION_SESSION, session_timeline == timeline[own_cell]) -> apply_correction(own_cell, step, seen_epoch, seen_attempt)
+            :: GUARD(CORRECTION_SESSION, session_start_count == START_COUNT(own_cell)) -> apply_correction(own_cell, step, seen_epoch, seen_attempt)
             :: else
             fi;
-            step = 0; session_timeline = 0; seen_epoch = 0; seen_attempt = 0
+            step = 0; session_start_count = 0; seen_epoch = 0; seen_attempt = 0
         }
     :: d_step { step != 0 -> correct_without_delay(own_cell) }  /* another controller overtakes this one */
     od

@@ -17,6 +17,9 @@
 #ifndef MAX_FAILOVERS
 #define MAX_FAILOVERS 0
 #endif
+#ifndef MAX_RESTORES
+#define MAX_RESTORES 0      /* returns of cell 1 to a disk copy, taken while it was importing */
+#endif
 #ifndef MAX_VOIDED_ATTEMPT
 #define MAX_VOIDED_ATTEMPT 0    /* later attempts get a decision in time */
 #endif
@@ -43,16 +46,21 @@
 #define ABORT_BEFORE_CONFIRM 15     /* a controller aborts an undecided attempt before it confirms a timeline */
 #define CORRECTION_SESSION 16       /* a correction is written in the session that read the fence row */
 #define FORCE_SEAL_EPOCH 17         /* a forced seal does not affect a later ownership */
-#define DRAIN_SESSION 18            /* the drain is recorded on the timeline that applied it */
-#define TARGET_STANDBY 19           /* the target's standby replays the drain before the seal */
+#define DRAIN_SESSION 18            /* the drain is recorded in a session that is older than the final round */
+#define TARGET_STANDBY 19           /* the target's standby replays the drain before the commit */
 #define SOURCE_STANDBY 20           /* a standby of the source that can be promoted has replayed begin_export */
 #define VOID_BEFORE_UNSEAL 21       /* without a decision, the source is unsealed only after a void has succeeded */
 #define ACTIVATE_VOIDED 22          /* a voided attempt cannot be activated */
-#define ACTIVATE_TIMELINE 23        /* an open attempt is activated only on the timeline of its drain record */
-#define VOID_TIMELINE 24            /* an attempt is voided only on the timeline of its drain record */
-#define FIRST_DRAIN_TIMELINE 25     /* a repeated drain of an attempt keeps the timeline of the first */
+#define ACTIVATE_INCARNATION 23     /* an open attempt is activated only by the server incarnation that began it */
+#define VOID_INCARNATION 24         /* an attempt is voided only by the server incarnation that began it */
+#define SINGLE_EXECUTION 25         /* the authority gives out each attempt once */
 #define SEAL_AFTER_COMPLETION 26    /* reconciliation does not seal the source of an open attempt */
 #define ROLL_BACK_OPEN_ATTEMPT 27   /* the authority does not roll back a completed attempt */
+#define START_TIME_CHECK 28         /* a restart, and not only a new timeline, makes a new server incarnation */
+#define SNAPSHOT_AFTER_FREEZE 29    /* the seal requires that the final round's marker and snapshot follow the freeze */
+#define BEGIN_BEFORE_SEAL 30        /* the target has recorded the attempt before the source is sealed */
+#define DRAIN_AFTER_TRANSFERS 31    /* the drain record waits for the final round's commits */
+#define COMMIT_AFTER_DRAIN 32       /* the mover asks for a commit only after its drain record succeeded */
 #ifndef REMOVED
 #define REMOVED NO_GUARD
 #endif
@@ -141,6 +149,8 @@ proctype write_to(bit cell) provided (!halted) {
         assert(primary[cell].complete && !IS_SERVING(OTHER(cell)));
         primary[OTHER(cell)].complete = false;
         standby[OTHER(cell)].complete = false;
+        disk_copy.complete = false;
+        disk_copy.state = (cell == 1 -> 0 : disk_copy.state);   /* Assumption: nor does a restore. */
         replay_log(cell);   /* Assumption: a failover loses no acknowledged write. */
         for (loop_index : 1 .. MAX_GENERATIONS) {
             snapshot_is_current[loop_index] = false;
@@ -152,7 +162,13 @@ proctype write_to(bit cell) provided (!halted) {
     od
 }
 
-/* What a server does by itself. */
+inline end_sessions(cell) {
+    end_freeze(cell);
+    writer_is_open[cell] = false;
+    writer_has_lock[cell] = false
+}
+
+/* What a server does by itself, and its restore. */
 proctype run_server(bit cell) provided (!halted) {
     do
     :: d_step { freeze_holder[cell] != 0 -> end_freeze(cell) }  /* a lost connection, or the idle timeout */
@@ -161,9 +177,15 @@ proctype run_server(bit cell) provided (!halted) {
         timeline[0] + timeline[1] < MAX_FAILOVERS ->
         copy_row(primary[cell], standby[cell]);
         timeline[cell]++;
-        end_freeze(cell);
-        writer_is_open[cell] = false;
-        writer_has_lock[cell] = false
+        end_sessions(cell)
+    }
+    :: d_step { cell == 1 && restore_count < MAX_RESTORES && disk_copy.state == 0 && primary[1].state == IMPORTING -> copy_row(disk_copy, primary[1]) }
+    :: d_step {
+        cell == 1 && restore_count < MAX_RESTORES && disk_copy.state == IMPORTING ->
+        copy_row(primary[1], disk_copy);
+        replay_log(1);
+        restore_count++;
+        end_sessions(1)
     }
     od
 }
@@ -176,13 +198,15 @@ proctype check_invariants() {
         /* A read, through however stale a route, sees every acknowledged write. */
         assert(!IS_SERVING(0) || primary[0].complete);
         assert(!IS_SERVING(1) || primary[1].complete);
-        /* Without a failover, a completed attempt leaves the route's cell serving. */
-        assert(decision != COMPLETED || timeline[0] + timeline[1] > 0 || IS_SERVING(owner));
-        /* Without a failover, a tenant that no cell serves can be unsealed without the authority. */
-        assert(timeline[0] + timeline[1] > 0 || IS_SERVING(0) || IS_SERVING(1) || MAY_BREAK_TIE(0) || MAY_BREAK_TIE(1));
+        /* Without a failover or restore, a completed attempt leaves the route's cell serving. */
+        assert(decision != COMPLETED || START_COUNT(0) + START_COUNT(1) > 0 || IS_SERVING(owner));
+        /* Without either, a tenant that no cell serves can be unsealed without the authority. */
+        assert(START_COUNT(0) + START_COUNT(1) > 0 || IS_SERVING(0) || IS_SERVING(1) || MAY_BREAK_TIE(0) || MAY_BREAK_TIE(1));
         /* If every mover stops now, one pass of a controller makes the route's cell serve, and no other. */
         recover_without_delay();
-        assert(decision == COMPLETED && IS_SERVING(owner) && primary[owner].complete && !IS_OWNING(OTHER(owner)));
+        assert(decision == COMPLETED && IS_SERVING(owner) && primary[owner].complete && !IS_OWNING(OTHER(owner))
+            /* Only an operator returns the tenant from a copy that is older than the drain record. */
+            || restore_count > 0 && owner == 1 && primary[1].state == IMPORTING && !HAS_DRAINED(1, epoch - 1, committed_attempt));
 #ifdef FINAL_EPOCH
         /* Expected to fail: shows that the bounds allow a cutover that establishes FINAL_EPOCH. */
         assert(epoch < FINAL_EPOCH || committed_attempt == 0);
@@ -203,7 +227,7 @@ init {
         run run_server(0); run run_server(1);
         run recover_attempts(); run break_ties();
         if
-        :: MAX_FAILOVERS > 0 -> run reconcile_cell(0); run reconcile_cell(1)
+        :: MAX_FAILOVERS + MAX_RESTORES > 0 -> run reconcile_cell(0); run reconcile_cell(1)
         :: else
         fi;
         run issue_leases()

@@ -14,7 +14,8 @@ typedef FenceRow {
     byte aborted_attempt;   /* source: the highest attempt that can no longer seal */
     byte sealed_attempt;    /* source: the attempt that produced SEALED, or 0 */
     byte drained_attempt;   /* target: the highest attempt whose final round is durable */
-    byte drained_timeline;
+    byte begun_attempt;     /* target: the highest attempt that the source may have sealed */
+    byte begun_incarnation;
     byte voided_attempt;    /* target: the highest attempt that can no longer be activated */
     byte activated_attempt;
     byte confirmed_timeline;
@@ -24,12 +25,16 @@ typedef FenceRow {
 FenceRow primary[2];
 FenceRow standby[2];        /* what a promotion would bring back */
 byte timeline[2];           /* incremented by a promotion, which ends every session */
+FenceRow disk_copy;         /* of cell 1; its state is 0 if there is none */
+byte restore_count;         /* a restore keeps the timeline, and ends every session */
 byte freeze_holder[2];      /* the generation that holds the tenant's lock exclusively, or 0 */
 byte freeze_attempt[2];
 bool writer_has_lock[2];    /* a write transaction holds the tenant's lock in shared mode */
 bool writer_is_open[2];
 
 #define OTHER(cell) (1 - (cell))
+#define START_COUNT(cell) (timeline[cell] + (cell == 1 -> restore_count : 0))
+#define INCARNATION(cell) (REMOVED == START_TIME_CHECK -> timeline[cell] : START_COUNT(cell))
 #define IS_OWNING(cell) (primary[cell].state == ACTIVE || primary[cell].state == EXPORTING)
 #define IS_CONFIRMED(cell) (primary[cell].state != EXPORTING || primary[cell].confirmed_timeline == timeline[cell])
 /* check_owner passes, and so does the trigger unless the tenant is frozen. */
@@ -44,13 +49,14 @@ bool writer_is_open[2];
     && GUARD(ABORTED_ATTEMPT, attempt_number > primary[cell].aborted_attempt) && IS_CONFIRMED(cell))
 #define HAS_DRAINED(cell, route_epoch, attempt_number) \
     (primary[cell].state == IMPORTING && primary[cell].epoch == route_epoch && primary[cell].drained_attempt == attempt_number)
-#define IS_ON_DRAIN_TIMELINE(cell) (primary[cell].drained_timeline == timeline[cell])
+#define IS_SAME_INCARNATION(cell) (primary[cell].begun_incarnation == INCARNATION(cell))
 #define MAY_VOID(cell, route_epoch, attempt_number) \
-    (attempt_number != 0 && HAS_DRAINED(cell, route_epoch, attempt_number) && GUARD(VOID_TIMELINE, IS_ON_DRAIN_TIMELINE(cell)))
+    (attempt_number != 0 && primary[cell].state == IMPORTING && primary[cell].epoch == route_epoch && primary[cell].begun_attempt == attempt_number \
+    && GUARD(VOID_INCARNATION, IS_SAME_INCARNATION(cell)))
 #define MAY_BREAK_TIE(source) (primary[source].state == SEALED && MAY_VOID(OTHER(source), primary[source].epoch, primary[source].sealed_attempt))
-/* The attempt is voided, or a failover may have lost its void. */
+/* The attempt is voided, or a failover or restore may have lost its void. */
 #define IS_VOID(cell, attempt_number) \
-    !(GUARD(ACTIVATE_VOIDED, attempt_number > primary[cell].voided_attempt) && GUARD(ACTIVATE_TIMELINE, IS_ON_DRAIN_TIMELINE(cell)))
+    !(GUARD(ACTIVATE_VOIDED, attempt_number > primary[cell].voided_attempt) && GUARD(ACTIVATE_INCARNATION, IS_SAME_INCARNATION(cell)))
 
 inline copy_row(to, from) {
     to.state = from.state;
@@ -59,7 +65,8 @@ inline copy_row(to, from) {
     to.aborted_attempt = from.aborted_attempt;
     to.sealed_attempt = from.sealed_attempt;
     to.drained_attempt = from.drained_attempt;
-    to.drained_timeline = from.drained_timeline;
+    to.begun_attempt = from.begun_attempt;
+    to.begun_incarnation = from.begun_incarnation;
     to.voided_attempt = from.voided_attempt;
     to.activated_attempt = from.activated_attempt;
     to.confirmed_timeline = from.confirmed_timeline;
@@ -81,7 +88,8 @@ inline end_freeze(cell) {
 
 inline clear_drain(cell) {
     primary[cell].drained_attempt = 0;
-    primary[cell].drained_timeline = 0
+    primary[cell].begun_attempt = 0;
+    primary[cell].begun_incarnation = 0
 }
 
 inline begin_export(cell, route_epoch, new_generation) {
@@ -161,14 +169,17 @@ inline unseal(cell, route_epoch, attempt_number) {
     fi
 }
 
-inline mark_drained(cell, attempt_number) {
-    ok = attempt_number > primary[cell].voided_attempt;
+inline begin_attempt(cell, attempt_number) {
     if
-    :: ok && GUARD(FIRST_DRAIN_TIMELINE, attempt_number > primary[cell].drained_attempt) ->
-        primary[cell].drained_attempt = MAX(primary[cell].drained_attempt, attempt_number);
-        primary[cell].drained_timeline = timeline[cell]
+    :: attempt_number > primary[cell].begun_attempt -> primary[cell].begun_attempt = attempt_number; primary[cell].begun_incarnation = INCARNATION(cell)
     :: else
-    fi
+    fi;
+    ok = attempt_number > primary[cell].voided_attempt && IS_SAME_INCARNATION(cell)
+}
+
+inline mark_drained(cell, attempt_number) {
+    begin_attempt(cell, attempt_number);
+    primary[cell].drained_attempt = (ok -> MAX(primary[cell].drained_attempt, attempt_number) : primary[cell].drained_attempt)
 }
 
 inline void_attempt(cell, route_epoch, attempt_number) {

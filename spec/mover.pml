@@ -11,11 +11,65 @@ inline write_target() {
     snapshot_is_current[lease] = false
 }
 
+/* The final round's transactions can fail after the seal has been sent. */
+inline commit_transfers() {
+    if
+    :: d_step { write_target(); is_drained = ok }
+    :: d_step { is_drained = false; snapshot_is_current[lease] = false }
+    fi
+}
+
+inline record_drain() {
+    d_step {
+        is_drained = is_drained && HOLDS_IMPORT_LEASE(OTHER(source), route_epoch, lease) &&
+            GUARD(DRAIN_SESSION, target_start_count == START_COUNT(OTHER(source)));
+        target_start_count = 0;
+        if
+        :: is_drained ->
+            mark_drained(OTHER(source), own_attempt);
+            is_drained = ok;
+            if
+            :: REMOVED != TARGET_STANDBY -> replay_log(OTHER(source))
+            :: else
+            fi
+        :: else
+        fi
+    }
+}
+
+inline release_freeze() {
+    if
+    :: freeze_holder[source] == lease -> end_freeze(source)
+    :: else
+    fi
+}
+
+/* The source's standby may be disconnected, and then does not replay the seal. */
+inline seal_source() {
+    d_step {
+        is_sealed = MAY_SEAL(source, route_epoch, lease, own_attempt) && GUARD(SEAL_IN_FREEZE, freeze_holder[source] == lease);
+        if
+        :: is_sealed -> write_seal(source, route_epoch, own_attempt)
+        :: else
+        fi;
+        release_freeze()
+    }
+}
+
+inline join_results() {
+    d_step {
+        succeeded = succeeded && GUARD(COMMIT_AFTER_DRAIN, is_drained) && GUARD(COMMIT_AFTER_SEAL, is_sealed);
+        is_drained = false; is_sealed = false; target_start_count = 0; snapshot_is_current[lease] = false
+    }
+}
+
 /* A forward or reverse replication job (internal/mover), with its attempts (internal/mover/cutover). */
 proctype replicate(byte lease; byte route_epoch; bit source) provided (!halted) {
     byte own_attempt;
-    byte target_timeline;
+    byte target_start_count;
     bool succeeded;
+    bool is_drained;
+    bool is_sealed;
 
 start:
     atomic {
@@ -34,63 +88,52 @@ start:
         d_step { write_target() }
     :: /* After an error the job starts again, under the same lease. */
         atomic { succeeded = false; log_is_complete[lease] = false; goto start }
-    :: /* 1 Prepare. A repeated request gets the attempt that is still undecided. */
+    :: /* 1 Prepare */
         d_step {
-            succeeded && generation == lease && epoch == route_epoch && (decision == COMPLETED && attempt < MAX_ATTEMPTS || decision == UNDECIDED) ->
+            succeeded && generation == lease && epoch == route_epoch &&
+                (decision == COMPLETED && attempt < MAX_ATTEMPTS || decision == UNDECIDED && REMOVED == SINGLE_EXECUTION) ->
             attempt = (decision == COMPLETED -> attempt + 1 : attempt);
             decision = UNDECIDED;
-            own_attempt = attempt
+            own_attempt = attempt;
+            if
+            :: REMOVED == SNAPSHOT_AFTER_FREEZE -> read_source()
+            :: else
+            fi
         }
-        /* 2 Freeze */
+        /* 2 Freeze. A second session takes the snapshot; the seal fails if that was earlier. The target records the attempt. */
         d_step {
             succeeded = MAY_SEAL(source, route_epoch, lease, own_attempt) &&
                 freeze_holder[source] == 0 && GUARD(FREEZE_WAITS, !writer_has_lock[source]);
             if
-            :: succeeded -> freeze_holder[source] = lease; freeze_attempt[source] = own_attempt; read_source()
-            :: else
-            fi
-        }
-        /* 3 Drain */
-        d_step {
-            if
-            :: succeeded -> write_target(); succeeded = ok; target_timeline = timeline[OTHER(source)]
-            :: else
-            fi
-        }
-        d_step {
-            succeeded = succeeded && HOLDS_IMPORT_LEASE(OTHER(source), route_epoch, lease) &&
-                GUARD(DRAIN_SESSION, target_timeline == timeline[OTHER(source)]);
-            target_timeline = 0;
-            if
-            :: succeeded ->
-                mark_drained(OTHER(source), own_attempt);
-                succeeded = ok;
-                if
-                :: REMOVED != TARGET_STANDBY -> replay_log(OTHER(source))
-                :: else
-                fi
-            :: else
-            fi
-        }
-        /* 4 Seal. The source's standby may be disconnected, and then does not replay it. */
-        d_step {
-            succeeded = succeeded && MAY_SEAL(source, route_epoch, lease, own_attempt) && GUARD(SEAL_IN_FREEZE, freeze_holder[source] == lease);
-            if
-            :: succeeded -> write_seal(source, route_epoch, own_attempt)
+            :: succeeded -> freeze_holder[source] = lease; freeze_attempt[source] = own_attempt
             :: else
             fi;
             if
-            :: freeze_holder[source] == lease -> end_freeze(source)
+            :: succeeded && REMOVED != SNAPSHOT_AFTER_FREEZE -> read_source()
+            :: else
+            fi;
+            succeeded = succeeded && HOLDS_IMPORT_LEASE(OTHER(source), route_epoch, lease);
+            target_start_count = (succeeded -> START_COUNT(OTHER(source)) : 0);
+            if
+            :: succeeded && REMOVED != BEGIN_BEFORE_SEAL -> begin_attempt(OTHER(source), own_attempt); succeeded = ok
             :: else
             fi
         }
+        /* 3 Drain and 4 Seal run concurrently, and each can fail alone. */
+        if
+        :: atomic { succeeded -> seal_source(); commit_transfers() }; atomic { record_drain(); join_results() }
+        :: d_step { succeeded -> write_target(); is_drained = ok }; record_drain(); atomic { seal_source(); join_results() }
+        :: atomic { succeeded && REMOVED == DRAIN_AFTER_TRANSFERS -> seal_source(); is_drained = true }; record_drain();
+            atomic { succeeded = is_drained; commit_transfers(); join_results() }
+        :: atomic { !succeeded -> d_step { release_freeze() }; join_results() }
+        fi;
         /* 5 Commit. A mover that gives up on a seal which is still in flight behaves like recover_attempts. */
         if
         :: /* The request is lost. */
             atomic { own_attempt <= MAX_VOIDED_ATTEMPT -> succeeded = false; own_attempt = 0; log_is_complete[lease] = false; goto start }
         :: d_step {
                 if
-                :: generation == lease -> decide(own_attempt, GUARD(COMMIT_AFTER_SEAL, succeeded))
+                :: generation == lease -> decide(own_attempt, succeeded)
                 :: else
                 fi;
                 succeeded = (committed_attempt == own_attempt)

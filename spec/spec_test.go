@@ -14,44 +14,49 @@ import (
 )
 
 // bounds limits one exhaustive search.
-type bounds struct{ generations, attempts, failovers, voids int }
+type bounds struct{ generations, attempts, failovers, voids, restores int }
 
 func (b bounds) String() string {
-	return fmt.Sprintf("generations=%d,attempts=%d,failovers=%d,voids=%d", b.generations, b.attempts, b.failovers, b.voids)
+	return fmt.Sprintf("generations=%d,attempts=%d,failovers=%d,voids=%d,restores=%d", b.generations, b.attempts, b.failovers, b.voids, b.restores)
 }
 
 var (
-	verifiedBounds = []bounds{{3, 2, 0, 0}, {2, 2, 1, 0}, {1, 2, 2, 0}, {2, 2, 0, 2}, {2, 1, 1, 1}, {1, 2, 1, 2}, {1, 1, 2, 1}}
+	verifiedBounds = []bounds{{3, 2, 0, 0, 0}, {2, 2, 1, 0, 0}, {1, 2, 2, 0, 0}, {2, 2, 0, 2, 0}, {2, 1, 1, 1, 0}, {1, 2, 1, 2, 0}, {1, 1, 2, 1, 0}, {1, 2, 0, 2, 1}, {2, 1, 0, 1, 1}}
 
 	// counterexampleBounds has small bounds that need each guard. Each is within one of verifiedBounds.
 	counterexampleBounds = map[string]bounds{
-		"WAIT_FOR_WRITERS":         {1, 1, 0, 0},
-		"FREEZE_WAITS":             {1, 1, 0, 0},
-		"WRITERS_WAIT":             {1, 1, 0, 0},
-		"SEAL_IN_FREEZE":           {1, 1, 0, 0},
-		"COMMIT_AFTER_SEAL":        {1, 1, 0, 0},
-		"FIRST_DECISION":           {1, 1, 0, 0},
-		"ABORTED_ATTEMPT":          {1, 1, 0, 0},
-		"UNSEAL_ATTEMPT":           {1, 2, 0, 0},
-		"ACTIVATE_ATTEMPT":         {3, 2, 0, 0},
-		"GENERATION_ORDER":         {3, 1, 0, 0},
-		"LEASE_CHECK":              {2, 1, 0, 0},
-		"LEASE_AFTER_COMPLETION":   {2, 2, 0, 0},
-		"TIMELINE_CHECK":           {1, 1, 1, 0},
-		"CONFIRM_ONLY_FROM_ACTIVE": {1, 1, 1, 0},
-		"ABORT_BEFORE_CONFIRM":     {1, 1, 1, 0},
-		"CORRECTION_SESSION":       {1, 1, 2, 0},
-		"FORCE_SEAL_EPOCH":         {2, 2, 1, 0},
-		"DRAIN_SESSION":            {1, 1, 1, 0},
-		"TARGET_STANDBY":           {1, 1, 1, 0},
-		"SOURCE_STANDBY":           {1, 1, 1, 0},
-		"VOID_BEFORE_UNSEAL":       {1, 1, 0, 0},
-		"ACTIVATE_VOIDED":          {1, 1, 0, 1},
-		"ACTIVATE_TIMELINE":        {1, 1, 1, 1},
-		"VOID_TIMELINE":            {1, 1, 1, 1},
-		"FIRST_DRAIN_TIMELINE":     {1, 1, 1, 1},
-		"SEAL_AFTER_COMPLETION":    {1, 1, 1, 1},
-		"ROLL_BACK_OPEN_ATTEMPT":   {1, 1, 1, 0},
+		"WAIT_FOR_WRITERS":         {1, 1, 0, 0, 0},
+		"FREEZE_WAITS":             {1, 1, 0, 0, 0},
+		"WRITERS_WAIT":             {1, 1, 0, 0, 0},
+		"SEAL_IN_FREEZE":           {1, 1, 0, 0, 0},
+		"COMMIT_AFTER_SEAL":        {1, 1, 0, 0, 0},
+		"FIRST_DECISION":           {1, 1, 0, 0, 0},
+		"ABORTED_ATTEMPT":          {1, 1, 0, 0, 0},
+		"UNSEAL_ATTEMPT":           {1, 2, 0, 0, 0},
+		"ACTIVATE_ATTEMPT":         {3, 2, 0, 0, 0},
+		"GENERATION_ORDER":         {3, 1, 0, 0, 0},
+		"LEASE_CHECK":              {2, 1, 0, 0, 0},
+		"LEASE_AFTER_COMPLETION":   {2, 2, 0, 0, 0},
+		"TIMELINE_CHECK":           {1, 1, 1, 0, 0},
+		"CONFIRM_ONLY_FROM_ACTIVE": {1, 1, 1, 0, 0},
+		"ABORT_BEFORE_CONFIRM":     {1, 1, 1, 0, 0},
+		"CORRECTION_SESSION":       {1, 1, 2, 0, 0},
+		"FORCE_SEAL_EPOCH":         {2, 2, 1, 0, 0},
+		"DRAIN_SESSION":            {1, 1, 1, 0, 0},
+		"TARGET_STANDBY":           {1, 1, 1, 0, 0},
+		"SOURCE_STANDBY":           {1, 1, 1, 0, 0},
+		"VOID_BEFORE_UNSEAL":       {1, 1, 0, 0, 0},
+		"ACTIVATE_VOIDED":          {1, 1, 0, 1, 0},
+		"ACTIVATE_INCARNATION":     {1, 1, 1, 1, 0},
+		"VOID_INCARNATION":         {1, 1, 1, 1, 0},
+		"SINGLE_EXECUTION":         {1, 1, 0, 1, 1},
+		"START_TIME_CHECK":         {1, 1, 0, 1, 1},
+		"SNAPSHOT_AFTER_FREEZE":    {1, 1, 0, 0, 0},
+		"BEGIN_BEFORE_SEAL":        {1, 1, 0, 0, 0},
+		"DRAIN_AFTER_TRANSFERS":    {1, 1, 1, 0, 0},
+		"COMMIT_AFTER_DRAIN":       {1, 1, 0, 0, 0},
+		"SEAL_AFTER_COMPLETION":    {1, 1, 1, 1, 0},
+		"ROLL_BACK_OPEN_ATTEMPT":   {1, 1, 1, 0, 0},
 	}
 
 	guardPattern      = regexp.MustCompile(`(?m)^#define ([A-Z_]+) [1-9]\d* `)
@@ -63,12 +68,12 @@ func searchModel(t *testing.T, limits bounds, defines ...string) string {
 	t.Helper()
 	// Optimizing takes longer than a small search.
 	optimization := "-O0"
-	if limits.generations+limits.attempts+limits.failovers+limits.voids >= 5 {
+	if limits.generations+limits.attempts+limits.failovers+limits.voids+limits.restores >= 5 {
 		optimization = "-O2"
 	}
 	return runVerifier(t, "cutover.pml", []string{optimization}, append(defines, fmt.Sprint("-DMAX_GENERATIONS=", limits.generations),
 		fmt.Sprint("-DMAX_ATTEMPTS=", limits.attempts), fmt.Sprint("-DMAX_FAILOVERS=", limits.failovers),
-		fmt.Sprint("-DMAX_VOIDED_ATTEMPT=", limits.voids))...)
+		fmt.Sprint("-DMAX_VOIDED_ATTEMPT=", limits.voids), fmt.Sprint("-DMAX_RESTORES=", limits.restores))...)
 }
 
 // runVerifier generates, compiles and runs Spin's verifier, and returns its report.
@@ -134,12 +139,12 @@ func TestRemovingAnyGuardGivesCounterexample(t *testing.T) {
 // A model in which no cutover can commit would keep the invariants too.
 func TestModelReachesMoveBack(t *testing.T) {
 	t.Parallel()
-	require.Contains(t, searchModel(t, bounds{2, 2, 0, 0}, "-DFINAL_EPOCH=3"), "assertion violated ((epoch<3)")
+	require.Contains(t, searchModel(t, bounds{2, 2, 0, 0, 0}, "-DFINAL_EPOCH=3"), "assertion violated ((epoch<3)")
 }
 
 func TestModelReachesCutoverAfterRollback(t *testing.T) {
 	t.Parallel()
-	require.Contains(t, searchModel(t, bounds{2, 2, 0, 1}, "-DFINAL_EPOCH=4"), "assertion violated ((epoch<4)")
+	require.Contains(t, searchModel(t, bounds{2, 2, 0, 1, 0}, "-DFINAL_EPOCH=4"), "assertion violated ((epoch<4)")
 }
 
 func TestLedgerSealsOnlyEqualCopies(t *testing.T) {
