@@ -61,11 +61,11 @@ func newStalls(periods []period) stalls {
 func (stalls stalls) addOperation(operation history.Operation) {
 	index := sort.Search(len(stalls.periods), func(index int) bool { return stalls.periods[index].end > operation.Intended })
 	if index < len(stalls.periods) && stalls.periods[index].contains(operation.Intended) {
-		latencies := stalls.writes
-		if operation.Kind == history.KindRead {
-			latencies = stalls.reads
+		if operation.IsPlainRead() {
+			stalls.reads[index] = max(stalls.reads[index], operation.GetLatency())
+		} else if operation.IsShortWrite() {
+			stalls.writes[index] = max(stalls.writes[index], operation.GetLatency())
 		}
-		latencies[index] = max(latencies[index], operation.GetLatency())
 	}
 }
 

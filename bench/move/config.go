@@ -32,6 +32,7 @@ type config struct {
 	TableCount             int
 	Moving, Source, Target population
 	NativeSchema           bool
+	LongWriterCount        int
 
 	RouterCount, StandbyCount, Concurrency, CutoverCount, StreamCount int
 	Synchronous, Unthrottled                                          bool
@@ -57,7 +58,7 @@ func (size *byteSize) getRowCount() int64 { return int64(*size / workload.BytesP
 // getDefaultConfig returns the configuration of the scenario basic.
 func getDefaultConfig() config {
 	return config{
-		Methods: []string{cellshiftMethodName}, RepeatCount: 1, TableCount: 400,
+		Methods: []string{cellshiftMethodName}, RepeatCount: 1, TableCount: 400, LongWriterCount: 4,
 		Moving:      population{TenantCount: 1, Size: 2 * humanize.GByte, WritesPerSecond: 2000, ReadsPerSecond: 2000},
 		Source:      population{TenantCount: 9000, Size: humanize.GByte, WritesPerSecond: 2000},
 		Target:      population{TenantCount: 2000, Size: 500 * humanize.MByte, WritesPerSecond: 1000},
@@ -84,6 +85,7 @@ func parseConfig(scenarioName string, arguments []string) (config, error) {
 	config.Moving.addFlags(flags, "", "the moving tenants")
 	config.Source.addFlags(flags, "source-", "the source's other tenants")
 	config.Target.addFlags(flags, "target-", "the target's tenants")
+	flags.IntVar(&config.LongWriterCount, "long-writers", config.LongWriterCount, "connections of the moving tenants that run write transactions of 0.5 to 3 s; unless 0, each cell's other tenants have one")
 	flags.BoolVar(&config.NativeSchema, "native-schema", config.NativeSchema, "use the schema without parent rules; implied by any peer method")
 	flags.IntVar(&config.RouterCount, "routers", config.RouterCount, "router processes, each with its own cached routes; the peers run as many PgBouncers, up to 8")
 	flags.IntVar(&config.StandbyCount, "standbys", config.StandbyCount, "standbys of each cell")

@@ -35,9 +35,9 @@ func (run *run) plotCutover(within period) error {
 	}
 	writes, reads := map[int64]time.Duration{}, map[int64]time.Duration{}
 	err = run.traffic.Log.ForEach(func(operation history.Operation) {
-		if offset := operation.Intended - flip; operation.Key.Tenant == tenant && offset.Abs() < plotRadius {
+		if offset := operation.Intended - flip; operation.Key.Tenant == tenant && operation.Class != history.ClassLongWrite && offset.Abs() < plotRadius {
 			latencies := writes
-			if operation.Kind == history.KindRead {
+			if operation.IsPlainRead() {
 				latencies = reads
 			}
 			latencies[offset.Milliseconds()] = max(latencies[offset.Milliseconds()], operation.GetLatency())

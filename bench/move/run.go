@@ -206,6 +206,12 @@ func (run *run) startTraffic(ctx context.Context) error {
 		clients.WritesPerSecond, clients.ReadsPerSecond = load.WritesPerSecond, load.ReadsPerSecond
 		clients.WriterCount = max(len(clients.DSNs), min(16+int(load.WritesPerSecond/200), 128))
 		clients.ReaderCount = max(len(clients.DSNs), min(16+int(load.ReadsPerSecond/500), 128))
+		if load.WritesPerSecond > 0 {
+			clients.LongWriterCount = run.config.LongWriterCount
+		}
+		if history.GroupIndex(index) != movingGroup {
+			clients.LongWriterCount = min(clients.LongWriterCount, 1)
+		}
 		group, err := run.traffic.Start(ctx, clients)
 		if err != nil {
 			return err

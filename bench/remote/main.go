@@ -29,6 +29,7 @@ type config struct {
 	rowCount, neighbourRowCount               int64
 	writeRate, readRate, neighbourWriteRate   float64
 	connectionCount, moveCount, purgeInterval int
+	longWriterCount                           int
 	moveInterval                              time.Duration
 	maxBytesPerSecond                         int64
 	isUnthrottled, expectsOutages             bool
@@ -46,6 +47,7 @@ func main() {
 	flags.Float64Var(&config.readRate, "reads", 500, "rows that each moving tenant reads per second")
 	flags.Float64Var(&config.neighbourWriteRate, "neighbour-writes", 200, "rows that the neighbours on each cell write per second")
 	flags.IntVar(&config.connectionCount, "connections", 0, "writing, and reading, connections of each group of clients; 0 derives them from the rates")
+	flags.IntVar(&config.longWriterCount, "long-writers", 4, "connections of each moving tenant that run write transactions of 0.5 to 3 s; unless 0, each cell's neighbours have one")
 	flags.IntVar(&config.moveCount, "moves", 0, "moves of each tenant; 0 only follows an operator's moves until a signal")
 	flags.IntVar(&config.purgeInterval, "purge-every", 0, "purge the old copy after this many moves, so that the next move copies every row")
 	flags.DurationVar(&config.moveInterval, "interval", 3*time.Second, "delay before each move")

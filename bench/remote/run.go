@@ -60,9 +60,9 @@ func runLoad(ctx context.Context, config config, dataset *workload.Dataset) erro
 	if config.expectsOutages {
 		traffic.Log.BeginOutage(0, 1)
 	}
-	startClients := func(tenants []history.TenantID, writeRate, readRate float64) (*workload.Group, error) {
+	startClients := func(tenants []history.TenantID, writeRate, readRate float64, longWriterCount int) (*workload.Group, error) {
 		return traffic.Start(ctx, workload.Clients{Tenants: tenants, DSNs: listDSNs("ROUTER_%d_DSN"),
-			WritesPerSecond: writeRate, ReadsPerSecond: readRate, WriterCount: config.connectionCount, ReaderCount: config.connectionCount})
+			WritesPerSecond: writeRate, ReadsPerSecond: readRate, WriterCount: config.connectionCount, ReaderCount: config.connectionCount, LongWriterCount: longWriterCount})
 	}
 	var tenants []*movingTenant
 	for index := 0; index < len(dataset.Neighbours); index += 2 {
@@ -73,14 +73,14 @@ func runLoad(ctx context.Context, config config, dataset *workload.Dataset) erro
 		if err := tenant.refreshRoute(ctx); err != nil {
 			return err
 		}
-		if tenant.clients, err = startClients([]history.TenantID{tenant.id}, config.writeRate, config.readRate); err != nil {
+		if tenant.clients, err = startClients([]history.TenantID{tenant.id}, config.writeRate, config.readRate, config.longWriterCount); err != nil {
 			return err
 		}
 		tenants = append(tenants, tenant)
 	}
 	var neighbours []*workload.Group
 	for _, ids := range dataset.Neighbours[:2] {
-		group, err := startClients(ids, config.neighbourWriteRate, 0)
+		group, err := startClients(ids, config.neighbourWriteRate, 0, min(1, config.longWriterCount))
 		if err != nil {
 			return err
 		}
@@ -170,11 +170,11 @@ func summarizeTenant(tenant *movingTenant) (tenantResult, error) {
 		summary.MoveSeconds = append(summary.MoveSeconds, getMoveDuration(move).Seconds())
 	}
 	err := tenant.log.ForEach(func(operation history.Operation) {
-		if operation.Group != tenant.clients.Index {
+		if operation.Group != tenant.clients.Index || operation.Class == history.ClassLongWrite {
 			return
 		}
 		stalls := summary.WriteStallsMS
-		if operation.Kind == history.KindRead {
+		if operation.IsPlainRead() {
 			stalls = summary.ReadStallsMS
 		}
 		for index, flipTime := range tenant.flipTimes {

@@ -113,13 +113,18 @@ func (e *environment) listServerNames(cellNumber int) []string {
 	return names
 }
 
-// startClients runs clients that read twice as often as they write.
+// startClients runs clients that read twice as often as they write. Through the routers, the moving tenant
+// also has overlapping long writers, and its neighbours have one.
 func (e *environment) startClients(tenants []history.TenantID, access workload.Access, writesPerSecond float64) *workload.Group {
 	clients := workload.Clients{
 		Tenants: tenants, Access: access, DSNs: e.ListRouterDSNs(), WritesPerSecond: writesPerSecond, ReadsPerSecond: 2 * writesPerSecond,
 	}
 	if access != workload.AccessRouter {
 		clients.DSNs = e.listAppDSNs()
+	} else if e.dataset.IsMovingTenant(tenants[0]) {
+		clients.LongWriterCount = 4
+	} else {
+		clients.LongWriterCount = 1
 	}
 	return e.startGroup(clients)
 }

@@ -62,7 +62,7 @@ type trial struct {
 func (e *environment) measureTrials(trials []*trial, group history.GroupIndex) {
 	acknowledgements := make([][]time.Duration, len(trials))
 	require.NoError(e.t, e.traffic.Log.ForEach(func(operation history.Operation) {
-		if operation.Group != group || operation.Kind == history.KindRead {
+		if operation.Group != group || !operation.IsShortWrite() {
 			return
 		}
 		for index, trial := range trials {

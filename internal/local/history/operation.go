@@ -61,6 +61,16 @@ const (
 	KindDelete
 )
 
+// RequestClass selects the statistics that an operation counts toward.
+type RequestClass uint8
+
+// The classes of requests.
+const (
+	ClassShort         RequestClass = iota // Only reads, or only writes.
+	ClassReadThenWrite                     // Its reads share the latency of its writes.
+	ClassLongWrite                         // Stays open on purpose.
+)
+
 // Outcome is what the client knows about an operation's transaction.
 type Outcome uint8
 
@@ -93,6 +103,7 @@ type Operation struct {
 	Table    TableIndex
 	Group    GroupIndex
 	Kind     Kind
+	Class    RequestClass
 	Outcome  Outcome
 	Error    ErrorCode
 
@@ -104,6 +115,16 @@ type Operation struct {
 
 // GetLatency returns the time from the intended start to the response.
 func (operation *Operation) GetLatency() time.Duration { return operation.End - operation.Intended }
+
+// IsPlainRead reports whether the operation is a read in a transaction without writes.
+func (operation *Operation) IsPlainRead() bool {
+	return operation.Kind == KindRead && operation.Class == ClassShort
+}
+
+// IsShortWrite reports whether the operation is a write whose latency only the system under test can raise.
+func (operation *Operation) IsShortWrite() bool {
+	return operation.Kind != KindRead && operation.Class != ClassLongWrite
+}
 
 func (operation *Operation) isAcknowledgedWrite() bool {
 	return operation.Outcome == OutcomeAcknowledged && operation.Found && operation.Kind != KindRead

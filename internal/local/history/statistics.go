@@ -9,10 +9,12 @@ import (
 
 // Summary describes a set of operations.
 type Summary struct {
-	Writes, Reads Latency
-	RefusedCount  int64
-	UnknownCount  int64
-	ErrorCounts   map[string]int64 // By SQLSTATE, or "connection".
+	Writes, Reads Latency // Of short writes and plain reads.
+	// LongWriteCount counts the acknowledged writes of ClassLongWrite.
+	LongWriteCount int64
+	RefusedCount   int64
+	UnknownCount   int64
+	ErrorCounts    map[string]int64 // By SQLSTATE, or "connection".
 }
 
 // Latency describes the times from the intended start of requests to their responses.
@@ -27,6 +29,7 @@ type Latency struct {
 // Statistics accumulates operations in constant memory.
 type Statistics struct {
 	writes, reads              distribution
+	longWriteCount             int64
 	refusedCount, unknownCount int64
 	errorCounts                map[string]int64
 }
@@ -46,15 +49,16 @@ func NewStatistics() *Statistics {
 
 // Add counts one operation.
 func (statistics *Statistics) Add(operation Operation) {
-	latencies := &statistics.writes
-	if operation.Kind == KindRead {
-		latencies = &statistics.reads
+	switch {
+	case operation.IsPlainRead():
+		statistics.reads.addOperation(operation)
+	case operation.IsShortWrite():
+		statistics.writes.addOperation(operation)
+	case operation.isAcknowledgedWrite():
+		statistics.longWriteCount++
 	}
-	latencies.maximum = max(latencies.maximum, operation.GetLatency())
 	switch operation.Outcome {
 	case OutcomeAcknowledged:
-		// RecordValue fails only for a value outside the histogram's range.
-		_ = latencies.microseconds.RecordValue(min(operation.GetLatency(), time.Hour).Microseconds())
 		return
 	case OutcomeRefused:
 		statistics.refusedCount++
@@ -67,15 +71,24 @@ func (statistics *Statistics) Add(operation Operation) {
 // GetSummary returns the counts and percentiles of the operations added so far.
 func (statistics *Statistics) GetSummary() Summary {
 	return Summary{
-		Writes:       statistics.writes.getLatency(),
-		Reads:        statistics.reads.getLatency(),
-		RefusedCount: statistics.refusedCount,
-		UnknownCount: statistics.unknownCount,
-		ErrorCounts:  maps.Clone(statistics.errorCounts),
+		Writes:         statistics.writes.getLatency(),
+		Reads:          statistics.reads.getLatency(),
+		LongWriteCount: statistics.longWriteCount,
+		RefusedCount:   statistics.refusedCount,
+		UnknownCount:   statistics.unknownCount,
+		ErrorCounts:    maps.Clone(statistics.errorCounts),
 	}
 }
 
-func (latencies distribution) getLatency() Latency {
+func (latencies *distribution) addOperation(operation Operation) {
+	latencies.maximum = max(latencies.maximum, operation.GetLatency())
+	if operation.Outcome == OutcomeAcknowledged {
+		// RecordValue fails only for a value outside the histogram's range.
+		_ = latencies.microseconds.RecordValue(min(operation.GetLatency(), time.Hour).Microseconds())
+	}
+}
+
+func (latencies *distribution) getLatency() Latency {
 	getPercentile := func(percentile float64) time.Duration {
 		return time.Duration(latencies.microseconds.ValueAtPercentile(percentile)) * time.Microsecond
 	}

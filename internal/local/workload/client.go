@@ -27,7 +27,7 @@ var rollbackClasses = []string{"0A", "22", "23", "25", "26", "3F", "40", "42", "
 // client runs one request at a time.
 type client struct {
 	group     *Group
-	schedule  *schedule
+	schedule  *schedule // nil if each request starts when the last one has ended.
 	generator *generator
 	generate  func(generator *generator, tenantIndex int) request
 	session   *session
@@ -47,11 +47,14 @@ func (client *client) runRequests(ctx context.Context) {
 	for {
 		tenantIndex := chooseZipfRank(len(client.group.clients.Tenants))
 		request := client.generate(client.generator, tenantIndex)
-		intended := client.schedule.reserveTime(len(request.steps))
+		intended := log.GetTime()
+		if client.schedule != nil {
+			intended = client.schedule.reserveTime(request.countScheduledRows())
+		}
 		if pg.Sleep(ctx, intended-log.GetTime()) != nil {
 			return
 		}
-		if request.steps[0].kind == history.KindRead {
+		if request.class == history.ClassShort && request.steps[0].kind == history.KindRead {
 			// The most recently written row has changed during the sleep.
 			request = client.generate(client.generator, tenantIndex)
 		}
@@ -68,19 +71,20 @@ func (client *client) runRequests(ctx context.Context) {
 func (client *client) runRequest(ctx context.Context, request request, intended time.Duration) bool {
 	client.group.pauseMutex.RLock()
 	defer client.group.pauseMutex.RUnlock()
-	// Stopping must not interrupt a write, whose outcome would be unknown.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
+	// Stopping must not interrupt a write, whose outcome would be unknown. It only shortens a long transaction.
+	stopped := ctx.Done()
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout+request.duration)
 	defer cancel()
 	log, tenant := client.group.traffic.Log, client.group.clients.Tenants[request.tenantIndex]
 	operations := make([]history.Operation, len(request.steps))
 	for index, step := range request.steps {
 		operations[index] = history.Operation{
-			Intended: intended, Group: client.group.Index, Kind: step.kind, Table: step.row.table.index,
+			Intended: intended, Group: client.group.Index, Kind: step.kind, Class: request.class, Table: step.row.table.index,
 			Key: history.RowKey{Tenant: tenant, Number: step.row.number}, Token: 1 + rand.Int64N(tokenLimit),
 		}
 	}
 	start := log.GetTime()
-	isCommitSent, err := client.sendRequest(ctx, request, operations)
+	isCommitSent, err := client.sendRequest(ctx, stopped, request, operations)
 	end := log.GetTime()
 	outcome, code := classifyError(err, isCommitSent)
 	for index, operation := range operations {
@@ -99,31 +103,43 @@ func (client *client) runRequest(ctx context.Context, request request, intended 
 }
 
 // sendRequest stores the responses in operations.
-func (client *client) sendRequest(ctx context.Context, request request, operations []history.Operation) (isCommitSent bool, err error) {
+func (client *client) sendRequest(ctx context.Context, stopped <-chan struct{}, request request, operations []history.Operation) (isCommitSent bool, err error) {
 	conn, err := client.session.prepareConnection(ctx, operations[0].Key.Tenant)
 	if err != nil {
 		return false, err
 	}
 	if len(request.steps) == 1 {
-		return true, client.sendStep(ctx, conn, request.steps[0], &operations[0])
+		return true, client.sendStep(ctx, conn, request.steps[0], &operations[0], history.RowState{})
 	}
 	tx, err := conn.Begin(ctx)
 	if err != nil {
 		return false, err
 	}
+	var previous history.RowState
 	for index, step := range request.steps {
-		if err := client.sendStep(ctx, conn, step, &operations[index]); err != nil {
+		if request.duration > 0 && index == len(request.steps)-1 {
+			select {
+			case <-stopped:
+			case <-time.After(request.duration):
+			}
+		}
+		if err := client.sendStep(ctx, conn, step, &operations[index], previous); err != nil {
 			_ = tx.Rollback(ctx) // A failed rollback closes the connection.
 			return false, err
 		}
+		previous = operations[index].State
 	}
 	return true, tx.Commit(ctx)
 }
 
-func (client *client) sendStep(ctx context.Context, conn *pgx.Conn, step step, operation *history.Operation) error {
+// sendStep takes the response to the transaction's previous step.
+func (client *client) sendStep(ctx context.Context, conn *pgx.Conn, step step, operation *history.Operation, previous history.RowState) error {
 	arguments := []any{int64(operation.Key.Tenant), int64(operation.Key.Number)}
 	if step.kind != history.KindRead {
 		arguments = append(arguments, operation.Token)
+	}
+	if step.sql == step.row.table.statements.overwrite {
+		arguments = append(arguments, previous.Version, previous.Checksum)
 	}
 	scanResponse := func(row pgx.Row) error {
 		err := row.Scan((*int16)(&operation.Cell), &operation.State.Version, &operation.State.Checksum)

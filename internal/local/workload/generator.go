@@ -3,6 +3,7 @@ package workload
 import (
 	"math"
 	"math/rand/v2"
+	"time"
 
 	"github.com/cellshift/cellshift/internal/local/history"
 )
@@ -35,6 +36,17 @@ type step struct {
 type request struct {
 	tenantIndex int // In Clients.Tenants.
 	steps       []step
+	class       history.RequestClass
+	// duration is how long a request of ClassLongWrite stays open before its last step.
+	duration time.Duration
+}
+
+// countScheduledRows returns how many rows the request adds to its schedule's rate.
+func (request request) countScheduledRows() int {
+	if request.class == history.ClassReadThenWrite {
+		return len(request.steps) - 1
+	}
+	return len(request.steps)
 }
 
 // generator chooses one client's requests.
@@ -44,14 +56,18 @@ type generator struct {
 	insertedParents map[int][]rowReference // The same for the parent tables.
 }
 
-// generateWrite returns 45% updates, 25% inserts, 15% deletes, 12% transactions of an
-// update and an insert, 2% swaps of unique values and 1% updates of parent rows. No
-// two requests lock rows in opposite orders.
+// generateWrite returns 37% updates, 8% transactions that read and then write, 25% inserts, 15% deletes,
+// 12% transactions of an update and an insert, 2% swaps of unique values and 1% updates of parent rows.
+// 3% of the requests write the tenant's hot row. No two requests lock rows in opposite orders.
 func (generator *generator) generateWrite(tenantIndex int) request {
 	var steps []step
 	switch percentile := rand.IntN(100); {
 	case generator.group.traffic.dataset.options.ParentChurn && rand.IntN(5) == 0:
 		steps = []step{generator.generateParentWrite(tenantIndex)}
+	case percentile < 8:
+		return generator.generateReadThenWrite(tenantIndex)
+	case percentile < 10:
+		steps = []step{newUpdate(generator.getHotRow())}
 	case percentile < 42:
 		steps = []step{newUpdate(generator.chooseStableRow(tenantIndex))}
 	case percentile < 45:
@@ -77,7 +93,11 @@ func (generator *generator) generateRead(tenantIndex int) request {
 	if rand.IntN(4) == 0 {
 		row = generator.chooseLastWrittenRow(tenantIndex)
 	}
-	return request{tenantIndex: tenantIndex, steps: []step{{row, row.table.statements.read, history.KindRead, true}}}
+	return request{tenantIndex: tenantIndex, steps: []step{newRead(row)}}
+}
+
+func newRead(row rowReference) step {
+	return step{row, row.table.statements.read, history.KindRead, true}
 }
 
 func newUpdate(row rowReference) step {
@@ -138,7 +158,8 @@ func (generator *generator) generateSwap(tenantIndex int) []step {
 // rememberWrites makes the rows of an acknowledged request available to later requests.
 func (generator *generator) rememberWrites(request request) {
 	for _, step := range request.steps {
-		if step.kind != history.KindRead {
+		// A short write of a long writer's row would wait for its lock.
+		if step.kind != history.KindRead && request.class != history.ClassLongWrite {
 			generator.group.lastWritten[request.tenantIndex].Store(new(step.row))
 		}
 		candidates := generator.insertedRows

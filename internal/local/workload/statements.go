@@ -7,6 +7,9 @@ import "fmt"
 // No statement names a surrogate ID, so clients also work across a remap.
 type statements struct {
 	read, insert, update, delete string
+	// overwrite stores the successor of the state in $4 and $5, which lockingRead has returned.
+	// If the lock did not exclude another writer, that writer's update is lost.
+	lockingRead, overwrite string
 	// A swap exchanges the unique positions of two rows in three steps. The last step
 	// takes no token and leaves the version unchanged.
 	beginSwap, swap, endSwap string
@@ -29,6 +32,8 @@ func newStatements(table *table) statements {
 		swap:      getUpdate(write + ", position = position # 1"),
 		endSwap:   getUpdate("position = (-position) # 1"),
 	}
+	result.lockingRead = result.read + " FOR UPDATE"
+	result.overwrite = getUpdate("version = $4::bigint + 1, checksum = $5::bigint + $3, title = md5(($5::bigint + $3)::text), updated_at = now()")
 	if table.isShared {
 		result.insert = addMembership(result.insert)
 	}

@@ -42,6 +42,8 @@ type Clients struct {
 	WritesPerSecond, ReadsPerSecond float64
 	// The default is one connection for each 100 writes or 500 reads a second, and at least 4.
 	WriterCount, ReaderCount int
+	// LongWriterCount more connections each run write transactions of 0.5 to 3 s without a gap.
+	LongWriterCount int
 }
 
 // Traffic runs clients on a freshly seeded dataset and records one history of them all.
@@ -75,7 +77,7 @@ type Group struct {
 }
 
 // NewTraffic returns traffic without clients. The history is stored below directory,
-// in about 66 bytes per operation.
+// in about 67 bytes per operation.
 func NewTraffic(dataset *Dataset, directory string) (*Traffic, error) {
 	log, err := history.NewLog(directory)
 	if err != nil {
@@ -97,6 +99,9 @@ func (traffic *Traffic) Start(ctx context.Context, clients Clients) (*Group, err
 	}
 	for index := range getClientCount(clients.ReaderCount, reads.rate, 500) {
 		members = append(members, newClient(group, index, reads, (*generator).generateRead))
+	}
+	for index := range clients.LongWriterCount {
+		members = append(members, newClient(group, index, nil, (*generator).generateLongWrite))
 	}
 	if err := connectClients(ctx, members); err != nil {
 		return nil, err

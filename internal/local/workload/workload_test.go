@@ -33,7 +33,7 @@ func startTraffic(t *testing.T, dataset *workload.Dataset, cells []domain.DSN) (
 	t.Cleanup(func() { require.NoError(t, traffic.Stop()) })
 	group, err := traffic.Start(t.Context(), workload.Clients{
 		Tenants: slices.Concat(dataset.MovingTenants, dataset.Neighbours[1], dataset.Neighbours[0]),
-		Access:  workload.AccessUnguarded, DSNs: cells, WritesPerSecond: 1000, ReadsPerSecond: 500, WriterCount: 4,
+		Access:  workload.AccessUnguarded, DSNs: cells, WritesPerSecond: 1000, ReadsPerSecond: 500, WriterCount: 4, LongWriterCount: 2,
 	})
 	require.NoError(t, err)
 	return traffic, group
@@ -68,6 +68,7 @@ func TestTrafficWithoutFaultsIsCorrect(t *testing.T) {
 			require.NoError(t, report.GetError())
 			require.Empty(t, group.GetSummary().ErrorCounts)
 			require.Positive(t, group.GetSummary().Reads.Count)
+			require.Positive(t, group.GetSummary().LongWriteCount)
 			require.Greater(t, report.RowCount, int64(3000))
 			require.Zero(t, report.ForeignRowCount)
 		})
