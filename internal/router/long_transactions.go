@@ -14,6 +14,8 @@ const (
 	// minSessionLongDuration also predicts the session's next one, whatever the rest of the class does.
 	minLongDuration        = 100 * time.Millisecond
 	minSessionLongDuration = 400 * time.Millisecond
+	// A session that ran minLongStreak of those in a row is expected to run another, whatever its first query.
+	minLongStreak = 2
 	// sampleWeight is the weight of the latest transaction in the long fraction of its class.
 	sampleWeight  = 0.125
 	maxClassCount = 16384
@@ -45,9 +47,12 @@ func (c *transactionClasses) recordSample(sample transactionSample) {
 	c.longFractions[sample.class] = value
 }
 
-// isExpectedLong prefers previous, the session's last transaction, since long and short ones can share a class.
-func (c *transactionClasses) isExpectedLong(class transactionClass, previous transactionSample) bool {
-	if previous.class == class && (previous.duration < minLongDuration || previous.duration >= minSessionLongDuration) {
+// isExpectedLong prefers the session's own transactions, since long and short ones can share a class.
+func (c *transactionClasses) isExpectedLong(class transactionClass, session sessionSamples) bool {
+	if session.longStreak >= minLongStreak || session.longStreak > 0 && !session.hasRunShort {
+		return true
+	}
+	if previous := session.previous; previous.class == class && (previous.duration < minLongDuration || previous.duration >= minSessionLongDuration) {
 		return previous.duration >= minSessionLongDuration
 	}
 	c.mutex.Lock()
@@ -61,13 +66,28 @@ type transactionSample struct {
 	duration time.Duration
 }
 
-// transactionTiming measures an open transaction. start is zero unless its tenant is moving.
-type transactionTiming struct {
-	class    transactionClass
-	start    time.Time
-	hasWrite bool
-	// previous is the session's last measured transaction.
+// sessionSamples summarizes the transactions that a session has ended.
+type sessionSamples struct {
 	previous transactionSample
+	// longStreak counts the latest consecutive transactions of at least minSessionLongDuration.
+	longStreak  int
+	hasRunShort bool
+}
+
+func (samples sessionSamples) addSample(sample transactionSample) sessionSamples {
+	if sample.duration < minSessionLongDuration {
+		return sessionSamples{previous: sample, hasRunShort: true}
+	}
+	return sessionSamples{previous: sample, longStreak: samples.longStreak + 1, hasRunShort: samples.hasRunShort}
+}
+
+// transactionTiming measures an open transaction. Unless its tenant is moving, class is zero,
+// and so is start for an autocommit statement.
+type transactionTiming struct {
+	class                     transactionClass
+	start                     time.Time
+	hasAccessedData, hasWrite bool
+	session                   sessionSamples
 }
 
 // holdLongTransaction keeps a transaction that is expected to be a long writer from starting while
@@ -78,18 +98,21 @@ func (s *session) holdLongTransaction(info *sqlscan.Statement, sql string) error
 		return nil
 	}
 	t.timing.hasWrite = t.timing.hasWrite || info.Kind != sqlscan.KindSelect
-	if t.isStarted || !t.timing.start.IsZero() {
+	if t.isStarted || t.timing.hasAccessedData {
 		return nil
 	}
 	route := t.tenant.GetRoute()
-	if route.NextCell == "" {
-		return nil
+	if route.NextCell != "" {
+		t.timing.class = s.classifyTransaction(sql)
+		if s.round.isReplayable && !s.wait.hasFailed() && s.getLongHoldDuration(route) > 0 && s.router.classes.isExpectedLong(t.timing.class, t.timing.session) {
+			return s.scheduleRetry(retry{reason: retryHeldAsLong, route: route, cell: route.Cell, tenant: t.tenant})
+		}
 	}
-	class := s.classifyTransaction(sql)
-	if s.round.isReplayable && !s.wait.hasFailed() && s.getLongHoldDuration(route) > 0 && s.router.classes.isExpectedLong(class, t.timing.previous) {
-		return s.scheduleRetry(retry{reason: retryHeldAsLong, route: route, cell: route.Cell, tenant: t.tenant})
+	t.timing.hasAccessedData = true
+	// A small tenant's move is too short to learn from, so explicit transactions are always timed.
+	if route.NextCell != "" || t.isExplicit {
+		t.timing.start = time.Now()
 	}
-	t.timing.class, t.timing.start = class, time.Now()
 	return nil
 }
 
@@ -109,13 +132,15 @@ func (s *session) classifyTransaction(sql string) transactionClass {
 // finishTiming records the transaction that has ended, and returns the timing of the next one.
 func (s *session) finishTiming() transactionTiming {
 	timing := s.transaction.timing
-	if timing.start.IsZero() {
-		return transactionTiming{previous: timing.previous}
+	if !timing.hasAccessedData {
+		return transactionTiming{session: timing.session}
 	}
 	sample := transactionSample{class: timing.class}
-	if timing.hasWrite {
+	if timing.hasWrite && !timing.start.IsZero() {
 		sample.duration = time.Since(timing.start)
 	}
-	s.router.classes.recordSample(sample)
-	return transactionTiming{previous: sample}
+	if sample.class != 0 {
+		s.router.classes.recordSample(sample)
+	}
+	return transactionTiming{session: timing.session.addSample(sample)}
 }
