@@ -119,11 +119,12 @@ func (e *environment) startClients(tenants []history.TenantID, access workload.A
 	clients := workload.Clients{
 		Tenants: tenants, Access: access, DSNs: e.ListRouterDSNs(), WritesPerSecond: writesPerSecond, ReadsPerSecond: 2 * writesPerSecond,
 	}
-	if access != workload.AccessRouter {
+	switch {
+	case access != workload.AccessRouter:
 		clients.DSNs = e.listAppDSNs()
-	} else if e.dataset.IsMovingTenant(tenants[0]) {
+	case e.dataset.IsMovingTenant(tenants[0]):
 		clients.LongWriterCount = 4
-	} else {
+	default:
 		clients.LongWriterCount = 1
 	}
 	return e.startGroup(clients)
