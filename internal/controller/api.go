@@ -12,6 +12,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/api/cellshift/v1/cellshiftv1connect"
 	"github.com/cellshift/cellshift/internal/apiclient"
 	"github.com/cellshift/cellshift/internal/controller/authority"
@@ -40,6 +41,7 @@ const (
 
 // caller describes the request that a context belongs to.
 type caller struct {
+	role                   role
 	description, requestID string
 	arrivalTime            time.Time
 }
@@ -79,7 +81,7 @@ func (c *controller) authorizeRequests(next http.Handler) http.Handler {
 		case request.TLS != nil:
 			description += " " + request.TLS.PeerCertificates[0].Subject.CommonName
 		}
-		current := caller{description: description + " " + request.RemoteAddr, requestID: request.Header.Get(apiclient.RequestIDHeader), arrivalTime: time.Now()}
+		current := caller{role: tokenRole, description: description + " " + request.RemoteAddr, requestID: request.Header.Get(apiclient.RequestIDHeader), arrivalTime: time.Now()}
 		next.ServeHTTP(response, request.WithContext(context.WithValue(request.Context(), callerKey{}, current)))
 	})
 }
@@ -107,6 +109,10 @@ func (tokens Tokens) isPermitted(tokenRole role, procedure string) bool {
 	default:
 		return tokenRole == roleOperator || ((tokenRole == roleReadOnly || tokenRole == roleRouter) && isReadOnly(procedure))
 	}
+}
+
+func (operatorService) GetAccess(ctx context.Context, _ *cellshiftv1.GetAccessRequest) (*cellshiftv1.GetAccessResponse, error) {
+	return &cellshiftv1.GetAccessResponse{ReadOnly: getCaller(ctx).role != roleOperator}, nil
 }
 
 func isReadOnly(procedure string) bool {

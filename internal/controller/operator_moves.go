@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -181,9 +182,13 @@ func (s operatorService) WatchMove(ctx context.Context, request *cellshiftv1.Mov
 
 func (s operatorService) ListMoves(ctx context.Context, request *cellshiftv1.ListMovesRequest) (*cellshiftv1.ListMovesResponse, error) {
 	limit := cmp.Or(max(0, int(request.GetLimit())), maxListedMoves)
+	search := strings.ToLower(request.GetSearch())
+	isMatch := func(move *cellshiftv1.Move) bool {
+		return search == "" || strings.Contains(strings.ToLower(move.GetTenant()+"\x00"+move.GetSource()+"\x00"+move.GetTarget()), search)
+	}
 	var tenants []authority.Tenant
 	for key, entry := range s.store.Tenants.List() {
-		if move := entry.Value.GetMove(); move != nil && (!request.GetActiveOnly() || authority.IsActive(move)) {
+		if move := entry.Value.GetMove(); move != nil && isMatch(move) && (!request.GetActiveOnly() || authority.IsActive(move)) {
 			tenants = append(tenants, authority.Tenant{Key: domain.TenantKey(key), Tenant: entry.Value})
 		}
 	}
@@ -193,10 +198,15 @@ func (s operatorService) ListMoves(ctx context.Context, request *cellshiftv1.Lis
 	slices.SortFunc(tenants, func(a, b authority.Tenant) int { return compare(a.GetMove(), b.GetMove()) })
 	var moves []*cellshiftv1.Move
 	if request.GetIncludeEarlier() && !request.GetActiveOnly() {
-		var err error
-		if moves, err = s.store.EarlierMoves.ReadLast(ctx, limit); err != nil {
+		earlierLimit := limit
+		if search != "" {
+			earlierLimit = maxListedMoves
+		}
+		earlier, err := s.store.EarlierMoves.ReadLast(ctx, earlierLimit)
+		if err != nil {
 			return nil, err
 		}
+		moves = slices.DeleteFunc(earlier, func(move *cellshiftv1.Move) bool { return !isMatch(move) })
 	}
 	view := s.scheduler.NewStatusView()
 	for _, tenant := range tenants[max(0, len(tenants)-limit):] {

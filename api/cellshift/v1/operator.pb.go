@@ -179,6 +179,86 @@ func (LoadMetric) EnumDescriptor() ([]byte, []int) {
 	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{2}
 }
 
+type GetAccessRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAccessRequest) Reset() {
+	*x = GetAccessRequest{}
+	mi := &file_cellshift_v1_operator_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAccessRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAccessRequest) ProtoMessage() {}
+
+func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_operator_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAccessRequest.ProtoReflect.Descriptor instead.
+func (*GetAccessRequest) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{0}
+}
+
+type GetAccessResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReadOnly      bool                   `protobuf:"varint,1,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAccessResponse) Reset() {
+	*x = GetAccessResponse{}
+	mi := &file_cellshift_v1_operator_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAccessResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAccessResponse) ProtoMessage() {}
+
+func (x *GetAccessResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_operator_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAccessResponse.ProtoReflect.Descriptor instead.
+func (*GetAccessResponse) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GetAccessResponse) GetReadOnly() bool {
+	if x != nil {
+		return x.ReadOnly
+	}
+	return false
+}
+
 type MoveOptions struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Cutover     CutoverMode            `protobuf:"varint,1,opt,name=cutover,proto3,enum=cellshift.v1.CutoverMode" json:"cutover,omitempty"`
@@ -194,7 +274,7 @@ type MoveOptions struct {
 
 func (x *MoveOptions) Reset() {
 	*x = MoveOptions{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[0]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -206,7 +286,7 @@ func (x *MoveOptions) String() string {
 func (*MoveOptions) ProtoMessage() {}
 
 func (x *MoveOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[0]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -219,7 +299,7 @@ func (x *MoveOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveOptions.ProtoReflect.Descriptor instead.
 func (*MoveOptions) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{0}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *MoveOptions) GetCutover() CutoverMode {
@@ -267,7 +347,7 @@ type PhaseChange struct {
 
 func (x *PhaseChange) Reset() {
 	*x = PhaseChange{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[1]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -279,7 +359,7 @@ func (x *PhaseChange) String() string {
 func (*PhaseChange) ProtoMessage() {}
 
 func (x *PhaseChange) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[1]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -292,7 +372,7 @@ func (x *PhaseChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseChange.ProtoReflect.Descriptor instead.
 func (*PhaseChange) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{1}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PhaseChange) GetPhase() Phase {
@@ -325,7 +405,7 @@ type CutoverAttempt struct {
 
 func (x *CutoverAttempt) Reset() {
 	*x = CutoverAttempt{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[2]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -337,7 +417,7 @@ func (x *CutoverAttempt) String() string {
 func (*CutoverAttempt) ProtoMessage() {}
 
 func (x *CutoverAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[2]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -350,7 +430,7 @@ func (x *CutoverAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutoverAttempt.ProtoReflect.Descriptor instead.
 func (*CutoverAttempt) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{2}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CutoverAttempt) GetAttempt() int64 {
@@ -410,7 +490,7 @@ type ReverseStatus struct {
 
 func (x *ReverseStatus) Reset() {
 	*x = ReverseStatus{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[3]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +502,7 @@ func (x *ReverseStatus) String() string {
 func (*ReverseStatus) ProtoMessage() {}
 
 func (x *ReverseStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[3]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +515,7 @@ func (x *ReverseStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReverseStatus.ProtoReflect.Descriptor instead.
 func (*ReverseStatus) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{3}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReverseStatus) GetRunning() bool {
@@ -487,7 +567,7 @@ type DeadlineStatus struct {
 
 func (x *DeadlineStatus) Reset() {
 	*x = DeadlineStatus{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[4]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +579,7 @@ func (x *DeadlineStatus) String() string {
 func (*DeadlineStatus) ProtoMessage() {}
 
 func (x *DeadlineStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[4]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +592,7 @@ func (x *DeadlineStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadlineStatus.ProtoReflect.Descriptor instead.
 func (*DeadlineStatus) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{4}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DeadlineStatus) GetState() DeadlineState {
@@ -577,7 +657,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[5]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +669,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[5]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +682,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{5}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Move) GetId() string {
@@ -782,7 +862,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[6]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +874,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[6]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +887,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{6}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MoveRequest) GetTenant() string {
@@ -826,7 +906,7 @@ type MoveResponse struct {
 
 func (x *MoveResponse) Reset() {
 	*x = MoveResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[7]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +918,7 @@ func (x *MoveResponse) String() string {
 func (*MoveResponse) ProtoMessage() {}
 
 func (x *MoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[7]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +931,7 @@ func (x *MoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveResponse.ProtoReflect.Descriptor instead.
 func (*MoveResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{7}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MoveResponse) GetMove() *Move {
@@ -870,7 +950,7 @@ type ApplyTenancyRequest struct {
 
 func (x *ApplyTenancyRequest) Reset() {
 	*x = ApplyTenancyRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[8]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +962,7 @@ func (x *ApplyTenancyRequest) String() string {
 func (*ApplyTenancyRequest) ProtoMessage() {}
 
 func (x *ApplyTenancyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[8]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +975,7 @@ func (x *ApplyTenancyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTenancyRequest.ProtoReflect.Descriptor instead.
 func (*ApplyTenancyRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{8}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ApplyTenancyRequest) GetFile() []byte {
@@ -916,7 +996,7 @@ type ApplyTenancyResponse struct {
 
 func (x *ApplyTenancyResponse) Reset() {
 	*x = ApplyTenancyResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[9]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1008,7 @@ func (x *ApplyTenancyResponse) String() string {
 func (*ApplyTenancyResponse) ProtoMessage() {}
 
 func (x *ApplyTenancyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[9]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1021,7 @@ func (x *ApplyTenancyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTenancyResponse.ProtoReflect.Descriptor instead.
 func (*ApplyTenancyResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{9}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ApplyTenancyResponse) GetCells() []string {
@@ -966,7 +1046,7 @@ type GetTenancyRequest struct {
 
 func (x *GetTenancyRequest) Reset() {
 	*x = GetTenancyRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[10]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1058,7 @@ func (x *GetTenancyRequest) String() string {
 func (*GetTenancyRequest) ProtoMessage() {}
 
 func (x *GetTenancyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[10]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1071,7 @@ func (x *GetTenancyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTenancyRequest.ProtoReflect.Descriptor instead.
 func (*GetTenancyRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{10}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{12}
 }
 
 type GetTenancyResponse struct {
@@ -1003,7 +1083,7 @@ type GetTenancyResponse struct {
 
 func (x *GetTenancyResponse) Reset() {
 	*x = GetTenancyResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[11]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1095,7 @@ func (x *GetTenancyResponse) String() string {
 func (*GetTenancyResponse) ProtoMessage() {}
 
 func (x *GetTenancyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[11]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1108,7 @@ func (x *GetTenancyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTenancyResponse.ProtoReflect.Descriptor instead.
 func (*GetTenancyResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{11}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetTenancyResponse) GetFile() []byte {
@@ -1062,7 +1142,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[12]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1154,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[12]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1167,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{12}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Cell) GetAddress() *CellAddress {
@@ -1195,7 +1275,7 @@ type AddCellRequest struct {
 
 func (x *AddCellRequest) Reset() {
 	*x = AddCellRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[13]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1287,7 @@ func (x *AddCellRequest) String() string {
 func (*AddCellRequest) ProtoMessage() {}
 
 func (x *AddCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[13]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1300,7 @@ func (x *AddCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddCellRequest.ProtoReflect.Descriptor instead.
 func (*AddCellRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{13}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AddCellRequest) GetName() string {
@@ -1264,7 +1344,7 @@ type AddCellResponse struct {
 
 func (x *AddCellResponse) Reset() {
 	*x = AddCellResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[14]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1356,7 @@ func (x *AddCellResponse) String() string {
 func (*AddCellResponse) ProtoMessage() {}
 
 func (x *AddCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[14]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1369,7 @@ func (x *AddCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddCellResponse.ProtoReflect.Descriptor instead.
 func (*AddCellResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{14}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AddCellResponse) GetCell() *Cell {
@@ -1321,7 +1401,7 @@ type ListCellsRequest struct {
 
 func (x *ListCellsRequest) Reset() {
 	*x = ListCellsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[15]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1413,7 @@ func (x *ListCellsRequest) String() string {
 func (*ListCellsRequest) ProtoMessage() {}
 
 func (x *ListCellsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[15]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1426,7 @@ func (x *ListCellsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCellsRequest.ProtoReflect.Descriptor instead.
 func (*ListCellsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{15}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{17}
 }
 
 type ListCellsResponse struct {
@@ -1358,7 +1438,7 @@ type ListCellsResponse struct {
 
 func (x *ListCellsResponse) Reset() {
 	*x = ListCellsResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[16]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1450,7 @@ func (x *ListCellsResponse) String() string {
 func (*ListCellsResponse) ProtoMessage() {}
 
 func (x *ListCellsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[16]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1463,7 @@ func (x *ListCellsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCellsResponse.ProtoReflect.Descriptor instead.
 func (*ListCellsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{16}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListCellsResponse) GetCells() []*Cell {
@@ -1406,7 +1486,7 @@ type RemoveCellRequest struct {
 
 func (x *RemoveCellRequest) Reset() {
 	*x = RemoveCellRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[17]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1498,7 @@ func (x *RemoveCellRequest) String() string {
 func (*RemoveCellRequest) ProtoMessage() {}
 
 func (x *RemoveCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[17]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1511,7 @@ func (x *RemoveCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveCellRequest.ProtoReflect.Descriptor instead.
 func (*RemoveCellRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{17}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RemoveCellRequest) GetName() string {
@@ -1464,7 +1544,7 @@ type RemoveCellResponse struct {
 
 func (x *RemoveCellResponse) Reset() {
 	*x = RemoveCellResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[18]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1556,7 @@ func (x *RemoveCellResponse) String() string {
 func (*RemoveCellResponse) ProtoMessage() {}
 
 func (x *RemoveCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[18]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1569,7 @@ func (x *RemoveCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveCellResponse.ProtoReflect.Descriptor instead.
 func (*RemoveCellResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{18}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RemoveCellResponse) GetRemovedTenantCount() int64 {
@@ -1514,7 +1594,7 @@ type ProposedMove struct {
 
 func (x *ProposedMove) Reset() {
 	*x = ProposedMove{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[19]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1606,7 @@ func (x *ProposedMove) String() string {
 func (*ProposedMove) ProtoMessage() {}
 
 func (x *ProposedMove) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[19]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1619,7 @@ func (x *ProposedMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposedMove.ProtoReflect.Descriptor instead.
 func (*ProposedMove) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{19}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ProposedMove) GetTenant() string {
@@ -1600,7 +1680,7 @@ type DrainCellRequest struct {
 
 func (x *DrainCellRequest) Reset() {
 	*x = DrainCellRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[20]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1692,7 @@ func (x *DrainCellRequest) String() string {
 func (*DrainCellRequest) ProtoMessage() {}
 
 func (x *DrainCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[20]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1705,7 @@ func (x *DrainCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainCellRequest.ProtoReflect.Descriptor instead.
 func (*DrainCellRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{20}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DrainCellRequest) GetName() string {
@@ -1674,7 +1754,7 @@ type DrainCellResponse struct {
 
 func (x *DrainCellResponse) Reset() {
 	*x = DrainCellResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[21]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1766,7 @@ func (x *DrainCellResponse) String() string {
 func (*DrainCellResponse) ProtoMessage() {}
 
 func (x *DrainCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[21]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1779,7 @@ func (x *DrainCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainCellResponse.ProtoReflect.Descriptor instead.
 func (*DrainCellResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{21}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DrainCellResponse) GetMoves() []*ProposedMove {
@@ -1730,7 +1810,7 @@ type RebalanceRequest struct {
 
 func (x *RebalanceRequest) Reset() {
 	*x = RebalanceRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[22]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1822,7 @@ func (x *RebalanceRequest) String() string {
 func (*RebalanceRequest) ProtoMessage() {}
 
 func (x *RebalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[22]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1835,7 @@ func (x *RebalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceRequest.ProtoReflect.Descriptor instead.
 func (*RebalanceRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{22}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RebalanceRequest) GetMetric() LoadMetric {
@@ -1795,7 +1875,7 @@ type RebalanceResponse struct {
 
 func (x *RebalanceResponse) Reset() {
 	*x = RebalanceResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[23]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +1887,7 @@ func (x *RebalanceResponse) String() string {
 func (*RebalanceResponse) ProtoMessage() {}
 
 func (x *RebalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[23]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +1900,7 @@ func (x *RebalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceResponse.ProtoReflect.Descriptor instead.
 func (*RebalanceResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{23}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RebalanceResponse) GetMoves() []*ProposedMove {
@@ -1840,7 +1920,7 @@ type CreateTenantRequest struct {
 
 func (x *CreateTenantRequest) Reset() {
 	*x = CreateTenantRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[24]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1932,7 @@ func (x *CreateTenantRequest) String() string {
 func (*CreateTenantRequest) ProtoMessage() {}
 
 func (x *CreateTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[24]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1945,7 @@ func (x *CreateTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenantRequest.ProtoReflect.Descriptor instead.
 func (*CreateTenantRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{24}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CreateTenantRequest) GetTenant() string {
@@ -1891,7 +1971,7 @@ type CreateTenantResponse struct {
 
 func (x *CreateTenantResponse) Reset() {
 	*x = CreateTenantResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[25]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +1983,7 @@ func (x *CreateTenantResponse) String() string {
 func (*CreateTenantResponse) ProtoMessage() {}
 
 func (x *CreateTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[25]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +1996,7 @@ func (x *CreateTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenantResponse.ProtoReflect.Descriptor instead.
 func (*CreateTenantResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{25}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CreateTenantResponse) GetRoute() *Route {
@@ -1943,7 +2023,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[26]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2035,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[26]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2048,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{26}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Tenant) GetRoute() *Route {
@@ -2027,7 +2107,7 @@ type ListTenantsRequest struct {
 
 func (x *ListTenantsRequest) Reset() {
 	*x = ListTenantsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[27]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2039,7 +2119,7 @@ func (x *ListTenantsRequest) String() string {
 func (*ListTenantsRequest) ProtoMessage() {}
 
 func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[27]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2052,7 +2132,7 @@ func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsRequest.ProtoReflect.Descriptor instead.
 func (*ListTenantsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{27}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListTenantsRequest) GetCell() string {
@@ -2087,7 +2167,7 @@ type ListTenantsResponse struct {
 
 func (x *ListTenantsResponse) Reset() {
 	*x = ListTenantsResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[28]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2099,7 +2179,7 @@ func (x *ListTenantsResponse) String() string {
 func (*ListTenantsResponse) ProtoMessage() {}
 
 func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[28]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2112,7 +2192,7 @@ func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsResponse.ProtoReflect.Descriptor instead.
 func (*ListTenantsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{28}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListTenantsResponse) GetTenants() []*Tenant {
@@ -2140,7 +2220,7 @@ type PlanMoveRequest struct {
 
 func (x *PlanMoveRequest) Reset() {
 	*x = PlanMoveRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[29]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2232,7 @@ func (x *PlanMoveRequest) String() string {
 func (*PlanMoveRequest) ProtoMessage() {}
 
 func (x *PlanMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[29]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2245,7 @@ func (x *PlanMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanMoveRequest.ProtoReflect.Descriptor instead.
 func (*PlanMoveRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{29}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PlanMoveRequest) GetTenant() string {
@@ -2200,7 +2280,7 @@ type PlanMoveResponse struct {
 
 func (x *PlanMoveResponse) Reset() {
 	*x = PlanMoveResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[30]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2212,7 +2292,7 @@ func (x *PlanMoveResponse) String() string {
 func (*PlanMoveResponse) ProtoMessage() {}
 
 func (x *PlanMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[30]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2225,7 +2305,7 @@ func (x *PlanMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanMoveResponse.ProtoReflect.Descriptor instead.
 func (*PlanMoveResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{30}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PlanMoveResponse) GetSource() string {
@@ -2260,7 +2340,7 @@ type StartMoveRequest struct {
 
 func (x *StartMoveRequest) Reset() {
 	*x = StartMoveRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[31]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2272,7 +2352,7 @@ func (x *StartMoveRequest) String() string {
 func (*StartMoveRequest) ProtoMessage() {}
 
 func (x *StartMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[31]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2285,7 +2365,7 @@ func (x *StartMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoveRequest.ProtoReflect.Descriptor instead.
 func (*StartMoveRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{31}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StartMoveRequest) GetTenant() string {
@@ -2318,7 +2398,7 @@ type StartMovesRequest struct {
 
 func (x *StartMovesRequest) Reset() {
 	*x = StartMovesRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[32]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2410,7 @@ func (x *StartMovesRequest) String() string {
 func (*StartMovesRequest) ProtoMessage() {}
 
 func (x *StartMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[32]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2423,7 @@ func (x *StartMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMovesRequest.ProtoReflect.Descriptor instead.
 func (*StartMovesRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{32}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StartMovesRequest) GetMoves() []*StartMoveRequest {
@@ -2364,7 +2444,7 @@ type StartMoveResult struct {
 
 func (x *StartMoveResult) Reset() {
 	*x = StartMoveResult{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[33]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2456,7 @@ func (x *StartMoveResult) String() string {
 func (*StartMoveResult) ProtoMessage() {}
 
 func (x *StartMoveResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[33]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2469,7 @@ func (x *StartMoveResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoveResult.ProtoReflect.Descriptor instead.
 func (*StartMoveResult) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{33}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StartMoveResult) GetTenant() string {
@@ -2423,7 +2503,7 @@ type StartMovesResponse struct {
 
 func (x *StartMovesResponse) Reset() {
 	*x = StartMovesResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[34]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2435,7 +2515,7 @@ func (x *StartMovesResponse) String() string {
 func (*StartMovesResponse) ProtoMessage() {}
 
 func (x *StartMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[34]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2448,7 +2528,7 @@ func (x *StartMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMovesResponse.ProtoReflect.Descriptor instead.
 func (*StartMovesResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{34}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StartMovesResponse) GetResults() []*StartMoveResult {
@@ -2465,14 +2545,16 @@ type ListMovesRequest struct {
 	// Adds each tenant's earlier moves.
 	IncludeEarlier bool `protobuf:"varint,2,opt,name=include_earlier,json=includeEarlier,proto3" json:"include_earlier,omitempty"`
 	// Keeps the newest. Zero selects all.
-	Limit         int32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit int32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Keeps the moves whose tenant, source or target contains this text, in any case. It applies before limit.
+	Search        string `protobuf:"bytes,4,opt,name=search,proto3" json:"search,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListMovesRequest) Reset() {
 	*x = ListMovesRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[35]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2484,7 +2566,7 @@ func (x *ListMovesRequest) String() string {
 func (*ListMovesRequest) ProtoMessage() {}
 
 func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[35]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2497,7 +2579,7 @@ func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesRequest.ProtoReflect.Descriptor instead.
 func (*ListMovesRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{35}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListMovesRequest) GetActiveOnly() bool {
@@ -2521,6 +2603,13 @@ func (x *ListMovesRequest) GetLimit() int32 {
 	return 0
 }
 
+func (x *ListMovesRequest) GetSearch() string {
+	if x != nil {
+		return x.Search
+	}
+	return ""
+}
+
 type ListMovesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first, without per-table progress.
@@ -2531,7 +2620,7 @@ type ListMovesResponse struct {
 
 func (x *ListMovesResponse) Reset() {
 	*x = ListMovesResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[36]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2543,7 +2632,7 @@ func (x *ListMovesResponse) String() string {
 func (*ListMovesResponse) ProtoMessage() {}
 
 func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[36]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2556,7 +2645,7 @@ func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesResponse.ProtoReflect.Descriptor instead.
 func (*ListMovesResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{36}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListMovesResponse) GetMoves() []*Move {
@@ -2579,7 +2668,7 @@ type ProgressSample struct {
 
 func (x *ProgressSample) Reset() {
 	*x = ProgressSample{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[37]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2591,7 +2680,7 @@ func (x *ProgressSample) String() string {
 func (*ProgressSample) ProtoMessage() {}
 
 func (x *ProgressSample) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[37]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2604,7 +2693,7 @@ func (x *ProgressSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressSample.ProtoReflect.Descriptor instead.
 func (*ProgressSample) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{37}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ProgressSample) GetTime() *timestamppb.Timestamp {
@@ -2651,7 +2740,7 @@ type GetMoveHistoryResponse struct {
 
 func (x *GetMoveHistoryResponse) Reset() {
 	*x = GetMoveHistoryResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[38]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2663,7 +2752,7 @@ func (x *GetMoveHistoryResponse) String() string {
 func (*GetMoveHistoryResponse) ProtoMessage() {}
 
 func (x *GetMoveHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[38]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2676,7 +2765,7 @@ func (x *GetMoveHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMoveHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetMoveHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{38}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetMoveHistoryResponse) GetSamples() []*ProgressSample {
@@ -2702,7 +2791,7 @@ type SetMoveLimitsRequest struct {
 
 func (x *SetMoveLimitsRequest) Reset() {
 	*x = SetMoveLimitsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[39]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2714,7 +2803,7 @@ func (x *SetMoveLimitsRequest) String() string {
 func (*SetMoveLimitsRequest) ProtoMessage() {}
 
 func (x *SetMoveLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[39]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2727,7 +2816,7 @@ func (x *SetMoveLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMoveLimitsRequest.ProtoReflect.Descriptor instead.
 func (*SetMoveLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{39}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SetMoveLimitsRequest) GetTenant() string {
@@ -2796,7 +2885,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[40]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2808,7 +2897,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[40]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2821,7 +2910,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{40}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Settings) GetMaxMoves() int32 {
@@ -2895,7 +2984,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[41]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2907,7 +2996,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[41]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2920,7 +3009,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{41}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{43}
 }
 
 type CutoverWindows struct {
@@ -2932,7 +3021,7 @@ type CutoverWindows struct {
 
 func (x *CutoverWindows) Reset() {
 	*x = CutoverWindows{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[42]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2944,7 +3033,7 @@ func (x *CutoverWindows) String() string {
 func (*CutoverWindows) ProtoMessage() {}
 
 func (x *CutoverWindows) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[42]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2957,7 +3046,7 @@ func (x *CutoverWindows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutoverWindows.ProtoReflect.Descriptor instead.
 func (*CutoverWindows) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{42}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CutoverWindows) GetWindows() []string {
@@ -2984,7 +3073,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[43]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +3085,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[43]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +3098,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{43}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *UpdateSettingsRequest) GetMaxMoves() int32 {
@@ -3084,7 +3173,7 @@ type SettingsResponse struct {
 
 func (x *SettingsResponse) Reset() {
 	*x = SettingsResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[44]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3096,7 +3185,7 @@ func (x *SettingsResponse) String() string {
 func (*SettingsResponse) ProtoMessage() {}
 
 func (x *SettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[44]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3109,7 +3198,7 @@ func (x *SettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsResponse.ProtoReflect.Descriptor instead.
 func (*SettingsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{44}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SettingsResponse) GetSettings() *Settings {
@@ -3131,7 +3220,7 @@ type Mover struct {
 
 func (x *Mover) Reset() {
 	*x = Mover{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[45]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3143,7 +3232,7 @@ func (x *Mover) String() string {
 func (*Mover) ProtoMessage() {}
 
 func (x *Mover) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[45]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3156,7 +3245,7 @@ func (x *Mover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mover.ProtoReflect.Descriptor instead.
 func (*Mover) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{45}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Mover) GetName() string {
@@ -3195,7 +3284,7 @@ type ListMoversRequest struct {
 
 func (x *ListMoversRequest) Reset() {
 	*x = ListMoversRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[46]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3207,7 +3296,7 @@ func (x *ListMoversRequest) String() string {
 func (*ListMoversRequest) ProtoMessage() {}
 
 func (x *ListMoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[46]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3220,7 +3309,7 @@ func (x *ListMoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMoversRequest.ProtoReflect.Descriptor instead.
 func (*ListMoversRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{46}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{48}
 }
 
 type ListMoversResponse struct {
@@ -3232,7 +3321,7 @@ type ListMoversResponse struct {
 
 func (x *ListMoversResponse) Reset() {
 	*x = ListMoversResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[47]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3244,7 +3333,7 @@ func (x *ListMoversResponse) String() string {
 func (*ListMoversResponse) ProtoMessage() {}
 
 func (x *ListMoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[47]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3257,7 +3346,7 @@ func (x *ListMoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMoversResponse.ProtoReflect.Descriptor instead.
 func (*ListMoversResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{47}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListMoversResponse) GetMovers() []*Mover {
@@ -3278,7 +3367,7 @@ type DrainMoverRequest struct {
 
 func (x *DrainMoverRequest) Reset() {
 	*x = DrainMoverRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[48]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3290,7 +3379,7 @@ func (x *DrainMoverRequest) String() string {
 func (*DrainMoverRequest) ProtoMessage() {}
 
 func (x *DrainMoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[48]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3303,7 +3392,7 @@ func (x *DrainMoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainMoverRequest.ProtoReflect.Descriptor instead.
 func (*DrainMoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{48}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *DrainMoverRequest) GetName() string {
@@ -3328,7 +3417,7 @@ type DrainMoverResponse struct {
 
 func (x *DrainMoverResponse) Reset() {
 	*x = DrainMoverResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[49]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3340,7 +3429,7 @@ func (x *DrainMoverResponse) String() string {
 func (*DrainMoverResponse) ProtoMessage() {}
 
 func (x *DrainMoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[49]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3353,7 +3442,7 @@ func (x *DrainMoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainMoverResponse.ProtoReflect.Descriptor instead.
 func (*DrainMoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{49}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{51}
 }
 
 type Member struct {
@@ -3371,7 +3460,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[50]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3383,7 +3472,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[50]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3396,7 +3485,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{50}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Member) GetName() string {
@@ -3442,7 +3531,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[51]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3454,7 +3543,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[51]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3467,7 +3556,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{51}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{53}
 }
 
 type ListMembersResponse struct {
@@ -3479,7 +3568,7 @@ type ListMembersResponse struct {
 
 func (x *ListMembersResponse) Reset() {
 	*x = ListMembersResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[52]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3491,7 +3580,7 @@ func (x *ListMembersResponse) String() string {
 func (*ListMembersResponse) ProtoMessage() {}
 
 func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[52]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3504,7 +3593,7 @@ func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersResponse.ProtoReflect.Descriptor instead.
 func (*ListMembersResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{52}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListMembersResponse) GetMembers() []*Member {
@@ -3524,7 +3613,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[53]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3536,7 +3625,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[53]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3549,7 +3638,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{53}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *AddMemberRequest) GetName() string {
@@ -3576,7 +3665,7 @@ type AddMemberResponse struct {
 
 func (x *AddMemberResponse) Reset() {
 	*x = AddMemberResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[54]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3588,7 +3677,7 @@ func (x *AddMemberResponse) String() string {
 func (*AddMemberResponse) ProtoMessage() {}
 
 func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[54]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3601,7 +3690,7 @@ func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberResponse.ProtoReflect.Descriptor instead.
 func (*AddMemberResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{54}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *AddMemberResponse) GetPeers() string {
@@ -3620,7 +3709,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[55]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3632,7 +3721,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[55]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3645,7 +3734,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{55}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -3663,7 +3752,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[56]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3675,7 +3764,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[56]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3688,7 +3777,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{56}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{58}
 }
 
 type BackupRequest struct {
@@ -3699,7 +3788,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[57]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3711,7 +3800,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[57]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3724,7 +3813,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{57}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{59}
 }
 
 type BackupResponse struct {
@@ -3737,7 +3826,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[58]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3749,7 +3838,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[58]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3762,7 +3851,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{58}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *BackupResponse) GetChunk() []byte {
@@ -3781,7 +3870,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[59]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3793,7 +3882,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[59]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3806,7 +3895,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{59}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *RestoreRequest) GetBackup() []byte {
@@ -3829,7 +3918,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[60]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3841,7 +3930,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[60]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3854,7 +3943,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{60}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *RestoreResponse) GetCellCount() int64 {
@@ -3901,7 +3990,7 @@ type AuditEvent struct {
 
 func (x *AuditEvent) Reset() {
 	*x = AuditEvent{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[61]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3913,7 +4002,7 @@ func (x *AuditEvent) String() string {
 func (*AuditEvent) ProtoMessage() {}
 
 func (x *AuditEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[61]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3926,7 +4015,7 @@ func (x *AuditEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEvent.ProtoReflect.Descriptor instead.
 func (*AuditEvent) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{61}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *AuditEvent) GetTime() *timestamppb.Timestamp {
@@ -3974,7 +4063,7 @@ type ListAuditEventsRequest struct {
 
 func (x *ListAuditEventsRequest) Reset() {
 	*x = ListAuditEventsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[62]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3986,7 +4075,7 @@ func (x *ListAuditEventsRequest) String() string {
 func (*ListAuditEventsRequest) ProtoMessage() {}
 
 func (x *ListAuditEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[62]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3999,7 +4088,7 @@ func (x *ListAuditEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditEventsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{62}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ListAuditEventsRequest) GetLimit() int32 {
@@ -4019,7 +4108,7 @@ type ListAuditEventsResponse struct {
 
 func (x *ListAuditEventsResponse) Reset() {
 	*x = ListAuditEventsResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[63]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4031,7 +4120,7 @@ func (x *ListAuditEventsResponse) String() string {
 func (*ListAuditEventsResponse) ProtoMessage() {}
 
 func (x *ListAuditEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[63]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4044,7 +4133,7 @@ func (x *ListAuditEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditEventsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{63}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ListAuditEventsResponse) GetEvents() []*AuditEvent {
@@ -4058,7 +4147,10 @@ var File_cellshift_v1_operator_proto protoreflect.FileDescriptor
 
 const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\n" +
-	"\x1bcellshift/v1/operator.proto\x12\fcellshift.v1\x1a\x18cellshift/v1/route.proto\x1a\x17cellshift/v1/work.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xed\x01\n" +
+	"\x1bcellshift/v1/operator.proto\x12\fcellshift.v1\x1a\x18cellshift/v1/route.proto\x1a\x17cellshift/v1/work.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
+	"\x10GetAccessRequest\"0\n" +
+	"\x11GetAccessResponse\x12\x1b\n" +
+	"\tread_only\x18\x01 \x01(\bR\breadOnly\"\xed\x01\n" +
 	"\vMoveOptions\x123\n" +
 	"\acutover\x18\x01 \x01(\x0e2\x19.cellshift.v1.CutoverModeR\acutover\x12@\n" +
 	"\fon_collision\x18\x02 \x01(\x0e2\x1d.cellshift.v1.CollisionPolicyR\vonCollision\x12,\n" +
@@ -4229,12 +4321,13 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\x04move\x18\x02 \x01(\v2\x12.cellshift.v1.MoveR\x04move\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\"M\n" +
 	"\x12StartMovesResponse\x127\n" +
-	"\aresults\x18\x01 \x03(\v2\x1d.cellshift.v1.StartMoveResultR\aresults\"r\n" +
+	"\aresults\x18\x01 \x03(\v2\x1d.cellshift.v1.StartMoveResultR\aresults\"\x8a\x01\n" +
 	"\x10ListMovesRequest\x12\x1f\n" +
 	"\vactive_only\x18\x01 \x01(\bR\n" +
 	"activeOnly\x12'\n" +
 	"\x0finclude_earlier\x18\x02 \x01(\bR\x0eincludeEarlier\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\x05R\x05limit\"=\n" +
+	"\x05limit\x18\x03 \x01(\x05R\x05limit\x12\x16\n" +
+	"\x06search\x18\x04 \x01(\tR\x06search\"=\n" +
 	"\x11ListMovesResponse\x12(\n" +
 	"\x05moves\x18\x01 \x03(\v2\x12.cellshift.v1.MoveR\x05moves\"\xd0\x01\n" +
 	"\x0eProgressSample\x12.\n" +
@@ -4357,8 +4450,9 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"LoadMetric\x12\x1b\n" +
 	"\x17LOAD_METRIC_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10LOAD_METRIC_SIZE\x10\x01\x12\x16\n" +
-	"\x12LOAD_METRIC_WRITES\x10\x022\xee\x15\n" +
-	"\x0fOperatorService\x12U\n" +
+	"\x12LOAD_METRIC_WRITES\x10\x022\xbc\x16\n" +
+	"\x0fOperatorService\x12L\n" +
+	"\tGetAccess\x12\x1e.cellshift.v1.GetAccessRequest\x1a\x1f.cellshift.v1.GetAccessResponse\x12U\n" +
 	"\fApplyTenancy\x12!.cellshift.v1.ApplyTenancyRequest\x1a\".cellshift.v1.ApplyTenancyResponse\x12O\n" +
 	"\n" +
 	"GetTenancy\x12\x1f.cellshift.v1.GetTenancyRequest\x1a .cellshift.v1.GetTenancyResponse\x12F\n" +
@@ -4417,222 +4511,226 @@ func file_cellshift_v1_operator_proto_rawDescGZIP() []byte {
 }
 
 var file_cellshift_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cellshift_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
+var file_cellshift_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
 var file_cellshift_v1_operator_proto_goTypes = []any{
 	(CutoverMode)(0),                // 0: cellshift.v1.CutoverMode
 	(DeadlineState)(0),              // 1: cellshift.v1.DeadlineState
 	(LoadMetric)(0),                 // 2: cellshift.v1.LoadMetric
-	(*MoveOptions)(nil),             // 3: cellshift.v1.MoveOptions
-	(*PhaseChange)(nil),             // 4: cellshift.v1.PhaseChange
-	(*CutoverAttempt)(nil),          // 5: cellshift.v1.CutoverAttempt
-	(*ReverseStatus)(nil),           // 6: cellshift.v1.ReverseStatus
-	(*DeadlineStatus)(nil),          // 7: cellshift.v1.DeadlineStatus
-	(*Move)(nil),                    // 8: cellshift.v1.Move
-	(*MoveRequest)(nil),             // 9: cellshift.v1.MoveRequest
-	(*MoveResponse)(nil),            // 10: cellshift.v1.MoveResponse
-	(*ApplyTenancyRequest)(nil),     // 11: cellshift.v1.ApplyTenancyRequest
-	(*ApplyTenancyResponse)(nil),    // 12: cellshift.v1.ApplyTenancyResponse
-	(*GetTenancyRequest)(nil),       // 13: cellshift.v1.GetTenancyRequest
-	(*GetTenancyResponse)(nil),      // 14: cellshift.v1.GetTenancyResponse
-	(*Cell)(nil),                    // 15: cellshift.v1.Cell
-	(*AddCellRequest)(nil),          // 16: cellshift.v1.AddCellRequest
-	(*AddCellResponse)(nil),         // 17: cellshift.v1.AddCellResponse
-	(*ListCellsRequest)(nil),        // 18: cellshift.v1.ListCellsRequest
-	(*ListCellsResponse)(nil),       // 19: cellshift.v1.ListCellsResponse
-	(*RemoveCellRequest)(nil),       // 20: cellshift.v1.RemoveCellRequest
-	(*RemoveCellResponse)(nil),      // 21: cellshift.v1.RemoveCellResponse
-	(*ProposedMove)(nil),            // 22: cellshift.v1.ProposedMove
-	(*DrainCellRequest)(nil),        // 23: cellshift.v1.DrainCellRequest
-	(*DrainCellResponse)(nil),       // 24: cellshift.v1.DrainCellResponse
-	(*RebalanceRequest)(nil),        // 25: cellshift.v1.RebalanceRequest
-	(*RebalanceResponse)(nil),       // 26: cellshift.v1.RebalanceResponse
-	(*CreateTenantRequest)(nil),     // 27: cellshift.v1.CreateTenantRequest
-	(*CreateTenantResponse)(nil),    // 28: cellshift.v1.CreateTenantResponse
-	(*Tenant)(nil),                  // 29: cellshift.v1.Tenant
-	(*ListTenantsRequest)(nil),      // 30: cellshift.v1.ListTenantsRequest
-	(*ListTenantsResponse)(nil),     // 31: cellshift.v1.ListTenantsResponse
-	(*PlanMoveRequest)(nil),         // 32: cellshift.v1.PlanMoveRequest
-	(*PlanMoveResponse)(nil),        // 33: cellshift.v1.PlanMoveResponse
-	(*StartMoveRequest)(nil),        // 34: cellshift.v1.StartMoveRequest
-	(*StartMovesRequest)(nil),       // 35: cellshift.v1.StartMovesRequest
-	(*StartMoveResult)(nil),         // 36: cellshift.v1.StartMoveResult
-	(*StartMovesResponse)(nil),      // 37: cellshift.v1.StartMovesResponse
-	(*ListMovesRequest)(nil),        // 38: cellshift.v1.ListMovesRequest
-	(*ListMovesResponse)(nil),       // 39: cellshift.v1.ListMovesResponse
-	(*ProgressSample)(nil),          // 40: cellshift.v1.ProgressSample
-	(*GetMoveHistoryResponse)(nil),  // 41: cellshift.v1.GetMoveHistoryResponse
-	(*SetMoveLimitsRequest)(nil),    // 42: cellshift.v1.SetMoveLimitsRequest
-	(*Settings)(nil),                // 43: cellshift.v1.Settings
-	(*GetSettingsRequest)(nil),      // 44: cellshift.v1.GetSettingsRequest
-	(*CutoverWindows)(nil),          // 45: cellshift.v1.CutoverWindows
-	(*UpdateSettingsRequest)(nil),   // 46: cellshift.v1.UpdateSettingsRequest
-	(*SettingsResponse)(nil),        // 47: cellshift.v1.SettingsResponse
-	(*Mover)(nil),                   // 48: cellshift.v1.Mover
-	(*ListMoversRequest)(nil),       // 49: cellshift.v1.ListMoversRequest
-	(*ListMoversResponse)(nil),      // 50: cellshift.v1.ListMoversResponse
-	(*DrainMoverRequest)(nil),       // 51: cellshift.v1.DrainMoverRequest
-	(*DrainMoverResponse)(nil),      // 52: cellshift.v1.DrainMoverResponse
-	(*Member)(nil),                  // 53: cellshift.v1.Member
-	(*ListMembersRequest)(nil),      // 54: cellshift.v1.ListMembersRequest
-	(*ListMembersResponse)(nil),     // 55: cellshift.v1.ListMembersResponse
-	(*AddMemberRequest)(nil),        // 56: cellshift.v1.AddMemberRequest
-	(*AddMemberResponse)(nil),       // 57: cellshift.v1.AddMemberResponse
-	(*RemoveMemberRequest)(nil),     // 58: cellshift.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),    // 59: cellshift.v1.RemoveMemberResponse
-	(*BackupRequest)(nil),           // 60: cellshift.v1.BackupRequest
-	(*BackupResponse)(nil),          // 61: cellshift.v1.BackupResponse
-	(*RestoreRequest)(nil),          // 62: cellshift.v1.RestoreRequest
-	(*RestoreResponse)(nil),         // 63: cellshift.v1.RestoreResponse
-	(*AuditEvent)(nil),              // 64: cellshift.v1.AuditEvent
-	(*ListAuditEventsRequest)(nil),  // 65: cellshift.v1.ListAuditEventsRequest
-	(*ListAuditEventsResponse)(nil), // 66: cellshift.v1.ListAuditEventsResponse
-	(CollisionPolicy)(0),            // 67: cellshift.v1.CollisionPolicy
-	(*Limits)(nil),                  // 68: cellshift.v1.Limits
-	(Phase)(0),                      // 69: cellshift.v1.Phase
-	(*timestamppb.Timestamp)(nil),   // 70: google.protobuf.Timestamp
-	(*CutoverTimeline)(nil),         // 71: cellshift.v1.CutoverTimeline
-	(*Progress)(nil),                // 72: cellshift.v1.Progress
-	(*CopyAudit)(nil),               // 73: cellshift.v1.CopyAudit
-	(*Problem)(nil),                 // 74: cellshift.v1.Problem
-	(*CellAddress)(nil),             // 75: cellshift.v1.CellAddress
-	(*Route)(nil),                   // 76: cellshift.v1.Route
-	(*Plan)(nil),                    // 77: cellshift.v1.Plan
-	(*durationpb.Duration)(nil),     // 78: google.protobuf.Duration
+	(*GetAccessRequest)(nil),        // 3: cellshift.v1.GetAccessRequest
+	(*GetAccessResponse)(nil),       // 4: cellshift.v1.GetAccessResponse
+	(*MoveOptions)(nil),             // 5: cellshift.v1.MoveOptions
+	(*PhaseChange)(nil),             // 6: cellshift.v1.PhaseChange
+	(*CutoverAttempt)(nil),          // 7: cellshift.v1.CutoverAttempt
+	(*ReverseStatus)(nil),           // 8: cellshift.v1.ReverseStatus
+	(*DeadlineStatus)(nil),          // 9: cellshift.v1.DeadlineStatus
+	(*Move)(nil),                    // 10: cellshift.v1.Move
+	(*MoveRequest)(nil),             // 11: cellshift.v1.MoveRequest
+	(*MoveResponse)(nil),            // 12: cellshift.v1.MoveResponse
+	(*ApplyTenancyRequest)(nil),     // 13: cellshift.v1.ApplyTenancyRequest
+	(*ApplyTenancyResponse)(nil),    // 14: cellshift.v1.ApplyTenancyResponse
+	(*GetTenancyRequest)(nil),       // 15: cellshift.v1.GetTenancyRequest
+	(*GetTenancyResponse)(nil),      // 16: cellshift.v1.GetTenancyResponse
+	(*Cell)(nil),                    // 17: cellshift.v1.Cell
+	(*AddCellRequest)(nil),          // 18: cellshift.v1.AddCellRequest
+	(*AddCellResponse)(nil),         // 19: cellshift.v1.AddCellResponse
+	(*ListCellsRequest)(nil),        // 20: cellshift.v1.ListCellsRequest
+	(*ListCellsResponse)(nil),       // 21: cellshift.v1.ListCellsResponse
+	(*RemoveCellRequest)(nil),       // 22: cellshift.v1.RemoveCellRequest
+	(*RemoveCellResponse)(nil),      // 23: cellshift.v1.RemoveCellResponse
+	(*ProposedMove)(nil),            // 24: cellshift.v1.ProposedMove
+	(*DrainCellRequest)(nil),        // 25: cellshift.v1.DrainCellRequest
+	(*DrainCellResponse)(nil),       // 26: cellshift.v1.DrainCellResponse
+	(*RebalanceRequest)(nil),        // 27: cellshift.v1.RebalanceRequest
+	(*RebalanceResponse)(nil),       // 28: cellshift.v1.RebalanceResponse
+	(*CreateTenantRequest)(nil),     // 29: cellshift.v1.CreateTenantRequest
+	(*CreateTenantResponse)(nil),    // 30: cellshift.v1.CreateTenantResponse
+	(*Tenant)(nil),                  // 31: cellshift.v1.Tenant
+	(*ListTenantsRequest)(nil),      // 32: cellshift.v1.ListTenantsRequest
+	(*ListTenantsResponse)(nil),     // 33: cellshift.v1.ListTenantsResponse
+	(*PlanMoveRequest)(nil),         // 34: cellshift.v1.PlanMoveRequest
+	(*PlanMoveResponse)(nil),        // 35: cellshift.v1.PlanMoveResponse
+	(*StartMoveRequest)(nil),        // 36: cellshift.v1.StartMoveRequest
+	(*StartMovesRequest)(nil),       // 37: cellshift.v1.StartMovesRequest
+	(*StartMoveResult)(nil),         // 38: cellshift.v1.StartMoveResult
+	(*StartMovesResponse)(nil),      // 39: cellshift.v1.StartMovesResponse
+	(*ListMovesRequest)(nil),        // 40: cellshift.v1.ListMovesRequest
+	(*ListMovesResponse)(nil),       // 41: cellshift.v1.ListMovesResponse
+	(*ProgressSample)(nil),          // 42: cellshift.v1.ProgressSample
+	(*GetMoveHistoryResponse)(nil),  // 43: cellshift.v1.GetMoveHistoryResponse
+	(*SetMoveLimitsRequest)(nil),    // 44: cellshift.v1.SetMoveLimitsRequest
+	(*Settings)(nil),                // 45: cellshift.v1.Settings
+	(*GetSettingsRequest)(nil),      // 46: cellshift.v1.GetSettingsRequest
+	(*CutoverWindows)(nil),          // 47: cellshift.v1.CutoverWindows
+	(*UpdateSettingsRequest)(nil),   // 48: cellshift.v1.UpdateSettingsRequest
+	(*SettingsResponse)(nil),        // 49: cellshift.v1.SettingsResponse
+	(*Mover)(nil),                   // 50: cellshift.v1.Mover
+	(*ListMoversRequest)(nil),       // 51: cellshift.v1.ListMoversRequest
+	(*ListMoversResponse)(nil),      // 52: cellshift.v1.ListMoversResponse
+	(*DrainMoverRequest)(nil),       // 53: cellshift.v1.DrainMoverRequest
+	(*DrainMoverResponse)(nil),      // 54: cellshift.v1.DrainMoverResponse
+	(*Member)(nil),                  // 55: cellshift.v1.Member
+	(*ListMembersRequest)(nil),      // 56: cellshift.v1.ListMembersRequest
+	(*ListMembersResponse)(nil),     // 57: cellshift.v1.ListMembersResponse
+	(*AddMemberRequest)(nil),        // 58: cellshift.v1.AddMemberRequest
+	(*AddMemberResponse)(nil),       // 59: cellshift.v1.AddMemberResponse
+	(*RemoveMemberRequest)(nil),     // 60: cellshift.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),    // 61: cellshift.v1.RemoveMemberResponse
+	(*BackupRequest)(nil),           // 62: cellshift.v1.BackupRequest
+	(*BackupResponse)(nil),          // 63: cellshift.v1.BackupResponse
+	(*RestoreRequest)(nil),          // 64: cellshift.v1.RestoreRequest
+	(*RestoreResponse)(nil),         // 65: cellshift.v1.RestoreResponse
+	(*AuditEvent)(nil),              // 66: cellshift.v1.AuditEvent
+	(*ListAuditEventsRequest)(nil),  // 67: cellshift.v1.ListAuditEventsRequest
+	(*ListAuditEventsResponse)(nil), // 68: cellshift.v1.ListAuditEventsResponse
+	(CollisionPolicy)(0),            // 69: cellshift.v1.CollisionPolicy
+	(*Limits)(nil),                  // 70: cellshift.v1.Limits
+	(Phase)(0),                      // 71: cellshift.v1.Phase
+	(*timestamppb.Timestamp)(nil),   // 72: google.protobuf.Timestamp
+	(*CutoverTimeline)(nil),         // 73: cellshift.v1.CutoverTimeline
+	(*Progress)(nil),                // 74: cellshift.v1.Progress
+	(*CopyAudit)(nil),               // 75: cellshift.v1.CopyAudit
+	(*Problem)(nil),                 // 76: cellshift.v1.Problem
+	(*CellAddress)(nil),             // 77: cellshift.v1.CellAddress
+	(*Route)(nil),                   // 78: cellshift.v1.Route
+	(*Plan)(nil),                    // 79: cellshift.v1.Plan
+	(*durationpb.Duration)(nil),     // 80: google.protobuf.Duration
 }
 var file_cellshift_v1_operator_proto_depIdxs = []int32{
 	0,  // 0: cellshift.v1.MoveOptions.cutover:type_name -> cellshift.v1.CutoverMode
-	67, // 1: cellshift.v1.MoveOptions.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	68, // 2: cellshift.v1.MoveOptions.limits:type_name -> cellshift.v1.Limits
-	69, // 3: cellshift.v1.PhaseChange.phase:type_name -> cellshift.v1.Phase
-	70, // 4: cellshift.v1.PhaseChange.time:type_name -> google.protobuf.Timestamp
-	71, // 5: cellshift.v1.CutoverAttempt.timeline:type_name -> cellshift.v1.CutoverTimeline
-	70, // 6: cellshift.v1.CutoverAttempt.time:type_name -> google.protobuf.Timestamp
-	69, // 7: cellshift.v1.ReverseStatus.phase:type_name -> cellshift.v1.Phase
-	72, // 8: cellshift.v1.ReverseStatus.progress:type_name -> cellshift.v1.Progress
-	70, // 9: cellshift.v1.ReverseStatus.expire_time:type_name -> google.protobuf.Timestamp
+	69, // 1: cellshift.v1.MoveOptions.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	70, // 2: cellshift.v1.MoveOptions.limits:type_name -> cellshift.v1.Limits
+	71, // 3: cellshift.v1.PhaseChange.phase:type_name -> cellshift.v1.Phase
+	72, // 4: cellshift.v1.PhaseChange.time:type_name -> google.protobuf.Timestamp
+	73, // 5: cellshift.v1.CutoverAttempt.timeline:type_name -> cellshift.v1.CutoverTimeline
+	72, // 6: cellshift.v1.CutoverAttempt.time:type_name -> google.protobuf.Timestamp
+	71, // 7: cellshift.v1.ReverseStatus.phase:type_name -> cellshift.v1.Phase
+	74, // 8: cellshift.v1.ReverseStatus.progress:type_name -> cellshift.v1.Progress
+	72, // 9: cellshift.v1.ReverseStatus.expire_time:type_name -> google.protobuf.Timestamp
 	1,  // 10: cellshift.v1.DeadlineStatus.state:type_name -> cellshift.v1.DeadlineState
-	70, // 11: cellshift.v1.DeadlineStatus.expected_finish_time:type_name -> google.protobuf.Timestamp
-	69, // 12: cellshift.v1.Move.phase:type_name -> cellshift.v1.Phase
-	3,  // 13: cellshift.v1.Move.options:type_name -> cellshift.v1.MoveOptions
-	72, // 14: cellshift.v1.Move.progress:type_name -> cellshift.v1.Progress
-	5,  // 15: cellshift.v1.Move.attempts:type_name -> cellshift.v1.CutoverAttempt
-	4,  // 16: cellshift.v1.Move.phase_changes:type_name -> cellshift.v1.PhaseChange
-	70, // 17: cellshift.v1.Move.create_time:type_name -> google.protobuf.Timestamp
-	70, // 18: cellshift.v1.Move.finish_time:type_name -> google.protobuf.Timestamp
-	6,  // 19: cellshift.v1.Move.reverse:type_name -> cellshift.v1.ReverseStatus
-	73, // 20: cellshift.v1.Move.copy_audits:type_name -> cellshift.v1.CopyAudit
-	7,  // 21: cellshift.v1.Move.deadline:type_name -> cellshift.v1.DeadlineStatus
-	8,  // 22: cellshift.v1.MoveResponse.move:type_name -> cellshift.v1.Move
-	74, // 23: cellshift.v1.ApplyTenancyResponse.problems:type_name -> cellshift.v1.Problem
-	75, // 24: cellshift.v1.Cell.address:type_name -> cellshift.v1.CellAddress
-	15, // 25: cellshift.v1.AddCellResponse.cell:type_name -> cellshift.v1.Cell
-	74, // 26: cellshift.v1.AddCellResponse.problems:type_name -> cellshift.v1.Problem
-	15, // 27: cellshift.v1.ListCellsResponse.cells:type_name -> cellshift.v1.Cell
-	3,  // 28: cellshift.v1.DrainCellRequest.options:type_name -> cellshift.v1.MoveOptions
-	22, // 29: cellshift.v1.DrainCellResponse.moves:type_name -> cellshift.v1.ProposedMove
+	72, // 11: cellshift.v1.DeadlineStatus.expected_finish_time:type_name -> google.protobuf.Timestamp
+	71, // 12: cellshift.v1.Move.phase:type_name -> cellshift.v1.Phase
+	5,  // 13: cellshift.v1.Move.options:type_name -> cellshift.v1.MoveOptions
+	74, // 14: cellshift.v1.Move.progress:type_name -> cellshift.v1.Progress
+	7,  // 15: cellshift.v1.Move.attempts:type_name -> cellshift.v1.CutoverAttempt
+	6,  // 16: cellshift.v1.Move.phase_changes:type_name -> cellshift.v1.PhaseChange
+	72, // 17: cellshift.v1.Move.create_time:type_name -> google.protobuf.Timestamp
+	72, // 18: cellshift.v1.Move.finish_time:type_name -> google.protobuf.Timestamp
+	8,  // 19: cellshift.v1.Move.reverse:type_name -> cellshift.v1.ReverseStatus
+	75, // 20: cellshift.v1.Move.copy_audits:type_name -> cellshift.v1.CopyAudit
+	9,  // 21: cellshift.v1.Move.deadline:type_name -> cellshift.v1.DeadlineStatus
+	10, // 22: cellshift.v1.MoveResponse.move:type_name -> cellshift.v1.Move
+	76, // 23: cellshift.v1.ApplyTenancyResponse.problems:type_name -> cellshift.v1.Problem
+	77, // 24: cellshift.v1.Cell.address:type_name -> cellshift.v1.CellAddress
+	17, // 25: cellshift.v1.AddCellResponse.cell:type_name -> cellshift.v1.Cell
+	76, // 26: cellshift.v1.AddCellResponse.problems:type_name -> cellshift.v1.Problem
+	17, // 27: cellshift.v1.ListCellsResponse.cells:type_name -> cellshift.v1.Cell
+	5,  // 28: cellshift.v1.DrainCellRequest.options:type_name -> cellshift.v1.MoveOptions
+	24, // 29: cellshift.v1.DrainCellResponse.moves:type_name -> cellshift.v1.ProposedMove
 	2,  // 30: cellshift.v1.RebalanceRequest.metric:type_name -> cellshift.v1.LoadMetric
-	3,  // 31: cellshift.v1.RebalanceRequest.options:type_name -> cellshift.v1.MoveOptions
-	22, // 32: cellshift.v1.RebalanceResponse.moves:type_name -> cellshift.v1.ProposedMove
-	76, // 33: cellshift.v1.CreateTenantResponse.route:type_name -> cellshift.v1.Route
-	76, // 34: cellshift.v1.Tenant.route:type_name -> cellshift.v1.Route
-	69, // 35: cellshift.v1.Tenant.phase:type_name -> cellshift.v1.Phase
+	5,  // 31: cellshift.v1.RebalanceRequest.options:type_name -> cellshift.v1.MoveOptions
+	24, // 32: cellshift.v1.RebalanceResponse.moves:type_name -> cellshift.v1.ProposedMove
+	78, // 33: cellshift.v1.CreateTenantResponse.route:type_name -> cellshift.v1.Route
+	78, // 34: cellshift.v1.Tenant.route:type_name -> cellshift.v1.Route
+	71, // 35: cellshift.v1.Tenant.phase:type_name -> cellshift.v1.Phase
 	2,  // 36: cellshift.v1.ListTenantsRequest.order:type_name -> cellshift.v1.LoadMetric
-	29, // 37: cellshift.v1.ListTenantsResponse.tenants:type_name -> cellshift.v1.Tenant
-	67, // 38: cellshift.v1.PlanMoveRequest.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	77, // 39: cellshift.v1.PlanMoveResponse.plan:type_name -> cellshift.v1.Plan
-	3,  // 40: cellshift.v1.StartMoveRequest.options:type_name -> cellshift.v1.MoveOptions
-	34, // 41: cellshift.v1.StartMovesRequest.moves:type_name -> cellshift.v1.StartMoveRequest
-	8,  // 42: cellshift.v1.StartMoveResult.move:type_name -> cellshift.v1.Move
-	36, // 43: cellshift.v1.StartMovesResponse.results:type_name -> cellshift.v1.StartMoveResult
-	8,  // 44: cellshift.v1.ListMovesResponse.moves:type_name -> cellshift.v1.Move
-	70, // 45: cellshift.v1.ProgressSample.time:type_name -> google.protobuf.Timestamp
-	40, // 46: cellshift.v1.GetMoveHistoryResponse.samples:type_name -> cellshift.v1.ProgressSample
-	70, // 47: cellshift.v1.SetMoveLimitsRequest.deadline:type_name -> google.protobuf.Timestamp
-	78, // 48: cellshift.v1.Settings.reverse_duration:type_name -> google.protobuf.Duration
-	78, // 49: cellshift.v1.Settings.max_pause:type_name -> google.protobuf.Duration
-	45, // 50: cellshift.v1.UpdateSettingsRequest.cutover_windows:type_name -> cellshift.v1.CutoverWindows
-	78, // 51: cellshift.v1.UpdateSettingsRequest.reverse_duration:type_name -> google.protobuf.Duration
-	78, // 52: cellshift.v1.UpdateSettingsRequest.max_pause:type_name -> google.protobuf.Duration
-	43, // 53: cellshift.v1.SettingsResponse.settings:type_name -> cellshift.v1.Settings
-	48, // 54: cellshift.v1.ListMoversResponse.movers:type_name -> cellshift.v1.Mover
-	53, // 55: cellshift.v1.ListMembersResponse.members:type_name -> cellshift.v1.Member
-	76, // 56: cellshift.v1.RestoreResponse.advanced_routes:type_name -> cellshift.v1.Route
-	70, // 57: cellshift.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
-	64, // 58: cellshift.v1.ListAuditEventsResponse.events:type_name -> cellshift.v1.AuditEvent
-	11, // 59: cellshift.v1.OperatorService.ApplyTenancy:input_type -> cellshift.v1.ApplyTenancyRequest
-	13, // 60: cellshift.v1.OperatorService.GetTenancy:input_type -> cellshift.v1.GetTenancyRequest
-	16, // 61: cellshift.v1.OperatorService.AddCell:input_type -> cellshift.v1.AddCellRequest
-	18, // 62: cellshift.v1.OperatorService.ListCells:input_type -> cellshift.v1.ListCellsRequest
-	20, // 63: cellshift.v1.OperatorService.RemoveCell:input_type -> cellshift.v1.RemoveCellRequest
-	23, // 64: cellshift.v1.OperatorService.DrainCell:input_type -> cellshift.v1.DrainCellRequest
-	25, // 65: cellshift.v1.OperatorService.Rebalance:input_type -> cellshift.v1.RebalanceRequest
-	27, // 66: cellshift.v1.OperatorService.CreateTenant:input_type -> cellshift.v1.CreateTenantRequest
-	30, // 67: cellshift.v1.OperatorService.ListTenants:input_type -> cellshift.v1.ListTenantsRequest
-	32, // 68: cellshift.v1.OperatorService.PlanMove:input_type -> cellshift.v1.PlanMoveRequest
-	34, // 69: cellshift.v1.OperatorService.StartMove:input_type -> cellshift.v1.StartMoveRequest
-	35, // 70: cellshift.v1.OperatorService.StartMoves:input_type -> cellshift.v1.StartMovesRequest
-	9,  // 71: cellshift.v1.OperatorService.GetMove:input_type -> cellshift.v1.MoveRequest
-	38, // 72: cellshift.v1.OperatorService.ListMoves:input_type -> cellshift.v1.ListMovesRequest
-	9,  // 73: cellshift.v1.OperatorService.WatchMove:input_type -> cellshift.v1.MoveRequest
-	9,  // 74: cellshift.v1.OperatorService.GetMoveHistory:input_type -> cellshift.v1.MoveRequest
-	9,  // 75: cellshift.v1.OperatorService.PauseMove:input_type -> cellshift.v1.MoveRequest
-	9,  // 76: cellshift.v1.OperatorService.ResumeMove:input_type -> cellshift.v1.MoveRequest
-	9,  // 77: cellshift.v1.OperatorService.VerifyMove:input_type -> cellshift.v1.MoveRequest
-	9,  // 78: cellshift.v1.OperatorService.AbortMove:input_type -> cellshift.v1.MoveRequest
-	9,  // 79: cellshift.v1.OperatorService.CutoverMove:input_type -> cellshift.v1.MoveRequest
-	9,  // 80: cellshift.v1.OperatorService.RevertMove:input_type -> cellshift.v1.MoveRequest
-	9,  // 81: cellshift.v1.OperatorService.PurgeMove:input_type -> cellshift.v1.MoveRequest
-	9,  // 82: cellshift.v1.OperatorService.RestartCopyAudit:input_type -> cellshift.v1.MoveRequest
-	9,  // 83: cellshift.v1.OperatorService.WaiveCopyAudits:input_type -> cellshift.v1.MoveRequest
-	42, // 84: cellshift.v1.OperatorService.SetMoveLimits:input_type -> cellshift.v1.SetMoveLimitsRequest
-	44, // 85: cellshift.v1.OperatorService.GetSettings:input_type -> cellshift.v1.GetSettingsRequest
-	46, // 86: cellshift.v1.OperatorService.UpdateSettings:input_type -> cellshift.v1.UpdateSettingsRequest
-	49, // 87: cellshift.v1.OperatorService.ListMovers:input_type -> cellshift.v1.ListMoversRequest
-	51, // 88: cellshift.v1.OperatorService.DrainMover:input_type -> cellshift.v1.DrainMoverRequest
-	54, // 89: cellshift.v1.OperatorService.ListMembers:input_type -> cellshift.v1.ListMembersRequest
-	56, // 90: cellshift.v1.OperatorService.AddMember:input_type -> cellshift.v1.AddMemberRequest
-	58, // 91: cellshift.v1.OperatorService.RemoveMember:input_type -> cellshift.v1.RemoveMemberRequest
-	60, // 92: cellshift.v1.OperatorService.Backup:input_type -> cellshift.v1.BackupRequest
-	62, // 93: cellshift.v1.OperatorService.Restore:input_type -> cellshift.v1.RestoreRequest
-	65, // 94: cellshift.v1.OperatorService.ListAuditEvents:input_type -> cellshift.v1.ListAuditEventsRequest
-	12, // 95: cellshift.v1.OperatorService.ApplyTenancy:output_type -> cellshift.v1.ApplyTenancyResponse
-	14, // 96: cellshift.v1.OperatorService.GetTenancy:output_type -> cellshift.v1.GetTenancyResponse
-	17, // 97: cellshift.v1.OperatorService.AddCell:output_type -> cellshift.v1.AddCellResponse
-	19, // 98: cellshift.v1.OperatorService.ListCells:output_type -> cellshift.v1.ListCellsResponse
-	21, // 99: cellshift.v1.OperatorService.RemoveCell:output_type -> cellshift.v1.RemoveCellResponse
-	24, // 100: cellshift.v1.OperatorService.DrainCell:output_type -> cellshift.v1.DrainCellResponse
-	26, // 101: cellshift.v1.OperatorService.Rebalance:output_type -> cellshift.v1.RebalanceResponse
-	28, // 102: cellshift.v1.OperatorService.CreateTenant:output_type -> cellshift.v1.CreateTenantResponse
-	31, // 103: cellshift.v1.OperatorService.ListTenants:output_type -> cellshift.v1.ListTenantsResponse
-	33, // 104: cellshift.v1.OperatorService.PlanMove:output_type -> cellshift.v1.PlanMoveResponse
-	10, // 105: cellshift.v1.OperatorService.StartMove:output_type -> cellshift.v1.MoveResponse
-	37, // 106: cellshift.v1.OperatorService.StartMoves:output_type -> cellshift.v1.StartMovesResponse
-	10, // 107: cellshift.v1.OperatorService.GetMove:output_type -> cellshift.v1.MoveResponse
-	39, // 108: cellshift.v1.OperatorService.ListMoves:output_type -> cellshift.v1.ListMovesResponse
-	10, // 109: cellshift.v1.OperatorService.WatchMove:output_type -> cellshift.v1.MoveResponse
-	41, // 110: cellshift.v1.OperatorService.GetMoveHistory:output_type -> cellshift.v1.GetMoveHistoryResponse
-	10, // 111: cellshift.v1.OperatorService.PauseMove:output_type -> cellshift.v1.MoveResponse
-	10, // 112: cellshift.v1.OperatorService.ResumeMove:output_type -> cellshift.v1.MoveResponse
-	10, // 113: cellshift.v1.OperatorService.VerifyMove:output_type -> cellshift.v1.MoveResponse
-	10, // 114: cellshift.v1.OperatorService.AbortMove:output_type -> cellshift.v1.MoveResponse
-	10, // 115: cellshift.v1.OperatorService.CutoverMove:output_type -> cellshift.v1.MoveResponse
-	10, // 116: cellshift.v1.OperatorService.RevertMove:output_type -> cellshift.v1.MoveResponse
-	10, // 117: cellshift.v1.OperatorService.PurgeMove:output_type -> cellshift.v1.MoveResponse
-	10, // 118: cellshift.v1.OperatorService.RestartCopyAudit:output_type -> cellshift.v1.MoveResponse
-	10, // 119: cellshift.v1.OperatorService.WaiveCopyAudits:output_type -> cellshift.v1.MoveResponse
-	10, // 120: cellshift.v1.OperatorService.SetMoveLimits:output_type -> cellshift.v1.MoveResponse
-	47, // 121: cellshift.v1.OperatorService.GetSettings:output_type -> cellshift.v1.SettingsResponse
-	47, // 122: cellshift.v1.OperatorService.UpdateSettings:output_type -> cellshift.v1.SettingsResponse
-	50, // 123: cellshift.v1.OperatorService.ListMovers:output_type -> cellshift.v1.ListMoversResponse
-	52, // 124: cellshift.v1.OperatorService.DrainMover:output_type -> cellshift.v1.DrainMoverResponse
-	55, // 125: cellshift.v1.OperatorService.ListMembers:output_type -> cellshift.v1.ListMembersResponse
-	57, // 126: cellshift.v1.OperatorService.AddMember:output_type -> cellshift.v1.AddMemberResponse
-	59, // 127: cellshift.v1.OperatorService.RemoveMember:output_type -> cellshift.v1.RemoveMemberResponse
-	61, // 128: cellshift.v1.OperatorService.Backup:output_type -> cellshift.v1.BackupResponse
-	63, // 129: cellshift.v1.OperatorService.Restore:output_type -> cellshift.v1.RestoreResponse
-	66, // 130: cellshift.v1.OperatorService.ListAuditEvents:output_type -> cellshift.v1.ListAuditEventsResponse
-	95, // [95:131] is the sub-list for method output_type
-	59, // [59:95] is the sub-list for method input_type
+	31, // 37: cellshift.v1.ListTenantsResponse.tenants:type_name -> cellshift.v1.Tenant
+	69, // 38: cellshift.v1.PlanMoveRequest.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	79, // 39: cellshift.v1.PlanMoveResponse.plan:type_name -> cellshift.v1.Plan
+	5,  // 40: cellshift.v1.StartMoveRequest.options:type_name -> cellshift.v1.MoveOptions
+	36, // 41: cellshift.v1.StartMovesRequest.moves:type_name -> cellshift.v1.StartMoveRequest
+	10, // 42: cellshift.v1.StartMoveResult.move:type_name -> cellshift.v1.Move
+	38, // 43: cellshift.v1.StartMovesResponse.results:type_name -> cellshift.v1.StartMoveResult
+	10, // 44: cellshift.v1.ListMovesResponse.moves:type_name -> cellshift.v1.Move
+	72, // 45: cellshift.v1.ProgressSample.time:type_name -> google.protobuf.Timestamp
+	42, // 46: cellshift.v1.GetMoveHistoryResponse.samples:type_name -> cellshift.v1.ProgressSample
+	72, // 47: cellshift.v1.SetMoveLimitsRequest.deadline:type_name -> google.protobuf.Timestamp
+	80, // 48: cellshift.v1.Settings.reverse_duration:type_name -> google.protobuf.Duration
+	80, // 49: cellshift.v1.Settings.max_pause:type_name -> google.protobuf.Duration
+	47, // 50: cellshift.v1.UpdateSettingsRequest.cutover_windows:type_name -> cellshift.v1.CutoverWindows
+	80, // 51: cellshift.v1.UpdateSettingsRequest.reverse_duration:type_name -> google.protobuf.Duration
+	80, // 52: cellshift.v1.UpdateSettingsRequest.max_pause:type_name -> google.protobuf.Duration
+	45, // 53: cellshift.v1.SettingsResponse.settings:type_name -> cellshift.v1.Settings
+	50, // 54: cellshift.v1.ListMoversResponse.movers:type_name -> cellshift.v1.Mover
+	55, // 55: cellshift.v1.ListMembersResponse.members:type_name -> cellshift.v1.Member
+	78, // 56: cellshift.v1.RestoreResponse.advanced_routes:type_name -> cellshift.v1.Route
+	72, // 57: cellshift.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
+	66, // 58: cellshift.v1.ListAuditEventsResponse.events:type_name -> cellshift.v1.AuditEvent
+	3,  // 59: cellshift.v1.OperatorService.GetAccess:input_type -> cellshift.v1.GetAccessRequest
+	13, // 60: cellshift.v1.OperatorService.ApplyTenancy:input_type -> cellshift.v1.ApplyTenancyRequest
+	15, // 61: cellshift.v1.OperatorService.GetTenancy:input_type -> cellshift.v1.GetTenancyRequest
+	18, // 62: cellshift.v1.OperatorService.AddCell:input_type -> cellshift.v1.AddCellRequest
+	20, // 63: cellshift.v1.OperatorService.ListCells:input_type -> cellshift.v1.ListCellsRequest
+	22, // 64: cellshift.v1.OperatorService.RemoveCell:input_type -> cellshift.v1.RemoveCellRequest
+	25, // 65: cellshift.v1.OperatorService.DrainCell:input_type -> cellshift.v1.DrainCellRequest
+	27, // 66: cellshift.v1.OperatorService.Rebalance:input_type -> cellshift.v1.RebalanceRequest
+	29, // 67: cellshift.v1.OperatorService.CreateTenant:input_type -> cellshift.v1.CreateTenantRequest
+	32, // 68: cellshift.v1.OperatorService.ListTenants:input_type -> cellshift.v1.ListTenantsRequest
+	34, // 69: cellshift.v1.OperatorService.PlanMove:input_type -> cellshift.v1.PlanMoveRequest
+	36, // 70: cellshift.v1.OperatorService.StartMove:input_type -> cellshift.v1.StartMoveRequest
+	37, // 71: cellshift.v1.OperatorService.StartMoves:input_type -> cellshift.v1.StartMovesRequest
+	11, // 72: cellshift.v1.OperatorService.GetMove:input_type -> cellshift.v1.MoveRequest
+	40, // 73: cellshift.v1.OperatorService.ListMoves:input_type -> cellshift.v1.ListMovesRequest
+	11, // 74: cellshift.v1.OperatorService.WatchMove:input_type -> cellshift.v1.MoveRequest
+	11, // 75: cellshift.v1.OperatorService.GetMoveHistory:input_type -> cellshift.v1.MoveRequest
+	11, // 76: cellshift.v1.OperatorService.PauseMove:input_type -> cellshift.v1.MoveRequest
+	11, // 77: cellshift.v1.OperatorService.ResumeMove:input_type -> cellshift.v1.MoveRequest
+	11, // 78: cellshift.v1.OperatorService.VerifyMove:input_type -> cellshift.v1.MoveRequest
+	11, // 79: cellshift.v1.OperatorService.AbortMove:input_type -> cellshift.v1.MoveRequest
+	11, // 80: cellshift.v1.OperatorService.CutoverMove:input_type -> cellshift.v1.MoveRequest
+	11, // 81: cellshift.v1.OperatorService.RevertMove:input_type -> cellshift.v1.MoveRequest
+	11, // 82: cellshift.v1.OperatorService.PurgeMove:input_type -> cellshift.v1.MoveRequest
+	11, // 83: cellshift.v1.OperatorService.RestartCopyAudit:input_type -> cellshift.v1.MoveRequest
+	11, // 84: cellshift.v1.OperatorService.WaiveCopyAudits:input_type -> cellshift.v1.MoveRequest
+	44, // 85: cellshift.v1.OperatorService.SetMoveLimits:input_type -> cellshift.v1.SetMoveLimitsRequest
+	46, // 86: cellshift.v1.OperatorService.GetSettings:input_type -> cellshift.v1.GetSettingsRequest
+	48, // 87: cellshift.v1.OperatorService.UpdateSettings:input_type -> cellshift.v1.UpdateSettingsRequest
+	51, // 88: cellshift.v1.OperatorService.ListMovers:input_type -> cellshift.v1.ListMoversRequest
+	53, // 89: cellshift.v1.OperatorService.DrainMover:input_type -> cellshift.v1.DrainMoverRequest
+	56, // 90: cellshift.v1.OperatorService.ListMembers:input_type -> cellshift.v1.ListMembersRequest
+	58, // 91: cellshift.v1.OperatorService.AddMember:input_type -> cellshift.v1.AddMemberRequest
+	60, // 92: cellshift.v1.OperatorService.RemoveMember:input_type -> cellshift.v1.RemoveMemberRequest
+	62, // 93: cellshift.v1.OperatorService.Backup:input_type -> cellshift.v1.BackupRequest
+	64, // 94: cellshift.v1.OperatorService.Restore:input_type -> cellshift.v1.RestoreRequest
+	67, // 95: cellshift.v1.OperatorService.ListAuditEvents:input_type -> cellshift.v1.ListAuditEventsRequest
+	4,  // 96: cellshift.v1.OperatorService.GetAccess:output_type -> cellshift.v1.GetAccessResponse
+	14, // 97: cellshift.v1.OperatorService.ApplyTenancy:output_type -> cellshift.v1.ApplyTenancyResponse
+	16, // 98: cellshift.v1.OperatorService.GetTenancy:output_type -> cellshift.v1.GetTenancyResponse
+	19, // 99: cellshift.v1.OperatorService.AddCell:output_type -> cellshift.v1.AddCellResponse
+	21, // 100: cellshift.v1.OperatorService.ListCells:output_type -> cellshift.v1.ListCellsResponse
+	23, // 101: cellshift.v1.OperatorService.RemoveCell:output_type -> cellshift.v1.RemoveCellResponse
+	26, // 102: cellshift.v1.OperatorService.DrainCell:output_type -> cellshift.v1.DrainCellResponse
+	28, // 103: cellshift.v1.OperatorService.Rebalance:output_type -> cellshift.v1.RebalanceResponse
+	30, // 104: cellshift.v1.OperatorService.CreateTenant:output_type -> cellshift.v1.CreateTenantResponse
+	33, // 105: cellshift.v1.OperatorService.ListTenants:output_type -> cellshift.v1.ListTenantsResponse
+	35, // 106: cellshift.v1.OperatorService.PlanMove:output_type -> cellshift.v1.PlanMoveResponse
+	12, // 107: cellshift.v1.OperatorService.StartMove:output_type -> cellshift.v1.MoveResponse
+	39, // 108: cellshift.v1.OperatorService.StartMoves:output_type -> cellshift.v1.StartMovesResponse
+	12, // 109: cellshift.v1.OperatorService.GetMove:output_type -> cellshift.v1.MoveResponse
+	41, // 110: cellshift.v1.OperatorService.ListMoves:output_type -> cellshift.v1.ListMovesResponse
+	12, // 111: cellshift.v1.OperatorService.WatchMove:output_type -> cellshift.v1.MoveResponse
+	43, // 112: cellshift.v1.OperatorService.GetMoveHistory:output_type -> cellshift.v1.GetMoveHistoryResponse
+	12, // 113: cellshift.v1.OperatorService.PauseMove:output_type -> cellshift.v1.MoveResponse
+	12, // 114: cellshift.v1.OperatorService.ResumeMove:output_type -> cellshift.v1.MoveResponse
+	12, // 115: cellshift.v1.OperatorService.VerifyMove:output_type -> cellshift.v1.MoveResponse
+	12, // 116: cellshift.v1.OperatorService.AbortMove:output_type -> cellshift.v1.MoveResponse
+	12, // 117: cellshift.v1.OperatorService.CutoverMove:output_type -> cellshift.v1.MoveResponse
+	12, // 118: cellshift.v1.OperatorService.RevertMove:output_type -> cellshift.v1.MoveResponse
+	12, // 119: cellshift.v1.OperatorService.PurgeMove:output_type -> cellshift.v1.MoveResponse
+	12, // 120: cellshift.v1.OperatorService.RestartCopyAudit:output_type -> cellshift.v1.MoveResponse
+	12, // 121: cellshift.v1.OperatorService.WaiveCopyAudits:output_type -> cellshift.v1.MoveResponse
+	12, // 122: cellshift.v1.OperatorService.SetMoveLimits:output_type -> cellshift.v1.MoveResponse
+	49, // 123: cellshift.v1.OperatorService.GetSettings:output_type -> cellshift.v1.SettingsResponse
+	49, // 124: cellshift.v1.OperatorService.UpdateSettings:output_type -> cellshift.v1.SettingsResponse
+	52, // 125: cellshift.v1.OperatorService.ListMovers:output_type -> cellshift.v1.ListMoversResponse
+	54, // 126: cellshift.v1.OperatorService.DrainMover:output_type -> cellshift.v1.DrainMoverResponse
+	57, // 127: cellshift.v1.OperatorService.ListMembers:output_type -> cellshift.v1.ListMembersResponse
+	59, // 128: cellshift.v1.OperatorService.AddMember:output_type -> cellshift.v1.AddMemberResponse
+	61, // 129: cellshift.v1.OperatorService.RemoveMember:output_type -> cellshift.v1.RemoveMemberResponse
+	63, // 130: cellshift.v1.OperatorService.Backup:output_type -> cellshift.v1.BackupResponse
+	65, // 131: cellshift.v1.OperatorService.Restore:output_type -> cellshift.v1.RestoreResponse
+	68, // 132: cellshift.v1.OperatorService.ListAuditEvents:output_type -> cellshift.v1.ListAuditEventsResponse
+	96, // [96:133] is the sub-list for method output_type
+	59, // [59:96] is the sub-list for method input_type
 	59, // [59:59] is the sub-list for extension type_name
 	59, // [59:59] is the sub-list for extension extendee
 	0,  // [0:59] is the sub-list for field type_name
@@ -4645,16 +4743,16 @@ func file_cellshift_v1_operator_proto_init() {
 	}
 	file_cellshift_v1_route_proto_init()
 	file_cellshift_v1_work_proto_init()
-	file_cellshift_v1_operator_proto_msgTypes[13].OneofWrappers = []any{}
-	file_cellshift_v1_operator_proto_msgTypes[39].OneofWrappers = []any{}
-	file_cellshift_v1_operator_proto_msgTypes[43].OneofWrappers = []any{}
+	file_cellshift_v1_operator_proto_msgTypes[15].OneofWrappers = []any{}
+	file_cellshift_v1_operator_proto_msgTypes[41].OneofWrappers = []any{}
+	file_cellshift_v1_operator_proto_msgTypes[45].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellshift_v1_operator_proto_rawDesc), len(file_cellshift_v1_operator_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   64,
+			NumMessages:   66,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

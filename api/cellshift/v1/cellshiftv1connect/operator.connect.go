@@ -33,6 +33,9 @@ const (
 // reflection-formatted method names, remove the leading slash and convert the remaining slash to a
 // period.
 const (
+	// OperatorServiceGetAccessProcedure is the fully-qualified name of the OperatorService's GetAccess
+	// RPC.
+	OperatorServiceGetAccessProcedure = "/cellshift.v1.OperatorService/GetAccess"
 	// OperatorServiceApplyTenancyProcedure is the fully-qualified name of the OperatorService's
 	// ApplyTenancy RPC.
 	OperatorServiceApplyTenancyProcedure = "/cellshift.v1.OperatorService/ApplyTenancy"
@@ -141,6 +144,8 @@ const (
 
 // OperatorServiceClient is a client for the cellshift.v1.OperatorService service.
 type OperatorServiceClient interface {
+	// GetAccess says what the caller's token may do.
+	GetAccess(context.Context, *v1.GetAccessRequest) (*v1.GetAccessResponse, error)
 	// ApplyTenancy validates and stores the tenancy file, and updates the fence of every cell.
 	ApplyTenancy(context.Context, *v1.ApplyTenancyRequest) (*v1.ApplyTenancyResponse, error)
 	GetTenancy(context.Context, *v1.GetTenancyRequest) (*v1.GetTenancyResponse, error)
@@ -216,6 +221,12 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 	baseURL = strings.TrimRight(baseURL, "/")
 	operatorServiceMethods := v1.File_cellshift_v1_operator_proto.Services().ByName("OperatorService").Methods()
 	return &operatorServiceClient{
+		getAccess: connect.NewClient[v1.GetAccessRequest, v1.GetAccessResponse](
+			httpClient,
+			baseURL+OperatorServiceGetAccessProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("GetAccess")),
+			connect.WithClientOptions(opts...),
+		),
 		applyTenancy: connect.NewClient[v1.ApplyTenancyRequest, v1.ApplyTenancyResponse](
 			httpClient,
 			baseURL+OperatorServiceApplyTenancyProcedure,
@@ -437,6 +448,7 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 
 // operatorServiceClient implements OperatorServiceClient.
 type operatorServiceClient struct {
+	getAccess        *connect.Client[v1.GetAccessRequest, v1.GetAccessResponse]
 	applyTenancy     *connect.Client[v1.ApplyTenancyRequest, v1.ApplyTenancyResponse]
 	getTenancy       *connect.Client[v1.GetTenancyRequest, v1.GetTenancyResponse]
 	addCell          *connect.Client[v1.AddCellRequest, v1.AddCellResponse]
@@ -473,6 +485,15 @@ type operatorServiceClient struct {
 	backup           *connect.Client[v1.BackupRequest, v1.BackupResponse]
 	restore          *connect.Client[v1.RestoreRequest, v1.RestoreResponse]
 	listAuditEvents  *connect.Client[v1.ListAuditEventsRequest, v1.ListAuditEventsResponse]
+}
+
+// GetAccess calls cellshift.v1.OperatorService.GetAccess.
+func (c *operatorServiceClient) GetAccess(ctx context.Context, req *v1.GetAccessRequest) (*v1.GetAccessResponse, error) {
+	response, err := c.getAccess.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // ApplyTenancy calls cellshift.v1.OperatorService.ApplyTenancy.
@@ -793,6 +814,8 @@ func (c *operatorServiceClient) ListAuditEvents(ctx context.Context, req *v1.Lis
 
 // OperatorServiceHandler is an implementation of the cellshift.v1.OperatorService service.
 type OperatorServiceHandler interface {
+	// GetAccess says what the caller's token may do.
+	GetAccess(context.Context, *v1.GetAccessRequest) (*v1.GetAccessResponse, error)
 	// ApplyTenancy validates and stores the tenancy file, and updates the fence of every cell.
 	ApplyTenancy(context.Context, *v1.ApplyTenancyRequest) (*v1.ApplyTenancyResponse, error)
 	GetTenancy(context.Context, *v1.GetTenancyRequest) (*v1.GetTenancyResponse, error)
@@ -864,6 +887,12 @@ type OperatorServiceHandler interface {
 // and JSON codecs. They also support gzip compression.
 func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
 	operatorServiceMethods := v1.File_cellshift_v1_operator_proto.Services().ByName("OperatorService").Methods()
+	operatorServiceGetAccessHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceGetAccessProcedure,
+		svc.GetAccess,
+		connect.WithSchema(operatorServiceMethods.ByName("GetAccess")),
+		connect.WithHandlerOptions(opts...),
+	)
 	operatorServiceApplyTenancyHandler := connect.NewUnaryHandlerSimple(
 		OperatorServiceApplyTenancyProcedure,
 		svc.ApplyTenancy,
@@ -1082,6 +1111,8 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 	)
 	return "/cellshift.v1.OperatorService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
+		case OperatorServiceGetAccessProcedure:
+			operatorServiceGetAccessHandler.ServeHTTP(w, r)
 		case OperatorServiceApplyTenancyProcedure:
 			operatorServiceApplyTenancyHandler.ServeHTTP(w, r)
 		case OperatorServiceGetTenancyProcedure:
@@ -1162,6 +1193,10 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 
 // UnimplementedOperatorServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedOperatorServiceHandler struct{}
+
+func (UnimplementedOperatorServiceHandler) GetAccess(context.Context, *v1.GetAccessRequest) (*v1.GetAccessResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.OperatorService.GetAccess is not implemented"))
+}
 
 func (UnimplementedOperatorServiceHandler) ApplyTenancy(context.Context, *v1.ApplyTenancyRequest) (*v1.ApplyTenancyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.OperatorService.ApplyTenancy is not implemented"))
