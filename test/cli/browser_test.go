@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -35,13 +36,15 @@ func findBrowser(t *testing.T) string {
 	return ""
 }
 
-func openBrowser(t *testing.T, executable, url string) *browser {
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(executable), chromedp.DisableGPU,
-		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true))
+func openBrowser(t *testing.T, executable, url string, options ...chromedp.ExecAllocatorOption) *browser {
+	options = slices.Concat(chromedp.DefaultExecAllocatorOptions[:], options, []chromedp.ExecAllocatorOption{
+		chromedp.ExecPath(executable), chromedp.DisableGPU, chromedp.WSURLReadTimeout(testcluster.Timeout),
+		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
+	})
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox)
 	}
-	ctx, cancelTimeout := context.WithTimeout(context.Background(), testcluster.Timeout)
+	ctx, cancelTimeout := context.WithTimeout(context.Background(), 2*testcluster.Timeout)
 	t.Cleanup(cancelTimeout)
 	ctx, cancelAllocator := chromedp.NewExecAllocator(ctx, options...)
 	t.Cleanup(cancelAllocator)
@@ -73,9 +76,23 @@ func (b *browser) readText(selector string) string {
 	const script = `function (selector) {
 		return [...document.querySelectorAll(selector)].filter((node) => node.checkVisibility()).map((node) => node.innerText ?? node.ariaLabel).join("\n");
 	}`
-	text, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("("+script+")("+strconv.Quote(selector)+")"))
+	return evaluateScript[string](b, "("+script+")("+strconv.Quote(selector)+")")
+}
+
+func evaluateScript[Result any](b *browser, expression string) Result {
+	b.t.Helper()
+	result, err := chromedp.Run(b.ctx, chromedp.Evaluate[Result](expression))
 	require.NoError(b.t, err)
-	return text
+	return result
+}
+
+// planMove opens the planner for a tenant of the selected cell, and returns when the plan is shown.
+func (b *browser) planMove(tenant string) {
+	b.t.Helper()
+	b.clickElement(chromedp.CSS("[data-tenant=" + strconv.Quote(tenant) + "]"))
+	b.runSteps(chromedp.SetValue(chromedp.CSS(`[name="cutover"]`), "CUTOVER_MODE_MANUAL"))
+	b.clickElement("#planner-plan")
+	b.waitForText("#plan", "→")
 }
 
 func (b *browser) waitForText(selector, expected string) {

@@ -1,6 +1,8 @@
 // The operator's actions on a move.
 
+import { callOperator } from "./api.js";
 import { isReplicating } from "./components.js";
+import { getElement } from "./dom.js";
 import { formatPhase } from "./format.js";
 
 // Keyed by API method. An action with describeEffect asks for confirmation.
@@ -24,17 +26,33 @@ export const actions = {
     isAvailable: (move) => formatPhase(move.phase) === "moved",
     describeEffect: (move) => `The tenant moves back to ${move.source} with every write, after one more short pause.`,
   },
+  PurgeMove: {
+    label: "Purge",
+    className: "danger",
+    isAvailable: (move) => ["moved", "done", "aborted", "failed"].includes(formatPhase(move.phase)) && move.retainedCells?.length > 0,
+    describeEffect: (move) => `The old copy on ${move.retainedCells.join(", ")} is deleted once its audit has passed. After that, a move back copies everything again.`,
+  },
 };
 
 // Resolves to true if the user accepts. Escape counts as a refusal.
-export function confirmAction(action, move) {
-  const dialog = document.getElementById("confirmation");
-  const acceptButton = document.getElementById("confirmation-accept");
-  document.getElementById("confirmation-title").textContent = `${action.label}: tenant ${move.tenant}`;
-  document.getElementById("confirmation-text").textContent = action.describeEffect(move);
+function confirmAction(action, move) {
+  const dialog = getElement("confirmation");
+  const acceptButton = getElement("confirmation-accept");
+  getElement("confirmation-title").textContent = `${action.label}: tenant ${move.tenant}`;
+  getElement("confirmation-text").textContent = action.describeEffect(move);
   acceptButton.textContent = action.label;
   acceptButton.className = action.className ?? "primary";
   dialog.returnValue = "";
   dialog.showModal();
   return new Promise((resolve) => dialog.addEventListener("close", () => resolve(dialog.returnValue === "accept"), { once: true }));
+}
+
+// Rejects with the reason if the action has failed.
+export async function runAction(method, move) {
+  const action = actions[method];
+  if (action.describeEffect && !(await confirmAction(action, move))) return;
+  // The API acts on a tenant's latest move, which can change while the dialog is open.
+  const { move: latest } = await callOperator("GetMove", { tenant: move.tenant });
+  if (latest.id !== move.id) throw new Error("a newer move of this tenant has started");
+  await callOperator(method, { tenant: move.tenant });
 }

@@ -1,78 +1,89 @@
 // Signs in, polls the operator API and renders the page.
 
-import { actions, confirmAction } from "./actions.js";
-import { callOperator, clearToken, getToken, storeToken } from "./api.js";
+import { actions, runAction } from "./actions.js";
+import { callOperator, clearToken, findMove, getToken, storeToken } from "./api.js";
 import { renderCells } from "./cells.js";
 import { createEmptyNote } from "./components.js";
 import { renderDetail } from "./detail.js";
-import { updateChildren } from "./dom.js";
+import { getElement, updateChildren } from "./dom.js";
 import { formatTime } from "./format.js";
-import { groupMoves, renderMoves } from "./moves.js";
+import { groupMoves, loadMoves, renderMoves } from "./moves.js";
+import { openPlanner } from "./planner.js";
+import { formatSelection, getSelection } from "./selection.js";
+import { TenantList } from "./tenants.js";
 
 const pollIntervalMilliseconds = 1000;
-const maxRecentMoves = 500;
+// The page is marked as stale when a refresh has taken this long.
+const staleDelayMilliseconds = 2000;
 
-const getElement = (id) => document.getElementById(id);
-const getSelectedTenant = () => new URLSearchParams(location.hash.slice(1)).get("tenant");
-
-// The data of the last successful refresh: {cells, moves, move, samples, time}.
+// The data of the last successful refresh: {readOnly, cells, list, tenant, move, samples, time}.
 let snapshot = null;
 let actionError = "";
 let pollTimer;
 // Incremented by each refresh and sign-out, so that a late response is discarded.
 let refreshNumber = 0;
+const tenantList = new TenantList(() => renderPage());
 
 async function loadSelectedMove(tenant) {
-  if (tenant === null) return {};
-  try {
-    const [{ move }, { samples = [] }] = await Promise.all([callOperator("GetMove", { tenant }), callOperator("GetMoveHistory", { tenant })]);
-    return { move, samples };
-  } catch (error) {
-    if (["not_found", "invalid_argument"].includes(error.code)) return {};
-    throw error;
-  }
+  const move = tenant === null ? undefined : await findMove(tenant);
+  const { samples = [] } = move ? await callOperator("GetMoveHistory", { tenant }) : {};
+  return { tenant, move, samples };
 }
 
 async function loadSnapshot() {
-  const [{ cells = [] }, active, recent] = await Promise.all([
+  const [{ readOnly = false }, { cells = [] }, list] = await Promise.all([
+    callOperator("GetAccess"),
     callOperator("ListCells"),
-    callOperator("ListMoves", { activeOnly: true }),
-    callOperator("ListMoves", { limit: maxRecentMoves }),
+    loadMoves(getElement("filter").value.trim()),
   ]);
-  const moveByTenant = new Map([...(active.moves ?? []), ...(recent.moves ?? [])].map((move) => [move.tenant, move]));
-  const moves = [...moveByTenant.values()].sort((a, b) => Date.parse(a.createTime) - Date.parse(b.createTime));
-  if (getSelectedTenant() === null && moves.length > 0) {
+  if (location.hash === "" && list.moves.length > 0) {
     // Recording the default selection keeps it from changing under the user's pointer.
-    history.replaceState(null, "", `#${new URLSearchParams({ tenant: groupMoves(moves)[0].moves[0].tenant })}`);
+    history.replaceState(null, "", formatSelection({ tenant: groupMoves(list)[0].moves[0].tenant }));
   }
-  return { cells, moves, ...(await loadSelectedMove(getSelectedTenant())), time: Date.now() };
+  return { readOnly, cells, list, ...(await loadSelectedMove(getSelection().tenant)), time: Date.now() };
 }
 
 async function refreshPage() {
   clearTimeout(pollTimer);
   const number = ++refreshNumber;
   if (getToken() === null) return showSignIn("");
+  getElement("sign-in").hidden = true;
+  getElement("sign-out").hidden = false;
+  const staleTimer = setTimeout(() => number === refreshNumber && showStale("the controller has not answered"), staleDelayMilliseconds);
   try {
     const loaded = await loadSnapshot();
     if (number !== refreshNumber) return;
     snapshot = loaded;
-    showConnection("live", "Live");
+    showConnection("live", snapshot.readOnly ? "Live, read-only" : "Live");
     renderPage();
   } catch (error) {
     if (number !== refreshNumber) return;
     if (error.code === "unauthenticated") return showSignIn(`The controller did not accept the sign-in: ${error.message}`);
-    showConnection("stale", `${snapshot ? `No update since ${formatTime(snapshot.time)}` : "No connection"}: ${error.message}`);
+    showStale(error.message);
+  } finally {
+    clearTimeout(staleTimer);
   }
   if (!document.hidden) pollTimer = setTimeout(refreshPage, pollIntervalMilliseconds);
 }
 
 function renderPage() {
-  getElement("sign-in").hidden = true;
-  getElement("content").hidden = getElement("sign-out").hidden = false;
-  updateChildren(getElement("cells"), renderCells(snapshot.cells));
-  updateChildren(getElement("moves"), renderMoves(snapshot.moves, getElement("filter").value.trim(), snapshot.move?.tenant));
-  updateChildren(getElement("detail"),
-    snapshot.move ? renderDetail(snapshot.move, snapshot.samples, actionError) : [createEmptyNote("Select a move to see its progress.")]);
+  if (snapshot === null) return;
+  const selection = getSelection();
+  getElement("content").hidden = false;
+  getElement("new-move").hidden = snapshot.readOnly;
+  getElement("detail-title").textContent = selection.cell === null ? "Selected move" : "Selected cell";
+  updateChildren(getElement("cells"), renderCells(snapshot.cells, selection.cell));
+  updateChildren(getElement("moves"), renderMoves(snapshot.list, selection.tenant));
+  updateChildren(getElement("detail"), renderSelection(selection));
+}
+
+function renderSelection({ tenant, cell }) {
+  tenantList.selectCell(cell);
+  if (cell !== null) return tenantList.renderTenants(snapshot.readOnly);
+  if (tenant === null) return [createEmptyNote("Select a cell to see its tenants, or a move to see its progress.")];
+  if (tenant !== snapshot.tenant) return [createEmptyNote("Loading the move…")];
+  if (!snapshot.move) return [createEmptyNote(`Tenant ${tenant} has no move.`)];
+  return renderDetail(snapshot, actionError);
 }
 
 function showConnection(state, text) {
@@ -80,31 +91,40 @@ function showConnection(state, text) {
   if (getElement("connection").textContent !== text) getElement("connection").textContent = text;
 }
 
+function showStale(reason) {
+  showConnection("stale", `${snapshot ? `No update since ${formatTime(snapshot.time)}` : "No connection"}: ${reason}`);
+}
+
 function showSignIn(message) {
   clearToken();
   refreshNumber++;
   snapshot = null;
   actionError = "";
+  tenantList.selectCell(null);
   showConnection("", "");
+  document.querySelector("dialog[open]")?.close();
   getElement("content").hidden = getElement("sign-out").hidden = true;
   getElement("sign-in").hidden = false;
   getElement("sign-in-error").textContent = message;
   getElement("token").focus();
 }
 
-async function runAction(method, move) {
-  const action = actions[method];
-  if (action.describeEffect && !(await confirmAction(action, move))) return;
+async function handleAction(method, move) {
   try {
-    // The API acts on a tenant's latest move, which can change while the dialog is open.
-    const { move: latest } = await callOperator("GetMove", { tenant: move.tenant });
-    if (latest.id !== move.id) throw new Error("a newer move of this tenant has started");
-    await callOperator(method, { tenant: move.tenant });
+    await runAction(method, move);
     actionError = "";
+    // The action's button is about to disappear, and would take the focus with it.
+    getElement("detail").focus({ preventScroll: true });
   } catch (error) {
-    actionError = `${action.label} failed: ${error.message}`;
+    actionError = `${actions[method].label} of tenant ${move.tenant} failed: ${error.message}`;
   }
+  renderPage();
   await refreshPage();
+}
+
+async function handlePlanner(tenant, source) {
+  const move = await openPlanner(snapshot.cells, tenant, source);
+  if (move) location.hash = formatSelection({ tenant: move.tenant });
 }
 
 getElement("sign-in").addEventListener("submit", (event) => {
@@ -114,13 +134,26 @@ getElement("sign-in").addEventListener("submit", (event) => {
   refreshPage();
 });
 getElement("sign-out").addEventListener("click", () => showSignIn(""));
-getElement("filter").addEventListener("input", renderPage);
+getElement("filter").addEventListener("input", refreshPage);
+getElement("new-move").addEventListener("click", () => handlePlanner("", null));
 getElement("detail").addEventListener("click", (event) => {
-  const method = event.target.closest("button")?.dataset.method;
-  if (method) runAction(method, snapshot.move);
+  const { method, order, tenant } = event.target.closest("button")?.dataset ?? {};
+  if (method) handleAction(method, snapshot.move);
+  if (order) tenantList.loadTenants(order);
+  if (tenant !== undefined) handlePlanner(tenant, getSelection().cell);
 });
+// The first click of a double-click can put another button under the pointer.
+document.addEventListener("click", (event) => {
+  if (event.detail > 1 && event.target.closest("button")) {
+    event.preventDefault();
+    event.stopPropagation();
+  }
+}, { capture: true });
 window.addEventListener("hashchange", () => {
   actionError = "";
+  renderPage();
+  getElement("detail").focus({ preventScroll: true });
+  getElement("detail-title").scrollIntoView({ block: matchMedia("(max-width: 900px)").matches ? "start" : "nearest" });
   refreshPage();
 });
 document.addEventListener("visibilitychange", () => {

@@ -3,22 +3,25 @@
 import { createEmptyNote, createFigure, createProgressBar } from "./components.js";
 import { createElement } from "./dom.js";
 import { formatBytes, formatCount, toNumber } from "./format.js";
+import { formatSelection } from "./selection.js";
 
-export function renderCells(cells) {
+// The largest cell comes first.
+export function renderCells(cells, selectedCell) {
   if (cells.length === 0) {
     return [createEmptyNote("No cell is registered. Run ", createElement("code", {}, "cellshift cell add NAME --dsn DSN"), ".")];
   }
   const maxSize = Math.max(...cells.map((cell) => toNumber(cell.sizeBytes)));
   const maxWrites = Math.max(...cells.map((cell) => toNumber(cell.writesPerSecond)));
-  return cells.map((cell) =>
-    createElement("article", { class: "card cell" },
+  return cells.toSorted((a, b) => toNumber(b.sizeBytes) - toNumber(a.sizeBytes)).map((cell) =>
+    createElement("a", { class: "card cell", href: formatSelection({ cell: cell.name }), "data-key": cell.name, "aria-current": cell.name === selectedCell && "true" },
       createElement("div", { class: "title-row" },
         createElement("h3", {}, cell.name),
         createElement("span", { class: "muted" }, describeMoves(cell)),
         createStateBadge(cell)),
       createElement("dl", {},
         createFigure("Tenants", formatCount(cell.tenantCount)),
-        createFigure("Size", formatBytes(cell.sizeBytes), createProgressBar("Size, relative to the largest cell", cell.sizeBytes, maxSize)),
+        createFigure(cell.capacityBytes ? `Size, of ${formatBytes(cell.capacityBytes)}` : "Size", formatBytes(cell.sizeBytes),
+          createProgressBar(`Size, relative to the ${cell.capacityBytes ? "capacity" : "largest cell"}`, cell.sizeBytes, cell.capacityBytes ?? maxSize)),
         createFigure("Writes/s", formatCount(cell.writesPerSecond), createProgressBar("Writes, relative to the busiest cell", cell.writesPerSecond, maxWrites)),
         createFigure("Retained WAL", formatBytes(cell.retainedWalBytes))),
       cell.error && createElement("p", { class: "error-text" }, cell.error)));

@@ -22,3 +22,17 @@ export function createFigure(label, value, ...details) {
 }
 
 export const createEmptyNote = (...text) => createElement("p", { class: "empty" }, text);
+
+// className is "error", "success", or "" for a warning.
+export const createNotice = (className, ...text) => createElement("p", { class: `notice ${className}`, role: className === "error" && "alert" }, text);
+
+// Each of rows is an array with the content of its cells.
+export function createTable(className, titles, rows) {
+  return createElement("div", { class: `table-scroll ${className}`, tabindex: 0 }, createElement("table", {},
+    createElement("thead", {}, createElement("tr", {}, titles.map((title) => createElement("th", { scope: "col" }, title)))),
+    createElement("tbody", {}, rows.map((row) => createElement("tr", {}, row.map((content) => createElement("td", {}, content)))))));
+}
+
+export const isCopying = (move) => ["copying", "verifying"].includes(formatPhase(move.phase));
+
+export const createMoveProgressBar = (move) => createProgressBar("Copied and verified", move.progress?.percentComplete, 100);

@@ -2,7 +2,9 @@
 
 import { actions } from "./actions.js";
 import { createTimeSeries, createTimeline, roundUpBinary, roundUpDecimal } from "./charts.js";
-import { createFigure, createPhaseBadge, createProgressBar, isReplicating, replicatingPhases } from "./components.js";
+import {
+  createFigure, createMoveProgressBar, createNotice, createPhaseBadge, createProgressBar, createTable, isCopying, isReplicating, replicatingPhases,
+} from "./components.js";
 import { createElement } from "./dom.js";
 import { formatBytes, formatCount, formatDateTime, formatMilliseconds, formatPhase, formatTime, toNumber } from "./format.js";
 
@@ -11,16 +13,17 @@ const plottedSeries = [
   { title: "Retained WAL", field: "retainedWalBytes", className: "wal", formatValue: formatBytes, roundUp: roundUpBinary },
 ];
 
-export function renderDetail(move, samples, actionError) {
+export function renderDetail({ move, samples, readOnly }, actionError) {
   const attempts = move.attempts ?? [];
   const tables = move.progress?.tables ?? [];
   return [
-    createHeading(move),
+    createHeading(move, readOnly),
     createPhaseSteps(move),
     createElement("div", { class: "notices" },
-      actionError && createElement("p", { class: "notice error", role: "alert" }, actionError),
-      move.error && createElement("p", { class: "notice error" }, move.error),
-      move.waitingFor && createElement("p", { class: "notice" }, createElement("strong", {}, "Waiting for: "), move.waitingFor),
+      actionError && createNotice("error", actionError),
+      move.error && createNotice("error", move.error),
+      move.waitingFor && createNotice("", createElement("strong", {}, "Waiting for: "), move.waitingFor),
+      move.deadline?.remedy && createNotice("", createElement("strong", {}, "Behind the deadline: "), move.deadline.remedy),
       createAuditNotices(move),
       createReverseNotice(move)),
     createElement("dl", { class: "figures" }, listFigures(move)),
@@ -30,11 +33,11 @@ export function renderDetail(move, samples, actionError) {
   ].filter(Boolean);
 }
 
-function createHeading(move) {
+function createHeading(move, isReadOnly) {
   // Each action keeps its own button, so that a change of phase cannot give the focused button another meaning.
   const buttons = Object.entries(actions).map(([method, action]) =>
-    createElement("button", { type: "button", class: action.className, "data-method": method, hidden: !action.isAvailable(move) }, action.label));
-  return createElement("div", { class: "heading" },
+    createElement("button", { type: "button", class: action.className, "data-method": method, hidden: isReadOnly || !action.isAvailable(move) }, action.label));
+  return createElement("div", { class: "heading", "data-key": move.id },
     createElement("div", {},
       createElement("h3", {}, createElement("span", {}, "Tenant ", createElement("bdi", { class: "tenant" }, move.tenant)), createPhaseBadge(move)),
       createElement("p", { class: "muted" },
@@ -57,22 +60,26 @@ function createPhaseSteps(move) {
 function createAuditNotices(move) {
   return (move.copyAudits ?? [])
     .filter((audit) => audit.state === "COPY_AUDIT_STATE_FAILED" && move.retainedCells?.includes(audit.cell))
-    .map((audit) => createElement("p", { class: "notice error" },
+    .map((audit) => createNotice("error",
       `The copy audit on ${audit.cell} has failed. Keys that differ: ${audit.unexplainedCount}, such as ${audit.differences[0]}`));
 }
 
 function createReverseNotice(move) {
   if (move.reverse?.running) {
-    return createElement("p", { class: "notice success" },
+    return createNotice("success",
       `The copy on ${move.source} is kept current until ${formatDateTime(move.reverse.expireTime)}, for a revert.`);
   }
-  return move.reverse?.error && createElement("p", { class: "notice" }, `Reverse replication stopped: ${move.reverse.error}`);
+  return move.reverse?.error && createNotice("", `Reverse replication stopped: ${move.reverse.error}`);
 }
 
 function listFigures(move) {
   const progress = move.progress ?? {};
   const elapsed = (move.finishTime ? Date.parse(move.finishTime) : Date.now()) - Date.parse(move.createTime);
-  const copied = [createFigure("Rows copied", formatCount(progress.rowsCopied)), createFigure("Size copied", formatBytes(progress.bytesCopied))];
+  const createTotal = (total, formatValue) => isCopying(move) && total && createElement("small", {}, ` of about ${formatValue(total)}`);
+  const copied = [
+    createFigure("Rows copied", formatCount(progress.rowsCopied), createTotal(progress.rowsEstimated, formatCount)),
+    createFigure("Size copied", formatBytes(progress.bytesCopied), createTotal(progress.bytesEstimated, formatBytes)),
+  ];
   if (!isReplicating(move)) {
     return [
       copied,
@@ -83,6 +90,7 @@ function listFigures(move) {
     ];
   }
   return [
+    isCopying(move) && createFigure("Progress", `${Math.floor(toNumber(progress.percentComplete))}%`, createMoveProgressBar(move)),
     copied,
     createFigure("Rate", `${formatBytes(progress.bytesPerSecond)}/s`),
     createFigure("Lag", formatMilliseconds(progress.lagMs)),
@@ -92,17 +100,13 @@ function listFigures(move) {
 }
 
 function createTableProgress(tables) {
-  const createChunkCell = (label, completed, total, className) =>
-    createElement("td", {}, createElement("span", { class: "chunks" },
-      createProgressBar(label, completed, total, className), `${formatCount(completed)}/${formatCount(total)}`));
+  const createChunkCount = (label, completed, total, className) =>
+    createElement("span", { class: "chunks" }, createProgressBar(label, completed, total, className), `${formatCount(completed)}/${formatCount(total)}`);
   const largestFirst = tables.toSorted((a, b) => toNumber(b.chunksTotal) - toNumber(a.chunksTotal) || a.table.localeCompare(b.table));
-  return createElement("div", { class: "table-scroll", tabindex: 0 }, createElement("table", {},
-    createElement("thead", {}, createElement("tr", {},
-      ["Table", "Rows copied", "Chunks copied", "Chunks verified"].map((title) => createElement("th", { scope: "col" }, title)))),
-    createElement("tbody", {}, largestFirst.map((table) =>
-      createElement("tr", {},
-        createElement("td", {}, table.table),
-        createElement("td", {}, formatCount(table.rowsCopied)),
-        createChunkCell("Chunks copied", table.chunksCopied, table.chunksTotal),
-        createChunkCell("Chunks verified", table.chunksVerified, table.chunksTotal, "verified"))))));
+  return createTable("table-progress", ["Table", "Rows copied", "Chunks copied", "Chunks verified"], largestFirst.map((table) => [
+    table.table,
+    formatCount(table.rowsCopied),
+    createChunkCount("Chunks copied", table.chunksCopied, table.chunksTotal),
+    createChunkCount("Chunks verified", table.chunksVerified, table.chunksTotal, "verified"),
+  ]));
 }

@@ -19,18 +19,31 @@ export function createSVGElement(tag, attributes, ...children) {
   return fillElement(document.createElementNS(svgNamespace, tag), attributes, children);
 }
 
-// Makes the children of parent equal to nodes. It keeps the existing nodes where it can,
-// so that a refresh preserves focus, scroll position, text selection and a click in progress.
+export const getElement = (id) => document.getElementById(id);
+
+// Makes the children of parent equal to nodes. It keeps the existing nodes where it can, so that a refresh preserves
+// focus, scroll position, text selection and a click in progress. A node with data-key is reused only for that key.
 export function updateChildren(parent, nodes) {
-  const existing = [...parent.childNodes];
-  existing.slice(nodes.length).forEach((node) => node.remove());
-  nodes.forEach((node, index) => {
-    const current = existing[index];
-    if (!current) parent.append(node);
-    else if (current.nodeName !== node.nodeName) current.replaceWith(node);
-    else if (!current.isEqualNode(node)) updateNode(current, node);
+  const focused = document.activeElement;
+  replaceChildren(parent, nodes);
+  // A node loses the focus when it changes its position.
+  if (focused !== document.activeElement && focused.isConnected) focused.focus({ preventScroll: true });
+}
+
+function replaceChildren(parent, nodes) {
+  const reusable = Map.groupBy(parent.childNodes, getIdentity);
+  const updated = nodes.map((node) => {
+    const current = reusable.get(getIdentity(node))?.shift();
+    if (current && !current.isEqualNode(node)) updateNode(current, node);
+    return current ?? node;
+  });
+  [...reusable.values()].flat().forEach((node) => node.remove());
+  updated.forEach((node, index) => {
+    if (parent.childNodes[index] !== node) parent.insertBefore(node, parent.childNodes[index] ?? null);
   });
 }
+
+const getIdentity = (node) => `${node.nodeName} ${node.dataset?.key ?? ""}`;
 
 function updateNode(current, node) {
   if (node.nodeType === Node.TEXT_NODE) {
@@ -41,5 +54,5 @@ function updateNode(current, node) {
     if (!node.hasAttribute(name)) current.removeAttribute(name);
   }
   for (const { name, value } of node.attributes) current.setAttribute(name, value);
-  updateChildren(current, [...node.childNodes]);
+  replaceChildren(current, [...node.childNodes]);
 }

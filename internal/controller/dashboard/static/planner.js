@@ -1,0 +1,84 @@
+// The dialog that plans a move, and starts it if the plan has no blocking problem.
+
+import { callOperator, longTimeoutMilliseconds } from "./api.js";
+import { createEmptyNote, createFigure, createNotice } from "./components.js";
+import { createElement, getElement } from "./dom.js";
+import { formatBytes, formatCount, formatMilliseconds, toNumber } from "./format.js";
+
+const dialog = getElement("planner");
+const form = dialog.querySelector("form");
+const fields = form.elements;
+// Incremented whenever a plan on its way becomes obsolete.
+let planNumber = 0;
+let startedMove;
+
+// Resolves to the move, or to undefined if the user has started none. source is null if it is unknown.
+export function openPlanner(cells, tenant, source) {
+  form.reset();
+  fields.tenant.value = tenant;
+  const targets = cells.filter((cell) => cell.name !== source && !cell.draining).sort((a, b) => toNumber(a.sizeBytes) - toNumber(b.sizeBytes));
+  fields.target.replaceChildren(...targets.map((cell) => createElement("option", { value: cell.name }, `${cell.name} (${formatBytes(cell.sizeBytes)})`)));
+  startedMove = undefined;
+  showResult([]);
+  dialog.showModal();
+  return new Promise((resolve) => dialog.addEventListener("close", () => resolve(startedMove), { once: true }));
+}
+
+function showResult(nodes, canStart = false) {
+  planNumber++;
+  getElement("plan").replaceChildren(...nodes);
+  getElement("planner-start").disabled = !canStart;
+}
+
+const getRequest = () => ({ tenant: fields.tenant.value, target: fields.target.value });
+
+async function planMove() {
+  showResult([createEmptyNote("Checking both cells…")]);
+  const number = planNumber;
+  try {
+    const { source, target, plan } = await callOperator("PlanMove", { ...getRequest(), onCollision: fields.onCollision.value }, longTimeoutMilliseconds);
+    const problems = plan.problems ?? [];
+    if (number === planNumber) showResult(renderPlan(source, target, plan, problems), !problems.some((problem) => problem.blocking));
+  } catch (error) {
+    if (number === planNumber) showResult([createNotice("error", `The plan failed: ${error.message}`)]);
+  }
+}
+
+function renderPlan(source, target, plan, problems) {
+  const durations = new Set([plan.estimatedSeconds, plan.maxEstimatedSeconds].filter(Boolean).map((seconds) => formatMilliseconds(1000 * seconds)));
+  return [
+    createElement("p", {}, `${source} → ${target}`),
+    // Some problems end the checks before the tenant is measured.
+    plan.rows && createElement("dl", { class: "figures" },
+      createFigure("Rows", formatCount(plan.rows)),
+      createFigure("Size", formatBytes(plan.bytes)),
+      createFigure("Space on the target", formatBytes(plan.targetBytes)),
+      createFigure("WAL on the target", formatBytes(plan.targetWalBytes)),
+      plan.targetCapacityBytes && createFigure("Free on the target", formatBytes(Math.max(0, plan.targetCapacityBytes - toNumber(plan.targetUsedBytes)))),
+      durations.size > 0 && createFigure("Duration", [...durations].join(" to "))),
+    ...problems.map((problem) => createNotice(problem.blocking ? "error" : "",
+      createElement("strong", {}, problem.blocking ? "Blocked: " : "Warning: "), problem.description, problem.remedy && `\n${problem.remedy}`)),
+    problems.length === 0 && createNotice("success", "All checks passed."),
+  ].filter(Boolean);
+}
+
+async function startMove() {
+  showResult([createEmptyNote("Starting the move…")]);
+  try {
+    const options = { cutover: fields.cutover.value, onCollision: fields.onCollision.value };
+    startedMove = (await callOperator("StartMove", { ...getRequest(), options })).move;
+    dialog.close();
+  } catch (error) {
+    showResult([createNotice("error", `The start failed: ${error.message}`)]);
+  }
+}
+
+form.addEventListener("submit", (event) => {
+  event.preventDefault();
+  planMove();
+});
+form.addEventListener("input", (event) => {
+  if (event.target !== fields.cutover) showResult([]);
+});
+getElement("planner-start").addEventListener("click", startMove);
+getElement("planner-cancel").addEventListener("click", () => dialog.close());
