@@ -27,6 +27,7 @@ itself, so movers can be added, stopped and restarted at any time.`,
 	listen := command.Flags().String("listen", "127.0.0.1:7420", "address of /healthz, /readyz and /metrics")
 	chunkSize := command.Flags().String("chunk-size", humanize.IBytes(chunk.DefaultChunkBytes), "amount of a table that one transaction copies")
 	defersIndexes := command.Flags().Bool("defer-indexes", true, "on a target without tenants, build secondary indexes after the copy")
+	copiesFromStandbys := command.Flags().Bool("copy-from-standbys", true, "read chunks from a standby in the source's DSN while one is current")
 	command.RunE = func(cmd *cobra.Command, _ []string) error {
 		chunkBytes, err := humanize.ParseBytes(*chunkSize)
 		if err != nil || chunkBytes < 8<<10 || chunkBytes > 1<<30 {
@@ -44,7 +45,7 @@ itself, so movers can be added, stopped and restarted at any time.`,
 			return err
 		}
 		defer client.Close()
-		process := mover.New(mover.Config{Name: *name, Authority: client.Work, ChunkBytes: int64(chunkBytes), DefersIndexes: *defersIndexes})
+		process := mover.New(mover.Config{Name: *name, Authority: client.Work, ChunkBytes: int64(chunkBytes), DefersIndexes: *defersIndexes, CopiesFromStandbys: *copiesFromStandbys})
 		group, ctx := errgroup.WithContext(cmd.Context())
 		group.Go(func() error { return telemetry.Serve(ctx, *listen, process.IsReady) })
 		group.Go(func() error { return process.Run(ctx) })

@@ -34,6 +34,8 @@ type Config struct {
 	ChunkBytes int64
 	// DefersIndexes builds the secondary indexes of an empty target after the copy.
 	DefersIndexes bool
+	// CopiesFromStandbys reads chunks from a standby in the source's DSN while one is current.
+	CopiesFromStandbys bool
 }
 
 // Mover runs the jobs that the controllers assign to it.

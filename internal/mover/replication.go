@@ -50,7 +50,7 @@ func (job *job) newReplication() *replicate.Replication {
 	config := job.mover.config
 	return replicate.New(replicate.Job{
 		Lease: job.lease, JobLease: job.jobLease, Authority: config.Authority, Logger: job.logger, Status: &job.status,
-		ChunkBytes: config.ChunkBytes, DefersIndexes: config.DefersIndexes, Updated: job.updated,
+		ChunkBytes: config.ChunkBytes, DefersIndexes: config.DefersIndexes, CopiesFromStandbys: config.CopiesFromStandbys, Updated: job.updated,
 		GetSpecification: func() *cellshiftv1.Replication { return job.assignment.Load().GetReplication() },
 		GetProgress:      job.getProgress, GetJobCount: job.mover.getJobCount,
 		SendHeartbeat: func(ctx context.Context) error { return job.mover.sendHeartbeat(ctx, false) },

@@ -52,6 +52,9 @@ func checkPrimary(ctx context.Context, dsn domain.DSN, expected Identity) error 
 }
 
 func checkIdentity(ctx context.Context, conn *pgx.Conn, expected Identity) error {
+	if expected == anyIdentity {
+		return nil
+	}
 	actual, err := GetIdentity(ctx, conn)
 	if err == nil && actual != expected {
 		return fmt.Errorf("the primary changed from timeline %s to %s", expected, actual)

@@ -20,13 +20,15 @@ const (
 // about half of max_connections, so that it does not lock out the cell's other clients.
 type Capacity struct {
 	MaxConnections, originCount int32
+	hasSynchronousStandbys      bool
 }
 
 func readCapacity(ctx context.Context, conn *pgx.Conn) (result Capacity, err error) {
 	if result.originCount, err = transfer.GetOriginCapacity(ctx, conn); err != nil {
 		return Capacity{}, err
 	}
-	err = conn.QueryRow(ctx, `SELECT current_setting('max_connections')::int`).Scan(&result.MaxConnections)
+	err = conn.QueryRow(ctx, `SELECT current_setting('max_connections')::int, current_setting('synchronous_standby_names') <> ''`).
+		Scan(&result.MaxConnections, &result.hasSynchronousStandbys)
 	return result, err
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/catalog"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/mover/standby"
 	"github.com/cellshift/cellshift/internal/mover/throttle"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
@@ -38,6 +39,8 @@ type Pools struct {
 	// JobSlots limits the jobs of each class that are connected to the cell.
 	JobSlots                 [jobClassCount]*semaphore.Weighted
 	Snapshots, Reads, Writes *pg.Pool
+	// Standbys take the place of Reads in that order.
+	Standbys standby.Servers
 	// The checks in a cutover's pause have their own connections, whose caches are warm.
 	catalogChecks, SequenceChecks, DefinitionChecks *pg.Pool
 	// Preflights keeps the servers' table caches warm from one move's checks to the next.
@@ -73,6 +76,9 @@ func openPools(registry *Registry, name domain.CellName, dsn domain.DSN, identit
 	if err != nil {
 		return nil, err
 	}
+	if pools.Standbys, err = standby.OpenServers(dsn, capacity.getReaderCount(), capacity.hasSynchronousStandbys); err != nil {
+		return nil, err
+	}
 	pools.Limiter = throttle.NewCellLimiter(name, pools.Snapshots, capacity.getStreamCount())
 	pools.originTimer = time.AfterFunc(originIdleTime, pools.dropIdleOrigins)
 	pools.originTimer.Stop()
@@ -96,6 +102,7 @@ func (pools *Pools) close() {
 	pools.idleTimer.Stop()
 	pools.Writes.Close()
 	pools.Reads.Close()
+	pools.Standbys.Close()
 	pools.Preflights.Close()
 	pools.Snapshots.Close()
 	pools.catalogChecks.Close()

@@ -97,6 +97,9 @@ func (batch *Batch) GetMarker() ledger.Marker {
 	return ledger.Marker{ReaderID: batch.backlog.reader.markers.readerID, Number: batch.marker.number}
 }
 
+// ContainsCommitsUpTo reports whether the snapshot contains every commit of the tenant at or before position.
+func (batch *Batch) ContainsCommitsUpTo(position pglogrepl.LSN) bool { return position < batch.endLSN }
+
 // IsComplete reports whether the batch holds every unsettled change of its snapshot.
 // It turns false when Spool adds a change. Entries that age while the batch is applied do not affect it.
 func (batch *Batch) IsComplete() (isComplete bool) {

@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/mover/ledger"
 )
 
 // marker is one numbered message in the log.
@@ -50,6 +51,11 @@ func (markers *markers) requestMarker() *marker {
 		markers.requested <- struct{}{}
 	}
 	return next
+}
+
+// RequestMarker returns a marker that is committed soon after this call.
+func (reader *Reader) RequestMarker() ledger.Marker {
+	return ledger.Marker{ReaderID: reader.markers.readerID, Number: reader.markers.requestMarker().number}
 }
 
 // emitRequested also stores each marker as a row, by which the ledger recognizes a source that has lost it.

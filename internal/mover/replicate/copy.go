@@ -6,8 +6,19 @@ import (
 
 	"github.com/cellshift/cellshift/internal/mover/cells"
 	"github.com/cellshift/cellshift/internal/mover/chunk"
+	"github.com/cellshift/cellshift/internal/mover/standby"
 	"github.com/cellshift/cellshift/internal/pg"
 )
+
+// prepareStandbys must follow every wait and write of the run's start, since its marker stands for them.
+func (run *run) prepareStandbys() {
+	if !run.CopiesFromStandbys || len(run.source.Standbys) == 0 {
+		run.standbys = &standby.Source{}
+		return
+	}
+	run.standbys = standby.NewSource(run.source.Standbys, run.reader.RequestMarker())
+	run.applier.Standbys = run.standbys
+}
 
 func (run *run) copyChunks(ctx context.Context) error {
 	streams, ctx := run.throttle.NewGroup(ctx)

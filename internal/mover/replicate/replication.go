@@ -25,9 +25,9 @@ type Job struct {
 	Authority cellshiftv1connect.WorkServiceClient
 	Logger    *slog.Logger
 	Status    *progress.Status
-	// ChunkBytes and DefersIndexes are as in the mover's configuration.
-	ChunkBytes    int64
-	DefersIndexes bool
+	// ChunkBytes, DefersIndexes and CopiesFromStandbys are as in the mover's configuration.
+	ChunkBytes                        int64
+	DefersIndexes, CopiesFromStandbys bool
 
 	// GetSpecification returns the latest description of the job, and Updated is signalled when that changes.
 	GetSpecification func() *cellshiftv1.Replication

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/jackc/pglogrepl"
+
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/chunk"
@@ -21,6 +23,8 @@ type round struct {
 	batch *changelog.Batch
 	// clock precedes the batch's snapshot.
 	clock chunk.Clock
+	// standbyPosition is at or after every commit that the chunks copied up to clock have read on a standby.
+	standbyPosition pglogrepl.LSN
 	// passedBarrier is the last subtree barrier that was passed before the snapshot.
 	passedBarrier int64
 	duration      time.Duration
@@ -45,10 +49,11 @@ func (round *round) getWaitReason() *waitReason {
 // the snapshot of the result's batch.
 func (loop *roundLoop) runRound(ctx context.Context, isFinal bool) (_ *round, err error) {
 	start := time.Now()
-	result := &round{clock: loop.tracker.GetClock(), passedBarrier: loop.subtrees.passed.Load()}
+	result := &round{clock: loop.tracker.GetClock(), standbyPosition: loop.standbys.GetReadPosition(), passedBarrier: loop.subtrees.passed.Load()}
 	if result.batch, err = loop.backlog.TakeBatch(ctx, loop.source.Snapshots, isFinal); err != nil {
 		return nil, err
 	}
+	loop.standbys.RecordRound(result.batch.GetMarker(), len(result.batch.Changes) > 0)
 	if err := loop.applyBatch(ctx, result, isFinal); err != nil {
 		result.batch.Snapshot.Close()
 		return nil, fmt.Errorf("apply changes: %w", err)

@@ -14,6 +14,7 @@ import (
 	"github.com/cellshift/cellshift/internal/mover/chunk"
 	"github.com/cellshift/cellshift/internal/mover/copyaudit"
 	"github.com/cellshift/cellshift/internal/mover/ledger"
+	"github.com/cellshift/cellshift/internal/mover/standby"
 	"github.com/cellshift/cellshift/internal/mover/throttle"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
 )
@@ -40,6 +41,7 @@ type run struct {
 	backlog        *changelog.Backlog
 	applier        *transfer.Applier
 	tracker        *chunk.Tracker
+	standbys       *standby.Source
 	throttle       *throttle.Throttle
 	subtrees       *subtreeBarriers
 	closure        *closureGate

@@ -105,6 +105,7 @@ func (run *run) startReplication(ctx context.Context) error {
 	if run.copyAudit != nil {
 		run.copyAudit.Tracker = run.tracker
 	}
+	run.prepareStandbys()
 	run.Status.BeginVerification(run.specification.GetVerificationRequest())
 	return nil
 }

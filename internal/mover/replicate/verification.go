@@ -38,7 +38,7 @@ func (pair *snapshotPair) close() {
 // offerSnapshots passes the round's snapshot to the verifier if that waits for one and
 // the round is consistent. Otherwise it closes the snapshot.
 func (run *run) offerSnapshots(ctx context.Context, latest *round) error {
-	if len(run.pairRequests) == 0 || !latest.isComplete {
+	if len(run.pairRequests) == 0 || !latest.isComplete || !latest.batch.ContainsCommitsUpTo(latest.standbyPosition) {
 		latest.batch.Snapshot.Close()
 		return nil
 	}

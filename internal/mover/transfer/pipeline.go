@@ -198,7 +198,7 @@ func (pipeline pipeline) run(ctx context.Context, source, target *pgconn.PgConn)
 	case !stopWatching():
 		err = context.Cause(ctx)
 	case isSourceAtFault:
-		err = fmt.Errorf("transfer rows: %w", sourceErr)
+		err = &SourceError{cause: sourceErr}
 	case targetErr != nil:
 		err = fmt.Errorf("write to target: %w", targetErr)
 	default:

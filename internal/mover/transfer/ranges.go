@@ -23,19 +23,24 @@ func (applier *Applier) CopyRanges(ctx context.Context, ranges []TableRange, pac
 		items[index] = item{table: selected.Table, keyRange: selected.Range}
 	}
 	if len(items) > 1 && !slices.ContainsFunc(items, func(item item) bool { return item.table.hasDeferrableIndex() }) {
-		_, err := applier.runTransfer(ctx, transfer{items: items, prologue: batchPrologue, sourcePrologue: batchPrologue, getEpilogue: getEpilogue, pace: pace})
-		if !isConflict(err) {
+		batch := transfer{items: items, prologue: batchPrologue, sourcePrologue: batchPrologue, getEpilogue: getEpilogue, pace: pace}
+		if err := applier.copyPreferringStandby(ctx, batch, applier.runTransfer); !isConflict(err) {
 			return err
 		}
 	}
 	for index := range items {
-		_, err := applier.runResolvingConflicts(ctx, transfer{
-			items: items[index : index+1], pace: pace,
-			getEpilogue: func(_ int, volume Volume) string { return getEpilogue(index, volume) },
-		})
-		if err != nil {
+		single := transfer{items: items[index : index+1], pace: pace, getEpilogue: func(_ int, volume Volume) string { return getEpilogue(index, volume) }}
+		if err := applier.copyPreferringStandby(ctx, single, applier.runResolvingConflicts); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (applier *Applier) copyPreferringStandby(ctx context.Context, copied transfer, copyFromPrimary func(context.Context, transfer) (Volume, error)) error {
+	isCopied, err := applier.copyFromStandby(ctx, copied)
+	if !isCopied && err == nil {
+		_, err = copyFromPrimary(ctx, copied)
+	}
+	return err
 }

@@ -27,6 +27,8 @@ type Applier struct {
 	Catalog        *Catalog
 	Lease          fence.Lease
 	Source, Target *pg.Pool
+	// Standbys, if not nil, serves the reads of CopyRanges whenever it can.
+	Standbys StandbySource
 	// Spool durably schedules changes for a later round.
 	Spool func(context.Context, []changelog.Change) error
 
