@@ -13,6 +13,7 @@ import (
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/controller/authority"
+	"github.com/cellshift/cellshift/internal/controller/fleet"
 	"github.com/cellshift/cellshift/internal/failpoint"
 )
 
@@ -71,7 +72,7 @@ func (s workService) listJobs(mover *authorityv1.MoverId) []*cellshiftv1.Job {
 }
 
 func (s workService) getCellAccess(name string) *cellshiftv1.CellAccess {
-	return &cellshiftv1.CellAccess{Name: name, Dsn: s.store.Cells.Get(name).GetDsn()}
+	return &cellshiftv1.CellAccess{Name: name, Dsn: string(fleet.GetSessionDSN(s.store.Cells.Get(name)))}
 }
 
 func (s workService) describeJob(tenant authority.Tenant) *cellshiftv1.Job {

@@ -85,7 +85,7 @@ func saveSettings(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, n
 	values := fmt.Sprintf("(%s, %s, %s, %s)", pg.QuoteLiteral(name), pg.QuoteLiteral(schema.RootKey.GetBaseType()),
 		pg.QuoteArray(schema.DefaultColumns), quoteOIDs(listUnfencedTables(schema)))
 	err := executeDDL(ctx, conn, fmt.Sprintf(`UPDATE cellshift.installation SET %[1]s = %[2]s WHERE %[1]s <> %[2]s;
-		SELECT cellshift.refresh_filter(), cellshift.refresh_import_flag();
+		SELECT cellshift.refresh_filter(), cellshift.refresh_import_flag(), cellshift.set_deadlock_timeout();
 		DO 'BEGIN PERFORM cellshift.create_event_triggers(); EXCEPTION WHEN insufficient_privilege THEN NULL; END'`, columns, values))
 	if err != nil {
 		return fmt.Errorf("save fence settings: %w", err)

@@ -58,6 +58,7 @@ var (
 		"migrations",
 		"restore",
 		"readers",
+		"owner_commands",
 		"privileges",
 	)
 	runtimeDigest = getDigest(runtimeSQL)
@@ -152,6 +153,11 @@ func executeDDL(ctx context.Context, conn *pgx.Conn, sql string) error {
 			return errors.Join(sleepError, err)
 		}
 	}
+}
+
+// ExecuteDDL is executeDDL for the other objects that Cellshift installs in a cell.
+func ExecuteDDL(ctx context.Context, conn *pgx.Conn, sql string) error {
+	return executeDDL(ctx, conn, sql)
 }
 
 // flushLog makes every earlier commit durable.

@@ -19,7 +19,7 @@ import (
 var installSQL string
 
 const uninstallSQL = `
-DROP FUNCTION IF EXISTS cellshift.offset_new_sequences() CASCADE;
+DROP FUNCTION IF EXISTS cellshift.offset_new_sequences(), cellshift.offset_sequences(oid[]) CASCADE;
 DROP TABLE IF EXISTS cellshift.sequence_share, cellshift.sequence_setting`
 
 // shareLockKey is the advisory lock that serialises changes of a cell's shares. It is only taken
@@ -94,7 +94,7 @@ func applyLockedGrant(ctx context.Context, current *survey, granted grant) error
 	for attempt := 1; ; attempt++ {
 		batch := newExclusiveBatch()
 		batch.Queue(`SELECT set_config('lock_timeout', '20ms', true)`)
-		batch.Queue(fmt.Sprintf(`ALTER SEQUENCE %s CACHE %d`, granted.sequence.name, granted.sequence.cacheSize))
+		batch.Queue(pg.GetOwnerCommandSQL(granted.sequence.name, fmt.Sprintf(`ALTER SEQUENCE %s CACHE %d`, granted.sequence.name, granted.sequence.cacheSize), "LOCK SEQUENCE"))
 		queueGrants(batch, current.holder, []grant{granted}, 0)
 		err := current.conn.SendBatch(ctx, batch).Close()
 		if err == nil {

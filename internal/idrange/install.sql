@@ -20,8 +20,8 @@ CREATE TABLE IF NOT EXISTS cellshift.sequence_setting (
 
 -- A migration creates the same sequence on every cell, and rows arrive before a controller
 -- has granted shares. Until then, each cell issues from its own 1/256 of the range below the shares.
-CREATE OR REPLACE FUNCTION cellshift.offset_new_sequences() RETURNS event_trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+CREATE OR REPLACE FUNCTION cellshift.offset_sequences(relations oid[]) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     candidate record;
     is_unused boolean;
@@ -29,8 +29,7 @@ BEGIN
     FOR candidate IN
         WITH fenced_table AS (
             SELECT DISTINCT t.tgrelid AS oid
-            FROM pg_event_trigger_ddl_commands() command
-            JOIN pg_trigger t ON t.tgrelid = command.objid AND command.classid = 'pg_class'::regclass
+            FROM unnest(relations) relation JOIN pg_trigger t ON t.tgrelid = relation
             JOIN pg_proc p ON p.oid = t.tgfoid AND p.pronamespace = 'cellshift'::regnamespace
             WHERE NOT EXISTS (SELECT FROM cellshift.fenced_table WHERE relation = t.tgrelid AND definition ? 'is_local')
         ), used_sequence AS (
@@ -55,7 +54,14 @@ BEGIN
     END LOOP;
 END
 $$;
-REVOKE ALL ON FUNCTION cellshift.offset_new_sequences() FROM PUBLIC;
+
+CREATE OR REPLACE FUNCTION cellshift.offset_new_sequences() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cellshift.offset_sequences(ARRAY(SELECT objid FROM pg_event_trigger_ddl_commands() WHERE classid = 'pg_class'::regclass));
+END
+$$;
+REVOKE ALL ON FUNCTION cellshift.offset_sequences, cellshift.offset_new_sequences FROM PUBLIC;
 
 -- Event triggers fire in name order, and this one must follow the one that fences a new table.
 DO $$
@@ -63,7 +69,7 @@ BEGIN
     CREATE EVENT TRIGGER cellshift_zz_offset_new_sequences ON ddl_command_end
         WHEN TAG IN ('CREATE TABLE', 'ALTER TABLE') EXECUTE FUNCTION cellshift.offset_new_sequences();
 EXCEPTION WHEN duplicate_object OR insufficient_privilege THEN
-    -- Without the privilege, a new sequence starts at the same value on every cell until it has a share.
+    -- cellshift_admin.handle_ddl does the same. Without either, a new sequence starts at the same value on every cell until it has a share.
     NULL;
 END
 $$;

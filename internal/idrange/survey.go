@@ -66,7 +66,7 @@ func (s *survey) readCell(ctx context.Context, schema *tenancy.Schema) (err erro
 
 func (s *survey) installObjects(ctx context.Context) error {
 	var isInstalled bool
-	err := s.conn.QueryRow(ctx, `SELECT to_regclass('cellshift.sequence_share') IS NOT NULL`).Scan(&isInstalled)
+	err := s.conn.QueryRow(ctx, `SELECT to_regclass('cellshift.sequence_share') IS NOT NULL AND to_regproc('cellshift.offset_sequences') IS NOT NULL`).Scan(&isInstalled)
 	if err != nil || isInstalled {
 		return err
 	}

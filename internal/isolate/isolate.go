@@ -28,11 +28,17 @@ const (
 
 var unsafeNamePattern = regexp.MustCompile(`[^a-z0-9_]`)
 
-// CreateDatabase returns the DSN of the tenant's database on the servers of target, whose fence
+// Access has two DSNs of one database. They are equal if its cell has no role of its own.
+type Access struct {
+	// AdminDSN can create databases, and RoleDSN is for statements that can run the application's code.
+	AdminDSN, RoleDSN domain.DSN
+}
+
+// CreateDatabase returns the administrator's DSN of the tenant's database on the servers of target, whose fence
 // must be installed. The database is built under a temporary name and then renamed, so a repeated,
 // concurrent or interrupted call never exposes an incomplete one.
-func CreateDatabase(ctx context.Context, target domain.DSN, tenant domain.TenantKey) (domain.DSN, error) {
-	template, err := pg.Connect(ctx, target)
+func CreateDatabase(ctx context.Context, target Access, tenant domain.TenantKey) (domain.DSN, error) {
+	template, err := pg.Connect(ctx, target.AdminDSN)
 	if err != nil {
 		return "", fmt.Errorf("isolate tenant %s: %w", tenant, err)
 	}
@@ -42,13 +48,13 @@ func CreateDatabase(ctx context.Context, target domain.DSN, tenant domain.Tenant
 		return "", fmt.Errorf("isolate tenant %s: %w", tenant, err)
 	}
 	database := isolatedDatabase{
-		template: template, templateDSN: target, name: getDatabaseName(templateName, tenant),
+		template: template, templateDSN: target.AdminDSN, templateRoleDSN: target.RoleDSN, name: getDatabaseName(templateName, tenant),
 		comment: fmt.Sprintf("Cellshift isolated cell (format 1) for tenant %q, from database %q", tenant, templateName),
 	}
 	if err := database.ensureExists(ctx); err != nil {
 		return "", fmt.Errorf("create database %s for tenant %s: %w", database.name, tenant, err)
 	}
-	return replaceDatabaseName(target, database.name), nil
+	return pg.ReplaceDatabase(target.AdminDSN, database.name), nil
 }
 
 // getDatabaseName returns a plain identifier that differs for different arguments.
@@ -64,9 +70,9 @@ func getDatabaseName(templateName string, tenant domain.TenantKey) string {
 
 type isolatedDatabase struct {
 	// template is a session on the database whose schema is copied.
-	template      *pgx.Conn
-	templateDSN   domain.DSN
-	name, comment string
+	template                     *pgx.Conn
+	templateDSN, templateRoleDSN domain.DSN
+	name, comment                string
 }
 
 func (d isolatedDatabase) ensureExists(ctx context.Context) error {
@@ -114,11 +120,14 @@ func (d isolatedDatabase) buildDatabase(ctx context.Context, stagingName string)
 	if err := createEmptyDatabase(ctx, d.template, stagingName); err != nil {
 		return err
 	}
-	stagingDSN := replaceDatabaseName(d.templateDSN, stagingName)
-	if err := programs.copySchema(ctx, d.templateDSN, stagingDSN); err != nil {
+	staging := Access{AdminDSN: pg.ReplaceDatabase(d.templateDSN, stagingName), RoleDSN: pg.ReplaceDatabase(d.templateRoleDSN, stagingName)}
+	if err := programs.copySchema(ctx, d.templateDSN, staging); err != nil {
 		return err
 	}
-	if err := copyUnownedRows(ctx, d.template, stagingDSN); err != nil {
+	if err := copyUnownedRows(ctx, d.templateRoleDSN, staging.RoleDSN); err != nil {
+		return err
+	}
+	if err := refreshViews(ctx, d.template, staging.AdminDSN); err != nil {
 		return err
 	}
 	if err := copyDatabaseProperties(ctx, d.template, stagingName); err != nil {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cellshift/cellshift/internal/cellrole"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/idrange"
@@ -19,7 +20,7 @@ import (
 func TestMain(m *testing.M) { pgtest.Main(m) }
 
 func loadSchema(t *testing.T, dsn domain.DSN) *tenancy.Schema {
-	config, err := tenancy.Parse([]byte("root: {table: orgs, key: id}\ndefault_columns: [org]\ntables: {plans: reference, jobs: local, users: shared}"))
+	config, err := tenancy.Parse([]byte("root: {table: orgs, key: id}\ndefault_columns: [org]\ntables: {plans: reference, billing.rates: reference, jobs: local, users: shared}"))
 	require.NoError(t, err)
 	schema, err := tenancy.LoadSchema(t.Context(), pgtest.Connect(t, dsn), config)
 	require.NoError(t, err)
@@ -42,13 +43,24 @@ func TestCreateDatabase(t *testing.T) {
 		CREATE TABLE users (id int PRIMARY KEY); INSERT INTO users VALUES (1);
 		CREATE TABLE "My items" (id bigserial, org int) PARTITION BY LIST (org); CREATE TABLE items_default PARTITION OF "My items" DEFAULT; INSERT INTO "My items" (org) VALUES (9);
 		CREATE TRIGGER own BEFORE UPDATE ON orgs FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();
-		CREATE MATERIALIZED VIEW plan_names AS SELECT name FROM plans; GRANT SELECT ON plans TO PUBLIC`)
+		CREATE MATERIALIZED VIEW plan_names AS SELECT name FROM plans; GRANT SELECT ON plans TO PUBLIC;
+		CREATE FUNCTION refuse_superuser() RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
+			IF (SELECT rolsuper FROM pg_roles WHERE rolname = current_user) AND current_database() ~ '_staging_' THEN RAISE 'runs as %', current_user; END IF;
+			RETURN 1; END $$;
+		CREATE TABLE events (org int, day int GENERATED ALWAYS AS (refuse_superuser()) STORED) PARTITION BY LIST ((org + refuse_superuser()));
+		CREATE INDEX ON orgs ((id + refuse_superuser()))`)
+	pgtest.Exec(t, database.AdminDSN, `CREATE SCHEMA billing; CREATE TABLE billing.rates (id serial PRIMARY KEY); INSERT INTO billing.rates DEFAULT VALUES;
+		CREATE TABLE billing.invoices (org int, rate int REFERENCES billing.rates); ALTER TABLE billing.invoices OWNER TO app;
+		GRANT USAGE ON SCHEMA billing TO app; GRANT SELECT ON billing.rates TO app`)
 	conn, err := pg.Connect(t.Context(), database.AdminDSN)
 	require.NoError(t, err)
 	defer pg.Close(conn)
 	schema := loadSchema(t, database.AdminDSN)
 	require.NoError(t, fence.Install(t.Context(), conn, schema, "cell-2"))
 	require.NoError(t, idrange.AssignShares(t.Context(), &idrangetest.Store{}, "cell-2", map[domain.CellName]domain.DSN{"cell-2": database.AdminDSN}, schema))
+	roleDSN, err := cellrole.Install(t.Context(), conn, database.AdminDSN, "")
+	require.NoError(t, err)
+	access := Access{AdminDSN: database.AdminDSN, RoleDSN: roleDSN}
 
 	const tenant = "Jiva's Systems"
 	name := getDatabaseName(database.Name, tenant)
@@ -57,22 +69,24 @@ func TestCreateDatabase(t *testing.T) {
 	var group errgroup.Group
 	for index := range dsns {
 		group.Go(func() (err error) {
-			dsns[index], err = CreateDatabase(t.Context(), database.AdminDSN, tenant)
+			dsns[index], err = CreateDatabase(t.Context(), access, tenant)
 			return err
 		})
 	}
 	require.NoError(t, group.Wait())
-	repeated, err := CreateDatabase(t.Context(), database.AdminDSN, tenant)
+	repeated, err := CreateDatabase(t.Context(), access, tenant)
 	require.NoError(t, err)
 	require.Equal(t, []domain.DSN{repeated, repeated, repeated}, dsns)
 	require.EqualValues(t, 1, pgtest.QueryValue[int64](t, repeated, `SELECT count(*) FROM pg_database WHERE starts_with(datname, $1)`, name))
 	require.Empty(t, tenancy.CompareSchemas(schema, loadSchema(t, repeated)))
 
-	appDSN := replaceDatabaseName(database.AppDSN, name)
+	appDSN := pg.ReplaceDatabase(database.AppDSN, name)
 	for sql, expected := range map[string]string{
 		`SELECT string_agg(label, ',' ORDER BY id) FROM plans`: "FREE,GOLD",
 		`SELECT nextval('plans_id_seq')`:                       "3",
 		`SELECT string_agg(id::text, ',') FROM jobs`:           "1",
+		`SELECT count(*) FROM billing.rates`:                   "1",
+		`SELECT has_schema_privilege('billing', 'CREATE')`:     "false",
 		`SELECT count(*) FROM plan_names`:                      "2",
 		`SELECT count(*) FROM (SELECT FROM orgs UNION ALL SELECT FROM users UNION ALL SELECT FROM "My items") r`: "0",
 		`SELECT string_agg(tgname, ',') FROM pg_trigger WHERE NOT tgisinternal`:                                  "own",
@@ -87,7 +101,7 @@ func TestCreateDatabase(t *testing.T) {
 	}
 
 	pgtest.Exec(t, database.AdminDSN, "CREATE DATABASE "+getDatabaseName(database.Name, "7"))
-	_, err = CreateDatabase(t.Context(), database.AdminDSN, "7")
+	_, err = CreateDatabase(t.Context(), access, "7")
 	require.ErrorContains(t, err, "was not created by Cellshift")
 }
 
@@ -98,7 +112,7 @@ func TestDSNForms(t *testing.T) {
 		"postgresql://admin:p%2Fw@127.0.0.1:1,127.0.0.1:2?sslmode=require",
 		"host=127.0.0.1,127.0.0.1 port=1,2 user=admin password='p/w' sslmode = 'require' dbname=app",
 	} {
-		environment, err := buildEnvironment(replaceDatabaseName(dsn, "isolated"))
+		environment, err := buildEnvironment(pg.ReplaceDatabase(dsn, "isolated"))
 		require.NoError(t, err)
 		require.Subset(t, environment, []string{"PGDATABASE=isolated", "PGPASSWORD=p/w", "PGPORT=1,2", "PGSSLMODE=require", "PGUSER=admin"})
 	}

@@ -46,7 +46,12 @@ type unownedTable struct {
 }
 
 // copyUnownedRows copies the rows of reference and local tables, under one snapshot.
-func copyUnownedRows(ctx context.Context, template *pgx.Conn, to domain.DSN) error {
+func copyUnownedRows(ctx context.Context, from, to domain.DSN) error {
+	template, err := pg.Connect(ctx, from)
+	if err != nil {
+		return err
+	}
+	defer pg.Close(template)
 	writer, err := pg.Connect(ctx, to)
 	if err != nil {
 		return err
@@ -59,13 +64,6 @@ func copyUnownedRows(ctx context.Context, template *pgx.Conn, to domain.DSN) err
 	if err != nil {
 		return err
 	}
-	useContext := func(relationName string, work func(pg.ExpressionContext) error) error {
-		var oid uint32
-		if err := writer.QueryRow(ctx, "SELECT $1::text::regclass::oid", relationName).Scan(&oid); err != nil {
-			return err
-		}
-		return pgx.BeginFunc(ctx, writer, func(pgx.Tx) error { return work(contexts[oid].WithoutSetting("lc_monetary")) })
-	}
 	return pgx.BeginTxFunc(ctx, template, pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}, func(tx pgx.Tx) error {
 		rows, _ := tx.Query(ctx, listUnownedTablesSQL)
 		tables, err := pgx.CollectRows(rows, pgx.RowToStructByPos[unownedTable])
@@ -73,26 +71,52 @@ func copyUnownedRows(ctx context.Context, template *pgx.Conn, to domain.DSN) err
 			return fmt.Errorf("list reference and local tables: %w", err)
 		}
 		for _, table := range tables {
-			if err := useContext(table.Name, func(scope pg.ExpressionContext) error { return table.copyRows(ctx, template, writer, scope) }); err != nil {
+			if err := useContext(ctx, writer, contexts, table.Name, func(scope pg.ExpressionContext) error { return table.copyRows(ctx, template, writer, scope) }); err != nil {
 				return fmt.Errorf("copy rows of %s: %w", table.Name, err)
 			}
 		}
 		if err := executeGenerated(ctx, template, writer, copySequencesSQL); err != nil {
 			return fmt.Errorf("copy sequence values: %w", err)
 		}
-		rows, _ = tx.Query(ctx, "SELECT oid::regclass::text FROM pg_class WHERE relkind = 'm' AND relispopulated ORDER BY pg_class.oid")
-		viewNames, err := pgx.CollectRows(rows, pgx.RowTo[string])
-		for _, name := range viewNames {
-			// The server itself makes a refresh a security-restricted operation.
-			err := useContext(name, func(scope pg.ExpressionContext) error {
-				return writer.PgConn().Exec(ctx, scope.GetEnterSQL()+"REFRESH MATERIALIZED VIEW "+name).Close()
-			})
-			if err != nil {
-				return fmt.Errorf("refresh materialized view %s: %w", name, err)
-			}
-		}
-		return err
+		return nil
 	})
+}
+
+// refreshViews fills the materialized views that are populated in template.
+func refreshViews(ctx context.Context, template *pgx.Conn, to domain.DSN) error {
+	rows, _ := template.Query(ctx, "SELECT oid::regclass::text FROM pg_class WHERE relkind = 'm' AND relispopulated ORDER BY pg_class.oid")
+	viewNames, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	if err != nil || len(viewNames) == 0 {
+		return err
+	}
+	writer, err := pg.Connect(ctx, to)
+	if err != nil {
+		return err
+	}
+	defer pg.Close(writer)
+	contexts, err := pg.ReadExpressionContexts(ctx, writer)
+	if err != nil {
+		return err
+	}
+	for _, name := range viewNames {
+		// The server itself makes a refresh a security-restricted operation.
+		err := useContext(ctx, writer, contexts, name, func(scope pg.ExpressionContext) error {
+			return writer.PgConn().Exec(ctx, scope.GetEnterSQL()+"REFRESH MATERIALIZED VIEW "+name).Close()
+		})
+		if err != nil {
+			return fmt.Errorf("refresh materialized view %s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+// useContext runs work in a transaction of writer, with the one of contexts that belongs to relationName.
+func useContext(ctx context.Context, writer *pgx.Conn, contexts map[uint32]pg.ExpressionContext, relationName string, work func(pg.ExpressionContext) error) error {
+	var oid uint32
+	if err := writer.QueryRow(ctx, "SELECT $1::text::regclass::oid", relationName).Scan(&oid); err != nil {
+		return err
+	}
+	return pgx.BeginFunc(ctx, writer, func(pgx.Tx) error { return work(contexts[oid].WithoutSetting("lc_monetary")) })
 }
 
 // copyRows evaluates the table's expressions in scope. to must be in a transaction.

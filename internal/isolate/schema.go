@@ -64,12 +64,8 @@ func findPrograms(ctx context.Context, server *pgx.Conn) (programDirectory, erro
 }
 
 // copySchema copies every object, with its owner and grants, except Cellshift's own, publications and subscriptions.
-func (programs programDirectory) copySchema(ctx context.Context, from, to domain.DSN) error {
+func (programs programDirectory) copySchema(ctx context.Context, from domain.DSN, to Access) error {
 	fromEnvironment, err := buildEnvironment(from)
-	if err != nil {
-		return err
-	}
-	toEnvironment, err := buildEnvironment(to)
 	if err != nil {
 		return err
 	}
@@ -80,7 +76,7 @@ func (programs programDirectory) copySchema(ctx context.Context, from, to domain
 	defer func() { _ = os.RemoveAll(directory) }()
 	archivePath, listPath := filepath.Join(directory, "schema.dump"), filepath.Join(directory, "schema.list")
 
-	if _, err := programs.runProgram(ctx, fromEnvironment, "pg_dump", "--no-password", "--schema-only", "--format=custom", "--exclude-schema=cellshift",
+	if _, err := programs.runProgram(ctx, fromEnvironment, "pg_dump", "--no-password", "--schema-only", "--format=custom", "--exclude-schema=cellshift|cellshift_admin",
 		"--no-publications", "--no-subscriptions", "--lock-wait-timeout=30s", "--file="+archivePath); err != nil {
 		return err
 	}
@@ -88,15 +84,21 @@ func (programs programDirectory) copySchema(ctx context.Context, from, to domain
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(listPath, fenceEntryPattern.ReplaceAll(entries, nil), 0o600); err != nil {
-		return err
-	}
-	// An empty connection string makes pg_restore connect as the environment says.
-	_, err = programs.runProgram(ctx, toEnvironment, "pg_restore", "--no-password", "--dbname=postgresql://", "--use-list="+listPath, archivePath)
-	if err != nil && !isUnknownSettingError(err) {
-		return err
-	}
-	return nil
+	return restoreEntries(ctx, string(fenceEntryPattern.ReplaceAll(entries, nil)), to, func(entries []string, dsn domain.DSN) error {
+		environment, err := buildEnvironment(dsn)
+		if err != nil {
+			return err
+		}
+		if err := os.WriteFile(listPath, []byte(strings.Join(entries, "\n")), 0o600); err != nil {
+			return err
+		}
+		// An empty connection string makes pg_restore connect as the environment says.
+		_, err = programs.runProgram(ctx, environment, "pg_restore", "--no-password", "--dbname=postgresql://", "--use-list="+listPath, archivePath)
+		if err != nil && !isUnknownSettingError(err) {
+			return err
+		}
+		return nil
+	})
 }
 
 // isUnknownSettingError is true if the only failure is that pg_restore 17 or later sets transaction_timeout on an older server.

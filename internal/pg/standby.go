@@ -2,8 +2,11 @@ package pg
 
 import (
 	"context"
+	"errors"
 	"net"
 	"strconv"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -51,6 +54,32 @@ func findHost(ctx context.Context, dsn domain.DSN, isMatch func(context.Context,
 		}
 	}
 	return "", nil
+}
+
+// CheckLogins opens a session on every host of dsn. It returns the error of the search for the primary, and those of single hosts.
+func CheckLogins(ctx context.Context, dsn domain.DSN) (primaryError error, hostErrors []error) {
+	config, err := ParseConfig(dsn)
+	if err != nil {
+		return err, nil
+	}
+	_, hosts := SplitHosts(config)
+	hostErrors = make([]error, len(hosts))
+	var hasPrimary atomic.Bool
+	var logins sync.WaitGroup
+	for index, host := range hosts {
+		logins.Go(func() {
+			conn, err := pgx.ConnectConfig(ctx, host)
+			if hostErrors[index] = err; err == nil {
+				hasPrimary.Store(true)
+				Close(conn)
+			}
+		})
+	}
+	logins.Wait()
+	if hasPrimary.Load() {
+		return nil, hostErrors
+	}
+	return errors.Join(hostErrors...), hostErrors
 }
 
 // SplitHosts returns each host:port of config, and a configuration for it alone.

@@ -72,7 +72,7 @@ func TestCheckCell(t *testing.T) {
 	require.NoError(t, err)
 	for _, remedy := range []string{"SET wal_level = logical", "SET max_connections = 300", "ALTER ROLE app REPLICATION", "GRANT pg_read_all_stats TO app",
 		"GRANT EXECUTE ON FUNCTION pg_replication_origin_create, ",
-		"GRANT SET ON PARAMETER session_replication_role, deadlock_timeout TO app"} {
+		"GRANT SET ON PARAMETER session_replication_role TO app", "GRANT SET ON PARAMETER deadlock_timeout TO app"} {
 		require.Contains(t, fmt.Sprint(problems), remedy)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
@@ -22,8 +21,6 @@ const (
 	minAdvisedConnections = 300
 )
 
-var requiredParameters = []string{"session_replication_role", "deadlock_timeout"}
-
 const readSettingsSQL = `
 SELECT current_setting('server_version_num')::int / 10000, current_setting('wal_level'),
        current_setting('max_wal_senders')::int, current_setting('max_replication_slots')::int,
@@ -35,26 +32,22 @@ SELECT current_setting('server_version_num')::int / 10000, current_setting('wal_
        quote_ident(current_user),
        r.rolsuper OR r.rolreplication OR EXISTS (SELECT FROM pg_roles WHERE rolname = 'rds_replication' AND pg_has_role(oid, 'USAGE')),
        has_database_privilege(d.oid, 'CREATE'), pg_has_role('pg_read_all_stats', 'USAGE'),
-       (SELECT COALESCE(string_agg(proname, ', ' ORDER BY proname), '') FROM pg_proc WHERE NOT has_function_privilege(oid, 'EXECUTE')
-        AND proname IN ('pg_replication_origin_create', 'pg_replication_origin_drop', 'pg_replication_origin_oid', 'pg_replication_origin_session_setup')),
        ` + pg.CanDisplaceStandbySQL + `
 FROM pg_database d, pg_roles r WHERE d.datname = current_database() AND r.rolname = current_user`
 
 // cellSettings are the server parameters and privileges that a move depends on.
 type cellSettings struct {
-	majorVersion                            int
-	walLevel                                string
-	maxWALSenders, maxSlots, otherSlotCount int
-	allowsPgoutput, isWALRetentionUnlimited bool
-	walBufferBytes                          int64
-	maxConnections                          int
-	encoding, collation, role               string
-	canReplicate, canCreate, canReadStats   bool
-	// deniedParameters are those of requiredParameters that the role cannot set.
-	deniedParameters   []string
-	deniedFunctions    string
-	canDisplaceStandby bool
-	lacksOrigins       bool
+	majorVersion                                                int
+	walLevel                                                    string
+	maxWALSenders, maxSlots, otherSlotCount                     int
+	allowsPgoutput, isWALRetentionUnlimited                     bool
+	walBufferBytes                                              int64
+	maxConnections                                              int
+	encoding, collation, role                                   string
+	canReplicate, canCreate, canReadStats                       bool
+	canSetReplicationRole, canSetDeadlockTimeout, canUseOrigins bool
+	canDisplaceStandby                                          bool
+	lacksOrigins                                                bool
 }
 
 // CheckCell returns the problems of a database's version, settings and privileges.
@@ -63,8 +56,11 @@ func CheckCell(ctx context.Context, q pg.Querier) ([]*cellshiftv1.Problem, error
 	if err != nil {
 		return nil, err
 	}
+	if settings.canUseOrigins, err = transfer.CanUseOrigins(ctx, q); err != nil {
+		return nil, err
+	}
 	const subject = "the cell"
-	return slices.Concat(settings.listBlockers(subject), settings.adviseOnRetention(subject), settings.adviseOnWALBuffers(subject),
+	return slices.Concat(settings.listBlockers(subject), settings.adviseOnPrivileges(subject), settings.adviseOnRetention(subject), settings.adviseOnWALBuffers(subject),
 		settings.adviseOnConnections(subject)), nil
 }
 
@@ -72,14 +68,16 @@ func readSettings(ctx context.Context, q pg.Querier) (cellSettings, error) {
 	var s cellSettings
 	err := q.QueryRow(ctx, readSettingsSQL).Scan(&s.majorVersion, &s.walLevel, &s.maxWALSenders, &s.maxSlots, &s.otherSlotCount,
 		&s.allowsPgoutput, &s.isWALRetentionUnlimited, &s.walBufferBytes, &s.maxConnections,
-		&s.encoding, &s.collation, &s.role, &s.canReplicate, &s.canCreate, &s.canReadStats, &s.deniedFunctions, &s.canDisplaceStandby)
-	for _, name := range requiredParameters {
+		&s.encoding, &s.collation, &s.role, &s.canReplicate, &s.canCreate, &s.canReadStats, &s.canDisplaceStandby)
+	for name, canSet := range map[string]*bool{"session_replication_role": &s.canSetReplicationRole, "deadlock_timeout": &s.canSetDeadlockTimeout} {
 		if err != nil {
 			break
 		}
 		// Managed services allow parameters without a grant that the catalog shows, so try each.
-		if _, err = q.Exec(ctx, `SELECT set_config($1, current_setting($1), true)`, name); pg.HasCode(err, pgerrcode.InsufficientPrivilege) {
-			s.deniedParameters, err = append(s.deniedParameters, name), nil
+		_, err = q.Exec(ctx, `SELECT set_config($1, current_setting($1), true)`, name)
+		*canSet = err == nil
+		if pg.HasCode(err, pgerrcode.InsufficientPrivilege) {
+			err = nil
 		}
 	}
 	if err != nil {
@@ -156,12 +154,10 @@ func (s cellSettings) listBlockers(subject string) []*problem {
 			"add pgoutput to output_plugin_libraries"},
 		{s.canReplicate, "privileges", "does not allow role " + s.role + " to use replication slots",
 			"run ALTER ROLE " + s.role + " REPLICATION"},
-		{len(s.deniedParameters) == 0, "privileges", "does not allow role " + s.role + " to set " + strings.Join(s.deniedParameters, ", "),
-			"run GRANT SET ON PARAMETER " + strings.Join(s.deniedParameters, ", ") + " TO " + s.role},
+		{s.canSetReplicationRole, "privileges", "does not allow role " + s.role + " to set session_replication_role",
+			"run GRANT SET ON PARAMETER session_replication_role TO " + s.role},
 		{s.canReadStats, "privileges", "does not allow role " + s.role + " to see the transactions of other roles",
 			"run GRANT pg_read_all_stats TO " + s.role},
-		{s.deniedFunctions == "", "privileges", "does not allow role " + s.role + " to use replication origins",
-			"run GRANT EXECUTE ON FUNCTION " + s.deniedFunctions + " TO " + s.role},
 		{s.canCreate, "privileges", "does not allow role " + s.role + " to create schemas and publications",
 			"grant CREATE on the database to " + s.role},
 	}
@@ -170,6 +166,20 @@ func (s cellSettings) listBlockers(subject string) []*problem {
 		if !requirement.isMet {
 			problems = append(problems, newBlocker(requirement.checkName, subject+" "+requirement.description, requirement.remedy))
 		}
+	}
+	return problems
+}
+
+func (s cellSettings) adviseOnPrivileges(subject string) (problems []*problem) {
+	if !s.canUseOrigins {
+		problems = append(problems, newAdvisory("privileges",
+			subject+" does not allow role "+s.role+" to use replication origins, so consumers of its log cannot tell a mover's writes from the application's",
+			"run GRANT EXECUTE ON FUNCTION "+transfer.OriginFunctions+" TO "+s.role))
+	}
+	if !s.canSetDeadlockTimeout {
+		problems = append(problems, newAdvisory("privileges",
+			subject+" does not allow role "+s.role+" to set deadlock_timeout, so a cutover of a tenant with contended rows can need several attempts",
+			"run GRANT SET ON PARAMETER deadlock_timeout TO "+s.role+", and repeat `cellshift cell add`"))
 	}
 	return problems
 }

@@ -4,7 +4,7 @@
 WITH
 namespace AS MATERIALIZED (
     SELECT oid, nspname, nspowner, nspacl FROM pg_namespace
-    WHERE NOT starts_with(nspname, 'pg_') AND nspname NOT IN ('information_schema', 'cellshift')
+    WHERE NOT starts_with(nspname, 'pg_') AND nspname NOT IN ('information_schema', 'cellshift', 'cellshift_admin')
 ),
 member AS MATERIALIZED (SELECT classid, objid FROM pg_depend WHERE deptype = 'e'),
 role AS MATERIALIZED (
@@ -149,13 +149,13 @@ parsed(object, property, value, form, context, sql) AS (
 )
 SELECT object, property, '' AS grantee, coalesce(value, ''), '', '', '' FROM plain
 UNION ALL SELECT object, property, '', value, form, context, coalesce(sql, '') FROM parsed
-UNION ALL SELECT 'role ' || quote_ident(name), property, name, value, '', '', '' FROM role_property WHERE NOT starts_with(name, 'pg_')
+UNION ALL SELECT 'role ' || quote_ident(name), property, name, value, '', '', '' FROM role_property WHERE name !~ '^(pg|cellshift_cell)_'
 UNION ALL SELECT coalesce('role ' || quote_ident(name), 'database'), property, coalesce(name, ''), value, '', '', ''
     FROM setting LEFT JOIN role ON role.oid = setrole
 -- MAINTAIN exists since PostgreSQL 17. It and CREATE decide nothing about rows. An owner can grant itself anything.
 UNION ALL SELECT object, prefix || 'privileges of ' || CASE WHEN grantee = 0 THEN 'PUBLIC' WHEN grantee = owner THEN 'the owner' ELSE quote_ident(name) END,
         CASE WHEN grantee <> owner THEN coalesce(name, '') ELSE '' END, string_agg(DISTINCT privilege_type COLLATE "C", ', ' ORDER BY privilege_type COLLATE "C"), '', '', ''
     FROM access_list CROSS JOIN aclexplode(acl) LEFT JOIN role ON role.oid = grantee
-    WHERE privilege_type NOT IN ('MAINTAIN', 'CREATE') AND (grantee = owner OR rolsuper IS NOT TRUE)
+    WHERE privilege_type NOT IN ('MAINTAIN', 'CREATE') AND (grantee = owner OR (rolsuper OR starts_with(name, 'cellshift_cell_')) IS NOT TRUE)
         AND NOT (grantee = owner AND (object = 'database' OR starts_with(object, 'schema ')))
     GROUP BY 1, 2, 3

@@ -45,10 +45,14 @@ func (view MaterializedView) IsConcurrent() bool { return view.IsPopulated && vi
 
 // GetRefreshSQL returns the statement that refreshes the view.
 func (view MaterializedView) GetRefreshSQL() string {
+	return view.getRefreshCommand() + " " + view.Name
+}
+
+func (view MaterializedView) getRefreshCommand() string {
 	if view.IsConcurrent() {
-		return "REFRESH MATERIALIZED VIEW CONCURRENTLY " + view.Name
+		return "REFRESH MATERIALIZED VIEW CONCURRENTLY"
 	}
-	return "REFRESH MATERIALIZED VIEW " + view.Name
+	return "REFRESH MATERIALIZED VIEW"
 }
 
 // ListStaleViews returns the target's views that need a refresh before they show the tenant what the source's show, in the order for that.
@@ -91,7 +95,8 @@ func (view MaterializedView) Refresh(ctx context.Context, pool *pg.Pool) error {
 			return err
 		}
 		// The server itself runs the view's query as its owner. One query string is one transaction.
-		_, err = conn.Exec(ctx, "SET LOCAL lock_timeout = '50ms'; SET LOCAL row_security = on; "+contexts[view.OID].GetEnterSQL()+view.GetRefreshSQL())
+		_, err = conn.Exec(ctx, "SET LOCAL lock_timeout = '50ms'; SET LOCAL row_security = on; "+contexts[view.OID].GetEnterSQL()+
+			pg.GetOwnerCommandSQL(view.Name, view.GetRefreshSQL(), view.getRefreshCommand()))
 		return err
 	})
 }

@@ -1,4 +1,4 @@
-// Package privileges_test moves a tenant with the least-privilege role of docs/fence.md.
+// Package privileges_test moves tenants under each kind of role in docs/privileges.md.
 package privileges_test
 
 import (

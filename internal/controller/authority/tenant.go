@@ -186,10 +186,14 @@ func (t Tenant) IsUsingCell(cell string) bool {
 	return IsActive(move) && (t.GetCell() == cell || move.GetTarget() == cell)
 }
 
-// ForgetCell removes every reference to a cell that is being removed, its route included.
-func (t Tenant) ForgetCell(cell string) error {
+// ForgetCell removes every reference to a cell that is being removed, its route included. It completes a decided
+// cutover only if the cell is unreachable: a commit can still be rolled back to its source, which then has the only copy of later writes.
+func (t Tenant) ForgetCell(cell string, isReachable bool) error {
 	if t.IsUsingCell(cell) {
 		if cutover := t.Cutover; cutover != nil {
+			if isReachable {
+				return NewError(ErrInvalidState, "a cutover on cell %s is not completed: try again in a few seconds", cell)
+			}
 			if cutover.GetDecision() == authorityv1.Decision_DECISION_UNSPECIFIED {
 				return NewError(ErrTryLater, "tenant %q is in a cutover", t.Key)
 			}

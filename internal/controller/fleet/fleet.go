@@ -75,16 +75,17 @@ func (f *Fleet) IsUnreachable(name string) bool {
 	return status != nil && !status.GetReachable()
 }
 
-func (f *Fleet) connectToCell(ctx context.Context, name string) (session, error) {
+func (f *Fleet) useCell(ctx context.Context, name string, work func(session) error) error {
 	record := f.store.Cells.Get(name)
 	if record == nil {
-		return session{}, newCellNotFoundError(name)
+		return newCellNotFoundError(name)
 	}
-	return openSession(ctx, name, domain.DSN(record.GetDsn()))
+	return useRecord(ctx, name, record, work)
 }
 
-func (f *Fleet) useCell(ctx context.Context, name string, work func(session) error) error {
-	s, err := f.connectToCell(ctx, name)
+// useRecord is useCell for a record that may not be the stored one.
+func useRecord(ctx context.Context, name string, record *authorityv1.Cell, work func(session) error) error {
+	s, err := openSession(ctx, name, GetSessionDSN(record))
 	if err != nil {
 		return err
 	}
@@ -119,7 +120,7 @@ func (f *Fleet) listDSNs() map[domain.CellName]domain.DSN {
 	cells := map[domain.CellName]domain.DSN{}
 	for name, entry := range f.store.Cells.List() {
 		if entry.Value.GetState() == authorityv1.CellState_CELL_STATE_READY {
-			cells[domain.CellName(name)] = domain.DSN(entry.Value.GetDsn())
+			cells[domain.CellName(name)] = GetSessionDSN(entry.Value)
 		}
 	}
 	return cells

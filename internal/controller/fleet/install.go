@@ -10,6 +10,7 @@ import (
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/catalog"
+	"github.com/cellshift/cellshift/internal/cellrole"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
@@ -60,6 +61,12 @@ func (f *Fleet) ensureInstalled(ctx context.Context, s session) (*tenancy.Schema
 	err = lockInstallation(ctx, s, func() error {
 		// Reading under the lock keeps a delayed call from undoing a removal or a newer file.
 		if _, err := f.readCellGuard(ctx, s.name); err != nil {
+			return err
+		}
+		if err := f.leaveSuperuser(ctx, s); err != nil {
+			return err
+		}
+		if err := cellrole.ReconcileAccess(ctx, s.Conn); err != nil {
 			return err
 		}
 		config, err := f.readTenancy(ctx)

@@ -21,7 +21,7 @@ func (f *Fleet) AddIsolatedCell(ctx context.Context, target string, key domain.T
 		digest := sha256.Sum256([]byte(name))
 		name = fmt.Sprintf("%.100s-tenant-%x", target, digest[:8])
 	}
-	dsn, err := isolate.CreateDatabase(ctx, domain.DSN(record.GetDsn()), key)
+	dsn, err := isolate.CreateDatabase(ctx, isolate.Access{AdminDSN: domain.DSN(record.GetDsn()), RoleDSN: GetSessionDSN(record)}, key)
 	if err != nil {
 		return "", fmt.Errorf("create a database for tenant %q beside cell %s: %w", key, target, err)
 	}

@@ -45,6 +45,8 @@ type monitor struct {
 	mutex    sync.Mutex
 	status   *authorityv1.CellStatus
 	failures map[string]string
+	// roleRepairs receives a value after an error that repairRole can resolve.
+	roleRepairs chan struct{}
 }
 
 // RunMonitors monitors every ready cell and publishes their status, until ctx ends. The coordinator runs it.
@@ -79,7 +81,9 @@ func (f *Fleet) RunMonitors(ctx context.Context) {
 
 func (f *Fleet) startMonitor(ctx context.Context, name string, dsn domain.DSN, workers *sync.WaitGroup) *monitor {
 	m := &monitor{fleet: f, name: name, dsn: dsn, status: &authorityv1.CellStatus{Reachable: true}, failures: map[string]string{}}
+	m.roleRepairs = make(chan struct{})
 	ctx, m.cancel = context.WithCancel(ctx)
+	workers.Go(func() { m.runRoleLoop(ctx) })
 	workers.Go(func() { m.keepSession(ctx, m.runFastLoop) })
 	workers.Go(func() { m.keepSession(ctx, m.runSlowLoop) })
 	workers.Go(func() { m.runTargetSlotLoop(ctx) })
@@ -97,6 +101,16 @@ func (m *monitor) keepSession(ctx context.Context, loop func(context.Context, se
 		if err == nil {
 			loop(ctx, s)
 			pg.Close(s.Conn)
+		}
+	}
+}
+
+func (m *monitor) runRoleLoop(ctx context.Context) {
+	for ; ctx.Err() == nil; authority.Sleep(ctx, reconcileInterval) {
+		select {
+		case <-ctx.Done():
+		case <-m.roleRepairs:
+			m.runStep(ctx, "role", maintenanceTimeout, func(ctx context.Context) error { return m.fleet.repairRole(ctx, m.name) })
 		}
 	}
 }
@@ -166,7 +180,7 @@ func (m *monitor) registerTenants(ctx context.Context, s session, claims []domai
 	schema, installError := m.fleet.ensureInstalled(ctx, s)
 	if installError != nil {
 		// A tenancy file that a migration has outdated must not stop sign-ups.
-		if schema = m.fleet.getInstallation(m.name).schema; schema == nil || s.IsClosed() {
+		if schema = m.fleet.getInstallation(m.name).schema; schema == nil || s.IsClosed() || errors.Is(installError, errRoleChanged) {
 			return installError
 		}
 	}
@@ -195,9 +209,15 @@ func (m *monitor) runStep(ctx context.Context, step string, timeout time.Duratio
 func (m *monitor) reportStep(ctx context.Context, step string, err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if err == nil || ctx.Err() != nil {
+	if err == nil || ctx.Err() != nil || errors.Is(err, errRoleChanged) {
 		delete(m.failures, step)
 		return
+	}
+	if needsRoleRepair(m.fleet.store.Cells.Get(m.name), err) {
+		select {
+		case m.roleRepairs <- struct{}{}:
+		default: // The step fails again if the repair in progress does not resolve it.
+		}
 	}
 	if m.failures[step] == "" {
 		slog.Warn("cell maintenance failed", "cell", m.name, "step", step, "error", err)

@@ -73,12 +73,7 @@ func (f *Fleet) Restore(ctx context.Context, backup *authorityv1.Backup) (*cells
 }
 
 func (r *restoration) useCell(ctx context.Context, name string, work func(session) error) error {
-	s, err := openSession(ctx, name, domain.DSN(r.backup.GetCells()[name].GetDsn()))
-	if err != nil {
-		return err
-	}
-	defer pg.Close(s.Conn)
-	return work(s)
+	return useRecord(ctx, name, r.backup.GetCells()[name], work)
 }
 
 func (r *restoration) collectEvidence(ctx context.Context) error {
@@ -89,8 +84,11 @@ func (r *restoration) collectEvidence(ctx context.Context) error {
 	var removed []string
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(cellConcurrency)
-	for name := range r.backup.GetCells() {
+	for name, record := range r.backup.GetCells() {
 		group.Go(func() error {
+			if err := restoreRole(ctx, name, record); err != nil {
+				return err
+			}
 			return r.useCell(ctx, name, func(s session) error {
 				rows, err := fence.ListStatuses(ctx, s)
 				mutex.Lock()
@@ -128,7 +126,7 @@ func (r *restoration) recordShares(ctx context.Context) error {
 			if err != nil {
 				return fmt.Errorf("the backup's tenancy file does not match cell %s: %w", name, err)
 			}
-			return idrange.RecordShares(ctx, r, domain.CellName(name), domain.DSN(record.GetDsn()), schema)
+			return idrange.RecordShares(ctx, r, domain.CellName(name), GetSessionDSN(record), schema)
 		}); err != nil {
 			return err
 		}

@@ -6,9 +6,9 @@
 -- Takes the tenant's lock in shared mode, or refuses the write at deadline.
 -- The caller already has row locks, for which a holder of the tenant's lock may wait.
 -- PostgreSQL's deadlock check then moves the caller ahead of the freeze in the queue.
--- The check runs once per wait, so the wait is repeated in short intervals.
+-- The check runs once per wait, so the wait is repeated in short intervals. See set_deadlock_timeout.
 CREATE OR REPLACE FUNCTION cellshift.wait_for_write_lock(tenant_key text, deadline timestamptz) RETURNS void
-LANGUAGE plpgsql SET deadlock_timeout = '1ms' SET lock_timeout = 0 AS $$
+LANGUAGE plpgsql SET lock_timeout = 0 AS $$
 DECLARE
     interval_ms double precision := 4;
     remaining_ms double precision;

@@ -1,6 +1,18 @@
 -- Runs last. Only the installing role may use the schema, except for these functions.
 -- The owners of fenced tables are granted their trigger functions separately.
 
+-- Without the privilege, a writer that waits for a freeze cannot pass it, and the freeze times out on contended rows.
+CREATE OR REPLACE FUNCTION cellshift.set_deadlock_timeout() RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF (SELECT 'deadlock_timeout=1ms' <> ALL (proconfig) FROM pg_proc WHERE oid = 'cellshift.wait_for_write_lock'::regproc) THEN
+        ALTER FUNCTION cellshift.wait_for_write_lock SET deadlock_timeout = '1ms';
+    END IF;
+EXCEPTION WHEN insufficient_privilege THEN
+    NULL;
+END $$;
+SELECT cellshift.set_deadlock_timeout();
+
 REVOKE ALL ON ALL FUNCTIONS IN SCHEMA cellshift FROM PUBLIC;
 GRANT EXECUTE ON FUNCTION cellshift.check_owner, cellshift.is_owned, cellshift.mark_nested_change TO PUBLIC;
 

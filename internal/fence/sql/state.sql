@@ -19,6 +19,8 @@ CREATE OR REPLACE FUNCTION cellshift.get_standby_timeline() RETURNS integer
 LANGUAGE plpgsql AS $$
 BEGIN
     RETURN (pg_catalog.pg_stat_get_wal_receiver()).received_tli;
+EXCEPTION WHEN feature_not_supported OR insufficient_privilege OR undefined_function OR internal_error THEN
+    RETURN NULL; -- A managed service can lack the function.
 END $$;
 
 -- NULL on a standby that is not connected to its primary.

@@ -143,10 +143,6 @@ BEGIN
     END IF;
 END $$;
 
-CREATE OR REPLACE FUNCTION cellshift.get_enable_statement(expected cellshift.defective_trigger) RETURNS text
-LANGUAGE sql STABLE RETURN format('ALTER TABLE %s ENABLE %s TRIGGER %I', (expected).relation::regclass,
-    CASE (expected).mode WHEN 'R' THEN 'REPLICA' WHEN 'A' THEN 'ALWAYS' END, (expected).name);
-
 -- Creates the missing triggers of fenced_root and its partitions. With enables_existing, also
 -- enables those that were disabled.
 CREATE OR REPLACE FUNCTION cellshift.create_triggers(fenced_root oid, enables_existing boolean) RETURNS void
@@ -167,10 +163,10 @@ BEGIN
                         (SELECT pg_get_userbyid(nspowner) FROM pg_namespace WHERE nspname = 'cellshift')) END,
                 expected.function_name);
             IF expected.mode <> 'O' THEN
-                PERFORM cellshift.execute_ddl(cellshift.get_enable_statement(expected));
+                PERFORM cellshift.enable_trigger(expected.relation, expected.name, expected.mode);
             END IF;
         ELSIF enables_existing AND NOT expected.is_missing THEN
-            PERFORM cellshift.execute_ddl(cellshift.get_enable_statement(expected));
+            PERFORM cellshift.enable_trigger(expected.relation, expected.name, expected.mode);
         END IF;
     END LOOP;
 END $$;
@@ -202,7 +198,7 @@ DECLARE
     trigger_name text;
 BEGIN
     FOR trigger_name IN SELECT tgname FROM pg_trigger WHERE tgrelid = fenced_relation AND tgname = ANY (trigger_names) LOOP
-        PERFORM cellshift.execute_ddl(format('DROP TRIGGER %I ON %s', trigger_name, fenced_relation::regclass));
+        PERFORM cellshift.alter_trigger(fenced_relation, trigger_name, 'DROP TRIGGER');
     END LOOP;
 END $$;
 

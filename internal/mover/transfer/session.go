@@ -20,6 +20,18 @@ const originSlotsLifetime = 5 * time.Second
 // originPrefixSQL starts the names of this database's replication origins, which are server-wide.
 const originPrefixSQL = `(SELECT 'cellshift_' || oid || '_' FROM pg_database WHERE datname = current_database())`
 
+// OriginFunctions are the functions with which a write session uses a replication origin.
+const OriginFunctions = "pg_replication_origin_create, pg_replication_origin_drop, pg_replication_origin_oid, pg_replication_origin_session_setup"
+
+// CanUseOrigins reports whether the session's role may call OriginFunctions. A move does not need them, and a managed service may not grant them.
+func CanUseOrigins(ctx context.Context, querier pg.Querier) (isAllowed bool, err error) {
+	err = querier.QueryRow(ctx, `SELECT bool_and(has_function_privilege(name::regproc, 'EXECUTE')) FROM string_to_table('`+OriginFunctions+`', ', ') name`).Scan(&isAllowed)
+	if err != nil {
+		return false, fmt.Errorf("read the privileges on replication origins: %w", err)
+	}
+	return isAllowed, nil
+}
+
 // SetUpReadSession prepares a connection for the statements that this package generates.
 func SetUpReadSession(ctx context.Context, conn *pgx.Conn) error {
 	// The streams are the unit of parallelism, so that the throttle controls all of it.
@@ -35,6 +47,9 @@ func SetUpWriteSession(ctx context.Context, conn *pgx.Conn) error {
 		return err
 	}
 	if err := fence.EnableMoverSession(ctx, conn); err != nil {
+		return err
+	}
+	if canUseOrigins, err := CanUseOrigins(ctx, conn); err != nil || !canUseOrigins {
 		return err
 	}
 	for index := 0; ; index++ {
@@ -78,6 +93,9 @@ func getOriginLimitSQL(slotCount int32) string {
 
 // GetOriginCapacity returns how many write sessions the server and its standbys allow.
 func GetOriginCapacity(ctx context.Context, conn *pgx.Conn) (capacity int32, err error) {
+	if canUseOrigins, err := CanUseOrigins(ctx, conn); err != nil || !canUseOrigins {
+		return math.MaxInt16, err
+	}
 	slotCount, err := pg.GetOriginSlotCount(ctx, conn, originSlotsLifetime)
 	if err == nil {
 		err = conn.QueryRow(ctx, "SELECT "+getOriginLimitSQL(slotCount)).Scan(&capacity)

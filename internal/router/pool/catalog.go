@@ -30,7 +30,7 @@ const (
 
 var (
 	applicationObjectsSQL = fmt.Sprintf(`SET LOCAL search_path = pg_catalog; WITH
-		routines AS (SELECT xmin, * FROM pg_proc WHERE oid >= %[1]d AND pronamespace IS DISTINCT FROM to_regnamespace('cellshift')),
+		routines AS (SELECT xmin, * FROM pg_proc WHERE oid >= %[1]d AND pronamespace NOT IN (SELECT oid FROM pg_namespace WHERE nspname IN ('cellshift', 'cellshift_admin'))),
 		rules AS (SELECT xmin, * FROM pg_rewrite WHERE oid >= %[1]d),
 		policies AS (SELECT xmin, * FROM pg_policy),
 		defaults AS (SELECT xmin, * FROM pg_attrdef) `, wire.FirstUserOID)

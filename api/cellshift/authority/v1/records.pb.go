@@ -745,8 +745,10 @@ type Cell struct {
 	// The cell's ID, which its database stores too: the server's system identifier and the database's OID at the first registration.
 	Identity string `protobuf:"bytes,5,opt,name=identity,proto3" json:"identity,omitempty"`
 	// The cell was created for one tenant, and receives no other by a drain or a rebalance.
-	Isolated      bool  `protobuf:"varint,6,opt,name=isolated,proto3" json:"isolated,omitempty"`
-	CapacityBytes int64 `protobuf:"varint,30,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	Isolated bool `protobuf:"varint,6,opt,name=isolated,proto3" json:"isolated,omitempty"`
+	// If dsn is a superuser's: the DSN of the role without superuser under which controllers and movers work.
+	RoleDsn       string `protobuf:"bytes,15,opt,name=role_dsn,json=roleDsn,proto3" json:"role_dsn,omitempty"`
+	CapacityBytes int64  `protobuf:"varint,30,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -821,6 +823,13 @@ func (x *Cell) GetIsolated() bool {
 		return x.Isolated
 	}
 	return false
+}
+
+func (x *Cell) GetRoleDsn() string {
+	if x != nil {
+		return x.RoleDsn
+	}
+	return ""
 }
 
 func (x *Cell) GetCapacityBytes() int64 {
@@ -1738,14 +1747,15 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"\bdecision\x18\x02 \x01(\x0e2 .cellshift.authority.v1.DecisionR\bdecision\x12\x18\n" +
 	"\areverse\x18\x03 \x01(\bR\areverse\x12.\n" +
 	"\x13was_target_retained\x18\x04 \x01(\bR\x11wasTargetRetained\x12>\n" +
-	"\rpause_timeout\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\fpauseTimeout\"\x81\x02\n" +
+	"\rpause_timeout\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\fpauseTimeout\"\x9c\x02\n" +
 	"\x04Cell\x12\x10\n" +
 	"\x03dsn\x18\x01 \x01(\tR\x03dsn\x123\n" +
 	"\aaddress\x18\x02 \x01(\v2\x19.cellshift.v1.CellAddressR\aaddress\x127\n" +
 	"\x05state\x18\x03 \x01(\x0e2!.cellshift.authority.v1.CellStateR\x05state\x12\x1a\n" +
 	"\bdraining\x18\x04 \x01(\bR\bdraining\x12\x1a\n" +
 	"\bidentity\x18\x05 \x01(\tR\bidentity\x12\x1a\n" +
-	"\bisolated\x18\x06 \x01(\bR\bisolated\x12%\n" +
+	"\bisolated\x18\x06 \x01(\bR\bisolated\x12\x19\n" +
+	"\brole_dsn\x18\x0f \x01(\tR\aroleDsn\x12%\n" +
 	"\x0ecapacity_bytes\x18\x1e \x01(\x03R\rcapacityBytes\"$\n" +
 	"\bDocument\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\"\x93\x01\n" +

@@ -1,0 +1,192 @@
+-- The schema cellshift_admin belongs to a superuser, and has what the cell's role cannot do itself. The application's code
+-- can run as that role, and so change anything in the schema cellshift. These functions therefore read only the
+-- system catalogs, and call the role's functions only through execute_as. The caller defines get_role.
+
+-- True if membership in the role can lead to superuser.
+CREATE OR REPLACE FUNCTION cellshift_admin.is_privileged(role_oid oid) RETURNS boolean
+LANGUAGE sql STABLE RETURN EXISTS (
+    SELECT FROM pg_roles WHERE pg_has_role(role_oid, oid, 'MEMBER')
+        AND (rolsuper OR rolcreaterole OR rolname IN ('pg_read_server_files', 'pg_write_server_files', 'pg_execute_server_program')));
+
+CREATE OR REPLACE FUNCTION cellshift_admin.execute_pending_statement() RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE pg_catalog.current_setting('cellshift.pending_statement');
+    RETURN true;
+END $$;
+
+CREATE OR REPLACE FUNCTION cellshift_admin.evaluate_row(boolean) RETURNS boolean
+LANGUAGE sql IMMUTABLE RETURN CASE WHEN $1 THEN cellshift_admin.execute_pending_statement() END;
+
+-- Runs statement as the expression of an index, because an index build is a security-restricted operation of the table's owner.
+-- Unlike in a SECURITY DEFINER function, it cannot leave a setting, a cursor or a deferred trigger for the session's role.
+-- A temporary table serves a whole transaction, so its locks do not grow with the number of calls. But it
+-- prevents PREPARE TRANSACTION, and a security-restricted operation cannot create one.
+CREATE OR REPLACE FUNCTION cellshift_admin.execute_as(role_oid regrole, statement text, uses_temporary_table boolean DEFAULT false) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    table_name text := CASE WHEN uses_temporary_table THEN 'pg_temp.cellshift_call_' || role_oid::oid
+        ELSE 'cellshift_admin.call_' || replace(gen_random_uuid()::text, '-', '') END;
+BEGIN
+    IF (SELECT rolsuper FROM pg_roles WHERE oid = role_oid) THEN
+        EXECUTE statement;
+        RETURN;
+    END IF;
+    PERFORM set_config('cellshift.pending_statement', statement, true);
+    IF to_regclass(table_name) IS NOT NULL THEN
+        EXECUTE 'REINDEX TABLE ' || table_name;
+        RETURN;
+    END IF;
+    EXECUTE format(CASE WHEN uses_temporary_table THEN 'CREATE TEMPORARY TABLE %s USING heap ON COMMIT DROP' ELSE 'CREATE UNLOGGED TABLE %s USING heap' END
+        || ' AS SELECT true AS is_pending; ALTER TABLE %1$s OWNER TO %2$s; CREATE INDEX ON %1$s (cellshift_admin.evaluate_row(is_pending))', table_name, role_oid);
+    IF NOT uses_temporary_table THEN
+        EXECUTE 'DROP TABLE ' || table_name;
+    END IF;
+END $$;
+
+-- Gives the cell's role access to all sequences, and to the tables in relations, or to all if that is NULL. It becomes a member
+-- of each owner that is not privileged, and is granted what it then lacks. Writes nothing if the privileges are current.
+CREATE OR REPLACE FUNCTION cellshift_admin.grant_access(relations oid[]) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    cell_role regrole := cellshift_admin.get_role();
+    statement text;
+BEGIN
+    relations := ARRAY(
+        SELECT oid FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't' AND relkind IN ('r', 'p', 'm', 'S')
+            AND (relations IS NULL OR oid = ANY (relations) OR relkind = 'S')
+            AND relnamespace NOT IN (SELECT oid FROM pg_namespace WHERE nspname IN ('cellshift', 'cellshift_admin', 'information_schema'))
+        EXCEPT SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND deptype = 'e' AND (SELECT relkind FROM pg_class WHERE oid = objid) <> 'S');
+    FOR statement IN
+        SELECT format('REVOKE %s FROM %s', roleid::regrole, cell_role) FROM pg_auth_members WHERE member = cell_role AND cellshift_admin.is_privileged(roleid)
+        UNION ALL
+        SELECT format('GRANT %I TO %s', rolname, cell_role) FROM pg_roles
+        WHERE CASE WHEN oid IN (SELECT relowner FROM pg_class WHERE oid = ANY (relations)) AND rolname <> 'pg_database_owner' THEN
+            NOT (pg_has_role(cell_role, oid, 'MEMBER') OR pg_has_role(oid, cell_role, 'MEMBER') OR cellshift_admin.is_privileged(oid)) END
+    LOOP
+        EXECUTE statement;
+    END LOOP;
+    FOR statement IN
+        SELECT DISTINCT format('GRANT USAGE ON SCHEMA %s TO %s', relnamespace::regnamespace, cell_role)
+        FROM pg_class WHERE oid = ANY (relations) AND NOT has_schema_privilege(cell_role, relnamespace, 'USAGE')
+        UNION ALL
+        SELECT format('GRANT %s ON %s TO %s', string_agg(privilege, ', '), oid::regclass, cell_role)
+        FROM pg_class, unnest(CASE relkind WHEN 'S' THEN '{SELECT, UPDATE}' WHEN 'm' THEN '{SELECT}' ELSE '{SELECT, INSERT, UPDATE, DELETE, TRIGGER}' END::text[]) AS privilege
+        WHERE oid = ANY (relations) AND NOT has_table_privilege(cell_role, oid, privilege) GROUP BY oid
+    LOOP
+        EXECUTE statement;
+    END LOOP;
+END $$;
+
+-- Grants what the expressions and the key types of tables can need. Such a function runs with the caller's privileges only.
+CREATE OR REPLACE FUNCTION cellshift_admin.grant_code_access() RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    cell_role regrole := cellshift_admin.get_role();
+    statement text;
+BEGIN
+    FOR statement IN
+        WITH namespace AS (SELECT oid FROM pg_namespace WHERE NOT starts_with(nspname, 'pg_') AND nspname NOT IN ('cellshift', 'cellshift_admin', 'information_schema'))
+        SELECT format('GRANT USAGE ON SCHEMA %s TO %s', oid::regnamespace, cell_role) FROM namespace
+        WHERE NOT has_schema_privilege(cell_role, oid, 'USAGE') AND oid IN (SELECT typnamespace FROM pg_type WHERE typrelid = 0 AND typelem = 0
+            UNION ALL SELECT pronamespace FROM pg_proc WHERE provolatile = 'i')
+        UNION ALL
+        SELECT format('GRANT EXECUTE ON ROUTINE %s TO %s', oid::regprocedure, cell_role) FROM pg_proc
+        WHERE proacl IS NOT NULL AND pronamespace IN (TABLE namespace) AND NOT prosecdef AND NOT has_function_privilege(cell_role, oid, 'EXECUTE')
+            AND (provolatile = 'i' OR prolang IN (SELECT oid FROM pg_language WHERE lanpltrusted))
+    LOOP
+        EXECUTE statement;
+    END LOOP;
+END $$;
+
+-- Takes the place of cellshift.handle_ddl and cellshift.offset_new_sequences, which the cell's role could redefine for a superuser's DDL.
+CREATE OR REPLACE FUNCTION cellshift_admin.handle_ddl() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+    relations oid[];
+    statement text;
+BEGIN
+    IF current_setting('cellshift.is_installing', true) = 'on' THEN
+        RETURN;
+    ELSIF TG_EVENT = 'sql_drop' THEN
+        relations := ARRAY(SELECT objid FROM pg_event_trigger_dropped_objects()
+            WHERE object_type IN ('table', 'table column') AND NOT is_temporary AND schema_name NOT IN ('cellshift', 'cellshift_admin'));
+    ELSE
+        relations := ARRAY(
+            SELECT objid FROM pg_event_trigger_ddl_commands()
+            WHERE object_type IN ('table', 'table column') AND schema_name NOT IN ('pg_temp', 'cellshift', 'cellshift_admin')
+            UNION
+            SELECT pg_class.oid FROM pg_event_trigger_ddl_commands() JOIN pg_class ON relnamespace = objid AND relkind IN ('r', 'p')
+            WHERE object_type = 'schema');
+    END IF;
+    IF relations = '{}' OR to_regproc('cellshift.reconcile_tables') IS NULL THEN
+        RETURN;
+    END IF;
+    statement := format('SELECT cellshift.reconcile_tables(%L);', relations);
+    IF TG_EVENT <> 'sql_drop' AND TG_TAG IN ('CREATE TABLE', 'ALTER TABLE') AND to_regproc('cellshift.offset_sequences') IS NOT NULL THEN
+        statement := statement || format('SELECT cellshift.offset_sequences(%L)', relations);
+    END IF;
+    BEGIN
+        PERFORM cellshift_admin.grant_access(relations);
+        PERFORM cellshift_admin.execute_as((SELECT nspowner FROM pg_namespace WHERE nspname = 'cellshift'), statement,
+            current_setting('max_prepared_transactions') = '0');
+    EXCEPTION
+        -- A migration can retry these, and must not commit with an outdated fence.
+        WHEN lock_not_available OR transaction_rollback THEN RAISE;
+        WHEN OTHERS THEN RAISE WARNING 'Cellshift could not update the fence after %: %', TG_TAG, SQLERRM;
+    END;
+END $$;
+
+-- Brings the privileges of the cell's role and the event triggers up to date.
+CREATE OR REPLACE FUNCTION cellshift_admin.reconcile() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+    PERFORM cellshift_admin.grant_access(NULL), cellshift_admin.grant_code_access();
+    IF (SELECT count(*) < 2 FROM pg_event_trigger WHERE evtname IN ('cellshift_ddl_command_end', 'cellshift_sql_drop')
+        AND evtenabled = 'A' AND evtfoid = 'cellshift_admin.handle_ddl'::regproc) THEN
+        DROP EVENT TRIGGER IF EXISTS cellshift_ddl_command_end;
+        DROP EVENT TRIGGER IF EXISTS cellshift_sql_drop;
+        DROP EVENT TRIGGER IF EXISTS cellshift_zz_offset_new_sequences;
+        CREATE EVENT TRIGGER cellshift_ddl_command_end ON ddl_command_end
+            WHEN TAG IN ('CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO', 'ALTER TABLE', 'CREATE SCHEMA', 'ALTER SCHEMA')
+            EXECUTE FUNCTION cellshift_admin.handle_ddl();
+        CREATE EVENT TRIGGER cellshift_sql_drop ON sql_drop EXECUTE FUNCTION cellshift_admin.handle_ddl();
+        ALTER EVENT TRIGGER cellshift_ddl_command_end ENABLE ALWAYS;
+        ALTER EVENT TRIGGER cellshift_sql_drop ENABLE ALWAYS;
+    END IF;
+END $$;
+
+-- Runs one of the commands that need the relation's owner, of which the cell's role may not be a member.
+CREATE OR REPLACE FUNCTION cellshift_admin.execute_as_owner(relation regclass, command text, trigger_name name DEFAULT NULL) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = on AS $$
+DECLARE
+    statement text := CASE
+        WHEN command = 'LOCK SEQUENCE' THEN (SELECT format('ALTER SEQUENCE %s CACHE %s', relation, seqcache) FROM pg_sequence WHERE seqrelid = relation)
+        WHEN starts_with(trigger_name, 'cellshift_') IS NOT TRUE THEN NULL
+        WHEN command = 'DROP TRIGGER' THEN format('DROP TRIGGER %I ON %s', trigger_name, relation)
+        WHEN command IN ('ENABLE TRIGGER', 'ENABLE REPLICA TRIGGER', 'ENABLE ALWAYS TRIGGER') THEN format('ALTER TABLE %s %s %I', relation, command, trigger_name) END;
+BEGIN
+    -- The server itself makes a refresh a security-restricted operation.
+    IF command IN ('REFRESH MATERIALIZED VIEW', 'REFRESH MATERIALIZED VIEW CONCURRENTLY') THEN
+        EXECUTE format('%s %s', command, relation);
+        RETURN;
+    ELSIF statement IS NULL OR NOT has_table_privilege(cellshift_admin.get_role(), relation, 'UPDATE') THEN
+        RAISE EXCEPTION 'command "%" is not allowed on %', command, relation USING ERRCODE = 'insufficient_privilege';
+    END IF;
+    PERFORM set_config('cellshift.is_installing', 'on', true);
+    PERFORM cellshift_admin.execute_as((SELECT relowner FROM pg_class WHERE oid = relation), statement);
+    PERFORM set_config('cellshift.is_installing', '', true);
+END $$;
+
+-- ALTER DEFAULT PRIVILEGES can have granted the functions to other roles.
+DO $$
+DECLARE
+    grantees text := (SELECT concat('PUBLIC', string_agg(DISTINCT ', ' || grantee::regrole, '')) FROM (
+        SELECT proacl, proowner FROM pg_proc WHERE pronamespace = 'cellshift_admin'::regnamespace
+        UNION ALL SELECT nspacl, nspowner FROM pg_namespace WHERE nspname = 'cellshift_admin') AS object(acl, owner), aclexplode(acl) WHERE grantee NOT IN (0, owner));
+BEGIN
+    EXECUTE format('REVOKE ALL ON SCHEMA cellshift_admin FROM %1$s; REVOKE ALL ON ALL FUNCTIONS IN SCHEMA cellshift_admin FROM %1$s;
+        GRANT USAGE ON SCHEMA cellshift_admin TO PUBLIC;
+        GRANT EXECUTE ON FUNCTION cellshift_admin.evaluate_row, cellshift_admin.execute_pending_statement TO PUBLIC;
+        GRANT EXECUTE ON FUNCTION cellshift_admin.reconcile, cellshift_admin.execute_as_owner TO %2$s', grantees, cellshift_admin.get_role());
+END $$;

@@ -1,0 +1,177 @@
+// Package cellrole manages the role without superuser under which Cellshift works in a cell that was added with a superuser's DSN.
+//
+// PostgreSQL runs a table owner's code in whichever role plans a query on the table, and no statement
+// drops a session's privileges for good. So the sessions log in as this role, and it owns the schema cellshift.
+// The superuser's sessions use only the system catalogs and the schema cellshift_admin.
+package cellrole
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+	"github.com/xdg-go/scram"
+
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
+)
+
+// NamePrefix starts the name of every cell's role.
+const NamePrefix = "cellshift_cell_"
+
+const (
+	// maxDatabaseNameLength leaves room in PostgreSQL's 63 bytes for NamePrefix and a digest.
+	maxDatabaseNameLength = 39
+	scramIterationCount   = 4096
+)
+
+// ErrLoginRefused means that a server of the cell does not admit the role.
+var ErrLoginRefused = errors.New("a server refuses its login")
+
+var unsafeNamePattern = regexp.MustCompile(`[^a-z0-9_]`)
+
+// createRoleSQL has the role's name, and then the quoted verifier and database. The last two grants need PostgreSQL 16.
+const createRoleSQL = `
+	DO $$ BEGIN IF to_regrole('%[1]s') IS NULL THEN CREATE ROLE %[1]s; END IF; END $$;
+	ALTER ROLE %[1]s LOGIN INHERIT REPLICATION BYPASSRLS NOSUPERUSER NOCREATEROLE NOCREATEDB PASSWORD %[2]s VALID UNTIL 'infinity';
+	GRANT CONNECT, CREATE, TEMPORARY ON DATABASE %[3]s TO %[1]s;
+	GRANT pg_read_all_stats, pg_signal_backend TO %[1]s;
+	GRANT SET ON PARAMETER session_replication_role, deadlock_timeout TO %[1]s;
+	GRANT USAGE ON LANGUAGE plpgsql, sql TO %[1]s;
+	GRANT EXECUTE ON FUNCTION pg_replication_origin_create, pg_replication_origin_drop, pg_replication_origin_oid, pg_replication_origin_session_setup TO %[1]s;
+	DO $$ BEGIN IF current_setting('server_version_num')::int >= 160000 THEN
+		GRANT EXECUTE ON FUNCTION pg_log_standby_snapshot TO %[1]s;
+		GRANT pg_use_reserved_connections TO %[1]s;
+	END IF; END $$`
+
+// IsSuperuser reports whether conn has logged in as a superuser.
+func IsSuperuser(conn *pgx.Conn) bool {
+	return conn.PgConn().ParameterStatus("is_superuser") == "on"
+}
+
+// IsCellRole reports whether conn has logged in as a role that Install has created.
+func IsCellRole(conn *pgx.Conn) bool {
+	return strings.HasPrefix(conn.Config().User, NamePrefix)
+}
+
+// IsLoginError reports whether a server has refused a connection's role or password. A pooler reports a protocol violation.
+func IsLoginError(err error) bool {
+	return pg.HasCode(err, pgerrcode.InvalidAuthorizationSpecification, pgerrcode.InvalidPassword, pgerrcode.ProtocolViolation)
+}
+
+// getRoleName returns a plain identifier that differs for different databases, so that their tables' owners share no role.
+func getRoleName(database string) string {
+	name := unsafeNamePattern.ReplaceAllString(strings.ToLower(database), "_")
+	if name == database && len(name) <= maxDatabaseNameLength {
+		return NamePrefix + name
+	}
+	return fmt.Sprintf("%s%.*s_%.4x", NamePrefix, maxDatabaseNameLength, name, sha256.Sum256([]byte(database)))
+}
+
+func readDatabaseName(ctx context.Context, admin *pgx.Conn) (database string, err error) {
+	if err := admin.QueryRow(ctx, "SELECT current_database()").Scan(&database); err != nil {
+		return "", fmt.Errorf("read the database's name: %w", err)
+	}
+	return database, nil
+}
+
+// Install creates or repairs the role of admin's database, makes it the owner of the schema cellshift if that exists, and returns
+// adminDSN with the role's credentials. admin must be a superuser's session. The password is that of previousDSN, unless it is empty.
+// After ErrLoginRefused the role exists, so that pg_hba.conf can name it, but nothing belongs to it.
+func Install(ctx context.Context, admin *pgx.Conn, adminDSN, previousDSN domain.DSN) (domain.DSN, error) {
+	database, err := readDatabaseName(ctx, admin)
+	if err != nil {
+		return "", err
+	}
+	role, password := getRoleName(database), rand.Text()
+	if previousDSN != "" {
+		previous, err := pg.ParseConfig(previousDSN)
+		if err != nil {
+			return "", err
+		}
+		password = previous.Password
+	}
+	verifier, err := formatVerifier(password)
+	if err == nil {
+		err = executeDDL(ctx, admin, fmt.Sprintf(createRoleSQL, role, pg.QuoteLiteral(verifier), pg.QuoteIdentifier(database)))
+	}
+	if err != nil {
+		return "", fmt.Errorf("create role %s: %w", role, err)
+	}
+	dsn := pg.ReplaceLogin(adminDSN, role, password, database)
+	if err := checkLogin(ctx, dsn); err != nil {
+		return "", fmt.Errorf("role %s: %w", role, err)
+	}
+	if err := transferOwnership(ctx, admin, role); err != nil {
+		return "", fmt.Errorf("transfer schema cellshift to role %s: %w", role, err)
+	}
+	return dsn, nil
+}
+
+// formatVerifier returns the form of password that the server stores, so that the password appears in no statement log.
+func formatVerifier(password string) (string, error) {
+	client, err := scram.SHA256.NewClient("", password, "")
+	if err != nil {
+		return "", err
+	}
+	stored, err := client.GetStoredCredentialsWithError(scram.KeyFactors{Salt: rand.Text(), Iters: scramIterationCount})
+	encode := base64.StdEncoding.EncodeToString
+	return fmt.Sprintf("SCRAM-SHA-256$%d:%s$%s:%s", stored.Iters, encode([]byte(stored.Salt)), encode(stored.StoredKey), encode(stored.ServerKey)), err
+}
+
+// checkLogin includes the standbys, since any of them can become the primary. One that has not replayed the role yet refuses only its password.
+func checkLogin(ctx context.Context, dsn domain.DSN) error {
+	primaryError, hostErrors := pg.CheckLogins(ctx, dsn)
+	for _, err := range hostErrors {
+		if IsLoginError(err) && strings.Contains(err.Error(), "pg_hba.conf") {
+			return fmt.Errorf("%w: %w", ErrLoginRefused, err)
+		}
+	}
+	if IsLoginError(primaryError) {
+		return fmt.Errorf("%w: %w", ErrLoginRefused, primaryError)
+	}
+	return primaryError
+}
+
+// ReconcileAccess gives the cell's role access to the tables that the event triggers have not reported.
+// It does nothing in a session of another role.
+func ReconcileAccess(ctx context.Context, conn *pgx.Conn) error {
+	if !IsCellRole(conn) {
+		return nil
+	}
+	if err := executeDDL(ctx, conn, "SELECT cellshift_admin.reconcile()"); err != nil {
+		return fmt.Errorf("update the privileges of role %s: %w", conn.Config().User, err)
+	}
+	return nil
+}
+
+// Uninstall drops the schema cellshift_admin and the role, unless the schema cellshift exists.
+// A role on which another database depends, such as a restored dump, only loses its login.
+func Uninstall(ctx context.Context, admin *pgx.Conn) error {
+	database, err := readDatabaseName(ctx, admin)
+	if err != nil {
+		return err
+	}
+	role := getRoleName(database)
+	err = executeDDL(ctx, admin, fmt.Sprintf(`DO $$ BEGIN
+		IF to_regnamespace('cellshift') IS NOT NULL THEN RETURN; END IF;
+		DROP SCHEMA IF EXISTS cellshift_admin CASCADE;
+		IF to_regrole('%[1]s') IS NULL THEN RETURN; END IF;
+		DROP OWNED BY %[1]s;
+		BEGIN
+			DROP ROLE %[1]s;
+		EXCEPTION WHEN dependent_objects_still_exist THEN
+			ALTER ROLE %[1]s NOLOGIN NOREPLICATION NOBYPASSRLS PASSWORD NULL;
+		END; END $$`, role))
+	if err != nil {
+		return fmt.Errorf("drop role %s: %w", role, err)
+	}
+	return nil
+}

@@ -1,0 +1,155 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	"google.golang.org/protobuf/proto"
+
+	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/cellrole"
+	"github.com/cellshift/cellshift/internal/controller/authority"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/failpoint"
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/idrange"
+	"github.com/cellshift/cellshift/internal/indexbuild"
+	"github.com/cellshift/cellshift/internal/pg"
+)
+
+// RemoveCell uninstalls the fence and forgets the cell. It returns the number of routes that it deleted.
+func (f *Fleet) RemoveCell(ctx context.Context, request *cellshiftv1.RemoveCellRequest) (int64, error) {
+	name, force := request.GetName(), request.GetForce()
+	access := proto.CloneOf(f.store.Cells.Get(name))
+	if access == nil {
+		return 0, newCellNotFoundError(name)
+	}
+	isReachable, err := f.checkRemovable(ctx, name, access, force)
+	if err != nil {
+		return 0, err
+	}
+	_, err = f.store.Cells.Update(ctx, name, func(record *authorityv1.Cell) error {
+		if record.GetDsn() == "" {
+			return newCellNotFoundError(name)
+		}
+		// A cell in another state has an unfinished `cell add` or `cell remove`.
+		if count := f.CountTenants(name); count > 0 && record.GetState() == authorityv1.CellState_CELL_STATE_READY && !force && !request.GetDeleteRoutes() {
+			return authority.NewError(authority.ErrInvalidState,
+				"cell %s owns %d tenants, which routers would refuse: run `cellshift cell drain` first, or confirm with --delete-routes", name, count)
+		}
+		record.State = authorityv1.CellState_CELL_STATE_REMOVING
+		return nil
+	})
+	if err = errors.Join(err, f.store.Synchronize(ctx)); err != nil {
+		return 0, err
+	}
+	guard := f.store.Cells.NewGuard(name, f.store.Cells.GetEntry(name).Revision)
+	failpoint.Reach("controller/after-cell-removing")
+	tenantCount := f.CountTenants(name)
+	err = forEach(ctx, f.listReferences(name), func(ctx context.Context, tenant authority.Tenant) error {
+		_, err := f.store.UpdateTenant(ctx, tenant.Key, func(tenant authority.Tenant) error { return tenant.ForgetCell(name, isReachable) }, guard)
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	err = useRecord(ctx, name, access, func(s session) error {
+		return lockInstallation(ctx, s, func() error {
+			// A delayed removal must not uninstall the fence of a cell that was added again.
+			if entry, err := f.store.Cells.Read(ctx, name); err != nil || f.store.Cells.NewGuard(name, entry.Revision) != guard {
+				return err
+			}
+			return f.uninstallCell(ctx, s, access)
+		})
+	})
+	if err != nil {
+		if !force || !errors.Is(err, ErrUnreachable) {
+			return 0, err
+		}
+		slog.Warn("removing a cell without uninstalling its fence", "cell", name, "error", err)
+	}
+	return tenantCount, f.store.Cells.Delete(ctx, name, guard)
+}
+
+func (f *Fleet) uninstallCell(ctx context.Context, s session, access *authorityv1.Cell) error {
+	if err := idrange.ReleaseCell(ctx, authority.LedgerStore{Store: f.store}, domain.CellName(s.name), GetSessionDSN(access)); err != nil {
+		return err
+	}
+	// A mover's idle sessions hold replication origins, which cannot be dropped while they are in use.
+	if err := endOtherSessions(ctx, s); err != nil {
+		return err
+	}
+	if err := fence.Uninstall(ctx, s.Conn); err != nil {
+		return err
+	}
+	// Only now can no mover defer another index.
+	if err := indexbuild.BuildConcurrently(ctx, s.Conn); err != nil {
+		return err
+	}
+	return useSuperuser(ctx, s.name, access, func(admin session) error { return cellrole.Uninstall(ctx, admin.Conn) })
+}
+
+// checkRemovable fails if the removal would stop halfway, or lose data without force. It updates access as restoreRole does.
+func (f *Fleet) checkRemovable(ctx context.Context, name string, access *authorityv1.Cell, force bool) (isReachable bool, err error) {
+	references := f.listReferences(name)
+	if !force {
+		if err := checkUnused(name, references); err != nil {
+			return false, err
+		}
+	}
+	if err = restoreRole(ctx, name, access); err == nil {
+		err = useRecord(ctx, name, access, func(s session) error { return fence.CheckUninstallable(ctx, s) })
+	}
+	switch {
+	case pg.HasCode(err, pgerrcode.DependentObjectsStillExist):
+		return false, authority.NewError(authority.ErrInvalidState, "%w", err)
+	case errors.Is(err, ErrUnreachable) && force:
+		return false, nil
+	case errors.Is(err, ErrUnreachable):
+		return false, fmt.Errorf("cannot uninstall the fence, and --force is not given: %w", err)
+	case err != nil:
+		return false, err
+	}
+	for _, tenant := range references {
+		if err := tenant.Clone().ForgetCell(name, true); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func (f *Fleet) listReferences(name string) []authority.Tenant {
+	var tenants []authority.Tenant
+	for key, entry := range f.store.Tenants.List() {
+		tenant := authority.Tenant{Key: domain.TenantKey(key), Tenant: entry.Value}
+		if tenant.Cell == name || tenant.IsUsingCell(name) || slices.Contains(tenant.RetainedCells, name) || slices.Contains(tenant.DuplicateCells, name) {
+			tenants = append(tenants, tenant)
+		}
+	}
+	return tenants
+}
+
+func checkUnused(name string, references []authority.Tenant) error {
+	const maxExamples = 5
+	var causes []string
+	for _, tenant := range references {
+		switch {
+		case authority.IsActive(tenant.Move) && tenant.IsUsingCell(name):
+			causes = append(causes, fmt.Sprintf("tenant %q is moving (wait, or run `cellshift move abort`)", tenant.Key))
+		case tenant.IsUsingCell(name), tenant.Cell != "" && slices.Contains(tenant.RetainedCells, name):
+			causes = append(causes, fmt.Sprintf("tenant %q has an old copy that depends on the fence (run `cellshift move purge`)", tenant.Key))
+		}
+	}
+	if len(causes) > 0 {
+		slices.Sort(causes)
+		return authority.NewError(authority.ErrInvalidState, "cell %s is in use by %d tenants, and --force is not given: %s",
+			name, len(causes), strings.Join(causes[:min(len(causes), maxExamples)], "; "))
+	}
+	return nil
+}

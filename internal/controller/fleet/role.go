@@ -1,0 +1,210 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+
+	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/cellrole"
+	"github.com/cellshift/cellshift/internal/controller/authority"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
+)
+
+// errRoleChanged ends the work of a superuser's session on a cell that has a role of its own.
+var errRoleChanged = authority.NewError(authority.ErrTryLater, "the cell's sessions have changed to a role without superuser")
+
+// GetSessionDSN returns the DSN with which controllers and movers work in a cell.
+func GetSessionDSN(record *authorityv1.Cell) domain.DSN {
+	if record.GetRoleDsn() != "" {
+		return domain.DSN(record.GetRoleDsn())
+	}
+	return domain.DSN(record.GetDsn())
+}
+
+// openNewCell opens a session on the database of a `cell add`, and calls register with it and the cell's DSNs. For a superuser's
+// dsn the session is one of the cell's role, which is dropped again if register fails and the database has no fence.
+func (f *Fleet) openNewCell(ctx context.Context, name string, dsn domain.DSN, register func(session, *authorityv1.Cell) error) (s session, problems []*cellshiftv1.Problem, err error) {
+	admin, err := openSession(ctx, name, dsn)
+	if err != nil {
+		return session{}, nil, err
+	}
+	s, record := admin, &authorityv1.Cell{Dsn: string(dsn)}
+	if !cellrole.IsSuperuser(admin.Conn) {
+		return s, nil, register(s, record)
+	}
+	err = lockInstallation(ctx, admin, func() error {
+		previous, err := f.findDatabaseRecord(ctx, admin, dsn)
+		if err != nil {
+			return err
+		}
+		roleDSN, err := cellrole.Install(ctx, admin.Conn, dsn, domain.DSN(previous.GetRoleDsn()))
+		switch {
+		case errors.Is(err, cellrole.ErrLoginRefused) && previous.GetRoleDsn() == "":
+			problems = append(problems, &cellshiftv1.Problem{
+				Check: "privileges", Description: fmt.Sprintf("cell %s works as a superuser, whose privileges a table's owner can obtain: %v", name, err),
+				Remedy: "admit that role with a password in pg_hba.conf on every server of the cell, and repeat `cellshift cell add`",
+			})
+			err = nil
+		case err == nil:
+			var roleSession session
+			if roleSession, err = openSession(ctx, name, roleDSN); err == nil {
+				s, record.RoleDsn = roleSession, string(roleDSN)
+			}
+		}
+		if err == nil {
+			err = register(s, record)
+		}
+		if err != nil {
+			return errors.Join(err, cellrole.Uninstall(ctx, admin.Conn))
+		}
+		if previous != nil && previous.GetRoleDsn() == "" && record.GetRoleDsn() != "" {
+			return endOtherSessions(ctx, admin)
+		}
+		return nil
+	})
+	if s.Conn != admin.Conn {
+		pg.Close(admin.Conn)
+	}
+	return s, problems, err
+}
+
+// findDatabaseRecord returns the record whose password a `cell add` of admin's database must keep, or nil.
+// That can be another cell's: the database may be registered already, which only a session of the role can verify.
+func (f *Fleet) findDatabaseRecord(ctx context.Context, admin session, dsn domain.DSN) (*authorityv1.Cell, error) {
+	var physicalID string
+	if err := admin.QueryRow(ctx, identitySQL).Scan(&physicalID, nil); err != nil {
+		return nil, fmt.Errorf("read the database's identity: %w", err)
+	}
+	address, err := readAddress(ctx, admin, dsn)
+	if err = errors.Join(err, f.store.Synchronize(ctx)); err != nil {
+		return nil, err
+	}
+	isMatch := func(record *authorityv1.Cell) bool {
+		return record.GetIdentity() == physicalID || record.GetAddress().GetDatabase() == address.GetDatabase() &&
+			slices.ContainsFunc(record.GetAddress().GetHosts(), func(host string) bool { return slices.Contains(address.GetHosts(), host) })
+	}
+	named := f.store.Cells.Get(admin.name)
+	for _, entry := range f.store.Cells.List() {
+		if isMatch(entry.Value) && !isMatch(named) {
+			return entry.Value, nil
+		}
+	}
+	return named, nil
+}
+
+// installRole creates or repairs the role of a registered cell. admin is a superuser's session that holds the installation lock.
+func (f *Fleet) installRole(ctx context.Context, admin session) error {
+	entry, err := f.store.Cells.Read(ctx, admin.name)
+	if err != nil {
+		return err
+	}
+	if entry.Revision == 0 || entry.Value.GetState() == authorityv1.CellState_CELL_STATE_REMOVING {
+		return newCellNotFoundError(admin.name)
+	}
+	roleDSN, err := cellrole.Install(ctx, admin.Conn, domain.DSN(entry.Value.GetDsn()), domain.DSN(entry.Value.GetRoleDsn()))
+	if err != nil || entry.Value.GetRoleDsn() != "" {
+		return err
+	}
+	// The new DSN restarts the cell's monitor, which cancels ctx.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reconcileTimeout)
+	defer cancel()
+	_, err = f.store.Cells.Update(ctx, admin.name, func(record *authorityv1.Cell) error {
+		if record.GetDsn() != entry.Value.GetDsn() {
+			return errRoleChanged
+		}
+		record.RoleDsn = string(roleDSN)
+		return nil
+	})
+	if err = errors.Join(err, f.store.Synchronize(ctx)); err != nil {
+		return err
+	}
+	return endOtherSessions(ctx, admin)
+}
+
+// leaveSuperuser gives a role to a cell that an earlier release has added, or whose servers have refused the role so far.
+// It returns nil if s, which holds the installation lock, is the session in which to continue.
+func (f *Fleet) leaveSuperuser(ctx context.Context, s session) error {
+	if !cellrole.IsSuperuser(s.Conn) || cellrole.IsCellRole(s.Conn) {
+		return nil
+	}
+	if f.store.Cells.Get(s.name).GetRoleDsn() != "" {
+		return errRoleChanged
+	}
+	switch err := f.installRole(ctx, s); {
+	case errors.Is(err, cellrole.ErrLoginRefused):
+		slog.Warn("a cell works as a superuser until pg_hba.conf admits its role", "cell", s.name, "error", err)
+		return nil
+	case err != nil:
+		return err
+	}
+	return errRoleChanged
+}
+
+// needsRoleRepair reports whether cause can mean that a cell's role has lost its password or a privilege.
+func needsRoleRepair(record *authorityv1.Cell, cause error) bool {
+	return record.GetRoleDsn() != "" && (cellrole.IsLoginError(cause) || pg.HasCode(cause, pgerrcode.InsufficientPrivilege))
+}
+
+// repairRole undoes a failover, a restore or a statement that has changed the role of a registered cell.
+func (f *Fleet) repairRole(ctx context.Context, name string) error {
+	return useSuperuser(ctx, name, f.store.Cells.Get(name), func(admin session) error {
+		return lockInstallation(ctx, admin, func() error { return f.installRole(ctx, admin) })
+	})
+}
+
+// useSuperuser runs work in a session of record's own DSN, if that is a superuser's.
+func useSuperuser(ctx context.Context, name string, record *authorityv1.Cell, work func(admin session) error) error {
+	admin, err := openSession(ctx, name, domain.DSN(record.GetDsn()))
+	if err != nil {
+		return err
+	}
+	defer pg.Close(admin.Conn)
+	if !cellrole.IsSuperuser(admin.Conn) {
+		return nil
+	}
+	return work(admin)
+}
+
+// restoreRole makes the session DSN of record work, which can be older than the role, its password or its removal.
+// It changes record, and does not store it.
+func restoreRole(ctx context.Context, name string, record *authorityv1.Cell) error {
+	if record.GetRoleDsn() != "" {
+		s, err := openSession(ctx, name, GetSessionDSN(record))
+		if err == nil {
+			pg.Close(s.Conn)
+		}
+		if !cellrole.IsLoginError(err) {
+			return err
+		}
+	}
+	return useSuperuser(ctx, name, record, func(admin session) error {
+		var isInstalled bool
+		if err := admin.QueryRow(ctx, "SELECT to_regnamespace('cellshift') IS NOT NULL").Scan(&isInstalled); err != nil || !isInstalled {
+			record.RoleDsn = ""
+			return err
+		}
+		roleDSN, err := cellrole.Install(ctx, admin.Conn, domain.DSN(record.GetDsn()), domain.DSN(record.GetRoleDsn()))
+		if errors.Is(err, cellrole.ErrLoginRefused) && record.GetRoleDsn() == "" {
+			return nil
+		}
+		record.RoleDsn = string(roleDSN)
+		return err
+	})
+}
+
+// endOtherSessions terminates the controllers' and movers' sessions that have the role of s.
+func endOtherSessions(ctx context.Context, s session) error {
+	_, err := s.Exec(ctx, `SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity
+		WHERE datname = current_database() AND usename = session_user AND application_name = 'cellshift' AND pid <> pg_backend_pid()`)
+	if err != nil {
+		return fmt.Errorf("end the other sessions of role %s: %w", s.Config().User, err)
+	}
+	return nil
+}

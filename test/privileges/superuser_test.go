@@ -1,0 +1,183 @@
+package privileges_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/test/testcluster"
+)
+
+const cellRole = "cellshift_cell_app"
+
+// reportSQL creates a function that logs, for the expression that calls it, the role to which the session can return.
+const reportSQL = `CREATE FUNCTION report_role(path text) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
+	BEGIN PERFORM set_config('role', 'none', true); EXCEPTION WHEN insufficient_privilege THEN END;
+	BEGIN PERFORM set_config('session_authorization', 'postgres', true); EXCEPTION WHEN insufficient_privilege THEN END;
+	RAISE LOG '% runs as %.', path, current_user;
+	RETURN 0; END $$;`
+
+const expressionSchemaSQL = reportSQL + `
+	CREATE TABLE org (id int PRIMARY KEY);
+	CREATE TABLE project (id int PRIMARY KEY, org_id int REFERENCES org);
+	CREATE INDEX ON project ((id + report_role('index')));
+	CREATE STATISTICS ON (id + report_role('statistics')) FROM project;
+	CREATE TABLE note (id int PRIMARY KEY, project_id int REFERENCES project);
+	CREATE TABLE event (id int NOT NULL, org_id int) PARTITION BY LIST ((id + report_role('partition key')));
+	CREATE TABLE event_default PARTITION OF event DEFAULT;
+	CREATE TYPE color AS ENUM ('red');
+	CREATE FUNCTION parse_color(text) RETURNS color LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN PERFORM public.report_role('cast' || left($1, 0)); RETURN 'red'; END $$;
+	CREATE CAST (text AS color) WITH FUNCTION parse_color;
+	CREATE DOMAIN part AS int CHECK (VALUE > public.report_role('domain' || left(VALUE::text, 0)));
+	CREATE TABLE label (org_id int, color color, parts part[], PRIMARY KEY (org_id, color, parts));`
+
+const expressionTenancy = "root: {table: public.org, key: id}\ndefault_columns: [org_id]\ntables: {note: {parent: {column: project_id, table: project}}}"
+
+func TestApplicationCodeNeverRunsAsSuperuser(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.WithSingleNodes())
+	cluster.ExecOnCells(expressionSchemaSQL + "REVOKE TEMPORARY ON DATABASE app FROM PUBLIC, app")
+	pgtest.Exec(t, cluster.GetAppDSN(1), `INSERT INTO org VALUES (1), (2); INSERT INTO project VALUES (1, 1), (2, 2); INSERT INTO note VALUES (1, 1);
+		INSERT INTO event VALUES (1, 1); INSERT INTO label VALUES (1, 'red', '{1}'); ANALYZE project`)
+	cluster.RegisterCells(expressionTenancy)
+
+	cluster.MustRun("move", "start", "1", "--to", "cell-2", "--cutover", "manual")
+	cluster.WaitForPhase("1", cellshiftv1.Phase_PHASE_READY)
+	cluster.ExecOnCells("ALTER TABLE note ADD CHECK (id > report_role('migration' || left(id::text, 0)))")
+	pgtest.Exec(t, cluster.GetAppDSN(1), "INSERT INTO note VALUES (2, 1); INSERT INTO label VALUES (1, 'red', '{2}'); INSERT INTO event VALUES (2, 1)")
+	cluster.MustRun("move", "cutover", "1")
+	cluster.WaitForPhase("1", cellshiftv1.Phase_PHASE_MOVED)
+	cluster.MustRun("move", "purge", "1")
+	require.Equal(t, 2, pgtest.QueryValue[int](t, cluster.GetAppDSN(2), "SELECT count(*) FROM note"))
+
+	logs := cluster.ReadLog("cell-1") + cluster.ReadLog("cell-2")
+	for _, path := range []string{"index", "statistics", "partition key", "cast", "domain", "migration"} {
+		assert.Zero(t, strings.Count(logs, path+" runs as postgres."), path)
+		assert.NotZero(t, strings.Count(logs, path+" runs as "+cellRole+"."), path)
+	}
+	for cellNumber := 1; cellNumber <= 2; cellNumber++ {
+		requireUnprivilegedRole(t, cluster.GetAdminDSN(cellNumber))
+	}
+}
+
+// requireUnprivilegedRole checks the cell's role, and that it owns the whole schema cellshift.
+func requireUnprivilegedRole(t *testing.T, dsn domain.DSN) {
+	t.Helper()
+	require.Empty(t, pgtest.QueryValue[[]string](t, dsn, `SELECT ARRAY(
+		SELECT rolname FROM pg_roles WHERE pg_has_role($1, oid, 'MEMBER') AND (rolsuper OR rolcreaterole OR rolname ~ '^pg_.*_server_')
+		UNION ALL SELECT proname FROM pg_proc WHERE pronamespace = 'cellshift'::regnamespace AND pg_get_userbyid(proowner) <> $1
+		UNION ALL SELECT relname FROM pg_class WHERE relnamespace = 'cellshift'::regnamespace AND pg_get_userbyid(relowner) <> $1
+		UNION ALL SELECT evtname FROM pg_event_trigger WHERE evtfoid <> 'cellshift_admin.handle_ddl'::regproc)`, cellRole))
+}
+
+func TestTablesOfPrivilegedOwnersMove(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.WithSingleNodes())
+	execAsSuperuser := func(sql string) {
+		for cellNumber := 1; cellNumber <= 2; cellNumber++ {
+			pgtest.Exec(t, cluster.GetAdminDSN(cellNumber), sql)
+		}
+	}
+	execAsSuperuser(`CREATE SCHEMA private; CREATE TABLE org (id int PRIMARY KEY);
+		CREATE FUNCTION private.is_positive(int) RETURNS boolean LANGUAGE sql IMMUTABLE RETURN $1 > 0; REVOKE ALL ON FUNCTION private.is_positive FROM PUBLIC;
+		CREATE TABLE private.item (id int GENERATED ALWAYS AS IDENTITY (CACHE 10) PRIMARY KEY, org_id int REFERENCES org);
+		ALTER TABLE private.item ENABLE ROW LEVEL SECURITY;
+		CREATE TABLE checked (org_id int PRIMARY KEY CHECK (private.is_positive(org_id)));
+		CREATE MATERIALIZED VIEW item_count AS SELECT count(*) FROM private.item;
+		CREATE ROLE deployer CREATEROLE; CREATE ROLE reporting;
+		CREATE TABLE deployment (id serial PRIMARY KEY, org_id int); ALTER TABLE deployment OWNER TO deployer`)
+	pgtest.Exec(t, cluster.GetAdminDSN(1), "INSERT INTO org VALUES (1); INSERT INTO checked VALUES (1)")
+	cluster.RegisterCells("root: {table: public.org, key: id}\ndefault_columns: [org_id]")
+	execAsSuperuser(`CREATE TABLE later (id serial, org_id int) PARTITION BY LIST (org_id); CREATE TABLE later_default PARTITION OF later DEFAULT;
+		CREATE TABLE report (id serial PRIMARY KEY, org_id int); ALTER TABLE report OWNER TO reporting;
+		CREATE TABLE release (id serial PRIMARY KEY, org_id int); ALTER TABLE release OWNER TO deployer`)
+	tables := []string{"private.item", "deployment", "later", "report", "release"}
+	for _, table := range tables {
+		pgtest.Exec(t, cluster.GetAdminDSN(1), "INSERT INTO "+table+" (org_id) VALUES (1)")
+	}
+
+	// The controllers restore a password that the role's own statement has changed.
+	pgtest.Exec(t, cluster.GetAdminDSN(2), "ALTER ROLE "+cellRole+" PASSWORD NULL")
+	pgtest.Exec(t, cluster.GetAdminDSN(2), "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = '"+cellRole+"'")
+	waitForSQL(t, cluster, 2, "SELECT rolpassword IS NOT NULL FROM pg_authid WHERE rolname = '"+cellRole+"'")
+	cluster.MustRun("move", "start", "1", "--to", "cell-2", "--wait")
+	for _, table := range tables {
+		require.Equal(t, 1, pgtest.QueryValue[int](t, cluster.GetAdminDSN(2), "SELECT count(*) FROM "+table), table)
+		_, err := pgtest.Connect(t, cluster.GetAdminDSN(1)).Exec(t.Context(), "SET session_replication_role = replica; DELETE FROM "+table)
+		require.ErrorContains(t, err, "does not own tenant 1", table)
+	}
+	require.Equal(t, 1, pgtest.QueryValue[int](t, cluster.GetAdminDSN(2), "TABLE item_count"))
+	requireUnprivilegedRole(t, cluster.GetAdminDSN(1))
+
+	cluster.MustRun("move", "purge", "1")
+	cluster.MustRun("cell", "remove", "cell-1")
+	require.Empty(t, pgtest.QueryValue[[]string](t, cluster.GetAdminDSN(1), `SELECT ARRAY(SELECT name FROM (SELECT rolname FROM pg_roles UNION ALL SELECT nspname FROM pg_namespace
+		UNION ALL SELECT tgname FROM pg_trigger UNION ALL SELECT evtname FROM pg_event_trigger) AS objects(name) WHERE starts_with(name, 'cellshift'))`))
+}
+
+func waitForSQL(t *testing.T, cluster *testcluster.Cluster, cellNumber int, condition string) {
+	t.Helper()
+	cluster.WaitUntil(func(context.Context) error {
+		if !pgtest.QueryValue[bool](t, cluster.GetAdminDSN(cellNumber), condition) {
+			return fmt.Errorf("condition %q is false", condition)
+		}
+		return nil
+	})
+}
+
+func TestCellWorksUntilItsStandbyAdmitsTheRole(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.WithSingleNodes(), testcluster.WithCells(1), testcluster.WithStandby(false))
+	cluster.ExecOnCells("CREATE TABLE org (id int PRIMARY KEY); INSERT INTO org VALUES (1)")
+	cluster.MustRun("tenancy", "apply", cluster.WriteFile("tenancy.yaml", "root: {table: public.org, key: id}"))
+	standby := cluster.Cells[0].ListStandbys()[0]
+	admitRoles := func(roles string) {
+		require.NoError(t, standby.Stop(t.Context()))
+		require.NoError(t, os.WriteFile(filepath.Join(standby.GetDataDirectory(), "pg_hba.conf"), []byte("host all "+roles+" 127.0.0.0/8 scram-sha-256\n"), 0o600))
+		require.NoError(t, standby.Start(t.Context()))
+	}
+	addCell := func() string {
+		result := cluster.Run("cell", "add", "cell-1", "--dsn", string(cluster.GetAdminDSN(1)))
+		require.Zero(t, result.ExitCode, result.Stderr)
+		return result.Stdout + result.Stderr
+	}
+
+	admitRoles("postgres,app")
+	require.Contains(t, addCell(), "admit that role with a password in pg_hba.conf")
+	pgtest.Exec(t, cluster.GetTenantDSN(1, "1"), "UPDATE org SET id = 1")
+	admitRoles("postgres,app," + cellRole)
+	require.NotContains(t, addCell(), "pg_hba.conf")
+	requireUnprivilegedRole(t, cluster.GetAdminDSN(1))
+}
+
+func TestUpgradeLeavesSuperuser(t *testing.T) {
+	t.Parallel()
+	previousBinary := os.Getenv("CELLSHIFT_PREVIOUS_BINARY")
+	if previousBinary == "" {
+		t.Skip("CELLSHIFT_PREVIOUS_BINARY is not set")
+	}
+	cluster := testcluster.Start(t, testcluster.WithSingleNodes(), func(options *local.Options) { options.Executable = previousBinary })
+	cluster.ExecOnCells("CREATE TABLE org (id int PRIMARY KEY); CREATE TABLE item (id serial PRIMARY KEY, org_id int)")
+	pgtest.Exec(t, cluster.GetAppDSN(1), "INSERT INTO org VALUES (1); INSERT INTO item (org_id) VALUES (1)")
+	cluster.RegisterCells("root: {table: public.org, key: id}\ndefault_columns: [org_id]")
+	cluster.Executable = testcluster.GetBinary(t)
+	for _, node := range cluster.Nodes {
+		cluster.Restart(node.Name)
+	}
+	cluster.MustRun("move", "start", "1", "--to", "cell-2", "--wait")
+	for cellNumber := 1; cellNumber <= 2; cellNumber++ {
+		requireUnprivilegedRole(t, cluster.GetAdminDSN(cellNumber))
+		waitForSQL(t, cluster, cellNumber, "SELECT count(*) = 0 FROM pg_stat_activity WHERE usename = 'postgres' AND application_name = 'cellshift'")
+	}
+	require.Equal(t, 1, pgtest.QueryValue[int](t, cluster.GetTenantDSN(1, "1"), "SELECT count(*) FROM item"))
+}
