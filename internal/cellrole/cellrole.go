@@ -128,7 +128,7 @@ func formatVerifier(password string) (string, error) {
 
 // checkLogin includes the standbys, since any of them can become the primary. One that has not replayed the role yet refuses only its password.
 func checkLogin(ctx context.Context, dsn domain.DSN) error {
-	primaryError, hostErrors := pg.CheckLogins(ctx, dsn)
+	hostErrors, primaryError := pg.CheckLogins(ctx, dsn)
 	for _, err := range hostErrors {
 		if IsLoginError(err) && strings.Contains(err.Error(), "pg_hba.conf") {
 			return fmt.Errorf("%w: %w", ErrLoginRefused, err)

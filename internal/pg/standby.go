@@ -56,11 +56,11 @@ func findHost(ctx context.Context, dsn domain.DSN, isMatch func(context.Context,
 	return "", nil
 }
 
-// CheckLogins opens a session on every host of dsn. It returns the error of the search for the primary, and those of single hosts.
-func CheckLogins(ctx context.Context, dsn domain.DSN) (primaryError error, hostErrors []error) {
+// CheckLogins opens a session on every host of dsn. It returns the error of each, and all of them if none is a primary.
+func CheckLogins(ctx context.Context, dsn domain.DSN) (hostErrors []error, primaryError error) {
 	config, err := ParseConfig(dsn)
 	if err != nil {
-		return err, nil
+		return nil, err
 	}
 	_, hosts := SplitHosts(config)
 	hostErrors = make([]error, len(hosts))
@@ -69,7 +69,8 @@ func CheckLogins(ctx context.Context, dsn domain.DSN) (primaryError error, hostE
 	for index, host := range hosts {
 		logins.Go(func() {
 			conn, err := pgx.ConnectConfig(ctx, host)
-			if hostErrors[index] = err; err == nil {
+			hostErrors[index] = err
+			if err == nil {
 				hasPrimary.Store(true)
 				Close(conn)
 			}
@@ -77,9 +78,9 @@ func CheckLogins(ctx context.Context, dsn domain.DSN) (primaryError error, hostE
 	}
 	logins.Wait()
 	if hasPrimary.Load() {
-		return nil, hostErrors
+		return hostErrors, nil
 	}
-	return errors.Join(hostErrors...), hostErrors
+	return hostErrors, errors.Join(hostErrors...)
 }
 
 // SplitHosts returns each host:port of config, and a configuration for it alone.
