@@ -218,7 +218,7 @@ func (keyCapture) applyBacklog(ctx context.Context, source *endpoint, applier *t
 	}
 	applier.Spool = backlog.Spool
 	for isComplete := false; !isComplete; {
-		batch, err := backlog.TakeBatch(ctx, applier.Source, false)
+		batch, err := backlog.TakeBatch(ctx, applier.Source)
 		if err != nil {
 			return result, err
 		}

@@ -29,7 +29,7 @@ const (
 func (run *copyRun) runRounds(ctx context.Context, applier *transfer.Applier, backlog *changelog.Backlog, classify keyClassifier, isCopied func() bool) error {
 	for {
 		start, followsCopy := time.Now(), isCopied()
-		batch, err := backlog.TakeBatch(ctx, applier.Source, false)
+		batch, err := backlog.TakeBatch(ctx, applier.Source)
 		if err != nil {
 			return err
 		}

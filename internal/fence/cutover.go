@@ -22,6 +22,8 @@ type FreezeOptions struct {
 	IdleTimeout time.Duration
 	// StandbyTimeout, if not zero, makes Seal wait that long for the standbys, as WaitForStandbys does.
 	StandbyTimeout time.Duration
+	// Signal fires when the freeze has its lock, or has failed.
+	Signal FreezeSignal
 }
 
 // Frozen is an open transaction that holds a tenant's lock exclusively. Call Seal or Release.
@@ -49,9 +51,10 @@ func Freeze(ctx context.Context, conn *pgx.Conn, lease Lease, attempt domain.Att
 		return nil, fmt.Errorf("freeze with LockTimeout %v and IdleTimeout %v: both must be at least 1ms", options.LockTimeout, options.IdleTimeout)
 	}
 	frozen := &Frozen{conn: conn, lease: lease, attempt: attempt, options: options}
-	err := executeSQL(ctx, conn, fmt.Sprintf("BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL idle_in_transaction_session_timeout = %d; %s",
-		options.IdleTimeout.Milliseconds(), lease.formatCall("freeze", formatInteger(attempt), formatInteger(options.LockTimeout.Milliseconds()))))
+	err := executeSQL(ctx, conn, fmt.Sprintf("BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL idle_in_transaction_session_timeout = %d; %s; %s",
+		options.IdleTimeout.Milliseconds(), lease.formatCall("freeze", formatInteger(attempt), formatInteger(options.LockTimeout.Milliseconds())), options.Signal.getFireSQL()))
 	if err == nil {
+		frozen.options.Signal = FreezeSignal{}
 		return frozen, nil
 	}
 	if pg.HasCode(err, pgerrcode.LockNotAvailable, pgerrcode.DeadlockDetected) {
@@ -86,27 +89,11 @@ func (frozen *Frozen) Release(ctx context.Context) error {
 		return nil
 	}
 	frozen.isEnded = true
-	err := executeSQL(ctx, frozen.conn, "ROLLBACK")
+	err := executeSQL(ctx, frozen.conn, "ROLLBACK;"+frozen.options.Signal.getFireSQL())
 	if err != nil {
 		pg.Close(frozen.conn)
 	}
 	return wrapError("release freeze", frozen.lease.Tenant, err)
-}
-
-// MarkDrained records durably on the target that attempt's final round is applied.
-// It returns ErrImportChanged if ClearCascadedChanges has something to report. standbyTimeout is as in FreezeOptions.
-func MarkDrained(ctx context.Context, conn *pgx.Conn, lease Lease, attempt domain.Attempt, standbyTimeout time.Duration) error {
-	_, err := MarkDrainedWith(ctx, conn, lease, attempt, standbyTimeout)
-	return err
-}
-
-// MarkDrainedWith is MarkDrained with more statements in its transaction and round trip. Each must yield one value, which is returned as text.
-func MarkDrainedWith(ctx context.Context, conn *pgx.Conn, lease Lease, attempt domain.Attempt, standbyTimeout time.Duration, statements ...string) ([]string, error) {
-	values, err := commitStep(ctx, conn, standbyTimeout, append([]string{lease.formatCall("mark_drained", formatInteger(attempt))}, statements...)...)
-	if err != nil {
-		return nil, wrapError("record drain", lease.Tenant, err)
-	}
-	return values[1:], nil
 }
 
 // Activate makes the target the owner at oldEpoch+1, after the authority has committed attempt.

@@ -21,6 +21,8 @@ var (
 	ErrNotDrained = errors.New("attempt is not drained")
 	// ErrVoid means that a drained attempt can never be activated: it was voided, or the cell has restarted or failed over since it began.
 	ErrVoid = errors.New("attempt is void")
+	// ErrTransferAborted means that a transaction of the final round was rolled back.
+	ErrTransferAborted = errors.New("a transfer has not committed")
 	// ErrImportChanged means that imported rows need verification again; see ClearCascadedChanges.
 	ErrImportChanged = errors.New("imported rows have changed")
 	// ErrUnconfirmed means that the cell has failed over, and ConfirmTimeline has not run since.
@@ -48,6 +50,7 @@ var errorsByCode = map[string]error{
 	"CS004":        ErrImportChanged,
 	"CS005":        ErrUnconfirmed,
 	"CS007":        ErrVoid,
+	"CS009":        ErrTransferAborted,
 	"CS040":        ErrUncheckedAssignment,
 }
 

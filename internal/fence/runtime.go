@@ -43,6 +43,7 @@ var (
 		"guard",
 		"transitions",
 		"void",
+		"drain",
 		"ledger",
 		"waits",
 		"assignments",

@@ -11,8 +11,10 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
+const waitForReplaySQL = "SELECT cellshift.wait_for_replay()"
+
 // WaitForStandbys returns when every streaming physical standby has replayed what is committed
-// now. It takes one round trip if there is none. A standby that disconnects is no longer waited for.
+// now. The server polls them, so it usually takes one round trip. A standby that disconnects is no longer waited for.
 func WaitForStandbys(ctx context.Context, conn *pgx.Conn) error {
 	_, err := executeAndReplicate(ctx, conn, nil, func() {})
 	return err
@@ -36,7 +38,10 @@ func executeAndReplicate(ctx context.Context, conn *pgx.Conn, statements []strin
 		pipeline.SendQueryParams(statement, nil, nil, nil, nil)
 	}
 	pipeline.SendPipelineSync()
-	pipeline.SendQueryParams("SELECT cellshift.request_replay_position()", nil, nil, nil, nil)
+	// The request's commit must precede the wait.
+	pipeline.SendQueryParams("SELECT set_config('cellshift.replay_target', coalesce(cellshift.request_replay_position()::text, ''), false)", nil, nil, nil, nil)
+	pipeline.SendPipelineSync()
+	pipeline.SendQueryParams(waitForReplaySQL, nil, nil, nil, nil)
 	if err = pipeline.Sync(); err == nil {
 		values, err = readUntilSync(pipeline)
 	}
@@ -44,12 +49,13 @@ func executeAndReplicate(ctx context.Context, conn *pgx.Conn, statements []strin
 		return nil, cmp.Or(err, pipeline.Close())
 	}
 	onCommit()
-	positions, err := readUntilSync(pipeline)
-	if err = cmp.Or(err, pipeline.Close()); err == nil && positions[0] != "" {
-		err = pollUntil(ctx, func() (isReplayed bool, err error) {
-			err = conn.QueryRow(ctx, "SELECT coalesce(cellshift.get_replay_position() >= $1::pg_lsn, true)", pgx.QueryExecModeExec, positions[0]).Scan(&isReplayed)
-			return isReplayed, err
-		})
+	var waitResults []string
+	if _, err = readUntilSync(pipeline); err == nil {
+		waitResults, err = readUntilSync(pipeline)
+	}
+	err = cmp.Or(err, pipeline.Close())
+	for isReplayed := err == nil && waitResults[0] == "t"; err == nil && !isReplayed; {
+		err = conn.QueryRow(ctx, waitForReplaySQL, pgx.QueryExecModeExec).Scan(&isReplayed)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("wait for standbys: %w", err)

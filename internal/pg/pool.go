@@ -71,6 +71,9 @@ func NewPool(dsn domain.DSN, identity Identity, size int32, setUp func(context.C
 		adjust(config.ConnConfig)
 	}
 	config.MaxConns, config.MaxConnIdleTime, config.HealthCheckPeriod = size, 10*time.Second, time.Second
+	config.ShouldPing = func(ctx context.Context, connection pgxpool.ShouldPingParams) bool {
+		return connection.IdleDuration > time.Second && ctx.Value(withoutPingKey{}) == nil
+	}
 	var encoding atomic.Pointer[Encoding]
 	config.BeforeConnect = func(_ context.Context, connConfig *pgx.ConnConfig) error {
 		if known := encoding.Load(); known != nil {
@@ -93,6 +96,16 @@ func NewPool(dsn domain.DSN, identity Identity, size int32, setUp func(context.C
 	pool, err := pgxpool.NewWithConfig(context.Background(), config)
 	return &Pool{pool: pool}, err
 }
+
+type withoutPingKey struct{}
+
+// WithoutPing returns a context under which a pool spends no round trip on testing an idle connection.
+func WithoutPing(ctx context.Context) context.Context {
+	return context.WithValue(ctx, withoutPingKey{}, true)
+}
+
+// GetIdleCount returns the number of open connections that are not in use.
+func (pool *Pool) GetIdleCount() int { return int(pool.pool.Stat().IdleConns()) }
 
 // Close waits for the connections in use and closes all of them.
 func (pool *Pool) Close() { pool.pool.Close() }
@@ -157,11 +170,16 @@ type Snapshot struct {
 
 // ExportSnapshot opens a snapshot, in one round trip. The caller must close it.
 func (pool *Pool) ExportSnapshot(ctx context.Context) (*Snapshot, error) {
+	return pool.ExportSnapshotAfter(ctx, "")
+}
+
+// ExportSnapshotAfter is ExportSnapshot with a script, of complete transactions, that runs first in the same round trip.
+func (pool *Pool) ExportSnapshotAfter(ctx context.Context, script string) (*Snapshot, error) {
 	conn, err := pool.acquireConn(ctx)
 	if err != nil {
 		return nil, err
 	}
-	results, err := conn.Conn().PgConn().Exec(ctx, SnapshotID("").GetBeginSQL()+"SELECT pg_export_snapshot(), pg_current_snapshot()").ReadAll()
+	results, err := conn.Conn().PgConn().Exec(ctx, script+SnapshotID("").GetBeginSQL()+"SELECT pg_export_snapshot(), pg_current_snapshot()").ReadAll()
 	if err != nil {
 		conn.Release()
 		return nil, fmt.Errorf("export snapshot: %w", err)

@@ -94,15 +94,30 @@ BEGIN
     WHERE tenant = tenant_key AND spooled_count <> actual.row_count;
 END $$;
 
--- Source: the condition of a seal, in the transaction of its freeze. The target had previous_entry before
--- the final round, and has final_entry now. That round applied the spooled changes with drained_versions.
+-- Target: raises unless the ledger still has the entry that check_final_round was given. The final round's transfers change only its marker.
+CREATE OR REPLACE FUNCTION cellshift.check_entry_unchanged(tenant_key text, entry cellshift.target_ledger) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM FROM cellshift.target_ledger WHERE tenant = tenant_key AND ledger_id = entry.ledger_id AND round_number = entry.round_number
+        AND applied_lsn = entry.applied_lsn AND verified_chunk_count IS NOT DISTINCT FROM entry.verified_chunk_count;
+    IF NOT FOUND THEN
+        PERFORM cellshift.raise_ledger_violation('the ledger of tenant %s on the target is missing, or has changed during the final round', tenant_key);
+    END IF;
+END $$;
+
+-- Source: the condition of a seal, in the transaction of its freeze. The target had previous_entry before the final round.
+-- That round covers the log up to end_lsn and the spooled changes with drained_versions. The target records it concurrently.
 CREATE OR REPLACE FUNCTION cellshift.check_final_round(tenant_key text, previous_entry cellshift.target_ledger,
-    final_entry cellshift.target_ledger, drained_versions bigint[]) RETURNS void
+    end_lsn pg_lsn, final_reader_id text, final_marker_number bigint, drained_versions bigint[]) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
     released cellshift.source_ledger := cellshift.check_target_entry(tenant_key, previous_entry);
     freeze_lsn pg_lsn := current_setting('cellshift.freeze_lsn');
+    final_entry cellshift.target_ledger := previous_entry;
 BEGIN
+    final_entry.applied_lsn := greatest(previous_entry.applied_lsn, end_lsn);
+    final_entry.reader_id := final_reader_id;
+    final_entry.marker_number := final_marker_number;
     PERFORM cellshift.check_target_entry(tenant_key, final_entry);
     IF final_entry.verified_chunk_count IS NULL THEN
         PERFORM cellshift.raise_ledger_violation('the target has no record that every chunk of tenant %s is verified', tenant_key);
@@ -163,5 +178,6 @@ BEGIN
     INSERT INTO cellshift.log_marker VALUES (tenant_key, 0) ON CONFLICT DO NOTHING;
     PERFORM cellshift.record_applied_round(tenant_key, '', 0, '0/0', 1, pg_current_wal_insert_lsn(), tenant_key, 0);
     UPDATE cellshift.target_ledger SET verified_chunk_count = 0 WHERE tenant = tenant_key;
-    PERFORM cellshift.check_final_round(tenant_key, entry, entry, '{}') FROM cellshift.target_ledger AS entry WHERE tenant = tenant_key;
+    PERFORM cellshift.check_entry_unchanged(tenant_key, entry), cellshift.check_final_round(tenant_key, entry, '0/0', tenant_key, 0, '{}')
+    FROM cellshift.target_ledger AS entry WHERE tenant = tenant_key;
 END $$;

@@ -390,11 +390,11 @@ BEGIN
         PERFORM cellshift.warm_ledger_plans(tenant_key);
         PERFORM cellshift.seal(tenant_key, attempt, 0, attempt, '');
         UPDATE cellshift.ownership SET state = 'importing' WHERE tenant = tenant_key;
-        PERFORM cellshift.mark_drained(tenant_key, attempt, 0, attempt);
+        PERFORM cellshift.wait_for_transfers('{}'), cellshift.mark_drained(tenant_key, attempt, 0, attempt);
         PERFORM cellshift.activate(tenant_key, attempt, attempt, false, false);
         UPDATE cellshift.ownership SET state = 'exporting' WHERE tenant = tenant_key;
     END LOOP;
-    PERFORM cellshift.request_replay_position();
+    PERFORM cellshift.request_replay_position(), set_config('cellshift.replay_target', '', true), cellshift.wait_for_replay();
     RAISE SQLSTATE 'CS006';
 EXCEPTION WHEN SQLSTATE 'CS006' THEN
     NULL;

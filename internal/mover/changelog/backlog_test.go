@@ -100,7 +100,13 @@ func getUpsertSQL(id int) string {
 
 // takeBatch returns a batch and the items that its snapshot contains.
 func (f *consumerFixture) takeBatch(isFrozen bool) (*Batch, map[int]int) {
-	batch, err := f.backlog.TakeBatch(f.t.Context(), f.snapshots, isFrozen)
+	var batch *Batch
+	var err error
+	if isFrozen {
+		batch, err = f.backlog.TakeFinalBatch(f.t.Context(), f.snapshots, fence.FreezeSignal{})
+	} else {
+		batch, err = f.backlog.TakeBatch(f.t.Context(), f.snapshots)
+	}
 	require.NoError(f.t, err)
 	defer batch.Snapshot.Close()
 	items := map[int]int{}
@@ -157,10 +163,11 @@ func (f *consumerFixture) sealAfter(getFinalRound func() ledger.Round) error {
 	ctx, tenant := f.t.Context(), f.lease.Tenant
 	frozen, err := fence.Freeze(ctx, f.source, f.lease, 1, fence.FreezeOptions{LockTimeout: time.Minute, IdleTimeout: time.Minute})
 	require.NoError(f.t, err)
-	final := getFinalRound()
-	entries, err := fence.MarkDrainedWith(ctx, f.target, f.lease, 1, time.Minute, final.GetDrainSQL(tenant)...)
+	entry, err := fence.BeginAttempt(ctx, f.target, f.lease, 1, ledger.GetTargetEntrySQL(tenant))
 	require.NoError(f.t, err)
-	return ledger.ClassifyError(frozen.Seal(ctx, "cell-2", final.GetSealSQL(tenant, entries)))
+	final, previous := getFinalRound(), ledger.TargetEntry(entry)
+	require.NoError(f.t, fence.MarkDrainedAfter(ctx, f.target, f.lease, 1, time.Minute, nil, final.GetDrainSQL(tenant, previous)...))
+	return ledger.ClassifyError(frozen.Seal(ctx, "cell-2", final.GetSealSQL(tenant, previous)))
 }
 
 func (f *consumerFixture) runFinalRound() ledger.Round {
@@ -281,7 +288,7 @@ func TestReplacedConsumerCannotUseTheBacklog(t *testing.T) {
 
 	require.ErrorIs(t, staleBatch.PrepareSettlement(nil).Commit(ctx), ErrDetached)
 	require.ErrorIs(t, stale.Spool(ctx, []Change{{Kind: KindRow, Key: NewKey("1")}}), ErrDetached)
-	_, err := stale.TakeBatch(ctx, f.snapshots, false)
+	_, err := stale.TakeBatch(ctx, f.snapshots)
 	require.ErrorIs(t, err, ErrDetached)
 	_, err = f.reader.Attach(staleLease)
 	require.ErrorIs(t, err, fence.ErrSuperseded)

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
 
+	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/mover/ledger"
 	"github.com/cellshift/cellshift/internal/pg"
 )
@@ -32,8 +33,30 @@ type Batch struct {
 
 // TakeBatch opens a snapshot on a connection of pool, reads the log up to a marker written
 // after it, and returns the changes that the snapshot contains. They remain in the
-// backlog until a Settlement. If isFrozen, the tenant's writers have ended, and the marker need not follow the snapshot.
-func (backlog *Backlog) TakeBatch(ctx context.Context, pool *pg.Pool, isFrozen bool) (*Batch, error) {
+// backlog until a Settlement.
+func (backlog *Backlog) TakeBatch(ctx context.Context, pool *pg.Pool) (*Batch, error) {
+	return backlog.takeBatch(ctx, func(batch *Batch) (err error) {
+		if batch.Snapshot, err = pool.ExportSnapshot(ctx); err == nil {
+			batch.marker = backlog.reader.markers.requestMarker()
+		}
+		return err
+	})
+}
+
+// TakeFinalBatch is TakeBatch for a tenant that is frozen once signal has fired. Its writers have ended then, so the marker
+// can precede the snapshot, and both take the round trip of the freeze. The seal checks that the marker follows the freeze.
+func (backlog *Backlog) TakeFinalBatch(ctx context.Context, pool *pg.Pool, signal fence.FreezeSignal) (*Batch, error) {
+	standalone, script, unregister := backlog.reader.markers.newStandaloneMarker(signal.GetWaitSQL())
+	defer unregister()
+	return backlog.takeBatch(ctx, func(batch *Batch) (err error) {
+		batch.marker = standalone
+		batch.Snapshot, err = pool.ExportSnapshotAfter(ctx, script)
+		return err
+	})
+}
+
+// takeBatch calls openSnapshot to set the batch's snapshot and marker.
+func (backlog *Backlog) takeBatch(ctx context.Context, openSnapshot func(*Batch) error) (*Batch, error) {
 	backlog.lastRoundNumber++
 	batch := &Batch{backlog: backlog, Changes: Set{}, roundNumber: backlog.lastRoundNumber}
 	err := backlog.updateQueue(func(queue *queue) {
@@ -42,14 +65,8 @@ func (backlog *Backlog) TakeBatch(ctx context.Context, pool *pg.Pool, isFrozen b
 	if err != nil {
 		return nil, err
 	}
-	if isFrozen {
-		batch.marker = backlog.reader.markers.requestMarker()
-	}
-	if batch.Snapshot, err = pool.ExportSnapshot(ctx); err != nil {
+	if err := openSnapshot(batch); err != nil {
 		return nil, err
-	}
-	if !isFrozen {
-		batch.marker = backlog.reader.markers.requestMarker()
 	}
 	if err := batch.loadChanges(ctx); err != nil {
 		batch.Snapshot.Close()
@@ -94,7 +111,7 @@ func (batch *Batch) loadChanges(ctx context.Context) error {
 
 // GetMarker returns the marker up to which the batch has read the log.
 func (batch *Batch) GetMarker() ledger.Marker {
-	return ledger.Marker{ReaderID: batch.backlog.reader.markers.readerID, Number: batch.marker.number}
+	return ledger.Marker{ReaderID: batch.marker.readerID, Number: batch.marker.number}
 }
 
 // ContainsCommitsUpTo reports whether the snapshot contains every commit of the tenant at or before position.

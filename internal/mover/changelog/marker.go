@@ -13,11 +13,13 @@ import (
 
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/mover/ledger"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // marker is one numbered message in the log.
 type marker struct {
-	number int64
+	readerID string
+	number   int64
 	// arrived is closed when the reader has read the marker and set commitLSN.
 	arrived   chan struct{}
 	commitLSN pglogrepl.LSN
@@ -34,10 +36,12 @@ type markers struct {
 	// nextNumber numbers the marker that has not been started yet.
 	nextNumber int64
 	pending    map[int64]*marker
+	// standalone has the markers of newStandaloneMarker, by their own nonces.
+	standalone map[string]*marker
 }
 
 func newMarkers() *markers {
-	return &markers{nonce: rand.Text(), readerID: rand.Text(), requested: make(chan struct{}, 1), pending: map[int64]*marker{}}
+	return &markers{nonce: rand.Text(), readerID: rand.Text(), requested: make(chan struct{}, 1), pending: map[int64]*marker{}, standalone: map[string]*marker{}}
 }
 
 // requestMarker returns a marker that is written after this call.
@@ -46,7 +50,7 @@ func (markers *markers) requestMarker() *marker {
 	defer markers.mutex.Unlock()
 	next := markers.pending[markers.nextNumber]
 	if next == nil {
-		next = &marker{number: markers.nextNumber, arrived: make(chan struct{})}
+		next = &marker{readerID: markers.readerID, number: markers.nextNumber, arrived: make(chan struct{})}
 		markers.pending[next.number] = next
 		markers.requested <- struct{}{}
 	}
@@ -78,26 +82,48 @@ func (markers *markers) emitRequested(ctx context.Context, conn *pgx.Conn) error
 		number := markers.nextNumber
 		markers.nextNumber++
 		markers.mutex.Unlock()
-		content := strings.Join([]string{string(kindMarker), markers.nonce, "0", strconv.FormatInt(number, 10)}, separator)
 		_, err := conn.Exec(ctx, `WITH deleted AS (DELETE FROM cellshift.log_marker WHERE reader_id = $3 AND marker_number = $4::bigint - 1)
 			INSERT INTO cellshift.log_marker (reader_id, marker_number) SELECT $3, $4 FROM pg_logical_emit_message(true, $1, $2::bytea)`,
-			fence.MessagePrefix, []byte(content), markers.readerID, number)
+			fence.MessagePrefix, encodeMarker(markers.nonce, number), markers.readerID, number)
 		if err != nil {
 			return fmt.Errorf("write marker: %w", err)
 		}
 	}
 }
 
-func (markers *markers) recordArrival(nonce string, key Key, commitLSN pglogrepl.LSN) {
-	number, err := strconv.ParseInt(strings.TrimPrefix(string(key), separator), 10, 64)
-	if err != nil || nonce != markers.nonce {
-		return
-	}
+func encodeMarker(nonce string, number int64) []byte {
+	return []byte(strings.Join([]string{string(kindMarker), nonce, "0", strconv.FormatInt(number, 10)}, separator))
+}
+
+// newStandaloneMarker returns a marker, and the transaction by which the caller writes it after the statement waitSQL.
+// Its commit has no order relative to the numbered markers, so it is stored under a reader ID of its own. Call unregister at the end.
+func (markers *markers) newStandaloneMarker(waitSQL string) (standalone *marker, script string, unregister func()) {
+	nonce := rand.Text()
+	standalone = &marker{readerID: rand.Text(), arrived: make(chan struct{})}
 	markers.mutex.Lock()
 	defer markers.mutex.Unlock()
-	if read := markers.pending[number]; read != nil && number < markers.nextNumber {
+	markers.standalone[nonce] = standalone
+	script = fmt.Sprintf(`BEGIN; SET LOCAL synchronous_commit = local; %s
+		INSERT INTO cellshift.log_marker (reader_id, marker_number) SELECT %s, 0 FROM pg_logical_emit_message(true, %s, decode('%x', 'hex')); COMMIT;`,
+		waitSQL, pg.QuoteLiteral(standalone.readerID), pg.QuoteLiteral(fence.MessagePrefix), encodeMarker(nonce, 0))
+	return standalone, script, func() {
+		markers.mutex.Lock()
+		defer markers.mutex.Unlock()
+		delete(markers.standalone, nonce)
+	}
+}
+
+func (markers *markers) recordArrival(nonce string, key Key, commitLSN pglogrepl.LSN) {
+	markers.mutex.Lock()
+	defer markers.mutex.Unlock()
+	read := markers.standalone[nonce]
+	delete(markers.standalone, nonce)
+	if number, err := strconv.ParseInt(strings.TrimPrefix(string(key), separator), 10, 64); err == nil && nonce == markers.nonce && number < markers.nextNumber {
+		read = markers.pending[number]
+		delete(markers.pending, number)
+	}
+	if read != nil {
 		read.commitLSN = commitLSN
 		close(read.arrived)
-		delete(markers.pending, number)
 	}
 }

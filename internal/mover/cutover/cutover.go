@@ -19,14 +19,9 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/mover/ledger"
-	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
-	// routerGracePeriod lets the short transactions that routers have admitted reach their
-	// first write. One that has only read when the freeze begins cannot be replayed.
-	routerGracePeriod = 5 * time.Millisecond
 	// freezeIdleMargin is the time after the drain's timeout at which the server ends the freeze of a mover that hangs.
 	freezeIdleMargin = 500 * time.Millisecond
 	// decisionTimeout is how long the tenant stays sealed without an answer of the authority. It exceeds an election.
@@ -48,8 +43,8 @@ type Cutover struct {
 	Limits            Limits
 	// LockTimeout bounds the wait for the tenant's writers in flight. It must not exceed Limits.GetMaxLockTimeout.
 	LockTimeout time.Duration
-	// Drain makes the target equal to the frozen source, verifies that, and returns the final round.
-	Drain    func(context.Context) (ledger.Round, error)
+	// Drain makes the target equal to the frozen source, and verifies that. It is called while the freeze is requested, on the goroutine of Run.
+	Drain    func(context.Context, Freeze) (FinalRound, error)
 	Progress *cellshiftv1.Progress
 
 	attempt  domain.Attempt
@@ -65,13 +60,17 @@ func (cutover *Cutover) Run(ctx context.Context) error {
 	defer cancel()
 	timeline := &cutover.timeline
 
-	if err := runStep("prepare", &timeline.PrepareMs, func() error { return cutover.prepareAttempt(ctx) }); err != nil {
+	signal, err := fence.NewFreezeSignal(ctx, cutover.Source)
+	if err != nil {
 		return err
 	}
+	if err := runStep("prepare", &timeline.PrepareMs, func() error { return cutover.prepareAttempt(ctx) }); err != nil {
+		return errors.Join(err, signal.Discard(ctx, cutover.Source))
+	}
 	pauseStart := time.Now()
-	cause := cutover.sealSource(ctx)
+	cause := cutover.sealSource(ctx, signal)
 	var isCommitted bool
-	err := runStep("commit", &timeline.CommitMs, func() (err error) {
+	err = runStep("commit", &timeline.CommitMs, func() (err error) {
 		isCommitted, err = cutover.decideAttempt(ctx, cause == nil)
 		return err
 	})
@@ -95,32 +94,6 @@ func (cutover *Cutover) Run(ctx context.Context) error {
 	return errors.Join(cause, runStep("complete", new(float64), func() error { return cutover.completeAttempt(ctx, cause) }))
 }
 
-// sealSource freezes the tenant's writes, drains the last changes and seals the source.
-func (cutover *Cutover) sealSource(ctx context.Context) error {
-	var frozen *fence.Frozen
-	err := runStep("freeze", &cutover.timeline.FreezeMs, func() (err error) {
-		if err = pg.Sleep(ctx, routerGracePeriod); err == nil {
-			frozen, err = fence.Freeze(ctx, cutover.Source, cutover.Lease, cutover.attempt, fence.FreezeOptions{
-				LockTimeout: cutover.LockTimeout, IdleTimeout: cutover.Limits.GetDrainTimeout() + freezeIdleMargin, StandbyTimeout: cutover.Limits.getStandbyTimeout(),
-			})
-		}
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	var ledgerCheck string
-	err = runStep("drain", &cutover.timeline.DrainMs, func() (err error) {
-		ledgerCheck, err = cutover.drainChanges(ctx)
-		return err
-	})
-	if err != nil {
-		return errors.Join(err, frozen.Release(ctx))
-	}
-	cutover.hasSentSeal = true
-	return runStep("seal", &cutover.timeline.SealMs, func() error { return ledger.ClassifyError(frozen.Seal(ctx, cutover.TargetName, ledgerCheck)) })
-}
-
 // breakTie serves the tenant on the source again while the authority's decision is unknown.
 // If that was a commit, the controllers roll it back.
 func (cutover *Cutover) breakTie(ctx context.Context) error {
@@ -141,23 +114,6 @@ func (cutover *Cutover) unsealSource(ctx context.Context) error {
 	return runStep("unseal", new(float64), func() error {
 		return fence.Unseal(ctx, cutover.Source, cutover.Lease.Tenant, cutover.Lease.Epoch, cutover.attempt)
 	})
-}
-
-// drainChanges makes the final round durable. The result is the statement by which the source checks the target's ledger.
-func (cutover *Cutover) drainChanges(ctx context.Context) (ledgerCheck string, err error) {
-	ctx, cancel := context.WithTimeout(ctx, cutover.Limits.GetDrainTimeout())
-	defer cancel()
-	final, err := cutover.Drain(ctx)
-	if err != nil {
-		return "", err
-	}
-	failpoint.Reach("cutover/before-drain-record")
-	tenant := cutover.Lease.Tenant
-	entries, err := fence.MarkDrainedWith(ctx, cutover.Target, cutover.Lease, cutover.attempt, cutover.Limits.getStandbyTimeout(), final.GetDrainSQL(tenant)...)
-	if err != nil {
-		return "", ledger.ClassifyError(err)
-	}
-	return final.GetSealSQL(tenant, entries), nil
 }
 
 func (cutover *Cutover) prepareAttempt(ctx context.Context) error {

@@ -91,19 +91,33 @@ func RecordDrained(ctx context.Context, source *pgx.Conn, lease fence.Lease, rou
 	return nil
 }
 
-// GetDrainSQL returns the statements that record a final round in the transaction of the
-// target's drain record. They yield the target's entries before and after it.
-func (round Round) GetDrainSQL(tenant domain.TenantKey) []string {
-	entrySQL := "SELECT (SELECT entry::text FROM cellshift.target_ledger AS entry WHERE tenant = " + pg.QuoteLiteral(tenant) + ")"
-	return []string{entrySQL, round.getRecordSQL(tenant), entrySQL}
+// TargetEntry is the text of the target's row of a ledger, or "" if it has none.
+type TargetEntry string
+
+// GetTargetEntrySQL returns the query for the TargetEntry that precedes a final round.
+func GetTargetEntrySQL(tenant domain.TenantKey) string {
+	return "SELECT (SELECT entry::text FROM cellshift.target_ledger AS entry WHERE tenant = " + pg.QuoteLiteral(tenant) + ")"
 }
 
-// GetSealSQL returns the statement that fails the seal's transaction unless the source's records agree
-// with drainResults, the results of GetDrainSQL. ClassifyError and IsIncomplete interpret its error.
-func (round Round) GetSealSQL(tenant domain.TenantKey, drainResults []string) string {
+func (entry TargetEntry) quote() string {
+	return "nullif(" + pg.QuoteLiteral(entry) + ", '')::cellshift.target_ledger"
+}
+
+// GetDrainSQL returns the statements that record a final round in the transaction of the target's
+// drain record. They fail unless the round follows previous, the entry on which GetSealSQL relies.
+func (round Round) GetDrainSQL(tenant domain.TenantKey, previous TargetEntry) []string {
+	if areChecksDisabled() {
+		return []string{round.getRecordSQL(tenant)}
+	}
+	return []string{fmt.Sprintf("SELECT cellshift.check_entry_unchanged(%s, %s)", pg.QuoteLiteral(tenant), previous.quote()), round.getRecordSQL(tenant)}
+}
+
+// GetSealSQL returns the statement that fails the seal's transaction unless the source's records agree with
+// a target that records the round after previous. ClassifyError and IsIncomplete interpret its error.
+func (round Round) GetSealSQL(tenant domain.TenantKey, previous TargetEntry) string {
 	if areChecksDisabled() {
 		return "SELECT true"
 	}
-	return fmt.Sprintf("SELECT cellshift.check_final_round(%s, %s, %s, %s)", pg.QuoteLiteral(tenant),
-		pg.QuoteLiteral(drainResults[0]), pg.QuoteLiteral(drainResults[2]), formatVersions(round.DrainedVersions))
+	return fmt.Sprintf("SELECT cellshift.check_final_round(%s, %s, '%s', %s, %d, %s)", pg.QuoteLiteral(tenant), previous.quote(),
+		round.End.LSN, pg.QuoteLiteral(round.Marker.ReaderID), round.Marker.Number, formatVersions(round.DrainedVersions))
 }

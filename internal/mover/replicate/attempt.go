@@ -1,7 +1,6 @@
 package replicate
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,10 +28,6 @@ const gateRetryDelay = maxRoundInterval
 // minPreparationLifetime is how long gates that have passed count as passed. For slow ones it is ten times their duration.
 const minPreparationLifetime = 15 * time.Second
 
-// maxRoundTripForEarlyRound limits the round that runs while an attempt is prepared. On a slower
-// link it would outlast the freeze's start, and the final round would wait for it.
-const maxRoundTripForEarlyRound = time.Millisecond
-
 // errNotDrained aborts an attempt without ending the run.
 var errNotDrained = errors.New("the target is not complete")
 
@@ -56,6 +51,7 @@ func (loop *roundLoop) prepareTarget(ctx context.Context) error {
 	run := loop.run
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return run.prepareSequences(ctx) })
+	group.Go(func() error { return run.applier.OpenConnections(ctx) })
 	group.Go(func() error {
 		if run.GetSpecification().GetReverseAfterCutover() {
 			if err := run.prepareReverseJob(ctx); err != nil {
@@ -88,28 +84,16 @@ func (run *run) measureLimits(ctx context.Context) error {
 	return nil
 }
 
-// drainRequest asks the round loop for the final rounds, which ctx bounds.
-type drainRequest struct {
-	ctx    context.Context
-	result chan drainResult
-}
-
-type drainResult struct {
-	final ledger.Round
-	err   error
-}
-
-// attemptCutover runs the attempt on another goroutine. Meanwhile, on a fast link, the round loop runs one round, so that
-// the final one has few keys. It runs the final rounds when the tenant is frozen. After a commit the error is errMoved.
+// attemptCutover returns errMoved after a commit.
 func (loop *roundLoop) attemptCutover(ctx context.Context, lockTimeout time.Duration) error {
-	run, drainRequests := loop.run, make(chan drainRequest)
+	run := loop.run
 	defer run.backlog.RequestLowLatency()()
 	run.Status.SetWaitingFor("")
 	attempt := &cutover.Cutover{
 		Authority: run.Authority, JobLease: run.JobLease, Lease: run.Lease,
 		Source: run.source.Control, Target: run.target.Control, SourceName: run.source.Name, TargetName: run.target.Name,
 		ExportsAfterwards: run.GetSpecification().GetReverseAfterCutover(), Limits: run.schedule.limits, LockTimeout: lockTimeout,
-		Drain: func(ctx context.Context) (ledger.Round, error) { return run.drainChanges(ctx, drainRequests) }, Progress: run.GetProgress(),
+		Drain: loop.drainChanges, Progress: run.GetProgress(),
 	}
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
@@ -117,12 +101,7 @@ func (loop *roundLoop) attemptCutover(ctx context.Context, lockTimeout time.Dura
 		// This makes the same check fast in the drain, which reports any error.
 		goroutines.Go(func() { _ = endpoint.CheckCatalog(ctx) })
 	}
-	var err error
-	goroutines.Go(func() {
-		defer close(drainRequests)
-		err = attempt.Run(ctx)
-	})
-	roundErr := loop.serveDrain(ctx, drainRequests)
+	err := attempt.Run(ctx)
 	if err == nil {
 		run.Logger.Info("cutover committed", "timeline", attempt.GetTimeline())
 		run.clearRecords(ctx)
@@ -133,80 +112,13 @@ func (loop *roundLoop) attemptCutover(ctx context.Context, lockTimeout time.Dura
 	loop.state.isTargetPrepared, loop.state.latest = false, nil
 	if ledger.IsIncomplete(err) {
 		run.backlog.RereadSpool()
-		return roundErr
-	}
-	if errors.Is(err, fence.ErrFreezeTimeout) || errors.Is(err, errNotDrained) || errors.Is(err, fence.ErrUncheckedAssignment) || errors.Is(err, idrange.ErrOutOfOrder) {
-		return roundErr
-	}
-	return fmt.Errorf("cutover: %w", err)
-}
-
-// serveDrain returns, when requests is closed, the error of the round that precedes the final ones.
-func (loop *roundLoop) serveDrain(ctx context.Context, requests <-chan drainRequest) (err error) {
-	if loop.schedule.limits.RoundTrip <= maxRoundTripForEarlyRound {
-		var latest *round
-		if latest, err = loop.runRound(ctx, false); err == nil {
-			latest.batch.Snapshot.Close()
-		}
-	}
-	for request := range requests {
-		result := drainResult{err: err}
-		if err == nil {
-			result.final, result.err = loop.runFinalRounds(request.ctx)
-		}
-		request.result <- result
-	}
-	return err
-}
-
-// drainChanges runs while the tenant is frozen: the final rounds, and the checks that verification still holds.
-func (run *run) drainChanges(ctx context.Context, requests chan<- drainRequest) (ledger.Round, error) {
-	var group errgroup.Group
-	for _, check := range drainChecks {
-		group.Go(func() error { return check(run, ctx) })
-	}
-	request, result := drainRequest{ctx: ctx, result: make(chan drainResult)}, drainResult{}
-	select {
-	case requests <- request:
-		result = <-request.result
-	case <-ctx.Done():
-		result.err = fmt.Errorf("%w: an earlier round is still running", errNotDrained)
-	}
-	return result.final, cmp.Or(group.Wait(), result.err)
-}
-
-// runFinalRounds runs one round, unless a row has just changed tenant or been assigned. The result is the account of the last one.
-func (loop *roundLoop) runFinalRounds(ctx context.Context) (ledger.Round, error) {
-	for {
-		final, err := loop.runRound(ctx, true)
-		if err != nil {
-			return ledger.Round{}, err
-		}
-		final.batch.Snapshot.Close()
-		if reason := final.getWaitReason(); reason != nil {
-			return ledger.Round{}, fmt.Errorf("%w: waiting for %s", errNotDrained, reason.description)
-		}
-		if final.hasNewAssignments {
-			continue
-		}
-		if !final.subtrees.hasWaitingTransfers {
-			// A final round also applies the changes that it defers.
-			return final.batch.PrepareSettlement(nil).Round, loop.requireNoOrphans(ctx)
-		}
-		if err := loop.subtrees.waitForAll(ctx); err != nil {
-			return ledger.Round{}, fmt.Errorf("%w: a row changed tenant while other transactions were open", errNotDrained)
-		}
-	}
-}
-
-func (loop *roundLoop) requireNoOrphans(ctx context.Context) error {
-	if !loop.state.needsSweep {
 		return nil
 	}
-	if err := loop.sweepOrphans(ctx); err != nil || !loop.state.needsSweep {
-		return err
+	if errors.Is(err, fence.ErrFreezeTimeout) || errors.Is(err, errNotDrained) || errors.Is(err, fence.ErrTransferAborted) ||
+		errors.Is(err, fence.ErrUncheckedAssignment) || errors.Is(err, idrange.ErrOutOfOrder) {
+		return nil
 	}
-	return fmt.Errorf("%w: it has orphans", errNotDrained)
+	return fmt.Errorf("cutover: %w", err)
 }
 
 // prepareReverseJob creates the target's slot, and records the chunks on the source as copied and

@@ -7,12 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/cellshift/cellshift/internal/closure"
 	"github.com/cellshift/cellshift/internal/failpoint"
-	"github.com/cellshift/cellshift/internal/mover/changelog"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/remap"
 )
 
@@ -152,23 +149,12 @@ func (run *run) checkReferencedRowsInPause(ctx context.Context) error {
 	return err
 }
 
-// replaceKeys applies keys, and once a scan has begun checks their references meanwhile, on other connections.
-func (run *run) replaceKeys(ctx context.Context, batch *changelog.Batch, keys map[*transfer.Table][]changelog.Key) error {
-	gate, snapshot, markerSQL := run.closure, batch.Snapshot.ID, batch.GetMarker().GetRecordSQL(run.Lease.Tenant)
-	if !gate.isScanning && gate.latest == nil || gate.roundViolation != nil {
-		return run.applier.ReplaceKeys(ctx, snapshot, markerSQL, keys)
+// checkChanges checks the references of the rows that a round applies, once a scan has begun.
+func (gate *closureGate) checkChanges(ctx context.Context, snapshot pg.SnapshotID, keys keysByTable) error {
+	if len(keys) == 0 || !gate.isScanning && gate.latest == nil || gate.roundViolation != nil {
+		return nil
 	}
-	// ReplaceKeys sorts the slices in place.
-	checked := map[*transfer.Table][]changelog.Key{}
-	for table, tableKeys := range keys {
-		checked[table] = append(checked[table], tableKeys...)
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return run.applier.ReplaceKeys(ctx, snapshot, markerSQL, keys) })
-	group.Go(func() error {
-		violations, err := gate.checker.CheckChanges(ctx, snapshot, checked)
-		gate.roundViolation = describeViolations(violations)
-		return err
-	})
-	return group.Wait()
+	violations, err := gate.checker.CheckChanges(ctx, snapshot, keys)
+	gate.roundViolation = describeViolations(violations)
+	return err
 }

@@ -98,7 +98,7 @@ func (loop *roundLoop) reportWait(reason *waitReason) {
 
 // advanceRound runs a round, serves the verifier with its snapshots, and records its outcome.
 func (loop *roundLoop) advanceRound(ctx context.Context) error {
-	latest, err := loop.runRound(ctx, false)
+	latest, err := loop.runRound(ctx, nil)
 	if err != nil {
 		return err
 	}

@@ -3,13 +3,18 @@ package replicate
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/jackc/pglogrepl"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cellshift/cellshift/internal/failpoint"
+	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/chunk"
+	"github.com/cellshift/cellshift/internal/mover/cutover"
 	"github.com/cellshift/cellshift/internal/mover/ledger"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/tenancy"
@@ -35,6 +40,18 @@ type round struct {
 	missingReference *waitReason
 	// hasNewAssignments is true if the round has logged shared rows, which only a later round copies.
 	hasNewAssignments bool
+	// replacement writes the round's rows. Only a final round returns before it has ended, and then has its committingTransfers.
+	replacement         *transfer.Replacement
+	committingTransfers []fence.TransferID
+}
+
+// finish waits for the round's transfers, and closes its snapshot.
+func (round *round) finish() (err error) {
+	if round.replacement != nil {
+		err = round.replacement.Wait()
+	}
+	round.batch.Snapshot.Close()
+	return err
 }
 
 // getWaitReason says why the target may differ from the round's snapshot, or returns nil.
@@ -45,17 +62,17 @@ func (round *round) getWaitReason() *waitReason {
 	return round.missingReference
 }
 
-// runRound brings every copied chunk to one source snapshot. The caller must close
-// the snapshot of the result's batch.
-func (loop *roundLoop) runRound(ctx context.Context, isFinal bool) (_ *round, err error) {
-	start := time.Now()
+// runRound brings every copied chunk to one source snapshot. The caller must call finish, or else close
+// the snapshot of the result's batch. freeze is nil unless the round is a final one.
+func (loop *roundLoop) runRound(ctx context.Context, freeze *cutover.Freeze) (_ *round, err error) {
+	start, isFinal := time.Now(), freeze != nil
 	result := &round{clock: loop.tracker.GetClock(), standbyPosition: loop.standbys.GetReadPosition(), passedBarrier: loop.subtrees.passed.Load()}
-	if result.batch, err = loop.backlog.TakeBatch(ctx, loop.source.Snapshots, isFinal); err != nil {
+	if result.batch, err = loop.takeBatch(ctx, freeze); err != nil {
 		return nil, err
 	}
 	loop.standbys.RecordRound(result.batch.GetMarker(), len(result.batch.Changes) > 0)
 	if err := loop.applyBatch(ctx, result, isFinal); err != nil {
-		result.batch.Snapshot.Close()
+		_ = result.finish() // The round has failed anyway.
 		return nil, fmt.Errorf("apply changes: %w", err)
 	}
 	loop.state.needsSweep = loop.state.needsSweep || result.subtrees.hasTransfers
@@ -72,6 +89,21 @@ func (loop *roundLoop) runRound(ctx context.Context, isFinal bool) (_ *round, er
 	result.duration = time.Since(start)
 	roundSeconds.Observe(result.duration.Seconds())
 	return result, nil
+}
+
+func (run *run) takeBatch(ctx context.Context, freeze *cutover.Freeze) (*changelog.Batch, error) {
+	if freeze == nil {
+		return run.backlog.TakeBatch(ctx, run.source.Snapshots)
+	}
+	batch, err := run.backlog.TakeFinalBatch(ctx, run.source.Snapshots, freeze.Signal)
+	if err != nil {
+		return nil, err
+	}
+	if err := freeze.WaitUntilGranted(ctx); err != nil {
+		batch.Snapshot.Close()
+		return nil, err
+	}
+	return batch, nil
 }
 
 func (run *run) applyBatch(ctx context.Context, result *round, isFinal bool) error {
@@ -113,12 +145,25 @@ func (run *run) applyBatch(ctx context.Context, result *round, isFinal bool) err
 
 	if keyCount > 0 {
 		failpoint.Reach("round/before-apply")
-		if err := run.replaceKeys(ctx, batch, owned); err != nil {
-			return err
+	}
+	copied, err := run.startReplacement(ctx, result, owned, shared, isFinal)
+	if err != nil {
+		return err
+	}
+	if isFinal && len(copied) == 0 && run.applier.AreReferencesSettled() {
+		// The steps below would have nothing to do, so the seal and the drain record can be sent with the commits.
+		if transfers := result.replacement.WaitUntilCommitting(); len(transfers) > 0 && !run.applier.HasAssignmentRequests.Load() {
+			result.committingTransfers = transfers
+			return nil
 		}
+	}
+	if err := result.replacement.Wait(); err != nil {
+		return err
+	}
+	if keyCount > 0 {
 		failpoint.Reach("round/after-apply")
 	}
-	for table, keys := range shared {
+	for table, keys := range copied {
 		if err := run.applier.RefreshSharedRows(ctx, table, keys); err != nil {
 			return err
 		}
@@ -147,10 +192,38 @@ func (run *run) applyBatch(ctx context.Context, result *round, isFinal bool) err
 	return settlement.Commit(ctx)
 }
 
+// startReplacement sets result.replacement, which applies the owned keys. Meanwhile, on other connections,
+// it checks their references, and selects the shared keys whose rows the move has copied.
+func (run *run) startReplacement(ctx context.Context, result *round, owned, shared keysByTable, isFinal bool) (copied keysByTable, err error) {
+	snapshot, checked := result.batch.Snapshot.ID, keysByTable{}
+	for table, keys := range owned {
+		checked[table] = slices.Clone(keys) // The replacement sorts the slices in place.
+	}
+	result.replacement = run.applier.StartReplacement(ctx, snapshot, result.batch.GetMarker().GetRecordSQL(run.Lease.Tenant), owned, isFinal)
+	var group errgroup.Group
+	group.Go(func() error { return run.closure.checkChanges(ctx, snapshot, checked) })
+	copied = keysByTable{}
+	var mutex sync.Mutex
+	for table, changed := range shared {
+		group.Go(func() error {
+			keys, err := run.applier.ListCopiedKeys(ctx, table, changed)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if len(keys) > 0 {
+				copied[table] = keys
+			}
+			return err
+		})
+	}
+	return copied, group.Wait()
+}
+
+type keysByTable = map[*transfer.Table][]changelog.Key
+
 // groupKeys returns the changed keys of each owned and each shared table. A key that does
 // not fit the run's schema was logged across DDL, after which its table is verified again.
-func (run *run) groupKeys(sets ...changelog.Set) (owned, shared map[*transfer.Table][]changelog.Key) {
-	owned, shared = map[*transfer.Table][]changelog.Key{}, map[*transfer.Table][]changelog.Key{}
+func (run *run) groupKeys(sets ...changelog.Set) (owned, shared keysByTable) {
+	owned, shared = keysByTable{}, keysByTable{}
 	for _, changes := range sets {
 		for change := range changes {
 			table := run.applier.Catalog.GetTable(change.TableOID)
@@ -175,7 +248,7 @@ func (run *run) listDescendants(ctx context.Context, batch *changelog.Batch, par
 	descendants, overflow := changelog.Set{}, run.backlog.NewSpoolWriter()
 	for len(parents) > 0 {
 		var children []changelog.Change
-		err := run.applier.ListChildren(ctx, batch.Snapshot.ID, parents, func(change changelog.Change) error {
+		err := run.applier.ListChildren(ctx, batch.Snapshot, parents, func(change changelog.Change) error {
 			_, isLogged := batch.Changes[change]
 			_, isListed := descendants[change]
 			switch {

@@ -51,10 +51,9 @@ func (claimed claims) addKeys(parent *Table, column tenancy.Column, array []byte
 	}
 }
 
-// addInsertedKeys adds the keys of the parents that the transaction has inserted, other than replacements.
-// It adds to checks the statements that fail if such a key is in use although no constraint has said so.
-func (claimed claims) addInsertedKeys(ctx context.Context, target *pgx.Conn, items []item, checks *checkScript) error {
-	var listing checkScript
+// getInsertedKeyScripts returns listing, which adds the keys of the parents that the transaction has inserted, other
+// than replacements, and checks, which fails if such a key is in use although no constraint has said so.
+func (claimed claims) getInsertedKeyScripts(items []item) (listing, checks checkScript) {
 	for _, item := range items {
 		side := item.table.Target
 		for _, column := range side.getParentColumns() {
@@ -71,16 +70,13 @@ func (claimed claims) addInsertedKeys(ctx context.Context, target *pgx.Conn, ite
 			}
 		}
 	}
-	return listing.executeStatements(ctx, target)
+	return listing, checks
 }
 
-// checkAdoptions fails the transfer if it would attach a row to another tenant's parent, or the reverse.
-// A row that became the tenant's in that way would be deleted by a later repair or cleanup.
-func (applier *Applier) checkAdoptions(ctx context.Context, source, target *pgx.Conn, transfer transfer, claimed claims) error {
-	var locks, checks checkScript
-	if err := claimed.addInsertedKeys(ctx, target, transfer.items, &checks); err != nil {
-		return err
-	}
+// getAdoptionScript fails the transfer if it would attach a row to another tenant's parent, or the reverse. A row that became
+// the tenant's in that way would be deleted by a later repair or cleanup. The script includes checks. Its queries usually yield no row.
+func (applier *Applier) getAdoptionScript(ctx context.Context, source, target *pgx.Conn, transfer transfer, claimed claims, checks checkScript) checkScript {
+	var locks checkScript
 	for link, keysSQL := range claimed.skipped {
 		child := applier.Catalog.getChild(link)
 		locks.addStatement(child.Target.getReserveSQL(link, keysSQL), nil)
@@ -98,23 +94,21 @@ func (applier *Applier) checkAdoptions(ctx context.Context, source, target *pgx.
 		adoptedSQL := child.Target.getFromSQL(fmt.Sprintf("%s AND %s %s ANY ((%s)::%s[]) AND %s", link.GetCondition(Alias), link.GetParentValue(Alias),
 			link.ParentColumn.GetOperator("="), keysSQL, link.ParentColumn.GetBaseType(), link.GetAdoptedPredicate(Alias, child.Target.Tenant)))
 		// One snapshot serves both parts, since a key is pruned as soon as its last child has committed.
-		checks.addStatement(fmt.Sprintf(`SELECT count(*), (SELECT json_agg(r) FROM unnest(%s) k(key) JOIN cellshift.released_key r ON %s
-			WHERE EXISTS (SELECT FROM cellshift.released_key)) %s`, keysSQL, fence.GetReleasedPredicate(link, "r", "k.key"), adoptedSQL),
+		checks.addStatement(fmt.Sprintf(`SELECT * FROM (SELECT count(*), (SELECT json_agg(r) FROM unnest(%s) k(key) JOIN cellshift.released_key r ON %s
+			WHERE EXISTS (SELECT FROM cellshift.released_key)) %s) found(adopted_count, released_keys) WHERE adopted_count > 0 OR released_keys IS NOT NULL`,
+			keysSQL, fence.GetReleasedPredicate(link, "r", "k.key"), adoptedSQL),
 			func(row [][]byte) error {
-				switch adoptedCount, releasedKeys := row[0], row[1]; {
-				case releasedKeys != nil:
+				if releasedKeys := row[1]; releasedKeys != nil {
 					var released releasedKeysError
 					return cmp.Or(json.Unmarshal(releasedKeys, &released.keys), error(&released))
-				case string(adoptedCount) != "0":
-					return child.requireOwnedRows(ctx, source, target, transfer.snapshot, link, adoptedSQL)
 				}
-				return nil
+				return child.requireOwnedRows(ctx, source, target, transfer.snapshot, link, adoptedSQL)
 			})
 	}
 	if !claimed.isEmpty() {
 		locks.addStatement(fence.GetLockClaimsSQL(len(claimed.skipped) > 0), nil)
 	}
-	return slices.Concat(locks, checks).executeStatements(ctx, target)
+	return slices.Concat(locks, checks)
 }
 
 // requireOwnedRows fails unless the target rows of adoptedSQL are the tenant's on the source. Its own

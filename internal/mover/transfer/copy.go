@@ -39,8 +39,9 @@ func (catalog *Catalog) SetExpressionContexts(contexts map[uint32]pg.ExpressionC
 }
 
 // copyRows begins the target's transaction, and replaces the rows of transfer in it. It reads
-// back those that are selected by key. It returns the source's output for each item.
-func (applier *Applier) copyRows(ctx context.Context, transfer transfer, source, target *pgx.Conn) ([]copyOutput, error) {
+// back those that are selected by key. It returns the source's output for each item. The result of getChecks runs after
+// the writes, in their round trip unless the rows are staged.
+func (applier *Applier) copyRows(ctx context.Context, transfer transfer, source, target *pgx.Conn, getChecks func(sent []copyOutput) checkScript) ([]copyOutput, error) {
 	isByKey := transfer.items[0].keys != nil
 	targetScript, readBackScript := applier.getTargetScript(transfer), ""
 	if isByKey {
@@ -49,7 +50,15 @@ func (applier *Applier) copyRows(ctx context.Context, transfer transfer, source,
 	if !transfer.evicts {
 		targetScript += readBackScript
 	}
-	sent, stored, err := pipeline{transfer.getSourceScript(), targetScript, isByKey, transfer.pace}.run(ctx, source.PgConn(), target.PgConn())
+	rows := pipeline{sourceScript: transfer.getSourceScript(), targetScript: targetScript, hashRows: isByKey, pace: transfer.pace}
+	var checks checkScript
+	if !transfer.evicts {
+		rows.getNextScript = func(sent []copyOutput) string {
+			checks = getChecks(sent)
+			return checks.getSQL()
+		}
+	}
+	sent, stored, err := rows.run(ctx, source.PgConn(), target.PgConn())
 	if err == nil && transfer.pace != nil {
 		_, err = source.Exec(ctx, "RESET idle_session_timeout")
 	}
@@ -58,16 +67,17 @@ func (applier *Applier) copyRows(ctx context.Context, transfer transfer, source,
 			_, stored, err = pipeline{targetScript: readBackScript, hashRows: true}.run(ctx, source.PgConn(), target.PgConn())
 		}
 	}
-	if err != nil || !isByKey {
-		return sent, err
-	}
 	// This verifies the keys that change after their chunk was verified.
-	for index, item := range transfer.items {
-		if err := item.table.compareStoredRows(sent[index], stored[index]); err != nil {
-			return nil, err
-		}
+	for index := 0; isByKey && err == nil && index < len(transfer.items); index++ {
+		err = transfer.items[index].table.compareStoredRows(sent[index], stored[index])
 	}
-	return sent, nil
+	switch {
+	case err != nil:
+		return nil, err
+	case transfer.evicts:
+		return sent, getChecks(sent).executeStatements(ctx, target)
+	}
+	return sent, checks.receiveResults(ctx, target)
 }
 
 func (transfer transfer) getSourceScript() string {

@@ -86,7 +86,7 @@ func (applier *Applier) bisectKeys(ctx context.Context, snapshot pg.SnapshotID, 
 func (applier *Applier) runTrial(ctx context.Context, snapshot pg.SnapshotID, items []item) error {
 	return applier.useConnections(ctx, func(source, target *pgx.Conn) error {
 		trial := transfer{snapshot: snapshot, items: items, prologue: trialPrologue, sourcePrologue: trialPrologue, isTrial: true}
-		if _, err := applier.copyRows(ctx, trial, source, target); err != nil {
+		if _, err := applier.copyRows(ctx, trial, source, target, func([]copyOutput) checkScript { return nil }); err != nil {
 			return err
 		}
 		_, err := target.Exec(ctx, "ROLLBACK")

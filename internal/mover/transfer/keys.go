@@ -7,12 +7,15 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
 	maxTransfers = 8
+	// reservedReaderCount is the number of source connections that the checks of an urgent round use.
+	reservedReaderCount = 1
 	// minSplitKeys is the smallest part into which one table's keys are split.
 	minSplitKeys = 2000
 	// itemCost is the planning cost of one table, in keys.
@@ -22,8 +25,55 @@ const (
 // ReplaceKeys makes the tenant's target rows with the given keys equal to its source
 // rows under snapshot, and compares what the target stored. Each of its transactions ends with markerSQL, and commits asynchronously.
 func (applier *Applier) ReplaceKeys(ctx context.Context, snapshot pg.SnapshotID, markerSQL string, keys map[*Table][]changelog.Key) error {
-	snapshot = applier.replaceSnapshotForTest(ctx, snapshot)
-	transfers := distributeKeys(keys)
+	return applier.StartReplacement(ctx, snapshot, markerSQL, keys, false).Wait()
+}
+
+// Replacement is a call of ReplaceKeys in progress. Its owner must call Wait.
+type Replacement struct {
+	// commits has capacity for the ID of each transfer's first transaction.
+	commits chan fence.TransferID
+	ended   chan struct{}
+	err     error
+}
+
+// StartReplacement runs ReplaceKeys on other goroutines. If isUrgent, it uses only as many connections as are open and idle.
+func (applier *Applier) StartReplacement(ctx context.Context, snapshot pg.SnapshotID, markerSQL string, keys map[*Table][]changelog.Key, isUrgent bool) *Replacement {
+	transferCount := maxTransfers
+	if isUrgent {
+		transferCount = max(1, min(maxTransfers, applier.Source.GetIdleCount()-reservedReaderCount, applier.Target.GetIdleCount()))
+	}
+	transfers := distributeKeys(keys, transferCount)
+	replacement := &Replacement{commits: make(chan fence.TransferID, len(transfers)), ended: make(chan struct{})}
+	go func() {
+		defer close(replacement.ended)
+		if len(transfers) > 0 {
+			replacement.err = applier.runKeyTransfers(ctx, applier.replaceSnapshotForTest(ctx, snapshot), markerSQL, transfers, replacement.commits)
+		}
+	}()
+	return replacement
+}
+
+// WaitUntilCommitting returns the replacement's transactions as soon as only their commits remain. If all of those
+// succeed, so has the replacement. It returns nil if the replacement ends first. Call it at most once.
+func (replacement *Replacement) WaitUntilCommitting() (transfers []fence.TransferID) {
+	for len(transfers) < cap(replacement.commits) {
+		select {
+		case transferID := <-replacement.commits:
+			transfers = append(transfers, transferID)
+		case <-replacement.ended:
+			return nil
+		}
+	}
+	return transfers
+}
+
+// Wait returns the result of ReplaceKeys.
+func (replacement *Replacement) Wait() error {
+	<-replacement.ended
+	return replacement.err
+}
+
+func (applier *Applier) runKeyTransfers(ctx context.Context, snapshot pg.SnapshotID, markerSQL string, transfers [][]item, commits chan<- fence.TransferID) error {
 	conflicted := make([]bool, len(transfers))
 	group, groupContext := errgroup.WithContext(ctx)
 	for index, items := range transfers {
@@ -33,7 +83,10 @@ func (applier *Applier) ReplaceKeys(ctx context.Context, snapshot pg.SnapshotID,
 				return nil
 			}
 			// Two parts of one table can wait for each other's unique values.
-			_, err := applier.runTransfer(groupContext, transfer{snapshot: snapshot, items: items, markerSQL: markerSQL, prologue: "SET LOCAL lock_timeout = '200ms';"})
+			_, err := applier.runTransfer(groupContext, transfer{
+				snapshot: snapshot, items: items, markerSQL: markerSQL, prologue: "SET LOCAL lock_timeout = '200ms';",
+				reportCommit: func(transferID fence.TransferID) { commits <- transferID },
+			})
 			if conflicted[index] = isConflict(err); conflicted[index] {
 				return nil
 			}
@@ -74,7 +127,7 @@ func (applier *Applier) resolveConflicts(ctx context.Context, transfers map[*Tab
 
 // distributeKeys divides the work into transactions of similar cost. A table stays in one
 // transaction unless it is large, so that its deletes precede all of its inserts.
-func distributeKeys(keys map[*Table][]changelog.Key) [][]item {
+func distributeKeys(keys map[*Table][]changelog.Key, transferCount int) [][]item {
 	totalCost := 0
 	for _, tableKeys := range keys {
 		totalCost += itemCost + len(tableKeys)
@@ -88,7 +141,7 @@ func distributeKeys(keys map[*Table][]changelog.Key) [][]item {
 		}
 		partSize := len(tableKeys)
 		if table.Source.KeyIsUnique {
-			partSize = max(minSplitKeys, totalCost/maxTransfers)
+			partSize = max(minSplitKeys, totalCost/transferCount)
 		}
 		// Sorted keys give each part its own index pages, and concurrent lockers one order.
 		slices.Sort(tableKeys)
@@ -97,7 +150,7 @@ func distributeKeys(keys map[*Table][]changelog.Key) [][]item {
 		}
 	}
 	slices.SortFunc(items, func(left, right item) int { return cmp.Compare(len(right.keys), len(left.keys)) })
-	costs := make([]int, min(len(items), maxTransfers))
+	costs := make([]int, min(len(items), transferCount))
 	balanced := make([][]item, len(costs))
 	for _, next := range items {
 		cheapest := slices.Index(costs, slices.Min(costs))

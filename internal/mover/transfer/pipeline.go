@@ -166,6 +166,8 @@ type pipeline struct {
 	sourceScript, targetScript string
 	hashRows                   bool
 	pace                       func(byteCount int) error
+	// getNextScript, if not nil, returns a further script for the target, or "". It is sent with the last rows, and the caller reads its results.
+	getNextScript func(sent []copyOutput) string
 }
 
 // run returns the output of each script. After an error both connections are closed.
@@ -184,6 +186,11 @@ func (pipeline pipeline) run(ctx context.Context, source, target *pgconn.PgConn)
 	sourceErr := errors.Join(sendQuery(source, pipeline.sourceScript), sendQuery(target, pipeline.targetScript))
 	if sourceErr == nil {
 		sourceErr = sourceReader.readResponses(source, rows.forwardMessage)
+	}
+	if sourceErr == nil && pipeline.getNextScript != nil {
+		if script := pipeline.getNextScript(sourceReader.outputs); script != "" {
+			rows.buffer, sourceErr = (&pgproto3.Query{String: script}).Encode(rows.buffer)
+		}
 	}
 	if sourceErr == nil {
 		sourceErr = rows.flushBuffer()

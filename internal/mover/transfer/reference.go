@@ -103,79 +103,84 @@ func (applier *Applier) CheckRangeReferences(ctx context.Context, table *Table, 
 	if err != nil {
 		return err
 	}
-	var hasMissingReference bool
-	err = applier.UseTarget(ctx, func(conn *pgx.Conn) (err error) {
-		hasMissingReference, err = checkReferences(ctx, conn, []item{{table: table}}, []copyOutput{{results: values}}, newClaims())
-		return err
-	})
-	if hasMissingReference {
+	checks := &referenceChecks{claimed: newClaims()}
+	checks.addItems([]item{{table: table}}, []copyOutput{{results: values}})
+	err = applier.UseTarget(ctx, func(conn *pgx.Conn) error { return checks.executeAll(ctx, conn) })
+	if checks.hasMissingReference {
 		applier.referencesAreSettled.Store(false)
 	}
 	return err
 }
 
-// referenceCheck is the target's statement for the keys that one item references.
-type referenceCheck struct {
-	*reference
-	sql string
-}
-
-// getCheckSQL returns a statement that records the values which the target lacks. It yields a key
-// whose row is not the tenant's, a missing key, and the keys that it has recorded.
-func (reference *reference) getCheckSQL(values []string) string {
-	parent, isUsable := reference.parent.Target, "true"
+// getCheckStatement returns a statement that records the values which the target lacks. Unless all are usable, it
+// yields a key whose row is not the tenant's, and the keys that it has recorded.
+func (reference *reference) getCheckStatement(values []string) checkStatement {
+	parent, isUsable, needsAction := reference.parent.Target, "true", "bool_or(is_usable IS NULL)"
 	if reference.link != nil {
-		isUsable = "coalesce(" + parent.getImportedPredicate() + ", false)"
+		isUsable, needsAction = "coalesce("+parent.getImportedPredicate()+", false)", "bool_or(NOT is_usable) OR EXISTS (TABLE detached)"
 	}
-	return fmt.Sprintf(`WITH referenced AS MATERIALIZED (SELECT k.key, (SELECT %s %s LIMIT 1) AS is_usable FROM unnest(%s::text[]) k(key)),
-		detached AS (%s RETURNING key)
-		SELECT min(key) FILTER (WHERE NOT is_usable), min(key) FILTER (WHERE is_usable IS NULL), (SELECT array_agg(key) FROM detached) FROM referenced;`,
-		isUsable, parent.getFromSQL(reference.getMatchSQL(reference.parentColumns, "k.key")), pg.QuoteArray(values),
-		parent.getDetachSQL(reference.getColumnName(), "SELECT key FROM referenced WHERE is_usable IS NULL"))
+	return checkStatement{
+		withSQL: fmt.Sprintf(`WITH referenced AS MATERIALIZED (SELECT k.key, (SELECT %s %s LIMIT 1) AS is_usable FROM unnest(%s::text[]) k(key)), detached AS (%s RETURNING key) `,
+			isUsable, parent.getFromSQL(reference.getMatchSQL(reference.parentColumns, "k.key")), pg.QuoteArray(values),
+			parent.getDetachSQL(reference.getColumnName(), "SELECT key FROM referenced WHERE is_usable IS NULL")),
+		sql: "SELECT min(key) FILTER (WHERE NOT is_usable), (SELECT array_agg(key) FROM detached) FROM referenced HAVING " + needsAction,
+	}
 }
 
-// checkReferences records each referenced key that the target lacks, and reports whether
-// one is of a shared table. A parent that exists must be the tenant's.
-// The parent keys that it records are added to claimed.
-func checkReferences(ctx context.Context, target *pgx.Conn, items []item, sent []copyOutput, claimed claims) (hasMissingReference bool, err error) {
-	var checks []referenceCheck
+// referenceChecks records each referenced key that the target lacks. A parent that exists must be the tenant's.
+type referenceChecks struct {
+	// pending has the statements of the next pass. Their results can add to it.
+	pending checkScript
+	// claimed receives the parent keys that are recorded.
+	claimed claims
+	// hasMissingReference is true if the target lacks a referenced row of a shared table.
+	hasMissingReference bool
+}
+
+func (checks *referenceChecks) addItems(items []item, sent []copyOutput) {
 	for itemIndex, item := range items {
 		for index, reference := range item.table.references {
 			switch values := sent[itemIndex].results[index]; {
 			case len(values) == 0:
 			case reference.isSkipped:
-				claimed.skipped.addConstant(item.table.Target.Parents[slices.Index(item.table.Source.Parents, reference.link)], pg.QuoteArray(values))
+				checks.claimed.skipped.addConstant(item.table.Target.Parents[slices.Index(item.table.Source.Parents, reference.link)], pg.QuoteArray(values))
 			default:
-				checks = append(checks, referenceCheck{reference, reference.getCheckSQL(values)})
+				checks.addCheck(reference, reference.getCheckStatement(values), true)
 			}
 		}
 	}
-	for isFirstPass := true; len(checks) > 0; isFirstPass = false {
-		var script strings.Builder
-		for _, check := range checks {
-			script.WriteString(check.sql)
+}
+
+func (checks *referenceChecks) addCheck(reference *reference, statement checkStatement, isFirstPass bool) {
+	statement.handleRow = func(row [][]byte) error {
+		switch foreignKey, recordedKeys := row[0], row[1]; {
+		case reference.link == nil:
+			checks.hasMissingReference = true
+		case recordedKeys != nil || isFirstPass:
+			// Recording a key waits for a neighbour that is inserting it, whose row only a later snapshot shows.
+			// And a parent from this transaction is the tenant's only once its own parent is recorded.
+			checks.claimed.addKeys(reference.parent, reference.link.ParentColumn, recordedKeys)
+			checks.addCheck(reference, statement, false)
+		default:
+			return newParentCollisionError(reference.parent, reference.link, foreignKey)
 		}
-		results, err := target.PgConn().Exec(ctx, script.String()).ReadAll()
-		if err != nil {
-			return false, fmt.Errorf("check references on target: %w", err)
-		}
-		var repeated []referenceCheck
-		for index, check := range checks {
-			switch foreignKey, missingKey, recordedKeys := results[index].Rows[0][0], results[index].Rows[0][1], results[index].Rows[0][2]; {
-			case check.link == nil:
-				hasMissingReference = hasMissingReference || missingKey != nil
-			case recordedKeys != nil || foreignKey != nil && isFirstPass:
-				// Recording a key waits for a neighbour that is inserting it, whose row only a later snapshot shows.
-				// And a parent from this transaction is the tenant's only once its own parent is recorded.
-				claimed.addKeys(check.parent, check.link.ParentColumn, recordedKeys)
-				repeated = append(repeated, check)
-			case foreignKey != nil:
-				return false, newParentCollisionError(check.parent, check.link, foreignKey)
-			}
-		}
-		checks = repeated
+		return nil
 	}
-	return hasMissingReference, nil
+	checks.pending = append(checks.pending, statement)
+}
+
+func (checks *referenceChecks) takePending() (script checkScript) {
+	script, checks.pending = checks.pending, nil
+	return script
+}
+
+func (checks *referenceChecks) executeAll(ctx context.Context, target *pgx.Conn) error {
+	for len(checks.pending) > 0 {
+		if err := checks.takePending().executeStatements(ctx, target); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // getConstraintLabel names the table, and its unique constraint on column if there is one.

@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
+	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/pg"
@@ -83,6 +84,9 @@ type transfer struct {
 	evicts bool
 	// updates changes the rows that the target has, instead of replacing them. It implies evicts.
 	updates bool
+	// reportCommit, if not nil, makes the last checks share the round trip of the commit. It is called before that is
+	// sent, unless the target lacks a shared row. If such a check finds a row, the transfer is repeated without reportCommit.
+	reportCommit func(fence.TransferID)
 	// isTrial needs no lease and records nothing, since the caller rolls the transaction back.
 	isTrial bool
 }
@@ -118,6 +122,10 @@ func (applier *Applier) runTransfer(ctx context.Context, transfer transfer) (vol
 			volume, err = applier.runTransferOn(ctx, transfer, source, target)
 			return err
 		})
+		if fence.IsFailedCheck(err) && transfer.reportCommit != nil {
+			transfer.reportCommit = nil
+			continue
+		}
 		if IsDataError(err) {
 			return Volume{}, applier.findRefusedRow(ctx, transfer, err)
 		}
@@ -131,6 +139,11 @@ func (applier *Applier) runTransfer(ctx context.Context, transfer transfer) (vol
 	}
 }
 
+// OpenConnections makes sure that an urgent replacement finds a connection to each cell.
+func (applier *Applier) OpenConnections(ctx context.Context) error {
+	return applier.useConnections(ctx, func(_, _ *pgx.Conn) error { return nil })
+}
+
 func (applier *Applier) useConnections(ctx context.Context, work func(source, target *pgx.Conn) error) error {
 	return applier.Source.Use(ctx, func(source *pgx.Conn) error {
 		return applier.Target.Use(ctx, func(target *pgx.Conn) error { return work(source, target) })
@@ -138,7 +151,19 @@ func (applier *Applier) useConnections(ctx context.Context, work func(source, ta
 }
 
 func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, source, target *pgx.Conn) (Volume, error) {
-	sent, err := applier.copyRows(ctx, transfer, source, target)
+	references, assignments := &referenceChecks{claimed: newClaims()}, getAssignmentScript(transfer.items)
+	listing, insertedKeyChecks := references.claimed.getInsertedKeyScripts(transfer.items)
+	var transferID fence.TransferID
+	if transfer.reportCommit != nil {
+		listing.addStatement(fence.RegisterTransferSQL, func(row [][]byte) error {
+			transferID = fence.TransferID(row[0])
+			return nil
+		})
+	}
+	sent, err := applier.copyRows(ctx, transfer, source, target, func(sent []copyOutput) checkScript {
+		references.addItems(transfer.items, sent)
+		return slices.Concat(assignments, references.takePending(), listing)
+	})
 	if err != nil {
 		return Volume{}, err
 	}
@@ -157,28 +182,31 @@ func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, so
 	if err := applier.requestAssignments(ctx, source, transfer.items, sent); err != nil {
 		return Volume{}, err
 	}
-	hasAssigned, err := assignInsertedRows(ctx, target, transfer.items)
+	getAdoptionScript := func() checkScript {
+		return applier.getAdoptionScript(ctx, source, target, transfer, references.claimed, insertedKeyChecks)
+	}
+	if transfer.reportCommit != nil {
+		epilogue = slices.Concat(references.takePending(), getAdoptionScript()).getAssertionSQL() + epilogue
+	} else if err = references.executeAll(ctx, target); err == nil {
+		err = getAdoptionScript().executeStatements(ctx, target)
+	}
 	if err != nil {
 		return Volume{}, err
 	}
-	claimed := newClaims()
-	hasMissingReference, err := checkReferences(ctx, target, transfer.items, sent, claimed)
-	if err != nil {
-		return Volume{}, err
-	}
-	if err := applier.checkAdoptions(ctx, source, target, transfer, claimed); err != nil {
-		return Volume{}, err
-	}
-	if !claimed.isEmpty() {
+	if !references.claimed.isEmpty() {
 		epilogue += fence.CountClaimsSQL + ";"
 	}
-	if hasAssigned {
+	if len(assignments) > 0 {
 		epilogue += fence.CountAssignmentsSQL + ";"
+	}
+	if transfer.reportCommit != nil && !references.hasMissingReference {
+		transfer.reportCommit(transferID)
+		failpoint.Reach("round/before-commit")
 	}
 	if _, err := target.PgConn().Exec(ctx, epilogue+transfer.markerSQL+";COMMIT").ReadAll(); err != nil {
 		return Volume{}, fmt.Errorf("commit on target: %w", err)
 	}
-	if hasMissingReference {
+	if references.hasMissingReference {
 		applier.referencesAreSettled.Store(false)
 	}
 	return volume, nil

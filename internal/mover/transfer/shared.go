@@ -16,17 +16,17 @@ import (
 
 const sharedPageSize = 10_000
 
-// RefreshSharedRows copies again those keys of a shared table that this move inserted on
-// the target. Rows that the target had before are never changed.
-func (applier *Applier) RefreshSharedRows(ctx context.Context, table *Table, changed []changelog.Key) error {
+// ListCopiedKeys returns those changed keys of a shared table, or all if changed is nil, that this move inserted on the target.
+func (applier *Applier) ListCopiedKeys(ctx context.Context, table *Table, changed []changelog.Key) ([]changelog.Key, error) {
 	restriction := ""
 	if changed != nil {
 		restriction = fmt.Sprintf(" AND i.key IN (SELECT %s FROM %s)", table.Target.GetKeySQL(table.Target.Key), GetKeyRelationSQL(table.Target.Key, changed))
 	}
-	imported, err := queryKeys(ctx, applier.Target, "SELECT i.key FROM cellshift.imported_shared_row i WHERE "+table.Target.getLedgerPredicate("i")+restriction)
-	if err != nil {
-		return err
-	}
+	return queryKeys(ctx, applier.Target, "SELECT i.key FROM cellshift.imported_shared_row i WHERE "+table.Target.getLedgerPredicate("i")+restriction)
+}
+
+// RefreshSharedRows copies again the rows of a result of ListCopiedKeys. Rows that the target had before are never changed.
+func (applier *Applier) RefreshSharedRows(ctx context.Context, table *Table, imported []changelog.Key) error {
 	for page := range slices.Chunk(imported, sharedPageSize) {
 		existing, err := queryKeys(ctx, applier.Source, "SELECT "+table.Source.GetKeySQL(table.Source.Key)+" "+table.Source.getOwnedKeysSQL(page))
 		if err != nil {
@@ -53,7 +53,11 @@ func (applier *Applier) RefreshSharedRows(ctx context.Context, table *Table, cha
 // RefreshAllSharedRows is RefreshSharedRows for every row, for when changes may have been missed.
 func (applier *Applier) RefreshAllSharedRows(ctx context.Context) error {
 	for _, table := range applier.Catalog.shared {
-		if err := applier.RefreshSharedRows(ctx, table, nil); err != nil {
+		imported, err := applier.ListCopiedKeys(ctx, table, nil)
+		if err == nil {
+			err = applier.RefreshSharedRows(ctx, table, imported)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -98,6 +102,9 @@ func DeleteUnreferencedRows(ctx context.Context, conn *pgx.Conn, table Side, pre
 		table.getFromSQL(predicate), table.GetKeySQL(table.Key), table.getLedgerPredicate("i")))
 	return tag.RowsAffected(), err
 }
+
+// AreReferencesSettled reports whether SettleReferences has nothing to do for the transfers that have ended.
+func (applier *Applier) AreReferencesSettled() bool { return applier.referencesAreSettled.Load() }
 
 // SettleReferences copies the shared rows that imported rows reference and the target
 // lacks. It returns a description of a referenced row that is still missing, or "".

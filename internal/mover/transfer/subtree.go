@@ -17,7 +17,7 @@ import (
 // ListChildren visits a change for each child of the parents that changes name, on the
 // source under snapshot and on the target. Children that are parents themselves yield
 // a KindDescendants change as well.
-func (applier *Applier) ListChildren(ctx context.Context, snapshot pg.SnapshotID, changes []changelog.Change, visit func(changelog.Change) error) error {
+func (applier *Applier) ListChildren(ctx context.Context, snapshot *pg.Snapshot, changes []changelog.Change, visit func(changelog.Change) error) error {
 	var mutex sync.Mutex
 	visitExclusively := func(change changelog.Change) error {
 		mutex.Lock()
@@ -37,9 +37,7 @@ func (applier *Applier) ListChildren(ctx context.Context, snapshot pg.SnapshotID
 		child.queueListing(&targetQueries, child.Target, predicate+" AND coalesce("+child.Target.getImportedPredicate()+", false)", visitExclusively, child.Target.getParentValues(link, keys))
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		return applier.Source.UseSnapshot(ctx, snapshot, func(conn *pgx.Conn) error { return conn.SendBatch(ctx, &sourceQueries).Close() })
-	})
+	group.Go(func() error { return snapshot.GetConn().SendBatch(ctx, &sourceQueries).Close() })
 	group.Go(func() error {
 		return applier.Target.Use(ctx, func(conn *pgx.Conn) error { return conn.SendBatch(ctx, &targetQueries).Close() })
 	})

@@ -1,0 +1,83 @@
+package replicate
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cellshift/cellshift/internal/mover/cutover"
+	"github.com/cellshift/cellshift/internal/pg"
+)
+
+// drainChanges runs the final rounds, and concurrently the checks that verification still holds.
+func (loop *roundLoop) drainChanges(ctx context.Context, freeze cutover.Freeze) (cutover.FinalRound, error) {
+	ctx = pg.WithoutPing(ctx)
+	var checks errgroup.Group
+	for _, check := range drainChecks {
+		checks.Go(func() error {
+			if err := freeze.WaitUntilGranted(ctx); err != nil {
+				return err
+			}
+			return check(loop.run, ctx)
+		})
+	}
+	final, err := loop.runFinalRounds(ctx, freeze)
+	if checkErr := checks.Wait(); checkErr != nil || err != nil {
+		if err == nil {
+			_ = final.finish() // The attempt has failed anyway.
+		}
+		return cutover.FinalRound{}, cmp.Or(checkErr, err)
+	}
+	return cutover.FinalRound{
+		// A final round also applies the changes that it defers.
+		Round: final.batch.PrepareSettlement(nil).Round, Transfers: final.committingTransfers, Finish: final.finish,
+	}, nil
+}
+
+// runFinalRounds runs one round, unless a row has just changed tenant or been assigned. The caller must finish the last one.
+func (loop *roundLoop) runFinalRounds(ctx context.Context, freeze cutover.Freeze) (*round, error) {
+	for {
+		final, err := loop.runRound(ctx, &freeze)
+		if err != nil {
+			return nil, err
+		}
+		isLast, err := loop.checkFinalRound(ctx, final)
+		if err == nil && isLast {
+			return final, nil
+		}
+		if err := cmp.Or(final.finish(), err); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// checkFinalRound reports whether the target is complete once final has committed. Otherwise another round can follow.
+func (loop *roundLoop) checkFinalRound(ctx context.Context, final *round) (isLast bool, err error) {
+	switch reason := final.getWaitReason(); {
+	case reason != nil:
+		return false, fmt.Errorf("%w: waiting for %s", errNotDrained, reason.description)
+	case final.hasNewAssignments:
+		return false, nil
+	case final.subtrees.hasWaitingTransfers:
+		if err := loop.subtrees.waitForAll(ctx); err != nil {
+			return false, fmt.Errorf("%w: a row changed tenant while other transactions were open", errNotDrained)
+		}
+		return false, nil
+	}
+	return true, loop.requireNoOrphans(ctx, final)
+}
+
+func (loop *roundLoop) requireNoOrphans(ctx context.Context, final *round) error {
+	if !loop.state.needsSweep {
+		return nil
+	}
+	if err := final.replacement.Wait(); err != nil {
+		return err
+	}
+	if err := loop.sweepOrphans(ctx); err != nil || !loop.state.needsSweep {
+		return err
+	}
+	return fmt.Errorf("%w: it has orphans", errNotDrained)
+}
