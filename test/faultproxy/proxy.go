@@ -33,8 +33,10 @@ type Network struct {
 	affected map[string]bool
 	// roundTrips has the added delay of each client process.
 	roundTrips map[string]time.Duration
-	listeners  []net.Listener
-	links      map[*link]struct{}
+	// lockstep is nil unless StartLockstep is in effect.
+	lockstep  *Lockstep
+	listeners []net.Listener
+	links     map[*link]struct{}
 }
 
 // link is one proxied connection.
@@ -45,7 +47,7 @@ type link struct {
 }
 
 // NewNetwork returns a network without proxies. listPIDs returns the running processes
-// by name; it is called only while a partition or a delay exists.
+// by name; it is called only while a partition, a delay or a lockstep exists.
 func NewNetwork(listPIDs func() map[string]int) *Network {
 	network := &Network{owners: socketOwners{listPIDs: listPIDs}, blocked: map[direction]bool{}, affected: map[string]bool{}, links: map[*link]struct{}{}, roundTrips: map[string]time.Duration{}}
 	network.changed = sync.NewCond(&network.mutex)
@@ -113,6 +115,7 @@ func (n *Network) forward(connection *link, destination net.Conn, source io.Read
 	for {
 		byteCount, readErr := delayed.Read(buffer)
 		n.waitUntilUnblocked(connection, isFromClient)
+		n.passLockstep(connection, isFromClient, buffer[:byteCount])
 		if _, err := destination.Write(buffer[:byteCount]); err != nil || readErr != nil {
 			return
 		}

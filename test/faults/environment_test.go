@@ -41,7 +41,8 @@ type environmentOptions struct {
 	cluster    []testcluster.Option
 }
 
-func newEnvironment(t *testing.T, options environmentOptions) *environment {
+// newEmptyEnvironment has no tables, registered cells or traffic.
+func newEmptyEnvironment(t *testing.T, options environmentOptions) *environment {
 	e := &environment{t: t, epoch: 1}
 	var started atomic.Pointer[testcluster.Cluster]
 	if options.hasProxies {
@@ -51,7 +52,11 @@ func newEnvironment(t *testing.T, options environmentOptions) *environment {
 	}
 	e.Cluster = testcluster.Start(t, append(options.cluster, testcluster.WithArguments(local.RoleMover, "--chunk-size", "512KiB"))...)
 	started.Store(e.Cluster)
+	return e
+}
 
+func newEnvironment(t *testing.T, options environmentOptions) *environment {
+	e := newEmptyEnvironment(t, options)
 	neighbours := workload.Neighbours{TenantCount: 10, RowCount: 5_000}
 	e.dataset = workload.NewDataset(workload.Options{
 		TableCount: 12, ParentChurn: true, SharedRows: true,

@@ -11,7 +11,9 @@ import (
 var (
 	// cutoverFailpoints has one failpoint for each state between two steps of a cutover.
 	cutoverFailpoints = []failpoint.Name{
-		"cutover/before-prepare", "cutover/after-prepare", "cutover/after-freeze", "cutover/after-drain",
+		"cutover/before-prepare", "cutover/after-prepare", "cutover/after-freeze", "cutover/after-begin", "cutover/after-drain",
+		// The seal and the drain record are concurrent, so either can be the only one that has committed.
+		"cutover/before-source-seal", "cutover/after-source-seal", "cutover/before-drain-record", "cutover/after-drain-record",
 		"cutover/after-seal", "cutover/after-commit", "cutover/after-activate", "cutover/after-complete",
 	}
 	// decisiveFailpoints are the states that end by a timeout, by rolling back and by rolling forward.
@@ -19,7 +21,7 @@ var (
 
 	decisionFailpoints = surroundSteps("controller", "prepare", "decide", "complete")
 	sessionFailpoints  = slices.Concat(
-		[]failpoint.Name{"start/before-export", "start/after-export", "start/after-import"},
+		[]failpoint.Name{"start/before-export", "start/after-export", "start/after-import", "round/before-commit"},
 		surroundSteps("round", "apply"), surroundSteps("verify", "chunk"), surroundSteps("phase", "preflight", "verifying", "ready"),
 		surroundSteps("controller", "start-move", "schedule", "prepare-sequences"))
 	copyFailpoints    = slices.Concat(surroundSteps("copy", "chunk"), surroundSteps("phase", "copying"))
@@ -43,7 +45,7 @@ func listFailpoints(selected operation) []failpoint.Name {
 	case operationAbort, operationPurge:
 		return cleanupFailpoints
 	case operationCutover:
-		return surroundSteps("round", "apply")
+		return append(surroundSteps("round", "apply"), "round/before-commit")
 	case operationRevert, operationRevertAfterRestore, operationCutoverAfterRestore:
 		return cutover
 	case operationMoveAfterPurge:

@@ -131,7 +131,7 @@ func (h Handle) SignalTree(signal syscall.Signal) error {
 	}
 	// A suspended parent cannot fork while its children are listed.
 	err := sendSignal(pid, syscall.SIGSTOP)
-	for _, child := range listChildren(pid) {
+	for _, child := range ListChildren(pid) {
 		err = errors.Join(err, sendSignal(child, signal))
 	}
 	err = errors.Join(err, sendSignal(pid, signal))

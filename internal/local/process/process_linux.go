@@ -14,8 +14,8 @@ func setParentDeathSignal(attributes *syscall.SysProcAttr) {
 	attributes.Pdeathsig = syscall.SIGQUIT
 }
 
-// listChildren returns the children of a single-threaded process.
-func listChildren(parent int) []int {
+// ListChildren returns the children of a single-threaded process.
+func ListChildren(parent int) []int {
 	content, err := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", parent))
 	if err != nil {
 		return scanForChildren(parent)

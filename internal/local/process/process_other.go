@@ -6,4 +6,5 @@ import "syscall"
 
 func setParentDeathSignal(*syscall.SysProcAttr) {}
 
-func listChildren(int) []int { return nil }
+// ListChildren is not supported on this system.
+func ListChildren(int) []int { return nil }

@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -115,38 +116,28 @@ func (run *run) applyBatch(ctx context.Context, result *round, isFinal bool) err
 		return err
 	}
 	result.subtrees = run.subtrees.planSubtrees(batch.Changes, deferred, result.passedBarrier, isFinal)
-	descendants, err := run.listDescendants(ctx, batch, result.subtrees.expanded)
-	if err != nil {
+	var descendants changelog.Set
+	var listing errgroup.Group
+	listing.Go(func() (err error) {
+		descendants, err = run.listDescendants(ctx, batch, result.subtrees.expanded)
 		return err
-	}
-	owned, shared := run.groupKeys(batch.Changes, descendants)
-	var deferredDescendants []changelog.Change
-	keyCount := 0
-	for table, keys := range owned {
-		applicable, inFlight, err := run.tracker.ClassifyKeys(ctx, table, keys)
-		if err != nil {
+	})
+	// The listing usually finds no row that the batch lacks, so a final round does not wait for it.
+	changes := []changelog.Set{batch.Changes}
+	if !isFinal {
+		if err := listing.Wait(); err != nil {
 			return err
 		}
-		for _, key := range inFlight {
-			change := changelog.Change{Kind: changelog.KindRow, TableOID: table.Source.OID, Key: key}
-			if _, isLogged := batch.Changes[change]; isLogged {
-				deferred.Add(change)
-			} else {
-				deferredDescendants = append(deferredDescendants, change)
-			}
-		}
-		if owned[table], keyCount = applicable, keyCount+len(applicable); len(applicable) == 0 {
-			delete(owned, table)
+		changes = append(changes, descendants)
+	}
+	owned, shared := run.groupKeys(changes...)
+	keyCount, copied, err := run.startReplacement(ctx, result, deferred, owned, shared, isFinal)
+	if err = cmp.Or(listing.Wait(), err); err == nil && isFinal && len(descendants) > 0 {
+		if err = result.replacement.Wait(); err == nil {
+			owned, _ = run.groupKeys(descendants)
+			_, _, err = run.startReplacement(ctx, result, deferred, owned, nil, isFinal)
 		}
 	}
-	if err := run.backlog.Spool(ctx, deferredDescendants); err != nil {
-		return err
-	}
-
-	if keyCount > 0 {
-		failpoint.Reach("round/before-apply")
-	}
-	copied, err := run.startReplacement(ctx, result, owned, shared, isFinal)
 	if err != nil {
 		return err
 	}
@@ -192,9 +183,38 @@ func (run *run) applyBatch(ctx context.Context, result *round, isFinal bool) err
 	return settlement.Commit(ctx)
 }
 
-// startReplacement sets result.replacement, which applies the owned keys. Meanwhile, on other connections,
-// it checks their references, and selects the shared keys whose rows the move has copied.
-func (run *run) startReplacement(ctx context.Context, result *round, owned, shared keysByTable, isFinal bool) (copied keysByTable, err error) {
+// removeInFlightKeys leaves in owned the keys that the round can apply. It adds the others to deferred, or else to the spool.
+func (run *run) removeInFlightKeys(ctx context.Context, batch *changelog.Batch, deferred changelog.Set, owned keysByTable) (keyCount int, err error) {
+	var deferredDescendants []changelog.Change
+	for table, keys := range owned {
+		applicable, inFlight, err := run.tracker.ClassifyKeys(ctx, table, keys)
+		if err != nil {
+			return 0, err
+		}
+		for _, key := range inFlight {
+			change := changelog.Change{Kind: changelog.KindRow, TableOID: table.Source.OID, Key: key}
+			if _, isLogged := batch.Changes[change]; isLogged {
+				deferred.Add(change)
+			} else {
+				deferredDescendants = append(deferredDescendants, change)
+			}
+		}
+		if owned[table], keyCount = applicable, keyCount+len(applicable); len(applicable) == 0 {
+			delete(owned, table)
+		}
+	}
+	return keyCount, run.backlog.Spool(ctx, deferredDescendants)
+}
+
+// startReplacement sets result.replacement, which applies keyCount of the owned keys. Meanwhile, on other
+// connections, it checks their references, and selects the shared keys whose rows the move has copied.
+func (run *run) startReplacement(ctx context.Context, result *round, deferred changelog.Set, owned, shared keysByTable, isFinal bool) (keyCount int, copied keysByTable, err error) {
+	if keyCount, err = run.removeInFlightKeys(ctx, result.batch, deferred, owned); err != nil {
+		return 0, nil, err
+	}
+	if keyCount > 0 {
+		failpoint.Reach("round/before-apply")
+	}
 	snapshot, checked := result.batch.Snapshot.ID, keysByTable{}
 	for table, keys := range owned {
 		checked[table] = slices.Clone(keys) // The replacement sorts the slices in place.
@@ -215,7 +235,7 @@ func (run *run) startReplacement(ctx context.Context, result *round, owned, shar
 			return err
 		})
 	}
-	return copied, group.Wait()
+	return keyCount, copied, group.Wait()
 }
 
 type keysByTable = map[*transfer.Table][]changelog.Key

@@ -139,11 +139,6 @@ func (applier *Applier) runTransfer(ctx context.Context, transfer transfer) (vol
 	}
 }
 
-// OpenConnections makes sure that an urgent replacement finds a connection to each cell.
-func (applier *Applier) OpenConnections(ctx context.Context) error {
-	return applier.useConnections(ctx, func(_, _ *pgx.Conn) error { return nil })
-}
-
 func (applier *Applier) useConnections(ctx context.Context, work func(source, target *pgx.Conn) error) error {
 	return applier.Source.Use(ctx, func(source *pgx.Conn) error {
 		return applier.Target.Use(ctx, func(target *pgx.Conn) error { return work(source, target) })
