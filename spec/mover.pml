@@ -122,8 +122,7 @@ start:
         /* 3 Drain and 4 Seal run concurrently, and each can fail alone. */
         if
         :: atomic { succeeded -> seal_source(); commit_transfers() }; atomic { record_drain(); join_results() }
-        :: /* The two steps change different cells, so the largest searches omit this second order. */
-            d_step { succeeded && (MAX_GENERATIONS == 1 || MAX_FAILOVERS == 0) -> write_target(); is_drained = ok }; record_drain(); atomic { seal_source(); join_results() }
+        :: d_step { succeeded -> write_target(); is_drained = ok }; record_drain(); atomic { seal_source(); join_results() }
         :: atomic { succeeded && REMOVED == DRAIN_AFTER_TRANSFERS -> seal_source(); is_drained = true }; record_drain();
             atomic { succeeded = is_drained; commit_transfers(); join_results() }
         :: atomic { !succeeded -> d_step { release_freeze() }; join_results() }

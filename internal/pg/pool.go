@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgxpool"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cellshift/cellshift/internal/domain"
 )
@@ -102,6 +103,21 @@ type withoutPingKey struct{}
 // WithoutPing returns a context under which a pool spends no round trip on testing an idle connection.
 func WithoutPing(ctx context.Context) context.Context {
 	return context.WithValue(ctx, withoutPingKey{}, true)
+}
+
+// connectionHoldTime exceeds the time in which concurrent goroutines all start to acquire a connection.
+const connectionHoldTime = 2 * time.Millisecond
+
+// OpenConnections tries to give the pool at least count connections, so that later callers need not wait for a login.
+func (pool *Pool) OpenConnections(ctx context.Context, count int) error {
+	if statistics := pool.pool.Stat(); statistics.TotalConns() >= min(int32(count), statistics.MaxConns()) { //nolint:gosec // A small number.
+		return nil
+	}
+	var group errgroup.Group
+	for range count {
+		group.Go(func() error { return pool.Use(ctx, func(*pgx.Conn) error { return Sleep(ctx, connectionHoldTime) }) })
+	}
+	return group.Wait()
 }
 
 // GetIdleCount returns the number of open connections that are not in use.

@@ -20,7 +20,7 @@ func (n *Network) SetRoundTrip(clientName string, roundTrip time.Duration) {
 }
 
 // addDelay returns a reader that yields the data of source half a round trip after its arrival. The caller must close both.
-func (n *Network) addDelay(connection *link, source io.Reader) io.ReadCloser {
+func (n *Network) addDelay(connection *link, source io.Reader, isFromClient bool) io.ReadCloser {
 	n.mutex.Lock()
 	roundTrips := maps.Clone(n.roundTrips)
 	n.mutex.Unlock()
@@ -30,6 +30,7 @@ func (n *Network) addDelay(connection *link, source io.Reader) io.ReadCloser {
 	type segment struct {
 		data         []byte
 		deliveryTime time.Time
+		stepEnded    <-chan struct{}
 	}
 	delay, segments := roundTrips[connection.getClientName()]/2, make(chan segment, maxQueuedSegments)
 	reader, writer := io.Pipe()
@@ -38,7 +39,8 @@ func (n *Network) addDelay(connection *link, source io.Reader) io.ReadCloser {
 		buffer := make([]byte, bufferSize)
 		for {
 			byteCount, err := source.Read(buffer)
-			segments <- segment{data: slices.Clone(buffer[:byteCount]), deliveryTime: time.Now().Add(delay)}
+			data := slices.Clone(buffer[:byteCount])
+			segments <- segment{data: data, deliveryTime: time.Now().Add(delay), stepEnded: n.enterLockstep(connection, isFromClient, data)}
 			if err != nil {
 				return
 			}
@@ -47,6 +49,9 @@ func (n *Network) addDelay(connection *link, source io.Reader) io.ReadCloser {
 	go func() {
 		for next := range segments {
 			time.Sleep(time.Until(next.deliveryTime))
+			if next.stepEnded != nil {
+				<-next.stepEnded
+			}
 			_, _ = writer.Write(next.data) // After the reader is closed, the remaining segments are discarded.
 		}
 		_ = writer.Close()

@@ -5,7 +5,9 @@ package faultproxy
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -36,11 +38,12 @@ type Lockstep struct {
 }
 
 type request struct {
-	stepIndex int
-	data      []byte
+	stepIndex  int
+	serverName string
+	data       []byte
 }
 
-// StartLockstep affects the open and the future connections of the process clientName, until Stop.
+// StartLockstep affects, until Stop, the connections that the process clientName has opened after a SetRoundTrip above zero.
 func (n *Network) StartLockstep(clientName string) *Lockstep {
 	lockstep := &Lockstep{clientName: clientName, stepEnded: make(chan struct{})}
 	setLockstep := func(value *Lockstep) {
@@ -86,6 +89,19 @@ func (lockstep *Lockstep) FindStep(text string) int {
 	return -1
 }
 
+// FormatRequests returns one line for each request of the steps from first to last.
+func (lockstep *Lockstep) FormatRequests(first, last int) string {
+	lockstep.mutex.Lock()
+	defer lockstep.mutex.Unlock()
+	var lines strings.Builder
+	for _, sent := range lockstep.requests {
+		if first <= sent.stepIndex && sent.stepIndex <= last {
+			fmt.Fprintf(&lines, "\nstep %d, to %s: %.200q", sent.stepIndex-first, sent.serverName, sent.data)
+		}
+	}
+	return lines.String()
+}
+
 // endStep makes next the end of the following step. If next is nil, no answer is held any more.
 func (lockstep *Lockstep) endStep(next chan struct{}) {
 	lockstep.mutex.Lock()
@@ -94,22 +110,21 @@ func (lockstep *Lockstep) endStep(next chan struct{}) {
 	lockstep.stepIndex, lockstep.stepEnded = lockstep.stepIndex+1, next
 }
 
-func (n *Network) passLockstep(connection *link, isFromClient bool, data []byte) {
+// enterLockstep returns a channel whose closing lets data pass, or nil.
+func (n *Network) enterLockstep(connection *link, isFromClient bool, data []byte) <-chan struct{} {
 	n.mutex.Lock()
 	lockstep := n.lockstep
 	n.mutex.Unlock()
 	if lockstep == nil || connection.getClientName() != lockstep.clientName {
-		return
+		return nil
 	}
 	lockstep.mutex.Lock()
-	stepEnded := lockstep.stepEnded
-	if isFromClient {
-		lockstep.requests = append(lockstep.requests, request{lockstep.stepIndex, bytes.Clone(data)})
+	defer lockstep.mutex.Unlock()
+	if !isFromClient {
+		return lockstep.stepEnded
 	}
-	lockstep.mutex.Unlock()
-	if !isFromClient && stepEnded != nil {
-		<-stepEnded
-	}
+	lockstep.requests = append(lockstep.requests, request{lockstep.stepIndex, connection.serverName, data})
+	return nil
 }
 
 func waitUntilIdle(pids map[string]int) {

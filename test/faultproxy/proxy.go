@@ -47,7 +47,7 @@ type link struct {
 }
 
 // NewNetwork returns a network without proxies. listPIDs returns the running processes
-// by name; it is called only while a partition, a delay or a lockstep exists.
+// by name; it is called only while a partition or a delay exists.
 func NewNetwork(listPIDs func() map[string]int) *Network {
 	network := &Network{owners: socketOwners{listPIDs: listPIDs}, blocked: map[direction]bool{}, affected: map[string]bool{}, links: map[*link]struct{}{}, roundTrips: map[string]time.Duration{}}
 	network.changed = sync.NewCond(&network.mutex)
@@ -109,13 +109,12 @@ func (n *Network) serveConnection(client net.Conn, serverName, serverAddress str
 
 func (n *Network) forward(connection *link, destination net.Conn, source io.Reader, isFromClient bool) {
 	defer func() { _ = destination.Close() }()
-	delayed := n.addDelay(connection, source)
+	delayed := n.addDelay(connection, source, isFromClient)
 	defer func() { _ = delayed.Close() }()
 	buffer := make([]byte, bufferSize)
 	for {
 		byteCount, readErr := delayed.Read(buffer)
 		n.waitUntilUnblocked(connection, isFromClient)
-		n.passLockstep(connection, isFromClient, buffer[:byteCount])
 		if _, err := destination.Write(buffer[:byteCount]); err != nil || readErr != nil {
 			return
 		}

@@ -3,8 +3,12 @@
 package faults
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -40,6 +44,9 @@ func TestPauseTakesSixRoundTripsOfTheMover(t *testing.T) {
 	t.Parallel()
 	e := newEmptyEnvironment(t, environmentOptions{hasProxies: true, cluster: []testcluster.Option{testcluster.WithSingleNodes()}})
 	e.tenant = "1"
+	e.Kill("mover-1")
+	e.network.SetRoundTrip("mover-1", time.Nanosecond)
+	e.StartAll()
 	e.ExecOnCells(roundTripSchema)
 	pgtest.Exec(t, e.GetAppDSN(1), "INSERT INTO organizations VALUES (1); INSERT INTO users VALUES (1); INSERT INTO projects VALUES (1, 1, 1, 0); INSERT INTO issues VALUES (1, 1)")
 	e.RegisterCells(roundTripTenancyFile)
@@ -53,21 +60,24 @@ func TestPauseTakesSixRoundTripsOfTheMover(t *testing.T) {
 	// A step that ends too early, or an attempt that times out, can only raise a count.
 	const maxCutoverCount = 10
 	var actual map[string]int
-	for index := 1; index <= maxCutoverCount; index++ {
+	for index := 1; index <= maxCutoverCount && !maps.Equal(actual, expected); index++ {
 		actual = e.findPauseSteps(expected, 100*index)
-		if t.Log(actual); fmt.Sprint(actual) == fmt.Sprint(expected) {
-			break
-		}
 	}
 	require.Equal(t, expected, actual)
 }
 
-// findPauseSteps moves the tenant with writes in the final round. It returns the step, counted from the freeze, in which the mover sent each key of texts.
-func (e *environment) findPauseSteps(texts map[string]int, firstID int) map[string]int {
+// findPauseSteps moves the tenant with writes in the final round. It returns the step, counted from the freeze, in which the mover sent each key of expected.
+func (e *environment) findPauseSteps(expected map[string]int, firstID int) map[string]int {
 	const mover = "mover-1"
 	source := getOwnerOfEpoch(e.GetRoute(e.tenant).GetEpoch())
 	e.prepareMove(nil)
 	pgtest.Exec(e.t, e.GetAppDSN(source), fmt.Sprintf(roundTripWrites, firstID))
+	e.WaitUntil(func(context.Context) error {
+		if pgtest.QueryValue[int](e.t, e.GetAppDSN(getOtherCell(source)), "SELECT revision FROM projects WHERE id = 1") != firstID {
+			return errors.New("no round has applied the writes")
+		}
+		return nil
+	})
 	e.ArmFailpoint(mover, "cutover/before-prepare", "stop")
 	lockstep := e.network.StartLockstep(mover)
 	defer lockstep.Stop()
@@ -82,8 +92,11 @@ func (e *environment) findPauseSteps(texts map[string]int, firstID int) map[stri
 	require.EqualValues(e.t, firstID+1, pgtest.QueryValue[int64](e.t, e.GetAppDSN(getOtherCell(source)), "SELECT max(id) FROM notes"))
 
 	steps := map[string]int{}
-	for text := range texts {
+	for text := range expected {
 		steps[text] = lockstep.FindStep(text) - lockstep.FindStep("cellshift.freeze(")
+	}
+	if !maps.Equal(steps, expected) {
+		e.t.Log(steps, lockstep.FormatRequests(lockstep.FindStep("cellshift.freeze("), lockstep.FindStep("cellshift.activate(")))
 	}
 	return steps
 }

@@ -189,7 +189,7 @@ func (batch *Batch) readSpool(ctx context.Context) error {
 	backlog := batch.backlog
 	rows, _ := batch.Snapshot.GetConn().Query(ctx,
 		`SELECT version, change FROM cellshift.spooled_change WHERE tenant = $1 AND version > $2 ORDER BY version LIMIT $3`,
-		pgx.QueryExecModeDescribeExec, backlog.lease.Tenant, backlog.spoolCursor, spoolPageSize)
+		pgx.QueryExecModeExec, backlog.lease.Tenant, backlog.spoolCursor, spoolPageSize)
 	batch.spooled = map[Change]int64{}
 	var version int64
 	var encoded []byte

@@ -52,6 +52,10 @@ func (loop *roundLoop) prepareTarget(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return run.prepareSequences(ctx) })
 	group.Go(func() error { return run.applier.OpenConnections(ctx) })
+	for _, endpoint := range []*cells.Endpoint{run.source, run.target, run.source, run.target} {
+		// Two checks of each cell prepare two connections, since the periodic check can occupy one during the pause.
+		group.Go(func() error { return endpoint.CheckCatalog(ctx) })
+	}
 	group.Go(func() error {
 		if run.GetSpecification().GetReverseAfterCutover() {
 			if err := run.prepareReverseJob(ctx); err != nil {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cellshift/cellshift/internal/fence"
@@ -15,8 +14,8 @@ import (
 
 const (
 	maxTransfers = 8
-	// reservedConnectionCount is the number of each cell's connections that the checks of an urgent round use.
-	reservedConnectionCount = 1
+	// These connections are left to the checks that run beside an urgent replacement.
+	reservedSourceCount, reservedTargetCount = 2, 1
 	// minSplitKeys is the smallest part into which one table's keys are split.
 	minSplitKeys = 2000
 	// itemCost is the planning cost of one table, in keys.
@@ -37,20 +36,16 @@ type Replacement struct {
 	err     error
 }
 
-// OpenConnections tests or opens the few connections that an urgent replacement and its checks need.
+// OpenConnections opens the few connections that an urgent replacement and the checks beside it need.
 func (applier *Applier) OpenConnections(ctx context.Context) error {
-	var group errgroup.Group
-	for _, pool := range slices.Repeat([]*pg.Pool{applier.Source, applier.Target}, 1+reservedConnectionCount) {
-		group.Go(func() error { return pool.Use(ctx, func(conn *pgx.Conn) error { return conn.Ping(ctx) }) })
-	}
-	return group.Wait()
+	return cmp.Or(applier.Source.OpenConnections(ctx, 1+reservedSourceCount), applier.Target.OpenConnections(ctx, 1+reservedTargetCount))
 }
 
 // StartReplacement runs ReplaceKeys on other goroutines. If isUrgent, it uses only as many connections as are open and idle.
 func (applier *Applier) StartReplacement(ctx context.Context, snapshot pg.SnapshotID, markerSQL string, keys map[*Table][]changelog.Key, isUrgent bool) *Replacement {
 	transferCount := maxTransfers
 	if isUrgent {
-		transferCount = max(1, min(maxTransfers, min(applier.Source.GetIdleCount(), applier.Target.GetIdleCount())-reservedConnectionCount))
+		transferCount = max(1, min(maxTransfers, applier.Source.GetIdleCount()-reservedSourceCount, applier.Target.GetIdleCount()-reservedTargetCount))
 	}
 	transfers := distributeKeys(keys, transferCount)
 	replacement := &Replacement{commits: make(chan fence.TransferID, len(transfers)), ended: make(chan struct{})}
