@@ -173,6 +173,10 @@ func (current *finding) describe(source, target domain.CellName) (problem, remed
 	if current.count == 1 {
 		rows = "1 row"
 	}
+	if parent := reference.Parent; (current.cause == causeMissing || current.cause == causeDifferent) && parent.HasAssignedAncestor() {
+		return fmt.Sprintf("the tenant references %s whose shared parent does not travel with it", rows),
+			fmt.Sprintf("make a row of the tenant reference that parent, or give %s and its ancestors one `parent` rule each, without `any_of`", parent.Name)
+	}
 	switch current.cause {
 	case causeMissing:
 		remedy = fmt.Sprintf("insert the rows into %s on cell %s", reference.Parent.Name, target)

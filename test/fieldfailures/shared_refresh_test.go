@@ -1,6 +1,7 @@
 package fieldfailures
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -46,4 +47,39 @@ func TestRefreshOfACopiedRowKeepsResidentsForeignKeysValid(t *testing.T) {
 	f.execSQL(target, "DELETE FROM mentions")
 	f.waitForCutover()
 	f.requireRows(target, allUsers+" WHERE id = 1", "(1,anne)")
+}
+
+func TestRefreshOfCopiedRowsNeverFailsAResidentsForeignKeyCheck(t *testing.T) {
+	t.Parallel()
+	app := sharedApplication
+	app.schema += `; ALTER TABLE users ADD rank int UNIQUE DEFERRABLE, ADD number int GENERATED ALWAYS AS IDENTITY`
+	app.sourceRows += "; UPDATE users SET rank = id"
+	app.targetRows = ""
+	f := newFixture(t, app)
+	f.startReadyMove()
+
+	t.Log("an exchange under a deferrable index is an UPDATE, which a foreign key's row lock does not delay")
+	resident := f.openSession(target, "BEGIN; INSERT INTO memberships VALUES (900, 9, 1)")
+	f.execSQL(source, "UPDATE users SET rank = 3 - rank WHERE id <= 2")
+	f.waitForCondition(target, "(SELECT rank FROM users WHERE id = 1) = 2")
+	f.execInSession(resident, "COMMIT")
+
+	// The advisory lock stops the mover between its DELETE and its INSERT.
+	f.ExecOnCells(`CREATE FUNCTION wait_for_test() RETURNS trigger LANGUAGE plpgsql SET lock_timeout = 0 AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(7); RETURN NULL; END'`)
+	f.ExecOnCells(`CREATE TRIGGER wait_for_test AFTER DELETE ON users FOR EACH ROW EXECUTE FUNCTION wait_for_test(); ALTER TABLE users ENABLE REPLICA TRIGGER wait_for_test`)
+	for index, sql := range []string{
+		"UPDATE users SET name = NULL WHERE id = 1; UPDATE users SET name = 'ann' WHERE id = 2; UPDATE users SET name = 'bob' WHERE id = 1",
+		"UPDATE users SET number = DEFAULT WHERE id = 1",
+	} {
+		t.Log(sql)
+		blocker := f.openSession(target, "SELECT pg_advisory_lock(7)")
+		f.execSQL(source, sql)
+		f.waitForCondition(target, "EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND objid = 7 AND NOT granted)")
+		waitForInsert := f.execInBackground(resident, fmt.Sprintf("INSERT INTO memberships VALUES (%d, 9, 1)", 901+index))
+		f.waitForCondition(target, fmt.Sprintf("cardinality(pg_blocking_pids(%d)) > 0", resident.PgConn().PID()))
+		f.execInSession(blocker, "SELECT pg_advisory_unlock(7)")
+		waitForInsert()
+		f.waitForRound()
+	}
+	f.requireCopied("SELECT * FROM users WHERE id <= 4")
 }

@@ -61,19 +61,20 @@ func TestMigrationExplainsOnlyWhatItCanChange(t *testing.T) {
 func TestExplainedDifferencesDestroyNoRow(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	f.runWithTenant(t, "a missing row survives the purge and an aborted move", func(t *testing.T, tenant *tenant) {
+	f.runWithTenant(t, "a missing and a stale row survive the purge and an aborted move", func(t *testing.T, tenant *tenant) {
 		expected := tenant.startMoveWithLostNote()
-		lost := tenant.listMissingRows(targetCell, expected)
 		tenant.execUnlogged(targetCell, "UPDATE notes SET body = 'stale' WHERE id = %d", tenant.firstID+1)
+		lost := tenant.listMissingRows(targetCell, expected)
+		require.Len(t, lost, 2)
 		tenant.flipBeforeAudit(tenant.rewriteNotes)
 		require.EqualValues(t, 2, tenant.requireAuditState(auditExplained).GetExplainedCount())
-		require.Contains(t, tenant.runMoveCommand("purge"), "the rows of 1 keys that the owner has deleted or lost stay")
+		require.Contains(t, tenant.runMoveCommand("purge"), "the old rows of 2 keys that the owner has changed, deleted or lost stay")
 		require.Empty(t, tenant.listRows(sourceCell))
-		require.Equal(t, lost, tenant.listPreservedRows())
+		require.ElementsMatch(t, lost, tenant.listPreservedRows())
 		tenant.runMoveCommand("start", "--to", "cell-1", "--cutover", "manual")
 		tenant.waitForCondition(sourceCell, fmt.Sprintf("SELECT true FROM organizations WHERE id = %s", tenant.key))
 		tenant.runMoveCommand("abort")
-		require.Equal(t, lost, tenant.listPreservedRows())
+		require.ElementsMatch(t, lost, tenant.listPreservedRows())
 	})
 	// A json column is never part of the key, so both rows have the same one.
 	f.ExecOnCells("CREATE TABLE events (organization_id bigint NOT NULL, weight json)")
@@ -100,9 +101,10 @@ func TestExplainedDifferencesDestroyNoRow(t *testing.T) {
 	}
 	runWithSizeLimit("changed rows beyond the size limit are counted", "UPDATE notes SET body = 'new'", func(t *testing.T, tenant *tenant, _ []string) {
 		require.EqualValues(t, noteCount, tenant.requireAuditState(auditExplained).GetExplainedCount())
-		require.Less(t, tenant.countStoredDifferences("key IS NOT NULL"), noteCount)
+		storedCount := tenant.countStoredDifferences("key IS NOT NULL")
+		require.Less(t, storedCount, noteCount)
 		tenant.runMoveCommand("purge")
-		require.Zero(t, tenant.countStoredDifferences("true"))
+		require.Equal(t, storedCount, tenant.countStoredDifferences("true"))
 	})
 	runWithSizeLimit("missing rows beyond the size limit fail the audit", "DELETE FROM notes", func(t *testing.T, tenant *tenant, expected []string) {
 		for range 2 {

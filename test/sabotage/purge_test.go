@@ -72,11 +72,12 @@ func TestRowsThatARestoredOwnerHasLostSurviveRepairsAndThePurge(t *testing.T) {
 	tenant.requireAuditState(auditPassed)
 	restore := tenant.copyDisk(targetCell)
 	tenant.insertNotes(targetCell)
+	tenant.execSQL(targetCell, "UPDATE notes SET body = 'lost update' WHERE id = %d", tenant.firstID)
 	tenant.waitForDurableRound(targetCell, sourceCell)
 	acknowledged := tenant.listRows(targetCell)
 	restore()
 	lost := tenant.listMissingRows(targetCell, acknowledged)
-	require.Len(t, lost, 10)
+	require.Len(t, lost, 11)
 
 	tenant.waitForCondition(sourceCell, fmt.Sprintf("SELECT count(*) = %d FROM notes", noteCount))
 	require.ElementsMatch(t, lost, tenant.listPreservedRows())

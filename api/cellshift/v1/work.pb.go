@@ -710,7 +710,7 @@ type CopyAudit struct {
 	Differences []string `protobuf:"bytes,8,rep,name=differences,proto3" json:"differences,omitempty"`
 	// Why the audit was interrupted.
 	Error string `protobuf:"bytes,9,opt,name=error,proto3" json:"error,omitempty"`
-	// The keys that are missing on the owner with an explanation. Their stored rows survive the purge.
+	// The keys that the owner lacks or has changed, with an explanation. Their stored rows survive the purge.
 	PreservedCount int64 `protobuf:"varint,10,opt,name=preserved_count,json=preservedCount,proto3" json:"preserved_count,omitempty"`
 	// The latest ledger for which ReportLostLedger has restarted the audit.
 	LostLedgerId  string `protobuf:"bytes,11,opt,name=lost_ledger_id,json=lostLedgerId,proto3" json:"lost_ledger_id,omitempty"`

@@ -46,7 +46,7 @@ func listAuditFields(move *cellshiftv1.Move) (fields []field) {
 	}
 	for _, audit := range move.GetCopyAudits() {
 		if audit.GetPreservedCount() > 0 {
-			fields = append(fields, field{label: "preserved", value: fmt.Sprintf("the rows of %s keys that the owner has deleted or lost stay in cellshift.copy_audit_difference on %s until you delete them",
+			fields = append(fields, field{label: "preserved", value: fmt.Sprintf("the old rows of %s keys that the owner has changed, deleted or lost stay in cellshift.copy_audit_difference on %s until you delete them",
 				textformat.FormatCount(audit.GetPreservedCount()), audit.GetCell())})
 		}
 	}

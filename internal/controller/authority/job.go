@@ -158,7 +158,7 @@ func (t Tenant) failCleanup(failure string) {
 
 func (t Tenant) finishCleanup() {
 	job := t.Job
-	t.Job = nil
+	t.Job, t.AbandonedCells = nil, SetMembership(t.AbandonedCells, job.GetTarget(), false)
 	switch job.GetKind() {
 	case authorityv1.JobKind_JOB_KIND_ABORT:
 		t.setPhase(getFinalPhase(job.GetAfterError()))
@@ -178,8 +178,10 @@ func (t Tenant) IsDeletingRows() bool {
 		(job.GetKind() == authorityv1.JobKind_JOB_KIND_ABORT && !slices.Contains(t.GetRetainedCells(), job.GetTarget()))
 }
 
-// ReleaseCopy creates the cleanup of an import on cell that has lost its job, unless the tenant has another job.
+// ReleaseCopy creates the cleanup of an import on cell that has lost its job. While the tenant has another job it
+// only records the cell, and the reconciliation calls it again.
 func (t Tenant) ReleaseCopy(cell string) {
+	t.AbandonedCells = SetMembership(t.AbandonedCells, cell, true)
 	if t.Job == nil {
 		t.createJob(authorityv1.JobKind_JOB_KIND_RELEASE, cell)
 	}

@@ -173,6 +173,7 @@ func (t Tenant) RaiseCounters(generation, attempt int64) {
 func (t Tenant) setOwner(cell string, epoch, attempt int64) {
 	t.Cell, t.Epoch, t.CommittedAttempt, t.AbortedAttempt, t.RolledBackAttempt = cell, epoch, attempt, 0, 0
 	t.RetainedCells = SetMembership(t.RetainedCells, cell, false)
+	t.AbandonedCells = SetMembership(t.AbandonedCells, cell, false)
 	t.DuplicateCells, t.IsClaimPending = SetMembership(t.DuplicateCells, cell, false), false
 	t.removeCopyAudit(cell)
 }
@@ -202,6 +203,7 @@ func (t Tenant) ForgetCell(cell string, isReachable bool) error {
 		t.DropJob(fmt.Sprintf("cell %s was removed", cell))
 	}
 	t.RetainedCells = SetMembership(t.RetainedCells, cell, false)
+	t.AbandonedCells = SetMembership(t.AbandonedCells, cell, false)
 	t.DuplicateCells = SetMembership(t.DuplicateCells, cell, false)
 	t.removeCopyAudit(cell)
 	if t.Cell == cell {

@@ -35,6 +35,8 @@ const (
 	// These end what a job has left behind.
 	correctionEndExport correction = "end export"
 	correctionEndImport correction = "end import"
+	// correctionReleaseCopy creates the cleanup job for which an ended import has waited.
+	correctionReleaseCopy correction = "release copy"
 	// correctionFenceDuplicate ends the writes on a cell that has registered the owner's key at the owner's epoch.
 	correctionFenceDuplicate correction = "fence duplicate"
 	// correctionSealOutdated stops an owner that was restored to a time before the tenant last left it.
@@ -72,6 +74,8 @@ func getCorrection(name string, row fence.Status, tenant authority.Tenant) corre
 		return correctionEndImport
 	case row.State == fence.StateSealed && !slices.Contains(tenant.GetRetainedCells(), name):
 		return correctionRecordCopy
+	case row.State == fence.StateSealed && tenant.GetJob() == nil && slices.Contains(tenant.GetAbandonedCells(), name):
+		return correctionReleaseCopy
 	default:
 		return correctionNone
 	}
@@ -220,6 +224,8 @@ func recordCorrection(step correction, name string, tenant authority.Tenant) {
 		if !slices.Contains(tenant.RetainedCells, name) {
 			tenant.RetainedCells = slices.Insert(tenant.RetainedCells, 0, name)
 		}
+	case correctionReleaseCopy:
+		tenant.ReleaseCopy(name)
 	case correctionFenceDuplicate:
 		tenant.DuplicateCells = authority.SetMembership(tenant.DuplicateCells, name, true)
 	default:

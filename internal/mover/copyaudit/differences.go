@@ -27,9 +27,9 @@ const (
 	recordBytesSQL = "250 + coalesce(pg_column_size(key), 0) + coalesce(pg_column_size(old_rows), 0)"
 )
 
-// SurvivesPurgeSQL is true for the records of cellshift.copy_audit_difference that only an operator deletes. After a
-// failover or a gap in the log, nothing tells a row that the owner has deleted from one that it has lost.
-const SurvivesPurgeSQL = "is_missing AND is_explained"
+// SurvivesPurgeSQL is true for the records of cellshift.copy_audit_difference that only an operator deletes. After a rewrite,
+// a failover or a gap in the log, nothing tells a row that the owner has changed or deleted from one whose write it has lost.
+const SurvivesPurgeSQL = "is_explained AND (is_missing OR old_rows IS NOT NULL)"
 
 // descriptions names the cells by their roles after the flip: the source is the owner.
 var descriptions = map[verify.DifferenceKind]string{

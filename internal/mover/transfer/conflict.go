@@ -34,7 +34,7 @@ func (applier *Applier) insertStagedRows(ctx context.Context, source, target *pg
 			return err
 		}
 		if transfer.updates {
-			if err := item.updateFromStaging(ctx, target, staging); err != nil {
+			if err := item.refreshFromStaging(ctx, target, staging, transfer.hasUpdateFailed); err != nil {
 				return err
 			}
 		}

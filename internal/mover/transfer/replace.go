@@ -82,11 +82,13 @@ type transfer struct {
 	sourcePrologue string
 	// evicts loads the rows through a staging table and resolves conflicts first.
 	evicts bool
-	// updates changes the rows that the target has, instead of replacing them. It implies evicts.
+	// updates keeps the rows that the target has usable for other tenants. It implies evicts.
 	updates bool
 	// reportCommit, if not nil, makes the last checks share the round trip of the commit. It is called before that is
 	// sent, unless the target lacks a shared row. If such a check finds a row, the transfer is repeated without reportCommit.
 	reportCommit func(fence.TransferID)
+	// hasUpdateFailed is true after a unique violation in such a transfer.
+	hasUpdateFailed bool
 	// isTrial needs no lease and records nothing, since the caller rolls the transaction back.
 	isTrial bool
 }
@@ -111,7 +113,7 @@ func (applier *Applier) runResolvingConflicts(ctx context.Context, transfer tran
 		}
 		transfer.evicts = true
 		// Rows that exchange unique values can only be replaced.
-		transfer.updates = transfer.updates && !pg.HasCode(err, pgerrcode.UniqueViolation, pgerrcode.ExclusionViolation)
+		transfer.hasUpdateFailed = transfer.hasUpdateFailed || pg.HasCode(err, pgerrcode.UniqueViolation, pgerrcode.ExclusionViolation)
 	}
 	return volume, err
 }

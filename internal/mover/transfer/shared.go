@@ -41,7 +41,7 @@ func (applier *Applier) RefreshSharedRows(ctx context.Context, table *Table, imp
 			})
 		}
 		if err == nil && len(existing) > 0 {
-			_, err = applier.runResolvingConflicts(ctx, transfer{items: []item{{table: table, keys: existing}}, updates: table.canUpdateRows()})
+			_, err = applier.runResolvingConflicts(ctx, transfer{items: []item{{table: table, keys: existing}}, updates: true})
 		}
 		if err != nil {
 			return fmt.Errorf("refresh shared rows of %s: %w", table.GetName(), err)

@@ -42,8 +42,8 @@ type Table struct {
 	references  []*reference
 	// comparedColumns is nil except in a result of RestrictComparison.
 	comparedColumns []tenancy.Column
-	// assigningReferences are those of the source to assigned tables.
-	assigningReferences []*tenancy.Reference
+	// assignmentPaths are those of the source.
+	assignmentPaths []tenancy.AssignmentPath
 
 	// expressionContext is that of the target. enterSQL and leaveSQL are its statements, or empty if it is restricted.
 	expressionContext  pg.ExpressionContext
@@ -75,7 +75,7 @@ func NewCatalog(source, target *tenancy.Schema, tenant domain.TenantKey) *Catalo
 		case tenancy.KindOwned:
 			catalog.Owned = append(catalog.Owned, table)
 			catalog.addAncestors(table, sourceTable)
-			table.assigningReferences = tenancy.ListAssigningReferences(sourceTable.References)
+			table.assignmentPaths = sourceTable.ListAssignmentPaths()
 		case tenancy.KindShared:
 			catalog.shared = append(catalog.shared, table)
 		default:

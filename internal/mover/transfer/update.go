@@ -12,17 +12,12 @@ import (
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-// canUpdateRows reports whether UPDATE can give a row any values and still check every unique index.
-func (table *Table) canUpdateRows() bool {
-	return table.Target.KeyIsUnique && !table.hasDeferrableIndex() &&
-		!slices.ContainsFunc(table.listUpdatedColumns(), func(column tenancy.Column) bool { return column.Identity })
-}
+// replacementLockSQL precedes the lock of a whole table. Other tenants' statements queue behind the request, and a suspended mover must lose the lock.
+const replacementLockSQL = "SET LOCAL lock_timeout = '50ms'; SET LOCAL idle_in_transaction_session_timeout = '2s';"
 
-// listUpdatedColumns omits the identity columns of the key, which UPDATE may be unable to assign.
+// listUpdatedColumns omits the identity columns, which UPDATE may be unable to assign.
 func (table *Table) listUpdatedColumns() []tenancy.Column {
-	return slices.DeleteFunc(slices.Clone(table.copyColumns), func(column tenancy.Column) bool {
-		return column.Identity && slices.ContainsFunc(table.Target.Key, func(key tenancy.Column) bool { return key.Name == column.Name })
-	})
+	return slices.DeleteFunc(slices.Clone(table.copyColumns), func(column tenancy.Column) bool { return column.Identity })
 }
 
 // listReferencedColumns returns the columns by which other rows name the table's rows.
@@ -34,33 +29,90 @@ func (side Side) listReferencedColumns() []tenancy.Column {
 	return columns
 }
 
-// updateFromStaging gives the item's rows their staged values, and leaves in staging only the rows that the target lacks.
-// Other tenants can use these rows. If one were deleted and inserted again, a concurrent foreign key check
-// would fail and a concurrent UPDATE would miss it.
-func (item item) updateFromStaging(ctx context.Context, target *pgx.Conn, staging string) error {
-	table, side := item.table, item.table.Target
-	var matches []string
-	for _, column := range side.Key {
-		matches = append(matches, column.GetComparison(Alias, "=", column.GetBaseValue("s")))
+// getStagedKeyMatch is true if the selected row has the key of the staged row called s.
+func (side Side) getStagedKeyMatch() string {
+	return strings.Join(sliceutil.Map(side.Key, func(column tenancy.Column) string { return column.GetComparison(Alias, "=", column.GetBaseValue("s")) }), " AND ")
+}
+
+// refreshFromStaging gives the item's rows their staged values, and leaves in staging only the rows that must be inserted.
+// Other tenants can use these rows, so it updates them unless that is impossible, or hasUpdateFailed.
+func (item item) refreshFromStaging(ctx context.Context, target *pgx.Conn, staging string, hasUpdateFailed bool) (err error) {
+	canUpdate := item.table.Target.KeyIsUnique && !hasUpdateFailed
+	if canUpdate {
+		canUpdate, err = item.canUpdateRows(ctx, target, staging)
 	}
-	isMatch, importedSQL := strings.Join(matches, " AND "), side.getImportedKeysSQL(item.keys)
-	isUpdatable := isMatch
-	// Only GetDeleteSQL records a referenced value that goes away, so a row that changes one is replaced.
-	for _, column := range side.listReferencedColumns() {
-		isUpdatable += fmt.Sprintf(" AND pg_catalog.record_image_eq(ROW(%s), ROW(s.%s))", qualifyColumn(column), column.Quote())
+	switch {
+	case err != nil:
+	case canUpdate:
+		err = item.updateRows(ctx, target, staging)
+	default:
+		err = item.deleteRowsUnderLock(ctx, target)
 	}
-	script := fmt.Sprintf("SELECT count(*) FROM (SELECT %s FOR NO KEY UPDATE OF %s) locked; %s;", importedSQL, Alias,
-		side.GetDeleteSQL(fmt.Sprintf("%s AND NOT EXISTS (SELECT FROM %s s WHERE %s)", importedSQL, staging, isUpdatable), ""))
-	if columns := table.listUpdatedColumns(); len(columns) > 0 {
-		staged := JoinColumns(columns, func(column tenancy.Column) string { return "s." + column.Quote() })
-		script += table.getOwnerSQL(side.GetRelation(), func(relation string) string {
-			return fmt.Sprintf("UPDATE %s %s SET (%s) = ROW(%s) FROM %s s WHERE %s AND pg_catalog.record_image_ne(ROW(%s), ROW(%[4]s))",
-				relation, Alias, JoinColumns(columns, tenancy.Column.Quote), staged, staging, isMatch, JoinColumns(columns, qualifyColumn))
-		})
-	}
-	script += fmt.Sprintf("DELETE FROM %s s WHERE EXISTS (SELECT %s)", staging, side.getFromSQL(isMatch))
-	if _, err := target.Exec(ctx, script); err != nil {
-		return fmt.Errorf("update %s: %w", table.GetName(), err)
+	if err != nil {
+		return fmt.Errorf("refresh %s: %w", item.table.GetName(), err)
 	}
 	return nil
+}
+
+// canUpdateRows is false if a row has to be deleted: the source has lost it, its identity or referenced value
+// has changed, or a row that is not staged holds a staged value of a deferrable index, which UPDATE would not notice.
+func (item item) canUpdateRows(ctx context.Context, target *pgx.Conn, staging string) (bool, error) {
+	table, side := item.table, item.table.Target
+	isUpdatable := side.getStagedKeyMatch()
+	// Only GetDeleteSQL records a referenced value that goes away.
+	identityColumns := slices.DeleteFunc(slices.Clone(side.Columns), func(column tenancy.Column) bool { return !column.Identity })
+	for _, column := range sliceutil.AppendDistinct(side.listReferencedColumns(), identityColumns...) {
+		isUpdatable += fmt.Sprintf(" AND pg_catalog.record_image_eq(ROW(%s), ROW(s.%s))", qualifyColumn(column), column.Quote())
+	}
+	selectUnstaged := func(fromSQL, match string) string {
+		return fmt.Sprintf("(SELECT count(*) %s AND NOT EXISTS (SELECT FROM %s s WHERE %s)) = 0", fromSQL, staging, match)
+	}
+	conditions := []string{selectUnstaged(side.getImportedKeysSQL(item.keys), isUpdatable)}
+	for _, index := range side.UniqueIndexes {
+		if !index.Deferrable {
+			continue
+		}
+		conflicts, err := table.findConflicts(ctx, target, index, staging)
+		if err != nil {
+			return false, err
+		}
+		conditions = append(conditions, selectUnstaged(conflicts.fromSQL, side.getStagedKeyMatch()))
+	}
+	// The row locks keep the result true until the UPDATE.
+	results, err := target.PgConn().Exec(ctx, fmt.Sprintf("SELECT count(*) FROM (SELECT %s FOR NO KEY UPDATE OF %s) locked; SELECT %s",
+		side.getImportedKeysSQL(item.keys), Alias, strings.Join(conditions, " AND "))).ReadAll()
+	return err == nil && string(results[1].Rows[0][0]) == "t", err
+}
+
+func (item item) updateRows(ctx context.Context, target *pgx.Conn, staging string) error {
+	table, side := item.table, item.table.Target
+	isMatch := side.getStagedKeyMatch()
+	if columns := table.listUpdatedColumns(); len(columns) > 0 {
+		staged := JoinColumns(columns, func(column tenancy.Column) string { return "s." + column.Quote() })
+		_, err := target.Exec(ctx, table.getOwnerSQL(side.GetRelation(), func(relation string) string {
+			return fmt.Sprintf("UPDATE %s %s SET (%s) = ROW(%s) FROM %s s WHERE %s AND pg_catalog.record_image_ne(ROW(%s), ROW(%[4]s))",
+				relation, Alias, JoinColumns(columns, tenancy.Column.Quote), staged, staging, isMatch, JoinColumns(columns, qualifyColumn))
+		}))
+		if err != nil {
+			return err
+		}
+	}
+	if err := table.recheckDeferrableIndexes(ctx, target, staging); err != nil {
+		return err
+	}
+	_, err := target.Exec(ctx, fmt.Sprintf("DELETE FROM %s s WHERE EXISTS (SELECT %s)", staging, side.getFromSQL(isMatch)))
+	return err
+}
+
+// deleteRowsUnderLock precedes the insertion of the staged rows. A foreign key check or an UPDATE that waited for a
+// deleted row would not find its successor. One that waits for the table's lock takes its snapshot afterwards, and does.
+func (item item) deleteRowsUnderLock(ctx context.Context, target *pgx.Conn) error {
+	side := item.table.Target
+	script := side.GetDeleteSQL(side.getImportedKeysSQL(item.keys), "")
+	// Every refresh of a table without a key comes here, so only a foreign key justifies the lock.
+	if side.KeyIsUnique || slices.ContainsFunc(side.ReferencedBy, func(reference *tenancy.Reference) bool { return reference.ForeignKey != nil }) {
+		script = fmt.Sprintf("%sLOCK TABLE %s IN EXCLUSIVE MODE;%s", replacementLockSQL, side.GetRelation(), script)
+	}
+	_, err := target.Exec(ctx, script)
+	return err
 }

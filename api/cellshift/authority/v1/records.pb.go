@@ -280,6 +280,8 @@ type Tenant struct {
 	RolledBackAttempt int64 `protobuf:"varint,15,opt,name=rolled_back_attempt,json=rolledBackAttempt,proto3" json:"rolled_back_attempt,omitempty"`
 	// The key is claimed, and the other cells have yet to fence it and search for a root row with it. Routers get no route until then.
 	IsClaimPending bool `protobuf:"varint,45,opt,name=is_claim_pending,json=isClaimPending,proto3" json:"is_claim_pending,omitempty"`
+	// Retained cells whose import has ended without a cleanup job, so their copy can violate foreign keys.
+	AbandonedCells []string `protobuf:"bytes,46,rep,name=abandoned_cells,json=abandonedCells,proto3" json:"abandoned_cells,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -431,6 +433,13 @@ func (x *Tenant) GetIsClaimPending() bool {
 		return x.IsClaimPending
 	}
 	return false
+}
+
+func (x *Tenant) GetAbandonedCells() []string {
+	if x != nil {
+		return x.AbandonedCells
+	}
+	return nil
 }
 
 // MoverId names one run of a mover.
@@ -1693,7 +1702,7 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"$cellshift/authority/v1/records.proto\x12\x16cellshift.authority.v1\x1a\x1bcellshift/v1/operator.proto\x1a\x18cellshift/v1/route.proto\x1a\x17cellshift/v1/work.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"A\n" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\x05R\rformatVersion\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xb3\x05\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xdc\x05\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x03R\x05epoch\x12\x1e\n" +
@@ -1715,7 +1724,8 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"\vcopy_audits\x18\x0e \x03(\v2\x17.cellshift.v1.CopyAuditR\n" +
 	"copyAudits\x12.\n" +
 	"\x13rolled_back_attempt\x18\x0f \x01(\x03R\x11rolledBackAttempt\x12(\n" +
-	"\x10is_claim_pending\x18- \x01(\bR\x0eisClaimPending\"?\n" +
+	"\x10is_claim_pending\x18- \x01(\bR\x0eisClaimPending\x12'\n" +
+	"\x0fabandoned_cells\x18. \x03(\tR\x0eabandonedCells\"?\n" +
 	"\aMoverId\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\tR\vincarnation\"\xd0\x04\n" +
