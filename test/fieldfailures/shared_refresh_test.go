@@ -52,27 +52,25 @@ func TestRefreshOfACopiedRowKeepsResidentsForeignKeysValid(t *testing.T) {
 func TestRefreshOfCopiedRowsNeverFailsAResidentsForeignKeyCheck(t *testing.T) {
 	t.Parallel()
 	app := sharedApplication
-	app.schema += `; ALTER TABLE users ADD rank int UNIQUE DEFERRABLE, ADD number int GENERATED ALWAYS AS IDENTITY`
+	// The trigger stops the mover between a DELETE and its INSERT, while the test holds the advisory lock.
+	app.schema += `; ALTER TABLE users ADD rank int UNIQUE DEFERRABLE, ADD number int GENERATED ALWAYS AS IDENTITY;
+		CREATE FUNCTION wait_for_test() RETURNS trigger LANGUAGE plpgsql SET lock_timeout = 0 AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(7); RETURN NULL; END'`
 	app.sourceRows += "; UPDATE users SET rank = id"
 	app.targetRows = ""
 	f := newFixture(t, app)
 	f.startReadyMove()
+	f.execSQL(target, `CREATE TRIGGER wait_for_test AFTER DELETE ON users FOR EACH ROW EXECUTE FUNCTION wait_for_test(); ALTER TABLE users ENABLE REPLICA TRIGGER wait_for_test`)
+	resident, blocker := f.openSession(target, "SELECT"), f.openSession(target, "SELECT pg_advisory_lock(7)")
 
-	t.Log("an exchange under a deferrable index is an UPDATE, which a foreign key's row lock does not delay")
-	resident := f.openSession(target, "BEGIN; INSERT INTO memberships VALUES (900, 9, 1)")
+	t.Log("an exchange under a deferrable index deletes no row")
 	f.execSQL(source, "UPDATE users SET rank = 3 - rank WHERE id <= 2")
 	f.waitForCondition(target, "(SELECT rank FROM users WHERE id = 1) = 2")
-	f.execInSession(resident, "COMMIT")
 
-	// The advisory lock stops the mover between its DELETE and its INSERT.
-	f.ExecOnCells(`CREATE FUNCTION wait_for_test() RETURNS trigger LANGUAGE plpgsql SET lock_timeout = 0 AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(7); RETURN NULL; END'`)
-	f.ExecOnCells(`CREATE TRIGGER wait_for_test AFTER DELETE ON users FOR EACH ROW EXECUTE FUNCTION wait_for_test(); ALTER TABLE users ENABLE REPLICA TRIGGER wait_for_test`)
 	for index, sql := range []string{
 		"UPDATE users SET name = NULL WHERE id = 1; UPDATE users SET name = 'ann' WHERE id = 2; UPDATE users SET name = 'bob' WHERE id = 1",
 		"UPDATE users SET number = DEFAULT WHERE id = 1",
 	} {
 		t.Log(sql)
-		blocker := f.openSession(target, "SELECT pg_advisory_lock(7)")
 		f.execSQL(source, sql)
 		f.waitForCondition(target, "EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND objid = 7 AND NOT granted)")
 		waitForInsert := f.execInBackground(resident, fmt.Sprintf("INSERT INTO memberships VALUES (%d, 9, 1)", 901+index))
@@ -80,6 +78,7 @@ func TestRefreshOfCopiedRowsNeverFailsAResidentsForeignKeyCheck(t *testing.T) {
 		f.execInSession(blocker, "SELECT pg_advisory_unlock(7)")
 		waitForInsert()
 		f.waitForRound()
+		f.execInSession(blocker, "SELECT pg_advisory_lock(7)")
 	}
 	f.requireCopied("SELECT * FROM users WHERE id <= 4")
 }

@@ -81,7 +81,8 @@ func TestRowsThatARestoredOwnerHasLostSurviveRepairsAndThePurge(t *testing.T) {
 
 	tenant.waitForCondition(sourceCell, fmt.Sprintf("SELECT count(*) = %d FROM notes", noteCount))
 	require.ElementsMatch(t, lost, tenant.listPreservedRows())
-	require.EqualValues(t, len(lost), tenant.requireAuditState(auditExplained).GetPreservedCount())
+	// The owner has also lost the update of the root row by waitForDurableRound.
+	require.EqualValues(t, len(lost)+1, tenant.requireAuditState(auditExplained).GetPreservedCount())
 	tenant.runMoveCommand("purge")
 	require.ElementsMatch(t, lost, tenant.listPreservedRows())
 }
