@@ -1,6 +1,7 @@
 package collisions
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,6 +20,11 @@ func TestRouterSessionCannotWriteWithAnIDFromBeforeTheRemap(t *testing.T) {
 	oldID, residentRows := readID(), readRows(t, c.GetAdminDSN(2), listGraphQueries(9)...)
 	c.MustRun("move", "start", "1", "--to", "cell-2", "--on-collision", "remap", "--wait")
 	newID := readID()
+
+	// No trigger sees a read, so only the query's own test of the tenant hides the resident's row.
+	const readSQL = "SELECT ARRAY(SELECT name FROM proj WHERE id = %d AND %s)"
+	require.Equal(t, []string{"z1"}, pgtest.QueryValue[[]string](t, c.GetTenantDSN(1, movingTenant), fmt.Sprintf(readSQL, oldID, "true")))
+	require.Empty(t, pgtest.QueryValue[[]string](t, c.GetTenantDSN(1, movingTenant), fmt.Sprintf(readSQL, oldID, "org = 1")))
 
 	statements := []string{"INSERT INTO event VALUES ($1, 'late')", "UPDATE issue SET name = name || '+' WHERE proj = $1", "DELETE FROM proj WHERE id = $1"}
 	for _, sql := range statements {
