@@ -6,6 +6,7 @@ import (
 	"math"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -92,6 +93,32 @@ func (v countValue) Set(text string) error {
 	return nil
 }
 
+// millisecondsValue is a flag that takes a non-negative duration, and rounds it up.
+type millisecondsValue struct{ target *int64 }
+
+func (millisecondsValue) Type() string { return "duration" }
+
+func (v millisecondsValue) String() string {
+	if *v.target == 0 {
+		return "0"
+	}
+	return (time.Duration(*v.target) * time.Millisecond).String()
+}
+
+func (v millisecondsValue) Set(text string) error {
+	duration, err := time.ParseDuration(text)
+	if err != nil || duration < 0 {
+		return errors.New("expected a duration such as 30s or 5m")
+	}
+	*v.target = (duration + time.Millisecond - 1).Milliseconds()
+	return nil
+}
+
+func addCancelWritersFlag(cmd *cobra.Command, milliseconds *int64) {
+	cmd.Flags().Var(millisecondsValue{milliseconds}, "cancel-writers-after",
+		"cancel the tenant's long write transactions once they have delayed the cutover for this long, such as 1m; 0 never does")
+}
+
 func addLimitFlags(cmd *cobra.Command, limits *cellshiftv1.Limits) {
 	flags := cmd.Flags()
 	flags.Var(countValue{&limits.MaxStreams}, "max-streams", "most parallel copy streams; 0 selects the default")
@@ -113,5 +140,6 @@ func addMoveOptionFlags(cmd *cobra.Command) *cellshiftv1.MoveOptions {
 	cmd.Flags().BoolVar(&options.NoReverse, "no-reverse", false, "keep the source's copy current only until its audit has passed")
 	cmd.Flags().Int32Var(&options.Priority, "priority", 0, "a queued move with a higher priority starts first")
 	addLimitFlags(cmd, options.Limits)
+	addCancelWritersFlag(cmd, &options.CancelWritersAfterMs)
 	return options
 }

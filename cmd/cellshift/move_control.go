@@ -50,6 +50,7 @@ func newWaitingMoveCommand(verb, summary string, method moveMethod, condition mo
 
 func newMoveLimitsCommand() *cobra.Command {
 	limits := &cellshiftv1.Limits{}
+	var cancelWritersAfterMS int64
 	cmd := &cobra.Command{
 		Use:   "limits TENANT",
 		Short: "Change the limits of a running move; a flag that is not given keeps its value",
@@ -63,6 +64,8 @@ func newMoveLimitsCommand() *cobra.Command {
 				MaxBytesPerSecond: getChangedFlag(cmd, "max-rate", &limits.MaxBytesPerSecond),
 				Unthrottled:       getChangedFlag(cmd, "unthrottled", &limits.Unthrottled),
 				WalBudgetBytes:    getChangedFlag(cmd, "wal-budget", &limits.WalBudgetBytes),
+
+				CancelWritersAfterMs: getChangedFlag(cmd, "cancel-writers-after", &cancelWritersAfterMS),
 			})
 			if err != nil {
 				return err
@@ -71,6 +74,7 @@ func newMoveLimitsCommand() *cobra.Command {
 		}),
 	}
 	addLimitFlags(cmd, limits)
-	cmd.MarkFlagsOneRequired("max-streams", "max-rate", "unthrottled", "wal-budget")
+	addCancelWritersFlag(cmd, &cancelWritersAfterMS)
+	cmd.MarkFlagsOneRequired("cancel-writers-after", "max-streams", "max-rate", "unthrottled", "wal-budget")
 	return cmd
 }

@@ -57,7 +57,7 @@ func (s operatorService) StartMove(ctx context.Context, request *cellshiftv1.Sta
 func (s operatorService) newStart(ctx context.Context, request *cellshiftv1.StartMoveRequest, createTime time.Time) func(authority.Tenant) error {
 	return func(tenant authority.Tenant) error {
 		target, err := s.fleet.GetReadyCell(request.GetTarget())
-		if err = cmp.Or(err, checkLimits(request.GetOptions().GetLimits())); err != nil {
+		if err = cmp.Or(err, checkOptions(request.GetOptions())); err != nil {
 			return err
 		}
 		if target.GetDraining() {
@@ -82,6 +82,13 @@ func (s operatorService) applyCommand(ctx context.Context, step failpoint.Name, 
 		}
 		return change(tenant)
 	})
+}
+
+func checkOptions(options *cellshiftv1.MoveOptions) error {
+	if options.GetCancelWritersAfterMs() < 0 {
+		return authority.NewError(authority.ErrInvalidArgument, "cancel_writers_after_ms is %d, expected 0 or more", options.GetCancelWritersAfterMs())
+	}
+	return checkLimits(options.GetLimits())
 }
 
 func checkLimits(limits *cellshiftv1.Limits) error {
@@ -280,7 +287,8 @@ func (s operatorService) SetMoveLimits(ctx context.Context, request *cellshiftv1
 		assignIfPresent(&limits.Unthrottled, request.Unthrottled)
 		assignIfPresent(&limits.WalBudgetBytes, request.WalBudgetBytes)
 		tenant.Move.Options.Limits = limits
-		return checkLimits(limits)
+		assignIfPresent(&tenant.Move.Options.CancelWritersAfterMs, request.CancelWritersAfterMs)
+		return checkOptions(tenant.Move.GetOptions())
 	})
 }
 

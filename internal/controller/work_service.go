@@ -96,6 +96,7 @@ func (s workService) describeJob(tenant authority.Tenant) *cellshiftv1.Job {
 	if !replication.GetIsReverse() {
 		replication.CutoverAllowed = tenant.IsCutoverAllowed(s.scheduler.IsWindowOpen())
 		replication.VerificationRequest = move.GetVerificationRequest()
+		replication.CancelWritersAfterMs = move.GetOptions().GetCancelWritersAfterMs()
 		replication.IsRevert = tenant.IsReverting()
 		// The admission has already resolved ISOLATE, so any collision that remains fails the move.
 		if policy := move.GetOptions().GetOnCollision(); policy == cellshiftv1.CollisionPolicy_COLLISION_POLICY_REMAP && !tenant.IsReverting() {

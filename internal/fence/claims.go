@@ -74,8 +74,7 @@ func WaitForLinkWriters(ctx context.Context, conn *pgx.Conn, schema *tenancy.Sch
 	if len(relations) == 0 {
 		return nil
 	}
-	return waitForTransactions(ctx, conn, fmt.Sprintf(`%s WHERE NOT is_cellshift AND identifier IN (SELECT virtualtransaction FROM pg_locks
-		WHERE mode = 'RowExclusiveLock' AND coalesce(pg_partition_root(relation), relation) = ANY (%s::oid[]))`, openTransactions, quoteOIDs(relations)), report)
+	return waitForTransactions(ctx, conn, openTransactions+" WHERE NOT is_cellshift AND "+getWriterPredicate(relations), report)
 }
 
 // ReleasedKey identifies a row of cellshift.released_key, and is decoded from that row's JSON form.

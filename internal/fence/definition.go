@@ -152,9 +152,10 @@ func appendAncestors(ancestors []uint32, table *tenancy.Table) []uint32 {
 	return ancestors
 }
 
-// areLinksEnforced is false for a tree and its descendants, since a foreign key admits a cycle of rows without a tenant.
+// areLinksEnforced also holds for a tree. Its rows can form a cycle without a tenant, but a tenant gets such
+// rows only by a transfer, after which its cutover waits for their writers.
 func areLinksEnforced(table *tenancy.Table, descendants ...*tenancy.Table) bool {
-	return !slices.Contains(descendants, table) && !slices.ContainsFunc(table.Parents, func(link *tenancy.ParentLink) bool {
+	return slices.Contains(descendants, table) || !slices.ContainsFunc(table.Parents, func(link *tenancy.ParentLink) bool {
 		return !link.Enforced || !areLinksEnforced(link.Parent, append(descendants, table)...)
 	})
 }

@@ -40,7 +40,7 @@ func TestLogHasChangesOfParents(t *testing.T) {
 	f.requireLogged("INSERT INTO note VALUES (101, 10)", "r 1 note 101", "c 1 note id 101")
 	f.requireLogged("UPDATE note SET id = 102 WHERE id = 101", "r 1 note 101", "r 1 note 102", "d 1 note id 101", "d 1 note id 102")
 	f.requireLogged("UPDATE note SET project_id = 11 WHERE id = 102", "r 1 note 102")
-	f.requireLogged("UPDATE project SET org_id = 2 WHERE id = 11", "r 1 project 11", "t 1 project id 11")
+	f.requireLogged("UPDATE project SET org_id = 2 WHERE id = 11", "r 1 project 11", "o 1 project id 11")
 	f.requireLogged("UPDATE project SET org_id = NULL WHERE id = 11")
 	f.requireLogged("UPDATE project SET org_id = 1 WHERE id = 11", "r 1 project 11", "t 1 project id 11")
 	// The cascaded note has no parent any more, and the neighbour's is logged too.
@@ -99,7 +99,7 @@ func TestLogResolvesTreesAndAlternatives(t *testing.T) {
 		INSERT INTO folder VALUES (1, NULL, 1), (2, 1, NULL), (3, 2, NULL), (4, NULL, 2);`, `
   public.folder: {any_of: [{parent: {column: parent_id, table: public.folder}}, {column: org_id}]}`)
 	f.requireLogged("INSERT INTO folder VALUES (5, 3, NULL), (6, 4, NULL)", "r 1 folder 5")
-	f.requireLogged("UPDATE folder SET parent_id = 4 WHERE id = 3", "r 1 folder 3", "t 1 folder id 3", "d 1 folder id 3", "d 1 folder id 3")
+	f.requireLogged("UPDATE folder SET parent_id = 4 WHERE id = 3", "r 1 folder 3", "o 1 folder id 3", "d 1 folder id 3", "d 1 folder id 3")
 	require.NoError(t, f.freeze(1).Seal(f.ctx, "cell-2"))
 	f.requireRefused(fence.StateSealed, "INSERT INTO folder VALUES (7, 2, NULL)", "DELETE FROM folder WHERE id = 1", "UPDATE folder SET parent_id = 2 WHERE id = 6")
 	f.execute(f.app, "DELETE FROM folder WHERE id = 4")

@@ -41,6 +41,7 @@ var (
 		"state",
 		"filter",
 		"guard",
+		"transfers",
 		"transitions",
 		"void",
 		"drain",

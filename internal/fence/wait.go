@@ -3,6 +3,7 @@ package fence
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -34,6 +35,20 @@ func WaitForSnapshots(ctx context.Context, conn *pgx.Conn, report func(descripti
 	return waitForTransactions(ctx, conn, applicationTransactions, report)
 }
 
+// getWriterPredicate is true for a row of openTransactions that has begun to write one of relations or their partitions.
+func getWriterPredicate(relations []uint32) string {
+	return fmt.Sprintf(`identifier IN (SELECT virtualtransaction FROM pg_locks
+		WHERE mode = 'RowExclusiveLock' AND coalesce(pg_partition_root(relation), relation) = ANY (%s::oid[]))`, quoteOIDs(relations))
+}
+
+// AddRemedy extends the description of a transaction that a move waits for.
+func AddRemedy(description string) string {
+	if strings.HasPrefix(description, "prepared") {
+		return description + ". End it with COMMIT PREPARED or ROLLBACK PREPARED"
+	}
+	return description + ". Let it finish, or end it with pg_terminate_backend(pid)"
+}
+
 // waitForTransactions waits for the open transactions that selection lists now. It lists the
 // prepared transactions afterwards, because an open one can end by becoming prepared.
 func waitForTransactions(ctx context.Context, conn *pgx.Conn, selection string, report func(description string)) error {
@@ -56,7 +71,7 @@ func waitForSelection(ctx context.Context, conn *pgx.Conn, selection, view strin
 		var oldest *string
 		err := conn.QueryRow(ctx, "SELECT (array_agg(description ORDER BY start_time))[1] FROM "+view+" WHERE identifier = ANY ($1)", identifiers).Scan(&oldest)
 		if oldest != nil && report != nil {
-			report(*oldest)
+			report(AddRemedy(*oldest))
 		}
 		return oldest == nil, err
 	})
@@ -70,14 +85,24 @@ func waitForSelection(ctx context.Context, conn *pgx.Conn, selection, view strin
 type Writer struct {
 	Description string
 	Age         time.Duration
+	// IsCancellable is false for a prepared transaction, and for a session that the querier's role may not terminate.
+	IsCancellable bool
 }
 
 // ListLongWriters returns the open and prepared transactions that hold the exporting tenant's
 // lock and are at least age old, oldest first. Each would make a freeze wait.
 func ListLongWriters(ctx context.Context, querier pg.Querier, tenant domain.TenantKey, age time.Duration) ([]Writer, error) {
-	rows, _ := querier.Query(ctx, "SELECT * FROM cellshift.list_writers($1, $2)", tenant, age) // CollectRows reports the error.
+	rows, _ := querier.Query(ctx, "SELECT writer_description, age, is_cancellable FROM cellshift.list_writers($1, $2)", tenant, age) // CollectRows reports the error.
 	writers, err := pgx.CollectRows(rows, pgx.RowToStructByPos[Writer])
 	return writers, wrapError("list long writers", tenant, err)
+}
+
+// CancelWriters terminates the sessions of the tenant's writers that are at least age old, if a freeze
+// is waiting for them. It returns their descriptions.
+func CancelWriters(ctx context.Context, querier pg.Querier, tenant domain.TenantKey, age time.Duration) ([]string, error) {
+	rows, _ := querier.Query(ctx, "SELECT * FROM cellshift.cancel_writers($1, $2)", tenant, age) // CollectRows reports the error.
+	descriptions, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	return descriptions, wrapError("cancel long writers", tenant, err)
 }
 
 // pollUntil calls check until it returns true or an error. The interval is a quarter of the

@@ -18,6 +18,8 @@ type backendError struct {
 	cause error
 	// isReported means that the server sent a FATAL error, and therefore every earlier response.
 	isReported bool
+	// precedesCommit means that the server sent it before it could start a commit of the request.
+	precedesCommit bool
 }
 
 func (e *backendError) Error() string { return "backend connection lost: " + e.cause.Error() }

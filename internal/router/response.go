@@ -267,6 +267,7 @@ func (s *session) handleCompletion(source origin, tag []byte) {
 	case originLockProbe:
 		s.round.hasNoAdvisoryLock, s.round.isIndependentOfReads = string(tag) != "SELECT 0\x00", string(tag) == "SELECT 2\x00"
 	case originClient:
+		s.round.hasCompletedStatement = true
 		switch string(tag) {
 		case "COMMIT\x00", "PREPARE TRANSACTION\x00":
 			s.round.hasCommitted, s.round.isReplayable = true, false
@@ -295,7 +296,7 @@ func (s *session) streamOutput() error {
 func (s *session) handleError(current *expectation, message wire.Message) error {
 	failure := wire.DecodeError(message)
 	if wire.IsFatal(failure) {
-		return &backendError{cause: failure, isReported: true}
+		return &backendError{cause: failure, isReported: true, precedesCommit: s.precedesCommit(current)}
 	}
 	s.stopCopy()
 	s.undoStatementChanges(current.undoLength)

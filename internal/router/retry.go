@@ -143,6 +143,9 @@ func (s *session) handleLostBackend(err error) error {
 	wasStandby := s.round.hasStandbyBarrier
 	endedBeforeGuard := lost.isReported && s.round.hasSentGuard && !s.round.hasPassedGuard
 	switch {
+	case (!s.round.isReplayable || !endedBeforeGuard) && s.isCancelledWriter(lost):
+		refusedRequests.Inc()
+		return newCancelledWriterError()
 	case s.round.isReplayable && wasStandby:
 		s.round.retry = retry{reason: retryOnPrimary}
 	case s.round.isReplayable && (!s.transaction.isStarted || endedBeforeGuard):

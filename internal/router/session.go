@@ -70,6 +70,8 @@ type round struct {
 	mayCommit bool
 	// hasCommitted means that a part of the request has committed, or can have without a response saying so.
 	hasCommitted bool
+	// hasCompletedStatement means that one of the client's statements has returned its tag.
+	hasCompletedStatement bool
 	// isGuarded means that the current transaction has been guarded in this round.
 	isGuarded      bool
 	hasSentGuard   bool

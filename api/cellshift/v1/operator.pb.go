@@ -267,9 +267,11 @@ type MoveOptions struct {
 	// Ends the reverse replication as soon as the copy audit has passed.
 	NoReverse bool `protobuf:"varint,4,opt,name=no_reverse,json=noReverse,proto3" json:"no_reverse,omitempty"`
 	// A queued move with a higher priority starts first.
-	Priority      int32 `protobuf:"varint,5,opt,name=priority,proto3" json:"priority,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Priority int32 `protobuf:"varint,5,opt,name=priority,proto3" json:"priority,omitempty"`
+	// When long write transactions have delayed the cutover for this long, they are cancelled. Zero means never. A revert does not inherit it.
+	CancelWritersAfterMs int64 `protobuf:"varint,50,opt,name=cancel_writers_after_ms,json=cancelWritersAfterMs,proto3" json:"cancel_writers_after_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *MoveOptions) Reset() {
@@ -333,6 +335,13 @@ func (x *MoveOptions) GetNoReverse() bool {
 func (x *MoveOptions) GetPriority() int32 {
 	if x != nil {
 		return x.Priority
+	}
+	return 0
+}
+
+func (x *MoveOptions) GetCancelWritersAfterMs() int64 {
+	if x != nil {
+		return x.CancelWritersAfterMs
 	}
 	return 0
 }
@@ -2784,9 +2793,10 @@ type SetMoveLimitsRequest struct {
 	Unthrottled       *bool  `protobuf:"varint,4,opt,name=unthrottled,proto3,oneof" json:"unthrottled,omitempty"`
 	WalBudgetBytes    *int64 `protobuf:"varint,5,opt,name=wal_budget_bytes,json=walBudgetBytes,proto3,oneof" json:"wal_budget_bytes,omitempty"`
 	// The Unix epoch removes the deadline.
-	Deadline      *timestamppb.Timestamp `protobuf:"bytes,30,opt,name=deadline,proto3" json:"deadline,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Deadline             *timestamppb.Timestamp `protobuf:"bytes,30,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	CancelWritersAfterMs *int64                 `protobuf:"varint,50,opt,name=cancel_writers_after_ms,json=cancelWritersAfterMs,proto3,oneof" json:"cancel_writers_after_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SetMoveLimitsRequest) Reset() {
@@ -2859,6 +2869,13 @@ func (x *SetMoveLimitsRequest) GetDeadline() *timestamppb.Timestamp {
 		return x.Deadline
 	}
 	return nil
+}
+
+func (x *SetMoveLimitsRequest) GetCancelWritersAfterMs() int64 {
+	if x != nil && x.CancelWritersAfterMs != nil {
+		return *x.CancelWritersAfterMs
+	}
+	return 0
 }
 
 // Settings holds the fleet's scheduler settings.
@@ -4150,14 +4167,15 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\x1bcellshift/v1/operator.proto\x12\fcellshift.v1\x1a\x18cellshift/v1/route.proto\x1a\x17cellshift/v1/work.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
 	"\x10GetAccessRequest\"0\n" +
 	"\x11GetAccessResponse\x12\x1b\n" +
-	"\tread_only\x18\x01 \x01(\bR\breadOnly\"\xed\x01\n" +
+	"\tread_only\x18\x01 \x01(\bR\breadOnly\"\xa4\x02\n" +
 	"\vMoveOptions\x123\n" +
 	"\acutover\x18\x01 \x01(\x0e2\x19.cellshift.v1.CutoverModeR\acutover\x12@\n" +
 	"\fon_collision\x18\x02 \x01(\x0e2\x1d.cellshift.v1.CollisionPolicyR\vonCollision\x12,\n" +
 	"\x06limits\x18\x03 \x01(\v2\x14.cellshift.v1.LimitsR\x06limits\x12\x1d\n" +
 	"\n" +
 	"no_reverse\x18\x04 \x01(\bR\tnoReverse\x12\x1a\n" +
-	"\bpriority\x18\x05 \x01(\x05R\bpriority\"h\n" +
+	"\bpriority\x18\x05 \x01(\x05R\bpriority\x125\n" +
+	"\x17cancel_writers_after_ms\x182 \x01(\x03R\x14cancelWritersAfterMs\"h\n" +
 	"\vPhaseChange\x12)\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x13.cellshift.v1.PhaseR\x05phase\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\xea\x01\n" +
@@ -4338,7 +4356,7 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"rowsCopied\x12(\n" +
 	"\x10bytes_per_second\x18\x05 \x01(\x01R\x0ebytesPerSecond\"P\n" +
 	"\x16GetMoveHistoryResponse\x126\n" +
-	"\asamples\x18\x01 \x03(\v2\x1c.cellshift.v1.ProgressSampleR\asamples\"\xe6\x02\n" +
+	"\asamples\x18\x01 \x03(\v2\x1c.cellshift.v1.ProgressSampleR\asamples\"\xbe\x03\n" +
 	"\x14SetMoveLimitsRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12$\n" +
 	"\vmax_streams\x18\x02 \x01(\x05H\x00R\n" +
@@ -4346,11 +4364,13 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\x14max_bytes_per_second\x18\x03 \x01(\x03H\x01R\x11maxBytesPerSecond\x88\x01\x01\x12%\n" +
 	"\vunthrottled\x18\x04 \x01(\bH\x02R\vunthrottled\x88\x01\x01\x12-\n" +
 	"\x10wal_budget_bytes\x18\x05 \x01(\x03H\x03R\x0ewalBudgetBytes\x88\x01\x01\x126\n" +
-	"\bdeadline\x18\x1e \x01(\v2\x1a.google.protobuf.TimestampR\bdeadlineB\x0e\n" +
+	"\bdeadline\x18\x1e \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12:\n" +
+	"\x17cancel_writers_after_ms\x182 \x01(\x03H\x04R\x14cancelWritersAfterMs\x88\x01\x01B\x0e\n" +
 	"\f_max_streamsB\x17\n" +
 	"\x15_max_bytes_per_secondB\x0e\n" +
 	"\f_unthrottledB\x13\n" +
-	"\x11_wal_budget_bytes\"\xa5\x03\n" +
+	"\x11_wal_budget_bytesB\x1a\n" +
+	"\x18_cancel_writers_after_ms\"\xa5\x03\n" +
 	"\bSettings\x12\x1b\n" +
 	"\tmax_moves\x18\x01 \x01(\x05R\bmaxMoves\x12/\n" +
 	"\x14max_moves_per_source\x18\x02 \x01(\x05R\x11maxMovesPerSource\x12/\n" +

@@ -133,10 +133,12 @@ func (x *Route) GetLongTransactionHold() *LongTransactionHold {
 type LongTransactionHold struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A router starts the hold when it sees a new value.
-	Id            string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	DurationMs    int64  `protobuf:"varint,2,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Id         string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	DurationMs int64  `protobuf:"varint,2,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	// The mover terminates the writers that outlast the hold, and routers report that as a serialization failure.
+	CancelsWriters bool `protobuf:"varint,50,opt,name=cancels_writers,json=cancelsWriters,proto3" json:"cancels_writers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LongTransactionHold) Reset() {
@@ -181,6 +183,13 @@ func (x *LongTransactionHold) GetDurationMs() int64 {
 		return x.DurationMs
 	}
 	return 0
+}
+
+func (x *LongTransactionHold) GetCancelsWriters() bool {
+	if x != nil {
+		return x.CancelsWriters
+	}
+	return false
 }
 
 // CellAddress locates a cell's servers. It holds no credentials.
@@ -934,11 +943,12 @@ const file_cellshift_v1_route_proto_rawDesc = "" +
 	"loginCheck\x12\x1f\n" +
 	"\vchanges_ids\x18\a \x01(\bR\n" +
 	"changesIds\x12U\n" +
-	"\x15long_transaction_hold\x18\b \x01(\v2!.cellshift.v1.LongTransactionHoldR\x13longTransactionHold\"F\n" +
+	"\x15long_transaction_hold\x18\b \x01(\v2!.cellshift.v1.LongTransactionHoldR\x13longTransactionHold\"o\n" +
 	"\x13LongTransactionHold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\x03R\n" +
-	"durationMs\"S\n" +
+	"durationMs\x12'\n" +
+	"\x0fcancels_writers\x182 \x01(\bR\x0ecancelsWriters\"S\n" +
 	"\vCellAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\x12\x1a\n" +

@@ -593,9 +593,11 @@ type Replication struct {
 	// Present while the target is an old copy whose audit is running or has failed. The job must not repair it.
 	CopyAudit *CopyAudit `protobuf:"bytes,8,opt,name=copy_audit,json=copyAudit,proto3" json:"copy_audit,omitempty"`
 	// Settings.max_pause.
-	MaxPause      *durationpb.Duration `protobuf:"bytes,20,opt,name=max_pause,json=maxPause,proto3" json:"max_pause,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxPause *durationpb.Duration `protobuf:"bytes,20,opt,name=max_pause,json=maxPause,proto3" json:"max_pause,omitempty"`
+	// MoveOptions.cancel_writers_after_ms.
+	CancelWritersAfterMs int64 `protobuf:"varint,50,opt,name=cancel_writers_after_ms,json=cancelWritersAfterMs,proto3" json:"cancel_writers_after_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Replication) Reset() {
@@ -689,6 +691,13 @@ func (x *Replication) GetMaxPause() *durationpb.Duration {
 		return x.MaxPause
 	}
 	return nil
+}
+
+func (x *Replication) GetCancelWritersAfterMs() int64 {
+	if x != nil {
+		return x.CancelWritersAfterMs
+	}
+	return 0
 }
 
 // CopyAudit is the comparison of one old copy with the owner, after the flip.
@@ -2918,7 +2927,7 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\acleanup\x18\n" +
 	" \x01(\v2\x15.cellshift.v1.CleanupH\x00R\acleanup\x124\n" +
 	"\bplanning\x18\v \x01(\v2\x16.cellshift.v1.PlanningH\x00R\bplanningB\b\n" +
-	"\x06action\"\xb6\x03\n" +
+	"\x06action\"\xed\x03\n" +
 	"\vReplication\x12)\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x13.cellshift.v1.PhaseR\x05phase\x12'\n" +
 	"\x0fcutover_allowed\x18\x02 \x01(\bR\x0ecutoverAllowed\x121\n" +
@@ -2930,7 +2939,8 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\tis_revert\x18\a \x01(\bR\bisRevert\x126\n" +
 	"\n" +
 	"copy_audit\x18\b \x01(\v2\x17.cellshift.v1.CopyAuditR\tcopyAudit\x126\n" +
-	"\tmax_pause\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\bmaxPause\"\x80\x03\n" +
+	"\tmax_pause\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\bmaxPause\x125\n" +
+	"\x17cancel_writers_after_ms\x182 \x01(\x03R\x14cancelWritersAfterMs\"\x80\x03\n" +
 	"\tCopyAudit\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x03R\x05epoch\x122\n" +

@@ -137,13 +137,13 @@ BEGIN
     END IF;
     FOUND := cellshift.log_change('r', ARRAY[tenant_key], root, row_key);
     IF links IS NOT NULL THEN
-        RETURN cellshift.log_links(root, ARRAY[tenant_key], false, false, link_columns, link_enforced, links, NULL) IS NOT NULL;
+        RETURN cellshift.log_links(root, ARRAY[tenant_key], false, link_columns, link_enforced, links, NULL) IS NOT NULL;
     END IF;
     RETURN FOUND;
 END $$;
 
 -- Logs the parent keys whose children have changed without a message of their own.
-CREATE OR REPLACE FUNCTION cellshift.log_links(root oid, tenant_keys text[], is_transfer boolean, is_update boolean,
+CREATE OR REPLACE FUNCTION cellshift.log_links(root oid, tenant_keys text[], is_update boolean,
     link_columns text[], link_enforced boolean[], old_links text[], new_links text[]) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -152,10 +152,9 @@ DECLARE
     is_enforced boolean := NOT is_update AND current_setting('session_replication_role') <> 'replica';
 BEGIN
     FOR link_index IN 1 .. cardinality(link_columns) LOOP
-        CONTINUE WHEN NOT is_transfer AND (old_links[link_index] IS NOT DISTINCT FROM new_links[link_index]
-            OR link_enforced[link_index] AND is_enforced);
+        CONTINUE WHEN old_links[link_index] IS NOT DISTINCT FROM new_links[link_index] OR link_enforced[link_index] AND is_enforced;
         FOREACH link_value IN ARRAY array_remove(ARRAY[old_links[link_index], nullif(new_links[link_index], old_links[link_index])], NULL) LOOP
-            PERFORM cellshift.log_change(CASE WHEN is_transfer THEN 't' WHEN is_enforced THEN 'c' ELSE 'd' END, tenant_keys, root, ARRAY[link_columns[link_index], link_value]);
+            PERFORM cellshift.log_change(CASE WHEN is_enforced THEN 'c' ELSE 'd' END, tenant_keys, root, ARRAY[link_columns[link_index], link_value]);
         END LOOP;
     END LOOP;
 END $$;
@@ -170,8 +169,8 @@ DECLARE
     tenant_keys text[] := cellshift.list_exporting_tenants();
 BEGIN
     IF tenant_keys <> '{}' THEN
-        PERFORM cellshift.log_links(root, tenant_keys, false, true, link_columns, link_enforced, old_links, NULL);
-        PERFORM cellshift.log_links(root, tenant_keys, false, operation = 'UPDATE', link_columns, link_enforced, NULL, new_links);
+        PERFORM cellshift.log_links(root, tenant_keys, true, link_columns, link_enforced, old_links, NULL);
+        PERFORM cellshift.log_links(root, tenant_keys, operation = 'UPDATE', link_columns, link_enforced, NULL, new_links);
     END IF;
 END $$;
 
@@ -187,6 +186,7 @@ DECLARE
     fenced text[];
     old_tenants text[];
     new_tenants text[];
+    all_tenants text[];
 BEGIN
     IF old_owner IS NOT NULL THEN
         current_state := cellshift.lock_tenant(old_owner);
@@ -236,13 +236,15 @@ BEGIN
         FOUND := cellshift.log_change('r', new_tenants, root, new_key);
     END IF;
     IF link_columns <> '{}' AND (old_links IS DISTINCT FROM new_links OR old_owner IS DISTINCT FROM new_owner) THEN
-        FOUND := cellshift.log_links(root,
-            CASE WHEN new_tenants <@ old_tenants THEN old_tenants ELSE coalesce(old_tenants || new_tenants, '{}') END,
-            old_key IS NOT NULL AND new_key IS NOT NULL AND old_owner IS DISTINCT FROM new_owner,
-            old_key IS NOT NULL AND new_key IS NOT NULL, link_columns, link_enforced, old_links, new_links) IS NULL;
+        all_tenants := CASE WHEN new_tenants <@ old_tenants THEN old_tenants ELSE coalesce(old_tenants || new_tenants, '{}') END;
+        IF old_key IS NOT NULL AND new_key IS NOT NULL AND old_owner IS DISTINCT FROM new_owner THEN
+            FOUND := cellshift.log_transfer(root, all_tenants, new_tenants, link_columns, old_links, new_links) IS NULL;
+        ELSE
+            FOUND := cellshift.log_links(root, all_tenants, old_key IS NOT NULL AND new_key IS NOT NULL, link_columns, link_enforced, old_links, new_links) IS NULL;
+        END IF;
     ELSIF old_is_dangling AND NOT new_is_dangling THEN
         -- ON DELETE SET NULL: the row had a tenant before its parent was deleted, and so had its descendants.
-        FOUND := cellshift.log_links(root, old_tenants, false, true, link_columns, link_enforced, old_links, NULL) IS NULL;
+        FOUND := cellshift.log_links(root, old_tenants, true, link_columns, link_enforced, old_links, NULL) IS NULL;
     END IF;
     RETURN fenced;
 END $$;

@@ -34,7 +34,9 @@ WHERE CASE WHEN is_cellshift THEN is_writer AND pid NOT IN (
         SELECT max(registration_xid) FROM cellshift.ownership JOIN cellshift.lease USING (tenant)
         WHERE state = 'exporting' AND registration_xid < pg_snapshot_xmax(pg_current_snapshot())) END;
 
-CREATE OR REPLACE FUNCTION cellshift.list_writers(tenant_key text, minimum_age interval) RETURNS TABLE (writer_description text, age interval)
+-- writer_pid is NULL for a prepared transaction.
+CREATE OR REPLACE FUNCTION cellshift.list_writers(tenant_key text, minimum_age interval)
+RETURNS TABLE (writer_description text, age interval, is_cancellable boolean, writer_pid integer)
 LANGUAGE plpgsql AS $$
 DECLARE
     holders text[] := ARRAY(SELECT virtualtransaction FROM cellshift.advisory_lock
@@ -42,12 +44,28 @@ DECLARE
 BEGIN
     IF holders <> '{}' THEN
         PERFORM pg_stat_clear_snapshot();
-        RETURN QUERY SELECT description, clock_timestamp() - start_time FROM (
-            SELECT description, start_time FROM cellshift.open_transaction WHERE identifier = ANY (holders)
+        RETURN QUERY SELECT description, clock_timestamp() - start_time, EXISTS (
+            SELECT FROM pg_stat_get_activity(writer.pid) AS activity JOIN pg_roles ON oid = usesysid
+            WHERE activity.pid = writer.pid AND (pg_has_role(oid, 'USAGE') OR pg_has_role('pg_signal_backend', 'USAGE'))
+                AND (NOT rolsuper OR (SELECT rolsuper FROM pg_roles WHERE rolname = CURRENT_USER))), pid
+        FROM (
+            SELECT description, start_time, pid FROM cellshift.open_transaction WHERE identifier = ANY (holders)
             UNION ALL
-            SELECT description, start_time FROM cellshift.prepared_transaction WHERE identifier IN (
+            SELECT description, start_time, NULL FROM cellshift.prepared_transaction WHERE identifier IN (
                 SELECT transactionid::text FROM pg_locks WHERE pid IS NULL AND virtualtransaction = ANY (holders))
         ) AS writer WHERE start_time <= clock_timestamp() - minimum_age ORDER BY start_time;
+    END IF;
+END $$;
+
+-- Terminates the writers of at least minimum_age, only while a freeze waits for them, and returns their descriptions.
+-- One that waits for another of them is spared, since it may be short.
+CREATE OR REPLACE FUNCTION cellshift.cancel_writers(tenant_key text, minimum_age interval) RETURNS SETOF text
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF EXISTS (SELECT FROM cellshift.advisory_lock WHERE key = cellshift.get_write_lock(tenant_key) AND is_exclusive AND NOT granted) THEN
+        RETURN QUERY WITH writer AS MATERIALIZED (SELECT * FROM cellshift.list_writers(tenant_key, minimum_age) WHERE is_cancellable),
+        unblocked AS MATERIALIZED (SELECT * FROM writer WHERE NOT pg_blocking_pids(writer_pid) && ARRAY(SELECT writer_pid FROM writer))
+        SELECT writer_description FROM unblocked WHERE pg_terminate_backend(writer_pid);
     END IF;
 END $$;
 

@@ -22,8 +22,10 @@ const (
 	// KindLooseChildren names the children that no foreign key ties to a parent.
 	// Its key is the parent's column name and value.
 	KindLooseChildren Kind = 'c'
-	// KindTransfer names all descendants of a parent that changed tenant.
-	KindTransfer Kind = 't'
+	// KindArrival names all descendants of a parent that the tenant got from another. Format version 2 also logs departures so.
+	KindArrival Kind = 't'
+	// KindDeparture names all descendants of a parent that changed tenant otherwise.
+	KindDeparture Kind = 'o'
 	// KindDescendants names all descendants of a parent.
 	KindDescendants Kind = 'd'
 
@@ -31,7 +33,7 @@ const (
 )
 
 func (kind Kind) isKnown() bool {
-	return kind == KindRow || kind == KindLooseChildren || kind == KindTransfer || kind == KindDescendants || kind == kindMarker
+	return kind == KindRow || kind == KindLooseChildren || kind == KindArrival || kind == KindDeparture || kind == KindDescendants || kind == kindMarker
 }
 
 // Key is a comparable tuple of column values in text form.

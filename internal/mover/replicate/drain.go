@@ -60,7 +60,7 @@ func (loop *roundLoop) checkFinalRound(ctx context.Context, final *round) (isLas
 		return false, fmt.Errorf("%w: waiting for %s", errNotDrained, reason.description)
 	case final.hasNewAssignments:
 		return false, nil
-	case final.subtrees.hasWaitingTransfers:
+	case final.subtrees.hasWaitingArrivals:
 		if err := loop.subtrees.waitForAll(ctx); err != nil {
 			return false, fmt.Errorf("%w: a row changed tenant while other transactions were open", errNotDrained)
 		}

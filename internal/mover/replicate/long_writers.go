@@ -5,11 +5,17 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
@@ -26,6 +32,9 @@ const (
 	// writerAgeLifetime is how long the greatest age of a writer describes the tenant.
 	writerAgeLifetime   = 10 * time.Second
 	maxNamedWriterCount = 3
+	// minCancelledAge spares short writers. A freeze that cancels waits up to this long for a young one.
+	minCancelledAge          = time.Second
+	cancellationPollInterval = 20 * time.Millisecond
 )
 
 // intervention is a way to reach a moment without a long writer.
@@ -34,9 +43,12 @@ type intervention int
 const (
 	interventionNone intervention = iota
 	// interventionHold makes routers delay new long transactions, while open ones finish and short ones continue.
+	// If parent rows keep arriving from other tenants, the fence refuses that meanwhile.
 	interventionHold
 	// interventionLongFreeze attempts the cutover with the longest lock timeout, and so delays every write.
 	interventionLongFreeze
+	// interventionCancellation attempts the cutover near the end of a hold, and terminates the writers that remain.
+	interventionCancellation
 )
 
 // writerHistory describes the long writers that have delayed a cutover, and the interventions so far.
@@ -44,10 +56,15 @@ type writerHistory struct {
 	// blockedSince is when a long writer first delayed an attempt.
 	blockedSince time.Time
 	// greatestAge is the age of the oldest recent writer, and is valid until greatestAgeExpiry.
-	greatestAge        time.Duration
-	greatestAgeExpiry  time.Time
-	interventionCount  int
-	nextInterventionAt time.Time
+	greatestAge                         time.Duration
+	greatestAgeExpiry                   time.Time
+	interventionCount, holdCount        int
+	interventionEnd, nextInterventionAt time.Time
+	// hasUncancellable is true if a cancellation could not end one of the latest long writers.
+	hasUncancellable bool
+	// cancelAt is not zero between a hold and the cancellation that it announces.
+	cancelAt     time.Time
+	hasCancelled bool
 }
 
 func (history *writerHistory) recordWriter(age time.Duration, now time.Time) {
@@ -60,6 +77,8 @@ func (history *writerHistory) recordWriter(age time.Duration, now time.Time) {
 // chooseIntervention applies while there is a long writer.
 func (schedule cutoverSchedule) chooseIntervention(now time.Time) intervention {
 	switch history := schedule.writers; {
+	case schedule.mayCancelWriters(now):
+		return schedule.chooseCancellationStep(now)
 	case now.Sub(history.blockedSince) < interventionDelay || now.Before(history.nextInterventionAt) || history.greatestAge >= maxWriterAge:
 		return interventionNone
 	case history.interventionCount%(holdsPerLongFreeze+1) == holdsPerLongFreeze && history.greatestAge < schedule.limits.GetMaxLockTimeout():
@@ -68,9 +87,39 @@ func (schedule cutoverSchedule) chooseIntervention(now time.Time) intervention {
 	return interventionHold
 }
 
+func (schedule cutoverSchedule) mayCancelWriters(now time.Time) bool {
+	history := schedule.writers
+	return schedule.cancelWritersAfter > 0 && !history.blockedSince.IsZero() && now.Sub(history.blockedSince) >= schedule.cancelWritersAfter && !history.hasUncancellable
+}
+
+// chooseCancellationStep lets the writers that can finish within a hold do so first. Only a repetition waits for the backoff.
+func (schedule cutoverSchedule) chooseCancellationStep(now time.Time) intervention {
+	history := schedule.writers
+	isHoldRecent := now.Before(history.interventionEnd.Add(initialInterventionInterval))
+	switch {
+	case isHoldRecent && !history.cancelAt.IsZero() && !now.Before(history.cancelAt):
+		return interventionCancellation
+	case isHoldRecent || history.hasCancelled && now.Before(history.nextInterventionAt):
+		return interventionNone
+	}
+	return interventionHold
+}
+
+// recordHold returns whether a cancellation follows the hold. That leaves the last tenth of duration for its attempt.
+func (schedule *cutoverSchedule) recordHold(now time.Time, duration time.Duration) (cancelsWriters bool) {
+	schedule.recordIntervention(now, now.Add(duration))
+	schedule.writers.holdCount++
+	if !schedule.mayCancelWriters(now) {
+		return false
+	}
+	schedule.writers.cancelAt = now.Add(duration - duration/10)
+	return true
+}
+
 // recordIntervention takes the latest time at which the intervention ends.
 func (schedule *cutoverSchedule) recordIntervention(now, end time.Time) {
 	history := &schedule.writers
+	history.interventionEnd, history.cancelAt = end, time.Time{}
 	history.nextInterventionAt = end.Add(min(maxAttemptDelay, initialInterventionInterval<<min(10, history.interventionCount)))
 	history.interventionCount++
 	// The moment without a long writer is short, so the drain budget relaxes before it.
@@ -86,14 +135,19 @@ func (loop *roundLoop) checkWriters(ctx context.Context) error {
 	latest.areWritersChecked = true
 	var oldestAge time.Duration
 	if len(writers) > 0 {
-		latest.longWriter, oldestAge = describeWriters(writers), writers[0].Age
+		latest.longWriter, oldestAge = loop.describeWriters(writers), writers[0].Age
 	}
+	schedule.writers.hasUncancellable = slices.ContainsFunc(writers, isUncancellable)
 	schedule.recordWriters(oldestAge, loop.state.isTargetPrepared, time.Now())
 	return nil
 }
 
+func isUncancellable(writer fence.Writer) bool {
+	return !writer.IsCancellable && writer.Age >= minCancelledAge
+}
+
 // describeWriters takes at least one writer, the oldest first.
-func describeWriters(writers []fence.Writer) *waitReason {
+func (loop *roundLoop) describeWriters(writers []fence.Writer) *waitReason {
 	var descriptions []string
 	for _, writer := range writers[:min(len(writers), maxNamedWriterCount)] {
 		descriptions = append(descriptions, writer.Description)
@@ -102,19 +156,43 @@ func describeWriters(writers []fence.Writer) *waitReason {
 		descriptions = append(descriptions, fmt.Sprintf("and %d more", len(writers)-maxNamedWriterCount))
 	}
 	description := strings.Join(descriptions, "; ")
-	if writers[0].Age >= maxWriterAge {
-		description += fmt.Sprintf(". No write may wait more than %s for it, so shorten or suspend that work, "+
-			"or end the transaction with pg_terminate_backend(pid), COMMIT PREPARED or ROLLBACK PREPARED", maxWriterAge)
+	switch schedule, uncancellable := loop.schedule, slices.IndexFunc(writers, isUncancellable); {
+	case uncancellable >= 0:
+		description += ". The mover cannot cancel the " + fence.AddRemedy(writers[uncancellable].Description)
+	case schedule.cancelWritersAfter > 0:
+		description += fmt.Sprintf(". Long writers are cancelled once they have delayed the cutover for %s", schedule.cancelWritersAfter)
+	case max(writers[0].Age, schedule.writers.greatestAge) >= maxWriterAge || schedule.writers.interventionCount > holdsPerLongFreeze:
+		description += fmt.Sprintf(". No write may wait more than %s for it, so shorten or suspend that work, end it with pg_terminate_backend(pid), "+
+			"or let the move cancel it: `cellshift move limits %s --cancel-writers-after 1s`", maxWriterAge, loop.Lease.Tenant)
 	}
 	return newWaitReason("a long write transaction of the tenant to end: %s", description)
 }
 
+func (run *run) getHoldDuration() time.Duration {
+	return min(maxHoldDuration, cmp.Or(run.GetSpecification().GetMaxPause().AsDuration(), domain.DefaultMaxPause))
+}
+
+func (loop *roundLoop) refuseRecurringArrivals() (isRefusing bool) {
+	if !loop.subtrees.hasRecentArrival() {
+		return false
+	}
+	loop.Logger.Info("refusing transfers of rows to the tenant", "duration", loop.getHoldDuration())
+	loop.subtrees.refuseArrivals()
+	return true
+}
+
 func (loop *roundLoop) holdLongTransactions(ctx context.Context) error {
-	now, duration := time.Now(), min(maxHoldDuration, cmp.Or(loop.schedule.limits.MaxPause, maxHoldDuration))
-	loop.schedule.recordIntervention(now, now.Add(duration))
-	loop.Logger.Info("holding new long transactions", "duration", duration)
+	duration := loop.getHoldDuration()
+	cancelsWriters := loop.schedule.recordHold(time.Now(), duration)
+	if loop.refuseRecurringArrivals() {
+		loop.state.latest = nil
+	}
+	if loop.schedule.writers.blockedSince.IsZero() {
+		return nil
+	}
+	loop.Logger.Info("holding new long transactions", "duration", duration, "cancels_writers", cancelsWriters)
 	_, err := loop.Authority.HoldLongTransactions(ctx, &cellshiftv1.HoldLongTransactionsRequest{
-		Lease: loop.JobLease, Hold: &cellshiftv1.LongTransactionHold{Id: rand.Text(), DurationMs: duration.Milliseconds()},
+		Lease: loop.JobLease, Hold: &cellshiftv1.LongTransactionHold{Id: rand.Text(), DurationMs: duration.Milliseconds(), CancelsWriters: cancelsWriters},
 	})
 	if err != nil {
 		return fmt.Errorf("hold long transactions: %w", err)
@@ -125,5 +203,37 @@ func (loop *roundLoop) holdLongTransactions(ctx context.Context) error {
 func (loop *roundLoop) attemptLongFreeze(ctx context.Context) error {
 	now, lockTimeout := time.Now(), loop.schedule.limits.GetMaxLockTimeout()
 	loop.schedule.recordIntervention(now, now.Add(lockTimeout))
+	loop.refuseRecurringArrivals()
 	return loop.attemptCutover(ctx, lockTimeout)
+}
+
+// attemptCancellation terminates writers only while the freeze waits, so that none of them can start again.
+func (loop *roundLoop) attemptCancellation(ctx context.Context) error {
+	lockTimeout := loop.schedule.limits.GetMaxLockTimeout()
+	loop.schedule.writers.cancelAt, loop.schedule.writers.hasCancelled = time.Time{}, true
+	var canceller sync.WaitGroup
+	defer canceller.Wait()
+	cancellerContext, stop := context.WithCancel(ctx)
+	defer stop()
+	canceller.Go(func() {
+		if err := loop.cancelWriters(cancellerContext, min(minCancelledAge, lockTimeout/2)); cancellerContext.Err() == nil {
+			loop.Logger.Warn("long writers were not cancelled", "error", err)
+		}
+	})
+	return loop.attemptCutover(ctx, lockTimeout)
+}
+
+// cancelWriters returns only with an error.
+func (run *run) cancelWriters(ctx context.Context, age time.Duration) error {
+	return run.source.Snapshots.Use(ctx, func(conn *pgx.Conn) error {
+		for {
+			descriptions, err := fence.CancelWriters(ctx, conn, run.Lease.Tenant, age)
+			for _, description := range descriptions {
+				run.Logger.Warn("cancelled a long writer", "transaction", description)
+			}
+			if err = cmp.Or(err, pg.Sleep(ctx, cancellationPollInterval)); err != nil {
+				return err
+			}
+		}
+	})
 }

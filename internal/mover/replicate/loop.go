@@ -45,6 +45,7 @@ func (run *run) prepareRoundLoop(ctx context.Context) (*roundLoop, error) {
 // runSteps returns errMoved after a committed cutover.
 func (loop *roundLoop) runSteps(ctx context.Context) error {
 	for {
+		loop.schedule.cancelWritersAfter = time.Duration(loop.GetSpecification().GetCancelWritersAfterMs()) * time.Millisecond
 		job := jobState{recordedPhase: loop.phase, isCutoverAllowed: loop.GetSpecification().GetCutoverAllowed(), schedule: loop.schedule}
 		if err := loop.executeStep(ctx, chooseStep(loop.state, job, time.Now())); err != nil {
 			return err
@@ -86,6 +87,8 @@ func (loop *roundLoop) executeStep(ctx context.Context, next step) error {
 		return loop.holdLongTransactions(ctx)
 	case actionAttemptLongFreeze:
 		return loop.attemptLongFreeze(ctx)
+	case actionAttemptCancellation:
+		return loop.attemptCancellation(ctx)
 	}
 	return fmt.Errorf("the round loop has no action %d", next.action)
 }
@@ -108,6 +111,7 @@ func (loop *roundLoop) advanceRound(ctx context.Context) error {
 	loop.state.latest = &roundOutcome{
 		chunkPhase: loop.tracker.GetPhase(), isComplete: latest.isComplete && latest.batch.IsComplete(), isEmpty: len(latest.batch.Changes) == 0,
 		duration: latest.duration, missingReference: latest.missingReference, subtreeWait: loop.subtrees.getWaitReason(latest.subtrees),
+		expectsArrivals: loop.subtrees.expectsArrivals(),
 	}
 	// The verifier sets the flag before the tracker learns of the repair, so it is read after the phase.
 	loop.state.needsOrphanSearch = loop.hasRepaired.Swap(false) || loop.state.needsOrphanSearch

@@ -14,6 +14,8 @@ const (
 	initialDrainRoundTrips = 8
 	initialLockTimeout     = 30 * time.Millisecond
 	maxLockTimeout         = 480 * time.Millisecond
+	// heldLockTimeout applies during a repeated hold. Routers do not hold shorter transactions, so the freeze must wait for those.
+	heldLockTimeout = 100 * time.Millisecond
 	// After each aborted attempt the delay doubles, so the tenant is not frozen again and again.
 	initialAttemptDelay = 250 * time.Millisecond
 	maxAttemptDelay     = time.Minute
@@ -29,6 +31,8 @@ type cutoverSchedule struct {
 	failureCount int
 	notBefore    time.Time
 	lastFailure  error
+	// cancelWritersAfter is the operator's limit on the delay by long writers, or zero.
+	cancelWritersAfter time.Duration
 }
 
 // getDrainBudget doubles every half second of waiting.
@@ -47,7 +51,11 @@ func (schedule cutoverSchedule) getLockTimeout(now time.Time) time.Duration {
 	if history := schedule.writers; !history.blockedSince.IsZero() && history.greatestAge < maxLockTimeout {
 		doublings += int(now.Sub(history.blockedSince) / (2 * time.Second))
 	}
-	return min(maxLockTimeout, schedule.limits.GetMaxLockTimeout(), initialLockTimeout<<min(8, doublings))
+	timeout := initialLockTimeout << min(8, doublings)
+	if history := schedule.writers; history.holdCount > 1 && now.Before(history.interventionEnd) {
+		timeout = max(timeout, heldLockTimeout)
+	}
+	return min(maxLockTimeout, schedule.limits.GetMaxLockTimeout(), timeout)
 }
 
 // recordWriters starts the relaxation of the limit that is the next to delay an attempt. oldestAge is zero without a long writer.

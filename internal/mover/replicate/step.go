@@ -39,6 +39,8 @@ type roundOutcome struct {
 	// missingReference prevents the phase READY, and subtreeWait and longWriter prevent an attempt.
 	missingReference, subtreeWait, longWriter *waitReason
 	isReported, areWritersChecked             bool
+	// expectsArrivals is true if parent rows keep arriving from other tenants.
+	expectsArrivals bool
 }
 
 // jobState is the input of chooseStep that does not belong to one run.
@@ -68,6 +70,7 @@ const (
 	// These are the interventions against long writers.
 	actionHoldLongTransactions
 	actionAttemptLongFreeze
+	actionAttemptCancellation
 )
 
 // step is what the round loop does next.
@@ -119,6 +122,8 @@ func chooseCutoverStep(state roundState, job jobState, now time.Time) step {
 	next, attemptAt := interventionNone, now
 	if latest.longWriter != nil {
 		next = job.schedule.chooseIntervention(now)
+	} else if latest.expectsArrivals && !now.Before(job.schedule.writers.nextInterventionAt) {
+		next = interventionHold
 	}
 	if next == interventionHold {
 		attemptAt = now.Add(maxHoldDuration)
@@ -130,12 +135,12 @@ func chooseCutoverStep(state roundState, job jobState, now time.Time) step {
 		return step{action: actionWaitForPermission}
 	case now.Before(job.schedule.notBefore):
 		return step{action: actionWait, reason: newWaitReason("the next cutover attempt; the last one was aborted: %v", job.schedule.lastFailure)}
-	case latest.subtreeWait != nil:
-		return step{action: actionWait, reason: latest.subtreeWait}
 	case !latest.areWritersChecked:
 		return step{action: actionCheckWriters}
 	case latest.longWriter != nil && next == interventionNone:
 		return step{action: actionWait, reason: latest.longWriter}
+	case latest.subtreeWait != nil && (next == interventionNone || next == interventionLongFreeze && !latest.expectsArrivals):
+		return step{action: actionWait, reason: latest.subtreeWait}
 	case !isPrepared && now.Before(state.closedGate.retryAt):
 		return step{action: actionWait, reason: state.closedGate.reason}
 	case !isPrepared:
@@ -144,6 +149,8 @@ func chooseCutoverStep(state roundState, job jobState, now time.Time) step {
 		return step{action: actionHoldLongTransactions}
 	case latest.duration <= budget && next == interventionLongFreeze:
 		return step{action: actionAttemptLongFreeze}
+	case latest.duration <= budget && next == interventionCancellation:
+		return step{action: actionAttemptCancellation}
 	case latest.duration <= budget:
 		return step{action: actionAttemptCutover}
 	case budget < job.schedule.limits.GetMaxRoundDuration():

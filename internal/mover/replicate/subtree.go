@@ -1,7 +1,11 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -15,77 +19,187 @@ import (
 // maxWaitingSubtrees bounds the subtrees that the final round has to list again.
 const maxWaitingSubtrees = 2000
 
-// subtreeBarriers waits, after a change of a parent row, for the transactions that were
-// open at the time. Those can still write children that the fence attributes to the
+const (
+	barrierPollInterval = 2 * time.Millisecond
+	// arrivalLifetime is how long after a parent's arrival the cutover expects more of them.
+	arrivalLifetime = 2 * time.Second
+)
+
+// subtreeBarriers waits, after a change of a parent row, for the transactions that can have
+// seen its previous version. Those can still write children that the fence attributes to the
 // previous owner, and so does not log.
 type subtreeBarriers struct {
-	// started and passed number the waits, which run one after another.
+	// started and passed number the waits, which overlap and pass in order.
 	started, passed atomic.Int64
 	requested       chan struct{}
-	blocker         atomic.Pointer[string]
-	// required has the wait that each pending change needs. It belongs to the round loop.
-	required map[changelog.Change]int64
+	// blocker is nil unless a wait has lasted for initialLockTimeout.
+	blocker atomic.Pointer[awaitedTransaction]
+	// refusalRequests carries a channel that is closed when no more parents can arrive.
+	refusalRequests chan chan struct{}
+
+	// These belong to the round loop. required has the wait that each pending change needs.
+	required      map[changelog.Change]int64
+	lastArrivalAt time.Time
+}
+
+// awaitedTransaction delays the wait with number firstWait, which began at since, and all later ones.
+type awaitedTransaction struct {
+	description string
+	firstWait   int64
+	since       time.Time
 }
 
 func newSubtreeBarriers() *subtreeBarriers {
-	return &subtreeBarriers{requested: make(chan struct{}, 1), required: map[changelog.Change]int64{}}
+	return &subtreeBarriers{requested: make(chan struct{}, 1), refusalRequests: make(chan chan struct{}, 1), required: map[changelog.Change]int64{}}
 }
 
-func (barriers *subtreeBarriers) run(ctx context.Context, source *pg.Pool) error {
+func (run *run) serveSubtreeWaits(ctx context.Context) error {
+	return run.subtrees.runWaits(ctx, func() (transactions []fence.Transaction, err error) {
+		err = run.source.Snapshots.Use(ctx, func(conn *pgx.Conn) (err error) {
+			transactions, err = fence.ListChildWriters(ctx, conn, run.source.Catalog.Schema)
+			return err
+		})
+		return transactions, err
+	})
+}
+
+func (run *run) serveArrivalRefusals(ctx context.Context) (err error) {
+	for err == nil {
+		select {
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		case drained := <-run.subtrees.refusalRequests:
+			err = run.source.Snapshots.Use(ctx, func(conn *pgx.Conn) error {
+				return fence.RefuseArrivals(ctx, conn, run.Lease.Tenant, run.getHoldDuration(), func() { close(drained) })
+			})
+		}
+	}
+	return err
+}
+
+func (barriers *subtreeBarriers) runWaits(ctx context.Context, listTransactions func() ([]fence.Transaction, error)) error {
+	var awaited map[string]awaitedTransaction
+	var poll <-chan time.Time
 	for {
+		var newWait *awaitedTransaction
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
+		case <-poll:
 		case <-barriers.requested:
+			newWait = &awaitedTransaction{firstWait: barriers.started.Add(1), since: time.Now()}
 		}
-		number, start := barriers.started.Add(1), time.Now()
-		err := source.Use(ctx, func(conn *pgx.Conn) error {
-			return fence.WaitForSnapshots(ctx, conn, func(description string) {
-				if time.Since(start) > initialLockTimeout {
-					barriers.blocker.Store(&description)
-				}
-			})
-		})
+		transactions, err := listTransactions()
 		if err != nil {
 			return err
 		}
-		barriers.blocker.Store(nil)
-		barriers.passed.Store(number)
+		awaited = updateAwaited(awaited, transactions, newWait)
+		oldest := findOldestAwaited(awaited)
+		if oldest == nil {
+			barriers.blocker.Store(nil)
+			barriers.passed.Store(barriers.started.Load())
+			poll = nil
+			continue
+		}
+		age := time.Since(oldest.since)
+		barriers.passed.Store(oldest.firstWait - 1)
+		poll = time.After(min(barrierPollInterval+age/4, minRoundInterval))
+		if age < initialLockTimeout {
+			oldest = nil
+		}
+		barriers.blocker.Store(oldest)
+	}
+}
+
+// updateAwaited returns those of transactions that a wait needs, by identifier. newWait, unless nil, needs all of them.
+// A newly prepared transaction can be any of the awaited ones.
+func updateAwaited(awaited map[string]awaitedTransaction, transactions []fence.Transaction, newWait *awaitedTransaction) map[string]awaitedTransaction {
+	result, oldest := map[string]awaitedTransaction{}, findOldestAwaited(awaited)
+	for _, transaction := range transactions {
+		entry, isAwaited := awaited[transaction.Identifier]
+		switch {
+		case isAwaited:
+		case transaction.IsPrepared && oldest != nil:
+			entry = *oldest
+		case newWait != nil:
+			entry = *newWait
+		default:
+			continue
+		}
+		entry.description = transaction.Description
+		result[transaction.Identifier] = entry
+	}
+	return result
+}
+
+func findOldestAwaited(awaited map[string]awaitedTransaction) *awaitedTransaction {
+	if len(awaited) == 0 {
+		return nil
+	}
+	return new(slices.MinFunc(slices.Collect(maps.Values(awaited)), func(a, b awaitedTransaction) int {
+		return cmp.Or(cmp.Compare(a.firstWait, b.firstWait), cmp.Compare(a.description, b.description))
+	}))
+}
+
+func (barriers *subtreeBarriers) hasRecentArrival() bool {
+	return time.Since(barriers.lastArrivalAt) < arrivalLifetime
+}
+
+// expectsArrivals reports whether refusing arrivals can help a cutover: they recur, and the waits are short enough.
+func (barriers *subtreeBarriers) expectsArrivals() bool {
+	blocker := barriers.blocker.Load()
+	return barriers.hasRecentArrival() && (blocker == nil || time.Since(blocker.since) < maxWriterAge)
+}
+
+// refuseArrivals returns when the transfers in flight have ended, or when those are long writers.
+func (barriers *subtreeBarriers) refuseArrivals() {
+	drained := make(chan struct{})
+	select {
+	case barriers.refusalRequests <- drained:
+	default:
+	}
+	select {
+	case <-drained:
+	case <-time.After(heldLockTimeout):
 	}
 }
 
 // subtreePlan says what a round does with its subtree changes.
 type subtreePlan struct {
 	// expanded are applied in this round. Some of them are also deferred.
-	expanded                          []changelog.Change
-	hasTransfers, hasWaitingTransfers bool
-	waitingCount                      int
+	expanded                         []changelog.Change
+	hasTransfers, hasWaitingArrivals bool
+	waitingCount                     int
 }
 
 // planSubtrees adds to deferred the subtree changes whose wait had not ended before the
 // round's snapshot. Each change is applied at once, after its wait, and in the final round.
-// Only a transfer must finish its wait before the cutover: a write that another kind of
+// Only an arrival must finish its wait before the cutover: a write that another kind of
 // change misses is equivalent to one that follows the cutover.
 func (barriers *subtreeBarriers) planSubtrees(changes, deferred changelog.Set, passed int64, isFinal bool) (plan subtreePlan) {
 	for change := range changes {
 		if change.Kind == changelog.KindRow {
 			continue
 		}
+		isArrival := change.Kind == changelog.KindArrival
 		required, isKnown := barriers.required[change]
 		if !isKnown && change.TransactionID != 0 {
 			required = barriers.started.Load() + 1
 			barriers.required[change] = required
 			sendSignal(barriers.requested)
+			if isArrival {
+				barriers.lastArrivalAt = time.Now()
+			}
 		}
-		isTransfer, isWaiting := change.Kind == changelog.KindTransfer, required > passed
-		plan.hasTransfers = plan.hasTransfers || isTransfer
+		isWaiting := required > passed
+		plan.hasTransfers = plan.hasTransfers || isArrival || change.Kind == changelog.KindDeparture
 		if !isWaiting || !isKnown || isFinal {
 			plan.expanded = append(plan.expanded, change)
 		}
 		if isWaiting {
 			deferred.Add(change)
 			plan.waitingCount++
-			plan.hasWaitingTransfers = plan.hasWaitingTransfers || isTransfer
+			plan.hasWaitingArrivals = plan.hasWaitingArrivals || isArrival
 		} else if !isFinal { // A final round settles nothing, so the change will recur.
 			delete(barriers.required, change)
 		}
@@ -96,20 +210,23 @@ func (barriers *subtreeBarriers) planSubtrees(changes, deferred changelog.Set, p
 // getWaitReason says why a cutover could not finish the plan's waits within its pause, or returns nil.
 func (barriers *subtreeBarriers) getWaitReason(plan subtreePlan) *waitReason {
 	const transactions = "the transactions that were open when rows changed tenant or parent"
-	blocker := barriers.blocker.Load()
-	switch {
-	case blocker != nil && (plan.hasWaitingTransfers || plan.waitingCount > maxWaitingSubtrees):
-		return newWaitReason("%s: %s", transactions, *blocker)
-	case plan.waitingCount > maxWaitingSubtrees:
-		return newWaitReason(transactions)
+	if !plan.hasWaitingArrivals && plan.waitingCount <= maxWaitingSubtrees {
+		return nil
 	}
-	return nil
+	if blocker := barriers.blocker.Load(); blocker != nil {
+		return newWaitReason("%s: %s", transactions, fence.AddRemedy(blocker.description))
+	}
+	return newWaitReason(transactions)
 }
 
-// waitForAll returns when every wait that has been requested has ended.
+// waitForAll returns when the wait of every arrival has ended. It gives up after initialLockTimeout,
+// since the awaited transaction may itself be waiting for the freeze.
 func (barriers *subtreeBarriers) waitForAll(ctx context.Context) error {
-	for _, required := range barriers.required {
-		for barriers.passed.Load() < required {
+	for change, required := range barriers.required {
+		for change.Kind == changelog.KindArrival && barriers.passed.Load() < required {
+			if blocker := barriers.blocker.Load(); blocker != nil {
+				return errors.New(blocker.description)
+			}
 			if err := pg.Sleep(ctx, time.Millisecond); err != nil {
 				return err
 			}

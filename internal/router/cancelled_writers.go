@@ -1,0 +1,40 @@
+package router
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/router/wire"
+)
+
+// precedesCommit reports whether a server that has not finished current cannot have committed any of the request.
+func (s *session) precedesCommit(current *expectation) bool {
+	switch {
+	case !s.round.mayCommit:
+		return true
+	case s.round.hasCompletedStatement || current.requestType == wire.Sync:
+		return false
+	case current.getOrigin() != originClient:
+		return true
+	case current.requestType == wire.Execute:
+		return s.round.isReplayable // Such a statement commits at Sync.
+	}
+	return !current.endsWithReadyForQuery()
+}
+
+// isCancelledWriter reports whether lost is how a mover ends a long writer, and the transaction is certainly rolled back.
+// Only the termination of a backend ends a transaction that is idle.
+func (s *session) isCancelledWriter(lost *backendError) bool {
+	t := &s.transaction
+	return lost.precedesCommit && pg.HasCode(lost.cause, pgerrcode.AdminShutdown) && !s.round.hasStandbyBarrier &&
+		t.tenant != nil && t.timing.hasAccessedData && t.tenant.MayCancelWriter(cmp.Or(t.timing.start, time.Now()))
+}
+
+func newCancelledWriterError() *pgconn.PgError {
+	return addHint(newFatalError(pgerrcode.SerializationFailure, "the transaction was rolled back because it delayed the tenant's cutover"),
+		"Reconnect and retry the transaction.")
+}
