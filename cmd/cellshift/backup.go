@@ -14,6 +14,7 @@ import (
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/cli/apijson"
 	"github.com/cellshift/cellshift/internal/cli/textformat"
+	"github.com/cellshift/cellshift/internal/controller"
 )
 
 func newBackupCommand() *cobra.Command {
@@ -75,7 +76,7 @@ A tenant that moved after the backup gets the route that the cells record, never
 		Example: "  cellshift restore authority.backup",
 		Args:    requireArguments("FILE"),
 		RunE: runWithOperator(func(cmd *cobra.Command, client operatorClient, args []string) error {
-			backup, err := readInputFile(cmd, args[0])
+			backup, err := readInputFile(cmd, args[0], controller.MaxRequestBytes)
 			if err != nil {
 				return err
 			}

@@ -15,6 +15,8 @@ import (
 
 const maxListedTenants = 10
 
+const maxDSNBytes = 64 << 10
+
 func newCellCommand() *cobra.Command {
 	return newGroupCommand("cell", "Register, list, drain and remove cells",
 		`  cellshift cell add cell-1 --dsn "$CELL_1_DSN"
@@ -37,7 +39,7 @@ command to replace the DSN of a registered cell, for example after a password ch
 		Args: requireArguments("NAME"),
 		RunE: runWithOperator(func(cmd *cobra.Command, client operatorClient, args []string) error {
 			if dsnFile != "" {
-				content, err := readInputFile(cmd, dsnFile)
+				content, err := readInputFile(cmd, dsnFile, maxDSNBytes)
 				if err != nil {
 					return err
 				}

@@ -87,10 +87,20 @@ func writeProblems(out io.Writer, problems []*cellshiftv1.Problem) {
 	}
 }
 
-// readInputFile returns the content of path, or of standard input if path is "-".
-func readInputFile(cmd *cobra.Command, path string) ([]byte, error) {
-	if path == "-" {
-		return io.ReadAll(cmd.InOrStdin())
+// readInputFile returns the content of path, or of standard input if path is "-". It reads no more than maxBytes and one.
+func readInputFile(cmd *cobra.Command, path string, maxBytes int64) ([]byte, error) {
+	input := cmd.InOrStdin()
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		input = file
 	}
-	return os.ReadFile(path)
+	content, err := io.ReadAll(io.LimitReader(input, maxBytes+1))
+	if int64(len(content)) > maxBytes {
+		return nil, fmt.Errorf("%s is larger than the limit of %d bytes (%s)", path, maxBytes, textformat.FormatBytes(maxBytes))
+	}
+	return content, err
 }

@@ -62,6 +62,7 @@ Exit status: 0 success, 1 failure, 2 usage error.`
 		newRebalanceCommand(),
 	)
 	addCommandGroup(root, "Administration:",
+		newMigrateCommand(),
 		newSettingsCommand(),
 		newMoversCommand(),
 		newMemberCommand(),

@@ -36,7 +36,7 @@ nothing. After that each move is queued or refused by itself, and any refusal ex
 	wait := addBatchWaitFlag(cmd)
 	cmd.MarkFlagsMutuallyExclusive("dry-run", "wait")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		content, err := readInputFile(cmd, args[0])
+		content, err := readInputFile(cmd, args[0], batchfile.MaxFileBytes)
 		if err != nil {
 			return err
 		}

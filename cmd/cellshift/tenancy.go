@@ -28,12 +28,9 @@ func newTenancyApplyCommand() *cobra.Command {
 		Example: "  cellshift tenancy apply tenancy.yaml",
 		Args:    requireArguments("FILE"),
 		RunE: runWithOperator(func(cmd *cobra.Command, client operatorClient, args []string) error {
-			file, err := readInputFile(cmd, args[0])
+			file, err := readInputFile(cmd, args[0], tenancy.MaxFileBytes)
 			if err != nil {
 				return err
-			}
-			if err := tenancy.CheckFileSize(file); err != nil {
-				return fmt.Errorf("apply %s: %w", args[0], err)
 			}
 			response, err := client.ApplyTenancy(cmd.Context(), &cellshiftv1.ApplyTenancyRequest{File: file})
 			if err != nil {

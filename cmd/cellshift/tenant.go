@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"io"
 	"strconv"
 	"strings"
 
@@ -13,10 +14,10 @@ import (
 )
 
 func newTenantCommand() *cobra.Command {
-	return newGroupCommand("tenant", "Create and list tenants",
+	return newGroupCommand("tenant", "Create, list and delete tenants",
 		`  cellshift tenant create 9001 --cell cell-1
   cellshift tenant list --sort writes --limit 10`,
-		newTenantCreateCommand(), newTenantListCommand())
+		newTenantCreateCommand(), newTenantListCommand(), newTenantDeleteCommand())
 }
 
 func newTenantCreateCommand() *cobra.Command {
@@ -38,6 +39,24 @@ func newTenantCreateCommand() *cobra.Command {
 	cmd.Flags().StringVar(&request.Cell, "cell", "", "the cell that will own the tenant")
 	requireFlags(cmd, "cell")
 	return cmd
+}
+
+func newTenantDeleteCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "delete TENANT",
+		Short:   "Remove the route of a tenant whose rows the application has deleted",
+		Example: "  cellshift tenant delete 9001",
+		Args:    requireArguments("TENANT"),
+		RunE: runWithOperator(func(cmd *cobra.Command, client operatorClient, args []string) error {
+			response, err := client.DeleteTenant(cmd.Context(), &cellshiftv1.DeleteTenantRequest{Tenant: args[0]})
+			if err != nil {
+				return err
+			}
+			return printResponse(cmd, response, func(out io.Writer) {
+				fmt.Fprintf(out, "Tenant %s is deleted. Its key stays reserved for cell %s.\n", textformat.EscapeText(args[0]), response.GetCell())
+			})
+		}),
+	}
 }
 
 func newTenantListCommand() *cobra.Command {

@@ -19,8 +19,8 @@ import (
 	"github.com/cellshift/cellshift/internal/controller/fleet"
 )
 
-// maxRequestBytes admits the backup of a large fleet. It applies after the token is checked.
-const maxRequestBytes = 512 << 20
+// MaxRequestBytes admits the backup of a large fleet. It applies after the token is checked.
+const MaxRequestBytes = 512 << 20
 
 const (
 	routePath    = "/" + cellshiftv1connect.RouteServiceName + "/"
@@ -55,7 +55,7 @@ func getCaller(ctx context.Context) caller {
 
 func (c *controller) newAPIHandler() *http.ServeMux {
 	options := connect.WithHandlerOptions(
-		connect.WithReadMaxBytes(maxRequestBytes), connect.WithInterceptors(errorInterceptor{}), connect.WithCompressMinBytes(1<<16))
+		connect.WithReadMaxBytes(MaxRequestBytes), connect.WithInterceptors(errorInterceptor{}), connect.WithCompressMinBytes(1<<16))
 	mux := http.NewServeMux()
 	mount := func(path string, handler http.Handler) { mux.Handle(path, c.authorizeRequests(handler)) }
 	mount(cellshiftv1connect.NewRouteServiceHandler(routeService{c}, options))

@@ -88,6 +88,14 @@ func (s operatorService) CreateTenant(ctx context.Context, request *cellshiftv1.
 	return &cellshiftv1.CreateTenantResponse{Route: tenant.GetRoute()}, err
 }
 
+func (s operatorService) DeleteTenant(ctx context.Context, request *cellshiftv1.DeleteTenantRequest) (*cellshiftv1.DeleteTenantResponse, error) {
+	tenant, err := s.readTenant(ctx, request.GetTenant())
+	if err != nil {
+		return nil, err
+	}
+	return &cellshiftv1.DeleteTenantResponse{Cell: tenant.GetCell()}, s.fleet.DeleteTenant(ctx, tenant)
+}
+
 // estimateTenants describes the tenants of cells. failures holds the cells whose tenants have no estimates.
 func (s operatorService) estimateTenants(ctx context.Context, cells []string) (tenants []*cellshiftv1.Tenant, failures []error) {
 	byCell := map[string]map[domain.TenantKey]fleet.Estimate{}
@@ -108,7 +116,7 @@ func (s operatorService) estimateTenants(ctx context.Context, cells []string) (t
 	_ = group.Wait() // The errors are in failures.
 	for key, entry := range s.store.Tenants.List() {
 		tenant := authority.Tenant{Key: domain.TenantKey(key), Tenant: entry.Value}
-		if estimates, isSelected := byCell[tenant.GetCell()]; isSelected {
+		if estimates, isSelected := byCell[tenant.GetRoutedCell()]; isSelected {
 			estimate := estimates[tenant.Key]
 			tenants = append(tenants, &cellshiftv1.Tenant{
 				Route: tenant.GetRoute(), Phase: tenant.GetMove().GetPhase(), DuplicateCells: tenant.GetDuplicateCells(),

@@ -48,7 +48,7 @@ func (s routeService) GetRoute(ctx context.Context, request *cellshiftv1.GetRout
 // getRouteTimeout returns how long a request waits for the tenant's route, which is zero if it has one.
 func getRouteTimeout(tenant authority.Tenant) time.Duration {
 	switch {
-	case tenant.GetCell() == "":
+	case tenant.GetRoutedCell() == "":
 		return registrationTimeout
 	case tenant.GetIsClaimPending():
 		return confirmationTimeout

@@ -20,6 +20,8 @@ import (
 // streamInterval is the longest silence on a stream. Clients probe a controller after twice as long.
 const streamInterval = 250 * time.Millisecond
 
+var errMigrating = authority.NewError(authority.ErrTryLater, "`cellshift migrate` has paused the cutovers")
+
 type workService struct{ *controller }
 
 func (s workService) WatchJobs(ctx context.Context, request *cellshiftv1.WatchJobsRequest, stream *connect.ServerStream[cellshiftv1.WatchJobsResponse]) error {
@@ -88,6 +90,7 @@ func (s workService) describeJob(tenant authority.Tenant) *cellshiftv1.Job {
 		}}
 		return job
 	}
+	job.Paused = job.GetPaused() || s.scheduler.IsMigrating()
 	replication := &cellshiftv1.Replication{
 		Phase: record.GetPhase(), OnCollision: cellshiftv1.CollisionPolicy_COLLISION_POLICY_REFUSE,
 		MaxPause:            s.store.GetSettings().GetMaxPause(),
@@ -116,10 +119,10 @@ func (s workService) Heartbeat(ctx context.Context, request *cellshiftv1.Heartbe
 }
 
 // updateJob is one durable step, between the failpoints controller/before-STEP and controller/after-STEP.
-func (s workService) updateJob(ctx context.Context, step failpoint.Name, lease *cellshiftv1.JobLease, change func(authority.Tenant) error) (authority.Tenant, error) {
+func (s workService) updateJob(ctx context.Context, step failpoint.Name, lease *cellshiftv1.JobLease, change func(authority.Tenant) error, guards ...authority.Guard) (authority.Tenant, error) {
 	key, _ := authority.GetJobTenant(lease.GetJobId())
 	failpoint.Reach("controller/before-" + step)
-	tenant, err := s.store.UpdateTenant(ctx, key, change)
+	tenant, err := s.store.UpdateTenant(ctx, key, change, guards...)
 	failpoint.Reach("controller/after-" + step)
 	return tenant, err
 }
@@ -177,9 +180,19 @@ func (s workService) PrepareSequences(ctx context.Context, request *cellshiftv1.
 }
 
 func (s workService) PrepareCutover(ctx context.Context, request *cellshiftv1.PrepareCutoverRequest) (*cellshiftv1.PrepareCutoverResponse, error) {
+	migration := s.store.Migration.GetEntry()
+	var refusal error
 	tenant, err := s.updateJob(ctx, "prepare", request.GetLease(), func(tenant authority.Tenant) error {
-		return tenant.PrepareCutover(getCaller(ctx).requestID, request, s.scheduler.IsWindowOpen())
-	})
+		attempt := tenant.GetAttempt()
+		refusal = tenant.PrepareCutover(getCaller(ctx).requestID, request, s.scheduler.IsWindowOpen())
+		if refusal == nil && tenant.GetAttempt() != attempt && migration.Value.GetId() != "" {
+			refusal = errMigrating
+		}
+		return refusal
+	}, s.store.Migration.NewGuard(migration.Revision))
+	if refusal == nil && errors.Is(err, authority.ErrSuperseded) {
+		err = errMigrating // The guard has failed, and the lease is still valid.
+	}
 	return &cellshiftv1.PrepareCutoverResponse{Attempt: tenant.GetAttempt()}, err
 }
 

@@ -22,6 +22,11 @@ func ListUnexpectedRoots(ctx context.Context, querier pg.Querier, schema *tenanc
 	return listRoots(ctx, querier, schema, "NOT EXISTS (SELECT FROM cellshift.ownership WHERE tenant = tenant_key AND state <> 'foreign')")
 }
 
+// FilterRoots returns those of keys that have a root row.
+func FilterRoots(ctx context.Context, querier pg.Querier, schema *tenancy.Schema, keys []domain.TenantKey) ([]domain.TenantKey, error) {
+	return listRoots(ctx, querier, schema, "tenant_key = ANY ("+pg.QuoteArray(keys)+")")
+}
+
 func listRoots(ctx context.Context, querier pg.Querier, schema *tenancy.Schema, condition string) ([]domain.TenantKey, error) {
 	rows, _ := querier.Query(ctx, fmt.Sprintf(`SELECT DISTINCT tenant_key
 		FROM (SELECT %s COLLATE "C" AS tenant_key FROM %s AS cellshift_root) AS roots

@@ -40,6 +40,7 @@ var (
 	runtimeSQL = readSQLDirectory("version_3") + readSQL(
 		"state",
 		"filter",
+		"open_migration",
 		"guard",
 		"transfers",
 		"transitions",

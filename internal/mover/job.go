@@ -42,6 +42,7 @@ type job struct {
 	// updated is signalled when the assignment changes.
 	updated    chan struct{}
 	assignment atomic.Pointer[assignment]
+	isPaused   atomic.Bool
 	status     progress.Status
 	// isQueued is true while the job waits for capacity on a cell.
 	isQueued atomic.Bool
@@ -87,6 +88,7 @@ func (job *job) setAssignment(next *assignment) {
 func (job *job) getProgress() *cellshiftv1.Progress {
 	report := job.status.GetProgress()
 	report.JobId, report.Generation = job.jobLease.GetJobId(), job.jobLease.GetGeneration()
+	report.IsPaused = job.isPaused.Load()
 	return report
 }
 
@@ -180,6 +182,8 @@ func (job *job) retryWork(ctx context.Context, work func(context.Context, *assig
 // waitWhilePaused returns when the assignment changes or ctx ends.
 func (job *job) waitWhilePaused(ctx context.Context) error {
 	job.status.SetWaitingFor("the operator to resume the move")
+	job.isPaused.Store(true)
+	defer job.isPaused.Store(false)
 	<-ctx.Done()
 	return context.Cause(ctx)
 }

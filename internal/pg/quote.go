@@ -26,7 +26,7 @@ func QuoteIdentifier(parts ...string) string {
 var arrayElementEscaper = strings.NewReplacer(`"`, `\"`, `\`, `\\`)
 
 // QuoteArray returns values as an SQL string constant that can be cast to an array type.
-func QuoteArray(values []string) string {
+func QuoteArray[Text ~string](values []Text) string {
 	var array strings.Builder
 	array.WriteByte('{')
 	for index, value := range values {
@@ -34,7 +34,7 @@ func QuoteArray(values []string) string {
 			array.WriteByte(',')
 		}
 		array.WriteByte('"')
-		array.WriteString(arrayElementEscaper.Replace(value))
+		array.WriteString(arrayElementEscaper.Replace(string(value)))
 		array.WriteByte('"')
 	}
 	array.WriteByte('}')

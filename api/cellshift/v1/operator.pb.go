@@ -2015,6 +2015,283 @@ func (x *CreateTenantResponse) GetRoute() *Route {
 	return nil
 }
 
+type DeleteTenantRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteTenantRequest) Reset() {
+	*x = DeleteTenantRequest{}
+	mi := &file_cellshift_v1_operator_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteTenantRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteTenantRequest) ProtoMessage() {}
+
+func (x *DeleteTenantRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_operator_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteTenantRequest.ProtoReflect.Descriptor instead.
+func (*DeleteTenantRequest) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *DeleteTenantRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+type DeleteTenantResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cell for which the key stays reserved.
+	Cell          string `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteTenantResponse) Reset() {
+	*x = DeleteTenantResponse{}
+	mi := &file_cellshift_v1_operator_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteTenantResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteTenantResponse) ProtoMessage() {}
+
+func (x *DeleteTenantResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_operator_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteTenantResponse.ProtoReflect.Descriptor instead.
+func (*DeleteTenantResponse) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *DeleteTenantResponse) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+type BeginMigrationRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginMigrationRequest) Reset() {
+	*x = BeginMigrationRequest{}
+	mi := &file_cellshift_v1_operator_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginMigrationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginMigrationRequest) ProtoMessage() {}
+
+func (x *BeginMigrationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_operator_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginMigrationRequest.ProtoReflect.Descriptor instead.
+func (*BeginMigrationRequest) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{30}
+}
+
+type BeginMigrationResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// In the order of their names. Each has only its primary's host.
+	Cells         []*CellAddress `protobuf:"bytes,2,rep,name=cells,proto3" json:"cells,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginMigrationResponse) Reset() {
+	*x = BeginMigrationResponse{}
+	mi := &file_cellshift_v1_operator_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginMigrationResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginMigrationResponse) ProtoMessage() {}
+
+func (x *BeginMigrationResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_operator_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginMigrationResponse.ProtoReflect.Descriptor instead.
+func (*BeginMigrationResponse) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *BeginMigrationResponse) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *BeginMigrationResponse) GetCells() []*CellAddress {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+type EndMigrationRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty ends any migration, also if a cell is unreachable.
+	Id            string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndMigrationRequest) Reset() {
+	*x = EndMigrationRequest{}
+	mi := &file_cellshift_v1_operator_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndMigrationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndMigrationRequest) ProtoMessage() {}
+
+func (x *EndMigrationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_operator_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndMigrationRequest.ProtoReflect.Descriptor instead.
+func (*EndMigrationRequest) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *EndMigrationRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+type EndMigrationResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How the other cells differ from the first one. Each would block a move.
+	Differences []string `protobuf:"bytes,1,rep,name=differences,proto3" json:"differences,omitempty"`
+	// Cells that could not be reached or compared, with the cause.
+	Warnings      []string `protobuf:"bytes,2,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndMigrationResponse) Reset() {
+	*x = EndMigrationResponse{}
+	mi := &file_cellshift_v1_operator_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndMigrationResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndMigrationResponse) ProtoMessage() {}
+
+func (x *EndMigrationResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_operator_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndMigrationResponse.ProtoReflect.Descriptor instead.
+func (*EndMigrationResponse) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *EndMigrationResponse) GetDifferences() []string {
+	if x != nil {
+		return x.Differences
+	}
+	return nil
+}
+
+func (x *EndMigrationResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
 type Tenant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Route *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
@@ -2032,7 +2309,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[28]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2321,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[28]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2334,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{28}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Tenant) GetRoute() *Route {
@@ -2116,7 +2393,7 @@ type ListTenantsRequest struct {
 
 func (x *ListTenantsRequest) Reset() {
 	*x = ListTenantsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[29]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2405,7 @@ func (x *ListTenantsRequest) String() string {
 func (*ListTenantsRequest) ProtoMessage() {}
 
 func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[29]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2418,7 @@ func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsRequest.ProtoReflect.Descriptor instead.
 func (*ListTenantsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{29}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListTenantsRequest) GetCell() string {
@@ -2176,7 +2453,7 @@ type ListTenantsResponse struct {
 
 func (x *ListTenantsResponse) Reset() {
 	*x = ListTenantsResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[30]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2465,7 @@ func (x *ListTenantsResponse) String() string {
 func (*ListTenantsResponse) ProtoMessage() {}
 
 func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[30]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2478,7 @@ func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsResponse.ProtoReflect.Descriptor instead.
 func (*ListTenantsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{30}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListTenantsResponse) GetTenants() []*Tenant {
@@ -2229,7 +2506,7 @@ type PlanMoveRequest struct {
 
 func (x *PlanMoveRequest) Reset() {
 	*x = PlanMoveRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[31]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2241,7 +2518,7 @@ func (x *PlanMoveRequest) String() string {
 func (*PlanMoveRequest) ProtoMessage() {}
 
 func (x *PlanMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[31]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2254,7 +2531,7 @@ func (x *PlanMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanMoveRequest.ProtoReflect.Descriptor instead.
 func (*PlanMoveRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{31}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PlanMoveRequest) GetTenant() string {
@@ -2289,7 +2566,7 @@ type PlanMoveResponse struct {
 
 func (x *PlanMoveResponse) Reset() {
 	*x = PlanMoveResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[32]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2301,7 +2578,7 @@ func (x *PlanMoveResponse) String() string {
 func (*PlanMoveResponse) ProtoMessage() {}
 
 func (x *PlanMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[32]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2314,7 +2591,7 @@ func (x *PlanMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanMoveResponse.ProtoReflect.Descriptor instead.
 func (*PlanMoveResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{32}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PlanMoveResponse) GetSource() string {
@@ -2349,7 +2626,7 @@ type StartMoveRequest struct {
 
 func (x *StartMoveRequest) Reset() {
 	*x = StartMoveRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[33]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2638,7 @@ func (x *StartMoveRequest) String() string {
 func (*StartMoveRequest) ProtoMessage() {}
 
 func (x *StartMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[33]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2651,7 @@ func (x *StartMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoveRequest.ProtoReflect.Descriptor instead.
 func (*StartMoveRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{33}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *StartMoveRequest) GetTenant() string {
@@ -2407,7 +2684,7 @@ type StartMovesRequest struct {
 
 func (x *StartMovesRequest) Reset() {
 	*x = StartMovesRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[34]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2696,7 @@ func (x *StartMovesRequest) String() string {
 func (*StartMovesRequest) ProtoMessage() {}
 
 func (x *StartMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[34]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2709,7 @@ func (x *StartMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMovesRequest.ProtoReflect.Descriptor instead.
 func (*StartMovesRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{34}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *StartMovesRequest) GetMoves() []*StartMoveRequest {
@@ -2453,7 +2730,7 @@ type StartMoveResult struct {
 
 func (x *StartMoveResult) Reset() {
 	*x = StartMoveResult{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[35]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2742,7 @@ func (x *StartMoveResult) String() string {
 func (*StartMoveResult) ProtoMessage() {}
 
 func (x *StartMoveResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[35]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2755,7 @@ func (x *StartMoveResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoveResult.ProtoReflect.Descriptor instead.
 func (*StartMoveResult) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{35}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *StartMoveResult) GetTenant() string {
@@ -2512,7 +2789,7 @@ type StartMovesResponse struct {
 
 func (x *StartMovesResponse) Reset() {
 	*x = StartMovesResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[36]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2524,7 +2801,7 @@ func (x *StartMovesResponse) String() string {
 func (*StartMovesResponse) ProtoMessage() {}
 
 func (x *StartMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[36]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2537,7 +2814,7 @@ func (x *StartMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMovesResponse.ProtoReflect.Descriptor instead.
 func (*StartMovesResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{36}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *StartMovesResponse) GetResults() []*StartMoveResult {
@@ -2563,7 +2840,7 @@ type ListMovesRequest struct {
 
 func (x *ListMovesRequest) Reset() {
 	*x = ListMovesRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[37]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2575,7 +2852,7 @@ func (x *ListMovesRequest) String() string {
 func (*ListMovesRequest) ProtoMessage() {}
 
 func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[37]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2588,7 +2865,7 @@ func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesRequest.ProtoReflect.Descriptor instead.
 func (*ListMovesRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{37}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListMovesRequest) GetActiveOnly() bool {
@@ -2629,7 +2906,7 @@ type ListMovesResponse struct {
 
 func (x *ListMovesResponse) Reset() {
 	*x = ListMovesResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[38]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2641,7 +2918,7 @@ func (x *ListMovesResponse) String() string {
 func (*ListMovesResponse) ProtoMessage() {}
 
 func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[38]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2654,7 +2931,7 @@ func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesResponse.ProtoReflect.Descriptor instead.
 func (*ListMovesResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{38}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListMovesResponse) GetMoves() []*Move {
@@ -2677,7 +2954,7 @@ type ProgressSample struct {
 
 func (x *ProgressSample) Reset() {
 	*x = ProgressSample{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[39]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2689,7 +2966,7 @@ func (x *ProgressSample) String() string {
 func (*ProgressSample) ProtoMessage() {}
 
 func (x *ProgressSample) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[39]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +2979,7 @@ func (x *ProgressSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressSample.ProtoReflect.Descriptor instead.
 func (*ProgressSample) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{39}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ProgressSample) GetTime() *timestamppb.Timestamp {
@@ -2749,7 +3026,7 @@ type GetMoveHistoryResponse struct {
 
 func (x *GetMoveHistoryResponse) Reset() {
 	*x = GetMoveHistoryResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[40]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2761,7 +3038,7 @@ func (x *GetMoveHistoryResponse) String() string {
 func (*GetMoveHistoryResponse) ProtoMessage() {}
 
 func (x *GetMoveHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[40]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +3051,7 @@ func (x *GetMoveHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMoveHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetMoveHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{40}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetMoveHistoryResponse) GetSamples() []*ProgressSample {
@@ -2801,7 +3078,7 @@ type SetMoveLimitsRequest struct {
 
 func (x *SetMoveLimitsRequest) Reset() {
 	*x = SetMoveLimitsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[41]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2813,7 +3090,7 @@ func (x *SetMoveLimitsRequest) String() string {
 func (*SetMoveLimitsRequest) ProtoMessage() {}
 
 func (x *SetMoveLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[41]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2826,7 +3103,7 @@ func (x *SetMoveLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMoveLimitsRequest.ProtoReflect.Descriptor instead.
 func (*SetMoveLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{41}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SetMoveLimitsRequest) GetTenant() string {
@@ -2902,7 +3179,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[42]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2914,7 +3191,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[42]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2927,7 +3204,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{42}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Settings) GetMaxMoves() int32 {
@@ -3001,7 +3278,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[43]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3013,7 +3290,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[43]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3303,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{43}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{49}
 }
 
 type CutoverWindows struct {
@@ -3038,7 +3315,7 @@ type CutoverWindows struct {
 
 func (x *CutoverWindows) Reset() {
 	*x = CutoverWindows{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[44]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3050,7 +3327,7 @@ func (x *CutoverWindows) String() string {
 func (*CutoverWindows) ProtoMessage() {}
 
 func (x *CutoverWindows) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[44]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3063,7 +3340,7 @@ func (x *CutoverWindows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutoverWindows.ProtoReflect.Descriptor instead.
 func (*CutoverWindows) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{44}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CutoverWindows) GetWindows() []string {
@@ -3090,7 +3367,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[45]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3102,7 +3379,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[45]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3115,7 +3392,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{45}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *UpdateSettingsRequest) GetMaxMoves() int32 {
@@ -3190,7 +3467,7 @@ type SettingsResponse struct {
 
 func (x *SettingsResponse) Reset() {
 	*x = SettingsResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[46]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3202,7 +3479,7 @@ func (x *SettingsResponse) String() string {
 func (*SettingsResponse) ProtoMessage() {}
 
 func (x *SettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[46]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3215,7 +3492,7 @@ func (x *SettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsResponse.ProtoReflect.Descriptor instead.
 func (*SettingsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{46}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SettingsResponse) GetSettings() *Settings {
@@ -3237,7 +3514,7 @@ type Mover struct {
 
 func (x *Mover) Reset() {
 	*x = Mover{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[47]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3249,7 +3526,7 @@ func (x *Mover) String() string {
 func (*Mover) ProtoMessage() {}
 
 func (x *Mover) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[47]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3262,7 +3539,7 @@ func (x *Mover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mover.ProtoReflect.Descriptor instead.
 func (*Mover) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{47}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Mover) GetName() string {
@@ -3301,7 +3578,7 @@ type ListMoversRequest struct {
 
 func (x *ListMoversRequest) Reset() {
 	*x = ListMoversRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[48]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3313,7 +3590,7 @@ func (x *ListMoversRequest) String() string {
 func (*ListMoversRequest) ProtoMessage() {}
 
 func (x *ListMoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[48]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3326,7 +3603,7 @@ func (x *ListMoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMoversRequest.ProtoReflect.Descriptor instead.
 func (*ListMoversRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{48}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{54}
 }
 
 type ListMoversResponse struct {
@@ -3338,7 +3615,7 @@ type ListMoversResponse struct {
 
 func (x *ListMoversResponse) Reset() {
 	*x = ListMoversResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[49]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3350,7 +3627,7 @@ func (x *ListMoversResponse) String() string {
 func (*ListMoversResponse) ProtoMessage() {}
 
 func (x *ListMoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[49]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3363,7 +3640,7 @@ func (x *ListMoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMoversResponse.ProtoReflect.Descriptor instead.
 func (*ListMoversResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{49}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListMoversResponse) GetMovers() []*Mover {
@@ -3384,7 +3661,7 @@ type DrainMoverRequest struct {
 
 func (x *DrainMoverRequest) Reset() {
 	*x = DrainMoverRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[50]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3396,7 +3673,7 @@ func (x *DrainMoverRequest) String() string {
 func (*DrainMoverRequest) ProtoMessage() {}
 
 func (x *DrainMoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[50]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3409,7 +3686,7 @@ func (x *DrainMoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainMoverRequest.ProtoReflect.Descriptor instead.
 func (*DrainMoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{50}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *DrainMoverRequest) GetName() string {
@@ -3434,7 +3711,7 @@ type DrainMoverResponse struct {
 
 func (x *DrainMoverResponse) Reset() {
 	*x = DrainMoverResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[51]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3446,7 +3723,7 @@ func (x *DrainMoverResponse) String() string {
 func (*DrainMoverResponse) ProtoMessage() {}
 
 func (x *DrainMoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[51]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3459,7 +3736,7 @@ func (x *DrainMoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainMoverResponse.ProtoReflect.Descriptor instead.
 func (*DrainMoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{51}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{57}
 }
 
 type Member struct {
@@ -3477,7 +3754,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[52]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3489,7 +3766,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[52]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3502,7 +3779,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{52}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Member) GetName() string {
@@ -3548,7 +3825,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[53]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3560,7 +3837,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[53]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3573,7 +3850,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{53}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{59}
 }
 
 type ListMembersResponse struct {
@@ -3585,7 +3862,7 @@ type ListMembersResponse struct {
 
 func (x *ListMembersResponse) Reset() {
 	*x = ListMembersResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[54]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3597,7 +3874,7 @@ func (x *ListMembersResponse) String() string {
 func (*ListMembersResponse) ProtoMessage() {}
 
 func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[54]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3610,7 +3887,7 @@ func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersResponse.ProtoReflect.Descriptor instead.
 func (*ListMembersResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{54}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListMembersResponse) GetMembers() []*Member {
@@ -3630,7 +3907,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[55]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3642,7 +3919,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[55]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3655,7 +3932,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{55}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *AddMemberRequest) GetName() string {
@@ -3682,7 +3959,7 @@ type AddMemberResponse struct {
 
 func (x *AddMemberResponse) Reset() {
 	*x = AddMemberResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[56]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3694,7 +3971,7 @@ func (x *AddMemberResponse) String() string {
 func (*AddMemberResponse) ProtoMessage() {}
 
 func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[56]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3707,7 +3984,7 @@ func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberResponse.ProtoReflect.Descriptor instead.
 func (*AddMemberResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{56}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *AddMemberResponse) GetPeers() string {
@@ -3726,7 +4003,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[57]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3738,7 +4015,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[57]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3751,7 +4028,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{57}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -3769,7 +4046,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[58]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3781,7 +4058,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[58]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3794,7 +4071,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{58}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{64}
 }
 
 type BackupRequest struct {
@@ -3805,7 +4082,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[59]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3817,7 +4094,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[59]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3830,7 +4107,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{59}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{65}
 }
 
 type BackupResponse struct {
@@ -3843,7 +4120,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[60]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3855,7 +4132,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[60]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3868,7 +4145,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{60}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *BackupResponse) GetChunk() []byte {
@@ -3887,7 +4164,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[61]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3899,7 +4176,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[61]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3912,7 +4189,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{61}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *RestoreRequest) GetBackup() []byte {
@@ -3935,7 +4212,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[62]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3947,7 +4224,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[62]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3960,7 +4237,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{62}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *RestoreResponse) GetCellCount() int64 {
@@ -4007,7 +4284,7 @@ type AuditEvent struct {
 
 func (x *AuditEvent) Reset() {
 	*x = AuditEvent{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[63]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4019,7 +4296,7 @@ func (x *AuditEvent) String() string {
 func (*AuditEvent) ProtoMessage() {}
 
 func (x *AuditEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[63]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4032,7 +4309,7 @@ func (x *AuditEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEvent.ProtoReflect.Descriptor instead.
 func (*AuditEvent) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{63}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *AuditEvent) GetTime() *timestamppb.Timestamp {
@@ -4080,7 +4357,7 @@ type ListAuditEventsRequest struct {
 
 func (x *ListAuditEventsRequest) Reset() {
 	*x = ListAuditEventsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[64]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4092,7 +4369,7 @@ func (x *ListAuditEventsRequest) String() string {
 func (*ListAuditEventsRequest) ProtoMessage() {}
 
 func (x *ListAuditEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[64]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4105,7 +4382,7 @@ func (x *ListAuditEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditEventsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{64}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ListAuditEventsRequest) GetLimit() int32 {
@@ -4125,7 +4402,7 @@ type ListAuditEventsResponse struct {
 
 func (x *ListAuditEventsResponse) Reset() {
 	*x = ListAuditEventsResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[65]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4137,7 +4414,7 @@ func (x *ListAuditEventsResponse) String() string {
 func (*ListAuditEventsResponse) ProtoMessage() {}
 
 func (x *ListAuditEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[65]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4150,7 +4427,7 @@ func (x *ListAuditEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditEventsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{65}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ListAuditEventsResponse) GetEvents() []*AuditEvent {
@@ -4304,7 +4581,20 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\"A\n" +
 	"\x14CreateTenantResponse\x12)\n" +
-	"\x05route\x18\x01 \x01(\v2\x13.cellshift.v1.RouteR\x05route\"\xe6\x01\n" +
+	"\x05route\x18\x01 \x01(\v2\x13.cellshift.v1.RouteR\x05route\"-\n" +
+	"\x13DeleteTenantRequest\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"*\n" +
+	"\x14DeleteTenantResponse\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\"\x17\n" +
+	"\x15BeginMigrationRequest\"Y\n" +
+	"\x16BeginMigrationResponse\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
+	"\x05cells\x18\x02 \x03(\v2\x19.cellshift.v1.CellAddressR\x05cells\"%\n" +
+	"\x13EndMigrationRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"T\n" +
+	"\x14EndMigrationResponse\x12 \n" +
+	"\vdifferences\x18\x01 \x03(\tR\vdifferences\x12\x1a\n" +
+	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"\xe6\x01\n" +
 	"\x06Tenant\x12)\n" +
 	"\x05route\x18\x01 \x01(\v2\x13.cellshift.v1.RouteR\x05route\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x03R\x04rows\x12\x1d\n" +
@@ -4470,7 +4760,7 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"LoadMetric\x12\x1b\n" +
 	"\x17LOAD_METRIC_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10LOAD_METRIC_SIZE\x10\x01\x12\x16\n" +
-	"\x12LOAD_METRIC_WRITES\x10\x022\xbc\x16\n" +
+	"\x12LOAD_METRIC_WRITES\x10\x022\xc7\x18\n" +
 	"\x0fOperatorService\x12L\n" +
 	"\tGetAccess\x12\x1e.cellshift.v1.GetAccessRequest\x1a\x1f.cellshift.v1.GetAccessResponse\x12U\n" +
 	"\fApplyTenancy\x12!.cellshift.v1.ApplyTenancyRequest\x1a\".cellshift.v1.ApplyTenancyResponse\x12O\n" +
@@ -4482,8 +4772,11 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"RemoveCell\x12\x1f.cellshift.v1.RemoveCellRequest\x1a .cellshift.v1.RemoveCellResponse\x12L\n" +
 	"\tDrainCell\x12\x1e.cellshift.v1.DrainCellRequest\x1a\x1f.cellshift.v1.DrainCellResponse\x12L\n" +
 	"\tRebalance\x12\x1e.cellshift.v1.RebalanceRequest\x1a\x1f.cellshift.v1.RebalanceResponse\x12U\n" +
-	"\fCreateTenant\x12!.cellshift.v1.CreateTenantRequest\x1a\".cellshift.v1.CreateTenantResponse\x12R\n" +
-	"\vListTenants\x12 .cellshift.v1.ListTenantsRequest\x1a!.cellshift.v1.ListTenantsResponse\x12I\n" +
+	"\fCreateTenant\x12!.cellshift.v1.CreateTenantRequest\x1a\".cellshift.v1.CreateTenantResponse\x12U\n" +
+	"\fDeleteTenant\x12!.cellshift.v1.DeleteTenantRequest\x1a\".cellshift.v1.DeleteTenantResponse\x12R\n" +
+	"\vListTenants\x12 .cellshift.v1.ListTenantsRequest\x1a!.cellshift.v1.ListTenantsResponse\x12[\n" +
+	"\x0eBeginMigration\x12#.cellshift.v1.BeginMigrationRequest\x1a$.cellshift.v1.BeginMigrationResponse\x12U\n" +
+	"\fEndMigration\x12!.cellshift.v1.EndMigrationRequest\x1a\".cellshift.v1.EndMigrationResponse\x12I\n" +
 	"\bPlanMove\x12\x1d.cellshift.v1.PlanMoveRequest\x1a\x1e.cellshift.v1.PlanMoveResponse\x12G\n" +
 	"\tStartMove\x12\x1e.cellshift.v1.StartMoveRequest\x1a\x1a.cellshift.v1.MoveResponse\x12O\n" +
 	"\n" +
@@ -4531,7 +4824,7 @@ func file_cellshift_v1_operator_proto_rawDescGZIP() []byte {
 }
 
 var file_cellshift_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cellshift_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
+var file_cellshift_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
 var file_cellshift_v1_operator_proto_goTypes = []any{
 	(CutoverMode)(0),                // 0: cellshift.v1.CutoverMode
 	(DeadlineState)(0),              // 1: cellshift.v1.DeadlineState
@@ -4564,196 +4857,209 @@ var file_cellshift_v1_operator_proto_goTypes = []any{
 	(*RebalanceResponse)(nil),       // 28: cellshift.v1.RebalanceResponse
 	(*CreateTenantRequest)(nil),     // 29: cellshift.v1.CreateTenantRequest
 	(*CreateTenantResponse)(nil),    // 30: cellshift.v1.CreateTenantResponse
-	(*Tenant)(nil),                  // 31: cellshift.v1.Tenant
-	(*ListTenantsRequest)(nil),      // 32: cellshift.v1.ListTenantsRequest
-	(*ListTenantsResponse)(nil),     // 33: cellshift.v1.ListTenantsResponse
-	(*PlanMoveRequest)(nil),         // 34: cellshift.v1.PlanMoveRequest
-	(*PlanMoveResponse)(nil),        // 35: cellshift.v1.PlanMoveResponse
-	(*StartMoveRequest)(nil),        // 36: cellshift.v1.StartMoveRequest
-	(*StartMovesRequest)(nil),       // 37: cellshift.v1.StartMovesRequest
-	(*StartMoveResult)(nil),         // 38: cellshift.v1.StartMoveResult
-	(*StartMovesResponse)(nil),      // 39: cellshift.v1.StartMovesResponse
-	(*ListMovesRequest)(nil),        // 40: cellshift.v1.ListMovesRequest
-	(*ListMovesResponse)(nil),       // 41: cellshift.v1.ListMovesResponse
-	(*ProgressSample)(nil),          // 42: cellshift.v1.ProgressSample
-	(*GetMoveHistoryResponse)(nil),  // 43: cellshift.v1.GetMoveHistoryResponse
-	(*SetMoveLimitsRequest)(nil),    // 44: cellshift.v1.SetMoveLimitsRequest
-	(*Settings)(nil),                // 45: cellshift.v1.Settings
-	(*GetSettingsRequest)(nil),      // 46: cellshift.v1.GetSettingsRequest
-	(*CutoverWindows)(nil),          // 47: cellshift.v1.CutoverWindows
-	(*UpdateSettingsRequest)(nil),   // 48: cellshift.v1.UpdateSettingsRequest
-	(*SettingsResponse)(nil),        // 49: cellshift.v1.SettingsResponse
-	(*Mover)(nil),                   // 50: cellshift.v1.Mover
-	(*ListMoversRequest)(nil),       // 51: cellshift.v1.ListMoversRequest
-	(*ListMoversResponse)(nil),      // 52: cellshift.v1.ListMoversResponse
-	(*DrainMoverRequest)(nil),       // 53: cellshift.v1.DrainMoverRequest
-	(*DrainMoverResponse)(nil),      // 54: cellshift.v1.DrainMoverResponse
-	(*Member)(nil),                  // 55: cellshift.v1.Member
-	(*ListMembersRequest)(nil),      // 56: cellshift.v1.ListMembersRequest
-	(*ListMembersResponse)(nil),     // 57: cellshift.v1.ListMembersResponse
-	(*AddMemberRequest)(nil),        // 58: cellshift.v1.AddMemberRequest
-	(*AddMemberResponse)(nil),       // 59: cellshift.v1.AddMemberResponse
-	(*RemoveMemberRequest)(nil),     // 60: cellshift.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),    // 61: cellshift.v1.RemoveMemberResponse
-	(*BackupRequest)(nil),           // 62: cellshift.v1.BackupRequest
-	(*BackupResponse)(nil),          // 63: cellshift.v1.BackupResponse
-	(*RestoreRequest)(nil),          // 64: cellshift.v1.RestoreRequest
-	(*RestoreResponse)(nil),         // 65: cellshift.v1.RestoreResponse
-	(*AuditEvent)(nil),              // 66: cellshift.v1.AuditEvent
-	(*ListAuditEventsRequest)(nil),  // 67: cellshift.v1.ListAuditEventsRequest
-	(*ListAuditEventsResponse)(nil), // 68: cellshift.v1.ListAuditEventsResponse
-	(CollisionPolicy)(0),            // 69: cellshift.v1.CollisionPolicy
-	(*Limits)(nil),                  // 70: cellshift.v1.Limits
-	(Phase)(0),                      // 71: cellshift.v1.Phase
-	(*timestamppb.Timestamp)(nil),   // 72: google.protobuf.Timestamp
-	(*CutoverTimeline)(nil),         // 73: cellshift.v1.CutoverTimeline
-	(*Progress)(nil),                // 74: cellshift.v1.Progress
-	(*CopyAudit)(nil),               // 75: cellshift.v1.CopyAudit
-	(*Problem)(nil),                 // 76: cellshift.v1.Problem
-	(*CellAddress)(nil),             // 77: cellshift.v1.CellAddress
-	(*Route)(nil),                   // 78: cellshift.v1.Route
-	(*Plan)(nil),                    // 79: cellshift.v1.Plan
-	(*durationpb.Duration)(nil),     // 80: google.protobuf.Duration
+	(*DeleteTenantRequest)(nil),     // 31: cellshift.v1.DeleteTenantRequest
+	(*DeleteTenantResponse)(nil),    // 32: cellshift.v1.DeleteTenantResponse
+	(*BeginMigrationRequest)(nil),   // 33: cellshift.v1.BeginMigrationRequest
+	(*BeginMigrationResponse)(nil),  // 34: cellshift.v1.BeginMigrationResponse
+	(*EndMigrationRequest)(nil),     // 35: cellshift.v1.EndMigrationRequest
+	(*EndMigrationResponse)(nil),    // 36: cellshift.v1.EndMigrationResponse
+	(*Tenant)(nil),                  // 37: cellshift.v1.Tenant
+	(*ListTenantsRequest)(nil),      // 38: cellshift.v1.ListTenantsRequest
+	(*ListTenantsResponse)(nil),     // 39: cellshift.v1.ListTenantsResponse
+	(*PlanMoveRequest)(nil),         // 40: cellshift.v1.PlanMoveRequest
+	(*PlanMoveResponse)(nil),        // 41: cellshift.v1.PlanMoveResponse
+	(*StartMoveRequest)(nil),        // 42: cellshift.v1.StartMoveRequest
+	(*StartMovesRequest)(nil),       // 43: cellshift.v1.StartMovesRequest
+	(*StartMoveResult)(nil),         // 44: cellshift.v1.StartMoveResult
+	(*StartMovesResponse)(nil),      // 45: cellshift.v1.StartMovesResponse
+	(*ListMovesRequest)(nil),        // 46: cellshift.v1.ListMovesRequest
+	(*ListMovesResponse)(nil),       // 47: cellshift.v1.ListMovesResponse
+	(*ProgressSample)(nil),          // 48: cellshift.v1.ProgressSample
+	(*GetMoveHistoryResponse)(nil),  // 49: cellshift.v1.GetMoveHistoryResponse
+	(*SetMoveLimitsRequest)(nil),    // 50: cellshift.v1.SetMoveLimitsRequest
+	(*Settings)(nil),                // 51: cellshift.v1.Settings
+	(*GetSettingsRequest)(nil),      // 52: cellshift.v1.GetSettingsRequest
+	(*CutoverWindows)(nil),          // 53: cellshift.v1.CutoverWindows
+	(*UpdateSettingsRequest)(nil),   // 54: cellshift.v1.UpdateSettingsRequest
+	(*SettingsResponse)(nil),        // 55: cellshift.v1.SettingsResponse
+	(*Mover)(nil),                   // 56: cellshift.v1.Mover
+	(*ListMoversRequest)(nil),       // 57: cellshift.v1.ListMoversRequest
+	(*ListMoversResponse)(nil),      // 58: cellshift.v1.ListMoversResponse
+	(*DrainMoverRequest)(nil),       // 59: cellshift.v1.DrainMoverRequest
+	(*DrainMoverResponse)(nil),      // 60: cellshift.v1.DrainMoverResponse
+	(*Member)(nil),                  // 61: cellshift.v1.Member
+	(*ListMembersRequest)(nil),      // 62: cellshift.v1.ListMembersRequest
+	(*ListMembersResponse)(nil),     // 63: cellshift.v1.ListMembersResponse
+	(*AddMemberRequest)(nil),        // 64: cellshift.v1.AddMemberRequest
+	(*AddMemberResponse)(nil),       // 65: cellshift.v1.AddMemberResponse
+	(*RemoveMemberRequest)(nil),     // 66: cellshift.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),    // 67: cellshift.v1.RemoveMemberResponse
+	(*BackupRequest)(nil),           // 68: cellshift.v1.BackupRequest
+	(*BackupResponse)(nil),          // 69: cellshift.v1.BackupResponse
+	(*RestoreRequest)(nil),          // 70: cellshift.v1.RestoreRequest
+	(*RestoreResponse)(nil),         // 71: cellshift.v1.RestoreResponse
+	(*AuditEvent)(nil),              // 72: cellshift.v1.AuditEvent
+	(*ListAuditEventsRequest)(nil),  // 73: cellshift.v1.ListAuditEventsRequest
+	(*ListAuditEventsResponse)(nil), // 74: cellshift.v1.ListAuditEventsResponse
+	(CollisionPolicy)(0),            // 75: cellshift.v1.CollisionPolicy
+	(*Limits)(nil),                  // 76: cellshift.v1.Limits
+	(Phase)(0),                      // 77: cellshift.v1.Phase
+	(*timestamppb.Timestamp)(nil),   // 78: google.protobuf.Timestamp
+	(*CutoverTimeline)(nil),         // 79: cellshift.v1.CutoverTimeline
+	(*Progress)(nil),                // 80: cellshift.v1.Progress
+	(*CopyAudit)(nil),               // 81: cellshift.v1.CopyAudit
+	(*Problem)(nil),                 // 82: cellshift.v1.Problem
+	(*CellAddress)(nil),             // 83: cellshift.v1.CellAddress
+	(*Route)(nil),                   // 84: cellshift.v1.Route
+	(*Plan)(nil),                    // 85: cellshift.v1.Plan
+	(*durationpb.Duration)(nil),     // 86: google.protobuf.Duration
 }
 var file_cellshift_v1_operator_proto_depIdxs = []int32{
-	0,  // 0: cellshift.v1.MoveOptions.cutover:type_name -> cellshift.v1.CutoverMode
-	69, // 1: cellshift.v1.MoveOptions.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	70, // 2: cellshift.v1.MoveOptions.limits:type_name -> cellshift.v1.Limits
-	71, // 3: cellshift.v1.PhaseChange.phase:type_name -> cellshift.v1.Phase
-	72, // 4: cellshift.v1.PhaseChange.time:type_name -> google.protobuf.Timestamp
-	73, // 5: cellshift.v1.CutoverAttempt.timeline:type_name -> cellshift.v1.CutoverTimeline
-	72, // 6: cellshift.v1.CutoverAttempt.time:type_name -> google.protobuf.Timestamp
-	71, // 7: cellshift.v1.ReverseStatus.phase:type_name -> cellshift.v1.Phase
-	74, // 8: cellshift.v1.ReverseStatus.progress:type_name -> cellshift.v1.Progress
-	72, // 9: cellshift.v1.ReverseStatus.expire_time:type_name -> google.protobuf.Timestamp
-	1,  // 10: cellshift.v1.DeadlineStatus.state:type_name -> cellshift.v1.DeadlineState
-	72, // 11: cellshift.v1.DeadlineStatus.expected_finish_time:type_name -> google.protobuf.Timestamp
-	71, // 12: cellshift.v1.Move.phase:type_name -> cellshift.v1.Phase
-	5,  // 13: cellshift.v1.Move.options:type_name -> cellshift.v1.MoveOptions
-	74, // 14: cellshift.v1.Move.progress:type_name -> cellshift.v1.Progress
-	7,  // 15: cellshift.v1.Move.attempts:type_name -> cellshift.v1.CutoverAttempt
-	6,  // 16: cellshift.v1.Move.phase_changes:type_name -> cellshift.v1.PhaseChange
-	72, // 17: cellshift.v1.Move.create_time:type_name -> google.protobuf.Timestamp
-	72, // 18: cellshift.v1.Move.finish_time:type_name -> google.protobuf.Timestamp
-	8,  // 19: cellshift.v1.Move.reverse:type_name -> cellshift.v1.ReverseStatus
-	75, // 20: cellshift.v1.Move.copy_audits:type_name -> cellshift.v1.CopyAudit
-	9,  // 21: cellshift.v1.Move.deadline:type_name -> cellshift.v1.DeadlineStatus
-	10, // 22: cellshift.v1.MoveResponse.move:type_name -> cellshift.v1.Move
-	76, // 23: cellshift.v1.ApplyTenancyResponse.problems:type_name -> cellshift.v1.Problem
-	77, // 24: cellshift.v1.Cell.address:type_name -> cellshift.v1.CellAddress
-	17, // 25: cellshift.v1.AddCellResponse.cell:type_name -> cellshift.v1.Cell
-	76, // 26: cellshift.v1.AddCellResponse.problems:type_name -> cellshift.v1.Problem
-	17, // 27: cellshift.v1.ListCellsResponse.cells:type_name -> cellshift.v1.Cell
-	5,  // 28: cellshift.v1.DrainCellRequest.options:type_name -> cellshift.v1.MoveOptions
-	24, // 29: cellshift.v1.DrainCellResponse.moves:type_name -> cellshift.v1.ProposedMove
-	2,  // 30: cellshift.v1.RebalanceRequest.metric:type_name -> cellshift.v1.LoadMetric
-	5,  // 31: cellshift.v1.RebalanceRequest.options:type_name -> cellshift.v1.MoveOptions
-	24, // 32: cellshift.v1.RebalanceResponse.moves:type_name -> cellshift.v1.ProposedMove
-	78, // 33: cellshift.v1.CreateTenantResponse.route:type_name -> cellshift.v1.Route
-	78, // 34: cellshift.v1.Tenant.route:type_name -> cellshift.v1.Route
-	71, // 35: cellshift.v1.Tenant.phase:type_name -> cellshift.v1.Phase
-	2,  // 36: cellshift.v1.ListTenantsRequest.order:type_name -> cellshift.v1.LoadMetric
-	31, // 37: cellshift.v1.ListTenantsResponse.tenants:type_name -> cellshift.v1.Tenant
-	69, // 38: cellshift.v1.PlanMoveRequest.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	79, // 39: cellshift.v1.PlanMoveResponse.plan:type_name -> cellshift.v1.Plan
-	5,  // 40: cellshift.v1.StartMoveRequest.options:type_name -> cellshift.v1.MoveOptions
-	36, // 41: cellshift.v1.StartMovesRequest.moves:type_name -> cellshift.v1.StartMoveRequest
-	10, // 42: cellshift.v1.StartMoveResult.move:type_name -> cellshift.v1.Move
-	38, // 43: cellshift.v1.StartMovesResponse.results:type_name -> cellshift.v1.StartMoveResult
-	10, // 44: cellshift.v1.ListMovesResponse.moves:type_name -> cellshift.v1.Move
-	72, // 45: cellshift.v1.ProgressSample.time:type_name -> google.protobuf.Timestamp
-	42, // 46: cellshift.v1.GetMoveHistoryResponse.samples:type_name -> cellshift.v1.ProgressSample
-	72, // 47: cellshift.v1.SetMoveLimitsRequest.deadline:type_name -> google.protobuf.Timestamp
-	80, // 48: cellshift.v1.Settings.reverse_duration:type_name -> google.protobuf.Duration
-	80, // 49: cellshift.v1.Settings.max_pause:type_name -> google.protobuf.Duration
-	47, // 50: cellshift.v1.UpdateSettingsRequest.cutover_windows:type_name -> cellshift.v1.CutoverWindows
-	80, // 51: cellshift.v1.UpdateSettingsRequest.reverse_duration:type_name -> google.protobuf.Duration
-	80, // 52: cellshift.v1.UpdateSettingsRequest.max_pause:type_name -> google.protobuf.Duration
-	45, // 53: cellshift.v1.SettingsResponse.settings:type_name -> cellshift.v1.Settings
-	50, // 54: cellshift.v1.ListMoversResponse.movers:type_name -> cellshift.v1.Mover
-	55, // 55: cellshift.v1.ListMembersResponse.members:type_name -> cellshift.v1.Member
-	78, // 56: cellshift.v1.RestoreResponse.advanced_routes:type_name -> cellshift.v1.Route
-	72, // 57: cellshift.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
-	66, // 58: cellshift.v1.ListAuditEventsResponse.events:type_name -> cellshift.v1.AuditEvent
-	3,  // 59: cellshift.v1.OperatorService.GetAccess:input_type -> cellshift.v1.GetAccessRequest
-	13, // 60: cellshift.v1.OperatorService.ApplyTenancy:input_type -> cellshift.v1.ApplyTenancyRequest
-	15, // 61: cellshift.v1.OperatorService.GetTenancy:input_type -> cellshift.v1.GetTenancyRequest
-	18, // 62: cellshift.v1.OperatorService.AddCell:input_type -> cellshift.v1.AddCellRequest
-	20, // 63: cellshift.v1.OperatorService.ListCells:input_type -> cellshift.v1.ListCellsRequest
-	22, // 64: cellshift.v1.OperatorService.RemoveCell:input_type -> cellshift.v1.RemoveCellRequest
-	25, // 65: cellshift.v1.OperatorService.DrainCell:input_type -> cellshift.v1.DrainCellRequest
-	27, // 66: cellshift.v1.OperatorService.Rebalance:input_type -> cellshift.v1.RebalanceRequest
-	29, // 67: cellshift.v1.OperatorService.CreateTenant:input_type -> cellshift.v1.CreateTenantRequest
-	32, // 68: cellshift.v1.OperatorService.ListTenants:input_type -> cellshift.v1.ListTenantsRequest
-	34, // 69: cellshift.v1.OperatorService.PlanMove:input_type -> cellshift.v1.PlanMoveRequest
-	36, // 70: cellshift.v1.OperatorService.StartMove:input_type -> cellshift.v1.StartMoveRequest
-	37, // 71: cellshift.v1.OperatorService.StartMoves:input_type -> cellshift.v1.StartMovesRequest
-	11, // 72: cellshift.v1.OperatorService.GetMove:input_type -> cellshift.v1.MoveRequest
-	40, // 73: cellshift.v1.OperatorService.ListMoves:input_type -> cellshift.v1.ListMovesRequest
-	11, // 74: cellshift.v1.OperatorService.WatchMove:input_type -> cellshift.v1.MoveRequest
-	11, // 75: cellshift.v1.OperatorService.GetMoveHistory:input_type -> cellshift.v1.MoveRequest
-	11, // 76: cellshift.v1.OperatorService.PauseMove:input_type -> cellshift.v1.MoveRequest
-	11, // 77: cellshift.v1.OperatorService.ResumeMove:input_type -> cellshift.v1.MoveRequest
-	11, // 78: cellshift.v1.OperatorService.VerifyMove:input_type -> cellshift.v1.MoveRequest
-	11, // 79: cellshift.v1.OperatorService.AbortMove:input_type -> cellshift.v1.MoveRequest
-	11, // 80: cellshift.v1.OperatorService.CutoverMove:input_type -> cellshift.v1.MoveRequest
-	11, // 81: cellshift.v1.OperatorService.RevertMove:input_type -> cellshift.v1.MoveRequest
-	11, // 82: cellshift.v1.OperatorService.PurgeMove:input_type -> cellshift.v1.MoveRequest
-	11, // 83: cellshift.v1.OperatorService.RestartCopyAudit:input_type -> cellshift.v1.MoveRequest
-	11, // 84: cellshift.v1.OperatorService.WaiveCopyAudits:input_type -> cellshift.v1.MoveRequest
-	44, // 85: cellshift.v1.OperatorService.SetMoveLimits:input_type -> cellshift.v1.SetMoveLimitsRequest
-	46, // 86: cellshift.v1.OperatorService.GetSettings:input_type -> cellshift.v1.GetSettingsRequest
-	48, // 87: cellshift.v1.OperatorService.UpdateSettings:input_type -> cellshift.v1.UpdateSettingsRequest
-	51, // 88: cellshift.v1.OperatorService.ListMovers:input_type -> cellshift.v1.ListMoversRequest
-	53, // 89: cellshift.v1.OperatorService.DrainMover:input_type -> cellshift.v1.DrainMoverRequest
-	56, // 90: cellshift.v1.OperatorService.ListMembers:input_type -> cellshift.v1.ListMembersRequest
-	58, // 91: cellshift.v1.OperatorService.AddMember:input_type -> cellshift.v1.AddMemberRequest
-	60, // 92: cellshift.v1.OperatorService.RemoveMember:input_type -> cellshift.v1.RemoveMemberRequest
-	62, // 93: cellshift.v1.OperatorService.Backup:input_type -> cellshift.v1.BackupRequest
-	64, // 94: cellshift.v1.OperatorService.Restore:input_type -> cellshift.v1.RestoreRequest
-	67, // 95: cellshift.v1.OperatorService.ListAuditEvents:input_type -> cellshift.v1.ListAuditEventsRequest
-	4,  // 96: cellshift.v1.OperatorService.GetAccess:output_type -> cellshift.v1.GetAccessResponse
-	14, // 97: cellshift.v1.OperatorService.ApplyTenancy:output_type -> cellshift.v1.ApplyTenancyResponse
-	16, // 98: cellshift.v1.OperatorService.GetTenancy:output_type -> cellshift.v1.GetTenancyResponse
-	19, // 99: cellshift.v1.OperatorService.AddCell:output_type -> cellshift.v1.AddCellResponse
-	21, // 100: cellshift.v1.OperatorService.ListCells:output_type -> cellshift.v1.ListCellsResponse
-	23, // 101: cellshift.v1.OperatorService.RemoveCell:output_type -> cellshift.v1.RemoveCellResponse
-	26, // 102: cellshift.v1.OperatorService.DrainCell:output_type -> cellshift.v1.DrainCellResponse
-	28, // 103: cellshift.v1.OperatorService.Rebalance:output_type -> cellshift.v1.RebalanceResponse
-	30, // 104: cellshift.v1.OperatorService.CreateTenant:output_type -> cellshift.v1.CreateTenantResponse
-	33, // 105: cellshift.v1.OperatorService.ListTenants:output_type -> cellshift.v1.ListTenantsResponse
-	35, // 106: cellshift.v1.OperatorService.PlanMove:output_type -> cellshift.v1.PlanMoveResponse
-	12, // 107: cellshift.v1.OperatorService.StartMove:output_type -> cellshift.v1.MoveResponse
-	39, // 108: cellshift.v1.OperatorService.StartMoves:output_type -> cellshift.v1.StartMovesResponse
-	12, // 109: cellshift.v1.OperatorService.GetMove:output_type -> cellshift.v1.MoveResponse
-	41, // 110: cellshift.v1.OperatorService.ListMoves:output_type -> cellshift.v1.ListMovesResponse
-	12, // 111: cellshift.v1.OperatorService.WatchMove:output_type -> cellshift.v1.MoveResponse
-	43, // 112: cellshift.v1.OperatorService.GetMoveHistory:output_type -> cellshift.v1.GetMoveHistoryResponse
-	12, // 113: cellshift.v1.OperatorService.PauseMove:output_type -> cellshift.v1.MoveResponse
-	12, // 114: cellshift.v1.OperatorService.ResumeMove:output_type -> cellshift.v1.MoveResponse
-	12, // 115: cellshift.v1.OperatorService.VerifyMove:output_type -> cellshift.v1.MoveResponse
-	12, // 116: cellshift.v1.OperatorService.AbortMove:output_type -> cellshift.v1.MoveResponse
-	12, // 117: cellshift.v1.OperatorService.CutoverMove:output_type -> cellshift.v1.MoveResponse
-	12, // 118: cellshift.v1.OperatorService.RevertMove:output_type -> cellshift.v1.MoveResponse
-	12, // 119: cellshift.v1.OperatorService.PurgeMove:output_type -> cellshift.v1.MoveResponse
-	12, // 120: cellshift.v1.OperatorService.RestartCopyAudit:output_type -> cellshift.v1.MoveResponse
-	12, // 121: cellshift.v1.OperatorService.WaiveCopyAudits:output_type -> cellshift.v1.MoveResponse
-	12, // 122: cellshift.v1.OperatorService.SetMoveLimits:output_type -> cellshift.v1.MoveResponse
-	49, // 123: cellshift.v1.OperatorService.GetSettings:output_type -> cellshift.v1.SettingsResponse
-	49, // 124: cellshift.v1.OperatorService.UpdateSettings:output_type -> cellshift.v1.SettingsResponse
-	52, // 125: cellshift.v1.OperatorService.ListMovers:output_type -> cellshift.v1.ListMoversResponse
-	54, // 126: cellshift.v1.OperatorService.DrainMover:output_type -> cellshift.v1.DrainMoverResponse
-	57, // 127: cellshift.v1.OperatorService.ListMembers:output_type -> cellshift.v1.ListMembersResponse
-	59, // 128: cellshift.v1.OperatorService.AddMember:output_type -> cellshift.v1.AddMemberResponse
-	61, // 129: cellshift.v1.OperatorService.RemoveMember:output_type -> cellshift.v1.RemoveMemberResponse
-	63, // 130: cellshift.v1.OperatorService.Backup:output_type -> cellshift.v1.BackupResponse
-	65, // 131: cellshift.v1.OperatorService.Restore:output_type -> cellshift.v1.RestoreResponse
-	68, // 132: cellshift.v1.OperatorService.ListAuditEvents:output_type -> cellshift.v1.ListAuditEventsResponse
-	96, // [96:133] is the sub-list for method output_type
-	59, // [59:96] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	0,   // 0: cellshift.v1.MoveOptions.cutover:type_name -> cellshift.v1.CutoverMode
+	75,  // 1: cellshift.v1.MoveOptions.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	76,  // 2: cellshift.v1.MoveOptions.limits:type_name -> cellshift.v1.Limits
+	77,  // 3: cellshift.v1.PhaseChange.phase:type_name -> cellshift.v1.Phase
+	78,  // 4: cellshift.v1.PhaseChange.time:type_name -> google.protobuf.Timestamp
+	79,  // 5: cellshift.v1.CutoverAttempt.timeline:type_name -> cellshift.v1.CutoverTimeline
+	78,  // 6: cellshift.v1.CutoverAttempt.time:type_name -> google.protobuf.Timestamp
+	77,  // 7: cellshift.v1.ReverseStatus.phase:type_name -> cellshift.v1.Phase
+	80,  // 8: cellshift.v1.ReverseStatus.progress:type_name -> cellshift.v1.Progress
+	78,  // 9: cellshift.v1.ReverseStatus.expire_time:type_name -> google.protobuf.Timestamp
+	1,   // 10: cellshift.v1.DeadlineStatus.state:type_name -> cellshift.v1.DeadlineState
+	78,  // 11: cellshift.v1.DeadlineStatus.expected_finish_time:type_name -> google.protobuf.Timestamp
+	77,  // 12: cellshift.v1.Move.phase:type_name -> cellshift.v1.Phase
+	5,   // 13: cellshift.v1.Move.options:type_name -> cellshift.v1.MoveOptions
+	80,  // 14: cellshift.v1.Move.progress:type_name -> cellshift.v1.Progress
+	7,   // 15: cellshift.v1.Move.attempts:type_name -> cellshift.v1.CutoverAttempt
+	6,   // 16: cellshift.v1.Move.phase_changes:type_name -> cellshift.v1.PhaseChange
+	78,  // 17: cellshift.v1.Move.create_time:type_name -> google.protobuf.Timestamp
+	78,  // 18: cellshift.v1.Move.finish_time:type_name -> google.protobuf.Timestamp
+	8,   // 19: cellshift.v1.Move.reverse:type_name -> cellshift.v1.ReverseStatus
+	81,  // 20: cellshift.v1.Move.copy_audits:type_name -> cellshift.v1.CopyAudit
+	9,   // 21: cellshift.v1.Move.deadline:type_name -> cellshift.v1.DeadlineStatus
+	10,  // 22: cellshift.v1.MoveResponse.move:type_name -> cellshift.v1.Move
+	82,  // 23: cellshift.v1.ApplyTenancyResponse.problems:type_name -> cellshift.v1.Problem
+	83,  // 24: cellshift.v1.Cell.address:type_name -> cellshift.v1.CellAddress
+	17,  // 25: cellshift.v1.AddCellResponse.cell:type_name -> cellshift.v1.Cell
+	82,  // 26: cellshift.v1.AddCellResponse.problems:type_name -> cellshift.v1.Problem
+	17,  // 27: cellshift.v1.ListCellsResponse.cells:type_name -> cellshift.v1.Cell
+	5,   // 28: cellshift.v1.DrainCellRequest.options:type_name -> cellshift.v1.MoveOptions
+	24,  // 29: cellshift.v1.DrainCellResponse.moves:type_name -> cellshift.v1.ProposedMove
+	2,   // 30: cellshift.v1.RebalanceRequest.metric:type_name -> cellshift.v1.LoadMetric
+	5,   // 31: cellshift.v1.RebalanceRequest.options:type_name -> cellshift.v1.MoveOptions
+	24,  // 32: cellshift.v1.RebalanceResponse.moves:type_name -> cellshift.v1.ProposedMove
+	84,  // 33: cellshift.v1.CreateTenantResponse.route:type_name -> cellshift.v1.Route
+	83,  // 34: cellshift.v1.BeginMigrationResponse.cells:type_name -> cellshift.v1.CellAddress
+	84,  // 35: cellshift.v1.Tenant.route:type_name -> cellshift.v1.Route
+	77,  // 36: cellshift.v1.Tenant.phase:type_name -> cellshift.v1.Phase
+	2,   // 37: cellshift.v1.ListTenantsRequest.order:type_name -> cellshift.v1.LoadMetric
+	37,  // 38: cellshift.v1.ListTenantsResponse.tenants:type_name -> cellshift.v1.Tenant
+	75,  // 39: cellshift.v1.PlanMoveRequest.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	85,  // 40: cellshift.v1.PlanMoveResponse.plan:type_name -> cellshift.v1.Plan
+	5,   // 41: cellshift.v1.StartMoveRequest.options:type_name -> cellshift.v1.MoveOptions
+	42,  // 42: cellshift.v1.StartMovesRequest.moves:type_name -> cellshift.v1.StartMoveRequest
+	10,  // 43: cellshift.v1.StartMoveResult.move:type_name -> cellshift.v1.Move
+	44,  // 44: cellshift.v1.StartMovesResponse.results:type_name -> cellshift.v1.StartMoveResult
+	10,  // 45: cellshift.v1.ListMovesResponse.moves:type_name -> cellshift.v1.Move
+	78,  // 46: cellshift.v1.ProgressSample.time:type_name -> google.protobuf.Timestamp
+	48,  // 47: cellshift.v1.GetMoveHistoryResponse.samples:type_name -> cellshift.v1.ProgressSample
+	78,  // 48: cellshift.v1.SetMoveLimitsRequest.deadline:type_name -> google.protobuf.Timestamp
+	86,  // 49: cellshift.v1.Settings.reverse_duration:type_name -> google.protobuf.Duration
+	86,  // 50: cellshift.v1.Settings.max_pause:type_name -> google.protobuf.Duration
+	53,  // 51: cellshift.v1.UpdateSettingsRequest.cutover_windows:type_name -> cellshift.v1.CutoverWindows
+	86,  // 52: cellshift.v1.UpdateSettingsRequest.reverse_duration:type_name -> google.protobuf.Duration
+	86,  // 53: cellshift.v1.UpdateSettingsRequest.max_pause:type_name -> google.protobuf.Duration
+	51,  // 54: cellshift.v1.SettingsResponse.settings:type_name -> cellshift.v1.Settings
+	56,  // 55: cellshift.v1.ListMoversResponse.movers:type_name -> cellshift.v1.Mover
+	61,  // 56: cellshift.v1.ListMembersResponse.members:type_name -> cellshift.v1.Member
+	84,  // 57: cellshift.v1.RestoreResponse.advanced_routes:type_name -> cellshift.v1.Route
+	78,  // 58: cellshift.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
+	72,  // 59: cellshift.v1.ListAuditEventsResponse.events:type_name -> cellshift.v1.AuditEvent
+	3,   // 60: cellshift.v1.OperatorService.GetAccess:input_type -> cellshift.v1.GetAccessRequest
+	13,  // 61: cellshift.v1.OperatorService.ApplyTenancy:input_type -> cellshift.v1.ApplyTenancyRequest
+	15,  // 62: cellshift.v1.OperatorService.GetTenancy:input_type -> cellshift.v1.GetTenancyRequest
+	18,  // 63: cellshift.v1.OperatorService.AddCell:input_type -> cellshift.v1.AddCellRequest
+	20,  // 64: cellshift.v1.OperatorService.ListCells:input_type -> cellshift.v1.ListCellsRequest
+	22,  // 65: cellshift.v1.OperatorService.RemoveCell:input_type -> cellshift.v1.RemoveCellRequest
+	25,  // 66: cellshift.v1.OperatorService.DrainCell:input_type -> cellshift.v1.DrainCellRequest
+	27,  // 67: cellshift.v1.OperatorService.Rebalance:input_type -> cellshift.v1.RebalanceRequest
+	29,  // 68: cellshift.v1.OperatorService.CreateTenant:input_type -> cellshift.v1.CreateTenantRequest
+	31,  // 69: cellshift.v1.OperatorService.DeleteTenant:input_type -> cellshift.v1.DeleteTenantRequest
+	38,  // 70: cellshift.v1.OperatorService.ListTenants:input_type -> cellshift.v1.ListTenantsRequest
+	33,  // 71: cellshift.v1.OperatorService.BeginMigration:input_type -> cellshift.v1.BeginMigrationRequest
+	35,  // 72: cellshift.v1.OperatorService.EndMigration:input_type -> cellshift.v1.EndMigrationRequest
+	40,  // 73: cellshift.v1.OperatorService.PlanMove:input_type -> cellshift.v1.PlanMoveRequest
+	42,  // 74: cellshift.v1.OperatorService.StartMove:input_type -> cellshift.v1.StartMoveRequest
+	43,  // 75: cellshift.v1.OperatorService.StartMoves:input_type -> cellshift.v1.StartMovesRequest
+	11,  // 76: cellshift.v1.OperatorService.GetMove:input_type -> cellshift.v1.MoveRequest
+	46,  // 77: cellshift.v1.OperatorService.ListMoves:input_type -> cellshift.v1.ListMovesRequest
+	11,  // 78: cellshift.v1.OperatorService.WatchMove:input_type -> cellshift.v1.MoveRequest
+	11,  // 79: cellshift.v1.OperatorService.GetMoveHistory:input_type -> cellshift.v1.MoveRequest
+	11,  // 80: cellshift.v1.OperatorService.PauseMove:input_type -> cellshift.v1.MoveRequest
+	11,  // 81: cellshift.v1.OperatorService.ResumeMove:input_type -> cellshift.v1.MoveRequest
+	11,  // 82: cellshift.v1.OperatorService.VerifyMove:input_type -> cellshift.v1.MoveRequest
+	11,  // 83: cellshift.v1.OperatorService.AbortMove:input_type -> cellshift.v1.MoveRequest
+	11,  // 84: cellshift.v1.OperatorService.CutoverMove:input_type -> cellshift.v1.MoveRequest
+	11,  // 85: cellshift.v1.OperatorService.RevertMove:input_type -> cellshift.v1.MoveRequest
+	11,  // 86: cellshift.v1.OperatorService.PurgeMove:input_type -> cellshift.v1.MoveRequest
+	11,  // 87: cellshift.v1.OperatorService.RestartCopyAudit:input_type -> cellshift.v1.MoveRequest
+	11,  // 88: cellshift.v1.OperatorService.WaiveCopyAudits:input_type -> cellshift.v1.MoveRequest
+	50,  // 89: cellshift.v1.OperatorService.SetMoveLimits:input_type -> cellshift.v1.SetMoveLimitsRequest
+	52,  // 90: cellshift.v1.OperatorService.GetSettings:input_type -> cellshift.v1.GetSettingsRequest
+	54,  // 91: cellshift.v1.OperatorService.UpdateSettings:input_type -> cellshift.v1.UpdateSettingsRequest
+	57,  // 92: cellshift.v1.OperatorService.ListMovers:input_type -> cellshift.v1.ListMoversRequest
+	59,  // 93: cellshift.v1.OperatorService.DrainMover:input_type -> cellshift.v1.DrainMoverRequest
+	62,  // 94: cellshift.v1.OperatorService.ListMembers:input_type -> cellshift.v1.ListMembersRequest
+	64,  // 95: cellshift.v1.OperatorService.AddMember:input_type -> cellshift.v1.AddMemberRequest
+	66,  // 96: cellshift.v1.OperatorService.RemoveMember:input_type -> cellshift.v1.RemoveMemberRequest
+	68,  // 97: cellshift.v1.OperatorService.Backup:input_type -> cellshift.v1.BackupRequest
+	70,  // 98: cellshift.v1.OperatorService.Restore:input_type -> cellshift.v1.RestoreRequest
+	73,  // 99: cellshift.v1.OperatorService.ListAuditEvents:input_type -> cellshift.v1.ListAuditEventsRequest
+	4,   // 100: cellshift.v1.OperatorService.GetAccess:output_type -> cellshift.v1.GetAccessResponse
+	14,  // 101: cellshift.v1.OperatorService.ApplyTenancy:output_type -> cellshift.v1.ApplyTenancyResponse
+	16,  // 102: cellshift.v1.OperatorService.GetTenancy:output_type -> cellshift.v1.GetTenancyResponse
+	19,  // 103: cellshift.v1.OperatorService.AddCell:output_type -> cellshift.v1.AddCellResponse
+	21,  // 104: cellshift.v1.OperatorService.ListCells:output_type -> cellshift.v1.ListCellsResponse
+	23,  // 105: cellshift.v1.OperatorService.RemoveCell:output_type -> cellshift.v1.RemoveCellResponse
+	26,  // 106: cellshift.v1.OperatorService.DrainCell:output_type -> cellshift.v1.DrainCellResponse
+	28,  // 107: cellshift.v1.OperatorService.Rebalance:output_type -> cellshift.v1.RebalanceResponse
+	30,  // 108: cellshift.v1.OperatorService.CreateTenant:output_type -> cellshift.v1.CreateTenantResponse
+	32,  // 109: cellshift.v1.OperatorService.DeleteTenant:output_type -> cellshift.v1.DeleteTenantResponse
+	39,  // 110: cellshift.v1.OperatorService.ListTenants:output_type -> cellshift.v1.ListTenantsResponse
+	34,  // 111: cellshift.v1.OperatorService.BeginMigration:output_type -> cellshift.v1.BeginMigrationResponse
+	36,  // 112: cellshift.v1.OperatorService.EndMigration:output_type -> cellshift.v1.EndMigrationResponse
+	41,  // 113: cellshift.v1.OperatorService.PlanMove:output_type -> cellshift.v1.PlanMoveResponse
+	12,  // 114: cellshift.v1.OperatorService.StartMove:output_type -> cellshift.v1.MoveResponse
+	45,  // 115: cellshift.v1.OperatorService.StartMoves:output_type -> cellshift.v1.StartMovesResponse
+	12,  // 116: cellshift.v1.OperatorService.GetMove:output_type -> cellshift.v1.MoveResponse
+	47,  // 117: cellshift.v1.OperatorService.ListMoves:output_type -> cellshift.v1.ListMovesResponse
+	12,  // 118: cellshift.v1.OperatorService.WatchMove:output_type -> cellshift.v1.MoveResponse
+	49,  // 119: cellshift.v1.OperatorService.GetMoveHistory:output_type -> cellshift.v1.GetMoveHistoryResponse
+	12,  // 120: cellshift.v1.OperatorService.PauseMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 121: cellshift.v1.OperatorService.ResumeMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 122: cellshift.v1.OperatorService.VerifyMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 123: cellshift.v1.OperatorService.AbortMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 124: cellshift.v1.OperatorService.CutoverMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 125: cellshift.v1.OperatorService.RevertMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 126: cellshift.v1.OperatorService.PurgeMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 127: cellshift.v1.OperatorService.RestartCopyAudit:output_type -> cellshift.v1.MoveResponse
+	12,  // 128: cellshift.v1.OperatorService.WaiveCopyAudits:output_type -> cellshift.v1.MoveResponse
+	12,  // 129: cellshift.v1.OperatorService.SetMoveLimits:output_type -> cellshift.v1.MoveResponse
+	55,  // 130: cellshift.v1.OperatorService.GetSettings:output_type -> cellshift.v1.SettingsResponse
+	55,  // 131: cellshift.v1.OperatorService.UpdateSettings:output_type -> cellshift.v1.SettingsResponse
+	58,  // 132: cellshift.v1.OperatorService.ListMovers:output_type -> cellshift.v1.ListMoversResponse
+	60,  // 133: cellshift.v1.OperatorService.DrainMover:output_type -> cellshift.v1.DrainMoverResponse
+	63,  // 134: cellshift.v1.OperatorService.ListMembers:output_type -> cellshift.v1.ListMembersResponse
+	65,  // 135: cellshift.v1.OperatorService.AddMember:output_type -> cellshift.v1.AddMemberResponse
+	67,  // 136: cellshift.v1.OperatorService.RemoveMember:output_type -> cellshift.v1.RemoveMemberResponse
+	69,  // 137: cellshift.v1.OperatorService.Backup:output_type -> cellshift.v1.BackupResponse
+	71,  // 138: cellshift.v1.OperatorService.Restore:output_type -> cellshift.v1.RestoreResponse
+	74,  // 139: cellshift.v1.OperatorService.ListAuditEvents:output_type -> cellshift.v1.ListAuditEventsResponse
+	100, // [100:140] is the sub-list for method output_type
+	60,  // [60:100] is the sub-list for method input_type
+	60,  // [60:60] is the sub-list for extension type_name
+	60,  // [60:60] is the sub-list for extension extendee
+	0,   // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_v1_operator_proto_init() }
@@ -4764,15 +5070,15 @@ func file_cellshift_v1_operator_proto_init() {
 	file_cellshift_v1_route_proto_init()
 	file_cellshift_v1_work_proto_init()
 	file_cellshift_v1_operator_proto_msgTypes[15].OneofWrappers = []any{}
-	file_cellshift_v1_operator_proto_msgTypes[41].OneofWrappers = []any{}
-	file_cellshift_v1_operator_proto_msgTypes[45].OneofWrappers = []any{}
+	file_cellshift_v1_operator_proto_msgTypes[47].OneofWrappers = []any{}
+	file_cellshift_v1_operator_proto_msgTypes[51].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellshift_v1_operator_proto_rawDesc), len(file_cellshift_v1_operator_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   66,
+			NumMessages:   72,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1111,8 +1111,10 @@ type Progress struct {
 	Bottleneck      Bottleneck `protobuf:"varint,32,opt,name=bottleneck,proto3,enum=cellshift.v1.Bottleneck" json:"bottleneck,omitempty"`
 	// The cell whose neighbours or standby are the bottleneck.
 	BottleneckCell string `protobuf:"bytes,33,opt,name=bottleneck_cell,json=bottleneckCell,proto3" json:"bottleneck_cell,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The job has stopped writing because Job.paused is set.
+	IsPaused      bool `protobuf:"varint,50,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -1311,6 +1313,13 @@ func (x *Progress) GetBottleneckCell() string {
 		return x.BottleneckCell
 	}
 	return ""
+}
+
+func (x *Progress) GetIsPaused() bool {
+	if x != nil {
+		return x.IsPaused
+	}
+	return false
 }
 
 type Problem struct {
@@ -2974,7 +2983,7 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\x0emismatch_count\x18\x02 \x01(\x03R\rmismatchCount\x12\x1e\n" +
 	"\n" +
 	"mismatches\x18\x03 \x03(\tR\n" +
-	"mismatches\"\xaf\a\n" +
+	"mismatches\"\xcc\a\n" +
 	"\bProgress\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x1e\n" +
 	"\n" +
@@ -3007,7 +3016,8 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\n" +
 	"bottleneck\x18  \x01(\x0e2\x18.cellshift.v1.BottleneckR\n" +
 	"bottleneck\x12'\n" +
-	"\x0fbottleneck_cell\x18! \x01(\tR\x0ebottleneckCell\"u\n" +
+	"\x0fbottleneck_cell\x18! \x01(\tR\x0ebottleneckCell\x12\x1b\n" +
+	"\tis_paused\x182 \x01(\bR\bisPaused\"u\n" +
 	"\aProblem\x12\x1a\n" +
 	"\bblocking\x18\x01 \x01(\bR\bblocking\x12\x14\n" +
 	"\x05check\x18\x02 \x01(\tR\x05check\x12 \n" +

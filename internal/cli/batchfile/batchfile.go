@@ -20,6 +20,9 @@ import (
 	"github.com/cellshift/cellshift/internal/cli/apijson"
 )
 
+// MaxFileBytes admits a move for each of 100,000 tenants, with a note.
+const MaxFileBytes = 16 << 20
+
 type column string
 
 const (

@@ -63,6 +63,7 @@ type Store struct {
 	Tenancy     Singleton[*authorityv1.Document]
 	Ledger      Singleton[*authorityv1.Document]
 	Settings    Singleton[*cellshiftv1.Settings]
+	Migration   Singleton[*authorityv1.Migration]
 	Coordinator Singleton[*authorityv1.Coordinator]
 	FleetStatus Singleton[*authorityv1.FleetStatus]
 
@@ -99,6 +100,7 @@ func Open(ctx context.Context, backend Backend) (*Store, error) {
 	s.Tenancy = newSingleton[*authorityv1.Document](s, "tenancy")
 	s.Ledger = newSingleton[*authorityv1.Document](s, "ledger")
 	s.Settings = newSingleton[*cellshiftv1.Settings](s, "settings")
+	s.Migration = newSingleton[*authorityv1.Migration](s, "migration")
 	s.Coordinator = newSingleton[*authorityv1.Coordinator](s, "coordinator")
 	s.FleetStatus = newSingleton[*authorityv1.FleetStatus](s, "fleet-status")
 	s.identity = newSingleton[*authorityv1.Identity](s, "identity")

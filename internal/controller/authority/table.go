@@ -295,6 +295,9 @@ func (s Singleton[M]) Get() M { return s.table.Get("") }
 // GetEntry returns the mirrored record with its revision.
 func (s Singleton[M]) GetEntry() Entry[M] { return s.table.GetEntry("") }
 
+// NewGuard returns a guard that holds while the record has revision.
+func (s Singleton[M]) NewGuard(revision int64) Guard { return s.table.NewGuard("", revision) }
+
 // Read is a linearizable read.
 func (s Singleton[M]) Read(ctx context.Context) (Entry[M], error) { return s.table.Read(ctx, "") }
 

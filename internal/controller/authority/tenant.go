@@ -83,9 +83,17 @@ func NewTimeKey(moment time.Time, id string) string {
 	return fmt.Sprintf("%020d-%s", moment.UnixNano(), id)
 }
 
+// GetRoutedCell returns the cell of the tenant's route, or "" if it has none.
+func (t Tenant) GetRoutedCell() string {
+	if t.GetIsDeleted() {
+		return ""
+	}
+	return t.GetCell()
+}
+
 // GetRoute returns the route that routers receive, or nil if the tenant has none.
 func (t Tenant) GetRoute() *cellshiftv1.Route {
-	if t.GetCell() == "" {
+	if t.GetRoutedCell() == "" {
 		return nil
 	}
 	route := &cellshiftv1.Route{Tenant: string(t.Key), Cell: t.GetCell(), Epoch: t.GetEpoch(), Buffering: t.GetCutover() != nil}
@@ -107,6 +115,9 @@ func isRemap(move *cellshiftv1.Move) bool {
 
 // CheckRoute fails if the tenant has no route.
 func (t Tenant) CheckRoute() error {
+	if t.GetIsDeleted() {
+		return NewError(ErrNotFound, "tenant %q is deleted", t.Key)
+	}
 	if t.GetCell() == "" {
 		return NewError(ErrNotFound, "tenant %q is not registered on any cell", t.Key)
 	}
@@ -149,6 +160,20 @@ func (t Tenant) ConfirmClaim(duplicateCells []string) {
 	}
 }
 
+// MarkDeleted removes the route. The caller has found no root row on the owner at epoch.
+func (t Tenant) MarkDeleted(epoch int64) error {
+	switch {
+	case IsActive(t.Move):
+		return NewError(ErrInvalidState, "the move of tenant %q is in phase %s: wait for it, or run `cellshift move abort`", t.Key, GetPhaseName(t.Move.GetPhase()))
+	case t.Job != nil, len(t.RetainedCells) > 0:
+		return NewError(ErrInvalidState, "another cell holds an old copy of tenant %q: run `cellshift move purge` first", t.Key)
+	case t.Epoch != epoch:
+		return NewError(ErrTryLater, "tenant %q has just moved", t.Key)
+	}
+	t.IsDeleted = true
+	return t.CheckUnique()
+}
+
 // Adopt advances the route to an owner that a cell's fence records and this authority does not:
 // the authority was restored from a backup, or created after the cell. It never lowers the epoch.
 func (t Tenant) Adopt(cell string, epoch, attempt int64) {
@@ -175,6 +200,7 @@ func (t Tenant) setOwner(cell string, epoch, attempt int64) {
 	t.RetainedCells = SetMembership(t.RetainedCells, cell, false)
 	t.AbandonedCells = SetMembership(t.AbandonedCells, cell, false)
 	t.DuplicateCells, t.IsClaimPending = SetMembership(t.DuplicateCells, cell, false), false
+	t.IsDeleted = false
 	t.removeCopyAudit(cell)
 }
 

@@ -18,15 +18,16 @@ type tenantIndex struct {
 
 	mutex sync.Mutex
 	// claims lists the tenants in the order in which they got a route. It only grows.
-	claims                              []domain.TenantKey
-	withJob, queued, duplicate, pending map[domain.TenantKey]authority.Tenant
-	countByCell                         map[string]int64
+	claims                                       []domain.TenantKey
+	withJob, queued, duplicate, pending, deleted map[domain.TenantKey]authority.Tenant
+	countByCell                                  map[string]int64
 }
 
 func newTenantIndex(store *authority.Store) *tenantIndex {
 	index := &tenantIndex{
 		withJob: map[domain.TenantKey]authority.Tenant{}, queued: map[domain.TenantKey]authority.Tenant{},
 		duplicate: map[domain.TenantKey]authority.Tenant{}, pending: map[domain.TenantKey]authority.Tenant{}, countByCell: map[string]int64{},
+		deleted: map[domain.TenantKey]authority.Tenant{},
 	}
 	store.Tenants.Observe(index.applyChanges)
 	return index
@@ -37,16 +38,17 @@ func (i *tenantIndex) applyChanges(changes []authority.Change[*authorityv1.Tenan
 	defer i.mutex.Unlock()
 	for _, change := range changes {
 		tenant := authority.Tenant{Key: domain.TenantKey(change.Key), Tenant: change.Current.Value}
-		previousCell := change.Previous.Value.GetCell()
-		i.countByCell[previousCell]--
-		i.countByCell[tenant.GetCell()]++
-		if previousCell == "" && tenant.GetCell() != "" {
+		previous := authority.Tenant{Key: tenant.Key, Tenant: change.Previous.Value}
+		i.countByCell[previous.GetRoutedCell()]--
+		i.countByCell[tenant.GetRoutedCell()]++
+		if previous.GetCell() == "" && tenant.GetCell() != "" {
 			i.claims = append(i.claims, tenant.Key)
 			i.claimed.Notify()
 		}
 		setMembership(i.withJob, tenant, tenant.GetJob() != nil)
 		setMembership(i.queued, tenant, tenant.GetMove().GetPhase() == cellshiftv1.Phase_PHASE_QUEUED)
 		setMembership(i.pending, tenant, tenant.GetIsClaimPending())
+		setMembership(i.deleted, tenant, tenant.GetIsDeleted())
 		setMembership(i.duplicate, tenant, len(tenant.GetDuplicateCells()) > 0)
 	}
 }

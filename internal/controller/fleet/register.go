@@ -40,7 +40,10 @@ func (f *Fleet) claimRootRows(ctx context.Context, s session, schema *tenancy.Sc
 	if err := f.insertFenceRows(ctx, s, keys); err != nil {
 		return err
 	}
-	return f.confirmClaims(ctx, s.name, f.listPendingClaims(s.name))
+	if err := f.confirmClaims(ctx, s.name, f.listPendingClaims(s.name)); err != nil {
+		return err
+	}
+	return f.reviveTenants(ctx, s, schema)
 }
 
 func (f *Fleet) claimKeys(ctx context.Context, name string, keys []domain.TenantKey) error {
@@ -211,9 +214,13 @@ func (f *Fleet) CreateTenant(ctx context.Context, text, name string) (tenant aut
 			if tenant.Cell == "" && tenant.Epoch > 0 {
 				return authority.NewError(authority.ErrInvalidState, "tenant %q belongs to a cell that is not registered: add that cell again", key)
 			}
+			if tenant.IsDeleted && tenant.Cell != name {
+				return authority.NewError(authority.ErrInvalidState, "the key of the deleted tenant %q is reserved for cell %s: create it there, and move it", key, tenant.Cell)
+			}
 			if tenant.ClaimPending(name); tenant.Cell != name {
 				return authority.NewError(authority.ErrInvalidState, "tenant %q already exists on cell %s", key, tenant.Cell)
 			}
+			tenant.IsDeleted = false
 			return nil
 		}, guard); err != nil {
 			return err

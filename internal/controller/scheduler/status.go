@@ -28,7 +28,7 @@ func (s *Scheduler) NewStatusView() StatusView {
 // GetMove returns a tenant's latest move as operators see it. The tenant must have one.
 func (v StatusView) GetMove(tenant authority.Tenant, includesTables bool) *cellshiftv1.Move {
 	move, job := proto.CloneOf(tenant.GetMove()), tenant.GetJob()
-	move.Owner, move.RetainedCells = tenant.GetCell(), slices.Clone(tenant.GetRetainedCells())
+	move.Owner, move.RetainedCells = tenant.GetRoutedCell(), slices.Clone(tenant.GetRetainedCells())
 	for _, audit := range tenant.GetCopyAudits() {
 		move.CopyAudits = append(move.CopyAudits, proto.CloneOf(audit))
 	}
@@ -64,6 +64,8 @@ func (v StatusView) getWaitingFor(tenant authority.Tenant, reported *cellshiftv1
 		return "a retry after this failure: " + job.GetFailure()
 	case move.GetPhase() == cellshiftv1.Phase_PHASE_QUEUED, move.GetPaused():
 		return s.getQueueReason(tenant, v.used, v.settings)
+	case s.IsMigrating() && authority.IsReplication(job):
+		return "`cellshift migrate` to succeed; after a failure, run it again or with --end"
 	case s.getUnreachableCell(move) != "":
 		return "cell " + s.getUnreachableCell(move) + " to be reachable"
 	case v.movers.findMover(job.GetMover()) == nil && v.movers.selectLeastLoaded() == nil:

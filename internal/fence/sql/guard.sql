@@ -40,12 +40,18 @@ BEGIN
 END $$;
 
 -- Returns the tenant's state, holding its lock unless it is active. An active or unregistered
--- key takes no lock, because one transaction can write more of them than the lock table holds.
+-- key takes no lock, because one transaction can write more of them than the lock table holds. To a migration, a fenced copy is active.
 CREATE OR REPLACE FUNCTION cellshift.lock_tenant(tenant_key text) RETURNS text
 LANGUAGE plpgsql AS $$
+DECLARE
+    current_state text := coalesce(cellshift.get_state(tenant_key), 'active');
 BEGIN
-    IF coalesce(cellshift.get_state(tenant_key), 'active') = 'active' THEN
+    IF current_state = 'active' THEN
         RETURN 'active';
+    ELSIF current_state IN ('sealed', 'importing') THEN
+        IF cellshift.admit_migration(tenant_key) THEN
+            RETURN 'active';
+        END IF;
     END IF;
     -- This succeeds for a transaction that has the lock, even while a freeze waits.
     IF NOT pg_try_advisory_xact_lock_shared(cellshift.get_write_lock(tenant_key)) THEN
@@ -382,7 +388,7 @@ BEGIN
             PERFORM cellshift.raise_refusal(tenant_key, current_state);
         END IF;
     END LOOP;
-    fenced_tenants := ARRAY(SELECT tenant FROM cellshift.ownership WHERE state IN ('sealed', 'importing'));
+    fenced_tenants := ARRAY(SELECT tenant FROM cellshift.ownership WHERE CASE WHEN state IN ('sealed', 'importing') THEN NOT cellshift.admit_migration(tenant) END);
     IF fenced_tenants <> '{}' THEN
         EXECUTE format('SELECT %1$s FROM ONLY %2$s AS cellshift_image WHERE %1$s COLLATE "C" = ANY ($1) LIMIT 1',
             bound ->> 'owner', TG_RELID::regclass) INTO tenant_key USING fenced_tenants;

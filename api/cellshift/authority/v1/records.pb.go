@@ -282,8 +282,10 @@ type Tenant struct {
 	IsClaimPending bool `protobuf:"varint,45,opt,name=is_claim_pending,json=isClaimPending,proto3" json:"is_claim_pending,omitempty"`
 	// Retained cells whose import has ended without a cleanup job, so their copy can violate foreign keys.
 	AbandonedCells []string `protobuf:"bytes,46,rep,name=abandoned_cells,json=abandonedCells,proto3" json:"abandoned_cells,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The tenant has no route. Its key stays reserved for cell, where a new root row revives it.
+	IsDeleted     bool `protobuf:"varint,50,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tenant) Reset() {
@@ -440,6 +442,13 @@ func (x *Tenant) GetAbandonedCells() []string {
 		return x.AbandonedCells
 	}
 	return nil
+}
+
+func (x *Tenant) GetIsDeleted() bool {
+	if x != nil {
+		return x.IsDeleted
+	}
+	return false
 }
 
 // MoverId names one run of a mover.
@@ -893,6 +902,59 @@ func (x *Document) GetContent() []byte {
 	return nil
 }
 
+// Migration pauses every move while it has an ID.
+type Migration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	StartTime     *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Migration) Reset() {
+	*x = Migration{}
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Migration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Migration) ProtoMessage() {}
+
+func (x *Migration) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Migration.ProtoReflect.Descriptor instead.
+func (*Migration) Descriptor() ([]byte, []int) {
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Migration) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Migration) GetStartTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.StartTime
+	}
+	return nil
+}
+
 // Mover is rewritten by heartbeats. Controllers expire it when it stops changing.
 type Mover struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -906,7 +968,7 @@ type Mover struct {
 
 func (x *Mover) Reset() {
 	*x = Mover{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[7]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +980,7 @@ func (x *Mover) String() string {
 func (*Mover) ProtoMessage() {}
 
 func (x *Mover) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[7]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +993,7 @@ func (x *Mover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mover.ProtoReflect.Descriptor instead.
 func (*Mover) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Mover) GetId() *MoverId {
@@ -967,7 +1029,7 @@ type Router struct {
 
 func (x *Router) Reset() {
 	*x = Router{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[8]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1041,7 @@ func (x *Router) String() string {
 func (*Router) ProtoMessage() {}
 
 func (x *Router) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[8]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1054,7 @@ func (x *Router) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Router.ProtoReflect.Descriptor instead.
 func (*Router) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Router) GetRegistered() bool {
@@ -1019,7 +1081,7 @@ type LatencyReport struct {
 
 func (x *LatencyReport) Reset() {
 	*x = LatencyReport{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[9]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1093,7 @@ func (x *LatencyReport) String() string {
 func (*LatencyReport) ProtoMessage() {}
 
 func (x *LatencyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[9]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1106,7 @@ func (x *LatencyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyReport.ProtoReflect.Descriptor instead.
 func (*LatencyReport) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LatencyReport) GetCells() []*v1.CellLatency {
@@ -1063,7 +1125,7 @@ type MoverDrain struct {
 
 func (x *MoverDrain) Reset() {
 	*x = MoverDrain{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[10]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1137,7 @@ func (x *MoverDrain) String() string {
 func (*MoverDrain) ProtoMessage() {}
 
 func (x *MoverDrain) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[10]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1150,7 @@ func (x *MoverDrain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoverDrain.ProtoReflect.Descriptor instead.
 func (*MoverDrain) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MoverDrain) GetDraining() bool {
@@ -1107,7 +1169,7 @@ type TableProgressList struct {
 
 func (x *TableProgressList) Reset() {
 	*x = TableProgressList{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[11]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1181,7 @@ func (x *TableProgressList) String() string {
 func (*TableProgressList) ProtoMessage() {}
 
 func (x *TableProgressList) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[11]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1194,7 @@ func (x *TableProgressList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableProgressList.ProtoReflect.Descriptor instead.
 func (*TableProgressList) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TableProgressList) GetTables() []*v1.TableProgress {
@@ -1161,7 +1223,7 @@ type PlanJob struct {
 
 func (x *PlanJob) Reset() {
 	*x = PlanJob{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[12]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1235,7 @@ func (x *PlanJob) String() string {
 func (*PlanJob) ProtoMessage() {}
 
 func (x *PlanJob) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[12]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1248,7 @@ func (x *PlanJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanJob.ProtoReflect.Descriptor instead.
 func (*PlanJob) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PlanJob) GetTenant() string {
@@ -1270,7 +1332,7 @@ type Coordinator struct {
 
 func (x *Coordinator) Reset() {
 	*x = Coordinator{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[13]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1344,7 @@ func (x *Coordinator) String() string {
 func (*Coordinator) ProtoMessage() {}
 
 func (x *Coordinator) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[13]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1357,7 @@ func (x *Coordinator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coordinator.ProtoReflect.Descriptor instead.
 func (*Coordinator) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Coordinator) GetIncarnation() string {
@@ -1328,7 +1390,7 @@ type CellStatus struct {
 
 func (x *CellStatus) Reset() {
 	*x = CellStatus{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[14]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1402,7 @@ func (x *CellStatus) String() string {
 func (*CellStatus) ProtoMessage() {}
 
 func (x *CellStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[14]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1415,7 @@ func (x *CellStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellStatus.ProtoReflect.Descriptor instead.
 func (*CellStatus) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CellStatus) GetReachable() bool {
@@ -1414,7 +1476,7 @@ type FleetStatus struct {
 
 func (x *FleetStatus) Reset() {
 	*x = FleetStatus{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[15]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1488,7 @@ func (x *FleetStatus) String() string {
 func (*FleetStatus) ProtoMessage() {}
 
 func (x *FleetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[15]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1501,7 @@ func (x *FleetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetStatus.ProtoReflect.Descriptor instead.
 func (*FleetStatus) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FleetStatus) GetCells() map[string]*CellStatus {
@@ -1466,7 +1528,7 @@ type PhaseEvent struct {
 
 func (x *PhaseEvent) Reset() {
 	*x = PhaseEvent{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[16]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1540,7 @@ func (x *PhaseEvent) String() string {
 func (*PhaseEvent) ProtoMessage() {}
 
 func (x *PhaseEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[16]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1553,7 @@ func (x *PhaseEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseEvent.ProtoReflect.Descriptor instead.
 func (*PhaseEvent) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PhaseEvent) GetId() string {
@@ -1560,7 +1622,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[17]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1634,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[17]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1647,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Watermark) GetCounter() int64 {
@@ -1611,7 +1673,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[18]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1685,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[18]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1698,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{18}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Backup) GetFormatVersion() int32 {
@@ -1702,7 +1764,7 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"$cellshift/authority/v1/records.proto\x12\x16cellshift.authority.v1\x1a\x1bcellshift/v1/operator.proto\x1a\x18cellshift/v1/route.proto\x1a\x17cellshift/v1/work.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"A\n" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\x05R\rformatVersion\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xdc\x05\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xfb\x05\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x03R\x05epoch\x12\x1e\n" +
@@ -1725,7 +1787,9 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"copyAudits\x12.\n" +
 	"\x13rolled_back_attempt\x18\x0f \x01(\x03R\x11rolledBackAttempt\x12(\n" +
 	"\x10is_claim_pending\x18- \x01(\bR\x0eisClaimPending\x12'\n" +
-	"\x0fabandoned_cells\x18. \x03(\tR\x0eabandonedCells\"?\n" +
+	"\x0fabandoned_cells\x18. \x03(\tR\x0eabandonedCells\x12\x1d\n" +
+	"\n" +
+	"is_deleted\x182 \x01(\bR\tisDeleted\"?\n" +
 	"\aMoverId\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\tR\vincarnation\"\xd0\x04\n" +
@@ -1768,7 +1832,11 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"\brole_dsn\x18\x0f \x01(\tR\aroleDsn\x12%\n" +
 	"\x0ecapacity_bytes\x18\x1e \x01(\x03R\rcapacityBytes\"$\n" +
 	"\bDocument\x12\x18\n" +
-	"\acontent\x18\x01 \x01(\fR\acontent\"\x93\x01\n" +
+	"\acontent\x18\x01 \x01(\fR\acontent\"V\n" +
+	"\tMigration\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x129\n" +
+	"\n" +
+	"start_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\"\x93\x01\n" +
 	"\x05Mover\x12/\n" +
 	"\x02id\x18\x01 \x01(\v2\x1f.cellshift.authority.v1.MoverIdR\x02id\x122\n" +
 	"\bprogress\x18\x02 \x03(\v2\x16.cellshift.v1.ProgressR\bprogress\x12%\n" +
@@ -1883,7 +1951,7 @@ func file_cellshift_authority_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_cellshift_authority_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cellshift_authority_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_cellshift_authority_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_cellshift_authority_v1_records_proto_goTypes = []any{
 	(JobKind)(0),                   // 0: cellshift.authority.v1.JobKind
 	(Decision)(0),                  // 1: cellshift.authority.v1.Decision
@@ -1895,80 +1963,82 @@ var file_cellshift_authority_v1_records_proto_goTypes = []any{
 	(*Cutover)(nil),                // 7: cellshift.authority.v1.Cutover
 	(*Cell)(nil),                   // 8: cellshift.authority.v1.Cell
 	(*Document)(nil),               // 9: cellshift.authority.v1.Document
-	(*Mover)(nil),                  // 10: cellshift.authority.v1.Mover
-	(*Router)(nil),                 // 11: cellshift.authority.v1.Router
-	(*LatencyReport)(nil),          // 12: cellshift.authority.v1.LatencyReport
-	(*MoverDrain)(nil),             // 13: cellshift.authority.v1.MoverDrain
-	(*TableProgressList)(nil),      // 14: cellshift.authority.v1.TableProgressList
-	(*PlanJob)(nil),                // 15: cellshift.authority.v1.PlanJob
-	(*Coordinator)(nil),            // 16: cellshift.authority.v1.Coordinator
-	(*CellStatus)(nil),             // 17: cellshift.authority.v1.CellStatus
-	(*FleetStatus)(nil),            // 18: cellshift.authority.v1.FleetStatus
-	(*PhaseEvent)(nil),             // 19: cellshift.authority.v1.PhaseEvent
-	(*Watermark)(nil),              // 20: cellshift.authority.v1.Watermark
-	(*Backup)(nil),                 // 21: cellshift.authority.v1.Backup
-	nil,                            // 22: cellshift.authority.v1.FleetStatus.CellsEntry
-	nil,                            // 23: cellshift.authority.v1.Backup.TenantsEntry
-	nil,                            // 24: cellshift.authority.v1.Backup.CellsEntry
-	nil,                            // 25: cellshift.authority.v1.Backup.AuditEventsEntry
-	nil,                            // 26: cellshift.authority.v1.Backup.EarlierMovesEntry
-	(*v1.Move)(nil),                // 27: cellshift.v1.Move
-	(*v1.CopyAudit)(nil),           // 28: cellshift.v1.CopyAudit
-	(v1.Phase)(0),                  // 29: cellshift.v1.Phase
-	(*v1.LongTransactionHold)(nil), // 30: cellshift.v1.LongTransactionHold
-	(*durationpb.Duration)(nil),    // 31: google.protobuf.Duration
-	(*v1.CellAddress)(nil),         // 32: cellshift.v1.CellAddress
-	(*v1.Progress)(nil),            // 33: cellshift.v1.Progress
-	(*v1.LoginResult)(nil),         // 34: cellshift.v1.LoginResult
-	(*v1.CellLatency)(nil),         // 35: cellshift.v1.CellLatency
-	(*v1.TableProgress)(nil),       // 36: cellshift.v1.TableProgress
-	(v1.CollisionPolicy)(0),        // 37: cellshift.v1.CollisionPolicy
-	(*v1.Plan)(nil),                // 38: cellshift.v1.Plan
-	(*timestamppb.Timestamp)(nil),  // 39: google.protobuf.Timestamp
-	(*v1.Settings)(nil),            // 40: cellshift.v1.Settings
-	(*v1.AuditEvent)(nil),          // 41: cellshift.v1.AuditEvent
+	(*Migration)(nil),              // 10: cellshift.authority.v1.Migration
+	(*Mover)(nil),                  // 11: cellshift.authority.v1.Mover
+	(*Router)(nil),                 // 12: cellshift.authority.v1.Router
+	(*LatencyReport)(nil),          // 13: cellshift.authority.v1.LatencyReport
+	(*MoverDrain)(nil),             // 14: cellshift.authority.v1.MoverDrain
+	(*TableProgressList)(nil),      // 15: cellshift.authority.v1.TableProgressList
+	(*PlanJob)(nil),                // 16: cellshift.authority.v1.PlanJob
+	(*Coordinator)(nil),            // 17: cellshift.authority.v1.Coordinator
+	(*CellStatus)(nil),             // 18: cellshift.authority.v1.CellStatus
+	(*FleetStatus)(nil),            // 19: cellshift.authority.v1.FleetStatus
+	(*PhaseEvent)(nil),             // 20: cellshift.authority.v1.PhaseEvent
+	(*Watermark)(nil),              // 21: cellshift.authority.v1.Watermark
+	(*Backup)(nil),                 // 22: cellshift.authority.v1.Backup
+	nil,                            // 23: cellshift.authority.v1.FleetStatus.CellsEntry
+	nil,                            // 24: cellshift.authority.v1.Backup.TenantsEntry
+	nil,                            // 25: cellshift.authority.v1.Backup.CellsEntry
+	nil,                            // 26: cellshift.authority.v1.Backup.AuditEventsEntry
+	nil,                            // 27: cellshift.authority.v1.Backup.EarlierMovesEntry
+	(*v1.Move)(nil),                // 28: cellshift.v1.Move
+	(*v1.CopyAudit)(nil),           // 29: cellshift.v1.CopyAudit
+	(v1.Phase)(0),                  // 30: cellshift.v1.Phase
+	(*v1.LongTransactionHold)(nil), // 31: cellshift.v1.LongTransactionHold
+	(*durationpb.Duration)(nil),    // 32: google.protobuf.Duration
+	(*v1.CellAddress)(nil),         // 33: cellshift.v1.CellAddress
+	(*timestamppb.Timestamp)(nil),  // 34: google.protobuf.Timestamp
+	(*v1.Progress)(nil),            // 35: cellshift.v1.Progress
+	(*v1.LoginResult)(nil),         // 36: cellshift.v1.LoginResult
+	(*v1.CellLatency)(nil),         // 37: cellshift.v1.CellLatency
+	(*v1.TableProgress)(nil),       // 38: cellshift.v1.TableProgress
+	(v1.CollisionPolicy)(0),        // 39: cellshift.v1.CollisionPolicy
+	(*v1.Plan)(nil),                // 40: cellshift.v1.Plan
+	(*v1.Settings)(nil),            // 41: cellshift.v1.Settings
+	(*v1.AuditEvent)(nil),          // 42: cellshift.v1.AuditEvent
 }
 var file_cellshift_authority_v1_records_proto_depIdxs = []int32{
-	27, // 0: cellshift.authority.v1.Tenant.move:type_name -> cellshift.v1.Move
+	28, // 0: cellshift.authority.v1.Tenant.move:type_name -> cellshift.v1.Move
 	6,  // 1: cellshift.authority.v1.Tenant.job:type_name -> cellshift.authority.v1.Job
 	7,  // 2: cellshift.authority.v1.Tenant.cutover:type_name -> cellshift.authority.v1.Cutover
-	28, // 3: cellshift.authority.v1.Tenant.copy_audits:type_name -> cellshift.v1.CopyAudit
+	29, // 3: cellshift.authority.v1.Tenant.copy_audits:type_name -> cellshift.v1.CopyAudit
 	0,  // 4: cellshift.authority.v1.Job.kind:type_name -> cellshift.authority.v1.JobKind
 	5,  // 5: cellshift.authority.v1.Job.mover:type_name -> cellshift.authority.v1.MoverId
-	29, // 6: cellshift.authority.v1.Job.phase:type_name -> cellshift.v1.Phase
-	30, // 7: cellshift.authority.v1.Job.long_transaction_hold:type_name -> cellshift.v1.LongTransactionHold
+	30, // 6: cellshift.authority.v1.Job.phase:type_name -> cellshift.v1.Phase
+	31, // 7: cellshift.authority.v1.Job.long_transaction_hold:type_name -> cellshift.v1.LongTransactionHold
 	1,  // 8: cellshift.authority.v1.Cutover.decision:type_name -> cellshift.authority.v1.Decision
-	31, // 9: cellshift.authority.v1.Cutover.pause_timeout:type_name -> google.protobuf.Duration
-	32, // 10: cellshift.authority.v1.Cell.address:type_name -> cellshift.v1.CellAddress
+	32, // 9: cellshift.authority.v1.Cutover.pause_timeout:type_name -> google.protobuf.Duration
+	33, // 10: cellshift.authority.v1.Cell.address:type_name -> cellshift.v1.CellAddress
 	2,  // 11: cellshift.authority.v1.Cell.state:type_name -> cellshift.authority.v1.CellState
-	5,  // 12: cellshift.authority.v1.Mover.id:type_name -> cellshift.authority.v1.MoverId
-	33, // 13: cellshift.authority.v1.Mover.progress:type_name -> cellshift.v1.Progress
-	34, // 14: cellshift.authority.v1.Router.results:type_name -> cellshift.v1.LoginResult
-	35, // 15: cellshift.authority.v1.LatencyReport.cells:type_name -> cellshift.v1.CellLatency
-	36, // 16: cellshift.authority.v1.TableProgressList.tables:type_name -> cellshift.v1.TableProgress
-	37, // 17: cellshift.authority.v1.PlanJob.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	5,  // 18: cellshift.authority.v1.PlanJob.mover:type_name -> cellshift.authority.v1.MoverId
-	38, // 19: cellshift.authority.v1.PlanJob.plan:type_name -> cellshift.v1.Plan
-	22, // 20: cellshift.authority.v1.FleetStatus.cells:type_name -> cellshift.authority.v1.FleetStatus.CellsEntry
-	29, // 21: cellshift.authority.v1.PhaseEvent.phase:type_name -> cellshift.v1.Phase
-	39, // 22: cellshift.authority.v1.PhaseEvent.time:type_name -> google.protobuf.Timestamp
-	23, // 23: cellshift.authority.v1.Backup.tenants:type_name -> cellshift.authority.v1.Backup.TenantsEntry
-	24, // 24: cellshift.authority.v1.Backup.cells:type_name -> cellshift.authority.v1.Backup.CellsEntry
-	9,  // 25: cellshift.authority.v1.Backup.tenancy:type_name -> cellshift.authority.v1.Document
-	9,  // 26: cellshift.authority.v1.Backup.ledger:type_name -> cellshift.authority.v1.Document
-	40, // 27: cellshift.authority.v1.Backup.settings:type_name -> cellshift.v1.Settings
-	25, // 28: cellshift.authority.v1.Backup.audit_events:type_name -> cellshift.authority.v1.Backup.AuditEventsEntry
-	26, // 29: cellshift.authority.v1.Backup.earlier_moves:type_name -> cellshift.authority.v1.Backup.EarlierMovesEntry
-	17, // 30: cellshift.authority.v1.FleetStatus.CellsEntry.value:type_name -> cellshift.authority.v1.CellStatus
-	4,  // 31: cellshift.authority.v1.Backup.TenantsEntry.value:type_name -> cellshift.authority.v1.Tenant
-	8,  // 32: cellshift.authority.v1.Backup.CellsEntry.value:type_name -> cellshift.authority.v1.Cell
-	41, // 33: cellshift.authority.v1.Backup.AuditEventsEntry.value:type_name -> cellshift.v1.AuditEvent
-	27, // 34: cellshift.authority.v1.Backup.EarlierMovesEntry.value:type_name -> cellshift.v1.Move
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	34, // 12: cellshift.authority.v1.Migration.start_time:type_name -> google.protobuf.Timestamp
+	5,  // 13: cellshift.authority.v1.Mover.id:type_name -> cellshift.authority.v1.MoverId
+	35, // 14: cellshift.authority.v1.Mover.progress:type_name -> cellshift.v1.Progress
+	36, // 15: cellshift.authority.v1.Router.results:type_name -> cellshift.v1.LoginResult
+	37, // 16: cellshift.authority.v1.LatencyReport.cells:type_name -> cellshift.v1.CellLatency
+	38, // 17: cellshift.authority.v1.TableProgressList.tables:type_name -> cellshift.v1.TableProgress
+	39, // 18: cellshift.authority.v1.PlanJob.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	5,  // 19: cellshift.authority.v1.PlanJob.mover:type_name -> cellshift.authority.v1.MoverId
+	40, // 20: cellshift.authority.v1.PlanJob.plan:type_name -> cellshift.v1.Plan
+	23, // 21: cellshift.authority.v1.FleetStatus.cells:type_name -> cellshift.authority.v1.FleetStatus.CellsEntry
+	30, // 22: cellshift.authority.v1.PhaseEvent.phase:type_name -> cellshift.v1.Phase
+	34, // 23: cellshift.authority.v1.PhaseEvent.time:type_name -> google.protobuf.Timestamp
+	24, // 24: cellshift.authority.v1.Backup.tenants:type_name -> cellshift.authority.v1.Backup.TenantsEntry
+	25, // 25: cellshift.authority.v1.Backup.cells:type_name -> cellshift.authority.v1.Backup.CellsEntry
+	9,  // 26: cellshift.authority.v1.Backup.tenancy:type_name -> cellshift.authority.v1.Document
+	9,  // 27: cellshift.authority.v1.Backup.ledger:type_name -> cellshift.authority.v1.Document
+	41, // 28: cellshift.authority.v1.Backup.settings:type_name -> cellshift.v1.Settings
+	26, // 29: cellshift.authority.v1.Backup.audit_events:type_name -> cellshift.authority.v1.Backup.AuditEventsEntry
+	27, // 30: cellshift.authority.v1.Backup.earlier_moves:type_name -> cellshift.authority.v1.Backup.EarlierMovesEntry
+	18, // 31: cellshift.authority.v1.FleetStatus.CellsEntry.value:type_name -> cellshift.authority.v1.CellStatus
+	4,  // 32: cellshift.authority.v1.Backup.TenantsEntry.value:type_name -> cellshift.authority.v1.Tenant
+	8,  // 33: cellshift.authority.v1.Backup.CellsEntry.value:type_name -> cellshift.authority.v1.Cell
+	42, // 34: cellshift.authority.v1.Backup.AuditEventsEntry.value:type_name -> cellshift.v1.AuditEvent
+	28, // 35: cellshift.authority.v1.Backup.EarlierMovesEntry.value:type_name -> cellshift.v1.Move
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_authority_v1_records_proto_init() }
@@ -1982,7 +2052,7 @@ func file_cellshift_authority_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellshift_authority_v1_records_proto_rawDesc), len(file_cellshift_authority_v1_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -59,9 +59,18 @@ const (
 	// OperatorServiceCreateTenantProcedure is the fully-qualified name of the OperatorService's
 	// CreateTenant RPC.
 	OperatorServiceCreateTenantProcedure = "/cellshift.v1.OperatorService/CreateTenant"
+	// OperatorServiceDeleteTenantProcedure is the fully-qualified name of the OperatorService's
+	// DeleteTenant RPC.
+	OperatorServiceDeleteTenantProcedure = "/cellshift.v1.OperatorService/DeleteTenant"
 	// OperatorServiceListTenantsProcedure is the fully-qualified name of the OperatorService's
 	// ListTenants RPC.
 	OperatorServiceListTenantsProcedure = "/cellshift.v1.OperatorService/ListTenants"
+	// OperatorServiceBeginMigrationProcedure is the fully-qualified name of the OperatorService's
+	// BeginMigration RPC.
+	OperatorServiceBeginMigrationProcedure = "/cellshift.v1.OperatorService/BeginMigration"
+	// OperatorServiceEndMigrationProcedure is the fully-qualified name of the OperatorService's
+	// EndMigration RPC.
+	OperatorServiceEndMigrationProcedure = "/cellshift.v1.OperatorService/EndMigration"
 	// OperatorServicePlanMoveProcedure is the fully-qualified name of the OperatorService's PlanMove
 	// RPC.
 	OperatorServicePlanMoveProcedure = "/cellshift.v1.OperatorService/PlanMove"
@@ -161,7 +170,14 @@ type OperatorServiceClient interface {
 	Rebalance(context.Context, *v1.RebalanceRequest) (*v1.RebalanceResponse, error)
 	// CreateTenant claims the key of a new sign-up.
 	CreateTenant(context.Context, *v1.CreateTenantRequest) (*v1.CreateTenantResponse, error)
+	// DeleteTenant removes the route of a tenant whose root row the application has deleted.
+	DeleteTenant(context.Context, *v1.DeleteTenantRequest) (*v1.DeleteTenantResponse, error)
 	ListTenants(context.Context, *v1.ListTenantsRequest) (*v1.ListTenantsResponse, error)
+	// BeginMigration pauses every move, and lets sessions that set cellshift.migration to the returned ID write fenced copies.
+	// It replaces an unfinished migration.
+	BeginMigration(context.Context, *v1.BeginMigrationRequest) (*v1.BeginMigrationResponse, error)
+	// EndMigration waits for those sessions' transactions, resumes the moves, and compares the cells' schemas.
+	EndMigration(context.Context, *v1.EndMigrationRequest) (*v1.EndMigrationResponse, error)
 	// PlanMove runs every preflight check on a mover and changes nothing.
 	PlanMove(context.Context, *v1.PlanMoveRequest) (*v1.PlanMoveResponse, error)
 	StartMove(context.Context, *v1.StartMoveRequest) (*v1.MoveResponse, error)
@@ -275,10 +291,28 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(operatorServiceMethods.ByName("CreateTenant")),
 			connect.WithClientOptions(opts...),
 		),
+		deleteTenant: connect.NewClient[v1.DeleteTenantRequest, v1.DeleteTenantResponse](
+			httpClient,
+			baseURL+OperatorServiceDeleteTenantProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("DeleteTenant")),
+			connect.WithClientOptions(opts...),
+		),
 		listTenants: connect.NewClient[v1.ListTenantsRequest, v1.ListTenantsResponse](
 			httpClient,
 			baseURL+OperatorServiceListTenantsProcedure,
 			connect.WithSchema(operatorServiceMethods.ByName("ListTenants")),
+			connect.WithClientOptions(opts...),
+		),
+		beginMigration: connect.NewClient[v1.BeginMigrationRequest, v1.BeginMigrationResponse](
+			httpClient,
+			baseURL+OperatorServiceBeginMigrationProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("BeginMigration")),
+			connect.WithClientOptions(opts...),
+		),
+		endMigration: connect.NewClient[v1.EndMigrationRequest, v1.EndMigrationResponse](
+			httpClient,
+			baseURL+OperatorServiceEndMigrationProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("EndMigration")),
 			connect.WithClientOptions(opts...),
 		),
 		planMove: connect.NewClient[v1.PlanMoveRequest, v1.PlanMoveResponse](
@@ -457,7 +491,10 @@ type operatorServiceClient struct {
 	drainCell        *connect.Client[v1.DrainCellRequest, v1.DrainCellResponse]
 	rebalance        *connect.Client[v1.RebalanceRequest, v1.RebalanceResponse]
 	createTenant     *connect.Client[v1.CreateTenantRequest, v1.CreateTenantResponse]
+	deleteTenant     *connect.Client[v1.DeleteTenantRequest, v1.DeleteTenantResponse]
 	listTenants      *connect.Client[v1.ListTenantsRequest, v1.ListTenantsResponse]
+	beginMigration   *connect.Client[v1.BeginMigrationRequest, v1.BeginMigrationResponse]
+	endMigration     *connect.Client[v1.EndMigrationRequest, v1.EndMigrationResponse]
 	planMove         *connect.Client[v1.PlanMoveRequest, v1.PlanMoveResponse]
 	startMove        *connect.Client[v1.StartMoveRequest, v1.MoveResponse]
 	startMoves       *connect.Client[v1.StartMovesRequest, v1.StartMovesResponse]
@@ -568,9 +605,36 @@ func (c *operatorServiceClient) CreateTenant(ctx context.Context, req *v1.Create
 	return nil, err
 }
 
+// DeleteTenant calls cellshift.v1.OperatorService.DeleteTenant.
+func (c *operatorServiceClient) DeleteTenant(ctx context.Context, req *v1.DeleteTenantRequest) (*v1.DeleteTenantResponse, error) {
+	response, err := c.deleteTenant.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListTenants calls cellshift.v1.OperatorService.ListTenants.
 func (c *operatorServiceClient) ListTenants(ctx context.Context, req *v1.ListTenantsRequest) (*v1.ListTenantsResponse, error) {
 	response, err := c.listTenants.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// BeginMigration calls cellshift.v1.OperatorService.BeginMigration.
+func (c *operatorServiceClient) BeginMigration(ctx context.Context, req *v1.BeginMigrationRequest) (*v1.BeginMigrationResponse, error) {
+	response, err := c.beginMigration.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// EndMigration calls cellshift.v1.OperatorService.EndMigration.
+func (c *operatorServiceClient) EndMigration(ctx context.Context, req *v1.EndMigrationRequest) (*v1.EndMigrationResponse, error) {
+	response, err := c.endMigration.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -831,7 +895,14 @@ type OperatorServiceHandler interface {
 	Rebalance(context.Context, *v1.RebalanceRequest) (*v1.RebalanceResponse, error)
 	// CreateTenant claims the key of a new sign-up.
 	CreateTenant(context.Context, *v1.CreateTenantRequest) (*v1.CreateTenantResponse, error)
+	// DeleteTenant removes the route of a tenant whose root row the application has deleted.
+	DeleteTenant(context.Context, *v1.DeleteTenantRequest) (*v1.DeleteTenantResponse, error)
 	ListTenants(context.Context, *v1.ListTenantsRequest) (*v1.ListTenantsResponse, error)
+	// BeginMigration pauses every move, and lets sessions that set cellshift.migration to the returned ID write fenced copies.
+	// It replaces an unfinished migration.
+	BeginMigration(context.Context, *v1.BeginMigrationRequest) (*v1.BeginMigrationResponse, error)
+	// EndMigration waits for those sessions' transactions, resumes the moves, and compares the cells' schemas.
+	EndMigration(context.Context, *v1.EndMigrationRequest) (*v1.EndMigrationResponse, error)
 	// PlanMove runs every preflight check on a mover and changes nothing.
 	PlanMove(context.Context, *v1.PlanMoveRequest) (*v1.PlanMoveResponse, error)
 	StartMove(context.Context, *v1.StartMoveRequest) (*v1.MoveResponse, error)
@@ -941,10 +1012,28 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(operatorServiceMethods.ByName("CreateTenant")),
 		connect.WithHandlerOptions(opts...),
 	)
+	operatorServiceDeleteTenantHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceDeleteTenantProcedure,
+		svc.DeleteTenant,
+		connect.WithSchema(operatorServiceMethods.ByName("DeleteTenant")),
+		connect.WithHandlerOptions(opts...),
+	)
 	operatorServiceListTenantsHandler := connect.NewUnaryHandlerSimple(
 		OperatorServiceListTenantsProcedure,
 		svc.ListTenants,
 		connect.WithSchema(operatorServiceMethods.ByName("ListTenants")),
+		connect.WithHandlerOptions(opts...),
+	)
+	operatorServiceBeginMigrationHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceBeginMigrationProcedure,
+		svc.BeginMigration,
+		connect.WithSchema(operatorServiceMethods.ByName("BeginMigration")),
+		connect.WithHandlerOptions(opts...),
+	)
+	operatorServiceEndMigrationHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceEndMigrationProcedure,
+		svc.EndMigration,
+		connect.WithSchema(operatorServiceMethods.ByName("EndMigration")),
 		connect.WithHandlerOptions(opts...),
 	)
 	operatorServicePlanMoveHandler := connect.NewUnaryHandlerSimple(
@@ -1129,8 +1218,14 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 			operatorServiceRebalanceHandler.ServeHTTP(w, r)
 		case OperatorServiceCreateTenantProcedure:
 			operatorServiceCreateTenantHandler.ServeHTTP(w, r)
+		case OperatorServiceDeleteTenantProcedure:
+			operatorServiceDeleteTenantHandler.ServeHTTP(w, r)
 		case OperatorServiceListTenantsProcedure:
 			operatorServiceListTenantsHandler.ServeHTTP(w, r)
+		case OperatorServiceBeginMigrationProcedure:
+			operatorServiceBeginMigrationHandler.ServeHTTP(w, r)
+		case OperatorServiceEndMigrationProcedure:
+			operatorServiceEndMigrationHandler.ServeHTTP(w, r)
 		case OperatorServicePlanMoveProcedure:
 			operatorServicePlanMoveHandler.ServeHTTP(w, r)
 		case OperatorServiceStartMoveProcedure:
@@ -1230,8 +1325,20 @@ func (UnimplementedOperatorServiceHandler) CreateTenant(context.Context, *v1.Cre
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.OperatorService.CreateTenant is not implemented"))
 }
 
+func (UnimplementedOperatorServiceHandler) DeleteTenant(context.Context, *v1.DeleteTenantRequest) (*v1.DeleteTenantResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.OperatorService.DeleteTenant is not implemented"))
+}
+
 func (UnimplementedOperatorServiceHandler) ListTenants(context.Context, *v1.ListTenantsRequest) (*v1.ListTenantsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.OperatorService.ListTenants is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) BeginMigration(context.Context, *v1.BeginMigrationRequest) (*v1.BeginMigrationResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.OperatorService.BeginMigration is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) EndMigration(context.Context, *v1.EndMigrationRequest) (*v1.EndMigrationResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.OperatorService.EndMigration is not implemented"))
 }
 
 func (UnimplementedOperatorServiceHandler) PlanMove(context.Context, *v1.PlanMoveRequest) (*v1.PlanMoveResponse, error) {

@@ -1,0 +1,92 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+
+	"github.com/spf13/cobra"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/cli/migrator"
+	"github.com/cellshift/cellshift/internal/cli/textformat"
+	"github.com/cellshift/cellshift/internal/fence"
+)
+
+const pausedMovesRemedy = "Moves stay paused, because only some cells may be migrated. Run the migration again, or resume them with `cellshift migrate --end`."
+
+func newMigrateCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "migrate -- COMMAND [ARGUMENT...]",
+		Short: "Run the application's migrator on every cell, old copies included",
+		Long: `Pause every move, run COMMAND once for each cell, and report where the schemas then differ.
+
+COMMAND logs in with its own credentials. It gets the cell in CELLSHIFT_CELL, PGHOST, PGPORT and
+PGDATABASE, and in DATABASE_URL if that is set. PGOPTIONS lets it write the fenced copies of
+tenants, which are then verified again.`,
+		Example: `  cellshift migrate -- bin/rails db:migrate
+  PGUSER=app cellshift migrate -- psql -1 -v ON_ERROR_STOP=1 -f 0042_add_plan.sql`,
+	}
+	ends := cmd.Flags().Bool("end", false, "run nothing, and resume the moves that a failed migration has left paused")
+	cmd.Flags().SetInterspersed(false)
+	cmd.Args = func(_ *cobra.Command, args []string) error {
+		if *ends == (len(args) > 0) {
+			return newUsageError("give either COMMAND or --end")
+		}
+		return nil
+	}
+	cmd.RunE = runWithOperator(func(cmd *cobra.Command, client operatorClient, args []string) error {
+		if *ends {
+			return endMigration(cmd, client, "")
+		}
+		environment, err := migrator.ParseEnvironment(os.Environ())
+		if err != nil {
+			return err
+		}
+		if _, err := exec.LookPath(args[0]); err != nil {
+			return err
+		}
+		migration, err := client.BeginMigration(cmd.Context(), &cellshiftv1.BeginMigrationRequest{})
+		if err != nil {
+			return err
+		}
+		for index, cell := range migration.GetCells() {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Migrating cell %s (%d of %d)\n", cell.GetName(), index+1, len(migration.GetCells()))
+			command := exec.Command(args[0], args[1:]...) //nolint:gosec,noctx // The user names it, and the terminal sends it an interrupt too.
+			command.Env = environment.ListVariables(cell, fence.MigrationID(migration.GetId()))
+			command.Stdout, command.Stderr = cmd.OutOrStdout(), cmd.ErrOrStderr()
+			if isJSONOutput(cmd) {
+				command.Stdout = command.Stderr
+			}
+			if err := errors.Join(command.Run(), cmd.Context().Err()); err != nil {
+				return fmt.Errorf("%s failed on cell %s: %w\n%s", args[0], cell.GetName(), err, pausedMovesRemedy)
+			}
+		}
+		return endMigration(cmd, client, migration.GetId())
+	})
+	return cmd
+}
+
+func endMigration(cmd *cobra.Command, client operatorClient, id string) error {
+	response, err := client.EndMigration(cmd.Context(), &cellshiftv1.EndMigrationRequest{Id: id})
+	if err != nil {
+		return fmt.Errorf("%w\n%s", err, pausedMovesRemedy)
+	}
+	err = printResponse(cmd, response, func(out io.Writer) {
+		for _, line := range append(response.GetDifferences(), response.GetWarnings()...) {
+			fmt.Fprintln(out, textformat.EscapeText(line))
+		}
+	})
+	switch {
+	case err != nil:
+		return err
+	case len(response.GetDifferences()) > 0:
+		return errors.New("the cells' schemas differ, and a move between two that differ waits until they are equal")
+	case len(response.GetWarnings()) > 0:
+		return errors.New("the moves have resumed, but some cells could not be compared")
+	}
+	fmt.Fprintln(cmd.ErrOrStderr(), "All cells have the same schema.")
+	return nil
+}

@@ -1,0 +1,69 @@
+// Package migrator builds the environment that points an application's migrator at one cell.
+package migrator
+
+import (
+	"errors"
+	"net"
+	"net/url"
+	"slices"
+	"strings"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/fence"
+)
+
+// Environment is the caller's environment.
+type Environment struct {
+	variables []string
+	options   string
+	// databaseURL is nil if DATABASE_URL is not set.
+	databaseURL *url.URL
+}
+
+// ParseEnvironment takes the result of os.Environ. It drops Cellshift's own variables, which hold the
+// operator's token, and those with which libpq would ignore PGHOST.
+func ParseEnvironment(variables []string) (Environment, error) {
+	var environment Environment
+	for _, variable := range variables {
+		switch name, value, _ := strings.Cut(variable, "="); {
+		case name == "PGOPTIONS":
+			environment.options = value
+		case name == "DATABASE_URL" && value != "":
+			parsed, err := url.Parse(value)
+			if err != nil || parsed.Scheme == "" || parsed.Opaque != "" {
+				// The parser's error would show the password.
+				return Environment{}, errors.New("DATABASE_URL is not a URL of the form postgres://USER:PASSWORD@HOST:PORT/DATABASE")
+			}
+			environment.databaseURL = parsed
+		case name != "PGHOSTADDR" && name != "PGSERVICE" && !strings.HasPrefix(name, "CELLSHIFT_"):
+			environment.variables = append(environment.variables, variable)
+		}
+	}
+	return environment, nil
+}
+
+// ListVariables returns the environment for cell, which has one host. Of two equal names, the later one counts.
+func (environment Environment) ListVariables(cell *cellshiftv1.CellAddress, id fence.MigrationID) []string {
+	host, port, _ := net.SplitHostPort(cell.GetHosts()[0]) // The controller has joined them.
+	addOption := func(options string) string {
+		return strings.TrimSpace(options + " -c " + fence.MigrationSetting + "=" + string(id))
+	}
+	variables := slices.Concat(environment.variables, []string{
+		"CELLSHIFT_CELL=" + cell.GetName(), "PGHOST=" + host, "PGPORT=" + port, "PGDATABASE=" + cell.GetDatabase(), "PGOPTIONS=" + addOption(environment.options),
+	})
+	if environment.databaseURL == nil {
+		return variables
+	}
+	databaseURL, query := *environment.databaseURL, environment.databaseURL.Query()
+	databaseURL.Host, databaseURL.Path, databaseURL.RawPath = cell.GetHosts()[0], "/"+cell.GetDatabase(), ""
+	for _, name := range []string{"host", "hostaddr", "port", "dbname", "service"} {
+		query.Del(name)
+	}
+	options := environment.options
+	if query.Has("options") {
+		options = query.Get("options")
+	}
+	query.Set("options", addOption(options))
+	databaseURL.RawQuery = strings.ReplaceAll(query.Encode(), "+", "%20") // libpq does not decode a plus sign.
+	return append(variables, "DATABASE_URL="+databaseURL.String())
+}

@@ -1,0 +1,85 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/schemadiff"
+	"github.com/cellshift/cellshift/internal/sliceutil"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// comparisonPoolSize is the number of connections with which a comparison reads one cell.
+const comparisonPoolSize = 2
+
+// SetMigration calls fence.SetMigration on every ready cell, and returns their primaries in the order of their names.
+func (f *Fleet) SetMigration(ctx context.Context, id fence.MigrationID) ([]*cellshiftv1.CellAddress, error) {
+	var mutex sync.Mutex
+	primaries := map[string]*cellshiftv1.CellAddress{}
+	err := f.useReadyCells(ctx, func(s session) error {
+		hosts, _ := pg.SplitHosts(s.Config())
+		mutex.Lock()
+		primaries[s.name] = &cellshiftv1.CellAddress{Name: s.name, Hosts: hosts, Database: f.store.Cells.Get(s.name).GetAddress().GetDatabase()}
+		mutex.Unlock()
+		return fence.SetMigration(ctx, s.Conn, id)
+	})
+	return sliceutil.Map(slices.Sorted(maps.Keys(primaries)), func(name string) *cellshiftv1.CellAddress { return primaries[name] }), err
+}
+
+// CompareCells describes what would block a move from the first ready cell to each other one, or back.
+// failures has the cells that it could not compare.
+func (f *Fleet) CompareCells(ctx context.Context) (differences []string, failures []error) {
+	var first *schemadiff.Cell
+	for _, name := range slices.Sorted(maps.Keys(f.listDSNs())) {
+		cell, err := f.openComparedCell(ctx, name)
+		if err != nil {
+			failures = append(failures, err)
+			continue
+		}
+		if first == nil {
+			first = cell
+			defer first.Pool.Close()
+			continue
+		}
+		descriptions, err := describeDifferences(ctx, *first, *cell)
+		if err == nil && len(descriptions) == 0 {
+			descriptions, err = describeDifferences(ctx, *cell, *first)
+		}
+		cell.Pool.Close()
+		if differences = append(differences, descriptions...); err != nil {
+			failures = append(failures, fmt.Errorf("compare cells %s and %s: %w", first.Name, name, err))
+		}
+	}
+	return differences, failures
+}
+
+func (f *Fleet) openComparedCell(ctx context.Context, name domain.CellName) (*schemadiff.Cell, error) {
+	cell := &schemadiff.Cell{Name: name}
+	return cell, f.useCell(ctx, string(name), func(s session) error {
+		identity, err := pg.GetIdentity(ctx, s)
+		if err != nil {
+			return err
+		}
+		if cell.Schema, err = f.ensureInstalled(ctx, s); err != nil {
+			return err
+		}
+		cell.Pool, err = pg.NewPool(f.listDSNs()[name], identity, comparisonPoolSize, nil)
+		return err
+	})
+}
+
+func describeDifferences(ctx context.Context, source, target schemadiff.Cell) ([]string, error) {
+	prefix := fmt.Sprintf("source %s, target %s: ", source.Name, target.Name)
+	if differences := tenancy.CompareSchemas(source.Schema, target.Schema); len(differences) > 0 {
+		return sliceutil.Map(differences, func(difference tenancy.Difference) string { return prefix + difference.String() }), nil
+	}
+	result, err := new(schemadiff.Cache).Compare(ctx, source, target)
+	return sliceutil.Map(result.ListBlocking(), func(difference schemadiff.Difference) string { return prefix + difference.Description }), err
+}

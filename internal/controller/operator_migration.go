@@ -1,0 +1,87 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/controller/authority"
+	"github.com/cellshift/cellshift/internal/controller/fleet"
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/sliceutil"
+)
+
+const (
+	// movePauseTimeout covers a cutover attempt, and the reassignment of a dead mover's jobs.
+	movePauseTimeout      = time.Minute
+	movePausePollInterval = 50 * time.Millisecond
+)
+
+// BeginMigration pauses the moves because a tenant that flips between two cells' runs would be
+// migrated twice or never, and so would a copy that receives the owner's changes before its own run.
+func (s operatorService) BeginMigration(ctx context.Context, _ *cellshiftv1.BeginMigrationRequest) (*cellshiftv1.BeginMigrationResponse, error) {
+	id := cmp.Or(getCaller(ctx).requestID, authority.NewID())
+	var isReplacement bool
+	_, err := s.store.Migration.Update(ctx, func(migration *authorityv1.Migration) error {
+		if migration.GetId() != id {
+			isReplacement, migration.Id, migration.StartTime = migration.GetId() != "", id, timestamppb.Now()
+		}
+		return s.store.CheckAvailableSince(getCaller(ctx).arrivalTime)
+	})
+	if err = cmp.Or(err, s.store.Synchronize(ctx)); err != nil {
+		return nil, err
+	}
+	response := &cellshiftv1.BeginMigrationResponse{Id: id}
+	if err = s.waitForPausedJobs(ctx); err == nil {
+		response.Cells, err = s.fleet.SetMigration(ctx, fence.MigrationID(id))
+	}
+	// Nobody learns this ID. A migration that it replaced can have changed some cells only, so the moves then stay paused.
+	if err != nil && !isReplacement {
+		err = errors.Join(err, s.resumeJobs(context.WithoutCancel(ctx), id))
+	}
+	return response, err
+}
+
+func (s operatorService) waitForPausedJobs(ctx context.Context) error {
+	for deadline := time.Now().Add(movePauseTimeout); ; {
+		tenant, isFound := s.scheduler.FindUnpausedTenant()
+		if !isFound {
+			return nil
+		}
+		if time.Now().After(deadline) || !authority.Sleep(ctx, movePausePollInterval) {
+			return authority.NewError(authority.ErrTryLater, "the move of tenant %q has not paused within %v: see `cellshift move status`", tenant, movePauseTimeout)
+		}
+	}
+}
+
+// resumeJobs ends the migration in the authority, unless another one has replaced it.
+func (s operatorService) resumeJobs(ctx context.Context, id string) error {
+	_, err := s.store.Migration.Update(ctx, func(migration *authorityv1.Migration) error {
+		if migration.GetId() == id {
+			migration.Id = ""
+		}
+		return nil
+	})
+	return err
+}
+
+func (s operatorService) EndMigration(ctx context.Context, request *cellshiftv1.EndMigrationRequest) (*cellshiftv1.EndMigrationResponse, error) {
+	id := s.store.Migration.Get().GetId()
+	if id != "" && request.GetId() != "" && request.GetId() != id {
+		return nil, authority.NewError(authority.ErrInvalidState, "another run of `cellshift migrate` has replaced this one")
+	}
+	_, err := s.fleet.SetMigration(ctx, "")
+	if err != nil && (request.GetId() != "" || !errors.Is(err, fleet.ErrUnreachable)) {
+		return nil, err
+	}
+	if err := s.resumeJobs(ctx, id); err != nil {
+		return nil, err
+	}
+	differences, failures := s.fleet.CompareCells(ctx)
+	return &cellshiftv1.EndMigrationResponse{Differences: differences, Warnings: sliceutil.Map(failures, error.Error)}, nil
+}

@@ -1,0 +1,23 @@
+package scheduler
+
+import (
+	"github.com/cellshift/cellshift/internal/controller/authority"
+	"github.com/cellshift/cellshift/internal/domain"
+)
+
+// IsMigrating reports whether `cellshift migrate` has paused every replication.
+func (s *Scheduler) IsMigrating() bool {
+	return s.store.Migration.Get().GetId() != ""
+}
+
+// FindUnpausedTenant returns a tenant that is in a cutover, or whose mover can still replicate it.
+func (s *Scheduler) FindUnpausedTenant() (key domain.TenantKey, isFound bool) {
+	movers := s.listLiveMovers(nil)
+	for _, tenant := range s.fleet.ListTenantsWithJob() {
+		job := tenant.GetJob()
+		if tenant.GetCutover() != nil || authority.IsReplication(job) && movers.findMover(job.GetMover()) != nil && !s.getReportedProgress(job).GetIsPaused() {
+			return tenant.Key, true
+		}
+	}
+	return "", false
+}
