@@ -95,7 +95,7 @@ func readInputFile(cmd *cobra.Command, path string, maxBytes int64) ([]byte, err
 		if err != nil {
 			return nil, err
 		}
-		defer file.Close()
+		defer func() { _ = file.Close() }() // It was only read.
 		input = file
 	}
 	content, err := io.ReadAll(io.LimitReader(input, maxBytes+1))
