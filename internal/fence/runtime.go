@@ -49,6 +49,7 @@ var (
 		"ledger",
 		"waits",
 		"assignments",
+		"admission",
 		"old_ids",
 		"sign_ups",
 		"values",

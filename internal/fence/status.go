@@ -37,6 +37,8 @@ const (
 	StateUnconfirmed State = "unconfirmed"
 	// StateStale means that the transaction's snapshot precedes a change of owner.
 	StateStale State = "stale"
+	// StateOutdated means that the cell has the tenant at a lower epoch than the router's route.
+	StateOutdated State = "outdated"
 )
 
 // Status is a cell's record of a tenant.

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/routes"
@@ -24,6 +25,8 @@ type attachment struct {
 	group *pool.Group
 	// route is the one by which backend was chosen. It is nil without a tenant.
 	route *routes.Route
+	// minimumEpoch is the least at which the backend's cell can own the tenant of route.
+	minimumEpoch domain.Epoch
 	// standby is the backend's server, if that was chosen as a standby.
 	standby *pool.Server
 	// warmUp is not nil while the tenant is moving.
@@ -53,6 +56,14 @@ func (s *session) attachBackend(info *sqlscan.Statement) error {
 			return err
 		}
 	}
+	s.round.hasAttached = true
+	if s.route != nil {
+		s.minimumEpoch = s.route.GetMinimumEpoch(s.group.Address.Name)
+		if s.wait.cell != "" {
+			s.minimumEpoch = max(s.minimumEpoch, s.wait.hintEpoch)
+		}
+	}
+	s.transaction.hasGuardSettings = false
 	s.updateWarmUp()
 	for index, statement := range s.transaction.prelude {
 		source := originRouter

@@ -9,33 +9,19 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
 
-const (
-	// internalPortal is used while the client's unnamed portal must survive.
-	internalPortal = "cellshift"
-
-	// guardFormat takes the tenant key and the longest wait for a freeze in milliseconds.
-	// It also lets the application's SQL read the tenant's setting.
-	guardFormat = "SELECT cellshift.check_owner(%[1]s, %[2]s), pg_catalog.set_config('" + sqlscan.TenantSetting + "', %[1]s, true)"
-	// encodedKeySQL is independent of the client's encoding. ASCII keys avoid its cost.
-	encodedKeySQL = "pg_catalog.convert_from($1, 'UTF8')"
-)
+// internalPortal is used while the client's unnamed portal must survive.
+const internalPortal = "cellshift"
 
 var (
 	noArguments = wire.AppendBinaryArguments(nil)
 
-	guardStatement        = pool.NewInternalStatement(fmt.Sprintf(guardFormat, "$1", "$2"))
-	encodedGuardStatement = pool.NewInternalStatement(fmt.Sprintf(guardFormat, encodedKeySQL, "$2"))
-	// sessionGuardStatement runs in its own transaction, so its settings have session scope.
-	sessionGuardStatement = pool.NewInternalStatement(fmt.Sprintf(`SELECT cellshift.check_owner(%[1]s),
-		pg_catalog.set_config('%[2]s', %[1]s, false), pg_catalog.set_config('cellshift.checked_tenant', %[1]s, false),
-		pg_catalog.set_config('cellshift.max_wait_ms', $2::integer::pg_catalog.text, false)`,
-		encodedKeySQL, sqlscan.TenantSetting))
 	// failingStatement aborts the backend's transaction when the router itself fails a statement.
 	failingStatement = pool.NewInternalStatement("the Cellshift router failed a statement")
 )
@@ -74,12 +60,9 @@ func (s *session) admitStatement(info *sqlscan.Statement) error {
 			return err
 		}
 	case !s.round.isGuarded || isIrreversible:
-		statement := guardStatement
-		if !isASCII(string(t.tenant.Key)) {
-			statement = encodedGuardStatement
-		}
 		s.sendLockProbe()
-		s.sendGuard(statement, !isIrreversible && !s.round.mayCommit)
+		guard, admission := s.selectGuard()
+		s.sendGuard(guard, admission, !isIrreversible && !s.round.mayCommit)
 	}
 	if t.isStarted = true; isIrreversible && info.Kind == sqlscan.KindStandalone {
 		s.round.hasCommitted, s.round.isReplayable = true, false
@@ -111,18 +94,65 @@ func (s *session) getMaxWaitMilliseconds(canReplay bool) int64 {
 	return max(0, s.getRemainingWait().Milliseconds())
 }
 
+// getMinimumEpoch returns the least epoch at which the backend's cell can own the transaction's tenant.
+func (s *session) getMinimumEpoch() domain.Epoch {
+	if s.isPinned {
+		// The backend can have been attached for another tenant.
+		return s.transaction.tenant.GetRoute().GetMinimumEpoch(s.group.Address.Name)
+	}
+	return s.minimumEpoch
+}
+
+func (s *session) findAdmission() pool.Admission {
+	return s.backend.FindAdmission(s.transaction.tenant.Key, s.getMinimumEpoch())
+}
+
+// selectGuard returns the cheapest guard that is sufficient for the next statement.
+func (s *session) selectGuard() (*guardStatement, pool.Admission) {
+	t, admission := &s.transaction, s.findAdmission()
+	switch {
+	case admission.Kind == pool.AdmissionNone:
+		return fullGuard, admission
+	case admission.Kind == pool.AdmissionExporting:
+		return exportGuard, admission
+	case s.round.hasAttached:
+		return firstRoundGuard, admission
+	case t.hasGuardSettings && t.isExplicit && !t.effects.Has(sqlscan.FlagChangesSettings) && s.group.Catalog.GetRisks()&pool.RiskSettings == 0:
+		return assignedGuard, admission
+	default:
+		return laterRoundGuard, admission
+	}
+}
+
 // sendGuard queues the guard without Sync: it shares the next statement's transaction, and its failure skips that statement.
-func (s *session) sendGuard(statement *pool.Statement, canReplay bool) {
+func (s *session) sendGuard(guard *guardStatement, admission pool.Admission, canReplay bool) {
 	var maxWait [4]byte
+	var minimumEpoch [8]byte
+	s.round.checkedEpoch = s.getMinimumEpoch()
 	binary.BigEndian.PutUint32(maxWait[:], uint32(s.getMaxWaitMilliseconds(canReplay)))
-	s.guardArguments = wire.AppendBinaryArguments(s.guardArguments[:0], []byte(s.transaction.tenant.Key), maxWait[:])
-	s.sendInternal(statement, s.guardArguments, originGuard)
-	s.round.isGuarded, s.round.hasSentGuard = true, true
+	binary.BigEndian.PutUint64(minimumEpoch[:], uint64(s.round.checkedEpoch))
+	s.sendGuardStatement(guard, admission, originGuard, maxWait[:], minimumEpoch[:])
+	s.round.isGuarded, s.round.hasSentGuard, s.transaction.hasGuardSettings = true, true, true
+}
+
+// sendGuardStatement binds the tenant's key, then arguments, and then those of an active tenant's admission.
+func (s *session) sendGuardStatement(guard *guardStatement, admission pool.Admission, source origin, arguments ...[]byte) {
+	var bucket [4]byte
+	var generation [8]byte
+	key := string(s.transaction.tenant.Key)
+	values := append(append(make([][]byte, 0, 5), []byte(key)), arguments...)
+	if admission.Kind == pool.AdmissionActive {
+		binary.BigEndian.PutUint32(bucket[:], uint32(admission.Bucket))
+		binary.BigEndian.PutUint64(generation[:], uint64(admission.Generation))
+		values = append(values, bucket[:], generation[:])
+	}
+	s.guardArguments = wire.AppendBinaryArguments(s.guardArguments[:0], values...)
+	s.sendInternal(guard.selectForm(key), s.guardArguments, source)
 }
 
 // runSessionGuard guards a statement that must be the first of its transaction. It waits for the result.
 func (s *session) runSessionGuard() error {
-	s.sendGuard(sessionGuardStatement, false)
+	s.sendGuard(sessionGuard, pool.Admission{}, false)
 	s.sendSync()
 	s.transaction.effects |= sqlscan.FlagChangesSettings
 	return s.receiveResponses()
@@ -130,23 +160,36 @@ func (s *session) runSessionGuard() error {
 
 // formatGuard returns the guard as a statement for a script.
 func (s *session) formatGuard(statements []sqlscan.Statement, canReplay bool) string {
-	s.round.hasSentGuard = true
+	s.round.hasSentGuard, s.round.checkedEpoch = true, s.getMinimumEpoch()
 	key, maxWait := string(s.transaction.tenant.Key), strconv.FormatInt(s.getMaxWaitMilliseconds(canReplay), 10)
+	minimumEpoch := strconv.FormatInt(int64(s.round.checkedEpoch), 10)
 	// An earlier statement of the script could deallocate the prepared guard.
 	if len(statements) > 1 || !isASCII(key) {
-		return fmt.Sprintf(guardFormat, pool.EncodeText(key), maxWait) + ";"
+		return fmt.Sprintf(admitFormat, pool.EncodeText(key), maxWait, minimumEpoch) + ";"
 	}
-	if s.backend.FindPrepared(guardStatement.Name) == nil {
-		s.sendPrepare(guardStatement, nil, originRouter)
+	guard, admission := s.selectGuard()
+	if s.backend.FindPrepared(guard.ascii.Name) == nil {
+		s.sendPrepare(guard.ascii, nil, originRouter)
 	}
-	return `EXECUTE "` + guardStatement.Name + `"(` + pg.QuoteLiteral(key) + ", " + maxWait + "); "
+	// A quoted constant gets its parameter's type without a cast.
+	arguments := pg.QuoteLiteral(key) + ", " + maxWait + ", '" + minimumEpoch + "'"
+	if admission.Kind == pool.AdmissionActive {
+		arguments += ", " + strconv.Itoa(int(admission.Bucket)) + ", '" + strconv.FormatInt(admission.Generation, 10) + "'"
+	}
+	return `EXECUTE "` + guard.ascii.Name + `"(` + arguments + "); "
+}
+
+// recordAdmission handles the row that a guard returns after a full check.
+func (s *session) recordAdmission(row wire.Message) {
+	result, _, _ := wire.CutValue(row.GetBody()[2:])
+	s.backend.RecordAdmission(s.transaction.tenant.Key, s.round.checkedEpoch, result)
 }
 
 // recordGuardSuccess also teaches the cache an owner that was found by a refusal's hint.
 func (s *session) recordGuardSuccess() {
 	s.round.hasPassedGuard = true
 	if owner := s.group.Address.Name; s.route != nil && owner != s.route.Cell {
-		s.transaction.tenant.Redirect(s.route, owner)
+		s.transaction.tenant.Redirect(s.route, owner, s.round.checkedEpoch)
 	}
 }
 

@@ -17,6 +17,10 @@ const (
 	maxHistorySize     = 64 << 10
 	maxHistoryDuration = time.Second
 
+	// holdsLocksSQL is true if the session has a table or advisory lock that a plain read does not take.
+	holdsLocksSQL = `EXISTS (SELECT FROM pg_catalog.pg_lock_status() WHERE pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid()
+		AND (locktype OPERATOR(pg_catalog.=) 'advisory' OR relation IS NOT NULL AND mode OPERATOR(pg_catalog.<>) 'AccessShareLock'))`
+
 	// unrepeatableEffects are not undone by a rollback.
 	unrepeatableEffects = sqlscan.FlagMayPin | sqlscan.FlagDeallocatesAll | sqlscan.FlagHidesSettingName
 )

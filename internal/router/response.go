@@ -225,6 +225,9 @@ func (s *session) handleResult(current *expectation, message wire.Message) (isLa
 	source := current.getOrigin()
 	switch message.GetType() {
 	case wire.DataRow:
+		if source == originGuard {
+			s.recordAdmission(message)
+		}
 		if source == originClient && current.readsTypes {
 			s.types.recordRow(s.group, message)
 		}

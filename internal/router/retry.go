@@ -64,7 +64,9 @@ type waitState struct {
 	retryCount int
 	lastRetry  retry
 	// cell, if not empty, is an owner that a refusal named.
-	cell         domain.CellName
+	cell domain.CellName
+	// hintEpoch is the epoch of that refusal.
+	hintEpoch    domain.Epoch
 	isCutover    bool
 	needsPrimary bool
 	// deliveredCount is the number of acknowledgements that the client has received before a notice.
@@ -283,7 +285,8 @@ func (s *session) selectNextCell(failed retry) time.Duration {
 	// The routed cell is still importing if a committed attempt was voided, and its source then serves the tenant.
 	mayBeVoided := refusal.State == fence.StateImporting && s.isOwnRefusal(refusal) && !wasHinted && elapsed > refreshDelay
 	if (failed.hasTenantLeft || mayBeVoided) && refusal.Owner != failed.cell && s.router.routes.GetCell(refusal.Owner) != nil {
-		if s.wait.cell = refusal.Owner; !wasHinted && !mayBeVoided {
+		s.wait.cell, s.wait.hintEpoch = refusal.Owner, refusal.Epoch
+		if !wasHinted && !mayBeVoided {
 			return 0
 		}
 	}
@@ -293,6 +296,9 @@ func (s *session) selectNextCell(failed retry) time.Duration {
 func (s *session) newBufferTimeoutError() *pgconn.PgError {
 	bufferTimeouts.Inc()
 	timeout, last := s.router.config.BufferTimeout, s.wait.lastRetry
+	if last.refusal.State == fence.StateOutdated {
+		return newError(pgerrcode.CannotConnectNow, "cell %q has tenant %q at epoch %d, which is older than its route; the statement was not run", last.cell, last.refusal.Tenant, last.refusal.Epoch)
+	}
 	if !s.wait.isCutover {
 		return newError(pgerrcode.CannotConnectNow, "cell %q was unavailable for %v; the statement was not run: %v", last.cell, timeout, last.cause)
 	}

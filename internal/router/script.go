@@ -66,6 +66,7 @@ func (s *session) sendScript(sql string, statements []sqlscan.Statement) error {
 		edited.results = append(edited.results, originClient)
 		readsTypes = readsTypes || info.Flags.Has(sqlscan.FlagReadsTypes)
 		if info.Kind == sqlscan.KindSetTenant {
+			s.transaction.hasGuardSettings = false
 			edited.edits = append(edited.edits, scriptEdit{info.Start, info.End, tenantPlaceholderSQL})
 		} else if assignment := s.formatStartupAssignment(info, sql[info.Start:info.End]); assignment != "" {
 			edited.edits = append(edited.edits, scriptEdit{info.End, info.End, "\n;" + assignment})

@@ -76,6 +76,10 @@ type round struct {
 	isGuarded      bool
 	hasSentGuard   bool
 	hasPassedGuard bool
+	// hasAttached means that the backend was idle after the request arrived, so its transaction has begun since.
+	hasAttached bool
+	// checkedEpoch is the minimum epoch that the last guard was given.
+	checkedEpoch domain.Epoch
 	// hasTenantLeft means that failure is a refusal by a cell that no longer owns the tenant.
 	hasTenantLeft bool
 	// hasNoAdvisoryLock and isIndependentOfReads are the results of lockProbeStatement.

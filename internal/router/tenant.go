@@ -168,7 +168,7 @@ func (s *session) changeTenant(change tenantChange) error {
 		if err := s.leaveBackend(); err != nil {
 			return err
 		}
-		t.tenant, s.round.isGuarded, s.wait.cell = tenant, false, ""
+		t.tenant, t.hasGuardSettings, s.round.isGuarded, s.wait.cell = tenant, false, false, ""
 	}
 	t.namedTenant = tenant
 	if !change.isLocal {

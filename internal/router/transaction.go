@@ -32,6 +32,8 @@ type transaction struct {
 	isSkipping bool
 	// isBeginFailed means that the BEGIN which the router acknowledged has failed on the backend.
 	isBeginFailed bool
+	// hasGuardSettings means that no statement since the last guard can have undone its assignments.
+	hasGuardSettings bool
 	// isCommitFailed means that the guard before COMMIT has failed.
 	isCommitFailed bool
 
@@ -88,7 +90,7 @@ func (s *session) recordProgress(info *sqlscan.Statement, sql string) {
 		t.isExplicit = t.isExplicit || info.Kind == sqlscan.KindBegin
 		t.isReadOnly = t.isReadOnly || info.Flags.Has(sqlscan.FlagReadOnly)
 		// ROLLBACK TO SAVEPOINT undoes the guard's settings.
-		s.round.isGuarded = false
+		s.round.isGuarded, t.hasGuardSettings = false, false
 		// In a failed transaction, this is ROLLBACK TO, or the next ReadyForQuery corrects it.
 		t.isFailed = t.isBeginFailed
 		if t.isStarted = t.isStarted || len(t.prelude) >= maxPreludeLength; !t.isStarted {
@@ -99,7 +101,7 @@ func (s *session) recordProgress(info *sqlscan.Statement, sql string) {
 		}
 	case sqlscan.KindCommit, sqlscan.KindRollback:
 		s.round.mayCommit = s.round.mayCommit || info.Kind == sqlscan.KindCommit
-		t.isExplicit, t.isReadOnly, t.isStarted, s.round.isGuarded = false, false, true, false
+		t.isExplicit, t.isReadOnly, t.isStarted, s.round.isGuarded, t.hasGuardSettings = false, false, true, false, false
 	case sqlscan.KindSession, sqlscan.KindSetTenant, sqlscan.KindDeallocate:
 	default:
 		t.isStarted = true

@@ -59,7 +59,10 @@ func (s *session) updateWarmUp() {
 	key := warmUpKey{s.transaction.tenant, s.user.Name, s.route.NextCell}
 	if s.warmUp == nil || s.warmUp.key != key || s.warmUp.isEnded.Load() {
 		s.warmUp = s.router.warmer.enrollSession(key, s.user)
-		s.warmUp.addStatement(s.settings, guardStatement)
+		// The tenant is exporting after its cutover, for reverse replication.
+		for _, guard := range []*guardStatement{fullGuard, exportGuard, commitGuards[pool.AdmissionExporting]} {
+			s.warmUp.addStatement(s.settings, guard.selectForm(string(key.tenant.Key)))
+		}
 	}
 }
 

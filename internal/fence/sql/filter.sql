@@ -74,7 +74,7 @@ BEGIN
         ) AS words);
 END $$;
 
--- Every transaction that gives tenants their first state other than active must call this.
+-- Every transaction that gives tenants a state other than active, as their first or in place of active, must call this.
 CREATE OR REPLACE FUNCTION cellshift.add_to_filter(tenant_keys text[]) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -95,6 +95,7 @@ BEGIN
     IF new_bits <> old_bits THEN
         PERFORM cellshift.save_filter(new_bits);
     END IF;
+    PERFORM cellshift.revoke_admissions(tenant_keys);
     PERFORM cellshift.refresh_export_hint();
 END $$;
 

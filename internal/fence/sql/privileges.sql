@@ -43,3 +43,8 @@ BEGIN
         EXECUTE format('REVOKE SELECT ON %s FROM %s', privilege.relation, CASE privilege.grantee WHEN 0 THEN 'PUBLIC' ELSE privilege.grantee::regrole::text END);
     END LOOP;
 END $$;
+
+-- The routers' guard runs as the application's role.
+GRANT EXECUTE ON FUNCTION cellshift.admit_tenant, cellshift.check_commit, cellshift.is_admission_current, cellshift.has_assignments TO PUBLIC;
+GRANT SELECT ON cellshift.admitted_export TO PUBLIC;
+GRANT USAGE ON DOMAIN cellshift.checked_generation TO PUBLIC;

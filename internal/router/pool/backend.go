@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/auth"
 	"github.com/cellshift/cellshift/internal/router/wire"
@@ -66,6 +67,7 @@ type Backend struct {
 	// settings are those that were last assigned or recorded.
 	settings    *Settings
 	fingerprint fingerprint
+	admissions  map[domain.TenantKey]Admission
 	handOver    handOver
 
 	// share is that of the tenant whose client holds the backend, or nil.

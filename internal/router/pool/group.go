@@ -85,11 +85,13 @@ func (s *Server) GetGroup() *Group { return s.group }
 
 // GetPrimary returns the server that was last seen as the primary with the highest timeline.
 func (g *Group) GetPrimary() (*Server, error) {
+	// A probe records the primary before it ends, so the primary is loaded last.
+	isProbing := slices.ContainsFunc(g.servers, func(server *Server) bool { return !server.isProbed.Load() })
 	if primary := g.primary.Load(); primary != nil {
 		return primary, nil
 	}
 	// A lagging standby can refuse a login that the primary is about to accept.
-	if slices.ContainsFunc(g.servers, func(server *Server) bool { return !server.isProbed.Load() }) || g.primary.Load() != nil {
+	if isProbing {
 		return nil, fmt.Errorf("no primary is known: %w", ErrUnavailable)
 	}
 	for _, server := range g.servers {

@@ -108,6 +108,10 @@ func (c *Cache) startLookup(ctx context.Context, key domain.TenantKey) <-chan si
 	return c.lookups.DoChan(name, func() (any, error) {
 		ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 		defer cancel()
+		var observed *Route
+		if tenant := c.GetTenant(domain.TenantKey(name)); tenant != nil {
+			observed = tenant.GetRoute()
+		}
 		response, err := c.client.Routes.GetRoute(ctx, &cellshiftv1.GetRouteRequest{Tenant: name})
 		if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodeInvalidArgument {
 			return nil, ErrUnknownTenant
@@ -124,6 +128,7 @@ func (c *Cache) startLookup(ctx context.Context, key domain.TenantKey) <-chan si
 		route := response.GetRoute()
 		// The stream can have delivered a later state of the same epoch.
 		if tenant := c.tenants[domain.TenantKey(route.GetTenant())]; tenant != nil && tenant.GetRoute().Epoch >= domain.Epoch(route.GetEpoch()) {
+			tenant.resetRoute(observed, route)
 			return tenant, nil
 		}
 		return c.updateRoute(route), nil

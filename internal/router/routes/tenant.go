@@ -26,11 +26,22 @@ type Route struct {
 	// Changed is closed when the route is replaced.
 	Changed chan struct{}
 
+	// minimumEpoch is the least that Cell has while it owns the tenant. Unlike Epoch, it is never an estimate.
+	minimumEpoch domain.Epoch
 	isBuffering  bool
 	holdDeadline time.Time
 	// longHoldID identifies the latest hold of long transactions, which ends at longHoldDeadline.
 	longHoldID       string
 	longHoldDeadline time.Time
+}
+
+// GetMinimumEpoch returns the least epoch at which cell can own the tenant. A cell with a lower one was restored to an earlier time.
+func (r *Route) GetMinimumEpoch(cell domain.CellName) domain.Epoch {
+	if cell == r.Cell {
+		return r.minimumEpoch
+	}
+	// The source of a voided attempt serves the tenant at the epoch before the commit.
+	return r.minimumEpoch - 1
 }
 
 // GetHoldDuration returns how much longer new read-write transactions should wait
@@ -70,13 +81,22 @@ func (t *Tenant) MayCancelWriter(start time.Time) bool {
 // IsRemoved reports that the entry no longer receives updates, and the key must be looked up again.
 func (t *Tenant) IsRemoved() bool { return t.isRemoved.Load() }
 
-// Redirect records that the guard of owner accepted the tenant, unless the route has changed since observed.
-func (t *Tenant) Redirect(observed *Route, owner domain.CellName) {
+// Redirect records that the guard of owner accepted the tenant at minimumEpoch or later, unless the route has changed since observed.
+func (t *Tenant) Redirect(observed *Route, owner domain.CellName, minimumEpoch domain.Epoch) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.route.Load() == observed {
 		// The owner's epoch is at least one higher, so late updates of the observed epoch are ignored.
-		t.replaceRoute(&Route{Cell: owner, Epoch: observed.Epoch + 1})
+		t.replaceRoute(&Route{Cell: owner, Epoch: observed.Epoch + 1, minimumEpoch: minimumEpoch})
+	}
+}
+
+// resetRoute applies an answer of the authority that is later than observed. It has a lower epoch only if the key was registered again.
+func (t *Tenant) resetRoute(observed *Route, answer *cellshiftv1.Route) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if epoch := domain.Epoch(answer.GetEpoch()); t.route.Load() == observed && epoch < observed.minimumEpoch {
+		t.replaceRoute(&Route{Cell: domain.CellName(answer.GetCell()), Epoch: epoch, minimumEpoch: epoch})
 	}
 }
 
@@ -87,6 +107,7 @@ func (t *Tenant) applyRoute(update *cellshiftv1.Route) {
 		Cell: domain.CellName(update.GetCell()), NextCell: domain.CellName(update.GetNextCell()),
 		Epoch: domain.Epoch(update.GetEpoch()), isBuffering: update.GetBuffering(), ChangesIDs: update.GetChangesIds(),
 	}
+	route.minimumEpoch = route.Epoch
 	previous := t.route.Load()
 	switch {
 	case previous == nil || route.Epoch > previous.Epoch:

@@ -1,0 +1,86 @@
+-- The routers' read guard. admit_tenant checks a tenant in full, and returns an admission, which is valid for the calling
+-- connection. Later guards only test that it still holds. spec/guard.pml is the model.
+
+-- Ends the admissions of the active tenants in the buckets of tenant_keys. is_admission_current is a constant in cached plans.
+CREATE OR REPLACE FUNCTION cellshift.revoke_admissions(tenant_keys text[]) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    new_generation bigint := pg_current_xact_id()::text;
+    new_generations bigint[];
+    bucket integer;
+BEGIN
+    PERFORM cellshift.lock_filter();
+    new_generations := coalesce((SELECT generations FROM cellshift.admission_generation), array_fill(new_generation, '{128}', '{0}'));
+    FOR bucket IN SELECT DISTINCT cellshift.get_bucket(tenant_key) FROM unnest(tenant_keys) AS tenant_key LOOP
+        new_generations[bucket] := new_generation;
+    END LOOP;
+    INSERT INTO cellshift.admission_generation (generations) VALUES (new_generations) ON CONFLICT (singleton) DO UPDATE SET generations = new_generations;
+    PERFORM cellshift.define_predicate('cellshift.is_admission_current(integer, bigint)',
+        format('(%L::pg_catalog.int8[])[$1] OPERATOR(pg_catalog.=) $2', new_generations));
+END $$;
+
+SELECT cellshift.revoke_admissions('{}');
+
+-- Has a row if the tenant in the setting cellshift.checked_tenant is certainly exporting. It omits the timeline, which cannot
+-- change during a connection to a primary. A query takes the lock on export_reader before its snapshot.
+CREATE OR REPLACE VIEW cellshift.admitted_export AS
+SELECT FROM cellshift.ownership
+WHERE tenant = current_setting('cellshift.checked_tenant', true) COLLATE "C" AND state = 'exporting' AND xmax = '0'::xid
+    AND NOT EXISTS (SELECT FROM cellshift.export_reader WHERE false);
+
+-- The general case of admit_tenant.
+CREATE OR REPLACE FUNCTION cellshift.resolve_admission(tenant_key text, minimum_epoch bigint) RETURNS text
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    bucket integer := cellshift.get_bucket(tenant_key);
+    generation bigint;
+    known_epoch bigint;
+BEGIN
+    PERFORM cellshift.check_owner(tenant_key);
+    SELECT generations[bucket], (SELECT epoch FROM cellshift.ownership WHERE tenant = tenant_key COLLATE "C") INTO generation, known_epoch
+    FROM cellshift.admission_generation;
+    -- A key without a row is a sign-up, whose route has the first epoch.
+    IF coalesce(known_epoch, 1) < minimum_epoch THEN
+        PERFORM cellshift.raise_refusal(tenant_key, 'outdated');
+    END IF;
+    -- The state must not be older than the generation.
+    RETURN CASE cellshift.get_state(tenant_key) WHEN 'active' THEN bucket || ' ' || generation WHEN 'exporting' THEN 'exporting' END;
+END $$;
+
+-- check_owner for a router, which knows that the owner's epoch is at least minimum_epoch. It also assigns cellshift.tenant. The result
+-- is the arguments of is_admission_current with a space between them, or 'exporting' if admitted_export applies, or NULL.
+CREATE OR REPLACE FUNCTION cellshift.admit_tenant(tenant text, max_wait_ms integer, minimum_epoch bigint) RETURNS text
+LANGUAGE plpgsql SECURITY DEFINER AS $$
+DECLARE
+    bucket integer := cellshift.get_bucket($1);
+    generation bigint;
+BEGIN
+    FOUND := pg_catalog.set_config('cellshift.tenant', $1, true) IS NULL;
+    FOUND := pg_catalog.set_config('cellshift.max_wait_ms', max_wait_ms::pg_catalog.text, true) IS NULL;
+    SELECT (SELECT generations[bucket] FROM cellshift.admission_generation) INTO generation FROM cellshift.ownership AS o
+    WHERE o.tenant OPERATOR(pg_catalog.=) $1 COLLATE pg_catalog."C" AND o.xmax OPERATOR(pg_catalog.=) '0'::pg_catalog.xid
+        AND o.state OPERATOR(pg_catalog.=) 'active' AND o.epoch OPERATOR(pg_catalog.>=) minimum_epoch;
+    IF NOT FOUND THEN
+        RETURN cellshift.resolve_admission($1, minimum_epoch);
+    ELSIF cellshift.has_assignments() THEN
+        FOUND := pg_catalog.set_config('cellshift.checked_tenant', $1, true) IS NULL;
+    END IF;
+    RETURN pg_catalog.concat(bucket, ' ', generation);
+END $$;
+
+-- Precedes a COMMIT. A freeze waits only for writers, so the locks of another transaction stop excluding
+-- anyone at the flip, and it must not report success. One that has only read may still commit.
+CREATE OR REPLACE FUNCTION cellshift.check_commit(tenant text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF pg_current_xact_id_if_assigned() IS NULL THEN
+        IF cellshift.is_owned(tenant) THEN
+            RETURN;
+        END IF;
+        PERFORM FROM pg_lock_status() WHERE pid = pg_backend_pid() AND (locktype = 'advisory' OR relation IS NOT NULL AND mode <> 'AccessShareLock');
+        IF NOT FOUND THEN
+            RETURN;
+        END IF;
+    END IF;
+    PERFORM cellshift.check_owner(tenant);
+END $$;

@@ -1,0 +1,224 @@
+package router_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/router"
+)
+
+// planningCount exceeds the five executions for which the server plans a prepared statement again.
+const planningCount = 8
+
+// runExtended returns the first value that the extended protocol yields for sql.
+func (f *fixture) runExtended(conn *pgx.Conn, sql string) (string, error) {
+	result := conn.PgConn().ExecParams(f.ctx, sql, nil, nil, nil, nil).Read()
+	if result.Err != nil || len(result.Rows) == 0 {
+		return "", result.Err
+	}
+	return string(result.Rows[0][0]), nil
+}
+
+// cacheGuardPlans gives the connection's backend an admission, and a generic plan for each guard that tests it.
+func (f *fixture) cacheGuardPlans(conn *pgx.Conn) {
+	for range planningCount {
+		f.executeSQL(conn, counterSQL, "BEGIN", counterSQL, counterSQL, "SAVEPOINT a", counterSQL, "COMMIT")
+	}
+}
+
+func TestAdmissionEndsWithTheOwnership(t *testing.T) {
+	departures := map[string]func(*fixture){
+		"move": (*fixture).moveTenantUnannounced,
+		"forced seal": func(f *fixture) {
+			require.NoError(f.t, fence.ForceSeal(f.ctx, f.admins[0], "1", 2, ""))
+		},
+		"duplicate": func(f *fixture) {
+			require.NoError(f.t, fence.RevokeDuplicate(f.ctx, f.admins[0], "1", 1, ""))
+		},
+		"move during the export": func(f *fixture) {
+			f.authority.stopServer()
+			f.sealTenant(f.freezeTenant())
+			f.activateTenant()
+		},
+	}
+	for name, depart := range departures {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, withPoolSize(16, 16))
+			if name == "move during the export" {
+				f.beginMove()
+			}
+			// Each transaction already has every lock that its next statement takes.
+			transactions := [][]string{
+				{"BEGIN", counterSQL, counterSQL},
+				{"BEGIN", counterSQL, counterSQL, "SAVEPOINT a"},
+				{"BEGIN ISOLATION LEVEL REPEATABLE READ", counterSQL, counterSQL},
+			}
+			var conns []*pgx.Conn
+			for _, statements := range append(transactions, []string{"BEGIN", counterSQL + " FOR UPDATE", counterSQL}) {
+				conn := f.connectClient("app@1")
+				f.cacheGuardPlans(conn)
+				// A transaction with an advisory lock is not replayed.
+				f.executeSQL(conn, append(statements, "SELECT pg_advisory_xact_lock_shared(1)", counterSQL)...)
+				conns = append(conns, conn)
+			}
+			neighbour := f.connectClient("app@2")
+			f.cacheGuardPlans(neighbour)
+			f.executeSQL(neighbour, "BEGIN", counterSQL)
+
+			depart(f)
+			for _, conn := range conns[:len(transactions)] {
+				f.requireCode(pgerrcode.SerializationFailure, f.trySQL(conn, counterSQL))
+			}
+			f.requireCode(pgerrcode.SerializationFailure, f.trySQL(conns[len(transactions)], "COMMIT"))
+			f.executeSQL(neighbour, counterSQL, "COMMIT")
+		})
+	}
+}
+
+func TestAdmittedBackendServesNoStaleFirstStatement(t *testing.T) {
+	f := newFixture(t)
+	simple := f.connectClient("app@1")
+	f.cacheGuardPlans(simple)
+	// Each router learns the new owner by itself.
+	f.startRouter()
+	extended := f.connectClient("app@1")
+	f.cacheGuardPlans(extended)
+	f.moveTenantUnannounced()
+	f.executeSQL(f.admins[1], incrementSQL)
+	require.Equal(t, "1", f.queryText(simple, counterSQL))
+	counter, err := f.runExtended(extended, counterSQL)
+	require.NoError(t, err)
+	require.Equal(t, "1", counter)
+}
+
+func TestAdmittedTenantIsNotCheckedInFull(t *testing.T) {
+	// Only the full check reads this table.
+	const hasFullCheckSQL = "SELECT count(*) FROM pg_locks WHERE pid = pg_backend_pid() AND relation = 'cellshift.admission_generation'::regclass"
+	const holdsReaderLockSQL = "SELECT count(*) FROM pg_locks WHERE pid = pg_backend_pid() AND relation = 'cellshift.export_reader'::regclass"
+	const settingsSQL = "SELECT concat_ws(' ', current_setting('cellshift.tenant'), nullif(current_setting('cellshift.checked_tenant', true), ''))"
+	f := newFixture(t)
+	requireCheapGuards := func(conn *pgx.Conn, expectedSettings, expectedLockCount string) {
+		f.cacheGuardPlans(conn)
+		require.Equal(t, expectedSettings, f.queryText(conn, settingsSQL))
+		f.executeSQL(conn, "BEGIN")
+		for _, sql := range []string{"SELECT 1", "SAVEPOINT a", "SELECT 1", "RESET ALL", "ROLLBACK TO a"} {
+			f.executeSQL(conn, sql)
+			require.Equal(t, expectedSettings, f.queryText(conn, settingsSQL), sql)
+		}
+		require.Equal(t, "0", f.queryText(conn, hasFullCheckSQL))
+		require.Equal(t, expectedLockCount, f.queryText(conn, holdsReaderLockSQL))
+		f.executeSQL(conn, "COMMIT")
+	}
+	moving, neighbour, unusual := f.connectClient("app@1"), f.connectClient("app@2"), f.connectClient("app@"+unusualKey)
+	requireCheapGuards(moving, "1", "0")
+	f.beginMove()
+	requireCheapGuards(moving, "1 1", "1")
+	requireCheapGuards(neighbour, "2 2", "0")
+	f.cacheGuardPlans(unusual)
+	settings, err := f.runExtended(unusual, settingsSQL)
+	require.NoError(t, err)
+	require.Equal(t, unusualKey+" "+unusualKey, settings)
+}
+
+// copyDisk returns a function that restores cell-1's server to its present state.
+func (f *fixture) copyDisk(server *pgtest.Server) (restore func()) {
+	directory, backup := server.GetPrimary().GetDataDirectory(), filepath.Join(f.t.TempDir(), "backup")
+	copyDirectory := func(source, destination string) {
+		require.NoError(f.t, server.Stop(f.ctx))
+		require.NoError(f.t, os.RemoveAll(destination))
+		output, err := exec.CommandContext(f.ctx, "cp", "-a", source, destination).CombinedOutput()
+		require.NoError(f.t, err, "%s", output)
+		require.NoError(f.t, server.Start(f.ctx))
+		admin, err := pg.Connect(f.ctx, f.cells[0].AdminDSN)
+		require.NoError(f.t, err)
+		f.t.Cleanup(func() { pg.Close(admin) })
+		f.admins[0] = admin
+	}
+	copyDirectory(directory, backup)
+	return func() { copyDirectory(backup, directory) }
+}
+
+// returnTenant moves tenant 1 from cell-2 back to cell-1 at epoch 3, without its rows.
+func (f *fixture) returnTenant() {
+	back := fence.Lease{Tenant: "1", Epoch: 2, Generation: 2}
+	require.NoError(f.t, fence.BeginExport(f.ctx, f.admins[1], back))
+	_, err := fence.BeginImport(f.ctx, f.admins[0], back)
+	require.NoError(f.t, err)
+	frozen, err := fence.Freeze(f.ctx, f.admins[1], back, 2, fence.FreezeOptions{LockTimeout: testTimeout, IdleTimeout: testTimeout})
+	require.NoError(f.t, err)
+	require.NoError(f.t, fence.MarkDrained(f.ctx, f.admins[0], back, 2, 0))
+	require.NoError(f.t, frozen.Seal(f.ctx, "cell-1"))
+	require.NoError(f.t, fence.Activate(f.ctx, f.admins[0], "1", 2, 2, false))
+}
+
+// waitForOutdatedRefusal repeats a read until the router has reached the restored server, and fails if that serves it.
+func (f *fixture) waitForOutdatedRefusal(conn *pgx.Conn) {
+	for {
+		err := f.trySQL(conn, counterSQL)
+		f.requireCode(pgerrcode.CannotConnectNow, err)
+		if strings.Contains(err.Error(), "older than its route") {
+			return
+		}
+	}
+}
+
+func TestRestoredCellServesNoTenantAtAnEarlierEpoch(t *testing.T) {
+	for _, isAnnounced := range []bool{true, false} {
+		t.Run(fmt.Sprint("announced=", isAnnounced), func(t *testing.T) {
+			f, server := newServerFixture(t, pgtest.Options{})
+			restore := f.copyDisk(server)
+			f.moveTenant()
+			f.returnTenant()
+			f.executeSQL(f.admins[0], "UPDATE public.item SET n = 1 WHERE org_id = '1'")
+			if isAnnounced {
+				f.authority.publishRoute(&cellshiftv1.Route{Tenant: "1", Cell: "cell-1", Epoch: 3})
+			}
+			f.startRouter(func(config *router.Config) { config.BufferTimeout = 300 * time.Millisecond })
+			f.authority.stopServer()
+			conn := f.connectUntilServed("1", "1")
+			restore()
+			f.waitForOutdatedRefusal(conn)
+			f.connectUntilServed("2", "0")
+		})
+	}
+}
+
+// connectUntilServed repeats a login and a read, which a slow machine can make exceed a short buffer timeout.
+func (f *fixture) connectUntilServed(tenant domain.TenantKey, expectedCounter string) *pgx.Conn {
+	for {
+		require.NoError(f.t, f.ctx.Err())
+		conn, err := f.tryConnectUnmanaged("app@" + string(tenant))
+		if err != nil {
+			continue
+		}
+		if counter, err := f.runExtended(conn, "SELECT n FROM item WHERE org_id = '"+string(tenant)+"'"); err == nil {
+			f.t.Cleanup(func() { pg.Close(conn) })
+			require.Equal(f.t, expectedCounter, counter)
+			return conn
+		}
+		pg.Close(conn)
+	}
+}
+
+func TestTenantThatIsRegisteredAgainAtTheFirstEpochIsServed(t *testing.T) {
+	f := newFixture(t)
+	f.authority.publishRoute(&cellshiftv1.Route{Tenant: "1", Cell: "cell-1", Epoch: 5})
+	f.startRouter()
+	// The router misses the removal of the route.
+	f.authority.publishRoute(&cellshiftv1.Route{Tenant: "1", Cell: "cell-1", Epoch: 1})
+	require.Equal(t, "0", f.queryText(f.connectClient("app@1"), counterSQL))
+}

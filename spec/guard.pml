@@ -1,0 +1,146 @@
+/* The read guard, for one tenant and one pooled connection to one cell. README.md describes the model. */
+
+/* The guards. The test removes each with -DREMOVED=NAME. */
+#define PUBLISH_GENERATION 1 /* begin_export replaces is_admission_current. */
+#define LEASE_LOCK 2 /* A seal takes the lease lock, which begin_export releases after it has sent its invalidation. */
+#define ACCEPT_INVALIDATIONS 3 /* A guard in an open transaction processes invalidations before its plan is checked. */
+#define GENERATION_FIRST 4 /* admit_tenant does not read the generation after the state. */
+#define GENERATION_ONLY_IF_ACTIVE 5 /* An exporting tenant's admission has no generation. */
+#define READ_EXPORT_STATE 6 /* Each guard of an exporting tenant reads its row. */
+#define ADMISSION_PER_BACKEND 7 /* An admission ends with its connection. */
+#define MINIMUM_EPOCH 8 /* admit_tenant refuses an epoch below the router's. */
+#define ADMISSION_EPOCH 9 /* An admission does not cover a higher minimum epoch than it was made for. */
+
+#ifndef REMOVED
+#define REMOVED 0
+#endif
+#define HAS(guard) (REMOVED != guard)
+
+#define MAX_GENERATION 3
+#define MAX_EPOCH 5
+
+mtype = { state_active, state_exporting, state_sealed, state_none };
+
+/* The cell's disk. published_generation is the constant in is_admission_current. */
+mtype state = state_active;
+byte epoch = 1, generation, published_generation;
+bool is_confirmed = true;
+
+mtype saved_state = state_none;
+byte saved_epoch, saved_generation;
+bool has_restored;
+
+/* The authority. The cell has the current rows if is_owner and its epoch is route_epoch. */
+byte route_epoch = 1;
+bool is_owner = true;
+
+/* The server's memory. planned_generation is the constant in the connection's plan. */
+bool is_lease_locked, is_invalidation_unsent, is_invalidation_queued, is_in_transaction;
+byte planned_generation;
+
+/* The router. It can be paused or cut off at any time. */
+byte minimum_epoch = 1, admitted_epoch, admitted_generation;
+mtype admitted_state = state_none;
+bool is_request_running;
+
+#define IS_CURRENT (is_owner && epoch == route_epoch)
+/* Whether the cell's rows have been current at any time since the request arrived. */
+bool was_current;
+
+inline restart_server() {
+	is_lease_locked = false; is_invalidation_unsent = false; is_invalidation_queued = false; is_in_transaction = false;
+	planned_generation = published_generation;
+	if
+	:: HAS(ADMISSION_PER_BACKEND) -> admitted_state = state_none
+	:: else
+	fi
+}
+
+inline accept_invalidations() {
+	if
+	:: is_invalidation_queued -> is_invalidation_queued = false; planned_generation = published_generation
+	:: else
+	fi
+}
+
+active proctype move_tenant() {
+	do
+	/* A commit is visible first, then sends its invalidations, and then releases its locks. */
+	:: atomic { state == state_active && !is_lease_locked && generation < MAX_GENERATION ->
+		state = state_exporting; is_confirmed = true; generation++; is_lease_locked = true;
+		if
+		:: HAS(PUBLISH_GENERATION) -> published_generation = generation; is_invalidation_unsent = true
+		:: else
+		fi }
+	:: atomic { is_invalidation_unsent -> is_invalidation_unsent = false; is_invalidation_queued = true }
+	:: atomic { is_lease_locked && !is_invalidation_unsent -> is_lease_locked = false }
+	/* The end of an export. */
+	:: atomic { state == state_exporting && is_confirmed && !is_lease_locked -> state = state_active }
+	:: atomic { state == state_exporting && is_confirmed && IS_CURRENT && (!is_lease_locked || !HAS(LEASE_LOCK)) -> state = state_sealed }
+	/* An unseal, or the activation of another cell. */
+	:: atomic { state == state_sealed && IS_CURRENT -> state = state_exporting }
+	:: atomic { state == state_sealed && IS_CURRENT && route_epoch < MAX_EPOCH -> route_epoch++; is_owner = false }
+	/* The tenant returns. An activation replaces no function. */
+	:: atomic { state == state_sealed && !is_owner && route_epoch < MAX_EPOCH ->
+		route_epoch++; is_owner = true; epoch = route_epoch; is_confirmed = true; was_current = is_request_running;
+		if
+		:: state = state_active
+		:: state = state_exporting
+		fi }
+	od
+}
+
+/* A restart ends a running request without a result, so the model has it between requests. */
+active proctype inject_faults() {
+	do
+	/* A failover that loses the seal. */
+	:: atomic { state == state_sealed && !is_request_running -> state = state_exporting; is_confirmed = false; restart_server() }
+	:: atomic { saved_state == state_none && is_confirmed -> saved_state = state; saved_epoch = epoch; saved_generation = generation }
+	/* A restore of a disk copy from before a move. */
+	:: atomic { saved_state != state_none && saved_epoch < route_epoch && !has_restored && !is_request_running ->
+		has_restored = true; state = saved_state; epoch = saved_epoch; is_confirmed = true;
+		generation = saved_generation; published_generation = saved_generation; restart_server() }
+	od
+}
+
+active proctype serve_requests() {
+	bool is_admitted;
+	mtype read_state;
+	do
+	:: minimum_epoch = route_epoch
+	:: is_in_transaction = false
+	:: atomic { is_request_running = true; was_current = IS_CURRENT };
+		atomic {
+			if
+			:: !is_in_transaction || HAS(ACCEPT_INVALIDATIONS) -> accept_invalidations()
+			:: else
+			fi;
+			is_in_transaction = true
+		};
+		is_admitted = (admitted_epoch >= minimum_epoch || !HAS(ADMISSION_EPOCH)) && (
+			admitted_state == state_active && planned_generation == admitted_generation ||
+			admitted_state == state_exporting && (state == state_exporting || !HAS(READ_EXPORT_STATE)));
+		if
+		:: !is_admitted ->
+			atomic {
+				read_state = state; admitted_generation = generation;
+				is_admitted = (state == state_active || state == state_exporting && is_confirmed) && (epoch >= minimum_epoch || !HAS(MINIMUM_EPOCH))
+			};
+			atomic {
+				admitted_generation = (HAS(GENERATION_FIRST) -> admitted_generation : generation);
+				admitted_state = (is_admitted -> (HAS(GENERATION_ONLY_IF_ACTIVE) -> read_state : state_active) : state_none);
+				admitted_epoch = minimum_epoch; read_state = state_none
+			}
+		:: else
+		fi;
+		atomic {
+			/* After a restore, only a router that knows of a later epoch than the disk's can tell. */
+#ifdef ANY_ROUTER
+			assert(!is_admitted || was_current);
+#else
+			assert(!is_admitted || was_current || has_restored && minimum_epoch <= saved_epoch);
+#endif
+			is_request_running = false; was_current = false; is_admitted = false
+		}
+	od
+}
