@@ -60,7 +60,7 @@ func (s *session) admitStatement(info *sqlscan.Statement) error {
 			return err
 		}
 	case !s.round.isGuarded || isIrreversible:
-		s.sendLockProbe()
+		s.sendLockProbe(info)
 		guard, admission := s.selectGuard()
 		s.sendGuard(guard, admission, !isIrreversible && !s.round.mayCommit)
 	}

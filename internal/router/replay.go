@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/routes"
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
@@ -17,25 +16,11 @@ const (
 	maxHistorySize     = 64 << 10
 	maxHistoryDuration = time.Second
 
-	// holdsLocksSQL is true if the session has a table or advisory lock that a plain read does not take.
-	holdsLocksSQL = `EXISTS (SELECT FROM pg_catalog.pg_lock_status() WHERE pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid()
-		AND (locktype OPERATOR(pg_catalog.=) 'advisory' OR relation IS NOT NULL AND mode OPERATOR(pg_catalog.<>) 'AccessShareLock'))`
-
 	// unrepeatableEffects are not undone by a rollback.
 	unrepeatableEffects = sqlscan.FlagMayPin | sqlscan.FlagDeallocatesAll | sqlscan.FlagHidesSettingName
 )
 
-var (
-	historySeed = maphash.MakeSeed()
-	// lockProbeStatement returns a row if the transaction holds no advisory lock, whose loss no result would show,
-	// and a second if none of its later statements depends on what it has read.
-	// It must precede the refused statement, because a refusal releases the locks.
-	lockProbeStatement = pool.NewInternalStatement(`SELECT WHERE NOT EXISTS (SELECT FROM pg_catalog.pg_lock_status()
-			WHERE pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid() AND locktype OPERATOR(pg_catalog.=) 'advisory')
-		UNION ALL SELECT WHERE pg_catalog.current_setting('transaction_isolation') OPERATOR(pg_catalog.=) 'read committed'
-		AND pg_catalog.pg_current_xact_id_if_assigned() IS NULL AND NOT ` + holdsLocksSQL + `
-		AND NOT EXISTS (SELECT FROM pg_catalog.pg_cursor() WHERE name OPERATOR(pg_catalog.<>) ALL ('{"",` + internalPortal + `}'))`)
-)
+var historySeed = maphash.MakeSeed()
 
 // history records the open transaction of a moving tenant. If the tenant leaves, the old cell rolls the
 // transaction back, and it can continue on the new owner if its requests give the same results there.
@@ -50,6 +35,11 @@ type history struct {
 	isMoving bool
 	// changesIDs means that such a move was a remap. An ID that the client has read can then name another tenant's row.
 	changesIDs bool
+
+	// earlierLocks are those of requests, and locks also those of the current request.
+	earlierLocks, locks lockRisks
+	// hasProbedWrite means that a request which can write has had a probe.
+	hasProbedWrite bool
 
 	// These describe the current request.
 	requestStart time.Time
@@ -116,7 +106,7 @@ func (s *session) finishRecording() {
 		hasLastingResult: h.hasLastingResult || s.round.hasLastingValue,
 	}
 	recorded.frames = slices.Clone(recorded.frames)
-	h.requests, h.hasStarted = append(h.requests, recorded), t.isStarted
+	h.requests, h.hasStarted, h.earlierLocks = append(h.requests, recorded), t.isStarted, h.locks
 }
 
 // recordOutput hashes the results in output. Descriptions are left out, because they hold the OIDs of one cell's tables.
@@ -148,13 +138,6 @@ func (s *session) flushOutput() error {
 		}
 	}
 	return s.client.Flush()
-}
-
-// sendLockProbe precedes the guard of a transaction that has a history.
-func (s *session) sendLockProbe() {
-	if s.history != nil && !s.history.isReplaying && s.transaction.isStarted {
-		s.sendInternal(lockProbeStatement, noArguments, originLockProbe)
-	}
 }
 
 // canReplayTransaction reports whether the request has failed only because the tenant has left, and the client does not know yet.

@@ -172,3 +172,42 @@ func TestValueThatLastsForTheTransactionMustNotChange(t *testing.T) {
 		})
 	}
 }
+
+func TestTransactionIsJudgedByItsStatementsIfTheAttemptIsUnannounced(t *testing.T) {
+	const lockFunctionSQL = "CREATE FUNCTION take_lock() RETURNS void LANGUAGE sql AS 'SELECT pg_advisory_xact_lock(1)'"
+	const lockViewSQL = "CREATE VIEW locking AS SELECT pg_advisory_xact_lock(1)::text"
+	const updateFunctionSQL = "CREATE FUNCTION update_changed() RETURNS int LANGUAGE sql AS 'UPDATE item SET n = 5 WHERE n = 1 RETURNING n'"
+	cases := map[string]struct {
+		definition, firstSQL, lastSQL string
+		isContinued                   bool
+	}{
+		"changed read":         {"", counterSQL, incrementSQL, true},
+		"equal read":           {"", "SELECT FROM item WHERE org_id = '1' FOR UPDATE", counterSQL, true},
+		"unused lock function": {lockFunctionSQL, counterSQL, incrementSQL, true},
+		"advisory lock":        {"", "SELECT pg_advisory_xact_lock(1)", counterSQL, false},
+		"lock function":        {lockFunctionSQL, "SELECT take_lock()", counterSQL, false},
+		"lock view":            {lockViewSQL, "TABLE locking", incrementSQL, false},
+		"update of no row":     {"", "UPDATE item SET n = 5 WHERE n = 1", incrementSQL, false},
+		"update in function":   {updateFunctionSQL, "SELECT update_changed()", incrementSQL, false},
+	}
+	for name, test := range cases {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			for _, cell := range f.cells {
+				pgtest.Exec(t, cell.AppDSN, "DROP PROCEDURE insert_two; "+test.definition)
+			}
+			f.beginKnownMove()
+			f.authority.stopServer()
+			conn := f.connectClient("app@1")
+			f.executeSQL(conn, "BEGIN", test.firstSQL)
+			f.sealTenant(f.freezeTenant())
+			f.activateTenant()
+			f.executeSQL(f.admins[1], incrementSQL)
+			if test.isContinued {
+				f.executeSQL(conn, test.lastSQL, "COMMIT")
+			} else {
+				f.requireCode(pgerrcode.SerializationFailure, f.trySQL(conn, test.lastSQL))
+			}
+		})
+	}
+}

@@ -31,6 +31,7 @@ const (
 	originBegin
 	originCommitGuard
 	originLockProbe
+	originReadProbe
 	// originHandOver stands for all the statements of a hand-over.
 	originHandOver
 )
@@ -269,6 +270,8 @@ func (s *session) handleCompletion(source origin, tag []byte) {
 		s.recordGuardSuccess()
 	case originLockProbe:
 		s.round.hasNoAdvisoryLock, s.round.isIndependentOfReads = string(tag) != "SELECT 0\x00", string(tag) == "SELECT 2\x00"
+	case originReadProbe:
+		s.round.isIndependentOfReads = string(tag) == "SELECT 1\x00"
 	case originClient:
 		s.round.hasCompletedStatement = true
 		switch string(tag) {

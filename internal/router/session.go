@@ -82,7 +82,7 @@ type round struct {
 	checkedEpoch domain.Epoch
 	// hasTenantLeft means that failure is a refusal by a cell that no longer owns the tenant.
 	hasTenantLeft bool
-	// hasNoAdvisoryLock and isIndependentOfReads are the results of lockProbeStatement.
+	// hasNoAdvisoryLock and isIndependentOfReads are the results of sendLockProbe.
 	hasNoAdvisoryLock, isIndependentOfReads bool
 	// hasLastingValue means that a result can show a value that lasts for the transaction: a setting, or its time.
 	hasLastingValue bool

@@ -43,7 +43,7 @@ var (
 	// codeSQL returns the name, language, text and immutability of all code that can create or name session state. Printing
 	// an expression locks its table, so only those that call a relevant function are printed.
 	codeSQL = applicationObjectsSQL + `, calls AS (SELECT ':funcid (' || string_agg(oid::text, '|') || ') ' AS pattern FROM pg_proc
-			WHERE pronamespace = 'pg_catalog'::regnamespace AND proname ~ '^(set_config|current_setting|query_to_xml.*|pg_(try_)?advisory_lock.*)$')
+			WHERE pronamespace = 'pg_catalog'::regnamespace AND proname ~ '^(set_config|current_setting|query_to_xml.*|pg_(try_)?advisory_(xact_)?lock.*)$')
 		SELECT proname::text, lanname::text, concat(prosrc, pg_get_function_sqlbody(routines.oid), ';', pg_get_expr(proargdefaults, 0)), provolatile = 'i'
 			FROM routines JOIN pg_language ON pg_language.oid = prolang WHERE lanname NOT IN ('c', 'internal')
 		UNION ALL SELECT '', 'sql', pg_get_ruledef(oid), false FROM rules, calls WHERE concat(ev_qual, ev_action) ~ pattern
@@ -103,6 +103,15 @@ func (c *StateCatalog) GetCallEffects() map[string]CallEffects { return c.code.L
 
 // AssignsSettings reports whether the cell's code can assign a setting, if only for its transaction.
 func (c *StateCatalog) AssignsSettings() bool { return c.code.Load().assignsSettings }
+
+// MayTakeAdvisoryLocks reports whether the cell's code can take an advisory lock.
+func (c *StateCatalog) MayTakeAdvisoryLocks() bool {
+	code := c.code.Load()
+	return code.takesAdvisoryLocks || code.risks&RiskPinningState != 0
+}
+
+// HasFunction reports whether the cell has a function of that name, in another language than C.
+func (c *StateCatalog) HasFunction(name string) bool { return c.code.Load().functionNames[name] }
 
 // Invalidate makes the next Refresh read the catalog.
 func (c *StateCatalog) Invalidate() {

@@ -16,6 +16,8 @@ type codeSummary struct {
 	listedNames, customNames []string
 	callEffects              map[string]CallEffects
 	assignsSettings          bool
+	takesAdvisoryLocks       bool
+	functionNames            map[string]bool
 	// plansHoldSettings means that an immutable function reads a setting, whose value the planner then stores in a plan.
 	plansHoldSettings bool
 }
@@ -87,7 +89,7 @@ func (g callGraph) findCallers(names ...string) map[string]bool {
 
 // summarizeCode takes the rows of codeSQL.
 func summarizeCode(digest string, rows [][]string) *codeSummary {
-	summary := &codeSummary{digest: digest, callEffects: map[string]CallEffects{}}
+	summary := &codeSummary{digest: digest, callEffects: map[string]CallEffects{}, functionNames: map[string]bool{}}
 	graph := callGraph{callers: map[string][]string{}, constants: map[string][]string{}}
 	ownEffects := map[string]CallEffects{}
 	var immutableNames, readerNames []string
@@ -106,6 +108,7 @@ func summarizeCode(digest string, rows [][]string) *codeSummary {
 		if name == "" {
 			continue
 		}
+		summary.functionNames[name] = true
 		graph.addFunction(name, text)
 		if row[3] == "t" {
 			immutableNames = append(immutableNames, name)
@@ -129,6 +132,7 @@ func summarizeCode(digest string, rows [][]string) *codeSummary {
 func (s *codeSummary) addScannedCode(scanned sqlscan.Statement) {
 	s.customNames = append(append(s.customNames, scanned.CustomSettings...), scanned.ReadSettings...)
 	s.assignsSettings = s.assignsSettings || scanned.Flags.Has(sqlscan.FlagLocal|sqlscan.FlagChangesSettings)
+	s.takesAdvisoryLocks = s.takesAdvisoryLocks || scanned.Flags.Has(sqlscan.FlagTakesAdvisoryLock)
 	if scanned.Flags.Has(sqlscan.FlagChangesSettings) {
 		s.risks |= RiskSettings
 	}

@@ -44,6 +44,9 @@ func (r *Route) GetMinimumEpoch(cell domain.CellName) domain.Epoch {
 	return r.minimumEpoch - 1
 }
 
+// IsBuffering reports whether a cutover attempt has been prepared and has not ended.
+func (r *Route) IsBuffering() bool { return r.isBuffering }
+
 // GetHoldDuration returns how much longer new read-write transactions should wait
 // for an undecided cutover attempt. It is zero or negative if there is none.
 func (r *Route) GetHoldDuration() time.Duration {

@@ -97,9 +97,10 @@ func (s *Statement) scanKeyword(word []byte, first, previous token, tokens *lexe
 // scanSessionEffect records what the use of a name can do to the session. Statements and the bodies of functions share it.
 func (s *Statement) scanSessionEffect(name []byte, previous token, tokens *lexer) {
 	switch string(name) {
-	case "nextval", "setval", "currval", "lastval",
-		"pg_advisory_xact_lock", "pg_advisory_xact_lock_shared", "pg_try_advisory_xact_lock", "pg_try_advisory_xact_lock_shared":
+	case "nextval", "setval", "currval", "lastval":
 		s.Flags |= FlagNeedsPrimary
+	case "pg_advisory_xact_lock", "pg_advisory_xact_lock_shared", "pg_try_advisory_xact_lock", "pg_try_advisory_xact_lock_shared":
+		s.Flags |= FlagNeedsPrimary | FlagTakesAdvisoryLock
 	case "hold":
 		if previous.isWord("with") {
 			s.Flags |= FlagMayPin

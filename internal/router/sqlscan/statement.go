@@ -87,6 +87,8 @@ const (
 	FlagReadsTransactionTime
 	// FlagHasRelativeTime marks a constant such as 'today', whose value depends on the time of parsing.
 	FlagHasRelativeTime
+	// FlagTakesAdvisoryLock marks a call that takes an advisory lock for the transaction.
+	FlagTakesAdvisoryLock
 )
 
 // Has reports whether any of the flags in mask is set.
