@@ -63,11 +63,11 @@ func OutdateSnapshots(ctx context.Context, conn *pgx.Conn, tenant domain.TenantK
 }
 
 // WaitForLinkWriters returns when every transaction that may write a parent or a child without
-// respecting an import's keys has ended. Call it after BeginImport. report is as for WaitForWriters.
+// respecting an import's rows and keys has ended. Call it after BeginImport. report is as for WaitForWriters.
 func WaitForLinkWriters(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, report func(description string)) error {
 	var relations []uint32
 	for _, table := range schema.Tables {
-		if len(table.Children) > 0 || readsAssignments(table) || table.GetParentOwnersExpression(imageAlias) != "" {
+		if len(table.Children) > 0 || readsAssignments(table) || table.GetParentOwnersTemplate() != "" || schema.ListRootLinks(table) != nil {
 			relations = append(relations, table.OID)
 		}
 	}

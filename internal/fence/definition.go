@@ -3,70 +3,97 @@ package fence
 import (
 	"encoding/json"
 	"fmt"
-	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/cellshift/cellshift/internal/sliceutil"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-const (
-	// imageAlias stands for OLD or NEW in the expressions of a tableDefinition.
-	imageAlias = "cellshift_image"
-	nullArray  = "NULL::pg_catalog.text[]"
-)
-
-// variablePattern matches a column with the name of a variable in the function that evaluates UsualOwner.
-var variablePattern = regexp.MustCompile(`"(root|tg_op|found|old|new|cellshift_\w*)"`)
+// rowAlias stands for OLD or NEW in a template.
+const rowAlias = tenancy.TemplateRow
 
 // tableDefinition is the input of sql/trigger_function.sql.
 type tableDefinition struct {
-	referenceDefinition
-	oldIDDefinition
 	Name string `json:"name"`
 	// IsShared is true if the rows have no owner.
 	IsShared bool `json:"is_shared"`
 	// IsLocal is true for a local or reference table, whose trigger only guards its references.
-	IsLocal bool `json:"is_local,omitempty"`
-	IsRoot  bool `json:"is_root,omitempty"`
-	// HasQualifiedOwner is true if UsualOwner does not depend on search_path.
-	HasQualifiedOwner bool `json:"has_qualified_owner,omitempty"`
+	IsLocal     bool `json:"is_local,omitempty"`
+	IsRoot      bool `json:"is_root,omitempty"`
+	IsImmutable bool `json:"is_immutable,omitempty"`
+	// IsOwnedByAssignment is the result of Table.IsOwnedByAssignment.
+	IsOwnedByAssignment bool `json:"is_owned_by_assignment,omitempty"`
+
 	// Columns has the columns of this table that any definition reads.
-	Columns     []string `json:"columns"`
-	ColumnTypes []string `json:"column_types"`
-	Ancestors   []uint32 `json:"ancestors"`
-	// HasEnforcedAncestors is true if the table has a parent, and foreign keys enforce every link to its ancestors.
-	HasEnforcedAncestors bool `json:"has_enforced_ancestors,omitempty"`
-	// OwnerForeignKeys reference a row of the same tenant, so they never cascade from a neighbour.
-	OwnerForeignKeys []string `json:"owner_foreign_keys"`
+	Columns          []string `json:"columns"`
+	ColumnTypes      []string `json:"column_types"`
+	OwnerColumnNames []string `json:"owner_column_names"`
+	KeyColumnNames   []string `json:"key_column_names"`
+	// LinkColumns are the columns that children reference.
+	LinkColumns  []string `json:"link_columns"`
+	LinkEnforced []bool   `json:"link_enforced"`
+
 	// Rule is for CompareRules.
 	Rule *tenancy.OwnerRule `json:"rule,omitempty"`
+	// Chain is the result of Table.GetChain. It is empty for a plain column rule, and nil if the rule is no chain.
+	Chain []chainStep `json:"chain,omitzero"`
+	// RootLinks is the result of Schema.ListRootLinks.
+	RootLinks []rootLink `json:"root_links,omitempty"`
+	Ancestors []uint32   `json:"ancestors"`
+	// Referenced has the tables that the guards of references and old IDs read.
+	Referenced []uint32 `json:"referenced,omitempty"`
+	// HasEnforcedAncestors is true if the table has a parent, and foreign keys enforce every link to its ancestors.
+	HasEnforcedAncestors bool `json:"has_enforced_ancestors,omitempty"`
+	// HasFallbackDescendants makes a change of any tenant's row matter to the exporting tenants.
+	HasFallbackDescendants bool `json:"has_fallback_descendants"`
+	// OwnerForeignKeys reference a row of the same tenant, so they never cascade from a neighbour.
+	OwnerForeignKeys []string `json:"owner_foreign_keys"`
 
-	// The following fields are SQL expressions.
+	Templates expressionTemplates `json:"templates"`
+	Operands  tenancy.Operands    `json:"operands"`
+}
+
+// expressionTemplates are format strings over the definition's Operands. Each yields an SQL expression for one row.
+type expressionTemplates struct {
+	referenceTemplates
+	oldIDTemplates
 	Owner string `json:"owner"`
-	// UsualOwner is NULL or equals Owner, and can be cheaper. It is empty for an unassigned shared row and its descendants.
-	UsualOwner string `json:"usual_owner"`
+	// UsualOwner is NULL or equals Owner, and can be cheaper. It is the empty string for an unassigned
+	// shared row and its descendants. The template is absent for a chain.
+	UsualOwner string `json:"usual_owner,omitempty"`
 	// OwnerColumns is text that changes if a column that Owner reads changes.
-	OwnerColumns string `json:"owner_columns"`
-	IsDangling   string `json:"is_dangling"`
-	Key          string `json:"key"`
+	OwnerColumns string `json:"owner_columns,omitempty"`
+	// OwnerValues is an array of those columns' values. It is absent if the table has no parent.
+	OwnerValues string `json:"owner_values,omitempty"`
+	IsDangling  string `json:"is_dangling"`
+	Key         string `json:"key"`
 	// Links has the values of LinkColumns.
 	Links string `json:"links"`
 	// Successor is NULL, or an array with the owner of a row that has a deleted row's link value.
 	Successor string `json:"successor"`
-	// LinkHashes has the hashes of Links, followed by their digests. It is absent if the table has no children.
+	// HasSuccessor is true if Successor is not NULL. Like LinkHashes, it is absent if the table has no children.
+	HasSuccessor string `json:"has_successor,omitempty"`
+	// LinkHashes has the hashes of Links, followed by their digests.
 	LinkHashes string `json:"link_hashes,omitempty"`
-	// ParentOwners is the result of Table.GetParentOwnersExpression.
+	// ParentOwners is the result of Table.GetParentOwnersTemplate.
 	ParentOwners string `json:"parent_owners,omitempty"`
-	// Claimant is the result of Table.GetClaimantExpression.
+	// Claimant is the result of Table.GetClaimantTemplate.
 	Claimant string `json:"claimant,omitempty"`
+}
 
-	// LinkColumns are the columns that children reference.
-	LinkColumns  []string `json:"link_columns"`
-	LinkEnforced []bool   `json:"link_enforced"`
-	// HasFallbackDescendants makes a change of any tenant's row matter to the exporting tenants.
-	HasFallbackDescendants bool `json:"has_fallback_descendants"`
+// chainStep is a tenancy.ChainStep by its names.
+type chainStep struct {
+	Relation    string `json:"relation"`
+	Key         string `json:"key"`
+	OwnerColumn string `json:"owner_column"`
+}
+
+// rootLink is a foreign key from Column of the table Child to ParentColumn of Parent. The tables' names are quoted.
+type rootLink struct {
+	Child        string `json:"child"`
+	Column       string `json:"column"`
+	Parent       string `json:"parent"`
+	ParentColumn string `json:"parent_column"`
 }
 
 // isFenced reports whether the table needs a trigger.
@@ -81,52 +108,104 @@ func isLocal(table *tenancy.Table) bool {
 // encodeDefinition returns the JSON definition of a fenced table.
 func encodeDefinition(schema *tenancy.Schema, table *tenancy.Table) string {
 	links := listDistinctLinks(table)
-	linkColumns, linkEnforced := make([]tenancy.Column, len(links)), make([]bool, len(links))
-	for index, link := range links {
-		linkColumns[index], linkEnforced[index] = link.ParentColumn, link.Enforced
+	linkColumns := sliceutil.Map(links, func(link tenancy.ParentLink) tenancy.Column { return link.ParentColumn })
+	definition := &tableDefinition{
+		Name:                table.Name.Quote(),
+		IsShared:            table.Kind != tenancy.KindOwned,
+		IsLocal:             isLocal(table),
+		IsRoot:              table == schema.Root,
+		IsImmutable:         table.Sharing == tenancy.SharingImmutable,
+		IsOwnedByAssignment: table.IsOwnedByAssignment(),
+		Columns:             []string{},
+		OwnerColumnNames:    []string{},
+		KeyColumnNames:      listNames(table.Key),
+		LinkColumns:         listNames(linkColumns),
+		LinkEnforced:        sliceutil.Map(links, func(link tenancy.ParentLink) bool { return link.Enforced }),
+		Rule:                schema.GetOwnerRule(table),
+		Ancestors:           appendAncestors([]uint32{}, table),
+		OwnerForeignKeys:    listOwnerForeignKeys(schema, table),
+		Operands:            tenancy.Operands{},
 	}
-	definition := tableDefinition{
-		Name:             table.Name.Quote(),
-		IsShared:         table.Kind != tenancy.KindOwned,
-		IsLocal:          isLocal(table),
-		IsRoot:           table == schema.Root,
-		Columns:          []string{},
-		Ancestors:        appendAncestors([]uint32{}, table),
-		OwnerForeignKeys: listOwnerForeignKeys(schema, table),
-		Rule:             schema.GetOwnerRule(table),
-		Owner:            "NULL::pg_catalog.text",
-		IsDangling:       "false",
-		Key:              formatValues(table.Key),
-		Links:            formatValues(linkColumns),
-		Successor:        formatSuccessor(table, links),
-		LinkColumns:      formatEach(linkColumns, func(column tenancy.Column) string { return column.Name }),
-		LinkEnforced:     linkEnforced,
+	compile := definition.Operands.Compile
+	definition.Templates = expressionTemplates{
+		Owner:      "NULL::pg_catalog.text",
+		IsDangling: "false",
+		Key:        compile(formatValues(table.Key, rowAlias)),
+		Links:      compile(formatValues(linkColumns, rowAlias)),
+		Successor:  "NULL::pg_catalog.text[]",
 	}
+	definition.addColumns(slices.Concat(table.OwnerColumns, table.Key, linkColumns)...)
 	if !definition.IsShared {
-		definition.Owner, definition.IsDangling = table.GetFenceOwnerExpression(imageAlias), table.GetDanglingPredicate(imageAlias)
-		definition.Claimant = table.GetClaimantExpression(imageAlias)
-		definition.OwnerColumns = formatOwnerColumns(table.OwnerColumns)
-		definition.LinkHashes, definition.ParentOwners = formatLinkHashes(links), table.GetParentOwnersExpression(imageAlias)
-		definition.HasFallbackDescendants = table.HasFallbackDescendants()
-		definition.HasEnforcedAncestors = len(table.Parents) > 0 && areLinksEnforced(table)
-		definition.UsualOwner, definition.HasQualifiedOwner = formatUsualOwner(table)
+		definition.addOwner(schema, table)
+		definition.addLinks(table, links)
 	}
-	if table.IsAssigned {
-		definition.OwnerColumns = formatOwnerColumns(table.Key)
-	}
-	var referenceColumns, shiftedColumns []tenancy.Column
-	var remappedTables []uint32
-	definition.referenceDefinition, referenceColumns = defineReferences(table)
-	definition.oldIDDefinition, shiftedColumns, remappedTables = defineOldIDs(table)
-	definition.Referenced = sliceutil.AppendDistinct(definition.Referenced, remappedTables...)
-	for _, column := range slices.Concat(table.OwnerColumns, table.Key, linkColumns, referenceColumns, shiftedColumns) {
+	definition.addReferences(table)
+	definition.addOldIDs(table)
+	encoded, _ := json.Marshal(definition) // Strings, booleans and integers cannot fail.
+	return string(encoded)
+}
+
+func (definition *tableDefinition) addColumns(columns ...tenancy.Column) {
+	for _, column := range columns {
 		if !slices.Contains(definition.Columns, column.Name) {
 			definition.Columns = append(definition.Columns, column.Name)
 			definition.ColumnTypes = append(definition.ColumnTypes, column.Type)
 		}
 	}
-	encoded, _ := json.Marshal(definition) // Strings, booleans and integers cannot fail.
-	return string(encoded)
+}
+
+// addOwner describes how a row of an owned table finds its tenant.
+func (definition *tableDefinition) addOwner(schema *tenancy.Schema, table *tenancy.Table) {
+	templates, compile := &definition.Templates, definition.Operands.Compile
+	ownerColumns := table.OwnerColumns
+	if table.IsAssigned {
+		ownerColumns = table.Key
+	}
+	definition.OwnerColumnNames, templates.OwnerColumns = listNames(ownerColumns), compile(formatOwnerColumns(ownerColumns))
+	templates.Owner, templates.IsDangling = compile(table.GetFenceOwnerTemplate()), compile(table.GetDanglingTemplate())
+	templates.Claimant, templates.ParentOwners = compile(table.GetClaimantTemplate()), compile(table.GetParentOwnersTemplate())
+	if len(table.Parents) > 0 {
+		templates.OwnerValues = compile(formatValues(ownerColumns, rowAlias))
+	}
+	definition.HasFallbackDescendants = table.HasFallbackDescendants()
+	definition.HasEnforcedAncestors = len(table.Parents) > 0 && areLinksEnforced(table)
+	definition.RootLinks = sliceutil.Map(schema.ListRootLinks(table), func(link *tenancy.ParentLink) rootLink {
+		return rootLink{link.Child.Name.Quote(), link.Column.Name, link.Parent.Name.Quote(), link.ParentColumn.Name}
+	})
+	switch steps, isChain := table.GetChain(); {
+	case isChain:
+		definition.Chain = sliceutil.Map(steps, func(step tenancy.ChainStep) chainStep {
+			return chainStep{step.Table.GetRelation(), step.Key.Name, step.OwnerColumn.Name}
+		})
+	case table.GetMarkedOwnerTemplate() != "":
+		templates.UsualOwner = compile(table.GetMarkedOwnerTemplate())
+	case len(definition.Rule.Alternatives) > 1:
+		templates.UsualOwner = templates.Owner // An import's claim on an absent parent precedes a later alternative.
+	default:
+		templates.UsualOwner = compile(table.GetOwnerTemplate(rowAlias))
+	}
+}
+
+// addLinks describes the keys that the children of an owned table name.
+func (definition *tableDefinition) addLinks(table *tenancy.Table, links []tenancy.ParentLink) {
+	const alias = "cellshift_successor"
+	if len(links) == 0 {
+		return
+	}
+	formatSuccessors := func(selectList string) string {
+		return "COALESCE(" + formatList(links, func(link tenancy.ParentLink) string {
+			link.Column = link.ParentColumn // The copy compares the referenced column with itself.
+			return fmt.Sprintf("(SELECT %s FROM %s AS %s WHERE %s LIMIT 1)", selectList, table.GetRelationTemplate(), alias, link.GetJoinCondition(rowAlias, alias))
+		}) + ")"
+	}
+	templates, compile := &definition.Templates, definition.Operands.Compile
+	templates.Successor = compile(formatSuccessors("ARRAY[" + table.GetOwnerTemplate(alias) + "]"))
+	templates.HasSuccessor = compile(formatSuccessors("true"))
+	templates.LinkHashes = compile("ARRAY[" + formatList(links, func(link tenancy.ParentLink) string {
+		return link.GetKeyHashExpression(qualifyColumn(link.ParentColumn))
+	}) + ", " + formatList(links, func(link tenancy.ParentLink) string {
+		return link.GetKeyDigestExpression(qualifyColumn(link.ParentColumn))
+	}) + "]")
 }
 
 // listDistinctLinks returns one link per referenced column, Enforced if all links to it are.
@@ -178,49 +257,19 @@ func listOwnerForeignKeys(schema *tenancy.Schema, table *tenancy.Table) []string
 	return names
 }
 
-// formatUsualOwner omits the search for an import's claim on an absent parent, if no later alternative could apply instead.
-// Only a plain column of the row or of its parent needs no unqualified operator, function or cast.
-func formatUsualOwner(table *tenancy.Table) (owner string, isQualified bool) {
-	owner = table.GetOwnerExpression(imageAlias)
-	switch marked := table.GetMarkedOwnerExpression(imageAlias); {
-	case marked != "":
-		return marked, false
-	case strings.Contains(owner, "COALESCE"):
-		return table.GetFenceOwnerExpression(imageAlias), false
-	case strings.Contains(owner, "CASE") || !hasPlainOwnerColumn(table):
-		return owner, false
-	case len(table.Parents) == 0:
-		return owner, true
-	}
-	link := table.Parents[0]
-	hasCast := link.Column.GetBaseType() != link.ParentColumn.GetBaseType() && (!link.Column.IsInteger() || !link.ParentColumn.IsInteger())
-	if hasCast || len(link.Parent.Parents) > 0 || !hasPlainType(link.ParentColumn) || !hasPlainOwnerColumn(link.Parent) || variablePattern.MatchString(owner) {
-		return owner, false
-	}
-	// After a rename, alias.column would call a function of that name in the caller's search_path.
-	return strings.ReplaceAll(owner, `cellshift_parent_1."`, `"`), true
+func listNames(columns []tenancy.Column) []string {
+	return sliceutil.Map(columns, func(column tenancy.Column) string { return column.Name })
 }
 
-func hasPlainOwnerColumn(table *tenancy.Table) bool {
-	return len(table.OwnerColumns) == 1 && hasPlainType(table.OwnerColumns[0])
-}
+func qualifyColumn(column tenancy.Column) string { return column.Qualify(rowAlias) }
 
-// hasPlainType reports whether the column has a built-in type whose text depends on no setting.
-func hasPlainType(column tenancy.Column) bool {
-	name, _, _ := strings.Cut(strings.TrimPrefix(column.Type, "pg_catalog."), "(")
-	return !strings.HasSuffix(column.Type, "]") &&
-		slices.Contains([]string{"smallint", "integer", "bigint", "numeric", "uuid", "text", "character varying"}, name)
-}
-
-func qualifyColumn(column tenancy.Column) string { return imageAlias + "." + column.Quote() }
-
-// formatValues returns a text array of the columns' values.
-func formatValues(columns []tenancy.Column) string {
+// formatValues returns a text array of the columns' values in the row called alias.
+func formatValues(columns []tenancy.Column, alias string) string {
 	return "ARRAY[" + formatList(columns, func(column tenancy.Column) string {
-		if hasPlainType(column) {
-			return qualifyColumn(column) + `::pg_catalog.text COLLATE pg_catalog."default"`
+		if column.HasPlainType() {
+			return column.Qualify(alias) + `::pg_catalog.text COLLATE pg_catalog."default"`
 		}
-		return "cellshift.format_value(" + qualifyColumn(column) + `) COLLATE pg_catalog."default"`
+		return "cellshift.format_value(" + column.Qualify(alias) + `) COLLATE pg_catalog."default"`
 	}) + "]::pg_catalog.text[]"
 }
 
@@ -229,27 +278,4 @@ func formatOwnerColumns(columns []tenancy.Column) string {
 		return qualifyColumn(columns[0]) + "::pg_catalog.text"
 	}
 	return "ROW(" + formatList(columns, qualifyColumn) + ")::pg_catalog.text"
-}
-
-func formatLinkHashes(links []tenancy.ParentLink) string {
-	if len(links) == 0 {
-		return ""
-	}
-	return "ARRAY[" + formatList(links, func(link tenancy.ParentLink) string {
-		return link.GetKeyHashExpression(qualifyColumn(link.ParentColumn))
-	}) + ", " + formatList(links, func(link tenancy.ParentLink) string {
-		return link.GetKeyDigestExpression(qualifyColumn(link.ParentColumn))
-	}) + "]"
-}
-
-func formatSuccessor(table *tenancy.Table, links []tenancy.ParentLink) string {
-	const alias = "cellshift_successor"
-	if len(links) == 0 {
-		return nullArray
-	}
-	return "COALESCE(" + formatList(links, func(link tenancy.ParentLink) string {
-		link.Column = link.ParentColumn // The copy compares the referenced column with itself.
-		return fmt.Sprintf("(SELECT ARRAY[%s] FROM %s AS %s WHERE %s LIMIT 1)",
-			table.GetOwnerExpression(alias), table.GetRelation(), alias, link.GetJoinCondition(imageAlias, alias))
-	}) + ")"
 }

@@ -2,6 +2,7 @@ package fence
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -46,6 +47,7 @@ func Install(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name d
 		}
 	}
 	failures = append(failures, removeObsolete(ctx, conn, listUnfencedTables(schema)), pruneReleasedKeys(ctx, conn), addClaimDigests(ctx, conn, schema))
+	failures = append(failures, refreshPredicates(ctx, conn))
 	if err := executeDDL(ctx, conn, "SELECT cellshift.grant_readers()"); err != nil {
 		failures = append(failures, fmt.Errorf("update the privileges on schema cellshift: %w", err))
 	}
@@ -53,6 +55,24 @@ func Install(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name d
 		failures = append(failures, flushLog(ctx, conn))
 	}
 	return errors.Join(failures...)
+}
+
+// ClearPredicates removes the finished moves from the filter and from the flags that triggers read as constants.
+// A change of state only sets those, so writes stay slower until this is called.
+func ClearPredicates(ctx context.Context, conn *pgx.Conn) error {
+	var hasFencedRows bool
+	if err := conn.QueryRow(ctx, "SELECT cellshift.has_fenced_rows()").Scan(&hasFencedRows); err != nil || !hasFencedRows {
+		return err
+	}
+	return refreshPredicates(ctx, conn)
+}
+
+// refreshPredicates writes nothing if the filter and the flags are current.
+func refreshPredicates(ctx context.Context, conn *pgx.Conn) error {
+	if err := executeDDL(ctx, conn, "SELECT cellshift.refresh_filter(), cellshift.refresh_import_flag(), cellshift.refresh_fenced_rows_flag()"); err != nil {
+		return fmt.Errorf("refresh the fence's filter: %w", err)
+	}
+	return nil
 }
 
 // CheckInstalled returns ErrNotInstalled unless every owned and shared table of schema, with its
@@ -78,14 +98,13 @@ func listUnfencedTables(schema *tenancy.Schema) []uint32 {
 	return relations
 }
 
-// saveSettings stores what the SQL functions need to know of schema, refreshes the filter,
-// and creates the event triggers if the role may.
+// saveSettings stores what the SQL functions need to know of schema, and creates the event triggers if the role may.
 func saveSettings(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name domain.CellName) error {
 	const columns = "(cell_name, key_type, default_columns, unfenced_tables)"
 	values := fmt.Sprintf("(%s, %s, %s, %s)", pg.QuoteLiteral(name), pg.QuoteLiteral(schema.RootKey.GetBaseType()),
 		pg.QuoteArray(schema.DefaultColumns), quoteOIDs(listUnfencedTables(schema)))
 	err := executeDDL(ctx, conn, fmt.Sprintf(`UPDATE cellshift.installation SET %[1]s = %[2]s WHERE %[1]s <> %[2]s;
-		SELECT cellshift.refresh_filter(), cellshift.refresh_import_flag(), cellshift.set_deadlock_timeout();
+		SELECT cellshift.set_deadlock_timeout();
 		DO 'BEGIN PERFORM cellshift.create_event_triggers(); EXCEPTION WHEN insufficient_privilege THEN NULL; END'`, columns, values))
 	if err != nil {
 		return fmt.Errorf("save fence settings: %w", err)
@@ -106,11 +125,14 @@ func listRepairs(ctx context.Context, querier pg.Querier, schema *tenancy.Schema
 		return nil, fmt.Errorf("read the installed fence: %w", err)
 	}
 	var repairs []repair
-	for _, statement := range schema.GetFunctionDDL() {
-		if digest := getDigest(statement); !functionDigests[digest] {
+	for _, function := range schema.ListFunctions() {
+		if digest := getDigest(function.DDL); !functionDigests[digest] {
+			operands := tenancy.Operands{}
+			template := operands.Compile(function.BodyTemplate)
+			encodedOperands, _ := json.Marshal(operands) // Strings cannot fail.
 			repairs = append(repairs, repair{
 				problem: "a function that resolves a tree is missing",
-				sql:     "SELECT cellshift.install_owner_function(" + formatList([]string{statement, digest}, pg.QuoteLiteral) + ")",
+				sql:     "SELECT cellshift.install_owner_function(" + formatList([]string{function.DDL, digest, template, string(encodedOperands)}, pg.QuoteLiteral) + ")",
 			})
 		}
 	}

@@ -15,7 +15,7 @@ import (
 
 // compareOwnerWithSession compares the owner of the row called alias with the session's tenant.
 func compareOwnerWithSession(table *tenancy.Table, alias, operator string) string {
-	return fmt.Sprintf(`(%s COLLATE "C" %s current_setting('cellshift.tenant'))`, table.GetOwnerExpression(alias), operator)
+	return fmt.Sprintf(`(%s COLLATE "C" %s current_setting('cellshift.tenant'))`, table.GetOwnerTemplate(alias), operator)
 }
 
 // RefuseOldIDs makes the fence act on the rows that cellshift.key_mapping has now. Call it before the tenant's activation.
@@ -26,8 +26,8 @@ func RefuseOldIDs(ctx context.Context, conn *pgx.Conn) error {
 	return nil
 }
 
-// oldIDDefinition is the part of a tableDefinition that sql/old_ids.sql reads. Its fields are SQL expressions.
-type oldIDDefinition struct {
+// oldIDTemplates are the templates that sql/old_ids.sql reads.
+type oldIDTemplates struct {
 	// SelectingOldID describes the old ID by which the session can have selected an existing row that is not its tenant's, or is NULL.
 	SelectingOldID string `json:"selecting_old_id,omitempty"`
 	// ReferencedOldID describes an old ID that a new row references, or is NULL.
@@ -66,7 +66,7 @@ func (key remappableKey) getNewIDSQL(value string) string {
 const keyRowAlias = "cellshift_remapped"
 
 func (key remappableKey) getExistsSQL(value, condition string) string {
-	return fmt.Sprintf("EXISTS (SELECT FROM %s AS %s WHERE %[2]s.%[3]s = %[4]s AND %[5]s)", key.table.GetRelation(), keyRowAlias, key.column.Quote(), value, condition)
+	return fmt.Sprintf("EXISTS (SELECT FROM %s AS %s WHERE %[2]s.%[3]s = %[4]s AND %[5]s)", key.table.GetRelationTemplate(), keyRowAlias, key.column.Quote(), value, condition)
 }
 
 // getDescriptionSQL yields text if condition holds, value is an old ID and isMisdirected holds. A shared row
@@ -85,7 +85,7 @@ func (key remappableKey) getSelectionSQL(table *tenancy.Table, condition, value 
 	if key.table.IsOwnedByAssignment() {
 		operator = "IS DISTINCT FROM"
 	}
-	return key.getDescriptionSQL(condition, value, compareOwnerWithSession(table, imageAlias, operator))
+	return key.getDescriptionSQL(condition, value, compareOwnerWithSession(table, rowAlias, operator))
 }
 
 // getReferenceSQL is getDescriptionSQL for a new reference. It accepts one to a row of the tenant or of no tenant.
@@ -97,30 +97,34 @@ func (key remappableKey) getReferenceSQL(condition, value string) string {
 	return key.getDescriptionSQL(condition, value, isMisdirected)
 }
 
-// defineOldIDs returns the table's definition, the columns of the table that any such definition reads, and the tables that this one reads.
-func defineOldIDs(table *tenancy.Table) (definition oldIDDefinition, columns []tenancy.Column, relations []uint32) {
+// addOldIDs describes the columns that can hold an ID from before a remap.
+func (definition *tableDefinition) addOldIDs(table *tenancy.Table) {
 	if table.Kind != tenancy.KindOwned {
-		return definition, nil, nil
+		return
 	}
+	templates, compile := &definition.Templates, definition.Operands.Compile
+	var columns []tenancy.Column
 	var selections, references []string
 	for _, column := range table.ListRemappableColumns() {
 		selections = append(selections, remappableKey{table, column}.getSelectionSQL(table, "true", qualifyColumn(column)))
 	}
 	for _, reference := range table.References {
-		for index, value := range reference.GetParentValues(imageAlias) {
+		for index, value := range reference.GetParentValues(rowAlias) {
 			for _, key := range appendRemappableKeys(nil, remappableKey{reference.Parent, reference.ParentColumns[index]}, nil) {
-				condition := "(" + reference.GetCondition(imageAlias) + ")"
+				condition := "(" + reference.GetCondition(rowAlias) + ")"
 				selections, references = append(selections, key.getSelectionSQL(table, condition, value)), append(references, key.getReferenceSQL(condition, value))
 				columns = sliceutil.AppendDistinct(columns, reference.ListReadColumns()...)
-				relations = appendAncestors(sliceutil.AppendDistinct(relations, key.table.OID), key.table)
+				definition.Referenced = appendAncestors(sliceutil.AppendDistinct(definition.Referenced, key.table.OID), key.table)
 			}
 		}
 	}
 	if len(selections) > 0 {
-		definition.SelectingOldID = "COALESCE(" + strings.Join(selections, ", ") + ")"
+		templates.SelectingOldID = compile("COALESCE(" + strings.Join(selections, ", ") + ")")
 	}
 	if len(references) > 0 {
-		definition.ReferencedOldID, definition.ShiftedColumns = "COALESCE("+strings.Join(references, ", ")+")", "ROW("+formatList(columns, qualifyColumn)+")"
+		templates.ReferencedOldID = compile("COALESCE(" + strings.Join(references, ", ") + ")")
+		templates.ShiftedColumns = compile("ROW(" + formatList(columns, qualifyColumn) + ")")
 	}
-	return definition, columns, relations
+	definition.addColumns(table.ListRemappableColumns()...)
+	definition.addColumns(columns...)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
 const (
@@ -40,9 +41,12 @@ var (
 	runtimeSQL = readSQLDirectory("version_3") + readSQL(
 		"state",
 		"filter",
+		"fenced_rows",
 		"open_migration",
 		"guard",
 		"transfers",
+		"exported_rows",
+		"owner_cache",
 		"transitions",
 		"void",
 		"drain",
@@ -57,6 +61,7 @@ var (
 		"binding",
 		"generated",
 		"general_path",
+		"shortcut",
 		"trigger_function",
 		"triggers",
 		"migrations",
@@ -74,7 +79,7 @@ func readSQLDirectory(directory string) string {
 	if err != nil {
 		panic(err) // The files are compiled in.
 	}
-	return readSQL(formatEach(entries, func(entry fs.DirEntry) string {
+	return readSQL(sliceutil.Map(entries, func(entry fs.DirEntry) string {
 		return directory + "/" + strings.TrimSuffix(entry.Name(), ".sql")
 	})...)
 }

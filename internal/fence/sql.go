@@ -9,6 +9,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
 // executeSQL sends sql, which may have several statements, in one round trip. Without BEGIN
@@ -28,19 +29,11 @@ func formatInteger[Integer ~int64 | ~uint32](value Integer) string {
 
 func formatBoolean(value bool) string { return strconv.FormatBool(value) }
 
-func formatEach[Item any](items []Item, format func(Item) string) []string {
-	formatted := make([]string, len(items))
-	for index, item := range items {
-		formatted[index] = format(item)
-	}
-	return formatted
-}
-
 // formatList returns the formatted items, separated by commas.
 func formatList[Item any](items []Item, format func(Item) string) string {
-	return strings.Join(formatEach(items, format), ", ")
+	return strings.Join(sliceutil.Map(items, format), ", ")
 }
 
 func quoteOIDs(relations []uint32) string {
-	return pg.QuoteArray(formatEach(relations, formatInteger))
+	return pg.QuoteArray(sliceutil.Map(relations, formatInteger))
 }

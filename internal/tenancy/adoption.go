@@ -8,11 +8,12 @@ import (
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
-// GetFenceOwnerExpression is GetOwnerExpression, except that a parent key which an import has
+// GetFenceOwnerTemplate is GetOwnerTemplate, except that a parent key which an import has
 // recorded as absent yields that import's tenant. The mover would delete a row that names such
 // a key, so the fence must refuse it. A foreign key refuses it already.
-func (table *Table) GetFenceOwnerExpression(alias string) string {
-	resolver := newResolver(resolveOwner, "")
+func (table *Table) GetFenceOwnerTemplate() string {
+	const alias = TemplateRow
+	resolver := newTemplateResolver(resolveOwner, "")
 	var values []string
 	for _, alternative := range table.alternatives {
 		values = append(values, resolver.resolveAlternative(table, alternative, alias))

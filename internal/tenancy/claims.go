@@ -50,7 +50,7 @@ func (link *ParentLink) GetKeyDigestExpression(value string) string {
 
 // GetClaimantExpression is GetOwnerExpression, except that a recorded key yields its import's tenant at every level.
 func (table *Table) GetClaimantExpression(alias string) string {
-	return "(" + newResolver(resolveImport, anyFencedTenant).resolveAlternatives(table, table.alternatives, alias) + ")"
+	return newResolver(resolveImport, anyFencedTenant).resolveOwnRule(table, alias)
 }
 
 // GetKeyClaimantExpression returns the tenant that link would yield for the parent key in text, as GetClaimantExpression finds it.
@@ -90,14 +90,15 @@ func (link *ParentLink) GetContestedPredicate(parentAlias string, tenant domain.
 		link.Parent.GetRelation(), otherAlias, sameKey.GetJoinCondition(parentAlias, otherAlias), "("+link.Parent.GetImportedPredicate(otherAlias, tenant)+")"))
 }
 
-// GetParentOwnersExpression returns a text array with the other tenants whose rows the row called
-// alias names, and with an empty string for each parent that may be absent. It returns "" if
+// GetParentOwnersTemplate returns a text array with the other tenants whose rows the row
+// names, and with an empty string for each parent that may be absent. It returns "" if
 // the table's constraints exclude both.
-func (table *Table) GetParentOwnersExpression(alias string) string {
+func (table *Table) GetParentOwnersTemplate() string {
+	const alias = TemplateRow
 	if len(table.Parents) == 0 || len(table.alternatives) == 1 && table.Parents[0].Enforced {
 		return ""
 	}
-	resolver := newResolver(resolveImport, anyFencedTenant)
+	resolver := newTemplateResolver(resolveImport, anyFencedTenant)
 	var owners, absences []string
 	for _, link := range table.Parents {
 		if len(table.alternatives) > 1 {
@@ -105,12 +106,12 @@ func (table *Table) GetParentOwnersExpression(alias string) string {
 		}
 		parentAlias := resolver.createAlias()
 		isAbsent := fmt.Sprintf("NOT EXISTS (SELECT FROM %s AS %s WHERE %s AND NOT cellshift.may_be_deleted(%[2]s.xmax))",
-			link.Parent.GetRelation(), parentAlias, link.GetJoinCondition(alias, parentAlias))
+			link.Parent.GetRelationTemplate(), parentAlias, link.GetJoinCondition(alias, parentAlias))
 		absences = append(absences, restrictValue(joinAnd(link.namesParent(alias), isAbsent), "''"))
 	}
 	array := "ARRAY[" + strings.Join(slices.Concat(owners, absences), ", ") + "] COLLATE " + defaultCollation
 	if len(owners) > 0 {
-		array = fmt.Sprintf("array_remove(%s, %s COLLATE %s)", array, table.GetFenceOwnerExpression(alias), defaultCollation)
+		array = fmt.Sprintf("array_remove(%s, %s COLLATE %s)", array, table.GetFenceOwnerTemplate(), defaultCollation)
 	}
 	return "array_remove(" + array + ", NULL)"
 }

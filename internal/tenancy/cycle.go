@@ -137,27 +137,32 @@ BEGIN
 END
 `
 
-// defineFunctions names the cycle's functions and returns their DDL.
+// defineFunctions names the cycle's functions and returns them.
 // The cycles of its ancestors must be defined first.
-func (cycle *cycle) defineFunctions() []string {
+func (cycle *cycle) defineFunctions() []Function {
 	resolutions := []resolution{resolveOwner, resolveAbsence, resolveImport}
-	bodies := sliceutil.Map(resolutions, func(resolution resolution) string {
-		var branches strings.Builder
-		for _, key := range cycle.keys {
-			branches.WriteString(cycle.formatBranch(newResolver(resolution, tenantParameter), key))
-		}
-		return fmt.Sprintf(functionBody, branches.String())
-	})
+	bodies := sliceutil.Map(resolutions, func(resolution resolution) string { return cycle.formatBody(resolution, newResolver) })
 	cycle.hash = fmt.Sprintf("%.8x", sha256.Sum256([]byte(strings.Join(bodies, ""))))
-	var statements []string
+	var functions []Function
 	for index, resolution := range resolutions {
-		statements = append(statements, fmt.Sprintf("CREATE OR REPLACE FUNCTION %s(integer, pg_catalog.text, pg_catalog.text, pg_catalog.text) "+
-			"RETURNS pg_catalog.text LANGUAGE plpgsql STABLE PARALLEL SAFE COST 500 AS %s", cycle.getFunctionName(resolution), pg.QuoteLiteral(bodies[index])))
+		functions = append(functions, Function{
+			DDL: fmt.Sprintf("CREATE OR REPLACE FUNCTION %s(integer, pg_catalog.text, pg_catalog.text, pg_catalog.text) "+
+				"RETURNS pg_catalog.text LANGUAGE plpgsql STABLE PARALLEL SAFE COST 500 AS %s", cycle.getFunctionName(resolution), pg.QuoteLiteral(bodies[index])),
+			BodyTemplate: cycle.formatBody(resolution, newTemplateResolver),
+		})
 	}
 	if cycle.hasRoot {
-		statements = append(statements, selectArrayDDL)
+		functions = append(functions, Function{DDL: selectArrayDDL})
 	}
-	return statements
+	return functions
+}
+
+func (cycle *cycle) formatBody(resolution resolution, createResolver func(resolution, string) *resolver) string {
+	var branches strings.Builder
+	for _, key := range cycle.keys {
+		branches.WriteString(cycle.formatBranch(createResolver(resolution, tenantParameter), key))
+	}
+	return fmt.Sprintf(functionBody, branches.String())
 }
 
 // formatBranch returns the statements that look up key, and push the row's alternatives, last first.
@@ -187,7 +192,7 @@ func (cycle *cycle) formatBranch(resolver *resolver, key parentKey) string {
 	}
 	statements = append(statements,
 		fmt.Sprintf("SELECT %s, ARRAY[%s] INTO cellshift_identity, cellshift_items FROM %s AS %s WHERE %s;",
-			cycle.getRowIdentity(key.table, alias), strings.Join(items, ", "), key.table.GetRelation(), alias,
+			cycle.getRowIdentity(key.table, alias), strings.Join(items, ", "), getRelation(key.table, resolver.isTemplate), alias,
 			key.compareWithText(getBaseValue(key.column, alias), "cellshift_value")),
 		"IF NOT FOUND THEN "+onAbsence+"; END IF;",
 		"CONTINUE WHEN cellshift_identity = ANY (cellshift_visited);",

@@ -235,10 +235,7 @@ func (binder *binder) bindLink(child *relation, bound *alternative, rule *parent
 		Child: child.Table, Parent: parent.Table, Column: bound.column, ParentColumn: parentColumn,
 		conditions: bound.conditions, operator: key.Operators[0], parentIsUnique: len(key.columns) == 1 && !key.Deferrable,
 	}
-	link.Enforced = slices.ContainsFunc(child.ForeignKeys, func(key ForeignKey) bool {
-		return key.Validated && !key.Deferrable && key.Referenced == link.Parent &&
-			slices.Equal(key.Columns, []Column{link.Column}) && slices.Equal(key.ReferencedColumns, []Column{parentColumn})
-	})
+	link.Enforced = link.hasForeignKey()
 	return link
 }
 
@@ -264,7 +261,7 @@ func (binder *binder) completeTables() {
 	schema.Tables = nil
 	for _, component := range components {
 		if cycle := newCycle(component, schema.Root); cycle != nil {
-			schema.functionDDL = append(schema.functionDDL, cycle.defineFunctions()...)
+			schema.functions = append(schema.functions, cycle.defineFunctions()...)
 		}
 		for _, table := range component {
 			if schema.GetTable(table.Name) != nil {

@@ -11,16 +11,13 @@ import (
 // GetOwnerExpression returns a text expression for the tenant key of the row called alias,
 // or NULL. It reads other tables by unique index only. The alias may be NEW or OLD.
 func (table *Table) GetOwnerExpression(alias string) string {
-	return "(" + newResolver(resolveOwner, "").resolveAlternatives(table, table.alternatives, alias) + ")"
+	return newResolver(resolveOwner, "").resolveOwnRule(table, alias)
 }
 
 // GetDanglingPredicate returns a predicate for a row whose owner is NULL. It is true if
 // one of the row's ancestors is absent from this cell. It is never NULL.
 func (table *Table) GetDanglingPredicate(alias string) string {
-	if len(table.Parents) == 0 {
-		return "false"
-	}
-	return "(" + newResolver(resolveAbsence, "").resolveAlternatives(table, table.alternatives, alias) + " IS NOT NULL)"
+	return newResolver(resolveAbsence, "").testAbsence(table, alias)
 }
 
 // GetImportedPredicate returns a per-row predicate for the target of a move. It is true for
@@ -57,6 +54,7 @@ type resolver struct {
 	aliasCount int
 	// marksUnassigned makes a shared row without an assignment yield the empty string.
 	marksUnassigned bool
+	isTemplate      bool
 }
 
 func newResolver(resolution resolution, tenant string) *resolver {
@@ -66,6 +64,17 @@ func newResolver(resolution resolution, tenant string) *resolver {
 func (resolver *resolver) createAlias() string {
 	resolver.aliasCount++
 	return fmt.Sprintf("cellshift_parent_%d", resolver.aliasCount)
+}
+
+func (resolver *resolver) resolveOwnRule(table *Table, alias string) string {
+	return "(" + resolver.resolveAlternatives(table, table.alternatives, alias) + ")"
+}
+
+func (resolver *resolver) testAbsence(table *Table, alias string) string {
+	if len(table.Parents) == 0 {
+		return "false"
+	}
+	return "(" + resolver.resolveAlternatives(table, table.alternatives, alias) + " IS NOT NULL)"
 }
 
 func (resolver *resolver) resolveAlternatives(table *Table, alternatives []*alternative, alias string) string {
@@ -109,7 +118,7 @@ func (resolver *resolver) selectFromParent(link *ParentLink, childAlias string, 
 	if !link.parentIsUnique {
 		limit = " LIMIT 1"
 	}
-	return fmt.Sprintf("(SELECT %s FROM %s AS %s WHERE %s%s)", value, parent.GetRelation(), alias, link.GetJoinCondition(childAlias, alias), limit)
+	return fmt.Sprintf("(SELECT %s FROM %s AS %s WHERE %s%s)", value, getRelation(parent, resolver.isTemplate), alias, link.GetJoinCondition(childAlias, alias), limit)
 }
 
 func (resolver *resolver) selectDetachedTenant(key parentKey, value string) string {

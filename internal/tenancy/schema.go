@@ -6,8 +6,10 @@
 package tenancy
 
 import (
-	"github.com/cellshift/cellshift/internal/pg"
 	"math"
+
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
 // Kind says how a move treats a table.
@@ -59,16 +61,28 @@ type Schema struct {
 	AllowedDifferences []string
 
 	tablesByName map[TableName]*Table
-	functionDDL  []string
+	functions    []Function
 	partialKeys  []Contradiction
 }
 
 // GetTable returns the table called name, or nil if it is absent or has no rule.
 func (schema *Schema) GetTable(name TableName) *Table { return schema.tablesByName[name] }
 
-// GetFunctionDDL returns the CREATE OR REPLACE FUNCTION statements that the SQL of
-// trees and cycles needs. The name of a function that depends on the rules contains a hash of its definition.
-func (schema *Schema) GetFunctionDDL() []string { return schema.functionDDL }
+// Function is a function that the SQL of trees and cycles needs. If it depends on the rules, its name contains a hash of its definition.
+type Function struct {
+	// DDL is a CREATE OR REPLACE FUNCTION statement.
+	DDL string
+	// BodyTemplate is empty if the function reads no table.
+	BodyTemplate string
+}
+
+// ListFunctions returns the functions in the order of their creation.
+func (schema *Schema) ListFunctions() []Function { return schema.functions }
+
+// GetFunctionDDL returns the DDL of ListFunctions.
+func (schema *Schema) GetFunctionDDL() []string {
+	return sliceutil.Map(schema.functions, func(function Function) string { return function.DDL })
+}
 
 // Table is an application table and its rule.
 type Table struct {
@@ -159,8 +173,6 @@ func (column Column) GetIntegerLimit() int64 { return integerLimits[column.GetBa
 
 // IsInteger reports whether the column's base type is smallint, integer or bigint.
 func (column Column) IsInteger() bool { return column.GetIntegerLimit() != 0 }
-
-func (column Column) qualify(alias string) string { return alias + "." + column.Quote() }
 
 // ParentLink is one `parent` rule.
 type ParentLink struct {

@@ -1,5 +1,5 @@
--- Generated SQL names tables and columns, and a migration can rename or drop them. These
--- functions rewrite it for the current catalog. A name that exists wins, as it would in the
+-- A definition's templates have tables and columns as operands, and a migration can rename or drop them. These
+-- functions bind the operands to the current catalog. A name that exists wins, as it would in the
 -- tenancy file. Otherwise the object is found by its number, and a dropped column is NULL.
 
 CREATE OR REPLACE FUNCTION cellshift.quote_name(name text) RETURNS text
@@ -14,6 +14,9 @@ $$;
 CREATE OR REPLACE FUNCTION cellshift.get_array(definition jsonb, field text) RETURNS text[]
 LANGUAGE sql IMMUTABLE RETURN ARRAY(SELECT jsonb_array_elements_text(definition -> field));
 
+CREATE OR REPLACE FUNCTION cellshift.render_null(type_name text) RETURNS text
+LANGUAGE sql STABLE RETURN 'NULL::' || coalesce(to_regtype(type_name)::text, 'text');
+
 -- How each registered column of fenced is spelled in relation now.
 CREATE OR REPLACE FUNCTION cellshift.bind_columns(fenced cellshift.fenced_table, relation oid)
 RETURNS TABLE (quoted_name text, bound_name text, registered_type text, bound_type text)
@@ -27,70 +30,83 @@ LANGUAGE sql STABLE AS $$
     ) AS bound ON true
 $$;
 
--- Replaces each reference to one of relations that has changed with a subquery that has
--- the registered column names. is_complete is false if a table or column is gone.
-CREATE OR REPLACE FUNCTION cellshift.bind_tables(INOUT sql text, relations oid[], OUT is_complete boolean)
+-- Gives each operand that is a table the field sql. If one of relations has been renamed or has lost a column, that is
+-- a subquery with the registered column names. is_complete is false if a table or column is gone.
+CREATE OR REPLACE FUNCTION cellshift.bind_relations(INOUT operands jsonb, relations oid[], OUT is_rebound boolean, OUT is_complete boolean)
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
+    relation_sql text;
     fenced cellshift.fenced_table;
     bound_relation oid;
     select_list text;
     is_renamed boolean;
 BEGIN
+    is_rebound := false;
     is_complete := true;
-    FOR fenced IN SELECT * FROM cellshift.fenced_table WHERE relation = ANY (relations) LOOP
-        bound_relation := coalesce(to_regclass(fenced.quoted_name)::oid, (SELECT oid FROM pg_class WHERE oid = fenced.relation));
-        SELECT string_agg(coalesce(bound_name, 'NULL::' || coalesce(to_regtype(registered_type)::text, 'text')) || ' AS ' || quoted_name, ', '),
-            bool_or(bound_name IS DISTINCT FROM quoted_name), is_complete AND coalesce(bool_and(bound_name IS NOT NULL), true)
-        INTO select_list, is_renamed, is_complete FROM cellshift.bind_columns(fenced, bound_relation);
-        IF is_renamed OR cellshift.quote_table(bound_relation) IS DISTINCT FROM fenced.quoted_name THEN
-            sql := replace(replace(sql, 'FROM ONLY ' || fenced.quoted_name || ' AS ', 'FROM ' || fenced.quoted_name || ' AS '),
-                'FROM ' || fenced.quoted_name || ' AS ',
-                format('FROM (SELECT %s %s) AS ', select_list || ',', coalesce((
+    FOR operand_index IN 0 .. jsonb_array_length(operands) - 1 LOOP
+        relation_sql := operands -> operand_index ->> 'relation';
+        CONTINUE WHEN relation_sql IS NULL;
+        SELECT * INTO fenced FROM cellshift.fenced_table WHERE relation = ANY (relations) AND relation_sql IN (quoted_name, 'ONLY ' || quoted_name);
+        IF FOUND THEN
+            bound_relation := coalesce(to_regclass(fenced.quoted_name)::oid, (SELECT oid FROM pg_class WHERE oid = fenced.relation));
+            SELECT string_agg(coalesce(bound_name, cellshift.render_null(registered_type)) || ' AS ' || quoted_name, ', '),
+                bool_or(bound_name IS DISTINCT FROM quoted_name), is_complete AND coalesce(bool_and(bound_name IS NOT NULL), true)
+            INTO select_list, is_renamed, is_complete FROM cellshift.bind_columns(fenced, bound_relation);
+            IF is_renamed OR cellshift.quote_table(bound_relation) IS DISTINCT FROM fenced.quoted_name THEN
+                is_rebound := true;
+                relation_sql := format('(SELECT %s %s)', select_list || ',', coalesce((
                     SELECT CASE relkind WHEN 'r' THEN 'xmax FROM ONLY ' ELSE 'xmax FROM ' END || cellshift.quote_table(oid)
-                    FROM pg_class WHERE oid = bound_relation), 'NULL::xid AS xmax WHERE false')));
+                    FROM pg_class WHERE oid = bound_relation), 'NULL::xid AS xmax WHERE false'));
+            END IF;
         END IF;
+        operands := jsonb_set(operands, ARRAY[operand_index::text, 'sql'], to_jsonb(relation_sql));
     END LOOP;
 END $$;
 
--- The definition of root, with expressions that are valid now. NULL if root is not fenced.
-CREATE OR REPLACE FUNCTION cellshift.bind_definition(root oid) RETURNS jsonb
+-- The values of bound operands. A column is its field of images, or else a column of the row called alias.
+CREATE OR REPLACE FUNCTION cellshift.render_operands(operands jsonb, alias text, images jsonb) RETURNS text[]
+LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+    RETURN ARRAY(
+        SELECT coalesce(images ->> (operand ->> 'column'), operand ->> 'sql', alias || '.' || (operand ->> 'bound_name'))
+        FROM jsonb_array_elements(operands) WITH ORDINALITY AS elements(operand, operand_index) ORDER BY operand_index);
+END $$;
+
+-- The expression of one template of a bound definition, or NULL if it has no such template.
+CREATE OR REPLACE FUNCTION cellshift.render_template(bound jsonb, field text, alias text, images jsonb DEFAULT NULL) RETURNS text
+LANGUAGE sql STABLE RETURN format(bound -> 'templates' ->> field, VARIADIC cellshift.render_operands(bound -> 'operands', alias, images));
+
+-- The definition of fenced, with operands that are valid now. It also has each template's expression for
+-- the row called cellshift_image as a field, and the field is_rebound if a name or a type has changed.
+CREATE OR REPLACE FUNCTION cellshift.bind_record(fenced cellshift.fenced_table) RETURNS jsonb
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
-    fenced cellshift.fenced_table;
-    bound jsonb;
-    field text;
-    expression text;
-    is_complete boolean;
-    changed_columns record;
+    bound jsonb := fenced.definition;
+    relations record := cellshift.bind_relations(bound -> 'operands', fenced.ancestors || fenced.relation || cellshift.get_array(bound, 'referenced')::oid[]);
+    bound_columns jsonb;
+    changed_types text[];
+    operand_values text[];
 BEGIN
-    SELECT * INTO fenced FROM cellshift.fenced_table WHERE relation = root;
-    IF NOT FOUND THEN
-        RETURN NULL;
-    END IF;
-    SELECT array_agg(quoted_name) AS quoted_names, array_agg(bound_type) AS bound_types,
-        array_agg(coalesce('cellshift_image.' || bound_name, '(NULL::' || coalesce(to_regtype(registered_type)::text, 'text') || ')')) AS replacements
-    INTO changed_columns FROM cellshift.bind_columns(fenced, root)
-    WHERE (bound_name, bound_type) IS DISTINCT FROM (quoted_name, registered_type);
+    SELECT jsonb_object_agg(quoted_name, CASE WHEN bound_name IS NULL THEN jsonb_build_object('sql', '(' || cellshift.render_null(registered_type) || ')')
+            ELSE jsonb_build_object('bound_name', bound_name) END),
+        array_agg(bound_type) FILTER (WHERE (bound_name, bound_type) IS DISTINCT FROM (quoted_name, registered_type))
+    INTO bound_columns, changed_types FROM cellshift.bind_columns(fenced, fenced.relation);
     -- A new type changes the source, because cached plans fail until the function is replaced.
-    bound := fenced.definition || jsonb_strip_nulls(jsonb_build_object('changed_types', changed_columns.bound_types));
+    bound := bound || jsonb_strip_nulls(jsonb_build_object('changed_types', changed_types, 'is_rebound', nullif(relations.is_rebound OR changed_types IS NOT NULL, false),
+        'operands', ARRAY(SELECT operand || coalesce(bound_columns -> cellshift.quote_name(operand ->> 'column'), '{}')
+            FROM jsonb_array_elements(relations.operands) WITH ORDINALITY AS elements(operand, operand_index) ORDER BY operand_index)));
+    IF NOT relations.is_complete THEN -- Every row would be dangling.
+        bound := jsonb_set(jsonb_set(bound, '{templates, is_dangling}', '"false"'), '{templates, parent_owners}', '"NULL::text[]"', false);
+    END IF;
+    operand_values := cellshift.render_operands(bound -> 'operands', 'cellshift_image', NULL);
+    RETURN bound || (SELECT jsonb_object_agg(key, format(value, VARIADIC operand_values)) FROM jsonb_each_text(bound -> 'templates'));
+END $$;
 
-    FOREACH field IN ARRAY '{owner, owner_columns, is_dangling, key, links, successor, link_hashes, parent_owners, claimant,
-        assignment_key, reference_columns, references_assigned_row, reference_conflicts, selecting_old_id, referenced_old_id, shifted_columns}'::text[] LOOP
-        expression := bound ->> field;
-        CONTINUE WHEN expression IS NULL;
-        IF strpos(expression, ' AS ') > 0 THEN
-            SELECT * INTO expression, is_complete FROM cellshift.bind_tables(expression, fenced.ancestors || root || cellshift.get_array(bound, 'referenced')::oid[]);
-            IF NOT is_complete THEN -- Every row would be dangling.
-                expression := CASE field WHEN 'is_dangling' THEN 'false' WHEN 'parent_owners' THEN 'NULL::text[]' ELSE expression END;
-            END IF;
-        END IF;
-        FOR column_index IN 1 .. coalesce(cardinality(changed_columns.quoted_names), 0) LOOP
-            expression := replace(expression, 'cellshift_image.' || changed_columns.quoted_names[column_index], changed_columns.replacements[column_index]);
-        END LOOP;
-        bound := jsonb_set(bound, ARRAY[field], to_jsonb(expression));
-    END LOOP;
-    RETURN bound;
+-- NULL if root is not fenced.
+CREATE OR REPLACE FUNCTION cellshift.bind_definition(root oid) RETURNS jsonb
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT cellshift.bind_record(fenced_table) FROM cellshift.fenced_table WHERE relation = root);
 END $$;
 
 CREATE OR REPLACE FUNCTION cellshift.bind_owner_functions() RETURNS void
@@ -100,11 +116,11 @@ DECLARE
     bound_source text;
 BEGIN
     FOR generated IN
-        SELECT source, pg_proc.oid, prosrc FROM cellshift.owner_function
-        JOIN pg_proc ON proname = function_name AND pronamespace = 'cellshift'::regnamespace ORDER BY function_name
+        SELECT source, operands, pg_proc.oid, prosrc FROM cellshift.owner_function
+        JOIN pg_proc ON proname = function_name AND pronamespace = 'cellshift'::regnamespace WHERE operands <> '[]' ORDER BY function_name
     LOOP
-        bound_source := (cellshift.bind_tables(generated.source,
-            ARRAY(SELECT relation FROM cellshift.fenced_table WHERE strpos(generated.source, quoted_name) > 0))).sql;
+        bound_source := format(generated.source, VARIADIC cellshift.render_operands(
+            (cellshift.bind_relations(generated.operands, ARRAY(SELECT relation FROM cellshift.fenced_table))).operands, NULL, NULL));
         IF bound_source <> generated.prosrc THEN
             -- Concurrent replacements of a function fail unless they are serialized.
             PERFORM pg_advisory_xact_lock(hashtextextended('owner functions', 4));

@@ -15,12 +15,15 @@ BEGIN
     RETURN (SELECT bits FROM cellshift.filter);
 END $$;
 
+CREATE OR REPLACE FUNCTION cellshift.is_predicate_current(signature text, expression text) RETURNS boolean
+LANGUAGE sql RETURN EXISTS (SELECT FROM pg_proc WHERE oid = to_regprocedure(signature) AND prosrc = 'SELECT ' || expression);
+
 -- Defines an SQL function that the planner inlines, unless it has that expression already.
 -- The caller holds the lock of lock_filter. expression must qualify every name.
 CREATE OR REPLACE FUNCTION cellshift.define_predicate(signature text, expression text) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
-    IF NOT EXISTS (SELECT FROM pg_proc WHERE oid = to_regprocedure(signature) AND prosrc = 'SELECT ' || expression) THEN
+    IF NOT cellshift.is_predicate_current(signature, expression) THEN
         EXECUTE format('CREATE OR REPLACE FUNCTION %s RETURNS boolean LANGUAGE sql IMMUTABLE AS %L', signature, 'SELECT ' || expression);
     END IF;
 END $$;
@@ -35,6 +38,7 @@ BEGIN
         (SELECT coalesce(jsonb_object_agg(tenant, true), '{}') FROM cellshift.ownership WHERE state IN ('exporting', 'importing'))));
     PERFORM cellshift.refresh_assignment_flag();
     PERFORM cellshift.refresh_remap_flag();
+    PERFORM cellshift.set_fenced_rows_flag('{}');
 END $$;
 
 -- The caller holds the lock of lock_filter.
@@ -50,17 +54,22 @@ BEGIN
         format(bit_template, encode(substr(new_bits, 1 + half_length), 'base64'), 1, 8 * half_length)));
 END $$;
 
--- Has at least 16 bits per tenant in the filter, up to 128 KiB. A tenant that has arrived stays
--- in it while a snapshot from before its activation can exist.
+-- A tenant that has arrived stays in the filter while a snapshot from before its activation can exist.
+CREATE OR REPLACE FUNCTION cellshift.list_filtered_tenants() RETURNS text[]
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM pg_stat_clear_snapshot();
+    RETURN ARRAY(SELECT tenant FROM cellshift.ownership WHERE state <> 'active'
+        OR epoch > 1 AND age(xmin) <= (SELECT max(age(backend_xmin)) FROM pg_stat_activity WHERE datname = current_database()));
+END $$;
+
+-- Has at least 16 bits per tenant in the filter, up to 128 KiB.
 CREATE OR REPLACE FUNCTION cellshift.build_filter() RETURNS bytea
 LANGUAGE plpgsql AS $$
 DECLARE
-    tenant_keys text[];
+    tenant_keys text[] := cellshift.list_filtered_tenants();
     half_word_count integer;
 BEGIN
-    PERFORM pg_stat_clear_snapshot();
-    tenant_keys := ARRAY(SELECT tenant FROM cellshift.ownership WHERE state <> 'active'
-        OR epoch > 1 AND age(xmin) <= (SELECT max(age(backend_xmin)) FROM pg_stat_activity WHERE datname = current_database()));
     half_word_count := least(8192, 2 ^ ceil(ln(greatest(64, cardinality(tenant_keys) / 8)) / ln(2)));
     -- int8send writes the high byte first, and get_bit counts from the first byte.
     RETURN (
@@ -97,6 +106,7 @@ BEGIN
     END IF;
     PERFORM cellshift.revoke_admissions(tenant_keys);
     PERFORM cellshift.refresh_export_hint();
+    PERFORM cellshift.set_fenced_rows_flag(tenant_keys);
 END $$;
 
 -- Clears the bits of tenants that are active again, and adapts the size.

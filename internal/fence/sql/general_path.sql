@@ -1,13 +1,10 @@
 -- Generates the function that guards any write to an owned table. A session compiles it only when
 -- the trigger function's shortcut has declined a write.
 
-CREATE OR REPLACE FUNCTION cellshift.substitute_image(bound jsonb, field text, alias text) RETURNS text
-LANGUAGE sql IMMUTABLE RETURN replace(bound ->> field, 'cellshift_image."', alias || '."');
-
 -- The statements that accept a write if the filter allows it, and otherwise compute the
 -- arguments of admit_row and guard_change. They run after the write, when its xid exists.
 CREATE OR REPLACE FUNCTION cellshift.render_owned_statements(bound jsonb) RETURNS text
-LANGUAGE sql IMMUTABLE RETURN format($template$
+LANGUAGE sql STABLE RETURN format($template$
     IF TG_OP = 'INSERT' OR TG_OP = 'UPDATE' AND %3$s = %4$s COLLATE "C" THEN
         new_owner := %2$s;
         IF cellshift.is_unfiltered_on_pinned_path(new_owner) AND logs_fallback IS NULL THEN RETURN; END IF;
@@ -40,12 +37,12 @@ LANGUAGE sql IMMUTABLE RETURN format($template$
         IF new_owner IS NULL THEN new_is_dangling := %6$s; END IF;
     END IF;
 $template$,
-    cellshift.substitute_image(bound, 'owner', 'OLD'), cellshift.substitute_image(bound, 'owner', 'NEW'),
-    cellshift.substitute_image(bound, 'owner_columns', 'OLD'), cellshift.substitute_image(bound, 'owner_columns', 'NEW'),
-    cellshift.substitute_image(bound, 'is_dangling', 'OLD'), cellshift.substitute_image(bound, 'is_dangling', 'NEW'),
-    cellshift.substitute_image(bound, 'key', 'OLD'), cellshift.substitute_image(bound, 'key', 'NEW'),
-    cellshift.substitute_image(bound, 'links', 'OLD'), cellshift.substitute_image(bound, 'links', 'NEW'),
-    cellshift.substitute_image(bound, 'successor', 'OLD'), coalesce(cellshift.substitute_image(bound, 'claimant', 'OLD'), 'NULL'));
+    cellshift.render_template(bound, 'owner', 'OLD'), cellshift.render_template(bound, 'owner', 'NEW'),
+    cellshift.render_template(bound, 'owner_columns', 'OLD'), cellshift.render_template(bound, 'owner_columns', 'NEW'),
+    cellshift.render_template(bound, 'is_dangling', 'OLD'), cellshift.render_template(bound, 'is_dangling', 'NEW'),
+    cellshift.render_template(bound, 'key', 'OLD'), cellshift.render_template(bound, 'key', 'NEW'),
+    cellshift.render_template(bound, 'links', 'OLD'), cellshift.render_template(bound, 'links', 'NEW'),
+    cellshift.render_template(bound, 'successor', 'OLD'), coalesce(cellshift.render_template(bound, 'claimant', 'OLD'), 'NULL'));
 
 -- Makes statements survive SQL that no longer matches the catalog: a write excludes concurrent DDL on its own
 -- table, but not on an ancestor. They must not include the logging, which would assign an xid to the subtransaction.
@@ -64,20 +61,20 @@ LANGUAGE plpgsql STABLE AS $$
 DECLARE
     block_template text := CASE WHEN has_handler
         THEN cellshift.render_handler('%s', 'PERFORM cellshift.guard_unbound_change(root, TG_RELID, TG_OP, old_tid, new_tid, OLD, NEW); RETURN;') ELSE '%s' END;
-    old_columns text := cellshift.substitute_image(bound, 'owner_columns', 'OLD');
-    new_columns text := cellshift.substitute_image(bound, 'owner_columns', 'NEW');
+    old_columns text := cellshift.render_template(bound, 'owner_columns', 'OLD');
+    new_columns text := cellshift.render_template(bound, 'owner_columns', 'NEW');
     statements text := cellshift.render_owned_statements(bound);
     claims text;
 BEGIN
     IF bound ? 'link_hashes' THEN
         claims := format('old_hashes := %s; new_hashes := %s;',
-            cellshift.substitute_image(bound, 'link_hashes', 'OLD'), cellshift.substitute_image(bound, 'link_hashes', 'NEW'));
+            cellshift.render_template(bound, 'link_hashes', 'OLD'), cellshift.render_template(bound, 'link_hashes', 'NEW'));
     END IF;
     IF bound -> 'ancestors' <> '[]' THEN
         -- Under a foreign key, guard_change finds a new dangling row, but not one that has changed its parent.
         claims := format($sql$%s IF TG_OP <> 'DELETE' AND %s IS DISTINCT FROM %s COLLATE "C" THEN parent_owners := %s; END IF;$sql$,
             claims, old_columns, new_columns,
-            coalesce(cellshift.substitute_image(bound, 'parent_owners', 'NEW'), $sql$CASE TG_OP WHEN 'UPDATE' THEN ARRAY[''] END$sql$));
+            coalesce(cellshift.render_template(bound, 'parent_owners', 'NEW'), $sql$CASE TG_OP WHEN 'UPDATE' THEN ARRAY[''] END$sql$));
     END IF;
     IF claims IS NOT NULL THEN
         claims := format($template$
@@ -89,7 +86,7 @@ BEGIN
         statements := format($template$
     logs_fallback := CASE WHEN TG_OP = 'UPDATE' AND %s = %s COLLATE "C" AND %s = %s THEN NULL
         WHEN cellshift.list_exporting_tenants() <> '{}' THEN true END;$template$, old_columns, new_columns,
-            cellshift.substitute_image(bound, 'links', 'OLD'), cellshift.substitute_image(bound, 'links', 'NEW')) || statements;
+            cellshift.render_template(bound, 'links', 'OLD'), cellshift.render_template(bound, 'links', 'NEW')) || statements;
     END IF;
     RETURN format($template$
 DECLARE

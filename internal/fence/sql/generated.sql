@@ -55,6 +55,6 @@ LANGUAGE sql RETURN cellshift.create_generated_function(prefix,
     format('root oid, TG_OP text, OLD anyelement, NEW anyelement /* %s */%s', hashtext(concat(bound -> 'column_types', bound -> 'changed_types')), salt), 'void', true,
     format(E'\nDECLARE %s\nBEGIN%s\nEND', declarations, statements));
 
--- The statement of a trigger function that calls a result of create_guard_function if condition holds.
+-- A WHEN clause that calls a result of create_guard_function if condition holds, and is never true.
 CREATE OR REPLACE FUNCTION cellshift.render_guard_call(condition text, function_name text, root oid) RETURNS text
-LANGUAGE sql STABLE RETURN format(E'\n    IF %s THEN FOUND := %s(%L, TG_OP, OLD, NEW) IS NULL; END IF;', condition, function_name, root);
+LANGUAGE sql STABLE RETURN format(E'\n        WHEN CASE WHEN %s THEN %s(%L, TG_OP, OLD, NEW) IS NULL END THEN false', condition, function_name, root);

@@ -114,44 +114,10 @@ BEGIN
     RETURN true;
 END $$;
 
--- The common case of guard_change: one tenant and one key. links is NULL for an UPDATE. Returns false if the
--- write needs the general path. Without the SET clause, each change of the caller's search_path would rebuild its plans.
-CREATE OR REPLACE FUNCTION cellshift.admit_row(root oid, tenant_key text, row_key text[], link_columns text[], link_enforced boolean[], links text[]) RETURNS boolean
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    -- A state that is read after the lock needs no second query.
-    is_locked boolean := CASE WHEN cellshift.is_export_expected(tenant_key) THEN pg_try_advisory_xact_lock_shared(cellshift.get_write_lock(tenant_key)) END;
-    current_state text;
-    confirmed_timeline integer;
-BEGIN
-    SELECT state, timeline INTO current_state, confirmed_timeline FROM cellshift.ownership WHERE tenant = tenant_key COLLATE "C" AND xmax = '0'::xid;
-    IF current_state = 'active' THEN
-        RETURN FOUND;
-    ELSIF (is_locked AND current_state = 'exporting' AND confirmed_timeline = cellshift.get_timeline()) IS NOT TRUE THEN
-        IF tenant_key IS NULL THEN
-            RETURN false;
-        END IF;
-        current_state := cellshift.lock_tenant(tenant_key);
-        IF current_state = 'active' THEN
-            RETURN true;
-        ELSIF current_state <> 'exporting' THEN
-            IF current_setting('cellshift.nested_row', true) <> '' THEN
-                RETURN false;
-            END IF;
-            PERFORM cellshift.raise_refusal(tenant_key, current_state);
-        END IF;
-    END IF;
-    FOUND := cellshift.log_change('r', ARRAY[tenant_key], root, row_key);
-    IF links IS NOT NULL THEN
-        RETURN cellshift.log_links(root, ARRAY[tenant_key], false, link_columns, link_enforced, links, NULL) IS NOT NULL;
-    END IF;
-    RETURN FOUND;
-END $$;
-
 -- Logs the parent keys whose children have changed without a message of their own.
 CREATE OR REPLACE FUNCTION cellshift.log_links(root oid, tenant_keys text[], is_update boolean,
     link_columns text[], link_enforced boolean[], old_links text[], new_links text[]) RETURNS void
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     link_value text;
     -- A foreign key is not checked in replica role, and lets an update pass a key from row to row.

@@ -25,12 +25,13 @@ BEGIN
             JOIN pg_attribute ON attrelid = root AND attnum = number
             WHERE conrelid = root AND contype = 'p' ORDER BY key_index);
         new_definition := jsonb_build_object('name', table_name, 'is_shared', false,
-            'columns', ARRAY(SELECT DISTINCT unnest(key_columns || owner_column)), 'ancestors', '[]'::jsonb, 'owner_foreign_keys', '[]'::jsonb,
-            'owner', format('cellshift.format_value(cellshift_image.%s)', cellshift.quote_name(owner_column)),
-            'owner_columns', format('concat(cellshift_image.%s)', cellshift.quote_name(owner_column)),
-            'key', (SELECT format('ARRAY[%s]::text[]', string_agg(format('cellshift.format_value(cellshift_image.%s) COLLATE "C"', cellshift.quote_name(name)), ', '))
-                    FROM unnest(key_columns) AS name),
-            'is_dangling', 'false', 'links', 'NULL::text[]', 'successor', 'NULL::text[]', 'link_columns', '[]'::jsonb, 'link_enforced', '[]'::jsonb);
+            'columns', ARRAY(SELECT DISTINCT unnest(key_columns || owner_column)), 'owner_column_names', ARRAY[owner_column], 'key_column_names', key_columns,
+            'ancestors', '[]'::jsonb, 'owner_foreign_keys', '[]'::jsonb, 'link_columns', '[]'::jsonb, 'link_enforced', '[]'::jsonb,
+            'operands', ARRAY(SELECT jsonb_build_object('column', unnest(owner_column || key_columns))),
+            'templates', jsonb_build_object('owner', 'cellshift.format_value(%1$s)', 'usual_owner', 'cellshift.format_value(%1$s)', 'owner_columns', 'concat(%1$s)',
+                'key', (SELECT format('ARRAY[%s]::pg_catalog.text[]', string_agg(format('cellshift.format_value(%%%s$s) COLLATE pg_catalog."C"', 1 + key_index), ', '))
+                        FROM generate_subscripts(key_columns, 1) AS key_index),
+                'is_dangling', 'false', 'links', 'NULL::text[]', 'successor', 'NULL::text[]'));
     END IF;
     IF NOT EXISTS (SELECT FROM cellshift.fenced_table WHERE relation = root AND definition = new_definition) THEN
         PERFORM cellshift.register_table(root, new_definition, '');
@@ -99,7 +100,11 @@ BEGIN
     IF current_setting('cellshift.is_installing', true) = 'on' THEN
         RETURN;
     ELSIF TG_EVENT = 'sql_drop' THEN
-        relations := ARRAY(SELECT objid FROM pg_event_trigger_dropped_objects() WHERE object_type IN ('table', 'table column') AND NOT is_temporary);
+        relations := ARRAY(
+            SELECT objid FROM pg_event_trigger_dropped_objects() WHERE object_type IN ('table', 'table column') AND NOT is_temporary
+            UNION -- CASCADE drops the foreign keys of other tables.
+            SELECT pg_class.oid FROM pg_event_trigger_dropped_objects() JOIN pg_namespace ON nspname = address_names[1]
+            JOIN pg_class ON relnamespace = pg_namespace.oid AND relname = address_names[2] WHERE object_type = 'table constraint' AND NOT original AND NOT is_temporary);
     ELSE
         relations := ARRAY(
             SELECT objid FROM pg_event_trigger_ddl_commands() WHERE object_type IN ('table', 'table column') AND schema_name NOT IN ('pg_temp', 'cellshift')

@@ -51,8 +51,8 @@ BEGIN
     RETURN old_id;
 END $$;
 
--- The statement of a trigger function that refuses old IDs. Both results are NULL if no remap can shift a column of the table.
-CREATE OR REPLACE FUNCTION cellshift.create_old_id_guard(root oid, bound jsonb, salt text, OUT statement text, OUT function_name text)
+-- The WHEN clause of a trigger function that refuses old IDs. Both results are NULL if no remap can shift a column of the table.
+CREATE OR REPLACE FUNCTION cellshift.create_old_id_guard(root oid, bound jsonb, salt text, OUT branch text, OUT function_name text)
 LANGUAGE plpgsql AS $$
 DECLARE
     checks text;
@@ -60,15 +60,15 @@ BEGIN
     IF NOT bound ? 'selecting_old_id' THEN
         RETURN;
     END IF;
-    checks := format($sql$IF TG_OP <> 'INSERT' THEN cellshift_description := %s; END IF;$sql$, cellshift.substitute_image(bound, 'selecting_old_id', 'OLD'));
+    checks := format($sql$IF TG_OP <> 'INSERT' THEN cellshift_description := %s; END IF;$sql$, cellshift.render_template(bound, 'selecting_old_id', 'OLD'));
     IF bound ? 'referenced_old_id' THEN
         checks := format($sql$%s
     IF cellshift_description IS NULL AND (TG_OP = 'INSERT' OR TG_OP = 'UPDATE' AND NOT record_image_eq(%s, %s)) THEN cellshift_description := %s; END IF;$sql$, checks,
-            cellshift.substitute_image(bound, 'shifted_columns', 'OLD'), cellshift.substitute_image(bound, 'shifted_columns', 'NEW'),
-            cellshift.substitute_image(bound, 'referenced_old_id', 'NEW'));
+            cellshift.render_template(bound, 'shifted_columns', 'OLD'), cellshift.render_template(bound, 'shifted_columns', 'NEW'),
+            cellshift.render_template(bound, 'referenced_old_id', 'NEW'));
     END IF;
     function_name := cellshift.create_guard_function('guard_old_ids', bound, salt, 'cellshift_description text;',
         cellshift.render_handler(checks, 'cellshift_description := cellshift.find_unbound_old_id(root, TG_OP, OLD, NEW);')
         || '    IF cellshift_description IS NOT NULL THEN PERFORM cellshift.raise_old_id(root, cellshift_description); END IF;');
-    statement := cellshift.render_guard_call($sql$cellshift.is_remapped(pg_catalog.current_setting('cellshift.tenant', true))$sql$, function_name, root);
+    branch := cellshift.render_guard_call($sql$cellshift.is_remapped(pg_catalog.current_setting('cellshift.tenant', true))$sql$, function_name, root);
 END $$;

@@ -47,8 +47,8 @@ SELECT CASE WHEN pid IS NULL THEN 'prepared' ELSE virtualtransaction END AS iden
 WHERE relation = to_regclass('cellshift.pending_sign_up') AND mode = 'RowShareLock'
     AND database = (SELECT oid FROM pg_database WHERE datname = current_database());
 
--- The statement of the root table's trigger function that schedules check_sign_up. Both results are NULL for another table.
-CREATE OR REPLACE FUNCTION cellshift.create_sign_up_guard(root oid, bound jsonb, salt text, OUT statement text, OUT function_name text)
+-- The WHEN clause of the root table's trigger function that schedules check_sign_up. Both results are NULL for another table.
+CREATE OR REPLACE FUNCTION cellshift.create_sign_up_guard(root oid, bound jsonb, salt text, OUT branch text, OUT function_name text)
 LANGUAGE plpgsql AS $$
 BEGIN
     IF NOT bound ? 'is_root' THEN
@@ -56,9 +56,9 @@ BEGIN
     END IF;
     function_name := cellshift.create_guard_function('record_sign_up', bound, salt, 'cellshift_key text;', cellshift.render_handler(
         format($sql$IF TG_OP = 'INSERT' OR %s IS DISTINCT FROM %s COLLATE "C" THEN cellshift_key := %s; END IF;$sql$,
-            cellshift.substitute_image(bound, 'owner_columns', 'OLD'), cellshift.substitute_image(bound, 'owner_columns', 'NEW'),
-            cellshift.substitute_image(bound, 'owner', 'NEW')),
+            cellshift.render_template(bound, 'owner_columns', 'OLD'), cellshift.render_template(bound, 'owner_columns', 'NEW'),
+            cellshift.render_template(bound, 'owner', 'NEW')),
         'cellshift_key := (cellshift.evaluate_image(cellshift.bind_definition(root), NEW)).owner;')
         || '    IF cellshift_key IS NOT NULL THEN INSERT INTO cellshift.pending_sign_up VALUES (cellshift_key); END IF;');
-    statement := cellshift.render_guard_call($sql$TG_OP OPERATOR(pg_catalog.<>) 'DELETE'$sql$, function_name, root);
+    branch := cellshift.render_guard_call($sql$TG_OP OPERATOR(pg_catalog.<>) 'DELETE'$sql$, function_name, root);
 END $$;

@@ -37,6 +37,11 @@ BEGIN
     IF foreign_tenants IS NOT NULL THEN
         PERFORM cellshift.add_to_filter(foreign_tenants);
     END IF;
+    -- A sign-up can commit just after its key has been registered as foreign. The controller then registers the key again.
+    foreign_tenants := ARRAY(SELECT tenant FROM cellshift.ownership WHERE tenant = ANY (tenant_keys) AND state = 'foreign' EXCEPT SELECT unnest(foreign_tenants));
+    IF foreign_tenants <> '{}' THEN
+        PERFORM cellshift.set_fenced_rows_flag(foreign_tenants);
+    END IF;
 END $$;
 
 CREATE OR REPLACE FUNCTION cellshift.get_status(tenant_key text) RETURNS cellshift.status

@@ -114,10 +114,13 @@ BEGIN
         OR cellshift.quote_table(root) IS DISTINCT FROM new_definition ->> 'name' THEN
         RAISE EXCEPTION 'table % has changed since its schema was loaded', new_definition ->> 'name' USING ERRCODE = 'undefined_column';
     END IF;
-    PERFORM cellshift.migrate_assignments(root, new_definition);
+    fenced := ROW(root, new_definition, digest, new_definition ->> 'name', cellshift.get_array(new_definition, 'ancestors')::oid[],
+        fenced.column_names, fenced.column_numbers, fenced.column_types, NULL::bytea);
+    IF EXISTS (SELECT FROM cellshift.row_assignment) THEN
+        PERFORM cellshift.migrate_assignments(root, cellshift.bind_record(fenced));
+    END IF;
     DELETE FROM cellshift.fenced_table WHERE relation = root;
-    INSERT INTO cellshift.fenced_table VALUES (root, new_definition, digest, new_definition ->> 'name',
-        cellshift.get_array(new_definition, 'ancestors')::oid[], fenced.column_names, fenced.column_numbers, fenced.column_types);
+    INSERT INTO cellshift.fenced_table SELECT fenced.*;
 END $$;
 
 -- Replaces the trigger function of root if its source is not current.
@@ -134,7 +137,7 @@ BEGIN
     WHERE relation = root AND source_digest IS DISTINCT FROM sha256(convert_to(source, 'SQL_ASCII'));
     IF NOT EXISTS (SELECT FROM pg_proc WHERE oid = to_regproc(function_name) AND prosrc = source AND prosecdef) THEN
         EXECUTE format('CREATE OR REPLACE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER %s AS %L', function_name,
-            CASE WHEN bound <> fenced.definition THEN 'SET search_path = pg_catalog, pg_temp' END, source);
+            CASE WHEN bound ? 'is_rebound' THEN 'SET search_path = pg_catalog, pg_temp' END, source);
         EXECUTE format('REVOKE ALL ON FUNCTION %s() FROM PUBLIC', function_name);
     END IF;
     -- Creating a partition clones the trigger, with the privileges of the table's owner.
@@ -181,13 +184,13 @@ BEGIN
     PERFORM cellshift.create_triggers(root, true);
 END $$;
 
--- Runs a statement that creates one function, and records the function's source.
-CREATE OR REPLACE FUNCTION cellshift.install_owner_function(statement text, digest text) RETURNS void
+-- Runs a statement that creates one function, and records the template of its source.
+CREATE OR REPLACE FUNCTION cellshift.install_owner_function(statement text, digest text, template text, operands jsonb) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
     IF NOT EXISTS (SELECT FROM cellshift.owner_function WHERE statement_digest = digest) THEN
         EXECUTE statement;
-        INSERT INTO cellshift.owner_function SELECT digest, proname, prosrc FROM pg_proc
+        INSERT INTO cellshift.owner_function SELECT digest, proname, template, operands FROM pg_proc
         WHERE pronamespace = 'cellshift'::regnamespace AND xmin = pg_current_xact_id()::xid;
     END IF;
 END $$;

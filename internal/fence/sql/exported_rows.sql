@@ -1,0 +1,53 @@
+-- The common case of guard_change: a write with one tenant and one key, which the filter did not accept.
+
+-- The timeline cannot change under a session that can write, so its plans may have it as a constant.
+CREATE OR REPLACE FUNCTION cellshift.get_writer_timeline() RETURNS integer
+LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+    RETURN cellshift.get_timeline();
+END $$;
+
+-- Returns NULL if the tenant is exporting and locked, and otherwise the result of admit_row.
+CREATE OR REPLACE FUNCTION cellshift.admit_tenant(tenant_key text) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    current_state text := CASE WHEN tenant_key IS NOT NULL THEN cellshift.lock_tenant(tenant_key) END;
+BEGIN
+    IF current_state = 'exporting' THEN
+        RETURN NULL;
+    ELSIF current_state = 'active' THEN
+        RETURN true;
+    ELSIF current_state IS NOT NULL AND (current_setting('cellshift.nested_row', true) <> '') IS NOT TRUE THEN
+        PERFORM cellshift.raise_refusal(tenant_key, current_state);
+    END IF;
+    RETURN false;
+END $$;
+
+-- links is NULL for an UPDATE. Returns false if the write needs the general path.
+-- This runs with the writer's search_path, and must qualify every name.
+CREATE OR REPLACE FUNCTION cellshift.admit_row(root oid, tenant_key text, row_key text[], link_columns text[], link_enforced boolean[], links text[]) RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+    is_admitted boolean;
+    key_value pg_catalog.text;
+    suffix pg_catalog.bytea;
+BEGIN
+    -- A state that is read after the lock needs no second query.
+    IF cellshift.is_export_expected(tenant_key) AND pg_catalog.pg_try_advisory_xact_lock_shared(cellshift.get_write_lock(tenant_key)) THEN
+        PERFORM FROM cellshift.ownership WHERE tenant OPERATOR(pg_catalog.=) tenant_key COLLATE pg_catalog."C" AND state OPERATOR(pg_catalog.=) 'exporting'
+            AND xmax OPERATOR(pg_catalog.=) '0'::pg_catalog.xid AND timeline OPERATOR(pg_catalog.=) cellshift.get_writer_timeline();
+    END IF;
+    IF NOT FOUND THEN
+        is_admitted := cellshift.admit_tenant(tenant_key);
+        IF is_admitted IS NOT NULL THEN
+            RETURN is_admitted;
+        END IF;
+    END IF;
+    FOREACH key_value IN ARRAY row_key LOOP
+        suffix := COALESCE(suffix, '') OPERATOR(pg_catalog.||) cellshift.encode_field(COALESCE(key_value, ''));
+    END LOOP;
+    RETURN cellshift.emit_message('r', tenant_key, cellshift.encode_field(root::pg_catalog.text) OPERATOR(pg_catalog.||) COALESCE(suffix, '')) IS NOT NULL AND CASE
+        WHEN links IS NULL THEN true
+        WHEN true OPERATOR(pg_catalog.=) ALL (link_enforced) AND pg_catalog.current_setting('session_replication_role') OPERATOR(pg_catalog.<>) 'replica' THEN true
+        ELSE cellshift.log_links(root, ARRAY[tenant_key], false, false, link_columns, link_enforced, links, NULL) IS NOT NULL END;
+END $$;

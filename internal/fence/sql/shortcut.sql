@@ -1,0 +1,201 @@
+-- Generates the shortcut of a trigger function: the conditions that accept a write which changes no owner, key or link column.
+--
+-- A session compiles a trigger function once per trigger, caches a plan for each expression that it has run, and visits
+-- all of its plans whenever any table is vacuumed or analyzed. Each transaction initializes every node of those that it runs.
+-- So the usual write runs one expression that passes single columns to shared functions.
+-- The shortcut runs with the writer's search_path, and must qualify every name.
+
+-- The type of a parameter must be built in, or the function would prevent DROP TYPE.
+CREATE OR REPLACE FUNCTION cellshift.list_image_columns(root oid, column_names text[])
+RETURNS TABLE (name text, quoted_name text, type_name text, can_be_parameter boolean, has_binary_equality boolean)
+LANGUAGE sql STABLE AS $$
+    SELECT attname, cellshift.quote_name(attname), format('%s.%I', typnamespace::regnamespace, typname),
+        atttypid < 16384 AND attcollation IN (0, 'pg_catalog."default"'::regcollation),
+        atttypid = ANY ('{int2, int4, int8, uuid, bool, date, timestamp, timestamptz, text, varchar}'::regtype[]) AND attcollation IN (0, 'pg_catalog."default"'::regcollation)
+    FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid
+    WHERE attrelid = root AND attname::text = ANY (column_names) ORDER BY array_position(column_names, attname::text)
+$$;
+
+-- How a trigger function passes columns to a function. It passes OLD and NEW instead if passes_rows is true on entry, or must be.
+-- Both objects have a field per column: images its value in the new row, or in the old one
+-- of a DELETE, and comparisons a condition that is true if an UPDATE leaves it unchanged.
+CREATE OR REPLACE FUNCTION cellshift.bind_image_columns(root oid, column_names text[], INOUT passes_rows boolean,
+    OUT parameters text, OUT arguments text, OUT images jsonb, OUT comparisons jsonb)
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    image record;
+    old_value text;
+    new_value text;
+BEGIN
+    images := '{}';
+    comparisons := '{}';
+    FOR image IN
+        SELECT *, bool_and(can_be_parameter) OVER () AS can_pass_columns FROM cellshift.list_image_columns(root, column_names) WITH ORDINALITY ORDER BY ordinality
+    LOOP
+        passes_rows := passes_rows OR NOT image.can_pass_columns;
+        IF passes_rows THEN
+            old_value := 'OLD.' || image.quoted_name;
+            new_value := 'NEW.' || image.quoted_name;
+            -- The cached plans of a function fail after a column's type has changed, so the type is part of the source.
+            parameters := format('%s /* %s */', coalesce(parameters, ', OLD anyelement, NEW anyelement'), hashtext(image.type_name));
+            arguments := ', OLD, NEW';
+        ELSE
+            old_value := 'cellshift_old_' || image.ordinality;
+            new_value := 'cellshift_new_' || image.ordinality;
+            parameters := format('%s, %s %s, %s %3$s', parameters, old_value, image.type_name, new_value);
+            arguments := format('%s, OLD.%s, NEW.%2$s', arguments, image.quoted_name);
+        END IF;
+        images := images || jsonb_build_object(image.name, format('COALESCE(%s, %s)', new_value, old_value));
+        comparisons := comparisons || jsonb_build_object(image.name, format(CASE WHEN image.has_binary_equality
+            THEN '(%1$s OPERATOR(pg_catalog.=) %2$s OR %1$s IS NULL AND %2$s IS NULL)' ELSE 'pg_catalog.record_image_eq(ROW(%s), ROW(%s))' END, old_value, new_value));
+    END LOOP;
+    parameters := concat('TG_OP text', parameters);
+    arguments := concat('TG_OP', arguments);
+END $$;
+
+-- The condition that a write is no UPDATE that changes one of column_names.
+CREATE OR REPLACE FUNCTION cellshift.render_unchanged(comparisons jsonb, column_names text[]) RETURNS text
+LANGUAGE sql STABLE RETURN format($sql$(TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR %s)$sql$,
+    (SELECT coalesce(string_agg(value, ' AND ' ORDER BY value COLLATE "C"), 'true') FROM jsonb_each_text(comparisons) WHERE key = ANY (column_names)));
+
+-- A query for the tenant at the end of chain, which starts at the key $1. If a column has been renamed, PostgreSQL reads
+-- alias.column as a call of a function in search_path, and a bare name as a column of an outer query. So each step is
+-- a subquery in FROM, where a bare name has no other meaning.
+CREATE OR REPLACE FUNCTION cellshift.render_chain(chain jsonb) RETURNS text
+LANGUAGE plpgsql IMMUTABLE AS $$
+DECLARE
+    step record;
+    lookup text := '$1';
+BEGIN
+    FOR step IN SELECT * FROM jsonb_to_recordset(chain) AS steps(relation text, key text, owner_column text) LOOP
+        lookup := format('SELECT cellshift_value FROM (SELECT %s, %s FROM %s AS cellshift_row) AS cellshift_step(cellshift_key, cellshift_value)'
+            || E'\n        WHERE cellshift_key OPERATOR(pg_catalog.=) (%s)', cellshift.quote_name(step.key), cellshift.quote_name(step.owner_column), step.relation, lookup);
+    END LOOP;
+    RETURN lookup;
+END $$;
+
+-- call yields the row's tenant, or NULL if the general path must find it.
+CREATE OR REPLACE FUNCTION cellshift.create_owner_lookup(root oid, bound jsonb, salt text, OUT call text, OUT function_name text)
+LANGUAGE plpgsql AS $$
+DECLARE
+    column_names text[] := cellshift.get_array(bound, 'owner_column_names');
+    binding record := cellshift.bind_image_columns(root, column_names, bound ? 'chain');
+    statement text;
+BEGIN
+    IF bound -> 'chain' = '[]' THEN
+        call := (binding.images ->> column_names[1]) || '::pg_catalog.text';
+        RETURN;
+    ELSIF bound ? 'chain' THEN
+        -- An old snapshot can have two parents with one key, of different tenants.
+        statement := cellshift.render_chain(bound -> 'chain') || ' INTO STRICT cellshift_owner;';
+        binding.parameters := (SELECT type_name FROM cellshift.list_image_columns(root, column_names));
+        binding.arguments := binding.images ->> column_names[1];
+    ELSE
+        statement := format('cellshift_owner := %s;', cellshift.render_template(bound, 'usual_owner', NULL, binding.images));
+    END IF;
+    IF bound -> 'ancestors' <> '[]' THEN
+        statement := cellshift.render_handler(statement, 'NULL;');
+    END IF;
+    function_name := cellshift.create_generated_function('find_owner', binding.parameters || salt, CASE WHEN bound ? 'chain' THEN 'text STRICT' ELSE 'text' END, NOT bound ? 'chain',
+        format(E'\n#variable_conflict use_column\nDECLARE cellshift_owner pg_catalog.text;\nBEGIN %s RETURN cellshift_owner; END', statement));
+    call := format('%s(%s)', function_name, binding.arguments);
+END $$;
+
+-- Creates a function of the root, the row's tenant and arguments. It is true if the write is accepted without the general path.
+CREATE OR REPLACE FUNCTION cellshift.create_write_admission(root oid, bound jsonb, salt text, OUT function_name text, OUT arguments text)
+LANGUAGE plpgsql AS $$
+DECLARE
+    ownership_columns text[] := cellshift.get_array(bound, 'owner_column_names') || cellshift.get_array(bound, 'link_columns');
+    all_columns text[] := ownership_columns || cellshift.get_array(bound, 'key_column_names');
+    binding record := cellshift.bind_image_columns(root, all_columns, false);
+    -- A function that many tables share can have its own copy of the filter, which saves a call.
+    is_unfiltered text := CASE WHEN binding.passes_rows OR salt <> '' THEN 'cellshift.is_unfiltered(cellshift_owner)' ELSE 'cellshift.probe_filter(cellshift_owner)' END;
+    link_arguments text := 'NULL, NULL, NULL';
+BEGIN
+    IF bound ? 'is_owned_by_assignment' THEN
+        is_unfiltered := format($sql$(cellshift_owner OPERATOR(pg_catalog.=) '' OR %s)$sql$, is_unfiltered);
+    END IF;
+    IF bound -> 'link_columns' <> '[]' THEN
+        link_arguments := format($sql$%L, %L, CASE WHEN TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' THEN %s END$sql$,
+            cellshift.get_array(bound, 'link_columns'), cellshift.get_array(bound, 'link_enforced'), cellshift.render_template(bound, 'links', NULL, binding.images));
+    END IF;
+    function_name := cellshift.create_generated_function('admit_write', 'root oid, cellshift_owner text, ' || binding.parameters || salt, 'boolean', false, format($template$
+BEGIN
+    IF %s AND %s THEN RETURN true; END IF;
+    RETURN CASE WHEN %s
+        THEN cellshift.admit_row(root, cellshift_owner, %s, %s) END;
+END$template$, cellshift.render_unchanged(binding.comparisons, ownership_columns), is_unfiltered,
+        cellshift.render_unchanged(binding.comparisons, all_columns), cellshift.render_template(bound, 'key', NULL, binding.images), link_arguments));
+    arguments := binding.arguments;
+END $$;
+
+-- The WHEN clauses that decline an INSERT or DELETE which concerns other rows' keys. A session compiles their functions only during a move.
+CREATE OR REPLACE FUNCTION cellshift.create_key_checks(root oid, bound jsonb, salt text, OUT branches text, OUT function_names text[])
+LANGUAGE plpgsql AS $$
+DECLARE
+    binding record := cellshift.bind_image_columns(root, cellshift.get_array(bound, 'link_columns'), false);
+    link_enforced boolean[] := cellshift.get_array(bound, 'link_enforced');
+    checks text;
+    result text := 'true';
+BEGIN
+    IF (bound -> 'has_fallback_descendants')::boolean THEN
+        -- A change of any tenant's owner or link column must be logged.
+        branches := $sql$
+        WHEN cellshift.has_fenced_rows() AND TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' THEN false$sql$;
+        RETURN;
+    END IF;
+    IF bound ? 'has_successor' THEN
+        -- One statement can delete a parent and insert its key again, for another tenant.
+        function_names[1] := cellshift.create_generated_function('has_successor', binding.parameters || salt, 'boolean', true, format(E'\nBEGIN%sEND',
+            cellshift.render_handler(format('RETURN %s;', cellshift.render_template(bound, 'has_successor', NULL, binding.images)), 'RETURN true;')));
+        branches := format($sql$
+        WHEN cellshift.has_fenced_rows() AND TG_OP OPERATOR(pg_catalog.=) 'DELETE' AND %s(%s) THEN false$sql$, function_names[1], binding.arguments);
+    END IF;
+    IF bound ? 'parent_owners' THEN
+        binding := cellshift.bind_image_columns(root, cellshift.get_array(bound, 'link_columns') || cellshift.get_array(bound, 'owner_column_names'), false);
+        checks := cellshift.render_handler(format($sql$IF TG_OP = 'INSERT' AND %s <> '{}' THEN RETURN false; END IF;$sql$,
+            cellshift.render_template(bound, 'parent_owners', NULL, binding.images)), 'RETURN false;');
+    END IF;
+    IF bound ? 'link_hashes' THEN
+        result := format($sql$cellshift.guard_claims(root, NULL, NULL, %L, CASE TG_OP WHEN 'DELETE' THEN %s END, CASE TG_OP WHEN 'INSERT' THEN %2$s END, NULL) IS NOT NULL$sql$,
+            link_enforced, cellshift.render_template(bound, 'link_hashes', NULL, binding.images));
+    ELSIF checks IS NULL THEN
+        RETURN;
+    END IF;
+    function_names := function_names || cellshift.create_generated_function('check_claims', 'root oid, ' || binding.parameters || salt, 'boolean', true,
+        format(E'\nBEGIN%s\n    RETURN %s;\nEND', checks, result));
+    branches := format($sql$%s
+        WHEN cellshift.has_import() AND TG_OP OPERATOR(pg_catalog.%s AND NOT %s(%L, %s) THEN false$sql$, branches,
+        CASE WHEN false = ANY (link_enforced) THEN $sql$<>) 'UPDATE'$sql$ ELSE $sql$=) 'INSERT'$sql$ END, function_names[cardinality(function_names)], root, binding.arguments);
+END $$;
+
+-- branches are the WHEN clauses of a CASE that is true if the write is accepted. bulk_statement follows it, and accepts a write with the cache of owners.
+CREATE OR REPLACE FUNCTION cellshift.create_shortcut_branches(root oid, bound jsonb, salt text, OUT branches text, OUT bulk_statement text, OUT function_names text[])
+LANGUAGE plpgsql AS $$
+DECLARE
+    lookup record := cellshift.create_owner_lookup(root, bound, salt);
+    admission record := cellshift.create_write_admission(root, bound, salt);
+    key_checks record := cellshift.create_key_checks(root, bound, salt);
+    ownership_columns text[] := cellshift.get_array(bound, 'owner_column_names') || cellshift.get_array(bound, 'link_columns');
+    binding record := cellshift.bind_image_columns(root, ownership_columns, true);
+    is_bulk constant text := $sql$cellshift.is_bulk_write(TG_RELID) AND TG_OP OPERATOR(pg_catalog.<>) 'DELETE'$sql$;
+BEGIN
+    function_names := array_remove(ARRAY[lookup.function_name, admission.function_name], NULL) || key_checks.function_names;
+    -- Only the event triggers notice a dropped foreign key, and a session in replica role fires another trigger and checks none.
+    IF cellshift.has_event_triggers() AND cellshift.are_root_links_enforced(bound -> 'root_links') THEN
+        branches := format($sql$
+        WHEN NOT cellshift.has_fenced_rows() THEN TG_NAME OPERATOR(pg_catalog.=) %L::pg_catalog.name$sql$, 'cellshift_fence_' || root);
+    END IF;
+    IF bound -> 'ancestors' <> '[]' THEN
+        branches := format(E'%s\n        WHEN %s THEN false', branches, is_bulk);
+        bulk_statement := format($template$
+    IF %s THEN
+        cellshift_token := cellshift.get_cache_token(NEW.xmin, NEW.xmax, NEW.cmin, %s);
+        IF (CASE%s
+        WHEN %s AND cellshift.is_cached(cellshift_token) THEN true
+        ELSE %s(%L, cellshift.cache_owner(cellshift_token, %s), %s) END) THEN RETURN no_row; END IF;
+    END IF;$template$, is_bulk, cellshift.render_template(bound, 'owner_values', NULL, binding.images), key_checks.branches,
+            cellshift.render_unchanged(binding.comparisons, ownership_columns), admission.function_name, root, lookup.call, admission.arguments);
+    END IF;
+    branches := format(E'%s%s\n        WHEN true THEN %s(%L, %s, %s)', branches, key_checks.branches, admission.function_name, root, lookup.call, admission.arguments);
+END $$;
