@@ -26,7 +26,7 @@ const ClaimColumns = "claim, digest_range"
 
 // GetClaimValuesSQL returns the values of ClaimColumns for the expression key, a value of link's parent column.
 func GetClaimValuesSQL(link *tenancy.ParentLink, key string) string {
-	return fmt.Sprintf("cellshift.create_claim(%s), cellshift.get_digest_range(%s)", link.GetKeyHashExpression(key), link.GetKeyDigestExpression(key))
+	return fmt.Sprintf("cellshift.create_claim(%s), cellshift.begin_claim(%s)", link.GetKeyHashExpression(key), link.GetKeyDigestExpression(key))
 }
 
 // GetReleasedPredicate is true if the row of cellshift.released_key called alias is for the expression key.

@@ -106,3 +106,43 @@ func TestSecondAlternativeCannotNameAnImportedParent(t *testing.T) {
 		require.ErrorContains(t, f.try(f.app, "UPDATE star SET note_id = 300"), expected)
 	}
 }
+
+// A transaction reserves a key with a lock, or with a probe if it has an old snapshot, many keys, or a mover beside it.
+func TestEachKindOfReservationExcludesAClaim(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "", "")
+	f.beginNewImport()
+	link, mover, otherMover := f.getFirstLink("note"), f.connectMover(), f.connectMover()
+	formatClaim := func(key int) string {
+		return fmt.Sprintf("INSERT INTO cellshift.detached_parent (tenant, relation, parent_column, key, %s) VALUES ('3', 'public.note', 'id', '%d', %s)",
+			fence.ClaimColumns, key, fence.GetClaimValuesSQL(link, fmt.Sprint(key)))
+	}
+	for index, kind := range []struct{ beginSQL, otherMoverSQL string }{
+		{"BEGIN", ""},
+		{"BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1", ""},
+		{"BEGIN; INSERT INTO note SELECT generate_series(1000, 1099), 20", ""},
+		{"BEGIN", formatClaim(999)},
+	} {
+		key := 300 + 10*index
+		formatInsert := func(key int) string { return fmt.Sprintf("INSERT INTO note VALUES (%d, 20)", key) }
+		f.execute(otherMover, "BEGIN;"+kind.otherMoverSQL)
+
+		f.execute(f.app, kind.beginSQL+";"+formatInsert(key))
+		require.Equal(t, "true", f.queryText(f.app, "SELECT count(*) <= 32 FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()"))
+		claim := f.startBlockedSQL(mover, formatClaim(key))
+		f.execute(f.app, "ROLLBACK")
+		require.NoError(t, <-claim)
+
+		f.execute(f.app, kind.beginSQL)
+		f.execute(mover, "BEGIN;"+formatClaim(key+1))
+		insert := f.startBlockedSQL(f.app, formatInsert(key+1))
+		f.execute(mover, "COMMIT")
+		require.ErrorContains(t, <-insert, "SQLSTATE 40001", kind.beginSQL)
+
+		f.execute(f.app, "ROLLBACK;"+kind.beginSQL)
+		f.execute(mover, formatClaim(key+2))
+		require.ErrorContains(t, f.try(f.app, formatInsert(key+2)), "SQLSTATE 40001", kind.beginSQL)
+		f.execute(f.app, "ROLLBACK")
+		f.execute(otherMover, "ROLLBACK")
+	}
+}

@@ -3,7 +3,8 @@
 -- claimed key, also if the application's transaction and the mover's cannot see each other.
 --
 --   The application           Its trigger                            The mover
---   inserts a parent          probes the exclusion constraint        waits for it at that constraint
+--   inserts a parent          locks the key, and reads the claims    waits for the holders of that lock
+--     or, beside a mover      probes the exclusion constraint        waits for it at that constraint
 --   names an absent parent    checks again at commit, under a lock   searches for such rows under that lock
 --   deletes a parent          records the key in released_key        waits for all who have seen the parent
 --
@@ -46,6 +47,31 @@ BEGIN
     RETURN int8range(element, element + 1);
 END $$;
 
+-- A transaction holds this lock in shared mode from before its first claim.
+CREATE OR REPLACE FUNCTION cellshift.get_claiming_lock() RETURNS bigint
+LANGUAGE sql IMMUTABLE RETURN hashtextextended('claiming', 4);
+
+-- No interrupt is processed between the two calls, so the session cannot keep the lock.
+CREATE OR REPLACE FUNCTION cellshift.is_lock_free(lock_key bigint) RETURNS boolean
+LANGUAGE sql RETURN CASE WHEN pg_try_advisory_lock(lock_key) THEN pg_advisory_unlock(lock_key) ELSE false END;
+
+-- Must precede the claim of a key, and returns the claim's digest_range. It waits for the transactions that have
+-- locked the key in reserve_key. It does not keep that lock, since a chunk has more keys than the lock table.
+CREATE OR REPLACE FUNCTION cellshift.begin_claim(key_digest bigint) RETURNS int8range
+LANGUAGE plpgsql AS $$
+BEGIN
+    FOUND := pg_advisory_xact_lock_shared(cellshift.get_claiming_lock()) IS NULL;
+    IF key_digest IS NOT NULL AND NOT cellshift.is_lock_free(key_digest) THEN
+        BEGIN
+            PERFORM pg_advisory_xact_lock(key_digest);
+            RAISE SQLSTATE 'CS006';
+        EXCEPTION WHEN SQLSTATE 'CS006' THEN
+            NULL;
+        END;
+    END IF;
+    RETURN cellshift.get_digest_range(key_digest);
+END $$;
+
 CREATE OR REPLACE FUNCTION cellshift.raise_claim_refusal(tenant_key text, relation regclass) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
@@ -53,23 +79,32 @@ BEGIN
         relation, coalesce('tenant ' || tenant_key, 'a tenant') USING ERRCODE = '40001', HINT = 'Retry the transaction, or use another key.';
 END $$;
 
--- Refuses a claimed key. Otherwise the deleted probe makes a claim wait until this transaction ends.
+-- Refuses a claimed key, and otherwise makes its claim wait until this transaction ends.
+-- A lock and a query suffice if the query sees every claim that has missed the lock. Otherwise the transaction inserts and
+-- deletes a probe, which costs several times as much. The lock table is bounded, so it also does that after 32 keys.
 CREATE OR REPLACE FUNCTION cellshift.reserve_key(root oid, key_hash bigint, key_digest bigint DEFAULT NULL) RETURNS void
 LANGUAGE plpgsql SET enable_seqscan = off AS $$
 DECLARE
+    -- Has one character per lock.
+    locked_keys text := current_setting('cellshift.locked_keys', true);
     probe_tid tid;
 BEGIN
-    INSERT INTO cellshift.detached_parent (tenant, relation, parent_column, key, claim, digest_range)
-    VALUES ('', '', '', '', cellshift.get_claim_range(key_hash), cellshift.get_digest_range(key_digest))
-    ON CONFLICT DO NOTHING RETURNING ctid INTO probe_tid;
-    IF FOUND THEN
-        DELETE FROM cellshift.detached_parent WHERE ctid = probe_tid;
-    ELSE
-        -- The records of a tenant outlive its activation.
-        PERFORM cellshift.raise_claim_refusal(tenant, root) FROM cellshift.detached_parent
-        WHERE claim && cellshift.get_claim_range(key_hash) AND digest_range && cellshift.get_digest_range(key_digest)
-            AND cellshift.get_state(tenant) NOT IN ('active', 'exporting');
+    IF (CASE WHEN key_digest IS NULL OR octet_length(locked_keys) >= 32 OR cellshift.uses_transaction_snapshot() THEN true
+        WHEN NOT pg_try_advisory_xact_lock_shared(key_digest) THEN true
+        ELSE set_config('cellshift.locked_keys', concat(locked_keys, '+'), true) IS NULL OR NOT cellshift.is_lock_free(cellshift.get_claiming_lock()) END)
+    THEN
+        INSERT INTO cellshift.detached_parent (tenant, relation, parent_column, key, claim, digest_range)
+        VALUES ('', '', '', '', cellshift.get_claim_range(key_hash), cellshift.get_digest_range(key_digest))
+        ON CONFLICT DO NOTHING RETURNING ctid INTO probe_tid;
+        IF FOUND THEN
+            DELETE FROM cellshift.detached_parent WHERE ctid = probe_tid;
+            RETURN;
+        END IF;
     END IF;
+    -- The records of a tenant outlive its activation.
+    PERFORM cellshift.raise_claim_refusal(tenant, root) FROM cellshift.detached_parent
+    WHERE claim && cellshift.get_claim_range(key_hash) AND digest_range && cellshift.get_digest_range(key_digest)
+        AND cellshift.get_state(tenant) NOT IN ('active', 'exporting');
 END $$;
 
 -- True if a row of the snapshot can have been deleted before the import, and so without a released key.
@@ -101,10 +136,10 @@ BEGIN
 END $$;
 
 -- The fence's work for one change during an import. old_hashes and new_hashes
--- have the hashes of the columns that children name, followed by their digests.
+-- have the hashes of the columns that children name, followed by their digests. The caller pins search_path.
 CREATE OR REPLACE FUNCTION cellshift.guard_claims(root oid, leaf oid, new_tid tid, link_enforced boolean[],
     old_hashes bigint[], new_hashes bigint[], parent_owners text[]) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql AS $$
 DECLARE
     digest_index integer;
 BEGIN
