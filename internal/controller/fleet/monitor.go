@@ -13,6 +13,7 @@ import (
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/idrange"
 	"github.com/cellshift/cellshift/internal/pg"
 )
@@ -143,7 +144,7 @@ func (m *monitor) runFastLoop(ctx context.Context, s session) {
 }
 
 func (m *monitor) runSlowLoop(ctx context.Context, s session) {
-	var maintenance, sampling, shares schedule
+	var maintenance, sampling, shares, predicates schedule
 	var activity activityMeter
 	// A promoted standby can lack fence rows, so each session registers every tenant again.
 	registeredCount := 0
@@ -166,6 +167,12 @@ func (m *monitor) runSlowLoop(ctx context.Context, s session) {
 			m.runStep(ctx, "sequences", time.Minute, func(ctx context.Context) error {
 				defer shares.postponeStep(time.Now(), sharesInterval)
 				return idrange.AssignShares(ctx, authority.LedgerStore{Store: m.fleet.store}, domain.CellName(m.name), m.fleet.listDSNs(), schema)
+			})
+		}
+		if m.fleet.getInstallation(m.name).schema != nil && predicates.isDue() {
+			m.runStep(ctx, "filter", maintenanceTimeout, func(ctx context.Context) error {
+				defer predicates.postponeStep(time.Now(), reconcileInterval)
+				return fence.ClearPredicates(ctx, s.Conn)
 			})
 		}
 		// The sleep merges a burst of claims into one pass.

@@ -104,7 +104,8 @@ BEGIN
             SELECT objid FROM pg_event_trigger_dropped_objects() WHERE object_type IN ('table', 'table column') AND NOT is_temporary
             UNION -- CASCADE drops the foreign keys of other tables.
             SELECT pg_class.oid FROM pg_event_trigger_dropped_objects() JOIN pg_namespace ON nspname = address_names[1]
-            JOIN pg_class ON relnamespace = pg_namespace.oid AND relname = address_names[2] WHERE object_type = 'table constraint' AND NOT original AND NOT is_temporary);
+            JOIN pg_class ON relnamespace = pg_namespace.oid AND relname = address_names[2]
+            WHERE object_type = 'table constraint' AND NOT original AND NOT is_temporary AND nspname <> 'cellshift');
     ELSE
         relations := ARRAY(
             SELECT objid FROM pg_event_trigger_ddl_commands() WHERE object_type IN ('table', 'table column') AND schema_name NOT IN ('pg_temp', 'cellshift')
