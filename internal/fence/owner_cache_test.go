@@ -36,7 +36,7 @@ func TestBulkStatementLooksEachParentUpOnce(t *testing.T) {
 
 	require.NoError(t, f.freeze(1).Seal(f.ctx, "cell-2"))
 	f.execute(f.app, "UPDATE item SET n = 2 WHERE note_id > 100")
-	f.requireRefused(fence.StateSealed, "UPDATE item SET n = 3", "INSERT INTO item SELECT id + 20000, note_id FROM item ORDER BY note_id DESC")
+	f.requireRefused(fence.StateSealed, "UPDATE item SET n = 3", neighbourBulkWrite+"DELETE FROM item", "INSERT INTO item SELECT id + 20000, note_id FROM item ORDER BY note_id DESC")
 }
 
 func TestCachedOwnerDoesNotOutliveItsCommand(t *testing.T) {

@@ -46,8 +46,11 @@ BEGIN
     FOREACH key_value IN ARRAY row_key LOOP
         suffix := COALESCE(suffix, '') OPERATOR(pg_catalog.||) cellshift.encode_field(COALESCE(key_value, ''));
     END LOOP;
-    RETURN cellshift.emit_message('r', tenant_key, cellshift.encode_field(root::pg_catalog.text) OPERATOR(pg_catalog.||) COALESCE(suffix, '')) IS NOT NULL AND CASE
-        WHEN links IS NULL THEN true
-        WHEN true OPERATOR(pg_catalog.=) ALL (link_enforced) AND pg_catalog.current_setting('session_replication_role') OPERATOR(pg_catalog.<>) 'replica' THEN true
-        ELSE cellshift.log_links(root, ARRAY[tenant_key], false, false, link_columns, link_enforced, links, NULL) IS NOT NULL END;
+    FOUND := cellshift.emit_message('r', tenant_key, cellshift.encode_field(root::pg_catalog.text) OPERATOR(pg_catalog.||) COALESCE(suffix, '')) IS NOT NULL;
+    IF links IS NULL THEN
+        RETURN FOUND;
+    ELSIF false OPERATOR(pg_catalog.=) ANY (link_enforced) OR pg_catalog.current_setting('session_replication_role') OPERATOR(pg_catalog.=) 'replica' THEN
+        RETURN cellshift.log_links(root, ARRAY[tenant_key], false, link_columns, link_enforced, links, NULL) IS NOT NULL;
+    END IF;
+    RETURN FOUND;
 END $$;

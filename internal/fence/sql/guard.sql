@@ -92,8 +92,12 @@ BEGIN
 END $$;
 
 -- A conversion to SQL_ASCII keeps the bytes, and cannot fail. The byte 0xff, which UTF-8 lacks, marks a field in another encoding.
+-- IMMUTABLE makes the separator a constant of the caller's plan.
+CREATE OR REPLACE FUNCTION cellshift.get_field_separator() RETURNS bytea
+LANGUAGE sql IMMUTABLE RETURN CASE getdatabaseencoding() WHEN 'UTF8' THEN E'\\x00'::bytea ELSE E'\\x00ff'::bytea END;
+
 CREATE OR REPLACE FUNCTION cellshift.encode_field(field text) RETURNS bytea
-LANGUAGE sql STABLE RETURN CASE getdatabaseencoding() WHEN 'UTF8' THEN E'\\x00'::bytea ELSE E'\\x00ff'::bytea END || convert_to(field, 'SQL_ASCII');
+LANGUAGE sql STABLE RETURN cellshift.get_field_separator() || convert_to(field, 'SQL_ASCII');
 
 CREATE OR REPLACE FUNCTION cellshift.emit_message(kind text, tenant_key text, suffix bytea) RETURNS pg_lsn
 LANGUAGE sql RETURN pg_logical_emit_message(true, 'cellshift', convert_to(kind, 'SQL_ASCII') || cellshift.encode_field(tenant_key) || suffix);

@@ -19,6 +19,7 @@ END $$;
 CREATE OR REPLACE FUNCTION cellshift.is_bulk_write(leaf oid) RETURNS boolean
 LANGUAGE sql RETURN pg_stat_get_xact_tuples_inserted(leaf) + pg_stat_get_xact_tuples_updated(leaf) > 2000;
 
+-- NULL for a DELETE, which has no new row.
 CREATE OR REPLACE FUNCTION cellshift.get_cache_token(row_xmin xid, row_xmax xid, row_cmin cid, owner_values text[]) RETURNS text
 LANGUAGE sql STABLE RETURN encode(substr(sha256(cellshift.create_cache_secret()
     || xidsend(row_xmin) || xidsend(row_xmax) || cidsend(row_cmin) || array_send(owner_values)), 1, 12), 'hex');

@@ -7,18 +7,19 @@
 
 -- The type of a parameter must be built in, or the function would prevent DROP TYPE.
 CREATE OR REPLACE FUNCTION cellshift.list_image_columns(root oid, column_names text[])
-RETURNS TABLE (name text, quoted_name text, type_name text, can_be_parameter boolean, has_binary_equality boolean)
+RETURNS TABLE (name text, quoted_name text, type_name text, can_be_parameter boolean, has_binary_equality boolean, is_nullable boolean)
 LANGUAGE sql STABLE AS $$
     SELECT attname, cellshift.quote_name(attname), format('%s.%I', typnamespace::regnamespace, typname),
         atttypid < 16384 AND attcollation IN (0, 'pg_catalog."default"'::regcollation),
-        atttypid = ANY ('{int2, int4, int8, uuid, bool, date, timestamp, timestamptz, text, varchar}'::regtype[]) AND attcollation IN (0, 'pg_catalog."default"'::regcollation)
+        atttypid = ANY ('{int2, int4, int8, uuid, bool, date, timestamp, timestamptz, text, varchar}'::regtype[]) AND attcollation IN (0, 'pg_catalog."default"'::regcollation),
+        NOT attnotnull
     FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid
     WHERE attrelid = root AND attname::text = ANY (column_names) ORDER BY array_position(column_names, attname::text)
 $$;
 
 -- How a trigger function passes columns to a function. It passes OLD and NEW instead if passes_rows is true on entry, or must be.
 -- Both objects have a field per column: images its value in the new row, or in the old one
--- of a DELETE, and comparisons a condition that is true if an UPDATE leaves it unchanged.
+-- of a DELETE, and comparisons a condition that is true only if an UPDATE leaves it unchanged.
 CREATE OR REPLACE FUNCTION cellshift.bind_image_columns(root oid, column_names text[], INOUT passes_rows boolean,
     OUT parameters text, OUT arguments text, OUT images jsonb, OUT comparisons jsonb)
 LANGUAGE plpgsql STABLE AS $$
@@ -46,8 +47,8 @@ BEGIN
             arguments := format('%s, OLD.%s, NEW.%2$s', arguments, image.quoted_name);
         END IF;
         images := images || jsonb_build_object(image.name, format('COALESCE(%s, %s)', new_value, old_value));
-        comparisons := comparisons || jsonb_build_object(image.name, format(CASE WHEN image.has_binary_equality
-            THEN '(%1$s OPERATOR(pg_catalog.=) %2$s OR %1$s IS NULL AND %2$s IS NULL)' ELSE 'pg_catalog.record_image_eq(ROW(%s), ROW(%s))' END, old_value, new_value));
+        comparisons := comparisons || jsonb_build_object(image.name, format(CASE WHEN NOT image.has_binary_equality THEN 'pg_catalog.record_image_eq(ROW(%s), ROW(%s))'
+            WHEN image.is_nullable THEN '(%1$s OPERATOR(pg_catalog.=) %2$s OR %1$s IS NULL AND %2$s IS NULL)' ELSE '%s OPERATOR(pg_catalog.=) %s' END, old_value, new_value));
     END LOOP;
     parameters := concat('TG_OP text', parameters);
     arguments := concat('TG_OP', arguments);
@@ -55,8 +56,9 @@ END $$;
 
 -- The condition that a write is no UPDATE that changes one of column_names.
 CREATE OR REPLACE FUNCTION cellshift.render_unchanged(comparisons jsonb, column_names text[]) RETURNS text
-LANGUAGE sql STABLE RETURN format($sql$(TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR %s)$sql$,
-    (SELECT coalesce(string_agg(value, ' AND ' ORDER BY value COLLATE "C"), 'true') FROM jsonb_each_text(comparisons) WHERE key = ANY (column_names)));
+LANGUAGE sql STABLE RETURN (
+    SELECT coalesce($sql$(TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR $sql$ || string_agg(value, ' AND ' ORDER BY value COLLATE "C") || ')', 'true')
+    FROM jsonb_each_text(comparisons) WHERE key = ANY (column_names));
 
 -- A query for the tenant at the end of chain, which starts at the key $1. If a column has been renamed, PostgreSQL reads
 -- alias.column as a call of a function in search_path, and a bare name as a column of an outer query. So each step is
@@ -121,11 +123,13 @@ BEGIN
     END IF;
     function_name := cellshift.create_generated_function('admit_write', 'root oid, cellshift_owner text, ' || binding.parameters || salt, 'boolean', false, format($template$
 BEGIN
-    IF %s AND %s THEN RETURN true; END IF;
-    RETURN CASE WHEN %s
-        THEN cellshift.admit_row(root, cellshift_owner, %s, %s) END;
+    IF %s THEN
+        IF %s THEN RETURN true; END IF;
+        RETURN CASE WHEN %s THEN cellshift.admit_row(root, cellshift_owner, %s, %s) END;
+    END IF;
+    RETURN false;
 END$template$, cellshift.render_unchanged(binding.comparisons, ownership_columns), is_unfiltered,
-        cellshift.render_unchanged(binding.comparisons, all_columns), cellshift.render_template(bound, 'key', NULL, binding.images), link_arguments));
+        cellshift.render_unchanged(binding.comparisons - ownership_columns, all_columns), cellshift.render_template(bound, 'key', NULL, binding.images), link_arguments));
     arguments := binding.arguments;
 END $$;
 
@@ -178,7 +182,7 @@ DECLARE
     key_checks record := cellshift.create_key_checks(root, bound, salt);
     ownership_columns text[] := cellshift.get_array(bound, 'owner_column_names') || cellshift.get_array(bound, 'link_columns');
     binding record := cellshift.bind_image_columns(root, ownership_columns, true);
-    is_bulk constant text := $sql$cellshift.is_bulk_write(TG_RELID) AND TG_OP OPERATOR(pg_catalog.<>) 'DELETE'$sql$;
+    is_bulk constant text := 'cellshift.is_bulk_write(TG_RELID)';
 BEGIN
     function_names := array_remove(ARRAY[lookup.function_name, admission.function_name], NULL) || key_checks.function_names;
     -- Only the event triggers notice a dropped foreign key, and a session in replica role fires another trigger and checks none.

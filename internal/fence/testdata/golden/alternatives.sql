@@ -6,11 +6,11 @@ DECLARE
     cellshift_token pg_catalog.text;
 BEGIN
     IF (CASE
-        WHEN cellshift.is_bulk_write(TG_RELID) AND TG_OP OPERATOR(pg_catalog.<>) 'DELETE' THEN false
+        WHEN cellshift.is_bulk_write(TG_RELID) THEN false
         WHEN cellshift.has_import() AND TG_OP OPERATOR(pg_catalog.=) 'INSERT' AND NOT cellshift.check_claims_HASH('OID', TG_OP, OLD."subject", NEW."subject", OLD."kind", NEW."kind", OLD."org_id", NEW."org_id") THEN false
         WHEN true THEN cellshift.admit_write_HASH('OID', cellshift.find_owner_HASH(TG_OP, OLD."subject", NEW."subject", OLD."kind", NEW."kind", OLD."org_id", NEW."org_id"), TG_OP, OLD."subject", NEW."subject", OLD."kind", NEW."kind", OLD."org_id", NEW."org_id", OLD."id", NEW."id")
     END) THEN RETURN no_row; END IF;
-    IF cellshift.is_bulk_write(TG_RELID) AND TG_OP OPERATOR(pg_catalog.<>) 'DELETE' THEN
+    IF cellshift.is_bulk_write(TG_RELID) THEN
         cellshift_token := cellshift.get_cache_token(NEW.xmin, NEW.xmax, NEW.cmin, ARRAY[COALESCE(NEW."subject", OLD."subject")::pg_catalog.text COLLATE pg_catalog."default", COALESCE(NEW."kind", OLD."kind")::pg_catalog.text COLLATE pg_catalog."default", COALESCE(NEW."org_id", OLD."org_id")::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[]);
         IF (CASE
         WHEN cellshift.has_import() AND TG_OP OPERATOR(pg_catalog.=) 'INSERT' AND NOT cellshift.check_claims_HASH('OID', TG_OP, OLD."subject", NEW."subject", OLD."kind", NEW."kind", OLD."org_id", NEW."org_id") THEN false
@@ -104,9 +104,11 @@ END;
 -- admit_write_HASH
 -- (root oid, cellshift_owner text, TG_OP text, cellshift_old_1 pg_catalog.text, cellshift_new_1 pg_catalog.text, cellshift_old_2 pg_catalog.text, cellshift_new_2 pg_catalog.text, cellshift_old_3 pg_catalog.int8, cellshift_new_3 pg_catalog.int8, cellshift_old_4 pg_catalog.int4, cellshift_new_4 pg_catalog.int4) RETURNS boolean
 BEGIN
-    IF (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (cellshift_old_1 OPERATOR(pg_catalog.=) cellshift_new_1 OR cellshift_old_1 IS NULL AND cellshift_new_1 IS NULL) AND (cellshift_old_2 OPERATOR(pg_catalog.=) cellshift_new_2 OR cellshift_old_2 IS NULL AND cellshift_new_2 IS NULL) AND (cellshift_old_3 OPERATOR(pg_catalog.=) cellshift_new_3 OR cellshift_old_3 IS NULL AND cellshift_new_3 IS NULL)) AND cellshift.probe_filter(cellshift_owner) THEN RETURN true; END IF;
-    RETURN CASE WHEN (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (cellshift_old_1 OPERATOR(pg_catalog.=) cellshift_new_1 OR cellshift_old_1 IS NULL AND cellshift_new_1 IS NULL) AND (cellshift_old_2 OPERATOR(pg_catalog.=) cellshift_new_2 OR cellshift_old_2 IS NULL AND cellshift_new_2 IS NULL) AND (cellshift_old_3 OPERATOR(pg_catalog.=) cellshift_new_3 OR cellshift_old_3 IS NULL AND cellshift_new_3 IS NULL) AND (cellshift_old_4 OPERATOR(pg_catalog.=) cellshift_new_4 OR cellshift_old_4 IS NULL AND cellshift_new_4 IS NULL))
-        THEN cellshift.admit_row(root, cellshift_owner, ARRAY[COALESCE(cellshift_new_4, cellshift_old_4)::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[], NULL, NULL, NULL) END;
+    IF (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (cellshift_old_1 OPERATOR(pg_catalog.=) cellshift_new_1 OR cellshift_old_1 IS NULL AND cellshift_new_1 IS NULL) AND (cellshift_old_2 OPERATOR(pg_catalog.=) cellshift_new_2 OR cellshift_old_2 IS NULL AND cellshift_new_2 IS NULL) AND (cellshift_old_3 OPERATOR(pg_catalog.=) cellshift_new_3 OR cellshift_old_3 IS NULL AND cellshift_new_3 IS NULL)) THEN
+        IF cellshift.probe_filter(cellshift_owner) THEN RETURN true; END IF;
+        RETURN CASE WHEN (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR cellshift_old_4 OPERATOR(pg_catalog.=) cellshift_new_4) THEN cellshift.admit_row(root, cellshift_owner, ARRAY[COALESCE(cellshift_new_4, cellshift_old_4)::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[], NULL, NULL, NULL) END;
+    END IF;
+    RETURN false;
 END
 
 -- check_claims_HASH

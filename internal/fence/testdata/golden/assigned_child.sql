@@ -7,10 +7,10 @@ DECLARE
 BEGIN
     IF (CASE
         WHEN NOT cellshift.has_assignments() THEN true
-        WHEN cellshift.is_bulk_write(TG_RELID) AND TG_OP OPERATOR(pg_catalog.<>) 'DELETE' THEN false
+        WHEN cellshift.is_bulk_write(TG_RELID) THEN false
         WHEN true THEN cellshift.admit_write_HASH('OID', cellshift.find_owner_HASH(TG_OP, OLD."parent_id", NEW."parent_id"), TG_OP, OLD."parent_id", NEW."parent_id", OLD."id", NEW."id")
     END) THEN RETURN no_row; END IF;
-    IF cellshift.is_bulk_write(TG_RELID) AND TG_OP OPERATOR(pg_catalog.<>) 'DELETE' THEN
+    IF cellshift.is_bulk_write(TG_RELID) THEN
         cellshift_token := cellshift.get_cache_token(NEW.xmin, NEW.xmax, NEW.cmin, ARRAY[COALESCE(NEW."parent_id", OLD."parent_id")::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[]);
         IF (CASE
         WHEN (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (OLD."parent_id" OPERATOR(pg_catalog.=) NEW."parent_id" OR OLD."parent_id" IS NULL AND NEW."parent_id" IS NULL)) AND cellshift.is_cached(cellshift_token) THEN true
@@ -103,7 +103,9 @@ END;
 -- admit_write_HASH
 -- (root oid, cellshift_owner text, TG_OP text, cellshift_old_1 pg_catalog.int4, cellshift_new_1 pg_catalog.int4, cellshift_old_2 pg_catalog.int4, cellshift_new_2 pg_catalog.int4) RETURNS boolean
 BEGIN
-    IF (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (cellshift_old_1 OPERATOR(pg_catalog.=) cellshift_new_1 OR cellshift_old_1 IS NULL AND cellshift_new_1 IS NULL)) AND (cellshift_owner OPERATOR(pg_catalog.=) '' OR cellshift.probe_filter(cellshift_owner)) THEN RETURN true; END IF;
-    RETURN CASE WHEN (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (cellshift_old_1 OPERATOR(pg_catalog.=) cellshift_new_1 OR cellshift_old_1 IS NULL AND cellshift_new_1 IS NULL) AND (cellshift_old_2 OPERATOR(pg_catalog.=) cellshift_new_2 OR cellshift_old_2 IS NULL AND cellshift_new_2 IS NULL))
-        THEN cellshift.admit_row(root, cellshift_owner, ARRAY[COALESCE(cellshift_new_2, cellshift_old_2)::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[], NULL, NULL, NULL) END;
+    IF (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (cellshift_old_1 OPERATOR(pg_catalog.=) cellshift_new_1 OR cellshift_old_1 IS NULL AND cellshift_new_1 IS NULL)) THEN
+        IF (cellshift_owner OPERATOR(pg_catalog.=) '' OR cellshift.probe_filter(cellshift_owner)) THEN RETURN true; END IF;
+        RETURN CASE WHEN (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR cellshift_old_2 OPERATOR(pg_catalog.=) cellshift_new_2) THEN cellshift.admit_row(root, cellshift_owner, ARRAY[COALESCE(cellshift_new_2, cellshift_old_2)::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[], NULL, NULL, NULL) END;
+    END IF;
+    RETURN false;
 END

@@ -71,7 +71,9 @@ BEGIN cellshift_owner := (COALESCE(NEW."org_id", OLD."org_id")::pg_catalog.text)
 -- admit_write_HASH
 -- (root oid, cellshift_owner text, TG_OP text, OLD anyelement, NEW anyelement /* -1402580339 */ /* 903856608 */) RETURNS boolean
 BEGIN
-    IF (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR pg_catalog.record_image_eq(ROW(OLD."org_id"), ROW(NEW."org_id"))) AND cellshift.is_unfiltered(cellshift_owner) THEN RETURN true; END IF;
-    RETURN CASE WHEN (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (OLD."100%" OPERATOR(pg_catalog.=) NEW."100%" OR OLD."100%" IS NULL AND NEW."100%" IS NULL) AND pg_catalog.record_image_eq(ROW(OLD."org_id"), ROW(NEW."org_id")))
-        THEN cellshift.admit_row(root, cellshift_owner, ARRAY[cellshift.format_value(COALESCE(NEW."100%", OLD."100%")) COLLATE pg_catalog."default"]::pg_catalog.text[], NULL, NULL, NULL) END;
+    IF (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR pg_catalog.record_image_eq(ROW(OLD."org_id"), ROW(NEW."org_id"))) THEN
+        IF cellshift.is_unfiltered(cellshift_owner) THEN RETURN true; END IF;
+        RETURN CASE WHEN (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR OLD."100%" OPERATOR(pg_catalog.=) NEW."100%") THEN cellshift.admit_row(root, cellshift_owner, ARRAY[cellshift.format_value(COALESCE(NEW."100%", OLD."100%")) COLLATE pg_catalog."default"]::pg_catalog.text[], NULL, NULL, NULL) END;
+    END IF;
+    RETURN false;
 END

@@ -71,7 +71,9 @@ BEGIN cellshift_owner := cellshift.format_value(COALESCE(cellshift_new_1, cellsh
 -- admit_write_HASH
 -- (root oid, cellshift_owner text, TG_OP text, cellshift_old_1 pg_catalog.int8, cellshift_new_1 pg_catalog.int8, cellshift_old_2 pg_catalog.int4, cellshift_new_2 pg_catalog.int4 /* OID */) RETURNS boolean
 BEGIN
-    IF (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (cellshift_old_1 OPERATOR(pg_catalog.=) cellshift_new_1 OR cellshift_old_1 IS NULL AND cellshift_new_1 IS NULL)) AND cellshift.is_unfiltered(cellshift_owner) THEN RETURN true; END IF;
-    RETURN CASE WHEN (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (cellshift_old_1 OPERATOR(pg_catalog.=) cellshift_new_1 OR cellshift_old_1 IS NULL AND cellshift_new_1 IS NULL) AND (cellshift_old_2 OPERATOR(pg_catalog.=) cellshift_new_2 OR cellshift_old_2 IS NULL AND cellshift_new_2 IS NULL))
-        THEN cellshift.admit_row(root, cellshift_owner, ARRAY[cellshift.format_value(COALESCE(cellshift_new_2, cellshift_old_2)) COLLATE pg_catalog."C"]::pg_catalog.text[], NULL, NULL, NULL) END;
+    IF (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (cellshift_old_1 OPERATOR(pg_catalog.=) cellshift_new_1 OR cellshift_old_1 IS NULL AND cellshift_new_1 IS NULL)) THEN
+        IF cellshift.is_unfiltered(cellshift_owner) THEN RETURN true; END IF;
+        RETURN CASE WHEN (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR cellshift_old_2 OPERATOR(pg_catalog.=) cellshift_new_2) THEN cellshift.admit_row(root, cellshift_owner, ARRAY[cellshift.format_value(COALESCE(cellshift_new_2, cellshift_old_2)) COLLATE pg_catalog."C"]::pg_catalog.text[], NULL, NULL, NULL) END;
+    END IF;
+    RETURN false;
 END

@@ -66,9 +66,11 @@ END
 -- admit_write_HASH
 -- (root oid, cellshift_owner text, TG_OP text, cellshift_old_1 pg_catalog.int8, cellshift_new_1 pg_catalog.int8) RETURNS boolean
 BEGIN
-    IF (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (cellshift_old_1 OPERATOR(pg_catalog.=) cellshift_new_1 OR cellshift_old_1 IS NULL AND cellshift_new_1 IS NULL)) AND cellshift.probe_filter(cellshift_owner) THEN RETURN true; END IF;
-    RETURN CASE WHEN (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (cellshift_old_1 OPERATOR(pg_catalog.=) cellshift_new_1 OR cellshift_old_1 IS NULL AND cellshift_new_1 IS NULL))
-        THEN cellshift.admit_row(root, cellshift_owner, ARRAY[COALESCE(cellshift_new_1, cellshift_old_1)::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[], NULL, NULL, NULL) END;
+    IF (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR cellshift_old_1 OPERATOR(pg_catalog.=) cellshift_new_1) THEN
+        IF cellshift.probe_filter(cellshift_owner) THEN RETURN true; END IF;
+        RETURN CASE WHEN true THEN cellshift.admit_row(root, cellshift_owner, ARRAY[COALESCE(cellshift_new_1, cellshift_old_1)::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[], NULL, NULL, NULL) END;
+    END IF;
+    RETURN false;
 END
 
 -- record_sign_up_HASH

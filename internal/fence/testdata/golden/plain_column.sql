@@ -70,9 +70,11 @@ END
 -- admit_write_HASH
 -- (root oid, cellshift_owner text, TG_OP text, cellshift_old_1 pg_catalog.int8, cellshift_new_1 pg_catalog.int8, cellshift_old_2 pg_catalog.int8, cellshift_new_2 pg_catalog.int8) RETURNS boolean
 BEGIN
-    IF (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (cellshift_old_1 OPERATOR(pg_catalog.=) cellshift_new_1 OR cellshift_old_1 IS NULL AND cellshift_new_1 IS NULL) AND (cellshift_old_2 OPERATOR(pg_catalog.=) cellshift_new_2 OR cellshift_old_2 IS NULL AND cellshift_new_2 IS NULL)) AND cellshift.probe_filter(cellshift_owner) THEN RETURN true; END IF;
-    RETURN CASE WHEN (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (cellshift_old_1 OPERATOR(pg_catalog.=) cellshift_new_1 OR cellshift_old_1 IS NULL AND cellshift_new_1 IS NULL) AND (cellshift_old_2 OPERATOR(pg_catalog.=) cellshift_new_2 OR cellshift_old_2 IS NULL AND cellshift_new_2 IS NULL))
-        THEN cellshift.admit_row(root, cellshift_owner, ARRAY[COALESCE(cellshift_new_2, cellshift_old_2)::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[], '{id}', '{false}', CASE WHEN TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' THEN ARRAY[COALESCE(cellshift_new_2, cellshift_old_2)::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[] END) END;
+    IF (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (cellshift_old_1 OPERATOR(pg_catalog.=) cellshift_new_1 OR cellshift_old_1 IS NULL AND cellshift_new_1 IS NULL) AND cellshift_old_2 OPERATOR(pg_catalog.=) cellshift_new_2) THEN
+        IF cellshift.probe_filter(cellshift_owner) THEN RETURN true; END IF;
+        RETURN CASE WHEN true THEN cellshift.admit_row(root, cellshift_owner, ARRAY[COALESCE(cellshift_new_2, cellshift_old_2)::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[], '{id}', '{false}', CASE WHEN TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' THEN ARRAY[COALESCE(cellshift_new_2, cellshift_old_2)::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[] END) END;
+    END IF;
+    RETURN false;
 END
 
 -- has_successor_HASH

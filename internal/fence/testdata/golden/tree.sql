@@ -6,15 +6,15 @@ DECLARE
     cellshift_token pg_catalog.text;
 BEGIN
     IF (CASE
-        WHEN cellshift.is_bulk_write(TG_RELID) AND TG_OP OPERATOR(pg_catalog.<>) 'DELETE' THEN false
+        WHEN cellshift.is_bulk_write(TG_RELID) THEN false
         WHEN cellshift.has_fenced_rows() AND TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' THEN false
         WHEN true THEN cellshift.admit_write_HASH('OID', cellshift.find_owner_HASH(TG_OP, OLD."parent_id", NEW."parent_id", OLD."org_id", NEW."org_id", OLD."id", NEW."id"), TG_OP, OLD."parent_id", NEW."parent_id", OLD."org_id", NEW."org_id", OLD."id", NEW."id")
     END) THEN RETURN no_row; END IF;
-    IF cellshift.is_bulk_write(TG_RELID) AND TG_OP OPERATOR(pg_catalog.<>) 'DELETE' THEN
+    IF cellshift.is_bulk_write(TG_RELID) THEN
         cellshift_token := cellshift.get_cache_token(NEW.xmin, NEW.xmax, NEW.cmin, ARRAY[COALESCE(NEW."parent_id", OLD."parent_id")::pg_catalog.text COLLATE pg_catalog."default", COALESCE(NEW."org_id", OLD."org_id")::pg_catalog.text COLLATE pg_catalog."default", COALESCE(NEW."id", OLD."id")::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[]);
         IF (CASE
         WHEN cellshift.has_fenced_rows() AND TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' THEN false
-        WHEN (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (OLD."id" OPERATOR(pg_catalog.=) NEW."id" OR OLD."id" IS NULL AND NEW."id" IS NULL) AND (OLD."org_id" OPERATOR(pg_catalog.=) NEW."org_id" OR OLD."org_id" IS NULL AND NEW."org_id" IS NULL) AND (OLD."parent_id" OPERATOR(pg_catalog.=) NEW."parent_id" OR OLD."parent_id" IS NULL AND NEW."parent_id" IS NULL)) AND cellshift.is_cached(cellshift_token) THEN true
+        WHEN (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (OLD."org_id" OPERATOR(pg_catalog.=) NEW."org_id" OR OLD."org_id" IS NULL AND NEW."org_id" IS NULL) AND (OLD."parent_id" OPERATOR(pg_catalog.=) NEW."parent_id" OR OLD."parent_id" IS NULL AND NEW."parent_id" IS NULL) AND OLD."id" OPERATOR(pg_catalog.=) NEW."id") AND cellshift.is_cached(cellshift_token) THEN true
         ELSE cellshift.admit_write_HASH('OID', cellshift.cache_owner(cellshift_token, cellshift.find_owner_HASH(TG_OP, OLD."parent_id", NEW."parent_id", OLD."org_id", NEW."org_id", OLD."id", NEW."id")), TG_OP, OLD."parent_id", NEW."parent_id", OLD."org_id", NEW."org_id", OLD."id", NEW."id") END) THEN RETURN no_row; END IF;
     END IF;
     FOUND := cellshift.guard_write_HASH('OID', TG_RELID, TG_OP, OLD.ctid, NEW.ctid, OLD, NEW) IS NULL;
@@ -106,7 +106,9 @@ END;
 -- admit_write_HASH
 -- (root oid, cellshift_owner text, TG_OP text, cellshift_old_1 pg_catalog.int4, cellshift_new_1 pg_catalog.int4, cellshift_old_2 pg_catalog.int8, cellshift_new_2 pg_catalog.int8, cellshift_old_3 pg_catalog.int4, cellshift_new_3 pg_catalog.int4) RETURNS boolean
 BEGIN
-    IF (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (cellshift_old_1 OPERATOR(pg_catalog.=) cellshift_new_1 OR cellshift_old_1 IS NULL AND cellshift_new_1 IS NULL) AND (cellshift_old_2 OPERATOR(pg_catalog.=) cellshift_new_2 OR cellshift_old_2 IS NULL AND cellshift_new_2 IS NULL) AND (cellshift_old_3 OPERATOR(pg_catalog.=) cellshift_new_3 OR cellshift_old_3 IS NULL AND cellshift_new_3 IS NULL)) AND cellshift.probe_filter(cellshift_owner) THEN RETURN true; END IF;
-    RETURN CASE WHEN (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (cellshift_old_1 OPERATOR(pg_catalog.=) cellshift_new_1 OR cellshift_old_1 IS NULL AND cellshift_new_1 IS NULL) AND (cellshift_old_2 OPERATOR(pg_catalog.=) cellshift_new_2 OR cellshift_old_2 IS NULL AND cellshift_new_2 IS NULL) AND (cellshift_old_3 OPERATOR(pg_catalog.=) cellshift_new_3 OR cellshift_old_3 IS NULL AND cellshift_new_3 IS NULL))
-        THEN cellshift.admit_row(root, cellshift_owner, ARRAY[COALESCE(cellshift_new_3, cellshift_old_3)::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[], '{id}', '{true}', CASE WHEN TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' THEN ARRAY[COALESCE(cellshift_new_3, cellshift_old_3)::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[] END) END;
+    IF (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (cellshift_old_1 OPERATOR(pg_catalog.=) cellshift_new_1 OR cellshift_old_1 IS NULL AND cellshift_new_1 IS NULL) AND (cellshift_old_2 OPERATOR(pg_catalog.=) cellshift_new_2 OR cellshift_old_2 IS NULL AND cellshift_new_2 IS NULL) AND cellshift_old_3 OPERATOR(pg_catalog.=) cellshift_new_3) THEN
+        IF cellshift.probe_filter(cellshift_owner) THEN RETURN true; END IF;
+        RETURN CASE WHEN true THEN cellshift.admit_row(root, cellshift_owner, ARRAY[COALESCE(cellshift_new_3, cellshift_old_3)::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[], '{id}', '{true}', CASE WHEN TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' THEN ARRAY[COALESCE(cellshift_new_3, cellshift_old_3)::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[] END) END;
+    END IF;
+    RETURN false;
 END
