@@ -8,7 +8,7 @@ BEGIN
 END $$;
 
 -- Returns NULL if the tenant is exporting and locked, and otherwise the result of admit_row.
-CREATE OR REPLACE FUNCTION cellshift.admit_tenant(tenant_key text) RETURNS boolean
+CREATE OR REPLACE FUNCTION cellshift.check_writable(tenant_key text) RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     current_state text := CASE WHEN tenant_key IS NOT NULL THEN cellshift.lock_tenant(tenant_key) END;
@@ -38,7 +38,7 @@ BEGIN
             AND xmax OPERATOR(pg_catalog.=) '0'::pg_catalog.xid AND timeline OPERATOR(pg_catalog.=) cellshift.get_writer_timeline();
     END IF;
     IF NOT FOUND THEN
-        is_admitted := cellshift.admit_tenant(tenant_key);
+        is_admitted := cellshift.check_writable(tenant_key);
         IF is_admitted IS NOT NULL THEN
             RETURN is_admitted;
         END IF;
