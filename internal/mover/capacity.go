@@ -47,7 +47,7 @@ func (job *job) waitForCapacity(ctx context.Context, current *assignment, access
 		}
 		held.pools = append(held.pools, pools)
 		if class == cells.ClassMove && !current.GetLimits().GetUnthrottled() {
-			pools.Limiter.StartControlLoop() // It measures a baseline while the job reads the catalogs.
+			pools.Limiter.StartControlLoop() // The routers start to report while the job reads the catalogs.
 		}
 	}
 	job.mutex.Lock()

@@ -162,8 +162,19 @@ func (mover *Mover) sendHeartbeat(ctx context.Context, isStopping bool) error {
 		request.Progress = append(request.Progress, job.getProgress())
 	}
 	mover.mutex.Unlock()
-	_, err := mover.config.Authority.Heartbeat(ctx, request)
-	return err
+	limiters := mover.cells.ListObservedLimiters()
+	for _, limiter := range limiters {
+		request.ObservedCells = append(request.ObservedCells, string(limiter.GetName()))
+	}
+	response, err := mover.config.Authority.Heartbeat(ctx, request)
+	if err != nil {
+		return err
+	}
+	for _, limiter := range limiters {
+		isOtherCell := func(series *cellshiftv1.CellLatency) bool { return series.GetCell() != string(limiter.GetName()) }
+		limiter.Latencies.AddSeries(slices.DeleteFunc(slices.Clone(response.GetLatencies()), isOtherCell), time.Now())
+	}
+	return nil
 }
 
 // assignment is the latest description of a job. It is immutable.

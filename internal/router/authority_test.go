@@ -27,11 +27,15 @@ type fakeAuthority struct {
 	changed chan struct{}
 	// unlisted routes are served only by GetRoute.
 	unlisted map[string]*cellshiftv1.Route
+	// ReportLatency updates these fields.
+	latencyReportCount int
+	requestCounts      map[string]int
 }
 
 func newFakeAuthority(t testing.TB, cells []*cellshiftv1.CellAddress) *fakeAuthority {
 	authority := &fakeAuthority{
 		cells: cells, routes: map[string]*cellshiftv1.Route{}, unlisted: map[string]*cellshiftv1.Route{}, changed: make(chan struct{}),
+		requestCounts: map[string]int{},
 	}
 	mux := http.NewServeMux()
 	mux.Handle(cellshiftv1connect.NewRouteServiceHandler(authority))

@@ -171,10 +171,11 @@ func (status *Status) GetProgress() *cellshiftv1.Progress {
 		progress.RetainedWalBytes = status.reader.GetRetainedWAL()
 	}
 	if status.throttle != nil {
-		streams, reason := status.throttle.GetStatus()
-		progress.Streams = int32(streams) // The stream limit is an int32.
+		limits := status.throttle.GetStatus()
+		progress.Streams = int32(limits.StreamCount) // The stream limit is an int32.
+		progress.Bottleneck, progress.BottleneckCell = limits.Bottleneck, string(limits.BottleneckCell)
 		if progress.GetWaitingFor() == "" {
-			progress.WaitingFor = reason
+			progress.WaitingFor = limits.Reason
 		}
 	}
 	return progress

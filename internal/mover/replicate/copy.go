@@ -21,7 +21,7 @@ func (run *run) prepareStandbys() {
 }
 
 func (run *run) copyChunks(ctx context.Context) error {
-	streams, ctx := run.throttle.NewGroup(ctx)
+	streams, ctx := run.throttle.NewCopyGroup(ctx)
 	for {
 		hasChunk, err := run.tracker.WaitForCopy(ctx)
 		if err == nil && hasChunk {

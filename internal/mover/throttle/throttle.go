@@ -15,11 +15,14 @@ import (
 	"golang.org/x/time/rate"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/domain"
 )
 
 const (
 	// DefaultStreams is the stream limit unless the operator sets one.
 	DefaultStreams = 16
+	// MinBytesPerSecond is the lowest rate to which a cell's load reduces a copy.
+	MinBytesPerSecond = minimumBudget * budgetBytesPerSecond
 	// streamBytesPerSecond is a low estimate of one stream's speed. An operator's rate limit is spread
 	// over no more streams than it needs, since a slow stream holds its snapshot longer.
 	streamBytesPerSecond = 12 << 20
@@ -28,27 +31,41 @@ const (
 	// only, and a longer one has probably waited for a lock.
 	minChargedTime = 25 * time.Millisecond
 	maxChargedTime = 500 * time.Millisecond
+	// copySourceCost is what a copy costs its source, which only scans, as a share of what it costs its target.
+	copySourceCost = 0.25
+	// bottleneckLifetime is how long a limit is reported after work has waited for it.
+	bottleneckLifetime = 2 * time.Second
 )
 
 // Throttle is the limit of one job. It is safe for concurrent use.
 type Throttle struct {
 	cellLimiters []*CellLimiter
-	limiter      *rate.Limiter
+	// source is nil unless the job has two cells.
+	source  *CellLimiter
+	limiter *rate.Limiter
 
 	mutex         sync.Mutex
 	limits        *cellshiftv1.Limits
 	activeStreams int
-	changed       chan struct{}
+	// copyStreams is the part of activeStreams that copies.
+	copyStreams int
+	// operatorLimit is the operator's limit for which work last waited, at operatorLimitTime.
+	operatorLimit     cellshiftv1.Bottleneck
+	operatorLimitTime time.Time
+	changed           chan struct{}
 }
 
-// New returns a throttle for bulk work on the cellLimiters' cells.
+// New returns a throttle for bulk work on the cellLimiters' cells. Of two, the first is the source.
 func New(limits *cellshiftv1.Limits, cellLimiters ...*CellLimiter) *Throttle {
+	throttle := &Throttle{limiter: rate.NewLimiter(rate.Inf, burstBytes), changed: make(chan struct{})}
+	if len(cellLimiters) == 2 {
+		throttle.source = cellLimiters[0]
+	}
 	// One order for all jobs prevents a deadlock between moves in opposite directions.
-	slices.SortFunc(cellLimiters, func(left, right *CellLimiter) int { return cmp.Compare(left.name, right.name) })
-	throttle := &Throttle{cellLimiters: cellLimiters, limiter: rate.NewLimiter(rate.Inf, burstBytes), changed: make(chan struct{})}
+	throttle.cellLimiters = slices.SortedFunc(slices.Values(cellLimiters), func(left, right *CellLimiter) int { return cmp.Compare(left.name, right.name) })
 	throttle.SetLimits(limits)
 	for _, cell := range throttle.getAdaptiveLimiters() {
-		cell.StartControlLoop() // It measures its baseline while the job prepares.
+		cell.StartControlLoop() // The routers start to report while the job prepares.
 	}
 	return throttle
 }
@@ -76,30 +93,63 @@ func (throttle *Throttle) getAdaptiveLimiters() []*CellLimiter {
 	return throttle.cellLimiters
 }
 
-// GetStatus returns the number of running streams, and why the rate was last reduced, if it was.
-func (throttle *Throttle) GetStatus() (streams int, reason string) {
-	throttle.mutex.Lock()
-	streams = throttle.activeStreams
-	throttle.mutex.Unlock()
-	for _, cell := range throttle.getAdaptiveLimiters() {
-		if streams > 0 {
-			_, cellReason := cell.getBudget()
-			reason = cmp.Or(reason, cellReason)
-		}
-	}
-	return streams, reason
+// Status describes a job's bulk work.
+type Status struct {
+	StreamCount    int
+	Bottleneck     cellshiftv1.Bottleneck
+	BottleneckCell domain.CellName
+	// Reason is empty unless the bottleneck is a cell's budget.
+	Reason string
 }
 
-// Pace blocks until byteCount bytes fit the rate limits.
+// GetStatus returns the number of running streams, and what limits them.
+func (throttle *Throttle) GetStatus() Status {
+	throttle.mutex.Lock()
+	status := Status{StreamCount: throttle.activeStreams}
+	if time.Since(throttle.operatorLimitTime) < bottleneckLifetime {
+		status.Bottleneck = throttle.operatorLimit
+	}
+	throttle.mutex.Unlock()
+	for _, cell := range throttle.getAdaptiveLimiters() {
+		// A standby's lag is reported first, since the operator may have to repair the standby.
+		latest := cell.getDecision()
+		if status.StreamCount > 0 && latest.bottleneck > status.Bottleneck {
+			status.Bottleneck, status.BottleneckCell, status.Reason = latest.bottleneck, cell.name, latest.reason
+		}
+	}
+	return status
+}
+
+// recordOperatorLimit requires throttle.mutex.
+func (throttle *Throttle) recordOperatorLimit(limit cellshiftv1.Bottleneck) {
+	if limit == cellshiftv1.Bottleneck_BOTTLENECK_MAX_RATE || limit == throttle.operatorLimit || time.Since(throttle.operatorLimitTime) > bottleneckLifetime {
+		throttle.operatorLimit, throttle.operatorLimitTime = limit, time.Now()
+	}
+}
+
+// getCost returns the share of a whole stream that one stream takes from cell.
+func (throttle *Throttle) getCost(cell *CellLimiter, isCopy bool) float64 {
+	if isCopy && cell == throttle.source {
+		return copySourceCost
+	}
+	return 1
+}
+
+// Pace blocks until byteCount written bytes fit the rate limits.
 func (throttle *Throttle) Pace(ctx context.Context, byteCount int) error {
 	for byteCount > 0 {
 		// A wait in progress ignores a new limit, so each covers the bytes of at most one second.
 		stepBytes := min(byteCount, int(min(burstBytes, math.Ceil(float64(throttle.limiter.Limit())))))
 		byteCount -= stepBytes
-		if err := throttle.limiter.WaitN(ctx, stepBytes); err != nil {
-			return err
+		if !throttle.limiter.AllowN(time.Now(), stepBytes) {
+			throttle.mutex.Lock()
+			throttle.recordOperatorLimit(cellshiftv1.Bottleneck_BOTTLENECK_MAX_RATE)
+			throttle.mutex.Unlock()
+			if err := throttle.limiter.WaitN(ctx, stepBytes); err != nil {
+				return err
+			}
 		}
-		if err := throttle.chargeCellLimiters(ctx, stepBytes); err != nil {
+		if err := throttle.chargeCellLimiters(ctx, stepBytes, true); err != nil {
 			return err
 		}
 	}
@@ -108,13 +158,13 @@ func (throttle *Throttle) Pace(ctx context.Context, byteCount int) error {
 
 // PaceRead blocks until a stream that began at start, and wrote nothing, fits the cells' budgets.
 func (throttle *Throttle) PaceRead(ctx context.Context, start time.Time) error {
-	return throttle.chargeCellLimiters(ctx, int((min(time.Since(start), maxChargedTime)-minChargedTime).Seconds()*budgetBytesPerSecond))
+	return throttle.chargeCellLimiters(ctx, int((min(time.Since(start), maxChargedTime)-minChargedTime).Seconds()*budgetBytesPerSecond), false)
 }
 
-func (throttle *Throttle) chargeCellLimiters(ctx context.Context, byteCount int) error {
+func (throttle *Throttle) chargeCellLimiters(ctx context.Context, byteCount int, isCopy bool) error {
 	for ; byteCount > 0; byteCount -= burstBytes {
 		for _, cell := range throttle.getAdaptiveLimiters() {
-			if err := cell.waitForBytes(ctx, min(byteCount, burstBytes)); err != nil {
+			if err := cell.waitForBytes(ctx, int(throttle.getCost(cell, isCopy)*float64(min(byteCount, burstBytes)))); err != nil {
 				return err
 			}
 		}
@@ -123,33 +173,39 @@ func (throttle *Throttle) chargeCellLimiters(ctx context.Context, byteCount int)
 }
 
 // tryStartStream counts one more stream if the limits allow it.
-func (throttle *Throttle) tryStartStream() (isStarted bool, changed <-chan struct{}) {
+func (throttle *Throttle) tryStartStream(isCopy bool) (isStarted bool, changed <-chan struct{}) {
 	cellLimiters := throttle.getAdaptiveLimiters()
 	throttle.mutex.Lock()
 	defer throttle.mutex.Unlock()
-	limit := min(float64(cmp.Or(throttle.limits.GetMaxStreams(), DefaultStreams)), 1+math.Ceil(float64(throttle.limiter.Limit())/streamBytesPerSecond))
-	if float64(throttle.activeStreams) >= limit || slices.ContainsFunc(cellLimiters, func(cell *CellLimiter) bool { return !cell.allowsStream(throttle.activeStreams) }) {
+	if throttle.activeStreams >= int(cmp.Or(throttle.limits.GetMaxStreams(), DefaultStreams)) {
+		throttle.recordOperatorLimit(cellshiftv1.Bottleneck_BOTTLENECK_MAX_STREAMS)
 		return false, throttle.changed
 	}
-	throttle.addStreams(1)
+	isRefused := func(cell *CellLimiter) bool {
+		return !cell.allowsStream(float64(throttle.activeStreams-throttle.copyStreams) + float64(throttle.copyStreams)*throttle.getCost(cell, true))
+	}
+	if float64(throttle.activeStreams) >= 1+math.Ceil(float64(throttle.limiter.Limit())/streamBytesPerSecond) || slices.ContainsFunc(cellLimiters, isRefused) {
+		return false, throttle.changed
+	}
+	throttle.addStreams(1, isCopy)
 	return true, throttle.changed
 }
 
 // addStreams requires throttle.mutex.
-func (throttle *Throttle) addStreams(delta int) {
+func (throttle *Throttle) addStreams(delta int, isCopy bool) {
 	previous := throttle.activeStreams
-	throttle.activeStreams += delta
+	if throttle.activeStreams += delta; isCopy {
+		throttle.copyStreams += delta
+	}
 	for _, cell := range throttle.cellLimiters {
 		cell.activeJobs.Add(int64(min(throttle.activeStreams, 1) - min(previous, 1)))
-		if count := cell.streamCount.Add(int64(delta)); count > cell.peakStreamCount.Load() {
-			cell.peakStreamCount.Store(count)
-		}
+		cell.addStreamCost(float64(delta) * throttle.getCost(cell, isCopy))
 	}
 }
 
 // startStream waits for permission to run one stream, which lasts until end is called.
-func (throttle *Throttle) startStream(ctx context.Context) (end func(), err error) {
-	for isStarted, changed := throttle.tryStartStream(); !isStarted; isStarted, changed = throttle.tryStartStream() {
+func (throttle *Throttle) startStream(ctx context.Context, isCopy bool) (end func(), err error) {
+	for isStarted, changed := throttle.tryStartStream(isCopy); !isStarted; isStarted, changed = throttle.tryStartStream(isCopy) {
 		select {
 		case <-changed:
 		case <-time.After(controlWindow): // A cell limiter may have raised its budget.
@@ -162,7 +218,7 @@ func (throttle *Throttle) startStream(ctx context.Context) (end func(), err erro
 		for _, release := range releases {
 			release()
 		}
-		throttle.updateState(func() { throttle.addStreams(-1) })
+		throttle.updateState(func() { throttle.addStreams(-1, isCopy) })
 	}
 	for _, cell := range throttle.cellLimiters {
 		if err := cell.streams.Acquire(ctx, 1); err != nil {
@@ -172,20 +228,19 @@ func (throttle *Throttle) startStream(ctx context.Context) (end func(), err erro
 		releases = append(releases, func() { cell.streams.Release(1) })
 	}
 	for _, cell := range throttle.getAdaptiveLimiters() {
-		release, err := cell.admitStream(ctx)
+		release, err := cell.admitStream(ctx, throttle.getCost(cell, isCopy))
 		if err != nil {
 			end()
 			return nil, err
 		}
 		releases = append(releases, release)
-		cell.waitForCalibration() // A read can be paused only before it starts.
 	}
 	return end, nil
 }
 
 // RunRead runs read as one stream, and charges its duration.
 func (throttle *Throttle) RunRead(ctx context.Context, read func() error) error {
-	end, err := throttle.startStream(ctx)
+	end, err := throttle.startStream(ctx, false)
 	if err != nil {
 		return err
 	}
@@ -202,6 +257,7 @@ func (throttle *Throttle) RunRead(ctx context.Context, read func() error) error 
 type Group struct {
 	throttle *Throttle
 	group    *errgroup.Group
+	isCopy   bool
 	// endAcquired ends the stream of the latest Acquire.
 	endAcquired func()
 }
@@ -212,9 +268,16 @@ func (throttle *Throttle) NewGroup(ctx context.Context) (*Group, context.Context
 	return &Group{throttle: throttle, group: group}, ctx
 }
 
+// NewCopyGroup is NewGroup for streams that copy rows from the source to the target, and call Pace.
+func (throttle *Throttle) NewCopyGroup(ctx context.Context) (*Group, context.Context) {
+	group, ctx := throttle.NewGroup(ctx)
+	group.isCopy = true
+	return group, ctx
+}
+
 // Acquire waits for permission to run one stream. Exactly one call of Go must follow.
 func (group *Group) Acquire(ctx context.Context) (err error) {
-	group.endAcquired, err = group.throttle.startStream(ctx)
+	group.endAcquired, err = group.throttle.startStream(ctx, group.isCopy)
 	return err
 }
 

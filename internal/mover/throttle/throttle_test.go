@@ -2,7 +2,6 @@ package throttle
 
 import (
 	"context"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/latency"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/internal/pg"
 )
@@ -20,54 +20,30 @@ func TestMain(m *testing.M) { pgtest.Main(m) }
 func newFixedLimiter() *CellLimiter {
 	cell := NewCellLimiter("cell-1", nil, 24)
 	cell.isRunning = true
-	cell.baselines = []time.Duration{time.Millisecond}
+	cell.setDecision(decision{budget: 4})
 	return cell
 }
 
 // startStreams starts streams until the throttle refuses one, and returns their number.
-func startStreams(throttle *Throttle) (streamCount int) {
-	for isStarted, _ := throttle.tryStartStream(); isStarted; isStarted, _ = throttle.tryStartStream() {
+func startStreams(throttle *Throttle, isCopy bool) (streamCount int) {
+	for isStarted, _ := throttle.tryStartStream(isCopy); isStarted; isStarted, _ = throttle.tryStartStream(isCopy) {
 		streamCount++
 	}
 	return streamCount
 }
 
-func TestBudgetFollowsTheLoad(t *testing.T) {
+func TestCopyCostsTheSourceLessThanARead(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct {
-		load           load
-		latency        time.Duration
-		isLimiting     bool
-		windowCount    int
-		expectedBudget float64
-		expectedReason string
-	}{
-		"slow commits":          {load{hasClients: true}, 1500 * time.Microsecond, true, 2, 3, "the commit latency of cell-1, which rose from 1ms to 1.5ms"},
-		"stalled commits":       {load{hasClients: true}, time.Second, true, 2, 2, "commit latency"},
-		"slow, with one stream": {load{hasClients: true}, 1500 * time.Microsecond, false, 2, 0.75, "commit latency"},
-		"one slow window":       {load{hasClients: true}, 2 * time.Millisecond, true, 1, initialBudget, ""},
-		"lasting overload":      {load{hasClients: true}, 2 * time.Millisecond, true, 50, minimumBudget, "commit latency"},
-		"lagging standby":       {load{standbyLag: time.Second}, time.Millisecond, true, 1, 3, "a standby of cell-1, which is 1s behind"},
-		"spare capacity":        {load{hasClients: true}, time.Millisecond, true, 1, 4.4, ""},
-		"unused budget":         {load{hasClients: true}, time.Millisecond, false, 1, initialBudget, ""},
-		"slow, without clients": {load{}, time.Second, true, 2, 24, ""},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			cell := newFixedLimiter()
-			for range test.windowCount {
-				cell.isLimiting.Store(test.isLimiting)
-				if test.isLimiting {
-					cell.peakStreamCount.Store(initialBudget)
-				}
-				cell.adjustBudget(test.load, test.latency)
-			}
-			budget, reason := cell.getBudget()
-			require.InDelta(t, test.expectedBudget, budget, 1e-9)
-			require.InDelta(t, test.expectedBudget*budgetBytesPerSecond, float64(cell.limiter.Limit()), 1)
-			require.Contains(t, reason, test.expectedReason)
-			require.Equal(t, test.expectedReason == "", reason == "")
-		})
+	for isCopy, expectedCount := range map[bool]int{true: 4, false: 1} {
+		source, target := newFixedLimiter(), newFixedLimiter()
+		source.setDecision(decision{budget: 1})
+		target.setDecision(decision{budget: 8})
+		require.Equal(t, expectedCount, startStreams(New(nil, source, target), isCopy))
+		usedBudget, wasLimiting := source.takeUsage()
+		require.InDelta(t, 1, usedBudget, 0)
+		require.True(t, wasLimiting)
+		usedBudget, _ = target.takeUsage()
+		require.InDelta(t, expectedCount, usedBudget, 0)
 	}
 }
 
@@ -76,7 +52,7 @@ func TestJobsShareTheBudgetAndEachGetsAStream(t *testing.T) {
 	cell := newFixedLimiter()
 	var streamCounts []int
 	for range 6 {
-		streamCounts = append(streamCounts, startStreams(New(nil, cell)))
+		streamCounts = append(streamCounts, startStreams(New(nil, cell), false))
 	}
 	require.Equal(t, []int{4, 2, 2, 1, 1, 1}, streamCounts)
 }
@@ -84,9 +60,10 @@ func TestJobsShareTheBudgetAndEachGetsAStream(t *testing.T) {
 func TestOperatorLimitsApplyToARunningJob(t *testing.T) {
 	t.Parallel()
 	throttle := New(&cellshiftv1.Limits{MaxStreams: 2}, newFixedLimiter())
-	require.Equal(t, 2, startStreams(throttle))
+	require.Equal(t, 2, startStreams(throttle, false))
+	require.Equal(t, cellshiftv1.Bottleneck_BOTTLENECK_MAX_STREAMS, throttle.GetStatus().Bottleneck)
 	throttle.SetLimits(&cellshiftv1.Limits{Unthrottled: true})
-	require.Equal(t, DefaultStreams-2, startStreams(throttle))
+	require.Equal(t, DefaultStreams-2, startStreams(throttle, false))
 
 	throttle.SetLimits(&cellshiftv1.Limits{MaxBytesPerSecond: 1000})
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
@@ -94,7 +71,7 @@ func TestOperatorLimitsApplyToARunningJob(t *testing.T) {
 	require.ErrorContains(t, throttle.Pace(ctx, 2*burstBytes), "context deadline")
 }
 
-func TestProbeSeesOtherClientsAndCalibrates(t *testing.T) {
+func TestProbeMeasuresACellWhoseClientsBypassTheRouters(t *testing.T) {
 	t.Parallel()
 	database := pgtest.NewServer(t, pgtest.Options{}).NewDatabase(t)
 	conn, err := pg.Connect(t.Context(), database.AdminDSN)
@@ -116,26 +93,33 @@ func TestProbeSeesOtherClientsAndCalibrates(t *testing.T) {
 	require.Eventually(t, func() bool { return client.Ping(t.Context()) == nil && hasClients(true)() }, time.Minute, 10*time.Millisecond)
 
 	cell := NewCellLimiter("cell-1", pool, 24)
-	cell.baselines = []time.Duration{time.Hour}
-	require.NoError(t, cell.calibrateBaseline(t.Context()))
-	require.Positive(t, cell.getBaseline())
-	require.Less(t, cell.getBaseline(), time.Hour, "the first calibration supersedes a baseline that overlapped the job's start")
+	loop := &controlLoop{cell: cell, controller: newBudgetController(24, initialBudget)}
+	cell.addStreamCost(1)
+	for !loop.controller.signals[signalProbe].hasBaseline() {
+		require.Less(t, loop.controller.workTime, 2*time.Minute)
+		require.NoError(t, client.Ping(t.Context()))
+		_ = loop.runWindow() // A window can time out on a loaded machine.
+	}
+	require.Positive(t, loop.controller.signals[signalProbe].getUnloadedLatency(0))
 }
 
 func TestOneLongStallRaisesTheQuantile(t *testing.T) {
 	t.Parallel()
 	const stall = 150 * time.Millisecond
-	latencies := slices.Repeat([]time.Duration{time.Millisecond}, int((controlWindow-stall)/(probeInterval+time.Millisecond)))
-	reportWithOmitted(stall, func(latency time.Duration) { latencies = append(latencies, latency) })
-	require.Greater(t, getQuantile(latencies), 100*time.Millisecond)
+	var latencies latency.Histogram
+	for range (controlWindow - stall) / (probeInterval + time.Millisecond) {
+		latencies.Record(time.Millisecond)
+	}
+	reportWithOmitted(stall, latencies.Record)
+	require.Greater(t, latencies.GetQuantile(0.9), 90*time.Millisecond)
 }
 
 func TestBlockedStreamDelaysAnotherJobOnlyUntilTheAdmissionTimeout(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cell := newFixedLimiter()
-		cell.budget = 1
-		endBlocked, err := New(nil, cell).startStream(t.Context())
+		cell.setDecision(decision{budget: 1})
+		endBlocked, err := New(nil, cell).startStream(t.Context(), false)
 		require.NoError(t, err)
 		defer endBlocked()
 		start, other := time.Now(), New(nil, cell)
@@ -178,8 +162,7 @@ func TestStreamIsCountedWhileTheByteBudgetIsExhausted(t *testing.T) {
 	defer cancel()
 	streams, ctx := throttle.NewGroup(ctx)
 	require.NoError(t, streams.Acquire(ctx))
-	streamCount, _ := throttle.GetStatus()
-	require.Equal(t, 1, streamCount)
+	require.Equal(t, 1, throttle.GetStatus().StreamCount)
 	streams.Go(func() error { return nil })
 	require.NoError(t, streams.Wait())
 }
