@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/prometheus/procfs"
 
+	"github.com/cellshift/cellshift/bench/internal/plaincopy"
 	"github.com/cellshift/cellshift/internal/local"
 	"github.com/cellshift/cellshift/internal/local/history"
 	"github.com/cellshift/cellshift/internal/pg"
@@ -160,16 +161,8 @@ func (probe *probe) sampleLag(ctx context.Context, stop <-chan struct{}) ([]time
 func (probe *probe) getFingerprint(ctx context.Context, conn *pgx.Conn, tableNames []string) (fingerprint string, err error) {
 	var sums []string
 	for _, name := range tableNames {
-		sums = append(sums, fmt.Sprintf("SELECT sum(checksum + 1) FROM %s WHERE %s", name, getRowFilter(name, probe.tenant)))
+		sums = append(sums, fmt.Sprintf("SELECT sum(checksum + 1) FROM %s WHERE %s", name, plaincopy.GetRowFilter(name, probe.tenant)))
 	}
 	err = conn.QueryRow(ctx, "SELECT sum(sum)::text FROM ("+strings.Join(sums, " UNION ALL ")+") sums").Scan(&fingerprint)
 	return fingerprint, err
-}
-
-// getRowFilter selects a tenant's rows in the native schema.
-func getRowFilter(tableName string, tenant history.TenantID) string {
-	if tableName == "organizations" {
-		return "id = " + tenant.String()
-	}
-	return "organization_id = " + tenant.String()
 }

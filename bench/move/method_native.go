@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/cellshift/cellshift/bench/internal/plaincopy"
 	"github.com/cellshift/cellshift/internal/local"
 	"github.com/cellshift/cellshift/internal/local/history"
 	"github.com/cellshift/cellshift/internal/local/postgres"
@@ -130,7 +131,7 @@ func getReplicationName(tenant history.TenantID) string { return "tenant_" + ten
 func (method *nativeMethod) createPublication(ctx context.Context, tenant history.TenantID, publisher history.CellIndex) error {
 	var tables []string
 	for _, name := range method.run.dataset.GetTableNames() {
-		tables = append(tables, fmt.Sprintf("%s WHERE (%s)", name, getRowFilter(name, tenant)))
+		tables = append(tables, fmt.Sprintf("%s WHERE (%s)", name, plaincopy.GetRowFilter(name, tenant)))
 	}
 	return method.run.executeSQL(ctx, publisher, fmt.Sprintf("CREATE PUBLICATION %s FOR TABLE %s", getReplicationName(tenant), strings.Join(tables, ", ")))
 }
@@ -188,7 +189,7 @@ func (method *nativeMethod) cutOver(ctx context.Context, tenant history.TenantID
 		if err := method.probe.waitForMarker(ctx, 0); err != nil {
 			return err
 		}
-		_, err := method.probe.target.Exec(ctx, flushSQL)
+		_, err := method.probe.target.Exec(ctx, plaincopy.FlushSQL)
 		return err
 	})
 	method.probe.source, method.probe.target = method.probe.target, method.probe.source

@@ -7,7 +7,8 @@
 //	cellshift cell add cell-1 --dsn "$CELL_1_DSN"    # and cell-2, ...
 //	remote run -rows 1000000 -moves 30
 //
-// Both subcommands need the same dataset flags, and each run needs freshly seeded cells.
+// `remote copy`, before `cell add`, times a plain parallel COPY of the tenant for reference.
+// All subcommands need the same dataset flags, and each run needs freshly seeded cells.
 // Cells 2n-1 and 2n are a pair, between which one tenant moves back and forth. The first
 // SIGINT or SIGTERM ends the moves and starts the check.
 package main
@@ -33,19 +34,26 @@ type config struct {
 	moveInterval                              time.Duration
 	maxBytesPerSecond                         int64
 	isUnthrottled, expectsOutages             bool
+	hasNativeSchema                           bool
+	streamCount                               int
+	neighbourReadRate, sourceLoadFactor       float64
 	historyDirectory                          string
 }
 
 func main() {
 	var config config
-	flags := flag.NewFlagSet("remote seed|run", flag.ExitOnError)
+	flags := flag.NewFlagSet("remote seed|copy|run", flag.ExitOnError)
 	flags.IntVar(&config.tableCount, "tables", 40, "dataset: number of tenant tables")
 	flags.Int64Var(&config.rowCount, "rows", 100_000, "dataset: rows of each moving tenant")
 	flags.IntVar(&config.neighbourCount, "neighbours", 50, "dataset: other tenants on each cell of the first pair")
 	flags.Int64Var(&config.neighbourRowCount, "neighbour-rows", 100_000, "dataset: rows of those tenants on each cell")
+	flags.BoolVar(&config.hasNativeSchema, "native-schema", false, "dataset: no parent rules, as the subcommand copy requires")
 	flags.Float64Var(&config.writeRate, "writes", 500, "rows that each moving tenant writes per second")
 	flags.Float64Var(&config.readRate, "reads", 500, "rows that each moving tenant reads per second")
 	flags.Float64Var(&config.neighbourWriteRate, "neighbour-writes", 200, "rows that the neighbours on each cell write per second")
+	flags.Float64Var(&config.neighbourReadRate, "neighbour-reads", 0, "rows that the neighbours on each cell read per second")
+	flags.Float64Var(&config.sourceLoadFactor, "source-load", 1, "factor for the rates of the neighbours on cell 1")
+	flags.IntVar(&config.streamCount, "streams", 8, "parallel streams of the subcommand copy")
 	flags.IntVar(&config.connectionCount, "connections", 0, "writing, and reading, connections of each group of clients; 0 derives them from the rates")
 	flags.IntVar(&config.longWriterCount, "long-writers", 4, "connections of each moving tenant that run write transactions of 0.5 to 3 s; unless 0, each cell's neighbours have one")
 	flags.IntVar(&config.moveCount, "moves", 0, "moves of each tenant; 0 only follows an operator's moves until a signal")
@@ -55,7 +63,7 @@ func main() {
 	flags.BoolVar(&config.isUnthrottled, "unthrottled", false, "disable the adaptive throttle")
 	flags.BoolVar(&config.expectsOutages, "outages", false, "cells, routers or the network will fail, so accept the neighbours' connection errors")
 	flags.StringVar(&config.historyDirectory, "history-directory", os.TempDir(), "parent directory of the recorded operations")
-	if len(os.Args) < 2 || os.Args[1] != "seed" && os.Args[1] != "run" {
+	if len(os.Args) < 2 || os.Args[1] != "seed" && os.Args[1] != "copy" && os.Args[1] != "run" {
 		flags.Usage()
 		os.Exit(2)
 	}
@@ -72,8 +80,11 @@ func runSubcommand(ctx context.Context, name string, config config) error {
 		return errors.New("CELL_1_APP_DSN, CELL_2_APP_DSN, ... must name an even number of cells")
 	}
 	dataset := newDataset(config, len(cells))
-	if name == "run" {
+	switch name {
+	case "run":
 		return runLoad(ctx, config, dataset)
+	case "copy":
+		return runPlainCopy(ctx, config, dataset)
 	}
 	if err := dataset.Seed(ctx, cells); err != nil {
 		return err
@@ -101,5 +112,5 @@ func newDataset(config config, cellCount int) *workload.Dataset {
 	for index := 2; index < cellCount; index += 2 {
 		neighbours[index] = workload.Neighbours{TenantCount: 1, RowCount: config.rowCount}
 	}
-	return workload.NewDataset(workload.Options{TableCount: config.tableCount, MovingRowCount: config.rowCount, Neighbours: neighbours})
+	return workload.NewDataset(workload.Options{TableCount: config.tableCount, MovingRowCount: config.rowCount, Neighbours: neighbours, NativeReplication: config.hasNativeSchema})
 }

@@ -29,6 +29,7 @@ const (
 type result struct {
 	Tenants    []tenantResult
 	Neighbours []history.Summary // By cell.
+	Impacts    []neighbourImpact // By cell.
 	Check      *history.Report
 }
 
@@ -79,8 +80,8 @@ func runLoad(ctx context.Context, config config, dataset *workload.Dataset) erro
 		tenants = append(tenants, tenant)
 	}
 	var neighbours []*workload.Group
-	for _, ids := range dataset.Neighbours[:2] {
-		group, err := startClients(ids, config.neighbourWriteRate, 0, min(1, config.longWriterCount))
+	for index, factor := range []float64{config.sourceLoadFactor, 1} {
+		group, err := startClients(dataset.Neighbours[index], factor*config.neighbourWriteRate, factor*config.neighbourReadRate, min(1, config.longWriterCount))
 		if err != nil {
 			return err
 		}
@@ -134,7 +135,11 @@ func runMoves(ctx context.Context, config config, tenants []*movingTenant) error
 }
 
 func printResult(tenants []*movingTenant, neighbours []*workload.Group, report *history.Report) error {
-	output, failure := result{Check: report}, report.GetError()
+	impacts, err := measureImpacts(tenants[0], neighbours)
+	if err != nil {
+		return err
+	}
+	output, failure := result{Impacts: impacts, Check: report}, report.GetError()
 	for _, group := range neighbours {
 		output.Neighbours = append(output.Neighbours, group.GetSummary())
 	}

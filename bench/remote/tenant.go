@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/apiclient"
@@ -34,7 +36,9 @@ type movingTenant struct {
 	epoch     int64
 	flipTimes []time.Duration // When each change of the route was observed.
 
-	finishedMoves []*cellshiftv1.Move // Written only by moveRepeatedly.
+	// These fields are written only by moveRepeatedly.
+	finishedMoves  []*cellshiftv1.Move
+	firstMoveStart time.Duration
 }
 
 func getCellName(index history.CellIndex) string { return fmt.Sprintf("cell-%d", index+1) }
@@ -76,12 +80,15 @@ func (tenant *movingTenant) moveRepeatedly(ctx context.Context, config config, t
 	// The controllers keep the moves of an earlier run.
 	previousID := tenant.driveMove(ctx, func(context.Context, *cellshiftv1.Move) (isFinished bool, err error) { return true, nil }).GetId()
 	for committedCount := 0; committedCount < config.moveCount && pg.Sleep(ctx, config.moveInterval) == nil; {
+		tenant.firstMoveStart = cmp.Or(tenant.firstMoveStart, tenant.log.GetTime())
+		progressLog := rate.Sometimes{Interval: time.Second}
 		request := &cellshiftv1.StartMoveRequest{Tenant: tenant.id.String(), Target: getCellName(target), Options: options}
 		move := tenant.driveMove(ctx, func(ctx context.Context, move *cellshiftv1.Move) (isFinished bool, err error) {
 			if move.GetId() == previousID {
 				_, err = tenant.api.Operator.StartMove(ctx, request)
 				return false, err
 			}
+			progressLog.Do(func() { logProgress(move) })
 			phase := move.GetPhase()
 			return phase == cellshiftv1.Phase_PHASE_MOVED || phase == cellshiftv1.Phase_PHASE_ABORTED || phase == cellshiftv1.Phase_PHASE_FAILED, nil
 		})
@@ -99,6 +106,13 @@ func (tenant *movingTenant) moveRepeatedly(ctx context.Context, config config, t
 			tenant.purgeOldCopy(ctx)
 		}
 	}
+}
+
+func logProgress(move *cellshiftv1.Move) {
+	progress := move.GetProgress()
+	slog.Info("move in progress", "tenant", move.GetTenant(), "elapsed_seconds", int(time.Since(move.GetCreateTime().AsTime()).Seconds()), "phase", move.GetPhase(),
+		"percent", int(progress.GetPercentComplete()), "eta_seconds", int(progress.GetEtaSeconds()), "rows", progress.GetRowsCopied(),
+		"bytes_per_second", int64(progress.GetBytesPerSecond()), "chunks_verified", progress.GetChunksVerified(), "streams", progress.GetStreams(), "waiting_for", move.GetWaitingFor())
 }
 
 func (tenant *movingTenant) purgeOldCopy(ctx context.Context) {
