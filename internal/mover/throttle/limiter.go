@@ -23,6 +23,8 @@ const (
 	// the delay that a blocked or paced stream causes for other jobs.
 	admissionWeight  = 1 << 20
 	admissionTimeout = 200 * time.Millisecond
+	// saturatedFraction is the share of the allowed bytes above which the budget counts as the limit.
+	saturatedFraction = 0.7
 )
 
 // CellLimiter holds the bulk work of all of a mover's jobs on one cell to a budget, which
@@ -41,8 +43,10 @@ type CellLimiter struct {
 
 	// activeJobs counts the throttles that have a stream.
 	activeJobs atomic.Int64
-	// isLimiting is set when bulk work has had to wait for the budget.
+	// isLimiting is set when a stream has had to wait for the budget.
 	isLimiting atomic.Bool
+	// chargedBytes counts those of the current window.
+	chargedBytes atomic.Int64
 
 	mutex     sync.Mutex
 	isRunning bool
@@ -84,11 +88,13 @@ func (cell *CellLimiter) addStreamCost(delta float64) {
 	cell.peakStreamCost = max(cell.peakStreamCost, cell.streamCost)
 }
 
-// takeUsage returns how much of the budget was used since the last call, and whether bulk work waited for more.
-func (cell *CellLimiter) takeUsage() (usedBudget float64, wasLimiting bool) {
+// takeUsage returns how much of the budget was used in the duration since the last call, and whether it was the limit.
+func (cell *CellLimiter) takeUsage(duration time.Duration) (usedBudget float64, wasLimiting bool) {
 	cell.mutex.Lock()
 	defer cell.mutex.Unlock()
-	usedBudget, wasLimiting = min(cell.decision.budget, cell.peakStreamCost), cell.isLimiting.Swap(false)
+	chargedBudget := float64(cell.chargedBytes.Swap(0)) / budgetBytesPerSecond / duration.Seconds()
+	usedBudget = min(cell.decision.budget, max(cell.peakStreamCost, chargedBudget))
+	wasLimiting = cell.isLimiting.Swap(false) || chargedBudget > saturatedFraction*cell.decision.budget
 	if cell.peakStreamCost = cell.streamCost; wasLimiting {
 		usedBudget = cell.decision.budget
 	}
@@ -125,9 +131,6 @@ func (cell *CellLimiter) admitStream(ctx context.Context, streamCost float64) (r
 
 func (cell *CellLimiter) waitForBytes(ctx context.Context, byteCount int) error {
 	cell.StartControlLoop()
-	if cell.limiter.AllowN(time.Now(), byteCount) {
-		return nil
-	}
-	cell.isLimiting.Store(true)
+	cell.chargedBytes.Add(int64(byteCount))
 	return cell.limiter.WaitN(ctx, byteCount)
 }

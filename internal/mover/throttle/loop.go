@@ -112,7 +112,7 @@ func (loop *controlLoop) runWindow() (err error) {
 	}
 	// The mover's role may not be allowed to see the routers' sessions.
 	observed.load.hasClients = observed.load.hasClients || routed.GetCount() > 0
-	usedBudget, wasLimiting := cell.takeUsage()
+	usedBudget, wasLimiting := cell.takeUsage(observed.duration)
 	observed.usedBudget = usedBudget
 	loop.controller.addWindow(observed)
 	for index := range loop.recent {

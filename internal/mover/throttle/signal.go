@@ -19,8 +19,8 @@ type objective struct {
 var objectives = [...]objective{{0.01, 1.15}, {0.1, 1.5}}
 
 const (
-	// latencySlack is a rise that no client notices.
-	latencySlack = 100 * time.Microsecond
+	// latencySlack is the tolerance on what routers cannot measure: the client's own round trip to them.
+	latencySlack = 400 * time.Microsecond
 	// minTailCount is the number of requests that must lie above a quantile of the baseline. A small baseline uses a lower quantile.
 	minTailCount    = 20
 	maxTailFraction = 0.25

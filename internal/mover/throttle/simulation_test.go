@@ -12,6 +12,9 @@ import (
 // reportDelayWindows is how long a request takes to reach a mover.
 const reportDelayWindows = 2
 
+// clientRoundTrip is the part of a client's latency that its router does not see.
+const clientRoundTrip = 2 * time.Millisecond
+
 // simulatedCell is a queue whose latency grows with its utilization, and which stalls at random.
 type simulatedCell struct {
 	requestsPerSecond float64
@@ -89,8 +92,8 @@ func (cell simulatedCell) runSimulation(seed uint64, chooseStreams func(*window)
 		}
 		inTransit, streamCount = append(inTransit[1:], requests), chooseStreams(observed)
 	}
-	result.p99Ratio = float64(loaded.GetQuantile(0.99)) / float64(unloaded.GetQuantile(0.99))
-	result.p90Ratio = float64(loaded.GetQuantile(0.9)) / float64(unloaded.GetQuantile(0.9))
+	result.p99Ratio = float64(clientRoundTrip+loaded.GetQuantile(0.99)) / float64(clientRoundTrip+unloaded.GetQuantile(0.99))
+	result.p90Ratio = float64(clientRoundTrip+loaded.GetQuantile(0.9)) / float64(clientRoundTrip+unloaded.GetQuantile(0.9))
 	return result
 }
 

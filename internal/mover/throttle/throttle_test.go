@@ -39,10 +39,10 @@ func TestCopyCostsTheSourceLessThanARead(t *testing.T) {
 		source.setDecision(decision{budget: 1})
 		target.setDecision(decision{budget: 8})
 		require.Equal(t, expectedCount, startStreams(New(nil, source, target), isCopy))
-		usedBudget, wasLimiting := source.takeUsage()
+		usedBudget, wasLimiting := source.takeUsage(controlWindow)
 		require.InDelta(t, 1, usedBudget, 0)
 		require.True(t, wasLimiting)
-		usedBudget, _ = target.takeUsage()
+		usedBudget, _ = target.takeUsage(controlWindow)
 		require.InDelta(t, expectedCount, usedBudget, 0)
 	}
 }
