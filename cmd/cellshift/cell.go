@@ -26,6 +26,7 @@ func newCellCommand() *cobra.Command {
 
 func newCellAddCommand() *cobra.Command {
 	var dsn, dsnFile string
+	var capacity int64
 	request := &cellshiftv1.AddCellRequest{}
 	cmd := &cobra.Command{
 		Use:   "add NAME --dsn DSN",
@@ -48,7 +49,7 @@ command to replace the DSN of a registered cell, for example after a password ch
 			if dsn == "" {
 				return newUsageError("the DSN is empty")
 			}
-			request.Name, request.Dsn = args[0], dsn
+			request.Name, request.Dsn, request.CapacityBytes = args[0], dsn, getChangedFlag(cmd, "capacity", &capacity)
 			response, err := client.AddCell(cmd.Context(), request)
 			if err != nil {
 				return err
@@ -58,6 +59,7 @@ command to replace the DSN of a registered cell, for example after a password ch
 	}
 	cmd.Flags().StringVar(&dsn, "dsn", "", "administrator connection string of the cell's database")
 	cmd.Flags().StringVar(&dsnFile, "dsn-file", "", "file that holds the DSN, or - for standard input; keeps the password out of the process list")
+	cmd.Flags().Var(sizeValue{&capacity}, "capacity", "disk space for the database and its WAL, such as 8TB, against which 'move plan' checks; 0 removes it")
 	cmd.Flags().BoolVar(&request.AllowAllTablesPublication, "allow-all-tables-publication", false,
 		"confirm that the consumers of the database's publications FOR ALL TABLES ignore unknown tables")
 	cmd.MarkFlagsOneRequired("dsn", "dsn-file")

@@ -124,6 +124,7 @@ func addLimitFlags(cmd *cobra.Command, limits *cellshiftv1.Limits) {
 	flags.Var(countValue{&limits.MaxStreams}, "max-streams", "most parallel copy streams; 0 selects the default")
 	flags.Var(sizeValue{&limits.MaxBytesPerSecond}, "max-rate", "most bytes copied per second, such as 50MB; 0 sets no limit")
 	flags.BoolVar(&limits.Unthrottled, "unthrottled", false, "disable the throttle that protects the cells' other tenants")
+	flags.Var(deadlineValue{&limits.Deadline}, "deadline", deadlineUsage)
 	flags.Var(sizeValue{&limits.WalBudgetBytes}, "wal-budget", "most WAL to retain on the source, such as 4GiB; 0 selects the fleet's setting")
 }
 

@@ -63,6 +63,7 @@ func newMoveLimitsCommand() *cobra.Command {
 				MaxStreams:        getChangedFlag(cmd, "max-streams", &limits.MaxStreams),
 				MaxBytesPerSecond: getChangedFlag(cmd, "max-rate", &limits.MaxBytesPerSecond),
 				Unthrottled:       getChangedFlag(cmd, "unthrottled", &limits.Unthrottled),
+				Deadline:          limits.GetDeadline(),
 				WalBudgetBytes:    getChangedFlag(cmd, "wal-budget", &limits.WalBudgetBytes),
 
 				CancelWritersAfterMs: getChangedFlag(cmd, "cancel-writers-after", &cancelWritersAfterMS),
@@ -75,6 +76,6 @@ func newMoveLimitsCommand() *cobra.Command {
 	}
 	addLimitFlags(cmd, limits)
 	addCancelWritersFlag(cmd, &cancelWritersAfterMS)
-	cmd.MarkFlagsOneRequired("cancel-writers-after", "max-streams", "max-rate", "unthrottled", "wal-budget")
+	cmd.MarkFlagsOneRequired("cancel-writers-after", "deadline", "max-streams", "max-rate", "unthrottled", "wal-budget")
 	return cmd
 }

@@ -58,8 +58,7 @@ func writePlan(out io.Writer, tenant string, response *cellshiftv1.PlanMoveRespo
 	plan := response.GetPlan()
 	fmt.Fprintf(out, "Tenant %s: %s -> %s\n", textformat.EscapeLine(tenant), response.GetSource(), response.GetTarget())
 	if len(plan.GetTables()) > 0 {
-		fmt.Fprintf(out, "About %s rows (%s) in %d tables. Estimated duration: %s.\n\n", textformat.FormatCount(plan.GetRows()),
-			textformat.FormatBytes(plan.GetBytes()), len(plan.GetTables()), textformat.FormatSeconds(plan.GetEstimatedSeconds()))
+		writeEstimates(out, plan, response.GetTarget())
 		tables := slices.SortedStableFunc(slices.Values(plan.GetTables()), func(a, b *cellshiftv1.TableSize) int {
 			return cmp.Compare(b.GetBytes(), a.GetBytes())
 		})
@@ -74,5 +73,18 @@ func writePlan(out io.Writer, tenant string, response *cellshiftv1.PlanMoveRespo
 	writeProblems(out, plan.GetProblems())
 	if len(plan.GetProblems()) == 0 {
 		fmt.Fprintln(out, "All checks passed.")
+	}
+}
+
+func writeEstimates(out io.Writer, plan *cellshiftv1.Plan, target string) {
+	fmt.Fprintf(out, "About %s rows (%s) in %d tables.\n", textformat.FormatCount(plan.GetRows()), textformat.FormatBytes(plan.GetBytes()), len(plan.GetTables()))
+	fmt.Fprintf(out, "Estimated duration: from %s on idle cells, to %s with the throttle at its minimum.\n",
+		textformat.FormatSeconds(plan.GetEstimatedSeconds()), textformat.FormatSeconds(plan.GetMaxEstimatedSeconds()))
+	fmt.Fprintf(out, "Space on %s: %s with indexes, and %s of WAL, of which %s is on disk at once.\n", target,
+		textformat.FormatBytes(plan.GetTargetBytes()), textformat.FormatBytes(plan.GetTargetWalBytes()), textformat.FormatBytes(plan.GetTargetPeakWalBytes()))
+	if capacity := plan.GetTargetCapacityBytes(); capacity > 0 {
+		fmt.Fprintf(out, "It has %s free of %s.\n\n", textformat.FormatBytes(capacity-plan.GetTargetUsedBytes()), textformat.FormatBytes(capacity))
+	} else {
+		fmt.Fprint(out, "Its free space is unknown: repeat `cellshift cell add` with --capacity.\n\n")
 	}
 }

@@ -42,7 +42,13 @@ func (s operatorService) AddCell(ctx context.Context, request *cellshiftv1.AddCe
 	if request.GetDsn() == "" {
 		return nil, authority.NewError(authority.ErrInvalidArgument, "the DSN of cell %q is empty", request.GetName())
 	}
+	if request.GetCapacityBytes() < 0 {
+		return nil, authority.NewError(authority.ErrInvalidArgument, "the capacity of cell %q is %d bytes, expected 0 or more", request.GetName(), request.GetCapacityBytes())
+	}
 	response, err := s.fleet.AddCell(ctx, request, false)
+	if err == nil && request.CapacityBytes != nil {
+		err = s.setCapacity(ctx, request.GetName(), request.GetCapacityBytes())
+	}
 	if err = cmp.Or(err, s.store.Synchronize(ctx)); err != nil {
 		return nil, err
 	}
@@ -58,6 +64,7 @@ func (c *controller) describeCells() map[string]*cellshiftv1.Cell {
 			Name: name, Address: entry.Value.GetAddress(), Draining: entry.Value.GetDraining(), TenantCount: c.fleet.CountTenants(name),
 			Reachable: !c.fleet.IsUnreachable(name), Error: status.GetError(), ServerVersion: status.GetServerVersion(),
 			SizeBytes: status.GetSizeBytes(), WritesPerSecond: status.GetWritesPerSecond(), RetainedWalBytes: status.GetRetainedWalBytes(),
+			CapacityBytes: entry.Value.GetCapacityBytes(),
 		}
 		if _, err := c.fleet.GetReadyCell(name); err != nil {
 			cells[name].Error = err.Error()

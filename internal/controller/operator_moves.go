@@ -39,6 +39,7 @@ func (s operatorService) PlanMove(ctx context.Context, request *cellshiftv1.Plan
 		return nil, err
 	}
 	plan, err := s.scheduler.PlanMove(ctx, tenant, request.GetTarget(), request.GetOnCollision())
+	s.addCapacityCheck(plan, tenant, request.GetTarget())
 	return &cellshiftv1.PlanMoveResponse{Source: tenant.GetCell(), Target: request.GetTarget(), Plan: plan}, err
 }
 
@@ -94,6 +95,9 @@ func checkOptions(options *cellshiftv1.MoveOptions) error {
 func checkLimits(limits *cellshiftv1.Limits) error {
 	if limits.GetMaxStreams() < 0 || limits.GetMaxBytesPerSecond() < 0 || limits.GetWalBudgetBytes() < 0 {
 		return authority.NewError(authority.ErrInvalidArgument, "limits must not be negative: %v", limits)
+	}
+	if deadline := limits.GetDeadline(); deadline != nil && !deadline.IsValid() {
+		return authority.NewError(authority.ErrInvalidArgument, "the deadline %v is not a time in the years 1 to 9999", deadline)
 	}
 	return nil
 }
@@ -286,6 +290,7 @@ func (s operatorService) SetMoveLimits(ctx context.Context, request *cellshiftv1
 		assignIfPresent(&limits.MaxBytesPerSecond, request.MaxBytesPerSecond)
 		assignIfPresent(&limits.Unthrottled, request.Unthrottled)
 		assignIfPresent(&limits.WalBudgetBytes, request.WalBudgetBytes)
+		limits.Deadline = cmp.Or(request.GetDeadline(), limits.GetDeadline())
 		tenant.Move.Options.Limits = limits
 		assignIfPresent(&tenant.Move.Options.CancelWritersAfterMs, request.CancelWritersAfterMs)
 		return checkOptions(tenant.Move.GetOptions())

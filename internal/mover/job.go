@@ -78,11 +78,18 @@ func (job *job) setAssignment(next *assignment) {
 		if job.applyLimits != nil {
 			job.applyLimits(next.GetLimits())
 		}
+		if hasOtherRate(next.GetLimits(), previous.GetLimits()) {
+			job.status.ResetRates()
+		}
 		select {
 		case job.updated <- struct{}{}:
 		default:
 		}
 	}
+}
+
+func hasOtherRate(next, previous *cellshiftv1.Limits) bool {
+	return next.GetMaxBytesPerSecond() != previous.GetMaxBytesPerSecond() || next.GetMaxStreams() != previous.GetMaxStreams() || next.GetUnthrottled() != previous.GetUnthrottled()
 }
 
 func (job *job) getProgress() *cellshiftv1.Progress {

@@ -95,7 +95,9 @@ func Run(ctx context.Context, request Request) (*cellshiftv1.Plan, error) {
 		return nil, fmt.Errorf("preflight: %w", err)
 	}
 	plan := &cellshiftv1.Plan{Problems: append(problems, rowProblems...)}
-	current.addSizes(plan)
+	if current.addSizes(plan); request.Thorough && current.sizes != nil {
+		return plan, current.addEstimates(ctx, plan)
+	}
 	return plan, nil
 }
 

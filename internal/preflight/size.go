@@ -16,11 +16,6 @@ const (
 	// minSampledPageCount is the number of sampled pages with rows of the tenant below which the
 	// planner's estimate is the better one.
 	minSampledPageCount = 8
-
-	// The duration is a rough guide: it assumes an unthrottled copy into an indexed target.
-	assumedBytesPerSecond = 80 << 20
-	assumedRowsPerSecond  = 200_000
-	assumedFixedSeconds   = 1
 )
 
 // tenantSize is the tenant's part of one table.
@@ -71,17 +66,22 @@ func (r *run) estimateSize(ctx context.Context, conn *pgx.Conn, table *tenancy.T
 	return nil
 }
 
-// addSizes adds the tenant's size, without indexes, and the duration to plan.
+// addSizes adds the tenant's size, without indexes, to plan.
 func (r *run) addSizes(plan *cellshiftv1.Plan) {
 	if r.sizes == nil {
 		return
 	}
 	for _, table := range listTables(r.SourceSchema, tenancy.KindOwned) {
 		rowCount := r.sizes[table].rowCount
-		byteCount := int64(float64(table.EstimatedBytes) * float64(rowCount) / float64(max(1, rowCount, table.EstimatedRows)))
+		byteCount := r.getTenantShare(table, table.EstimatedBytes)
 		plan.Tables = append(plan.Tables, &cellshiftv1.TableSize{Table: table.Name.String(), Rows: rowCount, Bytes: byteCount})
 		plan.Rows += rowCount
 		plan.Bytes += byteCount
 	}
-	plan.EstimatedSeconds = assumedFixedSeconds + max(float64(plan.Bytes)/assumedBytesPerSecond, float64(plan.Rows)/assumedRowsPerSecond)
+}
+
+// getTenantShare returns the part of byteCount that corresponds to the tenant's rows of table.
+func (r *run) getTenantShare(table *tenancy.Table, byteCount int64) int64 {
+	rowCount := r.sizes[table].rowCount
+	return int64(float64(byteCount) * float64(rowCount) / float64(max(1, rowCount, table.EstimatedRows)))
 }

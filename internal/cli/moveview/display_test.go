@@ -19,7 +19,7 @@ func newCopyingMove() *cellshiftv1.Move {
 		Options: &cellshiftv1.MoveOptions{Cutover: cellshiftv1.CutoverMode_CUTOVER_MODE_MANUAL},
 		Progress: &cellshiftv1.Progress{
 			RowsCopied: 25_000, RowsEstimated: 100_000, BytesCopied: 5 << 20, RowsPerSecond: 1500, BytesPerSecond: 2 << 20,
-			ChunksTotal: 8, ChunksCopied: 2, LagMs: 12.2, RetainedWalBytes: 3 << 20, EtaSeconds: 50,
+			ChunksTotal: 8, ChunksCopied: 2, LagMs: 12.2, RetainedWalBytes: 3 << 20, EtaSeconds: 50, PercentComplete: 25, BytesEstimated: 20 << 20,
 		},
 	}
 }
@@ -28,9 +28,10 @@ func TestFormatStatus(t *testing.T) {
 	t.Parallel()
 	require.Equal(t, `Tenant O'Brien: cell-1 -> cell-2
   phase         copying
-  copied        ██████░░░░░░░░░░░░░░░░░░  25%  25,000 rows (5.0 MiB) of about 100,000
+  progress      ██████░░░░░░░░░░░░░░░░░░ 25%
+  copied        25,000 rows (5.0 MiB) of about 100,000 (20 MiB)
   rate          1,500 rows/s, 2.0 MiB/s
-  verified      ░░░░░░░░░░░░░░░░░░░░░░░░   0%  0 of 8 chunks
+  verified      0 of 8 chunks
   lag           12 ms
   retained WAL  3.0 MiB
   time left     about 50.0 s

@@ -81,6 +81,7 @@ func listFields(move *cellshiftv1.Move) []field {
 	if owner := move.GetOwner(); owner != "" && (isUnsuccessful(move.GetPhase()) || isCommitted(move.GetPhase()) && owner != move.GetTarget()) {
 		fields = append(fields, field{label: "owner", value: owner})
 	}
+	fields = append(fields, listDeadlineFields(move)...)
 	fields = append(fields, listAuditFields(move)...)
 	if move.GetWaitingFor() != "" {
 		fields = append(fields, field{label: "waiting for", value: move.GetWaitingFor()})
@@ -91,10 +92,13 @@ func listFields(move *cellshiftv1.Move) []field {
 func listReplicationFields(move *cellshiftv1.Move) []field {
 	progress := move.GetProgress()
 	copied := fmt.Sprintf("%s rows (%s)", textformat.FormatCount(progress.GetRowsCopied()), textformat.FormatBytes(progress.GetBytesCopied()))
-	fields := []field{{label: "copied", value: copied, bar: formatBar(progress.GetChunksCopied(), progress.GetChunksTotal())}}
+	fields := []field{
+		{label: "progress", value: fmt.Sprintf("%d%%", int(progress.GetPercentComplete())), bar: formatBar(progress.GetPercentComplete())},
+		{label: "copied", value: copied},
+	}
 	if move.GetPhase() == cellshiftv1.Phase_PHASE_COPYING {
 		if progress.GetRowsEstimated() > progress.GetRowsCopied() {
-			fields[0].value += " of about " + textformat.FormatCount(progress.GetRowsEstimated())
+			fields[1].value += fmt.Sprintf(" of about %s (%s)", textformat.FormatCount(progress.GetRowsEstimated()), textformat.FormatBytes(progress.GetBytesEstimated()))
 		}
 		fields = append(fields, field{label: "rate", value: fmt.Sprintf("%s rows/s, %s/s",
 			textformat.FormatCount(int64(progress.GetRowsPerSecond())), textformat.FormatBytes(int64(progress.GetBytesPerSecond())))})
@@ -103,7 +107,6 @@ func listReplicationFields(move *cellshiftv1.Move) []field {
 		field{
 			label: "verified",
 			value: fmt.Sprintf("%s of %s chunks", textformat.FormatCount(progress.GetChunksVerified()), textformat.FormatCount(progress.GetChunksTotal())),
-			bar:   formatBar(progress.GetChunksVerified(), progress.GetChunksTotal()),
 		},
 		field{label: "lag", value: textformat.FormatMilliseconds(progress.GetLagMs())},
 		field{label: "retained WAL", value: textformat.FormatBytes(progress.GetRetainedWalBytes())},
@@ -126,7 +129,7 @@ func listResultFields(move *cellshiftv1.Move) []field {
 	}
 	if reverse := move.GetReverse(); reverse.GetRunning() {
 		fields = append(fields, field{label: "reverse", value: fmt.Sprintf("replicating to %s until %s",
-			move.GetSource(), reverse.GetExpireTime().AsTime().Local().Format("2006-01-02 15:04 MST"))})
+			move.GetSource(), formatTime(reverse.GetExpireTime()))})
 		if waitingFor := reverse.GetProgress().GetWaitingFor(); strings.Contains(waitingFor, "a retry: ") {
 			fields = append(fields, field{label: "reverse", value: "waiting for " + waitingFor})
 		}
@@ -148,13 +151,9 @@ func FormatElapsedTime(move *cellshiftv1.Move) string {
 	return textformat.FormatSeconds(max(end.Sub(move.GetCreateTime().AsTime()).Seconds(), 0))
 }
 
-func formatBar(completed, total int64) string {
-	percent := int64(0)
-	if total > 0 {
-		percent = min(max(completed, 0), total) * 100 / total
-	}
-	filled := int(percent * progressBarWidth / 100)
-	return fmt.Sprintf("%s%s %3d%%  ", strings.Repeat("█", filled), strings.Repeat("░", progressBarWidth-filled), percent)
+func formatBar(percent float64) string {
+	filled := int(min(max(percent, 0), 100) * progressBarWidth / 100)
+	return strings.Repeat("█", filled) + strings.Repeat("░", progressBarWidth-filled) + " "
 }
 
 func listNextFields(move *cellshiftv1.Move) []field {

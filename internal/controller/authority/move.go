@@ -114,7 +114,10 @@ func (t Tenant) RevertMove(requestID string) error {
 	if len(t.RetainedCells) == 0 {
 		return NewError(ErrInvalidState, "no previous owner holds a copy of tenant %q: use `cellshift move start`", t.Key)
 	}
-	options := &cellshiftv1.MoveOptions{Limits: t.Move.GetOptions().GetLimits(), NoReverse: t.Move.GetOptions().GetNoReverse()}
+	options := &cellshiftv1.MoveOptions{Limits: proto.CloneOf(t.Move.GetOptions().GetLimits()), NoReverse: t.Move.GetOptions().GetNoReverse()}
+	if options.Limits != nil {
+		options.Limits.Deadline = nil
+	}
 	if err := t.StartMove(requestID, t.RetainedCells[len(t.RetainedCells)-1], options); err != nil {
 		return err
 	}

@@ -53,6 +53,7 @@ func (v StatusView) GetMove(tenant authority.Tenant, includesTables bool) *cells
 	if authority.IsActive(move) {
 		move.Mover, move.WaitingFor = job.GetMover().GetName(), v.getWaitingFor(tenant, reported)
 	}
+	move.Deadline = getDeadlineStatus(move, time.Now(), v.scheduler.isWindowOpenAt)
 	return move
 }
 

@@ -91,7 +91,9 @@ func (w Window) Contains(moment time.Time) bool {
 }
 
 // IsWindowOpen reports whether automatic cutovers are allowed now.
-func (s *Scheduler) IsWindowOpen() bool {
+func (s *Scheduler) IsWindowOpen() bool { return s.isWindowOpenAt(time.Now()) }
+
+func (s *Scheduler) isWindowOpenAt(moment time.Time) bool {
 	texts := s.store.Settings.Get().GetCutoverWindows()
 	return len(texts) == 0 || slices.ContainsFunc(texts, func(text string) bool {
 		cached, isCached := s.windows.Load(text)
@@ -103,6 +105,6 @@ func (s *Scheduler) IsWindowOpen() bool {
 			cached, _ = s.windows.LoadOrStore(text, window)
 		}
 		window, _ := cached.(Window)
-		return window.Contains(time.Now())
+		return window.Contains(moment)
 	})
 }

@@ -74,7 +74,7 @@ func (tracker *Tracker) Copy(ctx context.Context, batch Batch, pace func(byteCou
 		failpoint.Reach("copy/before-chunk")
 	}
 	volumes := make([]transfer.Volume, len(batch))
-	err := tracker.applier.CopyRanges(ctx, batch.GetRanges(), pace, func(index int, volume transfer.Volume) string {
+	err := tracker.applier.CopyRanges(ctx, batch.GetRanges(), tracker.countSentBytes(batch, pace), func(index int, volume transfer.Volume) string {
 		volumes[index] = volume
 		return batch[index].getUpdateSQL(fmt.Sprintf("copied = true, row_count = %d, byte_count = %d", volume.RowCount, volume.ByteCount)) + batch[index].getDefectSQL()
 	})

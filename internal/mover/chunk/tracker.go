@@ -38,6 +38,8 @@ type Chunk struct {
 	mismatchCount int
 	// auditRequest numbers the latest copy audit that has compared the chunk.
 	auditRequest int64
+	// sending describes the chunk's copy while it is in flight.
+	sending *batchProgress
 }
 
 func (chunk *Chunk) setState(state chunkState) {
@@ -182,32 +184,4 @@ func (tracker *Tracker) GetPhase() cellshiftv1.Phase {
 		return cellshiftv1.Phase_PHASE_VERIFYING
 	}
 	return cellshiftv1.Phase_PHASE_READY
-}
-
-// AddProgress adds the row, byte and chunk counts to progress.
-func (tracker *Tracker) AddProgress(progress *cellshiftv1.Progress) {
-	tracker.mutex.Lock()
-	defer tracker.mutex.Unlock()
-	for _, state := range tracker.tables {
-		total, verified := len(state.chunks), state.counts[stateVerified]
-		copied := total - state.counts[statePending] - state.counts[stateCopying]
-		estimatedRows := max(state.estimatedRows, state.volume.RowCount)
-		if copied > 0 {
-			estimatedRows = state.volume.RowCount * int64(total) / int64(copied)
-		}
-		progress.RowsCopied += state.volume.RowCount
-		progress.BytesCopied += state.volume.ByteCount
-		progress.RowsEstimated += estimatedRows
-		progress.ChunksTotal += int64(total)
-		progress.ChunksCopied += int64(copied)
-		progress.ChunksVerified += int64(verified)
-		for _, chunk := range state.chunks {
-			if chunk.auditRequest > 0 && chunk.auditRequest == tracker.auditRequest {
-				progress.ChunksAudited++
-			}
-		}
-		progress.Tables = append(progress.Tables, &cellshiftv1.TableProgress{
-			Table: state.name, RowsCopied: state.volume.RowCount, ChunksTotal: int32(total), ChunksCopied: int32(copied), ChunksVerified: int32(verified),
-		})
-	}
 }

@@ -1,50 +1,70 @@
 package progress
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 )
 
-// Rates are averaged over at least rateWindow and minRateSamples changes of the counts.
-// The counts advance by whole chunks, and a throttled chunk can take a minute.
 const (
-	rateWindow     = 5 * time.Second
-	minRateSamples = 8
+	sampleInterval = time.Second
+	// rateWindow is the time over which the displayed rates are averaged.
+	rateWindow = 10 * time.Second
+	// The time left uses the later half of the work so far, within these bounds. The lower one spans the throttle's calibrations.
+	minEstimateWindow = time.Minute
+	maxEstimateWindow = 15 * time.Minute
+	// The recent rate covers that window divided by recentWindowDivisor, and counts as at most maxSlowdown times lower.
+	recentWindowDivisor = 6
+	maxSlowdown         = 8
+	// There is no estimate until the job has worked for minEstimateTime.
+	minEstimateTime = time.Second
 )
 
-type progressCounts struct{ rowCount, byteCount, verifiedChunks int64 }
-
 type rateSample struct {
-	progressCounts
-	at time.Time
+	rowCount, byteCount int64
+	percent             float64
+	at                  time.Time
 }
 
 // rateMeter derives rates from successive reports of a job's progress.
-type rateMeter struct{ samples []rateSample }
+type rateMeter struct {
+	// samples begins with the last report before any progress.
+	samples []rateSample
+	start   time.Time
+}
 
 // addRates sets the rates and the estimated time left.
 func (meter *rateMeter) addRates(progress *cellshiftv1.Progress, now time.Time) {
-	for len(meter.samples) > minRateSamples && now.Sub(meter.samples[1].at) > rateWindow {
-		meter.samples = meter.samples[1:]
-	}
-	counts := progressCounts{progress.GetRowsCopied(), progress.GetBytesCopied(), progress.GetChunksVerified()}
-	if len(meter.samples) == 0 || meter.samples[len(meter.samples)-1].progressCounts != counts {
-		meter.samples = append(meter.samples, rateSample{counts, now})
-	}
-	oldest := meter.samples[0]
-	seconds := now.Sub(oldest.at).Seconds()
-	if seconds == 0 {
+	current := rateSample{progress.GetRowsCopied(), progress.GetBytesCopied(), progress.GetPercentComplete(), now}
+	if len(meter.samples) == 0 || current.percent == 100 || len(meter.samples) == 1 && current.percent <= meter.samples[0].percent {
+		meter.samples, meter.start = append(meter.samples[:0], current), now
 		return
 	}
-	isCopying := progress.GetChunksCopied() < progress.GetChunksTotal()
-	if isCopying {
-		progress.RowsPerSecond = float64(counts.rowCount-oldest.rowCount) / seconds
-		progress.BytesPerSecond = float64(counts.byteCount-oldest.byteCount) / seconds
+	if len(meter.samples) == 1 || now.Sub(meter.samples[len(meter.samples)-1].at) >= sampleInterval {
+		meter.samples = append(meter.samples, current)
 	}
-	if verified := counts.verifiedChunks - oldest.verifiedChunks; !isCopying && verified > 0 {
-		progress.EtaSeconds = float64(progress.GetChunksTotal()-counts.verifiedChunks) * seconds / float64(verified)
-	} else if progress.GetRowsPerSecond() > 0 {
-		progress.EtaSeconds = float64(progress.GetRowsEstimated()-counts.rowCount) / progress.GetRowsPerSecond()
+	meter.samples = meter.samples[meter.findSample(now.Add(-min(max(now.Sub(meter.start)/2, minEstimateWindow), maxEstimateWindow))):]
+	oldest, recent := meter.samples[0], meter.samples[meter.findSample(now.Add(-rateWindow))]
+	if seconds := now.Sub(recent.at).Seconds(); seconds > 0 && progress.GetChunksCopied() < progress.GetChunksTotal() {
+		progress.RowsPerSecond = max(0, float64(current.rowCount-recent.rowCount)/seconds)
+		progress.BytesPerSecond = max(0, float64(current.byteCount-recent.byteCount)/seconds)
 	}
+	if rate := current.getPercentRate(oldest); rate > 0 && now.Sub(oldest.at) >= minEstimateTime {
+		// The geometric mean with the recent rate follows a change of the throttle's budget sooner.
+		recentRate := current.getPercentRate(meter.samples[meter.findSample(now.Add(-max(rateWindow, now.Sub(oldest.at)/recentWindowDivisor)))])
+		progress.EtaSeconds = (100 - current.percent) / math.Sqrt(rate*max(recentRate, rate/maxSlowdown))
+	}
+}
+
+// getPercentRate returns the percent per second since earlier.
+func (sample rateSample) getPercentRate(earlier rateSample) float64 {
+	return (sample.percent - earlier.percent) / max(sample.at.Sub(earlier.at), time.Millisecond).Seconds()
+}
+
+// findSample returns the index of the last sample that is not after moment, or 0.
+func (meter *rateMeter) findSample(moment time.Time) int {
+	index, _ := slices.BinarySearchFunc(meter.samples, moment.Add(1), func(sample rateSample, target time.Time) int { return sample.at.Compare(target) })
+	return max(0, index-1)
 }

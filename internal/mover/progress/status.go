@@ -79,6 +79,11 @@ func (status *Status) SetThrottle(throttle *throttle.Throttle) {
 	status.updateFields(func() { status.throttle = throttle })
 }
 
+// ResetRates discards the measured rates, which a change of the limits has made obsolete.
+func (status *Status) ResetRates() {
+	status.updateFields(func() { status.rates = rateMeter{} })
+}
+
 // EndTry keeps the counts of a try that has ended.
 func (status *Status) EndTry() {
 	status.updateFields(func() {

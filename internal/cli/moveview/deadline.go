@@ -1,0 +1,34 @@
+package moveview
+
+import (
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+)
+
+var deadlineStateTexts = map[cellshiftv1.DeadlineState]string{
+	cellshiftv1.DeadlineState_DEADLINE_STATE_UNSPECIFIED:     "no estimate",
+	cellshiftv1.DeadlineState_DEADLINE_STATE_ON_SCHEDULE:     "on schedule",
+	cellshiftv1.DeadlineState_DEADLINE_STATE_BEHIND_SCHEDULE: "behind schedule",
+	cellshiftv1.DeadlineState_DEADLINE_STATE_MET:             "met",
+	cellshiftv1.DeadlineState_DEADLINE_STATE_MISSED:          "missed",
+}
+
+func listDeadlineFields(move *cellshiftv1.Move) []field {
+	status := move.GetDeadline()
+	if status == nil {
+		return nil
+	}
+	fields := []field{{label: "deadline", value: formatTime(move.GetOptions().GetLimits().GetDeadline()) + ": " + deadlineStateTexts[status.GetState()]}}
+	if status.GetExpectedFinishTime() != nil {
+		fields[0].value += ", expected at " + formatTime(status.GetExpectedFinishTime())
+	}
+	if status.GetRemedy() != "" {
+		fields = append(fields, field{label: "remedy", value: status.GetRemedy()})
+	}
+	return fields
+}
+
+func formatTime(moment *timestamppb.Timestamp) string {
+	return moment.AsTime().Local().Format("2006-01-02 15:04 MST")
+}

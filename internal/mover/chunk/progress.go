@@ -1,0 +1,103 @@
+package chunk
+
+import (
+	"sync/atomic"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+)
+
+// The work of a copy is measured in bytes. A row adds rowOverheadBytes for its index entries, and a chunk
+// chunkOverheadBytes for its round trips. Verification is verificationShare of the whole. See journal/progress.md.
+const (
+	rowOverheadBytes   = 200
+	chunkOverheadBytes = 128 << 10
+	verificationShare  = 0.2
+	// maxInFlightFraction keeps a chunk that is larger than its estimate from counting as copied.
+	maxInFlightFraction = 0.99
+)
+
+// batchProgress is shared by the chunks of a batch in flight.
+type batchProgress struct {
+	chunkCount int64
+	sentBytes  atomic.Int64
+}
+
+// countSentBytes returns pace, extended to count the batch's bytes for AddProgress.
+func (tracker *Tracker) countSentBytes(batch Batch, pace func(byteCount int) error) func(byteCount int) error {
+	sending := &batchProgress{chunkCount: int64(len(batch))}
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	for _, chunk := range batch {
+		chunk.sending = sending
+	}
+	return func(byteCount int) error {
+		defer sending.sentBytes.Add(int64(byteCount))
+		return pace(byteCount)
+	}
+}
+
+// tableProgress includes the chunks in flight. Their rows are estimated from their bytes.
+type tableProgress struct {
+	rowCount, byteCount, estimatedRows, estimatedBytes int64
+	// copiedFraction is from 0 to 1.
+	copiedFraction float64
+}
+
+func (state *tableState) getCopiedChunkCount() int {
+	return len(state.chunks) - state.counts[statePending] - state.counts[stateCopying]
+}
+
+func (state *tableState) getProgress() tableProgress {
+	total, copied := float64(len(state.chunks)), float64(state.getCopiedChunkCount())
+	rowBytes, chunkRows := float64(getRowBytes(state.table.Source)), float64(state.estimatedRows)/total
+	if state.volume.RowCount > 0 {
+		rowBytes = max(1, float64(state.volume.ByteCount)/float64(state.volume.RowCount))
+	}
+	progress := tableProgress{rowCount: state.volume.RowCount, byteCount: state.volume.ByteCount, copiedFraction: copied / total}
+	for _, chunk := range state.chunks {
+		if chunk.state == stateCopying && chunk.sending != nil {
+			sentBytes := chunk.sending.sentBytes.Load() / chunk.sending.chunkCount
+			progress.byteCount += sentBytes
+			progress.rowCount += int64(float64(sentBytes) / rowBytes)
+			progress.copiedFraction += min(maxInFlightFraction, float64(sentBytes)/rowBytes/max(1, chunkRows)) / total
+		}
+	}
+	remainingRows := chunkRows * (total - copied)
+	progress.estimatedRows = max(progress.rowCount, state.volume.RowCount+int64(remainingRows))
+	progress.estimatedBytes = max(progress.byteCount, state.volume.ByteCount+int64(remainingRows*rowBytes))
+	return progress
+}
+
+// getWork returns the table's weight in the percentage. It is constant, so that the percentage does not fall when an estimate is corrected.
+func (state *tableState) getWork() float64 {
+	return float64(state.estimatedRows*(getRowBytes(state.table.Source)+rowOverheadBytes) + int64(len(state.chunks))*chunkOverheadBytes)
+}
+
+// AddProgress adds the row, byte and chunk counts to progress, and sets its percentage.
+func (tracker *Tracker) AddProgress(progress *cellshiftv1.Progress) {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	var totalWork, remainingWork float64
+	for _, state := range tracker.tables {
+		total, copied, verified := len(state.chunks), state.getCopiedChunkCount(), state.counts[stateVerified]
+		table := state.getProgress()
+		totalWork += state.getWork()
+		remainingWork += state.getWork() * ((1-verificationShare)*(1-table.copiedFraction) + verificationShare*float64(total-verified)/float64(total))
+		progress.RowsCopied += table.rowCount
+		progress.BytesCopied += table.byteCount
+		progress.RowsEstimated += table.estimatedRows
+		progress.BytesEstimated += table.estimatedBytes
+		progress.ChunksTotal += int64(total)
+		progress.ChunksCopied += int64(copied)
+		progress.ChunksVerified += int64(verified)
+		for _, chunk := range state.chunks {
+			if chunk.auditRequest > 0 && chunk.auditRequest == tracker.auditRequest {
+				progress.ChunksAudited++
+			}
+		}
+		progress.Tables = append(progress.Tables, &cellshiftv1.TableProgress{
+			Table: state.name, RowsCopied: table.rowCount, ChunksTotal: int32(total), ChunksCopied: int32(copied), ChunksVerified: int32(verified),
+		})
+	}
+	progress.PercentComplete = max(0, 100*(1-remainingWork/max(1, totalWork)))
+}
