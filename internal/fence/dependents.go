@@ -7,7 +7,7 @@ import (
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
-// dependentsSQL describes the objects outside the schema cellshift that DROP SCHEMA CASCADE would drop, except the fence's triggers.
+// dependentsSQL describes the objects outside the schema cellshift that DROP SCHEMA CASCADE would drop, except the fence's triggers and policies.
 const dependentsSQL = `
 	WITH RECURSIVE installed(classid, objid) AS (
 		SELECT 'pg_namespace'::regclass::oid, oid FROM pg_namespace WHERE nspname = 'cellshift'
@@ -19,6 +19,7 @@ const dependentsSQL = `
 	SELECT DISTINCT pg_describe_object(classid, objid, objsubid) AS description FROM pg_depend
 	WHERE (refclassid, refobjid) IN (TABLE installed) AND (classid, objid) NOT IN (TABLE installed)
 		AND NOT (classid = 'pg_trigger'::regclass AND objid IN (SELECT oid FROM pg_trigger WHERE starts_with(tgname, 'cellshift_')))
+		AND NOT (classid = 'pg_policy'::regclass AND objid IN (SELECT oid FROM pg_policy WHERE starts_with(polname, 'cellshift_hide_')))
 		AND NOT (classid = 'pg_event_trigger'::regclass AND objid IN (SELECT oid FROM pg_event_trigger WHERE starts_with(evtname, 'cellshift_')))`
 
 // requireNoDependentsSQL raises dependent_objects_still_exist, with the first 10 descriptions.

@@ -153,7 +153,8 @@ func listRepairs(ctx context.Context, querier pg.Querier, schema *tenancy.Schema
 			})
 		}
 	}
-	return repairs, nil
+	policyRepairs, err := listPolicyRepairs(ctx, querier, schema.Tables)
+	return append(repairs, policyRepairs...), err
 }
 
 // removeObsolete removes the fence of unfencedTables, and what dropped or attached tables have left.

@@ -43,6 +43,7 @@ var (
 		"filter",
 		"fenced_rows",
 		"open_migration",
+		"hidden_rows",
 		"guard",
 		"transfers",
 		"exported_rows",

@@ -24,6 +24,9 @@ func Uninstall(ctx context.Context, conn *pgx.Conn) error {
 	if err != nil || !exists {
 		return err
 	}
+	if err := removePolicies(ctx, conn); err != nil {
+		return err
+	}
 	// The triggers go first, so that no transaction locks more than one table.
 	var relations []uint32
 	err = conn.QueryRow(ctx, `WITH cleared AS (UPDATE cellshift.installation SET default_columns = '{}')

@@ -29,6 +29,7 @@ type tableRule struct {
 	line         int
 	kind         Kind
 	remap        bool
+	hidesUnowned bool
 	sharing      Sharing
 	alternatives []alternativeRule
 }

@@ -135,7 +135,7 @@ func (binder *binder) findRule(relation *relation) *tableRule {
 	if relation.Table == binder.schema.Root {
 		columns = []columnReference{binder.config.rootKey}
 	}
-	rule := &tableRule{remap: listed != nil && listed.remap}
+	rule := &tableRule{remap: listed != nil && listed.remap, hidesUnowned: listed != nil && listed.hidesUnowned}
 	for _, column := range columns {
 		if _, found := relation.GetColumn(column.name); found {
 			rule.line = column.line
@@ -146,7 +146,7 @@ func (binder *binder) findRule(relation *relation) *tableRule {
 		return rule
 	}
 	if listed != nil {
-		binder.addError(listed.line, "table %s has none of default_columns: add column, parent or any_of beside remap", relation.Name)
+		binder.addError(listed.line, "table %s has none of default_columns: add column, parent or any_of to its rule", relation.Name)
 	}
 	return nil
 }
@@ -177,6 +177,10 @@ func (binder *binder) bindTable(relation *relation, rule *tableRule) bool {
 		if bound := binder.bindAlternative(relation, alternativeRule); bound != nil {
 			relation.alternatives = append(relation.alternatives, bound)
 		}
+	}
+	relation.HidesUnowned = rule.hidesUnowned
+	if rule.hidesUnowned && len(relation.Parents) > 0 {
+		binder.addError(rule.line, "table %s has hide_unowned and a parent rule: a policy needs the tenant's key in a column of the table", relation.Name)
 	}
 	return rule.kind != KindOwned || len(relation.alternatives) > 0
 }

@@ -140,7 +140,7 @@ func (parser *parser) parseTableEntry(entry mappingEntry) {
 		return
 	}
 	subject := "the rule of " + name.String()
-	values := parser.parseFields(entry.value, subject, "column", "parent", "any_of", "when", "remap", "kind", "immutable", "synchronized")
+	values := parser.parseFields(entry.value, subject, "column", "parent", "any_of", "when", "remap", "hide_unowned", "kind", "immutable", "synchronized")
 	switch {
 	case values == nil:
 	case values["kind"] != nil:
@@ -172,6 +172,8 @@ func (parser *parser) parseKindRule(values fields, subject string, rule *tableRu
 		parser.addError(kindNode.Line, "invalid kind %q in %s: expected shared, reference or local", kindNode.Value, subject)
 	case values["column"] != nil || values["parent"] != nil || values["any_of"] != nil || values["when"] != nil:
 		parser.addError(kindNode.Line, "%s has column, parent, any_of or when beside kind: the rows of a %s table have no owner rule", subject, kind)
+	case values["hide_unowned"] != nil:
+		parser.addError(kindNode.Line, "%s has hide_unowned beside kind: only a table with a column rule can hide rows", subject)
 	case kind != KindShared && (rule.remap || isImmutable || isSynchronized):
 		parser.addError(kindNode.Line, "%s has remap, immutable or synchronized, which need `kind: shared`", subject)
 	case isImmutable && isSynchronized:
@@ -194,9 +196,11 @@ func (parser *parser) parseBoolean(values fields, key string) (value bool) {
 }
 
 func (parser *parser) parseOwnedRule(node *yaml.Node, values fields, subject string, rule *tableRule) {
-	if values["remap"] != nil {
-		rule.remap = parser.parseBoolean(values, "remap")
-		if delete(values, "remap"); len(values) == 0 {
+	if values["remap"] != nil || values["hide_unowned"] != nil {
+		rule.remap, rule.hidesUnowned = parser.parseBoolean(values, "remap"), parser.parseBoolean(values, "hide_unowned")
+		delete(values, "remap")
+		delete(values, "hide_unowned")
+		if len(values) == 0 {
 			return
 		}
 	}

@@ -92,6 +92,8 @@ type Table struct {
 	Remap       bool
 	Sharing     Sharing // of a shared table
 	Partitioned bool
+	// HidesUnowned is true if row security hides the fenced copies of tenants.
+	HidesUnowned bool
 	// IsAssigned is true for an exclusive shared table, whose rule reads cellshift.row_assignment.
 	IsAssigned bool
 	// Unlogged is true if the table or any of its partitions is unlogged.

@@ -1,0 +1,47 @@
+-- The row security of tables with hide_unowned.
+
+-- The tenants whose copies the calling statement must not see. The session's own tenant is never one: a statement that
+-- passed its guard before the seal would find no rows, and its UPDATE would not be refused.
+CREATE OR REPLACE FUNCTION cellshift.list_hidden_tenants() RETURNS text[]
+LANGUAGE plpgsql STABLE PARALLEL SAFE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN ARRAY(SELECT tenant FROM cellshift.ownership WHERE state IN ('sealed', 'importing')
+        AND tenant IS DISTINCT FROM current_setting('cellshift.tenant', true) AND tenant IS DISTINCT FROM current_setting('cellshift.checked_tenant', true)
+        AND NOT EXISTS (SELECT FROM cellshift.open_migration WHERE id = current_setting('cellshift.migration', true)));
+END $$;
+
+-- Gives relation the one policy policy_name, or none if that is NULL. The policy cellshift_allow_all means that the
+-- application has not enabled row security. It is false beside another permissive policy, which it would otherwise void.
+CREATE OR REPLACE FUNCTION cellshift.set_hiding_policy(relation regclass, policy_name text, owner_expression text) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    old_name text;
+    has_own_policy boolean;
+BEGIN
+    EXECUTE format('LOCK TABLE ONLY %s', relation);
+    has_own_policy := EXISTS (SELECT FROM pg_policy WHERE polrelid = relation AND NOT starts_with(polname, 'cellshift_'));
+    FOR old_name IN SELECT polname FROM pg_policy WHERE polrelid = relation AND starts_with(polname, 'cellshift_hide_') LOOP
+        PERFORM cellshift.execute_ddl(format('DROP POLICY %I ON %s', old_name, relation));
+    END LOOP;
+    IF policy_name IS NULL THEN
+        IF EXISTS (SELECT FROM pg_policy WHERE polrelid = relation AND polname = 'cellshift_allow_all') THEN
+            PERFORM cellshift.execute_ddl(format('DROP POLICY cellshift_allow_all ON %s', relation));
+            IF NOT has_own_policy THEN
+                PERFORM cellshift.execute_ddl(format('ALTER TABLE %s DISABLE ROW LEVEL SECURITY, NO FORCE ROW LEVEL SECURITY', relation));
+            END IF;
+        END IF;
+        RETURN;
+    END IF;
+    IF NOT (SELECT relrowsecurity FROM pg_class WHERE oid = relation) THEN
+        IF has_own_policy THEN
+            RAISE EXCEPTION 'hide_unowned would activate the policies of table %, whose row security is disabled', relation
+                USING ERRCODE = 'object_not_in_prerequisite_state';
+        END IF;
+        PERFORM cellshift.execute_ddl(format($sql$DROP POLICY IF EXISTS cellshift_allow_all ON %1$s;
+            CREATE POLICY cellshift_allow_all ON %1$s USING (NOT EXISTS (
+                SELECT FROM pg_policy WHERE polrelid = %1$L::regclass AND polpermissive AND polname <> 'cellshift_allow_all'));
+            ALTER TABLE %1$s ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY$sql$, relation));
+    END IF;
+    PERFORM cellshift.execute_ddl(format('CREATE POLICY %I ON %s AS RESTRICTIVE
+        USING (((%s) COLLATE "C" = ANY ((SELECT cellshift.list_hidden_tenants())::text[])) IS NOT TRUE) WITH CHECK (true)', policy_name, relation, owner_expression));
+END $$;
