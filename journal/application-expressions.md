@@ -22,6 +22,8 @@ its copies, so the tables of one owner share one pair of statements and no round
 
 ## A boundary for the application's code
 
+The restricted operation of this section was later removed for a login role: see [cell-role.md](cell-role.md). 3a10ea3 has its code.
+
 A function that ran `set_config('role', 'none', true)` became `postgres` in preflight's search of a unique index; the copy used the same `SET ROLE`.
 
 | Option | Verdict |

@@ -44,7 +44,7 @@ BEGIN
     END IF;
 END $$;
 
--- Gives the cell's role access to all sequences, and to the tables in relations, or to all if that is NULL. It becomes a member
+-- Gives the cell's role access to relations and their sequences, or to all relations if that is NULL. It becomes a member
 -- of each owner that is not privileged, and is granted what it then lacks. Writes nothing if the privileges are current.
 CREATE OR REPLACE FUNCTION cellshift_admin.grant_access(relations oid[]) RETURNS void
 LANGUAGE plpgsql AS $$
@@ -52,11 +52,18 @@ DECLARE
     cell_role regrole := cellshift_admin.get_role();
     statement text;
 BEGIN
+    IF relations IS NULL THEN
+        relations := ARRAY(SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'm', 'S'));
+    ELSE
+        relations := relations || ARRAY(
+            SELECT objid FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND refobjid = ANY (relations) AND classid = 'pg_class'::regclass
+            UNION SELECT refobjid FROM pg_attrdef JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = pg_attrdef.oid
+            WHERE adrelid = ANY (relations) AND refclassid = 'pg_class'::regclass);
+    END IF;
     relations := ARRAY(
-        SELECT oid FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't' AND relkind IN ('r', 'p', 'm', 'S')
-            AND (relations IS NULL OR oid = ANY (relations) OR relkind = 'S')
+        SELECT oid FROM pg_class WHERE oid = ANY (relations) AND oid >= 16384 AND relpersistence <> 't' AND relkind IN ('r', 'p', 'm', 'S')
             AND relnamespace NOT IN (SELECT oid FROM pg_namespace WHERE nspname IN ('cellshift', 'cellshift_admin', 'information_schema'))
-        EXCEPT SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND deptype = 'e' AND (SELECT relkind FROM pg_class WHERE oid = objid) <> 'S');
+            AND (relkind = 'S' OR NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = pg_class.oid AND deptype = 'e' OFFSET 0)));
     FOR statement IN
         SELECT format('REVOKE %s FROM %s', roleid::regrole, cell_role) FROM pg_auth_members WHERE member = cell_role AND cellshift_admin.is_privileged(roleid)
         UNION ALL

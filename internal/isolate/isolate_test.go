@@ -37,8 +37,7 @@ func TestCreateDatabase(t *testing.T) {
 		CREATE TABLE plans (id serial PRIMARY KEY, name citext, label text GENERATED ALWAYS AS (upper(name::text)) STORED); INSERT INTO plans (name) VALUES ('free'), ('gold');
 		CREATE TABLE orgs (id int PRIMARY KEY, plan int REFERENCES plans); INSERT INTO orgs VALUES (9, 1);
 		CREATE TABLE jobs (id int, org int REFERENCES orgs); INSERT INTO jobs VALUES (1, NULL), (2, 9);
-		CREATE FUNCTION is_owner(int) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN
-			BEGIN RESET ROLE; EXCEPTION WHEN insufficient_privilege THEN END; RETURN current_user = 'app'; END $$;
+		CREATE FUNCTION is_owner(int) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN RETURN current_user = 'app' AND session_user <> 'postgres'; END $$;
 		ALTER TABLE plans ADD CHECK (is_owner(id));
 		CREATE TABLE users (id int PRIMARY KEY); INSERT INTO users VALUES (1);
 		CREATE TABLE "My items" (id bigserial, org int) PARTITION BY LIST (org); CREATE TABLE items_default PARTITION OF "My items" DEFAULT; INSERT INTO "My items" (org) VALUES (9);

@@ -20,15 +20,14 @@ WITH fenced AS MATERIALIZED (
     FROM pg_trigger t JOIN pg_proc p ON p.oid = t.tgfoid WHERE p.pronamespace = 'cellshift'::regnamespace
 )
 SELECT format('%I.%I', n.nspname, c.relname),
-       columns.names, columns.text_definitions, columns.conversions,
+       columns.names,
        COALESCE((SELECT string_agg((SELECT format('num_nulls(%s) > 0', string_agg(quote_ident(attname), ', '))
                                     FROM pg_attribute WHERE attrelid = c.oid AND attnum = ANY (k.conkey)), ' AND ')
                  FROM pg_constraint k WHERE k.conrelid = c.oid AND k.contype = 'f' AND k.confrelid IN (SELECT oid FROM fenced)), 'true')
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace,
-     LATERAL (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum), string_agg(format('%I text', attname), ', ' ORDER BY attnum),
-                     string_agg(format('%I::%s', attname, format_type(atttypid, atttypmod)), ', ' ORDER BY attnum)
+     LATERAL (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum)
               FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
-              HAVING count(*) > 0) columns(names, text_definitions, conversions)
+              HAVING count(*) > 0) columns(names)
 WHERE c.relkind = 'r' AND c.relpersistence <> 't' AND n.nspname NOT IN ('pg_catalog', 'information_schema', 'cellshift')
   AND COALESCE(pg_partition_root(c.oid), c.oid) NOT IN (SELECT oid FROM fenced)
   AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')`
@@ -42,7 +41,7 @@ WHERE last_value IS NOT NULL AND schemaname <> 'cellshift' AND schemaname !~ '^p
   AND name NOT IN (SELECT sequence_name FROM cellshift.sequence_share)`
 
 type unownedTable struct {
-	Name, Columns, TextDefinitions, Conversions, Filter string
+	Name, Columns, Filter string
 }
 
 // copyUnownedRows copies the rows of reference and local tables, under one snapshot.
@@ -71,7 +70,7 @@ func copyUnownedRows(ctx context.Context, from, to domain.DSN) error {
 			return fmt.Errorf("list reference and local tables: %w", err)
 		}
 		for _, table := range tables {
-			if err := useContext(ctx, writer, contexts, table.Name, func(scope pg.ExpressionContext) error { return table.copyRows(ctx, template, writer, scope) }); err != nil {
+			if err := useContext(ctx, writer, contexts, table.Name, func() error { return table.copyRows(ctx, template, writer) }); err != nil {
 				return fmt.Errorf("copy rows of %s: %w", table.Name, err)
 			}
 		}
@@ -100,8 +99,8 @@ func refreshViews(ctx context.Context, template *pgx.Conn, to domain.DSN) error 
 	}
 	for _, name := range viewNames {
 		// The server itself makes a refresh a security-restricted operation.
-		err := useContext(ctx, writer, contexts, name, func(scope pg.ExpressionContext) error {
-			return writer.PgConn().Exec(ctx, scope.GetEnterSQL()+"REFRESH MATERIALIZED VIEW "+name).Close()
+		err := useContext(ctx, writer, contexts, name, func() error {
+			return writer.PgConn().Exec(ctx, "REFRESH MATERIALIZED VIEW "+name).Close()
 		})
 		if err != nil {
 			return fmt.Errorf("refresh materialized view %s: %w", name, err)
@@ -111,32 +110,17 @@ func refreshViews(ctx context.Context, template *pgx.Conn, to domain.DSN) error 
 }
 
 // useContext runs work in a transaction of writer, with the one of contexts that belongs to relationName.
-func useContext(ctx context.Context, writer *pgx.Conn, contexts map[uint32]pg.ExpressionContext, relationName string, work func(pg.ExpressionContext) error) error {
+func useContext(ctx context.Context, writer *pgx.Conn, contexts map[uint32]pg.ExpressionContext, relationName string, work func() error) error {
 	var oid uint32
 	if err := writer.QueryRow(ctx, "SELECT $1::text::regclass::oid", relationName).Scan(&oid); err != nil {
 		return err
 	}
-	return pgx.BeginFunc(ctx, writer, func(pgx.Tx) error { return work(contexts[oid].WithoutSetting("lc_monetary")) })
+	return pgx.BeginFunc(ctx, writer, func(pgx.Tx) error {
+		return pg.UseExpressionContext(ctx, writer, contexts[oid].WithoutSetting("lc_monetary"), work)
+	})
 }
 
-// copyRows evaluates the table's expressions in scope. to must be in a transaction.
-func (table unownedTable) copyRows(ctx context.Context, from, to *pgx.Conn, scope pg.ExpressionContext) error {
-	if !scope.IsRestricted {
-		return pg.UseExpressionContext(ctx, to, scope, func() error { return table.streamRows(ctx, from, to, table.Name) })
-	}
-	const input = "pg_temp.cellshift_input"
-	if _, err := to.Exec(ctx, scope.GetTemporaryTableSQL(input, table.TextDefinitions)); err != nil {
-		return err
-	}
-	if err := table.streamRows(ctx, from, to, input); err != nil {
-		return err
-	}
-	_, err := to.Exec(ctx, scope.GetRestrictedSQL(table.Name,
-		fmt.Sprintf("INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM %s", pg.RestrictedView, table.Columns, table.Conversions, input)))
-	return err
-}
-
-func (table unownedTable) streamRows(ctx context.Context, from, to *pgx.Conn, destination string) error {
+func (table unownedTable) copyRows(ctx context.Context, from, to *pgx.Conn) error {
 	reader, writer := io.Pipe()
 	var group errgroup.Group
 	group.Go(func() error {
@@ -145,7 +129,7 @@ func (table unownedTable) streamRows(ctx context.Context, from, to *pgx.Conn, de
 		return err
 	})
 	group.Go(func() error {
-		_, err := to.PgConn().CopyFrom(ctx, reader, fmt.Sprintf("COPY %s (%s) FROM STDIN", destination, table.Columns))
+		_, err := to.PgConn().CopyFrom(ctx, reader, fmt.Sprintf("COPY %s (%s) FROM STDIN", table.Name, table.Columns))
 		reader.CloseWithError(err)
 		return err
 	})

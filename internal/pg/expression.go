@@ -18,6 +18,7 @@ var applicationParameters = []string{
 
 // ExpressionContext is the role and the settings under which a table's generated columns, checks,
 // domains, partition keys and index expressions are evaluated: those of a session of its owner.
+// It is no security boundary: a function can return to the session's role.
 type ExpressionContext struct {
 	// Owner is the name of the table's owner.
 	Owner string
@@ -27,12 +28,8 @@ type ExpressionContext struct {
 	// CanAssumeOwner is false if the session cannot take the owner's role, or that role cannot copy rows
 	// into the table, as under FORCE ROW LEVEL SECURITY. The session then keeps its own role.
 	CanAssumeOwner bool
-	// IsRestricted is true if the application's code must run through GetRestrictedSQL, because it could
-	// otherwise return to the session's role. It is false if the owner is a superuser.
-	IsRestricted bool
 
-	canRestrict bool
-	settings    map[string]string
+	settings map[string]string
 }
 
 const tableOwnersSQL = `
@@ -53,8 +50,7 @@ const tableOwnersSQL = `
 		UNION SELECT attrelid FROM pg_attribute WHERE atttypid >= 16384 AND EXISTS (SELECT FROM checks WHERE contypid <> 0))
 	SELECT c.oid, r.rolname, c.oid IN (SELECT unnest(ARRAY[table_oid, coalesce(pg_partition_root(table_oid)::oid, table_oid)]) FROM calling_tables),
 		is_member AND has_schema_privilege(r.oid, c.relnamespace, 'USAGE') AND has_table_privilege(r.oid, c.oid, 'INSERT') AND has_table_privilege(r.oid, c.oid, 'SELECT')
-			AND (r.rolsuper OR r.rolbypassrls OR NOT (c.relrowsecurity AND c.relforcerowsecurity)),
-		NOT r.rolsuper AND (current_setting('is_superuser')::boolean OR is_member AND has_database_privilege(r.oid, current_database(), 'TEMPORARY'))
+			AND (r.rolsuper OR r.rolbypassrls OR NOT (c.relrowsecurity AND c.relforcerowsecurity))
 	FROM pg_class c JOIN pg_roles r ON r.oid = c.relowner,
 		pg_has_role(r.oid, CASE WHEN current_setting('server_version_num')::int >= 160000 THEN 'SET' ELSE 'MEMBER' END) is_member
 	WHERE c.oid >= 16384 AND c.relkind IN ('r', 'p', 'm') AND c.relpersistence <> 't'`
@@ -90,8 +86,7 @@ func ReadExpressionContexts(ctx context.Context, conn *pgx.Conn) (map[uint32]Exp
 	rows, _ = conn.Query(ctx, tableOwnersSQL)
 	var oid uint32
 	var current ExpressionContext
-	if _, err := pgx.ForEachRow(rows, []any{&oid, &current.Owner, &current.CallsApplicationCode, &current.CanAssumeOwner, &current.canRestrict}, func() error {
-		current.IsRestricted = current.canRestrict && current.CallsApplicationCode
+	if _, err := pgx.ForEachRow(rows, []any{&oid, &current.Owner, &current.CallsApplicationCode, &current.CanAssumeOwner}, func() error {
 		current.settings = settingsByRole[current.Owner]
 		if current.settings == nil {
 			current.settings = defaults
@@ -138,7 +133,7 @@ func (scope ExpressionContext) WithoutSetting(name string) ExpressionContext {
 
 // WithApplicationCode returns the context for an expression that calls the application's code, even if the table's own do not.
 func (scope ExpressionContext) WithApplicationCode() ExpressionContext {
-	scope.CallsApplicationCode, scope.IsRestricted = true, scope.canRestrict
+	scope.CallsApplicationCode = true
 	return scope
 }
 
@@ -168,12 +163,23 @@ func (scope ExpressionContext) getAssignmentSQL(formatArguments func(string) str
 		assign("row_security", "on")
 	}
 	for _, name := range slices.Sorted(maps.Keys(scope.settings)) {
-		// A role that keeps its privileges takes the application's search_path only for code that needs it.
-		if name != "search_path" || scope.CanAssumeOwner || scope.CallsApplicationCode {
+		switch {
+		case name != "search_path" || scope.CanAssumeOwner:
 			assign(name, scope.settings[name])
+		case scope.CallsApplicationCode: // A session that keeps its role takes the application's search_path only for code that needs it.
+			assign(name, strings.ReplaceAll(scope.settings[name], `"$user"`, QuoteIdentifier(scope.Owner)))
 		}
 	}
 	return "SELECT " + strings.Join(calls, ", ") + ";"
+}
+
+// GetTemporaryTableSQL returns statements that create a table which lasts until the end of the transaction, and which the owner can fill and read.
+func (scope ExpressionContext) GetTemporaryTableSQL(name, columnDefinitions string) string {
+	script := fmt.Sprintf("CREATE TEMPORARY TABLE %s (%s) ON COMMIT DROP;", name, columnDefinitions)
+	if scope.CanAssumeOwner {
+		script += fmt.Sprintf("GRANT SELECT, INSERT ON %s TO %s;", name, QuoteIdentifier(scope.Owner))
+	}
+	return script
 }
 
 // UseExpressionContext runs work in scope. conn must be in a transaction, which must be rolled back if work fails.

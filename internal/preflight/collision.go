@@ -91,10 +91,6 @@ func (r *run) newIndexComparison(source, target keySet, index tenancy.UniqueInde
 	result := &comparison{operators: slices.Clone(index.Operators), nullsNotDistinct: index.NullsNotDistinct,
 		isUnique: !index.Exclusion, types: make([]string, len(index.Expressions))}
 	result.callsApplicationCode = r.targetContexts[target.table.OID].CallsApplicationCode && target.table.HasExpressions(index)
-	if result.callsApplicationCode {
-		source.expressionContext = r.sourceContexts[source.table.OID].WithApplicationCode()
-		target.expressionContext = r.targetContexts[target.table.OID]
-	}
 	expressions := slices.Clone(index.Expressions)
 	for position, expression := range expressions {
 		columnIndex := slices.IndexFunc(source.table.Columns, func(column tenancy.Column) bool { return isColumn(expression, column) })

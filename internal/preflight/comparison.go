@@ -42,8 +42,6 @@ type keySet struct {
 	getScanFilter func(tenancy.RowFilter) string
 	// isIndexed is true if a row can be looked up by key.
 	isIndexed bool
-	// expressionContext is set if the expressions or the predicate call the application's code.
-	expressionContext pg.ExpressionContext
 }
 
 // comparison finds the keys that are in both sets.
@@ -171,13 +169,11 @@ func (c *comparison) describeTypes(ctx context.Context, source *pgx.Conn) error 
 		if c.types[index] != "" {
 			continue
 		}
-		typeName, err := c.source.getFirstValue(ctx, source, func(set keySet) string {
-			return fmt.Sprintf(`SELECT pg_catalog.format_type(pg_catalog.pg_typeof(%s), -1) FROM (SELECT) AS cellshift_row LEFT JOIN %s AS %s ON false`, expression, set.relation, rowAlias)
-		})
+		err := source.QueryRow(ctx, fmt.Sprintf(`SELECT pg_catalog.format_type(pg_catalog.pg_typeof(%s), -1) FROM (SELECT) AS cellshift_row LEFT JOIN %s AS %s ON false`,
+			expression, c.source.relation, rowAlias)).Scan(&c.types[index])
 		if err != nil {
 			return fmt.Errorf("describe %s of %s: %w", expression, c.source.table.Name, err)
 		}
-		c.types[index] = *typeName
 	}
 	return nil
 }

@@ -78,9 +78,6 @@ func (r *run) findViolation(ctx context.Context, table *tenancy.Table, constrain
 	side, set := transfer.Side{Table: table, Tenant: r.Tenant}, r.newOwnedSet(table)
 	set.expressions, set.predicate = []string{side.GetKeySQL(table.Key)}, "NOT ("+constraint.Condition+")"
 	callsApplicationCode := r.targetContexts[constraint.TableOID].CallsApplicationCode
-	if callsApplicationCode {
-		set.expressionContext = r.sourceContexts[table.OID].WithApplicationCode()
-	}
 	useSession := func(work func(session) error) error {
 		if callsApplicationCode {
 			return r.useOwnerSession(ctx, table.Name, work)
@@ -103,7 +100,7 @@ func (r *run) findViolation(ctx context.Context, table *tenancy.Table, constrain
 			break
 		}
 		err = useSession(func(current session) error {
-			return set.runQuery(ctx, current.source, func(set keySet) string { return set.getScanSQL(filter) + " LIMIT 1" }, func(rows pgx.Rows) error {
+			return runQuery(ctx, current.source, set.getScanSQL(filter)+" LIMIT 1", func(rows pgx.Rows) error {
 				if !rows.Next() {
 					return rows.Err()
 				}

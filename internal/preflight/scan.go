@@ -60,6 +60,12 @@ func (r *run) compareLargeSets(ctx context.Context, c *comparison) error {
 	})
 }
 
+func runQuery(ctx context.Context, conn *pgx.Conn, query string, handle func(pgx.Rows) error) error {
+	rows, _ := conn.Query(ctx, query) // handle receives the error from rows.
+	defer rows.Close()
+	return handle(rows)
+}
+
 func (c *comparison) scanAndProbe(ctx context.Context, scanned *pgx.Conn, scannedSet keySet, filter tenancy.RowFilter, probed *pgx.Conn, probedSet keySet) error {
 	if c.matches.isComplete() {
 		return nil
@@ -69,13 +75,13 @@ func (c *comparison) scanAndProbe(ctx context.Context, scanned *pgx.Conn, scanne
 			return errEnoughMatches
 		}
 		for _, group := range c.groupKeys(keys) {
-			if err := probedSet.runQuery(ctx, probed, func(set keySet) string { return c.getProbeSQL(set, group) }, c.matches.addRows); err != nil {
+			if err := runQuery(ctx, probed, c.getProbeSQL(probedSet, group), c.matches.addRows); err != nil {
 				return err
 			}
 		}
 		return nil
 	}
-	err := scannedSet.runQuery(ctx, scanned, func(set keySet) string { return set.getScanSQL(filter) }, func(rows pgx.Rows) error { return scanKeys(rows, probeKeys) })
+	err := runQuery(ctx, scanned, scannedSet.getScanSQL(filter), func(rows pgx.Rows) error { return scanKeys(rows, probeKeys) })
 	if err != nil && !errors.Is(err, errEnoughMatches) {
 		return fmt.Errorf("compare the keys of %s: %w", c.source.table.Name, err)
 	}
@@ -99,11 +105,9 @@ func (set keySet) splitIntoRanges(ctx context.Context, conn *pgx.Conn) ([]tenanc
 	if totalPageCount == 0 {
 		return whole, nil
 	}
-	if !set.expressionContext.IsRestricted { // The planner can call the functions in a query.
-		plan, err := explainQuery(ctx, conn, set.getScanSQL(acceptAllRows))
-		if err != nil || plan.TotalCost < float64(totalPageCount)/2 {
-			return whole, err
-		}
+	plan, err := explainQuery(ctx, conn, set.getScanSQL(acceptAllRows))
+	if err != nil || plan.TotalCost < float64(totalPageCount)/2 {
+		return whole, err
 	}
 	// A filter selects the same page numbers in every partition.
 	step := max(1, rangePageCount*maxPageCount/totalPageCount)

@@ -45,13 +45,6 @@ func (column Column) GetExactValue(valueSQL string) string {
 	return column.dataType.getExactValue(valueSQL)
 }
 
-// HasNestedDomain is true if the column's base type has a domain among its elements or attributes.
-func (column Column) HasNestedDomain() bool { return containsDomain(column.dataType.base) }
-
-func containsDomain(dataType *dataType) bool {
-	return dataType.Kind == "d" || dataType.element != nil && containsDomain(dataType.element) || slices.ContainsFunc(dataType.attributeTypes, containsDomain)
-}
-
 func containsXML(dataType *dataType) bool {
 	base := dataType.base
 	return base.OID == pgtype.XMLOID || base.element != nil && containsXML(base.element) || slices.ContainsFunc(base.attributeTypes, containsXML)

@@ -19,8 +19,7 @@ var expressionsApplication = application{
 		CREATE FUNCTION billing.get_region() RETURNS text LANGUAGE sql STABLE AS $$ SELECT current_setting('billing.region') $$;
 		CREATE FUNCTION get_day(timestamptz) RETURNS date LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
 			IF current_user <> 'app' OR get_region() <> 'east' THEN RAISE 'get_day runs as %', current_user; END IF;
-			BEGIN PERFORM set_config('role', 'none', true) WHERE current_setting('application_name') = 'cellshift'; EXCEPTION WHEN insufficient_privilege THEN END;
-			IF current_user <> 'app' THEN RAISE 'after RESET ROLE, get_day runs as %', current_user; END IF;
+			IF session_user = 'postgres' AND current_setting('application_name') = 'cellshift' THEN RAISE 'get_day runs as postgres after RESET ROLE'; END IF;
 			PERFORM set_config('search_path', 'public, billing', false);
 			RETURN $1::date; END $$;
 		CREATE FUNCTION starts_with(name, text) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN RAISE 'an overload runs as %', current_user; END $$;

@@ -31,10 +31,7 @@ func (catalog *Catalog) SetExpressionContexts(contexts map[uint32]pg.ExpressionC
 			// The input of money, unlike that of other types, must have the settings of the output.
 			table.expressionContext = table.expressionContext.WithoutSetting("lc_monetary")
 		}
-		table.enterSQL, table.leaveSQL = "", ""
-		if !table.expressionContext.IsRestricted {
-			table.enterSQL, table.leaveSQL = table.expressionContext.GetEnterSQL(), table.expressionContext.GetLeaveSQL()
-		}
+		table.enterSQL, table.leaveSQL = table.expressionContext.GetEnterSQL(), table.expressionContext.GetLeaveSQL()
 	}
 }
 
@@ -132,10 +129,6 @@ func (applier *Applier) getTargetScript(transfer transfer) string {
 		}
 		if transfer.evicts {
 			destination = getStagingName(index)
-		}
-		if table.expressionContext.IsRestricted {
-			script.WriteString(table.getRestrictedCopySQL(destination))
-			continue
 		}
 		fmt.Fprintf(&script, "COPY %s (%s) FROM STDIN%s;", destination, JoinColumns(table.copyColumns, tenancy.Column.Quote), table.copyOptions)
 	}

@@ -45,7 +45,7 @@ type Table struct {
 	// assignmentPaths are those of the source.
 	assignmentPaths []tenancy.AssignmentPath
 
-	// expressionContext is that of the target. enterSQL and leaveSQL are its statements, or empty if it is restricted.
+	// expressionContext is that of the target. enterSQL and leaveSQL are its statements.
 	expressionContext  pg.ExpressionContext
 	enterSQL, leaveSQL string
 }

@@ -9,11 +9,12 @@ import (
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 )
 
-// requireOwnerSQL creates a function that fails if it runs as another role than app, or can become one.
-const requireOwnerSQL = `CREATE FUNCTION require_owner(int) RETURNS int LANGUAGE plpgsql IMMUTABLE PARALLEL UNSAFE AS $$ BEGIN
-	BEGIN PERFORM set_config('role', 'none', true); EXCEPTION WHEN insufficient_privilege THEN END;
-	IF current_user <> 'app' THEN RAISE 'require_owner runs as %', current_user; END IF;
-	RETURN $1; END $$;`
+// requireOwnerSQL creates a function that fails without the schema of app's name on its search_path, or if it can become a superuser.
+const requireOwnerSQL = `CREATE SCHEMA app; CREATE FUNCTION app.get_argument(int) RETURNS int LANGUAGE sql IMMUTABLE RETURN $1;
+	CREATE FUNCTION public.require_owner(int) RETURNS int LANGUAGE plpgsql IMMUTABLE PARALLEL UNSAFE AS $$ BEGIN
+	IF session_user = 'postgres' AND current_setting('application_name') = 'cellshift' THEN RAISE 'require_owner runs as %', session_user; END IF;
+	IF current_setting('search_path') !~ '^pg_catalog' THEN RETURN get_argument($1); END IF;
+	RETURN $1; END $$; SET search_path = public;`
 
 func TestTableWithForcedRowSecurityAndFunctionsMoves(t *testing.T) {
 	t.Parallel()
