@@ -28,7 +28,7 @@ The application's code can become the role, so the rule is that a superuser's se
 - **`cell add` creates the role before its checks**, since they read tables, and drops it if they refuse the database.
 - **One role per database.** One per server would give an owner the other databases' owners.
 - **The password is random and in the authority.** One derived from the superuser's would be empty under `trust`. Wrong guess: the cell's name
-  identifies the password. `cell add` of a registered database under a second name then reset it, and locked the cell's controllers out. The record is now found by identity or address.
+  identifies the password. `cell add` of a registered database under a second name then reset it, and locked the controllers out until their repair. The record is now found by identity or address.
 - **Repair, not prevention.** Any role can change its own password, and a failover can lose the role. A failed login or a missing privilege repeats the installation.
 - **pg_hba.conf** cannot be changed from SQL. Refusing the cell would stop an upgraded fleet, so it keeps the superuser and warns. Standbys are asked too,
   or the first failover would lock Cellshift out.

@@ -89,10 +89,8 @@ func (item item) updateRows(ctx context.Context, target *pgx.Conn, staging strin
 	isMatch := side.getStagedKeyMatch()
 	if columns := table.listUpdatedColumns(); len(columns) > 0 {
 		staged := JoinColumns(columns, func(column tenancy.Column) string { return "s." + column.Quote() })
-		_, err := target.Exec(ctx, table.getOwnerSQL(side.GetRelation(), func(relation string) string {
-			return fmt.Sprintf("UPDATE %s %s SET (%s) = ROW(%s) FROM %s s WHERE %s AND pg_catalog.record_image_ne(ROW(%s), ROW(%[4]s))",
-				relation, Alias, JoinColumns(columns, tenancy.Column.Quote), staged, staging, isMatch, JoinColumns(columns, qualifyColumn))
-		}))
+		_, err := target.Exec(ctx, table.getOwnerSQL(fmt.Sprintf("UPDATE %s %s SET (%s) = ROW(%s) FROM %s s WHERE %s AND pg_catalog.record_image_ne(ROW(%s), ROW(%[4]s))",
+			side.GetRelation(), Alias, JoinColumns(columns, tenancy.Column.Quote), staged, staging, isMatch, JoinColumns(columns, qualifyColumn))))
 		if err != nil {
 			return err
 		}
