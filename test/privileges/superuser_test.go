@@ -31,7 +31,7 @@ const expressionSchemaSQL = reportSQL + `
 	CREATE TABLE org (id int PRIMARY KEY);
 	CREATE TABLE project (id int PRIMARY KEY, org_id int REFERENCES org);
 	CREATE INDEX ON project ((id + report_role('index')));
-	CREATE STATISTICS ON (id + report_role('statistics')) FROM project;
+	CREATE STATISTICS project_statistics ON (id + report_role('statistics')) FROM project;
 	CREATE TABLE note (id int PRIMARY KEY, project_id int REFERENCES project);
 	CREATE TABLE event (id int NOT NULL, org_id int) PARTITION BY LIST ((id + report_role('partition key')));
 	CREATE TABLE event_default PARTITION OF event DEFAULT;
