@@ -74,10 +74,12 @@ func TestRefreshOfCopiedRowsNeverFailsAResidentsForeignKeyCheck(t *testing.T) {
 		f.execSQL(source, sql)
 		f.waitForCondition(target, "EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND objid = 7 AND NOT granted)")
 		waitForInsert := f.execInBackground(resident, fmt.Sprintf("INSERT INTO memberships VALUES (%d, 9, 1)", 901+index))
-		f.waitForCondition(target, fmt.Sprintf("cardinality(pg_blocking_pids(%d)) > 0", resident.PgConn().PID()))
+		// The new trigger restarts the job once. If that rolls the DELETE back now, the INSERT does not wait.
+		f.waitForCondition(target, fmt.Sprintf("cardinality(pg_blocking_pids(%d)) > 0 OR EXISTS (SELECT FROM memberships WHERE id = %d)", resident.PgConn().PID(), 901+index))
 		f.execInSession(blocker, "SELECT pg_advisory_unlock(7)")
 		waitForInsert()
-		f.waitForRound()
+		expected := f.queryStrings(source, "SELECT users::text FROM users WHERE id = 1")[0]
+		f.waitForCondition(target, fmt.Sprintf("(SELECT users::text FROM users WHERE id = 1) = '%s'", expected))
 		f.execInSession(blocker, "SELECT pg_advisory_lock(7)")
 	}
 	f.requireCopied("SELECT * FROM users WHERE id <= 4")
