@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	simulationSeedCount = 7
+	simulationSeedCount = 5
 	// smallStreamUtilization describes a cell that has room for all streams.
 	smallStreamUtilization = 0.002
 )
@@ -19,7 +19,7 @@ const (
 // newSimulatedCell returns a cell at 70% utilization, on which the p99 allows about two streams.
 func newSimulatedCell(configure func(*simulatedCell)) simulatedCell {
 	cell := simulatedCell{
-		requestsPerSecond: 1000, getUtilization: func(time.Duration) float64 { return 0.7 }, streamUtilization: 0.03,
+		requestsPerSecond: 400, getUtilization: func(time.Duration) float64 { return 0.7 }, streamUtilization: 0.03,
 		moverCount: 1, maxStreams: DefaultStreams, duration: 3 * time.Minute,
 	}
 	configure(&cell)

@@ -92,7 +92,7 @@ func (loop *controlLoop) runWindow() (err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 20*controlWindow)
 	defer cancel()
 	cell, start, observed := loop.cell, time.Now(), &window{}
-	if observed.load, err = readLoad(ctx, cell.pool); err != nil {
+	if observed.load, err = readLoad(ctx, cell.pool, delayedStandbyLag); err != nil {
 		return err
 	}
 	if observed.load.hasClients && time.Since(loop.routedCountStart) > routedCountTime {

@@ -9,7 +9,12 @@ import (
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
-const probeInterval = 7 * time.Millisecond
+const (
+	probeInterval = 7 * time.Millisecond
+	// An asynchronous standby that is delayedStandbyLag behind has a recovery_min_apply_delay, or is
+	// paused: the budget would have been at its minimum all that time. Only its flush lag counts.
+	delayedStandbyLag = 5 * time.Minute
+)
 
 // measureCommits reports, for period, the latency of minimal write transactions. Like a
 // neighbour's write, they wait for a CPU, the WAL locks, the flush and any synchronous standby.
@@ -41,13 +46,13 @@ type load struct {
 	standbyLag time.Duration
 }
 
-func readLoad(ctx context.Context, pool *pg.Pool) (current load, err error) {
+func readLoad(ctx context.Context, pool *pg.Pool, delayedLag time.Duration) (current load, err error) {
 	err = pool.Use(ctx, func(conn *pgx.Conn) error {
 		return conn.QueryRow(ctx, `SELECT
 			EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'client backend' AND application_name <> 'cellshift'
 				AND (state = 'active' OR state_change > now() - interval '2 s')),
-			(SELECT coalesce(max(replay_lag), '0') FROM pg_stat_replication r
-				WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE active_pid = r.pid AND slot_type = 'logical'))`).Scan(&current.hasClients, &current.standbyLag)
+			(SELECT coalesce(max(CASE WHEN sync_state = 'async' AND replay_lag > $1 THEN flush_lag ELSE replay_lag END), '0') FROM pg_stat_replication r
+				WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE active_pid = r.pid AND slot_type = 'logical'))`, delayedLag).Scan(&current.hasClients, &current.standbyLag)
 	})
 	return current, err
 }

@@ -61,6 +61,24 @@ func (cell simulatedCell) sampleWindow(seed uint64, index int, requestsPerSecond
 	return requests
 }
 
+// idleRun has the requests without bulk work: those of the routers' baseline, and those of the simulated time.
+type idleRun struct {
+	baseline latency.Requests
+	requests latency.Histogram
+}
+
+func (cell simulatedCell) runIdle(seed uint64) *idleRun {
+	var idle idleRun
+	for index := -int(30 * time.Second / controlWindow); index < int(cell.duration/controlWindow); index++ {
+		if requests := cell.sampleWindow(seed, index, cell.requestsPerSecond, 0); index >= 0 {
+			idle.requests.Add(&requests, 1)
+		} else if !cell.isBypassed {
+			idle.baseline[latency.ClassCommit].Add(&requests, 1)
+		}
+	}
+	return &idle
+}
+
 type simulationResult struct {
 	// meanStreams is the sum over all movers.
 	meanStreams float64
@@ -69,20 +87,16 @@ type simulationResult struct {
 }
 
 // runSimulation lets chooseStreams set the bulk work of each window from the previous one.
-func (cell simulatedCell) runSimulation(seed uint64, chooseStreams func(*window) float64) simulationResult {
+func (cell simulatedCell) runSimulation(seed uint64, idle *idleRun, chooseStreams func(*window) float64) simulationResult {
 	random := rand.New(rand.NewPCG(seed, math.MaxUint32))
-	var baseline latency.Requests
-	for index := -int(30 * time.Second / controlWindow); index < 0 && !cell.isBypassed; index++ {
-		baseline[latency.ClassCommit].Add(new(cell.sampleWindow(seed, index, cell.requestsPerSecond, 0)), 1)
-	}
-	var loaded, unloaded latency.Histogram
+	baseline, unloaded := idle.baseline, idle.requests
+	var loaded latency.Histogram
 	var result simulationResult
 	inTransit, streamCount := make([]latency.Histogram, reportDelayWindows), 0.0
 	start, windowCount := time.Unix(random.Int64N(1000), 0), int(cell.duration/controlWindow)
 	for index := range windowCount {
 		requests := cell.sampleWindow(seed, index, cell.requestsPerSecond, streamCount)
 		loaded.Add(&requests, 1)
-		unloaded.Add(new(cell.sampleWindow(seed, index, cell.requestsPerSecond, 0)), 1)
 		result.meanStreams += streamCount / float64(windowCount)
 		observed := &window{end: start.Add(time.Duration(index) * controlWindow), duration: controlWindow, routerBaseline: baseline, load: load{hasClients: true}}
 		if cell.isBypassed {
@@ -103,7 +117,7 @@ func (cell simulatedCell) runControllers(seed uint64) simulationResult {
 	for range cell.moverCount {
 		controllers = append(controllers, newBudgetController(24, initialBudget))
 	}
-	return cell.runSimulation(seed, func(observed *window) (streamCount float64) {
+	return cell.runSimulation(seed, cell.runIdle(seed), func(observed *window) (streamCount float64) {
 		for _, controller := range controllers {
 			observed.usedBudget = min(controller.budget, cell.maxStreams)
 			controller.addWindow(observed)
@@ -115,10 +129,11 @@ func (cell simulatedCell) runControllers(seed uint64) simulationResult {
 
 // findBestStreams returns the greatest constant number of streams that keeps the p99 within 20% and the p90 within 50%.
 func (cell simulatedCell) findBestStreams(seed uint64) float64 {
+	idle := cell.runIdle(seed)
 	lower, upper := 0.0, cell.maxStreams*float64(cell.moverCount)
-	for range 7 {
+	for range 6 {
 		middle := (lower + upper) / 2
-		if result := cell.runSimulation(seed, func(*window) float64 { return middle }); result.p99Ratio <= 1.2 && result.p90Ratio <= 1.5 {
+		if result := cell.runSimulation(seed, idle, func(*window) float64 { return middle }); result.p99Ratio <= 1.2 && result.p90Ratio <= 1.5 {
 			lower = middle
 		} else {
 			upper = middle

@@ -158,7 +158,12 @@ func (throttle *Throttle) Pace(ctx context.Context, byteCount int) error {
 
 // PaceRead blocks until a stream that began at start, and wrote nothing, fits the cells' budgets.
 func (throttle *Throttle) PaceRead(ctx context.Context, start time.Time) error {
-	return throttle.chargeCellLimiters(ctx, int((min(time.Since(start), maxChargedTime)-minChargedTime).Seconds()*budgetBytesPerSecond), false)
+	chargedTime := min(time.Since(start), maxChargedTime)
+	// A series of short reads would keep one stream busy during a calibration.
+	if !slices.ContainsFunc(throttle.getAdaptiveLimiters(), func(cell *CellLimiter) bool { return cell.getDecision().budget < minimumBudget }) {
+		chargedTime -= minChargedTime
+	}
+	return throttle.chargeCellLimiters(ctx, int(chargedTime.Seconds()*budgetBytesPerSecond), false)
 }
 
 func (throttle *Throttle) chargeCellLimiters(ctx context.Context, byteCount int, isCopy bool) error {

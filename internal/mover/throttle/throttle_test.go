@@ -2,6 +2,7 @@ package throttle
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/latency"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/internal/pg"
@@ -74,17 +76,10 @@ func TestOperatorLimitsApplyToARunningJob(t *testing.T) {
 func TestProbeMeasuresACellWhoseClientsBypassTheRouters(t *testing.T) {
 	t.Parallel()
 	database := pgtest.NewServer(t, pgtest.Options{}).NewDatabase(t)
-	conn, err := pg.Connect(t.Context(), database.AdminDSN)
-	require.NoError(t, err)
-	defer pg.Close(conn)
-	identity, err := pg.GetIdentity(t.Context(), conn)
-	require.NoError(t, err)
-	pool, err := pg.NewPool(database.AdminDSN, identity, 2, nil)
-	require.NoError(t, err)
-	defer pool.Close()
+	pool := openPool(t, database.AdminDSN)
 	hasClients := func(expected bool) func() bool {
 		return func() bool {
-			current, err := readLoad(t.Context(), pool)
+			current, err := readLoad(t.Context(), pool, delayedStandbyLag)
 			return err == nil && current.hasClients == expected
 		}
 	}
@@ -138,6 +133,13 @@ func TestReadsArePacedBelowOneStream(t *testing.T) {
 		start := time.Now()
 		require.NoError(t, New(nil, cell).PaceRead(t.Context(), start.Add(-minChargedTime-100*time.Millisecond)))
 		require.InDelta(t, 0.4, time.Since(start).Seconds(), 0.05)
+
+		start = time.Now()
+		require.NoError(t, New(nil, cell).PaceRead(t.Context(), start.Add(-minChargedTime)))
+		require.Zero(t, time.Since(start), "a short read")
+		cell.setDecision(decision{budget: calibrationBudget})
+		require.NoError(t, New(nil, cell).PaceRead(t.Context(), start.Add(-minChargedTime)))
+		require.InDelta(t, minChargedTime.Seconds()/calibrationBudget, time.Since(start).Seconds(), 0.05, "a short read during a calibration")
 	})
 }
 
@@ -165,4 +167,28 @@ func TestStreamIsCountedWhileTheByteBudgetIsExhausted(t *testing.T) {
 	require.Equal(t, 1, throttle.GetStatus().StreamCount)
 	streams.Go(func() error { return nil })
 	require.NoError(t, streams.Wait())
+}
+
+func TestOnlyTheFlushLagOfADelayedStandbyCounts(t *testing.T) {
+	t.Parallel()
+	server := pgtest.NewServer(t, pgtest.Options{Standbys: 1})
+	dsn := server.GetAdminDSN("postgres")
+	pool := openPool(t, dsn)
+	pgtest.Exec(t, server.ListStandbys()[0].GetAdminDSN("postgres"), "SELECT pg_wal_replay_pause()")
+	conn := pgtest.Connect(t, dsn)
+	require.Eventually(t, func() bool {
+		_, writeError := conn.Exec(t.Context(), `SELECT pg_logical_emit_message(true, 'test', '')`)
+		lagging, laggingError := readLoad(t.Context(), pool, delayedStandbyLag)
+		delayed, delayedError := readLoad(t.Context(), pool, maxStandbyLag)
+		return errors.Join(writeError, laggingError, delayedError) == nil && lagging.standbyLag > 2*maxStandbyLag && delayed.standbyLag < maxStandbyLag
+	}, 2*time.Minute, 50*time.Millisecond)
+}
+
+func openPool(t *testing.T, dsn domain.DSN) *pg.Pool {
+	identity, err := pg.GetIdentity(t.Context(), pgtest.Connect(t, dsn))
+	require.NoError(t, err)
+	pool, err := pg.NewPool(dsn, identity, 2, nil)
+	require.NoError(t, err)
+	t.Cleanup(pool.Close)
+	return pool
 }
