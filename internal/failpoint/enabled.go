@@ -65,8 +65,8 @@ func RegisterHandlers(mux *http.ServeMux) {
 	mux.HandleFunc("GET /failpoints", handleList)
 	mux.HandleFunc("GET /failpoints/{$}", handleList)
 	mux.HandleFunc("PUT /failpoints/{name...}", handleArm)
-	mux.HandleFunc("DELETE /failpoints/{name...}", func(_ http.ResponseWriter, request *http.Request) {
-		setAction(Name(request.PathValue("name")), "", nil)
+	mux.HandleFunc("DELETE /failpoints/{name...}", func(response http.ResponseWriter, request *http.Request) {
+		setAction(response, Name(request.PathValue("name")), "", nil)
 	})
 }
 
@@ -77,11 +77,14 @@ func getEntryLocked(name Name) *entry {
 	return entries[name]
 }
 
-func setAction(name Name, action string, run func()) {
+// setAction sends the response before the action can stop or kill the process.
+func setAction(response http.ResponseWriter, name Name, action string, run func()) {
 	mutex.Lock()
 	defer mutex.Unlock()
 	point := getEntryLocked(name)
 	point.status.Action, point.run = action, run
+	response.Header().Set("Content-Length", "0")
+	_ = http.NewResponseController(response).Flush() // Fails only if the client has disconnected.
 }
 
 func handleList(response http.ResponseWriter, _ *http.Request) {
@@ -108,7 +111,7 @@ func handleArm(response http.ResponseWriter, request *http.Request) {
 		http.Error(response, err.Error(), http.StatusBadRequest)
 		return
 	}
-	setAction(Name(request.PathValue("name")), action, run)
+	setAction(response, Name(request.PathValue("name")), action, run)
 }
 
 func parseAction(action string) (func(), error) {

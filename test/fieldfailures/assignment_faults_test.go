@@ -53,7 +53,8 @@ func startAssignmentTraffic(t *testing.T) *assignmentTraffic {
 	app.sourceRows += fmt.Sprintf(`; INSERT INTO users (id) SELECT generate_series(%d, %d);
 		INSERT INTO tokens SELECT id, id FROM users WHERE id >= %[1]d; ANALYZE users, tokens`, firstUnusedID, firstUnusedID+unusedUserCount-1)
 	traffic := &assignmentTraffic{f: newFixture(t, app, func(options *local.Options) { options.Movers = 2 })}
-	t.Cleanup(traffic.stopClients)
+	// It is registered last, so that the clients stop before their connections close.
+	defer t.Cleanup(traffic.stopClients)
 	for tenant := int64(1); tenant <= 2; tenant++ {
 		conn := pgtest.Connect(t, traffic.f.GetTenantDSN(1, domain.TenantKey(fmt.Sprint(tenant))))
 		traffic.runClient(func() error { return traffic.addMembership(t.Context(), conn, tenant) })
