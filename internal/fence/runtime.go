@@ -43,6 +43,7 @@ var (
 		"filter",
 		"fenced_rows",
 		"open_migration",
+		"unguarded_writes",
 		"hidden_rows",
 		"guard",
 		"transfers",

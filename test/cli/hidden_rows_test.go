@@ -5,9 +5,30 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
 )
+
+func TestStatusNamesUnguardedWriters(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	cluster.MustRun("move", "start", "acme", "--to", "cell-2", "--cutover", "manual")
+	cluster.MustRun("move", "wait", "acme", "--phase", "ready")
+	const writeSQL = "UPDATE notes SET body = 'new' WHERE organization_id = 'acme'"
+	pgtest.Exec(t, cluster.GetTenantDSN(1, "acme"), writeSQL)
+	pgtest.Exec(t, cluster.GetAppDSN(1), "SELECT cellshift.check_owner('acme'); "+writeSQL)
+	_, err := pgtest.Connect(t, cluster.GetAppDSN(2)).Exec(t.Context(), "SET application_name = 'queue'; COMMIT; "+writeSQL)
+	require.ErrorContains(t, err, "does not own")
+	move := cluster.WaitForMove("acme", func(move *cellshiftv1.Move) bool { return len(move.GetWarnings()) > 0 })
+	require.Len(t, move.GetWarnings(), 1)
+	require.Regexp(t, `cell cell-2 refused .* application "queue".*hide_unowned`, move.GetWarnings()[0])
+
+	_, err = pgtest.Connect(t, cluster.GetAppDSN(1)).Exec(t.Context(), "SET application_name = 'report'; "+writeSQL)
+	require.NoError(t, err)
+	cluster.WaitForMove("acme", func(move *cellshiftv1.Move) bool { return len(move.GetWarnings()) > 1 })
+	require.Regexp(t, `"report".* on cell cell-1 without the guard`, cluster.MustRun("move", "status", "acme"))
+}
 
 func TestCellWideJobsSkipHiddenRows(t *testing.T) {
 	t.Parallel()

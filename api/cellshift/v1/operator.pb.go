@@ -659,7 +659,9 @@ type Move struct {
 	// The cell of the tenant's route now. After a restore it can contradict the phase. Empty without a route, and in an earlier move.
 	Owner string `protobuf:"bytes,23,opt,name=owner,proto3" json:"owner,omitempty"`
 	// Absent without a deadline, and after an abort or a failure.
-	Deadline      *DeadlineStatus `protobuf:"bytes,30,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Deadline *DeadlineStatus `protobuf:"bytes,30,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// Sessions that have recently written the tenant's rows without naming it to the guard, with the remedy.
+	Warnings      []string `protobuf:"bytes,50,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -858,6 +860,13 @@ func (x *Move) GetOwner() string {
 func (x *Move) GetDeadline() *DeadlineStatus {
 	if x != nil {
 		return x.Deadline
+	}
+	return nil
+}
+
+func (x *Move) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
 	}
 	return nil
 }
@@ -4475,7 +4484,7 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\x0eDeadlineStatus\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.cellshift.v1.DeadlineStateR\x05state\x12L\n" +
 	"\x14expected_finish_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x12expectedFinishTime\x12\x16\n" +
-	"\x06remedy\x18\x03 \x01(\tR\x06remedy\"\xcb\a\n" +
+	"\x06remedy\x18\x03 \x01(\tR\x06remedy\"\xe7\a\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x16\n" +
@@ -4505,7 +4514,8 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\vcopy_audits\x18\x16 \x03(\v2\x17.cellshift.v1.CopyAuditR\n" +
 	"copyAudits\x12\x14\n" +
 	"\x05owner\x18\x17 \x01(\tR\x05owner\x128\n" +
-	"\bdeadline\x18\x1e \x01(\v2\x1c.cellshift.v1.DeadlineStatusR\bdeadline\"%\n" +
+	"\bdeadline\x18\x1e \x01(\v2\x1c.cellshift.v1.DeadlineStatusR\bdeadline\x12\x1a\n" +
+	"\bwarnings\x182 \x03(\tR\bwarnings\"%\n" +
 	"\vMoveRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"6\n" +
 	"\fMoveResponse\x12&\n" +

@@ -23,6 +23,9 @@ type field struct {
 // FormatStatus describes move in several lines, ending with a newline.
 func FormatStatus(move *cellshiftv1.Move) string {
 	fields := listFields(move)
+	for _, warning := range move.GetWarnings() {
+		fields = append(fields, field{label: "warning", value: warning})
+	}
 	if move.GetError() != "" {
 		fields = append(fields, field{label: "error", value: move.GetError()})
 	}

@@ -156,6 +156,9 @@ func (m *monitor) runSlowLoop(ctx context.Context, s session) {
 				return activity.sampleActivity(ctx, s, m.updateStatus)
 			})
 		}
+		if m.fleet.getInstallation(m.name).schema != nil {
+			m.runStep(ctx, "unguarded writes", reconcileTimeout, func(ctx context.Context) error { return m.sampleUnguardedWrites(ctx, s) })
+		}
 		if claims := m.fleet.tenants.listClaims(); m.fleet.store.IsAvailable() && (maintenance.isDue() || len(claims) > registeredCount) {
 			start := time.Now()
 			if m.runStep(ctx, "register", maintenanceTimeout, func(ctx context.Context) error { return m.registerTenants(ctx, s, claims[registeredCount:]) }) {

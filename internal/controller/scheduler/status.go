@@ -29,6 +29,7 @@ func (s *Scheduler) NewStatusView() StatusView {
 func (v StatusView) GetMove(tenant authority.Tenant, includesTables bool) *cellshiftv1.Move {
 	move, job := proto.CloneOf(tenant.GetMove()), tenant.GetJob()
 	move.Owner, move.RetainedCells = tenant.GetRoutedCell(), slices.Clone(tenant.GetRetainedCells())
+	move.Warnings = v.scheduler.fleet.ListWarnings(tenant)
 	for _, audit := range tenant.GetCopyAudits() {
 		move.CopyAudits = append(move.CopyAudits, proto.CloneOf(audit))
 	}

@@ -43,6 +43,7 @@ BEGIN
             RETURN is_admitted;
         END IF;
     END IF;
+    FOUND := cellshift.record_unguarded_write(tenant_key);
     FOREACH key_value IN ARRAY row_key LOOP
         suffix := COALESCE(suffix, '') OPERATOR(pg_catalog.||) cellshift.encode_field(COALESCE(key_value, ''));
     END LOOP;

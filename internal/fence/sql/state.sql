@@ -97,6 +97,9 @@ DECLARE
 BEGIN
     SELECT CASE WHEN state NOT IN ('active', 'exporting') THEN owner END, epoch INTO owner_hint, known_epoch
     FROM cellshift.ownership WHERE tenant = tenant_key COLLATE "C";
+    IF refused_state IN ('sealed', 'importing') THEN
+        PERFORM cellshift.record_unguarded_write(tenant_key);
+    END IF;
     RAISE EXCEPTION USING ERRCODE = '40001', CONSTRAINT = 'cellshift_fence',
         MESSAGE = CASE
             WHEN tenant_key = '' THEN 'the parent of this row is absent, and may belong to a tenant that has left this cell'

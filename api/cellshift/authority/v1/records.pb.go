@@ -1384,8 +1384,10 @@ type CellStatus struct {
 	RetainedWalBytes int64                  `protobuf:"varint,6,opt,name=retained_wal_bytes,json=retainedWalBytes,proto3" json:"retained_wal_bytes,omitempty"`
 	// Transaction IDs that the server assigned during the last minute.
 	RecentTransactionCount int64 `protobuf:"varint,7,opt,name=recent_transaction_count,json=recentTransactionCount,proto3" json:"recent_transaction_count,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// By tenant.
+	UnguardedWrites map[string]*UnguardedWrite `protobuf:"bytes,50,rep,name=unguarded_writes,json=unguardedWrites,proto3" json:"unguarded_writes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CellStatus) Reset() {
@@ -1467,6 +1469,74 @@ func (x *CellStatus) GetRecentTransactionCount() int64 {
 	return 0
 }
 
+func (x *CellStatus) GetUnguardedWrites() map[string]*UnguardedWrite {
+	if x != nil {
+		return x.UnguardedWrites
+	}
+	return nil
+}
+
+// UnguardedWrite is a recent write by a session that has not named the tenant to the guard.
+type UnguardedWrite struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsRefused     bool                   `protobuf:"varint,1,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	Session       string                 `protobuf:"bytes,2,opt,name=session,proto3" json:"session,omitempty"`
+	Time          *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnguardedWrite) Reset() {
+	*x = UnguardedWrite{}
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnguardedWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnguardedWrite) ProtoMessage() {}
+
+func (x *UnguardedWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnguardedWrite.ProtoReflect.Descriptor instead.
+func (*UnguardedWrite) Descriptor() ([]byte, []int) {
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *UnguardedWrite) GetIsRefused() bool {
+	if x != nil {
+		return x.IsRefused
+	}
+	return false
+}
+
+func (x *UnguardedWrite) GetSession() string {
+	if x != nil {
+		return x.Session
+	}
+	return ""
+}
+
+func (x *UnguardedWrite) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
 type FleetStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cells         map[string]*CellStatus `protobuf:"bytes,1,rep,name=cells,proto3" json:"cells,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -1476,7 +1546,7 @@ type FleetStatus struct {
 
 func (x *FleetStatus) Reset() {
 	*x = FleetStatus{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[16]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1558,7 @@ func (x *FleetStatus) String() string {
 func (*FleetStatus) ProtoMessage() {}
 
 func (x *FleetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[16]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1571,7 @@ func (x *FleetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetStatus.ProtoReflect.Descriptor instead.
 func (*FleetStatus) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FleetStatus) GetCells() map[string]*CellStatus {
@@ -1528,7 +1598,7 @@ type PhaseEvent struct {
 
 func (x *PhaseEvent) Reset() {
 	*x = PhaseEvent{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[17]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1610,7 @@ func (x *PhaseEvent) String() string {
 func (*PhaseEvent) ProtoMessage() {}
 
 func (x *PhaseEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[17]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1623,7 @@ func (x *PhaseEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseEvent.ProtoReflect.Descriptor instead.
 func (*PhaseEvent) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PhaseEvent) GetId() string {
@@ -1622,7 +1692,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[18]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1704,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[18]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1717,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{18}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Watermark) GetCounter() int64 {
@@ -1673,7 +1743,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[19]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1755,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[19]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1768,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{19}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Backup) GetFormatVersion() int32 {
@@ -1869,7 +1939,7 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	" \x01(\tR\x05error\"I\n" +
 	"\vCoordinator\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\tR\vincarnation\x12\x18\n" +
-	"\arenewal\x18\x02 \x01(\x03R\arenewal\"\x9a\x02\n" +
+	"\arenewal\x18\x02 \x01(\x03R\arenewal\"\xea\x03\n" +
 	"\n" +
 	"CellStatus\x12\x1c\n" +
 	"\treachable\x18\x01 \x01(\bR\treachable\x12\x14\n" +
@@ -1879,7 +1949,16 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"size_bytes\x18\x04 \x01(\x03R\tsizeBytes\x12*\n" +
 	"\x11writes_per_second\x18\x05 \x01(\x01R\x0fwritesPerSecond\x12,\n" +
 	"\x12retained_wal_bytes\x18\x06 \x01(\x03R\x10retainedWalBytes\x128\n" +
-	"\x18recent_transaction_count\x18\a \x01(\x03R\x16recentTransactionCount\"\xb1\x01\n" +
+	"\x18recent_transaction_count\x18\a \x01(\x03R\x16recentTransactionCount\x12b\n" +
+	"\x10unguarded_writes\x182 \x03(\v27.cellshift.authority.v1.CellStatus.UnguardedWritesEntryR\x0funguardedWrites\x1aj\n" +
+	"\x14UnguardedWritesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12<\n" +
+	"\x05value\x18\x02 \x01(\v2&.cellshift.authority.v1.UnguardedWriteR\x05value:\x028\x01\"y\n" +
+	"\x0eUnguardedWrite\x12\x1d\n" +
+	"\n" +
+	"is_refused\x18\x01 \x01(\bR\tisRefused\x12\x18\n" +
+	"\asession\x18\x02 \x01(\tR\asession\x12.\n" +
+	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\xb1\x01\n" +
 	"\vFleetStatus\x12D\n" +
 	"\x05cells\x18\x01 \x03(\v2..cellshift.authority.v1.FleetStatus.CellsEntryR\x05cells\x1a\\\n" +
 	"\n" +
@@ -1951,7 +2030,7 @@ func file_cellshift_authority_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_cellshift_authority_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cellshift_authority_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_cellshift_authority_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_cellshift_authority_v1_records_proto_goTypes = []any{
 	(JobKind)(0),                   // 0: cellshift.authority.v1.JobKind
 	(Decision)(0),                  // 1: cellshift.authority.v1.Decision
@@ -1972,73 +2051,78 @@ var file_cellshift_authority_v1_records_proto_goTypes = []any{
 	(*PlanJob)(nil),                // 16: cellshift.authority.v1.PlanJob
 	(*Coordinator)(nil),            // 17: cellshift.authority.v1.Coordinator
 	(*CellStatus)(nil),             // 18: cellshift.authority.v1.CellStatus
-	(*FleetStatus)(nil),            // 19: cellshift.authority.v1.FleetStatus
-	(*PhaseEvent)(nil),             // 20: cellshift.authority.v1.PhaseEvent
-	(*Watermark)(nil),              // 21: cellshift.authority.v1.Watermark
-	(*Backup)(nil),                 // 22: cellshift.authority.v1.Backup
-	nil,                            // 23: cellshift.authority.v1.FleetStatus.CellsEntry
-	nil,                            // 24: cellshift.authority.v1.Backup.TenantsEntry
-	nil,                            // 25: cellshift.authority.v1.Backup.CellsEntry
-	nil,                            // 26: cellshift.authority.v1.Backup.AuditEventsEntry
-	nil,                            // 27: cellshift.authority.v1.Backup.EarlierMovesEntry
-	(*v1.Move)(nil),                // 28: cellshift.v1.Move
-	(*v1.CopyAudit)(nil),           // 29: cellshift.v1.CopyAudit
-	(v1.Phase)(0),                  // 30: cellshift.v1.Phase
-	(*v1.LongTransactionHold)(nil), // 31: cellshift.v1.LongTransactionHold
-	(*durationpb.Duration)(nil),    // 32: google.protobuf.Duration
-	(*v1.CellAddress)(nil),         // 33: cellshift.v1.CellAddress
-	(*timestamppb.Timestamp)(nil),  // 34: google.protobuf.Timestamp
-	(*v1.Progress)(nil),            // 35: cellshift.v1.Progress
-	(*v1.LoginResult)(nil),         // 36: cellshift.v1.LoginResult
-	(*v1.CellLatency)(nil),         // 37: cellshift.v1.CellLatency
-	(*v1.TableProgress)(nil),       // 38: cellshift.v1.TableProgress
-	(v1.CollisionPolicy)(0),        // 39: cellshift.v1.CollisionPolicy
-	(*v1.Plan)(nil),                // 40: cellshift.v1.Plan
-	(*v1.Settings)(nil),            // 41: cellshift.v1.Settings
-	(*v1.AuditEvent)(nil),          // 42: cellshift.v1.AuditEvent
+	(*UnguardedWrite)(nil),         // 19: cellshift.authority.v1.UnguardedWrite
+	(*FleetStatus)(nil),            // 20: cellshift.authority.v1.FleetStatus
+	(*PhaseEvent)(nil),             // 21: cellshift.authority.v1.PhaseEvent
+	(*Watermark)(nil),              // 22: cellshift.authority.v1.Watermark
+	(*Backup)(nil),                 // 23: cellshift.authority.v1.Backup
+	nil,                            // 24: cellshift.authority.v1.CellStatus.UnguardedWritesEntry
+	nil,                            // 25: cellshift.authority.v1.FleetStatus.CellsEntry
+	nil,                            // 26: cellshift.authority.v1.Backup.TenantsEntry
+	nil,                            // 27: cellshift.authority.v1.Backup.CellsEntry
+	nil,                            // 28: cellshift.authority.v1.Backup.AuditEventsEntry
+	nil,                            // 29: cellshift.authority.v1.Backup.EarlierMovesEntry
+	(*v1.Move)(nil),                // 30: cellshift.v1.Move
+	(*v1.CopyAudit)(nil),           // 31: cellshift.v1.CopyAudit
+	(v1.Phase)(0),                  // 32: cellshift.v1.Phase
+	(*v1.LongTransactionHold)(nil), // 33: cellshift.v1.LongTransactionHold
+	(*durationpb.Duration)(nil),    // 34: google.protobuf.Duration
+	(*v1.CellAddress)(nil),         // 35: cellshift.v1.CellAddress
+	(*timestamppb.Timestamp)(nil),  // 36: google.protobuf.Timestamp
+	(*v1.Progress)(nil),            // 37: cellshift.v1.Progress
+	(*v1.LoginResult)(nil),         // 38: cellshift.v1.LoginResult
+	(*v1.CellLatency)(nil),         // 39: cellshift.v1.CellLatency
+	(*v1.TableProgress)(nil),       // 40: cellshift.v1.TableProgress
+	(v1.CollisionPolicy)(0),        // 41: cellshift.v1.CollisionPolicy
+	(*v1.Plan)(nil),                // 42: cellshift.v1.Plan
+	(*v1.Settings)(nil),            // 43: cellshift.v1.Settings
+	(*v1.AuditEvent)(nil),          // 44: cellshift.v1.AuditEvent
 }
 var file_cellshift_authority_v1_records_proto_depIdxs = []int32{
-	28, // 0: cellshift.authority.v1.Tenant.move:type_name -> cellshift.v1.Move
+	30, // 0: cellshift.authority.v1.Tenant.move:type_name -> cellshift.v1.Move
 	6,  // 1: cellshift.authority.v1.Tenant.job:type_name -> cellshift.authority.v1.Job
 	7,  // 2: cellshift.authority.v1.Tenant.cutover:type_name -> cellshift.authority.v1.Cutover
-	29, // 3: cellshift.authority.v1.Tenant.copy_audits:type_name -> cellshift.v1.CopyAudit
+	31, // 3: cellshift.authority.v1.Tenant.copy_audits:type_name -> cellshift.v1.CopyAudit
 	0,  // 4: cellshift.authority.v1.Job.kind:type_name -> cellshift.authority.v1.JobKind
 	5,  // 5: cellshift.authority.v1.Job.mover:type_name -> cellshift.authority.v1.MoverId
-	30, // 6: cellshift.authority.v1.Job.phase:type_name -> cellshift.v1.Phase
-	31, // 7: cellshift.authority.v1.Job.long_transaction_hold:type_name -> cellshift.v1.LongTransactionHold
+	32, // 6: cellshift.authority.v1.Job.phase:type_name -> cellshift.v1.Phase
+	33, // 7: cellshift.authority.v1.Job.long_transaction_hold:type_name -> cellshift.v1.LongTransactionHold
 	1,  // 8: cellshift.authority.v1.Cutover.decision:type_name -> cellshift.authority.v1.Decision
-	32, // 9: cellshift.authority.v1.Cutover.pause_timeout:type_name -> google.protobuf.Duration
-	33, // 10: cellshift.authority.v1.Cell.address:type_name -> cellshift.v1.CellAddress
+	34, // 9: cellshift.authority.v1.Cutover.pause_timeout:type_name -> google.protobuf.Duration
+	35, // 10: cellshift.authority.v1.Cell.address:type_name -> cellshift.v1.CellAddress
 	2,  // 11: cellshift.authority.v1.Cell.state:type_name -> cellshift.authority.v1.CellState
-	34, // 12: cellshift.authority.v1.Migration.start_time:type_name -> google.protobuf.Timestamp
+	36, // 12: cellshift.authority.v1.Migration.start_time:type_name -> google.protobuf.Timestamp
 	5,  // 13: cellshift.authority.v1.Mover.id:type_name -> cellshift.authority.v1.MoverId
-	35, // 14: cellshift.authority.v1.Mover.progress:type_name -> cellshift.v1.Progress
-	36, // 15: cellshift.authority.v1.Router.results:type_name -> cellshift.v1.LoginResult
-	37, // 16: cellshift.authority.v1.LatencyReport.cells:type_name -> cellshift.v1.CellLatency
-	38, // 17: cellshift.authority.v1.TableProgressList.tables:type_name -> cellshift.v1.TableProgress
-	39, // 18: cellshift.authority.v1.PlanJob.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	37, // 14: cellshift.authority.v1.Mover.progress:type_name -> cellshift.v1.Progress
+	38, // 15: cellshift.authority.v1.Router.results:type_name -> cellshift.v1.LoginResult
+	39, // 16: cellshift.authority.v1.LatencyReport.cells:type_name -> cellshift.v1.CellLatency
+	40, // 17: cellshift.authority.v1.TableProgressList.tables:type_name -> cellshift.v1.TableProgress
+	41, // 18: cellshift.authority.v1.PlanJob.on_collision:type_name -> cellshift.v1.CollisionPolicy
 	5,  // 19: cellshift.authority.v1.PlanJob.mover:type_name -> cellshift.authority.v1.MoverId
-	40, // 20: cellshift.authority.v1.PlanJob.plan:type_name -> cellshift.v1.Plan
-	23, // 21: cellshift.authority.v1.FleetStatus.cells:type_name -> cellshift.authority.v1.FleetStatus.CellsEntry
-	30, // 22: cellshift.authority.v1.PhaseEvent.phase:type_name -> cellshift.v1.Phase
-	34, // 23: cellshift.authority.v1.PhaseEvent.time:type_name -> google.protobuf.Timestamp
-	24, // 24: cellshift.authority.v1.Backup.tenants:type_name -> cellshift.authority.v1.Backup.TenantsEntry
-	25, // 25: cellshift.authority.v1.Backup.cells:type_name -> cellshift.authority.v1.Backup.CellsEntry
-	9,  // 26: cellshift.authority.v1.Backup.tenancy:type_name -> cellshift.authority.v1.Document
-	9,  // 27: cellshift.authority.v1.Backup.ledger:type_name -> cellshift.authority.v1.Document
-	41, // 28: cellshift.authority.v1.Backup.settings:type_name -> cellshift.v1.Settings
-	26, // 29: cellshift.authority.v1.Backup.audit_events:type_name -> cellshift.authority.v1.Backup.AuditEventsEntry
-	27, // 30: cellshift.authority.v1.Backup.earlier_moves:type_name -> cellshift.authority.v1.Backup.EarlierMovesEntry
-	18, // 31: cellshift.authority.v1.FleetStatus.CellsEntry.value:type_name -> cellshift.authority.v1.CellStatus
-	4,  // 32: cellshift.authority.v1.Backup.TenantsEntry.value:type_name -> cellshift.authority.v1.Tenant
-	8,  // 33: cellshift.authority.v1.Backup.CellsEntry.value:type_name -> cellshift.authority.v1.Cell
-	42, // 34: cellshift.authority.v1.Backup.AuditEventsEntry.value:type_name -> cellshift.v1.AuditEvent
-	28, // 35: cellshift.authority.v1.Backup.EarlierMovesEntry.value:type_name -> cellshift.v1.Move
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	42, // 20: cellshift.authority.v1.PlanJob.plan:type_name -> cellshift.v1.Plan
+	24, // 21: cellshift.authority.v1.CellStatus.unguarded_writes:type_name -> cellshift.authority.v1.CellStatus.UnguardedWritesEntry
+	36, // 22: cellshift.authority.v1.UnguardedWrite.time:type_name -> google.protobuf.Timestamp
+	25, // 23: cellshift.authority.v1.FleetStatus.cells:type_name -> cellshift.authority.v1.FleetStatus.CellsEntry
+	32, // 24: cellshift.authority.v1.PhaseEvent.phase:type_name -> cellshift.v1.Phase
+	36, // 25: cellshift.authority.v1.PhaseEvent.time:type_name -> google.protobuf.Timestamp
+	26, // 26: cellshift.authority.v1.Backup.tenants:type_name -> cellshift.authority.v1.Backup.TenantsEntry
+	27, // 27: cellshift.authority.v1.Backup.cells:type_name -> cellshift.authority.v1.Backup.CellsEntry
+	9,  // 28: cellshift.authority.v1.Backup.tenancy:type_name -> cellshift.authority.v1.Document
+	9,  // 29: cellshift.authority.v1.Backup.ledger:type_name -> cellshift.authority.v1.Document
+	43, // 30: cellshift.authority.v1.Backup.settings:type_name -> cellshift.v1.Settings
+	28, // 31: cellshift.authority.v1.Backup.audit_events:type_name -> cellshift.authority.v1.Backup.AuditEventsEntry
+	29, // 32: cellshift.authority.v1.Backup.earlier_moves:type_name -> cellshift.authority.v1.Backup.EarlierMovesEntry
+	19, // 33: cellshift.authority.v1.CellStatus.UnguardedWritesEntry.value:type_name -> cellshift.authority.v1.UnguardedWrite
+	18, // 34: cellshift.authority.v1.FleetStatus.CellsEntry.value:type_name -> cellshift.authority.v1.CellStatus
+	4,  // 35: cellshift.authority.v1.Backup.TenantsEntry.value:type_name -> cellshift.authority.v1.Tenant
+	8,  // 36: cellshift.authority.v1.Backup.CellsEntry.value:type_name -> cellshift.authority.v1.Cell
+	44, // 37: cellshift.authority.v1.Backup.AuditEventsEntry.value:type_name -> cellshift.v1.AuditEvent
+	30, // 38: cellshift.authority.v1.Backup.EarlierMovesEntry.value:type_name -> cellshift.v1.Move
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_authority_v1_records_proto_init() }
@@ -2052,7 +2136,7 @@ func file_cellshift_authority_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellshift_authority_v1_records_proto_rawDesc), len(file_cellshift_authority_v1_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -24,6 +24,7 @@ export function renderDetail({ move, samples, readOnly }, actionError) {
       move.error && createNotice("error", move.error),
       move.waitingFor && createNotice("", createElement("strong", {}, "Waiting for: "), move.waitingFor),
       move.deadline?.remedy && createNotice("", createElement("strong", {}, "Behind the deadline: "), move.deadline.remedy),
+      move.warnings?.map((warning) => createNotice("", warning)),
       createAuditNotices(move),
       createReverseNotice(move)),
     createElement("dl", { class: "figures" }, listFigures(move)),
