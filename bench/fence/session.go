@@ -79,7 +79,8 @@ func (b *benchmark) measureSession(ctx context.Context, s *subject, current stat
 			usage.firstPassMilliseconds = 1000 * time.Since(start).Seconds()
 		}
 	}
+	// The excluded contexts hold this query's result.
 	err = conn.QueryRow(ctx, `SELECT sum(total_bytes) / 1e6, count(*) FILTER (WHERE name = 'CachedPlanSource')
-		FROM pg_backend_memory_contexts`).Scan(&usage.megabytes, &usage.planCount)
+		FROM pg_backend_memory_contexts WHERE name NOT IN ('ExprContext', 'tuplestore tuples')`).Scan(&usage.megabytes, &usage.planCount)
 	return usage, err
 }

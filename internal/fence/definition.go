@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/cellshift/cellshift/internal/sliceutil"
 	"github.com/cellshift/cellshift/internal/tenancy"
@@ -201,11 +202,11 @@ func (definition *tableDefinition) addLinks(table *tenancy.Table, links []tenanc
 	templates, compile := &definition.Templates, definition.Operands.Compile
 	templates.Successor = compile(formatSuccessors("ARRAY[" + table.GetOwnerTemplate(alias) + "]"))
 	templates.HasSuccessor = compile(formatSuccessors("true"))
-	templates.LinkHashes = compile("ARRAY[" + formatList(links, func(link tenancy.ParentLink) string {
-		return link.GetKeyHashExpression(qualifyColumn(link.ParentColumn))
-	}) + ", " + formatList(links, func(link tenancy.ParentLink) string {
-		return link.GetKeyDigestExpression(qualifyColumn(link.ParentColumn))
-	}) + "]")
+	hashes, digests := make([]string, len(links)), make([]string, len(links))
+	for index, link := range links {
+		hashes[index], digests[index] = link.GetKeyHashTemplates()
+	}
+	templates.LinkHashes = compile("ARRAY[" + strings.Join(slices.Concat(hashes, digests), ", ") + "]")
 }
 
 // listDistinctLinks returns one link per referenced column, Enforced if all links to it are.

@@ -124,7 +124,7 @@ func TestTriggerCachesFewPlansPerTable(t *testing.T) {
 		expectedPlanCounts [2]int // Without and with an import.
 	}{
 		{"column leaf", columnRule, false, [2]int{1, 1}}, {"parent leaf", parentRule, false, [2]int{1, 1}},
-		{"column with children", columnRule, true, [2]int{2, 3}}, {"parent with children", parentRule, true, [2]int{2, 4}},
+		{"column with children", columnRule, true, [2]int{2, 2}}, {"parent with children", parentRule, true, [2]int{2, 2}},
 	} {
 		t.Run(kind.name, func(t *testing.T) {
 			t.Parallel()

@@ -13,6 +13,18 @@ import (
 // GetKeyHashExpression returns a bigint expression for value as a key of the link's parent column, or NULL.
 // Equal keys have equal hashes, whatever their text. So do many others, which GetKeyDigestExpression distinguishes.
 func (link *ParentLink) GetKeyHashExpression(value string) string {
+	return link.formatKeyHash(value, link.getHashSeed())
+}
+
+func (link *ParentLink) getKeyName() string {
+	return link.Parent.Name.Quote() + link.ParentColumn.Quote()
+}
+
+func (link *ParentLink) getHashSeed() string {
+	return fmt.Sprint(crc32.ChecksumIEEE([]byte(link.getKeyName())))
+}
+
+func (link *ParentLink) formatKeyHash(value, seedSQL string) string {
 	column := link.ParentColumn
 	key, collation := fmt.Sprintf("(%s)::%s", value, column.GetBaseType()), column.Collation
 	if column.dataType.getClass() == classOther { // The type may have no hash function.
@@ -23,12 +35,15 @@ func (link *ParentLink) GetKeyHashExpression(value string) string {
 	if collation != "" {
 		key += " COLLATE " + collation
 	}
-	seed := crc32.ChecksumIEEE([]byte(link.Parent.Name.Quote() + column.Quote()))
-	return restrictValue("("+value+") IS NOT NULL", fmt.Sprintf("pg_catalog.hash_array_extended(ARRAY[%s], %d::bigint)", key, seed))
+	return restrictValue("("+value+") IS NOT NULL", fmt.Sprintf("pg_catalog.hash_array_extended(ARRAY[%s], %s::bigint)", key, seedSQL))
 }
 
 // GetKeyDigestExpression is like GetKeyHashExpression, but the result depends on every bit of the key.
 func (link *ParentLink) GetKeyDigestExpression(value string) string {
+	return link.formatKeyDigest(value, pg.QuoteLiteral(link.getKeyName()))
+}
+
+func (link *ParentLink) formatKeyDigest(value, keyNameSQL string) string {
 	column := link.ParentColumn
 	key := fmt.Sprintf("(%s)::%s", value, column.GetBaseType())
 	switch class := column.dataType.getClass(); {
@@ -45,7 +60,7 @@ func (link *ParentLink) GetKeyDigestExpression(value string) string {
 	default:
 		key = "cellshift.format_value(" + key + ")"
 	}
-	return fmt.Sprintf("cellshift.get_key_digest(%s || %s)", pg.QuoteLiteral(link.Parent.Name.Quote()+column.Quote()), key)
+	return fmt.Sprintf("cellshift.get_key_digest(%s || %s)", keyNameSQL, key)
 }
 
 // GetClaimantExpression is GetOwnerExpression, except that a recorded key yields its import's tenant at every level.

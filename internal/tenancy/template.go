@@ -16,6 +16,7 @@ const (
 
 	placeholderDelimiter = "\x00"
 	columnPrefix         = "column "
+	constantPrefix       = "constant "
 )
 
 // Qualify returns the column of the row called alias.
@@ -48,6 +49,13 @@ func (table *Table) GetClaimantTemplate() string {
 	return newTemplateResolver(resolveImport, anyFencedTenant).resolveOwnRule(table, TemplateRow)
 }
 
+// GetKeyHashTemplates returns GetKeyHashExpression and GetKeyDigestExpression of the parent row as templates.
+func (link *ParentLink) GetKeyHashTemplates() (hash, digest string) {
+	formatConstant := func(text string) string { return placeholderDelimiter + constantPrefix + text + placeholderDelimiter }
+	value := link.ParentColumn.qualify(TemplateRow)
+	return link.formatKeyHash(value, formatConstant(link.getHashSeed())), link.formatKeyDigest(value, formatConstant(link.getKeyName()))
+}
+
 func newTemplateResolver(resolution resolution, tenant string) *resolver {
 	return &resolver{resolution: resolution, tenant: tenant, isTemplate: true}
 }
@@ -59,10 +67,12 @@ func getRelation(table *Table, isTemplate bool) string {
 	return table.GetRelation()
 }
 
-// Operand is what a placeholder stands for: a column of the row, or a result of GetRelation.
+// Operand is what a placeholder stands for: a column of the row, a result of GetRelation, or a text
+// constant that differs between tables whose SQL is otherwise equal.
 type Operand struct {
 	Column   string `json:"column,omitempty"`
 	Relation string `json:"relation,omitempty"`
+	Constant string `json:"constant,omitempty"`
 }
 
 // Operands are the operands of format strings, in order.
@@ -79,6 +89,9 @@ func (operands *Operands) Compile(template string) string {
 		operand := Operand{Relation: part}
 		if name, isColumn := strings.CutPrefix(part, columnPrefix); isColumn {
 			operand = Operand{Column: name}
+		}
+		if constant, isConstant := strings.CutPrefix(part, constantPrefix); isConstant {
+			operand = Operand{Constant: constant}
 		}
 		*operands = sliceutil.AppendDistinct(*operands, operand)
 		fmt.Fprintf(&format, "%%%d$s", 1+slices.Index(*operands, operand))

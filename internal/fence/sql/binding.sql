@@ -64,11 +64,12 @@ BEGIN
 END $$;
 
 -- The values of bound operands. A column is its field of images, or else a column of the row called alias.
+-- A constant is a literal, unless images has a field for its operand.
 CREATE OR REPLACE FUNCTION cellshift.render_operands(operands jsonb, alias text, images jsonb) RETURNS text[]
 LANGUAGE plpgsql IMMUTABLE AS $$
 BEGIN
     RETURN ARRAY(
-        SELECT coalesce(images ->> (operand ->> 'column'), operand ->> 'sql', alias || '.' || (operand ->> 'bound_name'))
+        SELECT coalesce(images ->> coalesce(operand ->> 'column', operand::text), operand ->> 'sql', quote_literal(operand ->> 'constant'), alias || '.' || (operand ->> 'bound_name'))
         FROM jsonb_array_elements(operands) WITH ORDINALITY AS elements(operand, operand_index) ORDER BY operand_index);
 END $$;
 

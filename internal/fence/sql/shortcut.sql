@@ -141,6 +141,7 @@ DECLARE
     link_enforced boolean[] := cellshift.get_array(bound, 'link_enforced');
     checks text;
     result text := 'true';
+    constant_operand record;
 BEGIN
     IF (bound -> 'has_fallback_descendants')::boolean THEN
         -- A change of any tenant's owner or link column must be logged.
@@ -161,6 +162,12 @@ BEGIN
             cellshift.render_template(bound, 'parent_owners', NULL, binding.images)), 'RETURN false;');
     END IF;
     IF bound ? 'link_hashes' THEN
+        -- With the constants as parameters, tables with equal key types share the function.
+        FOR constant_operand IN SELECT value, 'cellshift_constant_' || row_number() OVER () AS name FROM jsonb_array_elements(bound -> 'operands') WHERE value ? 'constant' LOOP
+            binding.parameters := format('%s, %s text', binding.parameters, constant_operand.name);
+            binding.arguments := format('%s, %L', binding.arguments, constant_operand.value ->> 'constant');
+            binding.images := binding.images || jsonb_build_object(constant_operand.value::text, constant_operand.name);
+        END LOOP;
         result := format($sql$cellshift.guard_claims(root, NULL, NULL, %L, CASE TG_OP WHEN 'DELETE' THEN %s END, CASE TG_OP WHEN 'INSERT' THEN %2$s END, NULL) IS NOT NULL$sql$,
             link_enforced, cellshift.render_template(bound, 'link_hashes', NULL, binding.images));
     ELSIF checks IS NULL THEN

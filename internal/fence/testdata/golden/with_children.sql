@@ -8,7 +8,7 @@ BEGIN
     IF (CASE
         WHEN NOT cellshift.has_fenced_rows() THEN TG_NAME OPERATOR(pg_catalog.=) 'cellshift_fence_OID'::pg_catalog.name
         WHEN cellshift.has_fenced_rows() AND TG_OP OPERATOR(pg_catalog.=) 'DELETE' AND cellshift.has_successor_HASH(TG_OP, OLD."id", NEW."id") THEN false
-        WHEN cellshift.has_import() AND TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' AND NOT cellshift.check_claims_HASH('OID', TG_OP, OLD."id", NEW."id") THEN false
+        WHEN cellshift.has_import() AND TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' AND NOT cellshift.check_claims_HASH('OID', TG_OP, OLD."id", NEW."id", '1918276865', '"public"."with_children""id"') THEN false
         WHEN true THEN cellshift.admit_write_HASH('OID', COALESCE(NEW."org_id", OLD."org_id")::pg_catalog.text, TG_OP, OLD."org_id", NEW."org_id", OLD."id", NEW."id")
     END) THEN RETURN no_row; END IF;
     FOUND := cellshift.guard_write_HASH('OID', TG_RELID, TG_OP, OLD.ctid, NEW.ctid, OLD, NEW) IS NULL;
@@ -23,7 +23,7 @@ DECLARE
     old_owner text; old_is_dangling boolean; old_key text[]; old_links text[]; old_hashes bigint[];
     new_owner text; new_is_dangling boolean; new_key text[]; new_links text[]; new_hashes bigint[];
 BEGIN
-    IF cellshift.has_import() THEN old_hashes := ARRAY[CASE WHEN (OLD."id") IS NOT NULL THEN pg_catalog.hash_array_extended(ARRAY[(OLD."id")::bigint], 1918276865::bigint) END, cellshift.get_key_digest('"public"."with_children""id"' || (OLD."id")::bigint::text)]; new_hashes := ARRAY[CASE WHEN (NEW."id") IS NOT NULL THEN pg_catalog.hash_array_extended(ARRAY[(NEW."id")::bigint], 1918276865::bigint) END, cellshift.get_key_digest('"public"."with_children""id"' || (NEW."id")::bigint::text)];
+    IF cellshift.has_import() THEN old_hashes := ARRAY[CASE WHEN (OLD."id") IS NOT NULL THEN pg_catalog.hash_array_extended(ARRAY[(OLD."id")::bigint], '1918276865'::bigint) END, cellshift.get_key_digest('"public"."with_children""id"' || (OLD."id")::bigint::text)]; new_hashes := ARRAY[CASE WHEN (NEW."id") IS NOT NULL THEN pg_catalog.hash_array_extended(ARRAY[(NEW."id")::bigint], '1918276865'::bigint) END, cellshift.get_key_digest('"public"."with_children""id"' || (NEW."id")::bigint::text)];
         FOUND := cellshift.guard_claims(root, TG_RELID, new_tid, '{false}', old_hashes, new_hashes, parent_owners) IS NULL;
     END IF;
     IF TG_OP = 'INSERT' OR TG_OP = 'UPDATE' AND OLD."org_id"::pg_catalog.text = NEW."org_id"::pg_catalog.text COLLATE "C" THEN
@@ -90,7 +90,7 @@ END;
 END
 
 -- check_claims_HASH
--- (root oid, TG_OP text, cellshift_old_1 pg_catalog.int4, cellshift_new_1 pg_catalog.int4) RETURNS boolean SET search_path = pg_catalog, pg_temp
+-- (root oid, TG_OP text, cellshift_old_1 pg_catalog.int4, cellshift_new_1 pg_catalog.int4, cellshift_constant_1 text, cellshift_constant_2 text) RETURNS boolean SET search_path = pg_catalog, pg_temp
 BEGIN
-    RETURN cellshift.guard_claims(root, NULL, NULL, '{f}', CASE TG_OP WHEN 'DELETE' THEN ARRAY[CASE WHEN (COALESCE(cellshift_new_1, cellshift_old_1)) IS NOT NULL THEN pg_catalog.hash_array_extended(ARRAY[(COALESCE(cellshift_new_1, cellshift_old_1))::bigint], 1918276865::bigint) END, cellshift.get_key_digest('"public"."with_children""id"' || (COALESCE(cellshift_new_1, cellshift_old_1))::bigint::text)] END, CASE TG_OP WHEN 'INSERT' THEN ARRAY[CASE WHEN (COALESCE(cellshift_new_1, cellshift_old_1)) IS NOT NULL THEN pg_catalog.hash_array_extended(ARRAY[(COALESCE(cellshift_new_1, cellshift_old_1))::bigint], 1918276865::bigint) END, cellshift.get_key_digest('"public"."with_children""id"' || (COALESCE(cellshift_new_1, cellshift_old_1))::bigint::text)] END, NULL) IS NOT NULL;
+    RETURN cellshift.guard_claims(root, NULL, NULL, '{f}', CASE TG_OP WHEN 'DELETE' THEN ARRAY[CASE WHEN (COALESCE(cellshift_new_1, cellshift_old_1)) IS NOT NULL THEN pg_catalog.hash_array_extended(ARRAY[(COALESCE(cellshift_new_1, cellshift_old_1))::bigint], cellshift_constant_1::bigint) END, cellshift.get_key_digest(cellshift_constant_2 || (COALESCE(cellshift_new_1, cellshift_old_1))::bigint::text)] END, CASE TG_OP WHEN 'INSERT' THEN ARRAY[CASE WHEN (COALESCE(cellshift_new_1, cellshift_old_1)) IS NOT NULL THEN pg_catalog.hash_array_extended(ARRAY[(COALESCE(cellshift_new_1, cellshift_old_1))::bigint], cellshift_constant_1::bigint) END, cellshift.get_key_digest(cellshift_constant_2 || (COALESCE(cellshift_new_1, cellshift_old_1))::bigint::text)] END, NULL) IS NOT NULL;
 END
