@@ -65,6 +65,8 @@
 #define REMOVED NO_GUARD
 #endif
 #define GUARD(name, condition) (REMOVED == name || (condition))
+/* Only a void needs the record before the drain, which makes the same one. The largest searches have no void, and omit it. */
+#define RECORDS_BEGIN_SEPARATELY (MAX_VOIDED_ATTEMPT > 0 || MAX_FAILOVERS == 0)
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 
 hidden byte ok;     /* the result of a compare-and-swap, within one d_step */
@@ -201,7 +203,7 @@ proctype check_invariants() {
         /* Without a failover or restore, a completed attempt leaves the route's cell serving. */
         assert(decision != COMPLETED || START_COUNT(0) + START_COUNT(1) > 0 || IS_SERVING(owner));
         /* Without either, a tenant that no cell serves can be unsealed without the authority. */
-        assert(START_COUNT(0) + START_COUNT(1) > 0 || IS_SERVING(0) || IS_SERVING(1) || MAY_BREAK_TIE(0) || MAY_BREAK_TIE(1));
+        assert(!RECORDS_BEGIN_SEPARATELY || START_COUNT(0) + START_COUNT(1) > 0 || IS_SERVING(0) || IS_SERVING(1) || MAY_BREAK_TIE(0) || MAY_BREAK_TIE(1));
         /* If every mover stops now, one pass of a controller makes the route's cell serve, and no other. */
         recover_without_delay();
         assert(decision == COMPLETED && IS_SERVING(owner) && primary[owner].complete && !IS_OWNING(OTHER(owner))

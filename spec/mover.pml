@@ -115,7 +115,7 @@ start:
             succeeded = succeeded && HOLDS_IMPORT_LEASE(OTHER(source), route_epoch, lease);
             target_start_count = (succeeded -> START_COUNT(OTHER(source)) : 0);
             if
-            :: succeeded && REMOVED != BEGIN_BEFORE_SEAL -> begin_attempt(OTHER(source), own_attempt); succeeded = ok
+            :: succeeded && REMOVED != BEGIN_BEFORE_SEAL && RECORDS_BEGIN_SEPARATELY -> begin_attempt(OTHER(source), own_attempt); succeeded = ok
             :: else
             fi
         }
