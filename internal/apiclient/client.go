@@ -22,6 +22,10 @@ import (
 // controller can recognize a call that another controller has already applied.
 const RequestIDHeader = "Cellshift-Request-Id"
 
+// FollowerHeader in a response makes the client send its next call to another controller. A mover
+// thus finds the leader, whose commit of a cutover takes one round trip less.
+const FollowerHeader = "Cellshift-Follower"
+
 // placeholderURL is replaced by an endpoint's URL on each transmission.
 const placeholderURL = "http://controller"
 

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,15 +16,17 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/api/cellshift/v1/cellshiftv1connect"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
 // fakeController answers with its name, and stops answering anything once it is paused.
 type fakeController struct {
 	cellshiftv1connect.UnimplementedRouteServiceHandler
-	name      string
-	delay     time.Duration
-	isPaused  atomic.Bool
-	callCount atomic.Int32
+	name       string
+	delay      time.Duration
+	isFollower bool
+	isPaused   atomic.Bool
+	callCount  atomic.Int32
 }
 
 func (f *fakeController) GetRoute(context.Context, *cellshiftv1.GetRouteRequest) (*cellshiftv1.GetRouteResponse, error) {
@@ -48,6 +51,9 @@ func (f *fakeController) start(t *testing.T) string {
 	mux.Handle(cellshiftv1connect.NewRouteServiceHandler(f))
 	mux.HandleFunc("/readyz", func(http.ResponseWriter, *http.Request) {})
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if f.isFollower {
+			response.Header().Set(FollowerHeader, "true")
+		}
 		if f.isPaused.Load() {
 			<-finished
 		} else {
@@ -135,4 +141,25 @@ func TestInvalidEndpointsAreRefused(t *testing.T) {
 	require.ErrorContains(t, err, "not an http or https URL")
 	_, err = parseEndpoint("http://127.0.0.1:7400", TLSFiles{CA: "ca.pem"})
 	require.ErrorContains(t, err, "must use https")
+}
+
+func TestCallsMoveToTheLeaderUnlessItIsUnreachable(t *testing.T) {
+	t.Parallel()
+	leader := &fakeController{name: "leader"}
+	endpoints := []string{(&fakeController{name: "follower", isFollower: true}).start(t), leader.start(t), (&fakeController{name: "follower", isFollower: true}).start(t)}
+	client := newFailoverClient(http.DefaultTransport, sliceutil.Map(endpoints, func(endpoint string) *url.URL {
+		parsed, err := url.Parse(endpoint)
+		require.NoError(t, err)
+		return parsed
+	}), "")
+	getIndexAfterCall := func(index int) int {
+		response, err := http.DefaultClient.Get(endpoints[index] + "/readyz") //nolint:noctx // The server is local.
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		client.selectNextEndpoint(outcome{index: index, response: response})
+		return int(client.preferred.Load())
+	}
+	require.Equal(t, []int{1, 1, 0}, sliceutil.Map([]int{0, 1, 2}, getIndexAfterCall))
+	client.failoverTime.Store(new(time.Now()))
+	require.Equal(t, []int{0, 1, 2}, sliceutil.Map([]int{0, 1, 2}, getIndexAfterCall))
 }

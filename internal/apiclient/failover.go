@@ -24,6 +24,8 @@ const (
 	retryDelay       = 25 * time.Millisecond
 	// A call fails when no controller has been ready for this long.
 	unavailableTimeout = 10 * time.Second
+	// After a call has failed over, FollowerHeader is ignored for this long, because the leader may be unreachable.
+	leaderSearchDelay = 30 * time.Second
 )
 
 var errUnresponsive = errors.New("controller stopped responding")
@@ -38,6 +40,8 @@ type failoverClient struct {
 	endpoints []*url.URL
 	token     string
 	preferred atomic.Int32
+	// failoverTime is when a call was last sent to a second endpoint, or nil.
+	failoverTime atomic.Pointer[time.Time]
 }
 
 func newFailoverClient(transport http.RoundTripper, endpoints []*url.URL, token string) *failoverClient {
@@ -112,7 +116,7 @@ func (c *call) waitForResponse(ctx context.Context) (*http.Response, error) {
 			cancel := c.cancels[result.index]
 			delete(c.cancels, result.index)
 			if result.err == nil {
-				c.client.preferred.Store(int32(result.index)) //nolint:gosec // An index of endpoints.
+				c.client.selectNextEndpoint(result)
 				result.response.Body = c.client.monitorBody(ctx, result.index, result.response.Body, cancel)
 				return result.response, nil
 			}
@@ -135,8 +139,18 @@ func (c *call) waitForResponse(ctx context.Context) (*http.Response, error) {
 	return nil, fmt.Errorf("no controller was ready for %s: %w", unavailableTimeout, lastError)
 }
 
+// selectNextEndpoint chooses the endpoint of the calls that follow a successful one.
+func (c *failoverClient) selectNextEndpoint(success outcome) {
+	index, failoverTime := success.index, c.failoverTime.Load()
+	if success.response.Header.Get(FollowerHeader) != "" && (failoverTime == nil || time.Since(*failoverTime) > leaderSearchDelay) {
+		index = (index + 1) % len(c.endpoints)
+	}
+	c.preferred.Store(int32(index)) //nolint:gosec // An index of endpoints.
+}
+
 // transmitToNext sends the request to the next endpoint that has no open transmission.
 func (c *call) transmitToNext() {
+	c.client.failoverTime.Store(new(time.Now()))
 	for offset := range c.client.endpoints {
 		if index := (c.latest + 1 + offset) % len(c.client.endpoints); c.cancels[index] == nil {
 			c.transmitRequest(index)

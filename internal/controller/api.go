@@ -81,6 +81,9 @@ func (c *controller) authorizeRequests(next http.Handler) http.Handler {
 		case request.TLS != nil:
 			description += " " + request.TLS.PeerCertificates[0].Subject.CommonName
 		}
+		if strings.HasPrefix(request.URL.Path, workPath) && c.store.IsFollower() {
+			response.Header().Set(apiclient.FollowerHeader, "true")
+		}
 		current := caller{role: tokenRole, description: description + " " + request.RemoteAddr, requestID: request.Header.Get(apiclient.RequestIDHeader), arrivalTime: time.Now()}
 		next.ServeHTTP(response, request.WithContext(context.WithValue(request.Context(), callerKey{}, current)))
 	})

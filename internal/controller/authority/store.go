@@ -42,6 +42,8 @@ type Backend struct {
 	Prefix string
 	// LeaderChanged, if not nil, returns a channel that the next election closes.
 	LeaderChanged func() <-chan struct{}
+	// IsFollower, if not nil, reports whether this process's member forwards its writes to another one.
+	IsFollower func() bool
 }
 
 // Store gives access to the records. It is safe for concurrent use.
@@ -136,6 +138,9 @@ func (s *Store) Close() {
 func (s *Store) GetID() string {
 	return s.identity.Get().GetId()
 }
+
+// IsFollower reports whether a write takes one round trip less on another controller.
+func (s *Store) IsFollower() bool { return s.backend.IsFollower != nil && s.backend.IsFollower() }
 
 // IsAvailable reports whether this process has recently reached a quorum.
 func (s *Store) IsAvailable() bool {

@@ -120,6 +120,7 @@ func (m *Member) Start(ctx context.Context) (*authority.Store, error) {
 		return nil, ctx.Err()
 	}
 	m.backend = authority.Backend{Client: v3client.New(server), Prefix: "/cellshift/", LeaderChanged: server.LeaderChangedNotify}
+	m.backend.IsFollower = func() bool { return server.Leader() != server.MemberID() }
 	if err := m.promoteLearner(ctx); err != nil {
 		return nil, err
 	}
