@@ -38,6 +38,14 @@ var scenarios = map[string]scenario{
 		setStandInLoad(config)
 		config.Moving.Size, config.CutoverCount = 500*humanize.MByte, 100
 	}, measureCutovers},
+	"simultaneous": {"the stalls of 32 tenants that cut over at once, 10 times", func(config *config) {
+		setSmallCutovers(config)
+		config.Moving.TenantCount, config.TableCount = 32, 100
+	}, measureCutovers},
+	"wide": {"the stalls of 10 cutovers in a schema of 4,000 tables", func(config *config) {
+		setSmallCutovers(config)
+		config.TableCount, config.Settings["max_locks_per_transaction"] = 4000, "256"
+	}, measureCutovers},
 	"catchup": {"the time to apply the backlog of a paused move, with the tenant at 15% of the log", func(config *config) {
 		config.Moving = population{TenantCount: 1, Size: 500 * humanize.MByte, WritesPerSecond: 3000}
 		config.Source.WritesPerSecond, config.Window, config.NativeSchema = 17000, 30*time.Second, true
@@ -58,6 +66,13 @@ var scenarios = map[string]scenario{
 func setStandInLoad(config *config) {
 	config.Moving.ReadsPerSecond, config.Source.WritesPerSecond, config.Target.WritesPerSecond = 20000, 11333, 2500
 	config.WarmUp, config.Window, config.RouterCount = 30*time.Second, 30*time.Second, 4
+}
+
+// setSmallCutovers selects little data, because the pause does not depend on it.
+func setSmallCutovers(config *config) {
+	config.Moving = population{TenantCount: 1, Size: 50 * humanize.MByte, WritesPerSecond: 1000, ReadsPerSecond: 2000}
+	config.Source = population{TenantCount: 20, Size: 20 * humanize.MByte, WritesPerSecond: 500}
+	config.Target, config.CutoverCount, config.LongWriterCount = config.Source, 10, 0
 }
 
 // forEachTenant calls action for Concurrency tenants at a time.
@@ -130,16 +145,22 @@ func measureCutovers(ctx context.Context, run *run) error {
 	if err := run.replicateTenants(ctx, "ready", run.dataset.MovingTenants); err != nil {
 		return err
 	}
-	tenant, log, owner, action := run.dataset.MovingTenants[0], run.traffic.Log, sourceCell, run.method.cutOver
+	log, owner, action := run.traffic.Log, sourceCell, run.method.cutOver
 	sleep(ctx, run.config.Interval)
 	var durations []time.Duration
 	for index := range run.config.CutoverCount {
 		start := log.GetTime()
-		if err := action(ctx, tenant); err != nil {
-			return fmt.Errorf("cutover %d: %w", index+1, err)
+		owner = targetCell - owner
+		if err := run.forEachTenant(ctx, run.dataset.MovingTenants, func(ctx context.Context, tenant history.TenantID) error {
+			if err := action(ctx, tenant); err != nil {
+				return fmt.Errorf("cutover %d of tenant %d: %w", index+1, tenant, err)
+			}
+			log.RecordMove(tenant, owner)
+			return nil
+		}); err != nil {
+			return err
 		}
-		owner, action = targetCell-owner, run.method.revert
-		log.RecordMove(tenant, owner)
+		action = run.method.revert
 		durations = append(durations, log.GetTime()-start)
 		sleep(ctx, run.config.Interval)
 		run.cutovers = append(run.cutovers, period{start, log.GetTime()})
