@@ -100,8 +100,11 @@ func (frozen *Frozen) Release(ctx context.Context) error {
 // The state is StateExporting if exporting, and otherwise StateActive. It succeeds if that was
 // done before, and returns ErrNotDrained if MarkDrained is not recorded for attempt, or ErrVoid.
 func Activate(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey, oldEpoch domain.Epoch, attempt domain.Attempt, exporting bool) error {
-	return wrapError("activation", tenant, executeSQL(ctx, conn,
-		formatCall("activate", tenant, formatInteger(oldEpoch), formatInteger(attempt), formatBoolean(exporting), formatBoolean(false))))
+	return wrapError("activation", tenant, executeSQL(ctx, conn, formatActivation(tenant, oldEpoch, attempt, exporting, false)))
+}
+
+func formatActivation(tenant domain.TenantKey, oldEpoch domain.Epoch, attempt domain.Attempt, exporting, isForced bool) string {
+	return formatCall("activate", tenant, formatInteger(oldEpoch), formatInteger(attempt), formatBoolean(exporting), formatBoolean(isForced))
 }
 
 // Unseal undoes attempt on the source, after the authority has aborted it or VoidAttempt has

@@ -48,12 +48,29 @@ func (signal FreezeSignal) Discard(ctx context.Context, conn *pgx.Conn) error {
 
 // BeginAttempt records attempt on the target, so that it can be voided there. It must precede the source's seal, and must not
 // overlap a lease check. The commit is asynchronous. The result is the only value of query, which shares the round trip.
+// Routers' requests then wait on the target, for a short time each, until conn calls ActivateAndRelease or ReleaseRequests.
 func BeginAttempt(ctx context.Context, conn *pgx.Conn, lease Lease, attempt domain.Attempt, query string) (string, error) {
-	values, err := commitStep(ctx, conn, 0, "SET LOCAL synchronous_commit = off", lease.formatCall("begin_attempt", formatInteger(attempt)), query)
+	values, err := commitStep(ctx, conn, 0, "SET LOCAL synchronous_commit = off", lease.formatCall("begin_attempt", formatInteger(attempt)),
+		formatCall("set_activation_expected", lease.Tenant, formatBoolean(true)), query)
 	if err != nil {
 		return "", wrapError("begin attempt", lease.Tenant, err)
 	}
 	return values[len(values)-1], nil
+}
+
+// ActivateAndRelease is Activate and ReleaseRequests in one round trip. After an error the requests are not released.
+func ActivateAndRelease(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey, oldEpoch domain.Epoch, attempt domain.Attempt, exporting bool) error {
+	// A failure must not leave a transaction block open, so the transaction is an implicit one.
+	return wrapError("activation", tenant, executeSQL(ctx, conn, formatActivation(tenant, oldEpoch, attempt, exporting, false)+"; BEGIN; COMMIT;"+formatRelease(tenant)))
+}
+
+// ReleaseRequests ends the waits that BeginAttempt has caused.
+func ReleaseRequests(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey) error {
+	return wrapError("release requests", tenant, executeSQL(ctx, conn, formatRelease(tenant)))
+}
+
+func formatRelease(tenant domain.TenantKey) string {
+	return formatCall("set_activation_expected", tenant, formatBoolean(false))
 }
 
 // TransferID is the ID of a target's transaction that has run RegisterTransferSQL.

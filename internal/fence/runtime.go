@@ -52,6 +52,7 @@ var (
 		"transitions",
 		"void",
 		"drain",
+		"router_waits",
 		"ledger",
 		"waits",
 		"assignments",

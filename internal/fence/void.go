@@ -20,8 +20,7 @@ func VoidAttempt(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey, e
 // ForceActivation is Activate without ErrVoid. The caller must know that the source can never be unsealed:
 // the authority has recorded an earlier activation of attempt, or the source has a later epoch.
 func ForceActivation(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey, oldEpoch domain.Epoch, attempt domain.Attempt, exporting bool) error {
-	return wrapError("activation", tenant, executeSQL(ctx, conn,
-		formatCall("activate", tenant, formatInteger(oldEpoch), formatInteger(attempt), formatBoolean(exporting), formatBoolean(true))))
+	return wrapError("activation", tenant, executeSQL(ctx, conn, formatActivation(tenant, oldEpoch, attempt, exporting, true)))
 }
 
 // Reinstate makes the source the owner at oldEpoch+2, after the authority has rolled back the commit

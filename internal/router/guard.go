@@ -64,6 +64,9 @@ func (s *session) admitStatement(info *sqlscan.Statement) error {
 		guard, admission := s.selectGuard()
 		s.sendGuard(guard, admission, !isIrreversible && !s.round.mayCommit)
 	}
+	if s.isLockingReadOfMovingTenant(info) {
+		s.sendLockingReadGuard()
+	}
 	if t.isStarted = true; isIrreversible && info.Kind == sqlscan.KindStandalone {
 		s.round.hasCommitted, s.round.isReplayable = true, false
 	}

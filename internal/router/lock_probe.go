@@ -15,7 +15,7 @@ var (
 	// lockProbeStatement returns a row if the transaction holds no advisory lock, whose loss no result would show,
 	// and a second if none of its later statements depends on what it has read. It reads the server's whole lock table.
 	lockProbeStatement = pool.NewInternalStatement(`SELECT pg_catalog.generate_series(1, CASE
-			WHEN pg_catalog.bool_or(locktype OPERATOR(pg_catalog.=) 'advisory') THEN 0
+			WHEN pg_catalog.bool_or(locktype OPERATOR(pg_catalog.=) 'advisory' AND classid OPERATOR(pg_catalog.<>) ` + lockingReadClassSQL + `) THEN 0
 			WHEN pg_catalog.bool_or(relation IS NOT NULL AND mode OPERATOR(pg_catalog.<>) 'AccessShareLock') THEN 1
 			WHEN ` + isUnwrittenReadCommittedSQL + `
 				AND NOT EXISTS (SELECT FROM pg_catalog.pg_cursor() WHERE name OPERATOR(pg_catalog.<>) ALL ('{"",` + internalPortal + `}')) THEN 2

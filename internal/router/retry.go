@@ -1,7 +1,6 @@
 package router
 
 import (
-	"cmp"
 	"errors"
 	"time"
 
@@ -233,12 +232,6 @@ func (s *session) waitBeforeRetry(failed retry) {
 	}
 	if s.waitForSignal(changed, s.selectNextCell(failed)) {
 		s.wait.cell = ""
-	}
-	if failed.tenant != nil && !s.wait.hasFailed() {
-		next := cmp.Or(s.wait.cell, failed.tenant.GetRoute().Cell)
-		if next != failed.cell || failed.refusal.State == fence.StateImporting {
-			s.waitForSignal(s.probeActivation(failed.tenant.Key, next), maxBackoff)
-		}
 	}
 }
 

@@ -73,16 +73,15 @@ func GetDefaultConfig() Config {
 
 // Router accepts client connections.
 type Router struct {
-	config           Config
-	client           *apiclient.Client
-	routes           *routes.Cache
-	cancelKeys       cancelRegistry
-	clientCount      atomic.Int64
-	activationProbes activationProbes
-	texts            textCache
-	memory           *memoryBudget
-	classes          transactionClasses
-	latencies        latency.Recorder
+	config      Config
+	client      *apiclient.Client
+	routes      *routes.Cache
+	cancelKeys  cancelRegistry
+	clientCount atomic.Int64
+	texts       textCache
+	memory      *memoryBudget
+	classes     transactionClasses
+	latencies   latency.Recorder
 
 	// Serve sets these.
 	ctx    context.Context

@@ -51,6 +51,10 @@ func (s *session) sendScript(sql string, statements []sqlscan.Statement) error {
 			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, s.formatGuard(statements, canReplay)})
 			edited.results = append(edited.results, originGuard)
 		}
+		if s.isLockingReadOfMovingTenant(info) && s.hasScannableEncoding() {
+			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, s.formatLockingReadGuard()})
+			edited.results = append(edited.results, originGuard)
+		}
 		if needsGuard && s.needsCommitGuard(info) {
 			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, s.formatCommitGuard()})
 			edited.results = append(edited.results, originCommitGuard)

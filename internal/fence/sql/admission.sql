@@ -36,6 +36,9 @@ DECLARE
     generation bigint;
     known_epoch bigint;
 BEGIN
+    IF cellshift.get_state(tenant_key) = 'importing' THEN
+        PERFORM cellshift.wait_for_activation(tenant_key);
+    END IF;
     PERFORM cellshift.check_owner(tenant_key);
     SELECT generations[bucket], (SELECT epoch FROM cellshift.ownership WHERE tenant = tenant_key COLLATE "C") INTO generation, known_epoch
     FROM cellshift.admission_generation;

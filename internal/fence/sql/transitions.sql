@@ -240,7 +240,7 @@ BEGIN
     -- A stale caller must not delay writers.
     PERFORM cellshift.check_attempt(cellshift.get_status(tenant_key), route_epoch, held_generation, attempt);
     PERFORM set_config('cellshift.freeze_token', cellshift.get_freeze_token(tenant_key, attempt), true);
-    PERFORM set_config('lock_timeout', lock_timeout_ms::text, true);
+    PERFORM set_config('lock_timeout', cellshift.wait_for_locking_reads(tenant_key, lock_timeout_ms)::text, true);
     PERFORM pg_advisory_xact_lock(cellshift.get_write_lock(tenant_key));
     PERFORM set_config('cellshift.freeze_lsn', pg_current_wal_insert_lsn()::text, true);
     PERFORM cellshift.check_attempt(cellshift.get_status(tenant_key), route_epoch, held_generation, attempt);

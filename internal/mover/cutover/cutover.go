@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -79,12 +80,16 @@ func (cutover *Cutover) Run(ctx context.Context) error {
 		return errors.Join(cause, err, cutover.breakTie(ctx))
 	case isCommitted:
 		err = runStep("activate", &timeline.ActivateMs, func() error {
-			return fence.Activate(ctx, cutover.Target, cutover.Lease.Tenant, cutover.Lease.Epoch, cutover.attempt, cutover.ExportsAfterwards)
+			return fence.ActivateAndRelease(ctx, cutover.Target, cutover.Lease.Tenant, cutover.Lease.Epoch, cutover.attempt, cutover.ExportsAfterwards)
 		})
 	default:
 		if cause == nil {
 			cause = errors.New("the authority aborted the attempt")
 		}
+		var releasing sync.WaitGroup
+		// If this fails, so has the session that holds the requests.
+		releasing.Go(func() { _ = fence.ReleaseRequests(ctx, cutover.Target, cutover.Lease.Tenant) })
+		defer releasing.Wait()
 		err = cutover.unsealSource(ctx)
 	}
 	if err != nil {

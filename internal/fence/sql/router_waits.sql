@@ -1,0 +1,47 @@
+-- Two advisory locks that spare a router's clients an error or a retry during a cutover. Safety depends on neither.
+-- Both have two keys. The first is 'CSPL' or 'CSPA' as an integer; the router's lock probe ignores the former.
+
+-- Precedes a locking read, such as SELECT FOR UPDATE, of a moving tenant. If the transaction then met a freeze at its first write, it
+-- would lose its row locks and could rarely be replayed. So a freeze first waits for such transactions, and new ones wait as writers do.
+CREATE OR REPLACE FUNCTION cellshift.admit_locking_read(tenant_key text) RETURNS SETOF void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF cellshift.get_state(tenant_key) = 'exporting' AND NOT pg_try_advisory_xact_lock_shared(1129533516, hashtext(tenant_key COLLATE "C")) THEN
+        PERFORM cellshift.lock_tenant(tenant_key);
+        PERFORM cellshift.check_owner(tenant_key);
+    END IF;
+END $$;
+
+-- Waits at most 100 ms or timeout_ms, and returns what remains of the latter. A transaction that only holds locks cannot prevent a freeze.
+CREATE OR REPLACE FUNCTION cellshift.wait_for_locking_reads(tenant_key text, timeout_ms bigint) RETURNS bigint
+LANGUAGE plpgsql SET lock_timeout = 0 AS $$
+DECLARE
+    start_time timestamptz := clock_timestamp();
+BEGIN
+    BEGIN
+        PERFORM set_config('lock_timeout', least(timeout_ms, 100)::text, true);
+        PERFORM pg_advisory_xact_lock(1129533516, hashtext(tenant_key COLLATE "C"));
+    EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+        NULL;
+    END;
+    RETURN greatest(least(timeout_ms, 10), timeout_ms - (1000 * extract(epoch FROM clock_timestamp() - start_time))::bigint);
+END $$;
+
+-- The mover's session holds this lock on the target from the start of an attempt until its end.
+CREATE OR REPLACE FUNCTION cellshift.set_activation_expected(tenant_key text, is_expected boolean) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN CASE WHEN is_expected THEN pg_try_advisory_lock(1129533505, hashtext(tenant_key COLLATE "C"))
+        ELSE pg_advisory_unlock(1129533505, hashtext(tenant_key COLLATE "C")) END;
+END $$;
+
+-- Lets a request that reaches the target early continue at the moment of the activation. The
+-- timeout fits into the part of a write's 5 s that a router reserves for its error.
+CREATE OR REPLACE FUNCTION cellshift.wait_for_activation(tenant_key text) RETURNS void
+LANGUAGE plpgsql SET lock_timeout = '40ms' AS $$
+BEGIN
+    PERFORM pg_advisory_xact_lock_shared(1129533505, hashtext(tenant_key COLLATE "C"));
+    RAISE SQLSTATE 'CS006'; -- The rollback releases the lock.
+EXCEPTION WHEN lock_not_available OR SQLSTATE 'CS006' THEN
+    NULL;
+END $$;

@@ -1,0 +1,64 @@
+package router_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+)
+
+func TestFreezeWaitsForLockingReadsAndHoldsNewOnes(t *testing.T) {
+	for name, mode := range map[string]pgx.QueryExecMode{"simple": pgx.QueryExecModeSimpleProtocol, "extended": pgx.QueryExecModeCacheStatement} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, withPoolSize(4, 4))
+			f.beginKnownMove()
+			lockCounter := func(conn *pgx.Conn) error {
+				var counter int
+				return conn.QueryRow(f.ctx, counterSQL+" AND $1 FOR UPDATE", mode, true).Scan(&counter)
+			}
+			early, late := f.connectClient("app@1"), f.connectClient("app@1")
+			f.executeSQL(early, "BEGIN")
+			require.NoError(t, lockCounter(early))
+			start := time.Now()
+			frozen := f.freezeTenant()
+			require.GreaterOrEqual(t, time.Since(start), 100*time.Millisecond, "the freeze waits for the open transaction, and then continues without it")
+			require.NoError(t, frozen.Release(f.ctx))
+			f.executeSQL(early, "COMMIT")
+
+			// The router has no news of this attempt, so only the fence can hold the read.
+			frozen = f.freezeTenant()
+			f.executeSQL(late, "BEGIN")
+			locked := runInBackground(func() error { return lockCounter(late) })
+			f.requireWaiting(locked)
+			f.finishCutover(frozen)
+			require.NoError(t, <-locked)
+			f.executeSQL(late, incrementSQL, "COMMIT")
+			require.Equal(t, "1", f.queryText(f.admins[1], counterSQL))
+		})
+	}
+}
+
+func TestRequestsWaitAtTheTargetUntilTheAttemptEnds(t *testing.T) {
+	f := newFixture(t)
+	f.beginMove()
+	_, err := fence.BeginAttempt(f.ctx, f.admins[1], lease, 1, "SELECT 1")
+	require.NoError(t, err)
+	f.sealTenant(f.freezeTenant())
+	const admitSQL = "SELECT cellshift.admit_tenant('1', 0, 1)"
+	direct, start := pgtest.Connect(t, f.cells[1].AdminDSN), time.Now()
+	f.requireCode(pgerrcode.SerializationFailure, f.trySQL(direct, admitSQL))
+	require.GreaterOrEqual(t, time.Since(start), 40*time.Millisecond)
+
+	written := f.startSQL(f.connectClient("app@1"), incrementSQL)
+	f.requireWaiting(written)
+	require.NoError(t, fence.ActivateAndRelease(f.ctx, f.admins[1], "1", 1, 1, false))
+	require.NoError(t, <-written)
+	require.Equal(t, "1", f.queryText(f.admins[1], counterSQL))
+	f.executeSQL(direct, "BEGIN", admitSQL)
+	require.Equal(t, "0", f.queryText(f.admins[1], "SELECT count(*) FROM pg_locks JOIN pg_database ON oid = database WHERE locktype = 'advisory' AND datname = current_database()"))
+}
