@@ -6,6 +6,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/cellshift/cellshift/bench/internal/harness"
 	"github.com/cellshift/cellshift/internal/local/history"
 )
 
@@ -45,7 +46,7 @@ func (run *run) analyzeHistory() error {
 		run.figures.addDistribution(prefix+"_write_stall", measured.writes)
 		run.figures.addDistribution(prefix+"_read_stall", measured.reads)
 	}
-	return run.plotCutover(run.cutovers[slices.Index(cutovers.writes, getPercentile(cutovers.writes, 50))])
+	return run.plotCutover(run.cutovers[slices.Index(cutovers.writes, harness.GetPercentile(cutovers.writes, 50))])
 }
 
 // stalls holds the highest latencies in each of periods.

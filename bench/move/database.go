@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/prometheus/procfs"
 
+	"github.com/cellshift/cellshift/bench/internal/nativepeer"
 	"github.com/cellshift/cellshift/bench/internal/plaincopy"
 	"github.com/cellshift/cellshift/internal/local"
 	"github.com/cellshift/cellshift/internal/local/history"
@@ -77,52 +78,24 @@ func (run *run) measureDecodingCores(ctx context.Context) (float64, error) {
 	return (getCPUSeconds() - before) / run.config.Window.Seconds(), err
 }
 
-// probe observes replication from outside, in the same way for every method. Its marker
-// is the column updated_at of a tenant's root row, which the checker ignores.
-type probe struct {
-	tenant         history.TenantID
-	source, target *pgx.Conn
-}
+// probe observes replication from outside, in the same way for every method.
+type probe struct{ nativepeer.Marker }
 
 func (run *run) openProbe(ctx context.Context, tenant history.TenantID) (_ *probe, err error) {
-	probe := &probe{tenant: tenant}
-	if probe.source, err = run.connectCell(ctx, sourceCell); err != nil {
+	probe := &probe{nativepeer.Marker{Tenant: tenant}}
+	if probe.Source, err = run.connectCell(ctx, sourceCell); err != nil {
 		return nil, err
 	}
-	if probe.target, err = run.connectCell(ctx, targetCell); err != nil {
-		pg.Close(probe.source)
+	if probe.Target, err = run.connectCell(ctx, targetCell); err != nil {
+		pg.Close(probe.Source)
 		return nil, err
 	}
 	return probe, nil
 }
 
 func (probe *probe) close() {
-	pg.Close(probe.source)
-	pg.Close(probe.target)
-}
-
-func (probe *probe) writeMarker(ctx context.Context) (marker time.Time, err error) {
-	err = probe.source.QueryRow(ctx, "UPDATE organizations SET updated_at = clock_timestamp() WHERE id = $1 RETURNING updated_at", int64(probe.tenant)).Scan(&marker)
-	return marker, err
-}
-
-// readMarker returns the zero time until the root row has been copied.
-func (probe *probe) readMarker(ctx context.Context) (marker time.Time, err error) {
-	err = probe.target.QueryRow(ctx, "SELECT updated_at FROM organizations WHERE id = $1", int64(probe.tenant)).Scan(&marker)
-	if errors.Is(err, pgx.ErrNoRows) {
-		return time.Time{}, nil
-	}
-	return marker, err
-}
-
-// waitForMarker writes a marker, and polls until the target has it.
-func (probe *probe) waitForMarker(ctx context.Context, pollInterval time.Duration) error {
-	marker, err := probe.writeMarker(ctx)
-	for applied := (time.Time{}); err == nil && applied.Before(marker); {
-		time.Sleep(pollInterval)
-		applied, err = probe.readMarker(ctx)
-	}
-	return err
+	pg.Close(probe.Source)
+	pg.Close(probe.Target)
 }
 
 // sampleLag returns, for every 10 ms until stop is closed, the age of the oldest
@@ -137,7 +110,7 @@ func (probe *probe) sampleLag(ctx context.Context, stop <-chan struct{}) ([]time
 			return lags, nil
 		case <-ticks:
 		}
-		applied, err := probe.readMarker(ctx)
+		applied, err := probe.ReadValue(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -149,7 +122,7 @@ func (probe *probe) sampleLag(ctx context.Context, stop <-chan struct{}) ([]time
 		} else if !applied.IsZero() {
 			lags = append(lags, 0)
 		}
-		marker, err := probe.writeMarker(ctx)
+		marker, err := probe.WriteValue(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -161,7 +134,7 @@ func (probe *probe) sampleLag(ctx context.Context, stop <-chan struct{}) ([]time
 func (probe *probe) getFingerprint(ctx context.Context, conn *pgx.Conn, tableNames []string) (fingerprint string, err error) {
 	var sums []string
 	for _, name := range tableNames {
-		sums = append(sums, fmt.Sprintf("SELECT sum(checksum + 1) FROM %s WHERE %s", name, plaincopy.GetRowFilter(name, probe.tenant)))
+		sums = append(sums, fmt.Sprintf("SELECT sum(checksum + 1) FROM %s WHERE %s", name, plaincopy.GetRowFilter(name, probe.Tenant)))
 	}
 	err = conn.QueryRow(ctx, "SELECT sum(sum)::text FROM ("+strings.Join(sums, " UNION ALL ")+") sums").Scan(&fingerprint)
 	return fingerprint, err

@@ -6,13 +6,12 @@ import (
 	"fmt"
 	"maps"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/cellshift/cellshift/bench/internal/plaincopy"
+	"github.com/cellshift/cellshift/bench/internal/nativepeer"
 	"github.com/cellshift/cellshift/internal/local"
 	"github.com/cellshift/cellshift/internal/local/history"
 	"github.com/cellshift/cellshift/internal/local/postgres"
@@ -118,7 +117,7 @@ func (method *nativeMethod) replicate(ctx context.Context, tenant history.Tenant
 	}
 	for lag := time.Hour; method.probe != nil && lag > readyLag; {
 		start := time.Now()
-		if err := method.probe.waitForMarker(ctx, time.Millisecond); err != nil {
+		if err := method.probe.WaitForReplication(ctx, time.Millisecond); err != nil {
 			return err
 		}
 		lag = time.Since(start)
@@ -126,20 +125,12 @@ func (method *nativeMethod) replicate(ctx context.Context, tenant history.Tenant
 	return nil
 }
 
-func getReplicationName(tenant history.TenantID) string { return "tenant_" + tenant.String() }
-
 func (method *nativeMethod) createPublication(ctx context.Context, tenant history.TenantID, publisher history.CellIndex) error {
-	var tables []string
-	for _, name := range method.run.dataset.GetTableNames() {
-		tables = append(tables, fmt.Sprintf("%s WHERE (%s)", name, plaincopy.GetRowFilter(name, tenant)))
-	}
-	return method.run.executeSQL(ctx, publisher, fmt.Sprintf("CREATE PUBLICATION %s FOR TABLE %s", getReplicationName(tenant), strings.Join(tables, ", ")))
+	return method.run.executeSQL(ctx, publisher, nativepeer.GetPublicationSQL(method.run.dataset.GetTableNames(), tenant))
 }
 
 func (method *nativeMethod) createSubscription(ctx context.Context, tenant history.TenantID, subscriber history.CellIndex, options string) error {
-	return method.run.executeSQL(ctx, subscriber, fmt.Sprintf(
-		"CREATE SUBSCRIPTION %s CONNECTION %s PUBLICATION %[1]s WITH (binary = true, origin = none, synchronous_commit = off, %[3]s)",
-		getReplicationName(tenant), pg.QuoteLiteral(method.run.getAdminDSN(targetCell-subscriber)), options))
+	return method.run.executeSQL(ctx, subscriber, nativepeer.GetSubscriptionSQL(tenant, method.run.getAdminDSN(targetCell-subscriber), options))
 }
 
 func (method *nativeMethod) synchronizeTables(ctx context.Context, tenant history.TenantID) error {
@@ -151,15 +142,7 @@ func (method *nativeMethod) synchronizeTables(ctx context.Context, tenant histor
 		return err
 	}
 	defer pg.Close(conn)
-	return process.WaitUntil(ctx, func() error {
-		var pendingCount int
-		err := conn.QueryRow(ctx, `SELECT count(*) FROM pg_subscription_rel JOIN pg_subscription s ON s.oid = srsubid
-			WHERE subname = $1 AND srsubstate <> 'r'`, getReplicationName(tenant)).Scan(&pendingCount)
-		if pendingCount > 0 {
-			return fmt.Errorf("%d tables are not synchronized", pendingCount)
-		}
-		return err
-	})
+	return process.WaitUntil(ctx, func() error { return nativepeer.CheckSynchronized(ctx, conn, tenant) })
 }
 
 func (method *nativeMethod) copySnapshot(ctx context.Context, tenant history.TenantID) error {
@@ -168,7 +151,7 @@ func (method *nativeMethod) copySnapshot(ctx context.Context, tenant history.Ten
 		return err
 	}
 	defer func() { _ = conn.Close(ctx) }()
-	slot, err := pglogrepl.CreateReplicationSlot(ctx, conn, getReplicationName(tenant), "pgoutput", pglogrepl.CreateReplicationSlotOptions{SnapshotAction: "EXPORT_SNAPSHOT"})
+	slot, err := pglogrepl.CreateReplicationSlot(ctx, conn, nativepeer.GetReplicationName(tenant), "pgoutput", pglogrepl.CreateReplicationSlotOptions{SnapshotAction: "EXPORT_SNAPSHOT"})
 	if err != nil {
 		return err
 	}
@@ -181,19 +164,18 @@ func (method *nativeMethod) copySnapshot(ctx context.Context, tenant history.Ten
 func (method *nativeMethod) cutOver(ctx context.Context, tenant history.TenantID) error {
 	if len(method.poolers) == 0 {
 		// The tenant is idle. Its slot and worker are needed for the next one.
-		name := getReplicationName(tenant)
+		name := nativepeer.GetReplicationName(tenant)
 		return errors.Join(method.run.executeSQL(ctx, targetCell, "DROP SUBSCRIPTION "+name), method.run.executeSQL(ctx, sourceCell, "DROP PUBLICATION "+name))
 	}
 	method.owner = targetCell - method.owner
-	err := switchServer(ctx, method.poolers, method.owner, func() error {
-		if err := method.probe.waitForMarker(ctx, 0); err != nil {
+	var consoles []*pgconn.PgConn
+	for _, pooler := range method.poolers {
+		if err := pooler.writeConfiguration(method.owner); err != nil {
 			return err
 		}
-		_, err := method.probe.target.Exec(ctx, plaincopy.FlushSQL)
-		return err
-	})
-	method.probe.source, method.probe.target = method.probe.target, method.probe.source
-	return err
+		consoles = append(consoles, pooler.console)
+	}
+	return nativepeer.CutOver(ctx, consoles, &method.probe.Marker)
 }
 
 func (method *nativeMethod) revert(ctx context.Context, tenant history.TenantID) error {
@@ -205,7 +187,7 @@ func (method *nativeMethod) setPaused(ctx context.Context, tenant history.Tenant
 	if isPaused {
 		action = " DISABLE"
 	}
-	return method.run.executeSQL(ctx, targetCell, "ALTER SUBSCRIPTION "+getReplicationName(tenant)+action)
+	return method.run.executeSQL(ctx, targetCell, "ALTER SUBSCRIPTION "+nativepeer.GetReplicationName(tenant)+action)
 }
 
 func (*nativeMethod) addFigures(context.Context) error { return nil }

@@ -10,8 +10,8 @@ import (
 	"syscall"
 
 	"github.com/jackc/pgx/v5/pgconn"
-	"golang.org/x/sync/errgroup"
 
+	"github.com/cellshift/cellshift/bench/internal/nativepeer"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/local"
 	"github.com/cellshift/cellshift/internal/local/freeport"
@@ -19,24 +19,6 @@ import (
 	"github.com/cellshift/cellshift/internal/local/postgres"
 	"github.com/cellshift/cellshift/internal/local/process"
 )
-
-const poolerConfiguration = `[databases]
-app = host=127.0.0.1 port=%d
-[pgbouncer]
-listen_addr = 127.0.0.1
-listen_port = %d
-unix_socket_dir =
-auth_type = scram-sha-256
-auth_file = %s
-admin_users = app
-pool_mode = transaction
-default_pool_size = 16
-max_client_conn = 1000
-; RELOAD interrupts logins in progress, which count as failures. The default delay is 15 s.
-server_login_retry = 0
-log_connections = 0
-log_disconnections = 0
-`
 
 // pooler is a private PgBouncer in front of one of the cells.
 type pooler struct {
@@ -84,7 +66,10 @@ func (pooler *pooler) writeFile(extension, content string) error {
 }
 
 func (pooler *pooler) writeConfiguration(server history.CellIndex) error {
-	return pooler.writeFile("ini", fmt.Sprintf(poolerConfiguration, pooler.cluster.Cells[server].GetPrimary().Port, pooler.port.First, pooler.getPath("users")))
+	return pooler.writeFile("ini", nativepeer.PoolerConfiguration{
+		Server: fmt.Sprintf("host=127.0.0.1 port=%d", pooler.cluster.Cells[server].GetPrimary().Port), ListenAddress: "127.0.0.1", ListenPort: pooler.port.First,
+		AuthFile: pooler.getPath("users"), AdminUser: postgres.AppRole, PoolSize: 16,
+	}.FormatFile())
 }
 
 func (pooler *pooler) getDSN(database string) domain.DSN {
@@ -94,29 +79,6 @@ func (pooler *pooler) getDSN(database string) domain.DSN {
 // getClientDSN selects unnamed statements, because PgBouncer pools named ones only since 1.21.
 func (pooler *pooler) getClientDSN() domain.DSN {
 	return pooler.getDSN(local.Database) + "&default_query_exec_mode=exec"
-}
-
-// switchServer holds all clients while drain runs, and then sends them to server.
-func switchServer(ctx context.Context, poolers []*pooler, server history.CellIndex, drain func() error) error {
-	for _, pooler := range poolers {
-		if err := pooler.writeConfiguration(server); err != nil {
-			return err
-		}
-	}
-	runOnConsoles := func(command string) error {
-		var group errgroup.Group
-		for _, pooler := range poolers {
-			group.Go(func() error { return pooler.console.Exec(ctx, command).Close() })
-		}
-		return group.Wait()
-	}
-	if err := runOnConsoles("PAUSE app"); err != nil {
-		return fmt.Errorf("pause PgBouncer: %w", err)
-	}
-	if err := errors.Join(runOnConsoles("RELOAD"), drain()); err != nil {
-		return err
-	}
-	return runOnConsoles("RESUME app")
 }
 
 func (pooler *pooler) stop() {

@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"github.com/cellshift/cellshift/bench/internal/harness"
 	"io"
 	"maps"
 	"math"
@@ -55,7 +56,7 @@ func (results *results) printSummary(output io.Writer) {
 			for _, run := range runs {
 				values, texts = append(values, run[name]), append(texts, formatFigure(run[name]))
 			}
-			fmt.Fprintf(output, "%s%s=%s", prefix, name, formatFigure(getPercentile(values, 50)))
+			fmt.Fprintf(output, "%s%s=%s", prefix, name, formatFigure(harness.GetPercentile(values, 50)))
 			if len(runs) > 1 {
 				fmt.Fprintf(output, " (%s)", strings.Join(texts, " "))
 			}
@@ -74,13 +75,8 @@ func (figures figures) addDistribution(name string, durations []time.Duration) {
 		return
 	}
 	for suffix, percentile := range map[string]float64{"_p50_ms": 50, "_p99_ms": 99, "_max_ms": 100} {
-		figures[name+suffix] = toMilliseconds(getPercentile(durations, percentile))
+		figures[name+suffix] = toMilliseconds(harness.GetPercentile(durations, percentile))
 	}
-}
-
-// getPercentile uses the nearest-rank definition.
-func getPercentile[Value float64 | time.Duration](values []Value, percentile float64) Value {
-	return slices.Sorted(slices.Values(values))[int(math.Ceil(percentile*float64(len(values))/100))-1]
 }
 
 func toMilliseconds(duration time.Duration) float64 { return duration.Seconds() * 1000 }

@@ -187,7 +187,7 @@ func measureCatchUp(ctx context.Context, run *run) error {
 	sleep(ctx, run.config.Window)
 	run.groups[movingGroup].Stop()
 	run.groups[sourceGroup].Stop()
-	expected, err := probe.getFingerprint(ctx, probe.source, tableNames)
+	expected, err := probe.getFingerprint(ctx, probe.Source, tableNames)
 	if err != nil {
 		return err
 	}
@@ -199,11 +199,11 @@ func measureCatchUp(ctx context.Context, run *run) error {
 	}
 	for actual := ""; actual != expected; {
 		// A parallel applier can commit the first marker before the other tables of its batch.
-		if err := errors.Join(probe.waitForMarker(ctx, time.Millisecond), probe.waitForMarker(ctx, time.Millisecond)); err != nil {
+		if err := errors.Join(probe.WaitForReplication(ctx, time.Millisecond), probe.WaitForReplication(ctx, time.Millisecond)); err != nil {
 			return err
 		}
 		run.figures["catchup_seconds"] = time.Since(start).Seconds()
-		if actual, err = probe.getFingerprint(ctx, probe.target, tableNames); err != nil {
+		if actual, err = probe.getFingerprint(ctx, probe.Target, tableNames); err != nil {
 			return err
 		}
 	}

@@ -8,6 +8,7 @@
 //	remote run -rows 1000000 -moves 30
 //
 // `remote copy`, before `cell add`, times a plain parallel COPY of the tenant for reference.
+// `remote run -peer` needs `remote pooler` on each router's machine, and a superuser in CELL_n_DSN.
 // All subcommands need the same dataset flags, and each run needs freshly seeded cells.
 // Cells 2n-1 and 2n are a pair, between which one tenant moves back and forth. The first
 // SIGINT or SIGTERM ends the moves and starts the check.
@@ -19,6 +20,8 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cellshift/cellshift/internal/domain"
@@ -38,11 +41,15 @@ type config struct {
 	streamCount                               int
 	neighbourReadRate, sourceLoadFactor       float64
 	historyDirectory                          string
+	controlDuration                           time.Duration
+	hasPeer                                   bool
+	poolerDirectory, poolerHost               string
+	poolerPort                                int
 }
 
 func main() {
 	var config config
-	flags := flag.NewFlagSet("remote seed|copy|run", flag.ExitOnError)
+	flags := flag.NewFlagSet("remote seed|copy|pooler|run", flag.ExitOnError)
 	flags.IntVar(&config.tableCount, "tables", 40, "dataset: number of tenant tables")
 	flags.Int64Var(&config.rowCount, "rows", 100_000, "dataset: rows of each moving tenant")
 	flags.IntVar(&config.neighbourCount, "neighbours", 50, "dataset: other tenants on each cell of the first pair")
@@ -63,7 +70,12 @@ func main() {
 	flags.BoolVar(&config.isUnthrottled, "unthrottled", false, "disable the adaptive throttle")
 	flags.BoolVar(&config.expectsOutages, "outages", false, "cells, routers or the network will fail, so accept the neighbours' connection errors")
 	flags.StringVar(&config.historyDirectory, "history-directory", os.TempDir(), "parent directory of the recorded operations")
-	if len(os.Args) < 2 || os.Args[1] != "seed" && os.Args[1] != "copy" && os.Args[1] != "run" {
+	flags.DurationVar(&config.controlDuration, "control", 0, "time without a move, before the first one, whose stalls are the control")
+	flags.BoolVar(&config.hasPeer, "peer", false, "afterwards, repeat the load and the cutovers with logical replication and PgBouncer")
+	flags.StringVar(&config.poolerDirectory, "pooler-directory", filepath.Join(os.TempDir(), "cellshift-pooler"), "directory of PgBouncer's files on each router's machine")
+	flags.StringVar(&config.poolerHost, "pooler-host", "127.0.0.1", "address on which the subcommand pooler listens")
+	flags.IntVar(&config.poolerPort, "pooler-port", 6433, "port of PgBouncer on each router's machine")
+	if len(os.Args) < 2 || !slices.Contains([]string{"seed", "copy", "pooler", "run"}, os.Args[1]) {
 		flags.Usage()
 		os.Exit(2)
 	}
@@ -83,6 +95,8 @@ func runSubcommand(ctx context.Context, name string, config config) error {
 	switch name {
 	case "run":
 		return runLoad(ctx, config, dataset)
+	case "pooler":
+		return runPooler(ctx, config, cells)
 	case "copy":
 		return runPlainCopy(ctx, config, dataset)
 	}

@@ -31,16 +31,17 @@ type result struct {
 	Neighbours []history.Summary // By cell.
 	Impacts    []neighbourImpact // By cell.
 	Check      *history.Report
+	Peer       *tenantResult // Nil without -peer.
 }
 
 type tenantResult struct {
-	Tenant                      history.TenantID
-	Clients                     history.Summary
-	WriteStallsMS, ReadStallsMS []float64 // By committed move.
-	PausesMS, MoveSeconds       []float64 // By committed move.
-	BytesCopied                 int64
-	AbortedAttemptCount         int
-	FailedMoveCount             int
+	Tenant                history.TenantID
+	Clients               history.Summary
+	Cutovers, Control     stalls
+	PausesMS, MoveSeconds []float64 // By committed move.
+	BytesCopied           int64
+	AbortedAttemptCount   int
+	FailedMoveCount       int
 }
 
 // runLoad prints the result as JSON, and fails if the history is wrong or a move failed.
@@ -87,14 +88,21 @@ func runLoad(ctx context.Context, config config, dataset *workload.Dataset) erro
 		}
 		neighbours = append(neighbours, group)
 	}
-	if err := runMoves(ctx, config, tenants); err != nil {
+	for _, tenant := range tenants {
+		tenant.planControl(config)
+	}
+	if err := errors.Join(pg.Sleep(ctx, config.getControlDelay()), runMoves(ctx, config, tenants)); err != nil {
 		return err
 	}
 	report, err := traffic.Check(ctx, listDSNs("CELL_%d_DSN"))
 	if err != nil {
 		return err
 	}
-	return printResult(tenants, neighbours, report)
+	var peer *tenantResult
+	if config.hasPeer {
+		peer, err = measurePeer(ctx, config)
+	}
+	return errors.Join(err, printResult(tenants, neighbours, report, peer))
 }
 
 // runMoves returns when the clients have stopped and every change of route is recorded.
@@ -134,12 +142,15 @@ func runMoves(ctx context.Context, config config, tenants []*movingTenant) error
 	return err
 }
 
-func printResult(tenants []*movingTenant, neighbours []*workload.Group, report *history.Report) error {
+func printResult(tenants []*movingTenant, neighbours []*workload.Group, report *history.Report, peer *tenantResult) error {
 	impacts, err := measureImpacts(tenants[0], neighbours)
 	if err != nil {
 		return err
 	}
-	output, failure := result{Impacts: impacts, Check: report}, report.GetError()
+	output, failure := result{Impacts: impacts, Check: report, Peer: peer}, report.GetError()
+	if peer != nil {
+		peer.logStalls("peer")
+	}
 	for _, group := range neighbours {
 		output.Neighbours = append(output.Neighbours, group.GetSummary())
 	}
@@ -148,6 +159,7 @@ func printResult(tenants []*movingTenant, neighbours []*workload.Group, report *
 		if err != nil {
 			return err
 		}
+		summary.logStalls("cellshift")
 		if output.Tenants = append(output.Tenants, summary); summary.FailedMoveCount > 0 {
 			failure = errors.Join(failure, fmt.Errorf("%d moves of tenant %d failed or were aborted", summary.FailedMoveCount, tenant.id))
 		}
@@ -155,11 +167,9 @@ func printResult(tenants []*movingTenant, neighbours []*workload.Group, report *
 	return errors.Join(failure, json.NewEncoder(os.Stdout).Encode(output))
 }
 
-// summarizeTenant reads the closed log. A stall is the longest latency of a request that
-// was in progress within stallWindow of a change of route.
+// summarizeTenant reads the closed log.
 func summarizeTenant(tenant *movingTenant) (tenantResult, error) {
-	summary := tenantResult{Tenant: tenant.id, Clients: tenant.clients.GetSummary(),
-		WriteStallsMS: make([]float64, len(tenant.flipTimes)), ReadStallsMS: make([]float64, len(tenant.flipTimes))}
+	summary := tenantResult{Tenant: tenant.id, Clients: tenant.clients.GetSummary(), Cutovers: newStalls(tenant.flipTimes), Control: newStalls(tenant.controlTimes)}
 	for _, move := range tenant.finishedMoves {
 		for _, attempt := range move.GetAttempts() {
 			if !attempt.GetCommitted() {
@@ -175,17 +185,9 @@ func summarizeTenant(tenant *movingTenant) (tenantResult, error) {
 		summary.MoveSeconds = append(summary.MoveSeconds, getMoveDuration(move).Seconds())
 	}
 	err := tenant.log.ForEach(func(operation history.Operation) {
-		if operation.Group != tenant.clients.Index || operation.Class == history.ClassLongWrite {
-			return
-		}
-		stalls := summary.WriteStallsMS
-		if operation.IsPlainRead() {
-			stalls = summary.ReadStallsMS
-		}
-		for index, flipTime := range tenant.flipTimes {
-			if operation.End >= flipTime-stallWindow && operation.Intended <= flipTime+stallWindow {
-				stalls[index] = max(stalls[index], float64(operation.GetLatency().Microseconds())/1000)
-			}
+		if operation.Group == tenant.clients.Index && operation.Class != history.ClassLongWrite {
+			summary.Cutovers.addOperation(operation)
+			summary.Control.addOperation(operation)
 		}
 	})
 	return summary, err

@@ -35,6 +35,8 @@ type movingTenant struct {
 	owner     history.CellIndex
 	epoch     int64
 	flipTimes []time.Duration // When each change of the route was observed.
+	// controlTimes are the middles of the control's windows.
+	controlTimes []time.Duration
 
 	// These fields are written only by moveRepeatedly.
 	finishedMoves  []*cellshiftv1.Move

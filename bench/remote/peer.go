@@ -1,0 +1,181 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/cellshift/cellshift/bench/internal/harness"
+	"github.com/cellshift/cellshift/bench/internal/nativepeer"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/local/process"
+	"github.com/cellshift/cellshift/internal/local/workload"
+	"github.com/cellshift/cellshift/internal/pg"
+)
+
+// peerDatabase is a second database, without a fence, on the servers of the first two cells.
+const peerDatabase = "native_peer"
+
+// peer moves a tenant by logical replication in both directions, and by PgBouncer's PAUSE and RESUME.
+type peer struct {
+	config             config
+	dataset            *workload.Dataset
+	adminDSNs, appDSNs []domain.DSN
+	marker             nativepeer.Marker
+	consoles           []*pgconn.PgConn
+}
+
+// measurePeer runs the load and the cutovers of config, and checks the history. It creates and drops peerDatabase.
+func measurePeer(ctx context.Context, config config) (_ *tenantResult, err error) {
+	config.hasNativeSchema = true
+	peer := &peer{config: config, dataset: newDataset(config, 2)}
+	defer func() { err = errors.Join(err, peer.dropDatabases(ctx)) }()
+	if err := peer.createDatabases(ctx); err != nil {
+		return nil, fmt.Errorf("create the peer's databases: %w", err)
+	}
+	if err := peer.startReplication(ctx); err != nil {
+		return nil, fmt.Errorf("start the peer's replication: %w", err)
+	}
+	traffic, err := workload.NewTraffic(peer.dataset, config.historyDirectory)
+	if err != nil {
+		return nil, err
+	}
+	tenant := &movingTenant{id: peer.marker.Tenant, log: traffic.Log}
+	if err := peer.runCutovers(ctx, traffic, tenant); err != nil {
+		return nil, errors.Join(err, traffic.Stop())
+	}
+	report, err := traffic.Check(ctx, peer.appDSNs)
+	if err != nil {
+		return nil, err
+	}
+	summary, err := summarizeTenant(tenant)
+	return &summary, errors.Join(err, report.GetError())
+}
+
+func (peer *peer) createDatabases(ctx context.Context) error {
+	admins, apps := listDSNs("CELL_%d_DSN"), listDSNs("CELL_%d_APP_DSN")
+	for index := range 2 {
+		admin, adminErr := url.Parse(string(admins[index]))
+		app, appErr := url.Parse(string(apps[index]))
+		if adminErr != nil || appErr != nil {
+			return errors.New("CELL_n_DSN and CELL_n_APP_DSN must be URLs")
+		}
+		if err := harness.ExecuteSQL(ctx, admins[index], "CREATE DATABASE "+peerDatabase+" OWNER "+pgx.Identifier{app.User.Username()}.Sanitize()); err != nil {
+			return err
+		}
+		admin.Path, app.Path = "/"+peerDatabase, "/"+peerDatabase
+		peer.adminDSNs, peer.appDSNs = append(peer.adminDSNs, domain.DSN(admin.String())), append(peer.appDSNs, domain.DSN(app.String()))
+	}
+	return peer.dataset.Seed(ctx, peer.appDSNs)
+}
+
+func (peer *peer) startReplication(ctx context.Context) (err error) {
+	marker := &peer.marker
+	marker.Tenant = peer.dataset.MovingTenants[0]
+	for index, conn := range []**pgx.Conn{&marker.Source, &marker.Target} {
+		if *conn, err = pgx.Connect(ctx, string(peer.adminDSNs[index])); err != nil {
+			return err
+		}
+		if _, err := (*conn).Exec(ctx, nativepeer.GetPublicationSQL(peer.dataset.GetTableNames(), marker.Tenant)); err != nil {
+			return err
+		}
+	}
+	if _, err := marker.Target.Exec(ctx, nativepeer.GetSubscriptionSQL(marker.Tenant, peer.adminDSNs[0], "copy_data = true")); err != nil {
+		return err
+	}
+	if err := process.WaitUntil(ctx, func() error { return nativepeer.CheckSynchronized(ctx, marker.Target, marker.Tenant) }); err != nil {
+		return err
+	}
+	_, err = marker.Source.Exec(ctx, nativepeer.GetSubscriptionSQL(marker.Tenant, peer.adminDSNs[1], "copy_data = false"))
+	return err
+}
+
+// connectPoolers points each PgBouncer at the first cell, and returns the clients' DSNs.
+func (peer *peer) connectPoolers(ctx context.Context) ([]domain.DSN, error) {
+	consoleDSNs, err := listPoolerDSNs(peer.config, "pgbouncer")
+	if err != nil {
+		return nil, err
+	}
+	for _, dsn := range consoleDSNs {
+		console, err := pgconn.Connect(ctx, string(dsn))
+		if err != nil {
+			return nil, fmt.Errorf("connect to PgBouncer, which `remote pooler` starts on each router's machine: %w", err)
+		}
+		peer.consoles = append(peer.consoles, console)
+	}
+	dsns, err := listPoolerDSNs(peer.config, nativepeer.PoolerDatabase)
+	for index := range dsns {
+		dsns[index] += "&default_query_exec_mode=exec" // PgBouncer pools named statements only since 1.21.
+	}
+	return dsns, errors.Join(err, peer.selectServer(ctx, &movingTenant{}), nativepeer.RunOnConsoles(ctx, peer.consoles, "RELOAD"))
+}
+
+// selectServer makes the next RELOAD choose the tenant's owner.
+func (peer *peer) selectServer(ctx context.Context, tenant *movingTenant) error {
+	return nativepeer.RunOnConsoles(ctx, peer.consoles, "SET conffile = "+pg.QuoteLiteral(getPoolerFile(peer.config, tenant.owner)))
+}
+
+func (peer *peer) runCutovers(ctx context.Context, traffic *workload.Traffic, tenant *movingTenant) error {
+	dsns, err := peer.connectPoolers(ctx)
+	if err != nil {
+		return err
+	}
+	clients, err := startGroups(ctx, peer.config, traffic, peer.dataset, workload.Clients{Access: workload.AccessProxy, DSNs: dsns},
+		workload.Clients{Access: workload.AccessUnguarded, DSNs: peer.appDSNs})
+	if err != nil {
+		return err
+	}
+	tenant.clients = clients
+	tenant.planControl(peer.config)
+	if err := pg.Sleep(ctx, peer.config.getControlDelay()); err != nil {
+		return err
+	}
+	for range peer.config.moveCount {
+		tenant.owner ^= 1
+		if err := errors.Join(pg.Sleep(ctx, peer.config.moveInterval), peer.selectServer(ctx, tenant)); err != nil {
+			return err
+		}
+		if err := nativepeer.CutOver(ctx, peer.consoles, &peer.marker); err != nil {
+			return err
+		}
+		tenant.log.RecordMove(tenant.id, tenant.owner)
+		tenant.flipTimes = append(tenant.flipTimes, tenant.log.GetTime())
+	}
+	return pg.Sleep(ctx, 2*stallWindow)
+}
+
+// startGroups starts the clients of the first moving tenant, which it returns, and those of the neighbours. The templates give their access.
+func startGroups(ctx context.Context, config config, traffic *workload.Traffic, dataset *workload.Dataset, moving, neighbours workload.Clients) (*workload.Group, error) {
+	for index, factor := range []float64{config.sourceLoadFactor, 1} {
+		neighbours.Tenants, neighbours.LongWriterCount = dataset.Neighbours[index], min(1, config.longWriterCount)
+		neighbours.WritesPerSecond, neighbours.ReadsPerSecond = factor*config.neighbourWriteRate, factor*config.neighbourReadRate
+		neighbours.WriterCount, neighbours.ReaderCount = config.connectionCount, config.connectionCount
+		if _, err := traffic.Start(ctx, neighbours); err != nil {
+			return nil, err
+		}
+	}
+	moving.Tenants, moving.LongWriterCount = dataset.MovingTenants[:1], config.longWriterCount
+	moving.WritesPerSecond, moving.ReadsPerSecond = config.writeRate, config.readRate
+	moving.WriterCount, moving.ReaderCount = config.connectionCount, config.connectionCount
+	return traffic.Start(ctx, moving)
+}
+
+func (peer *peer) dropDatabases(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Minute)
+	defer cancel()
+	for _, console := range peer.consoles {
+		err = errors.Join(err, console.Close(ctx))
+	}
+	for _, dsn := range peer.adminDSNs {
+		err = errors.Join(err, harness.ExecuteSQL(ctx, dsn, "DROP SUBSCRIPTION IF EXISTS "+nativepeer.GetReplicationName(peer.marker.Tenant)))
+	}
+	for _, dsn := range listDSNs("CELL_%d_DSN")[:len(peer.adminDSNs)] {
+		err = errors.Join(err, harness.ExecuteSQL(ctx, dsn, "DROP DATABASE "+peerDatabase+" WITH (FORCE)"))
+	}
+	return err
+}
