@@ -168,13 +168,14 @@ BEGIN
             binding.arguments := format('%s, %L', binding.arguments, constant_operand.value ->> 'constant');
             binding.images := binding.images || jsonb_build_object(constant_operand.value::text, constant_operand.name);
         END LOOP;
-        result := format($sql$cellshift.guard_claims(root, NULL, NULL, %L, CASE TG_OP WHEN 'DELETE' THEN %s END, CASE TG_OP WHEN 'INSERT' THEN %2$s END, NULL) IS NOT NULL$sql$,
-            link_enforced, cellshift.render_template(bound, 'link_hashes', NULL, binding.images));
+        checks := format(E'%s\n    cellshift_hashes := %s;', checks, cellshift.render_template(bound, 'link_hashes', NULL, binding.images));
+        result := format($sql$cellshift.guard_claims(root, NULL, NULL, %L, CASE TG_OP WHEN 'DELETE' THEN cellshift_hashes END, CASE TG_OP WHEN 'INSERT' THEN cellshift_hashes END, NULL) IS NOT NULL$sql$,
+            link_enforced);
     ELSIF checks IS NULL THEN
         RETURN;
     END IF;
     function_names := function_names || cellshift.create_generated_function('check_claims', 'root oid, ' || binding.parameters || salt, 'boolean', true,
-        format(E'\nBEGIN%s\n    RETURN %s;\nEND', checks, result));
+        format(E'\nDECLARE cellshift_hashes bigint[];\nBEGIN%s\n    RETURN %s;\nEND', checks, result));
     branches := format($sql$%s
         WHEN cellshift.has_import() AND TG_OP OPERATOR(pg_catalog.%s AND NOT %s(%L, %s) THEN false$sql$, branches,
         CASE WHEN false = ANY (link_enforced) THEN $sql$<>) 'UPDATE'$sql$ ELSE $sql$=) 'INSERT'$sql$ END, function_names[cardinality(function_names)], root, binding.arguments);

@@ -114,6 +114,7 @@ END
 
 -- check_claims_HASH
 -- (root oid, TG_OP text, cellshift_old_1 pg_catalog.int4, cellshift_new_1 pg_catalog.int4) RETURNS boolean SET search_path = pg_catalog, pg_temp
+DECLARE cellshift_hashes bigint[];
 BEGIN
 BEGIN IF TG_OP = 'INSERT' AND array_remove(ARRAY[CASE WHEN ((COALESCE(cellshift_new_1, cellshift_old_1) IS NOT NULL) AND NOT EXISTS (SELECT FROM ONLY "public"."project" AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) COALESCE(cellshift_new_1, cellshift_old_1) AND NOT cellshift.may_be_deleted(cellshift_parent_1.xmax))) THEN '' END] COLLATE pg_catalog."default", NULL) <> '{}' THEN RETURN false; END IF;
 EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception OR no_data_found OR too_many_rows THEN

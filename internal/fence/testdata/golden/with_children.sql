@@ -91,6 +91,8 @@ END
 
 -- check_claims_HASH
 -- (root oid, TG_OP text, cellshift_old_1 pg_catalog.int4, cellshift_new_1 pg_catalog.int4, cellshift_constant_1 text, cellshift_constant_2 text) RETURNS boolean SET search_path = pg_catalog, pg_temp
+DECLARE cellshift_hashes bigint[];
 BEGIN
-    RETURN cellshift.guard_claims(root, NULL, NULL, '{f}', CASE TG_OP WHEN 'DELETE' THEN ARRAY[CASE WHEN (COALESCE(cellshift_new_1, cellshift_old_1)) IS NOT NULL THEN pg_catalog.hash_array_extended(ARRAY[(COALESCE(cellshift_new_1, cellshift_old_1))::bigint], cellshift_constant_1::bigint) END, cellshift.get_key_digest(cellshift_constant_2 || (COALESCE(cellshift_new_1, cellshift_old_1))::bigint::text)] END, CASE TG_OP WHEN 'INSERT' THEN ARRAY[CASE WHEN (COALESCE(cellshift_new_1, cellshift_old_1)) IS NOT NULL THEN pg_catalog.hash_array_extended(ARRAY[(COALESCE(cellshift_new_1, cellshift_old_1))::bigint], cellshift_constant_1::bigint) END, cellshift.get_key_digest(cellshift_constant_2 || (COALESCE(cellshift_new_1, cellshift_old_1))::bigint::text)] END, NULL) IS NOT NULL;
+    cellshift_hashes := ARRAY[CASE WHEN (COALESCE(cellshift_new_1, cellshift_old_1)) IS NOT NULL THEN pg_catalog.hash_array_extended(ARRAY[(COALESCE(cellshift_new_1, cellshift_old_1))::bigint], cellshift_constant_1::bigint) END, cellshift.get_key_digest(cellshift_constant_2 || (COALESCE(cellshift_new_1, cellshift_old_1))::bigint::text)];
+    RETURN cellshift.guard_claims(root, NULL, NULL, '{f}', CASE TG_OP WHEN 'DELETE' THEN cellshift_hashes END, CASE TG_OP WHEN 'INSERT' THEN cellshift_hashes END, NULL) IS NOT NULL;
 END
