@@ -11,6 +11,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -68,6 +69,35 @@ func TestInstallMigratesTheClaimsOfFormatVersion2(t *testing.T) {
 	f.execute(f.app, insertSameHashSQL)
 	require.Equal(t, "3", f.queryText(f.admin, "SELECT format_version FROM cellshift.installation"))
 	require.Equal(t, "1", f.queryText(f.admin, "SELECT count(*) FROM cellshift.released_key r WHERE "+fence.GetReleasedPredicate(link, "r", "200")))
+}
+
+func TestDefinitionsOfFormatVersion2FollowRenames(t *testing.T) {
+	t.Parallel()
+	f := newFormat2Fixture(t)
+	f.execute(f.app, treeTable)
+	var err error
+	f.config, err = tenancy.Parse([]byte(defaultTenancy + treeRule))
+	require.NoError(t, err)
+	for _, statement := range f.loadSchema().GetFunctionDDL() {
+		f.execute(f.admin, fmt.Sprintf("SELECT cellshift.install_owner_function(%s, left(encode(sha256(convert_to(%[1]s, 'UTF8')), 'hex'), 32))", pg.QuoteLiteral(statement)))
+	}
+	f.execute(f.admin, `SELECT cellshift.register_table('folder'::regclass, definition || jsonb_build_object('name', '"public"."folder"', 'columns', '{id, parent_id, org_id}'::text[]), '')
+		FROM cellshift.fenced_table WHERE relation = 'project'::regclass`)
+	require.NoError(t, fence.InstallRuntime(f.ctx, f.admin))
+	f.moveAway()
+
+	f.execute(f.app, "ALTER TABLE project RENAME org_id TO owner_id; ALTER TABLE project RENAME TO venture; ALTER TABLE attachment RENAME note_id TO memo_id")
+	f.requireRefused(fence.StateSealed, "UPDATE venture SET n = 1 WHERE id = 10", "DELETE FROM note WHERE id = 100", "UPDATE attachment SET n = 1 WHERE id = 1000")
+	f.execute(f.app, "UPDATE venture SET n = 1 WHERE id = 20; UPDATE attachment SET n = 1 WHERE id = 2000")
+	f.execute(f.app, "ALTER TABLE venture RENAME owner_id TO org_id; ALTER TABLE venture RENAME TO project; ALTER TABLE attachment RENAME memo_id TO note_id")
+
+	// The functions of the tree keep their names, so Install does not replace them.
+	const versionsSQL = "SELECT string_agg(xmin::text, ' ' ORDER BY function_name) FROM cellshift.owner_function"
+	versions := f.queryText(f.admin, versionsSQL)
+	f.install()
+	require.Equal(t, versions, f.queryText(f.admin, versionsSQL))
+	f.execute(f.app, "ALTER TABLE folder RENAME parent_id TO above_id; UPDATE folder SET n = 1 WHERE id = 4")
+	f.requireRefused(fence.StateSealed, "UPDATE folder SET n = 1 WHERE id = 2")
 }
 
 func TestMigratedSchemaEqualsNewSchema(t *testing.T) {

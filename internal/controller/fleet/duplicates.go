@@ -118,6 +118,9 @@ func (f *Fleet) fenceKeysOnOtherCells(ctx context.Context, name string, keys []d
 				return err
 			}
 			roots, err := fence.ListUnexpectedRoots(ctx, s, schema)
+			if err == nil && slices.ContainsFunc(roots, func(root domain.TenantKey) bool { return slices.Contains(keys, root) }) {
+				err = f.insertFenceRows(ctx, s, keys) // The first registration can have missed the root row, whose children need the fence.
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			for _, key := range roots {
