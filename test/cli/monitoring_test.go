@@ -26,8 +26,8 @@ func findMetricNames(pattern *regexp.Regexp, content []byte) []string {
 func TestDocumentationAndAlertsMatchExportedMetrics(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	// A counter with labels appears only after its first increment.
-	exported := []string{"cellshift_router_retries_total"}
+	// A metric with labels appears only with its first value. test/move checks the throttle's.
+	exported := []string{"cellshift_router_retries_total", "cellshift_mover_throttle_budget"}
 	for _, name := range []string{"controller-1", "mover-1", "router-1"} {
 		response, err := http.Get(cluster.GetNode(name).GetTelemetryURL() + "/metrics")
 		require.NoError(t, err)

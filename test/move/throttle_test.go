@@ -3,7 +3,10 @@ package move_test
 import (
 	"context"
 	"fmt"
+	"io"
+	"net/http"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,10 +44,11 @@ func TestSlowMoveIsPlannedMeasuredAndReportedAgainstItsDeadline(t *testing.T) {
 	for _, cell := range []string{"cell-1", "cell-2"} {
 		pattern := regexp.MustCompile(`throttle window.*cell=` + cell + `.*statement=.*commit=`)
 		cluster.WaitUntil(func(context.Context) error {
-			if !pattern.MatchString(cluster.ReadLog(cluster.GetMove(tenant).GetMover())) {
+			mover := cluster.GetMove(tenant).GetMover()
+			if mover == "" || !pattern.MatchString(cluster.ReadLog(mover)) {
 				return fmt.Errorf("the mover has logged no latency from the routers of %s", cell)
 			}
-			return nil
+			return findMetric(cluster.GetNode(mover).GetTelemetryURL(), `cellshift_mover_throttle_budget{cell="`+cell+`"}`)
 		})
 	}
 
@@ -62,4 +66,17 @@ func TestSlowMoveIsPlannedMeasuredAndReportedAgainstItsDeadline(t *testing.T) {
 	require.InDelta(t, 100, moved.GetProgress().GetPercentComplete(), 0)
 	require.Greater(t, 2*(getTargetSize()-sizeBefore), plan.GetTargetBytes())
 	cluster.checkHistory()
+}
+
+func findMetric(telemetryURL, series string) error {
+	response, err := http.Get(telemetryURL + "/metrics")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = response.Body.Close() }()
+	body, err := io.ReadAll(response.Body)
+	if err == nil && !strings.Contains(string(body), series) {
+		err = fmt.Errorf("%s does not export %s", telemetryURL, series)
+	}
+	return err
 }
