@@ -16,7 +16,7 @@ func (run *run) prepareStandbys() {
 		run.standbys = &standby.Source{}
 		return
 	}
-	run.standbys = standby.NewSource(run.source.Standbys, run.reader.RequestMarker())
+	run.standbys = standby.NewSource(run.source.Standbys, run.reader.RequestMarker)
 	run.applier.Standbys = run.standbys
 }
 

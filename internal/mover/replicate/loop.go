@@ -12,17 +12,13 @@ import (
 	"github.com/cellshift/cellshift/internal/mover/verify"
 )
 
-const (
-	// minRoundInterval trades lag against coalescing and the cost of planning statements.
-	minRoundInterval  = 40 * time.Millisecond
-	maxRoundInterval  = 250 * time.Millisecond
-	orphanSearchDelay = 2 * time.Second
-)
+const orphanSearchDelay = 2 * time.Second
 
 // roundLoop executes the steps that chooseStep selects. Only one goroutine has access to it.
 type roundLoop struct {
 	*run
-	state roundState
+	state      roundState
+	changeRate changeRate
 	// areIndexesDeferred is true while the target has the placeholders that it had when the run started.
 	areIndexesDeferred bool
 }
@@ -109,7 +105,7 @@ func (loop *roundLoop) advanceRound(ctx context.Context) error {
 		return err
 	}
 	loop.state.latest = &roundOutcome{
-		chunkPhase: loop.tracker.GetPhase(), isComplete: latest.isComplete && latest.batch.IsComplete(), isEmpty: len(latest.batch.Changes) == 0,
+		chunkPhase: loop.tracker.GetPhase(), isComplete: latest.isComplete && latest.batch.IsComplete(), changesPerSecond: loop.changeRate.recordRound(len(latest.batch.Changes), time.Now()),
 		duration: latest.duration, missingReference: latest.missingReference, subtreeWait: loop.subtrees.getWaitReason(latest.subtrees),
 		expectsArrivals: loop.subtrees.expectsArrivals(),
 	}
@@ -121,10 +117,7 @@ func (loop *roundLoop) advanceRound(ctx context.Context) error {
 func (loop *roundLoop) waitForNextRound(ctx context.Context, reason *waitReason) error {
 	loop.reportWait(reason)
 	latest := loop.state.latest
-	interval := min(maxRoundInterval, minRoundInterval*time.Duration(max(1, loop.GetJobCount())))
-	if loop.GetSpecification().GetIsReverse() || latest.isEmpty && loop.phase == cellshiftv1.Phase_PHASE_READY {
-		interval = maxRoundInterval
-	}
+	interval := getRoundInterval(latest, loop.GetSpecification().GetCutoverAllowed(), loop.GetJobCount())
 	select {
 	case <-ctx.Done():
 		return context.Cause(ctx)

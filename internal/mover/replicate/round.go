@@ -71,7 +71,9 @@ func (loop *roundLoop) runRound(ctx context.Context, freeze *cutover.Freeze) (_ 
 	if result.batch, err = loop.takeBatch(ctx, freeze); err != nil {
 		return nil, err
 	}
-	loop.standbys.RecordRound(result.batch.GetMarker(), len(result.batch.Changes) > 0)
+	if len(result.batch.Changes) > 0 {
+		loop.standbys.RequireMarker(result.batch.GetMarker())
+	}
 	if err := loop.applyBatch(ctx, result, isFinal); err != nil {
 		_ = result.finish() // The round has failed anyway.
 		return nil, fmt.Errorf("apply changes: %w", err)

@@ -33,9 +33,10 @@ type deferredCheck struct {
 // roundOutcome describes the latest round, and what the steps after it have found.
 type roundOutcome struct {
 	// chunkPhase is the tracker's phase after the round.
-	chunkPhase          cellshiftv1.Phase
-	isComplete, isEmpty bool
-	duration            time.Duration
+	chunkPhase       cellshiftv1.Phase
+	isComplete       bool
+	changesPerSecond float64
+	duration         time.Duration
 	// missingReference prevents the phase READY, and subtreeWait and longWriter prevent an attempt.
 	missingReference, subtreeWait, longWriter *waitReason
 	isReported, areWritersChecked             bool

@@ -22,34 +22,45 @@ const lagCheckInterval = 250 * time.Millisecond
 // Source reads the chunks of one run from standbys. It is safe for concurrent use.
 type Source struct {
 	servers Servers
+	// requestMarker returns a marker that is committed on the primary soon after the call.
+	requestMarker func() ledger.Marker
 
 	mutex sync.Mutex
-	// required follows every change whose keys a round may have dropped. latest is the marker of the last round.
-	required, latest ledger.Marker
+	// required follows every change whose keys a round may have dropped.
+	required ledger.Marker
+	// recent, requested at recentAt, is the marker by which all reads in progress measure the lag.
+	recent   ledger.Marker
+	recentAt time.Time
 	// readPosition is at or after every commit that a finished read has seen.
 	readPosition pglogrepl.LSN
 }
 
-// NewSource returns a source whose reads see every commit that precedes start.
-func NewSource(servers Servers, start ledger.Marker) *Source {
-	return &Source{servers: servers, required: start, latest: start}
+// NewSource returns a source whose reads see every commit that precedes the call.
+func NewSource(servers Servers, requestMarker func() ledger.Marker) *Source {
+	return &Source{servers: servers, requestMarker: requestMarker, required: requestMarker()}
 }
 
-// RecordRound must precede the classification of the round's keys: a round drops the keys of
-// pending chunks, because the snapshots of those chunks will contain its changes.
-func (source *Source) RecordRound(marker ledger.Marker, hasChanges bool) {
+// RequireMarker must be called for each round that has changes, before its keys are classified:
+// it drops the keys of pending chunks, because the snapshots of those chunks will contain its changes.
+func (source *Source) RequireMarker(marker ledger.Marker) {
 	source.mutex.Lock()
 	defer source.mutex.Unlock()
-	source.latest = marker
-	if hasChanges {
-		source.required = marker
+	source.required = marker
+}
+
+func (source *Source) getRequiredMarker() ledger.Marker {
+	source.mutex.Lock()
+	defer source.mutex.Unlock()
+	return source.required
+}
+
+func (source *Source) getRecentMarker() ledger.Marker {
+	source.mutex.Lock()
+	defer source.mutex.Unlock()
+	if time.Since(source.recentAt) >= lagCheckInterval {
+		source.recent, source.recentAt = source.requestMarker(), time.Now()
 	}
-}
-
-func (source *Source) getMarkers() (required, latest ledger.Marker) {
-	source.mutex.Lock()
-	defer source.mutex.Unlock()
-	return source.required, source.latest
+	return source.recent
 }
 
 // GetReadPosition returns a position at or after every commit that the copied chunks contain. A standby can show a commit
@@ -62,7 +73,7 @@ func (source *Source) GetReadPosition() pglogrepl.LSN {
 
 // UseStandby implements transfer.StandbySource. The chunks that read copies must be in flight already.
 func (source *Source) UseStandby(ctx context.Context, read func(conn *pgx.Conn, assertionSQL string) error) error {
-	required, _ := source.getMarkers()
+	required := source.getRequiredMarker()
 	for _, server := range source.servers {
 		if server.isSuspended() {
 			continue
@@ -87,8 +98,7 @@ func (source *Source) readFromServer(ctx context.Context, server *server, requir
 	defer cancel(nil)
 	lagWatcher.Go(func() {
 		for pg.Sleep(healthContext, lagCheckInterval) == nil {
-			_, latest := source.getMarkers()
-			if err := server.waitForMarker(healthContext, latest); err != nil {
+			if err := server.waitForMarker(healthContext, source.getRecentMarker()); err != nil {
 				cancel(err)
 			}
 		}

@@ -3,6 +3,7 @@ package standby
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,14 +25,14 @@ type fixture struct {
 	t                      *testing.T
 	primaryDSN, standbyDSN domain.DSN
 	source                 *Source
-	markerNumber           int64
+	markerNumber           atomic.Int64
 }
 
-// runRound commits a marker on the primary, as the log reader does for a round.
-func (f *fixture) runRound(hasChanges bool) {
-	f.markerNumber++
-	pgtest.Exec(f.t, f.primaryDSN, fmt.Sprintf("INSERT INTO cellshift.log_marker VALUES ('reader', %d)", f.markerNumber))
-	f.source.RecordRound(ledger.Marker{ReaderID: "reader", Number: f.markerNumber}, hasChanges)
+// commitMarker commits a marker on the primary, as the log reader does.
+func (f *fixture) commitMarker() ledger.Marker {
+	marker := ledger.Marker{ReaderID: "reader", Number: f.markerNumber.Add(1)}
+	pgtest.Exec(f.t, f.primaryDSN, fmt.Sprintf("INSERT INTO cellshift.log_marker VALUES ('reader', %d)", marker.Number))
+	return marker
 }
 
 // tryRead ends all suspensions, and runs beforeQuery and then the assertion and query on a standby.
@@ -96,17 +97,17 @@ func TestOnlyACurrentStandbyServesReads(t *testing.T) {
 	t.Parallel()
 	group := pgtest.NewServer(t, pgtest.Options{Standbys: 1})
 	database, standby := group.NewDatabase(t), group.ListStandbys()[0]
-	f := &fixture{t: t, primaryDSN: database.AdminDSN, standbyDSN: standby.GetAdminDSN(database.Name), source: &Source{}}
+	f := &fixture{t: t, primaryDSN: database.AdminDSN, standbyDSN: standby.GetAdminDSN(database.Name)}
 	pgtest.Exec(t, f.primaryDSN, "CREATE SCHEMA cellshift; CREATE TABLE cellshift.log_marker (reader_id text, marker_number bigint)")
+	f.source = NewSource(nil, f.commitMarker)
 	f.openServers()
-	f.runRound(true)
 	f.requireSuccessfulRead()
 	require.NotZero(t, f.source.GetReadPosition())
 
 	t.Log("a marker of another reader proves nothing")
-	f.source.RecordRound(ledger.Marker{ReaderID: "other", Number: 1}, true)
+	f.source.RequireMarker(ledger.Marker{ReaderID: "other", Number: 1})
 	f.requireNoStandby()
-	f.runRound(true)
+	f.source.RequireMarker(f.commitMarker())
 
 	f.requireRefusedSetting("recovery_min_apply_delay", "1ms")
 	f.requireRefusedSetting("hot_standby_feedback", "off")
@@ -115,10 +116,9 @@ func TestOnlyACurrentStandbyServesReads(t *testing.T) {
 	require.Error(t, f.waitForRead(func() {
 		pgtest.Exec(t, f.standbyDSN, "SELECT pg_wal_replay_pause()")
 		f.waitOnStandby("pg_get_wal_replay_pause_state() = 'paused'")
-		f.runRound(false)
 	}, "SELECT pg_sleep(3600)"))
 	f.requireSuccessfulRead()
-	f.runRound(true)
+	f.source.RequireMarker(f.commitMarker())
 	f.requireNoStandby()
 	pgtest.Exec(t, f.standbyDSN, "SELECT pg_wal_replay_resume()")
 
