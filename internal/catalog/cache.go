@@ -1,67 +1,91 @@
 package catalog
 
 import (
-	"bytes"
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/jackc/pgx/v5"
-	"golang.org/x/sync/semaphore"
-
-	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-// Cache holds the latest Catalog of one primary. It is safe for concurrent use.
-type Cache struct {
-	latest atomic.Pointer[cacheEntry]
-	// lock makes callers that miss together wait for one read.
-	lock *semaphore.Weighted
+// maxLoadWait bounds the wait for another caller's load, whose connection may lead to a server that hangs.
+const maxLoadWait = 5 * time.Second
+
+// Cache holds the latest value that was derived from the catalogs of cells: a schema, a comparison, or
+// the result of a check. The zero value is empty. It is safe for concurrent use.
+type Cache[Value any] struct {
+	latest atomic.Pointer[Value]
+
+	mutex sync.Mutex
+	// loaded is closed when the latest load ends. It is nil if none is running.
+	loaded chan struct{}
 }
 
-type cacheEntry struct {
-	catalog     *Catalog
-	tenancyFile []byte
-	readAt      time.Time
-}
-
-// NewCache returns an empty cache.
-func NewCache() *Cache { return &Cache{lock: semaphore.NewWeighted(1)} }
-
-// GetCatalog returns the cached catalog if it was read with tenancyFile less than maxAge ago, which bounds
-// the age of its table sizes, and checkUnchanged accepts it. Otherwise it reads a new one on conn.
-func (cache *Cache) GetCatalog(ctx context.Context, conn *pgx.Conn, tenancyFile []byte, maxAge time.Duration, checkUnchanged func(*Catalog) error) (*Catalog, error) {
+// Get returns the cached value if isCurrent accepts it, and otherwise stores and returns the result of load.
+// Callers that miss together wait for one load. An error is not cached.
+func (cache *Cache[Value]) Get(ctx context.Context, isCurrent func(*Value) bool, load func() (*Value, error)) (*Value, error) {
+	timeout := time.After(maxLoadWait)
 	for {
 		cached := cache.latest.Load()
-		if cached != nil && time.Since(cached.readAt) < maxAge && bytes.Equal(cached.tenancyFile, tenancyFile) && checkUnchanged(cached.catalog) == nil {
-			return cached.catalog, nil
+		if cached != nil && isCurrent(cached) {
+			return cached, nil
 		}
-		if catalog, err := cache.replaceEntry(ctx, conn, tenancyFile, cached); catalog != nil || err != nil {
-			return catalog, err
+		loaded, isLoader := cache.joinLoad(cached)
+		if isLoader {
+			defer cache.endLoad()
+			return cache.storeResult(load())
+		}
+		select {
+		case <-loaded:
+		case <-timeout:
+			return cache.storeResult(load())
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
 		}
 	}
 }
 
-// replaceEntry returns nil if another caller has replaced outdated.
-func (cache *Cache) replaceEntry(ctx context.Context, conn *pgx.Conn, tenancyFile []byte, outdated *cacheEntry) (catalog *Catalog, err error) {
-	if err := cache.lock.Acquire(ctx, 1); err != nil {
-		return nil, err
+// joinLoad makes the caller the loader, or returns a channel after whose closing it must look again.
+func (cache *Cache[Value]) joinLoad(outdated *Value) (loaded chan struct{}, isLoader bool) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cache.loaded != nil {
+		return cache.loaded, false
 	}
-	defer cache.lock.Release(1)
+	loaded = make(chan struct{})
 	if cache.latest.Load() != outdated {
-		return nil, nil
+		close(loaded)
+		return loaded, false
 	}
-	config, err := tenancy.Parse(tenancyFile)
+	cache.loaded = loaded
+	return loaded, true
+}
+
+func (cache *Cache[Value]) endLoad() {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	close(cache.loaded)
+	cache.loaded = nil
+}
+
+func (cache *Cache[Value]) storeResult(value *Value, err error) (*Value, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(transaction pgx.Tx) (err error) {
-		catalog, err = ReadCatalog(ctx, transaction, config)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	cache.latest.Store(&cacheEntry{catalog: catalog, tenancyFile: tenancyFile, readAt: time.Now()})
-	return catalog, nil
+	cache.latest.Store(value)
+	return value, nil
+}
+
+// GetLatest returns the cached value, which may be outdated, or nil.
+func (cache *Cache[Value]) GetLatest() *Value { return cache.latest.Load() }
+
+// Clear makes the next Get load a value.
+func (cache *Cache[Value]) Clear() { cache.latest.Store(nil) }
+
+// Caches has one Cache for each key. The zero value is empty.
+type Caches[Key comparable, Value any] struct{ byKey sync.Map }
+
+// GetCache returns the cache of key, which it creates if necessary.
+func (caches *Caches[Key, Value]) GetCache(key Key) *Cache[Value] {
+	cache, _ := caches.byKey.LoadOrStore(key, &Cache[Value]{})
+	return cache.(*Cache[Value])
 }

@@ -29,6 +29,7 @@ const (
 		UNION ALL SELECT xmin FROM pg_index WHERE (indisunique OR indisexclusion) AND (indrelid IN (SELECT oid FROM relations)) IS TRUE
 		UNION ALL SELECT xmin FROM pg_constraint WHERE (conrelid IN (SELECT oid FROM relations)) IS TRUE
 		UNION ALL SELECT xmin FROM pg_inherits WHERE (inhrelid IN (SELECT oid FROM relations)) IS TRUE`
+	defaultVersionsSQL = `SELECT xmin FROM pg_attrdef WHERE (adrelid IN (SELECT oid FROM relations)) IS TRUE`
 
 	// checkedDetailsKey names a connection's checkedDetails in its custom data.
 	checkedDetailsKey = "catalog.checkedDetails"
@@ -36,7 +37,7 @@ const (
 
 var (
 	detailDigestSQL   = fmt.Sprintf(digestFormat, tablesCondition, "ARRAY(SELECT oid FROM relations ORDER BY oid)", detailVersionsSQL)
-	completeDigestSQL = fmt.Sprintf(digestFormat, "relkind <> 't'", "NULL", objectVersionsSQL+" UNION ALL "+detailVersionsSQL)
+	completeDigestSQL = fmt.Sprintf(digestFormat, "relkind <> 't'", "NULL", objectVersionsSQL+" UNION ALL "+detailVersionsSQL+" UNION ALL "+defaultVersionsSQL)
 )
 
 // Digest changes with any DDL on a permanent relation.

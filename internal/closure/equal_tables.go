@@ -25,7 +25,7 @@ func (checker *Checker) findEqualTables(ctx context.Context) (map[*tenancy.Table
 		}
 		counterpart := checker.Target.Schema.GetTable(table.Name)
 		if table.Kind != tenancy.KindReference && table.Kind != tenancy.KindLocal || len(columns) == 0 ||
-			counterpart == nil || max(table.EstimatedBytes, counterpart.EstimatedBytes) > maxEqualTableBytes {
+			counterpart == nil || max(table.GetEstimatedBytes(), counterpart.GetEstimatedBytes()) > maxEqualTableBytes {
 			continue
 		}
 		getDigestSQL := func(table *tenancy.Table) string {

@@ -12,18 +12,16 @@ import (
 )
 
 const (
-	// catalogLifetime bounds the age of the table sizes in a shared schema. It grows with
-	// the number of jobs, up to maxCatalogLifetime.
-	catalogLifetime    = 5 * time.Second
-	maxCatalogLifetime = time.Minute
-	// plannedCatalogLifetime applies once a job's chunks are planned, after which it needs no table sizes.
-	plannedCatalogLifetime = time.Hour
+	// maxSizeAge bounds the age of the table sizes by which a job plans its chunks.
+	maxSizeAge = 2 * time.Second
+	// maxPlannedSizeAge applies once they are planned.
+	maxPlannedSizeAge = time.Hour
 )
 
 func (job *job) openEndpoint(ctx context.Context, access *cellshiftv1.CellAccess, tenancyFile []byte) (*cells.Endpoint, error) {
-	maxAge := min(maxCatalogLifetime, catalogLifetime*time.Duration(job.mover.getJobCount()))
+	maxAge := maxSizeAge
 	if job.assignment.Load().GetReplication().GetPhase() >= cellshiftv1.Phase_PHASE_COPYING {
-		maxAge = plannedCatalogLifetime
+		maxAge = maxPlannedSizeAge
 	}
 	return job.mover.cells.OpenEndpoint(ctx, access, tenancyFile, maxAge)
 }

@@ -92,7 +92,7 @@ func (r *run) runFirstPass(ctx context.Context, current session, works []*tableW
 	reads, probes := &pgx.Batch{}, &pgx.Batch{}
 	for _, work := range works {
 		sql := r.getFirstPassSQL(work)
-		if work.table.EstimatedBytes > largeTableBytes {
+		if work.table.GetEstimatedBytes() > largeTableBytes {
 			plan, err := explainQuery(ctx, current.source, sql)
 			if err != nil {
 				return err

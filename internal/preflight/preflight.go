@@ -34,6 +34,8 @@ type Request struct {
 	Job remap.Job
 	// Comparisons, if not nil, caches the comparison of the cells' definitions.
 	Comparisons *schemadiff.Cache
+	// The fence checks, if not nil, are shared with other moves.
+	SourceFenceCheck, TargetFenceCheck *FenceCheck
 	// Thorough adds the advisory checks of `move plan`.
 	Thorough bool
 	// MaxSessions bounds the connections to each cell. Zero selects the default.

@@ -22,13 +22,13 @@ func (r *run) getSourceRowCount(c *comparison) int64 {
 	if size := r.sizes[c.source.table]; size != nil {
 		return size.rowCount
 	}
-	return c.source.table.EstimatedRows
+	return c.source.table.GetEstimatedRows()
 }
 
 // compareLargeSets scans the smaller set and looks its keys up in the other, unless the sets
 // lie in disjoint ranges. Memory is bounded by probeBatchSize.
 func (r *run) compareLargeSets(ctx context.Context, c *comparison) error {
-	sourceRowCount, targetRowCount := r.getSourceRowCount(c), c.target.table.EstimatedRows
+	sourceRowCount, targetRowCount := r.getSourceRowCount(c), c.target.table.GetEstimatedRows()
 	scansTarget := !c.target.isIndexed || c.source.isIndexed && targetRowCount < sourceRowCount
 	var ranges []tenancy.RowFilter
 	err := r.useComparisonSession(ctx, c, func(current session) (err error) {
@@ -92,7 +92,7 @@ func (c *comparison) scanAndProbe(ctx context.Context, scanned *pgx.Conn, scanne
 // filter if the table is small, or an index finds the set without reading most of the table.
 func (set keySet) splitIntoRanges(ctx context.Context, conn *pgx.Conn) ([]tenancy.RowFilter, error) {
 	whole := []tenancy.RowFilter{acceptAllRows}
-	if set.table.EstimatedBytes <= 2*rangePageCount*pageBytes {
+	if set.table.GetEstimatedBytes() <= 2*rangePageCount*pageBytes {
 		return whole, nil
 	}
 	var maxPageCount, totalPageCount int64

@@ -73,7 +73,7 @@ func (r *run) addSizes(plan *cellshiftv1.Plan) {
 	}
 	for _, table := range listTables(r.SourceSchema, tenancy.KindOwned) {
 		rowCount := r.sizes[table].rowCount
-		byteCount := r.getTenantShare(table, table.EstimatedBytes)
+		byteCount := r.getTenantShare(table, table.GetEstimatedBytes())
 		plan.Tables = append(plan.Tables, &cellshiftv1.TableSize{Table: table.Name.String(), Rows: rowCount, Bytes: byteCount})
 		plan.Rows += rowCount
 		plan.Bytes += byteCount
@@ -83,5 +83,5 @@ func (r *run) addSizes(plan *cellshiftv1.Plan) {
 // getTenantShare returns the part of byteCount that corresponds to the tenant's rows of table.
 func (r *run) getTenantShare(table *tenancy.Table, byteCount int64) int64 {
 	rowCount := r.sizes[table].rowCount
-	return int64(float64(byteCount) * float64(rowCount) / float64(max(1, rowCount, table.EstimatedRows)))
+	return int64(float64(byteCount) * float64(rowCount) / float64(max(1, rowCount, table.GetEstimatedRows())))
 }

@@ -4,11 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cellshift/cellshift/internal/catalog"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
 )
@@ -40,19 +40,8 @@ const (
 			UNION ALL SELECT concat(oid, rolname, rolsuper, rolbypassrls, rolcanlogin, rolinherit) FROM pg_roles
 			UNION ALL SELECT concat(datdba, datacl) FROM pg_database WHERE datname = current_database()
 		) AS versions(version)`
-	// remainderSQL changes with everything else that a snapshot reads.
-	remainderSQL = `
-		SELECT concat_ws('/', ` + pg.IdentitySQL + `, current_database(), current_user, pg_conf_load_time(), count(*), sum(xmin::text::bigint)) FROM (
-			SELECT xmin FROM pg_class WHERE relkind IN ('r', 'p', 'c') AND relpersistence <> 't'
-			UNION ALL SELECT xmin FROM pg_attribute WHERE attrelid >= 16384 AND attnum > 0
-			UNION ALL SELECT xmin FROM pg_attrdef
-			UNION ALL SELECT xmin FROM pg_trigger WHERE NOT tgisinternal
-			UNION ALL SELECT xmin FROM pg_constraint
-			UNION ALL SELECT xmin FROM pg_index WHERE indisunique OR indisexclusion
-			UNION ALL SELECT xmin FROM pg_inherits
-			UNION ALL SELECT xmin FROM pg_namespace
-			UNION ALL SELECT xmin FROM pg_enum
-		) AS versions`
+	// sessionSQL changes with what a snapshot reads outside the catalogs.
+	sessionSQL = `concat_ws('/', ` + pg.IdentitySQL + `, current_database(), current_user, pg_conf_load_time())`
 )
 
 // ReadVersion takes one round trip on a connection that has called it before.
@@ -76,14 +65,14 @@ func (result Result) ListBlocking() []Difference {
 
 // Cache keeps the latest comparison of one target with each source. The zero value is empty. It is safe for concurrent use.
 type Cache struct {
-	// entries maps a source's domain.CellName to its *cacheEntry.
-	entries sync.Map
+	bySource catalog.Caches[domain.CellName, cacheEntry]
 }
 
 // cellState is equal for two moments only if the cell's snapshot is.
 type cellState struct {
 	version     Version
-	remainder   string
+	digest      catalog.Digest
+	session     string
 	localTables string
 }
 
@@ -102,33 +91,30 @@ func (cache *Cache) Compare(ctx context.Context, source, target Cell) (Result, e
 	if err := group.Wait(); err != nil {
 		return Result{}, err
 	}
-	if latest := cache.getEntry(source.Name); latest.source == current.source && latest.target == current.target {
-		current = latest
-	} else {
-		differences, err := findDifferences(ctx, source, target)
-		if err != nil {
-			return Result{}, err
-		}
-		current.differences = differences
-		cache.entries.Store(source.Name, current)
+	isCurrent := func(latest *cacheEntry) bool {
+		return latest.source == current.source && latest.target == current.target
+	}
+	compared, err := cache.bySource.GetCache(source.Name).Get(ctx, isCurrent, func() (_ *cacheEntry, err error) {
+		current.differences, err = findDifferences(ctx, source, target)
+		return current, err
+	})
+	if err != nil {
+		return Result{}, err
 	}
 	isAllowed := func(difference Difference) bool { return IsAllowed(source.Schema.AllowedDifferences, difference.Name) }
 	return Result{
-		Differences: slices.DeleteFunc(slices.Clone(current.differences), isAllowed), SourceVersion: current.source.version, TargetVersion: current.target.version,
+		Differences: slices.DeleteFunc(slices.Clone(compared.differences), isAllowed), SourceVersion: current.source.version, TargetVersion: current.target.version,
 	}, nil
-}
-
-func (cache *Cache) getEntry(source domain.CellName) *cacheEntry {
-	if entry, isPresent := cache.entries.Load(source); isPresent {
-		return entry.(*cacheEntry)
-	}
-	return &cacheEntry{}
 }
 
 func (state *cellState) readState(ctx context.Context, cell Cell) error {
 	state.localTables = fmt.Sprint(listLocalOIDs(cell.Schema))
 	err := cell.Pool.Use(ctx, func(conn *pgx.Conn) error {
-		return conn.QueryRow(ctx, "SELECT ("+versionSQL+"), ("+remainderSQL+")").Scan(&state.version, &state.remainder)
+		err := conn.QueryRow(ctx, "SELECT ("+versionSQL+"), "+sessionSQL).Scan(&state.version, &state.session)
+		if err == nil {
+			state.digest, err = catalog.ReadDigest(ctx, conn)
+		}
+		return err
 	})
 	if err != nil {
 		return fmt.Errorf("read the version of the definitions of cell %s: %w", cell.Name, err)

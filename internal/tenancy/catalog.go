@@ -35,7 +35,6 @@ type relationRecord struct {
 	Schema, Name, Kind string
 	Unlogged           bool
 	Inherits           []uint32
-	Rows, Bytes        int64
 }
 
 type columnRecord struct {
@@ -140,8 +139,6 @@ func (catalog *catalog) addRelations(records []relationRecord) map[uint32]*relat
 		}
 		root.Unlogged = root.Unlogged || record.Unlogged
 		root.hasForeignPartition = root.hasForeignPartition || record.Kind == "f"
-		root.EstimatedRows += record.Rows
-		root.EstimatedBytes += record.Bytes
 		if record.OID != record.Root {
 			byOID[record.OID] = root
 			if record.Kind == "r" {

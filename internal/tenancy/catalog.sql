@@ -2,14 +2,9 @@
 -- search_path = pg_catalog, which makes the server qualify all other names, and then
 -- restores the setting. OFFSET 0 fixes that order.
 WITH RECURSIVE
-locked AS MATERIALIZED (
-    SELECT relation FROM pg_catalog.pg_locks WHERE mode = 'AccessExclusiveLock' AND relation IS NOT NULL
-),
 relation AS MATERIALIZED (
-    SELECT c.oid, n.nspname, c.relname, c.relkind, c.relpersistence, c.relispartition, c.relpages, c.reltuples, c.reltoastrelid,
-        CASE WHEN c.relispartition THEN pg_partition_root(c.oid)::oid ELSE c.oid END AS root,
-        -- pg_relation_size would wait for the lock.
-        c.oid IN (SELECT relation FROM locked) AS is_locked
+    SELECT c.oid, n.nspname, c.relname, c.relkind, c.relpersistence, c.relispartition,
+        CASE WHEN c.relispartition THEN pg_partition_root(c.oid)::oid ELSE c.oid END AS root
     FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
     WHERE (c.relkind IN ('r', 'p') OR c.relkind = 'f' AND c.relispartition) AND c.relpersistence <> 't'
         AND n.nspname NOT IN ('pg_catalog', 'information_schema', 'cellshift')
@@ -36,15 +31,8 @@ SELECT document, set_config('search_path', previous_path, true) FROM (
         'Relations', (
             SELECT json_agg(r) FROM (
                 SELECT oid::int8, nspname AS schema, relname AS name, relkind AS kind, relpersistence = 'u' AS unlogged, root::int8,
-                    ARRAY(SELECT inhparent::int8 FROM pg_catalog.pg_inherits WHERE inhrelid = r.oid AND NOT relispartition ORDER BY inhseqno) AS inherits,
-                    heap_bytes + CASE WHEN is_locked OR reltoastrelid = 0 THEN 0 ELSE coalesce(pg_relation_size(reltoastrelid), 0) END AS bytes,
-                    CASE WHEN relpages > 0 AND reltuples > 0 THEN (reltuples / relpages * heap_bytes / 8192)::int8
-                        ELSE coalesce(nullif(pg_stat_get_live_tuples(oid), 0), heap_bytes / 100) END AS rows
-                FROM (
-                    SELECT *, CASE WHEN is_locked OR relkind <> 'r' THEN greatest(relpages, 0) * 8192::int8
-                        ELSE coalesce(pg_relation_size(oid), 0) END AS heap_bytes
-                    FROM relation OFFSET 0
-                ) r
+                    ARRAY(SELECT inhparent::int8 FROM pg_catalog.pg_inherits WHERE inhrelid = r.oid AND NOT relispartition ORDER BY inhseqno) AS inherits
+                FROM relation r
             ) r
         ),
         'Columns', (

@@ -9,7 +9,7 @@ import (
 	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
-// LoadSchema binds config to the catalog of the database behind querier, with one statement.
+// LoadSchema binds config to the catalog of the database behind querier, with one statement, and reads the table sizes.
 // If a rule contradicts the catalog, the error wraps a *RuleError for each mistake.
 func LoadSchema(ctx context.Context, querier pg.Querier, config *Config) (*Schema, error) {
 	catalog, err := loadCatalog(ctx, querier)
@@ -28,7 +28,7 @@ func LoadSchema(ctx context.Context, querier pg.Querier, config *Config) (*Schem
 		return nil, err
 	}
 	binder.completeTables()
-	return binder.schema, nil
+	return binder.schema, binder.schema.ReadSizes(ctx, querier)
 }
 
 // alternative is an alternativeRule bound to a table. That of an assigned table has no field set.

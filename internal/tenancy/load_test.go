@@ -54,7 +54,7 @@ func TestLoadSchemaClassifiesTables(t *testing.T) {
 	require.Equal(t, tenancy.ActionCascade, comments.ForeignKeys[0].OnDelete)
 	require.Equal(t, "[public.events_all public.events_leaf]", fmt.Sprint(events.Partitions))
 	require.True(t, events.Unlogged)
-	require.InDelta(t, 1000, events.EstimatedRows, 1)
+	require.InDelta(t, 1000, events.GetEstimatedRows(), 1)
 	database.requireOwnedRows(getTable(t, schema, "logs"), "7", "1")
 	database.requireOwnedRows(getTable(t, schema, "old_logs"), "7", "2")
 }

@@ -7,6 +7,7 @@ package tenancy
 
 import (
 	"math"
+	"sync/atomic"
 
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/sliceutil"
@@ -117,8 +118,8 @@ type Table struct {
 	// ForeignKeys has the constraints only, without those that reference a table with no rule.
 	ForeignKeys   []ForeignKey
 	UniqueIndexes []UniqueIndex
-	// EstimatedRows and EstimatedBytes cover all tenants and partitions, without indexes.
-	EstimatedRows, EstimatedBytes int64
+	// These are set by Schema.ReadSizes.
+	estimatedRows, estimatedBytes atomic.Int64
 
 	rootKey      Column
 	keyOperators []string

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	"github.com/cellshift/cellshift/internal/catalog"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
@@ -34,16 +35,17 @@ type Fleet struct {
 	bulkSlots, lookupSlots *semaphore.Weighted
 	tenants                *tenantIndex
 
-	mutex         sync.Mutex
-	installations map[string]installation
-	estimates     map[string]cachedEstimates
+	installations catalog.Caches[string, installation]
+
+	mutex     sync.Mutex
+	estimates map[string]cachedEstimates
 }
 
 // New returns a Fleet for the cells of store.
 func New(store *authority.Store) *Fleet {
 	return &Fleet{
 		store: store, bulkSlots: semaphore.NewWeighted(cellConcurrency), lookupSlots: semaphore.NewWeighted(cellConcurrency),
-		tenants: newTenantIndex(store), installations: map[string]installation{}, estimates: map[string]cachedEstimates{},
+		tenants: newTenantIndex(store), estimates: map[string]cachedEstimates{},
 	}
 }
 

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,10 +55,18 @@ func (f *Fleet) ensureInstalled(ctx context.Context, s session) (*tenancy.Schema
 	if version.digest, err = catalog.ReadDigest(ctx, s); err != nil {
 		return nil, err
 	}
-	if current := f.getInstallation(s.name); current.version == version {
-		return current.schema, nil
+	isCurrent := func(cached *installation) bool { return cached.version == version }
+	current, err := f.installations.GetCache(s.name).Get(ctx, isCurrent, func() (*installation, error) {
+		schema, err := f.installFence(ctx, s)
+		return &installation{version: version, schema: schema}, err
+	})
+	if err != nil {
+		return nil, err
 	}
-	var schema *tenancy.Schema
+	return current.schema, nil
+}
+
+func (f *Fleet) installFence(ctx context.Context, s session) (schema *tenancy.Schema, err error) {
 	err = lockInstallation(ctx, s, func() error {
 		// Reading under the lock keeps a delayed call from undoing a removal or a newer file.
 		if _, err := f.readCellGuard(ctx, s.name); err != nil {
@@ -85,27 +94,16 @@ func (f *Fleet) ensureInstalled(ctx context.Context, s session) (*tenancy.Schema
 		}
 		return fence.SaveCellIdentity(ctx, s.Conn, fence.CellIdentity{Name: domain.CellName(s.name), ID: entry.Value.GetIdentity()})
 	})
-	if err != nil {
-		return nil, err
-	}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.installations[s.name] = installation{version: version, schema: schema}
-	return schema, nil
+	return schema, err
 }
 
+// getInstallation returns the latest installation, which has no schema if there is none.
 func (f *Fleet) getInstallation(name string) installation {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.installations[name]
+	return *cmp.Or(f.installations.GetCache(name).GetLatest(), &installation{})
 }
 
 // forgetInstallation makes the next ensureInstalled compare the cell's fence with its schema.
-func (f *Fleet) forgetInstallation(name string) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	delete(f.installations, name)
-}
+func (f *Fleet) forgetInstallation(name string) { f.installations.GetCache(name).Clear() }
 
 // readCellGuard returns a guard that holds until the cell's removal starts, or earlier.
 func (f *Fleet) readCellGuard(ctx context.Context, name string) (authority.Guard, error) {

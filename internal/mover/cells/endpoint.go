@@ -28,10 +28,12 @@ type Endpoint struct {
 	// Control changes the fence's state. It is never replaced, so it cannot follow a failover.
 	Control *pgx.Conn
 	Catalog *catalog.Catalog
+
+	loaded *loadedCatalog
 }
 
-// OpenEndpoint connects to the cell. It reuses an unchanged catalog that is younger than maxCatalogAge.
-func (registry *Registry) OpenEndpoint(ctx context.Context, access *cellshiftv1.CellAccess, tenancyFile []byte, maxCatalogAge time.Duration) (_ *Endpoint, err error) {
+// OpenEndpoint connects to the cell. It reuses an unchanged catalog, and its table sizes if they are younger than maxSizeAge.
+func (registry *Registry) OpenEndpoint(ctx context.Context, access *cellshiftv1.CellAccess, tenancyFile []byte, maxSizeAge time.Duration) (_ *Endpoint, err error) {
 	opened, dsn := &Endpoint{Name: domain.CellName(access.GetName())}, domain.DSN(access.GetDsn())
 	defer func() {
 		if err != nil {
@@ -47,11 +49,7 @@ func (registry *Registry) OpenEndpoint(ctx context.Context, access *cellshiftv1.
 	if opened.Pools, err = registry.retainPrimaryPools(ctx, opened.Name, dsn, opened.Control); err != nil {
 		return nil, err
 	}
-	opened.Catalog, err = opened.catalogs.GetCatalog(ctx, opened.Control, tenancyFile, maxCatalogAge, func(cached *catalog.Catalog) error {
-		opened.Catalog = cached
-		return opened.CheckCatalog(ctx)
-	})
-	return opened, err
+	return opened, opened.loadCatalog(ctx, tenancyFile, maxSizeAge)
 }
 
 // Close closes the control connection and releases the pools. The endpoint may be nil.
@@ -74,13 +72,13 @@ func (endpoint *Endpoint) CheckCatalog(ctx context.Context) error {
 	return nil
 }
 
-// WatchCatalog runs CheckCatalog until it fails.
+// WatchCatalog runs CheckCatalog until it fails. The jobs on one cell share the checks.
 func (endpoint *Endpoint) WatchCatalog(ctx context.Context) error {
 	for {
 		if err := pg.Sleep(ctx, healthInterval); err != nil {
 			return err
 		}
-		if err := endpoint.CheckCatalog(ctx); err != nil {
+		if err := runUnlessRecent(ctx, &endpoint.loaded.checkedAt, healthInterval/2, func() error { return endpoint.CheckCatalog(ctx) }); err != nil {
 			return err
 		}
 	}
@@ -106,5 +104,6 @@ func NewPreflightRequest(tenant domain.TenantKey, source, target *Endpoint, poli
 		Tenant: tenant, OnCollision: policy, MaxSessions: int(min(source.Capacity.MaxConnections, target.Capacity.MaxConnections) / 35),
 		SourceName: source.Name, Source: source.Preflights, SourceSchema: source.Catalog.Schema,
 		TargetName: target.Name, Target: target.Preflights, TargetSchema: target.Catalog.Schema, Comparisons: &target.Comparisons,
+		SourceFenceCheck: &source.FenceCheck, TargetFenceCheck: &target.FenceCheck,
 	}
 }

@@ -48,8 +48,9 @@ type Pools struct {
 	Limiter    *throttle.CellLimiter
 	// Comparisons has those in which this cell is the target.
 	Comparisons schemadiff.Cache
+	FenceCheck  preflight.FenceCheck
 
-	catalogs  *catalog.Cache
+	catalogs  catalog.Cache[loadedCatalog]
 	lockCheck lockCheck
 	// sequenceStates maps the DSN of each source to its *SequenceState.
 	sequenceStates         sync.Map
@@ -60,7 +61,7 @@ type Pools struct {
 }
 
 func openPools(registry *Registry, name domain.CellName, dsn domain.DSN, identity pg.Identity, capacity Capacity) (_ *Pools, err error) {
-	pools := &Pools{DSN: dsn, Identity: identity, Capacity: capacity, catalogs: catalog.NewCache(), registry: registry}
+	pools := &Pools{DSN: dsn, Identity: identity, Capacity: capacity, registry: registry}
 	for class := range pools.JobSlots {
 		pools.JobSlots[class] = semaphore.NewWeighted(capacity.GetJobCount())
 	}

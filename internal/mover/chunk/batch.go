@@ -60,5 +60,5 @@ func (tracker *Tracker) estimateChunkBytes(state *tableState) int64 {
 	case state.hasEstimate:
 		return state.estimatedRows * getRowBytes(state.table.Source)
 	}
-	return state.table.Source.EstimatedBytes
+	return state.table.Source.GetEstimatedBytes()
 }

@@ -28,7 +28,7 @@ const (
 func PlanRanges(ctx context.Context, pool *pg.Pool, table transfer.Side, chunkBytes int64) (ranges []transfer.Range, rowCount int64, err error) {
 	ranges = []transfer.Range{{}}
 	// Without a unique index, each range would scan the table.
-	if !table.KeyIsUnique || table.EstimatedBytes <= chunkBytes {
+	if !table.KeyIsUnique || table.GetEstimatedBytes() <= chunkBytes {
 		return ranges, 0, nil
 	}
 	chunkRows := getChunkRowCount(table, chunkBytes)
@@ -58,10 +58,10 @@ func PlanRanges(ctx context.Context, pool *pg.Pool, table transfer.Side, chunkBy
 }
 
 func getRowBytes(table transfer.Side) int64 {
-	if table.EstimatedRows <= 0 {
+	if table.GetEstimatedRows() <= 0 {
 		return defaultRowBytes
 	}
-	return max(1, table.EstimatedBytes/table.EstimatedRows)
+	return max(1, table.GetEstimatedBytes()/table.GetEstimatedRows())
 }
 
 func getChunkRowCount(table transfer.Side, chunkBytes int64) int64 {

@@ -125,7 +125,7 @@ func newTracker(applier *transfer.Applier, chunkBytes int64) *Tracker {
 	slices.SortStableFunc(tracker.tables, func(left, right *tableState) int {
 		return cmp.Or(
 			cmp.Compare(min(1, len(right.table.Source.Children)), min(1, len(left.table.Source.Children))),
-			cmp.Compare(right.table.Source.EstimatedBytes, left.table.Source.EstimatedBytes))
+			cmp.Compare(right.table.Source.GetEstimatedBytes(), left.table.Source.GetEstimatedBytes()))
 	})
 	return tracker
 }

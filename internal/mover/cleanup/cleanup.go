@@ -156,7 +156,7 @@ func (purge Purge) deleteLevel(ctx context.Context, level []*tenancy.Table) erro
 				if err != nil {
 					return fmt.Errorf("delete from %s: %w", table.Name, err)
 				}
-				return purge.Throttle.Pace(ctx, int(rowCount*table.EstimatedBytes/max(table.EstimatedRows, rowCount, 1)))
+				return purge.Throttle.Pace(ctx, int(rowCount*table.GetEstimatedBytes()/max(table.GetEstimatedRows(), rowCount, 1)))
 			})
 		}
 	}

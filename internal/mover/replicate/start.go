@@ -143,7 +143,7 @@ func (run *run) checkCells(ctx context.Context) error {
 			if len(schema.Unclassified) > 0 {
 				return fmt.Errorf("table %s on %s needs a rule in the tenancy file", schema.Unclassified[0], endpoint.Name)
 			}
-			if err := endpoint.Preflights.Use(ctx, func(conn *pgx.Conn) error { return fence.CheckInstalled(ctx, conn, schema) }); err != nil {
+			if err := endpoint.Preflights.Use(ctx, func(conn *pgx.Conn) error { return endpoint.FenceCheck.CheckInstalled(ctx, conn, schema) }); err != nil {
 				return fmt.Errorf("cell %s: %w", endpoint.Name, err)
 			}
 			return nil
