@@ -214,8 +214,8 @@ func (method *exportedCopy) copyRanges(ctx context.Context, run *copyRun, applie
 			bound := &transfer.Applier{Catalog: applier.Catalog, Lease: lease, Source: source, Target: applier.Target, Spool: applier.Spool}
 			return bound.CopyRanges(streamContext, []transfer.TableRange{{Table: applier.Catalog.GetTable(current.tableOID), Range: current.keyRange}},
 				func(byteCount int) error { return run.paceBytes(streamContext, byteCount) },
-				func(_ int, volume transfer.Volume) string {
-					return fmt.Sprintf("INSERT INTO cellshift.copied_range VALUES (%d, %d)", index, volume.ByteCount)
+				func(_ int, volumes []transfer.Volume) string {
+					return fmt.Sprintf("INSERT INTO cellshift.copied_range VALUES (%d, %d)", index, volumes[0].ByteCount)
 				})
 		})
 	}

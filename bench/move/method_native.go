@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/jackc/pglogrepl"
@@ -163,9 +164,11 @@ func (method *nativeMethod) copySnapshot(ctx context.Context, tenant history.Ten
 
 func (method *nativeMethod) cutOver(ctx context.Context, tenant history.TenantID) error {
 	if len(method.poolers) == 0 {
-		// The tenant is idle. Its slot and worker are needed for the next one.
+		// The tenant is idle. Its slot and worker are needed for the next one. The emptied publication
+		// stays, because DROP PUBLICATION can fail a neighbour's concurrent write with "cache lookup failed".
 		name := nativepeer.GetReplicationName(tenant)
-		return errors.Join(method.run.executeSQL(ctx, targetCell, "DROP SUBSCRIPTION "+name), method.run.executeSQL(ctx, sourceCell, "DROP PUBLICATION "+name))
+		emptyPublication := fmt.Sprintf("ALTER PUBLICATION %s DROP TABLE %s", name, strings.Join(method.run.dataset.GetTableNames(), ", "))
+		return errors.Join(method.run.executeSQL(ctx, targetCell, "DROP SUBSCRIPTION "+name), method.run.executeSQL(ctx, sourceCell, emptyPublication))
 	}
 	method.owner = targetCell - method.owner
 	var consoles []*pgconn.PgConn

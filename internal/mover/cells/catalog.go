@@ -1,8 +1,8 @@
 package cells
 
 import (
-	"cmp"
 	"bytes"
+	"cmp"
 	"context"
 	"time"
 

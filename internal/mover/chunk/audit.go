@@ -33,14 +33,7 @@ func (tracker *Tracker) ListUnauditedBatches(request int64) (batches []Batch) {
 // verification, which takes effect in the next run.
 func (tracker *Tracker) MarkAudited(ctx context.Context, request int64, matched, differing Batch) error {
 	assignment := fmt.Sprintf("audit_request = %d", request)
-	var statements []string
-	for _, chunk := range matched {
-		statements = append(statements, chunk.getUpdateSQL(assignment))
-	}
-	for _, chunk := range differing {
-		statements = append(statements, chunk.getUpdateSQL(assignment+", verified_signature = ''"))
-	}
-	if err := tracker.updateRecords(ctx, statements); err != nil {
+	if err := tracker.updateRecords(ctx, matched.getUpdateSQL(assignment), differing.getUpdateSQL(assignment+", verified_signature = ''")); err != nil {
 		return fmt.Errorf("record audited chunk: %w", err)
 	}
 	tracker.updateState(func() {

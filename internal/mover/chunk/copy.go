@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
@@ -74,9 +75,9 @@ func (tracker *Tracker) Copy(ctx context.Context, batch Batch, pace func(byteCou
 		failpoint.Reach("copy/before-chunk")
 	}
 	volumes := make([]transfer.Volume, len(batch))
-	err := tracker.applier.CopyRanges(ctx, batch.GetRanges(), tracker.countSentBytes(batch, pace), func(index int, volume transfer.Volume) string {
-		volumes[index] = volume
-		return batch[index].getUpdateSQL(fmt.Sprintf("copied = true, row_count = %d, byte_count = %d", volume.RowCount, volume.ByteCount)) + batch[index].getDefectSQL()
+	err := tracker.applier.CopyRanges(ctx, batch.GetRanges(), tracker.countSentBytes(batch, pace), func(first int, copied []transfer.Volume) string {
+		copy(volumes[first:], copied)
+		return batch[first : first+len(copied)].getCopiedSQL(copied)
 	})
 	if err != nil {
 		return fmt.Errorf("copy %s: %w", batch, err)
@@ -88,6 +89,15 @@ func (tracker *Tracker) Copy(ctx context.Context, batch Batch, pace func(byteCou
 		}
 	}
 	return nil
+}
+
+// getCopiedSQL returns the statements that commit with the batch's rows.
+func (batch Batch) getCopiedSQL(volumes []transfer.Volume) string {
+	var rowCounts, byteCounts []string
+	for _, volume := range volumes {
+		rowCounts, byteCounts = append(rowCounts, strconv.FormatInt(volume.RowCount, 10)), append(byteCounts, strconv.FormatInt(volume.ByteCount, 10))
+	}
+	return batch.getUpdateSQL(fmt.Sprintf("copied = true, row_count = %s, byte_count = %s", batch.getValueSQL(rowCounts, "bigint"), batch.getValueSQL(byteCounts, "bigint"))) + batch[0].getDefectSQL()
 }
 
 // getDefectSQL returns a statement that loses the chunk's last row if a test has enabled that, and otherwise "".

@@ -15,6 +15,7 @@ import (
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -45,6 +46,7 @@ type chunkRecord struct {
 	RowCount, ByteCount    int64
 	VerifiedSignature      Signature
 	AuditRequest           int64
+	EstimatedTableRows     *int64
 }
 
 // Load reads the import's chunks from the target, and plans those of tables that have none.
@@ -71,6 +73,9 @@ func Load(ctx context.Context, applier *transfer.Applier, options LoadOptions) (
 		if state.canRestoreChunks(stored, isTextKey) {
 			tracker.restoreChunks(state, stored)
 			// Only the mover that ran the preflight has options.EstimatedRows.
+			if rowCount := stored[0].EstimatedTableRows; rowCount != nil {
+				state.estimatedRows, state.hasEstimate = *rowCount, true
+			}
 			state.estimatedRows = cmp.Or(estimateRowCount(table.Source, options.ChunkBytes, len(stored)), state.estimatedRows)
 			continue
 		}
@@ -176,7 +181,7 @@ func readRecords(ctx context.Context, applier *transfer.Applier) (map[string][]c
 		if err != nil {
 			return err
 		}
-		rows, _ := conn.Query(ctx, `SELECT chunk_index, relation, key_signature, lower_bound, upper_bound, copied, row_count, byte_count, verified_signature, audit_request
+		rows, _ := conn.Query(ctx, `SELECT chunk_index, relation, key_signature, lower_bound, upper_bound, copied, row_count, byte_count, verified_signature, audit_request, estimated_table_rows
 			FROM cellshift.chunk WHERE tenant = $1 ORDER BY chunk_index`, tenant)
 		stored, err := pgx.CollectRows(rows, pgx.RowToStructByPos[chunkRecord])
 		for _, record := range stored {
@@ -191,15 +196,18 @@ func writeRecords(ctx context.Context, conn *pgx.Conn, lease fence.Lease, tables
 	records := []chunkRecord{}
 	for _, state := range tables {
 		record := chunkRecord{Relation: state.table.GetName(), KeySignature: state.getRecordSignature(len(state.chunks)), VerifiedSignature: getSignature(state.table)}
+		if state.hasEstimate {
+			record.EstimatedTableRows = &state.estimatedRows
+		}
 		for _, chunk := range state.chunks {
 			record.Index, record.LowerBound, record.UpperBound, record.Copied = chunk.index, chunk.Range.Lower, chunk.Range.Upper, chunk.state >= stateCopied
 			records = append(records, record)
 		}
 	}
 	_, err := conn.Exec(ctx, `
-		INSERT INTO cellshift.chunk (tenant, epoch, relation, chunk_index, key_signature, lower_bound, upper_bound, copied, verified_signature)
+		INSERT INTO cellshift.chunk (tenant, epoch, relation, chunk_index, key_signature, lower_bound, upper_bound, copied, verified_signature, estimated_table_rows)
 		SELECT $1::text, $2::bigint, * FROM json_to_recordset($3) AS records("Relation" text, "Index" integer, "KeySignature" text,
-			"LowerBound" text[], "UpperBound" text[], "Copied" boolean, "VerifiedSignature" text) WHERE `+condition+`
+			"LowerBound" text[], "UpperBound" text[], "Copied" boolean, "VerifiedSignature" text, "EstimatedTableRows" bigint) WHERE `+condition+`
 		ON CONFLICT (tenant, relation, chunk_index) DO UPDATE SET verified_signature = excluded.verified_signature`,
 		pgx.QueryExecModeDescribeExec, lease.Tenant, lease.Epoch, records)
 	return err
@@ -215,14 +223,27 @@ func (tracker *Tracker) WriteReversed(ctx context.Context, source *pgx.Conn, get
 	return nil
 }
 
-// getUpdateSQL returns the statement that applies assignments to the chunk's record.
-func (chunk *Chunk) getUpdateSQL(assignments string) string {
-	return fmt.Sprintf("UPDATE cellshift.chunk SET %s WHERE tenant = %s AND relation = %s AND chunk_index = %d",
-		assignments, pg.QuoteLiteral(chunk.Table.Source.Tenant), pg.QuoteLiteral(chunk.Table.GetName()), chunk.index)
+// getUpdateSQL returns one statement that applies assignments to the records of the batch's chunks, or "" if
+// there are none. Chunks share a batch only if they are the only ones of their tables, and so have one index.
+func (batch Batch) getUpdateSQL(assignments string) string {
+	if len(batch) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("UPDATE cellshift.chunk SET %s WHERE tenant = %s AND relation = ANY (%s) AND chunk_index = %d",
+		assignments, pg.QuoteLiteral(batch[0].Table.Source.Tenant), batch.getRelationsSQL(), batch[0].index)
+}
+
+func (batch Batch) getRelationsSQL() string {
+	return pg.QuoteArray(sliceutil.Map(batch, func(chunk *Chunk) string { return chunk.owner.name })) + "::text[]"
+}
+
+// getValueSQL returns an expression for getUpdateSQL that yields, for each chunk, its element of values.
+func (batch Batch) getValueSQL(values []string, typeName string) string {
+	return fmt.Sprintf("(%s::%s[])[array_position(%s, relation)]", pg.QuoteArray(values), typeName, batch.getRelationsSQL())
 }
 
 // updateRecords commits the results of comparisons asynchronously: a lost commit costs only another comparison.
-func (tracker *Tracker) updateRecords(ctx context.Context, statements []string) error {
+func (tracker *Tracker) updateRecords(ctx context.Context, statements ...string) error {
 	return tracker.applier.Target.Use(ctx, func(conn *pgx.Conn) error {
 		_, err := conn.Exec(ctx, fence.GetLeaseCheckSQL(tracker.applier.Lease)+"; SET LOCAL synchronous_commit = off;"+strings.Join(statements, ";"))
 		return err

@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-
-	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // WaitForVerification blocks until a chunk could be verified under a new snapshot. It returns false when
@@ -53,9 +51,9 @@ func (tracker *Tracker) selectVerification(clock Clock) *Chunk {
 
 // MarkVerified records that the chunks of batch matched.
 func (tracker *Tracker) MarkVerified(ctx context.Context, batch Batch) error {
-	var statements []string
+	var signatures []string
 	for _, chunk := range batch {
-		statements = append(statements, chunk.getUpdateSQL("verified_signature = "+pg.QuoteLiteral(chunk.owner.signature)))
+		signatures = append(signatures, string(chunk.owner.signature))
 		if !chunk.predatesTracker {
 			continue
 		}
@@ -64,7 +62,7 @@ func (tracker *Tracker) MarkVerified(ctx context.Context, batch Batch) error {
 			return fmt.Errorf("check references of %s: %w", chunk.Table.GetName(), err)
 		}
 	}
-	if err := tracker.updateRecords(ctx, statements); err != nil {
+	if err := tracker.updateRecords(ctx, batch.getUpdateSQL("verified_signature = "+batch.getValueSQL(signatures, "text"))); err != nil {
 		return fmt.Errorf("record verified chunk: %w", err)
 	}
 	tracker.updateState(func() {

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/mover/chunk"
@@ -33,11 +33,43 @@ func (purge Purge) DeleteDanglingRows(ctx context.Context) error {
 	}
 }
 
+// selectionsPerScript is the number of small tables that are searched in one round trip.
+const selectionsPerScript = 16
+
+// danglingSelection is the rows of a part of one table that violate a foreign key.
+type danglingSelection struct {
+	side    transfer.Side
+	fromSQL string
+}
+
 // deleteRowsThatReference checks the foreign keys to the selected tables, and returns the tables that have lost a row.
 func (purge Purge) deleteRowsThatReference(ctx context.Context, isSelected func(*tenancy.Table) bool) (changed []*tenancy.Table, err error) {
-	rowCounts := make([]atomic.Int64, len(purge.Schema.Tables))
+	groups, err := purge.groupDanglingSelections(ctx, isSelected)
+	if err != nil {
+		return nil, err
+	}
+	changedByGroup := make([][]*tenancy.Table, len(groups))
 	streams, ctx := purge.Throttle.NewGroup(ctx)
-	for index, table := range purge.Schema.Tables {
+	for index, group := range groups {
+		if err := streams.Acquire(ctx); err != nil {
+			return nil, streams.Abort(err)
+		}
+		streams.Go(func() (err error) {
+			start := time.Now()
+			if changedByGroup[index], err = purge.deleteSelections(ctx, group); err != nil {
+				return err
+			}
+			return purge.Throttle.PaceRead(ctx, start)
+		})
+	}
+	err = streams.Wait()
+	return slices.Concat(changedByGroup...), err
+}
+
+// groupDanglingSelections gives each selection of a table with several ranges a group of its own.
+func (purge Purge) groupDanglingSelections(ctx context.Context, isSelected func(*tenancy.Table) bool) (groups [][]danglingSelection, err error) {
+	var small []danglingSelection
+	for _, table := range purge.Schema.Tables {
 		isDangling := getDanglingPredicate(table, isSelected)
 		if table.Kind != tenancy.KindOwned || isDangling == "" {
 			continue
@@ -45,37 +77,48 @@ func (purge Purge) deleteRowsThatReference(ctx context.Context, isSelected func(
 		side := transfer.Side{Table: table, Tenant: purge.Lease.Tenant}
 		selections, err := purge.listSelections(ctx, side)
 		if err != nil {
-			return nil, streams.Abort(err)
+			return nil, err
 		}
 		for _, selection := range selections {
-			if err := streams.Acquire(ctx); err != nil {
-				return nil, streams.Abort(err)
+			dangling := danglingSelection{side: side, fromSQL: selection + " AND (" + isDangling + ")"}
+			if len(selections) > 1+len(side.Parents) {
+				groups = append(groups, []danglingSelection{dangling})
+			} else {
+				small = append(small, dangling)
 			}
-			streams.Go(func() error {
-				start := time.Now()
-				var rowCount int64
-				err := transfer.UseLease(ctx, purge.Pool, purge.Lease, func(conn *pgx.Conn) error {
-					err := conn.QueryRow(ctx, side.GetDeleteSQL(selection+" AND ("+isDangling+")", "count(*)"), pgx.QueryExecModeExec).Scan(&rowCount)
-					if err != nil || rowCount == 0 {
-						return err
-					}
-					return conn.PgConn().Exec(ctx, side.GetReferrerCheckSQL()).Close()
-				})
-				if err != nil {
-					return fmt.Errorf("delete the rows of %s that violate a foreign key: %w", table.Name, err)
-				}
-				rowCounts[index].Add(rowCount)
-				return purge.Throttle.PaceRead(ctx, start)
-			})
 		}
 	}
-	err = streams.Wait()
-	for index, table := range purge.Schema.Tables {
-		if rowCounts[index].Load() > 0 {
-			changed = append(changed, table)
-		}
+	return slices.AppendSeq(groups, slices.Chunk(small, selectionsPerScript)), nil
+}
+
+// deleteSelections first counts the rows, since there are seldom any. Each count is a transaction, so none holds a lock while the next waits.
+func (purge Purge) deleteSelections(ctx context.Context, selections []danglingSelection) (changed []*tenancy.Table, err error) {
+	var script strings.Builder
+	for _, selection := range selections {
+		script.WriteString("BEGIN;SELECT count(*) " + selection.fromSQL + ";COMMIT;")
 	}
-	return changed, err
+	var results []*pgconn.Result
+	if err := purge.Pool.Use(ctx, func(conn *pgx.Conn) (err error) {
+		results, err = conn.PgConn().Exec(ctx, script.String()).ReadAll()
+		return err
+	}); err != nil {
+		return nil, fmt.Errorf("search for rows that violate a foreign key: %w", err)
+	}
+	results = slices.DeleteFunc(results, func(result *pgconn.Result) bool { return len(result.Rows) == 0 })
+	for index, selection := range selections {
+		if string(results[index].Rows[0][0]) == "0" {
+			continue
+		}
+		side := selection.side
+		err := transfer.UseLease(ctx, purge.Pool, purge.Lease, func(conn *pgx.Conn) error {
+			return conn.PgConn().Exec(ctx, side.GetDeleteSQL(selection.fromSQL, "count(*)")+";"+side.GetReferrerCheckSQL()).Close()
+		})
+		if err != nil {
+			return nil, fmt.Errorf("delete the rows of %s that violate a foreign key: %w", side.Name, err)
+		}
+		changed = append(changed, side.Table)
+	}
+	return changed, nil
 }
 
 // listSelections returns FROM and WHERE clauses that together select the tenant's rows, also those whose parent is absent.

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
@@ -37,15 +38,20 @@ type checksum struct {
 
 // CompareRanges reports, for each range, whether the tenant's rows in it are equal on both cells.
 func (pair Pair) CompareRanges(ctx context.Context, ranges []transfer.TableRange) (areEqual []bool, err error) {
-	var sourceScript, targetScript string
+	getHashSQL := getRowHashSQL
+	if len(ranges) > 1 { // Only small tables are compared together.
+		getHashSQL = getTextHashSQL
+	}
+	var sourceScript, targetScript strings.Builder
 	for _, selected := range ranges {
-		sourceScript += pair.Source.getChecksumSQL(selected, selected.Table.Source)
-		targetScript += pair.Target.getChecksumSQL(selected, selected.Table.Target)
+		table := selected.Table
+		sourceScript.WriteString(pair.Source.getChecksumSQL(getHashSQL(table, table.Source), table.Source.GetRangeSQL(selected.Range)))
+		targetScript.WriteString(pair.Target.getChecksumSQL(getHashSQL(table, table.Target), table.Target.GetRangeSQL(selected.Range)))
 	}
 	var source, target []string
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() (err error) { source, err = pair.Source.computeChecksums(ctx, sourceScript); return err })
-	group.Go(func() (err error) { target, err = pair.Target.computeChecksums(ctx, targetScript); return err })
+	group.Go(func() (err error) { source, err = pair.Source.computeChecksums(ctx, sourceScript.String()); return err })
+	group.Go(func() (err error) { target, err = pair.Target.computeChecksums(ctx, targetScript.String()); return err })
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
@@ -56,8 +62,8 @@ func (pair Pair) CompareRanges(ctx context.Context, ranges []transfer.TableRange
 }
 
 // getChecksumSQL returns a whole transaction, so that a script holds no table's lock while it waits for the next.
-func (view View) getChecksumSQL(selected transfer.TableRange, side transfer.Side) string {
-	return fmt.Sprintf("%sSELECT concat(count(*), '/', sum(%s)) %s;COMMIT;", view.Snapshot.GetBeginSQL(), getRowHashSQL(selected.Table, side), side.GetRangeSQL(selected.Range))
+func (view View) getChecksumSQL(hashSQL, fromSQL string) string {
+	return fmt.Sprintf("%sSELECT concat(count(*), '/', sum(%s)) %s;COMMIT;", view.Snapshot.GetBeginSQL(), hashSQL, fromSQL)
 }
 
 func (view View) computeChecksums(ctx context.Context, script string) (checksums []string, err error) {

@@ -30,6 +30,11 @@ var hashFormats = map[string]string{
 	"timestamp without time zone": "hashint4extended(%[2]d, hash_array_extended(ARRAY[timestamp_send((%[1]s)::timestamp)], 0))",
 }
 
+// getTextHashSQL is as strong as getRowHashSQL, and takes half as long to plan but longer for each row.
+func getTextHashSQL(table *transfer.Table, side transfer.Side) string {
+	return fmt.Sprintf(textHashFormat, "ROW("+transfer.JoinColumns(table.ListComparedColumns(), side.GetValueSQL)+")", 0)
+}
+
 // getRowHashSQL hashes the combination of the columns' hashes again, so that the sum over
 // rows changes if two rows exchange a value.
 func getRowHashSQL(table *transfer.Table, side transfer.Side) string {

@@ -26,13 +26,14 @@ func TestRowHashDistinguishesValuesColumnsAndRows(t *testing.T) {
 	schema, err := tenancy.LoadSchema(t.Context(), pgtest.Connect(t, dsn), config)
 	require.NoError(t, err)
 	table := transfer.NewCatalog(schema, schema, "1").GetTable(schema.GetTable(tenancy.TableName{Schema: "public", Name: "items"}).OID)
-	hash := getRowHashSQL(table, table.Source)
 
-	require.Zero(t, pgtest.QueryValue[int](t, dsn, "SELECT count(*) - count(DISTINCT "+hash+") FROM items t"))
-	getSum := func(pairs string) string {
-		return pgtest.QueryValue[string](t, dsn, "SELECT sum("+hash+")::text FROM items t WHERE (a, b) IN ("+pairs+")")
+	for _, hash := range []string{getRowHashSQL(table, table.Source), getTextHashSQL(table, table.Source)} {
+		require.Zero(t, pgtest.QueryValue[int](t, dsn, "SELECT count(*) - count(DISTINCT "+hash+") FROM items t"))
+		getSum := func(pairs string) string {
+			return pgtest.QueryValue[string](t, dsn, "SELECT sum("+hash+")::text FROM items t WHERE (a, b) IN ("+pairs+")")
+		}
+		require.NotEqual(t, getSum("(0, 0), (1, 1)"), getSum("(0, 1), (1, 0)"))
 	}
-	require.NotEqual(t, getSum("(0, 0), (1, 1)"), getSum("(0, 1), (1, 0)"))
 }
 
 func TestMain(m *testing.M) { pgtest.Main(m) }
