@@ -173,6 +173,10 @@ func (run *run) measureScenario(ctx context.Context) error {
 	sleep(ctx, run.config.Window)
 	run.idle.end = run.traffic.Log.GetTime()
 
+	cellUsage, err := run.readCellUsage(ctx)
+	if err != nil {
+		return err
+	}
 	slog.Info("running the scenario")
 	cpuTimes, err := readCPUTimes()
 	if err != nil {
@@ -183,7 +187,7 @@ func (run *run) measureScenario(ctx context.Context) error {
 	}
 	sleep(ctx, run.config.Interval)
 	run.moving = period{run.idle.end, run.traffic.Log.GetTime()}
-	if err := errors.Join(run.addCPUFigures(cpuTimes), run.traffic.Stop(), run.method.addFigures(ctx)); err != nil {
+	if err := errors.Join(run.addCPUFigures(cpuTimes), run.addCellUsage(ctx, cellUsage), run.traffic.Stop(), run.method.addFigures(ctx)); err != nil {
 		return err
 	}
 	if err := run.timeStep(ctx, "check", run.checkHistory); err != nil {
