@@ -9,7 +9,7 @@ LANGUAGE sql STABLE RETURN EXISTS (SELECT FROM cellshift.ownership WHERE state I
 
 -- NULL if the root table cannot be read now.
 CREATE OR REPLACE FUNCTION cellshift.has_root_row(tenant_keys text[]) RETURNS boolean
-LANGUAGE plpgsql SET lock_timeout = '50ms' SET row_security = off SET jit = off AS $$
+LANGUAGE plpgsql SET lock_timeout = '50ms' SET row_security = off SET enable_seqscan = off SET jit = off AS $$
 DECLARE
     query text;
     has_row boolean;
@@ -24,13 +24,19 @@ EXCEPTION WHEN lock_not_available OR syntax_error_or_access_rule_violation OR in
     RETURN NULL;
 END $$;
 
+CREATE OR REPLACE FUNCTION cellshift.define_fenced_rows_flag(has_rows boolean) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM cellshift.lock_filter();
+    PERFORM cellshift.define_predicate('cellshift.has_fenced_rows()', has_rows::text);
+END $$;
+
 -- Sets the flag if a tenant moves, or if one of tenant_keys, which are not active, may have a root row.
 CREATE OR REPLACE FUNCTION cellshift.set_fenced_rows_flag(tenant_keys text[]) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
     IF (CASE WHEN cellshift.has_moving_tenant() THEN true WHEN tenant_keys <> '{}' THEN cellshift.has_root_row(tenant_keys) IS NOT FALSE END) THEN
-        PERFORM cellshift.lock_filter();
-        PERFORM cellshift.define_predicate('cellshift.has_fenced_rows()', 'true');
+        PERFORM cellshift.define_fenced_rows_flag(true);
     END IF;
 END $$;
 
@@ -47,7 +53,7 @@ BEGIN
         END IF;
         PERFORM cellshift.lock_filter();
     END LOOP;
-    PERFORM cellshift.define_predicate('cellshift.has_fenced_rows()', has_rows::text);
+    PERFORM cellshift.define_fenced_rows_flag(has_rows);
 END $$;
 
 -- True if the catalog has every foreign key of root_links, the field of a definition.
@@ -62,4 +68,4 @@ BEGIN
                 AND confkey = ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = confrelid AND attname = parent_column) OFFSET 0));
 END $$;
 
-SELECT cellshift.define_predicate('cellshift.has_fenced_rows()', 'true');
+SELECT cellshift.define_fenced_rows_flag(true);
