@@ -79,7 +79,7 @@ func (b *benchmark) measureSteps(ctx context.Context) error {
 			returnLease = fence.Lease{Tenant: lease.Tenant, Epoch: 2, Generation: 2}
 			return fence.BeginExport(ctx, conn, lease)
 		}},
-		step{"WaitForWriters", func() error { return fence.WaitForWriters(ctx, conn, nil) }},
+		step{"WaitForWriters", func() error { return fence.WaitForWriters(ctx, conn, lease, schema, nil) }},
 		step{"Freeze", func() (err error) {
 			frozen, err = fence.Freeze(ctx, conn, lease, 1, fence.FreezeOptions{LockTimeout: time.Second, IdleTimeout: time.Second})
 			return err

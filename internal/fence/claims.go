@@ -62,21 +62,6 @@ func OutdateSnapshots(ctx context.Context, conn *pgx.Conn, tenant domain.TenantK
 	return wrapError("outdate snapshots", tenant, executeSQL(ctx, conn, "SET LOCAL synchronous_commit = off;"+formatCall("count_move", tenant)))
 }
 
-// WaitForLinkWriters returns when every transaction that may write a parent or a child without
-// respecting an import's rows and keys has ended. Call it after BeginImport. report is as for WaitForWriters.
-func WaitForLinkWriters(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, report func(description string)) error {
-	var relations []uint32
-	for _, table := range schema.Tables {
-		if len(table.Children) > 0 || readsAssignments(table) || table.GetParentOwnersTemplate() != "" || schema.ListRootLinks(table) != nil {
-			relations = append(relations, table.OID)
-		}
-	}
-	if len(relations) == 0 {
-		return nil
-	}
-	return waitForTransactions(ctx, conn, openTransactions+" WHERE NOT is_cellshift AND "+getWriterPredicate(relations), report)
-}
-
 // ReleasedKey identifies a row of cellshift.released_key, and is decoded from that row's JSON form.
 type ReleasedKey struct {
 	Hash   int64  `json:"key_hash"`

@@ -96,9 +96,9 @@ func TestImportWaitsForWriterThatSkipsLookups(t *testing.T) {
 	f.execute(f.app, "BEGIN; INSERT INTO label VALUES (NULL)")
 	f.beginNewImport()
 	ctx, cancel := context.WithCancel(f.ctx)
-	require.ErrorIs(t, fence.WaitForLinkWriters(ctx, f.connectAdmin(), f.schema, func(string) { cancel() }), context.Canceled)
+	require.ErrorIs(t, fence.WaitForLinkWriters(ctx, f.connectAdmin(), lease, f.schema, func(string) { cancel() }), context.Canceled)
 	f.execute(f.app, "COMMIT")
-	require.NoError(t, fence.WaitForLinkWriters(f.ctx, f.admin, f.schema, nil))
+	require.NoError(t, fence.WaitForLinkWriters(f.ctx, f.admin, lease, f.schema, nil))
 	f.execute(f.connectMover(), "INSERT INTO org VALUES (3)")
 	f.requireRefused(fence.StateImporting, "INSERT INTO label VALUES (3)")
 }

@@ -139,7 +139,7 @@ func TestUnprivilegedRoleRunsWholeMove(t *testing.T) {
 	const write = "UPDATE note SET n = 1 WHERE id = 100"
 	f.startLog()
 	f.beginExport()
-	require.NoError(t, fence.WaitForWriters(f.ctx, f.admin, nil))
+	require.NoError(t, fence.WaitForWriters(f.ctx, f.admin, lease, f.schema, nil))
 	require.NoError(t, fence.WaitForSnapshots(f.ctx, f.admin, nil))
 	f.requireLogged(write, "r 1 note 100")
 

@@ -23,7 +23,7 @@ func TestOnlyPossibleReadersOfTheTenantAreAwaited(t *testing.T) {
 	f := newFixture(t, "", "")
 	beforeExport := f.connectApp("BEGIN; " + tenantCheck)
 	f.beginExport()
-	require.NoError(t, fence.RecordEarlierReaders(f.ctx, f.admin, lease))
+	require.NoError(t, fence.RecordEarlierExportTransactions(f.ctx, f.admin, lease, "1"))
 	checked := f.connectApp("BEGIN READ ONLY; " + tenantCheck)
 	filtered := f.connectApp("BEGIN; SELECT FROM project WHERE cellshift.is_owned(org_id::text)")
 	otherSpelling := f.connectApp("BEGIN; SELECT cellshift.check_owner('01')")
@@ -36,7 +36,7 @@ func TestOnlyPossibleReadersOfTheTenantAreAwaited(t *testing.T) {
 	f.requireWaitsFor(waitForTenantReaders(3), newBlocker(neighbour, "COMMIT"), newBlocker(beforeExport, "COMMIT"))
 
 	neighbour = f.connectApp("BEGIN; SELECT 1")
-	f.execute(f.admin, "UPDATE cellshift.export_reader SET timeline = timeline + 1")
+	f.execute(f.admin, "UPDATE cellshift.earlier_transaction SET timeline = timeline + 1")
 	f.requireWaitsFor(waitForTenantReaders(2), newBlocker(neighbour, "COMMIT"))
 }
 

@@ -60,6 +60,7 @@ var (
 		"old_ids",
 		"sign_ups",
 		"values",
+		"earlier",
 		"claims",
 		"binding",
 		"generated",

@@ -22,13 +22,6 @@ const (
 	applicationTransactions = openTransactions + " WHERE NOT is_cellshift AND (is_writer OR NOT is_dump)"
 )
 
-// WaitForWriters returns when every transaction that may have written to this database without
-// logging has ended. Call it after BeginExport. It blocks nobody, and does not wait for readers.
-// report, which may be nil, receives the oldest remaining transaction on each poll.
-func WaitForWriters(ctx context.Context, conn *pgx.Conn, report func(description string)) error {
-	return waitForTransactions(ctx, conn, "cellshift.unlogged_writer", report)
-}
-
 // WaitForSnapshots returns when every transaction that is now open in this database has ended,
 // except Cellshift's own and pg_dump's. report is as for WaitForWriters.
 func WaitForSnapshots(ctx context.Context, conn *pgx.Conn, report func(description string)) error {

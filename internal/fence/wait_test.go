@@ -37,6 +37,12 @@ func (f *fixture) requireWaitsFor(wait waitFunction, blockers ...blocker) {
 	require.Empty(f.t, blockers)
 }
 
+func (f *fixture) waitForWriters(exportLease fence.Lease) waitFunction {
+	return func(ctx context.Context, conn *pgx.Conn, report func(string)) error {
+		return fence.WaitForWriters(ctx, conn, exportLease, f.schema, report)
+	}
+}
+
 // The server is private, because the transactions of other tests would lower each snapshot's xmin.
 func TestWaitsForOlderTransactions(t *testing.T) {
 	t.Parallel()
@@ -52,7 +58,7 @@ func TestWaitsForOlderTransactions(t *testing.T) {
 	f.execute(pgtest.Connect(t, otherDatabase.AppDSN), "BEGIN; CREATE TABLE other (id int)")
 
 	f.beginExport()
-	f.requireWaitsFor(fence.WaitForWriters, newBlocker(writer, "PREPARE TRANSACTION 'older'"), newBlocker(writerWithoutXID, "COMMIT"),
+	f.requireWaitsFor(f.waitForWriters(lease), newBlocker(writer, "PREPARE TRANSACTION 'older'"), newBlocker(writerWithoutXID, "COMMIT"),
 		blocker{writer, "'older'", "COMMIT PREPARED 'older'"})
 	f.requireWaitsFor(fence.WaitForSnapshots, newBlocker(reader, "COMMIT; BEGIN; SELECT 1"), newBlocker(idle, "COMMIT"))
 
@@ -60,7 +66,7 @@ func TestWaitsForOlderTransactions(t *testing.T) {
 	beforeRegistration := f.openSnapshot("REPEATABLE READ")
 	require.NoError(t, fence.Register(f.ctx, f.admin, []fence.Status{{Tenant: "3", State: fence.StateActive, Epoch: 1}}))
 	require.NoError(t, fence.BeginExport(f.ctx, f.admin, fence.Lease{Tenant: "3", Epoch: 1, Generation: 1}))
-	f.requireWaitsFor(fence.WaitForWriters, newBlocker(beforeRegistration, "COMMIT"))
+	f.requireWaitsFor(f.waitForWriters(lease), newBlocker(beforeRegistration, "COMMIT"))
 
 	ctx, cancel := context.WithCancel(f.ctx)
 	require.ErrorIs(t, fence.WaitForSnapshots(ctx, f.admin, func(string) { cancel() }), context.Canceled)

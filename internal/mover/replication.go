@@ -28,7 +28,9 @@ func (job *job) replicateTenant(ctx context.Context) error {
 		if err := replication.BeginPreflight(ctx); err != nil {
 			return err
 		}
+		stopReports := changelog.ReportSlotBlockers(ctx, domain.CellName(current.GetSource().GetName()), shared.DSN, job.status.SetWaitingFor)
 		reader, err := shared.GetReader(ctx)
+		stopReports()
 		if err != nil {
 			return fmt.Errorf("cell %s: %w", current.GetSource().GetName(), err)
 		}

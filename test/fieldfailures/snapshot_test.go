@@ -118,7 +118,7 @@ func TestWritersThatPredateTheExportAreCaptured(t *testing.T) {
 	f.execInSession(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM projects")
 
 	f.startMove()
-	f.waitForReason("a transaction that began before the move")
+	f.waitForReason("a transaction on cell-1 that began before the move")
 	f.execInSession(writer, "INSERT INTO notes VALUES (24, 1); COMMIT; INSERT INTO notes VALUES (25, 1)")
 	f.waitForPhase(cellshiftv1.Phase_PHASE_READY)
 	f.execInSession(reader, incrementSQL+"; COMMIT")

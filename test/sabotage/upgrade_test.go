@@ -42,10 +42,10 @@ func TestMovesOfThePreviousReleaseAreAudited(t *testing.T) {
 	complete.waitForCondition(targetCell, "SELECT format_version > 2 FROM cellshift.installation")
 	// Each job writes this table after it has read the catalogs, and before it stores the baseline.
 	blocker := pgtest.Connect(t, f.GetAdminDSN(targetCell))
-	_, err := blocker.Exec(t.Context(), "BEGIN; LOCK TABLE cellshift.export_reader IN EXCLUSIVE MODE")
+	_, err := blocker.Exec(t.Context(), "BEGIN; LOCK TABLE cellshift.earlier_transaction IN EXCLUSIVE MODE")
 	require.NoError(t, err)
 	f.Restart(moverName)
-	complete.waitForCondition(targetCell, "SELECT count(*) > 0 FROM pg_locks WHERE relation = 'cellshift.export_reader'::regclass AND NOT granted")
+	complete.waitForCondition(targetCell, "SELECT count(*) > 0 FROM pg_locks WHERE relation = 'cellshift.earlier_transaction'::regclass AND NOT granted")
 	// The upgrade can replace a trigger function after the mover has read the catalog. That explains no difference.
 	pgtest.Exec(t, f.GetAdminDSN(sourceCell), `DO $$ BEGIN EXECUTE format('ALTER FUNCTION %s COST 101',
 		(SELECT tgfoid::regprocedure FROM pg_trigger WHERE tgrelid = 'notes'::regclass AND tgname LIKE 'cellshift_fence%' LIMIT 1)); END $$`)

@@ -14,10 +14,17 @@
 -- Defines has_import, which is true while a key can be claimed. Like the filter, it is a constant in cached plans.
 CREATE OR REPLACE FUNCTION cellshift.refresh_import_flag() RETURNS void
 LANGUAGE plpgsql AS $$
+DECLARE
+    has_import boolean;
 BEGIN
     PERFORM cellshift.lock_filter();
-    PERFORM cellshift.define_predicate('cellshift.has_import()', (EXISTS (SELECT FROM cellshift.ownership WHERE state = 'importing') OR EXISTS (
-        SELECT FROM cellshift.ownership WHERE state = 'sealed' AND EXISTS (SELECT FROM cellshift.detached_parent WHERE tenant = ownership.tenant COLLATE "default")))::text);
+    has_import := EXISTS (SELECT FROM cellshift.ownership WHERE state = 'importing') OR EXISTS (
+        SELECT FROM cellshift.ownership WHERE state = 'sealed' AND EXISTS (SELECT FROM cellshift.detached_parent WHERE tenant = ownership.tenant COLLATE "default"))
+        OR EXISTS (SELECT FROM cellshift.earlier_transaction WHERE is_import AND cellshift.is_import_expected(tenant, epoch));
+    PERFORM cellshift.define_predicate('cellshift.has_import()', has_import::text);
+    -- The record of an activated tenant serves only its export.
+    DELETE FROM cellshift.earlier_transaction AS recorded WHERE is_import AND NOT has_import
+        AND NOT EXISTS (SELECT FROM cellshift.ownership WHERE tenant = recorded.tenant AND epoch > recorded.epoch);
     PERFORM cellshift.refresh_export_hint();
 END $$;
 

@@ -146,6 +146,8 @@ BEGIN
         -- Nothing was logged since an earlier export ended, so its ledger and its scan cannot continue.
         DELETE FROM cellshift.source_ledger WHERE tenant = tenant_key;
         DELETE FROM cellshift.assignment_scan WHERE tenant = tenant_key;
+        PERFORM cellshift.lock_filter();
+        DELETE FROM cellshift.earlier_transaction WHERE tenant = tenant_key;
         UPDATE cellshift.ownership SET state = 'exporting', timeline = cellshift.get_timeline() WHERE tenant = tenant_key;
         PERFORM cellshift.add_to_filter(ARRAY[tenant_key]);
         PERFORM cellshift.count_move(tenant_key);

@@ -35,7 +35,7 @@ func ClearRecords(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey) 
 			tables = append(tables, "chunk", "target_ledger", "copy_audit_baseline", "detached_parent", "imported_shared_row")
 		}
 		if status.State == fence.StateActive {
-			tables = append(tables, "export_reader")
+			tables = append(tables, "earlier_transaction")
 		}
 		for _, table := range tables {
 			if _, err := transaction.Exec(ctx, "DELETE FROM cellshift."+table+" WHERE tenant = $1", tenant); err != nil {

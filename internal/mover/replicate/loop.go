@@ -20,7 +20,8 @@ type roundLoop struct {
 	state      roundState
 	changeRate changeRate
 	// areIndexesDeferred is true while the target has the placeholders that it had when the run started.
-	areIndexesDeferred bool
+	areIndexesDeferred      bool
+	isReverseImportExpected bool
 }
 
 // prepareRoundLoop does the work between the loading of the chunks and their copy.
@@ -67,6 +68,9 @@ func (loop *roundLoop) executeStep(ctx context.Context, next step) error {
 	case actionSearchOrphans:
 		return loop.searchOrphans(ctx)
 	case actionReportReady:
+		if err := loop.expectReverseImport(ctx); err != nil {
+			return err
+		}
 		loop.state.latest.isReported = true
 		loop.Status.PublishVerification()
 		return loop.setPhase(ctx, cellshiftv1.Phase_PHASE_READY)

@@ -36,32 +36,14 @@ func (run *run) startReplication(ctx context.Context) error {
 	if err := cleanup.ClearRecords(ctx, source.Control, run.Lease.Tenant); err != nil {
 		return err
 	}
-	if err := fence.RecordEarlierReaders(ctx, source.Control, run.Lease); err != nil {
-		return err
-	}
 	hasRetainedRows, err := fence.BeginImport(ctx, target.Control, run.Lease)
 	if err != nil {
 		return fmt.Errorf("begin import on %s: %w", target.Name, err)
 	}
 	failpoint.Reach("start/after-import")
-	err = fence.WaitForWriters(ctx, source.Control, func(description string) {
-		run.Status.SetWaitingFor("a transaction that began before the move: " + description)
-	})
-	if err == nil && hasRetainedRows {
-		err = fence.WaitForTenantReaders(ctx, target.Control, run.Lease, target.NewOldReaderReport(run.Status.SetWaitingFor))
-	}
-	if err == nil {
-		err = fence.WaitForLinkWriters(ctx, target.Control, target.Catalog.Schema, func(description string) {
-			run.Status.SetWaitingFor(fmt.Sprintf("a transaction on %s that began before the move: %s", target.Name, description))
-		})
-	}
-	if err == nil {
-		err = fence.OutdateSnapshots(ctx, target.Control, run.Lease.Tenant)
-	}
-	if err != nil {
+	if err := run.waitForEarlierTransactions(ctx, hasRetainedRows); err != nil {
 		return err
 	}
-	run.Status.SetWaitingFor("")
 
 	mapping, err := run.reserveMapping(ctx)
 	if err != nil {

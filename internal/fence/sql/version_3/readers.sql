@@ -1,8 +1,14 @@
--- A transaction that passes the read guard of an exporting tenant holds an ACCESS SHARE lock on this table.
--- A row lists the transactions that were open after the tenant's export began, which can have passed it without that lock.
-CREATE TABLE IF NOT EXISTS cellshift.export_reader (
-    tenant text COLLATE "C" PRIMARY KEY,
+-- Has no rows. A transaction that passes the read guard of an exporting tenant holds an ACCESS SHARE lock on it.
+CREATE TABLE IF NOT EXISTS cellshift.export_reader (singleton boolean PRIMARY KEY) WITH (vacuum_truncate = false);
+
+-- The transactions that were open when the fence began to prepare for a tenant's export or import at epoch.
+-- identifiers is NULL until they are listed.
+CREATE TABLE IF NOT EXISTS cellshift.earlier_transaction (
+    tenant text COLLATE "C",
+    is_import boolean,
     epoch bigint NOT NULL,
-    timeline integer NOT NULL,
-    identifiers text[] NOT NULL
-) WITH (vacuum_truncate = false);
+    timeline integer,
+    trigger_version text,
+    identifiers text[],
+    PRIMARY KEY (tenant, is_import)
+);

@@ -1,0 +1,58 @@
+package replicate
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/mover/cells"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// waitForEarlierTransactions returns when no open transaction can have missed the start of the export or the import.
+func (run *run) waitForEarlierTransactions(ctx context.Context, hasRetainedRows bool) error {
+	source, target := run.source, run.target
+	newReport := func(endpoint *cells.Endpoint) func(string) {
+		return func(description string) {
+			run.Status.SetWaitingFor(fmt.Sprintf("a transaction on %s that began before the move: %s", endpoint.Name, description))
+		}
+	}
+	defer run.Status.SetWaitingFor("")
+	err := fence.RecordEarlierExportTransactions(ctx, source.Control, run.Lease, getTriggerVersion(source))
+	if err == nil {
+		err = fence.RecordEarlierImportTransactions(ctx, target.Control, run.Lease, getTriggerVersion(target))
+	}
+	if err == nil {
+		err = fence.WaitForWriters(ctx, source.Control, run.Lease, source.Catalog.Schema, newReport(source))
+	}
+	if err == nil && hasRetainedRows {
+		err = fence.WaitForTenantReaders(ctx, target.Control, run.Lease, target.NewOldReaderReport(run.Status.SetWaitingFor))
+	}
+	if err == nil {
+		err = fence.WaitForLinkWriters(ctx, target.Control, run.Lease, target.Catalog.Schema, newReport(target))
+	}
+	if err != nil {
+		return err
+	}
+	return fence.OutdateSnapshots(ctx, target.Control, run.Lease.Tenant)
+}
+
+// expectReverseImport runs once a move is ready, and not at its start, because the source's inserts of parent rows then cost more.
+func (loop *roundLoop) expectReverseImport(ctx context.Context) error {
+	if loop.isReverseImportExpected || loop.GetSpecification().GetIsReverse() {
+		return nil
+	}
+	loop.isReverseImportExpected = true
+	return fence.ExpectReverseImport(ctx, loop.source.Control, loop.Lease, getTriggerVersion(loop.source))
+}
+
+func getTriggerVersion(endpoint *cells.Endpoint) fence.TriggerVersion {
+	hash := sha256.New()
+	for _, table := range endpoint.Catalog.Schema.Tables {
+		if table.Kind != tenancy.KindLocal {
+			fmt.Fprintln(hash, endpoint.Catalog.Fingerprints[table.OID])
+		}
+	}
+	return fence.TriggerVersion(fmt.Sprintf("%.16x", hash.Sum(nil)))
+}
