@@ -50,6 +50,7 @@ var scenarios = map[string]scenario{
 		config.Moving = population{TenantCount: 1, Size: 500 * humanize.MByte, WritesPerSecond: 3000}
 		config.Source.WritesPerSecond, config.Window, config.NativeSchema = 17000, 30*time.Second, true
 	}, measureCatchUp},
+	"afterflip": {"the stalls from a cutover across the target's first autovacuum pass", configureAfterFlip, measureAfterFlip},
 	"small": {"a 10 MB tenant in 400 tables", func(config *config) {
 		config.Moving = population{TenantCount: 1, Size: 10 * humanize.MByte, WritesPerSecond: 100, ReadsPerSecond: 1000}
 	}, measureMoves},

@@ -34,6 +34,7 @@ type config struct {
 	writeRate, readRate, neighbourWriteRate   float64
 	connectionCount, moveCount, purgeInterval int
 	longWriterCount                           int
+	afterFlip                                 time.Duration
 	moveInterval                              time.Duration
 	maxBytesPerSecond                         int64
 	isUnthrottled, expectsOutages             bool
@@ -66,6 +67,7 @@ func main() {
 	flags.IntVar(&config.moveCount, "moves", 0, "moves of each tenant; 0 only follows an operator's moves until a signal")
 	flags.IntVar(&config.purgeInterval, "purge-every", 0, "purge the old copy after this many moves, so that the next move copies every row")
 	flags.DurationVar(&config.moveInterval, "interval", 3*time.Second, "delay before each move")
+	flags.DurationVar(&config.afterFlip, "after-flip", 0, "also report the stalls over this time after each flip, and over an equal control before the first move; less than -interval")
 	flags.Int64Var(&config.maxBytesPerSecond, "max-rate", 0, "limit of each move in bytes per second")
 	flags.BoolVar(&config.isUnthrottled, "unthrottled", false, "disable the adaptive throttle")
 	flags.BoolVar(&config.expectsOutages, "outages", false, "cells, routers or the network will fail, so accept the neighbours' connection errors")

@@ -42,6 +42,8 @@ type tenantResult struct {
 	BytesCopied           int64
 	AbortedAttemptCount   int
 	FailedMoveCount       int
+	// AfterFlip has a control, and then an element for each committed move.
+	AfterFlip []periodStalls `json:",omitempty"`
 }
 
 // runLoad prints the result as JSON, and fails if the history is wrong or a move failed.
@@ -112,6 +114,7 @@ func runMoves(ctx context.Context, config config, tenants []*movingTenant) error
 	moveContext, stopMoving := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
 	for _, tenant := range tenants {
 		target := tenant.owner ^ 1
+		tenant.afterFlip, tenant.firstMoveTime = config.afterFlip, tenant.log.GetTime()+config.moveInterval
 		moving.Go(func() { tenant.moveRepeatedly(moveContext, config, target) })
 		following.Go(func() { tenant.followRoute(followContext) })
 		following.Go(func() {
@@ -132,7 +135,7 @@ func runMoves(ctx context.Context, config config, tenants []*movingTenant) error
 			return move == nil || move.GetPhase() >= cellshiftv1.Phase_PHASE_MOVED, nil
 		})
 	}
-	_ = pg.Sleep(ctx, 2*stallWindow) // The next step reports a cancellation.
+	_ = pg.Sleep(ctx, max(2*stallWindow, config.afterFlip)) // The next step reports a cancellation.
 	stopFollowing()
 	following.Wait()
 	for _, tenant := range tenants {
@@ -190,5 +193,8 @@ func summarizeTenant(tenant *movingTenant) (tenantResult, error) {
 			summary.Control.addOperation(operation)
 		}
 	})
+	if err == nil && tenant.afterFlip > 0 {
+		summary.AfterFlip, err = tenant.listStallsAfterFlips()
+	}
 	return summary, err
 }

@@ -30,6 +30,8 @@ type movingTenant struct {
 	api     *apiclient.Client
 	log     *history.Log
 	clients *workload.Group
+	// afterFlip is the flag -after-flip. Its control ends at firstMoveTime.
+	afterFlip, firstMoveTime time.Duration
 
 	mutex     sync.Mutex
 	owner     history.CellIndex
