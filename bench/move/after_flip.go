@@ -2,20 +2,25 @@ package main
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/dustin/go-humanize"
 )
 
-// flipMargin extends the measured period back over the pause.
-const flipMargin = time.Second
+const (
+	// flipMargin extends the measured period back over the pause.
+	flipMargin = time.Second
+	// counterInterval exceeds the second after which a backend reports its statistics.
+	counterInterval = 2 * time.Second
+)
 
 // configureAfterFlip makes the time after the flip, and the control, long enough for an autovacuum pass.
 func configureAfterFlip(config *config) {
 	config.Moving = population{TenantCount: 1, Size: humanize.GByte, WritesPerSecond: 2000, ReadsPerSecond: 10000}
 	config.Source = population{TenantCount: 100, Size: 100 * humanize.MByte, WritesPerSecond: 500}
 	config.Target, config.Unthrottled, config.LongWriterCount = config.Source, true, 0
-	config.Settings["autovacuum_naptime"] = "20s"
+	config.StreamCount, config.Settings["autovacuum_naptime"] = 2, "20s" // More streams would leave the clients a backlog at the flip.
 	config.WarmUp, config.Window, config.Interval = 8*time.Second, 26*time.Second, 24*time.Second
 }
 
@@ -26,25 +31,30 @@ func measureAfterFlip(ctx context.Context, run *run) error {
 		return err
 	}
 	start := run.traffic.Log.GetTime() - flipMargin
-	if err := run.addTargetCounters(ctx, -1); err != nil {
-		return err
+	first, err := run.readTargetCounters(ctx)
+	latest := first
+	for end := time.Now().Add(run.config.Interval); err == nil && time.Now().Before(end); {
+		sleep(ctx, counterInterval)
+		previous := latest
+		latest, err = run.readTargetCounters(ctx)
+		rate := (latest.blockReadCount - previous.blockReadCount) / latest.time.Sub(previous.time).Seconds()
+		run.figures["after_flip_block_reads_per_second_max"] = max(run.figures["after_flip_block_reads_per_second_max"], rate)
+		run.figures["after_flip_block_reads_per_second_last"] = rate
 	}
-	sleep(ctx, run.config.Interval)
-	run.cutovers = []period{{start, run.traffic.Log.GetTime()}}
-	run.config.Interval = 0
-	return run.addTargetCounters(ctx, 1)
+	run.figures["after_flip_autovacuums"] = latest.autovacuumCount - first.autovacuumCount
+	run.cutovers, run.config.Interval = []period{{start, run.traffic.Log.GetTime()}}, 0
+	return err
 }
 
-func (run *run) addTargetCounters(ctx context.Context, sign float64) error {
-	for name, sql := range map[string]string{
-		"after_flip_autovacuums": "SELECT sum(autovacuum_count + autoanalyze_count) FROM pg_stat_user_tables",
-		"after_flip_block_reads": "SELECT blks_read FROM pg_stat_database WHERE datname = current_database()",
-	} {
-		var count float64
-		if err := run.queryValue(ctx, targetCell, &count, sql); err != nil {
-			return err
-		}
-		run.figures[name] += sign * count
-	}
-	return nil
+type targetCounters struct {
+	time                            time.Time
+	autovacuumCount, blockReadCount float64
+}
+
+func (run *run) readTargetCounters(ctx context.Context) (targetCounters, error) {
+	counters := targetCounters{time: time.Now()}
+	err := errors.Join(
+		run.queryValue(ctx, targetCell, &counters.autovacuumCount, "SELECT sum(autovacuum_count + autoanalyze_count) FROM pg_stat_user_tables"),
+		run.queryValue(ctx, targetCell, &counters.blockReadCount, "SELECT blks_read FROM pg_stat_database WHERE datname = current_database()"))
+	return counters, err
 }
