@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/local/history"
 )
 
 const (
@@ -27,7 +30,21 @@ func configureAfterFlip(config *config) {
 // measureAfterFlip reports the stalls from the cutover until Interval after it as those of one cutover.
 // It also counts the work of the target's autovacuum and its reads outside shared_buffers, which other load does not change.
 func measureAfterFlip(ctx context.Context, run *run) error {
-	if err := measureMoves(ctx, run); err != nil {
+	method, isCellshift := run.method.(*cellshiftMethod)
+	if !isCellshift {
+		return errors.New("the scenario afterflip has only the method cellshift")
+	}
+	err := run.moveTenants(ctx, "move", func(ctx context.Context, tenant history.TenantID) error {
+		if err := method.replicate(ctx, tenant); err != nil {
+			return err
+		}
+		// The copy audit, which follows the flip, runs under the default throttle.
+		if _, err := method.api.Operator.SetMoveLimits(ctx, &cellshiftv1.SetMoveLimitsRequest{Tenant: tenant.String(), Unthrottled: new(false)}); err != nil {
+			return err
+		}
+		return method.cutOver(ctx, tenant)
+	})
+	if err != nil {
 		return err
 	}
 	start := run.traffic.Log.GetTime() - flipMargin
