@@ -40,6 +40,8 @@ const (
 
 	// RefusalConstraint is the CONSTRAINT field of every refusal.
 	RefusalConstraint = "cellshift_fence"
+	// AdmissionConstraint is the CONSTRAINT field of the error of cellshift.require_admission.
+	AdmissionConstraint = "cellshift_admission"
 )
 
 // errorsByCode has the SQLSTATEs that sql/transitions.sql raises.

@@ -89,20 +89,86 @@ func TestAdmissionEndsWithTheOwnership(t *testing.T) {
 	}
 }
 
+// useBoundGuard repeats a transaction until the connection's backend has its tenant for the session, and guards with Bind alone.
+func (f *fixture) useBoundGuard(conn *pgx.Conn) {
+	const bindCountSQL = "SELECT coalesce(sum(generic_plans), 0) FROM pg_prepared_statements WHERE statement LIKE '%require\\_admission(%'"
+	for initialCount := f.queryText(conn, bindCountSQL); f.queryText(conn, bindCountSQL) == initialCount; {
+		require.NoError(f.t, f.ctx.Err())
+	}
+}
+
 func TestAdmittedBackendServesNoStaleFirstStatement(t *testing.T) {
+	reads := []func(*fixture, *pgx.Conn) string{
+		func(f *fixture, conn *pgx.Conn) string { return f.queryText(conn, counterSQL) },
+		func(f *fixture, conn *pgx.Conn) string {
+			counter, err := f.runExtended(conn, counterSQL)
+			require.NoError(f.t, err)
+			return counter
+		},
+		func(f *fixture, conn *pgx.Conn) string {
+			f.executeSQL(conn, "BEGIN ISOLATION LEVEL REPEATABLE READ", "SET LOCAL work_mem = '5MB'")
+			return f.queryText(conn, counterSQL)
+		},
+		func(f *fixture, conn *pgx.Conn) string {
+			f.executeSQL(conn, "BEGIN")
+			return f.queryText(conn, counterSQL)
+		},
+	}
 	f := newFixture(t)
-	simple := f.connectClient("app@1")
-	f.cacheGuardPlans(simple)
-	// Each router learns the new owner by itself.
-	f.startRouter()
-	extended := f.connectClient("app@1")
-	f.cacheGuardPlans(extended)
+	var conns []*pgx.Conn
+	for _, prepareGuards := range []func(*pgx.Conn){f.cacheGuardPlans, f.useBoundGuard} {
+		for range reads {
+			// Each router learns the new owner by itself.
+			f.startRouter()
+			conns = append(conns, f.connectClient("app@1"))
+			prepareGuards(conns[len(conns)-1])
+		}
+	}
 	f.moveTenantUnannounced()
 	f.executeSQL(f.admins[1], incrementSQL)
-	require.Equal(t, "1", f.queryText(simple, counterSQL))
-	counter, err := f.runExtended(extended, counterSQL)
+	for index, conn := range conns {
+		require.Equal(t, "1", reads[index%len(reads)](f, conn), "connection %d", index)
+	}
+}
+
+func TestRequestWhoseBoundGuardFailsRunsOnce(t *testing.T) {
+	f := newFixture(t)
+	simple, extended := f.connectClient("app@1"), f.connectClient("app@1")
+	f.useBoundGuard(simple)
+	f.useBoundGuard(extended)
+	f.beginMove()
+	f.executeSQL(simple, incrementSQL)
+	_, err := f.runExtended(extended, incrementSQL)
 	require.NoError(t, err)
-	require.Equal(t, "1", counter)
+	require.Equal(t, "2", f.queryText(f.admins[0], counterSQL))
+}
+
+func TestSessionLevelTenantFollowsTheClient(t *testing.T) {
+	const settingsSQL = "SELECT concat(current_setting('cellshift.tenant', true), '/', current_setting('cellshift.checked_tenant', true))"
+	f := newFixture(t, withPoolSize(1, 1), func(config *router.Config) { config.DefaultCell = "cell-1" })
+	conn, other := f.connectClient("app"), f.connectClient("app")
+	for _, test := range []struct {
+		statements []string
+		expected   string
+	}{
+		{nil, "1/1"},
+		{[]string{"RESET cellshift.tenant"}, "/"},
+		{[]string{"SET cellshift.tenant = '2'"}, "2/"},
+		{[]string{"BEGIN", "SET LOCAL cellshift.tenant = '2'", "SELECT 1", "ROLLBACK"}, "1/"},
+		{[]string{"SELECT set_config('cellshift.tenant', '2', false)", "SET cellshift.tenant = '1'"}, "1/"},
+		{[]string{"DO 'BEGIN RESET ALL; END'"}, "1/"},
+		{[]string{"DISCARD ALL", "SET cellshift.tenant = '1'"}, "1/"},
+		{[]string{"LISTEN changes", "RESET cellshift.tenant"}, "/"},
+	} {
+		f.executeSQL(conn, "SET cellshift.tenant = '1'")
+		f.useBoundGuard(conn)
+		f.executeSQL(conn, test.statements...)
+		require.Equal(t, test.expected, f.queryText(conn, settingsSQL), test.statements)
+	}
+	f.executeSQL(conn, "UNLISTEN *", "SET cellshift.tenant = '1'")
+	f.useBoundGuard(conn)
+	require.Equal(t, "/", f.queryText(other, settingsSQL))
+	require.Equal(t, "1/", f.queryText(conn, settingsSQL))
 }
 
 func TestAdmittedTenantIsNotCheckedInFull(t *testing.T) {

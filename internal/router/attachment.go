@@ -105,7 +105,7 @@ func (s *session) tryAttach(info *sqlscan.Statement) error {
 	if backend.IsStandby && standby == nil {
 		err = errors.New("its server is a standby")
 	} else {
-		err = backend.EvictPrepared()
+		err = s.prepareBackend(backend)
 	}
 	if err != nil {
 		backend.Discard()
@@ -125,6 +125,18 @@ func (s *session) tryAttach(info *sqlscan.Statement) error {
 	default:
 		return s.retryUnavailable(group, standby, route, err)
 	}
+}
+
+// prepareBackend does the occasional work on an idle backend that needs a round trip of its own.
+func (s *session) prepareBackend(backend *pool.Backend) error {
+	if err := backend.EvictPrepared(); err != nil || backend.NeedsHandOver() {
+		return err
+	}
+	var key domain.TenantKey
+	if s.transaction.tenant != nil {
+		key = s.transaction.tenant.Key
+	}
+	return backend.PrepareSessionTenant(key)
 }
 
 // attachOwnBackend records the state of the client's last backend. It keeps that attached if the request can or must run on it.

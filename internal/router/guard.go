@@ -61,8 +61,10 @@ func (s *session) admitStatement(info *sqlscan.Statement) error {
 		}
 	case !s.round.isGuarded || isIrreversible:
 		s.sendLockProbe(info)
-		guard, admission := s.selectGuard()
-		s.sendGuard(guard, admission, !isIrreversible && !s.round.mayCommit)
+		if canReplay := !isIrreversible && !s.round.mayCommit; !s.trySendBoundGuard(canReplay) {
+			guard, admission := s.selectGuard()
+			s.sendGuard(guard, admission, canReplay)
+		}
 	}
 	if s.isLockingReadOfMovingTenant(info) {
 		s.sendLockingReadGuard()
@@ -120,11 +122,34 @@ func (s *session) selectGuard() (*guardStatement, pool.Admission) {
 		return exportGuard, admission
 	case s.round.hasAttached:
 		return firstRoundGuard, admission
-	case t.hasGuardSettings && t.isExplicit && !t.effects.Has(sqlscan.FlagChangesSettings) && s.group.Catalog.GetRisks()&pool.RiskSettings == 0:
+	case t.hasGuardSettings && t.isExplicit && !s.mayResetSettings():
 		return assignedGuard, admission
 	default:
 		return laterRoundGuard, admission
 	}
+}
+
+// mayResetSettings reports whether a statement of the transaction, or a function, can undo the assignment of the tenant.
+func (s *session) mayResetSettings() bool {
+	return s.transaction.effects.Has(sqlscan.FlagChangesSettings) || s.group.Catalog.GetRisks()&pool.RiskSettings != 0
+}
+
+// trySendBoundGuard queues the cheapest guard, if that suffices. It assigns nothing, and
+// it fails when the admission has ended, so it can only precede a request that can be replayed.
+func (s *session) trySendBoundGuard(canReplay bool) bool {
+	t := &s.transaction
+	if !canReplay || !s.round.isReplayable || !s.round.hasAttached || t.isStarted || s.portals.unnamed != nil ||
+		!s.backend.HasSessionTenant(t.tenant.Key) || s.mayResetSettings() || s.findAdmission().Kind != pool.AdmissionActive {
+		return false
+	}
+	guard := s.backend.GetBoundGuard(t.tenant.Key)
+	if s.backend.FindPrepared(guard.Name) == nil {
+		s.sendPrepare(guard, nil, originRouter)
+	}
+	s.backend.Output = wire.AppendBind(s.backend.Output, "", guard.Name, noArguments)
+	s.expectResponse(wire.Bind, originBoundGuard)
+	s.round.isGuarded, s.round.hasSentGuard, s.round.checkedEpoch, t.hasGuardSettings = true, true, s.minimumEpoch, true
+	return true
 }
 
 // sendGuard queues the guard without Sync: it shares the next statement's transaction, and its failure skips that statement.

@@ -28,6 +28,7 @@ const (
 	originClient origin = iota
 	originRouter
 	originGuard
+	originBoundGuard
 	originBegin
 	originCommitGuard
 	originLockProbe
@@ -253,6 +254,9 @@ func (s *session) handleResult(current *expectation, message wire.Message) (isLa
 		}
 		isLast = current.requestType == wire.Execute
 	case wire.ParseComplete, wire.BindComplete, wire.CloseComplete, wire.EmptyQueryResponse, wire.PortalSuspended:
+		if source == originBoundGuard {
+			s.recordGuardSuccess()
+		}
 		isLast = !current.endsWithReadyForQuery()
 	}
 	if source != originClient {
@@ -310,8 +314,14 @@ func (s *session) handleError(current *expectation, message wire.Message) error 
 		// A function can have run DEALLOCATE ALL.
 		s.backend.ForgetAllPrepared()
 	}
+	if current.source == originBoundGuard {
+		s.backend.ForgetAdmission(s.transaction.tenant.Key)
+	}
 	refusal, isRefusal := fence.ParseRefusal(failure)
 	switch {
+	case current.source == originBoundGuard && failure.ConstraintName == fence.AdmissionConstraint && s.round.isReplayable:
+		s.round.retry = retry{reason: retryWithFullCheck}
+		return nil
 	case current.replacement != nil && (failure.Code == pgerrcode.SyntaxError || failure.Code == pgerrcode.InFailedSQLTransaction):
 		failure, message = current.replacement, wire.AppendError(nil, current.replacement)
 	case s.round.isReplayable && s.standby != nil && failure.Code != pgerrcode.QueryCanceled:

@@ -35,6 +35,7 @@ const (
 	retryUnavailable    retryReason = "unavailable"
 	retryOnPrimary      retryReason = "standby"
 	retryOnOtherBackend retryReason = "hand_over"
+	retryWithFullCheck  retryReason = "admission"
 )
 
 // retry says why an attempt did not serve its request.
@@ -215,7 +216,7 @@ func (s *session) waitBeforeRetry(failed retry) {
 		s.wait.needsPrimary = true
 		return
 	}
-	if failed.reason == retryOnOtherBackend {
+	if failed.reason == retryOnOtherBackend || failed.reason == retryWithFullCheck {
 		return
 	}
 	if !s.wait.hasWaited() {

@@ -44,6 +44,9 @@ func (s *session) sendScript(sql string, statements []sqlscan.Statement) error {
 	edited := &s.script
 	*edited = script{original: sql, edits: edited.edits[:0], results: edited.results[:0]}
 	needsGuard, canReplay, readsTypes := s.transaction.tenant != nil, !hasCopyIn(statements), false
+	if needsGuard && len(statements) == 1 && s.trySendBoundGuard(canReplay) {
+		needsGuard = false
+	}
 	for index := range statements {
 		info := &statements[index]
 		if needsGuard && info.Kind.AccessesData() {

@@ -58,7 +58,7 @@ func (s *session) resetTenantSetting() error {
 	if !s.transaction.assignsTenantSetting {
 		return nil
 	}
-	if _, err := s.backend.Query("RESET " + sqlscan.TenantSetting); err != nil {
+	if err := s.backend.ResetSessionTenant(); err != nil {
 		s.discardBackend()
 		return newLostBackendError(err, false)
 	}
@@ -81,6 +81,10 @@ func (s *session) recordSessionState(effects sqlscan.Flags, customSettings []str
 			hasState, err = s.backend.HasPinningState()
 		}
 		s.setPinned(hasState)
+	}
+	if err == nil && s.isPinned {
+		// A pinned session changes its tenant without attaching the backend again.
+		err = s.backend.PrepareSessionTenant("")
 	}
 	// EXECUTE and cursors can change settings while the session is pinned.
 	if err == nil && (effects.Has(sqlscan.FlagChangesSettings) || wasPinned && !s.isPinned) {

@@ -71,6 +71,17 @@ BEGIN
     RETURN pg_catalog.concat(bucket, ' ', generation);
 END $$;
 
+-- Takes the result of is_admission_current. The planner evaluates both, so binding a statement with this call is a guard.
+CREATE OR REPLACE FUNCTION cellshift.require_admission(is_current boolean) RETURNS boolean
+LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+    IF is_current THEN
+        RETURN true;
+    END IF;
+    RAISE EXCEPTION 'Cellshift: a move has started, so the router repeats this request with a full check'
+        USING ERRCODE = '40001', CONSTRAINT = 'cellshift_admission';
+END $$;
+
 -- Precedes a COMMIT. A freeze waits only for writers, so the locks of another transaction stop excluding
 -- anyone at the flip, and it must not report success. One that has only read may still commit.
 CREATE OR REPLACE FUNCTION cellshift.check_commit(tenant text) RETURNS void

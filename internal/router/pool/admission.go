@@ -2,6 +2,7 @@ package pool
 
 import (
 	"bytes"
+	"fmt"
 	"strconv"
 
 	"github.com/cellshift/cellshift/internal/domain"
@@ -29,6 +30,8 @@ type Admission struct {
 	Kind       AdmissionKind
 	Bucket     int32
 	Generation int64
+	// boundGuard is nil until GetBoundGuard has been called.
+	boundGuard *Statement
 	// minimumEpoch is the one that the cell has checked.
 	minimumEpoch domain.Epoch
 }
@@ -61,6 +64,19 @@ func (b *Backend) RecordAdmission(tenant domain.TenantKey, minimumEpoch domain.E
 	admission.minimumEpoch = minimumEpoch
 	b.admissions[tenant] = admission
 }
+
+// GetBoundGuard returns a statement whose Bind fails if the active tenant's admission has ended. It need not be executed.
+func (b *Backend) GetBoundGuard(tenant domain.TenantKey) *Statement {
+	admission := b.admissions[tenant]
+	if admission.boundGuard == nil {
+		admission.boundGuard = NewInternalStatement(fmt.Sprintf("SELECT WHERE cellshift.require_admission(cellshift.is_admission_current(%d, %d))", admission.Bucket, admission.Generation))
+		b.admissions[tenant] = admission
+	}
+	return admission.boundGuard
+}
+
+// ForgetAdmission makes the tenant's next guard a full check.
+func (b *Backend) ForgetAdmission(tenant domain.TenantKey) { delete(b.admissions, tenant) }
 
 func parseAdmission(result []byte) Admission {
 	if string(result) == "exporting" {

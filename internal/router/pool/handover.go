@@ -157,7 +157,7 @@ func (b *Backend) ReadHandOver() error {
 	if progress.nextFingerprint.checks != nil {
 		b.fingerprint = progress.nextFingerprint
 	}
-	b.settings, b.Notifications, b.needsHandOver = progress.settings, nil, false
+	b.settings, b.Notifications, b.needsHandOver, b.sessionTenant = progress.settings, nil, false, sessionTenant{}
 	return nil
 }
 

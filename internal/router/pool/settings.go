@@ -13,12 +13,11 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
 
 // guardSettings are assigned by the router's guard, and are no part of a client's state.
-var guardSettings = []string{sqlscan.TenantSetting, "cellshift.checked_tenant", "cellshift.max_wait_ms"}
+var guardSettings = append([]string{"cellshift.max_wait_ms"}, tenantSettings...)
 
 // finalSettings are assigned last and in this order, since they can make the assignment of others fail.
 var finalSettings = []string{"session_authorization", "role", "statement_timeout"}
@@ -181,6 +180,7 @@ func (b *Backend) readSettings(prefix string, assignedNames, otherNames []string
 	if err != nil {
 		return nil, err
 	}
+	b.sessionTenant = sessionTenant{}
 	values := map[string]string{}
 	for _, row := range rows {
 		assignment, err := hex.DecodeString(row[0])
