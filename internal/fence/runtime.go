@@ -57,6 +57,7 @@ var (
 		"waits",
 		"assignments",
 		"admission",
+		"registration",
 		"old_ids",
 		"sign_ups",
 		"values",

@@ -15,6 +15,9 @@ func (s *session) needsCommitGuard(info *sqlscan.Statement) bool {
 }
 
 func (s *session) sendCommitGuard() {
+	if s.tryOmitGuard() {
+		return
+	}
 	admission := s.findAdmission()
 	s.sendGuardStatement(commitGuards[admission.Kind], admission, originCommitGuard)
 }

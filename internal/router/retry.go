@@ -111,7 +111,11 @@ func (s *session) runWithRetries(attempt func() error) error {
 	defer s.finishWait()
 	for {
 		s.round = round{isReplayable: !saved.isStarted && !s.isPinned, mayCommit: saved.isStarted && !saved.isExplicit, repeatedCount: s.wait.deliveredCount}
-		if err := ignoreInterruption(attempt()); err != nil {
+		err := ignoreInterruption(attempt())
+		if s.round.unguardedTerm != nil {
+			s.round.unguardedTerm.EndRequest()
+		}
+		if err != nil {
 			if err = s.handleLostBackend(err); err != nil {
 				return err
 			}

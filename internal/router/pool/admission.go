@@ -30,6 +30,8 @@ type Admission struct {
 	Kind       AdmissionKind
 	Bucket     int32
 	Generation int64
+	// Term is the one that was current before the check was sent.
+	Term *Term
 	// boundGuard is nil until GetBoundGuard has been called.
 	boundGuard *Statement
 	// minimumEpoch is the one that the cell has checked.
@@ -45,7 +47,7 @@ func (b *Backend) FindAdmission(tenant domain.TenantKey, minimumEpoch domain.Epo
 }
 
 // RecordAdmission stores the text that cellshift.admit_tenant has returned. A standby's is ignored: its timeline can change.
-func (b *Backend) RecordAdmission(tenant domain.TenantKey, minimumEpoch domain.Epoch, result []byte) {
+func (b *Backend) RecordAdmission(tenant domain.TenantKey, minimumEpoch domain.Epoch, term *Term, result []byte) {
 	if b.IsStandby {
 		return
 	}
@@ -61,7 +63,7 @@ func (b *Backend) RecordAdmission(tenant domain.TenantKey, minimumEpoch domain.E
 		delete(b.admissions, other)
 	}
 	admission := parseAdmission(result)
-	admission.minimumEpoch = minimumEpoch
+	admission.minimumEpoch, admission.Term = minimumEpoch, term
 	b.admissions[tenant] = admission
 }
 

@@ -32,10 +32,11 @@ type Group struct {
 	Types   TypeCatalog
 	Catalog StateCatalog
 
-	cancel      context.CancelFunc
-	servers     []*Server
-	primary     atomic.Pointer[Server]
-	nextStandby atomic.Uint64
+	cancel       context.CancelFunc
+	servers      []*Server
+	primary      atomic.Pointer[Server]
+	nextStandby  atomic.Uint64
+	registration registration
 
 	mutex           sync.Mutex
 	primaryTimeline uint64
@@ -70,6 +71,7 @@ func newGroup(ctx context.Context, address *routes.Cell, user *auth.User, limits
 		target := endpoint{host: host, database: address.Database, user: user, tls: tls}
 		group.servers = append(group.servers, &Server{Pool: newPool(ctx, target, limits, &group.Catalog), group: group})
 	}
+	go group.pollRegistration(ctx)
 	if len(group.servers) == 1 {
 		group.primary.Store(group.servers[0])
 		return group
