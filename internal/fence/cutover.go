@@ -129,9 +129,5 @@ func ConfirmTimeline(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKe
 // ForceSeal seals a cell that has lost its seal in a failover or restore, given that the route
 // names owner at ownerEpoch. It returns ErrSuperseded if the cell owns the tenant at that epoch or a later one.
 func ForceSeal(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey, ownerEpoch domain.Epoch, owner domain.CellName) error {
-	err := executeSQL(ctx, conn, formatCall("force_seal", tenant, formatInteger(ownerEpoch), pg.QuoteLiteral(owner)))
-	if err == nil {
-		err = waitForRouters(ctx, conn)
-	}
-	return wrapError("forced seal", tenant, err)
+	return wrapError("forced seal", tenant, executeSQL(ctx, conn, formatCall("force_seal", tenant, formatInteger(ownerEpoch), pg.QuoteLiteral(owner))))
 }

@@ -27,11 +27,7 @@ func (lease Lease) formatCall(function string, arguments ...string) string {
 // BeginExport makes an owning cell log the tenant's changes, and takes over the generation.
 // The log is complete only after WaitForWriters.
 func BeginExport(ctx context.Context, conn *pgx.Conn, lease Lease) error {
-	err := executeSQL(ctx, conn, lease.formatCall("begin_export"))
-	if err == nil {
-		err = waitForRouters(ctx, conn)
-	}
-	return wrapError("begin export", lease.Tenant, err)
+	return wrapError("begin export", lease.Tenant, executeSQL(ctx, conn, lease.formatCall("begin_export")))
 }
 
 // EndExport returns the tenant to StateActive. It takes over the generation, so a

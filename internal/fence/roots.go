@@ -42,11 +42,7 @@ func listRoots(ctx context.Context, querier pg.Querier, schema *tenancy.Schema, 
 // RevokeDuplicate puts a tenant that is active at ownerEpoch into StateForeign, given that the route names owner at
 // that epoch. Unlike a seal, it does not mark the rows as an old copy: they are another customer's, and no purge may delete them.
 func RevokeDuplicate(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey, ownerEpoch domain.Epoch, owner domain.CellName) error {
-	err := executeSQL(ctx, conn, formatCall("revoke_duplicate", tenant, formatInteger(ownerEpoch), pg.QuoteLiteral(owner)))
-	if err == nil {
-		err = waitForRouters(ctx, conn)
-	}
-	return wrapError("revocation", tenant, err)
+	return wrapError("revocation", tenant, executeSQL(ctx, conn, formatCall("revoke_duplicate", tenant, formatInteger(ownerEpoch), pg.QuoteLiteral(owner))))
 }
 
 // WaitForSignUps returns when ListUnexpectedRoots sees every root row that can still commit under a key that

@@ -57,7 +57,6 @@ var (
 		"waits",
 		"assignments",
 		"admission",
-		"registration",
 		"old_ids",
 		"sign_ups",
 		"values",

@@ -132,9 +132,6 @@ func (s *session) prepareBackend(backend *pool.Backend) error {
 	if err := backend.EvictPrepared(); err != nil || backend.NeedsHandOver() {
 		return err
 	}
-	if err := backend.Register(); err != nil {
-		return err
-	}
 	var key domain.TenantKey
 	if s.transaction.tenant != nil {
 		key = s.transaction.tenant.Key

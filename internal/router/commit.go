@@ -15,9 +15,6 @@ func (s *session) needsCommitGuard(info *sqlscan.Statement) bool {
 }
 
 func (s *session) sendCommitGuard() {
-	if s.tryOmitGuard() {
-		return
-	}
 	admission := s.findAdmission()
 	s.sendGuardStatement(commitGuards[admission.Kind], admission, originCommitGuard)
 }

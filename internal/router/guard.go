@@ -109,28 +109,7 @@ func (s *session) getMinimumEpoch() domain.Epoch {
 }
 
 func (s *session) findAdmission() pool.Admission {
-	admission := s.backend.FindAdmission(s.transaction.tenant.Key, s.getMinimumEpoch())
-	if s.round.checkedTerm == nil {
-		s.round.checkedTerm = s.backend.GetTerm()
-	}
-	if admission.Kind == pool.AdmissionActive && admission.Term != s.round.checkedTerm {
-		return pool.Admission{}
-	}
-	return admission
-}
-
-// tryOmitGuard reports whether the registration covers the request.
-func (s *session) tryOmitGuard() bool {
-	t, admission := &s.transaction, s.findAdmission()
-	hasSettings := s.backend.HasSessionTenant(t.tenant.Key) || t.hasGuardSettings && t.isExplicit
-	if admission.Kind != pool.AdmissionActive || !hasSettings || s.mayResetSettings() {
-		return false
-	}
-	if s.round.unguardedTerm == nil && admission.Term.TryBeginRequest() {
-		s.round.unguardedTerm = admission.Term
-	}
-	s.round.isGuarded = s.round.unguardedTerm != nil
-	return s.round.isGuarded
+	return s.backend.FindAdmission(s.transaction.tenant.Key, s.getMinimumEpoch())
 }
 
 // selectGuard returns the cheapest guard that is sufficient for the next statement.
@@ -159,9 +138,6 @@ func (s *session) mayResetSettings() bool {
 // it fails when the admission has ended, so it can only precede a request that can be replayed.
 func (s *session) trySendBoundGuard(canReplay bool) bool {
 	t := &s.transaction
-	if s.tryOmitGuard() {
-		return true
-	}
 	if !canReplay || !s.round.isReplayable || !s.round.hasAttached || t.isStarted || s.portals.unnamed != nil ||
 		!s.backend.HasSessionTenant(t.tenant.Key) || s.mayResetSettings() || s.findAdmission().Kind != pool.AdmissionActive {
 		return false
@@ -234,7 +210,7 @@ func (s *session) formatGuard(statements []sqlscan.Statement, canReplay bool) st
 // recordAdmission handles the row that a guard returns after a full check.
 func (s *session) recordAdmission(row wire.Message) {
 	result, _, _ := wire.CutValue(row.GetBody()[2:])
-	s.backend.RecordAdmission(s.transaction.tenant.Key, s.round.checkedEpoch, s.round.checkedTerm, result)
+	s.backend.RecordAdmission(s.transaction.tenant.Key, s.round.checkedEpoch, result)
 }
 
 // recordGuardSuccess also teaches the cache an owner that was found by a refusal's hint.

@@ -111,11 +111,7 @@ func (s *session) runWithRetries(attempt func() error) error {
 	defer s.finishWait()
 	for {
 		s.round = round{isReplayable: !saved.isStarted && !s.isPinned, mayCommit: saved.isStarted && !saved.isExplicit, repeatedCount: s.wait.deliveredCount}
-		err := ignoreInterruption(attempt())
-		if s.round.unguardedTerm != nil {
-			s.round.unguardedTerm.EndRequest()
-		}
-		if err != nil {
+		if err := ignoreInterruption(attempt()); err != nil {
 			if err = s.handleLostBackend(err); err != nil {
 				return err
 			}

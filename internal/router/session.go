@@ -80,8 +80,6 @@ type round struct {
 	hasAttached bool
 	// checkedEpoch is the minimum epoch that the last guard was given.
 	checkedEpoch domain.Epoch
-	// checkedTerm was current before the first guard. unguardedTerm counts this request.
-	checkedTerm, unguardedTerm *pool.Term
 	// hasTenantLeft means that failure is a refusal by a cell that no longer owns the tenant.
 	hasTenantLeft bool
 	// hasNoAdvisoryLock and isIndependentOfReads are the results of sendLockProbe.

@@ -50,4 +50,3 @@ GRANT EXECUTE ON FUNCTION cellshift.admit_tenant, cellshift.admit_locking_read, 
     cellshift.require_admission, cellshift.has_assignments TO PUBLIC;
 GRANT SELECT ON cellshift.admitted_export TO PUBLIC;
 GRANT USAGE ON DOMAIN cellshift.checked_generation TO PUBLIC;
-GRANT EXECUTE ON FUNCTION cellshift.poll_registration, cellshift.register_backend TO PUBLIC;

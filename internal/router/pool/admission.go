@@ -30,8 +30,6 @@ type Admission struct {
 	Kind       AdmissionKind
 	Bucket     int32
 	Generation int64
-	// Term is the one that was current before the check was sent.
-	Term *Term
 	// boundGuard is nil until GetBoundGuard has been called.
 	boundGuard *Statement
 	// minimumEpoch is the one that the cell has checked.
@@ -47,7 +45,7 @@ func (b *Backend) FindAdmission(tenant domain.TenantKey, minimumEpoch domain.Epo
 }
 
 // RecordAdmission stores the text that cellshift.admit_tenant has returned. A standby's is ignored: its timeline can change.
-func (b *Backend) RecordAdmission(tenant domain.TenantKey, minimumEpoch domain.Epoch, term *Term, result []byte) {
+func (b *Backend) RecordAdmission(tenant domain.TenantKey, minimumEpoch domain.Epoch, result []byte) {
 	if b.IsStandby {
 		return
 	}
@@ -63,7 +61,7 @@ func (b *Backend) RecordAdmission(tenant domain.TenantKey, minimumEpoch domain.E
 		delete(b.admissions, other)
 	}
 	admission := parseAdmission(result)
-	admission.minimumEpoch, admission.Term = minimumEpoch, term
+	admission.minimumEpoch = minimumEpoch
 	b.admissions[tenant] = admission
 }
 

@@ -65,12 +65,11 @@ type Backend struct {
 	useCount     uint64
 	releasedAt   time.Time
 	// settings are those that were last assigned or recorded.
-	settings       *Settings
-	fingerprint    fingerprint
-	admissions     map[domain.TenantKey]Admission
-	sessionTenant  sessionTenant
-	registrationID string
-	handOver       handOver
+	settings      *Settings
+	fingerprint   fingerprint
+	admissions    map[domain.TenantKey]Admission
+	sessionTenant sessionTenant
+	handOver      handOver
 
 	// share is that of the tenant whose client holds the backend, or nil.
 	share *tenantShare

@@ -32,11 +32,10 @@ type Group struct {
 	Types   TypeCatalog
 	Catalog StateCatalog
 
-	cancel       context.CancelFunc
-	servers      []*Server
-	primary      atomic.Pointer[Server]
-	nextStandby  atomic.Uint64
-	registration registration
+	cancel      context.CancelFunc
+	servers     []*Server
+	primary     atomic.Pointer[Server]
+	nextStandby atomic.Uint64
 
 	mutex           sync.Mutex
 	primaryTimeline uint64
@@ -71,7 +70,6 @@ func newGroup(ctx context.Context, address *routes.Cell, user *auth.User, limits
 		target := endpoint{host: host, database: address.Database, user: user, tls: tls}
 		group.servers = append(group.servers, &Server{Pool: newPool(ctx, target, limits, &group.Catalog), group: group})
 	}
-	go group.pollRegistration(ctx)
 	if len(group.servers) == 1 {
 		group.primary.Store(group.servers[0])
 		return group
