@@ -23,6 +23,9 @@ func (b *benchmark) compareCPUTimes(ctx context.Context) error {
 	if err := b.startSubjects(ctx, dataset{applicationFile, formatApplicationSQL}); err != nil {
 		return err
 	}
+	if err := b.separateCores(ctx); err != nil {
+		return err
+	}
 	for _, current := range b.states {
 		if err := b.enterState(ctx, current); err != nil {
 			return err

@@ -26,6 +26,7 @@ type benchmark struct {
 	roundCount, clientCount      int
 	transactionCount, tableCount int
 	protocol                     string
+	sharesCores                  bool
 	interleavesParents           bool
 	binaries                     []string
 	states                       []state
@@ -54,6 +55,7 @@ func main() {
 	flag.IntVar(&b.tableCount, "tables", 400, "tables of the scenarios session and steps")
 	flag.StringVar(&b.protocol, "protocol", "prepared", "pgbench's protocol: simple, extended or prepared")
 	flag.BoolVar(&b.interleavesParents, "interleave", false, "bulk: adjacent rows have different parents")
+	flag.BoolVar(&b.sharesCores, "share-cores", false, "cpu: run the servers, proxies and clients on the same cores")
 	flag.Func("binary", "a cellshift binary to measure; repeat the flag to alternate several (default: build the working tree)", func(path string) error {
 		b.binaries = append(b.binaries, path)
 		return nil

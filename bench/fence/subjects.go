@@ -58,6 +58,7 @@ type subject struct {
 	step      moveStep
 	unfenced  *postgres.Group
 	poolerDSN domain.DSN
+	poolerPID int
 }
 
 func (s *subject) getGroup(current state) *postgres.Group {
@@ -139,7 +140,7 @@ func (b *benchmark) startUnfenced(ctx context.Context, s *subject, data dataset)
 	// PgBouncer carries named statements in transaction mode only from version 1.21 on. The server does the same work in session mode.
 	pooler, dsn, err := harness.StartPgBouncer(ctx, s.unfenced, b.directory, port, "pool_mode = session\nserver_reset_query = DEALLOCATE ALL\ndefault_pool_size = 100")
 	b.addCleanup(pooler.Kill)
-	s.poolerDSN = dsn
+	s.poolerDSN, s.poolerPID = dsn, pooler.GetPID()
 	return err
 }
 

@@ -2,12 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
-	"strconv"
-	"strings"
-
-	"github.com/prometheus/procfs"
 
 	"github.com/cellshift/cellshift/bench/internal/harness"
 )
@@ -23,36 +20,6 @@ func (b *benchmark) reserveCores(ctx context.Context, proxyPID, coreCount int) e
 	if split < 1 {
 		return fmt.Errorf("cannot reserve %d of %d cores: lower -cores, or pass -reserve-cores=false", coreCount, len(b.allowedCores))
 	}
-	processes, err := procfs.AllProcs()
-	if err != nil {
-		return fmt.Errorf("list processes: %w", err)
-	}
-	primaryPID := b.getPrimaryPID()
-	for _, current := range processes {
-		cores := b.allowedCores[:split]
-		if current.PID == proxyPID {
-			cores = b.allowedCores[split:]
-		} else if stat, _ := current.Stat(); stat.PID != os.Getpid() && stat.PID != primaryPID && stat.PPID != primaryPID {
-			continue
-		}
-		_, err := harness.RunCommand(ctx, nil, "taskset", "--all-tasks", "--cpu-list", "--pid", strings.Join(cores, ","), strconv.Itoa(current.PID))
-		// A backend can have exited since it was listed.
-		if _, statErr := current.Stat(); err != nil && statErr == nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func listAllowedCores() ([]string, error) {
-	self, err := procfs.Self()
-	if err != nil {
-		return nil, err
-	}
-	status, err := self.NewStatus()
-	var cores []string
-	for _, core := range status.CpusAllowedList {
-		cores = append(cores, strconv.FormatUint(core, 10))
-	}
-	return cores, err
+	return errors.Join(harness.BindProcess(ctx, os.Getpid(), false, b.allowedCores[:split]),
+		harness.BindProcess(ctx, b.getPrimaryPID(), true, b.allowedCores[:split]), harness.BindProcess(ctx, proxyPID, false, b.allowedCores[split:]))
 }

@@ -22,6 +22,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/cellshift/cellshift/bench/internal/harness"
 )
 
 type config struct {
@@ -75,7 +77,7 @@ func runBenchmark(c config) (err error) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	b := &benchmark{config: c}
-	if b.allowedCores, err = listAllowedCores(); err != nil {
+	if b.allowedCores, err = harness.ListAllowedCores(); err != nil {
 		return err
 	}
 	if b.directory, err = os.MkdirTemp("", "cellshift-router-"); err != nil {
