@@ -263,6 +263,23 @@ func TestRestoredCellServesNoTenantAtAnEarlierEpoch(t *testing.T) {
 	}
 }
 
+func TestRouterThatHasMissedAMoveAsksOtherCellsAfterARestore(t *testing.T) {
+	f, server := newServerFixture(t, pgtest.Options{})
+	restore := f.copyDisk(server)
+	used := f.connectClient("app@1")
+	f.useBoundGuard(used)
+	// This router has never connected to a cell.
+	f.startRouter()
+	f.moveTenantUnannounced()
+	f.executeSQL(f.admins[1], incrementSQL)
+	restore()
+	// A router presumes for 2 s that a silent stream is current.
+	time.Sleep(2 * time.Second)
+	require.Equal(t, "1", f.queryText(used, counterSQL))
+	require.Equal(t, "1", f.queryText(f.connectClient("app@1"), counterSQL))
+	f.requireCell(0, f.connectClient("app@2"))
+}
+
 // connectUntilServed repeats a login and a read, which a slow machine can make exceed a short buffer timeout.
 func (f *fixture) connectUntilServed(tenant domain.TenantKey, expectedCounter string) *pgx.Conn {
 	for {

@@ -58,7 +58,8 @@ func (s *session) attachBackend(info *sqlscan.Statement) error {
 	}
 	s.round.hasAttached = true
 	if s.route != nil {
-		s.minimumEpoch = s.route.GetMinimumEpoch(s.group.Address.Name)
+		// The opening of the backend can have found a later route.
+		s.minimumEpoch = s.transaction.tenant.GetRoute().GetMinimumEpoch(s.group.Address.Name)
 		if s.wait.cell != "" {
 			s.minimumEpoch = max(s.minimumEpoch, s.wait.hintEpoch)
 		}

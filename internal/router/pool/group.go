@@ -33,6 +33,7 @@ type Group struct {
 	Catalog StateCatalog
 
 	cancel      context.CancelFunc
+	routes      *routes.Cache
 	servers     []*Server
 	primary     atomic.Pointer[Server]
 	nextStandby atomic.Uint64
@@ -61,9 +62,9 @@ type Server struct {
 	isProbed atomic.Bool
 }
 
-func newGroup(ctx context.Context, address *routes.Cell, user *auth.User, limits Limits, tls TLSOptions, names *SettingNames) *Group {
+func newGroup(ctx context.Context, cache *routes.Cache, address *routes.Cell, user *auth.User, limits Limits, tls TLSOptions, names *SettingNames) *Group {
 	ctx, cancel := context.WithCancel(ctx)
-	group := &Group{Address: address, cancel: cancel, loginParameters: map[string]Parameters{}}
+	group := &Group{Address: address, cancel: cancel, routes: cache, loginParameters: map[string]Parameters{}}
 	group.Types.group, group.Catalog.group, group.Catalog.learned = group, group, names
 	group.Catalog.code.Store(unknownCode)
 	for _, host := range address.Hosts {

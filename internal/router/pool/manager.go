@@ -71,7 +71,7 @@ func (m *Manager) GetGroup(address *routes.Cell, user *auth.User) *Group {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.groups[key] == nil {
-		m.groups[key] = newGroup(m.ctx, address, user, m.limits, m.tls, &m.SettingNames)
+		m.groups[key] = newGroup(m.ctx, m.routes, address, user, m.limits, m.tls, &m.SettingNames)
 	}
 	return m.groups[key]
 }

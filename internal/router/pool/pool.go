@@ -29,10 +29,11 @@ var ErrUnavailable = errors.New("server is unavailable")
 
 // Pool holds the backends of one role on one server.
 type Pool struct {
-	ctx     context.Context
-	target  endpoint
-	limits  Limits
-	catalog *StateCatalog
+	ctx         context.Context
+	target      endpoint
+	limits      Limits
+	catalog     *StateCatalog
+	serverStart serverStart
 
 	mutex    sync.Mutex
 	backends map[*Backend]struct{}
@@ -232,7 +233,7 @@ func (p *Pool) startDials() {
 }
 
 func (p *Pool) dialBackend(generation uint64) {
-	backend, err := openBackend(p.ctx, p.target)
+	backend, err := p.openCheckedBackend()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.dialCount--

@@ -22,7 +22,11 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 )
 
-const lookupTimeout = 3 * time.Second
+const (
+	lookupTimeout = 3 * time.Second
+	// maxStreamSilence exceeds the interval of the stream's heartbeats.
+	maxStreamSilence = 2 * time.Second
+)
 
 // ErrUnknownTenant reports that the authority has no route for a key.
 var ErrUnknownTenant = errors.New("tenant is not registered")
@@ -49,6 +53,8 @@ type Cache struct {
 	lookups        singleflight.Group
 	cells          atomic.Pointer[map[domain.CellName]*Cell]
 	isSynchronized atomic.Bool
+	// currentAt is when the stream last showed that the cache had every change.
+	currentAt atomic.Pointer[time.Time]
 
 	mutex   sync.RWMutex
 	tenants map[domain.TenantKey]*Tenant
@@ -69,6 +75,25 @@ func NewCache(client *apiclient.Client) *Cache {
 
 // IsSynchronized reports whether a complete listing has ever been received.
 func (c *Cache) IsSynchronized() bool { return c.isSynchronized.Load() }
+
+// IsCurrent reports whether the stream has recently shown that the cache has every change.
+func (c *Cache) IsCurrent() bool {
+	currentAt := c.currentAt.Load()
+	return currentAt != nil && time.Since(*currentAt) < maxStreamSilence
+}
+
+// ListTenants returns the tenants that are routed to cell.
+func (c *Cache) ListTenants(cell domain.CellName) []*Tenant {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	var tenants []*Tenant
+	for _, tenant := range c.tenants {
+		if tenant.GetRoute().Cell == cell {
+			tenants = append(tenants, tenant)
+		}
+	}
+	return tenants
+}
 
 // GetCell returns a cell's address, or nil.
 func (c *Cache) GetCell(name domain.CellName) *Cell { return (*c.cells.Load())[name] }
@@ -159,6 +184,9 @@ func (c *Cache) Watch(ctx context.Context) {
 			}
 			listedTenants, listedCells = nil, nil
 			c.isSynchronized.Store(true)
+		}
+		if listedTenants == nil {
+			c.currentAt.Store(new(time.Now()))
 		}
 	})
 }

@@ -37,11 +37,11 @@ type Route struct {
 
 // GetMinimumEpoch returns the least epoch at which cell can own the tenant. A cell with a lower one was restored to an earlier time.
 func (r *Route) GetMinimumEpoch(cell domain.CellName) domain.Epoch {
-	if cell == r.Cell {
-		return r.minimumEpoch
+	if cell != r.Cell && r.isBuffering {
+		// The source of a voided attempt serves the tenant at the epoch before the commit.
+		return r.minimumEpoch - 1
 	}
-	// The source of a voided attempt serves the tenant at the epoch before the commit.
-	return r.minimumEpoch - 1
+	return r.minimumEpoch
 }
 
 // IsBuffering reports whether a cutover attempt has been prepared and has not ended.
@@ -92,6 +92,20 @@ func (t *Tenant) Redirect(observed *Route, owner domain.CellName, minimumEpoch d
 		// The owner's epoch is at least one higher, so late updates of the observed epoch are ignored.
 		t.replaceRoute(&Route{Cell: owner, Epoch: observed.Epoch + 1, minimumEpoch: minimumEpoch})
 	}
+}
+
+// RecordEpoch records that cell has the tenant at epoch, as its owner or not. No cell can then own it at a lower one.
+func (t *Tenant) RecordEpoch(cell domain.CellName, epoch domain.Epoch, isOwner bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	current := t.route.Load()
+	if epoch < current.minimumEpoch || epoch == current.minimumEpoch && (!isOwner || cell == current.Cell) {
+		return
+	}
+	if !isOwner {
+		cell = current.Cell
+	}
+	t.replaceRoute(&Route{Cell: cell, Epoch: max(epoch, current.Epoch), minimumEpoch: epoch})
 }
 
 // resetRoute applies an answer of the authority that is later than observed. It has a lower epoch only if the key was registered again.

@@ -1,0 +1,93 @@
+package pool
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/router/routes"
+)
+
+// serverStart identifies the run of a server for which the routes have been checked.
+type serverStart struct {
+	mutex sync.Mutex
+	// startTime is compared only for equality.
+	startTime string
+}
+
+// openCheckedBackend opens a backend. A server that has started since the last one can have been restored to a time before a move, which
+// its guard finds only if the router knows of that move. So a router that is cut off from the controllers first asks the other cells.
+func (p *Pool) openCheckedBackend() (*Backend, error) {
+	backend, err := openBackend(p.ctx, p.target)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := backend.Query("SELECT pg_catalog.date_part('epoch', pg_catalog.pg_postmaster_start_time())")
+	if err != nil {
+		_ = backend.Close() // The query's error is the cause.
+		return nil, fmt.Errorf("read the start time of %s: %w", p.target.host, err)
+	}
+	p.serverStart.mutex.Lock()
+	defer p.serverStart.mutex.Unlock()
+	if group := p.catalog.group; p.serverStart.startTime != rows[0][0] && !group.routes.IsCurrent() {
+		group.findLaterEpochs(p.ctx, p.target)
+	}
+	p.serverStart.startTime = rows[0][0]
+	return backend, nil
+}
+
+// findLaterEpochs corrects the routes to the group's cell from every other cell that answers. template has the login.
+func (g *Group) findLaterEpochs(ctx context.Context, template endpoint) {
+	// EncodeTextArray cannot spell a newline.
+	tenants := slices.DeleteFunc(g.routes.ListTenants(g.Address.Name), func(tenant *routes.Tenant) bool { return strings.Contains(string(tenant.Key), "\n") })
+	if len(tenants) == 0 {
+		return
+	}
+	var keys, epochs []string
+	for _, tenant := range tenants {
+		keys, epochs = append(keys, string(tenant.Key)), append(epochs, strconv.FormatInt(int64(tenant.GetRoute().GetMinimumEpoch(g.Address.Name)), 10))
+	}
+	sql := fmt.Sprintf("SELECT * FROM cellshift.find_later_epochs(%s, '{%s}')", EncodeTextArray(keys), strings.Join(epochs, ","))
+	var queries sync.WaitGroup
+	for _, cell := range g.routes.ListCells() {
+		if cell.Name == g.Address.Name {
+			continue
+		}
+		for _, host := range cell.Hosts {
+			queries.Go(func() {
+				target := template
+				target.host, target.database = host, cell.Database
+				if err := recordLaterEpochs(ctx, target, cell.Name, sql, tenants); err != nil {
+					slog.Warn("cannot compare the routes to a restarted server with another cell", "restarted", template.host, "cell", cell.Name, "error", err)
+				}
+			})
+		}
+	}
+	queries.Wait()
+}
+
+func recordLaterEpochs(ctx context.Context, target endpoint, cell domain.CellName, sql string, tenants []*routes.Tenant) error {
+	backend, err := openBackend(ctx, target)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = backend.Close() }()
+	rows, err := backend.Query(sql)
+	if err != nil {
+		return err
+	}
+	for _, row := range rows {
+		position, _ := strconv.Atoi(row[0]) // Zero, the result of a failure, is rejected below.
+		epoch, err := strconv.ParseInt(row[1], 10, 64)
+		if err != nil || position < 1 || position > len(tenants) {
+			return fmt.Errorf("cellshift.find_later_epochs returned %q, expected a position up to %d and an epoch", row, len(tenants))
+		}
+		tenants[position-1].RecordEpoch(cell, domain.Epoch(epoch), row[2] == "t")
+	}
+	return nil
+}
