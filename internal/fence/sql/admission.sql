@@ -107,3 +107,7 @@ BEGIN
     END IF;
     PERFORM cellshift.check_owner(tenant);
 END $$;
+
+-- For a router's hand-over. As a subquery, it would be initialized also by the sessions that have no temporary schema.
+CREATE OR REPLACE FUNCTION cellshift.has_temporary_objects() RETURNS boolean
+LANGUAGE sql STABLE RETURN EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = pg_my_temp_schema());

@@ -15,9 +15,7 @@ const (
 	// visibleStateSQL finds the state that cannot be carried and is cheap to find. Every hand-over evaluates it.
 	visibleStateSQL = `EXISTS (SELECT pg_catalog.pg_listening_channels())
 		OR EXISTS (SELECT FROM pg_catalog.pg_cursor() WHERE is_holdable)
-		OR pg_catalog.pg_my_temp_schema() OPERATOR(pg_catalog.<>) 0 AND EXISTS (SELECT FROM pg_catalog.pg_depend
-			WHERE refclassid OPERATOR(pg_catalog.=) 'pg_catalog.pg_namespace'::pg_catalog.regclass::pg_catalog.oid
-			AND refobjid OPERATOR(pg_catalog.=) pg_catalog.pg_my_temp_schema())`
+		OR pg_catalog.pg_my_temp_schema() OPERATOR(pg_catalog.<>) 0 AND cellshift.has_temporary_objects()`
 	// pinningStateSQL finds all state that cannot be carried. It reads the server's whole lock table.
 	pinningStateSQL = visibleStateSQL + `
 		OR EXISTS (SELECT FROM pg_catalog.pg_prepared_statement() WHERE from_sql)
