@@ -1,6 +1,10 @@
 -- The routers' read guard. admit_tenant checks a tenant in full, and returns an admission, which is valid for the calling
 -- connection. Later guards only test that it still holds. spec/guard.pml is the model.
 
+-- Cheaper than get_bucket. No admission survives a change of server, so this hash need not.
+CREATE OR REPLACE FUNCTION cellshift.get_admission_bucket(tenant text) RETURNS integer
+LANGUAGE sql IMMUTABLE RETURN hashtext(tenant COLLATE "C") & 127;
+
 -- Ends the admissions of the active tenants in the buckets of tenant_keys. is_admission_current is a constant in cached plans.
 CREATE OR REPLACE FUNCTION cellshift.revoke_admissions(tenant_keys text[]) RETURNS void
 LANGUAGE plpgsql AS $$
@@ -11,7 +15,7 @@ DECLARE
 BEGIN
     PERFORM cellshift.lock_filter();
     new_generations := coalesce((SELECT generations FROM cellshift.admission_generation), array_fill(new_generation, '{128}', '{0}'));
-    FOR bucket IN SELECT DISTINCT cellshift.get_bucket(tenant_key) FROM unnest(tenant_keys) AS tenant_key LOOP
+    FOR bucket IN SELECT DISTINCT cellshift.get_admission_bucket(tenant_key) FROM unnest(tenant_keys) AS tenant_key LOOP
         new_generations[bucket] := new_generation;
     END LOOP;
     INSERT INTO cellshift.admission_generation (generations) VALUES (new_generations) ON CONFLICT (singleton) DO UPDATE SET generations = new_generations;
@@ -32,7 +36,7 @@ WHERE tenant = current_setting('cellshift.checked_tenant', true) COLLATE "C" AND
 CREATE OR REPLACE FUNCTION cellshift.resolve_admission(tenant_key text, minimum_epoch bigint) RETURNS text
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    bucket integer := cellshift.get_bucket(tenant_key);
+    bucket integer := cellshift.get_admission_bucket(tenant_key);
     generation bigint;
     known_epoch bigint;
 BEGIN
@@ -55,7 +59,7 @@ END $$;
 CREATE OR REPLACE FUNCTION cellshift.admit_tenant(tenant text, max_wait_ms integer, minimum_epoch bigint) RETURNS text
 LANGUAGE plpgsql SECURITY DEFINER AS $$
 DECLARE
-    bucket integer := cellshift.get_bucket($1);
+    bucket integer := cellshift.get_admission_bucket($1);
     generation bigint;
 BEGIN
     FOUND := pg_catalog.set_config('cellshift.tenant', $1, true) IS NULL;
