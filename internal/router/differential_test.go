@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/internal/pg"
 )
@@ -244,7 +245,10 @@ func runDifferentialTest(t *testing.T, seed uint64) {
 		})
 	}
 	require.Eventually(t, func() bool { return episodeCount.Load() > differentialClientCount*differentialStepCount/3 }, testTimeout, time.Millisecond)
-	f.moveTenant()
+	f.beginMove()
+	// As a mover does. A freeze does not wait for a transaction that wrote before the export, so the copy could miss its commit.
+	require.NoError(t, fence.WaitForWriters(f.ctx, f.admins[0], lease, f.schemas[0], nil))
+	f.runCutover()
 	require.NoError(t, clients.Wait())
 	t.Logf("%d of %d statements got an explicit error", errorCount.Load(), totalCount.Load())
 	require.Less(t, errorCount.Load(), totalCount.Load()/40)

@@ -64,6 +64,7 @@ type fixture struct {
 	ctx       context.Context
 	cells     [2]pgtest.Database
 	admins    [2]*pgx.Conn
+	schemas   [2]*tenancy.Schema
 	authority *fakeAuthority
 	password  string
 	address   string
@@ -116,6 +117,7 @@ func (f *fixture) setUpCell(index int) *cellshiftv1.CellAddress {
 	require.NoError(f.t, err)
 	schema, err := tenancy.LoadSchema(f.ctx, admin, rules)
 	require.NoError(f.t, err)
+	f.schemas[index] = schema
 	require.NoError(f.t, fence.Install(f.ctx, admin, schema, cellNames[index]))
 	require.NoError(f.t, fence.Register(f.ctx, admin, statuses))
 

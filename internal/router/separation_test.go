@@ -74,11 +74,16 @@ func TestConstantParsedUnderOtherSettingsReachesNoOtherClient(t *testing.T) {
 
 func TestRelativeTimeConstantIsNotShared(t *testing.T) {
 	f := newFixture(t, withPoolSize(1, 1))
-	conn, other := f.connectClient("app@1"), f.connectClient("app@2")
-	f.prepareStatement(conn, "SELECT 'now'::timestamptz")
-	expected := f.queryPrepared(conn)
-	f.prepareStatement(other, "SELECT 'now'::timestamptz")
-	require.Equal(t, expected, f.queryPrepared(conn))
+	// The server parses a statement again when the DDL of other tests has overflowed its queue of invalidations.
+	for isUnchanged := false; !isUnchanged; {
+		conn, other := f.connectClient("app@1"), f.connectClient("app@2")
+		f.prepareStatement(conn, "SELECT 'now'::timestamptz")
+		expected := f.queryPrepared(conn)
+		f.prepareStatement(other, "SELECT 'now'::timestamptz")
+		otherValue, actual := f.queryPrepared(other), f.queryPrepared(conn)
+		require.NotContains(t, []string{expected, actual}, otherValue)
+		isUnchanged = actual == expected
+	}
 }
 
 func TestSeedReachesNoOtherClient(t *testing.T) {
