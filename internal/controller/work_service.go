@@ -141,6 +141,13 @@ func (s workService) HoldLongTransactions(ctx context.Context, request *cellshif
 	return &cellshiftv1.HoldLongTransactionsResponse{}, err
 }
 
+func (s workService) WarmTargetCache(ctx context.Context, request *cellshiftv1.WarmTargetCacheRequest) (*cellshiftv1.WarmTargetCacheResponse, error) {
+	_, err := s.updateJob(ctx, "warm", request.GetLease(), func(tenant authority.Tenant) error {
+		return tenant.WarmTargetCache(request.GetLease(), request.GetWarming())
+	})
+	return &cellshiftv1.WarmTargetCacheResponse{}, err
+}
+
 // FinishJob succeeds for a superseded lease too: a repeated call finds its own lease gone.
 func (s workService) FinishJob(ctx context.Context, request *cellshiftv1.FinishJobRequest) (*cellshiftv1.FinishJobResponse, error) {
 	lease := request.GetLease()

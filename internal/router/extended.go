@@ -122,6 +122,7 @@ func (s *session) translateBind(message wire.Message) error {
 	if err := s.ensurePrepared(bound); err != nil {
 		return err
 	}
+	s.sampleRead(bound.info, bound.SQL, bound.ParameterTypes, arguments)
 	s.backend.Output = wire.AppendBind(s.backend.Output, portal, bound.Name, arguments)
 	s.expectResponse(wire.Bind, originClient)
 	s.portals.setStatement(string(portal), bound)

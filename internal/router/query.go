@@ -67,6 +67,7 @@ func (s *session) forwardQuery(message wire.Message, info *sqlscan.Statement, sq
 	if err := s.admitCalls(info, sql, nil); err != nil {
 		return err
 	}
+	s.sampleRead(info, sql, nil, noArguments)
 	s.recordExecution(info, sql)
 	s.backend.Unnamed = nil
 	s.forwardMessage(message).readsTypes = info.Flags.Has(sqlscan.FlagReadsTypes)

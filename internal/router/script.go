@@ -142,6 +142,7 @@ func (s *session) admitScript(sql string, statements []sqlscan.Statement) error 
 		if err := s.admitCalls(info, sql[info.Start:info.End], nil); err != nil {
 			return err
 		}
+		s.sampleRead(info, sql[info.Start:info.End], nil, noArguments)
 	}
 	if !accessesData {
 		return nil

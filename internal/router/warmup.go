@@ -32,6 +32,8 @@ type warmUpKey struct {
 type warmUp struct {
 	key     warmUpKey
 	isEnded atomic.Bool
+	// reads has the sampled reads that wait for their replay.
+	reads chan pool.Read
 
 	mutex    sync.Mutex
 	workload pool.Workload
@@ -81,7 +83,7 @@ func (w *warmer) enrollSession(key warmUpKey, user *auth.User) *warmUp {
 	defer w.mutex.Unlock()
 	current := w.warmUps[key]
 	if current == nil {
-		current = &warmUp{key: key, names: map[string]bool{}, workload: pool.Workload{Version: 1, Statements: map[*pool.Settings][]*pool.Statement{}}}
+		current = &warmUp{key: key, reads: make(chan pool.Read, maxSampledReadCount), names: map[string]bool{}, workload: pool.Workload{Version: 1, Statements: map[*pool.Settings][]*pool.Statement{}}}
 		w.warmUps[key] = current
 		go w.runWarmUp(current, user)
 	}
@@ -118,13 +120,14 @@ func (w *warmer) runWarmUp(current *warmUp, user *auth.User) {
 		delete(w.warmUps, current.key)
 		current.isEnded.Store(true)
 	}()
-	warmed := map[*pool.Backend]uint64{}
+	warmed, volatility := map[*pool.Backend]uint64{}, pool.Volatility{}
 	for start := time.Now(); time.Since(start) < warmUpLifetime && current.key.tenant.GetRoute().NextCell == current.key.cell; {
 		if address := w.router.routes.GetCell(current.key.cell); address != nil {
 			group := w.router.pools.GetGroup(address, user)
 			if primary, err := group.GetPrimary(); err == nil {
 				primary.Warm(current.getWorkload(), warmed)
 				group.Types.Preload()
+				current.replayReads(primary.Pool, volatility)
 			}
 		}
 		if pg.Sleep(w.router.ctx, warmUpInterval) != nil {

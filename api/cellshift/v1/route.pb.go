@@ -39,6 +39,7 @@ type Route struct {
 	ChangesIds bool `protobuf:"varint,7,opt,name=changes_ids,json=changesIds,proto3" json:"changes_ids,omitempty"`
 	// The latest hold of the move in progress. Like buffering, it is a hint.
 	LongTransactionHold *LongTransactionHold `protobuf:"bytes,8,opt,name=long_transaction_hold,json=longTransactionHold,proto3" json:"long_transaction_hold,omitempty"`
+	CacheWarming        *CacheWarming        `protobuf:"bytes,50,opt,name=cache_warming,json=cacheWarming,proto3" json:"cache_warming,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -129,6 +130,67 @@ func (x *Route) GetLongTransactionHold() *LongTransactionHold {
 	return nil
 }
 
+func (x *Route) GetCacheWarming() *CacheWarming {
+	if x != nil {
+		return x.CacheWarming
+	}
+	return nil
+}
+
+// CacheWarming asks routers to repeat a sample of the tenant's reads on next_cell.
+type CacheWarming struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A router starts when it sees a new value.
+	Id            string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	DurationMs    int64  `protobuf:"varint,2,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CacheWarming) Reset() {
+	*x = CacheWarming{}
+	mi := &file_cellshift_v1_route_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CacheWarming) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CacheWarming) ProtoMessage() {}
+
+func (x *CacheWarming) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_route_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CacheWarming.ProtoReflect.Descriptor instead.
+func (*CacheWarming) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CacheWarming) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *CacheWarming) GetDurationMs() int64 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
 // LongTransactionHold asks routers to delay a tenant's new write transactions that they expect to run long.
 type LongTransactionHold struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -143,7 +205,7 @@ type LongTransactionHold struct {
 
 func (x *LongTransactionHold) Reset() {
 	*x = LongTransactionHold{}
-	mi := &file_cellshift_v1_route_proto_msgTypes[1]
+	mi := &file_cellshift_v1_route_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -155,7 +217,7 @@ func (x *LongTransactionHold) String() string {
 func (*LongTransactionHold) ProtoMessage() {}
 
 func (x *LongTransactionHold) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_route_proto_msgTypes[1]
+	mi := &file_cellshift_v1_route_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -168,7 +230,7 @@ func (x *LongTransactionHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongTransactionHold.ProtoReflect.Descriptor instead.
 func (*LongTransactionHold) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{1}
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LongTransactionHold) GetId() string {
@@ -205,7 +267,7 @@ type CellAddress struct {
 
 func (x *CellAddress) Reset() {
 	*x = CellAddress{}
-	mi := &file_cellshift_v1_route_proto_msgTypes[2]
+	mi := &file_cellshift_v1_route_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -217,7 +279,7 @@ func (x *CellAddress) String() string {
 func (*CellAddress) ProtoMessage() {}
 
 func (x *CellAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_route_proto_msgTypes[2]
+	mi := &file_cellshift_v1_route_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -230,7 +292,7 @@ func (x *CellAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellAddress.ProtoReflect.Descriptor instead.
 func (*CellAddress) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{2}
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CellAddress) GetName() string {
@@ -263,7 +325,7 @@ type GetRouteRequest struct {
 
 func (x *GetRouteRequest) Reset() {
 	*x = GetRouteRequest{}
-	mi := &file_cellshift_v1_route_proto_msgTypes[3]
+	mi := &file_cellshift_v1_route_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -275,7 +337,7 @@ func (x *GetRouteRequest) String() string {
 func (*GetRouteRequest) ProtoMessage() {}
 
 func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_route_proto_msgTypes[3]
+	mi := &file_cellshift_v1_route_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -288,7 +350,7 @@ func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRouteRequest.ProtoReflect.Descriptor instead.
 func (*GetRouteRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{3}
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetRouteRequest) GetTenant() string {
@@ -308,7 +370,7 @@ type GetRouteResponse struct {
 
 func (x *GetRouteResponse) Reset() {
 	*x = GetRouteResponse{}
-	mi := &file_cellshift_v1_route_proto_msgTypes[4]
+	mi := &file_cellshift_v1_route_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -320,7 +382,7 @@ func (x *GetRouteResponse) String() string {
 func (*GetRouteResponse) ProtoMessage() {}
 
 func (x *GetRouteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_route_proto_msgTypes[4]
+	mi := &file_cellshift_v1_route_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,7 +395,7 @@ func (x *GetRouteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRouteResponse.ProtoReflect.Descriptor instead.
 func (*GetRouteResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{4}
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetRouteResponse) GetRoute() *Route {
@@ -361,7 +423,7 @@ type WatchRoutesRequest struct {
 
 func (x *WatchRoutesRequest) Reset() {
 	*x = WatchRoutesRequest{}
-	mi := &file_cellshift_v1_route_proto_msgTypes[5]
+	mi := &file_cellshift_v1_route_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +435,7 @@ func (x *WatchRoutesRequest) String() string {
 func (*WatchRoutesRequest) ProtoMessage() {}
 
 func (x *WatchRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_route_proto_msgTypes[5]
+	mi := &file_cellshift_v1_route_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +448,7 @@ func (x *WatchRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoutesRequest.ProtoReflect.Descriptor instead.
 func (*WatchRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{5}
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WatchRoutesRequest) GetCursor() string {
@@ -415,7 +477,7 @@ type WatchRoutesResponse struct {
 
 func (x *WatchRoutesResponse) Reset() {
 	*x = WatchRoutesResponse{}
-	mi := &file_cellshift_v1_route_proto_msgTypes[6]
+	mi := &file_cellshift_v1_route_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +489,7 @@ func (x *WatchRoutesResponse) String() string {
 func (*WatchRoutesResponse) ProtoMessage() {}
 
 func (x *WatchRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_route_proto_msgTypes[6]
+	mi := &file_cellshift_v1_route_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +502,7 @@ func (x *WatchRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoutesResponse.ProtoReflect.Descriptor instead.
 func (*WatchRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{6}
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WatchRoutesResponse) GetRoutes() []*Route {
@@ -507,7 +569,7 @@ type LoginResult struct {
 
 func (x *LoginResult) Reset() {
 	*x = LoginResult{}
-	mi := &file_cellshift_v1_route_proto_msgTypes[7]
+	mi := &file_cellshift_v1_route_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +581,7 @@ func (x *LoginResult) String() string {
 func (*LoginResult) ProtoMessage() {}
 
 func (x *LoginResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_route_proto_msgTypes[7]
+	mi := &file_cellshift_v1_route_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +594,7 @@ func (x *LoginResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoginResult.ProtoReflect.Descriptor instead.
 func (*LoginResult) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{7}
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LoginResult) GetLoginCheck() string {
@@ -575,7 +637,7 @@ type ReportLoginsRequest struct {
 
 func (x *ReportLoginsRequest) Reset() {
 	*x = ReportLoginsRequest{}
-	mi := &file_cellshift_v1_route_proto_msgTypes[8]
+	mi := &file_cellshift_v1_route_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +649,7 @@ func (x *ReportLoginsRequest) String() string {
 func (*ReportLoginsRequest) ProtoMessage() {}
 
 func (x *ReportLoginsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_route_proto_msgTypes[8]
+	mi := &file_cellshift_v1_route_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +662,7 @@ func (x *ReportLoginsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLoginsRequest.ProtoReflect.Descriptor instead.
 func (*ReportLoginsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{8}
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReportLoginsRequest) GetRouter() string {
@@ -625,7 +687,7 @@ type ReportLoginsResponse struct {
 
 func (x *ReportLoginsResponse) Reset() {
 	*x = ReportLoginsResponse{}
-	mi := &file_cellshift_v1_route_proto_msgTypes[9]
+	mi := &file_cellshift_v1_route_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +699,7 @@ func (x *ReportLoginsResponse) String() string {
 func (*ReportLoginsResponse) ProtoMessage() {}
 
 func (x *ReportLoginsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_route_proto_msgTypes[9]
+	mi := &file_cellshift_v1_route_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +712,7 @@ func (x *ReportLoginsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLoginsResponse.ProtoReflect.Descriptor instead.
 func (*ReportLoginsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{9}
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{10}
 }
 
 // LatencyHistogram counts requests. Bucket i starts at 16 microseconds times 2^(i/8).
@@ -664,7 +726,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_cellshift_v1_route_proto_msgTypes[10]
+	mi := &file_cellshift_v1_route_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +738,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_route_proto_msgTypes[10]
+	mi := &file_cellshift_v1_route_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +751,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{10}
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LatencyHistogram) GetFirstBucket() int32 {
@@ -718,7 +780,7 @@ type RequestLatency struct {
 
 func (x *RequestLatency) Reset() {
 	*x = RequestLatency{}
-	mi := &file_cellshift_v1_route_proto_msgTypes[11]
+	mi := &file_cellshift_v1_route_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +792,7 @@ func (x *RequestLatency) String() string {
 func (*RequestLatency) ProtoMessage() {}
 
 func (x *RequestLatency) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_route_proto_msgTypes[11]
+	mi := &file_cellshift_v1_route_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +805,7 @@ func (x *RequestLatency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestLatency.ProtoReflect.Descriptor instead.
 func (*RequestLatency) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{11}
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RequestLatency) GetStatements() *LatencyHistogram {
@@ -775,7 +837,7 @@ type CellLatency struct {
 
 func (x *CellLatency) Reset() {
 	*x = CellLatency{}
-	mi := &file_cellshift_v1_route_proto_msgTypes[12]
+	mi := &file_cellshift_v1_route_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +849,7 @@ func (x *CellLatency) String() string {
 func (*CellLatency) ProtoMessage() {}
 
 func (x *CellLatency) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_route_proto_msgTypes[12]
+	mi := &file_cellshift_v1_route_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +862,7 @@ func (x *CellLatency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellLatency.ProtoReflect.Descriptor instead.
 func (*CellLatency) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{12}
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CellLatency) GetCell() string {
@@ -841,7 +903,7 @@ type ReportLatencyRequest struct {
 
 func (x *ReportLatencyRequest) Reset() {
 	*x = ReportLatencyRequest{}
-	mi := &file_cellshift_v1_route_proto_msgTypes[13]
+	mi := &file_cellshift_v1_route_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +915,7 @@ func (x *ReportLatencyRequest) String() string {
 func (*ReportLatencyRequest) ProtoMessage() {}
 
 func (x *ReportLatencyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_route_proto_msgTypes[13]
+	mi := &file_cellshift_v1_route_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +928,7 @@ func (x *ReportLatencyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLatencyRequest.ProtoReflect.Descriptor instead.
 func (*ReportLatencyRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{13}
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReportLatencyRequest) GetRouter() string {
@@ -893,7 +955,7 @@ type ReportLatencyResponse struct {
 
 func (x *ReportLatencyResponse) Reset() {
 	*x = ReportLatencyResponse{}
-	mi := &file_cellshift_v1_route_proto_msgTypes[14]
+	mi := &file_cellshift_v1_route_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +967,7 @@ func (x *ReportLatencyResponse) String() string {
 func (*ReportLatencyResponse) ProtoMessage() {}
 
 func (x *ReportLatencyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_route_proto_msgTypes[14]
+	mi := &file_cellshift_v1_route_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +980,7 @@ func (x *ReportLatencyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLatencyResponse.ProtoReflect.Descriptor instead.
 func (*ReportLatencyResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{14}
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReportLatencyResponse) GetObservedCells() []string {
@@ -932,7 +994,7 @@ var File_cellshift_v1_route_proto protoreflect.FileDescriptor
 
 const file_cellshift_v1_route_proto_rawDesc = "" +
 	"\n" +
-	"\x18cellshift/v1/route.proto\x12\fcellshift.v1\"\x9d\x02\n" +
+	"\x18cellshift/v1/route.proto\x12\fcellshift.v1\"\xde\x02\n" +
 	"\x05Route\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x14\n" +
@@ -943,7 +1005,12 @@ const file_cellshift_v1_route_proto_rawDesc = "" +
 	"loginCheck\x12\x1f\n" +
 	"\vchanges_ids\x18\a \x01(\bR\n" +
 	"changesIds\x12U\n" +
-	"\x15long_transaction_hold\x18\b \x01(\v2!.cellshift.v1.LongTransactionHoldR\x13longTransactionHold\"o\n" +
+	"\x15long_transaction_hold\x18\b \x01(\v2!.cellshift.v1.LongTransactionHoldR\x13longTransactionHold\x12?\n" +
+	"\rcache_warming\x182 \x01(\v2\x1a.cellshift.v1.CacheWarmingR\fcacheWarming\"?\n" +
+	"\fCacheWarming\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1f\n" +
+	"\vduration_ms\x18\x02 \x01(\x03R\n" +
+	"durationMs\"o\n" +
 	"\x13LongTransactionHold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\x03R\n" +
@@ -1014,49 +1081,51 @@ func file_cellshift_v1_route_proto_rawDescGZIP() []byte {
 	return file_cellshift_v1_route_proto_rawDescData
 }
 
-var file_cellshift_v1_route_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_cellshift_v1_route_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_cellshift_v1_route_proto_goTypes = []any{
 	(*Route)(nil),                 // 0: cellshift.v1.Route
-	(*LongTransactionHold)(nil),   // 1: cellshift.v1.LongTransactionHold
-	(*CellAddress)(nil),           // 2: cellshift.v1.CellAddress
-	(*GetRouteRequest)(nil),       // 3: cellshift.v1.GetRouteRequest
-	(*GetRouteResponse)(nil),      // 4: cellshift.v1.GetRouteResponse
-	(*WatchRoutesRequest)(nil),    // 5: cellshift.v1.WatchRoutesRequest
-	(*WatchRoutesResponse)(nil),   // 6: cellshift.v1.WatchRoutesResponse
-	(*LoginResult)(nil),           // 7: cellshift.v1.LoginResult
-	(*ReportLoginsRequest)(nil),   // 8: cellshift.v1.ReportLoginsRequest
-	(*ReportLoginsResponse)(nil),  // 9: cellshift.v1.ReportLoginsResponse
-	(*LatencyHistogram)(nil),      // 10: cellshift.v1.LatencyHistogram
-	(*RequestLatency)(nil),        // 11: cellshift.v1.RequestLatency
-	(*CellLatency)(nil),           // 12: cellshift.v1.CellLatency
-	(*ReportLatencyRequest)(nil),  // 13: cellshift.v1.ReportLatencyRequest
-	(*ReportLatencyResponse)(nil), // 14: cellshift.v1.ReportLatencyResponse
+	(*CacheWarming)(nil),          // 1: cellshift.v1.CacheWarming
+	(*LongTransactionHold)(nil),   // 2: cellshift.v1.LongTransactionHold
+	(*CellAddress)(nil),           // 3: cellshift.v1.CellAddress
+	(*GetRouteRequest)(nil),       // 4: cellshift.v1.GetRouteRequest
+	(*GetRouteResponse)(nil),      // 5: cellshift.v1.GetRouteResponse
+	(*WatchRoutesRequest)(nil),    // 6: cellshift.v1.WatchRoutesRequest
+	(*WatchRoutesResponse)(nil),   // 7: cellshift.v1.WatchRoutesResponse
+	(*LoginResult)(nil),           // 8: cellshift.v1.LoginResult
+	(*ReportLoginsRequest)(nil),   // 9: cellshift.v1.ReportLoginsRequest
+	(*ReportLoginsResponse)(nil),  // 10: cellshift.v1.ReportLoginsResponse
+	(*LatencyHistogram)(nil),      // 11: cellshift.v1.LatencyHistogram
+	(*RequestLatency)(nil),        // 12: cellshift.v1.RequestLatency
+	(*CellLatency)(nil),           // 13: cellshift.v1.CellLatency
+	(*ReportLatencyRequest)(nil),  // 14: cellshift.v1.ReportLatencyRequest
+	(*ReportLatencyResponse)(nil), // 15: cellshift.v1.ReportLatencyResponse
 }
 var file_cellshift_v1_route_proto_depIdxs = []int32{
-	1,  // 0: cellshift.v1.Route.long_transaction_hold:type_name -> cellshift.v1.LongTransactionHold
-	0,  // 1: cellshift.v1.GetRouteResponse.route:type_name -> cellshift.v1.Route
-	2,  // 2: cellshift.v1.GetRouteResponse.cell:type_name -> cellshift.v1.CellAddress
-	0,  // 3: cellshift.v1.WatchRoutesResponse.routes:type_name -> cellshift.v1.Route
-	2,  // 4: cellshift.v1.WatchRoutesResponse.cells:type_name -> cellshift.v1.CellAddress
-	7,  // 5: cellshift.v1.ReportLoginsRequest.results:type_name -> cellshift.v1.LoginResult
-	10, // 6: cellshift.v1.RequestLatency.statements:type_name -> cellshift.v1.LatencyHistogram
-	10, // 7: cellshift.v1.RequestLatency.commits:type_name -> cellshift.v1.LatencyHistogram
-	11, // 8: cellshift.v1.CellLatency.observed:type_name -> cellshift.v1.RequestLatency
-	11, // 9: cellshift.v1.CellLatency.baseline:type_name -> cellshift.v1.RequestLatency
-	12, // 10: cellshift.v1.ReportLatencyRequest.cells:type_name -> cellshift.v1.CellLatency
-	3,  // 11: cellshift.v1.RouteService.GetRoute:input_type -> cellshift.v1.GetRouteRequest
-	5,  // 12: cellshift.v1.RouteService.WatchRoutes:input_type -> cellshift.v1.WatchRoutesRequest
-	8,  // 13: cellshift.v1.RouteService.ReportLogins:input_type -> cellshift.v1.ReportLoginsRequest
-	13, // 14: cellshift.v1.RouteService.ReportLatency:input_type -> cellshift.v1.ReportLatencyRequest
-	4,  // 15: cellshift.v1.RouteService.GetRoute:output_type -> cellshift.v1.GetRouteResponse
-	6,  // 16: cellshift.v1.RouteService.WatchRoutes:output_type -> cellshift.v1.WatchRoutesResponse
-	9,  // 17: cellshift.v1.RouteService.ReportLogins:output_type -> cellshift.v1.ReportLoginsResponse
-	14, // 18: cellshift.v1.RouteService.ReportLatency:output_type -> cellshift.v1.ReportLatencyResponse
-	15, // [15:19] is the sub-list for method output_type
-	11, // [11:15] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	2,  // 0: cellshift.v1.Route.long_transaction_hold:type_name -> cellshift.v1.LongTransactionHold
+	1,  // 1: cellshift.v1.Route.cache_warming:type_name -> cellshift.v1.CacheWarming
+	0,  // 2: cellshift.v1.GetRouteResponse.route:type_name -> cellshift.v1.Route
+	3,  // 3: cellshift.v1.GetRouteResponse.cell:type_name -> cellshift.v1.CellAddress
+	0,  // 4: cellshift.v1.WatchRoutesResponse.routes:type_name -> cellshift.v1.Route
+	3,  // 5: cellshift.v1.WatchRoutesResponse.cells:type_name -> cellshift.v1.CellAddress
+	8,  // 6: cellshift.v1.ReportLoginsRequest.results:type_name -> cellshift.v1.LoginResult
+	11, // 7: cellshift.v1.RequestLatency.statements:type_name -> cellshift.v1.LatencyHistogram
+	11, // 8: cellshift.v1.RequestLatency.commits:type_name -> cellshift.v1.LatencyHistogram
+	12, // 9: cellshift.v1.CellLatency.observed:type_name -> cellshift.v1.RequestLatency
+	12, // 10: cellshift.v1.CellLatency.baseline:type_name -> cellshift.v1.RequestLatency
+	13, // 11: cellshift.v1.ReportLatencyRequest.cells:type_name -> cellshift.v1.CellLatency
+	4,  // 12: cellshift.v1.RouteService.GetRoute:input_type -> cellshift.v1.GetRouteRequest
+	6,  // 13: cellshift.v1.RouteService.WatchRoutes:input_type -> cellshift.v1.WatchRoutesRequest
+	9,  // 14: cellshift.v1.RouteService.ReportLogins:input_type -> cellshift.v1.ReportLoginsRequest
+	14, // 15: cellshift.v1.RouteService.ReportLatency:input_type -> cellshift.v1.ReportLatencyRequest
+	5,  // 16: cellshift.v1.RouteService.GetRoute:output_type -> cellshift.v1.GetRouteResponse
+	7,  // 17: cellshift.v1.RouteService.WatchRoutes:output_type -> cellshift.v1.WatchRoutesResponse
+	10, // 18: cellshift.v1.RouteService.ReportLogins:output_type -> cellshift.v1.ReportLoginsResponse
+	15, // 19: cellshift.v1.RouteService.ReportLatency:output_type -> cellshift.v1.ReportLatencyResponse
+	16, // [16:20] is the sub-list for method output_type
+	12, // [12:16] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_v1_route_proto_init() }
@@ -1070,7 +1139,7 @@ func file_cellshift_v1_route_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellshift_v1_route_proto_rawDesc), len(file_cellshift_v1_route_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

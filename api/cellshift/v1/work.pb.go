@@ -2130,6 +2130,94 @@ func (*HoldLongTransactionsResponse) Descriptor() ([]byte, []int) {
 	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{22}
 }
 
+type WarmTargetCacheRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lease         *JobLease              `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	Warming       *CacheWarming          `protobuf:"bytes,2,opt,name=warming,proto3" json:"warming,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WarmTargetCacheRequest) Reset() {
+	*x = WarmTargetCacheRequest{}
+	mi := &file_cellshift_v1_work_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WarmTargetCacheRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WarmTargetCacheRequest) ProtoMessage() {}
+
+func (x *WarmTargetCacheRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_work_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WarmTargetCacheRequest.ProtoReflect.Descriptor instead.
+func (*WarmTargetCacheRequest) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *WarmTargetCacheRequest) GetLease() *JobLease {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
+func (x *WarmTargetCacheRequest) GetWarming() *CacheWarming {
+	if x != nil {
+		return x.Warming
+	}
+	return nil
+}
+
+type WarmTargetCacheResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WarmTargetCacheResponse) Reset() {
+	*x = WarmTargetCacheResponse{}
+	mi := &file_cellshift_v1_work_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WarmTargetCacheResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WarmTargetCacheResponse) ProtoMessage() {}
+
+func (x *WarmTargetCacheResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_work_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WarmTargetCacheResponse.ProtoReflect.Descriptor instead.
+func (*WarmTargetCacheResponse) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{24}
+}
+
 type FinishJobRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lease         *JobLease              `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
@@ -2142,7 +2230,7 @@ type FinishJobRequest struct {
 
 func (x *FinishJobRequest) Reset() {
 	*x = FinishJobRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[23]
+	mi := &file_cellshift_v1_work_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2242,7 @@ func (x *FinishJobRequest) String() string {
 func (*FinishJobRequest) ProtoMessage() {}
 
 func (x *FinishJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[23]
+	mi := &file_cellshift_v1_work_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2255,7 @@ func (x *FinishJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishJobRequest.ProtoReflect.Descriptor instead.
 func (*FinishJobRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{23}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FinishJobRequest) GetLease() *JobLease {
@@ -2206,7 +2294,7 @@ type FinishJobResponse struct {
 
 func (x *FinishJobResponse) Reset() {
 	*x = FinishJobResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[24]
+	mi := &file_cellshift_v1_work_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2218,7 +2306,7 @@ func (x *FinishJobResponse) String() string {
 func (*FinishJobResponse) ProtoMessage() {}
 
 func (x *FinishJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[24]
+	mi := &file_cellshift_v1_work_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2231,7 +2319,7 @@ func (x *FinishJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishJobResponse.ProtoReflect.Descriptor instead.
 func (*FinishJobResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{24}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{26}
 }
 
 type PrepareSequencesRequest struct {
@@ -2243,7 +2331,7 @@ type PrepareSequencesRequest struct {
 
 func (x *PrepareSequencesRequest) Reset() {
 	*x = PrepareSequencesRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[25]
+	mi := &file_cellshift_v1_work_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2343,7 @@ func (x *PrepareSequencesRequest) String() string {
 func (*PrepareSequencesRequest) ProtoMessage() {}
 
 func (x *PrepareSequencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[25]
+	mi := &file_cellshift_v1_work_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2356,7 @@ func (x *PrepareSequencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareSequencesRequest.ProtoReflect.Descriptor instead.
 func (*PrepareSequencesRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{25}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PrepareSequencesRequest) GetLease() *JobLease {
@@ -2286,7 +2374,7 @@ type PrepareSequencesResponse struct {
 
 func (x *PrepareSequencesResponse) Reset() {
 	*x = PrepareSequencesResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[26]
+	mi := &file_cellshift_v1_work_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2298,7 +2386,7 @@ func (x *PrepareSequencesResponse) String() string {
 func (*PrepareSequencesResponse) ProtoMessage() {}
 
 func (x *PrepareSequencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[26]
+	mi := &file_cellshift_v1_work_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2311,7 +2399,7 @@ func (x *PrepareSequencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareSequencesResponse.ProtoReflect.Descriptor instead.
 func (*PrepareSequencesResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{26}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{28}
 }
 
 type CheckLoginsRequest struct {
@@ -2323,7 +2411,7 @@ type CheckLoginsRequest struct {
 
 func (x *CheckLoginsRequest) Reset() {
 	*x = CheckLoginsRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[27]
+	mi := &file_cellshift_v1_work_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2423,7 @@ func (x *CheckLoginsRequest) String() string {
 func (*CheckLoginsRequest) ProtoMessage() {}
 
 func (x *CheckLoginsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[27]
+	mi := &file_cellshift_v1_work_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2436,7 @@ func (x *CheckLoginsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckLoginsRequest.ProtoReflect.Descriptor instead.
 func (*CheckLoginsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{27}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CheckLoginsRequest) GetLease() *JobLease {
@@ -2368,7 +2456,7 @@ type CheckLoginsResponse struct {
 
 func (x *CheckLoginsResponse) Reset() {
 	*x = CheckLoginsResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[28]
+	mi := &file_cellshift_v1_work_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2468,7 @@ func (x *CheckLoginsResponse) String() string {
 func (*CheckLoginsResponse) ProtoMessage() {}
 
 func (x *CheckLoginsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[28]
+	mi := &file_cellshift_v1_work_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2481,7 @@ func (x *CheckLoginsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckLoginsResponse.ProtoReflect.Descriptor instead.
 func (*CheckLoginsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{28}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CheckLoginsResponse) GetFailure() string {
@@ -2416,7 +2504,7 @@ type PrepareCutoverRequest struct {
 
 func (x *PrepareCutoverRequest) Reset() {
 	*x = PrepareCutoverRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[29]
+	mi := &file_cellshift_v1_work_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2428,7 +2516,7 @@ func (x *PrepareCutoverRequest) String() string {
 func (*PrepareCutoverRequest) ProtoMessage() {}
 
 func (x *PrepareCutoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[29]
+	mi := &file_cellshift_v1_work_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2441,7 +2529,7 @@ func (x *PrepareCutoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareCutoverRequest.ProtoReflect.Descriptor instead.
 func (*PrepareCutoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{29}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PrepareCutoverRequest) GetLease() *JobLease {
@@ -2475,7 +2563,7 @@ type PrepareCutoverResponse struct {
 
 func (x *PrepareCutoverResponse) Reset() {
 	*x = PrepareCutoverResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[30]
+	mi := &file_cellshift_v1_work_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2487,7 +2575,7 @@ func (x *PrepareCutoverResponse) String() string {
 func (*PrepareCutoverResponse) ProtoMessage() {}
 
 func (x *PrepareCutoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[30]
+	mi := &file_cellshift_v1_work_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2500,7 +2588,7 @@ func (x *PrepareCutoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareCutoverResponse.ProtoReflect.Descriptor instead.
 func (*PrepareCutoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{30}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PrepareCutoverResponse) GetAttempt() int64 {
@@ -2521,7 +2609,7 @@ type DecideCutoverRequest struct {
 
 func (x *DecideCutoverRequest) Reset() {
 	*x = DecideCutoverRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[31]
+	mi := &file_cellshift_v1_work_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2621,7 @@ func (x *DecideCutoverRequest) String() string {
 func (*DecideCutoverRequest) ProtoMessage() {}
 
 func (x *DecideCutoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[31]
+	mi := &file_cellshift_v1_work_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2634,7 @@ func (x *DecideCutoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideCutoverRequest.ProtoReflect.Descriptor instead.
 func (*DecideCutoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{31}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DecideCutoverRequest) GetLease() *JobLease {
@@ -2579,7 +2667,7 @@ type DecideCutoverResponse struct {
 
 func (x *DecideCutoverResponse) Reset() {
 	*x = DecideCutoverResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[32]
+	mi := &file_cellshift_v1_work_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2591,7 +2679,7 @@ func (x *DecideCutoverResponse) String() string {
 func (*DecideCutoverResponse) ProtoMessage() {}
 
 func (x *DecideCutoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[32]
+	mi := &file_cellshift_v1_work_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2604,7 +2692,7 @@ func (x *DecideCutoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideCutoverResponse.ProtoReflect.Descriptor instead.
 func (*DecideCutoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{32}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DecideCutoverResponse) GetCommitted() bool {
@@ -2627,7 +2715,7 @@ type CompleteCutoverRequest struct {
 
 func (x *CompleteCutoverRequest) Reset() {
 	*x = CompleteCutoverRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[33]
+	mi := &file_cellshift_v1_work_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2639,7 +2727,7 @@ func (x *CompleteCutoverRequest) String() string {
 func (*CompleteCutoverRequest) ProtoMessage() {}
 
 func (x *CompleteCutoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[33]
+	mi := &file_cellshift_v1_work_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2652,7 +2740,7 @@ func (x *CompleteCutoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteCutoverRequest.ProtoReflect.Descriptor instead.
 func (*CompleteCutoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{33}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CompleteCutoverRequest) GetLease() *JobLease {
@@ -2691,7 +2779,7 @@ type CompleteCutoverResponse struct {
 
 func (x *CompleteCutoverResponse) Reset() {
 	*x = CompleteCutoverResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[34]
+	mi := &file_cellshift_v1_work_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2703,7 +2791,7 @@ func (x *CompleteCutoverResponse) String() string {
 func (*CompleteCutoverResponse) ProtoMessage() {}
 
 func (x *CompleteCutoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[34]
+	mi := &file_cellshift_v1_work_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2716,7 +2804,7 @@ func (x *CompleteCutoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteCutoverResponse.ProtoReflect.Descriptor instead.
 func (*CompleteCutoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{34}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{36}
 }
 
 type FinishCopyAuditRequest struct {
@@ -2730,7 +2818,7 @@ type FinishCopyAuditRequest struct {
 
 func (x *FinishCopyAuditRequest) Reset() {
 	*x = FinishCopyAuditRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[35]
+	mi := &file_cellshift_v1_work_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2830,7 @@ func (x *FinishCopyAuditRequest) String() string {
 func (*FinishCopyAuditRequest) ProtoMessage() {}
 
 func (x *FinishCopyAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[35]
+	mi := &file_cellshift_v1_work_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2843,7 @@ func (x *FinishCopyAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCopyAuditRequest.ProtoReflect.Descriptor instead.
 func (*FinishCopyAuditRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{35}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FinishCopyAuditRequest) GetLease() *JobLease {
@@ -2780,7 +2868,7 @@ type FinishCopyAuditResponse struct {
 
 func (x *FinishCopyAuditResponse) Reset() {
 	*x = FinishCopyAuditResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[36]
+	mi := &file_cellshift_v1_work_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2792,7 +2880,7 @@ func (x *FinishCopyAuditResponse) String() string {
 func (*FinishCopyAuditResponse) ProtoMessage() {}
 
 func (x *FinishCopyAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[36]
+	mi := &file_cellshift_v1_work_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2805,7 +2893,7 @@ func (x *FinishCopyAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCopyAuditResponse.ProtoReflect.Descriptor instead.
 func (*FinishCopyAuditResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{36}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{38}
 }
 
 type ReportLostLedgerRequest struct {
@@ -2818,7 +2906,7 @@ type ReportLostLedgerRequest struct {
 
 func (x *ReportLostLedgerRequest) Reset() {
 	*x = ReportLostLedgerRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[37]
+	mi := &file_cellshift_v1_work_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2830,7 +2918,7 @@ func (x *ReportLostLedgerRequest) String() string {
 func (*ReportLostLedgerRequest) ProtoMessage() {}
 
 func (x *ReportLostLedgerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[37]
+	mi := &file_cellshift_v1_work_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2843,7 +2931,7 @@ func (x *ReportLostLedgerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLostLedgerRequest.ProtoReflect.Descriptor instead.
 func (*ReportLostLedgerRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{37}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReportLostLedgerRequest) GetLease() *JobLease {
@@ -2870,7 +2958,7 @@ type ReportLostLedgerResponse struct {
 
 func (x *ReportLostLedgerResponse) Reset() {
 	*x = ReportLostLedgerResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[38]
+	mi := &file_cellshift_v1_work_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +2970,7 @@ func (x *ReportLostLedgerResponse) String() string {
 func (*ReportLostLedgerResponse) ProtoMessage() {}
 
 func (x *ReportLostLedgerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[38]
+	mi := &file_cellshift_v1_work_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2895,7 +2983,7 @@ func (x *ReportLostLedgerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLostLedgerResponse.ProtoReflect.Descriptor instead.
 func (*ReportLostLedgerResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{38}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReportLostLedgerResponse) GetIsAuditRunning() bool {
@@ -3075,7 +3163,11 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\x1bHoldLongTransactionsRequest\x12,\n" +
 	"\x05lease\x18\x01 \x01(\v2\x16.cellshift.v1.JobLeaseR\x05lease\x125\n" +
 	"\x04hold\x18\x02 \x01(\v2!.cellshift.v1.LongTransactionHoldR\x04hold\"\x1e\n" +
-	"\x1cHoldLongTransactionsResponse\"\xb2\x01\n" +
+	"\x1cHoldLongTransactionsResponse\"|\n" +
+	"\x16WarmTargetCacheRequest\x12,\n" +
+	"\x05lease\x18\x01 \x01(\v2\x16.cellshift.v1.JobLeaseR\x05lease\x124\n" +
+	"\awarming\x18\x02 \x01(\v2\x1a.cellshift.v1.CacheWarmingR\awarming\"\x19\n" +
+	"\x17WarmTargetCacheResponse\"\xb2\x01\n" +
 	"\x10FinishJobRequest\x12,\n" +
 	"\x05lease\x18\x01 \x01(\v2\x16.cellshift.v1.JobLeaseR\x05lease\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12&\n" +
@@ -3151,7 +3243,7 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\x13BOTTLENECK_MAX_RATE\x10\x01\x12\x1a\n" +
 	"\x16BOTTLENECK_MAX_STREAMS\x10\x02\x12 \n" +
 	"\x1cBOTTLENECK_NEIGHBOUR_LATENCY\x10\x03\x12\x1a\n" +
-	"\x16BOTTLENECK_STANDBY_LAG\x10\x042\xc4\b\n" +
+	"\x16BOTTLENECK_STANDBY_LAG\x10\x042\xa4\t\n" +
 	"\vWorkService\x12N\n" +
 	"\tWatchJobs\x12\x1e.cellshift.v1.WatchJobsRequest\x1a\x1f.cellshift.v1.WatchJobsResponse0\x01\x12L\n" +
 	"\tHeartbeat\x12\x1e.cellshift.v1.HeartbeatRequest\x1a\x1f.cellshift.v1.HeartbeatResponse\x12I\n" +
@@ -3159,7 +3251,8 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\tFinishJob\x12\x1e.cellshift.v1.FinishJobRequest\x1a\x1f.cellshift.v1.FinishJobResponse\x12a\n" +
 	"\x10PrepareSequences\x12%.cellshift.v1.PrepareSequencesRequest\x1a&.cellshift.v1.PrepareSequencesResponse\x12R\n" +
 	"\vCheckLogins\x12 .cellshift.v1.CheckLoginsRequest\x1a!.cellshift.v1.CheckLoginsResponse\x12m\n" +
-	"\x14HoldLongTransactions\x12).cellshift.v1.HoldLongTransactionsRequest\x1a*.cellshift.v1.HoldLongTransactionsResponse\x12[\n" +
+	"\x14HoldLongTransactions\x12).cellshift.v1.HoldLongTransactionsRequest\x1a*.cellshift.v1.HoldLongTransactionsResponse\x12^\n" +
+	"\x0fWarmTargetCache\x12$.cellshift.v1.WarmTargetCacheRequest\x1a%.cellshift.v1.WarmTargetCacheResponse\x12[\n" +
 	"\x0ePrepareCutover\x12#.cellshift.v1.PrepareCutoverRequest\x1a$.cellshift.v1.PrepareCutoverResponse\x12X\n" +
 	"\rDecideCutover\x12\".cellshift.v1.DecideCutoverRequest\x1a#.cellshift.v1.DecideCutoverResponse\x12^\n" +
 	"\x0fCompleteCutover\x12$.cellshift.v1.CompleteCutoverRequest\x1a%.cellshift.v1.CompleteCutoverResponse\x12^\n" +
@@ -3179,7 +3272,7 @@ func file_cellshift_v1_work_proto_rawDescGZIP() []byte {
 }
 
 var file_cellshift_v1_work_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_cellshift_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_cellshift_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_cellshift_v1_work_proto_goTypes = []any{
 	(Phase)(0),                           // 0: cellshift.v1.Phase
 	(CollisionPolicy)(0),                 // 1: cellshift.v1.CollisionPolicy
@@ -3208,29 +3301,32 @@ var file_cellshift_v1_work_proto_goTypes = []any{
 	(*SetPhaseResponse)(nil),             // 24: cellshift.v1.SetPhaseResponse
 	(*HoldLongTransactionsRequest)(nil),  // 25: cellshift.v1.HoldLongTransactionsRequest
 	(*HoldLongTransactionsResponse)(nil), // 26: cellshift.v1.HoldLongTransactionsResponse
-	(*FinishJobRequest)(nil),             // 27: cellshift.v1.FinishJobRequest
-	(*FinishJobResponse)(nil),            // 28: cellshift.v1.FinishJobResponse
-	(*PrepareSequencesRequest)(nil),      // 29: cellshift.v1.PrepareSequencesRequest
-	(*PrepareSequencesResponse)(nil),     // 30: cellshift.v1.PrepareSequencesResponse
-	(*CheckLoginsRequest)(nil),           // 31: cellshift.v1.CheckLoginsRequest
-	(*CheckLoginsResponse)(nil),          // 32: cellshift.v1.CheckLoginsResponse
-	(*PrepareCutoverRequest)(nil),        // 33: cellshift.v1.PrepareCutoverRequest
-	(*PrepareCutoverResponse)(nil),       // 34: cellshift.v1.PrepareCutoverResponse
-	(*DecideCutoverRequest)(nil),         // 35: cellshift.v1.DecideCutoverRequest
-	(*DecideCutoverResponse)(nil),        // 36: cellshift.v1.DecideCutoverResponse
-	(*CompleteCutoverRequest)(nil),       // 37: cellshift.v1.CompleteCutoverRequest
-	(*CompleteCutoverResponse)(nil),      // 38: cellshift.v1.CompleteCutoverResponse
-	(*FinishCopyAuditRequest)(nil),       // 39: cellshift.v1.FinishCopyAuditRequest
-	(*FinishCopyAuditResponse)(nil),      // 40: cellshift.v1.FinishCopyAuditResponse
-	(*ReportLostLedgerRequest)(nil),      // 41: cellshift.v1.ReportLostLedgerRequest
-	(*ReportLostLedgerResponse)(nil),     // 42: cellshift.v1.ReportLostLedgerResponse
-	(*timestamppb.Timestamp)(nil),        // 43: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),          // 44: google.protobuf.Duration
-	(*CellLatency)(nil),                  // 45: cellshift.v1.CellLatency
-	(*LongTransactionHold)(nil),          // 46: cellshift.v1.LongTransactionHold
+	(*WarmTargetCacheRequest)(nil),       // 27: cellshift.v1.WarmTargetCacheRequest
+	(*WarmTargetCacheResponse)(nil),      // 28: cellshift.v1.WarmTargetCacheResponse
+	(*FinishJobRequest)(nil),             // 29: cellshift.v1.FinishJobRequest
+	(*FinishJobResponse)(nil),            // 30: cellshift.v1.FinishJobResponse
+	(*PrepareSequencesRequest)(nil),      // 31: cellshift.v1.PrepareSequencesRequest
+	(*PrepareSequencesResponse)(nil),     // 32: cellshift.v1.PrepareSequencesResponse
+	(*CheckLoginsRequest)(nil),           // 33: cellshift.v1.CheckLoginsRequest
+	(*CheckLoginsResponse)(nil),          // 34: cellshift.v1.CheckLoginsResponse
+	(*PrepareCutoverRequest)(nil),        // 35: cellshift.v1.PrepareCutoverRequest
+	(*PrepareCutoverResponse)(nil),       // 36: cellshift.v1.PrepareCutoverResponse
+	(*DecideCutoverRequest)(nil),         // 37: cellshift.v1.DecideCutoverRequest
+	(*DecideCutoverResponse)(nil),        // 38: cellshift.v1.DecideCutoverResponse
+	(*CompleteCutoverRequest)(nil),       // 39: cellshift.v1.CompleteCutoverRequest
+	(*CompleteCutoverResponse)(nil),      // 40: cellshift.v1.CompleteCutoverResponse
+	(*FinishCopyAuditRequest)(nil),       // 41: cellshift.v1.FinishCopyAuditRequest
+	(*FinishCopyAuditResponse)(nil),      // 42: cellshift.v1.FinishCopyAuditResponse
+	(*ReportLostLedgerRequest)(nil),      // 43: cellshift.v1.ReportLostLedgerRequest
+	(*ReportLostLedgerResponse)(nil),     // 44: cellshift.v1.ReportLostLedgerResponse
+	(*timestamppb.Timestamp)(nil),        // 45: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),          // 46: google.protobuf.Duration
+	(*CellLatency)(nil),                  // 47: cellshift.v1.CellLatency
+	(*LongTransactionHold)(nil),          // 48: cellshift.v1.LongTransactionHold
+	(*CacheWarming)(nil),                 // 49: cellshift.v1.CacheWarming
 }
 var file_cellshift_v1_work_proto_depIdxs = []int32{
-	43, // 0: cellshift.v1.Limits.deadline:type_name -> google.protobuf.Timestamp
+	45, // 0: cellshift.v1.Limits.deadline:type_name -> google.protobuf.Timestamp
 	4,  // 1: cellshift.v1.Job.source:type_name -> cellshift.v1.CellAccess
 	4,  // 2: cellshift.v1.Job.target:type_name -> cellshift.v1.CellAccess
 	5,  // 3: cellshift.v1.Job.limits:type_name -> cellshift.v1.Limits
@@ -3240,7 +3336,7 @@ var file_cellshift_v1_work_proto_depIdxs = []int32{
 	0,  // 7: cellshift.v1.Replication.phase:type_name -> cellshift.v1.Phase
 	1,  // 8: cellshift.v1.Replication.on_collision:type_name -> cellshift.v1.CollisionPolicy
 	8,  // 9: cellshift.v1.Replication.copy_audit:type_name -> cellshift.v1.CopyAudit
-	44, // 10: cellshift.v1.Replication.max_pause:type_name -> google.protobuf.Duration
+	46, // 10: cellshift.v1.Replication.max_pause:type_name -> google.protobuf.Duration
 	2,  // 11: cellshift.v1.CopyAudit.state:type_name -> cellshift.v1.CopyAuditState
 	1,  // 12: cellshift.v1.Planning.on_collision:type_name -> cellshift.v1.CollisionPolicy
 	12, // 13: cellshift.v1.Progress.verification:type_name -> cellshift.v1.Verification
@@ -3250,54 +3346,58 @@ var file_cellshift_v1_work_proto_depIdxs = []int32{
 	15, // 17: cellshift.v1.Plan.tables:type_name -> cellshift.v1.TableSize
 	6,  // 18: cellshift.v1.WatchJobsResponse.jobs:type_name -> cellshift.v1.Job
 	13, // 19: cellshift.v1.HeartbeatRequest.progress:type_name -> cellshift.v1.Progress
-	45, // 20: cellshift.v1.HeartbeatResponse.latencies:type_name -> cellshift.v1.CellLatency
+	47, // 20: cellshift.v1.HeartbeatResponse.latencies:type_name -> cellshift.v1.CellLatency
 	22, // 21: cellshift.v1.SetPhaseRequest.lease:type_name -> cellshift.v1.JobLease
 	0,  // 22: cellshift.v1.SetPhaseRequest.phase:type_name -> cellshift.v1.Phase
 	22, // 23: cellshift.v1.HoldLongTransactionsRequest.lease:type_name -> cellshift.v1.JobLease
-	46, // 24: cellshift.v1.HoldLongTransactionsRequest.hold:type_name -> cellshift.v1.LongTransactionHold
-	22, // 25: cellshift.v1.FinishJobRequest.lease:type_name -> cellshift.v1.JobLease
-	16, // 26: cellshift.v1.FinishJobRequest.plan:type_name -> cellshift.v1.Plan
-	13, // 27: cellshift.v1.FinishJobRequest.progress:type_name -> cellshift.v1.Progress
-	22, // 28: cellshift.v1.PrepareSequencesRequest.lease:type_name -> cellshift.v1.JobLease
-	22, // 29: cellshift.v1.CheckLoginsRequest.lease:type_name -> cellshift.v1.JobLease
-	22, // 30: cellshift.v1.PrepareCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	13, // 31: cellshift.v1.PrepareCutoverRequest.progress:type_name -> cellshift.v1.Progress
-	44, // 32: cellshift.v1.PrepareCutoverRequest.pause_timeout:type_name -> google.protobuf.Duration
-	22, // 33: cellshift.v1.DecideCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	22, // 34: cellshift.v1.CompleteCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	17, // 35: cellshift.v1.CompleteCutoverRequest.timeline:type_name -> cellshift.v1.CutoverTimeline
-	22, // 36: cellshift.v1.FinishCopyAuditRequest.lease:type_name -> cellshift.v1.JobLease
-	8,  // 37: cellshift.v1.FinishCopyAuditRequest.result:type_name -> cellshift.v1.CopyAudit
-	22, // 38: cellshift.v1.ReportLostLedgerRequest.lease:type_name -> cellshift.v1.JobLease
-	18, // 39: cellshift.v1.WorkService.WatchJobs:input_type -> cellshift.v1.WatchJobsRequest
-	20, // 40: cellshift.v1.WorkService.Heartbeat:input_type -> cellshift.v1.HeartbeatRequest
-	23, // 41: cellshift.v1.WorkService.SetPhase:input_type -> cellshift.v1.SetPhaseRequest
-	27, // 42: cellshift.v1.WorkService.FinishJob:input_type -> cellshift.v1.FinishJobRequest
-	29, // 43: cellshift.v1.WorkService.PrepareSequences:input_type -> cellshift.v1.PrepareSequencesRequest
-	31, // 44: cellshift.v1.WorkService.CheckLogins:input_type -> cellshift.v1.CheckLoginsRequest
-	25, // 45: cellshift.v1.WorkService.HoldLongTransactions:input_type -> cellshift.v1.HoldLongTransactionsRequest
-	33, // 46: cellshift.v1.WorkService.PrepareCutover:input_type -> cellshift.v1.PrepareCutoverRequest
-	35, // 47: cellshift.v1.WorkService.DecideCutover:input_type -> cellshift.v1.DecideCutoverRequest
-	37, // 48: cellshift.v1.WorkService.CompleteCutover:input_type -> cellshift.v1.CompleteCutoverRequest
-	39, // 49: cellshift.v1.WorkService.FinishCopyAudit:input_type -> cellshift.v1.FinishCopyAuditRequest
-	41, // 50: cellshift.v1.WorkService.ReportLostLedger:input_type -> cellshift.v1.ReportLostLedgerRequest
-	19, // 51: cellshift.v1.WorkService.WatchJobs:output_type -> cellshift.v1.WatchJobsResponse
-	21, // 52: cellshift.v1.WorkService.Heartbeat:output_type -> cellshift.v1.HeartbeatResponse
-	24, // 53: cellshift.v1.WorkService.SetPhase:output_type -> cellshift.v1.SetPhaseResponse
-	28, // 54: cellshift.v1.WorkService.FinishJob:output_type -> cellshift.v1.FinishJobResponse
-	30, // 55: cellshift.v1.WorkService.PrepareSequences:output_type -> cellshift.v1.PrepareSequencesResponse
-	32, // 56: cellshift.v1.WorkService.CheckLogins:output_type -> cellshift.v1.CheckLoginsResponse
-	26, // 57: cellshift.v1.WorkService.HoldLongTransactions:output_type -> cellshift.v1.HoldLongTransactionsResponse
-	34, // 58: cellshift.v1.WorkService.PrepareCutover:output_type -> cellshift.v1.PrepareCutoverResponse
-	36, // 59: cellshift.v1.WorkService.DecideCutover:output_type -> cellshift.v1.DecideCutoverResponse
-	38, // 60: cellshift.v1.WorkService.CompleteCutover:output_type -> cellshift.v1.CompleteCutoverResponse
-	40, // 61: cellshift.v1.WorkService.FinishCopyAudit:output_type -> cellshift.v1.FinishCopyAuditResponse
-	42, // 62: cellshift.v1.WorkService.ReportLostLedger:output_type -> cellshift.v1.ReportLostLedgerResponse
-	51, // [51:63] is the sub-list for method output_type
-	39, // [39:51] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	48, // 24: cellshift.v1.HoldLongTransactionsRequest.hold:type_name -> cellshift.v1.LongTransactionHold
+	22, // 25: cellshift.v1.WarmTargetCacheRequest.lease:type_name -> cellshift.v1.JobLease
+	49, // 26: cellshift.v1.WarmTargetCacheRequest.warming:type_name -> cellshift.v1.CacheWarming
+	22, // 27: cellshift.v1.FinishJobRequest.lease:type_name -> cellshift.v1.JobLease
+	16, // 28: cellshift.v1.FinishJobRequest.plan:type_name -> cellshift.v1.Plan
+	13, // 29: cellshift.v1.FinishJobRequest.progress:type_name -> cellshift.v1.Progress
+	22, // 30: cellshift.v1.PrepareSequencesRequest.lease:type_name -> cellshift.v1.JobLease
+	22, // 31: cellshift.v1.CheckLoginsRequest.lease:type_name -> cellshift.v1.JobLease
+	22, // 32: cellshift.v1.PrepareCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	13, // 33: cellshift.v1.PrepareCutoverRequest.progress:type_name -> cellshift.v1.Progress
+	46, // 34: cellshift.v1.PrepareCutoverRequest.pause_timeout:type_name -> google.protobuf.Duration
+	22, // 35: cellshift.v1.DecideCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	22, // 36: cellshift.v1.CompleteCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	17, // 37: cellshift.v1.CompleteCutoverRequest.timeline:type_name -> cellshift.v1.CutoverTimeline
+	22, // 38: cellshift.v1.FinishCopyAuditRequest.lease:type_name -> cellshift.v1.JobLease
+	8,  // 39: cellshift.v1.FinishCopyAuditRequest.result:type_name -> cellshift.v1.CopyAudit
+	22, // 40: cellshift.v1.ReportLostLedgerRequest.lease:type_name -> cellshift.v1.JobLease
+	18, // 41: cellshift.v1.WorkService.WatchJobs:input_type -> cellshift.v1.WatchJobsRequest
+	20, // 42: cellshift.v1.WorkService.Heartbeat:input_type -> cellshift.v1.HeartbeatRequest
+	23, // 43: cellshift.v1.WorkService.SetPhase:input_type -> cellshift.v1.SetPhaseRequest
+	29, // 44: cellshift.v1.WorkService.FinishJob:input_type -> cellshift.v1.FinishJobRequest
+	31, // 45: cellshift.v1.WorkService.PrepareSequences:input_type -> cellshift.v1.PrepareSequencesRequest
+	33, // 46: cellshift.v1.WorkService.CheckLogins:input_type -> cellshift.v1.CheckLoginsRequest
+	25, // 47: cellshift.v1.WorkService.HoldLongTransactions:input_type -> cellshift.v1.HoldLongTransactionsRequest
+	27, // 48: cellshift.v1.WorkService.WarmTargetCache:input_type -> cellshift.v1.WarmTargetCacheRequest
+	35, // 49: cellshift.v1.WorkService.PrepareCutover:input_type -> cellshift.v1.PrepareCutoverRequest
+	37, // 50: cellshift.v1.WorkService.DecideCutover:input_type -> cellshift.v1.DecideCutoverRequest
+	39, // 51: cellshift.v1.WorkService.CompleteCutover:input_type -> cellshift.v1.CompleteCutoverRequest
+	41, // 52: cellshift.v1.WorkService.FinishCopyAudit:input_type -> cellshift.v1.FinishCopyAuditRequest
+	43, // 53: cellshift.v1.WorkService.ReportLostLedger:input_type -> cellshift.v1.ReportLostLedgerRequest
+	19, // 54: cellshift.v1.WorkService.WatchJobs:output_type -> cellshift.v1.WatchJobsResponse
+	21, // 55: cellshift.v1.WorkService.Heartbeat:output_type -> cellshift.v1.HeartbeatResponse
+	24, // 56: cellshift.v1.WorkService.SetPhase:output_type -> cellshift.v1.SetPhaseResponse
+	30, // 57: cellshift.v1.WorkService.FinishJob:output_type -> cellshift.v1.FinishJobResponse
+	32, // 58: cellshift.v1.WorkService.PrepareSequences:output_type -> cellshift.v1.PrepareSequencesResponse
+	34, // 59: cellshift.v1.WorkService.CheckLogins:output_type -> cellshift.v1.CheckLoginsResponse
+	26, // 60: cellshift.v1.WorkService.HoldLongTransactions:output_type -> cellshift.v1.HoldLongTransactionsResponse
+	28, // 61: cellshift.v1.WorkService.WarmTargetCache:output_type -> cellshift.v1.WarmTargetCacheResponse
+	36, // 62: cellshift.v1.WorkService.PrepareCutover:output_type -> cellshift.v1.PrepareCutoverResponse
+	38, // 63: cellshift.v1.WorkService.DecideCutover:output_type -> cellshift.v1.DecideCutoverResponse
+	40, // 64: cellshift.v1.WorkService.CompleteCutover:output_type -> cellshift.v1.CompleteCutoverResponse
+	42, // 65: cellshift.v1.WorkService.FinishCopyAudit:output_type -> cellshift.v1.FinishCopyAuditResponse
+	44, // 66: cellshift.v1.WorkService.ReportLostLedger:output_type -> cellshift.v1.ReportLostLedgerResponse
+	54, // [54:67] is the sub-list for method output_type
+	41, // [41:54] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_v1_work_proto_init() }
@@ -3317,7 +3417,7 @@ func file_cellshift_v1_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellshift_v1_work_proto_rawDesc), len(file_cellshift_v1_work_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   39,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

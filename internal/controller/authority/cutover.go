@@ -29,6 +29,15 @@ func (t Tenant) HoldLongTransactions(lease *cellshiftv1.JobLease, hold *cellshif
 	return nil
 }
 
+// WarmTargetCache adds warming to the tenant's route.
+func (t Tenant) WarmTargetCache(lease *cellshiftv1.JobLease, warming *cellshiftv1.CacheWarming) error {
+	if err := t.CheckLease(lease); err != nil {
+		return err
+	}
+	t.Job.CacheWarming = warming
+	return nil
+}
+
 // PrepareCutover starts an attempt, whose number is then t.Attempt. Only one request gets each number: a second
 // execution of an attempt could activate a target that has lost the first one's void.
 func (t Tenant) PrepareCutover(requestID string, request *cellshiftv1.PrepareCutoverRequest, isWindowOpen bool) error {

@@ -99,6 +99,7 @@ func (t Tenant) GetRoute() *cellshiftv1.Route {
 	route := &cellshiftv1.Route{Tenant: string(t.Key), Cell: t.GetCell(), Epoch: t.GetEpoch(), Buffering: t.GetCutover() != nil}
 	if job := t.GetJob(); job.GetKind() == authorityv1.JobKind_JOB_KIND_FORWARD && job.GetTarget() != t.GetCell() {
 		route.NextCell, route.LoginCheck, route.LongTransactionHold = job.GetTarget(), job.GetLoginCheck(), job.GetLongTransactionHold()
+		route.CacheWarming = job.GetCacheWarming()
 		route.ChangesIds = isRemap(t.GetMove()) || t.IsReverting() && t.GetHasRemapped()
 	}
 	return route

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+	"time"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/api/cellshift/v1/cellshiftv1connect"
@@ -47,6 +48,8 @@ type Replication struct {
 	phase         cellshiftv1.Phase
 	estimatedRows map[string]int64
 	schedule      cutoverSchedule
+	// cacheWarmingEnd is when the routers stop, or have stopped, repeating reads on the target.
+	cacheWarmingEnd time.Time
 }
 
 // New returns a replication that resumes in the phase of the job's specification.

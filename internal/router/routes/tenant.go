@@ -33,6 +33,14 @@ type Route struct {
 	// longHoldID identifies the latest hold of long transactions, which ends at longHoldDeadline.
 	longHoldID       string
 	longHoldDeadline time.Time
+	// warmingID identifies the latest warming of NextCell's cache, which ends at warmingDeadline.
+	warmingID       string
+	warmingDeadline time.Time
+}
+
+// IsWarmingCache reports whether a sample of the tenant's reads should be repeated on NextCell.
+func (r *Route) IsWarmingCache() bool {
+	return r.warmingID != "" && time.Now().Before(r.warmingDeadline)
 }
 
 // GetMinimumEpoch returns the least epoch at which cell can own the tenant. A cell with a lower one was restored to an earlier time.
@@ -135,6 +143,11 @@ func (t *Tenant) applyRoute(update *cellshiftv1.Route) {
 		route.holdDeadline = previous.holdDeadline
 	case route.isBuffering && route.NextCell != route.Cell && previous.NextCell != "":
 		route.holdDeadline = time.Now().Add(holdTimeout)
+	}
+	warming := update.GetCacheWarming()
+	route.warmingID, route.warmingDeadline = warming.GetId(), time.Now().Add(time.Duration(warming.GetDurationMs())*time.Millisecond)
+	if previous != nil && previous.warmingID == route.warmingID {
+		route.warmingDeadline = previous.warmingDeadline
 	}
 	hold := update.GetLongTransactionHold()
 	route.longHoldID = hold.GetId()

@@ -529,6 +529,7 @@ type Job struct {
 	// The latest request for the routers to log in to the target.
 	LoginCheck          string                  `protobuf:"bytes,20,opt,name=login_check,json=loginCheck,proto3" json:"login_check,omitempty"`
 	LongTransactionHold *v1.LongTransactionHold `protobuf:"bytes,30,opt,name=long_transaction_hold,json=longTransactionHold,proto3" json:"long_transaction_hold,omitempty"`
+	CacheWarming        *v1.CacheWarming        `protobuf:"bytes,50,opt,name=cache_warming,json=cacheWarming,proto3" json:"cache_warming,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -671,6 +672,13 @@ func (x *Job) GetLoginCheck() string {
 func (x *Job) GetLongTransactionHold() *v1.LongTransactionHold {
 	if x != nil {
 		return x.LongTransactionHold
+	}
+	return nil
+}
+
+func (x *Job) GetCacheWarming() *v1.CacheWarming {
+	if x != nil {
+		return x.CacheWarming
 	}
 	return nil
 }
@@ -1862,7 +1870,7 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"is_deleted\x182 \x01(\bR\tisDeleted\"?\n" +
 	"\aMoverId\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\tR\vincarnation\"\xd0\x04\n" +
+	"\vincarnation\x18\x02 \x01(\tR\vincarnation\"\x91\x05\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x123\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1f.cellshift.authority.v1.JobKindR\x04kind\x12\x16\n" +
@@ -1885,7 +1893,8 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"wasReverse\x12\x1f\n" +
 	"\vlogin_check\x18\x14 \x01(\tR\n" +
 	"loginCheck\x12U\n" +
-	"\x15long_transaction_hold\x18\x1e \x01(\v2!.cellshift.v1.LongTransactionHoldR\x13longTransactionHold\"\xeb\x01\n" +
+	"\x15long_transaction_hold\x18\x1e \x01(\v2!.cellshift.v1.LongTransactionHoldR\x13longTransactionHold\x12?\n" +
+	"\rcache_warming\x182 \x01(\v2\x1a.cellshift.v1.CacheWarmingR\fcacheWarming\"\xeb\x01\n" +
 	"\aCutover\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x03R\aattempt\x12<\n" +
 	"\bdecision\x18\x02 \x01(\x0e2 .cellshift.authority.v1.DecisionR\bdecision\x12\x18\n" +
@@ -2066,17 +2075,18 @@ var file_cellshift_authority_v1_records_proto_goTypes = []any{
 	(*v1.CopyAudit)(nil),           // 31: cellshift.v1.CopyAudit
 	(v1.Phase)(0),                  // 32: cellshift.v1.Phase
 	(*v1.LongTransactionHold)(nil), // 33: cellshift.v1.LongTransactionHold
-	(*durationpb.Duration)(nil),    // 34: google.protobuf.Duration
-	(*v1.CellAddress)(nil),         // 35: cellshift.v1.CellAddress
-	(*timestamppb.Timestamp)(nil),  // 36: google.protobuf.Timestamp
-	(*v1.Progress)(nil),            // 37: cellshift.v1.Progress
-	(*v1.LoginResult)(nil),         // 38: cellshift.v1.LoginResult
-	(*v1.CellLatency)(nil),         // 39: cellshift.v1.CellLatency
-	(*v1.TableProgress)(nil),       // 40: cellshift.v1.TableProgress
-	(v1.CollisionPolicy)(0),        // 41: cellshift.v1.CollisionPolicy
-	(*v1.Plan)(nil),                // 42: cellshift.v1.Plan
-	(*v1.Settings)(nil),            // 43: cellshift.v1.Settings
-	(*v1.AuditEvent)(nil),          // 44: cellshift.v1.AuditEvent
+	(*v1.CacheWarming)(nil),        // 34: cellshift.v1.CacheWarming
+	(*durationpb.Duration)(nil),    // 35: google.protobuf.Duration
+	(*v1.CellAddress)(nil),         // 36: cellshift.v1.CellAddress
+	(*timestamppb.Timestamp)(nil),  // 37: google.protobuf.Timestamp
+	(*v1.Progress)(nil),            // 38: cellshift.v1.Progress
+	(*v1.LoginResult)(nil),         // 39: cellshift.v1.LoginResult
+	(*v1.CellLatency)(nil),         // 40: cellshift.v1.CellLatency
+	(*v1.TableProgress)(nil),       // 41: cellshift.v1.TableProgress
+	(v1.CollisionPolicy)(0),        // 42: cellshift.v1.CollisionPolicy
+	(*v1.Plan)(nil),                // 43: cellshift.v1.Plan
+	(*v1.Settings)(nil),            // 44: cellshift.v1.Settings
+	(*v1.AuditEvent)(nil),          // 45: cellshift.v1.AuditEvent
 }
 var file_cellshift_authority_v1_records_proto_depIdxs = []int32{
 	30, // 0: cellshift.authority.v1.Tenant.move:type_name -> cellshift.v1.Move
@@ -2087,42 +2097,43 @@ var file_cellshift_authority_v1_records_proto_depIdxs = []int32{
 	5,  // 5: cellshift.authority.v1.Job.mover:type_name -> cellshift.authority.v1.MoverId
 	32, // 6: cellshift.authority.v1.Job.phase:type_name -> cellshift.v1.Phase
 	33, // 7: cellshift.authority.v1.Job.long_transaction_hold:type_name -> cellshift.v1.LongTransactionHold
-	1,  // 8: cellshift.authority.v1.Cutover.decision:type_name -> cellshift.authority.v1.Decision
-	34, // 9: cellshift.authority.v1.Cutover.pause_timeout:type_name -> google.protobuf.Duration
-	35, // 10: cellshift.authority.v1.Cell.address:type_name -> cellshift.v1.CellAddress
-	2,  // 11: cellshift.authority.v1.Cell.state:type_name -> cellshift.authority.v1.CellState
-	36, // 12: cellshift.authority.v1.Migration.start_time:type_name -> google.protobuf.Timestamp
-	5,  // 13: cellshift.authority.v1.Mover.id:type_name -> cellshift.authority.v1.MoverId
-	37, // 14: cellshift.authority.v1.Mover.progress:type_name -> cellshift.v1.Progress
-	38, // 15: cellshift.authority.v1.Router.results:type_name -> cellshift.v1.LoginResult
-	39, // 16: cellshift.authority.v1.LatencyReport.cells:type_name -> cellshift.v1.CellLatency
-	40, // 17: cellshift.authority.v1.TableProgressList.tables:type_name -> cellshift.v1.TableProgress
-	41, // 18: cellshift.authority.v1.PlanJob.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	5,  // 19: cellshift.authority.v1.PlanJob.mover:type_name -> cellshift.authority.v1.MoverId
-	42, // 20: cellshift.authority.v1.PlanJob.plan:type_name -> cellshift.v1.Plan
-	24, // 21: cellshift.authority.v1.CellStatus.unguarded_writes:type_name -> cellshift.authority.v1.CellStatus.UnguardedWritesEntry
-	36, // 22: cellshift.authority.v1.UnguardedWrite.time:type_name -> google.protobuf.Timestamp
-	25, // 23: cellshift.authority.v1.FleetStatus.cells:type_name -> cellshift.authority.v1.FleetStatus.CellsEntry
-	32, // 24: cellshift.authority.v1.PhaseEvent.phase:type_name -> cellshift.v1.Phase
-	36, // 25: cellshift.authority.v1.PhaseEvent.time:type_name -> google.protobuf.Timestamp
-	26, // 26: cellshift.authority.v1.Backup.tenants:type_name -> cellshift.authority.v1.Backup.TenantsEntry
-	27, // 27: cellshift.authority.v1.Backup.cells:type_name -> cellshift.authority.v1.Backup.CellsEntry
-	9,  // 28: cellshift.authority.v1.Backup.tenancy:type_name -> cellshift.authority.v1.Document
-	9,  // 29: cellshift.authority.v1.Backup.ledger:type_name -> cellshift.authority.v1.Document
-	43, // 30: cellshift.authority.v1.Backup.settings:type_name -> cellshift.v1.Settings
-	28, // 31: cellshift.authority.v1.Backup.audit_events:type_name -> cellshift.authority.v1.Backup.AuditEventsEntry
-	29, // 32: cellshift.authority.v1.Backup.earlier_moves:type_name -> cellshift.authority.v1.Backup.EarlierMovesEntry
-	19, // 33: cellshift.authority.v1.CellStatus.UnguardedWritesEntry.value:type_name -> cellshift.authority.v1.UnguardedWrite
-	18, // 34: cellshift.authority.v1.FleetStatus.CellsEntry.value:type_name -> cellshift.authority.v1.CellStatus
-	4,  // 35: cellshift.authority.v1.Backup.TenantsEntry.value:type_name -> cellshift.authority.v1.Tenant
-	8,  // 36: cellshift.authority.v1.Backup.CellsEntry.value:type_name -> cellshift.authority.v1.Cell
-	44, // 37: cellshift.authority.v1.Backup.AuditEventsEntry.value:type_name -> cellshift.v1.AuditEvent
-	30, // 38: cellshift.authority.v1.Backup.EarlierMovesEntry.value:type_name -> cellshift.v1.Move
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	34, // 8: cellshift.authority.v1.Job.cache_warming:type_name -> cellshift.v1.CacheWarming
+	1,  // 9: cellshift.authority.v1.Cutover.decision:type_name -> cellshift.authority.v1.Decision
+	35, // 10: cellshift.authority.v1.Cutover.pause_timeout:type_name -> google.protobuf.Duration
+	36, // 11: cellshift.authority.v1.Cell.address:type_name -> cellshift.v1.CellAddress
+	2,  // 12: cellshift.authority.v1.Cell.state:type_name -> cellshift.authority.v1.CellState
+	37, // 13: cellshift.authority.v1.Migration.start_time:type_name -> google.protobuf.Timestamp
+	5,  // 14: cellshift.authority.v1.Mover.id:type_name -> cellshift.authority.v1.MoverId
+	38, // 15: cellshift.authority.v1.Mover.progress:type_name -> cellshift.v1.Progress
+	39, // 16: cellshift.authority.v1.Router.results:type_name -> cellshift.v1.LoginResult
+	40, // 17: cellshift.authority.v1.LatencyReport.cells:type_name -> cellshift.v1.CellLatency
+	41, // 18: cellshift.authority.v1.TableProgressList.tables:type_name -> cellshift.v1.TableProgress
+	42, // 19: cellshift.authority.v1.PlanJob.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	5,  // 20: cellshift.authority.v1.PlanJob.mover:type_name -> cellshift.authority.v1.MoverId
+	43, // 21: cellshift.authority.v1.PlanJob.plan:type_name -> cellshift.v1.Plan
+	24, // 22: cellshift.authority.v1.CellStatus.unguarded_writes:type_name -> cellshift.authority.v1.CellStatus.UnguardedWritesEntry
+	37, // 23: cellshift.authority.v1.UnguardedWrite.time:type_name -> google.protobuf.Timestamp
+	25, // 24: cellshift.authority.v1.FleetStatus.cells:type_name -> cellshift.authority.v1.FleetStatus.CellsEntry
+	32, // 25: cellshift.authority.v1.PhaseEvent.phase:type_name -> cellshift.v1.Phase
+	37, // 26: cellshift.authority.v1.PhaseEvent.time:type_name -> google.protobuf.Timestamp
+	26, // 27: cellshift.authority.v1.Backup.tenants:type_name -> cellshift.authority.v1.Backup.TenantsEntry
+	27, // 28: cellshift.authority.v1.Backup.cells:type_name -> cellshift.authority.v1.Backup.CellsEntry
+	9,  // 29: cellshift.authority.v1.Backup.tenancy:type_name -> cellshift.authority.v1.Document
+	9,  // 30: cellshift.authority.v1.Backup.ledger:type_name -> cellshift.authority.v1.Document
+	44, // 31: cellshift.authority.v1.Backup.settings:type_name -> cellshift.v1.Settings
+	28, // 32: cellshift.authority.v1.Backup.audit_events:type_name -> cellshift.authority.v1.Backup.AuditEventsEntry
+	29, // 33: cellshift.authority.v1.Backup.earlier_moves:type_name -> cellshift.authority.v1.Backup.EarlierMovesEntry
+	19, // 34: cellshift.authority.v1.CellStatus.UnguardedWritesEntry.value:type_name -> cellshift.authority.v1.UnguardedWrite
+	18, // 35: cellshift.authority.v1.FleetStatus.CellsEntry.value:type_name -> cellshift.authority.v1.CellStatus
+	4,  // 36: cellshift.authority.v1.Backup.TenantsEntry.value:type_name -> cellshift.authority.v1.Tenant
+	8,  // 37: cellshift.authority.v1.Backup.CellsEntry.value:type_name -> cellshift.authority.v1.Cell
+	45, // 38: cellshift.authority.v1.Backup.AuditEventsEntry.value:type_name -> cellshift.v1.AuditEvent
+	30, // 39: cellshift.authority.v1.Backup.EarlierMovesEntry.value:type_name -> cellshift.v1.Move
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_authority_v1_records_proto_init() }

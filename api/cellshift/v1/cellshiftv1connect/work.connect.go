@@ -49,6 +49,9 @@ const (
 	// WorkServiceHoldLongTransactionsProcedure is the fully-qualified name of the WorkService's
 	// HoldLongTransactions RPC.
 	WorkServiceHoldLongTransactionsProcedure = "/cellshift.v1.WorkService/HoldLongTransactions"
+	// WorkServiceWarmTargetCacheProcedure is the fully-qualified name of the WorkService's
+	// WarmTargetCache RPC.
+	WorkServiceWarmTargetCacheProcedure = "/cellshift.v1.WorkService/WarmTargetCache"
 	// WorkServicePrepareCutoverProcedure is the fully-qualified name of the WorkService's
 	// PrepareCutover RPC.
 	WorkServicePrepareCutoverProcedure = "/cellshift.v1.WorkService/PrepareCutover"
@@ -82,6 +85,8 @@ type WorkServiceClient interface {
 	CheckLogins(context.Context, *v1.CheckLoginsRequest) (*v1.CheckLoginsResponse, error)
 	// HoldLongTransactions passes a hold to the routers, so that the tenant's long writers stop overlapping.
 	HoldLongTransactions(context.Context, *v1.HoldLongTransactionsRequest) (*v1.HoldLongTransactionsResponse, error)
+	// WarmTargetCache passes a request to the routers, so that the target's cache holds the tenant's hot rows at the cutover.
+	WarmTargetCache(context.Context, *v1.WarmTargetCacheRequest) (*v1.WarmTargetCacheResponse, error)
 	// PrepareCutover records a new attempt and asks routers to buffer.
 	PrepareCutover(context.Context, *v1.PrepareCutoverRequest) (*v1.PrepareCutoverResponse, error)
 	// DecideCutover commits or aborts an attempt. The first decision is final, and is returned.
@@ -147,6 +152,12 @@ func NewWorkServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(workServiceMethods.ByName("HoldLongTransactions")),
 			connect.WithClientOptions(opts...),
 		),
+		warmTargetCache: connect.NewClient[v1.WarmTargetCacheRequest, v1.WarmTargetCacheResponse](
+			httpClient,
+			baseURL+WorkServiceWarmTargetCacheProcedure,
+			connect.WithSchema(workServiceMethods.ByName("WarmTargetCache")),
+			connect.WithClientOptions(opts...),
+		),
 		prepareCutover: connect.NewClient[v1.PrepareCutoverRequest, v1.PrepareCutoverResponse](
 			httpClient,
 			baseURL+WorkServicePrepareCutoverProcedure,
@@ -189,6 +200,7 @@ type workServiceClient struct {
 	prepareSequences     *connect.Client[v1.PrepareSequencesRequest, v1.PrepareSequencesResponse]
 	checkLogins          *connect.Client[v1.CheckLoginsRequest, v1.CheckLoginsResponse]
 	holdLongTransactions *connect.Client[v1.HoldLongTransactionsRequest, v1.HoldLongTransactionsResponse]
+	warmTargetCache      *connect.Client[v1.WarmTargetCacheRequest, v1.WarmTargetCacheResponse]
 	prepareCutover       *connect.Client[v1.PrepareCutoverRequest, v1.PrepareCutoverResponse]
 	decideCutover        *connect.Client[v1.DecideCutoverRequest, v1.DecideCutoverResponse]
 	completeCutover      *connect.Client[v1.CompleteCutoverRequest, v1.CompleteCutoverResponse]
@@ -249,6 +261,15 @@ func (c *workServiceClient) CheckLogins(ctx context.Context, req *v1.CheckLogins
 // HoldLongTransactions calls cellshift.v1.WorkService.HoldLongTransactions.
 func (c *workServiceClient) HoldLongTransactions(ctx context.Context, req *v1.HoldLongTransactionsRequest) (*v1.HoldLongTransactionsResponse, error) {
 	response, err := c.holdLongTransactions.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// WarmTargetCache calls cellshift.v1.WorkService.WarmTargetCache.
+func (c *workServiceClient) WarmTargetCache(ctx context.Context, req *v1.WarmTargetCacheRequest) (*v1.WarmTargetCacheResponse, error) {
+	response, err := c.warmTargetCache.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -316,6 +337,8 @@ type WorkServiceHandler interface {
 	CheckLogins(context.Context, *v1.CheckLoginsRequest) (*v1.CheckLoginsResponse, error)
 	// HoldLongTransactions passes a hold to the routers, so that the tenant's long writers stop overlapping.
 	HoldLongTransactions(context.Context, *v1.HoldLongTransactionsRequest) (*v1.HoldLongTransactionsResponse, error)
+	// WarmTargetCache passes a request to the routers, so that the target's cache holds the tenant's hot rows at the cutover.
+	WarmTargetCache(context.Context, *v1.WarmTargetCacheRequest) (*v1.WarmTargetCacheResponse, error)
 	// PrepareCutover records a new attempt and asks routers to buffer.
 	PrepareCutover(context.Context, *v1.PrepareCutoverRequest) (*v1.PrepareCutoverResponse, error)
 	// DecideCutover commits or aborts an attempt. The first decision is final, and is returned.
@@ -377,6 +400,12 @@ func NewWorkServiceHandler(svc WorkServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(workServiceMethods.ByName("HoldLongTransactions")),
 		connect.WithHandlerOptions(opts...),
 	)
+	workServiceWarmTargetCacheHandler := connect.NewUnaryHandlerSimple(
+		WorkServiceWarmTargetCacheProcedure,
+		svc.WarmTargetCache,
+		connect.WithSchema(workServiceMethods.ByName("WarmTargetCache")),
+		connect.WithHandlerOptions(opts...),
+	)
 	workServicePrepareCutoverHandler := connect.NewUnaryHandlerSimple(
 		WorkServicePrepareCutoverProcedure,
 		svc.PrepareCutover,
@@ -423,6 +452,8 @@ func NewWorkServiceHandler(svc WorkServiceHandler, opts ...connect.HandlerOption
 			workServiceCheckLoginsHandler.ServeHTTP(w, r)
 		case WorkServiceHoldLongTransactionsProcedure:
 			workServiceHoldLongTransactionsHandler.ServeHTTP(w, r)
+		case WorkServiceWarmTargetCacheProcedure:
+			workServiceWarmTargetCacheHandler.ServeHTTP(w, r)
 		case WorkServicePrepareCutoverProcedure:
 			workServicePrepareCutoverHandler.ServeHTTP(w, r)
 		case WorkServiceDecideCutoverProcedure:
@@ -468,6 +499,10 @@ func (UnimplementedWorkServiceHandler) CheckLogins(context.Context, *v1.CheckLog
 
 func (UnimplementedWorkServiceHandler) HoldLongTransactions(context.Context, *v1.HoldLongTransactionsRequest) (*v1.HoldLongTransactionsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.WorkService.HoldLongTransactions is not implemented"))
+}
+
+func (UnimplementedWorkServiceHandler) WarmTargetCache(context.Context, *v1.WarmTargetCacheRequest) (*v1.WarmTargetCacheResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.WorkService.WarmTargetCache is not implemented"))
 }
 
 func (UnimplementedWorkServiceHandler) PrepareCutover(context.Context, *v1.PrepareCutoverRequest) (*v1.PrepareCutoverResponse, error) {

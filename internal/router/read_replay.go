@@ -1,0 +1,49 @@
+package router
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cellshift/cellshift/internal/router/pool"
+	"github.com/cellshift/cellshift/internal/router/sqlscan"
+)
+
+const (
+	maxSampledReadCount = 64
+	maxSampledReadSize  = 16 << 10
+	// readReplayPeriod is how long reads are replayed between two steps of a warm-up.
+	readReplayPeriod = time.Second
+	// unsampledEffects show in a query's text. The pool checks the functions that it calls.
+	unsampledEffects = unrepeatableEffects | sqlscan.FlagNeedsPrimary | sqlscan.FlagChangesSettings | sqlscan.FlagMayUnpin
+)
+
+// sampleRead offers a query for its replay on the move's target, while the mover asks for that. It never blocks.
+func (s *session) sampleRead(info *sqlscan.Statement, sql string, parameterTypes []uint32, arguments []byte) {
+	current := s.warmUp
+	if current == nil || info.Kind != sqlscan.KindSelect || current.key.tenant != s.transaction.tenant || !current.key.tenant.GetRoute().IsWarmingCache() {
+		return
+	}
+	if info.Flags.Has(unsampledEffects) || len(sql)+len(arguments) > maxSampledReadSize || len(current.reads) == cap(current.reads) {
+		return
+	}
+	sql = strings.Clone(sql)
+	select {
+	case current.reads <- pool.Read{
+		Settings: s.settings, SQL: sql, ParameterTypes: slices.Clone(parameterTypes), Arguments: slices.Clone(arguments),
+		Functions: sqlscan.ListCalledFunctions(sql, s.parameters.HasBackslashEscapes),
+	}:
+	default:
+	}
+}
+
+// replayReads runs one read at a time, so that a router adds at most one request to the queue of the target's disk.
+func (u *warmUp) replayReads(target *pool.Pool, volatility pool.Volatility) {
+	for start := time.Now(); len(u.reads) > 0 && time.Since(start) < readReplayPeriod; {
+		reads := make([]pool.Read, len(u.reads))
+		for index := range reads {
+			reads[index] = <-u.reads
+		}
+		target.ReplayReads(reads, volatility, func() bool { return u.key.tenant.GetRoute().IsWarmingCache() })
+	}
+}
