@@ -13,6 +13,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/catalog"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/mover/cutover"
 	"github.com/cellshift/cellshift/internal/mover/standby"
 	"github.com/cellshift/cellshift/internal/mover/throttle"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
@@ -46,6 +47,8 @@ type Pools struct {
 	// Preflights keeps the servers' table caches warm from one move's checks to the next.
 	Preflights *pg.Pool
 	Limiter    *throttle.CellLimiter
+	// CutoverSlots orders the cutovers into this cell.
+	CutoverSlots cutover.Slots
 	// Comparisons has those in which this cell is the target.
 	Comparisons schemadiff.Cache
 	FenceCheck  preflight.FenceCheck
@@ -62,6 +65,7 @@ type Pools struct {
 
 func openPools(registry *Registry, name domain.CellName, dsn domain.DSN, identity pg.Identity, capacity Capacity) (_ *Pools, err error) {
 	pools := &Pools{DSN: dsn, Identity: identity, Capacity: capacity, registry: registry}
+	pools.CutoverSlots = cutover.NewSlots()
 	for class := range pools.JobSlots {
 		pools.JobSlots[class] = semaphore.NewWeighted(capacity.GetJobCount())
 	}

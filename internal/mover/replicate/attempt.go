@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -33,6 +32,9 @@ var errNotDrained = errors.New("the target is not complete")
 
 // prepareTarget evaluates the gates, and then does the slow steps of a cutover before its pause.
 func (loop *roundLoop) prepareTarget(ctx context.Context) error {
+	if err := loop.acquireSlot(ctx); err != nil {
+		return err
+	}
 	start := time.Now()
 	for _, check := range cutoverGates {
 		reason, err := check(loop.run, ctx)
@@ -40,6 +42,7 @@ func (loop *roundLoop) prepareTarget(ctx context.Context) error {
 			return err
 		}
 		if reason != nil {
+			loop.releaseSlot()
 			loop.state.closedGate = deferredCheck{reason: reason, retryAt: time.Now().Add(max(gateRetryDelay, 4*time.Since(start)))}
 			return nil
 		}
@@ -49,30 +52,38 @@ func (loop *roundLoop) prepareTarget(ctx context.Context) error {
 		return err
 	}
 	run := loop.run
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return run.prepareSequences(ctx) })
-	group.Go(func() error { return run.applier.OpenConnections(ctx) })
-	for _, endpoint := range []*cells.Endpoint{run.source, run.target, run.source, run.target} {
-		// Two checks of each cell prepare two connections, since the periodic check can occupy one during the pause.
-		group.Go(func() error { return endpoint.CheckCatalog(ctx) })
-	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return run.prepareSequences(groupContext) })
+	group.Go(func() error { return run.applier.OpenConnections(groupContext) })
 	group.Go(func() error {
 		if run.GetSpecification().GetReverseAfterCutover() {
-			if err := run.prepareReverseJob(ctx); err != nil {
+			if err := run.prepareReverseJob(groupContext); err != nil {
 				return err
 			}
 		}
 		// prepareReverseJob uses both control connections, so these must follow it.
-		group.Go(func() error { return fence.WarmCutoverPlans(ctx, run.source.Control) })
-		return fence.WarmCutoverPlans(ctx, run.target.Control)
+		group.Go(func() error { return fence.WarmCutoverPlans(groupContext, run.source.Control) })
+		return fence.WarmCutoverPlans(groupContext, run.target.Control)
 	})
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	loop.warmDrainChecks(ctx)
 	loop.Status.SetWaitingFor("")
 	loop.state.isTargetPrepared, loop.state.latest = true, nil
 	loop.state.preparedUntil = time.Now().Add(max(minPreparationLifetime, 10*time.Since(start)))
 	return nil
+}
+
+// acquireSlot exempts a job that a gate has stopped, whose repeated checks must not delay the other cutovers.
+func (loop *roundLoop) acquireSlot(ctx context.Context) (err error) {
+	loop.releaseSlot = func() {}
+	if loop.state.closedGate.reason == nil {
+		loop.Status.SetWaitingFor("other cutovers to cell " + string(loop.target.Name))
+		defer loop.Status.SetWaitingFor("")
+		loop.releaseSlot, err = loop.target.CutoverSlots.Acquire(ctx)
+	}
+	return err
 }
 
 func (run *run) measureLimits(ctx context.Context) error {
@@ -99,13 +110,11 @@ func (loop *roundLoop) attemptCutover(ctx context.Context, lockTimeout time.Dura
 		ExportsAfterwards: run.GetSpecification().GetReverseAfterCutover(), Limits: run.schedule.limits, LockTimeout: lockTimeout,
 		Drain: loop.drainChanges, Progress: run.GetProgress(),
 	}
-	var goroutines sync.WaitGroup
-	defer goroutines.Wait()
-	for _, endpoint := range []*cells.Endpoint{run.source, run.target} {
-		// This makes the same check fast in the drain, which reports any error.
-		goroutines.Go(func() { _ = endpoint.CheckCatalog(ctx) })
+	if time.Since(loop.checksWarmedAt) > warmChecksLifetime {
+		loop.warmDrainChecks(ctx)
 	}
 	err := attempt.Run(ctx)
+	loop.releaseSlot()
 	if err == nil {
 		run.Logger.Info("cutover committed", "timeline", attempt.GetTimeline())
 		run.clearRecords(ctx)

@@ -46,8 +46,6 @@ func (run *run) checkDefinitions(ctx context.Context) (*waitReason, error) {
 			len(blocking), blocking[0].Description, schemadiff.GetRemedy(run.source.Name, run.target.Name, blocking)), nil
 	}
 	run.definitions.comparison = result
-	// This makes the same check fast in the drain, which reports any error.
-	_ = run.checkDefinitionVersions(ctx)
 	failpoint.Reach("gate/after-definitions")
 	return nil, nil
 }

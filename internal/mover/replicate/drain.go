@@ -4,12 +4,29 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cellshift/cellshift/internal/mover/cutover"
 	"github.com/cellshift/cellshift/internal/pg"
 )
+
+// warmChecksLifetime is how long the connections of warmDrainChecks are expected to keep their caches.
+const warmChecksLifetime = time.Second
+
+// warmDrainChecks runs the checks of the pause, whose first execution on a connection, or after an ANALYZE, takes up to
+// ten times as long. Each runs twice at once, because another job or the periodic check can occupy one connection.
+func (loop *roundLoop) warmDrainChecks(ctx context.Context) {
+	var checks sync.WaitGroup
+	for _, check := range slices.Repeat(drainChecks, 2) {
+		checks.Go(func() { _ = check(loop.run, ctx) }) // The drain reports any error.
+	}
+	checks.Wait()
+	loop.checksWarmedAt = time.Now()
+}
 
 // drainChanges runs the final rounds, and concurrently the checks that verification still holds.
 func (loop *roundLoop) drainChanges(ctx context.Context, freeze cutover.Freeze) (cutover.FinalRound, error) {

@@ -22,6 +22,9 @@ type roundLoop struct {
 	// areIndexesDeferred is true while the target has the placeholders that it had when the run started.
 	areIndexesDeferred      bool
 	isReverseImportExpected bool
+	// releaseSlot ends the latest use of the target's CutoverSlots.
+	releaseSlot    func()
+	checksWarmedAt time.Time
 }
 
 // prepareRoundLoop does the work between the loading of the chunks and their copy.

@@ -19,8 +19,7 @@ const (
 	finalRowCount = 500_000
 )
 
-// prepareSequences makes the tenant's IDs keep increasing on the target. It also warms
-// the connections for the check in the pause.
+// prepareSequences makes the tenant's IDs keep increasing on the target.
 func (run *run) prepareSequences(ctx context.Context) error {
 	state := run.target.GetSequenceState(run.source.DSN)
 	if err := state.Lock.Acquire(ctx, 1); err != nil {
