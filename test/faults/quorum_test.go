@@ -21,6 +21,9 @@ import (
 func (e *environment) suspendMoverAt(point failpoint.Name) (mover string, epoch int64) {
 	epoch = e.prepareMove(nil)
 	mover = e.GetMove(e.tenant).GetMover()
+	if point == "cutover/after-source-seal" {
+		e.ArmFailpoint(mover, "cutover/before-drain-record", "sleep=2s") // The concurrent step must not come first.
+	}
 	e.ArmFailpoint(mover, point, "stop")
 	e.requestChange(e.API.Operator.CutoverMove)
 	require.NoError(e.t, e.waitForSuspension(mover), "failpoint %s", point)
@@ -55,6 +58,7 @@ func TestTenantIsServedWithoutAQuorum(t *testing.T) {
 	}{
 		{"the mover voids", "cutover/after-seal", func(mover string) { forEach(controllers, e.Kill); e.Resume(mover) }},
 		{"a controller voids", "cutover/after-seal", func(mover string) { forEach(controllers[1:], e.Kill); e.Kill(mover) }},
+		{"a controller voids an attempt without a drain record", "cutover/after-source-seal", func(mover string) { forEach(controllers[1:], e.Kill); e.Kill(mover) }},
 		{"a controller activates", "cutover/after-commit", func(mover string) { forEach(controllers[1:], e.Kill); e.Kill(mover) }},
 		{"the mover dies after its void", "cutover/after-seal", func(mover string) {
 			e.ArmFailpoint(controllers[0], "controller/before-void", "sleep=200ms")

@@ -12,23 +12,20 @@ func TestSlotIsFreeAfterItsReleaseOrItsTimeout(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		slots, start := NewSlots(), time.Now()
-		acquireAll := func() (releases []func()) {
-			for range slotCount {
-				release, err := slots.Acquire(t.Context())
-				require.NoError(t, err)
-				releases = append(releases, release)
-			}
-			return releases
-		}
-		expired := acquireAll()
-		held := acquireAll()
+		expired := slots.Request(t.Context())
+		<-expired.Granted
+		abandoned := slots.Request(t.Context())
+		synctest.Wait()
+		released := slots.Request(t.Context())
+		abandoned.Release()
+		<-released.Granted
 		require.Equal(t, maxSlotDuration, time.Since(start))
-		for _, release := range append(expired, held...) {
-			release()
-		}
-		acquireAll()
+
+		released.Release()
+		<-slots.Request(t.Context()).Granted
 		require.Equal(t, maxSlotDuration, time.Since(start))
-		acquireAll()
+		expired.Release()
+		<-slots.Request(t.Context()).Granted
 		require.Equal(t, 2*maxSlotDuration, time.Since(start), "the release of an expired slot has freed no other")
 	})
 }

@@ -32,8 +32,9 @@ var errNotDrained = errors.New("the target is not complete")
 
 // prepareTarget evaluates the gates, and then does the slow steps of a cutover before its pause.
 func (loop *roundLoop) prepareTarget(ctx context.Context) error {
-	if err := loop.acquireSlot(ctx); err != nil {
-		return err
+	if !loop.waitForSlot(ctx) {
+		loop.state.latest = nil // A round keeps the backlog short.
+		return context.Cause(ctx)
 	}
 	start := time.Now()
 	for _, check := range cutoverGates {
@@ -75,15 +76,30 @@ func (loop *roundLoop) prepareTarget(ctx context.Context) error {
 	return nil
 }
 
-// acquireSlot exempts a job that a gate has stopped, whose repeated checks must not delay the other cutovers.
-func (loop *roundLoop) acquireSlot(ctx context.Context) (err error) {
-	loop.releaseSlot = func() {}
-	if loop.state.closedGate.reason == nil {
-		loop.Status.SetWaitingFor("other cutovers to cell " + string(loop.target.Name))
-		defer loop.Status.SetWaitingFor("")
-		loop.releaseSlot, err = loop.target.CutoverSlots.Acquire(ctx)
+// waitForSlot returns false if the job is still queued after a round interval. It exempts a job that
+// a gate has stopped, whose repeated checks must not delay the other cutovers.
+func (loop *roundLoop) waitForSlot(ctx context.Context) bool {
+	if loop.state.closedGate.reason != nil {
+		return true
 	}
-	return err
+	if loop.slot == nil {
+		loop.slot = loop.target.CutoverSlots.Request(ctx)
+	}
+	select {
+	case <-loop.slot.Granted:
+		return true
+	case <-ctx.Done():
+	case <-time.After(maxBackgroundInterval):
+		loop.Status.SetWaitingFor("other cutovers to cell " + string(loop.target.Name))
+	}
+	return false
+}
+
+func (loop *roundLoop) releaseSlot() {
+	if loop.slot != nil {
+		loop.slot.Release()
+		loop.slot = nil
+	}
 }
 
 func (run *run) measureLimits(ctx context.Context) error {

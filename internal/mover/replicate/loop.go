@@ -9,6 +9,7 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/mover/cutover"
 	"github.com/cellshift/cellshift/internal/mover/verify"
 )
 
@@ -22,8 +23,8 @@ type roundLoop struct {
 	// areIndexesDeferred is true while the target has the placeholders that it had when the run started.
 	areIndexesDeferred      bool
 	isReverseImportExpected bool
-	// releaseSlot ends the latest use of the target's CutoverSlots.
-	releaseSlot    func()
+	// slot is the job's request to the target's CutoverSlots, or nil.
+	slot           *cutover.SlotRequest
 	checksWarmedAt time.Time
 }
 
