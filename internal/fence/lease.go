@@ -50,6 +50,11 @@ func EndImport(ctx context.Context, conn *pgx.Conn, lease Lease, rowsRetained bo
 	return wrapError("end import", lease.Tenant, executeSQL(ctx, conn, lease.formatCall("end_import", formatBoolean(rowsRetained))))
 }
 
+// EndImportTransactions returns when every transaction that has passed a lease check has ended. It terminates sessions as BeginImport does.
+func EndImportTransactions(ctx context.Context, conn *pgx.Conn, lease Lease) error {
+	return wrapError("end the import's transactions", lease.Tenant, executeSQL(ctx, conn, lease.formatCall("preempt_lease")))
+}
+
 // GetLeaseCheckSQL returns the first statement of every mover transaction on the target. It
 // fails unless the tenant is importing under lease, and keeps that true until the transaction ends.
 func GetLeaseCheckSQL(lease Lease) string {

@@ -139,15 +139,20 @@ func (loop *roundLoop) attemptCutover(ctx context.Context, lockTimeout time.Dura
 	run.Logger.Warn("cutover attempt did not complete", "timeline", attempt.GetTimeline(), "error", err)
 	run.schedule.recordFailure(err, time.Now())
 	loop.state.isTargetPrepared, loop.state.latest = false, nil
+	if !isAttemptRepeatable(err) {
+		return fmt.Errorf("cutover: %w", err)
+	}
 	if ledger.IsIncomplete(err) {
 		run.backlog.RereadSpool()
-		return nil
 	}
-	if errors.Is(err, fence.ErrFreezeTimeout) || errors.Is(err, errNotDrained) || errors.Is(err, fence.ErrTransferAborted) ||
-		errors.Is(err, fence.ErrUncheckedAssignment) || errors.Is(err, idrange.ErrOutOfOrder) {
-		return nil
-	}
-	return fmt.Errorf("cutover: %w", err)
+	// A transfer that the attempt has abandoned can still commit. After the next round, it would restore old rows.
+	return fence.EndImportTransactions(ctx, run.target.Control, run.Lease)
+}
+
+// isAttemptRepeatable reports whether the run can continue after an attempt that has failed with err.
+func isAttemptRepeatable(err error) bool {
+	return ledger.IsIncomplete(err) || errors.Is(err, fence.ErrFreezeTimeout) || errors.Is(err, errNotDrained) || errors.Is(err, fence.ErrTransferAborted) ||
+		errors.Is(err, fence.ErrUncheckedAssignment) || errors.Is(err, idrange.ErrOutOfOrder)
 }
 
 // prepareReverseJob creates the target's slot, and records the chunks on the source as copied and
