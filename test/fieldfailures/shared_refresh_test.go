@@ -60,6 +60,8 @@ func TestRefreshOfCopiedRowsNeverFailsAResidentsForeignKeyCheck(t *testing.T) {
 	f := newFixture(t, app)
 	f.startReadyMove()
 	f.execSQL(target, `CREATE TRIGGER wait_for_test AFTER DELETE ON users FOR EACH ROW EXECUTE FUNCTION wait_for_test(); ALTER TABLE users ENABLE REPLICA TRIGGER wait_for_test`)
+	// The job would notice the trigger up to a second later, and its restart would roll back a DELETE that the test relies on.
+	f.Restart(moverName)
 	resident, blocker := f.openSession(target, "SELECT"), f.openSession(target, "SELECT pg_advisory_lock(7)")
 
 	t.Log("an exchange under a deferrable index deletes no row")
@@ -74,8 +76,7 @@ func TestRefreshOfCopiedRowsNeverFailsAResidentsForeignKeyCheck(t *testing.T) {
 		f.execSQL(source, sql)
 		f.waitForCondition(target, "EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND objid = 7 AND NOT granted)")
 		waitForInsert := f.execInBackground(resident, fmt.Sprintf("INSERT INTO memberships VALUES (%d, 9, 1)", 901+index))
-		// The new trigger restarts the job once. If that rolls the DELETE back now, the INSERT does not wait.
-		f.waitForCondition(target, fmt.Sprintf("cardinality(pg_blocking_pids(%d)) > 0 OR EXISTS (SELECT FROM memberships WHERE id = %d)", resident.PgConn().PID(), 901+index))
+		f.waitForCondition(target, fmt.Sprintf("cardinality(pg_blocking_pids(%d)) > 0", resident.PgConn().PID()))
 		f.execInSession(blocker, "SELECT pg_advisory_unlock(7)")
 		waitForInsert()
 		expected := f.queryStrings(source, "SELECT users::text FROM users WHERE id = 1")[0]
