@@ -120,3 +120,24 @@ func TestTransferWaitsOnlyForTransactionsThatCanMissIt(t *testing.T) {
 	f.requireRows(target, allNotes, "(1,3)")
 	f.requireCopied(tenantProjects, "SELECT * FROM groups")
 }
+
+// The writer that an arrival waits for adds a parent to the subtree, whose own child is written by a later transaction.
+func TestArrivalWaitsForTheWritersOfParentsThatItFindsLate(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, application{
+		schema:     "CREATE TABLE reactions (id bigint PRIMARY KEY, note_id bigint NOT NULL REFERENCES notes); CREATE INDEX ON reactions (note_id)",
+		rules:      "  reactions: {parent: {column: note_id, table: notes}}\n",
+		sourceRows: "INSERT INTO projects VALUES (4, 2, 'd'); INSERT INTO notes VALUES (1, 4)",
+	})
+	f.startReadyMove()
+	noteWriter := f.openSession(source, "BEGIN; UPDATE notes SET project_id = 3 WHERE id = 1")
+	f.execSQL(source, "UPDATE projects SET organization_id = 1 WHERE id = 3")
+	f.requestCutover()
+	f.waitForReason(fmt.Sprintf("pid %d ", noteWriter.PgConn().PID()))
+	reactionWriter := f.openSession(source, "BEGIN; INSERT INTO reactions VALUES (1, 1)")
+	f.execInSession(noteWriter, "COMMIT")
+	f.waitForReason(fmt.Sprintf("pid %d ", reactionWriter.PgConn().PID()))
+	f.execInSession(reactionWriter, "COMMIT")
+	f.waitForCutover()
+	f.requireRows(target, "SELECT * FROM reactions", "(1,1)")
+}

@@ -21,9 +21,6 @@ import (
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-// maxExpandedChanges bounds the descendants that a round holds. The rest are spooled.
-const maxExpandedChanges = 100_000
-
 // round is the result of applying one batch.
 type round struct {
 	batch *changelog.Batch
@@ -121,7 +118,7 @@ func (run *run) applyBatch(ctx context.Context, result *round, isFinal bool) err
 	var descendants changelog.Set
 	var listing errgroup.Group
 	listing.Go(func() (err error) {
-		descendants, err = run.listDescendants(ctx, batch, result.subtrees.expanded)
+		descendants, err = run.listDescendants(ctx, batch, result.subtrees)
 		return err
 	})
 	// The listing usually finds no row that the batch lacks, so a final round does not wait for it.
@@ -262,30 +259,4 @@ func (run *run) groupKeys(sets ...changelog.Set) (owned, shared keysByTable) {
 		}
 	}
 	return owned, shared
-}
-
-// listDescendants returns the changes that the subtree changes in parents stand for, other
-// than those in the batch.
-func (run *run) listDescendants(ctx context.Context, batch *changelog.Batch, parents []changelog.Change) (changelog.Set, error) {
-	descendants, overflow := changelog.Set{}, run.backlog.NewSpoolWriter()
-	for len(parents) > 0 {
-		var children []changelog.Change
-		err := run.applier.ListChildren(ctx, batch.Snapshot, parents, func(change changelog.Change) error {
-			_, isLogged := batch.Changes[change]
-			_, isListed := descendants[change]
-			switch {
-			case isLogged || isListed:
-			case len(descendants) >= maxExpandedChanges:
-				return overflow.Add(ctx, change)
-			case descendants.Add(change) && change.Kind != changelog.KindRow:
-				children = append(children, change)
-			}
-			return nil
-		})
-		if err != nil {
-			return nil, err
-		}
-		parents = children
-	}
-	return descendants, overflow.Flush(ctx)
 }

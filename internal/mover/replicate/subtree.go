@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -38,8 +39,10 @@ type subtreeBarriers struct {
 	refusalRequests chan chan struct{}
 
 	// These belong to the round loop. required has the wait that each pending change needs.
-	required      map[changelog.Change]int64
-	lastArrivalAt time.Time
+	required map[changelog.Change]int64
+	// coveredParents has the parents that the first listing of a pending arrival has found, with that arrival's wait.
+	coveredParents map[changelog.Change]int64
+	lastArrivalAt  time.Time
 }
 
 // awaitedTransaction delays the wait with number firstWait, which began at since, and all later ones.
@@ -50,7 +53,10 @@ type awaitedTransaction struct {
 }
 
 func newSubtreeBarriers() *subtreeBarriers {
-	return &subtreeBarriers{requested: make(chan struct{}, 1), refusalRequests: make(chan chan struct{}, 1), required: map[changelog.Change]int64{}}
+	return &subtreeBarriers{
+		requested: make(chan struct{}, 1), refusalRequests: make(chan chan struct{}, 1),
+		required: map[changelog.Change]int64{}, coveredParents: map[changelog.Change]int64{},
+	}
 }
 
 func (run *run) serveSubtreeWaits(ctx context.Context) error {
@@ -166,8 +172,10 @@ func (barriers *subtreeBarriers) refuseArrivals() {
 
 // subtreePlan says what a round does with its subtree changes.
 type subtreePlan struct {
-	// expanded are applied in this round. Some of them are also deferred.
-	expanded                         []changelog.Change
+	// These are applied in this round. newArrivals are also deferred until newWait has passed, and so are some of the others.
+	newArrivals, passedArrivals, others []changelog.Change
+	// passedWait is the last wait that had passed before the round's snapshot.
+	newWait, passedWait              int64
 	hasTransfers, hasWaitingArrivals bool
 	waitingCount                     int
 }
@@ -176,7 +184,9 @@ type subtreePlan struct {
 // round's snapshot. Each change is applied at once, after its wait, and in the final round.
 // Only an arrival must finish its wait before the cutover: a write that another kind of
 // change misses is equivalent to one that follows the cutover.
-func (barriers *subtreeBarriers) planSubtrees(changes, deferred changelog.Set, passed int64, isFinal bool) (plan subtreePlan) {
+func (barriers *subtreeBarriers) planSubtrees(changes, deferred changelog.Set, passed int64, isFinal bool) subtreePlan {
+	barriers.pruneCoveredParents()
+	plan := subtreePlan{passedWait: passed}
 	for change := range changes {
 		if change.Kind == changelog.KindRow {
 			continue
@@ -193,8 +203,13 @@ func (barriers *subtreeBarriers) planSubtrees(changes, deferred changelog.Set, p
 		}
 		isWaiting := required > passed
 		plan.hasTransfers = plan.hasTransfers || isArrival || change.Kind == changelog.KindDeparture
-		if !isWaiting || !isKnown || isFinal {
-			plan.expanded = append(plan.expanded, change)
+		switch {
+		case isArrival && isWaiting && !isKnown:
+			plan.newArrivals, plan.newWait = append(plan.newArrivals, change), required
+		case isArrival && !isWaiting && isKnown:
+			plan.passedArrivals = append(plan.passedArrivals, change)
+		case !isWaiting || !isKnown || isFinal:
+			plan.others = append(plan.others, change)
 		}
 		if isWaiting {
 			deferred.Add(change)
@@ -205,6 +220,17 @@ func (barriers *subtreeBarriers) planSubtrees(changes, deferred changelog.Set, p
 		}
 	}
 	return plan
+}
+
+// pruneCoveredParents removes the entries of arrivals that are no longer pending.
+func (barriers *subtreeBarriers) pruneCoveredParents() {
+	oldestWait := int64(math.MaxInt64)
+	for change, required := range barriers.required {
+		if change.Kind == changelog.KindArrival {
+			oldestWait = min(oldestWait, required)
+		}
+	}
+	maps.DeleteFunc(barriers.coveredParents, func(_ changelog.Change, wait int64) bool { return wait < oldestWait })
 }
 
 // getWaitReason says why a cutover could not finish the plan's waits within its pause, or returns nil.
