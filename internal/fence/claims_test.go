@@ -113,10 +113,7 @@ func TestEachKindOfReservationExcludesAClaim(t *testing.T) {
 	f := newFixture(t, "", "")
 	f.beginNewImport()
 	link, mover, otherMover := f.getFirstLink("note"), f.connectMover(), f.connectMover()
-	formatClaim := func(key int) string {
-		return fmt.Sprintf("INSERT INTO cellshift.detached_parent (tenant, relation, parent_column, key, %s) VALUES ('3', 'public.note', 'id', '%d', %s)",
-			fence.ClaimColumns, key, fence.GetClaimValuesSQL(link, fmt.Sprint(key)))
-	}
+	formatClaim := func(key int) string { return formatClaimSQL(link, key) }
 	for index, kind := range []struct{ beginSQL, otherMoverSQL string }{
 		{"BEGIN", ""},
 		{"BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1", ""},
@@ -145,4 +142,34 @@ func TestEachKindOfReservationExcludesAClaim(t *testing.T) {
 		f.execute(f.app, "ROLLBACK")
 		f.execute(otherMover, "ROLLBACK")
 	}
+}
+
+func TestBulkInsertReservesAllKeysOnlyBeforeAnImport(t *testing.T) {
+	t.Parallel()
+	for table, parent := range map[string]int{"project": 2, "note": 20} {
+		f := newFixture(t, "", "")
+		f.beginExport()
+		f.execute(f.admin, "SELECT cellshift.expect_import('1', 2)")
+		mover := f.connectMover()
+		formatClaim := func(key int) string { return formatClaimSQL(f.getFirstLink(table), key) }
+		formatInsert := func(firstKey int) string {
+			return fmt.Sprintf("INSERT INTO %s SELECT generate_series(%d, %[2]d + 2999), %d", table, firstKey, parent)
+		}
+		f.execute(f.app, "BEGIN;"+formatInsert(1000))
+		require.Equal(t, "1", f.queryText(f.app, "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()"))
+		f.beginNewImport()
+		claim := f.startBlockedSQL(mover, formatClaim(3500))
+		f.execute(f.app, "ROLLBACK")
+		require.NoError(t, <-claim)
+
+		require.ErrorContains(t, f.try(f.app, formatInsert(1000)), "reserved for tenant 3")
+		f.execute(f.app, "BEGIN;"+formatInsert(5000))
+		f.execute(mover, formatClaim(9000))
+	}
+}
+
+// formatClaimSQL claims a key of the link's parent for tenant 3.
+func formatClaimSQL(link *tenancy.ParentLink, key int) string {
+	return fmt.Sprintf("INSERT INTO cellshift.detached_parent (tenant, relation, parent_column, key, %s) VALUES ('3', '%s', 'id', '%d', %s)",
+		fence.ClaimColumns, link.Parent.Name, key, fence.GetClaimValuesSQL(link, fmt.Sprint(key)))
 }

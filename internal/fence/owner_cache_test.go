@@ -73,3 +73,13 @@ func TestClientCannotForgeCachedOwner(t *testing.T) {
 	reader := f.connectApp("SET debug_print_plan = on; BEGIN;" + neighbourBulkWrite)
 	require.Equal(t, "NULL", f.queryText(reader, "SELECT string_agg(tokens, '') FROM ("+listTokensSQL+") AS settings"))
 }
+
+func TestBulkStatementResolvesNoNameInTheWritersSearchPath(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "", "")
+	f.beginExport()
+	f.execute(f.admin, "SELECT cellshift.expect_import('1', 2);"+overloadsSQL)
+	f.execute(f.app, `SET search_path = overloads, pg_catalog, public; INSERT INTO project SELECT pg_catalog.generate_series(1000, 3999), 2;
+		INSERT INTO note SELECT pg_catalog.generate_series(1000, 3999), 20; INSERT INTO attachment SELECT pg_catalog.generate_series(3000, 5999), 200;
+		UPDATE note SET n = 1; UPDATE attachment SET n = 1; DELETE FROM attachment`)
+}

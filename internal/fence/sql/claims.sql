@@ -62,21 +62,50 @@ LANGUAGE sql IMMUTABLE RETURN hashtextextended('claiming', 4);
 CREATE OR REPLACE FUNCTION cellshift.is_lock_free(lock_key bigint) RETURNS boolean
 LANGUAGE sql RETURN CASE WHEN pg_try_advisory_lock(lock_key) THEN pg_advisory_unlock(lock_key) ELSE false END;
 
--- Must precede the claim of a key, and returns the claim's digest_range. It waits for the transactions that have
--- locked the key in reserve_key. It does not keep that lock, since a chunk has more keys than the lock table.
-CREATE OR REPLACE FUNCTION cellshift.begin_claim(key_digest bigint) RETURNS int8range
-LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION cellshift.get_all_keys_lock() RETURNS bigint
+LANGUAGE sql IMMUTABLE RETURN hashtextextended('all keys', 4);
+
+-- Waits for the holders of a lock, and does not keep it.
+CREATE OR REPLACE FUNCTION cellshift.wait_for_lock(lock_key bigint) RETURNS void
+LANGUAGE plpgsql STRICT AS $$
 BEGIN
-    FOUND := pg_advisory_xact_lock_shared(cellshift.get_claiming_lock()) IS NULL;
-    IF key_digest IS NOT NULL AND NOT cellshift.is_lock_free(key_digest) THEN
+    IF NOT cellshift.is_lock_free(lock_key) THEN
         BEGIN
-            PERFORM pg_advisory_xact_lock(key_digest);
+            PERFORM pg_advisory_xact_lock(lock_key);
             RAISE SQLSTATE 'CS006';
         EXCEPTION WHEN SQLSTATE 'CS006' THEN
             NULL;
         END;
     END IF;
+END $$;
+
+-- Must precede the claim of a key, and returns the claim's digest_range. It waits for the transactions that have
+-- reserved the key with a lock. It does not keep that lock, since a chunk has more keys than the lock table.
+CREATE OR REPLACE FUNCTION cellshift.begin_claim(key_digest bigint) RETURNS int8range
+LANGUAGE plpgsql AS $$
+BEGIN
+    FOUND := pg_advisory_xact_lock_shared(cellshift.get_claiming_lock()) IS NULL;
+    FOUND := cellshift.wait_for_lock(cellshift.get_all_keys_lock()) IS NULL;
+    FOUND := cellshift.wait_for_lock(key_digest) IS NULL;
     RETURN cellshift.get_digest_range(key_digest);
+END $$;
+
+-- Reserves every key for a bulk statement, if an import is expected and none has begun. A mover's claims then wait for the whole
+-- transaction, which must not happen to an import in progress. token identifies the command. This runs with the writer's search_path.
+CREATE OR REPLACE FUNCTION cellshift.reserve_all_keys(token text) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF cellshift.is_cached(token) THEN
+        RETURN true;
+    END IF;
+    FOR evaluation IN 1 .. 2 LOOP
+        IF cellshift.uses_transaction_snapshot() OR EXISTS (SELECT FROM cellshift.ownership WHERE state OPERATOR(pg_catalog.=) ANY ('{importing, sealed}')) THEN
+            RETURN false;
+        ELSIF NOT pg_catalog.pg_try_advisory_xact_lock_shared(cellshift.get_all_keys_lock()) THEN
+            RETURN false;
+        END IF;
+    END LOOP;
+    RETURN cellshift.save_token(token);
 END $$;
 
 CREATE OR REPLACE FUNCTION cellshift.raise_claim_refusal(tenant_key text, relation regclass) RETURNS void
@@ -160,7 +189,7 @@ BEGIN
             INSERT INTO cellshift.released_key (key_hash, key_digest) VALUES (old_hashes[link_index], old_hashes[digest_index]);
         END IF;
     END LOOP;
-    IF parent_owners <> '{}' AND cellshift.check_parent_owners(root, parent_owners) THEN
+    IF (CASE WHEN parent_owners <> '{}' THEN cellshift.check_parent_owners(root, parent_owners) END) THEN
         INSERT INTO cellshift.pending_orphan VALUES (root, leaf, new_tid, false, pg_relation_filenode(leaf));
     END IF;
 END $$;

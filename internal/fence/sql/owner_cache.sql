@@ -30,13 +30,17 @@ LANGUAGE sql IMMUTABLE RETURN 'cellshift.unfiltered_' || left(token, 2);
 CREATE OR REPLACE FUNCTION cellshift.is_cached(token text) RETURNS boolean
 LANGUAGE sql RETURN strpos(current_setting(cellshift.get_cache_setting(token), true) COLLATE "C", token) > 0;
 
--- Returns tenant_key, and stores token if the filter accepts it. Each setting keeps its newest 40 tokens.
+-- Returns true. Each setting keeps its newest 40 tokens.
+CREATE OR REPLACE FUNCTION cellshift.save_token(token text) RETURNS boolean
+LANGUAGE sql RETURN token IS NULL OR set_config(cellshift.get_cache_setting(token),
+    concat(token, left(current_setting(cellshift.get_cache_setting(token), true), 936)), true) IS NOT NULL;
+
+-- Returns tenant_key, and saves token if the filter accepts it.
 CREATE OR REPLACE FUNCTION cellshift.cache_owner(token text, tenant_key text) RETURNS text
 LANGUAGE plpgsql AS $$
 BEGIN
-    IF token IS NOT NULL AND cellshift.is_unfiltered(tenant_key) THEN
-        FOUND := pg_catalog.set_config(cellshift.get_cache_setting(token),
-            pg_catalog.concat(token, pg_catalog.left(pg_catalog.current_setting(cellshift.get_cache_setting(token), true), 936)), true) IS NULL;
+    IF cellshift.is_unfiltered(tenant_key) THEN
+        FOUND := cellshift.save_token(token);
     END IF;
     RETURN tenant_key;
 END $$;

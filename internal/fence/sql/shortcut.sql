@@ -133,52 +133,69 @@ END$template$, cellshift.render_unchanged(binding.comparisons, ownership_columns
     arguments := binding.arguments;
 END $$;
 
--- The WHEN clauses that decline an INSERT or DELETE which concerns other rows' keys. A session compiles their functions only during a move.
-CREATE OR REPLACE FUNCTION cellshift.create_key_checks(root oid, bound jsonb, salt text, OUT branches text, OUT function_names text[])
+-- Creates the function that reserves or releases a row's link values during an import.
+CREATE OR REPLACE FUNCTION cellshift.create_claim_check(root oid, bound jsonb, salt text, OUT call text, OUT function_name text)
 LANGUAGE plpgsql AS $$
 DECLARE
     binding record := cellshift.bind_image_columns(root, cellshift.get_array(bound, 'link_columns'), false);
     link_enforced boolean[] := cellshift.get_array(bound, 'link_enforced');
-    checks text;
-    result text := 'true';
     constant_operand record;
+BEGIN
+    -- With the constants as parameters, tables with equal key types share the function.
+    FOR constant_operand IN SELECT value, 'cellshift_constant_' || row_number() OVER () AS name FROM jsonb_array_elements(bound -> 'operands') WHERE value ? 'constant' LOOP
+        binding.parameters := format('%s, %s text', binding.parameters, constant_operand.name);
+        binding.arguments := format('%s, %L', binding.arguments, constant_operand.value ->> 'constant');
+        binding.images := binding.images || jsonb_build_object(constant_operand.value::text, constant_operand.name);
+    END LOOP;
+    function_name := cellshift.create_generated_function('check_claims', 'root oid, ' || binding.parameters || salt, 'boolean', true, format($template$
+DECLARE
+    hashes bigint[] := %s;
+BEGIN
+    RETURN %s IS NOT NULL;
+END$template$, cellshift.render_template(bound, 'link_hashes', NULL, binding.images), CASE link_enforced
+        WHEN '{true}' THEN 'hashes[1] IS NULL OR cellshift.reserve_key(root, hashes[1], hashes[2])'
+        ELSE format($sql$cellshift.guard_claims(root, NULL, NULL, %L, CASE TG_OP WHEN 'DELETE' THEN hashes END, CASE TG_OP WHEN 'INSERT' THEN hashes END, NULL)$sql$, link_enforced) END));
+    call := format('%s(%L, %s)', function_name, root, binding.arguments);
+END $$;
+
+-- The WHEN clauses that decline an INSERT or DELETE which concerns other rows' keys, for a single row
+-- and for a bulk statement. A session compiles their functions only during a move.
+CREATE OR REPLACE FUNCTION cellshift.create_key_checks(root oid, bound jsonb, salt text, OUT branches text, OUT bulk_branches text, OUT function_names text[])
+LANGUAGE plpgsql AS $$
+DECLARE
+    binding record;
+    claim_check record;
+    is_insert constant text := $sql$TG_OP OPERATOR(pg_catalog.=) 'INSERT'$sql$;
+    claim_branch constant text := E'\n        WHEN cellshift.has_import() AND %s AND NOT %s THEN false';
+    changes_claims text := CASE WHEN bound -> 'link_enforced' @> 'false' THEN $sql$TG_OP OPERATOR(pg_catalog.<>) 'UPDATE'$sql$ ELSE is_insert END;
 BEGIN
     IF (bound -> 'has_fallback_descendants')::boolean THEN
         -- A change of any tenant's owner or link column must be logged.
         branches := $sql$
         WHEN cellshift.has_fenced_rows() AND TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' THEN false$sql$;
+        bulk_branches := branches;
         RETURN;
-    END IF;
-    IF bound ? 'has_successor' THEN
-        -- One statement can delete a parent and insert its key again, for another tenant.
-        function_names[1] := cellshift.create_generated_function('has_successor', binding.parameters || salt, 'boolean', true, format(E'\nBEGIN%sEND',
-            cellshift.render_handler(format('RETURN %s;', cellshift.render_template(bound, 'has_successor', NULL, binding.images)), 'RETURN true;')));
-        branches := format($sql$
-        WHEN cellshift.has_fenced_rows() AND TG_OP OPERATOR(pg_catalog.=) 'DELETE' AND %s(%s) THEN false$sql$, function_names[1], binding.arguments);
     END IF;
     IF bound ? 'parent_owners' THEN
-        binding := cellshift.bind_image_columns(root, cellshift.get_array(bound, 'link_columns') || cellshift.get_array(bound, 'owner_column_names'), false);
-        checks := cellshift.render_handler(format($sql$IF TG_OP = 'INSERT' AND %s <> '{}' THEN RETURN false; END IF;$sql$,
-            cellshift.render_template(bound, 'parent_owners', NULL, binding.images)), 'RETURN false;');
+        binding := cellshift.bind_image_columns(root, cellshift.get_array(bound, 'owner_column_names'), false);
+        function_names[1] := cellshift.create_generated_function('names_other_parent', binding.parameters || salt, 'boolean', true, format(E'\nBEGIN%sEND',
+            cellshift.render_handler(format($sql$RETURN %s <> '{}';$sql$, cellshift.render_template(bound, 'parent_owners', NULL, binding.images)), 'RETURN true;')));
+        branches := format(E'\n        WHEN cellshift.has_import() AND %s AND %s(%s) THEN false', is_insert, function_names[1], binding.arguments);
     END IF;
-    IF bound ? 'link_hashes' THEN
-        -- With the constants as parameters, tables with equal key types share the function.
-        FOR constant_operand IN SELECT value, 'cellshift_constant_' || row_number() OVER () AS name FROM jsonb_array_elements(bound -> 'operands') WHERE value ? 'constant' LOOP
-            binding.parameters := format('%s, %s text', binding.parameters, constant_operand.name);
-            binding.arguments := format('%s, %L', binding.arguments, constant_operand.value ->> 'constant');
-            binding.images := binding.images || jsonb_build_object(constant_operand.value::text, constant_operand.name);
-        END LOOP;
-        checks := format(E'%s\n    cellshift_hashes := %s;', checks, cellshift.render_template(bound, 'link_hashes', NULL, binding.images));
-        result := format($sql$cellshift.guard_claims(root, NULL, NULL, %L, CASE TG_OP WHEN 'DELETE' THEN cellshift_hashes END, CASE TG_OP WHEN 'INSERT' THEN cellshift_hashes END, NULL) IS NOT NULL$sql$,
-            link_enforced);
-    ELSIF checks IS NULL THEN
-        RETURN;
+    bulk_branches := branches;
+    IF bound ? 'has_successor' THEN
+        -- One statement can delete a parent and insert its key again, for another tenant.
+        binding := cellshift.bind_image_columns(root, cellshift.get_array(bound, 'link_columns'), false);
+        function_names := function_names || cellshift.create_generated_function('has_successor', binding.parameters || salt, 'boolean', true, format(E'\nBEGIN%sEND',
+            cellshift.render_handler(format('RETURN %s;', cellshift.render_template(bound, 'has_successor', NULL, binding.images)), 'RETURN true;')));
+        branches := format($sql$%s
+        WHEN cellshift.has_fenced_rows() AND TG_OP OPERATOR(pg_catalog.=) 'DELETE' AND %s(%s) THEN false$sql$, branches, function_names[cardinality(function_names)], binding.arguments);
+        claim_check := cellshift.create_claim_check(root, bound, salt);
+        function_names := function_names || claim_check.function_name;
+        bulk_branches := branches || format(claim_branch, changes_claims,
+            format($sql$(%s AND cellshift.reserve_all_keys(cellshift.get_cache_token(NEW.xmin, NEW.xmax, NEW.cmin, '{}')) OR %s)$sql$, is_insert, claim_check.call));
+        branches := branches || format(claim_branch, changes_claims, claim_check.call);
     END IF;
-    function_names := function_names || cellshift.create_generated_function('check_claims', 'root oid, ' || binding.parameters || salt, 'boolean', true,
-        format(E'\nDECLARE cellshift_hashes bigint[];\nBEGIN%s\n    RETURN %s;\nEND', checks, result));
-    branches := format($sql$%s
-        WHEN cellshift.has_import() AND TG_OP OPERATOR(pg_catalog.%s AND NOT %s(%L, %s) THEN false$sql$, branches,
-        CASE WHEN false = ANY (link_enforced) THEN $sql$<>) 'UPDATE'$sql$ ELSE $sql$=) 'INSERT'$sql$ END, function_names[cardinality(function_names)], root, binding.arguments);
 END $$;
 
 -- branches are the WHEN clauses of a CASE that is true if the write is accepted. bulk_statement follows it, and accepts a write with the cache of owners.
@@ -190,7 +207,8 @@ DECLARE
     key_checks record := cellshift.create_key_checks(root, bound, salt);
     ownership_columns text[] := cellshift.get_array(bound, 'owner_column_names') || cellshift.get_array(bound, 'link_columns');
     binding record := cellshift.bind_image_columns(root, ownership_columns, true);
-    is_bulk constant text := 'cellshift.is_bulk_write(TG_RELID)';
+    admission_branch text := format(E'\n        WHEN true THEN %s(%L, %%s, %%s)', admission.function_name, root);
+    is_bulk text := 'cellshift.is_bulk_write(TG_RELID)';
 BEGIN
     function_names := array_remove(ARRAY[lookup.function_name, admission.function_name], NULL) || key_checks.function_names;
     -- Only the event triggers notice a dropped foreign key, and a session in replica role fires another trigger and checks none.
@@ -199,15 +217,17 @@ BEGIN
         WHEN NOT cellshift.has_fenced_rows() THEN TG_NAME OPERATOR(pg_catalog.=) %L::pg_catalog.name$sql$, 'cellshift_fence_' || root);
     END IF;
     IF bound -> 'ancestors' <> '[]' THEN
-        branches := format(E'%s\n        WHEN %s THEN false', branches, is_bulk);
-        bulk_statement := format($template$
-    IF %s THEN
-        cellshift_token := cellshift.get_cache_token(NEW.xmin, NEW.xmax, NEW.cmin, %s);
-        IF (CASE%s
-        WHEN %s AND cellshift.is_cached(cellshift_token) THEN true
-        ELSE %s(%L, cellshift.cache_owner(cellshift_token, %s), %s) END) THEN RETURN no_row; END IF;
-    END IF;$template$, is_bulk, cellshift.render_template(bound, 'owner_values', NULL, binding.images), key_checks.branches,
-            cellshift.render_unchanged(binding.comparisons, ownership_columns), admission.function_name, root, lookup.call, admission.arguments);
+        bulk_statement := format(E'\n    cellshift_token := cellshift.get_cache_token(NEW.xmin, NEW.xmax, NEW.cmin, %s);',
+            cellshift.render_template(bound, 'owner_values', NULL, binding.images)) || cellshift.render_acceptance(concat(key_checks.bulk_branches,
+                format(E'\n        WHEN %s AND cellshift.is_cached(cellshift_token) THEN true', cellshift.render_unchanged(binding.comparisons, ownership_columns)),
+                format(admission_branch, format('cellshift.cache_owner(cellshift_token, %s)', lookup.call), admission.arguments)));
+    ELSIF key_checks.bulk_branches <> key_checks.branches THEN
+        is_bulk := 'cellshift.has_import() AND ' || is_bulk;
+        bulk_statement := cellshift.render_acceptance(key_checks.bulk_branches || format(admission_branch, lookup.call, admission.arguments));
     END IF;
-    branches := format(E'%s%s\n        WHEN true THEN %s(%L, %s, %s)', branches, key_checks.branches, admission.function_name, root, lookup.call, admission.arguments);
+    IF bulk_statement IS NOT NULL THEN
+        branches := format(E'%s\n        WHEN %s THEN false', branches, is_bulk);
+        bulk_statement := format(E'\n    IF %s THEN%s\n    END IF;', is_bulk, bulk_statement);
+    END IF;
+    branches := concat(branches, key_checks.branches, format(admission_branch, lookup.call, admission.arguments));
 END $$;

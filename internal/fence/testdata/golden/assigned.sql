@@ -8,10 +8,18 @@ BEGIN
     IF (CASE
         WHEN NOT cellshift.has_assignments() THEN true
         WHEN CASE WHEN cellshift.has_assignments() AND TG_OP OPERATOR(pg_catalog.<>) 'DELETE' THEN cellshift.guard_references_HASH('OID', TG_OP, OLD, NEW) IS NULL END THEN false
+        WHEN cellshift.has_import() AND cellshift.is_bulk_write(TG_RELID) THEN false
         WHEN cellshift.has_fenced_rows() AND TG_OP OPERATOR(pg_catalog.=) 'DELETE' AND cellshift.has_successor_HASH(TG_OP, OLD."id", NEW."id") THEN false
         WHEN cellshift.has_import() AND TG_OP OPERATOR(pg_catalog.=) 'INSERT' AND NOT cellshift.check_claims_HASH('OID', TG_OP, OLD."id", NEW."id", '80139945', '"public"."assigned""id"') THEN false
         WHEN true THEN cellshift.admit_write_HASH('OID', cellshift.find_owner_HASH(TG_OP, OLD."id", NEW."id"), TG_OP, OLD."id", NEW."id")
     END) THEN RETURN no_row; END IF;
+    IF cellshift.has_import() AND cellshift.is_bulk_write(TG_RELID) THEN
+    IF (CASE
+        WHEN cellshift.has_fenced_rows() AND TG_OP OPERATOR(pg_catalog.=) 'DELETE' AND cellshift.has_successor_HASH(TG_OP, OLD."id", NEW."id") THEN false
+        WHEN cellshift.has_import() AND TG_OP OPERATOR(pg_catalog.=) 'INSERT' AND NOT (TG_OP OPERATOR(pg_catalog.=) 'INSERT' AND cellshift.reserve_all_keys(cellshift.get_cache_token(NEW.xmin, NEW.xmax, NEW.cmin, '{}')) OR cellshift.check_claims_HASH('OID', TG_OP, OLD."id", NEW."id", '80139945', '"public"."assigned""id"')) THEN false
+        WHEN true THEN cellshift.admit_write_HASH('OID', cellshift.find_owner_HASH(TG_OP, OLD."id", NEW."id"), TG_OP, OLD."id", NEW."id")
+    END) THEN RETURN no_row; END IF;
+    END IF;
     FOUND := cellshift.guard_write_HASH('OID', TG_RELID, TG_OP, OLD.ctid, NEW.ctid, OLD, NEW) IS NULL;
     RETURN no_row;
 END
@@ -98,10 +106,10 @@ END
 
 -- check_claims_HASH
 -- (root oid, TG_OP text, cellshift_old_1 pg_catalog.int4, cellshift_new_1 pg_catalog.int4, cellshift_constant_1 text, cellshift_constant_2 text) RETURNS boolean SET search_path = pg_catalog, pg_temp
-DECLARE cellshift_hashes bigint[];
+DECLARE
+    hashes bigint[] := ARRAY[CASE WHEN (COALESCE(cellshift_new_1, cellshift_old_1)) IS NOT NULL THEN pg_catalog.hash_array_extended(ARRAY[(COALESCE(cellshift_new_1, cellshift_old_1))::bigint], cellshift_constant_1::bigint) END, cellshift.get_key_digest(cellshift_constant_2 || (COALESCE(cellshift_new_1, cellshift_old_1))::bigint::text)];
 BEGIN
-    cellshift_hashes := ARRAY[CASE WHEN (COALESCE(cellshift_new_1, cellshift_old_1)) IS NOT NULL THEN pg_catalog.hash_array_extended(ARRAY[(COALESCE(cellshift_new_1, cellshift_old_1))::bigint], cellshift_constant_1::bigint) END, cellshift.get_key_digest(cellshift_constant_2 || (COALESCE(cellshift_new_1, cellshift_old_1))::bigint::text)];
-    RETURN cellshift.guard_claims(root, NULL, NULL, '{t}', CASE TG_OP WHEN 'DELETE' THEN cellshift_hashes END, CASE TG_OP WHEN 'INSERT' THEN cellshift_hashes END, NULL) IS NOT NULL;
+    RETURN hashes[1] IS NULL OR cellshift.reserve_key(root, hashes[1], hashes[2]) IS NOT NULL;
 END
 
 -- guard_references_HASH

@@ -11,10 +11,11 @@ BEGIN
         WHEN true THEN cellshift.admit_write_HASH('OID', cellshift.find_owner_HASH(TG_OP, OLD."parent_id", NEW."parent_id"), TG_OP, OLD."parent_id", NEW."parent_id", OLD."id", NEW."id")
     END) THEN RETURN no_row; END IF;
     IF cellshift.is_bulk_write(TG_RELID) THEN
-        cellshift_token := cellshift.get_cache_token(NEW.xmin, NEW.xmax, NEW.cmin, ARRAY[COALESCE(NEW."parent_id", OLD."parent_id")::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[]);
-        IF (CASE
+    cellshift_token := cellshift.get_cache_token(NEW.xmin, NEW.xmax, NEW.cmin, ARRAY[COALESCE(NEW."parent_id", OLD."parent_id")::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[]);
+    IF (CASE
         WHEN (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (OLD."parent_id" OPERATOR(pg_catalog.=) NEW."parent_id" OR OLD."parent_id" IS NULL AND NEW."parent_id" IS NULL)) AND cellshift.is_cached(cellshift_token) THEN true
-        ELSE cellshift.admit_write_HASH('OID', cellshift.cache_owner(cellshift_token, cellshift.find_owner_HASH(TG_OP, OLD."parent_id", NEW."parent_id")), TG_OP, OLD."parent_id", NEW."parent_id", OLD."id", NEW."id") END) THEN RETURN no_row; END IF;
+        WHEN true THEN cellshift.admit_write_HASH('OID', cellshift.cache_owner(cellshift_token, cellshift.find_owner_HASH(TG_OP, OLD."parent_id", NEW."parent_id")), TG_OP, OLD."parent_id", NEW."parent_id", OLD."id", NEW."id")
+    END) THEN RETURN no_row; END IF;
     END IF;
     FOUND := cellshift.guard_write_HASH('OID', TG_RELID, TG_OP, OLD.ctid, NEW.ctid, OLD, NEW) IS NULL;
     RETURN no_row;

@@ -6,10 +6,18 @@ DECLARE
     cellshift_token pg_catalog.text;
 BEGIN
     IF (CASE
+        WHEN cellshift.has_import() AND cellshift.is_bulk_write(TG_RELID) THEN false
         WHEN cellshift.has_fenced_rows() AND TG_OP OPERATOR(pg_catalog.=) 'DELETE' AND cellshift.has_successor_HASH(TG_OP, OLD."id", NEW."id") THEN false
         WHEN cellshift.has_import() AND TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' AND NOT cellshift.check_claims_HASH('OID', TG_OP, OLD."id", NEW."id", '2346143185', '"public"."plain_column""id"') THEN false
         WHEN true THEN cellshift.admit_write_HASH('OID', COALESCE(NEW."org_id", OLD."org_id")::pg_catalog.text, TG_OP, OLD."org_id", NEW."org_id", OLD."id", NEW."id")
     END) THEN RETURN no_row; END IF;
+    IF cellshift.has_import() AND cellshift.is_bulk_write(TG_RELID) THEN
+    IF (CASE
+        WHEN cellshift.has_fenced_rows() AND TG_OP OPERATOR(pg_catalog.=) 'DELETE' AND cellshift.has_successor_HASH(TG_OP, OLD."id", NEW."id") THEN false
+        WHEN cellshift.has_import() AND TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' AND NOT (TG_OP OPERATOR(pg_catalog.=) 'INSERT' AND cellshift.reserve_all_keys(cellshift.get_cache_token(NEW.xmin, NEW.xmax, NEW.cmin, '{}')) OR cellshift.check_claims_HASH('OID', TG_OP, OLD."id", NEW."id", '2346143185', '"public"."plain_column""id"')) THEN false
+        WHEN true THEN cellshift.admit_write_HASH('OID', COALESCE(NEW."org_id", OLD."org_id")::pg_catalog.text, TG_OP, OLD."org_id", NEW."org_id", OLD."id", NEW."id")
+    END) THEN RETURN no_row; END IF;
+    END IF;
     FOUND := cellshift.guard_write_HASH('OID', TG_RELID, TG_OP, OLD.ctid, NEW.ctid, OLD, NEW) IS NULL;
     RETURN no_row;
 END
@@ -90,8 +98,8 @@ END
 
 -- check_claims_HASH
 -- (root oid, TG_OP text, cellshift_old_1 pg_catalog.int8, cellshift_new_1 pg_catalog.int8, cellshift_constant_1 text, cellshift_constant_2 text) RETURNS boolean SET search_path = pg_catalog, pg_temp
-DECLARE cellshift_hashes bigint[];
+DECLARE
+    hashes bigint[] := ARRAY[CASE WHEN (COALESCE(cellshift_new_1, cellshift_old_1)) IS NOT NULL THEN pg_catalog.hash_array_extended(ARRAY[(COALESCE(cellshift_new_1, cellshift_old_1))::bigint], cellshift_constant_1::bigint) END, cellshift.get_key_digest(cellshift_constant_2 || (COALESCE(cellshift_new_1, cellshift_old_1))::bigint::text)];
 BEGIN
-    cellshift_hashes := ARRAY[CASE WHEN (COALESCE(cellshift_new_1, cellshift_old_1)) IS NOT NULL THEN pg_catalog.hash_array_extended(ARRAY[(COALESCE(cellshift_new_1, cellshift_old_1))::bigint], cellshift_constant_1::bigint) END, cellshift.get_key_digest(cellshift_constant_2 || (COALESCE(cellshift_new_1, cellshift_old_1))::bigint::text)];
-    RETURN cellshift.guard_claims(root, NULL, NULL, '{f}', CASE TG_OP WHEN 'DELETE' THEN cellshift_hashes END, CASE TG_OP WHEN 'INSERT' THEN cellshift_hashes END, NULL) IS NOT NULL;
+    RETURN cellshift.guard_claims(root, NULL, NULL, '{f}', CASE TG_OP WHEN 'DELETE' THEN hashes END, CASE TG_OP WHEN 'INSERT' THEN hashes END, NULL) IS NOT NULL;
 END
