@@ -20,11 +20,11 @@ const (
 
 // configureAfterFlip makes the time after the flip, and the control, long enough for an autovacuum pass.
 func configureAfterFlip(config *config) {
-	config.Moving = population{TenantCount: 1, Size: humanize.GByte, WritesPerSecond: 2000, ReadsPerSecond: 10000}
-	config.Source = population{TenantCount: 100, Size: 100 * humanize.MByte, WritesPerSecond: 500}
+	config.Moving = population{TenantCount: 1, Size: 500 * humanize.MByte, WritesPerSecond: 500, ReadsPerSecond: 3000}
+	config.Source = population{TenantCount: 100, Size: 100 * humanize.MByte, WritesPerSecond: 200}
 	config.Target, config.Unthrottled, config.LongWriterCount = config.Source, true, 0
-	config.StreamCount, config.Settings["autovacuum_naptime"] = 2, "20s" // More streams would leave the clients a backlog at the flip.
-	config.WarmUp, config.Window, config.Interval = 8*time.Second, 26*time.Second, 24*time.Second
+	config.StreamCount, config.Settings["autovacuum_naptime"] = 2, "10s" // More streams would leave the clients a backlog at the flip.
+	config.WarmUp, config.Window, config.Interval = 10*time.Second, 17*time.Second, 15*time.Second
 }
 
 // measureAfterFlip reports the stalls from the cutover until Interval after it as those of one cutover.

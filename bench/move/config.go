@@ -91,7 +91,7 @@ func parseConfig(scenarioName string, arguments []string) (config, error) {
 	flags.IntVar(&config.StandbyCount, "standbys", config.StandbyCount, "standbys of each cell")
 	flags.BoolVar(&config.Synchronous, "synchronous", false, "commits wait for a standby")
 	flags.BoolVar(&config.Unthrottled, "unthrottled", config.Unthrottled, "disable Cellshift's adaptive throttle")
-	flags.IntVar(&config.StreamCount, "streams", 0, "stream limit of each Cellshift move; 0 is its default")
+	flags.IntVar(&config.StreamCount, "streams", config.StreamCount, "stream limit of each Cellshift move; 0 is its default")
 	flags.IntVar(&config.Concurrency, "concurrency", config.Concurrency, "simultaneous moves")
 	flags.IntVar(&config.CutoverCount, "cutovers", config.CutoverCount, "cutovers to measure in the scenario cutovers")
 	flags.DurationVar(&config.WarmUp, "warm-up", config.WarmUp, "load before any measurement")

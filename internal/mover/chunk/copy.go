@@ -77,7 +77,8 @@ func (tracker *Tracker) Copy(ctx context.Context, batch Batch, pace func(byteCou
 	volumes := make([]transfer.Volume, len(batch))
 	err := tracker.applier.CopyRanges(ctx, batch.GetRanges(), tracker.countSentBytes(batch, pace), func(first int, copied []transfer.Volume) string {
 		copy(volumes[first:], copied)
-		return batch[first : first+len(copied)].getCopiedSQL(copied)
+		// An idle session would report its rows up to 10 s later, and so after the target's vacuum.
+		return "SELECT pg_stat_force_next_flush();" + batch[first:first+len(copied)].getCopiedSQL(copied)
 	})
 	if err != nil {
 		return fmt.Errorf("copy %s: %w", batch, err)

@@ -33,6 +33,7 @@ var startSteps = []runStep{
 // a cutover is allowed. They may be slow: changes are spooled meanwhile, and another round follows them.
 // If one returns a reason, all run again after gateRetryDelay. A reverse job reaches them only in a revert.
 var cutoverGates = []gate{
+	(*run).vacuumTarget,
 	(*run).warmTargetCache,
 	(*run).checkClosure,
 	(*run).checkStandbys,

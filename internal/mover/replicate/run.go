@@ -53,7 +53,8 @@ type run struct {
 	isRemapped bool
 
 	// hasRepaired tells the round loop that the verifier has found a difference.
-	hasRepaired atomic.Bool
+	hasRepaired      atomic.Bool
+	isTargetVacuumed atomic.Bool
 	// definitions is written by gates on the round loop, and read by the attempt that follows them.
 	definitions definitionState
 	// pairRequests asks the round loop for the snapshots of its next complete round.
