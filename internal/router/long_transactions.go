@@ -19,6 +19,8 @@ const (
 	// sampleWeight is the weight of the latest transaction in the long fraction of its class.
 	sampleWeight  = 0.125
 	maxClassCount = 16384
+	// minClassSampleCount keeps one delayed transaction from making a rare class long.
+	minClassSampleCount = 3
 )
 
 var classSeed = maphash.MakeSeed()
@@ -28,8 +30,13 @@ type transactionClass uint64
 
 // transactionClasses learns which transactions of moving tenants are long writers. The zero value is empty.
 type transactionClasses struct {
-	mutex         sync.Mutex
-	longFractions map[transactionClass]float64
+	mutex      sync.Mutex
+	statistics map[transactionClass]classStatistics
+}
+
+type classStatistics struct {
+	longFraction float64
+	sampleCount  int
 }
 
 func (c *transactionClasses) recordSample(sample transactionSample) {
@@ -39,17 +46,18 @@ func (c *transactionClasses) recordSample(sample transactionSample) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if fraction, isKnown := c.longFractions[sample.class]; isKnown {
-		value = fraction + sampleWeight*(value-fraction)
-	} else if c.longFractions == nil || len(c.longFractions) >= maxClassCount {
-		c.longFractions = map[transactionClass]float64{}
+	class, isKnown := c.statistics[sample.class]
+	if !isKnown && (c.statistics == nil || len(c.statistics) >= maxClassCount) {
+		c.statistics = map[transactionClass]classStatistics{}
 	}
-	c.longFractions[sample.class] = value
+	class.sampleCount++
+	class.longFraction += max(sampleWeight, 1/float64(class.sampleCount)) * (value - class.longFraction)
+	c.statistics[sample.class] = class
 }
 
 // isExpectedLong prefers the session's own transactions, since long and short ones can share a class.
 func (c *transactionClasses) isExpectedLong(class transactionClass, session sessionSamples) bool {
-	if session.longStreak >= minLongStreak || session.longStreak > 0 && !session.hasRunShort {
+	if session.runsOnlyLong() {
 		return true
 	}
 	if previous := session.previous; previous.class == class && (previous.duration < minLongDuration || previous.duration >= minSessionLongDuration) {
@@ -57,7 +65,7 @@ func (c *transactionClasses) isExpectedLong(class transactionClass, session sess
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.longFractions[class] >= 0.5
+	return c.statistics[class].sampleCount >= minClassSampleCount && c.statistics[class].longFraction >= 0.5
 }
 
 // transactionSample describes a transaction that has ended. duration is zero if it has not written.
@@ -72,6 +80,10 @@ type sessionSamples struct {
 	// longStreak counts the latest consecutive transactions of at least minSessionLongDuration.
 	longStreak  int
 	hasRunShort bool
+}
+
+func (samples sessionSamples) runsOnlyLong() bool {
+	return samples.longStreak >= minLongStreak || samples.longStreak > 0 && !samples.hasRunShort
 }
 
 func (samples sessionSamples) addSample(sample transactionSample) sessionSamples {
@@ -139,7 +151,8 @@ func (s *session) finishTiming() transactionTiming {
 	if timing.hasWrite && !timing.start.IsZero() {
 		sample.duration = time.Since(timing.start)
 	}
-	if sample.class != 0 {
+	// A dedicated worker says nothing about other sessions that begin with the same query.
+	if sample.class != 0 && !timing.session.runsOnlyLong() {
 		s.router.classes.recordSample(sample)
 	}
 	return transactionTiming{session: timing.session.addSample(sample)}

@@ -27,20 +27,22 @@ func TestOnlyLongWritersAreHeldUntilTheCutover(t *testing.T) {
 	f := newFixture(t, func(config *router.Config) { config.BufferTimeout = time.Hour })
 	f.beginMove()
 	f.publishHold("none", 0)
-	worker, other := f.connectClient("app@1"), f.connectClient("app@1")
+	other := f.connectClient("app@1")
 	const slowRead = "SELECT pg_sleep(0.2)"
-	f.executeSQL(worker, formatSlowIncrement(0.2))
-	f.executeSQL(other, "BEGIN", slowRead, "COMMIT")
+	for range 3 {
+		f.executeSQL(f.connectClient("app@1"), formatSlowIncrement(0.2))
+		f.executeSQL(other, "BEGIN", slowRead, "COMMIT")
+	}
 	f.publishHold("first", time.Hour)
 
 	// The class ignores the session and the literals.
 	held := f.startSQL(f.connectClient("app@1"), formatSlowIncrement(0.01))
 	f.executeSQL(other, incrementSQL, "BEGIN", slowRead, "COMMIT", "SET application_name = other", formatSlowIncrement(0.01))
 	f.requireWaiting(held)
-	require.Equal(t, "3", f.queryText(f.admins[0], counterSQL))
+	require.Equal(t, "5", f.queryText(f.admins[0], counterSQL))
 	f.moveTenant()
 	require.NoError(t, <-held)
-	require.Equal(t, "4", f.queryText(f.admins[1], counterSQL))
+	require.Equal(t, "6", f.queryText(f.admins[1], counterSQL))
 }
 
 func TestHoldEndsWithoutAnError(t *testing.T) {
@@ -48,13 +50,32 @@ func TestHoldEndsWithoutAnError(t *testing.T) {
 	f.beginMove()
 	f.publishHold("none", 0)
 	worker := f.connectClient("app@1")
-	f.executeSQL(worker, formatSlowIncrement(0.2))
+	f.executeSQL(worker, formatSlowIncrement(0.4))
 	// The first hold ends by its duration, and the second by the request's timeout.
 	for _, duration := range []time.Duration{time.Second, time.Hour} {
 		start := time.Now()
 		f.publishHold(duration.String(), duration)
-		f.executeSQL(worker, "BEGIN", formatSlowIncrement(0.2), "COMMIT")
+		f.executeSQL(worker, "BEGIN", formatSlowIncrement(0.4), "COMMIT")
 		require.Greater(t, time.Since(start), time.Second)
 	}
 	require.Equal(t, "3", f.queryText(f.admins[0], counterSQL))
+}
+
+func TestWorkerIsHeldWhateverItsQueryAndDoesNotMarkThatQuery(t *testing.T) {
+	f := newFixture(t, func(config *router.Config) { config.BufferTimeout = time.Hour })
+	worker := f.connectClient("app@1")
+	// The router learns this before the move.
+	f.executeSQL(worker, "BEGIN", formatSlowIncrement(0.4), "COMMIT")
+	f.beginMove()
+	f.publishHold("none", 0)
+	for range 3 {
+		f.executeSQL(worker, "BEGIN", incrementSQL, "SELECT pg_sleep(0.4)", "COMMIT")
+	}
+	f.publishHold("first", time.Hour)
+	held := f.startSQL(worker, incrementSQL+" AND true")
+	f.executeSQL(f.connectClient("app@1"), "BEGIN", incrementSQL, "COMMIT")
+	f.requireWaiting(held)
+	f.moveTenant()
+	require.NoError(t, <-held)
+	require.Equal(t, "6", f.queryText(f.admins[1], counterSQL))
 }
