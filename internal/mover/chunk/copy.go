@@ -17,8 +17,12 @@ import (
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-// streamsPerTable limits the contention on one table's indexes while other tables have work.
-const streamsPerTable = 3
+const (
+	// streamsPerTable limits the contention on one table's indexes while other tables have work.
+	streamsPerTable = 3
+	// A table is analyzed whenever its copied chunks have grown by analysisGrowthFactor, and after the last one.
+	analysisGrowthFactor = 4
+)
 
 // ListUncopiedTables returns the target tables that have at least minChunkCount chunks, all of them pending.
 func (tracker *Tracker) ListUncopiedTables(minChunkCount int) (tables []*tenancy.Table) {
@@ -52,14 +56,20 @@ func (tracker *Tracker) TakeCopyBatch() Batch {
 	})
 }
 
-// selectCopy prefers a table that would otherwise finish last, alone.
+// exceedsTargetCache reports whether the table's indexes, and those of two others, are unlikely to fit in the target's memory together.
+func (tracker *Tracker) exceedsTargetCache(state *tableState) bool {
+	return len(state.chunks) > 1 && int64(len(state.chunks))*tracker.chunkBytes > 2*tracker.targetCacheBytes
+}
+
+// selectCopy prefers a table that would otherwise finish last, alone. A table that exceedsTargetCache gets all streams,
+// because an index whose keys arrive in random order costs a read for each row unless all of it is cached.
 func (tracker *Tracker) selectCopy() *tableState {
 	var selected *tableState
 	for _, state := range tracker.tables {
 		if state.counts[statePending] == 0 || slices.ContainsFunc(state.prerequisites, func(parent *tableState) bool { return !parent.isCopied }) {
 			continue
 		}
-		if state.counts[stateCopying] < streamsPerTable {
+		if state.counts[stateCopying] < streamsPerTable || tracker.exceedsTargetCache(state) {
 			return state
 		}
 		if selected == nil || state.counts[statePending] > selected.counts[statePending] {
@@ -112,22 +122,31 @@ func (chunk *Chunk) getDefectSQL() string {
 }
 
 func (tracker *Tracker) markCopied(ctx context.Context, chunk *Chunk, volume transfer.Volume) error {
-	state, isLast := chunk.owner, false
+	state, isLast, isAnalysisDue := chunk.owner, false, false
 	tracker.updateState(func() {
 		chunk.setState(stateCopied)
+		chunk.copiedAt = tracker.clock
 		state.volume.RowCount += volume.RowCount
 		state.volume.ByteCount += volume.ByteCount
-		isLast = state.counts[stateCopied] == len(state.chunks)
+		copiedCount := state.getCopiedChunkCount()
+		isLast = copiedCount == len(state.chunks)
+		// An analysis shortly before the last one would gain little.
+		isAnalysisDue = isLast && copiedCount > 1 || copiedCount >= analysisGrowthFactor*max(1, state.analyzedChunkCount) && 2*copiedCount <= len(state.chunks)
+		if isAnalysisDue {
+			state.analyzedChunkCount = copiedCount
+		}
 	})
-	if !isLast {
-		return nil
-	}
-	if len(state.chunks) > 1 {
+	if isAnalysisDue {
 		if err := tracker.analyzeTable(ctx, chunk.Table.Target); err != nil {
 			return fmt.Errorf("analyze %s: %w", chunk.Table.GetName(), err)
 		}
 	}
-	tracker.updateState(func() { state.isCopied, state.copiedAt = true, tracker.clock })
+	tracker.updateState(func() {
+		state.isAnalyzed = state.isAnalyzed || isAnalysisDue
+		if isLast {
+			state.isCopied, state.copiedAt = true, tracker.clock
+		}
+	})
 	return nil
 }
 
@@ -193,10 +212,11 @@ func (state *tableState) getRuns() []chunkRun {
 	}
 	var runs []chunkRun
 	for _, chunk := range state.chunks {
-		if last := len(runs) - 1; last >= 0 && runs[last].state == chunk.state {
+		runState := min(chunk.state, stateCopied) // A verified chunk needs its changes too.
+		if last := len(runs) - 1; last >= 0 && runs[last].state == runState {
 			runs[last].keyRange.Upper = chunk.Range.Upper
 		} else {
-			runs = append(runs, chunkRun{state: chunk.state, keyRange: chunk.Range})
+			runs = append(runs, chunkRun{state: runState, keyRange: chunk.Range})
 		}
 	}
 	return runs

@@ -33,6 +33,8 @@ type Chunk struct {
 	state chunkState
 	// predatesTracker is true if the target had the chunk's rows when the tracker was loaded.
 	predatesTracker bool
+	// copiedAt is zero if the chunk predates the tracker.
+	copiedAt Clock
 	// repairedAt is when the chunk's latest differences were scheduled for repair.
 	repairedAt    Clock
 	mismatchCount int
@@ -64,6 +66,10 @@ type tableState struct {
 	estimatedRows                    int64
 	// hasEstimate is true if preflight has sized the tenant's part of the table.
 	hasEstimate bool
+	// isAnalyzed is true once the target's planner knows that the table has rows of the tenant.
+	isAnalyzed bool
+	// analyzedChunkCount is the number of chunks that were copied when the latest analysis began.
+	analyzedChunkCount int
 	// isCopied is set, at copiedAt, once every chunk is copied and the table is analyzed.
 	isCopied bool
 	copiedAt Clock
@@ -88,8 +94,10 @@ type Tracker struct {
 
 	applier    *transfer.Applier
 	chunkBytes int64
-	tables     []*tableState
-	byTable    map[*transfer.Table]*tableState
+	// targetCacheBytes is the target's effective_cache_size.
+	targetCacheBytes int64
+	tables           []*tableState
+	byTable          map[*transfer.Table]*tableState
 
 	mutex   sync.Mutex
 	clock   Clock

@@ -30,6 +30,8 @@ func (tracker *Tracker) TakeVerificationBatch(clock Clock) Batch {
 	return tracker.takeBatch(stateVerifying, func() *Chunk { return tracker.selectVerification(clock) })
 }
 
+// selectVerification does not wait for the rest of a large table. A chunk's pages are cached and still dirty soon
+// after its copy. Later, reading them costs a disk read, and setting their hint bits a write and often a page image in the WAL.
 func (tracker *Tracker) selectVerification(clock Clock) *Chunk {
 	isNewer := func(state *tableState) bool { return !state.isCopied || state.copiedAt > clock }
 	// A missing parent hides its children, so parents are repaired first.
@@ -37,11 +39,11 @@ func (tracker *Tracker) selectVerification(clock Clock) *Chunk {
 		return !state.isVerified() || slices.ContainsFunc(state.chunks, func(chunk *Chunk) bool { return chunk.repairedAt > clock })
 	}
 	for _, state := range tracker.tables {
-		if state.counts[stateCopied] == 0 || isNewer(state) || slices.ContainsFunc(state.ancestors, isNewer) || slices.ContainsFunc(state.prerequisites, isUnverified) {
+		if state.counts[stateCopied] == 0 || !state.isCopied && !state.isAnalyzed || slices.ContainsFunc(state.ancestors, isNewer) || slices.ContainsFunc(state.prerequisites, isUnverified) {
 			continue
 		}
 		for _, chunk := range state.chunks {
-			if chunk.state == stateCopied && chunk.repairedAt <= clock {
+			if chunk.state == stateCopied && max(chunk.copiedAt, chunk.repairedAt) <= clock {
 				return chunk
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/cellshift/cellshift/internal/mover/cells"
 	"github.com/cellshift/cellshift/internal/mover/chunk"
 	"github.com/cellshift/cellshift/internal/mover/standby"
+	"github.com/cellshift/cellshift/internal/mover/throttle"
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
@@ -21,11 +22,12 @@ func (run *run) prepareStandbys() {
 }
 
 func (run *run) copyChunks(ctx context.Context) error {
+	defer sendSignal(run.wake)
 	streams, ctx := run.throttle.NewCopyGroup(ctx)
 	for {
 		hasChunk, err := run.tracker.WaitForCopy(ctx)
 		if err == nil && hasChunk {
-			err = streams.Acquire(ctx)
+			err = run.acquireCopyStream(ctx, streams)
 		}
 		if err != nil || !hasChunk {
 			return streams.Abort(err)
@@ -33,6 +35,21 @@ func (run *run) copyChunks(ctx context.Context) error {
 		batch := run.tracker.TakeCopyBatch()
 		streams.Go(func() error { return run.copyBatch(ctx, batch) })
 	}
+}
+
+// acquireCopyStream leaves each free stream to the comparisons, for at most pairLifetime at a time.
+func (run *run) acquireCopyStream(ctx context.Context, streams *throttle.Group) error {
+	if err := streams.Acquire(ctx); err != nil {
+		return err
+	}
+	if run.streamPriority.TryLock() {
+		run.streamPriority.Unlock()
+		return nil
+	}
+	streams.Go(func() error { return nil })
+	run.streamPriority.Lock()
+	run.streamPriority.Unlock() //nolint:staticcheck // It only waits for the holder.
+	return streams.Acquire(ctx)
 }
 
 // copyBatch copies one batch at the throttle's rate. The batch holds table locks on both

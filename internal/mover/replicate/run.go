@@ -3,6 +3,7 @@ package replicate
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -52,6 +53,8 @@ type run struct {
 	signatures map[string]chunk.Signature
 	isRemapped bool
 
+	// streamPriority is held while comparisons wait for streams under an open pair of snapshots. No copy starts meanwhile.
+	streamPriority sync.Mutex
 	// hasRepaired tells the round loop that the verifier has found a difference.
 	hasRepaired      atomic.Bool
 	isTargetVacuumed atomic.Bool

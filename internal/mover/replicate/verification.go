@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/chunk"
@@ -72,7 +73,10 @@ func (run *run) requestSnapshots(ctx context.Context) (*snapshotPair, error) {
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
-	sendSignal(run.wake)
+	// During the copy the next round is soon enough, and copyChunks starts one when it ends.
+	if run.tracker.GetPhase() != cellshiftv1.Phase_PHASE_COPYING {
+		sendSignal(run.wake)
+	}
 	select {
 	case pair := <-response:
 		return pair, nil
@@ -81,7 +85,7 @@ func (run *run) requestSnapshots(ctx context.Context) (*snapshotPair, error) {
 	}
 }
 
-// verifyChunks compares each chunk once its table is copied, while other tables are still being copied.
+// verifyChunks compares each chunk soon after its copy, while others are still being copied.
 func (run *run) verifyChunks(ctx context.Context) error {
 	defer sendSignal(run.wake)
 	var closers sync.WaitGroup
@@ -106,6 +110,8 @@ func (run *run) verifyChunks(ctx context.Context) error {
 func (run *run) startComparisons(ctx context.Context, streams *throttle.Group, closers *sync.WaitGroup, pair *snapshotPair,
 	takeBatch func() chunk.Batch, compare func(chunk.Batch) error,
 ) {
+	run.streamPriority.Lock()
+	defer run.streamPriority.Unlock()
 	var comparisons sync.WaitGroup
 	deadline, cancel := context.WithTimeout(ctx, pairLifetime)
 	defer cancel()
