@@ -56,20 +56,14 @@ func (tracker *Tracker) TakeCopyBatch() Batch {
 	})
 }
 
-// exceedsTargetCache reports whether the table's indexes, and those of two others, are unlikely to fit in the target's memory together.
-func (tracker *Tracker) exceedsTargetCache(state *tableState) bool {
-	return len(state.chunks) > 1 && int64(len(state.chunks))*tracker.chunkBytes > 2*tracker.targetCacheBytes
-}
-
-// selectCopy prefers a table that would otherwise finish last, alone. A table that exceedsTargetCache gets all streams,
-// because an index whose keys arrive in random order costs a read for each row unless all of it is cached.
+// selectCopy prefers a table that would otherwise finish last, alone.
 func (tracker *Tracker) selectCopy() *tableState {
 	var selected *tableState
 	for _, state := range tracker.tables {
 		if state.counts[statePending] == 0 || slices.ContainsFunc(state.prerequisites, func(parent *tableState) bool { return !parent.isCopied }) {
 			continue
 		}
-		if state.counts[stateCopying] < streamsPerTable || tracker.exceedsTargetCache(state) {
+		if state.counts[stateCopying] < streamsPerTable {
 			return state
 		}
 		if selected == nil || state.counts[statePending] > selected.counts[statePending] {

@@ -106,9 +106,6 @@ func Load(ctx context.Context, applier *transfer.Applier, options LoadOptions) (
 		if _, err := conn.Exec(ctx, `DELETE FROM cellshift.chunk WHERE tenant = $1 AND relation = ANY ($2)`, applier.Lease.Tenant, plannedNames); err != nil {
 			return err
 		}
-		if err := conn.QueryRow(ctx, `SELECT pg_size_bytes(current_setting('effective_cache_size'))`).Scan(&tracker.targetCacheBytes); err != nil {
-			return err
-		}
 		return writeRecords(ctx, conn, applier.Lease, planned, func(*transfer.Table) Signature { return "" }, "true")
 	})
 	if err != nil {

@@ -94,10 +94,8 @@ type Tracker struct {
 
 	applier    *transfer.Applier
 	chunkBytes int64
-	// targetCacheBytes is the target's effective_cache_size.
-	targetCacheBytes int64
-	tables           []*tableState
-	byTable          map[*transfer.Table]*tableState
+	tables     []*tableState
+	byTable    map[*transfer.Table]*tableState
 
 	mutex   sync.Mutex
 	clock   Clock
