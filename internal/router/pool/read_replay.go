@@ -31,7 +31,7 @@ type Volatility map[string]bool
 // ReplayReads runs reads on an idle backend while shouldContinue is true, and discards their results and errors.
 // It skips a read that names a volatile function, whose effects a rollback might not undo.
 func (p *Pool) ReplayReads(reads []Read, volatility Volatility, shouldContinue func() bool) {
-	backend := p.takeCold(1, nil)
+	backend := p.takeCold(func(*Backend) bool { return true })
 	if backend == nil {
 		return
 	}

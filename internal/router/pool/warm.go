@@ -27,7 +27,10 @@ func (p *Pool) Warm(workload Workload, warmed map[*Backend]uint64) {
 	p.startDials()
 	p.mutex.Unlock()
 	for {
-		backend := p.takeCold(workload.Version, warmed)
+		backend := p.takeCold(func(backend *Backend) bool {
+			// Another tenant's move or traffic has often prepared the same statements.
+			return warmed[backend] != workload.Version && !backend.hasPreparedAll(workload)
+		})
 		if backend == nil {
 			return
 		}
@@ -37,11 +40,11 @@ func (p *Pool) Warm(workload Workload, warmed map[*Backend]uint64) {
 }
 
 // takeCold takes a client's backend only if the pool is full, and the client can have no unrecorded state on it.
-func (p *Pool) takeCold(version uint64, warmed map[*Backend]uint64) *Backend {
+func (p *Pool) takeCold(isCold func(*Backend) bool) *Backend {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, backend := range slices.Concat(p.unleased, p.leased) {
-		if warmed[backend] != version && (backend.lease == nil || len(p.backends) >= p.limits.Size && backend.lease.getRisks() == 0) {
+		if (backend.lease == nil || len(p.backends) >= p.limits.Size && backend.lease.getRisks() == 0) && isCold(backend) {
 			p.removeIdle(backend)
 			p.activateBackend(backend, p.getShare(""))
 			backend.grantLease(Request{Client: &Client{Interrupt: func() {}}})
@@ -49,6 +52,15 @@ func (p *Pool) takeCold(version uint64, warmed map[*Backend]uint64) *Backend {
 		}
 	}
 	return nil
+}
+
+func (b *Backend) hasPreparedAll(workload Workload) bool {
+	for _, statements := range workload.Statements {
+		if slices.ContainsFunc(statements, func(statement *Statement) bool { return b.prepared[statement.Name] == nil }) {
+			return false
+		}
+	}
+	return true
 }
 
 // runWorkload gives the backend up.
