@@ -141,10 +141,10 @@ func (run *run) applyBatch(ctx context.Context, result *round, isFinal bool) err
 		return err
 	}
 	if isFinal && len(copied) == 0 && run.applier.AreReferencesSettled() {
-		// The steps below would have nothing to do, so the seal and the drain record can be sent with the commits.
-		if transfers := result.replacement.WaitUntilCommitting(); len(transfers) > 0 && !run.applier.HasAssignmentRequests.Load() {
+		// Nothing is left to do on the target, so the seal and the drain record can be sent with the commits.
+		if transfers := result.replacement.WaitUntilCommitting(); len(transfers) > 0 {
 			result.committingTransfers = transfers
-			return nil
+			return run.settleAssignments(ctx, result, isFinal)
 		}
 	}
 	if err := result.replacement.Wait(); err != nil {
