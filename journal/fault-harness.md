@@ -11,7 +11,7 @@ traffic, faults, model and report. docs/testing.md describes it and has the figu
 | Who is connecting? | The socket's inode from netlink, matched with the nodes' descriptors. All roles share a cell's DSN, so a port per client is impossible. | `/proc/net/tcp`: with 200 routers new connections timed out. |
 | Full disk | A tmpfs per process in a private mount namespace, remounted at its present usage | `RLIMIT_FSIZE`, which gives EFBIG instead of ENOSPC |
 | Position | A failpoint sleeps for 200 ms while the test injects, so any fault combines with any step | A failpoint action per fault |
-| Clock | libfaketime in PostgreSQL | Go reads the clock through the vDSO, so it cannot be faked that way |
+| Clock | A preloaded library in PostgreSQL ([not libfaketime](#libfaketime-corrupts-the-heap)) | Go reads the clock through the vDSO, so it cannot be faked that way |
 
 The proxy's kernel answers TCP keepalives, so a partition looks like a hung host. That is harsher than a dead one.
 The proxy also once ran out of descriptors, because 100 cut-off routers kept reconnecting; blocked attempts now time out.
@@ -153,3 +153,12 @@ The two failures were faults of the product:
   origins already exceeded it. Each session dropped only its own. It now drops the idle ones first.
 
 These runs did not find the write that an importing cell accepted for a row whose parent had not arrived; a test with direct writers did.
+
+## libfaketime corrupts the heap
+
+Seed 205 ended with a backend's `malloc assertion failure in sysmalloc`, in a mover's DELETE, and the cell restarted. That looked like a
+PostgreSQL bug that a mover could trigger. But PostgreSQL reads the clock in its SIGALRM handler, and libfaketime then reopens its
+offset file, which calls `malloc` inside an interrupted `malloc`. A stock server without Cellshift, with `FAKETIME_NO_CACHE=1`,
+`client_connection_check_interval=1ms` and a query that allocates much, crashed within 15 s ("corrupted double-linked list"). With a
+library that reads the offset from a mapped file, it did not. The fault tests now preload that library. A jump reaches all of a server's
+processes at once, as a real one does, and no longer over two seconds.

@@ -4,8 +4,10 @@ package faults
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -17,49 +19,52 @@ import (
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
-// cellClock shifts the wall clock of a cluster's PostgreSQL servers with libfaketime.
+// cellClock shifts the wall clock of a cluster's PostgreSQL servers with testdata/shift_clock.c.
 // The machine's clock, which the other processes read, stays.
 type cellClock struct {
-	t                   *testing.T
-	library, offsetFile string
+	t          *testing.T
+	library    string
+	offsetFile *os.File
 }
 
-// newCellClock returns nil if libfaketime is not installed.
+// newCellClock returns nil if there is no C compiler.
 func newCellClock(t *testing.T) *cellClock {
-	libraries, err := filepath.Glob("/usr/lib/*/faketime/libfaketime.so.1")
-	require.NoError(t, err)
-	if len(libraries) == 0 {
+	compiler, err := exec.LookPath("cc")
+	if err != nil {
 		return nil
 	}
 	// The servers can run as another user, who cannot read t.TempDir.
 	directory, err := os.MkdirTemp("", "cellshift-clock-")
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
-	require.NoError(t, os.Chmod(directory, 0o755))
-	clock := &cellClock{t: t, library: libraries[0], offsetFile: filepath.Join(directory, "offset")}
+	clock := &cellClock{t: t, library: filepath.Join(directory, "shift_clock.so")}
+	output, err := exec.Command(compiler, "-shared", "-fPIC", "-O2", "-o", clock.library, "testdata/shift_clock.c", "-ldl").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	clock.offsetFile, err = os.Create(filepath.Join(directory, "offset"))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, clock.offsetFile.Close()) })
+	for _, path := range []string{directory, clock.library, clock.offsetFile.Name()} {
+		require.NoError(t, os.Chmod(path, 0o755))
+	}
 	clock.setOffset(0)
 	return clock
 }
 
 func (c *cellClock) configureCluster(options *local.Options) {
-	options.Environment = map[local.Role][]string{local.RolePostgres: {
-		"LD_PRELOAD=" + c.library, "FAKETIME_TIMESTAMP_FILE=" + c.offsetFile, "FAKETIME_CACHE_DURATION=1",
-		"FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1", "FAKETIME_DISABLE_SHM=1",
-	}}
+	options.Environment = map[local.Role][]string{local.RolePostgres: {"LD_PRELOAD=" + c.library, "CLOCK_OFFSET_FILE=" + c.offsetFile.Name()}}
 }
 
-// setOffset takes effect in each process within two seconds, so they disagree for a while.
+// setOffset takes effect at once, because the servers have mapped the file.
 func (c *cellClock) setOffset(offset time.Duration) {
-	require.NoError(c.t, os.WriteFile(c.offsetFile+".new", fmt.Appendf(nil, "%+d\n", int64(offset.Seconds())), 0o644))
-	require.NoError(c.t, os.Chmod(c.offsetFile+".new", 0o644))
-	require.NoError(c.t, os.Rename(c.offsetFile+".new", c.offsetFile))
+	_, err := c.offsetFile.WriteAt(binary.NativeEndian.AppendUint64(nil, uint64(int64(offset.Seconds()))), 0)
+	require.NoError(c.t, err)
 }
 
 func TestMovesFinishAfterClockJumps(t *testing.T) {
 	t.Parallel()
 	clock := newCellClock(t)
 	if clock == nil {
-		t.Skip("libfaketime is not installed")
+		t.Skip("there is no C compiler")
 	}
 	e := newEnvironment(t, environmentOptions{cluster: []testcluster.Option{clock.configureCluster}})
 	clients := e.startTraffic(100)
