@@ -28,19 +28,18 @@ DECLARE
     table_name text := CASE WHEN uses_temporary_table THEN 'pg_temp.cellshift_call_' || role_oid::oid
         ELSE 'cellshift_admin.call_' || replace(gen_random_uuid()::text, '-', '') END;
 BEGIN
+    PERFORM set_config('cellshift.pending_statement', statement, true);
     IF (SELECT rolsuper FROM pg_roles WHERE oid = role_oid) THEN
         EXECUTE statement;
-        RETURN;
-    END IF;
-    PERFORM set_config('cellshift.pending_statement', statement, true);
-    IF to_regclass(table_name) IS NOT NULL THEN
+    ELSIF to_regclass(table_name) IS NOT NULL THEN
         EXECUTE 'REINDEX TABLE ' || table_name;
-        RETURN;
-    END IF;
-    EXECUTE format(CASE WHEN uses_temporary_table THEN 'CREATE TEMPORARY TABLE %s USING heap ON COMMIT DROP' ELSE 'CREATE UNLOGGED TABLE %s USING heap' END
-        || ' AS SELECT true AS is_pending; ALTER TABLE %1$s OWNER TO %2$s; CREATE INDEX ON %1$s (cellshift_admin.evaluate_row(is_pending))', table_name, role_oid);
-    IF NOT uses_temporary_table THEN
-        EXECUTE 'DROP TABLE ' || table_name;
+    ELSE
+        EXECUTE format(CASE WHEN uses_temporary_table THEN 'CREATE TEMPORARY TABLE %s USING heap ON COMMIT DROP' ELSE 'CREATE UNLOGGED TABLE %s USING heap' END
+            || ' AS SELECT true AS is_pending; ALTER TABLE %1$s OWNER TO %2$s; CREATE INDEX ON %1$s (cellshift_admin.evaluate_row(is_pending))', table_name, role_oid);
+        -- A table that is created during an extension's script belongs to the extension, and only that script can drop it.
+        IF NOT uses_temporary_table OR EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = to_regclass(table_name) AND deptype = 'e') THEN
+            EXECUTE 'DROP TABLE ' || table_name;
+        END IF;
     END IF;
 END $$;
 
@@ -106,46 +105,29 @@ BEGIN
     END LOOP;
 END $$;
 
--- Takes the place of cellshift.handle_ddl and cellshift.offset_new_sequences, which the cell's role could redefine for a superuser's DDL.
-CREATE OR REPLACE FUNCTION cellshift_admin.handle_ddl() RETURNS event_trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
+-- The event triggers call this instead of cellshift.update_fence and cellshift.offset_new_sequences, which the cell's role could redefine for a superuser's DDL.
+CREATE OR REPLACE FUNCTION cellshift_admin.update_fence(relations oid[], can_add_sequences boolean) RETURNS void
+LANGUAGE plpgsql AS $$
 DECLARE
-    relations oid[];
-    statement text;
+    statement text := format('SELECT cellshift.reconcile_tables(%L);', relations);
 BEGIN
-    IF current_setting('cellshift.is_installing', true) = 'on' THEN
+    IF to_regproc('cellshift.reconcile_tables') IS NULL THEN
         RETURN;
-    ELSIF TG_EVENT = 'sql_drop' THEN
-        relations := ARRAY(SELECT objid FROM pg_event_trigger_dropped_objects()
-            WHERE object_type IN ('table', 'table column') AND NOT is_temporary AND schema_name NOT IN ('cellshift', 'cellshift_admin')
-            UNION -- CASCADE drops the foreign keys of other tables.
-            SELECT pg_class.oid FROM pg_event_trigger_dropped_objects() JOIN pg_namespace ON nspname = address_names[1]
-            JOIN pg_class ON relnamespace = pg_namespace.oid AND relname = address_names[2]
-            WHERE object_type = 'table constraint' AND NOT original AND NOT is_temporary AND nspname NOT IN ('cellshift', 'cellshift_admin'));
-    ELSE
-        relations := ARRAY(
-            SELECT objid FROM pg_event_trigger_ddl_commands()
-            WHERE object_type IN ('table', 'table column') AND schema_name NOT IN ('pg_temp', 'cellshift', 'cellshift_admin')
-            UNION
-            SELECT pg_class.oid FROM pg_event_trigger_ddl_commands() JOIN pg_class ON relnamespace = objid AND relkind IN ('r', 'p')
-            WHERE object_type = 'schema');
-    END IF;
-    IF relations = '{}' OR to_regproc('cellshift.reconcile_tables') IS NULL THEN
-        RETURN;
-    END IF;
-    statement := format('SELECT cellshift.reconcile_tables(%L);', relations);
-    IF TG_EVENT <> 'sql_drop' AND TG_TAG IN ('CREATE TABLE', 'ALTER TABLE') AND to_regproc('cellshift.offset_sequences') IS NOT NULL THEN
+    ELSIF can_add_sequences AND to_regproc('cellshift.offset_sequences') IS NOT NULL THEN
         statement := statement || format('SELECT cellshift.offset_sequences(%L)', relations);
     END IF;
-    BEGIN
-        PERFORM cellshift_admin.grant_access(relations);
-        PERFORM cellshift_admin.execute_as((SELECT nspowner FROM pg_namespace WHERE nspname = 'cellshift'), statement,
-            current_setting('max_prepared_transactions') = '0');
-    EXCEPTION
-        -- A migration can retry these, and must not commit with an outdated fence.
-        WHEN lock_not_available OR transaction_rollback THEN RAISE;
-        WHEN OTHERS THEN RAISE WARNING 'Cellshift could not update the fence after %: %', TG_TAG, SQLERRM;
-    END;
+    PERFORM cellshift_admin.grant_access(relations);
+    PERFORM cellshift_admin.execute_as((SELECT nspowner FROM pg_namespace WHERE nspname = 'cellshift'), statement, current_setting('max_prepared_transactions') = '0');
+END $$;
+
+-- Follows a REVOKE. The fence's triggers read parents as the cell's role, which can have had its access from PUBLIC or from an owner.
+CREATE OR REPLACE FUNCTION cellshift_admin.restore_access() RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    cell_role regrole := cellshift_admin.get_role();
+BEGIN
+    PERFORM cellshift_admin.grant_access(ARRAY(SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p')
+        AND NOT (has_table_privilege(cell_role, oid, 'SELECT') AND has_schema_privilege(cell_role, relnamespace, 'USAGE'))));
 END $$;
 
 -- Brings the privileges of the cell's role and the event triggers up to date.
@@ -155,15 +137,8 @@ BEGIN
     PERFORM cellshift_admin.grant_access(NULL), cellshift_admin.grant_code_access();
     IF (SELECT count(*) < 2 FROM pg_event_trigger WHERE evtname IN ('cellshift_ddl_command_end', 'cellshift_sql_drop')
         AND evtenabled = 'A' AND evtfoid = 'cellshift_admin.handle_ddl'::regproc) THEN
-        DROP EVENT TRIGGER IF EXISTS cellshift_ddl_command_end;
-        DROP EVENT TRIGGER IF EXISTS cellshift_sql_drop;
         DROP EVENT TRIGGER IF EXISTS cellshift_zz_offset_new_sequences;
-        CREATE EVENT TRIGGER cellshift_ddl_command_end ON ddl_command_end
-            WHEN TAG IN ('CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO', 'ALTER TABLE', 'CREATE SCHEMA', 'ALTER SCHEMA')
-            EXECUTE FUNCTION cellshift_admin.handle_ddl();
-        CREATE EVENT TRIGGER cellshift_sql_drop ON sql_drop EXECUTE FUNCTION cellshift_admin.handle_ddl();
-        ALTER EVENT TRIGGER cellshift_ddl_command_end ENABLE ALWAYS;
-        ALTER EVENT TRIGGER cellshift_sql_drop ENABLE ALWAYS;
+        PERFORM cellshift_admin.replace_event_triggers();
     END IF;
 END $$;
 
@@ -177,8 +152,11 @@ DECLARE
         WHEN command = 'DROP TRIGGER' THEN format('DROP TRIGGER %I ON %s', trigger_name, relation)
         WHEN command IN ('ENABLE TRIGGER', 'ENABLE REPLICA TRIGGER', 'ENABLE ALWAYS TRIGGER') THEN format('ALTER TABLE %s %s %I', relation, command, trigger_name) END;
 BEGIN
+    -- If the role is absent, pg_restore also skips the revocation of this function from PUBLIC.
+    IF cellshift_admin.get_role() IS NULL THEN
+        RAISE EXCEPTION 'the cell''s role does not exist' USING ERRCODE = 'insufficient_privilege';
     -- The server itself makes a refresh a security-restricted operation.
-    IF command IN ('REFRESH MATERIALIZED VIEW', 'REFRESH MATERIALIZED VIEW CONCURRENTLY') THEN
+    ELSIF command IN ('REFRESH MATERIALIZED VIEW', 'REFRESH MATERIALIZED VIEW CONCURRENTLY') THEN
         EXECUTE format('%s %s', command, relation);
         RETURN;
     ELSIF statement IS NULL OR NOT has_table_privilege(cellshift_admin.get_role(), relation, 'UPDATE') THEN

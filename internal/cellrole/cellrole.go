@@ -84,7 +84,7 @@ func readDatabaseName(ctx context.Context, admin *pgx.Conn) (database string, er
 
 // Install creates or repairs the role of admin's database, makes it the owner of the schema cellshift if that exists, and returns
 // adminDSN with the role's credentials. admin must be a superuser's session. The password is that of previousDSN, unless it is empty.
-// After ErrLoginRefused the role exists, so that pg_hba.conf can name it, but nothing belongs to it.
+// ErrLoginRefused names the missing line of pg_hba.conf, and leaves no new role behind.
 func Install(ctx context.Context, admin *pgx.Conn, adminDSN, previousDSN domain.DSN) (domain.DSN, error) {
 	database, err := readDatabaseName(ctx, admin)
 	if err != nil {
@@ -98,6 +98,13 @@ func Install(ctx context.Context, admin *pgx.Conn, adminDSN, previousDSN domain.
 		}
 		password = previous.Password
 	}
+	var isNew bool
+	var hbaLine string
+	err = admin.QueryRow(ctx, `SELECT to_regrole($1) IS NULL,
+		coalesce('host all ' || $1 || ' ' || inet_client_addr()::text, 'local all ' || $1) || ' scram-sha-256'`, role).Scan(&isNew, &hbaLine)
+	if err != nil {
+		return "", fmt.Errorf("find role %s: %w", role, err)
+	}
 	verifier, err := formatVerifier(password)
 	if err == nil {
 		err = executeDDL(ctx, admin, fmt.Sprintf(createRoleSQL, role, pg.QuoteLiteral(verifier), pg.QuoteIdentifier(database)))
@@ -106,7 +113,14 @@ func Install(ctx context.Context, admin *pgx.Conn, adminDSN, previousDSN domain.
 		return "", fmt.Errorf("create role %s: %w", role, err)
 	}
 	dsn := pg.ReplaceLogin(adminDSN, role, password, database)
-	if err := checkLogin(ctx, dsn); err != nil {
+	if err := checkLogin(ctx, dsn); errors.Is(err, ErrLoginRefused) {
+		err = fmt.Errorf("add the line `%s` to the top of pg_hba.conf on every server of the cell, "+
+			"with an address that covers all controllers and movers, and reload it. Role %s: %w", hbaLine, role, err)
+		if isNew {
+			err = errors.Join(err, executeDDL(ctx, admin, fmt.Sprintf("DROP OWNED BY %[1]s; DROP ROLE %[1]s", role)))
+		}
+		return "", err
+	} else if err != nil {
 		return "", fmt.Errorf("role %s: %w", role, err)
 	}
 	if err := transferOwnership(ctx, admin, role); err != nil {

@@ -79,6 +79,11 @@ func TestRoleLeavesAnOwnerThatBecomesPrivileged(t *testing.T) {
 	}
 	_, err := pgtest.Connect(t, database.AppDSN).Exec(t.Context(), "SELECT cellshift_admin.reconcile()")
 	require.ErrorContains(t, err, "permission denied")
+
+	// This is the result of a restore on a server without the role.
+	pgtest.Exec(t, database.AdminDSN, "GRANT EXECUTE ON FUNCTION cellshift_admin.execute_as_owner TO PUBLIC; ALTER ROLE "+getRoleName(database.Name)+" RENAME TO absent")
+	_, err = pgtest.Connect(t, database.AppDSN).Exec(t.Context(), "SELECT cellshift_admin.execute_as_owner('item', 'DROP TRIGGER', 'cellshift_fence')")
+	require.ErrorContains(t, err, "SQLSTATE 42501")
 }
 
 func TestRoleNamesAreDistinctIdentifiers(t *testing.T) {

@@ -40,7 +40,7 @@ const listTransfersSQL = `
 
 // transferOwnership locks one relation at a time. The functions change their owner together with the event triggers.
 func transferOwnership(ctx context.Context, admin *pgx.Conn, role string) error {
-	script := fmt.Sprintf(createAdminSchemaSQL, role) + adminSQL + "SELECT cellshift_admin.reconcile();"
+	script := fmt.Sprintf(createAdminSchemaSQL, role) + fence.FormatEventTriggerSQL("cellshift_admin") + adminSQL + "SELECT cellshift_admin.reconcile();"
 	var relationTransfers, otherTransfers []string
 	var needsLock bool
 	var statement string

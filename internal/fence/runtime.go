@@ -30,6 +30,12 @@ const (
 
 	// installationLockSQL serializes the transactions of concurrent installations.
 	installationLockSQL = "SELECT pg_advisory_xact_lock(hashtextextended('cellshift installation', 4))"
+
+	// skipEventTriggersSQL follows SELECT or PERFORM, and has a row if it has disabled the application's event triggers for the
+	// transaction. They would run in another role and without their search_path. The setting discards every cached plan.
+	skipEventTriggersSQL = `set_config('session_replication_role', 'replica', true)
+		WHERE current_setting('session_replication_role') = 'origin' AND has_parameter_privilege('session_replication_role', 'SET')
+			AND EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled = 'O' AND NOT starts_with(evtname, 'cellshift_'))`
 )
 
 //go:embed sql
@@ -38,7 +44,7 @@ var sqlFiles embed.FS
 var (
 	tablesSQL = readSQL("tables", "mover")
 	// runtimeSQL has the idempotent migration to format version 3, and then the functions and views, which a new release replaces.
-	runtimeSQL = readSQLDirectory("version_3") + readSQL(
+	runtimeSQL = readSQLDirectory("version_3") + FormatEventTriggerSQL("cellshift") + readSQL(
 		"state",
 		"filter",
 		"fenced_rows",
@@ -76,6 +82,11 @@ var (
 	)
 	runtimeDigest = getDigest(runtimeSQL)
 )
+
+// FormatEventTriggerSQL returns the script that defines handle_ddl and replace_event_triggers in schema, which is a plain identifier.
+func FormatEventTriggerSQL(schema string) string {
+	return strings.NewReplacer("@schema@", schema, "@skip_event_triggers@", skipEventTriggersSQL).Replace(readSQL("event_triggers"))
+}
 
 // readSQLDirectory returns the files of directory in the order of their names.
 func readSQLDirectory(directory string) string {
@@ -151,8 +162,8 @@ func installRuntime(ctx context.Context, conn *pgx.Conn) error {
 // executeDDL runs sql in one transaction with a short lock timeout, and retries while a lock is
 // unavailable. The commit is asynchronous; flushLog makes a series of them durable.
 func executeDDL(ctx context.Context, conn *pgx.Conn, sql string) error {
-	script := fmt.Sprintf("SET LOCAL synchronous_commit = off; SET LOCAL search_path = pg_catalog, pg_temp; %s; SET LOCAL lock_timeout = %d; %s",
-		installationLockSQL, ddlLockTimeout.Milliseconds(), sql)
+	script := fmt.Sprintf("SET LOCAL synchronous_commit = off; SET LOCAL search_path = pg_catalog, pg_temp; SELECT %s; %s; SET LOCAL lock_timeout = %d; %s",
+		skipEventTriggersSQL, installationLockSQL, ddlLockTimeout.Milliseconds(), sql)
 	deadline := time.Now().Add(ddlRetryTimeout)
 	for backoff := ddlLockTimeout; ; backoff = min(2*backoff, maxDDLBackoff) {
 		err := executeSQL(ctx, conn, script)

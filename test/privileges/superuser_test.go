@@ -15,6 +15,7 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/local"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
@@ -135,29 +136,56 @@ func waitForSQL(t *testing.T, cluster *testcluster.Cluster, cellNumber int, cond
 	})
 }
 
-func TestCellWorksUntilItsStandbyAdmitsTheRole(t *testing.T) {
+func TestEveryServerMustAdmitTheRole(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.WithSingleNodes(), testcluster.WithCells(1), testcluster.WithStandby(false))
 	cluster.ExecOnCells("CREATE TABLE org (id int PRIMARY KEY); INSERT INTO org VALUES (1)")
 	cluster.MustRun("tenancy", "apply", cluster.WriteFile("tenancy.yaml", "root: {table: public.org, key: id}"))
-	standby := cluster.Cells[0].ListStandbys()[0]
-	admitRoles := func(roles string) {
+	standby, adminDSN := cluster.Cells[0].ListStandbys()[0], cluster.GetAdminDSN(1)
+	const (
+		otherRolesLine = "host all postgres,app,installer 127.0.0.0/8 scram-sha-256\n"
+		cellRoleLine   = "host all " + cellRole + " 127.0.0.1/32 scram-sha-256"
+	)
+	writeRules := func(rules string) {
 		require.NoError(t, standby.Stop(t.Context()))
-		require.NoError(t, os.WriteFile(filepath.Join(standby.GetDataDirectory(), "pg_hba.conf"), []byte("host all "+roles+" 127.0.0.0/8 scram-sha-256\n"), 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(standby.GetDataDirectory(), "pg_hba.conf"), []byte(rules), 0o600))
 		require.NoError(t, standby.Start(t.Context()))
 	}
-	addCell := func() string {
-		result := cluster.Run("cell", "add", "cell-1", "--dsn", string(cluster.GetAdminDSN(1)))
-		require.Zero(t, result.ExitCode, result.Stderr)
-		return result.Stdout + result.Stderr
+	waitForCellError := func(isExpected bool) {
+		cluster.WaitUntil(func(context.Context) error {
+			if output := cluster.MustRun("cell", "list"); strings.Contains(output, cellRoleLine) != isExpected {
+				return fmt.Errorf("cell list prints %s", output)
+			}
+			return nil
+		})
 	}
 
-	admitRoles("postgres,app")
-	require.Contains(t, addCell(), "admit that role with a password in pg_hba.conf")
-	pgtest.Exec(t, cluster.GetTenantDSN(1, "1"), "UPDATE org SET id = 1")
-	admitRoles("postgres,app," + cellRole)
-	require.NotContains(t, addCell(), "pg_hba.conf")
-	requireUnprivilegedRole(t, cluster.GetAdminDSN(1))
+	writeRules(otherRolesLine)
+	result := cluster.Run("cell", "add", "cell-1", "--dsn", string(adminDSN))
+	require.Equal(t, 1, result.ExitCode)
+	require.Contains(t, result.Stderr, cellRoleLine)
+	require.NotContains(t, cluster.MustRun("cell", "list"), "cell-1")
+	require.Empty(t, pgtest.QueryValue[[]string](t, adminDSN, `SELECT ARRAY(SELECT rolname FROM pg_roles WHERE rolname ~ '^cellshift'
+		UNION ALL SELECT nspname FROM pg_namespace WHERE nspname ~ '^cellshift')`))
+
+	// Like a cell of the previous release, this one has a superuser's DSN and no role.
+	pgtest.Exec(t, adminDSN, `CREATE ROLE installer LOGIN REPLICATION PASSWORD 'installer' IN ROLE app, pg_read_all_stats;
+		GRANT SET ON PARAMETER session_replication_role TO installer`)
+	cluster.MustRun("cell", "add", "cell-1", "--dsn", string(pg.ReplaceLogin(adminDSN, "installer", "installer", "app")))
+	pgtest.Exec(t, adminDSN, "ALTER ROLE installer SUPERUSER")
+	pgtest.Exec(t, adminDSN, "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'installer'")
+	waitForCellError(true)
+	pgtest.Exec(t, cluster.GetAppDSN(1), "INSERT INTO org VALUES (2)")
+	cluster.WaitUntil(func(ctx context.Context) error {
+		_, err := cluster.API.Routes.GetRoute(ctx, &cellshiftv1.GetRouteRequest{Tenant: "2"})
+		return err
+	})
+	pgtest.Exec(t, cluster.GetTenantDSN(1, "2"), "UPDATE org SET id = id")
+
+	writeRules(cellRoleLine + "\n" + otherRolesLine)
+	waitForCellError(false)
+	waitForSQL(t, cluster, 1, "SELECT count(*) = 0 FROM pg_stat_activity WHERE usename = 'installer'")
+	requireUnprivilegedRole(t, adminDSN)
 }
 
 func TestUpgradeLeavesSuperuser(t *testing.T) {

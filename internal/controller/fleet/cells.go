@@ -32,7 +32,7 @@ func (f *Fleet) AddCell(ctx context.Context, request *cellshiftv1.AddCellRequest
 	}
 	var schema *tenancy.Schema
 	var problems []*cellshiftv1.Problem
-	s, roleProblems, err := f.openNewCell(ctx, name, dsn, func(s session, access *authorityv1.Cell) (err error) {
+	s, err := f.openNewCell(ctx, name, dsn, func(s session, access *authorityv1.Cell) (err error) {
 		if problems, err = checkNewCell(ctx, s, request); err != nil {
 			return err
 		}
@@ -52,7 +52,7 @@ func (f *Fleet) AddCell(ctx context.Context, request *cellshiftv1.AddCellRequest
 	if err := f.setUpCell(ctx, s, dsn); err != nil {
 		return nil, fmt.Errorf("set up cell %s (repeat `cellshift cell add`, or undo it with `cellshift cell remove`): %w", name, err)
 	}
-	response := &cellshiftv1.AddCellResponse{Problems: slices.Concat(roleProblems, problems, listSchemaWarnings(name, schema))}
+	response := &cellshiftv1.AddCellResponse{Problems: slices.Concat(problems, listSchemaWarnings(name, schema))}
 	for _, tenant := range f.ListDuplicateTenants() {
 		if slices.Contains(tenant.GetDuplicateCells(), name) {
 			response.DuplicateTenants = append(response.DuplicateTenants, string(tenant.Key))

@@ -72,7 +72,8 @@ func (f *Fleet) installFence(ctx context.Context, s session) (schema *tenancy.Sc
 		if _, err := f.readCellGuard(ctx, s.name); err != nil {
 			return err
 		}
-		if err := f.leaveSuperuser(ctx, s); err != nil {
+		// The cell's monitor reports a refused login, and tries again.
+		if err := f.leaveSuperuser(ctx, s); err != nil && !errors.Is(err, cellrole.ErrLoginRefused) {
 			return err
 		}
 		if err := cellrole.ReconcileAccess(ctx, s.Conn); err != nil {

@@ -30,6 +30,7 @@ const (
 	maintenanceInterval = 500 * time.Millisecond
 	statisticsInterval  = 2 * time.Second
 	sharesInterval      = 10 * time.Second
+	roleInterval        = 10 * time.Second
 	dutyFactor          = 40
 	maintenanceTimeout  = 5 * time.Minute
 )
@@ -144,7 +145,7 @@ func (m *monitor) runFastLoop(ctx context.Context, s session) {
 }
 
 func (m *monitor) runSlowLoop(ctx context.Context, s session) {
-	var maintenance, sampling, shares, predicates schedule
+	var maintenance, sampling, shares, predicates, role schedule
 	var activity activityMeter
 	// A promoted standby can lack fence rows, so each session registers every tenant again.
 	registeredCount := 0
@@ -177,6 +178,14 @@ func (m *monitor) runSlowLoop(ctx context.Context, s session) {
 				defer predicates.postponeStep(time.Now(), reconcileInterval)
 				return fence.ClearPredicates(ctx, s.Conn)
 			})
+		}
+		if s.needsRole() && role.isDue() && m.fleet.store.IsAvailable() {
+			m.runStep(ctx, "superuser", maintenanceTimeout, func(ctx context.Context) error {
+				defer role.postponeStep(time.Now(), roleInterval)
+				return lockInstallation(ctx, s, func() error { return m.fleet.leaveSuperuser(ctx, s) })
+			})
+		} else if !s.needsRole() {
+			m.reportStep(ctx, "superuser", nil)
 		}
 		// The sleep merges a burst of claims into one pass.
 		if !authority.Wait(ctx, claimed, maintenanceInterval) || !authority.Sleep(ctx, 5*time.Millisecond) {
@@ -245,7 +254,7 @@ func (m *monitor) getStatus() *authorityv1.CellStatus {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	status := proto.CloneOf(m.status)
-	for _, step := range []string{"connect", "reconcile", "register", "slot", "sequences", "statistics"} {
+	for _, step := range []string{"connect", "reconcile", "register", "slot", "sequences", "statistics", "superuser"} {
 		status.Error = cmp.Or(status.GetError(), m.failures[step])
 	}
 	return status

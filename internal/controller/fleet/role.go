@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
-	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/cellrole"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
@@ -30,14 +28,14 @@ func GetSessionDSN(record *authorityv1.Cell) domain.DSN {
 
 // openNewCell opens a session on the database of a `cell add`, and calls register with it and the cell's DSNs. For a superuser's
 // dsn the session is one of the cell's role, which is dropped again if register fails and the database has no fence.
-func (f *Fleet) openNewCell(ctx context.Context, name string, dsn domain.DSN, register func(session, *authorityv1.Cell) error) (s session, problems []*cellshiftv1.Problem, err error) {
+func (f *Fleet) openNewCell(ctx context.Context, name string, dsn domain.DSN, register func(session, *authorityv1.Cell) error) (s session, err error) {
 	admin, err := openSession(ctx, name, dsn)
 	if err != nil {
-		return session{}, nil, err
+		return session{}, err
 	}
 	s, record := admin, &authorityv1.Cell{Dsn: string(dsn)}
 	if !cellrole.IsSuperuser(admin.Conn) {
-		return s, nil, register(s, record)
+		return s, register(s, record)
 	}
 	err = lockInstallation(ctx, admin, func() error {
 		previous, err := f.findDatabaseRecord(ctx, admin, dsn)
@@ -46,12 +44,8 @@ func (f *Fleet) openNewCell(ctx context.Context, name string, dsn domain.DSN, re
 		}
 		roleDSN, err := cellrole.Install(ctx, admin.Conn, dsn, domain.DSN(previous.GetRoleDsn()))
 		switch {
-		case errors.Is(err, cellrole.ErrLoginRefused) && previous.GetRoleDsn() == "":
-			problems = append(problems, &cellshiftv1.Problem{
-				Check: "privileges", Description: fmt.Sprintf("cell %s works as a superuser, whose privileges a table's owner can obtain: %v", name, err),
-				Remedy: "admit that role with a password in pg_hba.conf on every server of the cell, and repeat `cellshift cell add`",
-			})
-			err = nil
+		case errors.Is(err, cellrole.ErrLoginRefused):
+			return authority.NewError(authority.ErrInvalidState, "cell %s: %w", name, err)
 		case err == nil:
 			var roleSession session
 			if roleSession, err = openSession(ctx, name, roleDSN); err == nil {
@@ -72,7 +66,7 @@ func (f *Fleet) openNewCell(ctx context.Context, name string, dsn domain.DSN, re
 	if s.Conn != admin.Conn {
 		pg.Close(admin.Conn)
 	}
-	return s, problems, err
+	return s, err
 }
 
 // findDatabaseRecord returns the record whose password a `cell add` of admin's database must keep, or nil.
@@ -128,23 +122,23 @@ func (f *Fleet) installRole(ctx context.Context, admin session) error {
 	return endOtherSessions(ctx, admin)
 }
 
-// leaveSuperuser gives a role to a cell that an earlier release has added, or whose servers have refused the role so far.
-// It returns nil if s, which holds the installation lock, is the session in which to continue.
+// leaveSuperuser gives a role to a cell that an earlier release has added.
+// It returns nil or cellrole.ErrLoginRefused if s, which holds the installation lock, is the session in which to continue.
 func (f *Fleet) leaveSuperuser(ctx context.Context, s session) error {
-	if !cellrole.IsSuperuser(s.Conn) || cellrole.IsCellRole(s.Conn) {
+	if !s.needsRole() {
 		return nil
 	}
 	if f.store.Cells.Get(s.name).GetRoleDsn() != "" {
 		return errRoleChanged
 	}
-	switch err := f.installRole(ctx, s); {
-	case errors.Is(err, cellrole.ErrLoginRefused):
-		slog.Warn("a cell works as a superuser until pg_hba.conf admits its role", "cell", s.name, "error", err)
-		return nil
-	case err != nil:
-		return err
+	if err := f.installRole(ctx, s); err != nil {
+		return fmt.Errorf("the cell works as a superuser, whose privileges a table's owner can obtain: %w", err)
 	}
 	return errRoleChanged
+}
+
+func (s session) needsRole() bool {
+	return cellrole.IsSuperuser(s.Conn) && !cellrole.IsCellRole(s.Conn)
 }
 
 // needsRoleRepair reports whether cause can mean that a cell's role has lost its password or a privilege.

@@ -1,4 +1,4 @@
--- The event trigger, which updates the fence in the transaction of a migration.
+-- What the event triggers do in the transaction of a migration.
 
 -- Registers a table that Install has not seen: with the rule of an earlier table of the same
 -- name, or else through the first default column that it has.
@@ -92,49 +92,15 @@ BEGIN
     END IF;
 END $$;
 
-CREATE OR REPLACE FUNCTION cellshift.handle_ddl() RETURNS event_trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
-DECLARE
-    relations oid[];
-BEGIN
-    IF current_setting('cellshift.is_installing', true) = 'on' THEN
-        RETURN;
-    ELSIF TG_EVENT = 'sql_drop' THEN
-        relations := ARRAY(
-            SELECT objid FROM pg_event_trigger_dropped_objects() WHERE object_type IN ('table', 'table column') AND NOT is_temporary
-            UNION -- CASCADE drops the foreign keys of other tables.
-            SELECT pg_class.oid FROM pg_event_trigger_dropped_objects() JOIN pg_namespace ON nspname = address_names[1]
-            JOIN pg_class ON relnamespace = pg_namespace.oid AND relname = address_names[2]
-            WHERE object_type = 'table constraint' AND NOT original AND NOT is_temporary AND nspname <> 'cellshift');
-    ELSE
-        relations := ARRAY(
-            SELECT objid FROM pg_event_trigger_ddl_commands() WHERE object_type IN ('table', 'table column') AND schema_name NOT IN ('pg_temp', 'cellshift')
-            UNION
-            SELECT pg_class.oid FROM pg_event_trigger_ddl_commands() JOIN pg_class ON relnamespace = objid AND relkind IN ('r', 'p')
-            WHERE object_type = 'schema');
-    END IF;
-    IF relations <> '{}' THEN
-        BEGIN
-            PERFORM cellshift.reconcile_tables(relations);
-        EXCEPTION
-            -- A migration can retry these, and must not commit with an outdated fence.
-            WHEN lock_not_available OR transaction_rollback THEN RAISE;
-            WHEN OTHERS THEN RAISE WARNING 'Cellshift could not update the fence after %: %', TG_TAG, SQLERRM;
-        END;
-    END IF;
-END $$;
+-- An event trigger of its own offsets new sequences.
+CREATE OR REPLACE FUNCTION cellshift.update_fence(relations oid[], can_add_sequences boolean) RETURNS void
+LANGUAGE sql RETURN cellshift.reconcile_tables(relations);
+
+-- The operator manages the privileges of a role that has no schema cellshift_admin.
+CREATE OR REPLACE FUNCTION cellshift.restore_access() RETURNS void LANGUAGE plpgsql AS 'BEGIN END';
 
 CREATE OR REPLACE FUNCTION cellshift.create_event_triggers() RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
-    IF NOT cellshift.has_event_triggers() THEN
-        DROP EVENT TRIGGER IF EXISTS cellshift_ddl_command_end;
-        DROP EVENT TRIGGER IF EXISTS cellshift_sql_drop;
-        CREATE EVENT TRIGGER cellshift_ddl_command_end ON ddl_command_end
-            WHEN TAG IN ('CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO', 'ALTER TABLE', 'CREATE SCHEMA', 'ALTER SCHEMA')
-            EXECUTE FUNCTION cellshift.handle_ddl();
-        CREATE EVENT TRIGGER cellshift_sql_drop ON sql_drop EXECUTE FUNCTION cellshift.handle_ddl();
-        ALTER EVENT TRIGGER cellshift_ddl_command_end ENABLE ALWAYS;
-        ALTER EVENT TRIGGER cellshift_sql_drop ENABLE ALWAYS;
-    END IF;
+    PERFORM cellshift.replace_event_triggers() WHERE NOT cellshift.has_event_triggers();
 END $$;
