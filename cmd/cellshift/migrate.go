@@ -15,7 +15,7 @@ import (
 	"github.com/cellshift/cellshift/internal/fence"
 )
 
-const pausedMovesRemedy = "Moves stay paused, because only some cells may be migrated. Run the migration again, or resume them with `cellshift migrate --end`."
+const pausedMovesRemedy = "Only some cells may be migrated, so moves stay paused until a run succeeds. Run the migration again, or resume them with `cellshift migrate --end`."
 
 func newMigrateCommand() *cobra.Command {
 	cmd := &cobra.Command{

@@ -22,6 +22,9 @@ const (
 	movePausePollInterval = 50 * time.Millisecond
 )
 
+var errMigrationReplaced = authority.NewError(authority.ErrInvalidState,
+	"another run of `cellshift migrate` has replaced or ended this one, so tenants may have moved between its cells")
+
 // BeginMigration pauses the moves because a tenant that flips between two cells' runs would be
 // migrated twice or never, and so would a copy that receives the owner's changes before its own run.
 func (s operatorService) BeginMigration(ctx context.Context, _ *cellshiftv1.BeginMigrationRequest) (*cellshiftv1.BeginMigrationResponse, error) {
@@ -42,7 +45,7 @@ func (s operatorService) BeginMigration(ctx context.Context, _ *cellshiftv1.Begi
 	}
 	// Nobody learns this ID. A migration that it replaced can have changed some cells only, so the moves then stay paused.
 	if err != nil && !isReplacement {
-		err = errors.Join(err, s.resumeJobs(context.WithoutCancel(ctx), id))
+		err = errors.Join(err, s.resumeJobs(context.WithoutCancel(ctx), id, false))
 	}
 	return response, err
 }
@@ -59,11 +62,20 @@ func (s operatorService) waitForPausedJobs(ctx context.Context) error {
 	}
 }
 
-// resumeJobs ends the migration in the authority, unless another one has replaced it.
-func (s operatorService) resumeJobs(ctx context.Context, id string) error {
+// isCurrentRun reports whether the moves have been paused from the start of the run id until its end.
+func isCurrentRun(migration *authorityv1.Migration, id string) bool {
+	return migration.GetId() == id || migration.GetId() == "" && migration.GetCompletedId() == id
+}
+
+// resumeJobs ends the migration in the authority. isCompleted is true if the run id has migrated every cell.
+func (s operatorService) resumeJobs(ctx context.Context, id string, isCompleted bool) error {
 	_, err := s.store.Migration.Update(ctx, func(migration *authorityv1.Migration) error {
-		if migration.GetId() == id {
-			migration.Id = ""
+		if !isCurrentRun(migration, id) {
+			return errMigrationReplaced
+		}
+		migration.Id = ""
+		if isCompleted {
+			migration.CompletedId = id
 		}
 		return nil
 	})
@@ -71,15 +83,16 @@ func (s operatorService) resumeJobs(ctx context.Context, id string) error {
 }
 
 func (s operatorService) EndMigration(ctx context.Context, request *cellshiftv1.EndMigrationRequest) (*cellshiftv1.EndMigrationResponse, error) {
-	id := s.store.Migration.Get().GetId()
-	if id != "" && request.GetId() != "" && request.GetId() != id {
-		return nil, authority.NewError(authority.ErrInvalidState, "another run of `cellshift migrate` has replaced this one")
+	migration := s.store.Migration.Get()
+	id := cmp.Or(request.GetId(), migration.GetId())
+	if !isCurrentRun(migration, id) {
+		return nil, errMigrationReplaced
 	}
 	_, err := s.fleet.SetMigration(ctx, "")
 	if err != nil && (request.GetId() != "" || !errors.Is(err, fleet.ErrUnreachable)) {
 		return nil, err
 	}
-	if err := s.resumeJobs(ctx, id); err != nil {
+	if err := s.resumeJobs(ctx, id, request.GetId() != ""); err != nil {
 		return nil, err
 	}
 	differences, failures := s.fleet.CompareCells(ctx)

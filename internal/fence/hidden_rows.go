@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/pg"
@@ -42,6 +43,19 @@ func listPolicyRepairs(ctx context.Context, querier pg.Querier, tables []*tenanc
 		})
 	}
 	return repairs, nil
+}
+
+// CheckHidingPrivileges fails if Install would refuse hide_unowned on a table of schema. It checks nothing on a cell with another release's fence.
+func CheckHidingPrivileges(ctx context.Context, querier pg.Querier, schema *tenancy.Schema) error {
+	for _, table := range schema.Tables {
+		if !table.HidesUnowned {
+			continue
+		}
+		if _, err := querier.Exec(ctx, "SELECT cellshift.check_hiding_privileges($1::oid)", table.OID); err != nil && !pg.HasCode(err, pgerrcode.UndefinedFunction) {
+			return err
+		}
+	}
+	return nil
 }
 
 // removePolicies undoes hide_unowned on every table.

@@ -93,6 +93,18 @@ func TestMigrateReachesEveryCopyOnce(t *testing.T) {
 	pgtest.Exec(t, cluster.GetAppDSN(2), "ALTER TABLE notes DROP CONSTRAINT positive")
 	cluster.MustRun("migrate", "--end")
 	cluster.MustRun("move", "revert", "globex")
+
+	// A run that a complete other run has overlapped must not succeed. A repeated end does.
+	first, err := cluster.API.Operator.BeginMigration(t.Context(), &cellshiftv1.BeginMigrationRequest{})
+	require.NoError(t, err)
+	second, err := cluster.API.Operator.BeginMigration(t.Context(), &cellshiftv1.BeginMigrationRequest{})
+	require.NoError(t, err)
+	for range 2 {
+		_, err = cluster.API.Operator.EndMigration(t.Context(), &cellshiftv1.EndMigrationRequest{Id: second.GetId()})
+		require.NoError(t, err)
+	}
+	_, err = cluster.API.Operator.EndMigration(t.Context(), &cellshiftv1.EndMigrationRequest{Id: first.GetId()})
+	require.ErrorContains(t, err, "replaced or ended this one")
 }
 
 func TestDeleteTenant(t *testing.T) {

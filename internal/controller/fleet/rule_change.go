@@ -65,6 +65,9 @@ func checkCellTenancy(ctx context.Context, s session, config *tenancy.Config) (r
 	if err != nil {
 		return "", err
 	}
+	if err := fence.CheckHidingPrivileges(ctx, s, schema); err != nil {
+		return "", err
+	}
 	change, err := fence.CompareRules(ctx, s, schema)
 	switch {
 	case err != nil:

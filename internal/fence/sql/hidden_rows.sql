@@ -10,6 +10,18 @@ BEGIN
         AND NOT EXISTS (SELECT FROM cellshift.open_migration WHERE id = current_setting('cellshift.migration', true)));
 END $$;
 
+-- A trigger that cannot see a fenced parent would accept the writes to its children.
+CREATE OR REPLACE FUNCTION cellshift.check_hiding_privileges(relation regclass) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    table_owner regrole := (SELECT relowner FROM pg_class WHERE oid = relation);
+BEGIN
+    IF NOT (SELECT (rolsuper OR rolbypassrls) AND pg_has_role(table_owner, 'USAGE') FROM pg_roles WHERE rolname = current_user) THEN
+        RAISE EXCEPTION 'hide_unowned on table % requires that role % has BYPASSRLS and is a member of the table''s owner, %', relation, current_user, table_owner
+            USING ERRCODE = 'object_not_in_prerequisite_state';
+    END IF;
+END $$;
+
 -- Gives relation the one policy policy_name, or none if that is NULL. The policy cellshift_allow_all means that the
 -- application has not enabled row security. It is false beside another permissive policy, which it would otherwise void.
 CREATE OR REPLACE FUNCTION cellshift.set_hiding_policy(relation regclass, policy_name text, owner_expression text) RETURNS void
@@ -32,6 +44,7 @@ BEGIN
         END IF;
         RETURN;
     END IF;
+    PERFORM cellshift.check_hiding_privileges(relation);
     IF NOT (SELECT relrowsecurity FROM pg_class WHERE oid = relation) THEN
         IF has_own_policy THEN
             RAISE EXCEPTION 'hide_unowned would activate the policies of table %, whose row security is disabled', relation
@@ -42,6 +55,8 @@ BEGIN
                 SELECT FROM pg_policy WHERE polrelid = %1$L::regclass AND polpermissive AND polname <> 'cellshift_allow_all'));
             ALTER TABLE %1$s ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY$sql$, relation));
     END IF;
-    PERFORM cellshift.execute_ddl(format('CREATE POLICY %I ON %s AS RESTRICTIVE
-        USING (((%s) COLLATE "C" = ANY ((SELECT cellshift.list_hidden_tenants())::text[])) IS NOT TRUE) WITH CHECK (true)', policy_name, relation, owner_expression));
+    -- RETURNING applies the policy to a new row, which has no ctid yet. The fence must refuse that row, because the policy's error is not retryable.
+    PERFORM cellshift.execute_ddl(format($sql$CREATE POLICY %I ON %s AS RESTRICTIVE
+        USING (((%s) COLLATE "C" = ANY ((SELECT cellshift.list_hidden_tenants())::text[])) IS NOT TRUE OR ctid = '(4294967295,0)') WITH CHECK (true)$sql$,
+        policy_name, relation, owner_expression));
 END $$;

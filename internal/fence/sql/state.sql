@@ -154,12 +154,11 @@ BEGIN
     END IF;
     SELECT o.state, o.timeline INTO visible_state, confirmed_timeline FROM cellshift.ownership AS o
     WHERE o.tenant OPERATOR(pg_catalog.=) $1 COLLATE pg_catalog."C" AND o.xmax OPERATOR(pg_catalog.=) '0'::pg_catalog.xid;
-    IF visible_state OPERATOR(pg_catalog.=) 'active' AND NOT cellshift.has_assignments() THEN
-        RETURN;
-    END IF;
-    -- The shared rows that this transaction creates are the tenant's; see assign_new_row.
+    -- The transaction can outlast a whole move. It still sees the tenant's rows (list_hidden_tenants), and the shared rows that it creates are the tenant's (assign_new_row).
     FOUND := pg_catalog.set_config('cellshift.checked_tenant', $1, true) IS NULL;
-    IF visible_state OPERATOR(pg_catalog.=) 'exporting' THEN
+    IF visible_state OPERATOR(pg_catalog.=) 'active' THEN
+        RETURN;
+    ELSIF visible_state OPERATOR(pg_catalog.=) 'exporting' THEN
         -- The state that admits the reader must be read after the lock, or a later search for readers could miss it.
         LOCK TABLE cellshift.export_reader IN ACCESS SHARE MODE;
         SELECT o.state, o.timeline INTO visible_state, confirmed_timeline FROM cellshift.ownership AS o

@@ -912,9 +912,11 @@ func (x *Document) GetContent() []byte {
 
 // Migration pauses every move while it has an ID.
 type Migration struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	StartTime     *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	StartTime *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	// The ID of the last run that has itself ended its migration, which makes a repeated EndMigration succeed.
+	CompletedId   string `protobuf:"bytes,3,opt,name=completed_id,json=completedId,proto3" json:"completed_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -961,6 +963,13 @@ func (x *Migration) GetStartTime() *timestamppb.Timestamp {
 		return x.StartTime
 	}
 	return nil
+}
+
+func (x *Migration) GetCompletedId() string {
+	if x != nil {
+		return x.CompletedId
+	}
+	return ""
 }
 
 // Mover is rewritten by heartbeats. Controllers expire it when it stops changing.
@@ -1911,11 +1920,12 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"\brole_dsn\x18\x0f \x01(\tR\aroleDsn\x12%\n" +
 	"\x0ecapacity_bytes\x18\x1e \x01(\x03R\rcapacityBytes\"$\n" +
 	"\bDocument\x12\x18\n" +
-	"\acontent\x18\x01 \x01(\fR\acontent\"V\n" +
+	"\acontent\x18\x01 \x01(\fR\acontent\"y\n" +
 	"\tMigration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x129\n" +
 	"\n" +
-	"start_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\"\x93\x01\n" +
+	"start_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x12!\n" +
+	"\fcompleted_id\x18\x03 \x01(\tR\vcompletedId\"\x93\x01\n" +
 	"\x05Mover\x12/\n" +
 	"\x02id\x18\x01 \x01(\v2\x1f.cellshift.authority.v1.MoverIdR\x02id\x122\n" +
 	"\bprogress\x18\x02 \x03(\v2\x16.cellshift.v1.ProgressR\bprogress\x12%\n" +
