@@ -13,6 +13,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
@@ -83,11 +84,16 @@ func TestFilterKeepsBitsUnderConcurrentChanges(t *testing.T) {
 	require.Equal(t, "true", f.queryText(f.admin, "cellshift.is_unfiltered('1')"))
 }
 
+// newDatabaseWithStablePlans starts a server, because the DDL of other tests can overflow the invalidation queue of a shared one, which discards every plan.
+func newDatabaseWithStablePlans(t *testing.T) pgtest.Database {
+	return pgtest.NewServer(t, pgtest.Options{Settings: map[string]string{"autovacuum": "off"}}).NewDatabase(t)
+}
+
 // Some of the fence's functions set search_path, and others do not. A function
 // that both kinds call would be planned again at each change of caller.
 func TestAlternatingRulesReuseCachedPlans(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, "", "")
+	f := newFixtureIn(t, newDatabaseWithStablePlans(t), "", "")
 	f.beginExport()
 	config, err := pgx.ParseConfig(string(f.AppDSN))
 	require.NoError(t, err)

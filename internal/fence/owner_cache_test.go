@@ -21,7 +21,9 @@ const (
 
 func TestBulkStatementLooksEachParentUpOnce(t *testing.T) {
 	t.Parallel()
-	f := newExportingFixture(t, bulkTables, bulkRule)
+	f := newFixtureIn(t, newDatabaseWithStablePlans(t), bulkTables, bulkRule)
+	f.startLog()
+	f.beginExport()
 	countScans := func() int {
 		count, err := strconv.Atoi(f.queryText(f.app, "SELECT seq_scan + idx_scan FROM pg_stat_xact_user_tables WHERE relname = 'project'"))
 		require.NoError(t, err)
