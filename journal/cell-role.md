@@ -30,7 +30,7 @@ The application's code can become the role, so the rule is that a superuser's se
 - **The password is random and in the authority.** One derived from the superuser's would be empty under `trust`. Wrong guess: the cell's name
   identifies the password. `cell add` of a registered database under a second name then reset it, and locked the controllers out until their repair. The record is now found by identity or address.
 - **Repair, not prevention.** Any role can change its own password, and a failover can lose the role. A failed login or a missing privilege repeats the installation.
-- **pg_hba.conf** cannot be changed from SQL. Refusing the cell would stop an upgraded fleet, so it keeps the superuser and warns. Standbys are asked too,
+- **pg_hba.conf** cannot be changed from SQL. `cell add` refuses, but that would stop an upgraded fleet, whose cells keep the superuser and show an error. Standbys are asked too,
   or the first failover would lock Cellshift out.
 - **Privileged owners.** Membership in a superuser leads back to it, and `pg_read_all_data` includes `pg_authid`. Their tables are granted one by one, and a
   function of the superuser runs the four kinds of commands that need an owner. It runs them as that owner, because opening a partitioned table evaluates its key.
