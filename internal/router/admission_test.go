@@ -251,7 +251,7 @@ func TestRestoredCellServesNoTenantAtAnEarlierEpoch(t *testing.T) {
 			f.returnTenant()
 			f.executeSQL(f.admins[0], "UPDATE public.item SET n = 1 WHERE org_id = '1'")
 			if isAnnounced {
-				f.authority.publishRoute(&cellshiftv1.Route{Tenant: "1", Cell: "cell-1", Epoch: 3})
+				f.authority.publishRoute(&cellshiftv1.Route{Tenant: "1", Cell: "cell-1", Epoch: 3, MinimumEpoch: 3})
 			}
 			f.startRouter(func(config *router.Config) { config.BufferTimeout = 300 * time.Millisecond })
 			f.authority.stopServer()
@@ -299,9 +299,16 @@ func (f *fixture) connectUntilServed(tenant domain.TenantKey, expectedCounter st
 
 func TestTenantThatIsRegisteredAgainAtTheFirstEpochIsServed(t *testing.T) {
 	f := newFixture(t)
-	f.authority.publishRoute(&cellshiftv1.Route{Tenant: "1", Cell: "cell-1", Epoch: 5})
+	f.authority.publishRoute(&cellshiftv1.Route{Tenant: "1", Cell: "cell-1", Epoch: 5, MinimumEpoch: 5})
 	f.startRouter()
 	// The router misses the removal of the route.
 	f.authority.publishRoute(&cellshiftv1.Route{Tenant: "1", Cell: "cell-1", Epoch: 1})
+	require.Equal(t, "0", f.queryText(f.connectClient("app@1"), counterSQL))
+}
+
+func TestSourceIsServedBeforeARollbackHasReachedIt(t *testing.T) {
+	f := newFixture(t)
+	f.authority.publishRoute(&cellshiftv1.Route{Tenant: "1", Cell: "cell-1", Epoch: 3, MinimumEpoch: 1})
+	f.startRouter()
 	require.Equal(t, "0", f.queryText(f.connectClient("app@1"), counterSQL))
 }

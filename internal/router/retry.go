@@ -280,6 +280,10 @@ func (s *session) selectNextCell(failed retry) time.Duration {
 	mayBeVoided := refusal.State == fence.StateImporting && s.isOwnRefusal(refusal) && !wasHinted && elapsed > refreshDelay
 	if (failed.hasTenantLeft || mayBeVoided) && refusal.Owner != failed.cell && s.router.routes.GetCell(refusal.Owner) != nil {
 		s.wait.cell, s.wait.hintEpoch = refusal.Owner, refusal.Epoch
+		if refusal.State == fence.StateForeign {
+			// That epoch can be a route's, which the owner need not have yet.
+			s.wait.hintEpoch = 0
+		}
 		if !wasHinted && !mayBeVoided {
 			return 0
 		}

@@ -39,9 +39,11 @@ type Route struct {
 	ChangesIds bool `protobuf:"varint,7,opt,name=changes_ids,json=changesIds,proto3" json:"changes_ids,omitempty"`
 	// The latest hold of the move in progress. Like buffering, it is a hint.
 	LongTransactionHold *LongTransactionHold `protobuf:"bytes,8,opt,name=long_transaction_hold,json=longTransactionHold,proto3" json:"long_transaction_hold,omitempty"`
-	CacheWarming        *CacheWarming        `protobuf:"bytes,50,opt,name=cache_warming,json=cacheWarming,proto3" json:"cache_warming,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The least epoch that the cell's own record can have while it owns the tenant, or 0. A lower one shows a restored disk.
+	MinimumEpoch  int64         `protobuf:"varint,9,opt,name=minimum_epoch,json=minimumEpoch,proto3" json:"minimum_epoch,omitempty"`
+	CacheWarming  *CacheWarming `protobuf:"bytes,50,opt,name=cache_warming,json=cacheWarming,proto3" json:"cache_warming,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
@@ -128,6 +130,13 @@ func (x *Route) GetLongTransactionHold() *LongTransactionHold {
 		return x.LongTransactionHold
 	}
 	return nil
+}
+
+func (x *Route) GetMinimumEpoch() int64 {
+	if x != nil {
+		return x.MinimumEpoch
+	}
+	return 0
 }
 
 func (x *Route) GetCacheWarming() *CacheWarming {
@@ -994,7 +1003,7 @@ var File_cellshift_v1_route_proto protoreflect.FileDescriptor
 
 const file_cellshift_v1_route_proto_rawDesc = "" +
 	"\n" +
-	"\x18cellshift/v1/route.proto\x12\fcellshift.v1\"\xde\x02\n" +
+	"\x18cellshift/v1/route.proto\x12\fcellshift.v1\"\x83\x03\n" +
 	"\x05Route\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x14\n" +
@@ -1005,7 +1014,8 @@ const file_cellshift_v1_route_proto_rawDesc = "" +
 	"loginCheck\x12\x1f\n" +
 	"\vchanges_ids\x18\a \x01(\bR\n" +
 	"changesIds\x12U\n" +
-	"\x15long_transaction_hold\x18\b \x01(\v2!.cellshift.v1.LongTransactionHoldR\x13longTransactionHold\x12?\n" +
+	"\x15long_transaction_hold\x18\b \x01(\v2!.cellshift.v1.LongTransactionHoldR\x13longTransactionHold\x12#\n" +
+	"\rminimum_epoch\x18\t \x01(\x03R\fminimumEpoch\x12?\n" +
 	"\rcache_warming\x182 \x01(\v2\x1a.cellshift.v1.CacheWarmingR\fcacheWarming\"?\n" +
 	"\fCacheWarming\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1f\n" +

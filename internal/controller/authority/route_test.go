@@ -22,3 +22,13 @@ func TestRouteOfARevertSaysWhetherIDsChange(t *testing.T) {
 		require.Equal(t, expected, tenant.GetRoute().GetChangesIds(), policy)
 	}
 }
+
+func TestMinimumEpochOfARouteIsOneThatItsOwnerHas(t *testing.T) {
+	for expected, record := range map[int64]*authorityv1.Tenant{
+		5: {Cell: "cell-1", Epoch: 5, CommittedAttempt: 7},
+		3: {Cell: "cell-1", Epoch: 5, RolledBackAttempt: 7},
+		0: {Cell: "cell-1", Epoch: 5},
+	} {
+		require.Equal(t, expected, Tenant{Key: "1", Tenant: record}.GetRoute().GetMinimumEpoch())
+	}
+}

@@ -97,6 +97,13 @@ func (t Tenant) GetRoute() *cellshiftv1.Route {
 		return nil
 	}
 	route := &cellshiftv1.Route{Tenant: string(t.Key), Cell: t.GetCell(), Epoch: t.GetEpoch(), Buffering: t.GetCutover() != nil}
+	switch {
+	case t.GetCommittedAttempt() != 0:
+		route.MinimumEpoch = t.GetEpoch()
+	case t.GetRolledBackAttempt() != 0:
+		// The source serves the tenant at the epoch before the commit until it is reinstated.
+		route.MinimumEpoch = t.GetEpoch() - 2
+	}
 	if job := t.GetJob(); job.GetKind() == authorityv1.JobKind_JOB_KIND_FORWARD && job.GetTarget() != t.GetCell() {
 		route.NextCell, route.LoginCheck, route.LongTransactionHold = job.GetTarget(), job.GetLoginCheck(), job.GetLongTransactionHold()
 		route.CacheWarming = job.GetCacheWarming()

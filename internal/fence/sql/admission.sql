@@ -87,12 +87,13 @@ BEGIN
 END $$;
 
 -- For a router that is cut off from the controllers: the positions in tenant_keys whose epoch is higher here than in known_epochs.
+-- The epoch of a foreign tenant can be a route's, which its owner need not have yet.
 CREATE OR REPLACE FUNCTION cellshift.find_later_epochs(tenant_keys text[], known_epochs bigint[])
 RETURNS TABLE (key_position bigint, later_epoch bigint, is_owner boolean)
 LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     SELECT known.position, ownership.epoch, state IN ('active', 'exporting')
     FROM unnest(tenant_keys, known_epochs) WITH ORDINALITY AS known(tenant, epoch, position)
-    JOIN cellshift.ownership ON ownership.tenant = known.tenant COLLATE "C" AND ownership.epoch > known.epoch
+    JOIN cellshift.ownership ON ownership.tenant = known.tenant COLLATE "C" AND ownership.epoch > known.epoch AND state <> 'foreign'
 $$;
 
 -- Precedes a COMMIT. A freeze waits only for writers, so the locks of another transaction stop excluding

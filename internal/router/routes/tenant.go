@@ -110,10 +110,12 @@ func (t *Tenant) RecordEpoch(cell domain.CellName, epoch domain.Epoch, isOwner b
 	if epoch < current.minimumEpoch || epoch == current.minimumEpoch && (!isOwner || cell == current.Cell) {
 		return
 	}
-	if !isOwner {
-		cell = current.Cell
+	next := *current
+	if isOwner {
+		next = Route{Cell: cell, Epoch: max(epoch, current.Epoch)}
 	}
-	t.replaceRoute(&Route{Cell: cell, Epoch: max(epoch, current.Epoch), minimumEpoch: epoch})
+	next.minimumEpoch = epoch
+	t.replaceRoute(&next)
 }
 
 // resetRoute applies an answer of the authority that is later than observed. It has a lower epoch only if the key was registered again.
@@ -121,7 +123,7 @@ func (t *Tenant) resetRoute(observed *Route, answer *cellshiftv1.Route) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if epoch := domain.Epoch(answer.GetEpoch()); t.route.Load() == observed && epoch < observed.minimumEpoch {
-		t.replaceRoute(&Route{Cell: domain.CellName(answer.GetCell()), Epoch: epoch, minimumEpoch: epoch})
+		t.replaceRoute(&Route{Cell: domain.CellName(answer.GetCell()), Epoch: epoch, minimumEpoch: domain.Epoch(answer.GetMinimumEpoch())})
 	}
 }
 
@@ -132,7 +134,7 @@ func (t *Tenant) applyRoute(update *cellshiftv1.Route) {
 		Cell: domain.CellName(update.GetCell()), NextCell: domain.CellName(update.GetNextCell()),
 		Epoch: domain.Epoch(update.GetEpoch()), isBuffering: update.GetBuffering(), ChangesIDs: update.GetChangesIds(),
 	}
-	route.minimumEpoch = route.Epoch
+	route.minimumEpoch = domain.Epoch(update.GetMinimumEpoch())
 	previous := t.route.Load()
 	switch {
 	case previous == nil || route.Epoch > previous.Epoch:
