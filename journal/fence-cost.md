@@ -1,5 +1,7 @@
 # The fence's cost for a neighbour
 
+[fence-cpu.md](fence-cpu.md) continues this, with another benchmark. 0e62bd1 has the one used here.
+
 ## Problem
 
 Every write of every tenant fires the trigger, so its cost is paid with no move running. The target
