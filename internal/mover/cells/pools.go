@@ -47,6 +47,8 @@ type Pools struct {
 	// Preflights keeps the servers' table caches warm from one move's checks to the next.
 	Preflights *pg.Pool
 	Limiter    *throttle.CellLimiter
+	// VacuumedAt is when a move into this cell last began to vacuum its tables, in Unix nanoseconds.
+	VacuumedAt atomic.Int64
 	// CutoverSlots orders the cutovers into this cell.
 	CutoverSlots cutover.Slots
 	// Comparisons has those in which this cell is the target.

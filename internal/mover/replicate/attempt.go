@@ -77,9 +77,10 @@ func (loop *roundLoop) prepareTarget(ctx context.Context) error {
 }
 
 // waitForSlot returns false if the job is still queued after a round interval. It exempts a job that
-// a gate has stopped, whose repeated checks must not delay the other cutovers.
+// a gate has stopped, whose repeated checks must not delay the other cutovers. It also exempts a tenant
+// without writes, whose pause delays no write: the queue would limit a batch of small moves to about two per second.
 func (loop *roundLoop) waitForSlot(ctx context.Context) bool {
-	if loop.state.closedGate.reason != nil {
+	if loop.state.closedGate.reason != nil || loop.changeRate.isIdle(time.Now()) {
 		return true
 	}
 	if loop.slot == nil {

@@ -15,15 +15,24 @@ const (
 	maxBackgroundInterval = 2 * time.Second
 	// busyChangesPerSecond is the rate from which a tenant's rounds are maxBackgroundInterval apart.
 	busyChangesPerSecond = 200
+	minIdleDuration      = 10 * time.Second
 )
 
 // changeRate measures the tenant's changes between rounds.
-type changeRate struct{ previousRoundAt time.Time }
+type changeRate struct{ previousRoundAt, latestChangeAt time.Time }
+
+// isIdle reports whether no round of the last minIdleDuration has had a change.
+func (rate *changeRate) isIdle(now time.Time) bool {
+	return now.Sub(rate.latestChangeAt) > minIdleDuration
+}
 
 // recordRound returns changes per second. A few changes between two rounds that follow each other at once are not a high rate.
 func (rate *changeRate) recordRound(changeCount int, now time.Time) float64 {
 	elapsed := max(now.Sub(rate.previousRoundAt), maxRoundInterval)
 	rate.previousRoundAt = now
+	if changeCount > 0 {
+		rate.latestChangeAt = now
+	}
 	return float64(changeCount) / elapsed.Seconds()
 }
 

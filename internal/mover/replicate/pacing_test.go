@@ -9,6 +9,18 @@ import (
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 )
 
+func TestTenantIsIdleAfterAnIntervalWithoutChanges(t *testing.T) {
+	t.Parallel()
+	var rate changeRate
+	start := time.Now()
+	rate.recordRound(0, start)
+	require.True(t, rate.isIdle(start))
+	require.InDelta(t, 50, rate.recordRound(100, start.Add(2*time.Second)), 0.01)
+	rate.recordRound(0, start.Add(minIdleDuration))
+	require.False(t, rate.isIdle(start.Add(minIdleDuration+time.Second)))
+	require.True(t, rate.isIdle(start.Add(minIdleDuration+3*time.Second)))
+}
+
 func TestRoundsAreFrequentOnlyWhileACutoverIsDue(t *testing.T) {
 	t.Parallel()
 	const copying, ready = cellshiftv1.Phase_PHASE_COPYING, cellshiftv1.Phase_PHASE_READY

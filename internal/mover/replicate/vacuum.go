@@ -13,6 +13,9 @@ const (
 	minVacuumedTableCount = 32
 	// maxVacuumedTableBytes keeps each statement short, since a migration waits for it. Autovacuum finishes larger tables one by one.
 	maxVacuumedTableBytes = 64 << 20
+	// The moves of tenants below minVacuumedRowCount vacuum one target at most once in vacuumInterval, which is autovacuum's default.
+	minVacuumedRowCount = 100_000
+	vacuumInterval      = time.Minute
 )
 
 // dueVacuumsSQL lists a statement for each table of $1, or partition of one, that the target's autovacuum would process.
@@ -33,6 +36,9 @@ func (run *run) vacuumTarget(ctx context.Context) (*waitReason, error) {
 	if run.GetSpecification().GetIsRevert() || run.isTargetVacuumed.Swap(true) {
 		return nil, nil
 	}
+	if run.GetProgress().GetRowsCopied() < minVacuumedRowCount && time.Since(time.Unix(0, run.target.VacuumedAt.Load())) < vacuumInterval {
+		return nil, nil
+	}
 	var relations []uint32
 	for _, table := range run.applier.Catalog.Owned {
 		relations = append(relations, table.Target.OID)
@@ -40,6 +46,7 @@ func (run *run) vacuumTarget(ctx context.Context) (*waitReason, error) {
 	rows, _ := run.target.Control.Query(ctx, dueVacuumsSQL, relations, maxVacuumedTableBytes) // CollectRows reports the error.
 	statements, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err == nil && len(statements) >= minVacuumedTableCount {
+		run.target.VacuumedAt.Store(time.Now().UnixNano())
 		run.Status.SetWaitingFor(fmt.Sprintf("%d tables of %s to be vacuumed or analyzed", len(statements), run.target.Name))
 		err = run.runOnTarget(ctx, statements)
 	}
