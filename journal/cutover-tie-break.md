@@ -64,3 +64,20 @@ Routers held new transactions for 2 s after the start of an attempt whose end th
 ## Still open
 
 A client of the `direct` package that has fetched the route of a commit which is then voided follows no hint. It is refused until the quorum returns.
+
+## A restored target
+
+A disk copy from between the drain and the void is on the drain's timeline, so the target accepted the activation. The first remedy asked the source for 400 ms whether it had been unsealed.
+With the source down, `TestTargetThatLostAVoidToAnOldDiskIsNotActivated` activated the target without the source's later write.
+
+| Option | Outcome |
+|---|---|
+| Wait for the source's answer | Not built. A dead source would block every recovered commit, and "still sealed" proves nothing while an unseal is in flight. |
+| A token in an unlogged table | Not built. A copy of a cleanly stopped server keeps it. |
+| **The attempt's record names the postmaster's start time, beside the timeline** | Chosen. A restore needs a restart. The question to the source is deleted. |
+
+The model now has the restore. It also shows why the authority must not give an undecided attempt to a second request: the copy can predate the record, a second execution
+writes a new one, and the first execution's delayed unseal then makes two owners (`SINGLE_EXECUTION`). That replaces the guard `FIRST_DRAIN_TIMELINE`.
+
+The cost is that a plain restart of the target between the freeze and the activation rolls the commit back, and that without a quorum such a target cannot void either.
+A virtual machine that is restored with its memory keeps its start time, and is not covered.
