@@ -49,6 +49,20 @@ Without the 5 ms, 6 routed transactions got 40001 in 15 cutovers at 1,000 writes
 released the row, and the replay read another value. A fixed wait cannot cover that at 3 ms per statement. Treating such a read as a write would let one idle lock holder prevent every cutover.
 The router now takes a second advisory lock before a locking read of a moving tenant, and the freeze waits for it, for at most 100 ms. The next run of 15 cutovers, at 500 writes/s, had no error.
 
+## Loopback
+
+The goal is half of the peer's excess over its control, and it is missed. `bench/move cutovers -methods cellshift,native-4` with 100 tables, 1,000 writes/s and 2,000 reads/s, on 12 reserved cores
+and a shared disk. Medians of 15 cutovers in ms, one run each:
+
+| | Longest write | Control | Peer | Its control | Share of the peer's excess | Pause |
+|---|---|---|---|---|---|---|
+| The pipeline, without the grace | 50 | 16 | 50 | 12 | 91% | 25 |
+| Also the wait at the target, and the wait for locking reads | 53 | 15 | 56 | 9 | 80% | 30 |
+
+The second pause is freeze 3.7, drain 10.8, seal 3.8, commit 5.0 and activation 4.2. Round trips are free here. The marker, the seal, the authority and the activation
+are four durable commits in a row, about 12 ms on this disk with the drain at zero. The goal allows 23 ms, of which the requests that queue behind the pause, and then run on backends
+without plans, already take 7 to 9. The drain is mostly the planning of unprepared statements, by reasoning and not by a profile; prepared statements per table, on connections that keep their tables, were not tried.
+
 ## 32 at once
 
 `bench/move simultaneous`. Coalescing the pauses' catalog checks was my first guess, but every step was slow, the authority's commit included: the machine was saturated by the
@@ -59,6 +73,9 @@ other 31 jobs' gates, reverse jobs and audits. One run each on an 8-core virtual
 | None (1,000 writes/s) | 324 | 1,153 | |
 | One cutover at a time per mover and target (300 writes/s) | 122 | 443 | 8,637 |
 | Also: rounds continue in the queue, and the routers' warm-up skips a backend that has the statements | 83 | 281 | 1,161 |
+
+On 12 reserved cores of the shared machine, at 1,000 writes/s, with four batches of 32 and one run each: the median pause fell from 131 to 24 ms and the maximum from 315 to 179.
+126 of 128 pauses were below 100 ms. A batch takes 7.2 s instead of 3.7. The second run also has other changes that landed meanwhile.
 
 Each tenant's warm-up had taken every idle backend of the target for each new statement. The 32 tenants share the benchmark's connections, so a client's stall there is the sum of several tenants' pauses.
 
