@@ -24,7 +24,8 @@ It runs every 15 s because each call reads the log again from the restart positi
 A cascaded row's parent is already gone, so its tenant is unknown, and it locked every exporting tenant. If foreign keys enforce
 every link to its ancestors, only this transaction can have removed one, and that row's trigger locks the right tenant. The key is
 still logged for all. Without a foreign key the lock stays: the tenant can adopt an orphan by inserting its parent while the deletion is open.
-The first version recursed forever on a table that is its own parent. Trees keep the lock.
+The first version recursed forever on a table that is its own parent, and the second kept the lock for trees, because their rows can form a cycle
+without a tenant. But a tenant gets such rows only by a transfer, whose wait covers an open deletion, so trees now need no lock either.
 
 ## Old readers
 
@@ -53,13 +54,63 @@ The freeze's lock timeout used to double up to 480 ms, so writers that always ov
 The class alone cannot separate long and short writers that share a first statement, so a session's own last transaction takes precedence.
 The hold has an ID and a duration and is never withdrawn, so a dead mover cannot leave it on.
 
+### What a harder workload showed
+
+The test above has one statement. The default workload now has four writers of 0.5 to 3 s that begin with the short writers' statements, on any table.
+
+| Finding | Change | Result |
+|---|---|---|
+| No hold worked: each class was mostly short, and a session rarely repeated its class. The two clusters of the short random fault test took 245 and 330 s. | A session whose last two transactions were long is held, whatever its query. Explicit transactions are timed before the move too. | 171 and 207 s (one run each, on a loaded machine) |
+| Two short writes in 20 cutovers waited 1,099 and 2,050 ms, while the p99 of their second was 44 and 35 ms. One sample made a rare class long, from a worker or from a delayed transaction. That cause is inferred, not traced. | A class needs three samples, and a dedicated worker's are not counted. | ROW1 |
+| From reading: routers hold nothing under 100 ms, and the freeze waited only 30 ms, so overlapping writers between the two prevented every attempt of a hold. | 100 ms from the second hold on | Not measured |
+
+The history checker found no wrong result with these writers, the read-then-write transactions and the hot row.
+
+### Cancellation
+
+| Option | Outcome |
+|---|---|
+| Let long writers run, and refuse their commit | Not built. It gives direct clients 40001 too, but needs a deferred trigger in every transaction of an exporting tenant. |
+| `pg_cancel_backend` | Not built. It does nothing to a transaction that is idle. |
+| Terminate, then attempt | Not built. A direct client starts its next transaction before the freeze. |
+| **Hold, then terminate while the freeze waits** | Chosen. The function terminates nobody unless a freeze is waiting, so a paused mover cannot cancel late. |
+
+The flag is not called a deadline, because `--deadline` only reports. A router turns the termination into 40001 only if the protocol proves that no commit had begun.
+Three overlapping writers of 9 s, one routed writer of 2.5 s and a short one, with `--cancel-writers-after 6s`, one run each:
+
+| The long writers | Request to commit | Longest delay of a short write | Errors |
+|---|---|---|---|
+| Routed | 9.5 s | 42 ms | 40001 for two long writers; the third was held, and ran on the target |
+| Direct | 10.3 s | 883 ms | 57P01 for the three long writers |
+
+## Rows that change tenant
+
+After a transfer the drain waited for every open transaction. A direct write that waits for the freeze is one, so under continuous transfers no attempt committed.
+
+| Option | Outcome |
+|---|---|
+| Exempt transactions that wait for the freeze | Not built. One can have written an unlogged child, catch its refusal in a savepoint, and commit. |
+| Exempt those that began after the transfer's commit | Not built. The commit's timestamp precedes its visibility. |
+| Make transfers wait before the freeze | Not built. A waiting transfer holds the tenant's lock, and can itself be awaited. |
+| **Refuse arrivals during a hold** | Chosen. The drain's check is unchanged, so a lost refusal costs an attempt and never a row. |
+
+Departures no longer wait, the waits overlap, and they skip transactions that have neither a snapshot nor a lock on a child table.
+`TestCutoverCommitsWhileRowsKeepChangingTenant` has two sessions that exchange projects every 5 ms, and neighbours' transactions that are always open. It committed in the
+first attempt, after 0.7 s. Its first version moved single projects: with arrivals refused they all departed, and it compared nothing. GitLab's schema was not run.
+
+## Waiting once
+
+Every run of a job waited for all open writers, and the reverse job is such a run. A cell now records the transactions that were open when its fence changed, and keeps
+the record across restarts and the activation. The old cell had one more wait, for writers of parent tables that predate its import's claims.
+
+| Option for the old cell | Outcome |
+|---|---|
+| Wait only in rounds that claim a key | Not built. A busy tenant inserts parents in every round. |
+| Check claims on the source from the move's start | Not built. Its neighbours would pay for that during the whole copy. |
+| **From the phase `ready`** | Chosen. |
+
 ## Still open
 
-- No operator's deadline: nothing cancels a writer. Overlapping writers above 4 s, or above 3 s on direct connections, can prevent a cutover.
-- Holds and long freezes are not part of the fault workloads.
-- A neighbour's write that is open when a *run starts* still delays it: the source waits for all writers, and the target for
-  writers of parent tables and for its slot. The reverse job is such a run, so a write that spans the cutover delays a revert. An export that began
-  with an activation should need no wait on its source, but assignments and synchronized tables were not analysed for that.
-- A neighbour's read that was open before the move, or before the mover's last restart, still delays a revert.
-- A row that changes tenant makes the cutover wait for every open transaction of the source.
-- Deleting an orphan, or a cascade through a tree, still takes every exporting tenant's lock.
+- docs/architecture.md lists the neighbours' transactions that still delay a move. Those open at its start cannot be told from the tenant's own, and PostgreSQL's slot creation waits for them too.
+- A direct writer that is cancelled gets 57P01, not 40001.
+- Long writers on direct connections need a long freeze, which stalls short writes. They are not in the fault workloads.

@@ -33,3 +33,30 @@ func TestInterventionsDependOnTheWritersDuration(t *testing.T) {
 	require.Equal(t, onlyHolds, listInterventions(t, 4*time.Second, cutover.Limits{}))
 	require.Empty(t, listInterventions(t, 6*time.Second, cutover.Limits{}))
 }
+
+func TestCancellationFollowsTheOperatorsLimitAndAHold(t *testing.T) {
+	t.Parallel()
+	const holdDuration = 3500 * time.Millisecond
+	findCancellation := func(cancelWritersAfter time.Duration, hasUncancellable bool) time.Duration {
+		schedule, start := cutoverSchedule{cancelWritersAfter: cancelWritersAfter}, time.Unix(1, 0)
+		for now := start; now.Sub(start) < time.Hour; now = now.Add(minRoundInterval) {
+			schedule.recordWriters(4*time.Second, true, now)
+			schedule.writers.hasUncancellable = hasUncancellable
+			switch schedule.chooseIntervention(now) {
+			case interventionCancellation:
+				return now.Sub(start)
+			case interventionHold:
+				schedule.recordHold(now, holdDuration)
+			default:
+			}
+		}
+		return 0
+	}
+	require.Zero(t, findCancellation(0, false))
+	require.Zero(t, findCancellation(time.Second, true))
+	for _, limit := range []time.Duration{time.Millisecond, 2 * time.Second, 10 * time.Minute} {
+		delay := findCancellation(limit, false) - limit
+		require.GreaterOrEqual(t, delay, 3*time.Second, "writers of 3 s are spared")
+		require.Less(t, delay, 2*holdDuration+initialInterventionInterval, "the backoff does not apply")
+	}
+}
