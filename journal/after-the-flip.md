@@ -25,7 +25,7 @@ The copy takes every table past its thresholds. The mover analyzed only the key 
 | Before | 483 | 0.4 s |
 | After | 8 | 1.9 s |
 
-STALL
+The read latency across that pass was not measured on a quiet machine, before or after.
 
 ## The cache
 

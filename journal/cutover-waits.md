@@ -61,8 +61,12 @@ The test above has one statement. The default workload now has four writers of 0
 | Finding | Change | Result |
 |---|---|---|
 | No hold worked: each class was mostly short, and a session rarely repeated its class. The two clusters of the short random fault test took 245 and 330 s. | A session whose last two transactions were long is held, whatever its query. Explicit transactions are timed before the move too. | 171 and 207 s (one run each, on a loaded machine) |
-| Two short writes in 20 cutovers waited 1,099 and 2,050 ms, while the p99 of their second was 44 and 35 ms. One sample made a rare class long, from a worker or from a delayed transaction. That cause is inferred, not traced. | A class needs three samples, and a dedicated worker's are not counted. | ROW1 |
+| Two short writes in 20 cutovers waited 1,099 and 2,050 ms, while the p99 of their second was 44 and 35 ms. One sample made a rare class long, from a worker or from a delayed transaction. That cause is inferred, not traced. | A class needs three samples, and a dedicated worker's are not counted. | The longest short write in 15 cutovers took 119 ms |
 | From reading: routers hold nothing under 100 ms, and the freeze waited only 30 ms, so overlapping writers between the two prevented every attempt of a hold. | 100 ms from the second hold on | Not measured |
+
+That last run is `bench/move cutovers -cutovers 15 -size 50MB -source-size 50MB -target-size 50MB -source-tenants 100 -target-tenants 100 -reads 2000 -writes 1000
+-source-writes 1000 -target-writes 500 -warm-up 5s -window 10s` on 12 cores with its data in memory. From request to commit took 2.7 s at the median and at most 3.5 s.
+The longest short write per cutover had a median of 40 ms, against 11 ms in the control. No attempt was aborted, and no client got an error.
 
 The history checker found no wrong result with these writers, the read-then-write transactions and the hot row.
 
