@@ -39,7 +39,7 @@ func TestLogHasChangesOfParents(t *testing.T) {
 	f := newExportingFixture(t, "", "")
 	f.requireLogged("INSERT INTO note VALUES (101, 10)", "r 1 note 101", "c 1 note id 101")
 	f.requireLogged("UPDATE note SET id = 102 WHERE id = 101", "r 1 note 101", "r 1 note 102", "d 1 note id 101", "d 1 note id 102")
-	f.requireLogged("UPDATE note SET project_id = 11 WHERE id = 102", "r 1 note 102")
+	f.requireLogged("UPDATE note SET project_id = 11 WHERE id = 102", "r 1 note 102", "p 1 note id 102")
 	f.requireLogged("UPDATE project SET org_id = 2 WHERE id = 11", "r 1 project 11", "o 1 project id 11")
 	f.requireLogged("UPDATE project SET org_id = NULL WHERE id = 11")
 	f.requireLogged("UPDATE project SET org_id = 1 WHERE id = 11", "r 1 project 11", "t 1 project id 11")

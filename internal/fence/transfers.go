@@ -3,7 +3,6 @@ package fence
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -24,17 +23,10 @@ type Transaction struct {
 // view of its parent: those that write a child table, those that have a snapshot, and the prepared ones.
 // A transaction that is absent from a later result is none of these, or is listed there as prepared.
 func ListChildWriters(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema) ([]Transaction, error) {
-	var relations []uint32
-	for _, table := range schema.Tables {
-		for _, link := range table.Children {
-			relations = append(relations, link.Child.OID)
-		}
-	}
-	slices.Sort(relations)
 	var transactions []Transaction
 	for _, query := range []string{
 		fmt.Sprintf("SELECT identifier, description, false FROM %s AND (snapshot_xmin IS NOT NULL OR %s)",
-			applicationTransactions, getWriterPredicate(slices.Compact(relations))),
+			applicationTransactions, getChildWriterPredicate(schema)),
 		"SELECT identifier, description, true FROM " + preparedTransactions,
 	} {
 		rows, _ := conn.Query(ctx, query) // AppendRows reports the error.
@@ -44,6 +36,17 @@ func ListChildWriters(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schem
 		}
 	}
 	return transactions, nil
+}
+
+func getChildWriterPredicate(schema *tenancy.Schema) string {
+	return getWriterPredicate(listRelations(schema, func(table *tenancy.Table) bool { return len(table.Parents) > 0 }))
+}
+
+// WaitForChildWriters must follow WaitForWriters, whose transactions can have transferred a parent to the tenant without logging that.
+// It waits for the writers that can have missed such a transfer. A source ledger proves that an earlier call has done so.
+func WaitForChildWriters(ctx context.Context, conn *pgx.Conn, lease Lease, schema *tenancy.Schema, report func(description string)) error {
+	return waitForTransactions(ctx, conn, fmt.Sprintf("%s AND %s AND NOT EXISTS (SELECT FROM cellshift.source_ledger WHERE tenant = %s AND ledger_id <> '')",
+		applicationTransactions, getChildWriterPredicate(schema), pg.QuoteLiteral(lease.Tenant)), report)
 }
 
 // RefuseArrivals makes the fence refuse every transfer of a parent row to tenant, for duration. It calls

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/internal/pg"
@@ -121,14 +123,19 @@ func TestTransferWaitsOnlyForTransactionsThatCanMissIt(t *testing.T) {
 	f.requireCopied(tenantProjects, "SELECT * FROM groups")
 }
 
+// newReactionsApplication has two levels of descendants, so that notes are both children and parents.
+func newReactionsApplication(sourceRows string) application {
+	return application{
+		schema:     "CREATE TABLE reactions (id bigint PRIMARY KEY, note_id bigint NOT NULL REFERENCES notes); CREATE INDEX ON reactions (note_id)",
+		rules:      "  reactions: {parent: {column: note_id, table: notes}}\n",
+		sourceRows: sourceRows,
+	}
+}
+
 // The writer that an arrival waits for adds a parent to the subtree, whose own child is written by a later transaction.
 func TestArrivalWaitsForTheWritersOfParentsThatItFindsLate(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, application{
-		schema:     "CREATE TABLE reactions (id bigint PRIMARY KEY, note_id bigint NOT NULL REFERENCES notes); CREATE INDEX ON reactions (note_id)",
-		rules:      "  reactions: {parent: {column: note_id, table: notes}}\n",
-		sourceRows: "INSERT INTO projects VALUES (4, 2, 'd'); INSERT INTO notes VALUES (1, 4)",
-	})
+	f := newFixture(t, newReactionsApplication("INSERT INTO projects VALUES (4, 2, 'd'); INSERT INTO notes VALUES (1, 4)"))
 	f.startReadyMove()
 	noteWriter := f.openSession(source, "BEGIN; UPDATE notes SET project_id = 3 WHERE id = 1")
 	f.execSQL(source, "UPDATE projects SET organization_id = 1 WHERE id = 3")
@@ -140,4 +147,45 @@ func TestArrivalWaitsForTheWritersOfParentsThatItFindsLate(t *testing.T) {
 	f.execInSession(reactionWriter, "COMMIT")
 	f.waitForCutover()
 	f.requireRows(target, "SELECT * FROM reactions", "(1,1)")
+}
+
+func TestParentThatLeavesADepartedSubtreeKeepsItsChildren(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, newReactionsApplication("INSERT INTO notes VALUES (1, 2); INSERT INTO reactions VALUES (1, 1)"))
+	f.startReadyMove()
+	noteWriter := f.openSession(source, "BEGIN; UPDATE notes SET project_id = 1 WHERE id = 1")
+	f.execSQL(source, "UPDATE projects SET organization_id = 2 WHERE id = 2")
+	f.waitForCondition(target, "NOT EXISTS (SELECT FROM reactions)")
+	// The fence attributes this reaction to tenant 2.
+	reactionWriter := f.openSession(source, "BEGIN; INSERT INTO reactions VALUES (2, 1)")
+	f.execInSession(noteWriter, "COMMIT")
+	f.waitForCondition(target, "EXISTS (SELECT FROM reactions)")
+	// Only the run that has seen the departure knows that the note has arrived.
+	f.waitForRound()
+	f.Restart(moverName)
+	f.requestCutover()
+	f.waitForReason(fmt.Sprintf("pid %d ", reactionWriter.PgConn().PID()))
+	f.execInSession(reactionWriter, "COMMIT")
+	f.waitForCutover()
+	f.requireRows(target, "SELECT * FROM reactions", "(1,1)", "(2,1)")
+}
+
+func TestCopyWaitsForTheWritersThatHaveMissedAnUnloggedTransfer(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, application{})
+	// The slot of an earlier move exists, so that its creation waits for no transaction.
+	f.MustRun("move", "start", "2", "--to", "cell-2", "--cutover", "manual")
+	f.WaitForPhase("2", cellshiftv1.Phase_PHASE_READY)
+	f.execSQL(source, "INSERT INTO organizations VALUES (3); INSERT INTO projects VALUES (4, 3, 'd')")
+	transfer := f.openSession(source, "BEGIN; UPDATE projects SET organization_id = 1 WHERE id = 4")
+	f.startMove()
+	f.waitForReason(fmt.Sprintf("pid %d ", transfer.PgConn().PID()))
+	noteWriter := f.openSession(source, "BEGIN; INSERT INTO notes VALUES (1, 4)")
+	f.execInSession(transfer, "COMMIT")
+	f.waitForMove(func(move *cellshiftv1.Move) bool {
+		return move.GetPhase() == cellshiftv1.Phase_PHASE_READY || strings.Contains(move.GetWaitingFor(), fmt.Sprintf("pid %d ", noteWriter.PgConn().PID()))
+	})
+	f.execInSession(noteWriter, "COMMIT")
+	f.finishMove()
+	f.requireRows(target, allNotes, "(1,4)")
 }

@@ -152,6 +152,7 @@ DECLARE
     new_owner text; new_is_dangling boolean; new_key text[]; new_links text[];
     old_hashes bigint[]; new_hashes bigint[]; parent_owners text[];
     fenced text[];
+    is_reparented boolean;
 BEGIN
     PERFORM cellshift.bind_owner_functions();
     BEGIN
@@ -187,5 +188,11 @@ BEGIN
         new_owner, new_is_dangling, new_key, new_links, cellshift.get_array(bound, 'link_columns'), cellshift.get_array(bound, 'link_enforced')::boolean[]);
     IF fenced IS NOT NULL THEN
         PERFORM cellshift.admit_cascade(fenced, leaf, operation, old_tid, old_row, new_row);
+    ELSIF new_owner = old_owner AND new_links <> '{}' AND bound -> 'ancestors' <> '[]' THEN
+        EXECUTE format('SELECT (SELECT %1$s FROM (SELECT ($1).*) AS cellshift_image) IS DISTINCT FROM (SELECT %1$s FROM (SELECT ($2).*) AS cellshift_image) COLLATE "C"',
+            bound ->> 'owner_columns') INTO is_reparented USING old_row, new_row;
+        IF is_reparented THEN
+            PERFORM cellshift.log_reparenting(root, new_owner, cellshift.get_array(bound, 'link_columns'), new_links);
+        END IF;
     END IF;
 END $$;

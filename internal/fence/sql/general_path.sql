@@ -65,6 +65,7 @@ DECLARE
     new_columns text := cellshift.render_template(bound, 'owner_columns', 'NEW');
     statements text := cellshift.render_owned_statements(bound);
     claims text;
+    reparenting text;
 BEGIN
     IF bound ? 'link_hashes' THEN
         claims := format('old_hashes := %s; new_hashes := %s;',
@@ -88,6 +89,11 @@ BEGIN
         WHEN cellshift.list_exporting_tenants() <> '{}' THEN true END;$template$, old_columns, new_columns,
             cellshift.render_template(bound, 'links', 'OLD'), cellshift.render_template(bound, 'links', 'NEW')) || statements;
     END IF;
+    IF bound -> 'ancestors' <> '[]' AND bound -> 'link_columns' <> '[]' THEN
+        reparenting := format($template$
+    ELSIF new_owner = old_owner AND %s IS DISTINCT FROM %s COLLATE "C" THEN
+        PERFORM cellshift.log_reparenting(root, new_owner, %L, new_links);$template$, old_columns, new_columns, cellshift.get_array(bound, 'link_columns'));
+    END IF;
     RETURN format($template$
 DECLARE
     logs_fallback boolean; successor text[]; fenced text[]; parent_owners text[];
@@ -100,7 +106,7 @@ BEGIN%1$s%2$s
     fenced := cellshift.guard_change(root, TG_RELID, new_tid,
         old_owner, old_is_dangling, old_key, old_links, new_owner, new_is_dangling, new_key, new_links, %3$L, %4$L);
     IF fenced IS NOT NULL THEN
-        PERFORM cellshift.admit_cascade(fenced, TG_RELID, TG_OP, old_tid, OLD, NEW);
+        PERFORM cellshift.admit_cascade(fenced, TG_RELID, TG_OP, old_tid, OLD, NEW);%5$s
     END IF;
-END$template$, claims, format(block_template, statements), cellshift.get_array(bound, 'link_columns'), cellshift.get_array(bound, 'link_enforced'));
+END$template$, claims, format(block_template, statements), cellshift.get_array(bound, 'link_columns'), cellshift.get_array(bound, 'link_enforced'), reparenting);
 END $$;

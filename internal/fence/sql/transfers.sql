@@ -20,3 +20,17 @@ BEGIN
         END LOOP;
     END LOOP;
 END $$;
+
+-- Logs the keys of a parent that has got another parent of the same tenant, after guard_change has accepted it. That is an arrival
+-- if a transaction which the writer cannot see has taken the previous parent from the tenant. The mover decides.
+CREATE OR REPLACE FUNCTION cellshift.log_reparenting(root oid, tenant_key text, link_columns text[], links text[]) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF cellshift.get_state(tenant_key) IS DISTINCT FROM 'exporting' THEN
+        RETURN;
+    ELSIF NOT pg_try_advisory_xact_lock_shared(cellshift.get_arrival_lock(tenant_key)) THEN
+        PERFORM cellshift.raise_refusal(tenant_key, 'frozen');
+    END IF;
+    PERFORM cellshift.log_change('p', ARRAY[tenant_key], root, ARRAY[link_column, link_value])
+    FROM unnest(link_columns, links) AS link(link_column, link_value) WHERE link_value IS NOT NULL;
+END $$;

@@ -7,6 +7,7 @@ package changelog
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -26,6 +27,8 @@ const (
 	KindArrival Kind = 't'
 	// KindDeparture names all descendants of a parent that changed tenant otherwise.
 	KindDeparture Kind = 'o'
+	// KindReparenting names all descendants of a parent that got another parent, both of which its writer saw as the tenant's.
+	KindReparenting Kind = 'p'
 	// KindDescendants names all descendants of a parent.
 	KindDescendants Kind = 'd'
 
@@ -33,7 +36,7 @@ const (
 )
 
 func (kind Kind) isKnown() bool {
-	return kind == KindRow || kind == KindLooseChildren || kind == KindArrival || kind == KindDeparture || kind == KindDescendants || kind == kindMarker
+	return slices.Contains([]Kind{KindRow, KindLooseChildren, KindArrival, KindDeparture, KindReparenting, KindDescendants, kindMarker}, kind)
 }
 
 // Key is a comparable tuple of column values in text form.

@@ -24,7 +24,18 @@ type descendantListing struct {
 func (run *run) listDescendants(ctx context.Context, batch *changelog.Batch, plan subtreePlan) (changelog.Set, error) {
 	listing := &descendantListing{run: run, batch: batch, descendants: changelog.Set{}, spool: run.backlog.NewSpoolWriter()}
 	covered := run.subtrees.coveredParents
-	err := listing.addSubtrees(ctx, plan.newArrivals, func(parent changelog.Change) error {
+	// A parent that may have left the tenant needs another wait when it returns.
+	for _, change := range plan.others {
+		delete(covered, changelog.Change{Kind: changelog.KindDescendants, TableOID: change.TableOID, Key: change.Key})
+	}
+	err := listing.addSubtrees(ctx, plan.others, func(parent changelog.Change) error {
+		delete(covered, parent)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	err = listing.addSubtrees(ctx, plan.newArrivals, func(parent changelog.Change) error {
 		if len(covered) < maxExpandedChanges {
 			covered[parent] = plan.newWait
 		}
@@ -44,18 +55,16 @@ func (run *run) listDescendants(ctx context.Context, batch *changelog.Batch, pla
 	if err != nil {
 		return nil, err
 	}
-	if err := listing.addSubtrees(ctx, plan.others, func(changelog.Change) error { return nil }); err != nil {
-		return nil, err
-	}
 	return listing.descendants, listing.spool.Flush(ctx)
 }
 
 // addSubtrees lists the descendants of parents. It calls visitParent for those that are parents themselves.
 func (listing *descendantListing) addSubtrees(ctx context.Context, parents []changelog.Change, visitParent func(changelog.Change) error) error {
+	expanded := changelog.Set{}
 	for len(parents) > 0 {
 		var children []changelog.Change
 		err := listing.applier.ListChildren(ctx, listing.batch.Snapshot, parents, func(change changelog.Change) error {
-			if _, isListed := listing.descendants[change]; isListed {
+			if _, isExpanded := expanded[change]; isExpanded {
 				return nil
 			}
 			isParent := change.Kind != changelog.KindRow
@@ -64,12 +73,17 @@ func (listing *descendantListing) addSubtrees(ctx context.Context, parents []cha
 					return err
 				}
 			}
-			switch _, isLogged := listing.batch.Changes[change]; {
+			_, isLogged := listing.batch.Changes[change]
+			_, isListed := listing.descendants[change]
+			switch {
 			case isLogged:
-			case len(listing.descendants) >= maxExpandedChanges:
+			case !isListed && len(listing.descendants) >= maxExpandedChanges:
 				return listing.spool.Add(ctx, change)
-			case listing.descendants.Add(change) && isParent:
-				children = append(children, change)
+			default:
+				listing.descendants.Add(change)
+				if isParent && expanded.Add(change) {
+					children = append(children, change)
+				}
 			}
 			return nil
 		})

@@ -26,6 +26,9 @@ func (run *run) waitForEarlierTransactions(ctx context.Context, hasRetainedRows 
 	if err == nil {
 		err = fence.WaitForWriters(ctx, source.Control, run.Lease, source.Catalog.Schema, newReport(source))
 	}
+	if err == nil {
+		err = fence.WaitForChildWriters(ctx, source.Control, run.Lease, source.Catalog.Schema, newReport(source))
+	}
 	if err == nil && hasRetainedRows {
 		err = fence.WaitForTenantReaders(ctx, target.Control, run.Lease, target.NewOldReaderReport(run.Status.SetWaitingFor))
 	}

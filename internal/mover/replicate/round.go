@@ -114,7 +114,7 @@ func (run *run) applyBatch(ctx context.Context, result *round, isFinal bool) err
 	if err := run.applier.RemoveInvalidChanges(ctx, batch.Changes); err != nil {
 		return err
 	}
-	result.subtrees = run.subtrees.planSubtrees(batch.Changes, deferred, result.passedBarrier, isFinal)
+	result.subtrees = run.subtrees.planSubtrees(batch.Changes, deferred, result.passedBarrier, batch.IsComplete(), isFinal)
 	var descendants changelog.Set
 	var listing errgroup.Group
 	listing.Go(func() (err error) {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -42,7 +41,9 @@ type subtreeBarriers struct {
 	required map[changelog.Change]int64
 	// coveredParents has the parents that the first listing of a pending arrival has found, with that arrival's wait.
 	coveredParents map[changelog.Change]int64
-	lastArrivalAt  time.Time
+	// hasPlannedWholeBacklog is false while the backlog can have changes whose waits an earlier run had requested.
+	hasPlannedWholeBacklog bool
+	lastArrivalAt          time.Time
 }
 
 // awaitedTransaction delays the wait with number firstWait, which began at since, and all later ones.
@@ -170,69 +171,6 @@ func (barriers *subtreeBarriers) refuseArrivals() {
 	}
 }
 
-// subtreePlan says what a round does with its subtree changes.
-type subtreePlan struct {
-	// These are applied in this round. newArrivals are also deferred until newWait has passed, and so are some of the others.
-	newArrivals, passedArrivals, others []changelog.Change
-	// passedWait is the last wait that had passed before the round's snapshot.
-	newWait, passedWait              int64
-	hasTransfers, hasWaitingArrivals bool
-	waitingCount                     int
-}
-
-// planSubtrees adds to deferred the subtree changes whose wait had not ended before the
-// round's snapshot. Each change is applied at once, after its wait, and in the final round.
-// Only an arrival must finish its wait before the cutover: a write that another kind of
-// change misses is equivalent to one that follows the cutover.
-func (barriers *subtreeBarriers) planSubtrees(changes, deferred changelog.Set, passed int64, isFinal bool) subtreePlan {
-	barriers.pruneCoveredParents()
-	plan := subtreePlan{passedWait: passed}
-	for change := range changes {
-		if change.Kind == changelog.KindRow {
-			continue
-		}
-		isArrival := change.Kind == changelog.KindArrival
-		required, isKnown := barriers.required[change]
-		if !isKnown && change.TransactionID != 0 {
-			required = barriers.started.Load() + 1
-			barriers.required[change] = required
-			sendSignal(barriers.requested)
-			if isArrival {
-				barriers.lastArrivalAt = time.Now()
-			}
-		}
-		isWaiting := required > passed
-		plan.hasTransfers = plan.hasTransfers || isArrival || change.Kind == changelog.KindDeparture
-		switch {
-		case isArrival && isWaiting && !isKnown:
-			plan.newArrivals, plan.newWait = append(plan.newArrivals, change), required
-		case isArrival && !isWaiting && isKnown:
-			plan.passedArrivals = append(plan.passedArrivals, change)
-		case !isWaiting || !isKnown || isFinal:
-			plan.others = append(plan.others, change)
-		}
-		if isWaiting {
-			deferred.Add(change)
-			plan.waitingCount++
-			plan.hasWaitingArrivals = plan.hasWaitingArrivals || isArrival
-		} else if !isFinal { // A final round settles nothing, so the change will recur.
-			delete(barriers.required, change)
-		}
-	}
-	return plan
-}
-
-// pruneCoveredParents removes the entries of arrivals that are no longer pending.
-func (barriers *subtreeBarriers) pruneCoveredParents() {
-	oldestWait := int64(math.MaxInt64)
-	for change, required := range barriers.required {
-		if change.Kind == changelog.KindArrival {
-			oldestWait = min(oldestWait, required)
-		}
-	}
-	maps.DeleteFunc(barriers.coveredParents, func(_ changelog.Change, wait int64) bool { return wait < oldestWait })
-}
-
 // getWaitReason says why a cutover could not finish the plan's waits within its pause, or returns nil.
 func (barriers *subtreeBarriers) getWaitReason(plan subtreePlan) *waitReason {
 	const transactions = "the transactions that were open when rows changed tenant or parent"
@@ -249,7 +187,7 @@ func (barriers *subtreeBarriers) getWaitReason(plan subtreePlan) *waitReason {
 // since the awaited transaction may itself be waiting for the freeze.
 func (barriers *subtreeBarriers) waitForAll(ctx context.Context) error {
 	for change, required := range barriers.required {
-		for change.Kind == changelog.KindArrival && barriers.passed.Load() < required {
+		for isArrival(change) && barriers.passed.Load() < required {
 			if blocker := barriers.blocker.Load(); blocker != nil {
 				return errors.New(blocker.description)
 			}

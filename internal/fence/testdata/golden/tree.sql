@@ -88,6 +88,8 @@ END;
         old_owner, old_is_dangling, old_key, old_links, new_owner, new_is_dangling, new_key, new_links, '{id}', '{true}');
     IF fenced IS NOT NULL THEN
         PERFORM cellshift.admit_cascade(fenced, TG_RELID, TG_OP, old_tid, OLD, NEW);
+    ELSIF new_owner = old_owner AND ROW(OLD."parent_id", OLD."org_id", OLD."id")::pg_catalog.text IS DISTINCT FROM ROW(NEW."parent_id", NEW."org_id", NEW."id")::pg_catalog.text COLLATE "C" THEN
+        PERFORM cellshift.log_reparenting(root, new_owner, '{id}', new_links);
     END IF;
 END
 
