@@ -2,6 +2,7 @@ package fieldfailures
 
 import (
 	"fmt"
+	"regexp"
 	"testing"
 	"time"
 
@@ -12,6 +13,16 @@ import (
 	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/internal/pg"
 )
+
+// getCancellationTime returns when the mover has logged the termination of conn's session.
+func (f *fixture) getCancellationTime(conn *pgx.Conn) time.Time {
+	f.t.Helper()
+	match := regexp.MustCompile(fmt.Sprintf(`time=(\S+) .*cancelled a long writer.* pid %d `, conn.PgConn().PID())).FindStringSubmatch(f.ReadLog(moverName))
+	require.NotNil(f.t, match)
+	loggedAt, err := time.Parse(time.RFC3339Nano, match[1])
+	require.NoError(f.t, err)
+	return loggedAt
+}
 
 func TestOnlyLongWritersAreCancelledAndOnlyOnRequest(t *testing.T) {
 	t.Parallel()
@@ -35,6 +46,12 @@ func TestOnlyLongWritersAreCancelledAndOnlyOnRequest(t *testing.T) {
 		autocommitResult <- err
 	}()
 	f.waitForCondition(source, "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND query LIKE '%write_slowly($1)')")
+	queued, queuedResult := f.openSession(source, "BEGIN; INSERT INTO notes VALUES (-8, 1)"), make(chan error, 1)
+	go func() {
+		_, err := queued.Exec(t.Context(), "SELECT write_slowly(-4)")
+		queuedResult <- err
+	}()
+	f.waitForCondition(source, fmt.Sprintf("cardinality(pg_blocking_pids(%d)) > 0", queued.PgConn().PID()))
 	neighbour := f.openSession(source, "BEGIN; INSERT INTO notes VALUES (-6, 3)")
 	reader := openRouted("BEGIN; SELECT FROM notes")
 	var shortWriters noteWriters
@@ -56,6 +73,9 @@ func TestOnlyLongWritersAreCancelledAndOnlyOnRequest(t *testing.T) {
 	requireRefusal(t, <-autocommitResult)
 	_, err = direct.Exec(t.Context(), "COMMIT")
 	require.True(t, pg.HasCode(err, pgerrcode.AdminShutdown), "%v", err)
+	// A short writer instead of queued could have finished in this time.
+	require.Error(t, <-queuedResult)
+	require.Greater(t, f.getCancellationTime(queued).Sub(f.getCancellationTime(direct)), 400*time.Millisecond)
 	f.execInSession(neighbour, "COMMIT")
 	f.execInSession(reader, "COMMIT")
 	f.requireRows(source, "SELECT id FROM notes WHERE id < 0", "(-6)")

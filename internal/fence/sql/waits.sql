@@ -59,13 +59,19 @@ END $$;
 
 -- Terminates the writers of at least minimum_age, only while a freeze waits for them, and returns their descriptions.
 -- One that waits for another of them is spared, since it may be short.
-CREATE OR REPLACE FUNCTION cellshift.cancel_writers(tenant_key text, minimum_age interval) RETURNS SETOF text
+CREATE OR REPLACE FUNCTION cellshift.cancel_writers(tenant_key text, minimum_age interval, OUT descriptions text[], OUT has_spared boolean)
 LANGUAGE plpgsql AS $$
+DECLARE
+    pids integer[];
 BEGIN
+    has_spared := false;
     IF EXISTS (SELECT FROM cellshift.advisory_lock WHERE key = cellshift.get_write_lock(tenant_key) AND is_exclusive AND NOT granted) THEN
-        RETURN QUERY WITH writer AS MATERIALIZED (SELECT * FROM cellshift.list_writers(tenant_key, minimum_age) WHERE is_cancellable),
-        unblocked AS MATERIALIZED (SELECT * FROM writer WHERE NOT pg_blocking_pids(writer_pid) && ARRAY(SELECT writer_pid FROM writer))
-        SELECT writer_description FROM unblocked WHERE pg_terminate_backend(writer_pid);
+        -- The selection is complete before the first termination, which unblocks other writers.
+        WITH writer AS MATERIALIZED (SELECT * FROM cellshift.list_writers(tenant_key, minimum_age) WHERE is_cancellable),
+        classified AS MATERIALIZED (SELECT *, pg_blocking_pids(writer_pid) && ARRAY(SELECT writer_pid FROM writer) AS is_blocked FROM writer)
+        SELECT array_agg(writer_pid) FILTER (WHERE NOT is_blocked), array_agg(writer_description) FILTER (WHERE NOT is_blocked), coalesce(bool_or(is_blocked), false)
+        INTO pids, descriptions, has_spared FROM classified;
+        descriptions := ARRAY(SELECT description FROM unnest(pids, descriptions) AS selected(pid, description) WHERE pg_terminate_backend(pid));
     END IF;
 END $$;
 

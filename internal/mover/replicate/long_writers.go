@@ -227,11 +227,15 @@ func (loop *roundLoop) attemptCancellation(ctx context.Context) error {
 func (run *run) cancelWriters(ctx context.Context, age time.Duration) error {
 	return run.source.Snapshots.Use(ctx, func(conn *pgx.Conn) error {
 		for {
-			descriptions, err := fence.CancelWriters(ctx, conn, run.Lease.Tenant, age)
+			descriptions, hasSpared, err := fence.CancelWriters(ctx, conn, run.Lease.Tenant, age)
 			for _, description := range descriptions {
 				run.Logger.Warn("cancelled a long writer", "transaction", description)
 			}
-			if err = cmp.Or(err, pg.Sleep(ctx, cancellationPollInterval)); err != nil {
+			delay := cancellationPollInterval
+			if hasSpared {
+				delay = age / 2 // A spared writer can be old only because it has waited, so it gets time to finish.
+			}
+			if err = cmp.Or(err, pg.Sleep(ctx, delay)); err != nil {
 				return err
 			}
 		}
