@@ -4,19 +4,21 @@ A model that had not written the code checked the changes since 9b8e172 against 
 
 ## Method
 
-It read each promise against the SQL, and then ran scripts on local clusters of PostgreSQL 18. The regression tests also ran on 15.
+It read each promise against the SQL, and then ran scripts on local clusters of PostgreSQL 18. The first three rows, the last one and the regression tests also ran on 15.
 It ran no side-by-side comparison with the fence of 9b8e172: each write was compared with the documented result instead.
 
 | Promise | What was run | Result |
 |---|---|---|
 | Only the owner accepts a write, and a moving tenant's is logged | Identifiers with `%s`, `$1`, quotes and the generator's own names. A partition with another column order, rows that change partition, bulk `UPDATE`, `INSERT` and `MERGE` past the cache's threshold. A retyped parent key, temporary objects that shadow `text` and a parent, unusual settings, writes after a purge. | Held |
+| A move that starts inside a transaction logs its later writes | Nine writers at three isolation levels, with prepared statements, savepoints and bulk inserts, while 118 exports set and cleared the flags | All 6,223 rows that committed after the wait for writers were logged |
 | The upgrade from 0e62bd1 keeps that | Three direct writers during the upgrade: an exporting tenant, a neighbour, a tenant that had left | No error for the first two, 1,284 of 1,284 refused for the third, equal copies |
 | A migration is fenced in its transaction | 600 new tables in one transaction, savepoints, `DISCARD TEMP`, new owners, an owner that becomes privileged | Findings 1 to 4 |
 | Dumps and `pg_upgrade` work | Also a restore on a server without the role | Finding 5 |
 | `migrate` changes each copy once | During a copy, with unique keys, parent rules, shared rows, a remap, a purge, a killed migrator's open transaction, a failover of each cell, two runs, and Django 3.2 | Findings 9 to 11 |
 | `hide_unowned` hides only others' copies | Partitions, an isolated tenant, a routed writer and open transactions across a cutover | Findings 6 to 8 |
 
-`tenant delete`, the warnings about unguarded writers, and the races of the flags in cached plans were only read, with no finding.
+`tenant delete` and the warnings about unguarded writers were only read, with no finding. One write was accepted by design: if a migration
+renames the owner column and gives its name to another column, the rule follows the name.
 
 ## Findings
 
