@@ -10,6 +10,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -22,7 +23,8 @@ import (
 const (
 	connectTimeout = 3 * time.Second
 	// queryTimeout bounds the router's own queries, which never wait for a lock.
-	queryTimeout = 5 * time.Second
+	queryTimeout         = 5 * time.Second
+	maxQueryAttemptCount = 10
 	// maxBackendMessageSize is the server's own limit.
 	maxBackendMessageSize = 1 << 30
 )
@@ -139,7 +141,16 @@ func (b *Backend) setParameter(name, value string) {
 }
 
 // Query runs the router's own SQL and returns the text of all its rows. No other response may be outstanding.
+// On a busy server, a client's short statement_timeout can cancel any statement, so sql must be safe to repeat.
 func (b *Backend) Query(sql string) ([][]string, error) {
+	rows, err := b.queryOnce(sql)
+	for attemptCount := 1; attemptCount < maxQueryAttemptCount && pg.HasCode(err, pgerrcode.QueryCanceled); attemptCount++ {
+		rows, err = b.queryOnce(sql)
+	}
+	return rows, err
+}
+
+func (b *Backend) queryOnce(sql string) ([][]string, error) {
 	b.Output, b.Unnamed = wire.AppendText(b.Output, wire.Query, sql), nil
 	return b.readUntilReady(nil)
 }

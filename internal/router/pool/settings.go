@@ -122,7 +122,7 @@ func (f *fingerprint) isCurrent(checks *handOverChecks, settings *Settings) bool
 func (b *Backend) RecordSettings(assignedNames []string, startup *Settings) (*Settings, error) {
 	checks := b.pool.catalog.getChecks()
 	assignedNames = slices.AppendSeq(slices.Clone(assignedNames), maps.Keys(b.settings.Values))
-	values, err := b.readSettings("", assignedNames, checks.customNames)
+	values, err := b.readSettings(b.queryOnce, "", assignedNames, checks.customNames)
 	if pg.HasCode(err, pgerrcode.QueryCanceled) {
 		values, err = b.readSettingsWithoutTimeout(assignedNames, checks.customNames)
 	}
@@ -140,7 +140,7 @@ func (b *Backend) RecordSettings(assignedNames []string, startup *Settings) (*Se
 	b.settings, b.fingerprint = NewSettings(values), fingerprint{}
 	if checks.fingerprint != nil {
 		// Without a fingerprint, the next hand-over only returns the backend to this client.
-		rows, err := b.Query(checks.fingerprint.SQL)
+		rows, err := b.queryOnce(checks.fingerprint.SQL)
 		if err == nil {
 			b.fingerprint = fingerprint{checks: checks, settings: b.settings, value: []byte(rows[0][0])}
 		} else if !IsStatementError(err) {
@@ -156,7 +156,7 @@ func (b *Backend) readSettingsWithoutTimeout(assignedNames, otherNames []string)
 	if err != nil {
 		return nil, err
 	}
-	values, err := b.readSettings("SET LOCAL statement_timeout = 0;", assignedNames, otherNames)
+	values, err := b.readSettings(b.Query, "SET LOCAL statement_timeout = 0;", assignedNames, otherNames)
 	if err == nil {
 		values["statement_timeout"] = rows[0][0]
 	}
@@ -165,14 +165,14 @@ func (b *Backend) readSettingsWithoutTimeout(assignedNames, otherNames []string)
 
 // readSettings omits a setting that pg_settings does not list if it has its default and is not among assignedNames.
 // Assigning NULL until the end of the query's transaction reveals that default.
-func (b *Backend) readSettings(prefix string, assignedNames, otherNames []string) (map[string]string, error) {
+func (b *Backend) readSettings(query func(sql string) ([][]string, error), prefix string, assignedNames, otherNames []string) (map[string]string, error) {
 	names := slices.DeleteFunc(slices.Concat(assignedNames, otherNames), func(name string) bool {
 		return !strings.Contains(name, ".") || slices.Contains(guardSettings, name)
 	})
 	slices.Sort(names)
 	names = append(slices.Compact(names), "role", "session_authorization")
 	const encodedRow = `SELECT pg_catalog.encode(pg_catalog.convert_to(pg_catalog.concat(name, '=', pg_catalog.current_setting(name)), 'UTF8'), 'hex')`
-	rows, err := b.Query(prefix + "RESET " + strings.Join(guardSettings, "; RESET ") + ";" +
+	rows, err := query(prefix + "RESET " + strings.Join(guardSettings, "; RESET ") + ";" +
 		encodedRow + `, true FROM pg_catalog.pg_settings WHERE source OPERATOR(pg_catalog.=) 'session'
 		AND name OPERATOR(pg_catalog.<>) ALL ('{transaction_isolation, transaction_read_only, transaction_deferrable}');` +
 		encodedRow + `, pg_catalog.current_setting(name) OPERATOR(pg_catalog.<>) pg_catalog.set_config(name, NULL, true)
