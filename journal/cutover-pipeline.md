@@ -24,7 +24,7 @@ byte by byte in the mover, and a trigger on the target could otherwise commit ro
 | | **The record waits on the server for the transfers' transaction IDs** | It also proves their commits, which the mover used to assert. |
 | Seal | After the drain record | One more round trip. |
 | | **Beside it** | A sealed source can now have an undrained target, which could not be voided. So the target records the attempt's beginning during the freeze. The seal checks the target's ledger as of then, and the drain record requires that it has not changed. |
-| Descendants | List them before the transfers | Three round trips per level. They now use the snapshot's own connection, beside the transfers, and a second replacement follows only if they find a row. |
+| Descendants | List them before the transfers | Three round trips per level. They now take one, on the snapshot's own connection. For inserted and deleted parents they run beside the transfers, and a second replacement follows only if they find a row. |
 | Authority | Any controller | A follower forwards the write, which adds one. Followers now mark their answers, and the mover moves on to the next controller. Not measured alone. |
 | Release | One probe per router polls the target | By the code, one and a half round trips for each waiting request. Requests now wait on the target for a lock of the mover's session. Not measured alone. |
 

@@ -56,7 +56,7 @@ With the fixes of 1 to 3, the own checker found no difference in 75 cutovers, 57
 Not reproduced, and not changed:
 
 - `cancel_writers` terminates by pid. A pooled backend that ends its long transaction between the listing and the signal could lose its next one.
-- A final round lists the target's descendants concurrently with its writes, and can miss a parent that they delete. The sweep of orphans covers that after a transfer, but not after a `d` change of an `any_of` rule.
+- A final round lists the target's descendants concurrently with its writes, and can miss a parent that they delete. The sweep of orphans covers that after a transfer, but not after a `d` change of an `any_of` rule. (Since changed: only the listing for an inserted or deleted parent is concurrent.)
 - Fix 4 covers one generation of writers, not a chain as in 2.
 
 ## Changed tests

@@ -121,9 +121,11 @@ func (run *run) applyBatch(ctx context.Context, result *round, isFinal bool) err
 		descendants, err = run.listDescendants(ctx, batch, result.subtrees)
 		return err
 	})
-	// The listing usually finds no row that the batch lacks, so a final round does not wait for it.
+	// The children of an inserted or deleted parent are usually in the batch, so a final round does not wait for their listing.
+	// Any other listing needs the target's rows as they were before the round.
+	listsConcurrently := isFinal && result.subtrees.hasOnlyLooseChildren()
 	changes := []changelog.Set{batch.Changes}
-	if !isFinal {
+	if !listsConcurrently {
 		if err := listing.Wait(); err != nil {
 			return err
 		}
@@ -131,7 +133,7 @@ func (run *run) applyBatch(ctx context.Context, result *round, isFinal bool) err
 	}
 	owned, shared := run.groupKeys(changes...)
 	keyCount, copied, err := run.startReplacement(ctx, result, deferred, owned, shared, isFinal)
-	if err = cmp.Or(listing.Wait(), err); err == nil && isFinal && len(descendants) > 0 {
+	if err = cmp.Or(listing.Wait(), err); err == nil && listsConcurrently && len(descendants) > 0 {
 		if err = result.replacement.Wait(); err == nil {
 			owned, _ = run.groupKeys(descendants)
 			_, _, err = run.startReplacement(ctx, result, deferred, owned, nil, isFinal)

@@ -3,6 +3,7 @@ package replicate
 import (
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/cellshift/cellshift/internal/mover/changelog"
@@ -16,6 +17,12 @@ type subtreePlan struct {
 	newWait, passedWait              int64
 	hasTransfers, hasWaitingArrivals bool
 	waitingCount                     int
+}
+
+func (plan subtreePlan) hasOnlyLooseChildren() bool {
+	return !slices.ContainsFunc(slices.Concat(plan.newArrivals, plan.passedArrivals, plan.others), func(change changelog.Change) bool {
+		return change.Kind != changelog.KindLooseChildren
+	})
 }
 
 // isArrival applies to a change that has a wait. A KindReparenting has one only if it can be an arrival.
