@@ -34,6 +34,8 @@ All six were reproduced. By reading, 1 to 5 are older than the changes under rev
 | 6 | A short writer that had queued behind a long one was old too, and was terminated 20 ms after it was unblocked. | It gets 500 ms. | `TestOnlyLongWritersAreCancelledAndOnlyOnRequest` |
 
 With the fixes of 1 to 3, the own checker found no difference in 75 cutovers, 57 of them under transfers (150 attempts, 35 faults of target sessions).
+With all fixes, it found none in another 48 (92 attempts). `TestRandomFaultsKeepThePromises -long -seed 41` then passed 60 steps with 73 cutovers and 1,223,228 checked operations,
+and `test/promises -run TestPromisesHoldWhile -seed 77` passed. Those two have the routed readers and the failovers.
 
 ## Options that were rejected
 
