@@ -3,7 +3,7 @@
 ## Problem
 
 A move is usually made because the source's primary is nearly full, and the copy reads the whole tenant there. In a 2 GB move the mover's
-sessions used 15 to 20 CPU-seconds of the primary, about half of them for the copy. A standby can serve those reads, but a round drops the
+sessions used 15 to 20 CPU-seconds of the primary. A standby can serve those reads, but a round drops the
 keys of pending chunks on the assumption that their snapshots come later. On a standby, later in time is not later in the log.
 
 ## Which position a read needs
@@ -28,7 +28,7 @@ of the tenant up to there.
 
 A hung standby reports no error, and without `hot_standby_feedback` a read can stall the replay for `max_standby_streaming_delay`, which delays routers' standby
 reads and other tenants' cutovers. One check covers both: during a read, the standby must keep showing new markers within 1 s, or the mover closes
-the read's socket. It does not cancel the transfer's context, which could interrupt the target's commit and leave its outcome unknown.
+the read's socket. The markers are requested for that purpose, since rounds can be 2 s apart. It does not cancel the transfer's context, which could interrupt the target's commit and leave its outcome unknown.
 
 Every other error of a standby read, including a conflict or a refused row on the target, repeats the chunk from the primary. That costs one more attempt, and
 keeps a stale read from ever deciding that a move fails.

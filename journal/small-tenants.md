@@ -1,0 +1,52 @@
+# The cost of a small tenant
+
+## Problem
+
+The goal for 10 MB tenants in 400 tables is twice `hybrid`'s moves per hour. It was missed. On few cores Cellshift is bound by CPU time and `hybrid` is not.
+
+The recipe is `bench/move throughput -unthrottled -tenants 64 -size 640MB -source-size 300MB -target-size 150MB -source-writes 200 -target-writes 100 -native-schema -long-writers 0`,
+with PostgreSQL 18, data on tmpfs and no huge pages. Each tenant has 21,000 rows, in all 400 tables, and the tenants' rows are interleaved on the pages.
+
+## The profile
+
+A move read its rows up to five times on the source: preflight, copy, verification, the copy audit, and the search for dangling rows when its reverse job ends.
+With a statement for each table, pass and cell, it sent about 4,000 statements on tables and 1,200 updates of chunk records. A checksum of a 10-row table takes 190 µs in a session that knows the table
+and 700 µs in one that does not; the scan alone takes 70 and 330. About 10 sessions per move and cell are new.
+
+## Changes
+
+Milliseconds of statement time per move, both cells, from the servers' logs on a loaded machine, one run before (4 moves at a time) and one after (8):
+
+| Change | Before | After |
+|---|---|---|
+| Moves share a fence check that has passed for the same catalog, for 10 s | 236 | under 25 |
+| One statement updates a batch's chunk records, and the copy audit knows which tables are small | 360 | 241 |
+| The search for dangling rows counts first, 16 tables at a time | 370 | 129 |
+| A cell's jobs share the catalog check of each second | 126 | 54 |
+| Small tables are hashed as text, which is quicker to plan | 1,013 | 1,044: no gain here. On 10 rows alone it is 157 µs against 193, and 448 against 720 in a new session. |
+| The comparison of the cells uses the catalog's digest instead of its own | 179 | 216: a loss, kept for having one digest |
+| The schema is not read again for its table sizes | not isolated | |
+
+Together, all processes used 190 CPU-seconds for 64 moves instead of 255, in one profile each.
+
+The three caches (a mover's schema, the comparison of two cells, the controller's installation) are now one type, `catalog.Cache`, and the fence check uses it too.
+Two digests remain: the complete one, and the one that a cutover can afford.
+
+Two other features then slowed a batch. Cutovers into one cell queued behind each other, so that the phase `ready` took 2.3 s, and each move analyzed the same tables again.
+A tenant without writes now skips the queue, and small moves vacuum a target once a minute. The phase fell to 0.5 s.
+
+## The result, and the limit
+
+| One 8-core virtual machine | Cellshift | With pools of 12 instead of 32 | `hybrid-1` |
+|---|---|---|---|
+| Tenants per hour | 5,929; 5,611 | 5,937; 6,034 | 11,183; 11,276 |
+| Both cells' CPU-seconds per tenant | 3.7; 3.9 | 3.5; 3.4 | 1.5; 1.6 |
+| Idle CPU | 3 to 4% | 5 to 6% | 27 to 33% |
+
+`hybrid` reads and writes each row once, which is 1.5 s of the 3.7. Twice its rate would be 6.2 moves per second, and on 8 cores that allows 1.3 s for everything.
+So the goal is out of reach here even for a bare copy. At the present cost it needs about 26 cores, and a peer that does not gain from them.
+
+Smaller pools, which keep fewer sessions cold, saved 8% of the CPU time. They were not kept, because they also cap the streams of large moves at 10.
+Statements prepared for each table were rejected on paper: every session of a crowded cell would hold 1,200 plans.
+The cost still follows the number of tables: an empty table takes 90 µs per pass and cell. Pooling the control connections, and one probe for the tables
+in which the tenant has no row, are the next steps.
