@@ -36,6 +36,7 @@ renames the owner column and gives its name to another column, the rule follows 
 | 10 | Each write of a migration read the records of all its earlier transactions, so a backfill with one transaction per row was quadratic. | Reproduced as a count of rows read | A local setting names the recorded tenants. |
 | 11 | A migration that inserts a `shared` row with a unique value for each tenant fails the move in progress with a collision. | Reproduced | **Open**, and documented. No data is lost. |
 | 12 | If pg_hba.conf refused the cell's role, `cell add` only warned. | Known | It refuses with the line, and drops the new role. An older cell keeps serving, shows the error, and is tried again every 10 s. |
+| 13 | A write that was in its trigger when the upgrade from 0e62bd1 committed failed with `42883`, because the upgrade dropped an overload of `log_links`. | One failure of `TestUpgradeUnderLoad` | The overload stays. |
 
 Finding 6 has a sibling that was only read: under a role without `BYPASSRLS`, an application's own forced policy that is added after a
 move can hide a parent too. Failing every lookup under row security would also refuse neighbours' cascades, so it is documented instead.

@@ -109,6 +109,8 @@ func TestMigratedSchemaEqualsNewSchema(t *testing.T) {
 	migrated, created := newFormat2Fixture(t), newFixture(t, "", "")
 	migrated.install()
 	require.Equal(t, created.queryText(created.admin, describeSQL), migrated.queryText(migrated.admin, describeSQL))
+	// The previous admit_row makes this call, and can have started before the upgrade's commit.
+	migrated.execute(migrated.admin, "SELECT cellshift.log_links('note'::regclass, '{1}', false, false, '{id}', '{false}', '{100}', NULL)")
 }
 
 func TestTenantRegisteredDuringAnUpgradeIsFenced(t *testing.T) {

@@ -1,3 +1,2 @@
--- The result of the first function, and the parameters of the second, have changed.
+-- The result of this function has changed. The previous overload of log_links stays, because a trigger that is running during the upgrade can still call it.
 DROP FUNCTION IF EXISTS cellshift.list_writers(text, interval);
-DROP FUNCTION IF EXISTS cellshift.log_links(oid, text[], boolean, boolean, text[], boolean[], text[], text[]);
