@@ -87,7 +87,8 @@ func TestClient(t *testing.T) {
 			cluster.MustRun("move", "wait", tenant, "--phase", "ready")
 			var callCount, value int
 			require.NoError(t, client.RunTransaction(ctx, tenant, pgx.TxOptions{AccessMode: pgx.ReadOnly}, func(tx pgx.Tx) error {
-				if callCount++; callCount == 1 {
+				callCount++
+				if callCount == 1 {
 					cluster.MustRun("move", "cutover", tenant)
 					require.NoError(t, increment(ctx, client, tenant))
 				}

@@ -69,7 +69,8 @@ func runAttempt(ctx context.Context, current route, options pgx.TxOptions, work 
 		return IsRefused(err) || isUnavailable(err), err
 	}
 	defer func() { _ = tx.Rollback(ctx) }() // Also if work panics. A failed rollback closes the connection.
-	if err = work(tx); err == nil {
+	err = work(tx)
+	if err == nil {
 		err = tx.Commit(ctx)
 		return IsRefused(err), err
 	}

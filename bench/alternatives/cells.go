@@ -81,7 +81,8 @@ func (side *endpoint) resetDatabase(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if err = side.CreateDatabase(ctx, database); err == nil {
+	err = side.CreateDatabase(ctx, database)
+	if err == nil {
 		side.conn, err = pg.Connect(ctx, side.getDSN())
 	}
 	if err != nil {
@@ -123,7 +124,8 @@ func (cells cells) installFences(ctx context.Context, tenancyFile []byte) error 
 		return err
 	}
 	return cells.forEach(func(side *endpoint) (err error) {
-		if side.schema, err = tenancy.LoadSchema(ctx, side.conn, config); err != nil {
+		side.schema, err = tenancy.LoadSchema(ctx, side.conn, config)
+		if err != nil {
 			return err
 		}
 		if err := fence.Install(ctx, side.conn, side.schema, domain.CellName(side.GetPrimary().Name)); err != nil {
@@ -153,11 +155,13 @@ func (side *endpoint) newPool(ctx context.Context, setUp func(context.Context, *
 // useApplier runs work with the product's applier, and closes its sessions.
 func (cells cells) useApplier(ctx context.Context, work func(*transfer.Applier) error) (err error) {
 	applier := &transfer.Applier{Catalog: transfer.NewCatalog(cells.source.schema, cells.target.schema, lease.Tenant), Lease: lease}
-	if applier.Source, err = cells.source.newPool(ctx, transfer.SetUpReadSession); err != nil {
+	applier.Source, err = cells.source.newPool(ctx, transfer.SetUpReadSession)
+	if err != nil {
 		return err
 	}
 	defer applier.Source.Close()
-	if applier.Target, err = cells.target.newPool(ctx, transfer.SetUpWriteSession); err != nil {
+	applier.Target, err = cells.target.newPool(ctx, transfer.SetUpWriteSession)
+	if err != nil {
 		return err
 	}
 	defer applier.Target.Close()

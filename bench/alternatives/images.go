@@ -176,7 +176,8 @@ func (images tableImages) addChange(tuple *pglogrepl.TupleData, existed, exists 
 		image = &rowImage{existed: existed}
 		images[getInteger(0)] = image
 	}
-	if image.exists = exists; !exists {
+	image.exists = exists
+	if !exists {
 		return
 	}
 	image.counter, image.title = getInteger(2), string(tuple.Columns[3].Data)

@@ -73,7 +73,8 @@ func measureIndexBuild(ctx context.Context, options options, binary, moverArgume
 	_, err = api.Operator.ApplyTenancy(ctx, &cellshiftv1.ApplyTenancyRequest{File: dataset.GetTenancyFile()})
 	err = errors.Join(err, dataset.Seed(ctx, dsns))
 	for number := 1; number <= 2 && err == nil; number++ {
-		if err = executeInParallel(ctx, cluster.GetAppDSN(number), statements); err == nil {
+		err = executeInParallel(ctx, cluster.GetAppDSN(number), statements)
+		if err == nil {
 			_, err = api.Operator.AddCell(ctx, &cellshiftv1.AddCellRequest{Name: string(cluster.GetCellName(number)), Dsn: string(cluster.GetAdminDSN(number))})
 		}
 	}

@@ -53,7 +53,8 @@ func main() {
 func runBenchmark(benchmark func(context.Context, options, *report) error, options options) (err error) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	if options.directory, err = os.MkdirTemp("", "cellshift-bench-alternatives-"); err != nil {
+	options.directory, err = os.MkdirTemp("", "cellshift-bench-alternatives-")
+	if err != nil {
 		return err
 	}
 	report := &report{}

@@ -109,7 +109,8 @@ func startTraffic(ctx context.Context, options options, cells cells, dataset *wo
 	clients.Tenants = dataset.MovingTenants
 	_, tenantError := traffic.Start(ctx, clients)
 	clients.Tenants = dataset.Neighbours[0]
-	if _, err = traffic.Start(ctx, clients); err != nil || tenantError != nil {
+	_, err = traffic.Start(ctx, clients)
+	if err != nil || tenantError != nil {
 		return nil, errors.Join(tenantError, err, traffic.Stop())
 	}
 	return traffic, nil

@@ -95,7 +95,8 @@ func (b *benchmark) addCleanup(cleanup func(context.Context) error) {
 func (b *benchmark) runScenario(scenario func(*benchmark, context.Context) error) (err error) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	if b.directory, err = os.MkdirTemp("", "cellshift-bench-fence-"); err != nil {
+	b.directory, err = os.MkdirTemp("", "cellshift-bench-fence-")
+	if err != nil {
 		return err
 	}
 	defer func() {
@@ -110,7 +111,8 @@ func (b *benchmark) runScenario(scenario func(*benchmark, context.Context) error
 	}
 	if len(b.binaries) == 0 {
 		b.binaries = make([]string, 1)
-		if b.binaries[0], err = harness.BuildBinary(ctx, b.directory); err != nil {
+		b.binaries[0], err = harness.BuildBinary(ctx, b.directory)
+		if err != nil {
 			return err
 		}
 	}

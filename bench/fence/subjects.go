@@ -127,7 +127,8 @@ func (b *benchmark) reservePort() (int, error) {
 }
 
 func (b *benchmark) startUnfenced(ctx context.Context, s *subject, data dataset) (err error) {
-	if s.unfenced, err = b.startServer(ctx); err != nil {
+	s.unfenced, err = b.startServer(ctx)
+	if err != nil {
 		return err
 	}
 	if err := harness.ExecuteSQL(ctx, s.unfenced.GetAppDSN(local.Database), data.formatSQL(1)); err != nil {
@@ -145,7 +146,8 @@ func (b *benchmark) startUnfenced(ctx context.Context, s *subject, data dataset)
 }
 
 func (b *benchmark) startCluster(ctx context.Context, s *subject, options local.Options, data dataset, tenancyPath string) (err error) {
-	if s.cluster, err = local.Create(ctx, options); err != nil {
+	s.cluster, err = local.Create(ctx, options)
+	if err != nil {
 		return err
 	}
 	b.addCleanup(s.cluster.Delete)

@@ -83,10 +83,12 @@ type probe struct{ nativepeer.Marker }
 
 func (run *run) openProbe(ctx context.Context, tenant history.TenantID) (_ *probe, err error) {
 	probe := &probe{nativepeer.Marker{Tenant: tenant}}
-	if probe.Source, err = run.connectCell(ctx, sourceCell); err != nil {
+	probe.Source, err = run.connectCell(ctx, sourceCell)
+	if err != nil {
 		return nil, err
 	}
-	if probe.Target, err = run.connectCell(ctx, targetCell); err != nil {
+	probe.Target, err = run.connectCell(ctx, targetCell)
+	if err != nil {
 		pg.Close(probe.Source)
 		return nil, err
 	}

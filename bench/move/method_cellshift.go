@@ -43,7 +43,8 @@ func (*cellshiftMethod) configure(*local.Options) error { return nil }
 
 func (method *cellshiftMethod) install(ctx context.Context) (err error) {
 	cluster := method.run.cluster
-	if method.api, err = apiclient.New(cluster.GetClientConfig()); err != nil {
+	method.api, err = apiclient.New(cluster.GetClientConfig())
+	if err != nil {
 		return err
 	}
 	if _, err := method.api.Operator.ApplyTenancy(ctx, &cellshiftv1.ApplyTenancyRequest{File: method.run.dataset.GetTenancyFile()}); err != nil {

@@ -33,7 +33,8 @@ type pooler struct {
 func newPooler(cluster *local.Cluster, index int) (_ *pooler, err error) {
 	pooler := &pooler{cluster: cluster, basePath: filepath.Join(cluster.Directory, fmt.Sprintf("pgbouncer-%d", index+1))}
 	pooler.handle = process.NewHandle(pooler.basePath)
-	if pooler.owner, err = getServerCredential(cluster); err != nil {
+	pooler.owner, err = getServerCredential(cluster)
+	if err != nil {
 		return nil, err
 	}
 	pooler.port, err = freeport.Reserve(1)

@@ -58,7 +58,8 @@ func runOnce(ctx context.Context, config config, methodName, outputDirectory str
 	ctx, cancel := context.WithTimeout(ctx, config.Timeout)
 	defer cancel()
 	run := &run{config: config, outputDirectory: outputDirectory, figures: figures{}}
-	if run.method, err = newMethod(methodName, run); err != nil {
+	run.method, err = newMethod(methodName, run)
+	if err != nil {
 		return nil, err
 	}
 	if err := os.Mkdir(outputDirectory, 0o755); err != nil {
@@ -92,7 +93,8 @@ func runOnce(ctx context.Context, config config, methodName, outputDirectory str
 	if err := run.timeStep(ctx, "install", run.method.install); err != nil {
 		return nil, err
 	}
-	if run.traffic, err = workload.NewTraffic(run.dataset, directory); err != nil {
+	run.traffic, err = workload.NewTraffic(run.dataset, directory)
+	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, run.traffic.Stop()) }()
@@ -101,7 +103,8 @@ func runOnce(ctx context.Context, config config, methodName, outputDirectory str
 
 func (run *run) createCluster(ctx context.Context, directory string) (err error) {
 	options := local.GetDefaultOptions(directory)
-	if options.Executable, err = filepath.Abs(run.config.Binary); err != nil {
+	options.Executable, err = filepath.Abs(run.config.Binary)
+	if err != nil {
 		return err
 	}
 	options.BinDirectories, options.Settings = []string{run.config.BinDirectory}, maps.Clone(run.config.Settings)

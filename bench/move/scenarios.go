@@ -204,7 +204,8 @@ func measureCatchUp(ctx context.Context, run *run) error {
 			return err
 		}
 		run.figures["catchup_seconds"] = time.Since(start).Seconds()
-		if actual, err = probe.getFingerprint(ctx, probe.Target, tableNames); err != nil {
+		actual, err = probe.getFingerprint(ctx, probe.Target, tableNames)
+		if err != nil {
 			return err
 		}
 	}
@@ -219,7 +220,8 @@ func measureConcurrentMoves(ctx context.Context, run *run) (err error) {
 		if err := run.replicateTenants(ctx, name+"_ready", tenants); err != nil {
 			return err
 		}
-		if run.figures[name+"_decoding_cores"], err = run.measureDecodingCores(ctx); err != nil {
+		run.figures[name+"_decoding_cores"], err = run.measureDecodingCores(ctx)
+		if err != nil {
 			return err
 		}
 	}

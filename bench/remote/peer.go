@@ -78,7 +78,8 @@ func (peer *peer) startReplication(ctx context.Context) (err error) {
 	marker := &peer.marker
 	marker.Tenant = peer.dataset.MovingTenants[0]
 	for index, conn := range []**pgx.Conn{&marker.Source, &marker.Target} {
-		if *conn, err = pgx.Connect(ctx, string(peer.adminDSNs[index])); err != nil {
+		*conn, err = pgx.Connect(ctx, string(peer.adminDSNs[index]))
+		if err != nil {
 			return err
 		}
 		if _, err := (*conn).Exec(ctx, nativepeer.GetPublicationSQL(peer.dataset.GetTableNames(), marker.Tenant)); err != nil {

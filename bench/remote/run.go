@@ -77,7 +77,8 @@ func runLoad(ctx context.Context, config config, dataset *workload.Dataset) erro
 		if err := tenant.refreshRoute(ctx); err != nil {
 			return err
 		}
-		if tenant.clients, err = startClients([]history.TenantID{tenant.id}, config.writeRate, config.readRate, config.longWriterCount); err != nil {
+		tenant.clients, err = startClients([]history.TenantID{tenant.id}, config.writeRate, config.readRate, config.longWriterCount)
+		if err != nil {
 			return err
 		}
 		tenants = append(tenants, tenant)
@@ -124,7 +125,8 @@ func runMoves(ctx context.Context, config config, tenants []*movingTenant) error
 			}
 		})
 	}
-	if moving.Wait(); config.moveCount == 0 {
+	moving.Wait()
+	if config.moveCount == 0 {
 		<-moveContext.Done()
 	}
 	stopMoving()
@@ -163,7 +165,8 @@ func printResult(tenants []*movingTenant, neighbours []*workload.Group, report *
 			return err
 		}
 		summary.logStalls("cellshift")
-		if output.Tenants = append(output.Tenants, summary); summary.FailedMoveCount > 0 {
+		output.Tenants = append(output.Tenants, summary)
+		if summary.FailedMoveCount > 0 {
 			failure = errors.Join(failure, fmt.Errorf("%d moves of tenant %d failed or were aborted", summary.FailedMoveCount, tenant.id))
 		}
 	}

@@ -142,7 +142,8 @@ func (tenant *movingTenant) driveMove(ctx context.Context, step func(context.Con
 		if isFinished {
 			return response.GetMove()
 		}
-		if delay = 4 * pollInterval; err != nil {
+		delay = 4 * pollInterval
+		if err != nil {
 			slog.Warn("a call to the controllers failed", "tenant", tenant.id, "error", err)
 			delay = time.Second
 		}

@@ -45,7 +45,8 @@ func (b *benchmark) createCluster(ctx context.Context) (err error) {
 	}
 	if len(b.binaries) == 0 {
 		b.binaries = make([]string, 1)
-		if b.binaries[0], err = harness.BuildBinary(ctx, b.directory); err != nil {
+		b.binaries[0], err = harness.BuildBinary(ctx, b.directory)
+		if err != nil {
 			return err
 		}
 	}
@@ -57,7 +58,8 @@ func (b *benchmark) createCluster(ctx context.Context) (err error) {
 	if b.scenario == "standby" {
 		options.Standbys = 1
 	}
-	if b.cluster, err = local.Create(ctx, options); err != nil {
+	b.cluster, err = local.Create(ctx, options)
+	if err != nil {
 		return err
 	}
 	tenancyPath := filepath.Join(b.directory, "tenancy.yaml")

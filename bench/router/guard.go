@@ -49,7 +49,8 @@ func (c *guardClient) registerConnection(ctx context.Context) error {
 		return err
 	}
 	err := c.conn.QueryRow(ctx, isMovingSQL).Scan(&isMoving)
-	if c.isRegistered = !isMoving; err == nil && isMoving {
+	c.isRegistered = !isMoving
+	if err == nil && isMoving {
 		_, err = c.conn.Exec(ctx, unregisterSQL)
 	}
 	return err
@@ -74,8 +75,10 @@ func (c *guardClient) readRow(ctx context.Context) error {
 func (b *benchmark) connectGuardClients(ctx context.Context, shouldRegister bool) (clients []*guardClient, err error) {
 	for index := 0; index < b.clientCount && err == nil; index++ {
 		client := &guardClient{keys: rand.NewZipf(rand.New(rand.NewPCG(rand.Uint64(), 0)), 1.1, 1, rowCount-1)}
-		if client.conn, err = pgx.Connect(ctx, string(b.cluster.GetAppDSN(1))); err == nil {
-			if clients = append(clients, client); shouldRegister {
+		client.conn, err = pgx.Connect(ctx, string(b.cluster.GetAppDSN(1)))
+		if err == nil {
+			clients = append(clients, client)
+			if shouldRegister {
 				err = client.registerConnection(ctx)
 			}
 		}

@@ -77,10 +77,12 @@ func runBenchmark(c config) (err error) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	b := &benchmark{config: c}
-	if b.allowedCores, err = harness.ListAllowedCores(); err != nil {
+	b.allowedCores, err = harness.ListAllowedCores()
+	if err != nil {
 		return err
 	}
-	if b.directory, err = os.MkdirTemp("", "cellshift-router-"); err != nil {
+	b.directory, err = os.MkdirTemp("", "cellshift-router-")
+	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, b.deleteCluster(ctx)) }()

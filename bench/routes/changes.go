@@ -182,7 +182,8 @@ func (b *benchmark) readDelays(ctx context.Context, start time.Time) ([]float64,
 		group.Go(func() error {
 			return process.WaitUntil(ctx, func() error {
 				seconds, err := readUpdateTime(ctx, router)
-				if delays[index] = 1000*seconds - float64(start.UnixMicro())/1000; err == nil && delays[index] < 0 {
+				delays[index] = 1000*seconds - float64(start.UnixMicro())/1000
+				if err == nil && delays[index] < 0 {
 					return fmt.Errorf("%s has not received the change", router.Name)
 				}
 				return err

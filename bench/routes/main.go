@@ -84,11 +84,13 @@ func runBenchmark(c config) (err error) {
 	// Reading every router's metrics between two steps takes longer than a real attempt.
 	options.Arguments = map[local.Role][]string{local.RoleController: {"--cutover-timeout", "10m"}}
 	b := &benchmark{config: c}
-	if b.cluster, err = local.Create(ctx, options); err != nil {
+	b.cluster, err = local.Create(ctx, options)
+	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, b.cluster.Delete(ctx)) }()
-	if b.client, err = apiclient.New(b.cluster.GetClientConfig()); err != nil {
+	b.client, err = apiclient.New(b.cluster.GetClientConfig())
+	if err != nil {
 		return err
 	}
 	defer b.client.Close()

@@ -41,7 +41,8 @@ Environment:
 				return newUsageError("--election-timeout and --cutover-timeout must be at least 100ms")
 			}
 			if peers != "" {
-				if config.Peers, err = types.NewURLsMap(peers); err != nil {
+				config.Peers, err = types.NewURLsMap(peers)
+				if err != nil {
 					return newUsageError("--peers: %v", err)
 				}
 			}

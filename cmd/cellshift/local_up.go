@@ -48,7 +48,8 @@ DIR/env exports CELLSHIFT_ENDPOINTS, CELLSHIFT_TOKEN, CELL_n_DSN, CELL_n_APP_DSN
 			return newUsageError("--replication is %q, expected sync or async", *replication)
 		}
 		options.Synchronous = *replication == "sync" && options.Standbys > 0
-		if options.Settings, err = parsePostgresSettings(*settings); err != nil {
+		options.Settings, err = parsePostgresSettings(*settings)
+		if err != nil {
 			return err
 		}
 		if err := options.Validate(); err != nil {

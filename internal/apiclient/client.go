@@ -85,7 +85,8 @@ func New(config Config) (*Client, error) {
 	}
 	endpoints := make([]*url.URL, len(config.Endpoints))
 	for index, text := range config.Endpoints {
-		if endpoints[index], err = parseEndpoint(text, config.TLS); err != nil {
+		endpoints[index], err = parseEndpoint(text, config.TLS)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -126,7 +126,8 @@ func TestFollowRoutesResumesOnAnotherControllerAfterAPause(t *testing.T) {
 	defer cancel()
 	var lastCursor string
 	newClient(t, controllers["a"].start(t), controllers["b"].start(t)).FollowRoutes(ctx, func(update *cellshiftv1.WatchRoutesResponse) {
-		if lastCursor = update.GetCursor(); controllers[lastCursor] != nil {
+		lastCursor = update.GetCursor()
+		if controllers[lastCursor] != nil {
 			controllers[lastCursor].isPaused.Store(true)
 		} else {
 			cancel()

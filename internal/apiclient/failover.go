@@ -122,7 +122,8 @@ func (c *call) waitForResponse(ctx context.Context) (*http.Response, error) {
 			}
 			cancel(nil)
 			lastError = result.err
-			if refusalCount++; result.isTransient {
+			refusalCount++
+			if result.isTransient {
 				refusalCount = 0
 			}
 			if len(c.cancels) == 0 && refusalCount >= len(c.client.endpoints) {

@@ -81,7 +81,8 @@ func ReadCatalog(ctx context.Context, querier pg.Querier, config *tenancy.Config
 			localOIDs = append(localOIDs, table.OID)
 		}
 	}
-	if catalog.digest, err = readSplitDigest(ctx, querier, localOIDs); err != nil {
+	catalog.digest, err = readSplitDigest(ctx, querier, localOIDs)
+	if err != nil {
 		return nil, fmt.Errorf("read catalog digest: %w", err)
 	}
 	err = querier.QueryRow(ctx, `SELECT concat_ws('/', datlocprovider, datcollate, pg_database_collation_actual_version(oid),

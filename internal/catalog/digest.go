@@ -93,7 +93,8 @@ func (catalog *Catalog) CheckUnchanged(ctx context.Context, conn *pgx.Conn) erro
 	if err != nil {
 		return fmt.Errorf("read catalog digest: %w", err)
 	}
-	if customData[checkedDetailsKey] = current; objects != expected.objects || current.details != expected.details {
+	customData[checkedDetailsKey] = current
+	if objects != expected.objects || current.details != expected.details {
 		return ErrChanged
 	}
 	return nil

@@ -37,7 +37,8 @@ func (checker *Checker) findEqualTables(ctx context.Context) (map[*tenancy.Table
 	return isEqual, checker.Limiter(ctx, func() error {
 		results, err := checker.compareCells(ctx, comparisons)
 		for index, result := range results {
-			if isEqual[tables[index]] = result; result {
+			isEqual[tables[index]] = result
+			if result {
 				checker.resolved.addEqualTable(comparisons[index])
 			}
 		}

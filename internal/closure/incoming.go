@@ -145,7 +145,8 @@ func (referrers Referrers) DeleteUnreferenced(ctx context.Context, conn *pgx.Con
 		return 0, nil, err
 	}
 	deleted := results[len(results)-1].Rows[0]
-	if rowCount, err = strconv.ParseInt(string(deleted[0]), 10, 64); err != nil || rowCount == 0 || len(references) == 0 {
+	rowCount, err = strconv.ParseInt(string(deleted[0]), 10, 64)
+	if err != nil || rowCount == 0 || len(references) == 0 {
 		return rowCount, nil, err
 	}
 	selections := make([]selection, len(references))
@@ -157,7 +158,8 @@ func (referrers Referrers) DeleteUnreferenced(ctx context.Context, conn *pgx.Con
 	found := &findings{}
 	// Each statement repeats the keys, so a table with many references is searched in several round trips.
 	for group := range slices.Chunk(selections, statementsPerScript) {
-		if results, err = conn.PgConn().Exec(ctx, strings.Join(referrers.listStatements(group), ";")).ReadAll(); err != nil {
+		results, err = conn.PgConn().Exec(ctx, strings.Join(referrers.listStatements(group), ";")).ReadAll()
+		if err != nil {
 			return 0, nil, fmt.Errorf("search for references to deleted rows: %w", err)
 		}
 		for index, result := range results {

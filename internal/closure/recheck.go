@@ -48,7 +48,8 @@ func (checker *Checker) HasChangedRows(ctx context.Context, maxKeyCount int) (bo
 	comparisons, keys := checker.resolved.getEqualRows()
 	for _, reference := range slices.SortedFunc(maps.Keys(keys), func(left, right *tenancy.Reference) int { return cmp.Compare(len(keys[left]), len(keys[right])) }) {
 		selected := keys[reference][:min(len(keys[reference]), maxKeyCount)]
-		if maxKeyCount -= len(selected); len(selected) > 0 {
+		maxKeyCount -= len(selected)
+		if len(selected) > 0 {
 			comparisons = append(comparisons, comparison{getHashLookupSQL(reference, selected), checker.getTargetSQL(reference, selected)})
 		}
 	}

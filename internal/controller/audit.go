@@ -30,7 +30,8 @@ func (c *controller) interceptOperator(next connect.UnaryFunc) connect.UnaryFunc
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
 		procedure := request.Spec().Procedure
 		call := func() error {
-			if err = c.store.Synchronize(ctx); err == nil {
+			err = c.store.Synchronize(ctx)
+			if err == nil {
 				response, err = next(ctx, request)
 			}
 			return err

@@ -118,7 +118,8 @@ func (etcd ExternalEtcd) openStore(ctx context.Context) (store *authority.Store,
 		Endpoints: etcd.Endpoints, DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 2 * time.Second, Logger: zap.NewNop(),
 	}
 	if etcd.TLS != (apiclient.TLSFiles{}) {
-		if config.TLS, err = (transport.TLSInfo{TrustedCAFile: etcd.TLS.CA, CertFile: etcd.TLS.Certificate, KeyFile: etcd.TLS.Key}).ClientConfig(); err != nil {
+		config.TLS, err = (transport.TLSInfo{TrustedCAFile: etcd.TLS.CA, CertFile: etcd.TLS.Certificate, KeyFile: etcd.TLS.Key}).ClientConfig()
+		if err != nil {
 			return nil, nil, fmt.Errorf("load the TLS files for etcd: %w", err)
 		}
 	}
@@ -126,7 +127,8 @@ func (etcd ExternalEtcd) openStore(ctx context.Context) (store *authority.Store,
 	if err != nil {
 		return nil, nil, fmt.Errorf("connect to etcd: %w", err)
 	}
-	if store, err = authority.Open(ctx, authority.Backend{Client: client, Prefix: etcd.Prefix}); err != nil {
+	store, err = authority.Open(ctx, authority.Backend{Client: client, Prefix: etcd.Prefix})
+	if err != nil {
 		return nil, nil, errors.Join(err, client.Close())
 	}
 	return store, func() {

@@ -58,7 +58,8 @@ func Run(ctx context.Context, config Config) error {
 	c := &controller{config: config}
 	mux := http.NewServeMux()
 	if len(config.Etcd.Endpoints) == 0 {
-		if c.member, err = member.New(config.getMemberConfig(listener.Addr())); err != nil {
+		c.member, err = member.New(config.getMemberConfig(listener.Addr()))
+		if err != nil {
 			return err
 		}
 		defer c.member.Close()
@@ -103,13 +104,15 @@ func Run(ctx context.Context, config Config) error {
 func (c *controller) run(ctx context.Context, api *atomic.Pointer[http.ServeMux]) (err error) {
 	var stopped <-chan struct{}
 	if c.member != nil {
-		if c.store, err = c.member.Start(ctx); err != nil {
+		c.store, err = c.member.Start(ctx)
+		if err != nil {
 			return err
 		}
 		stopped = c.member.Stopped()
 	} else {
 		var closeStore func()
-		if c.store, closeStore, err = c.config.Etcd.openStore(ctx); err != nil {
+		c.store, closeStore, err = c.config.Etcd.openStore(ctx)
+		if err != nil {
 			return err
 		}
 		defer closeStore()

@@ -22,7 +22,8 @@ func (c *controller) runCoordinator(ctx context.Context, duties ...func(context.
 	incarnation := c.config.Name + "/" + authority.NewID()
 	isHolder := func() bool { return c.store.Coordinator.Get().GetIncarnation() == incarnation }
 	for ctx.Err() == nil {
-		if c.claimCoordinator(ctx, incarnation); !isHolder() {
+		c.claimCoordinator(ctx, incarnation)
+		if !isHolder() {
 			continue
 		}
 		slog.Info("became the coordinator")

@@ -114,7 +114,8 @@ func (s operatorService) estimateTenants(ctx context.Context, cells []string) (t
 			estimates, err := s.fleet.EstimateTenants(ctx, name)
 			mutex.Lock()
 			defer mutex.Unlock()
-			if byCell[name] = estimates; err != nil {
+			byCell[name] = estimates
+			if err != nil {
 				failures = append(failures, err)
 			}
 			return nil
@@ -199,7 +200,8 @@ func (s operatorService) DrainCell(ctx context.Context, request *cellshiftv1.Dra
 	if len(targets) == 0 {
 		targets = s.listOpenCells()
 	}
-	if targets = authority.SetMembership(targets, name, false); len(targets) == 0 && !request.GetCancel() {
+	targets = authority.SetMembership(targets, name, false)
+	if len(targets) == 0 && !request.GetCancel() {
 		return nil, authority.NewError(authority.ErrInvalidState, "no other cell can receive the tenants of cell %s", name)
 	}
 	if !request.GetDryRun() {

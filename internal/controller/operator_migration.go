@@ -40,7 +40,8 @@ func (s operatorService) BeginMigration(ctx context.Context, _ *cellshiftv1.Begi
 		return nil, err
 	}
 	response := &cellshiftv1.BeginMigrationResponse{Id: id}
-	if err = s.waitForPausedJobs(ctx); err == nil {
+	err = s.waitForPausedJobs(ctx)
+	if err == nil {
 		response.Cells, err = s.fleet.SetMigration(ctx, fence.MigrationID(id))
 	}
 	// Nobody learns this ID. A migration that it replaced can have changed some cells only, so the moves then stay paused.

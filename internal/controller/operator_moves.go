@@ -48,7 +48,8 @@ func (s operatorService) StartMove(ctx context.Context, request *cellshiftv1.Sta
 	if err != nil {
 		return nil, err
 	}
-	if tenant, err = s.applyCommand(ctx, "start-move", tenant.Key, s.newStart(ctx, request, time.Now())); err != nil {
+	tenant, err = s.applyCommand(ctx, "start-move", tenant.Key, s.newStart(ctx, request, time.Now()))
+	if err != nil {
 		return nil, err
 	}
 	return s.describeMove(tenant), nil
@@ -65,7 +66,8 @@ func (s operatorService) newStart(ctx context.Context, request *cellshiftv1.Star
 			return authority.NewError(authority.ErrInvalidState, "cell %s is draining and accepts no tenants", request.GetTarget())
 		}
 		previous := tenant.Move
-		if err = tenant.StartMove(getCaller(ctx).requestID, request.GetTarget(), request.GetOptions()); tenant.Move != previous {
+		err = tenant.StartMove(getCaller(ctx).requestID, request.GetTarget(), request.GetOptions())
+		if tenant.Move != previous {
 			tenant.Move.CreateTime = timestamppb.New(createTime)
 		}
 		return err
@@ -237,7 +239,8 @@ func (s operatorService) updateMove(ctx context.Context, text string, change fun
 	if err != nil {
 		return nil, err
 	}
-	if tenant, err = s.applyCommand(ctx, "update-move", tenant.Key, change); err != nil {
+	tenant, err = s.applyCommand(ctx, "update-move", tenant.Key, change)
+	if err != nil {
 		return nil, err
 	}
 	return s.describeMove(tenant), nil

@@ -31,7 +31,8 @@ func (s routeService) GetRoute(ctx context.Context, request *cellshiftv1.GetRout
 		if remaining := getRouteTimeout(s.store.GetTenant(tenant.Key)) - time.Since(start); remaining > 0 && authority.Wait(ctx, changed, remaining) {
 			continue
 		}
-		if tenant, err = s.store.ReadTenant(ctx, tenant.Key); err != nil {
+		tenant, err = s.store.ReadTenant(ctx, tenant.Key)
+		if err != nil {
 			return nil, err
 		}
 	}

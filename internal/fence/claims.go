@@ -75,7 +75,8 @@ func WaitForReleasedKeys(ctx context.Context, conn *pgx.Conn, keys []ReleasedKey
 		hashes[index], digests[index] = key.Hash, key.Digest
 	}
 	err := pollUntil(ctx, func() (isFree bool, err error) {
-		if err = pruneReleasedKeys(ctx, conn); err == nil {
+		err = pruneReleasedKeys(ctx, conn)
+		if err == nil {
 			err = conn.QueryRow(ctx, `SELECT NOT EXISTS (SELECT FROM cellshift.released_key JOIN unnest($1::bigint[], $2::bigint[]) AS awaited(hash, digest)
 				ON key_hash = hash AND key_digest IS NOT DISTINCT FROM digest)`, hashes, digests).Scan(&isFree)
 		}

@@ -77,7 +77,8 @@ func TestEveryPairOfRowImagesIsFenced(t *testing.T) {
 					}
 				}
 				checkWrites(func(sql string, affectsTenant bool) {
-					if f.execute(f.app, sql); affectsTenant {
+					f.execute(f.app, sql)
+					if affectsTenant {
 						require.Equal(t, "false", f.queryText(f.admin, "pg_try_advisory_xact_lock(cellshift.get_write_lock('1'))"), sql)
 						f.execute(f.app, "COMMIT")
 						require.Subset(t, f.readLog(), listExpectedMessages(sql), sql)

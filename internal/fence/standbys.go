@@ -42,7 +42,8 @@ func executeAndReplicate(ctx context.Context, conn *pgx.Conn, statements []strin
 	pipeline.SendQueryParams("SELECT set_config('cellshift.replay_target', coalesce(cellshift.request_replay_position()::text, ''), false)", nil, nil, nil, nil)
 	pipeline.SendPipelineSync()
 	pipeline.SendQueryParams(waitForReplaySQL, nil, nil, nil, nil)
-	if err = pipeline.Sync(); err == nil {
+	err = pipeline.Sync()
+	if err == nil {
 		values, err = readUntilSync(pipeline)
 	}
 	if err != nil {
@@ -50,7 +51,8 @@ func executeAndReplicate(ctx context.Context, conn *pgx.Conn, statements []strin
 	}
 	onCommit()
 	var waitResults []string
-	if _, err = readUntilSync(pipeline); err == nil {
+	_, err = readUntilSync(pipeline)
+	if err == nil {
 		waitResults, err = readUntilSync(pipeline)
 	}
 	err = cmp.Or(err, pipeline.Close())

@@ -31,7 +31,8 @@ func ListChildWriters(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schem
 	} {
 		rows, _ := conn.Query(ctx, query) // AppendRows reports the error.
 		var err error
-		if transactions, err = pgx.AppendRows(transactions, rows, pgx.RowToStructByPos[Transaction]); err != nil {
+		transactions, err = pgx.AppendRows(transactions, rows, pgx.RowToStructByPos[Transaction])
+		if err != nil {
 			return nil, fmt.Errorf("list the writers of child tables: %w", err)
 		}
 	}

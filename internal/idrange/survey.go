@@ -55,7 +55,8 @@ func (s *survey) readCell(ctx context.Context, schema *tenancy.Schema) (err erro
 	if err := s.installObjects(ctx); err != nil {
 		return err
 	}
-	if s.sequences, err = listSequences(ctx, s.conn, schema); err != nil {
+	s.sequences, err = listSequences(ctx, s.conn, schema)
+	if err != nil {
 		return err
 	}
 	if err := s.readPositions(ctx); err != nil {

@@ -169,7 +169,8 @@ func createReplacement(ctx context.Context, conn *pgx.Conn, placeholder index, m
 		return err
 	}
 	predicate, _ := placeholder.getOriginalPredicate()
-	if _, err = conn.Exec(ctx, placeholder.getCreateSQL(modifier, predicate)); err == nil {
+	_, err = conn.Exec(ctx, placeholder.getCreateSQL(modifier, predicate))
+	if err == nil {
 		failpoint.Reach("indexes/after-build")
 		return nil
 	}

@@ -49,7 +49,8 @@ func Create(ctx context.Context, options Options) (*Cluster, error) {
 	ports := &freeport.Range{}
 	if options.BasePort == 0 {
 		var err error
-		if ports, err = freeport.Reserve(options.GetPortCount()); err != nil {
+		ports, err = freeport.Reserve(options.GetPortCount())
+		if err != nil {
 			return nil, err
 		}
 		options.BasePort = ports.First

@@ -85,7 +85,8 @@ func (c *Cluster) LaunchNode(node *Node) error {
 	executable := c.Executable
 	if executable == "" {
 		var err error
-		if executable, err = os.Executable(); err != nil {
+		executable, err = os.Executable()
+		if err != nil {
 			return err
 		}
 	}

@@ -122,7 +122,8 @@ func (job *job) run(ctx context.Context) {
 	var err error
 	switch first := job.assignment.Load(); first.GetAction().(type) {
 	case *cellshiftv1.Job_Replication:
-		if err = job.replicateTenant(ctx); err == nil {
+		err = job.replicateTenant(ctx)
+		if err == nil {
 			return // The cutover has ended the job.
 		}
 	case *cellshiftv1.Job_Cleanup:

@@ -57,7 +57,8 @@ func NewPool(dsn domain.DSN, identity Identity, size int32, setUp func(context.C
 	if err != nil {
 		return nil, err
 	}
-	if config.ConnConfig, err = ParseConfig(dsn); err != nil {
+	config.ConnConfig, err = ParseConfig(dsn)
+	if err != nil {
 		return nil, err
 	}
 	// The server reclaims the sessions, snapshots and locks of a paused or unreachable process.

@@ -34,7 +34,8 @@ func RunOnPrimary(ctx context.Context, dsn domain.DSN, conn *pgx.Conn, work func
 			}
 		}
 	}()
-	if err = work(ctx, identity); err != nil && ctx.Err() != nil {
+	err = work(ctx, identity)
+	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	return err

@@ -52,7 +52,8 @@ type targetCatalog struct {
 func (r *run) loadTargetCatalog(ctx context.Context) ([]*problem, error) {
 	r.catalog = &targetCatalog{partitionIndexes: map[uint32][]partitionIndex{}}
 	return nil, r.sessions.useSession(ctx, func(current session) (err error) {
-		if r.catalog.indexedColumns, err = listIndexedColumns(ctx, current.target); err != nil {
+		r.catalog.indexedColumns, err = listIndexedColumns(ctx, current.target)
+		if err != nil {
 			return err
 		}
 		status, err := fence.GetStatus(ctx, current.target, r.Tenant)

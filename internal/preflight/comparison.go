@@ -142,7 +142,8 @@ func joinConditions(conditions ...string) string {
 func scanKeys(rows pgx.Rows, handle func([]key) error) error {
 	var keys []key
 	for rows.Next() {
-		if keys = append(keys, copyKey(rows.RawValues())); len(keys) == probeBatchSize {
+		keys = append(keys, copyKey(rows.RawValues()))
+		if len(keys) == probeBatchSize {
 			if err := handle(keys); err != nil {
 				return err
 			}

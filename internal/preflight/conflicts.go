@@ -156,7 +156,8 @@ func (work *tableWork) readFirstPass(rows pgx.Rows, probes *pgx.Batch) error {
 	if rows.Err() != nil {
 		return fmt.Errorf("read the tenant's keys from %s: %w", work.table.Name, rows.Err())
 	}
-	if work.size.isExact = work.size.rowCount <= smallRowCount; !work.size.isExact {
+	work.size.isExact = work.size.rowCount <= smallRowCount
+	if !work.size.isExact {
 		return nil
 	}
 	for index, current := range work.comparisons {

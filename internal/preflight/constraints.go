@@ -41,7 +41,8 @@ type rowConstraint struct {
 func (r *run) checkConstraints(ctx context.Context) ([]*problem, error) {
 	var sourceConstraints, targetConstraints []rowConstraint
 	if err := r.sessions.useSession(ctx, func(current session) (err error) {
-		if sourceConstraints, err = listRowConstraints(ctx, current.source, r.SourceSchema); err == nil {
+		sourceConstraints, err = listRowConstraints(ctx, current.source, r.SourceSchema)
+		if err == nil {
 			targetConstraints, err = listRowConstraints(ctx, current.target, r.TargetSchema)
 		}
 		return err

@@ -33,7 +33,8 @@ func (r *run) checkExpressions(ctx context.Context) (problems []*problem, err er
 }
 
 func findUnusableExpressions(ctx context.Context, conn *pgx.Conn, name domain.CellName, schema *tenancy.Schema, contexts *map[uint32]pg.ExpressionContext) (problems []*problem, err error) {
-	if *contexts, err = pg.ReadExpressionContexts(ctx, conn); err != nil {
+	*contexts, err = pg.ReadExpressionContexts(ctx, conn)
+	if err != nil {
 		return nil, fmt.Errorf("cell %s: %w", name, err)
 	}
 	rows, _ := conn.Query(ctx, inlinedIndexTablesSQL, listMovedOIDs(schema))

@@ -73,7 +73,8 @@ func Run(ctx context.Context, request Request) (*cellshiftv1.Plan, error) {
 	var fenceCheck errgroup.Group
 	var fenceProblems, rowProblems []*problem
 	fenceCheck.Go(func() (err error) {
-		if fenceProblems, err = current.checkFence(ctx); err != nil || len(fenceProblems) > 0 {
+		fenceProblems, err = current.checkFence(ctx)
+		if err != nil || len(fenceProblems) > 0 {
 			cancelRows()
 		}
 		return err
@@ -90,14 +91,16 @@ func Run(ctx context.Context, request Request) (*cellshiftv1.Plan, error) {
 		}
 		rowProblems, rowErr = current.runRowStages(rowContext, []check{(*run).checkRemap, (*run).loadTargetCatalog, (*run).checkSharedRows}, rowChecks, []check{(*run).checkSample})
 	}
-	if err = cmp.Or(fenceCheck.Wait(), err); err == nil && len(fenceProblems) > 0 {
+	err = cmp.Or(fenceCheck.Wait(), err)
+	if err == nil && len(fenceProblems) > 0 {
 		return &cellshiftv1.Plan{Problems: append(problems, fenceProblems...)}, nil
 	}
 	if err = cmp.Or(err, rowErr); err != nil {
 		return nil, fmt.Errorf("preflight: %w", err)
 	}
 	plan := &cellshiftv1.Plan{Problems: append(problems, rowProblems...)}
-	if current.addSizes(plan); request.Thorough && current.sizes != nil {
+	current.addSizes(plan)
+	if request.Thorough && current.sizes != nil {
 		return plan, current.addEstimates(ctx, plan)
 	}
 	return plan, nil
@@ -107,7 +110,8 @@ func Run(ctx context.Context, request Request) (*cellshiftv1.Plan, error) {
 func (r *run) runStages(ctx context.Context, stages ...[]check) (problems []*problem, err error) {
 	for _, checks := range stages {
 		found, err := collectProblems(ctx, checks, func(ctx context.Context, runCheck check) ([]*problem, error) { return runCheck(r, ctx) })
-		if problems = append(problems, found...); err != nil || slices.ContainsFunc(found, (*problem).GetBlocking) {
+		problems = append(problems, found...)
+		if err != nil || slices.ContainsFunc(found, (*problem).GetBlocking) {
 			return problems, err
 		}
 	}

@@ -86,7 +86,8 @@ func (r *run) applyMapping(c *comparison) {
 	}
 	expressions := make([]string, len(c.source.expressions))
 	for index, expression := range c.source.expressions {
-		if expressions[index] = mapExpression(expression); expressions[index] != expression {
+		expressions[index] = mapExpression(expression)
+		if expressions[index] != expression {
 			c.source.isIndexed, c.hasIntegerPrefix = false, false
 		}
 	}

@@ -56,7 +56,8 @@ func CheckCell(ctx context.Context, q pg.Querier) ([]*cellshiftv1.Problem, error
 	if err != nil {
 		return nil, err
 	}
-	if settings.canUseOrigins, err = transfer.CanUseOrigins(ctx, q); err != nil {
+	settings.canUseOrigins, err = transfer.CanUseOrigins(ctx, q)
+	if err != nil {
 		return nil, err
 	}
 	const subject = "the cell"
@@ -100,7 +101,8 @@ func readMoveSettings(ctx context.Context, conn *pgx.Conn) (cellSettings, error)
 func (r *run) checkSettings(ctx context.Context) (problems []*problem, err error) {
 	var source, target cellSettings
 	if err := r.sessions.useSession(ctx, func(current session) (err error) {
-		if source, err = readMoveSettings(ctx, current.source); err == nil {
+		source, err = readMoveSettings(ctx, current.source)
+		if err == nil {
 			target, err = readMoveSettings(ctx, current.target)
 		}
 		return err

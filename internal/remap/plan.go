@@ -51,7 +51,8 @@ func chooseShifts(ctx context.Context, move Move, graph columnGraph) (map[column
 	}
 	shifts := map[columnID]shift{}
 	for _, current := range ranges {
-		if shifts[current.id], err = current.chooseShift(move.SourceName, reservations[current.id]); err != nil {
+		shifts[current.id], err = current.chooseShift(move.SourceName, reservations[current.id])
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -100,7 +100,8 @@ func Reserve(ctx context.Context, move Move, job Job, lease fence.Lease) (mappin
 		if err != nil {
 			return err
 		}
-		if mapping, err = newColumnGraph(move.SourceSchema).buildMapping(shifts); err != nil {
+		mapping, err = newColumnGraph(move.SourceSchema).buildMapping(shifts)
+		if err != nil {
 			return err
 		}
 		batch := &pgx.Batch{}

@@ -91,7 +91,8 @@ func (s *session) tryAttach(info *sqlscan.Statement) error {
 	standby := s.selectStandby(group, info)
 	server := standby
 	if server == nil {
-		if server, err = group.GetPrimary(); err != nil {
+		server, err = group.GetPrimary()
+		if err != nil {
 			return s.retryUnavailable(group, nil, route, err)
 		}
 	}
@@ -285,7 +286,8 @@ func (s *session) waitInQueue(waiter *pool.Waiter, route *routes.Route, isStandb
 			return func() error { return s.failStatement(s.newQueueTimeoutError(timeout)) }
 		case <-changed:
 			current := s.transaction.tenant.GetRoute()
-			if changed = current.Changed; current.Cell != route.Cell && s.round.isReplayable {
+			changed = current.Changed
+			if current.Cell != route.Cell && s.round.isReplayable {
 				return func() error { return s.scheduleRetry(retry{reason: retryRerouted, route: route}) }
 			}
 		}

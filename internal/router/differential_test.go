@@ -149,7 +149,8 @@ func (c *differentialClient) runStatement(conn *pgx.Conn, sql string, protocol i
 	switch protocol {
 	case 0:
 		results, err := conn.PgConn().Exec(c.f.ctx, sql).ReadAll()
-		if result = (&pgconn.Result{Err: err}); err == nil {
+		result = (&pgconn.Result{Err: err})
+		if err == nil {
 			result = results[0]
 		}
 	case 1:

@@ -153,7 +153,8 @@ func (s *session) translateDescribe(message wire.Message) error {
 	}
 	described := s.findPortal(name)
 	if target == wire.TargetStatement {
-		if described, err = s.findStatement(name); err != nil {
+		described, err = s.findStatement(name)
+		if err != nil {
 			return err
 		}
 	}

@@ -69,7 +69,8 @@ func (s *session) admitStatement(info *sqlscan.Statement) error {
 	if s.isLockingReadOfMovingTenant(info) {
 		s.sendLockingReadGuard()
 	}
-	if t.isStarted = true; isIrreversible && info.Kind == sqlscan.KindStandalone {
+	t.isStarted = true
+	if isIrreversible && info.Kind == sqlscan.KindStandalone {
 		s.round.hasCommitted, s.round.isReplayable = true, false
 	}
 	return nil

@@ -77,7 +77,8 @@ func recordResponses(t testing.TB, conn *pgx.Conn, requests []messages) []string
 			}
 		case *pgproto3.ParameterStatus:
 		case *pgproto3.ReadyForQuery:
-			if responses, status = append(responses, "ready "+string(typed.TxStatus)), typed.TxStatus; hasMarker {
+			responses, status = append(responses, "ready "+string(typed.TxStatus)), typed.TxStatus
+			if hasMarker {
 				return responses
 			}
 		default:

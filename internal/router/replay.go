@@ -133,7 +133,8 @@ func (s *session) isReplaying() bool { return s.history != nil && s.history.isRe
 func (s *session) flushOutput() error {
 	s.dropRepeatedAcknowledgements()
 	if h := s.history; h != nil {
-		if h.recordOutput(s.client.Output); h.isReplaying {
+		h.recordOutput(s.client.Output)
+		if h.isReplaying {
 			s.client.Output = s.client.Output[:0]
 		}
 	}

@@ -162,7 +162,8 @@ func (s *session) handleResponses() error {
 		isLast := false
 		switch message.GetType() {
 		case wire.ErrorResponse:
-			if err = s.handleError(current, message); err == nil {
+			err = s.handleError(current, message)
+			if err == nil {
 				index, result = s.skipExpectations(index), errInterrupted
 			}
 		case wire.ReadyForQuery:
@@ -262,7 +263,8 @@ func (s *session) handleResult(current *expectation, message wire.Message) (isLa
 	if source != originClient {
 		return isLast, nil
 	}
-	if s.client.Output = append(s.client.Output, message...); len(s.client.Output) > maxBufferedOutput {
+	s.client.Output = append(s.client.Output, message...)
+	if len(s.client.Output) > maxBufferedOutput {
 		err = s.streamOutput()
 	}
 	return isLast, err

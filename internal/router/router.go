@@ -121,7 +121,8 @@ func (r *Router) Serve(ctx context.Context, listener net.Listener) error {
 	var err error
 	for ctx.Err() == nil && !errors.Is(err, net.ErrClosed) {
 		var conn net.Conn
-		if conn, err = listener.Accept(); err == nil {
+		conn, err = listener.Accept()
+		if err == nil {
 			sessions.Go(func() { r.serveClient(ctx, conn) })
 		} else if !errors.Is(err, net.ErrClosed) {
 			// The usual cause is the limit on open files, which ending sessions relieve.

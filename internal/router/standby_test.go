@@ -74,7 +74,8 @@ func TestStandbyReadsNeverGoBackUnderLag(t *testing.T) {
 	repeat := func(conn *pgx.Conn, sql string) {
 		group.Go(func() (err error) {
 			for err == nil && standbyReadCount.Load() < 300 {
-				if err = ctx.Err(); err == nil {
+				err = ctx.Err()
+				if err == nil {
 					err = observe(conn, sql)
 				}
 				time.Sleep(time.Millisecond)

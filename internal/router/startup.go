@@ -98,7 +98,8 @@ func (s *session) startSession(parameters map[string]string) error {
 	s.setSettings(s.startupSettings)
 	if options.tenantKey != "" {
 		var failure *pgconn.PgError
-		if s.startupTenant, failure = s.findTenant(options.tenantKey); failure != nil {
+		s.startupTenant, failure = s.findTenant(options.tenantKey)
+		if failure != nil {
 			return makeFatal(failure)
 		}
 	}
@@ -162,7 +163,8 @@ func (s *session) decodeStartupMessage(minorVersion uint32, pairs []byte) (map[s
 		if !ok {
 			return nil, newFatalError(pgerrcode.ProtocolViolation, "invalid startup packet layout")
 		}
-		if pairs = rest; strings.HasPrefix(string(name), "_pq_.") {
+		pairs = rest
+		if strings.HasPrefix(string(name), "_pq_.") {
 			extensions = append(extensions, string(name))
 		} else {
 			parameters[strings.ToLower(string(name))] = string(value)
@@ -192,7 +194,8 @@ func (s *session) authenticateUser(userName string) error {
 	if err != nil {
 		return newFatalError(pgerrcode.ProtocolViolation, "malformed SCRAM message")
 	}
-	if body, err = s.exchangeLoginMessage(&pgproto3.AuthenticationSASLContinue{Data: []byte(login.Challenge)}); err != nil {
+	body, err = s.exchangeLoginMessage(&pgproto3.AuthenticationSASLContinue{Data: []byte(login.Challenge)})
+	if err != nil {
 		return err
 	}
 	user, signature, err := login.Finish(string(body))

@@ -93,7 +93,8 @@ func (s *session) recordProgress(info *sqlscan.Statement, sql string) {
 		s.round.isGuarded, t.hasGuardSettings = false, false
 		// In a failed transaction, this is ROLLBACK TO, or the next ReadyForQuery corrects it.
 		t.isFailed = t.isBeginFailed
-		if t.isStarted = t.isStarted || len(t.prelude) >= maxPreludeLength; !t.isStarted {
+		t.isStarted = t.isStarted || len(t.prelude) >= maxPreludeLength
+		if !t.isStarted {
 			t.prelude = append(t.prelude, s.newInternalStatement(sql))
 			if assignment := s.formatStartupAssignment(info, sql); assignment != "" {
 				t.prelude = append(t.prelude, pool.NewInternalStatement(assignment))
@@ -129,7 +130,8 @@ func (s *session) executeLocally(info *sqlscan.Statement, sql string) (isHandled
 		if s.statements.getStatement([]byte(info.Argument)) == nil {
 			return false, nil
 		}
-		if tag, err = "DEALLOCATE", s.requireUsableTransaction(); err == nil {
+		tag, err = "DEALLOCATE", s.requireUsableTransaction()
+		if err == nil {
 			s.replaceStatement(info.Argument, nil)
 		}
 	case s.backend != nil:
@@ -141,7 +143,8 @@ func (s *session) executeLocally(info *sqlscan.Statement, sql string) (isHandled
 		}
 		s.recordExecution(info, sql)
 	case info.Kind != sqlscan.KindBegin && t.isExplicit && (t.isFailed || len(t.prelude) == 1):
-		if tag, t.isAborted = "COMMIT", t.isFailed || info.Kind == sqlscan.KindRollback; t.isAborted {
+		tag, t.isAborted = "COMMIT", t.isFailed || info.Kind == sqlscan.KindRollback
+		if t.isAborted {
 			tag = "ROLLBACK"
 		}
 		s.endTransaction()

@@ -73,7 +73,8 @@ func (s *session) addToWarmUp(used *statement) {
 	if used.Signature == 0 {
 		return
 	}
-	if used.warmedFor = s.warmUp; s.warmUp != nil && used.settings != nil {
+	used.warmedFor = s.warmUp
+	if s.warmUp != nil && used.settings != nil {
 		s.warmUp.addStatement(used.settings, new(used.Statement))
 	}
 }

@@ -58,7 +58,8 @@ func (schema *Schema) ListRootLinks(table *Table) (links []*ParentLink) {
 			if link == nil || !link.hasForeignKey() {
 				return nil
 			}
-			if links = append(links, link); !slices.Contains(visited, link.Parent) {
+			links = append(links, link)
+			if !slices.Contains(visited, link.Parent) {
 				visited = append(visited, link.Parent)
 			}
 		}

@@ -31,7 +31,8 @@ func ParseNewFile(file []byte) (*Config, error) {
 		return nil, err
 	}
 	for nodes, index := []*yaml.Node{document}, 0; index < len(nodes); index++ {
-		if nodes = append(nodes, resolveAlias(nodes[index]).Content...); len(nodes) > maxNodeCount {
+		nodes = append(nodes, resolveAlias(nodes[index]).Content...)
+		if len(nodes) > maxNodeCount {
 			return nil, &RuleError{Line: nodes[index].Line, Cause: fmt.Sprintf("the file's aliases expand to more than %d values, or contain themselves", maxNodeCount)}
 		}
 	}

@@ -192,7 +192,8 @@ func (binder *binder) bindAlternative(relation *relation, rule alternativeRule) 
 	}
 	bound := &alternative{column: column, conditions: binder.bindConditions(relation, rule.when)}
 	if rule.parent != nil {
-		if bound.link = binder.bindLink(relation, bound, rule.parent); bound.link == nil {
+		bound.link = binder.bindLink(relation, bound, rule.parent)
+		if bound.link == nil {
 			return nil
 		}
 		relation.Parents = append(relation.Parents, bound.link)

@@ -134,7 +134,8 @@ func (parser *parser) parseTableEntry(entry mappingEntry) {
 	rule := &tableRule{line: entry.key.Line}
 	parser.config.tables[name] = rule
 	if entry.value.Kind != yaml.MappingNode {
-		if rule.kind, isValid = parseKind(entry.value.Value); !isValid {
+		rule.kind, isValid = parseKind(entry.value.Value)
+		if !isValid {
 			parser.addError(rule.line, "invalid rule %q for table %s: expected shared, reference, local, or a mapping with column, parent, any_of or kind", entry.value.Value, name)
 		}
 		return

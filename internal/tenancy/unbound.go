@@ -44,7 +44,8 @@ func (unbound *UnboundCatalog) FindRoot(name TableName, key string) (*UnboundTab
 	config, root := &Config{root: name}, unbound.GetTable(name)
 	if key != "" {
 		var err error
-		if config.rootKey.name, err = parseColumnName(key); err != nil {
+		config.rootKey.name, err = parseColumnName(key)
+		if err != nil {
 			return nil, Column{}, err
 		}
 	} else if root != nil {

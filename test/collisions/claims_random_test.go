@@ -70,8 +70,11 @@ func TestRandomKeyRaces(t *testing.T) {
 							if err != nil {
 								refusalCount++
 								assert.Regexp(t, "40001|23505", err.Error())
-							} else if commitCount++; operation < 3 {
-								expected = append(expected, fmt.Sprintf("0 (%d)", id))
+							} else {
+								commitCount++
+								if operation < 3 {
+									expected = append(expected, fmt.Sprintf("0 (%d)", id))
+								}
 							}
 							mutex.Unlock()
 						}

@@ -56,7 +56,8 @@ func startServer(t *testing.T, c *testcluster.Cluster) string {
 	require.NoError(t, server.Start(newManageCommand(context.Background(), c.GetRouterDSN(1), "runserver", "--noreload", address), false))
 	t.Cleanup(func() {
 		assert.NoError(t, server.Kill(context.Background()))
-		if ports.Release(); t.Failed() {
+		ports.Release()
+		if t.Failed() {
 			t.Logf("log of Django:\n%s", server.ReadLogTail(80))
 		}
 	})
@@ -111,7 +112,8 @@ func (b *browser) call(ctx context.Context, path string, form url.Values, result
 	const maxLoginCount = 2 // A cutover can follow the first login.
 	status, body, err := b.send(ctx, path, form)
 	for count := 0; err == nil && status == http.StatusForbidden && count < maxLoginCount; count++ {
-		if status, err = b.logIn(ctx, b.password); err == nil && status == http.StatusOK {
+		status, err = b.logIn(ctx, b.password)
+		if err == nil && status == http.StatusOK {
 			status, body, err = b.send(ctx, path, form)
 		} else {
 			break

@@ -52,7 +52,8 @@ func (e *environment) requestChange(method func(context.Context, *cellshiftv1.Mo
 func (e *environment) callUntilAvailable(call func(context.Context) error) {
 	var result error
 	e.WaitUntil(func(ctx context.Context) error {
-		if result = call(ctx); result != nil && moveview.IsTransient(result) {
+		result = call(ctx)
+		if result != nil && moveview.IsTransient(result) {
 			return result
 		}
 		return nil

@@ -111,7 +111,8 @@ func (traffic *assignmentTraffic) incrementCounter(ctx context.Context, conn *pg
 			return err
 		}
 		tag, err := transaction.Exec(ctx, sql, firstUnusedID+index)
-		if rowCount = tag.RowsAffected(); err == nil {
+		rowCount = tag.RowsAffected()
+		if err == nil {
 			_, err = transaction.Exec(ctx, sleepSQL)
 		}
 		return err

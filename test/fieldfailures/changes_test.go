@@ -31,7 +31,8 @@ func runScenario(t *testing.T, s scenario) {
 				f.Suspend(moverName)
 			}
 			for _, sql := range s.transactions {
-				if f.execSQL(source, sql); !isCoalesced {
+				f.execSQL(source, sql)
+				if !isCoalesced {
 					f.waitForRound()
 				}
 			}

@@ -58,15 +58,18 @@ func loadTables(t *testing.T, conn *pgx.Conn, tenancyFile []byte) []*table {
 	for _, current := range tables {
 		node, found := file.Tables[current.Name]
 		require.True(t, found, current.Name)
-		if current.kind = node.Value; node.Kind != yaml.MappingNode {
+		current.kind = node.Value
+		if node.Kind != yaml.MappingNode {
 			continue
 		}
 		var decoded rule
 		require.NoError(t, node.Decode(&decoded))
-		if current.kind = decoded.Kind; current.kind != "" {
+		current.kind = decoded.Kind
+		if current.kind != "" {
 			continue
 		}
-		if current.kind, current.rules = "owned", decoded.AnyOf; current.rules == nil {
+		current.kind, current.rules = "owned", decoded.AnyOf
+		if current.rules == nil {
 			current.rules = []rule{decoded}
 		}
 		for index := range current.rules {

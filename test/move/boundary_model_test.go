@@ -95,7 +95,8 @@ func generateBoundaryModel(seed int) *boundaryModel {
 		table.linked = choose(random, append(model.listTables(func(other *boundaryTable) bool {
 			return other.kind != kindLocal && (table.hasTenantRows() || other.kind == kindReference || other.kind == table.kind)
 		}), table)...)
-		if table.style = choose(random, linkForeignKey, linkDeclared); table.linked.hasTenantRows() && random.IntN(8) == 0 {
+		table.style = choose(random, linkForeignKey, linkDeclared)
+		if table.linked.hasTenantRows() && random.IntN(8) == 0 {
 			table.style = linkUndeclared
 		}
 		model.tables = append(model.tables, table)

@@ -119,7 +119,8 @@ func (h history) checkOrder(found violations) {
 	}
 	startTimes, writeStartTimes, byCounter := map[int64]time.Time{}, map[version]time.Time{}, map[int][]request{}
 	for _, sent := range h.requests {
-		if startTimes[sent.id] = sent.startTime; sent.outcome == outcomeAcknowledged {
+		startTimes[sent.id] = sent.startTime
+		if sent.outcome == outcomeAcknowledged {
 			byCounter[sent.counterID] = append(byCounter[sent.counterID], sent)
 		}
 	}

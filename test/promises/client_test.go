@@ -170,7 +170,8 @@ func (c *client) sendRequest(id int64) request {
 // runTransaction chooses the protocol, the kind of transaction and its isolation level at random.
 func (c *client) runTransaction(ctx context.Context, sent *request) (isCommitSent bool, err error) {
 	if c.conn == nil || c.conn.IsClosed() {
-		if c.conn, err = pgx.Connect(ctx, string(c.dsn)); err != nil {
+		c.conn, err = pgx.Connect(ctx, string(c.dsn))
+		if err != nil {
 			return false, err
 		}
 	}
@@ -188,7 +189,8 @@ func (c *client) runTransaction(ctx context.Context, sent *request) (isCommitSen
 	if !sent.isWrite {
 		beginSQL += " READ ONLY"
 	}
-	if _, err = c.conn.Exec(ctx, beginSQL); err == nil {
+	_, err = c.conn.Exec(ctx, beginSQL)
+	if err == nil {
 		err = runStatement()
 	}
 	if err != nil {

@@ -28,7 +28,8 @@ var binaryDirectory string
 // Main runs the tests and then removes the binary that they built. Call it from TestMain.
 func Main(m *testing.M) {
 	var err error
-	if binaryDirectory, err = os.MkdirTemp("", "cellshift-binary-"); err != nil {
+	binaryDirectory, err = os.MkdirTemp("", "cellshift-binary-")
+	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
@@ -84,7 +85,8 @@ func AcquireClusterSlot(t testing.TB) {
 	}
 	require.NoError(t, process.WaitUntil(t.Context(), func() (err error) {
 		for _, slot := range slots {
-			if err = syscall.Flock(int(slot.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
+			err = syscall.Flock(int(slot.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+			if err == nil {
 				break
 			}
 		}

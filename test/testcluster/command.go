@@ -113,7 +113,8 @@ func (c *Cluster) WaitForMove(tenant domain.TenantKey, isExpected func(*cellshif
 	c.WaitUntil(func(ctx context.Context) error {
 		response, err := c.API.Operator.GetMove(ctx, &cellshiftv1.MoveRequest{Tenant: string(tenant)})
 		if err == nil {
-			if move = response.GetMove(); isExpected(move) {
+			move = response.GetMove()
+			if isExpected(move) {
 				return nil
 			}
 		}

@@ -152,7 +152,8 @@ func (c *Cluster) WaitForFailpoint(point failpoint.Name) (name string) {
 	c.t.Helper()
 	c.WaitUntil(func(context.Context) error {
 		for _, node := range c.Nodes {
-			if name = node.Name; c.CountFailpointTriggers(name, point) > 0 {
+			name = node.Name
+			if c.CountFailpointTriggers(name, point) > 0 {
 				return nil
 			}
 		}

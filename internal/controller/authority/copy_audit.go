@@ -114,7 +114,8 @@ func (t Tenant) RestartCopyAudit() error {
 // addInterruptedCopyAudit gives the newest copy without an audit one, in the state that fits its job. An earlier release has left such a
 // copy, or the authority has learned of it from its cell. A tenant has one audit at a time, so it does nothing while the latest one's copy exists.
 func (t Tenant) addInterruptedCopyAudit() {
-	if t.AddMissingCopyAudit(); t.getLatestCopyAudit() != nil {
+	t.AddMissingCopyAudit()
+	if t.getLatestCopyAudit() != nil {
 		return
 	}
 	for _, cell := range slices.Backward(t.RetainedCells) {

@@ -163,7 +163,8 @@ func (t Tenant) ReportCompletion(attempt int64, completion Completion) error {
 	}
 	for _, result := range t.Move.GetAttempts() {
 		if result.GetAttempt() == attempt && result.Timeline == nil {
-			if result.Timeline = completion.Timeline; result.GetCommitted() {
+			result.Timeline = completion.Timeline
+			if result.GetCommitted() {
 				t.Move.PauseMs = completion.Timeline.GetPauseMs()
 			}
 		}

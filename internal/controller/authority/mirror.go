@@ -212,7 +212,8 @@ func (t *Table[M]) applyRecords(pairs []*mvccpb.KeyValue) error {
 			continue
 		}
 		var err error
-		if changes[index].Current, err = t.decodeEntry(pair); err != nil {
+		changes[index].Current, err = t.decodeEntry(pair)
+		if err != nil {
 			return err
 		}
 	}

@@ -109,7 +109,8 @@ func Open(ctx context.Context, backend Backend) (*Store, error) {
 	s.availability.Store(&availability{})
 
 	for err := ErrUnavailable; err != nil; {
-		if err = s.checkFormat(ctx); err == nil {
+		err = s.checkFormat(ctx)
+		if err == nil {
 			err = s.loadMirror(ctx)
 		}
 		if err != nil && (ctx.Err() != nil || !errors.Is(err, ErrUnavailable)) {

@@ -249,7 +249,8 @@ func (t *Table[M]) readAll(ctx context.Context, revision int64) (map[string]Entr
 			return nil, err
 		}
 		for _, pair := range response.Kvs {
-			if entries[t.getKey(pair)], err = t.decodeEntry(pair); err != nil {
+			entries[t.getKey(pair)], err = t.decodeEntry(pair)
+			if err != nil {
 				return nil, err
 			}
 		}

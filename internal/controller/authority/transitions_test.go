@@ -137,7 +137,8 @@ func TestRandomTransitionsKeepTheInvariants(t *testing.T) {
 			case 3, 4:
 				err = next.PrepareCutover("", &cellshiftv1.PrepareCutoverRequest{Lease: lease}, true)
 			case 5, 6:
-				if err = next.DecideCutover(lease, attempt, isSet); err == nil {
+				err = next.DecideCutover(lease, attempt, isSet)
+				if err == nil {
 					if first, isDecided := decisions[attempt]; isDecided {
 						require.Equal(t, first, next.IsCommitted(attempt), "the first decision is final")
 					}
@@ -174,7 +175,8 @@ func TestRandomTransitionsKeepTheInvariants(t *testing.T) {
 					next.DropJob("restore")
 				}
 			case 20:
-				if next.RollBackCutover(attempt); next.RolledBackAttempt == attempt {
+				next.RollBackCutover(attempt)
+				if next.RolledBackAttempt == attempt {
 					decisions[attempt] = false
 				}
 			case 21:

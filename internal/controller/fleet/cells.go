@@ -33,10 +33,12 @@ func (f *Fleet) AddCell(ctx context.Context, request *cellshiftv1.AddCellRequest
 	var schema *tenancy.Schema
 	var problems []*cellshiftv1.Problem
 	s, err := f.openNewCell(ctx, name, dsn, func(s session, access *authorityv1.Cell) (err error) {
-		if problems, err = checkNewCell(ctx, s, request); err != nil {
+		problems, err = checkNewCell(ctx, s, request)
+		if err != nil {
 			return err
 		}
-		if schema, err = tenancy.LoadSchema(ctx, s, config); err != nil {
+		schema, err = tenancy.LoadSchema(ctx, s, config)
+		if err != nil {
 			return authority.NewError(authority.ErrInvalidState, "the tenancy file does not match the schema of cell %s: %w", name, err)
 		}
 		dsn = GetSessionDSN(access)

@@ -40,7 +40,8 @@ func (f *Fleet) ReturnToSource(ctx context.Context, stalled authority.Tenant) er
 	attempt, isLost := domain.Attempt(cutover.GetAttempt()), false
 	if err := f.useCell(ctx, job.GetTarget(), func(target session) error {
 		err := fence.Activate(ctx, target.Conn, lease.Tenant, lease.Epoch, attempt, cutover.GetReverse())
-		if isLost = isImportLost(err) || errors.Is(err, fence.ErrVoid); !isLost {
+		isLost = isImportLost(err) || errors.Is(err, fence.ErrVoid)
+		if !isLost {
 			return err
 		}
 		return endImport(ctx, target, lease)

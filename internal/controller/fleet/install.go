@@ -52,7 +52,8 @@ func lockInstallation(ctx context.Context, s session, work func() error) error {
 func (f *Fleet) ensureInstalled(ctx context.Context, s session) (*tenancy.Schema, error) {
 	version := installationVersion{tenancyRevision: f.store.Tenancy.GetEntry().Revision, cellRevision: f.store.Cells.GetEntry(s.name).CreateRevision}
 	var err error
-	if version.digest, err = catalog.ReadDigest(ctx, s); err != nil {
+	version.digest, err = catalog.ReadDigest(ctx, s)
+	if err != nil {
 		return nil, err
 	}
 	isCurrent := func(cached *installation) bool { return cached.version == version }
@@ -83,7 +84,8 @@ func (f *Fleet) installFence(ctx context.Context, s session) (schema *tenancy.Sc
 		if err != nil {
 			return err
 		}
-		if schema, err = tenancy.LoadSchema(ctx, s, config); err != nil {
+		schema, err = tenancy.LoadSchema(ctx, s, config)
+		if err != nil {
 			return authority.NewError(authority.ErrInvalidState, "the tenancy file does not match the schema: %w", err)
 		}
 		if err := fence.Install(ctx, s.Conn, schema, domain.CellName(s.name)); err != nil {

@@ -53,7 +53,8 @@ func (f *Fleet) CompareCells(ctx context.Context) (differences []string, failure
 			descriptions, err = describeDifferences(ctx, *cell, *first)
 		}
 		cell.Pool.Close()
-		if differences = append(differences, descriptions...); err != nil {
+		differences = append(differences, descriptions...)
+		if err != nil {
 			failures = append(failures, fmt.Errorf("compare cells %s and %s: %w", first.Name, name, err))
 		}
 	}
@@ -67,7 +68,8 @@ func (f *Fleet) openComparedCell(ctx context.Context, name domain.CellName) (*sc
 		if err != nil {
 			return err
 		}
-		if cell.Schema, err = f.ensureInstalled(ctx, s); err != nil {
+		cell.Schema, err = f.ensureInstalled(ctx, s)
+		if err != nil {
 			return err
 		}
 		cell.Pool, err = pg.NewPool(f.listDSNs()[name], identity, comparisonPoolSize, nil)

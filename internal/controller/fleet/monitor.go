@@ -199,7 +199,8 @@ func (m *monitor) registerTenants(ctx context.Context, s session, claims []domai
 	schema, installError := m.fleet.ensureInstalled(ctx, s)
 	if installError != nil {
 		// A tenancy file that a migration has outdated must not stop sign-ups.
-		if schema = m.fleet.getInstallation(m.name).schema; schema == nil || s.IsClosed() || errors.Is(installError, errRoleChanged) {
+		schema = m.fleet.getInstallation(m.name).schema
+		if schema == nil || s.IsClosed() || errors.Is(installError, errRoleChanged) {
 			return installError
 		}
 	}

@@ -132,7 +132,8 @@ func (f *Fleet) reconcileCell(ctx context.Context, s session) (isSettled bool, e
 	var failures []error
 	for _, row := range slices.Concat(urgent, others) {
 		if err := f.reconcileTenant(ctx, s, row.Tenant); err != nil && !errors.Is(err, authority.ErrSuperseded) {
-			if err = fmt.Errorf("tenant %q: %w", row.Tenant, err); s.IsClosed() || ctx.Err() != nil {
+			err = fmt.Errorf("tenant %q: %w", row.Tenant, err)
+			if s.IsClosed() || ctx.Err() != nil {
 				return false, err
 			}
 			failures = append(failures, err)

@@ -38,7 +38,8 @@ func (f *Fleet) RunRecovery(ctx context.Context, cutoverTimeout time.Duration, o
 				continue
 			}
 			key := attemptKey{tenant.Key, tenant.GetCutover().GetAttempt()}
-			if pending[key] = cancels[key]; pending[key] == nil {
+			pending[key] = cancels[key]
+			if pending[key] == nil {
 				timerContext, cancel := context.WithCancel(ctx)
 				pending[key] = cancel
 				pauseTimeout := min(tenant.GetCutover().GetPauseTimeout().AsDuration(), domain.MaxWriteWait)
@@ -97,7 +98,8 @@ func (f *Fleet) recoverAttempt(ctx context.Context, key domain.TenantKey, attemp
 		return err
 	}
 	failpoint.Reach("controller/after-recovery-decide")
-	if err = f.applyDecision(ctx, tenant); errors.Is(err, fence.ErrVoid) {
+	err = f.applyDecision(ctx, tenant)
+	if errors.Is(err, fence.ErrVoid) {
 		slog.Warn("rolling back a cutover", "tenant", key, "attempt", attempt, "cause", err)
 		failpoint.Reach("controller/before-rollback")
 		tenant, err = f.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {

@@ -209,7 +209,7 @@ func (f *Fleet) CreateTenant(ctx context.Context, text, name string) (tenant aut
 		if err != nil {
 			return err
 		}
-		if tenant, err = f.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
+		tenant, err = f.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
 			// Other cells still fence the key of a tenant whose cell was removed.
 			if tenant.Cell == "" && tenant.Epoch > 0 {
 				return authority.NewError(authority.ErrInvalidState, "tenant %q belongs to a cell that is not registered: add that cell again", key)
@@ -217,12 +217,14 @@ func (f *Fleet) CreateTenant(ctx context.Context, text, name string) (tenant aut
 			if tenant.IsDeleted && tenant.Cell != name {
 				return authority.NewError(authority.ErrInvalidState, "the key of the deleted tenant %q is reserved for cell %s: create it there, and move it", key, tenant.Cell)
 			}
-			if tenant.ClaimPending(name); tenant.Cell != name {
+			tenant.ClaimPending(name)
+			if tenant.Cell != name {
 				return authority.NewError(authority.ErrInvalidState, "tenant %q already exists on cell %s", key, tenant.Cell)
 			}
 			tenant.IsDeleted = false
 			return nil
-		}, guard); err != nil {
+		}, guard)
+		if err != nil {
 			return err
 		}
 		failpoint.Reach("controller/after-claim")

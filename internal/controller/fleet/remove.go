@@ -103,7 +103,8 @@ func (f *Fleet) checkRemovable(ctx context.Context, name string, access *authori
 			return false, err
 		}
 	}
-	if err = restoreRole(ctx, name, access); err == nil {
+	err = restoreRole(ctx, name, access)
+	if err == nil {
 		err = useRecord(ctx, name, access, func(s session) error { return fence.CheckUninstallable(ctx, s) })
 	}
 	switch {

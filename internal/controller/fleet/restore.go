@@ -203,7 +203,8 @@ func (r *restoration) finishRollback(ctx context.Context, tenant authority.Tenan
 		return nil
 	}
 	return r.useCell(ctx, tenant.Cell, func(s session) (err error) {
-		if err = fence.Reinstate(ctx, s.Conn, tenant.Key, domain.Epoch(tenant.Epoch-2), domain.Attempt(tenant.RolledBackAttempt)); err == nil {
+		err = fence.Reinstate(ctx, s.Conn, tenant.Key, domain.Epoch(tenant.Epoch-2), domain.Attempt(tenant.RolledBackAttempt))
+		if err == nil {
 			known.rows[tenant.Cell], err = fence.GetStatus(ctx, s, tenant.Key)
 		}
 		return err

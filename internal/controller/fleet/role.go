@@ -48,7 +48,8 @@ func (f *Fleet) openNewCell(ctx context.Context, name string, dsn domain.DSN, re
 			return authority.NewError(authority.ErrInvalidState, "cell %s: %w", name, err)
 		case err == nil:
 			var roleSession session
-			if roleSession, err = openSession(ctx, name, roleDSN); err == nil {
+			roleSession, err = openSession(ctx, name, roleDSN)
+			if err == nil {
 				s, record.RoleDsn = roleSession, string(roleDSN)
 			}
 		}

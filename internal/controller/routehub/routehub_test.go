@@ -91,7 +91,8 @@ func TestBlockedSubscriberDelaysNoOtherAndEpochsNeverDecrease(t *testing.T) {
 	require.NoError(t, hub.Stream(ctx, "", func(message *cellshiftv1.WatchRoutesResponse) error {
 		for _, route := range message.GetRoutes() {
 			require.Greater(t, route.GetEpoch(), epochs[route.GetTenant()])
-			if epochs[route.GetTenant()] = route.GetEpoch(); route.GetEpoch() == lastEpoch {
+			epochs[route.GetTenant()] = route.GetEpoch()
+			if route.GetEpoch() == lastEpoch {
 				finishedCount++
 			}
 		}

@@ -69,7 +69,8 @@ func (s *Scheduler) prepareCells(ctx context.Context, tenant authority.Tenant) (
 	if s.store.GetTenant(tenant.Key).GetJob().GetId() != tenant.GetJob().GetId() {
 		return "", nil // The move was aborted during the plan.
 	}
-	if isolatedCell, err = s.fleet.AddIsolatedCell(ctx, target, tenant.Key); err != nil {
+	isolatedCell, err = s.fleet.AddIsolatedCell(ctx, target, tenant.Key)
+	if err != nil {
 		return "", err
 	}
 	return isolatedCell, s.checkCells(ctx, tenant, isolatedCell)

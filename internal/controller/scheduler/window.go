@@ -30,7 +30,8 @@ func ParseWindow(text string) (Window, error) {
 		return window, fmt.Errorf(`cutover window %q: expected "[DAYS] HH:MM-HH:MM [ZONE]", as in "Mon-Fri 22:00-04:00 Europe/Berlin"`, text)
 	}
 	var err error
-	if window.days, err = parseDays(match[1]); err == nil {
+	window.days, err = parseDays(match[1])
+	if err == nil {
 		window.startMinute, err = parseMinute(match[2])
 	}
 	if err == nil {

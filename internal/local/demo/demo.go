@@ -69,7 +69,8 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, r.cluster.Delete(ctx)) }()
-	if r.api, err = apiclient.New(r.cluster.GetClientConfig()); err != nil {
+	r.api, err = apiclient.New(r.cluster.GetClientConfig())
+	if err != nil {
 		return nil, err
 	}
 	defer r.api.Close()
@@ -79,7 +80,8 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 	if err := r.registerCells(ctx); err != nil {
 		return nil, err
 	}
-	if r.traffic, err = workload.NewTraffic(r.dataset, directory); err != nil {
+	r.traffic, err = workload.NewTraffic(r.dataset, directory)
+	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, r.traffic.Stop()) }()
@@ -148,7 +150,8 @@ func (r *runner) startClients(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if r.clients, err = startGroup(r.dataset.MovingTenants, r.WritesPerSecond); err != nil {
+	r.clients, err = startGroup(r.dataset.MovingTenants, r.WritesPerSecond)
+	if err != nil {
 		return err
 	}
 	return pg.Sleep(ctx, settleDuration)
@@ -160,16 +163,19 @@ func (r *runner) moveUnderLoad(ctx context.Context) (*Result, error) {
 	}
 	var observed observations
 	var err error
-	if observed.isWritableAfterAbort, err = r.abortMove(ctx); err != nil {
+	observed.isWritableAfterAbort, err = r.abortMove(ctx)
+	if err != nil {
 		return nil, err
 	}
 
 	r.printStep("Moving it: cellshift move start %s --to cell-2 --wait", r.tenant)
-	if observed.move, err = r.startMove(ctx, cellshiftv1.CutoverMode_CUTOVER_MODE_AUTO, moveview.NewPhaseCondition(cellshiftv1.Phase_PHASE_MOVED)); err != nil {
+	observed.move, err = r.startMove(ctx, cellshiftv1.CutoverMode_CUTOVER_MODE_AUTO, moveview.NewPhaseCondition(cellshiftv1.Phase_PHASE_MOVED))
+	if err != nil {
 		return nil, err
 	}
 	r.traffic.Log.RecordMove(r.tenant, targetNumber-1)
-	if observed.isWritableAfterMove, err = r.isWritableOnSource(ctx); err != nil {
+	observed.isWritableAfterMove, err = r.isWritableOnSource(ctx)
+	if err != nil {
 		return nil, err
 	}
 	if err := pg.Sleep(ctx, settleDuration); err != nil {
@@ -177,7 +183,8 @@ func (r *runner) moveUnderLoad(ctx context.Context) (*Result, error) {
 	}
 
 	r.printStep("Checking what every client sent and received against the rows on both cells")
-	if observed.report, err = r.traffic.Check(ctx, r.listAppDSNs()); err != nil {
+	observed.report, err = r.traffic.Check(ctx, r.listAppDSNs())
+	if err != nil {
 		return nil, err
 	}
 	observed.summary = r.clients.GetSummary()

@@ -43,7 +43,8 @@ func Reserve(portCount int) (*Range, error) {
 	var err error
 	for range maxAttempts {
 		ports := &Range{First: minPort + rand.IntN(portLimit-minPort-portCount)}
-		if err = ports.bindSockets(portCount); err == nil {
+		err = ports.bindSockets(portCount)
+		if err == nil {
 			return ports, nil
 		}
 		ports.Release()

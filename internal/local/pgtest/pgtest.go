@@ -130,7 +130,8 @@ func startServer(options Options) (*Server, error) {
 		return nil, err
 	}
 	server := &Server{ports: ports}
-	if server.directory, err = os.MkdirTemp("", "cellshift-pgtest-"); err != nil {
+	server.directory, err = os.MkdirTemp("", "cellshift-pgtest-")
+	if err != nil {
 		return nil, errors.Join(err, server.remove())
 	}
 	server.Group, err = postgres.NewGroup(postgres.GroupOptions{

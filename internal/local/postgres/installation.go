@@ -67,7 +67,8 @@ func ListInstallations() []Installation {
 func listCandidateDirectories() []string {
 	var directories []string
 	if path, err := exec.LookPath("initdb"); err == nil {
-		if path, err = filepath.EvalSymlinks(path); err == nil {
+		path, err = filepath.EvalSymlinks(path)
+		if err == nil {
 			directories = append(directories, filepath.Dir(path))
 		}
 	}

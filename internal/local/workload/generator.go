@@ -181,7 +181,8 @@ func (generator *generator) getSeededRowCount(table *table, tenantIndex int) int
 func (generator *generator) chooseTable(tenantIndex int) (*table, int32) {
 	tables, remainder := generator.group.traffic.dataset.tables, rand.Float64()
 	for _, table := range tables {
-		if remainder -= table.share; remainder < 0 {
+		remainder -= table.share
+		if remainder < 0 {
 			if rowCount := generator.getSeededRowCount(table, tenantIndex); rowCount > 0 {
 				return table, rowCount
 			}

@@ -24,7 +24,8 @@ type Capacity struct {
 }
 
 func readCapacity(ctx context.Context, conn *pgx.Conn) (result Capacity, err error) {
-	if result.originCount, err = transfer.GetOriginCapacity(ctx, conn); err != nil {
+	result.originCount, err = transfer.GetOriginCapacity(ctx, conn)
+	if err != nil {
 		return Capacity{}, err
 	}
 	err = conn.QueryRow(ctx, `SELECT current_setting('max_connections')::int, current_setting('synchronous_standby_names') <> ''`).

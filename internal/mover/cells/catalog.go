@@ -61,7 +61,8 @@ func readCatalog(ctx context.Context, conn *pgx.Conn, tenancyFile []byte) (*load
 	}
 	loaded := &loadedCatalog{tenancyFile: tenancyFile, readAt: time.Now()}
 	return loaded, pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(transaction pgx.Tx) (err error) {
-		if loaded.digest, err = catalog.ReadDigest(ctx, transaction); err == nil {
+		loaded.digest, err = catalog.ReadDigest(ctx, transaction)
+		if err == nil {
 			loaded.Catalog, err = catalog.ReadCatalog(ctx, transaction, config)
 		}
 		return err

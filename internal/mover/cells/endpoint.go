@@ -43,10 +43,12 @@ func (registry *Registry) OpenEndpoint(ctx context.Context, access *cellshiftv1.
 	}()
 	ctx, cancel := context.WithTimeout(ctx, HealthTimeout)
 	defer cancel()
-	if opened.Control, err = pg.Connect(ctx, dsn); err != nil {
+	opened.Control, err = pg.Connect(ctx, dsn)
+	if err != nil {
 		return nil, err
 	}
-	if opened.Pools, err = registry.retainPrimaryPools(ctx, opened.Name, dsn, opened.Control); err != nil {
+	opened.Pools, err = registry.retainPrimaryPools(ctx, opened.Name, dsn, opened.Control)
+	if err != nil {
 		return nil, err
 	}
 	return opened, opened.loadCatalog(ctx, tenancyFile, maxSizeAge)

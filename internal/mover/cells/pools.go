@@ -83,7 +83,8 @@ func openPools(registry *Registry, name domain.CellName, dsn domain.DSN, identit
 	if err != nil {
 		return nil, err
 	}
-	if pools.Standbys, err = standby.OpenServers(dsn, capacity.getReaderCount(), capacity.hasSynchronousStandbys); err != nil {
+	pools.Standbys, err = standby.OpenServers(dsn, capacity.getReaderCount(), capacity.hasSynchronousStandbys)
+	if err != nil {
 		return nil, err
 	}
 	pools.Limiter = throttle.NewCellLimiter(name, pools.Snapshots, capacity.getStreamCount())

@@ -99,7 +99,8 @@ func (registry *Registry) retainPrimaryPools(ctx context.Context, name domain.Ce
 		registry.removePools(pools)
 	}
 	if registry.pools[dsn] == nil {
-		if pools, err = openPools(registry, name, dsn, identity, capacity); err != nil {
+		pools, err = openPools(registry, name, dsn, identity, capacity)
+		if err != nil {
 			return nil, err
 		}
 		registry.pools[dsn] = pools

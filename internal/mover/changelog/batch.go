@@ -36,7 +36,8 @@ type Batch struct {
 // backlog until a Settlement.
 func (backlog *Backlog) TakeBatch(ctx context.Context, pool *pg.Pool) (*Batch, error) {
 	return backlog.takeBatch(ctx, func(batch *Batch) (err error) {
-		if batch.Snapshot, err = pool.ExportSnapshot(ctx); err == nil {
+		batch.Snapshot, err = pool.ExportSnapshot(ctx)
+		if err == nil {
 			batch.marker = backlog.reader.markers.requestMarker()
 		}
 		return err

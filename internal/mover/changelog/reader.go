@@ -96,11 +96,13 @@ func (reader *Reader) openStream(ctx context.Context, conn *pgx.Conn, dsn domain
 	if err != nil {
 		return err
 	}
-	if reader.stream, err = startStream(ctx, dsn, slotName, func() bool { return reader.urgentCount.Load() > 0 }); err != nil {
+	reader.stream, err = startStream(ctx, dsn, slotName, func() bool { return reader.urgentCount.Load() > 0 })
+	if err != nil {
 		return err
 	}
 	// Only now can nobody else replace or advance the slot.
-	if reader.Incarnation, err = EnsureSlot(ctx, conn); err == nil {
+	reader.Incarnation, err = EnsureSlot(ctx, conn)
+	if err == nil {
 		reader.pool, err = pg.NewPool(dsn, reader.Identity, 4, nil)
 	}
 	if err != nil {

@@ -171,7 +171,8 @@ func (backlog *Backlog) NewSpoolWriter() *SpoolWriter { return &SpoolWriter{back
 // Add buffers a change, and flushes a full page.
 func (writer *SpoolWriter) Add(ctx context.Context, change Change) error {
 	writer.Count++
-	if writer.page = append(writer.page, change); len(writer.page) < spoolPageSize {
+	writer.page = append(writer.page, change)
+	if len(writer.page) < spoolPageSize {
 		return nil
 	}
 	return writer.Flush(ctx)

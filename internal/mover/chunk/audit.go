@@ -52,7 +52,8 @@ func (tracker *Tracker) MarkAudited(ctx context.Context, request int64, matched,
 // WithholdRepair returns true, and sets a chunk that is being verified aside, unless AllowRepairs has been called.
 func (tracker *Tracker) WithholdRepair(chunk *Chunk) (isWithheld bool) {
 	tracker.updateState(func() {
-		if isWithheld = !tracker.allowsRepairs; isWithheld {
+		isWithheld = !tracker.allowsRepairs
+		if isWithheld {
 			tracker.withheld = append(tracker.withheld, chunk)
 		}
 	})

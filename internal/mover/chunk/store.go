@@ -66,7 +66,8 @@ func Load(ctx context.Context, applier *transfer.Applier, options LoadOptions) (
 		state.estimatedRows, state.hasEstimate = options.EstimatedRows[table.GetName()]
 		stored := records[table.GetName()]
 		isTextKey := slices.ContainsFunc(table.Source.Key, isOrderedByCollation)
-		if state.keySignature = getKeySignature(table); isTextKey && options.SourceCollation == options.TargetCollation {
+		state.keySignature = getKeySignature(table)
+		if isTextKey && options.SourceCollation == options.TargetCollation {
 			// Under another collation, the same bounds select other rows than those that were copied and verified.
 			state.collationSignature = "; " + options.SourceCollation
 		}

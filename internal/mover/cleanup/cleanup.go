@@ -121,7 +121,8 @@ func (purge Purge) getLevels() [][]*tenancy.Table {
 				depth = max(depth, parentDepth+1)
 			}
 		}
-		if depths[table] = depth; depth == len(levels) {
+		depths[table] = depth
+		if depth == len(levels) {
 			levels = append(levels, nil)
 		}
 		levels[depth] = append(levels[depth], table)
@@ -171,7 +172,8 @@ func (purge Purge) runDelete(ctx context.Context, table *tenancy.Table, getDelet
 			return err
 		}
 		var violations []closure.Violation
-		if rowCount, violations, err = purge.getReferrers().DeleteUnreferenced(ctx, conn, table, getDeleteSQL); err != nil {
+		rowCount, violations, err = purge.getReferrers().DeleteUnreferenced(ctx, conn, table, getDeleteSQL)
+		if err != nil {
 			return err
 		}
 		return newReferrerError(violations)

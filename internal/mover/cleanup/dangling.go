@@ -56,7 +56,8 @@ func (purge Purge) deleteRowsThatReference(ctx context.Context, isSelected func(
 		}
 		streams.Go(func() (err error) {
 			start := time.Now()
-			if changedByGroup[index], err = purge.deleteSelections(ctx, group); err != nil {
+			changedByGroup[index], err = purge.deleteSelections(ctx, group)
+			if err != nil {
 				return err
 			}
 			return purge.Throttle.PaceRead(ctx, start)

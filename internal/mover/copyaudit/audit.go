@@ -177,7 +177,8 @@ func (audit *Audit) checkSuspects(ctx context.Context, pair verify.Pair, chunk *
 	}
 	var keys []changelog.Key
 	err := pair.ListDifferences(ctx, table, chunk.Range, func(key changelog.Key, _ verify.DifferenceKind) error {
-		if keys = append(keys, key); len(keys) == maxSuspectCount {
+		keys = append(keys, key)
+		if len(keys) == maxSuspectCount {
 			return errSuspectLimit
 		}
 		return nil

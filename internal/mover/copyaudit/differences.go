@@ -106,7 +106,8 @@ func (audit *Audit) recordDifferences(ctx context.Context, pair verify.Pair, com
 	}
 	err := pair.ListDifferences(ctx, compared.Table, compared.Range, func(key changelog.Key, kind verify.DifferenceKind) error {
 		page := pages[kind]
-		if page.keys = append(page.keys, key); len(page.keys) < differencePageSize {
+		page.keys = append(page.keys, key)
+		if len(page.keys) < differencePageSize {
 			return nil
 		}
 		return flushPage(page)

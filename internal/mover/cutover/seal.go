@@ -58,7 +58,8 @@ func (cutover *Cutover) sealSource(ctx context.Context, signal fence.FreezeSigna
 	var freezeErr error
 	var freezing sync.WaitGroup
 	freezing.Go(func() {
-		if frozen, previous, freezeErr = cutover.freezeSource(ctx, drainContext, endDrain, signal); freezeErr != nil {
+		frozen, previous, freezeErr = cutover.freezeSource(ctx, drainContext, endDrain, signal)
+		if freezeErr != nil {
 			endRound()
 		} else {
 			close(freeze.granted)

@@ -142,7 +142,8 @@ func (status *Status) BeginVerification(request int64) {
 func (status *Status) AddMismatch(description func() string) {
 	status.updateFields(func() {
 		pending := status.pendingVerification
-		if pending.MismatchCount++; len(pending.GetMismatches()) < maxMismatchSamples {
+		pending.MismatchCount++
+		if len(pending.GetMismatches()) < maxMismatchSamples {
 			pending.Mismatches = append(pending.Mismatches, description())
 		}
 	})

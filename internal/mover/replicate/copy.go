@@ -80,7 +80,8 @@ func (run *run) copyBatch(ctx context.Context, batch chunk.Batch) error {
 		}
 		return context.Cause(ctx)
 	})
-	if stopPacing(); err != nil {
+	stopPacing()
+	if err != nil {
 		return err
 	}
 	return run.throttle.Pace(ctx, deferredBytes)

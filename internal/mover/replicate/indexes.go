@@ -20,7 +20,8 @@ func (loop *roundLoop) prepareIndexes(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if loop.areIndexesDeferred, err = indexbuild.HasPlaceholders(ctx, target.Control); err != nil || !loop.areIndexesDeferred {
+	loop.areIndexesDeferred, err = indexbuild.HasPlaceholders(ctx, target.Control)
+	if err != nil || !loop.areIndexesDeferred {
 		return err
 	}
 	failpoint.Reach("indexes/after-defer")

@@ -102,7 +102,8 @@ func (replication *Replication) Run(ctx context.Context, specification *cellshif
 		group.Go(func() error { return run.closure.serveScans(ctx) })
 		return loop.runSteps(ctx)
 	})
-	switch err = group.Wait(); {
+	err = group.Wait()
+	switch {
 	case errors.Is(err, errMoved):
 		return nil
 	case errors.Is(err, ledger.ErrViolated):

@@ -54,7 +54,8 @@ func checkStandbyReplay(ctx context.Context, endpoint *cells.Endpoint) (*waitRea
 			return newWaitReason("standby %s of %s to replay its WAL within %s, or to be stopped", address, endpoint.Name, maxReplayLag), nil
 		}
 		// A listed standby may have caught up meanwhile.
-		if lagging, err = fence.ListLaggingStandbys(ctx, endpoint.Control, position, replayReportTimeout); err != nil {
+		lagging, err = fence.ListLaggingStandbys(ctx, endpoint.Control, position, replayReportTimeout)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -125,7 +125,8 @@ func (run *run) startComparisons(ctx context.Context, streams *throttle.Group, c
 		streams.Go(func() error {
 			start := time.Now()
 			err := compare(batch)
-			if comparisons.Done(); err != nil {
+			comparisons.Done()
+			if err != nil {
 				return err
 			}
 			return run.throttle.PaceRead(ctx, start)
@@ -174,7 +175,8 @@ func (run *run) repairChunk(ctx context.Context, pair verify.Pair, chunk *chunk.
 	repairs, first := run.backlog.NewSpoolWriter(), ""
 	err := pair.ListDifferences(ctx, chunk.Table, chunk.Range, func(key changelog.Key, kind verify.DifferenceKind) error {
 		describe := func() string { return fmt.Sprintf("%s: key %s %s", chunk.Table.GetName(), key, kind) }
-		if run.reportMismatch(describe); first == "" {
+		run.reportMismatch(describe)
+		if first == "" {
 			first = describe()
 		}
 		return repairs.Add(ctx, changelog.Change{Kind: changelog.KindRow, TableOID: chunk.Table.Source.OID, Key: key})

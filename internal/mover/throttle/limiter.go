@@ -95,7 +95,8 @@ func (cell *CellLimiter) takeUsage(duration time.Duration) (usedBudget float64, 
 	chargedBudget := float64(cell.chargedBytes.Swap(0)) / budgetBytesPerSecond / duration.Seconds()
 	usedBudget = min(cell.decision.budget, max(cell.peakStreamCost, chargedBudget))
 	wasLimiting = cell.isLimiting.Swap(false) || chargedBudget > saturatedFraction*cell.decision.budget
-	if cell.peakStreamCost = cell.streamCost; wasLimiting {
+	cell.peakStreamCost = cell.streamCost
+	if wasLimiting {
 		usedBudget = cell.decision.budget
 	}
 	return usedBudget, wasLimiting

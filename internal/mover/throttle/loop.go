@@ -57,7 +57,8 @@ func (cell *CellLimiter) IsObserved() bool {
 func (cell *CellLimiter) shouldStop() bool {
 	cell.mutex.Lock()
 	defer cell.mutex.Unlock()
-	if cell.isRunning = time.Since(cell.lastUse) < idleTimeout; !cell.isRunning {
+	cell.isRunning = time.Since(cell.lastUse) < idleTimeout
+	if !cell.isRunning {
 		cell.decision = decision{budget: initialBudget}
 		cell.limiter.SetLimit(initialBudget * budgetBytesPerSecond)
 		budgetGauge.DeleteLabelValues(string(cell.name))
@@ -92,7 +93,8 @@ func (loop *controlLoop) runWindow() (err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 20*controlWindow)
 	defer cancel()
 	cell, start, observed := loop.cell, time.Now(), &window{}
-	if observed.load, err = readLoad(ctx, cell.pool, delayedStandbyLag); err != nil {
+	observed.load, err = readLoad(ctx, cell.pool, delayedStandbyLag)
+	if err != nil {
 		return err
 	}
 	if observed.load.hasClients && time.Since(loop.routedCountStart) > routedCountTime {
@@ -107,7 +109,8 @@ func (loop *controlLoop) runWindow() (err error) {
 	observed.end, observed.duration = time.Now(), min(time.Since(start), 2*controlWindow)
 	routed, observed.routerBaseline = cell.Latencies.TakeWindow(observed.end)
 	copy(observed.requests[:], routed[:])
-	if loop.routedCount += routed.GetCount(); loop.routedCount >= minRoutedCount {
+	loop.routedCount += routed.GetCount()
+	if loop.routedCount >= minRoutedCount {
 		loop.routedCount, loop.routedCountStart = 0, observed.end
 	}
 	// The mover's role may not be allowed to see the routers' sessions.

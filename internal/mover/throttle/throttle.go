@@ -199,7 +199,8 @@ func (throttle *Throttle) tryStartStream(isCopy bool) (isStarted bool, changed <
 // addStreams requires throttle.mutex.
 func (throttle *Throttle) addStreams(delta int, isCopy bool) {
 	previous := throttle.activeStreams
-	if throttle.activeStreams += delta; isCopy {
+	throttle.activeStreams += delta
+	if isCopy {
 		throttle.copyStreams += delta
 	}
 	for _, cell := range throttle.cellLimiters {

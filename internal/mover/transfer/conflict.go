@@ -52,7 +52,8 @@ func (applier *Applier) insertStagedRows(ctx context.Context, source, target *pg
 			if err != nil {
 				return fmt.Errorf("evict stale rows of %s: %w", table.GetName(), err)
 			}
-			if keys, err = table.filterExistingKeys(ctx, source, transfer.snapshot, keys); err != nil {
+			keys, err = table.filterExistingKeys(ctx, source, transfer.snapshot, keys)
+			if err != nil {
 				return fmt.Errorf("look up evicted rows of %s: %w", table.GetName(), err)
 			}
 			for _, key := range keys {

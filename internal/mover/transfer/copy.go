@@ -60,7 +60,8 @@ func (applier *Applier) copyRows(ctx context.Context, transfer transfer, source,
 		_, err = source.Exec(ctx, "RESET idle_session_timeout")
 	}
 	if err == nil && transfer.evicts {
-		if err = applier.insertStagedRows(ctx, source, target, transfer); err == nil {
+		err = applier.insertStagedRows(ctx, source, target, transfer)
+		if err == nil {
 			_, stored, err = pipeline{targetScript: readBackScript, hashRows: true}.run(ctx, source.PgConn(), target.PgConn())
 		}
 	}

@@ -53,7 +53,8 @@ func (applier *Applier) findRefusedRow(ctx context.Context, failed transfer, cau
 		keys := searched.keys
 		if keys == nil {
 			var err error
-			if keys, err = queryKeys(ctx, applier.Source, searched.getKeyListSQL(maxSearchedKeys)); err != nil {
+			keys, err = queryKeys(ctx, applier.Source, searched.getKeyListSQL(maxSearchedKeys))
+			if err != nil {
 				return cause
 			}
 		}

@@ -59,7 +59,8 @@ func queueValidation(queries *pgx.Batch, encoding *pg.Encoding, typeName string,
 	candidates := make([][]byte, len(values))
 	for index, value := range values {
 		var err error
-		if candidates[index], err = encoding.Encode([]byte(value.text)); err != nil {
+		candidates[index], err = encoding.Encode([]byte(value.text))
+		if err != nil {
 			delete(changes, value.change)
 		}
 	}

@@ -92,7 +92,8 @@ func (applier *Applier) runKeyTransfers(ctx context.Context, snapshot pg.Snapsho
 				snapshot: snapshot, items: items, markerSQL: markerSQL, prologue: "SET LOCAL lock_timeout = '200ms';",
 				reportCommit: func(transferID fence.TransferID) { commits <- transferID },
 			})
-			if conflicted[index] = isConflict(err); conflicted[index] {
+			conflicted[index] = isConflict(err)
+			if conflicted[index] {
 				return nil
 			}
 			return err

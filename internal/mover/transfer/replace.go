@@ -108,7 +108,8 @@ func isConflict(err error) bool {
 func (applier *Applier) runResolvingConflicts(ctx context.Context, transfer transfer) (volume Volume, err error) {
 	transfer.evicts = transfer.evicts || transfer.updates || slices.ContainsFunc(transfer.items, func(item item) bool { return item.table.hasDeferrableIndex() })
 	for range maxConflictAttempts {
-		if volume, err = applier.runTransfer(ctx, transfer); !isConflict(err) {
+		volume, err = applier.runTransfer(ctx, transfer)
+		if !isConflict(err) {
 			break
 		}
 		transfer.evicts = true
@@ -184,8 +185,11 @@ func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, so
 	}
 	if transfer.reportCommit != nil {
 		epilogue = slices.Concat(references.takePending(), getAdoptionScript()).getAssertionSQL() + epilogue
-	} else if err = references.executeAll(ctx, target); err == nil {
-		err = getAdoptionScript().executeStatements(ctx, target)
+	} else {
+		err = references.executeAll(ctx, target)
+		if err == nil {
+			err = getAdoptionScript().executeStatements(ctx, target)
+		}
 	}
 	if err != nil {
 		return Volume{}, err

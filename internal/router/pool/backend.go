@@ -205,7 +205,8 @@ func (b *Backend) readUntilReady(described *Prepared) (rows [][]string, failure 
 			b.Notifications = append(b.Notifications, message...)
 		case wire.ErrorResponse:
 			serverError := wire.DecodeError(message)
-			if failure = serverError; wire.IsFatal(serverError) {
+			failure = serverError
+			if wire.IsFatal(serverError) {
 				return nil, failure
 			}
 		case wire.ReadyForQuery:

@@ -108,12 +108,15 @@ func (s *Server) monitorRole() {
 	defer connection.closeConnection()
 	for {
 		row, err := connection.queryRow(s, roleSQL)
-		if err != nil {
+		switch {
+		case err != nil:
 			s.standbyTimeline.Store(0)
 			s.monitorError.Store(&err)
-		} else if s.monitorError.Store(nil); row[0] == "t" {
+		case row[0] == "t":
+			s.monitorError.Store(nil)
 			s.standbyTimeline.Store(parseTimeline(row[1]))
-		} else {
+		default:
+			s.monitorError.Store(nil)
 			s.standbyTimeline.Store(0)
 			s.group.recordPrimary(s, parseTimeline(row[1]))
 		}
@@ -227,12 +230,14 @@ type probe struct {
 func (p *probe) queryRows(server *Server, sql string) (rows [][]string, err error) {
 	if p.server != server {
 		p.closeConnection()
-		if p.backend, err = openBackend(server.ctx, server.target); err != nil {
+		p.backend, err = openBackend(server.ctx, server.target)
+		if err != nil {
 			return nil, err
 		}
 		p.server = server
 	}
-	if rows, err = p.backend.Query(sql); err != nil {
+	rows, err = p.backend.Query(sql)
+	if err != nil {
 		p.closeConnection()
 	}
 	return rows, err

@@ -188,7 +188,8 @@ func (b *Backend) readSettings(query func(sql string) ([][]string, error), prefi
 			return nil, err
 		}
 		name, value, _ := strings.Cut(string(assignment), "=")
-		if name = strings.ToLower(name); row[1] == "t" || slices.Contains(assignedNames, name) {
+		name = strings.ToLower(name)
+		if row[1] == "t" || slices.Contains(assignedNames, name) {
 			values[name] = value
 		}
 	}

@@ -167,7 +167,8 @@ func (b *barrier) serveBatches(ctx context.Context, standby *Server, check barri
 			b.next = nil
 			b.mutex.Unlock()
 			primary, err := standby.group.GetPrimary()
-			if batch.err = err; err == nil {
+			batch.err = err
+			if err == nil {
 				batch.err = check(standby, primary, &probes)
 			}
 			close(batch.done)

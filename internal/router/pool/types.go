@@ -66,7 +66,8 @@ func (c *TypeCatalog) reloadSnapshot() *typeSnapshot {
 	defer c.mutex.Unlock()
 	var snapshot typeSnapshot
 	if previous := c.snapshot.Load(); previous != nil {
-		if snapshot = *previous; time.Since(previous.loadedAt) < typeReloadInterval {
+		snapshot = *previous
+		if time.Since(previous.loadedAt) < typeReloadInterval {
 			return previous
 		}
 	}

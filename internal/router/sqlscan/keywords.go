@@ -73,7 +73,8 @@ func (s *Statement) scanKeyword(word []byte, first, previous token, tokens *lexe
 	case "insert", "update", "delete", "merge", "share":
 		s.Flags |= FlagNeedsPrimary
 	case "into", "create":
-		if s.Flags |= FlagNeedsPrimary; !previous.isAnyWord("insert", "merge") {
+		s.Flags |= FlagNeedsPrimary
+		if !previous.isAnyWord("insert", "merge") {
 			s.Flags |= FlagMayPin
 		}
 	case "stdin", "stdout":

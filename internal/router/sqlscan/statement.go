@@ -193,7 +193,8 @@ func (s *Statement) classifyTokens(first token, tokens *lexer) {
 	case "lock":
 		s.Kind = KindLock
 	case "discard":
-		if s.Kind, s.Flags = KindSession, FlagMayUnpin; tokens.acceptWord("all") {
+		s.Kind, s.Flags = KindSession, FlagMayUnpin
+		if tokens.acceptWord("all") {
 			s.Flags |= FlagChangesSettings | FlagDefault | FlagDeallocatesAll
 			s.Argument = AllSettings
 		}
@@ -204,7 +205,8 @@ func (s *Statement) classifyTokens(first token, tokens *lexer) {
 	case "listen":
 		s.Flags = FlagMayPin
 	case "prepare":
-		if s.Flags = FlagMayPin; tokens.acceptWord("transaction") && tokens.peekToken().isString() {
+		s.Flags = FlagMayPin
+		if tokens.acceptWord("transaction") && tokens.peekToken().isString() {
 			s.Kind, s.Flags = KindCommit, 0
 		}
 	case "call", "vacuum", "cluster", "reindex":

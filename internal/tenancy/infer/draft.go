@@ -183,7 +183,8 @@ func (inference *inference) chooseDefaultColumn() string {
 	for _, current := range inference.listNodes() {
 		for _, parent := range current.parents {
 			if name := parent.column.Name; inference.holdsTenantKey(parent) && parent.typeColumn == "" && name != "id" {
-				if counts[name]++; counts[name] > counts[best] {
+				counts[name]++
+				if counts[name] > counts[best] {
 					best = name
 				}
 			}

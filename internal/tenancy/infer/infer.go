@@ -37,7 +37,8 @@ func CreateDraft(ctx context.Context, querier pg.Querier, options Options) (*Dra
 		return nil, err
 	}
 	inference := &inference{catalog: catalog, nodes: map[*tenancy.UnboundTable]*node{}}
-	if inference.root, inference.rootKey, err = catalog.FindRoot(options.Root, options.Key); err != nil {
+	inference.root, inference.rootKey, err = catalog.FindRoot(options.Root, options.Key)
+	if err != nil {
 		return nil, err
 	}
 	finder := newReferenceFinder(catalog)
@@ -117,7 +118,8 @@ func (inference *inference) classifyByName() {
 func (inference *inference) classifyOwned() {
 	root := inference.nodes[inference.root]
 	root.setKind(tenancy.KindOwned, "")
-	if root.parents = root.listTreeReferences(); len(root.parents) > 0 {
+	root.parents = root.listTreeReferences()
+	if len(root.parents) > 0 {
 		root.guess = "a tenant is a top-level row with its descendants"
 	}
 	isParent := func(reference reference) bool {

@@ -108,7 +108,8 @@ func (m *Member) Start(ctx context.Context) (*authority.Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if m.etcd, err = embed.StartEtcd(m.getEtcdConfig(cluster)); err != nil {
+	m.etcd, err = embed.StartEtcd(m.getEtcdConfig(cluster))
+	if err != nil {
 		return nil, fmt.Errorf("start etcd: %w", err)
 	}
 	server := m.etcd.Server

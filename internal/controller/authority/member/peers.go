@@ -133,7 +133,8 @@ func (m *Member) queryPeer(ctx context.Context, peerURL string) (*peerReport, er
 		return report, nil
 	}
 	report.apiURL = peer.ClientURLs[0]
-	if _, body, err = m.fetchFromPeer(ctx, report.apiURL+StatePath); err != nil {
+	_, body, err = m.fetchFromPeer(ctx, report.apiURL+StatePath)
+	if err != nil {
 		return nil, err
 	}
 	return report, json.Unmarshal(body, &report.peerState)
