@@ -47,3 +47,21 @@ and a sign-up whose key shares a bucket with a tenant that starts to move during
   The check of an orphan at commit therefore hangs on a row in `cellshift.pending_orphan`.
 - Permitting a neighbour's cascade into an importing copy can delete a row that was already verified.
   It is recorded, and the drain cannot be recorded until the mover has verified again.
+
+## An ancestor that has changed tenant
+
+The independent check lost a write whose snapshot preceded the transfer of a parent, which preceded the move. The fence found the previous tenant.
+
+Only a snapshot that `move_counter` shows to be older than a move checks its ancestors. The mover advances that counter again after the unlogged writers have
+ended, because a snapshot can also follow the export's start and precede such a writer's commit.
+
+| Question | Option | Result |
+|---|---|---|
+| Has the ancestor changed? | `is_replaced(xmax)` | Not built. In an application's table `xmax` is often a foreign key's lock, or a multixact. |
+| | `currtid2` | Not built. It misses a deleted row whose key was used again. |
+| | `FOR SHARE SKIP LOCKED` in a subtransaction that is rolled back | Chosen. It raises a serialization failure exactly then, and never waits. |
+| What then? | Refuse | Not built. Any update of an ancestor would fail a neighbour because a move has begun. |
+| | Lock and log for every exporting tenant | Chosen. Only after a seal is the write refused. |
+
+A READ COMMITTED writer that overlaps an unlogged transfer cannot be detected in this way: the transfer is in progress, and looks like a lock. Each such
+writer can extend the transfer by one level, so the start of an export waits once per level, and stops when a level has no writer. A tree gets four waits.

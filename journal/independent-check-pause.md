@@ -30,7 +30,7 @@ All six were reproduced. By reading, 1 to 5 are older than the changes under rev
 | 2 | A writer that an arrival waited for moved an existing parent into the subtree. A later transaction wrote a child of that parent, unlogged, and the cutover did not wait for it. | A parent that only the second listing finds is an arrival itself. | `TestArrivalWaitsForTheWritersOfParentsThatItFindsLate` |
 | 3 | A project departed while another transaction moved one of its notes to a project that stayed. The departure deleted the note's reactions on the target, and the next round restored only the note. The own checker lost 52 rows in this way, in one cutover of its first run. | The fence logs a change of parent (`p`). It is an arrival while a departure is pending. | `TestParentThatLeavesADepartedSubtreeKeepsItsChildren` |
 | 4 | A transfer that was open when the export began is not logged, so nothing waited for a child's writer that began later. | A second wait, for child writers, precedes the first ledger. | `TestCopyWaitsForTheWritersThatHaveMissedAnUnloggedTransfer` |
-| 5 | A `REPEATABLE READ` snapshot precedes a transfer, which precedes the move. The transaction writes a child after its verification. The child stays on the source. | **None.** docs/guarantees.md lists it as an assumption. | |
+| 5 | A `REPEATABLE READ` snapshot precedes a transfer, which precedes the move. The transaction writes a child after its verification. The child stays on the source. | None by the checker. Since fixed: [fence-old-snapshots.md](fence-old-snapshots.md#an-ancestor-that-has-changed-tenant). | `TestSnapshotOlderThanATransferIsLoggedAndFenced` |
 | 6 | A short writer that had queued behind a long one was old too, and was terminated 20 ms after it was unblocked. | It gets 500 ms. | `TestOnlyLongWritersAreCancelledAndOnlyOnRequest` |
 
 With the fixes of 1 to 3, the own checker found no difference in 75 cutovers, 57 of them under transfers (150 attempts, 35 faults of target sessions).
@@ -59,7 +59,7 @@ Not reproduced, and not changed:
 
 - `cancel_writers` terminates by pid. A pooled backend that ends its long transaction between the listing and the signal could lose its next one.
 - A final round lists the target's descendants concurrently with its writes, and can miss a parent that they delete. The sweep of orphans covers that after a transfer, but not after a `d` change of an `any_of` rule. (Since changed: only the listing for an inserted or deleted parent is concurrent.)
-- Fix 4 covers one generation of writers, not a chain as in 2.
+- Fix 4 covers one generation of writers, not a chain as in 2. (Since changed: one wait per level, and four for a tree.)
 
 ## Changed tests
 

@@ -66,8 +66,10 @@ type expressionTemplates struct {
 	OwnerColumns string `json:"owner_columns,omitempty"`
 	// OwnerValues is an array of those columns' values. It is absent if the table has no parent.
 	OwnerValues string `json:"owner_values,omitempty"`
-	IsDangling  string `json:"is_dangling"`
-	Key         string `json:"key"`
+	// HasUnknownOwner is true if Owner can have changed since the transaction's snapshot. It is absent if the table has no parent.
+	HasUnknownOwner string `json:"has_unknown_owner,omitempty"`
+	IsDangling      string `json:"is_dangling"`
+	Key             string `json:"key"`
 	// Links has the values of LinkColumns.
 	Links string `json:"links"`
 	// Successor is NULL, or an array with the owner of a row that has a deleted row's link value.
@@ -167,6 +169,7 @@ func (definition *tableDefinition) addOwner(schema *tenancy.Schema, table *tenan
 	templates.Claimant, templates.ParentOwners = compile(table.GetClaimantTemplate()), compile(table.GetParentOwnersTemplate())
 	if len(table.Parents) > 0 {
 		templates.OwnerValues = compile(formatValues(ownerColumns, rowAlias))
+		templates.HasUnknownOwner = compile(formatUnknownOwner(table))
 	}
 	definition.HasFallbackDescendants = table.HasFallbackDescendants()
 	definition.HasEnforcedAncestors = len(table.Parents) > 0 && areLinksEnforced(table)
@@ -185,6 +188,14 @@ func (definition *tableDefinition) addOwner(schema *tenancy.Schema, table *tenan
 	default:
 		templates.UsualOwner = compile(table.GetOwnerTemplate(rowAlias))
 	}
+}
+
+// formatUnknownOwner includes a row that has fallen back to a later alternative, whose absent parent may exist now.
+func formatUnknownOwner(table *tenancy.Table) string {
+	if areLinksEnforced(table) {
+		return table.GetReplacedAncestorTemplate()
+	}
+	return fmt.Sprintf("(%s OR %s AND %s IS NOT NULL)", table.GetReplacedAncestorTemplate(), table.GetDanglingTemplate(), table.GetOwnerTemplate(rowAlias))
 }
 
 // addLinks describes the keys that the children of an owned table name.

@@ -65,6 +65,7 @@ var (
 		"admission",
 		"old_ids",
 		"sign_ups",
+		"old_snapshots",
 		"values",
 		"earlier",
 		"claims",

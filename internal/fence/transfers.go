@@ -44,10 +44,57 @@ func getChildWriterPredicate(schema *tenancy.Schema) string {
 }
 
 // WaitForChildWriters must follow WaitForWriters, whose transactions can have transferred a parent to the tenant without logging that.
-// It waits for the writers that can have missed such a transfer. A source ledger proves that an earlier call has done so.
+// It waits for the writers that can have missed such a transfer. One of those can move a row with children below that parent, also unlogged,
+// so it waits again for each deeper level. A snapshot that has not written yet is outdated instead: see sql/old_snapshots.sql.
+// A source ledger proves that an earlier call has done all this.
 func WaitForChildWriters(ctx context.Context, conn *pgx.Conn, lease Lease, schema *tenancy.Schema, report func(description string)) error {
-	return waitForTransactions(ctx, conn, fmt.Sprintf("%s AND %s AND NOT EXISTS (SELECT FROM cellshift.source_ledger WHERE tenant = %s AND ledger_id <> '')",
-		applicationTransactions, getChildWriterPredicate(schema), pg.QuoteLiteral(lease.Tenant)), report)
+	var hasLedger bool
+	err := conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM cellshift.source_ledger WHERE tenant = $1 AND ledger_id <> '')", lease.Tenant).Scan(&hasLedger)
+	if err != nil || hasLedger {
+		return wrapError("find the ledger", lease.Tenant, err)
+	}
+	depths := getDepths(schema)
+	for level := 1; ; level++ {
+		relations := listRelations(schema, func(table *tenancy.Table) bool { return depths[table] >= level })
+		if len(relations) == 0 {
+			return nil
+		}
+		if err := OutdateSnapshots(ctx, conn, lease.Tenant); err != nil {
+			return err
+		}
+		selection := applicationTransactions + " AND " + getWriterPredicate(relations)
+		var hasWriters bool
+		err := conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+selection+")").Scan(&hasWriters)
+		if err == nil && !hasWriters { // An open transaction can end by becoming prepared.
+			err = conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+preparedTransactions+")").Scan(&hasWriters)
+		}
+		if err != nil || !hasWriters {
+			return wrapError("list the writers of child tables", lease.Tenant, err)
+		}
+		if err := waitForTransactions(ctx, conn, selection, report); err != nil {
+			return err
+		}
+	}
+}
+
+// assumedTreeDepth bounds the waits of WaitForChildWriters for a table that is its own ancestor.
+const assumedTreeDepth = 4
+
+// getDepths returns the number of links on each table's longest path to a table without a parent.
+func getDepths(schema *tenancy.Schema) map[*tenancy.Table]int {
+	depths := map[*tenancy.Table]int{}
+	for _, table := range schema.Tables {
+		depth := 0
+		for _, link := range table.Parents {
+			parentDepth, isAcyclic := depths[link.Parent]
+			if !isAcyclic {
+				parentDepth = assumedTreeDepth - 1
+			}
+			depth = max(depth, parentDepth+1)
+		}
+		depths[table] = depth
+	}
+	return depths
 }
 
 // RefuseArrivals makes the fence refuse every transfer of a parent row to tenant, for duration. It calls

@@ -78,7 +78,7 @@ func TestDefinitionsOfFormatVersion2FollowRenames(t *testing.T) {
 	var err error
 	f.config, err = tenancy.Parse([]byte(defaultTenancy + treeRule))
 	require.NoError(t, err)
-	for _, statement := range f.loadSchema().GetFunctionDDL() {
+	for _, statement := range f.loadSchema().GetFunctionDDL()[:3] { // That release had three functions per tree.
 		f.execute(f.admin, fmt.Sprintf("SELECT cellshift.install_owner_function(%s, left(encode(sha256(convert_to(%[1]s, 'UTF8')), 'hex'), 32))", pg.QuoteLiteral(statement)))
 	}
 	f.execute(f.admin, `SELECT cellshift.register_table('folder'::regclass, definition || jsonb_build_object('name', '"public"."folder"', 'columns', '{id, parent_id, org_id}'::text[]), '')
@@ -92,7 +92,7 @@ func TestDefinitionsOfFormatVersion2FollowRenames(t *testing.T) {
 	f.execute(f.app, "ALTER TABLE venture RENAME owner_id TO org_id; ALTER TABLE venture RENAME TO project; ALTER TABLE attachment RENAME memo_id TO note_id")
 
 	// The functions of the tree keep their names, so Install does not replace them.
-	const versionsSQL = "SELECT string_agg(xmin::text, ' ' ORDER BY function_name) FROM cellshift.owner_function"
+	const versionsSQL = "SELECT string_agg(xmin::text, ' ' ORDER BY function_name) FROM cellshift.owner_function WHERE function_name !~ 'replacement'"
 	versions := f.queryText(f.admin, versionsSQL)
 	f.install()
 	require.Equal(t, versions, f.queryText(f.admin, versionsSQL))

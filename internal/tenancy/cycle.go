@@ -140,9 +140,10 @@ END
 // defineFunctions names the cycle's functions and returns them.
 // The cycles of its ancestors must be defined first.
 func (cycle *cycle) defineFunctions() []Function {
-	resolutions := []resolution{resolveOwner, resolveAbsence, resolveImport}
+	resolutions := []resolution{resolveOwner, resolveAbsence, resolveImport, resolveReplacement}
 	bodies := sliceutil.Map(resolutions, func(resolution resolution) string { return cycle.formatBody(resolution, newResolver) })
-	cycle.hash = fmt.Sprintf("%.8x", sha256.Sum256([]byte(strings.Join(bodies, ""))))
+	// The last body follows from the others. Without it, the names of installed functions stay valid.
+	cycle.hash = fmt.Sprintf("%.8x", sha256.Sum256([]byte(strings.Join(bodies[:len(bodies)-1], ""))))
 	var functions []Function
 	for index, resolution := range resolutions {
 		functions = append(functions, Function{
@@ -181,6 +182,10 @@ func (cycle *cycle) formatBranch(resolver *resolver, key parentKey) string {
 			items = append(items, resolver.resolveAlternative(key.table, alternative, alias))
 		}
 		pushes = append(pushes, formatPush(number, fmt.Sprintf("cellshift_items[%d]", len(items))))
+	}
+	if resolver.resolution == resolveReplacement {
+		items = append(items, markReplaced(alias))
+		pushes = append(pushes, formatPush(0, fmt.Sprintf("cellshift_items[%d]", len(items))))
 	}
 	var statements []string
 	if resolver.resolution == resolveImport {

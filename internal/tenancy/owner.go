@@ -17,7 +17,7 @@ func (table *Table) GetOwnerExpression(alias string) string {
 // GetDanglingPredicate returns a predicate for a row whose owner is NULL. It is true if
 // one of the row's ancestors is absent from this cell. It is never NULL.
 func (table *Table) GetDanglingPredicate(alias string) string {
-	return newResolver(resolveAbsence, "").testAbsence(table, alias)
+	return newResolver(resolveAbsence, "").testMarker(table, alias)
 }
 
 // GetImportedPredicate returns a per-row predicate for the target of a move. It is true for
@@ -42,8 +42,11 @@ const (
 	resolveImport resolution = "import"
 	// resolveAbsence yields absentMarker if an ancestor is absent.
 	resolveAbsence resolution = "absence"
+	// resolveReplacement yields replacedMarker if an ancestor has been updated or deleted since the transaction's snapshot.
+	resolveReplacement resolution = "replacement"
 
-	absentMarker = "'absent'::pg_catalog.text"
+	absentMarker   = "'absent'::pg_catalog.text"
+	replacedMarker = "'replaced'::pg_catalog.text"
 )
 
 // resolver generates the text expression of one resolution. It uses scalar subqueries only,
@@ -70,7 +73,7 @@ func (resolver *resolver) resolveOwnRule(table *Table, alias string) string {
 	return "(" + resolver.resolveAlternatives(table, table.alternatives, alias) + ")"
 }
 
-func (resolver *resolver) testAbsence(table *Table, alias string) string {
+func (resolver *resolver) testMarker(table *Table, alias string) string {
 	if len(table.Parents) == 0 {
 		return "false"
 	}
@@ -86,7 +89,7 @@ func (resolver *resolver) resolveAlternatives(table *Table, alternatives []*alte
 func (resolver *resolver) resolveAlternative(table *Table, alternative *alternative, alias string) string {
 	link := alternative.link
 	switch {
-	case link == nil && resolver.resolution == resolveAbsence:
+	case link == nil && (resolver.resolution == resolveAbsence || resolver.resolution == resolveReplacement):
 		return nullText
 	case table.IsAssigned && resolver.marksUnassigned:
 		return coalesceValues(table.GetAssigneeExpression(table.GetAssignmentKey(alias)), "''")
@@ -114,11 +117,18 @@ func (resolver *resolver) resolveAlternative(table *Table, alternative *alternat
 func (resolver *resolver) selectFromParent(link *ParentLink, childAlias string, defaults ...string) string {
 	parent, alias := link.Parent, resolver.createAlias()
 	value := coalesceValues(append([]string{resolver.resolveAlternatives(parent, parent.alternatives, alias)}, defaults...)...)
+	if resolver.resolution == resolveReplacement {
+		value = coalesceValues(markReplaced(alias), value)
+	}
 	limit := ""
 	if !link.parentIsUnique {
 		limit = " LIMIT 1"
 	}
 	return fmt.Sprintf("(SELECT %s FROM %s AS %s WHERE %s%s)", value, getRelation(parent, resolver.isTemplate), alias, link.GetJoinCondition(childAlias, alias), limit)
+}
+
+func markReplaced(alias string) string {
+	return restrictValue(fmt.Sprintf("cellshift.is_row_replaced(%s.tableoid, %[1]s.ctid, %[1]s.xmax)", alias), replacedMarker)
 }
 
 func (resolver *resolver) selectDetachedTenant(key parentKey, value string) string {

@@ -41,7 +41,12 @@ func (table *Table) GetOwnerTemplate(alias string) string {
 
 // GetDanglingTemplate is GetDanglingPredicate as a template.
 func (table *Table) GetDanglingTemplate() string {
-	return newTemplateResolver(resolveAbsence, "").testAbsence(table, TemplateRow)
+	return newTemplateResolver(resolveAbsence, "").testMarker(table, TemplateRow)
+}
+
+// GetReplacedAncestorTemplate is true if an ancestor of the row has been updated or deleted since the transaction's snapshot.
+func (table *Table) GetReplacedAncestorTemplate() string {
+	return newTemplateResolver(resolveReplacement, "").testMarker(table, TemplateRow)
 }
 
 // GetClaimantTemplate is GetClaimantExpression as a template.

@@ -55,8 +55,8 @@ BEGIN
             IF is_renamed OR cellshift.quote_table(bound_relation) IS DISTINCT FROM fenced.quoted_name THEN
                 is_rebound := true;
                 relation_sql := format('(SELECT %s %s)', select_list || ',', coalesce((
-                    SELECT CASE relkind WHEN 'r' THEN 'xmax FROM ONLY ' ELSE 'xmax FROM ' END || cellshift.quote_table(oid)
-                    FROM pg_class WHERE oid = bound_relation), 'NULL::xid AS xmax WHERE false'));
+                    SELECT 'tableoid, ctid, xmax FROM ' || CASE relkind WHEN 'r' THEN 'ONLY ' ELSE '' END || cellshift.quote_table(oid)
+                    FROM pg_class WHERE oid = bound_relation), 'NULL::oid AS tableoid, NULL::tid AS ctid, NULL::xid AS xmax WHERE false'));
             END IF;
         END IF;
         operands := jsonb_set(operands, ARRAY[operand_index::text, 'sql'], to_jsonb(relation_sql));

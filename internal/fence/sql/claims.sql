@@ -150,7 +150,7 @@ BEGIN
     IF NOT cellshift.is_replaced(row_xmax) THEN
         RETURN false;
     END IF;
-    RETURN EXISTS (SELECT FROM cellshift.move_counter WHERE cellshift.is_replaced(xmax));
+    RETURN cellshift.precedes_move();
 END $$;
 
 -- parent_owners has the other tenants whose rows a row names, and '' for an absent parent. A reference to a
