@@ -80,6 +80,8 @@ The history checker found no wrong result with these writers, the read-then-writ
 | **Hold, then terminate while the freeze waits** | Chosen. The function terminates nobody unless a freeze is waiting, so a paused mover cannot cancel late. |
 
 The flag is not called a deadline, because `--deadline` only reports. A router turns the termination into 40001 only if the protocol proves that no commit had begun.
+A signal names a process, not a transaction. So the fence checks the transaction's start again just before it, and a router never hands the backend of a possible
+victim to another client. On a direct connection, a transaction that begins between that check and the signal can still be terminated.
 Three overlapping writers of 9 s, one routed writer of 2.5 s and a short one, with `--cancel-writers-after 6s`, one run each:
 
 | The long writers | Request to commit | Longest delay of a short write | Errors |
@@ -101,6 +103,11 @@ After a transfer the drain waited for every open transaction. A direct write tha
 Departures no longer wait, the waits overlap, and they skip transactions that have neither a snapshot nor a lock on a child table.
 `TestCutoverCommitsWhileRowsKeepChangingTenant` has two sessions that exchange projects every 5 ms, and neighbours' transactions that are always open. It committed in the
 first attempt, after 0.7 s. Its first version moved single projects: with arrivals refused they all departed, and it compared nothing. GitLab's schema was not run.
+
+A final round listed the children of inserted and deleted parents beside its writes. A neighbour's insert can take a subtree under an `any_of` rule, and the
+neighbour can then move a row of it without a message. If the round deleted that row first, its children stayed on the target as orphans
+(`TestFinalRoundDeletesASubtreeThatFallsToAnotherTenant`, 5 of 5 runs with the listing delayed). Listing first in every case failed the test of the pause's round trips.
+So the listing is concurrent only if those children are no parents themselves.
 
 ## Waiting once
 

@@ -57,8 +57,8 @@ and `test/promises -run TestPromisesHoldWhile -seed 77` passed. Those two have t
 
 Not reproduced, and not changed:
 
-- `cancel_writers` terminates by pid. A pooled backend that ends its long transaction between the listing and the signal could lose its next one.
-- A final round lists the target's descendants concurrently with its writes, and can miss a parent that they delete. The sweep of orphans covers that after a transfer, but not after a `d` change of an `any_of` rule. (Since changed: only the listing for an inserted or deleted parent is concurrent.)
+- `cancel_writers` terminates by pid. A pooled backend that ends its long transaction between the listing and the signal could lose its next one. (Since narrowed: see cutover-waits.md.)
+- A final round lists the target's descendants concurrently with its writes, and can miss a parent that they delete. The sweep of orphans covers that after a transfer, but not after a `d` change of an `any_of` rule. (Since reproduced and fixed: see cutover-waits.md.)
 - Fix 4 covers one generation of writers, not a chain as in 2. (Since changed: one wait per level, and four for a tree.)
 
 ## Changed tests

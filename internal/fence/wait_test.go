@@ -71,3 +71,15 @@ func TestWaitsForOlderTransactions(t *testing.T) {
 	ctx, cancel := context.WithCancel(f.ctx)
 	require.ErrorIs(t, fence.WaitForSnapshots(ctx, f.admin, func(string) { cancel() }), context.Canceled)
 }
+
+func TestTerminationSparesALaterTransactionOfTheSession(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "", "")
+	writer := f.connectApp("BEGIN; " + tenantWrite)
+	terminateSQL := fmt.Sprintf("cellshift.terminate_transaction(%d, '%s')", writer.PgConn().PID(), f.queryText(f.admin, "clock_timestamp()"))
+	for _, sql := range []string{"COMMIT", "BEGIN; " + tenantWrite} {
+		f.execute(writer, sql)
+		require.Equal(t, "false", f.queryText(f.admin, terminateSQL))
+	}
+	require.Equal(t, "true", f.queryText(f.admin, fmt.Sprintf("cellshift.terminate_transaction(%d, clock_timestamp())", writer.PgConn().PID())))
+}

@@ -11,6 +11,9 @@ import (
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
 
+// minCancellableAge is below the age from which a mover cancels a writer, also with the lowest max-pause.
+const minCancellableAge = 10 * time.Millisecond
+
 // precedesCommit reports whether a server that has not finished current cannot have committed any of the request.
 func (s *session) precedesCommit(current *expectation) bool {
 	switch {
@@ -32,6 +35,15 @@ func (s *session) isCancelledWriter(lost *backendError) bool {
 	t := &s.transaction
 	return lost.precedesCommit && pg.HasCode(lost.cause, pgerrcode.AdminShutdown) && !s.round.hasStandbyBarrier &&
 		t.tenant != nil && t.timing.hasAccessedData && t.tenant.MayCancelWriter(cmp.Or(t.timing.start, time.Now()))
+}
+
+// reserveCancellableBackend keeps other clients off the backend of a writer that a mover may have selected
+// for termination. The signal names a process, and can arrive after the transaction has ended.
+func (s *session) reserveCancellableBackend() {
+	t := &s.transaction
+	if start := t.timing.start; !start.IsZero() && t.tenant != nil && t.tenant.MayCancelWriter(start) && time.Since(start) >= minCancellableAge {
+		s.backend.IsProcessChanged = true
+	}
 }
 
 func newCancelledWriterError() *pgconn.PgError {

@@ -79,3 +79,23 @@ func TestWorkerIsHeldWhateverItsQueryAndDoesNotMarkThatQuery(t *testing.T) {
 	require.NoError(t, <-held)
 	require.Equal(t, "6", f.queryText(f.admins[1], counterSQL))
 }
+
+func TestBackendOfACancellableWriterServesNoOtherClient(t *testing.T) {
+	f := newFixture(t, withPoolSize(1, 1))
+	f.beginMove()
+	writer := f.connectClient("app@1")
+	f.executeSQL(writer, "BEGIN", incrementSQL)
+	writerPID := f.queryText(writer, "SELECT pg_backend_pid()")
+	f.authority.publishRoute(&cellshiftv1.Route{
+		Tenant: "1", Cell: "cell-1", Epoch: 1, NextCell: "cell-2", LongTransactionHold: &cellshiftv1.LongTransactionHold{Id: "1", DurationMs: time.Hour.Milliseconds(), CancelsWriters: true},
+	})
+	// The neighbour gets the same backend until the router has received the hold.
+	neighbour := f.connectClient("app@2")
+	for deadline := time.Now().Add(time.Minute); ; f.executeSQL(writer, "BEGIN", "SELECT FROM pg_class") {
+		f.executeSQL(writer, "SELECT pg_sleep(0.02)", "COMMIT")
+		if f.queryText(neighbour, "SELECT pg_backend_pid()") != writerPID {
+			return
+		}
+		require.True(t, time.Now().Before(deadline), "the neighbour still gets backend %s", writerPID)
+	}
+}

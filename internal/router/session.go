@@ -230,6 +230,7 @@ func (s *session) finishRound() error {
 	}
 	if s.round.isComplete {
 		if s.backend != nil {
+			s.reserveCancellableBackend()
 			stateErr = s.finishBackendRound()
 		}
 		status := s.transaction.getStatus()

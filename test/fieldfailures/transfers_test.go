@@ -189,3 +189,30 @@ func TestCopyWaitsForTheWritersThatHaveMissedAnUnloggedTransfer(t *testing.T) {
 	f.finishMove()
 	f.requireRows(target, allNotes, "(1,4)")
 }
+
+// The tenant updates a task, loses its board when the neighbour inserts the board's project, and the neighbour then takes the task
+// elsewhere without a message. Only the target's old rows show that the task's steps were the tenant's.
+func TestFinalRoundDeletesASubtreeThatFallsToAnotherTenant(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, application{
+		schema: `CREATE TABLE boards (id bigint PRIMARY KEY, project_id bigint, organization_id bigint); CREATE INDEX ON boards (project_id);
+			CREATE TABLE tasks (id bigint PRIMARY KEY, board_id bigint REFERENCES boards, title text); CREATE INDEX ON tasks (board_id);
+			CREATE TABLE steps (id bigint PRIMARY KEY, task_id bigint REFERENCES tasks); CREATE INDEX ON steps (task_id)`,
+		rules: `  boards: {any_of: [{parent: {column: project_id, table: projects}}, {column: organization_id}]}
+  tasks: {parent: {column: board_id, table: boards}}
+  steps: {parent: {column: task_id, table: tasks}}
+`,
+		sourceRows: "INSERT INTO boards VALUES (1, 50, 1), (2, 3, 2), (3, 1, 1); INSERT INTO tasks VALUES (1, 1), (3, 3); INSERT INTO steps VALUES (1, 1), (3, 3)",
+	})
+	f.startReadyMove()
+	f.ArmFailpoint(moverName, "cutover/before-freeze", "stop")
+	f.ArmFailpoint(moverName, "subtree/before-listing", "sleep=200ms") // Concurrent writes would delete the task first.
+	f.requestCutover()
+	f.WaitForSuspension(moverName)
+	f.execSQL(source, "UPDATE tasks SET title = 'new' WHERE id = 1; INSERT INTO projects VALUES (50, 2, 'taken'); UPDATE tasks SET board_id = 2 WHERE id = 1")
+	f.Resume(moverName)
+	f.waitForCutover()
+	for _, table := range []string{"boards", "tasks", "steps"} {
+		f.requireRows(target, "SELECT id FROM "+table, "(3)")
+	}
+}

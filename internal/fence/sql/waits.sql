@@ -57,12 +57,22 @@ BEGIN
     END IF;
 END $$;
 
+-- Terminates a session unless its transaction is younger than began_before. A signal names only a process, so this
+-- check leaves the shortest possible time in which the session can begin another transaction.
+CREATE OR REPLACE FUNCTION cellshift.terminate_transaction(session_pid integer, began_before timestamptz) RETURNS boolean
+LANGUAGE plpgsql STRICT AS $$
+BEGIN
+    PERFORM pg_stat_clear_snapshot();
+    RETURN coalesce((SELECT CASE WHEN xact_start < began_before THEN pg_terminate_backend(pid) END FROM pg_stat_get_activity(session_pid)), false);
+END $$;
+
 -- Terminates the writers of at least minimum_age, only while a freeze waits for them, and returns their descriptions.
 -- One that waits for another of them is spared, since it may be short.
 CREATE OR REPLACE FUNCTION cellshift.cancel_writers(tenant_key text, minimum_age interval, OUT descriptions text[], OUT has_spared boolean)
 LANGUAGE plpgsql AS $$
 DECLARE
     pids integer[];
+    listed_at timestamptz := clock_timestamp();
 BEGIN
     has_spared := false;
     IF EXISTS (SELECT FROM cellshift.advisory_lock WHERE key = cellshift.get_write_lock(tenant_key) AND is_exclusive AND NOT granted) THEN
@@ -71,7 +81,7 @@ BEGIN
         classified AS MATERIALIZED (SELECT *, pg_blocking_pids(writer_pid) && ARRAY(SELECT writer_pid FROM writer) AS is_blocked FROM writer)
         SELECT array_agg(writer_pid) FILTER (WHERE NOT is_blocked), array_agg(writer_description) FILTER (WHERE NOT is_blocked), coalesce(bool_or(is_blocked), false)
         INTO pids, descriptions, has_spared FROM classified;
-        descriptions := ARRAY(SELECT description FROM unnest(pids, descriptions) AS selected(pid, description) WHERE pg_terminate_backend(pid));
+        descriptions := ARRAY(SELECT description FROM unnest(pids, descriptions) AS selected(pid, description) WHERE cellshift.terminate_transaction(pid, listed_at));
     END IF;
 END $$;
 

@@ -3,6 +3,7 @@ package replicate
 import (
 	"context"
 
+	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 )
 
@@ -62,6 +63,7 @@ func (run *run) listDescendants(ctx context.Context, batch *changelog.Batch, pla
 func (listing *descendantListing) addSubtrees(ctx context.Context, parents []changelog.Change, visitParent func(changelog.Change) error) error {
 	expanded := changelog.Set{}
 	for len(parents) > 0 {
+		failpoint.Reach("subtree/before-listing")
 		var children []changelog.Change
 		err := listing.applier.ListChildren(ctx, listing.batch.Snapshot, parents, func(change changelog.Change) error {
 			if _, isExpanded := expanded[change]; isExpanded {

@@ -122,8 +122,8 @@ func (run *run) applyBatch(ctx context.Context, result *round, isFinal bool) err
 		return err
 	})
 	// The children of an inserted or deleted parent are usually in the batch, so a final round does not wait for their listing.
-	// Any other listing needs the target's rows as they were before the round.
-	listsConcurrently := isFinal && result.subtrees.hasOnlyLooseChildren()
+	// A listing of more than one level needs the target's rows as they were before the round.
+	listsConcurrently := isFinal && result.subtrees.hasOnlyLooseLeaves(run.applier.Catalog)
 	changes := []changelog.Set{batch.Changes}
 	if !listsConcurrently {
 		if err := listing.Wait(); err != nil {

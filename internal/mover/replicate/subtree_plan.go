@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 // subtreePlan says what a round does with its subtree changes.
@@ -19,9 +21,14 @@ type subtreePlan struct {
 	waitingCount                     int
 }
 
-func (plan subtreePlan) hasOnlyLooseChildren() bool {
+// hasOnlyLooseLeaves reports whether the plan names only children without a foreign key that are no parents themselves. A neighbour
+// can take an intermediate parent out of a subtree without a message, and only the target's old version of that row leads to its children.
+func (plan subtreePlan) hasOnlyLooseLeaves(catalog *transfer.Catalog) bool {
 	return !slices.ContainsFunc(slices.Concat(plan.newArrivals, plan.passedArrivals, plan.others), func(change changelog.Change) bool {
-		return change.Kind != changelog.KindLooseChildren
+		table := catalog.GetTable(change.TableOID)
+		return change.Kind != changelog.KindLooseChildren || table != nil && slices.ContainsFunc(table.Source.Children, func(link *tenancy.ParentLink) bool {
+			return !link.Enforced && len(link.Child.Children) > 0
+		})
 	})
 }
 
