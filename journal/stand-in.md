@@ -44,7 +44,7 @@ The second run found a defect. The cutover waited about 10 s for that standby an
 after another, and each shows `streaming` for a moment, so one of the repeated checks passed. The check now requires the same receiver
 100 ms later, which adds that time for each standby before an attempt, outside the pause.
 
-The last recipe was repeated with 13110b3, which has [another throttle](throttle.md), and with `wal_init_zero = off`. The machines differed, and the two changes were not separated.
+The last recipe was repeated with 13110b3, which has [another throttle](throttle-probe.md), and with `wal_init_zero = off`. The machines differed, and the two changes were not separated.
 
 | | Move, s | Source neighbours' p99, before / during the move, ms | Target's |
 |---|---|---|---|

@@ -1,99 +1,58 @@
-# The throttle
+# The throttle follows the routers' latency
 
 ## Problem
 
-Neighbours' p99 must stay within 20% during a move, with default settings. The mover cannot see their latency, so it
-times its own small commits on each cell, and compares them with pauses in which it does no bulk work.
+[The commit probe](throttle-probe.md) held a move off a source at 70% CPU to 7 MB/s while that source's neighbours were no slower, and
+let the target's neighbours' p99 triple in the 50 GB move. It compared a p90 of 70 samples with one from a pause of 0.4 s, so on a busy cell it
+followed noise, and it touched no table, so it saw no disk. It also charged a copy to both cells alike, although the source only scans.
 
-All trials are `bench/move basic` on PostgreSQL 18 and 32 cores, where clients, both cells and the mover share the machine.
-The ratios are the source's and the target's neighbours' write p99 against the 10 s before the move.
+## The signal
 
-## Trials
-
-Single runs, while other work used up to eight cores.
-
-| Design | Move, s | p99 ratios |
-|---|---|---|
-| Unthrottled, 16 streams | 8.2, 9.1 | 3.3 to 4.7 |
-| Unthrottled, 12 streams | 13.6 | 5.2, 6.0 |
-| Unthrottled, 8 streams | 10.0 | 1.20, 1.34 |
-| An adaptive byte rate, with a stream for every 12 MiB/s | 55, 15.9 | 3.15; 2.09, 1.86 |
-| An adaptive budget of streams, each worth 32 MiB/s | 26.2, 21.6 | 2.04, 1.88; 1.23, 1.18 |
-
-The run with 12 streams shows how little a single run means here.
-
-`timeline.csv` explained the byte rate's failure. Copying at 100 MB/s hardly moved the neighbours' p99. It doubled in the
-seconds in which a large table was verified: a comparison writes no bytes, so it ran on all the ten streams that the rate
-allowed, on both cells, where the paced copy kept about three busy. Concurrency is what hurts, so it is now the controlled variable.
-The byte rate remains for budgets below one stream, and for more jobs than streams.
-
-The first baseline was also taken during the preflight, which is bulk work itself: 2.0 ms, against 1.4 ms in a real pause.
-The first pause now replaces it.
-
-A strict limit per cell was rejected on paper. A chunk under an operator's low rate holds its stream for a minute, and would
-block other moves. Every job therefore gets one stream.
-
-## The stream budget was at first slower, and crashed
-
-Three alternating runs on an idle machine did not confirm the gain:
-
-| Design | Move, s | Source's p99 ratio | Target's |
-|---|---|---|---|
-| Byte rate (466607f) | 44, 37, 33 | 1.07, 1.50, 1.49 | 1.35, 1.41, 1.45 |
-| Stream budget (2a46596) | crashed, 96, 65 | 1.32, 2.31 | 1.43, 2.11 |
-
-With the true baseline, about three windows in ten exceed the threshold at any budget. A quarter down against a tenth up then drives the budget to its floor,
-for no benefit. The budget now falls only after two slow windows in a row.
-
-| Three alternating runs, on a host with much other load | Move, s | Source's p99 ratio | Target's | Longest write stall, ms |
-|---|---|---|---|---|
-| Byte rate (466607f) | 41, 53, 21 | 1.22, 1.59, 5.01 | 1.44, 1.00, 2.18 | 92, 889, 341 |
-| Stream budget, two slow windows (420be58) | 19, 51, 19 | 0.88, 1.18, 0.87 | 0.93, 1.15, 1.41 | 62, 100, 81 |
-
-The second row also has the fence's plan changes, and the ranges overlap. Small moves became slower: `throughput` gave 12,674 tenants per hour with the byte rate and 5,785 with the
-budget (single runs, of 200 and 100 tenants), probably because eight jobs now get one stream each.
-
-The crash needed that low budget. `rate.Limiter.WaitN` fails early when it predicts the deadline, `Acquire` then returned the context's
-cause, which was still nil, and releasing the stream that it had not taken panicked. The other mover finished the move.
-
-## Wrong guesses
-
-- **Disk writeback.** A separate process that timed `fdatasync` and `sleep` saw the same 10 to 60 ms stalls in both, at the same
-  moments. They are stalls of the whole virtual machine, and no throttle prevents them. One of them doubles the p99 of a 20 s move.
-- **Sequence preparation.** In `cutovers`, neighbours stalled for 90 ms about once per cutover. All of them waited for `WALWrite`:
-  the benchmark had preallocated too few WAL segments, and the server was filling a new one with zeros.
-
-## The probe did not see stalls
-
-In `ratio` on 8 cores, the target's neighbours had a p99 of 120 to 230 ms for 17 s while the budget rose from 4 to 14. They waited for
-`WALWrite`, behind a session in `WalInitWrite`. The probe was closed-loop, so a stall of 150 ms was one sample, which its 90th percentile ignored.
-
-| Defect | Change |
+| Option | Result |
 |---|---|
-| A stall counted once | The probes that were due during it count too |
-| A stall in a pause, or other jobs' starts, raised the baseline: 12 to 27 ms, while windows with bulk work had 4 | The lower median of five pauses, capped by any median of seven recent windows |
-| One mover's pause measured the other's streams | Pauses follow the wall clock |
-| Preflight was not throttled, and a comparison always got a whole stream | Both are streams, and are charged for their time |
-| Eight jobs got eight streams at any budget | Streams younger than 200 ms share the budget strictly |
-| The budget fell from its value, not from its use | It falls from the streams in use, by up to half |
+| Routers send a p99 | Rejected on paper: the quantiles of 200 routers with a few samples each cannot be merged. |
+| Routers `NOTIFY` on the cell | Rejected on paper: hundreds of commits a second on the crowded cell, which any client could forge. |
+| Each router's histogram in etcd | Rejected on paper: 400 writes a second with 200 routers, in front of the cutover's commit. |
+| Each controller stores its routers' cumulative sum | Chosen. At most 4 writes a second per controller, and only during bulk work. A lost, repeated or older version changes no count. |
 
-These were measured together, and with [the cheaper moves](move-cost.md), where the recipes are. Three alternating runs on 8 cores with huge pages, against c058444:
+A request costs the router two clock reads and one atomic addition: 95 ns, or 111 ns with 8 threads on one counter (`BenchmarkRecord`, on a loaded machine).
 
-| Recipe | | Move | Source's p99 ratio | Target's |
-|---|---|---|---|---|
-| Throttled | Before | 33, 29, 47 s | 2.40, 2.36, 2.44 | 2.44, 2.28, 2.38 |
-| | After | 84, 46, 34 s | 1.45, 1.19, 1.29 | 1.48, 1.29, 1.27 |
-| Standbys | Before | 30, 38, 26 s | 9.4, 6.3, 6.5 | 12.1, 7.2, 15.3 |
-| | After | 96, 100, 96 s | 3.9, 2.9, 2.9 | 3.7, 2.9, 3.2 |
-| Many | Before | 3,081, 3,060, 3,569 per hour | 6.5, 5.3, 5.7 | 6.5, 5.2, 5.8 |
-| | After | 4,033, 4,377, 3,141 per hour | 3.6, 3.3, 2.6 | 3.7, 2.9, 2.8 |
+The routers keep the baseline, so a move starts without a pause, and a second or restarted mover does not take the first one's load for the cell's own.
+It includes the moving tenant's requests from before the move, because a histogram per tenant would cost too much.
 
-The goal of 1.2 is still missed, and large moves on a busy machine are slower. With standbys the budget is mostly at its floor, and the
-clients alone use more than half of the cores. With many moves the worst seconds are those of unthrottled steps: catalog reads, surveys of sequences and cutovers.
+## The control law
 
-What failed, in single runs unless two values are given:
+"The p99 is within x%" equals "at most 1% of the requests exceed a threshold". That share is linear, so windows of any size can be averaged, and
+an integrator of it controls the p99 of the whole move. The budget is multiplied by `exp(gain × headroom)`.
 
-- **Any rate, against new WAL segments.** At the floor, the target stalled for 60 to 120 ms about once a second, and the ratios were 4.3 and 4.6. With `wal_init_zero = off` those stalls
-  vanished, and the ratios were 2.0 and 1.8. The recipe's `wal_keep_size` exceeds the preallocated WAL, so its servers do not recycle at first.
-- **`backend_flush_after = 512kB`**, against writeback bursts: ratios of 10.1 and 9.6, with the same stalls.
-- **A tenth more per window, with many jobs.** Their starts kept the budget at its floor: 2,569 and 1,817 tenants per hour, against 3,599 and 2,677 before. The step now grows with the number of jobs.
+The options were compared in `simulation_test.go`: a queue with 1 s of report delay, against the best constant number of streams. Figures are medians
+over 15 or 31 seeds at 1,000 requests/s, and were taken before the simulated client got its own round trip. The committed test uses fewer seeds and requests.
+
+| Scenario | First version | Change | After it |
+|---|---|---|---|
+| Half of the reports lost | p99 ratio 1.28 | An empty window holds the budget, and no longer raises it | 1.17 |
+| The cell's own load steps from 50% to 85% | 4.0 of 15.1 streams | A calibration also records the median window's p99. The p75 alone rose too little. | 11.1 |
+| Three movers | 1.24 | Calibrate at 1/32 of a stream. Time at the minimum budget had counted as the baseline. | 1.19 |
+
+The three changes were made together, but each scenario exercises mainly one. The gains trade two kinds of noise against each other:
+
+| Lowest factor per window; gain at the start (for decreases); at the end | Crowded, on a contended host: p99 ratio | Roomy, on that host, 40 s: streams | Roomy, with stalls: streams |
+|---|---|---|---|
+| 0.65; 0.3 (0.08); 0.04 | 1.75 | 12.7 | 14.8 |
+| 0.2; 0.3 (0.08); 0.04 | 1.43 | 12.0 | 10.5 |
+| 0.5; 0.2; 0.02 | 1.35 | 9.2 | 11.6 |
+| 0.2; 0.15; 0.02 | 1.26 | 6.3 | 7.8 |
+
+A limit on the decrease makes the integrator ignore rare, very bad windows, whoever caused them. The code has a compromise: 0.4; 0.25 (0.1); 0.03.
+Two weaknesses remain. On a crowded and contended host no setting held 1.2. And if the 30 s of the baseline happen to lack the host's stalls,
+the move crawls until calibrations have seen some: the worst of 31 seeds got 0.3 to 1.2 of 16 streams.
+
+## Loopback
+
+`bench/remote` with the source on 3 cores at 70% to 78%, the target on 4, data on tmpfs, and 1,577 MB to copy. Other work kept the host's load above 50, and
+the neighbours' p99 before the move was 10 ms in one run and 27 ms in the next. These two runs found defects, and are no measurement of the goal.
+
+| Move, s | Write p99 ratios | Found |
+|---|---|---|
+| 62 | 1.61, 1.28 | One noisy second cut a budget from 3.3 to 0.5, and three calibrations took 12 s. Decreases got a lower gain, and a calibration now waits until the lower budget has failed to help for 2 s. |
+| 98 | 1.82, 1.13 | The status blamed the source for the target's budget: a burst of charges looked like saturation. And a quarter of a verification stream moved the target's commit p99 from about 3.3 to 4.5 ms, beyond a slack of 0.1 ms, for 40 s, while its clients saw 1.13. The slack is now 0.4 ms. |
