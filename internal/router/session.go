@@ -9,7 +9,6 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/latency"
 	"github.com/cellshift/cellshift/internal/router/auth"
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/routes"
@@ -51,8 +50,7 @@ type session struct {
 	transaction transaction
 	round       round
 	wait        waitState
-	// latencies belongs to the cell of the last measured request.
-	latencies *latency.Counter
+	latency     latencyState
 
 	// history is nil unless the open transaction can be replayed.
 	history *history
@@ -137,9 +135,9 @@ func (s *session) serveRequest(translate func() error) error {
 	requestCount.Inc()
 	s.cancel.startRequest()
 	s.startRecording()
-	start := time.Since(processStart)
+	s.startLatencyTimer()
 	err := s.runWithRetries(translate)
-	s.recordLatency(start)
+	s.recordLatency()
 	if err == nil && s.canReplayTransaction() {
 		err = s.replayTransaction()
 	} else if s.round.hasTenantLeft {
