@@ -132,3 +132,22 @@ func TestProbeReplacesTheRoutersWhenTheirReportsEnd(t *testing.T) {
 	feeder.addWindows(2*time.Second, probed)
 	require.Less(t, feeder.budget, 0.8*before)
 }
+
+func TestOneCalibrationDuringACheckpointDoesNotRaiseTheThreshold(t *testing.T) {
+	t.Parallel()
+	feeder, observed := newWindowFeeder(), window{load: load{hasClients: true}}
+	signal := &feeder.signals[latency.ClassCommit]
+	observed.routerBaseline[latency.ClassCommit] = newConstantLatencies(50_000, 10*time.Millisecond)
+	observed.requests[latency.ClassCommit] = newConstantLatencies(500, 10*time.Millisecond)
+	feeder.addWindows(20*time.Second, observed)
+	expected := signal.getUnloadedLatency(0)
+
+	observed.requests[latency.ClassCommit] = newConstantLatencies(500, 200*time.Millisecond)
+	feeder.addWindows(12*time.Second, observed)
+	require.NotZero(t, feeder.lastCalibration)
+	require.Equal(t, expected, signal.getUnloadedLatency(0))
+	require.InDelta(t, minimumBudget, feeder.budget, 0)
+
+	feeder.addWindows(20*time.Second, observed)
+	require.Greater(t, feeder.budget, float64(initialBudget), "the cell stays slow without bulk work")
+}

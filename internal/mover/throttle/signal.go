@@ -31,6 +31,9 @@ const (
 	levelQuantile = 0.75
 	// levelDeadBand is the factor by which the latency must have fallen for the level to follow.
 	levelDeadBand = 1.5
+	// A calibration that finds outlierFactor times the expected latency counts only if the previous one did too.
+	// A checkpoint that the copy has caused outlasts one calibration, but not two, as the cell's own load does.
+	outlierFactor = 2
 	// baselineRetention is the weight that the baseline keeps at each calibration.
 	baselineRetention = 0.85
 	// silenceTimeout is how long a signal without requests keeps limiting the budget.
@@ -48,6 +51,8 @@ type signal struct {
 	references []latency.Histogram
 	// referenceQuantiles has each objective's quantile in the median window of the latest calibration. The tail can rise more than the level.
 	referenceQuantiles [len(objectives)]time.Duration
+	// isOutlier describes the latest calibration.
+	isOutlier bool
 	// isViolated is true if the latest window had more slow requests than an objective allows.
 	isViolated bool
 	// silentTime is how long there have been no requests.
@@ -99,26 +104,36 @@ func (signal *signal) updateBudgets(window *latency.Histogram, gain, seconds, ce
 }
 
 // applyReferences ends a calibration. It reports whether the cell has become slower by itself.
-func (signal *signal) applyReferences() (isSlower bool) {
+func (signal *signal) applyReferences() (hasDrifted bool) {
+	defer func() { signal.references = nil }()
 	var reference latency.Histogram
 	for index := range signal.references {
 		reference.Add(&signal.references[index], 1)
 	}
-	previous, hadBaseline := signal.getUnloadedLatency(0), signal.hasBaseline()
-	if hadBaseline && reference.GetCount()*(1-levelQuantile) >= minTailCount {
-		ratio := float64(reference.GetQuantile(levelQuantile)) / float64(signal.baseline.GetQuantile(levelQuantile))
-		signal.level = max(ratio, min(1, levelDeadBand*ratio))
-		signal.baseline.Scale(baselineRetention)
+	if !signal.hasBaseline() || reference.GetCount()*(1-levelQuantile) < minTailCount {
+		signal.baseline.Add(new(reference.DivideLatencies(signal.level)), 1)
+		return false
 	}
+	previous, wasOutlier := signal.getUnloadedLatency(0), signal.isOutlier
+	if signal.isOutlier = float64(signal.getReferenceQuantile(0)) > outlierFactor*float64(previous); signal.isOutlier && !wasOutlier {
+		return false
+	}
+	for index := range objectives {
+		signal.referenceQuantiles[index] = signal.getReferenceQuantile(index)
+	}
+	ratio := float64(reference.GetQuantile(levelQuantile)) / float64(signal.baseline.GetQuantile(levelQuantile))
+	signal.level = max(ratio, min(1, levelDeadBand*ratio))
+	signal.baseline.Scale(baselineRetention)
 	signal.baseline.Add(new(reference.DivideLatencies(signal.level)), 1)
-	for objectiveIndex := range objectives {
-		quantiles := make([]time.Duration, max(1, len(signal.references)))
-		for index := range signal.references {
-			quantiles[index] = signal.references[index].GetQuantile(1 - signal.getTailFraction(objectiveIndex))
-		}
-		slices.Sort(quantiles)
-		signal.referenceQuantiles[objectiveIndex] = quantiles[(len(quantiles)-1)/2]
+	return float64(signal.getUnloadedLatency(0)) > driftTolerance*float64(previous)
+}
+
+// getReferenceQuantile returns an objective's quantile in the median window of the calibration.
+func (signal *signal) getReferenceQuantile(objectiveIndex int) time.Duration {
+	var quantiles []time.Duration
+	for index := range signal.references {
+		quantiles = append(quantiles, signal.references[index].GetQuantile(1-signal.getTailFraction(objectiveIndex)))
 	}
-	signal.references = nil
-	return hadBaseline && float64(signal.getUnloadedLatency(0)) > driftTolerance*float64(previous)
+	slices.Sort(quantiles)
+	return quantiles[(len(quantiles)-1)/2]
 }
