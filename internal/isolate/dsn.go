@@ -22,14 +22,14 @@ func buildEnvironment(dsn domain.DSN) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	hosts, ports := config.Host, strconv.Itoa(int(config.Port))
-	for _, fallback := range config.Fallbacks {
-		hosts, ports = hosts+","+fallback.Host, ports+","+strconv.Itoa(int(fallback.Port))
+	var hosts, ports []string
+	for _, target := range pg.ListTargets(&config.Config) {
+		hosts, ports = append(hosts, target.Host), append(ports, strconv.Itoa(int(target.Port)))
 	}
 	environment := slices.DeleteFunc(os.Environ(), func(variable string) bool {
 		return strings.HasPrefix(variable, "PGSERVICE=") || strings.HasPrefix(variable, "PGHOSTADDR=")
 	})
-	environment = append(environment, "PGHOST="+hosts, "PGPORT="+ports, "PGUSER="+config.User, "PGPASSWORD="+config.Password,
+	environment = append(environment, "PGHOST="+strings.Join(hosts, ","), "PGPORT="+strings.Join(ports, ","), "PGUSER="+config.User, "PGPASSWORD="+config.Password,
 		"PGDATABASE="+config.Database, "PGTARGETSESSIONATTRS=primary", "PGCONNECT_TIMEOUT=5", "PGAPPNAME=cellshift", "LC_ALL=C",
 		// The final RENAME commits synchronously, which makes everything before it durable.
 		"PGOPTIONS=-c synchronous_commit=off")

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -32,15 +31,13 @@ func requirePrimary(ctx context.Context, conn *pgconn.PgConn) error {
 // selectPrimary makes config accept only a primary, and try the last known one first.
 // Otherwise every connection after a failover would wait for a dead host to time out.
 func selectPrimary(config *pgconn.Config) {
-	hosts := append([]*pgconn.FallbackConfig{{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}}, config.Fallbacks...)
-	getTime := func(host *pgconn.FallbackConfig) int64 {
-		return primaryTimes.byAddress[net.JoinHostPort(host.Host, strconv.Itoa(int(host.Port)))]
-	}
+	hosts := ListTargets(config)
+	getTime := func(host *pgconn.FallbackConfig) int64 { return primaryTimes.byAddress[formatAddress(host)] }
 	primaryTimes.Lock()
 	// A stable sort keeps the order of a host's TLS modes.
 	slices.SortStableFunc(hosts, func(a, b *pgconn.FallbackConfig) int { return cmp.Compare(getTime(b), getTime(a)) })
 	primaryTimes.Unlock()
-	config.Host, config.Port, config.TLSConfig, config.Fallbacks = hosts[0].Host, hosts[0].Port, hosts[0].TLSConfig, hosts[1:]
+	setTargets(config, hosts)
 
 	// A connection knows only its IP address, so the lookup records the host names.
 	var namesByIP sync.Map

@@ -3,14 +3,11 @@ package pg
 import (
 	"context"
 	"errors"
-	"net"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/cellshift/cellshift/internal/domain"
 )
@@ -81,23 +78,6 @@ func CheckLogins(ctx context.Context, dsn domain.DSN) (hostErrors []error, prima
 		return hostErrors, nil
 	}
 	return hostErrors, errors.Join(hostErrors...)
-}
-
-// SplitHosts returns each host:port of config, and a configuration for it alone.
-func SplitHosts(config *pgx.ConnConfig) (hosts []string, configs []*pgx.ConnConfig) {
-	byHost := map[string]*pgx.ConnConfig{}
-	first := &pgconn.FallbackConfig{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}
-	for _, target := range append([]*pgconn.FallbackConfig{first}, config.Fallbacks...) {
-		host := net.JoinHostPort(target.Host, strconv.Itoa(int(target.Port)))
-		if existing := byHost[host]; existing != nil {
-			existing.Fallbacks = append(existing.Fallbacks, target) // The same host with another TLS mode.
-			continue
-		}
-		single := config.Copy()
-		single.Host, single.Port, single.TLSConfig, single.Fallbacks = target.Host, target.Port, target.TLSConfig, nil
-		byHost[host], hosts, configs = single, append(hosts, host), append(configs, single)
-	}
-	return hosts, configs
 }
 
 // connectToAnyServer opens a session with one of the configurations of SplitHosts, also on a standby.

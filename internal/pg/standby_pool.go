@@ -20,7 +20,7 @@ var ErrNotStandby = errors.New("the server is not a standby")
 // is in recovery, and does not check which primary it follows.
 func NewStandbyPool(dsn domain.DSN, host *pgx.ConnConfig, size int32, setUp func(context.Context, *pgx.Conn) error) (*Pool, error) {
 	return NewPool(dsn, anyIdentity, size, setUp, func(config *pgx.ConnConfig) {
-		config.Host, config.Port, config.TLSConfig, config.Fallbacks = host.Host, host.Port, host.TLSConfig, host.Fallbacks
+		setTargets(&config.Config, ListTargets(&host.Config))
 		config.ValidateConnect = requireStandby
 	})
 }
