@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/cellshift/cellshift/internal/backoff"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/pg"
 )
@@ -42,7 +43,7 @@ func (client *Client) RunTransaction(ctx context.Context, tenant string, options
 	if err != nil {
 		return err
 	}
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+	for retryIndex := 0; ; retryIndex++ {
 		isRetryable, err := runAttempt(ctx, current, options, work)
 		if !isRetryable || ctx.Err() != nil || time.Now().After(deadline) {
 			return err
@@ -52,8 +53,8 @@ func (client *Client) RunTransaction(ctx context.Context, tenant string, options
 		fetched, fetchError := client.fetchRoute(refreshContext, tenant)
 		cancel()
 		if fetchError == nil && fetched != current {
-			current, delay = fetched, minRetryDelay
-		} else if errors.Is(fetchError, errClosed) || pg.Sleep(ctx, delay) != nil {
+			current, retryIndex = fetched, 0
+		} else if errors.Is(fetchError, errClosed) || pg.Sleep(ctx, backoff.GetDelay(minRetryDelay, maxRetryDelay, retryIndex)) != nil {
 			return errors.Join(err, fetchError, ctx.Err())
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/backoff"
 )
 
 // streamTimeout ends a silent stream even if no other controller is ready.
@@ -67,7 +68,7 @@ func (b *monitoredBody) Close() error {
 // failure it reconnects with the last cursor, so that only the changes are sent again.
 func (c *Client) FollowRoutes(ctx context.Context, apply func(*cellshiftv1.WatchRoutesResponse)) {
 	const maxDelay = 500 * time.Millisecond
-	cursor, delay := "", time.Duration(0)
+	cursor, retryIndex := "", 0
 	for {
 		stream, err := c.Routes.WatchRoutes(ctx, &cellshiftv1.WatchRoutesRequest{Cursor: cursor})
 		if err == nil {
@@ -75,7 +76,7 @@ func (c *Client) FollowRoutes(ctx context.Context, apply func(*cellshiftv1.Watch
 				if stream.Msg().GetFullListing() {
 					cursor = "" // An interrupted listing must start again.
 				}
-				cursor, delay = cmp.Or(stream.Msg().GetCursor(), cursor), 0
+				cursor, retryIndex = cmp.Or(stream.Msg().GetCursor(), cursor), 0
 				apply(stream.Msg())
 			}
 			err = stream.Err()
@@ -84,14 +85,14 @@ func (c *Client) FollowRoutes(ctx context.Context, apply func(*cellshiftv1.Watch
 		if ctx.Err() != nil {
 			return
 		}
-		if delay == 0 {
+		if retryIndex == 0 {
 			slog.Warn("route stream ended; reconnecting", "error", err)
 		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(delay):
+		case <-time.After(backoff.GetDelayFromZero(retryDelay, maxDelay, retryIndex)):
 		}
-		delay = min(2*delay+retryDelay, maxDelay)
+		retryIndex++
 	}
 }

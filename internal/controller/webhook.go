@@ -15,6 +15,7 @@ import (
 	"time"
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	"github.com/cellshift/cellshift/internal/backoff"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 )
 
@@ -64,7 +65,7 @@ func (c *controller) deliverPhaseEvents(ctx context.Context) {
 
 // deliverPhaseEvent returns false if ctx has ended first.
 func (c *controller) deliverPhaseEvent(ctx context.Context, entry authority.Entry[*authorityv1.PhaseEvent]) bool {
-	for delay := firstWebhookDelay; time.Since(entry.ObserveTime) < webhookEventLifetime; delay = min(2*delay, maxWebhookDelay) {
+	for retryIndex := 0; time.Since(entry.ObserveTime) < webhookEventLifetime; retryIndex++ {
 		address := c.store.Settings.Get().GetWebhookUrl()
 		if address == "" {
 			return true
@@ -75,7 +76,7 @@ func (c *controller) deliverPhaseEvent(ctx context.Context, entry authority.Entr
 		}
 		c.metrics.webhookFailures.Inc()
 		slog.Warn("cannot call the webhook", "url", redactURL(address), "error", err)
-		if !authority.Sleep(ctx, delay) {
+		if !authority.Sleep(ctx, backoff.GetDelay(firstWebhookDelay, maxWebhookDelay, retryIndex)) {
 			return false
 		}
 	}

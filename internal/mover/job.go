@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/backoff"
 	"github.com/cellshift/cellshift/internal/catalog"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/failpoint"
@@ -153,7 +154,7 @@ func (job *job) run(ctx context.Context) {
 
 // retryWork runs work until it succeeds or fails permanently. The status shows the error of each retry.
 func (job *job) retryWork(ctx context.Context, work func(context.Context, *assignment) error) error {
-	delay := minRetryDelay
+	retryIndex := 0
 	for {
 		tryContext, interrupt := context.WithCancelCause(ctx)
 		job.mutex.Lock()
@@ -171,8 +172,9 @@ func (job *job) retryWork(ctx context.Context, work func(context.Context, *assig
 		case isReassigned:
 			continue
 		case time.Since(start) > 10*maxRetryDelay:
-			delay = minRetryDelay
+			retryIndex = 0
 		}
+		delay := backoff.GetDelay(minRetryDelay, maxRetryDelay, retryIndex)
 		level := slog.LevelWarn
 		if errors.Is(err, catalog.ErrChanged) {
 			level = slog.LevelInfo
@@ -183,7 +185,7 @@ func (job *job) retryWork(ctx context.Context, work func(context.Context, *assig
 		if err := pg.Sleep(ctx, delay); err != nil {
 			return err
 		}
-		delay = min(2*delay, maxRetryDelay)
+		retryIndex++
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/backoff"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/controller/fleet"
 	"github.com/cellshift/cellshift/internal/domain"
@@ -96,7 +97,7 @@ func (s *Scheduler) applyTransitions(ctx context.Context, transitions []transiti
 // isRetryDue delays a job that has failed, by a time that doubles with each failure.
 func (s *Scheduler) isRetryDue(tenant authority.Tenant) bool {
 	failureCount := tenant.GetJob().GetFailureCount()
-	delay := min(maxRetryDelay, passInterval<<min(failureCount, 16))
+	delay := backoff.GetDelay(passInterval, maxRetryDelay, int(failureCount))
 	return failureCount == 0 || time.Since(s.store.Tenants.GetEntry(string(tenant.Key)).ObserveTime) >= delay
 }
 

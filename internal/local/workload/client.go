@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/cellshift/cellshift/internal/backoff"
 	"github.com/cellshift/cellshift/internal/local/history"
 	"github.com/cellshift/cellshift/internal/pg"
 )
@@ -58,8 +59,8 @@ func (client *client) runRequests(ctx context.Context) {
 			// The most recently written row has changed during the sleep.
 			request = client.generate(client.generator, tenantIndex)
 		}
-		for delay := time.Duration(0); !client.runRequest(ctx, request, intended); delay = min(2*delay+time.Millisecond, maxRetryDelay) {
-			if pg.Sleep(ctx, delay) != nil {
+		for retryIndex := 0; !client.runRequest(ctx, request, intended); retryIndex++ {
+			if pg.Sleep(ctx, backoff.GetDelayFromZero(time.Millisecond, maxRetryDelay, retryIndex)) != nil {
 				return
 			}
 			request = client.generate(client.generator, tenantIndex)

@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/backoff"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/pg"
@@ -120,7 +121,7 @@ func (schedule *cutoverSchedule) recordHold(now time.Time, duration time.Duratio
 func (schedule *cutoverSchedule) recordIntervention(now, end time.Time) {
 	history := &schedule.writers
 	history.interventionEnd, history.cancelAt = end, time.Time{}
-	history.nextInterventionAt = end.Add(min(maxAttemptDelay, initialInterventionInterval<<min(10, history.interventionCount)))
+	history.nextInterventionAt = end.Add(backoff.GetDelay(initialInterventionInterval, maxAttemptDelay, history.interventionCount))
 	history.interventionCount++
 	// The moment without a long writer is short, so the drain budget relaxes before it.
 	schedule.waitingSince = cmp.Or(schedule.waitingSince, now)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/cellshift/cellshift/internal/backoff"
 	"github.com/cellshift/cellshift/internal/mover/cutover"
 )
 
@@ -68,7 +69,7 @@ func (schedule *cutoverSchedule) recordWriters(oldestAge time.Duration, isTarget
 }
 
 func (schedule *cutoverSchedule) recordFailure(cause error, now time.Time) {
-	schedule.notBefore = now.Add(min(maxAttemptDelay, initialAttemptDelay<<min(10, schedule.failureCount)))
+	schedule.notBefore = now.Add(backoff.GetDelay(initialAttemptDelay, maxAttemptDelay, schedule.failureCount))
 	schedule.failureCount++
 	schedule.waitingSince, schedule.lastFailure = time.Time{}, cause
 }

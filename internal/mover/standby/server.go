@@ -14,6 +14,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/cellshift/cellshift/internal/backoff"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/mover/ledger"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
@@ -114,7 +115,7 @@ func getReplayedPredicate(marker ledger.Marker) string {
 func (server *server) waitForMarker(ctx context.Context, marker ledger.Marker) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, maxLag, errLagging)
 	defer cancel()
-	for interval := minPollInterval; ; interval = min(2*interval, maxPollInterval) {
+	for pollIndex := 0; ; pollIndex++ {
 		var isStandby, isDelayed, hasFeedback, isReplayed bool
 		err := server.checks.Use(ctx, func(conn *pgx.Conn) error {
 			return conn.QueryRow(ctx, `SELECT pg_is_in_recovery(), current_setting('recovery_min_apply_delay') <> '0', current_setting('hot_standby_feedback')::boolean, `+
@@ -132,7 +133,7 @@ func (server *server) waitForMarker(ctx context.Context, marker ledger.Marker) e
 		case isReplayed:
 			return nil
 		}
-		if err := pg.Sleep(ctx, interval); err != nil {
+		if err := pg.Sleep(ctx, backoff.GetDelay(minPollInterval, maxPollInterval, pollIndex)); err != nil {
 			return err
 		}
 	}
