@@ -38,8 +38,8 @@ renames the owner column and gives its name to another column, the rule follows 
 | 12 | If pg_hba.conf refused the cell's role, `cell add` only warned. | Known | It refuses with the line, and drops the new role. An older cell keeps serving, shows the error, and is tried again every 10 s. |
 | 13 | A write that was in its trigger when the upgrade from 0e62bd1 committed failed with `42883`, because the upgrade dropped an overload of `log_links`. | One failure of `TestUpgradeUnderLoad` | The overload stays. |
 
-Finding 6 has a sibling that was only read: under a role without `BYPASSRLS`, an application's own forced policy that is added after a
-move can hide a parent too. Failing every lookup under row security would also refuse neighbours' cascades, so it is documented instead.
+Under a role without `BYPASSRLS`, an application's own forced policy that is added after a move could hide a parent as in finding 6.
+That was later reproduced and fixed: see [hidden-parents.md](hidden-parents.md).
 
 Wrong guesses: the cache's token lacks the table, but each trigger function has its own secret. A combo command ID can equal the command ID
 of a locked row, but such a row has a later change, which is logged. Rows that a migration inserts on both cells with one unique value

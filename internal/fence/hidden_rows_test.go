@@ -3,9 +3,11 @@ package fence_test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -36,4 +38,41 @@ func TestHidingRequiresThatTheTriggersBypassRowSecurity(t *testing.T) {
 	f.execute(f.admin, "GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA cellshift TO app")
 	require.ErrorContains(t, fence.CheckHidingPrivileges(f.ctx, f.app, f.schema), "role app has BYPASSRLS")
 	require.ErrorContains(t, f.try(f.app, "SELECT cellshift.set_hiding_policy('project', 'cellshift_hide_test', 'org_id::text')"), "role app has BYPASSRLS")
+}
+
+func TestPolicyThatHidesParentsDoesNotAdmitFencedChildren(t *testing.T) {
+	t.Parallel()
+	database := pgtest.NewDatabase(t)
+	f := newFixtureIn(t, useUnprivilegedRole(t, database), `CREATE TABLE label (id int PRIMARY KEY, project_id bigint, org_id bigint, n int);
+		INSERT INTO label VALUES (1, 10, 2), (2, 20, 2)`,
+		"  public.label: {any_of: [{parent: {column: project_id, table: public.project}}, {column: org_id}]}\n")
+	f.moveAway()
+	superuser := pgtest.Connect(t, database.AdminDSN)
+	role := f.queryText(f.admin, "current_user")
+	f.execute(superuser, "ALTER ROLE "+role+" NOBYPASSRLS")
+	assert.ErrorIs(t, fence.CheckInstalled(f.ctx, f.admin, f.schema), fence.ErrNotInstalled)
+	f.install()
+
+	f.execute(f.app, "ALTER TABLE project ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY own ON project USING (org_id = 2)")
+	for _, sql := range []string{
+		"UPDATE note SET n = 1 WHERE id = 100", "UPDATE attachment SET n = 1 WHERE id = 1000", "DELETE FROM attachment WHERE id = 1000",
+		"UPDATE attachment SET note_id = 100 WHERE id = 2000", "UPDATE label SET n = 1 WHERE id = 1", "INSERT INTO label VALUES (3, 10, 2)", "TRUNCATE attachment",
+		"SET LOCAL row_security = off; UPDATE note SET n = 1 WHERE id = 100",
+	} {
+		assert.ErrorContains(t, f.try(f.app, sql), "security", sql)
+	}
+	f.execute(f.app, "UPDATE note SET n = 1 WHERE id = 200; INSERT INTO attachment VALUES (2001, 200); DELETE FROM label WHERE id = 2")
+
+	f.execute(superuser, "ALTER ROLE "+role+" BYPASSRLS")
+	f.requireRefused(fence.StateSealed, "UPDATE note SET n = 1 WHERE id = 100")
+}
+
+func TestPolicyThatHidesParentsRefusesNothingBeforeAMove(t *testing.T) {
+	t.Parallel()
+	database := pgtest.NewDatabase(t)
+	unprivileged := useUnprivilegedRole(t, database)
+	pgtest.Exec(t, database.AdminDSN, "ALTER ROLE "+database.Name+"_installer NOBYPASSRLS")
+	f := newFixtureIn(t, unprivileged, `ALTER TABLE org ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY own ON org USING (id = 2);
+		ALTER TABLE project ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY own ON project USING (org_id = 2)`, "")
+	f.execute(f.app, "UPDATE note SET n = 1; DELETE FROM project WHERE id = 20; TRUNCATE attachment")
 }

@@ -292,7 +292,7 @@ END $$;
 
 -- Runs at commit: a row that still has no parent may belong to a tenant that has left, or name a key that an import claims.
 CREATE OR REPLACE FUNCTION cellshift.check_orphan() RETURNS trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off AS $$
 DECLARE
     bound jsonb := cellshift.bind_definition(NEW.root);
     row_owner text;
@@ -340,7 +340,7 @@ ALTER TABLE cellshift.pending_orphan ENABLE ALWAYS TRIGGER check_orphan;
 -- TRUNCATE is refused if it would remove fenced rows. It cannot commit during a freeze,
 -- and the mover detects it by the table's new file.
 CREATE OR REPLACE FUNCTION cellshift.guard_truncate() RETURNS trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off AS $$
 DECLARE
     bound jsonb := cellshift.bind_definition(coalesce(pg_partition_root(TG_RELID), TG_RELID));
     tenant_key text;

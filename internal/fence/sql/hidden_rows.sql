@@ -60,3 +60,34 @@ BEGIN
         USING (((%s) COLLATE "C" = ANY ((SELECT cellshift.list_hidden_tenants())::text[])) IS NOT TRUE OR ctid = '(4294967295,0)') WITH CHECK (true)$sql$,
         policy_name, relation, owner_expression));
 END $$;
+
+-- Trigger functions run as the owner of the schema.
+CREATE OR REPLACE FUNCTION cellshift.bypasses_row_security() RETURNS boolean
+LANGUAGE sql STABLE RETURN (SELECT rolsuper OR rolbypassrls FROM pg_roles JOIN pg_namespace ON nspowner = pg_roles.oid WHERE nspname = 'cellshift');
+
+-- A parent that a policy hides cannot be told from an absent one, and may belong to a tenant that moves or has left.
+CREATE OR REPLACE FUNCTION cellshift.refuse_hidden_parent(root oid) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF cellshift.has_import() OR cellshift.list_exporting_tenants() <> '{}' OR EXISTS (SELECT FROM cellshift.ownership WHERE has_departed) THEN
+        RAISE EXCEPTION 'the tenant of this row of table % is unknown, because row security may hide its parent from role %', root::regclass, current_user
+            USING ERRCODE = 'object_not_in_prerequisite_state', HINT = format('Run ALTER ROLE %I BYPASSRLS.', current_user);
+    END IF;
+END $$;
+
+-- The WHEN clause of a trigger function that checks for hidden parents. Both results are NULL if no policy can hide one.
+CREATE OR REPLACE FUNCTION cellshift.create_hidden_parent_guard(root oid, bound jsonb, salt text, OUT branch text, OUT function_name text)
+LANGUAGE plpgsql AS $$
+DECLARE
+    has_policy text := (SELECT string_agg(format('pg_catalog.row_security_active(%L::pg_catalog.oid)', ancestor), ' OR ' ORDER BY ancestor)
+        FROM cellshift.fenced_table, unnest(ancestors) AS ancestor WHERE relation = root);
+BEGIN
+    IF has_policy IS NULL OR cellshift.bypasses_row_security() THEN
+        RETURN;
+    END IF;
+    function_name := cellshift.create_guard_function('guard_hidden_parent', bound, salt, '', cellshift.render_handler(
+        format($sql$IF (TG_OP <> 'INSERT' AND %s OR TG_OP <> 'DELETE' AND %s) IS NOT TRUE THEN RETURN; END IF;$sql$,
+            cellshift.render_template(bound, 'is_dangling', 'OLD'), cellshift.render_template(bound, 'is_dangling', 'NEW')), 'NULL;')
+        || '    PERFORM cellshift.refuse_hidden_parent(root);');
+    branch := cellshift.render_guard_call(format('cellshift.has_fenced_rows() AND (%s)', has_policy), function_name, root);
+END $$;

@@ -23,16 +23,18 @@ END $$;
 CREATE OR REPLACE FUNCTION cellshift.create_guard_branches(root oid, bound jsonb, salt text, OUT branches text, OUT function_names text[])
 LANGUAGE plpgsql AS $$
 DECLARE
+    hidden_parent_guard record := cellshift.create_hidden_parent_guard(root, bound, salt);
     sign_up_guard record := cellshift.create_sign_up_guard(root, bound, salt);
     old_id_guard record := cellshift.create_old_id_guard(root, bound, salt);
     reference_guard record := cellshift.create_reference_guard(root, bound, salt);
     snapshot_guard record := cellshift.create_snapshot_guard(root, bound, salt);
 BEGIN
-    branches := concat(sign_up_guard.branch, old_id_guard.branch, CASE
+    branches := concat(hidden_parent_guard.branch, sign_up_guard.branch, old_id_guard.branch, CASE
         WHEN bound ? 'is_immutable' THEN format($sql$
         WHEN TG_OP OPERATOR(pg_catalog.<>) 'INSERT' AND pg_catalog.record_image_eq(OLD, NEW) IS NOT TRUE THEN cellshift.raise_immutable(%L::pg_catalog.oid, TG_OP) IS NULL$sql$, root)
         WHEN bound ? 'is_owned_by_assignment' THEN E'\n        WHEN NOT cellshift.has_assignments() THEN true' END, reference_guard.branch, snapshot_guard.branch);
-    function_names := array_remove(ARRAY[reference_guard.function_name, old_id_guard.function_name, sign_up_guard.function_name, snapshot_guard.function_name], NULL);
+    function_names := array_remove(ARRAY[hidden_parent_guard.function_name,
+        reference_guard.function_name, old_id_guard.function_name, sign_up_guard.function_name, snapshot_guard.function_name], NULL);
 END $$;
 
 -- Creates the functions that the trigger function of root calls, and returns its source.

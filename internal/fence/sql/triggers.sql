@@ -79,7 +79,11 @@ SELECT relation, 'its trigger function was changed, or its owner cannot execute 
 FROM cellshift.fenced_table JOIN pg_class ON pg_class.oid = relation AND NOT relispartition
 LEFT JOIN pg_proc ON pg_proc.oid = to_regproc('cellshift.fence_' || relation)
 WHERE (prosecdef AND sha256(convert_to(prosrc, 'SQL_ASCII')) = source_digest AND has_function_privilege(relowner, pg_proc.oid, 'EXECUTE')
-    AND cellshift.list_called_functions(prosrc) <@ ARRAY(SELECT name FROM cellshift.generated_function WHERE is_intact)) IS NOT TRUE;
+    AND cellshift.list_called_functions(prosrc) <@ ARRAY(SELECT name FROM cellshift.generated_function WHERE is_intact)) IS NOT TRUE
+UNION ALL
+SELECT relation, 'its trigger function requires BYPASSRLS, which the role has lost'
+FROM cellshift.fenced_table JOIN pg_class ON pg_class.oid = relation AND NOT relispartition JOIN pg_proc ON pg_proc.oid = to_regproc('cellshift.fence_' || relation)
+WHERE NOT (SELECT cellshift.bypasses_row_security()) AND ancestors <> '{}' AND strpos(prosrc, 'cellshift.guard_hidden_parent_') = 0;
 
 -- The catalog's statistics are outdated right after an installation, and a sequential scan
 -- per trigger would make the check quadratic.
