@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
+	"github.com/cellshift/cellshift/internal/backoff"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/sliceutil"
 )
@@ -166,7 +167,7 @@ func executeDDL(ctx context.Context, conn *pgx.Conn, sql string) error {
 	script := fmt.Sprintf("SET LOCAL synchronous_commit = off; SET LOCAL search_path = pg_catalog, pg_temp; SELECT %s; %s; SET LOCAL lock_timeout = %d; %s",
 		skipEventTriggersSQL, installationLockSQL, ddlLockTimeout.Milliseconds(), sql)
 	deadline := time.Now().Add(ddlRetryTimeout)
-	for backoff := ddlLockTimeout; ; backoff = min(2*backoff, maxDDLBackoff) {
+	for retryIndex := 0; ; retryIndex++ {
 		err := executeSQL(ctx, conn, script)
 		if !pg.HasCode(err, pgerrcode.LockNotAvailable, pgerrcode.DeadlockDetected) {
 			return err
@@ -174,7 +175,8 @@ func executeDDL(ctx context.Context, conn *pgx.Conn, sql string) error {
 		if time.Now().After(deadline) {
 			return fmt.Errorf("another transaction has held a conflicting lock for %v: %w", ddlRetryTimeout, err)
 		}
-		if sleepError := pg.Sleep(ctx, backoff/2+rand.N(backoff)); sleepError != nil {
+		delay := backoff.GetDelay(ddlLockTimeout, maxDDLBackoff, retryIndex)
+		if sleepError := pg.Sleep(ctx, delay/2+rand.N(delay)); sleepError != nil {
 			return errors.Join(sleepError, err)
 		}
 	}
