@@ -88,7 +88,7 @@ func (applier *Applier) runKeyTransfers(ctx context.Context, snapshot pg.Snapsho
 				return nil
 			}
 			// Two parts of one table can wait for each other's unique values.
-			_, err := applier.runTransfer(groupContext, transfer{
+			err := applier.runTransfer(groupContext, transfer{
 				snapshot: snapshot, items: items, markerSQL: markerSQL, prologue: "SET LOCAL lock_timeout = '200ms';",
 				reportCommit: func(transferID fence.TransferID) { commits <- transferID },
 			})
@@ -121,7 +121,7 @@ func (applier *Applier) resolveConflicts(ctx context.Context, transfers map[*Tab
 	for _, parts := range transfers {
 		group.Go(func() error {
 			for _, part := range parts {
-				if _, err := applier.runResolvingConflicts(ctx, part); err != nil {
+				if err := applier.runResolvingConflicts(ctx, part); err != nil {
 					return err
 				}
 			}

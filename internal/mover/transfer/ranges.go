@@ -44,10 +44,10 @@ func (applier *Applier) CopyRanges(ctx context.Context, ranges []TableRange, pac
 	return nil
 }
 
-func (applier *Applier) copyPreferringStandby(ctx context.Context, copied transfer, copyFromPrimary func(context.Context, transfer) (Volume, error)) error {
+func (applier *Applier) copyPreferringStandby(ctx context.Context, copied transfer, copyFromPrimary func(context.Context, transfer) error) error {
 	isCopied, err := applier.copyFromStandby(ctx, copied)
 	if !isCopied && err == nil {
-		_, err = copyFromPrimary(ctx, copied)
+		err = copyFromPrimary(ctx, copied)
 	}
 	return err
 }

@@ -105,10 +105,10 @@ func isConflict(err error) bool {
 	return pg.HasCode(err, pgerrcode.UniqueViolation, pgerrcode.ExclusionViolation, pgerrcode.DeadlockDetected, pgerrcode.LockNotAvailable)
 }
 
-func (applier *Applier) runResolvingConflicts(ctx context.Context, transfer transfer) (volume Volume, err error) {
+func (applier *Applier) runResolvingConflicts(ctx context.Context, transfer transfer) (err error) {
 	transfer.evicts = transfer.evicts || transfer.updates || slices.ContainsFunc(transfer.items, func(item item) bool { return item.table.hasDeferrableIndex() })
 	for range maxConflictAttempts {
-		volume, err = applier.runTransfer(ctx, transfer)
+		err = applier.runTransfer(ctx, transfer)
 		if !isConflict(err) {
 			break
 		}
@@ -116,28 +116,27 @@ func (applier *Applier) runResolvingConflicts(ctx context.Context, transfer tran
 		// Rows that exchange unique values can only be replaced.
 		transfer.hasUpdateFailed = transfer.hasUpdateFailed || pg.HasCode(err, pgerrcode.UniqueViolation, pgerrcode.ExclusionViolation)
 	}
-	return volume, err
+	return err
 }
 
-func (applier *Applier) runTransfer(ctx context.Context, transfer transfer) (volume Volume, err error) {
+func (applier *Applier) runTransfer(ctx context.Context, transfer transfer) error {
 	for {
-		err = applier.useConnections(ctx, func(source, target *pgx.Conn) error {
-			volume, err = applier.runTransferOn(ctx, transfer, source, target)
-			return err
+		err := applier.useConnections(ctx, func(source, target *pgx.Conn) error {
+			return applier.runTransferOn(ctx, transfer, source, target)
 		})
 		if fence.IsFailedCheck(err) && transfer.reportCommit != nil {
 			transfer.reportCommit = nil
 			continue
 		}
 		if IsDataError(err) {
-			return Volume{}, applier.findRefusedRow(ctx, transfer, err)
+			return applier.findRefusedRow(ctx, transfer, err)
 		}
 		released, isReleased := errors.AsType[*releasedKeysError](err)
 		if !isReleased {
-			return volume, err
+			return err
 		}
 		if err := applier.Target.Use(ctx, func(conn *pgx.Conn) error { return fence.WaitForReleasedKeys(ctx, conn, released.keys) }); err != nil {
-			return Volume{}, err
+			return err
 		}
 	}
 }
@@ -148,7 +147,7 @@ func (applier *Applier) useConnections(ctx context.Context, work func(source, ta
 	})
 }
 
-func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, source, target *pgx.Conn) (Volume, error) {
+func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, source, target *pgx.Conn) error {
 	references, assignments := &referenceChecks{claimed: newClaims()}, getAssignmentScript(transfer.items)
 	listing, insertedKeyChecks := references.claimed.getInsertedKeyScripts(transfer.items)
 	var transferID fence.TransferID
@@ -163,9 +162,8 @@ func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, so
 		return slices.Concat(assignments, references.takePending(), listing)
 	})
 	if err != nil {
-		return Volume{}, err
+		return err
 	}
-	var volume Volume
 	epilogue := ""
 	for index := range transfer.items {
 		if transfer.getEpilogue != nil {
@@ -174,11 +172,9 @@ func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, so
 		if !transfer.isTrial && (transfer.evicts || transfer.items[index].keys != nil) {
 			epilogue += transfer.items[index].table.Target.GetReferrerCheckSQL()
 		}
-		volume.RowCount += sent[index].rowCount
-		volume.ByteCount += sent[index].byteCount
 	}
 	if err := applier.requestAssignments(ctx, source, transfer.items, sent); err != nil {
-		return Volume{}, err
+		return err
 	}
 	getAdoptionScript := func() checkScript {
 		return applier.getAdoptionScript(ctx, source, target, transfer, references.claimed, insertedKeyChecks)
@@ -192,7 +188,7 @@ func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, so
 		}
 	}
 	if err != nil {
-		return Volume{}, err
+		return err
 	}
 	if !references.claimed.isEmpty() {
 		epilogue += fence.CountClaimsSQL + ";"
@@ -205,12 +201,12 @@ func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, so
 		failpoint.Reach("round/before-commit")
 	}
 	if _, err := target.PgConn().Exec(ctx, epilogue+transfer.markerSQL+";COMMIT").ReadAll(); err != nil {
-		return Volume{}, fmt.Errorf("commit on target: %w", err)
+		return fmt.Errorf("commit on target: %w", err)
 	}
 	if references.hasMissingReference {
 		applier.referencesAreSettled.Store(false)
 	}
-	return volume, nil
+	return nil
 }
 
 // GetDeleteSQL returns a statement that deletes the rows of a FROM clause, and records

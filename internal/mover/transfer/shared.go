@@ -41,7 +41,7 @@ func (applier *Applier) RefreshSharedRows(ctx context.Context, table *Table, imp
 			})
 		}
 		if err == nil && len(existing) > 0 {
-			_, err = applier.runResolvingConflicts(ctx, transfer{items: []item{{table: table, keys: existing}}, updates: true})
+			err = applier.runResolvingConflicts(ctx, transfer{items: []item{{table: table, keys: existing}}, updates: true})
 		}
 		if err != nil {
 			return fmt.Errorf("refresh shared rows of %s: %w", table.GetName(), err)
@@ -175,7 +175,7 @@ func (applier *Applier) insertSharedRows(ctx context.Context, table *Table, colu
 	}
 	recordSQL := fmt.Sprintf("INSERT INTO cellshift.imported_shared_row SELECT %s, %s, %s FROM %s ON CONFLICT DO NOTHING",
 		pg.QuoteLiteral(source.Tenant), pg.QuoteLiteral(table.GetName()), table.Target.GetKeySQL(source.Key), GetKeyRelationSQL(source.Key, keys))
-	_, err = applier.runResolvingConflicts(ctx, transfer{items: []item{{table: table, keys: keys}}, getEpilogue: func(int, Volume) string { return recordSQL }})
+	err = applier.runResolvingConflicts(ctx, transfer{items: []item{{table: table, keys: keys}}, getEpilogue: func(int, Volume) string { return recordSQL }})
 	if err != nil {
 		// A concurrent move of another tenant may have inserted the same row.
 		present, queryErr := queryKeys(ctx, applier.Target, "SELECT "+table.Target.GetKeySQL(columns)+" "+table.Target.getFromSQL(table.Target.getKeyPredicate(columns, values)))

@@ -45,7 +45,7 @@ func (applier *Applier) copyFromStandby(ctx context.Context, copied transfer) (i
 	err = applier.Standbys.UseStandby(ctx, func(source *pgx.Conn, assertionSQL string) error {
 		copied.sourcePrologue += assertionSQL
 		return applier.Target.Use(ctx, func(target *pgx.Conn) error {
-			_, err := applier.runTransferOn(ctx, copied, source, target)
+			err := applier.runTransferOn(ctx, copied, source, target)
 			isOutcomeUnknown = hasSentRows && target.IsClosed()
 			return err
 		})
