@@ -72,7 +72,8 @@ func TestExportWaitsForEachLevelOfWriters(t *testing.T) {
 	f.execute(f.app, "COMMIT")
 	reportCount := 0
 	require.NoError(t, fence.WaitForChildWriters(f.ctx, f.admin, lease, f.schema, func(string) {
-		if reportCount++; reportCount == 1 {
+		reportCount++
+		if reportCount == 1 {
 			f.execute(second, "BEGIN; INSERT INTO attachment VALUES (2100, 210)")
 			f.execute(first, "COMMIT")
 		} else {

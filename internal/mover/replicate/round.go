@@ -65,7 +65,8 @@ func (round *round) getWaitReason() *waitReason {
 func (loop *roundLoop) runRound(ctx context.Context, freeze *cutover.Freeze) (_ *round, err error) {
 	start, isFinal := time.Now(), freeze != nil
 	result := &round{clock: loop.tracker.GetClock(), standbyPosition: loop.standbys.GetReadPosition(), passedBarrier: loop.subtrees.passed.Load()}
-	if result.batch, err = loop.takeBatch(ctx, freeze); err != nil {
+	result.batch, err = loop.takeBatch(ctx, freeze)
+	if err != nil {
 		return nil, err
 	}
 	if len(result.batch.Changes) > 0 {
@@ -133,8 +134,10 @@ func (run *run) applyBatch(ctx context.Context, result *round, isFinal bool) err
 	}
 	owned, shared := run.groupKeys(changes...)
 	keyCount, copied, err := run.startReplacement(ctx, result, deferred, owned, shared, isFinal)
-	if err = cmp.Or(listing.Wait(), err); err == nil && listsConcurrently && len(descendants) > 0 {
-		if err = result.replacement.Wait(); err == nil {
+	err = cmp.Or(listing.Wait(), err)
+	if err == nil && listsConcurrently && len(descendants) > 0 {
+		err = result.replacement.Wait()
+		if err == nil {
 			owned, _ = run.groupKeys(descendants)
 			_, _, err = run.startReplacement(ctx, result, deferred, owned, nil, isFinal)
 		}
@@ -200,7 +203,8 @@ func (run *run) removeInFlightKeys(ctx context.Context, batch *changelog.Batch, 
 				deferredDescendants = append(deferredDescendants, change)
 			}
 		}
-		if owned[table], keyCount = applicable, keyCount+len(applicable); len(applicable) == 0 {
+		owned[table], keyCount = applicable, keyCount+len(applicable)
+		if len(applicable) == 0 {
 			delete(owned, table)
 		}
 	}
@@ -210,7 +214,8 @@ func (run *run) removeInFlightKeys(ctx context.Context, batch *changelog.Batch, 
 // startReplacement sets result.replacement, which applies keyCount of the owned keys. Meanwhile, on other
 // connections, it checks their references, and selects the shared keys whose rows the move has copied.
 func (run *run) startReplacement(ctx context.Context, result *round, deferred changelog.Set, owned, shared keysByTable, isFinal bool) (keyCount int, copied keysByTable, err error) {
-	if keyCount, err = run.removeInFlightKeys(ctx, result.batch, deferred, owned); err != nil {
+	keyCount, err = run.removeInFlightKeys(ctx, result.batch, deferred, owned)
+	if err != nil {
 		return 0, nil, err
 	}
 	if keyCount > 0 {
