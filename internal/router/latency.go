@@ -28,7 +28,8 @@ type latencyState struct {
 }
 
 func (s *session) startLatencyTimer() {
-	if s.latency.requestStart = time.Since(processStart); !s.transaction.isExplicit {
+	s.latency.requestStart = time.Since(processStart)
+	if !s.transaction.isExplicit {
 		s.latency.transactionStart = s.latency.requestStart
 	}
 }

@@ -110,7 +110,8 @@ func (controller *budgetController) isCalibrating() bool { return controller.ref
 func (controller *budgetController) addWindow(window *window) {
 	for index := range controller.signals {
 		signal := &controller.signals[index]
-		if signal.silentTime += window.duration; window.requests[index].GetCount() > 0 {
+		signal.silentTime += window.duration
+		if window.requests[index].GetCount() > 0 {
 			signal.silentTime = 0
 		}
 		// The routers' baselines arrive one by one.
@@ -121,7 +122,8 @@ func (controller *budgetController) addWindow(window *window) {
 	controller.updateStandbyBudget(window)
 	switch {
 	case controller.isCalibrating():
-		if controller.continueCalibration(window); !controller.isCalibrating() {
+		controller.continueCalibration(window)
+		if !controller.isCalibrating() {
 			controller.budget = controller.selectBudget(window, controller.meanBudget)
 		}
 	case window.usedBudget == 0:
@@ -129,7 +131,8 @@ func (controller *budgetController) addWindow(window *window) {
 	default:
 		controller.updateObjectives(window)
 		controller.budget = controller.selectBudget(window, controller.budget)
-		if controller.updateCollapseTime(window); controller.isCalibrationDue(window) {
+		controller.updateCollapseTime(window)
+		if controller.isCalibrationDue(window) {
 			controller.startCalibration(window)
 		}
 	}
@@ -152,7 +155,8 @@ func (controller *budgetController) updateObjectives(window *window) {
 			hasRequests = true
 		}
 	}
-	if controller.workTime += window.duration; hasRequests {
+	controller.workTime += window.duration
+	if hasRequests {
 		controller.gainTime += window.duration
 	}
 	controller.meanBudget += window.duration.Seconds() / meanBudgetTime.Seconds() * (window.usedBudget - controller.meanBudget)

@@ -115,7 +115,8 @@ func (signal *signal) applyReferences() (hasDrifted bool) {
 		return false
 	}
 	previous, wasOutlier := signal.getUnloadedLatency(0), signal.isOutlier
-	if signal.isOutlier = float64(signal.getReferenceQuantile(0)) > outlierFactor*float64(previous); signal.isOutlier && !wasOutlier {
+	signal.isOutlier = float64(signal.getReferenceQuantile(0)) > outlierFactor*float64(previous)
+	if signal.isOutlier && !wasOutlier {
 		return false
 	}
 	for index := range objectives {
