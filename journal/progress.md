@@ -22,6 +22,15 @@ The table has the estimate divided by the true time left, sampled each second fr
 
 After the last run the estimate got its present form, the geometric mean of that rate and the recent one. No estimate foresees a change of the budget.
 
+[On separate machines](throttle.md#separate-machines), from samples 6 s apart between 10% and 90%:
+
+| Move | Seconds | Ratio |
+|---|---|---|
+| Default throttle; the rate varied from 7 to 32 MB/s | 155 | 0.7 to 2.7; above 2 only in the first quarter |
+| Throttled by transaction | 67 | 0.7 to 1.3 |
+| The same, followed by 30 s of vacuum, which the estimate ignores | 95 | 0.1 to 1.0 |
+| 50 MB/s | 52 | 1.2 to 1.7 |
+
 ## Plans
 
 Estimate against result in the first three of those runs. The WAL factor of three per index byte was a guess that they confirmed, for this one schema.

@@ -103,7 +103,7 @@ func decodeCounts(message *cellshiftv1.LatencyHistogram) (histogram Histogram) {
 // Class separates requests whose latencies have different causes.
 type Class int
 
-// The classes of requests. A commit's latency is that of its whole write transaction.
+// The classes of requests. Only a commit waits for the WAL's flush and for a synchronous standby.
 const (
 	ClassStatement Class = iota
 	ClassCommit

@@ -28,8 +28,8 @@ type fakeAuthority struct {
 	// unlisted routes are served only by GetRoute.
 	unlisted map[string]*cellshiftv1.Route
 	// ReportLatency updates these fields.
-	latencyReportCount, slowestCommitBucket int
-	requestCounts                           map[string]int
+	latencyReportCount int
+	requestCounts      map[string]int
 }
 
 func newFakeAuthority(t testing.TB, cells []*cellshiftv1.CellAddress) *fakeAuthority {

@@ -19,35 +19,19 @@ const (
 // processStart is the origin of request times. time.Since reads one clock, and time.Now two.
 var processStart = time.Now()
 
-// latencyState is a session's part of the measurement.
-type latencyState struct {
-	// counter belongs to the cell of the last measured request.
-	counter *latency.Counter
-	// requestStart and transactionStart are times since processStart.
-	requestStart, transactionStart time.Duration
-}
-
-func (s *session) startLatencyTimer() {
-	s.latency.requestStart = time.Since(processStart)
-	if !s.transaction.isExplicit {
-		s.latency.transactionStart = s.latency.requestStart
-	}
-}
-
-// recordLatency counts a request that a cell has served for a tenant that is not moving. One that commits
-// a write counts with its whole transaction, because that is what the application waits for.
-func (s *session) recordLatency() {
+// recordLatency counts a request that began start after processStart, if a cell has served it for a tenant that is not moving.
+func (s *session) recordLatency(start time.Duration) {
 	if s.backend == nil || s.route == nil || s.route.NextCell != "" {
 		return
 	}
-	if cell := s.group.Address.Name; s.latency.counter == nil || s.latency.counter.Cell != cell {
-		s.latency.counter = s.router.latencies.GetCounter(cell)
+	if cell := s.group.Address.Name; s.latencies == nil || s.latencies.Cell != cell {
+		s.latencies = s.router.latencies.GetCounter(cell)
 	}
-	class, start := latency.ClassStatement, s.latency.requestStart
+	class := latency.ClassStatement
 	if s.round.mayCommit && s.transaction.timing.hasWrite {
-		class, start = latency.ClassCommit, s.latency.transactionStart
+		class = latency.ClassCommit
 	}
-	s.latency.counter.Record(class, time.Since(processStart)-start)
+	s.latencies.Record(class, time.Since(processStart)-start)
 }
 
 // reportLatencies feeds the movers' throttles until ctx ends. A report that fails is dropped.

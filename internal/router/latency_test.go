@@ -18,11 +18,8 @@ func (a *fakeAuthority) ReportLatency(_ context.Context, request *cellshiftv1.Re
 	a.latencyReportCount++
 	for _, cell := range request.GetCells() {
 		for class, histogram := range map[string]*cellshiftv1.LatencyHistogram{"statements": cell.GetObserved().GetStatements(), "commits": cell.GetObserved().GetCommits()} {
-			for offset, count := range histogram.GetCounts() {
+			for _, count := range histogram.GetCounts() {
 				a.requestCounts[cell.GetCell()+" "+class] += int(count)
-				if count > 0 && class == "commits" {
-					a.slowestCommitBucket = max(a.slowestCommitBucket, int(histogram.GetFirstBucket())+offset)
-				}
 			}
 		}
 	}
@@ -50,11 +47,7 @@ func TestLatencyIsReportedByCellWithoutTheMovingTenant(t *testing.T) {
 	f.waitForLatencyReports()
 	f.executeSQL(f.connectClient("app@1"), incrementSQL, counterSQL)
 	const updateSQL = "UPDATE item SET n = n + 1 WHERE org_id = '2'"
-	f.executeSQL(f.connectClient("app@2"), updateSQL, "BEGIN", updateSQL, "SELECT pg_sleep(0.3)", "COMMIT")
+	f.executeSQL(f.connectClient("app@2"), updateSQL, "BEGIN", updateSQL, counterSQL, "COMMIT")
 	f.executeSQL(f.connectClient("app@3"), counterSQL)
 	require.Equal(t, map[string]int{"cell-1 commits": 2, "cell-1 statements": 2, "cell-2 statements": 1}, f.waitForLatencyReports())
-	const bucketOf262Milliseconds = 14 * 8
-	f.authority.mutex.Lock()
-	defer f.authority.mutex.Unlock()
-	require.GreaterOrEqual(t, f.authority.slowestCommitBucket, bucketOf262Milliseconds, "a commit counts with its transaction")
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/latency"
 	"github.com/cellshift/cellshift/internal/router/auth"
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/routes"
@@ -50,7 +51,8 @@ type session struct {
 	transaction transaction
 	round       round
 	wait        waitState
-	latency     latencyState
+	// latencies belongs to the cell of the last measured request.
+	latencies *latency.Counter
 
 	// history is nil unless the open transaction can be replayed.
 	history *history
@@ -135,9 +137,9 @@ func (s *session) serveRequest(translate func() error) error {
 	requestCount.Inc()
 	s.cancel.startRequest()
 	s.startRecording()
-	s.startLatencyTimer()
+	start := time.Since(processStart)
 	err := s.runWithRetries(translate)
-	s.recordLatency()
+	s.recordLatency(start)
 	if err == nil && s.canReplayTransaction() {
 		err = s.replayTransaction()
 	} else if s.round.hasTenantLeft {

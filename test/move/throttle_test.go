@@ -42,7 +42,7 @@ func TestSlowMoveIsPlannedMeasuredAndReportedAgainstItsDeadline(t *testing.T) {
 	})
 	// The routers and the mover choose their controllers at random.
 	for _, cell := range []string{"cell-1", "cell-2"} {
-		pattern := regexp.MustCompile(`throttle window.*cell=` + cell + `.*statement=.*transaction=`)
+		pattern := regexp.MustCompile(`throttle window.*cell=` + cell + `.*statement=.*commit=`)
 		cluster.WaitUntil(func(context.Context) error {
 			mover := cluster.GetMove(tenant).GetMover()
 			if mover == "" || !pattern.MatchString(cluster.ReadLog(mover)) {

@@ -53,7 +53,7 @@ const (
 	signalCount = signalProbe + 1
 )
 
-var signalNames = [signalCount]string{latency.ClassStatement: "statement", latency.ClassCommit: "transaction", signalProbe: "probe"}
+var signalNames = [signalCount]string{latency.ClassStatement: "statement", latency.ClassCommit: "commit", signalProbe: "probe"}
 
 // window is what one period of the control loop has observed.
 type window struct {
