@@ -1,37 +1,92 @@
-# Guard every round trip, or only while a tenant moves
+# The read guard
 
-**Problem.** A router that never hears of a flip must serve no stale read. Calling `cellshift.check_owner` with each
-round trip guarantees that, but every tenant pays for it all the time.
+**Problem.** A router that never hears of a flip must serve no stale read. Calling `cellshift.check_owner` with each round trip guaranteed
+that, and made the primary's CPU time per transaction 1.6 times that of an unfenced server behind PgBouncer. For a moving tenant it was 5 times.
 
-| Option | Safe because | Built |
+## The limit, and what each message costs
+
+The limit is a router that sends no guard. It is below 1, because the router answers `BEGIN` itself.
+
+A client and one backend on one core, PostgreSQL 18, a prepared one-row read of 30 µs. The variants alternate every 20 to 60 requests, and each figure is the median
+increase of the backend's CPU time from `schedstat`. The machine was loaded; the ranges are those of two to five runs.
+
+| Sent before the read | µs |
+|---|---|
+| `check_owner`, as before | 16 to 25 |
+| Describe of a prepared statement | 0.1 to 0.2 |
+| Bind of a constant SELECT | 1 to 2.5 |
+| Bind and Execute of one | 3 to 4 |
+| Bind of a domain whose check probes a Bloom filter; and assigns the tenant | 3 to 4; 7 to 8 |
+| Bind and Execute that compares a generation, with one `set_config` or the domain below | 7 to 8 |
+| Parse of a statement that names a table, which processes invalidations | 8 |
+| Lookup of the tenant's row through a view, with three `set_config` | 11 to 20 |
+| The COMMIT guard: before; now | 36 to 42; 6 to 7 |
+| The replay's lock probe at `max_connections` 400: before; now, outside a cutover | 630 to 780; 0, or 6 before the first write |
+| The hand-over: before; with its search for temporary objects in a function | 33 to 41; 25 to 34 |
+
+## Two designs
+
+**Cached admission (kept).** The first guard of a tenant on a backend is a full check, and returns the generation of the tenant's bucket. That generation is also a constant in
+cached plans, which `begin_export` replaces. Three findings made it cover more than a transaction's first statement:
+
+- An open transaction processes invalidations only when it takes a new lock. `pg_relation_is_updatable` takes and releases one, and as the check of a parameter's domain it runs
+  before the plan is validated. Without the domain, three cases of `TestAdmissionEndsWithTheOwnership` read stale rows.
+- A guard that fails would abort a neighbour's open transaction. So later guards fall back to the full check instead, which needs Execute. Only a replayable request gets the bind-only guard.
+- The guard also assigned `cellshift.tenant`. A backend gets that for its session after 32 transactions of one tenant.
+
+An admission belongs to one backend, so no failover or restore can carry it to another server. `spec/guard.pml` preceded the code.
+
+**Registration (commit 95f1794, reverted by the next).** A router polls its registration every 50 ms, omits the guard for tenants that it has seen active in the cell's
+generation, and acknowledges a new generation when its unguarded requests have ended. `BeginExport` evicts a router after 2 s.
+
+`go run ./bench/fence -states idle -workloads mixed -rounds 9 -transactions 6000`, with one `-binary` per row, on 12 reserved cores of a machine at a load average of 50 to 80, data on tmpfs:
+
+| Build | Median | The nine runs |
 |---|---|---|
-| **Guard on every round trip** | The cell decides, in the statement's transaction. | In the router |
-| Router leases | A cutover waits until an unreachable router's lease has expired. That depends on clocks, and a router that is paused between its check and its read breaks it. | No |
-| Registration per connection | A connection holds a shared advisory lock while it reads without the guard. A move marks the tenant, and terminates the holders that do not unlock. | Prototype: bench/router/guard.go |
+| `check_owner` in each round trip | 1.60 | 1.69, 1.62, 1.60, 1.50, 1.42, 1.69, 2.13, 1.34, 1.52 |
+| Cached admission, always executed | 1.22 | 1.10, 1.59, 1.17, 1.27, 1.11, 1.25, 1.06, 1.22, 1.33 |
+| **With the bind-only first guard** | 1.11 | 1.05, 1.27, 1.07, 1.11, 1.04, 1.17, 1.13, 1.20, 1.11 |
+| Registration | 0.97 | 0.95, 1.03, 0.92, 0.97, 0.94, 1.13, 1.12, 1.14, 0.96 |
 
-`go run ./bench/router -scenario guard -clients 32`: prepared one-row reads, PostgreSQL 18, three alternating runs on
-32 cores at a load average of about 130.
+Registration is cheaper with one router, and loses overall:
 
-| | Primary CPU µs per read | Thousand reads/s |
-|---|---|---|
-| Guard | 83, 68, 71 | 24, 48, 35 |
-| Registration | 39, 38, 36 | 39, 49, 62 |
+- An eviction terminates every backend of the router. In its test, one long read of the moving tenant prevented the acknowledgement, and a *neighbour's* open transaction was lost.
+  A paused router has the same effect. A move must not harm other tenants.
+- The start of an export took 86 ms with one healthy router, and 2.07 s with an eviction. A forced seal and a revoked duplicate must wait in the same way.
+- 200 routers would poll a cell 4,000 times a second. That was not measured; by the 30 µs above it is at least a tenth of a core.
+- It needs `pg_signal_backend`, and does nothing for the moving tenant.
 
-Revoking 32 registrations took 56 ms, and no unguarded read succeeded afterwards.
+@@STATES@@
+## What failed
 
-On an idle machine of that kind the guard took 143, 144, 148 µs (54, 53, 53 thousand reads/s), and
-registration 92, 93, 91 µs (63, 62, 65 thousand). Revocation took 12 ms. CPU times are *higher* when the machine is
-idle, probably because each request then wakes a core.
+- **The benchmark was unfair at first.** With the router's threads on the servers' cores, a router *without any guard* measured 1.27 (1.10 to 1.38). The guess that the new guard was being planned
+  for each execution was wrong. Each proxy now has one core of its own; `-share-cores` is the earlier placement.
+- **Describe alone** would be ten times cheaper than Bind, with a check that runs during parse analysis. Not built: `RevalidateCachedQuery` marks a statement valid after the analysis, so an invalidation that
+  arrives during it is lost, and no lock protects a function. During planning the statement is already valid, and receives it.
+- The lock's relation was first a composite type, which no query can lock. `pg_dump` restored the domain before it. It is now an OID that names nothing.
+- The first full check took 29 µs, against 19 before, a quarter of it for SHA-256. With `hashtext` it takes 21.
+- For an exporting tenant, a TID scan or one assignment less saved at most 2 of 11 µs. A generation would save 6, but a seal would then have to revoke admissions, or prove that a step before the pause has. Not built.
+- The simple protocol's autocommit statements, until the bind-only guard applies, and all query strings with several statements, still parse their guard.
 
-Registration is faster. It saves 35 to 50 µs of the cheapest possible read: two to three cores of a
-primary at 60,000 reads/s. The router keeps the guard all the same:
+## A cell that is restored to a time before a move
 
-- Revocation terminates pooled connections of a router that is merely cut off from the controllers. They may be
-  running a *neighbour's* commit, whose outcome becomes unknown. A move must not affect other tenants.
-- There is a lock per connection and tenant. 200 routers with 10 connections and 9,000 tenants cannot fit the
-  server's lock table, so registrations would need eviction, and small tenants would pay an extra round trip.
-- Advisory locks do not reach standbys, and they vanish in a failover.
-- The guard also sets the write's wait limit and `cellshift.tenant`.
+Such a cell shows the tenant as active until a controller seals it, and it cannot tell its restore from a crash.
 
-Registration would suit a very large tenant on connections of its own. That is the case to build if a primary's CPU
-becomes the limit.
+| Option | Result |
+|---|---|
+| A restarted server serves nobody until a controller confirms it | Complete, but a failover during an outage of the controllers would stop the whole cell. Not built. |
+| Compare the cell's count of moves with the highest that the router has seen | Misses a router that was not using the cell, and a copy taken during the export. Not built. |
+| **The full check refuses an epoch below the route's** | Covers every router that knows of the move. |
+| **A cut-off router asks the other cells when a server has restarted** | Covers the others, if it can reach a cell that the tenant has moved to. |
+
+The route's own epoch was the wrong bound: after a rollback, the source serves the tenant before it has that epoch, and `TestVoidedCommitIsRolledBack` failed.
+The authority now states the bound, which only a commit raises.
+
+What remains: a router that has missed the whole move and reaches neither the controllers nor the new owner; one that lost its stream less than 2 s before it used the restored server;
+a snapshot of a running machine, whose server does not restart; and direct connections.
+
+## Earlier: a registration per connection
+
+A connection held a shared advisory lock while it read without the guard, and a move terminated the holders (bench/router/guard.go, `go run ./bench/router -scenario guard -clients 32`).
+A prepared one-row read took 92, 93, 91 µs against 143, 144, 148 with `check_owner` on an idle machine, and 39, 38, 36 against 83, 68, 71 at a load average of 130.
+Revoking 32 registrations took 12 and 56 ms. It terminated neighbours' commits too, and a lock per connection and tenant does not fit the lock table.

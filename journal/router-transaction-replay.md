@@ -17,4 +17,7 @@ runs them again through the ordinary request path, with the output discarded, so
 | May rows differ? | Under READ COMMITTED, if a probe before the refused statement showed no transaction ID, lock or cursor. A request that assigns a setting or suspends a portal must still be equal. |
 | After a difference? | The client gets the original 40001, and only a rollback of the whole transaction works. A savepoint's name could otherwise resolve to an earlier one. |
 
-The cost of the probe and of the COMMIT guard was not measured.
+**The probe** read the server's whole lock table twice before each statement, about 700 µs, for as long as the tenant was moving. It now does so once, and only while the
+route shows an attempt. A freeze can precede that news, so the router also judges a transaction by its statements and the cell's code: plain reads need only a test of the
+isolation level before the first write, and the lock table is read there only if an advisory lock is possible. A probe that ran only after the guard's lookup had failed was
+rejected on paper: a write is refused after its guard has passed. router-read-guard.md has the costs.
