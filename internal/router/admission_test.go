@@ -67,23 +67,36 @@ func TestAdmissionEndsWithTheOwnership(t *testing.T) {
 				{"BEGIN", counterSQL, counterSQL, "SAVEPOINT a"},
 				{"BEGIN ISOLATION LEVEL REPEATABLE READ", counterSQL, counterSQL},
 			}
-			var conns []*pgx.Conn
-			for _, statements := range append(transactions, []string{"BEGIN", counterSQL + " FOR UPDATE", counterSQL}) {
-				conn := f.connectClient("app@1")
-				f.cacheGuardPlans(conn)
-				// A transaction with an advisory lock is not replayed.
-				f.executeSQL(conn, append(statements, "SELECT pg_advisory_xact_lock_shared(1)", counterSQL)...)
-				conns = append(conns, conn)
+			var readers, committers []*pgx.Conn
+			// An exporting tenant has no bound guard.
+			for _, hasSessionTenant := range []bool{false, name != "move during the export"} {
+				openTransaction := func(statements ...string) *pgx.Conn {
+					conn := f.connectClient("app@1")
+					if hasSessionTenant {
+						f.useBoundGuard(conn)
+					}
+					f.cacheGuardPlans(conn)
+					// A transaction with an advisory lock is not replayed.
+					f.executeSQL(conn, append(statements, "SELECT pg_advisory_xact_lock_shared(1)", counterSQL)...)
+					return conn
+				}
+				for _, statements := range transactions {
+					readers = append(readers, openTransaction(statements...))
+				}
+				committers = append(committers, openTransaction("BEGIN", counterSQL+" FOR KEY SHARE", counterSQL))
 			}
 			neighbour := f.connectClient("app@2")
+			f.useBoundGuard(neighbour)
 			f.cacheGuardPlans(neighbour)
 			f.executeSQL(neighbour, "BEGIN", counterSQL)
 
 			depart(f)
-			for _, conn := range conns[:len(transactions)] {
+			for _, conn := range readers {
 				f.requireCode(pgerrcode.SerializationFailure, f.trySQL(conn, counterSQL))
 			}
-			f.requireCode(pgerrcode.SerializationFailure, f.trySQL(conns[len(transactions)], "COMMIT"))
+			for _, conn := range committers {
+				f.requireCode(pgerrcode.SerializationFailure, f.trySQL(conn, "COMMIT"))
+			}
 			f.executeSQL(neighbour, counterSQL, "COMMIT")
 		})
 	}
@@ -136,7 +149,11 @@ func TestRequestWhoseBoundGuardFailsRunsOnce(t *testing.T) {
 	simple, extended := f.connectClient("app@1"), f.connectClient("app@1")
 	f.useBoundGuard(simple)
 	f.useBoundGuard(extended)
+	open := f.connectClient("app@1")
+	f.useBoundGuard(open)
+	f.executeSQL(open, "BEGIN", counterSQL, counterSQL)
 	f.beginMove()
+	f.executeSQL(open, counterSQL, "COMMIT")
 	f.executeSQL(simple, incrementSQL)
 	_, err := f.runExtended(extended, incrementSQL)
 	require.NoError(t, err)

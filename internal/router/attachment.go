@@ -27,6 +27,8 @@ type attachment struct {
 	route *routes.Route
 	// minimumEpoch is the least at which the backend's cell can own the tenant of route.
 	minimumEpoch domain.Epoch
+	// foldedGuards are those of the last admission that had them, or nil.
+	foldedGuards *foldedGuards
 	// standby is the backend's server, if that was chosen as a standby.
 	standby *pool.Server
 	// warmUp is not nil while the tenant is moving.

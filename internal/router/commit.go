@@ -16,7 +16,11 @@ func (s *session) needsCommitGuard(info *sqlscan.Statement) bool {
 
 func (s *session) sendCommitGuard() {
 	admission := s.findAdmission()
-	s.sendGuardStatement(commitGuards[admission.Kind], admission, originCommitGuard)
+	guard := commitGuards[admission.Kind]
+	if folded := s.findFoldedGuards(admission); folded != nil {
+		guard = folded.commit
+	}
+	s.sendGuardStatement(guard, admission, originCommitGuard)
 }
 
 func (s *session) formatCommitGuard() string {

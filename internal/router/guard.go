@@ -124,6 +124,9 @@ func (s *session) selectGuard() (*guardStatement, pool.Admission) {
 	case s.round.hasAttached:
 		return firstRoundGuard, admission
 	case t.hasGuardSettings && t.isExplicit && !s.mayResetSettings():
+		if folded := s.findFoldedGuards(admission); folded != nil {
+			return folded.assigned, admission
+		}
 		return assignedGuard, admission
 	default:
 		return laterRoundGuard, admission

@@ -2,6 +2,7 @@ package router
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
@@ -26,6 +27,7 @@ const (
 	// A transaction processes invalidations when it begins. Later, only the parameter's domain makes it do so.
 	firstRoundTestSQL = "NOT cellshift.is_admission_current($4, $5)"
 	laterRoundTestSQL = "NOT cellshift.is_admission_current($4, $5::cellshift.checked_generation)"
+	commitTestSQL     = "NOT cellshift.is_admission_current($2, $3::cellshift.checked_generation)"
 	exportTestSQL     = "NOT EXISTS (SELECT FROM cellshift.admitted_export)"
 )
 
@@ -45,6 +47,33 @@ func (g *guardStatement) selectForm(key string) *pool.Statement {
 	return g.encoded
 }
 
+// foldedGuards replace assignedGuard and the commit guard of an active tenant. They also have the admission as constants, so their plans are
+// empty while it holds, which halves their cost. They must be prepared for each admission, so only a backend with a session tenant uses them.
+type foldedGuards struct {
+	bucket           int32
+	generation       int64
+	assigned, commit *guardStatement
+}
+
+func newFoldedGuards(admission pool.Admission) *foldedGuards {
+	condition := fmt.Sprintf("CASE WHEN cellshift.is_admission_current(%d, %d) THEN ", admission.Bucket, admission.Generation)
+	fold := func(sql, test string) *guardStatement {
+		return newGuardStatement("SELECT " + condition + "NULL ELSE " + strings.TrimPrefix(sql, "SELECT ") + " END WHERE " + condition + "false ELSE " + test + " END")
+	}
+	return &foldedGuards{admission.Bucket, admission.Generation, fold(admitSQL, laterRoundTestSQL), fold(commitSQL, commitTestSQL)}
+}
+
+// findFoldedGuards returns nil unless the backend has the active tenant of admission for its session.
+func (s *session) findFoldedGuards(admission pool.Admission) *foldedGuards {
+	if admission.Kind != pool.AdmissionActive || !s.backend.HasSessionTenant(s.transaction.tenant.Key) {
+		return nil
+	}
+	if cached := s.foldedGuards; cached == nil || cached.bucket != admission.Bucket || cached.generation != admission.Generation {
+		s.foldedGuards = newFoldedGuards(admission)
+	}
+	return s.foldedGuards
+}
+
 var (
 	fullGuard       = newGuardStatement(admitSQL)
 	firstRoundGuard = newGuardStatement(admitSQL + " WHERE CASE" + assignActiveTenantSQL + " ELSE " + firstRoundTestSQL + " END")
@@ -58,7 +87,7 @@ var (
 
 	commitGuards = [...]*guardStatement{
 		pool.AdmissionNone:      newGuardStatement(commitSQL),
-		pool.AdmissionActive:    newGuardStatement(commitSQL + " WHERE NOT cellshift.is_admission_current($2, $3::cellshift.checked_generation)"),
+		pool.AdmissionActive:    newGuardStatement(commitSQL + " WHERE " + commitTestSQL),
 		pool.AdmissionExporting: newGuardStatement(commitSQL + " WHERE CASE" + assignCheckedTenantSQL + " ELSE " + exportTestSQL + " END"),
 	}
 )
