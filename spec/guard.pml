@@ -1,15 +1,17 @@
 /* The read guard, for one tenant and one pooled connection to one cell. README.md describes the model. */
 
 /* The guards. The test removes each with -DREMOVED=NAME. */
-#define PUBLISH_GENERATION 1 /* begin_export replaces is_admission_current. */
-#define LEASE_LOCK 2 /* A seal takes the lease lock, which begin_export releases after it has sent its invalidation. */
+#define REVOKE_AT_ANNOUNCEMENT 1 /* An announcement replaces is_admission_current. */
+#define LEASE_LOCK 2 /* A seal takes the lease lock, which a revocation releases after it has sent its invalidation. */
 #define ACCEPT_INVALIDATIONS 3 /* A guard in an open transaction processes invalidations before its plan is checked. */
 #define GENERATION_FIRST 4 /* admit_tenant does not read the generation after the state. */
-#define GENERATION_ONLY_IF_ACTIVE 5 /* An exporting tenant's admission has no generation. */
-#define READ_EXPORT_STATE 6 /* Each guard of an exporting tenant reads its row. */
+#define NO_GENERATION_IF_ANNOUNCED 5 /* After an announcement, an admission has no generation. */
+#define READ_EXPORT_STATE 6 /* Each guard of such an admission reads the tenant's row. */
 #define ADMISSION_PER_BACKEND 7 /* An admission ends with its connection. */
 #define MINIMUM_EPOCH 8 /* admit_tenant refuses an epoch below the router's. */
 #define ADMISSION_EPOCH 9 /* An admission does not cover a higher minimum epoch than it was made for. */
+#define SEAL_AFTER_ANNOUNCEMENT 10 /* A seal makes the announcement of its lease, unless there is one. */
+#define REVOKE_AT_EXPORT 11 /* begin_export replaces is_admission_current, since an earlier announcement can still apply. */
 
 #ifndef REMOVED
 #define REMOVED 0
@@ -19,16 +21,16 @@
 #define MAX_GENERATION 3
 #define MAX_EPOCH 5
 
-mtype = { state_active, state_exporting, state_sealed, state_none };
+mtype = { state_active, state_exporting, state_sealed, state_none, by_generation, by_row };
 
 /* The cell's disk. published_generation is the constant in is_admission_current. */
 mtype state = state_active;
 byte epoch = 1, generation, published_generation;
-bool is_confirmed = true;
+bool is_confirmed = true, is_announced;
 
 mtype saved_state = state_none;
 byte saved_epoch, saved_generation;
-bool has_restored;
+bool has_restored, saved_is_announced;
 
 /* The authority. The cell has the current rows if is_owner and its epoch is route_epoch. */
 byte route_epoch = 1;
@@ -40,7 +42,7 @@ byte planned_generation;
 
 /* The router. It can be paused or cut off at any time. */
 byte minimum_epoch = 1, admitted_epoch, admitted_generation;
-mtype admitted_state = state_none;
+mtype admitted_kind = state_none;
 bool is_request_running;
 
 #define IS_CURRENT (is_owner && epoch == route_epoch)
@@ -51,7 +53,15 @@ inline restart_server() {
 	is_lease_locked = false; is_invalidation_unsent = false; is_invalidation_queued = false; is_in_transaction = false;
 	planned_generation = published_generation;
 	if
-	:: HAS(ADMISSION_PER_BACKEND) -> admitted_state = state_none
+	:: HAS(ADMISSION_PER_BACKEND) -> admitted_kind = state_none
+	:: else
+	fi
+}
+
+inline revoke_admissions(is_published) {
+	generation++; is_lease_locked = true;
+	if
+	:: is_published -> published_generation = generation; is_invalidation_unsent = true
 	:: else
 	fi
 }
@@ -65,18 +75,19 @@ inline accept_invalidations() {
 
 active proctype move_tenant() {
 	do
-	/* A commit is visible first, then sends its invalidations, and then releases its locks. */
 	:: atomic { state == state_active && !is_lease_locked && generation < MAX_GENERATION ->
-		state = state_exporting; is_confirmed = true; generation++; is_lease_locked = true;
-		if
-		:: HAS(PUBLISH_GENERATION) -> published_generation = generation; is_invalidation_unsent = true
-		:: else
-		fi }
+		state = state_exporting; is_confirmed = true; revoke_admissions(HAS(REVOKE_AT_EXPORT)) }
+	:: atomic { state == state_exporting && !is_announced && !is_lease_locked && generation < MAX_GENERATION ->
+		is_announced = true; revoke_admissions(HAS(REVOKE_AT_ANNOUNCEMENT)) }
+	/* A new lease. */
+	:: atomic { is_announced && !is_lease_locked -> is_announced = false }
+	/* A commit is visible first, then sends its invalidations, and then releases its locks. */
 	:: atomic { is_invalidation_unsent -> is_invalidation_unsent = false; is_invalidation_queued = true }
 	:: atomic { is_lease_locked && !is_invalidation_unsent -> is_lease_locked = false }
-	/* The end of an export. */
+	/* The end of an export. Its revocation only ends the readers' lock, so the model omits it. */
 	:: atomic { state == state_exporting && is_confirmed && !is_lease_locked -> state = state_active }
-	:: atomic { state == state_exporting && is_confirmed && IS_CURRENT && (!is_lease_locked || !HAS(LEASE_LOCK)) -> state = state_sealed }
+	:: atomic { state == state_exporting && is_confirmed && IS_CURRENT && (!is_lease_locked || !HAS(LEASE_LOCK)) &&
+		(is_announced || !HAS(SEAL_AFTER_ANNOUNCEMENT)) -> state = state_sealed }
 	/* An unseal, or the activation of another cell. */
 	:: atomic { state == state_sealed && IS_CURRENT -> state = state_exporting }
 	:: atomic { state == state_sealed && IS_CURRENT && route_epoch < MAX_EPOCH -> route_epoch++; is_owner = false }
@@ -95,17 +106,17 @@ active proctype inject_faults() {
 	do
 	/* A failover that loses the seal. */
 	:: atomic { state == state_sealed && !is_request_running -> state = state_exporting; is_confirmed = false; restart_server() }
-	:: atomic { saved_state == state_none && is_confirmed -> saved_state = state; saved_epoch = epoch; saved_generation = generation }
+	:: atomic { saved_state == state_none && is_confirmed -> saved_state = state; saved_epoch = epoch; saved_generation = generation; saved_is_announced = is_announced }
 	/* A restore of a disk copy from before a move. */
 	:: atomic { saved_state != state_none && saved_epoch < route_epoch && !has_restored && !is_request_running ->
-		has_restored = true; state = saved_state; epoch = saved_epoch; is_confirmed = true;
+		has_restored = true; state = saved_state; epoch = saved_epoch; is_confirmed = true; is_announced = saved_is_announced;
 		generation = saved_generation; published_generation = saved_generation; restart_server() }
 	od
 }
 
 active proctype serve_requests() {
 	bool is_admitted;
-	mtype read_state;
+	mtype read_kind;
 	do
 	:: minimum_epoch = route_epoch
 	:: is_in_transaction = false
@@ -118,18 +129,19 @@ active proctype serve_requests() {
 			is_in_transaction = true
 		};
 		is_admitted = (admitted_epoch >= minimum_epoch || !HAS(ADMISSION_EPOCH)) && (
-			admitted_state == state_active && planned_generation == admitted_generation ||
-			admitted_state == state_exporting && (state == state_exporting || !HAS(READ_EXPORT_STATE)));
+			admitted_kind == by_generation && planned_generation == admitted_generation ||
+			admitted_kind == by_row && (state == state_exporting || !HAS(READ_EXPORT_STATE)));
 		if
 		:: !is_admitted ->
 			atomic {
-				read_state = state; admitted_generation = generation;
+				read_kind = (state == state_exporting && is_announced && HAS(NO_GENERATION_IF_ANNOUNCED) -> by_row : by_generation);
+				admitted_generation = generation;
 				is_admitted = (state == state_active || state == state_exporting && is_confirmed) && (epoch >= minimum_epoch || !HAS(MINIMUM_EPOCH))
 			};
 			atomic {
 				admitted_generation = (HAS(GENERATION_FIRST) -> admitted_generation : generation);
-				admitted_state = (is_admitted -> (HAS(GENERATION_ONLY_IF_ACTIVE) -> read_state : state_active) : state_none);
-				admitted_epoch = minimum_epoch; read_state = state_none
+				admitted_kind = (is_admitted -> read_kind : state_none);
+				admitted_epoch = minimum_epoch; read_kind = state_none
 			}
 		:: else
 		fi;

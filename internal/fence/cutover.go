@@ -44,6 +44,12 @@ func WarmCutoverPlans(ctx context.Context, conn *pgx.Conn) error {
 	return nil
 }
 
+// AnnounceCutover makes routers read the tenant's row in each guard. Without it, Seal does the same work inside the pause.
+func AnnounceCutover(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey) error {
+	// Admissions end with their server, so a lost commit is harmless.
+	return wrapError("announce cutover", tenant, executeSQL(ctx, conn, "SET LOCAL synchronous_commit = off; "+formatCall("announce_cutover", tenant)))
+}
+
 // Freeze waits for the exporting tenant's writers in flight, and makes new ones wait. Reads
 // continue. It takes one round trip. After an error conn has no open transaction.
 func Freeze(ctx context.Context, conn *pgx.Conn, lease Lease, attempt domain.Attempt, options FreezeOptions) (*Frozen, error) {

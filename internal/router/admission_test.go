@@ -40,6 +40,31 @@ func (f *fixture) cacheGuardPlans(conn *pgx.Conn) {
 	}
 }
 
+// assignSessionTenant runs enough transactions for the connection's backend to get its tenant for the session.
+func (f *fixture) assignSessionTenant(conn *pgx.Conn) {
+	for range 40 {
+		f.executeSQL(conn, "SELECT 1")
+	}
+}
+
+// finishMoveUnannounced cuts over while the router is cut off from the authority.
+func (f *fixture) finishMoveUnannounced() {
+	f.authority.stopServer()
+	f.sealTenant(f.freezeTenant())
+	f.activateTenant()
+}
+
+func TestExportingTenantsFirstStatementIsNotStale(t *testing.T) {
+	f := newFixture(t)
+	f.beginMove()
+	conn := f.connectClient("app@1")
+	f.assignSessionTenant(conn)
+	f.cacheGuardPlans(conn)
+	f.finishMoveUnannounced()
+	f.executeSQL(f.admins[1], incrementSQL)
+	require.Equal(t, "1", f.queryText(conn, counterSQL))
+}
+
 func TestAdmissionEndsWithTheOwnership(t *testing.T) {
 	departures := map[string]func(*fixture){
 		"move": (*fixture).moveTenantUnannounced,
@@ -49,17 +74,21 @@ func TestAdmissionEndsWithTheOwnership(t *testing.T) {
 		"duplicate": func(f *fixture) {
 			require.NoError(f.t, fence.RevokeDuplicate(f.ctx, f.admins[0], "1", 1, ""))
 		},
-		"move during the export": func(f *fixture) {
-			f.authority.stopServer()
-			f.sealTenant(f.freezeTenant())
-			f.activateTenant()
+		"move during the export":      (*fixture).finishMoveUnannounced,
+		"move after its announcement": (*fixture).finishMoveUnannounced,
+		"move during the export, with an announcement": func(f *fixture) {
+			require.NoError(f.t, fence.AnnounceCutover(f.ctx, f.admins[0], "1"))
+			f.finishMoveUnannounced()
 		},
 	}
 	for name, depart := range departures {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, withPoolSize(16, 16))
-			if name == "move during the export" {
+			if strings.HasPrefix(name, "move ") {
 				f.beginMove()
+			}
+			if name == "move after its announcement" {
+				require.NoError(t, fence.AnnounceCutover(f.ctx, f.admins[0], "1"))
 			}
 			// Each transaction already has every lock that its next statement takes.
 			transactions := [][]string{
@@ -68,12 +97,11 @@ func TestAdmissionEndsWithTheOwnership(t *testing.T) {
 				{"BEGIN ISOLATION LEVEL REPEATABLE READ", counterSQL, counterSQL},
 			}
 			var readers, committers []*pgx.Conn
-			// An exporting tenant has no bound guard.
-			for _, hasSessionTenant := range []bool{false, name != "move during the export"} {
+			for _, hasSessionTenant := range []bool{false, true} {
 				openTransaction := func(statements ...string) *pgx.Conn {
 					conn := f.connectClient("app@1")
 					if hasSessionTenant {
-						f.useBoundGuard(conn)
+						f.assignSessionTenant(conn)
 					}
 					f.cacheGuardPlans(conn)
 					// A transaction with an advisory lock is not replayed.
@@ -211,6 +239,22 @@ func TestAdmittedTenantIsNotCheckedInFull(t *testing.T) {
 	f.beginMove()
 	requireCheapGuards(moving, "1 1", "1")
 	requireCheapGuards(neighbour, "2 2", "0")
+	f.assignSessionTenant(moving)
+	f.executeSQL(moving, "BEGIN")
+	for _, sql := range []string{"SAVEPOINT a", "ROLLBACK TO a"} {
+		f.executeSQL(moving, sql)
+		require.Equal(t, "1", f.queryText(moving, holdsReaderLockSQL), sql)
+		require.Equal(t, "0", f.queryText(moving, hasFullCheckSQL), sql)
+	}
+	f.executeSQL(moving, "COMMIT")
+	require.Equal(t, "1", f.queryText(moving, holdsReaderLockSQL))
+	require.NoError(t, fence.AnnounceCutover(f.ctx, f.admins[0], "1"))
+	requireCheapGuards(moving, "1 1", "1")
+	require.NoError(t, fence.BeginExport(f.ctx, f.admins[0], fence.Lease{Tenant: "1", Epoch: 1, Generation: 2}))
+	requireCheapGuards(moving, "1 1", "1")
+	require.NoError(t, fence.EndExport(f.ctx, f.admins[0], fence.Lease{Tenant: "1", Epoch: 1, Generation: 3}))
+	f.cacheGuardPlans(moving)
+	require.Equal(t, "0", f.queryText(moving, holdsReaderLockSQL))
 	f.cacheGuardPlans(unusual)
 	settings, err := f.runExtended(unusual, settingsSQL)
 	require.NoError(t, err)

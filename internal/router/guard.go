@@ -119,8 +119,10 @@ func (s *session) selectGuard() (*guardStatement, pool.Admission) {
 	switch {
 	case admission.Kind == pool.AdmissionNone:
 		return fullGuard, admission
+	case admission.Kind == pool.AdmissionBeforeCutover:
+		return cutoverGuard, admission
 	case admission.Kind == pool.AdmissionExporting:
-		return exportGuard, admission
+		return s.selectExportGuard(admission), admission
 	case s.round.hasAttached:
 		return firstRoundGuard, admission
 	case t.hasGuardSettings && t.isExplicit && !s.mayResetSettings():
@@ -130,6 +132,18 @@ func (s *session) selectGuard() (*guardStatement, pool.Admission) {
 		return assignedGuard, admission
 	default:
 		return laterRoundGuard, admission
+	}
+}
+
+func (s *session) selectExportGuard(admission pool.Admission) *guardStatement {
+	folded := s.findFoldedGuards(admission)
+	switch {
+	case folded == nil || s.mayResetSettings() || !s.round.hasAttached && !s.transaction.hasGuardSettings:
+		return exportGuard
+	case s.round.hasAttached:
+		return folded.firstExport
+	default:
+		return folded.laterExport
 	}
 }
 
@@ -167,13 +181,13 @@ func (s *session) sendGuard(guard *guardStatement, admission pool.Admission, can
 	s.round.isGuarded, s.round.hasSentGuard, s.transaction.hasGuardSettings = true, true, true
 }
 
-// sendGuardStatement binds the tenant's key, then arguments, and then those of an active tenant's admission.
+// sendGuardStatement binds the tenant's key, then arguments, and then those of the admission.
 func (s *session) sendGuardStatement(guard *guardStatement, admission pool.Admission, source origin, arguments ...[]byte) {
 	var bucket [4]byte
 	var generation [8]byte
 	key := string(s.transaction.tenant.Key)
 	values := append(append(make([][]byte, 0, 5), []byte(key)), arguments...)
-	if admission.Kind == pool.AdmissionActive {
+	if admission.Kind.HasGeneration() {
 		binary.BigEndian.PutUint32(bucket[:], uint32(admission.Bucket))
 		binary.BigEndian.PutUint64(generation[:], uint64(admission.Generation))
 		values = append(values, bucket[:], generation[:])
@@ -205,7 +219,7 @@ func (s *session) formatGuard(statements []sqlscan.Statement, canReplay bool) st
 	}
 	// A quoted constant gets its parameter's type without a cast.
 	arguments := pg.QuoteLiteral(key) + ", " + maxWait + ", '" + minimumEpoch + "'"
-	if admission.Kind == pool.AdmissionActive {
+	if admission.Kind.HasGeneration() {
 		arguments += ", " + strconv.Itoa(int(admission.Bucket)) + ", '" + strconv.FormatInt(admission.Generation, 10) + "'"
 	}
 	return `EXECUTE "` + guard.ascii.Name + `"(` + arguments + "); "

@@ -23,6 +23,8 @@ const (
 	assignCheckedTenantSQL = " WHEN pg_catalog.set_config('cellshift.checked_tenant', %[1]s, true) IS NULL THEN true"
 	assignActiveTenantSQL  = assignTenantSQL + " WHEN CASE WHEN cellshift.has_assignments() THEN CASE" + assignCheckedTenantSQL + " END END THEN true"
 	assignMaxWaitSQL       = " WHEN pg_catalog.set_config('cellshift.max_wait_ms', $2::pg_catalog.text, true) IS NULL THEN true"
+	// The planner removes the second arm, but the statement still locks export_reader before its plan is checked.
+	exportArmsSQL = assignMaxWaitSQL + " WHEN false AND EXISTS (SELECT FROM cellshift.admitted_export) THEN true"
 
 	// A transaction processes invalidations when it begins. Later, only the parameter's domain makes it do so.
 	firstRoundTestSQL = "NOT cellshift.is_admission_current($4, $5)"
@@ -47,28 +49,34 @@ func (g *guardStatement) selectForm(key string) *pool.Statement {
 	return g.encoded
 }
 
-// foldedGuards replace assignedGuard and the commit guard of an active tenant. They also have the admission as constants, so their plans are
-// empty while it holds, which halves their cost. They must be prepared for each admission, so only a backend with a session tenant uses them.
+// foldedGuards also have the admission as constants, so the planner removes their test and their full check while it holds, which halves
+// their cost. They assign no tenant and must be prepared for each admission, so only a backend with a session tenant uses them.
 type foldedGuards struct {
-	bucket           int32
-	generation       int64
-	assigned, commit *guardStatement
+	bucket     int32
+	generation int64
+
+	assigned, commit, firstExport, laterExport *guardStatement
 }
 
 func newFoldedGuards(admission pool.Admission) *foldedGuards {
-	condition := fmt.Sprintf("CASE WHEN cellshift.is_admission_current(%d, %d) THEN ", admission.Bucket, admission.Generation)
-	fold := func(sql, test string) *guardStatement {
-		return newGuardStatement("SELECT " + condition + "NULL ELSE " + strings.TrimPrefix(sql, "SELECT ") + " END WHERE " + condition + "false ELSE " + test + " END")
+	whenCurrent := fmt.Sprintf(" WHEN cellshift.is_admission_current(%d, %d) THEN ", admission.Bucket, admission.Generation)
+	fold := func(sql, arms, test string) *guardStatement {
+		return newGuardStatement("SELECT CASE" + whenCurrent + "NULL ELSE " + strings.TrimPrefix(sql, "SELECT ") + " END WHERE CASE" + arms + whenCurrent + "false ELSE " + test + " END")
 	}
-	return &foldedGuards{admission.Bucket, admission.Generation, fold(admitSQL, laterRoundTestSQL), fold(commitSQL, commitTestSQL)}
+	return &foldedGuards{
+		bucket: admission.Bucket, generation: admission.Generation,
+		assigned: fold(admitSQL, "", laterRoundTestSQL), commit: fold(commitSQL, "", commitTestSQL),
+		firstExport: fold(admitSQL, exportArmsSQL, firstRoundTestSQL), laterExport: fold(admitSQL, exportArmsSQL, laterRoundTestSQL),
+	}
 }
 
-// findFoldedGuards returns nil unless the backend has the active tenant of admission for its session.
+// findFoldedGuards returns nil unless admission has a generation, and the backend has its tenant for the session.
 func (s *session) findFoldedGuards(admission pool.Admission) *foldedGuards {
-	if admission.Kind != pool.AdmissionActive || !s.backend.HasSessionTenant(s.transaction.tenant.Key) {
+	if !admission.Kind.HasGeneration() || !s.backend.HasSessionTenant(s.transaction.tenant.Key) {
 		return nil
 	}
-	if cached := s.foldedGuards; cached == nil || cached.bucket != admission.Bucket || cached.generation != admission.Generation {
+	cached := s.foldedGuards
+	if cached == nil || cached.bucket != admission.Bucket || cached.generation != admission.Generation {
 		s.foldedGuards = newFoldedGuards(admission)
 	}
 	return s.foldedGuards
@@ -80,14 +88,16 @@ var (
 	laterRoundGuard = newGuardStatement(admitSQL + " WHERE CASE" + assignActiveTenantSQL + " ELSE " + laterRoundTestSQL + " END")
 	// assignedGuard is for a transaction that still has the assignments of an earlier guard.
 	assignedGuard = newGuardStatement(admitSQL + " WHERE " + laterRoundTestSQL)
-	exportGuard   = newGuardStatement(admitSQL + " WHERE CASE" + assignTenantSQL + assignCheckedTenantSQL + assignMaxWaitSQL + " ELSE " + exportTestSQL + " END")
+	exportGuard   = newGuardStatement(admitSQL + " WHERE CASE" + assignTenantSQL + assignCheckedTenantSQL + exportArmsSQL + " ELSE " + laterRoundTestSQL + " END")
+	cutoverGuard  = newGuardStatement(admitSQL + " WHERE CASE" + assignTenantSQL + assignCheckedTenantSQL + assignMaxWaitSQL + " ELSE " + exportTestSQL + " END")
 	// sessionGuard runs in its own transaction, so its settings have session scope.
 	sessionGuard = newGuardStatement(admitSQL + `, pg_catalog.set_config('` + sqlscan.TenantSetting + `', %[1]s, false),
 		pg_catalog.set_config('cellshift.checked_tenant', %[1]s, false), pg_catalog.set_config('cellshift.max_wait_ms', $2::pg_catalog.text, false)`)
 
 	commitGuards = [...]*guardStatement{
-		pool.AdmissionNone:      newGuardStatement(commitSQL),
-		pool.AdmissionActive:    newGuardStatement(commitSQL + " WHERE " + commitTestSQL),
-		pool.AdmissionExporting: newGuardStatement(commitSQL + " WHERE CASE" + assignCheckedTenantSQL + " ELSE " + exportTestSQL + " END"),
+		pool.AdmissionNone:          newGuardStatement(commitSQL),
+		pool.AdmissionActive:        newGuardStatement(commitSQL + " WHERE " + commitTestSQL),
+		pool.AdmissionExporting:     newGuardStatement(commitSQL + " WHERE " + commitTestSQL),
+		pool.AdmissionBeforeCutover: newGuardStatement(commitSQL + " WHERE CASE" + assignCheckedTenantSQL + " ELSE " + exportTestSQL + " END"),
 	}
 )

@@ -5,7 +5,7 @@
 CREATE OR REPLACE FUNCTION cellshift.get_admission_bucket(tenant text) RETURNS integer
 LANGUAGE sql IMMUTABLE RETURN hashtext(tenant COLLATE "C") & 127;
 
--- Ends the admissions of the active tenants in the buckets of tenant_keys. is_admission_current is a constant in cached plans.
+-- Ends the admissions that rest on a generation, for the tenants in the buckets of tenant_keys. is_admission_current is a constant in cached plans.
 CREATE OR REPLACE FUNCTION cellshift.revoke_admissions(tenant_keys text[]) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -25,6 +25,25 @@ END $$;
 
 SELECT cellshift.revoke_admissions('{}');
 
+CREATE OR REPLACE FUNCTION cellshift.is_cutover_announced(tenant_key text) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM cellshift.cutover_announcement JOIN cellshift.lease USING (tenant, generation) WHERE tenant = tenant_key COLLATE "C");
+END $$;
+
+-- Makes the guards of an exporting tenant read its row, for the rest of its lease. A seal calls this too, and a mover does so earlier to
+-- keep the work out of the pause. The lease lock outlasts the commit's invalidation, so no seal can precede that.
+CREATE OR REPLACE FUNCTION cellshift.announce_cutover(tenant_key text) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    FOUND := pg_advisory_xact_lock(cellshift.get_lease_lock(tenant_key)) IS NULL;
+    IF NOT cellshift.is_cutover_announced(tenant_key) THEN
+        INSERT INTO cellshift.cutover_announcement SELECT tenant, generation FROM cellshift.lease WHERE tenant = tenant_key COLLATE "C"
+        ON CONFLICT (tenant) DO UPDATE SET generation = excluded.generation;
+        PERFORM cellshift.revoke_admissions(ARRAY[tenant_key]);
+    END IF;
+END $$;
+
 -- Has a row if the tenant in the setting cellshift.checked_tenant is certainly exporting. It omits the timeline, which cannot
 -- change during a connection to a primary. A query takes the lock on export_reader before its snapshot.
 CREATE OR REPLACE VIEW cellshift.admitted_export AS
@@ -39,23 +58,25 @@ DECLARE
     bucket integer := cellshift.get_admission_bucket(tenant_key);
     generation bigint;
     known_epoch bigint;
+    is_announced boolean;
 BEGIN
     IF cellshift.get_state(tenant_key) = 'importing' THEN
         PERFORM cellshift.wait_for_activation(tenant_key);
     END IF;
     PERFORM cellshift.check_owner(tenant_key);
-    SELECT generations[bucket], (SELECT epoch FROM cellshift.ownership WHERE tenant = tenant_key COLLATE "C") INTO generation, known_epoch
-    FROM cellshift.admission_generation;
+    SELECT generations[bucket], (SELECT epoch FROM cellshift.ownership WHERE tenant = tenant_key COLLATE "C"), cellshift.is_cutover_announced(tenant_key)
+    INTO generation, known_epoch, is_announced FROM cellshift.admission_generation;
     -- A key without a row is a sign-up, whose route has the first epoch.
     IF coalesce(known_epoch, 1) < minimum_epoch THEN
         PERFORM cellshift.raise_refusal(tenant_key, 'outdated');
     END IF;
     -- The state must not be older than the generation.
-    RETURN CASE cellshift.get_state(tenant_key) WHEN 'active' THEN bucket || ' ' || generation WHEN 'exporting' THEN 'exporting' END;
+    RETURN CASE cellshift.get_state(tenant_key) WHEN 'active' THEN bucket || ' ' || generation
+        WHEN 'exporting' THEN CASE WHEN is_announced THEN 'cutover' ELSE bucket || ' ' || generation || ' exporting' END END;
 END $$;
 
 -- check_owner for a router, which knows that the owner's epoch is at least minimum_epoch. It also assigns cellshift.tenant. The result
--- is the arguments of is_admission_current with a space between them, or 'exporting' if admitted_export applies, or NULL.
+-- is the arguments of is_admission_current and for that state 'exporting', with spaces between them; or 'cutover' if admitted_export applies; or NULL.
 CREATE OR REPLACE FUNCTION cellshift.admit_tenant(tenant text, max_wait_ms integer, minimum_epoch bigint) RETURNS text
 LANGUAGE plpgsql SECURITY DEFINER AS $$
 DECLARE

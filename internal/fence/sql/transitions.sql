@@ -163,6 +163,10 @@ BEGIN
     PERFORM cellshift.take_generation(status, new_generation, status.state IN ('active', 'exporting') AND status.epoch = route_epoch);
     PERFORM cellshift.require_confirmed(status);
     UPDATE cellshift.ownership SET state = 'active' WHERE tenant = tenant_key AND state = 'exporting';
+    IF FOUND THEN
+        -- Otherwise routers would go on locking export_reader.
+        PERFORM cellshift.revoke_admissions(ARRAY[tenant_key]);
+    END IF;
 END $$;
 
 -- Takes over the lease of a tenant that another cell owns at route_epoch. A seal of that
@@ -264,6 +268,7 @@ BEGIN
     PERFORM cellshift.check_attempt(status, route_epoch, held_generation, attempt);
     PERFORM cellshift.require_status(status, current_setting('cellshift.freeze_token', true) = cellshift.get_freeze_token(tenant_key, attempt));
     PERFORM cellshift.require_checked_assignments(tenant_key);
+    PERFORM cellshift.announce_cutover(tenant_key);
     PERFORM cellshift.write_seal(tenant_key, route_epoch, new_owner, attempt);
 END $$;
 
@@ -392,6 +397,7 @@ DECLARE
 BEGIN
     PERFORM cellshift.register_tenants(ARRAY[tenant_key], '{active}', '{1}', '{""}');
     UPDATE cellshift.ownership SET state = 'exporting', timeline = cellshift.get_timeline() WHERE tenant = tenant_key;
+    INSERT INTO cellshift.cutover_announcement VALUES (tenant_key, 0);
     FOR attempt IN 1 .. 6 LOOP
         PERFORM cellshift.freeze(tenant_key, attempt, 0, attempt, 1);
         PERFORM cellshift.warm_ledger_plans(tenant_key);

@@ -57,6 +57,9 @@ func (loop *roundLoop) prepareTarget(ctx context.Context) error {
 	group.Go(func() error { return run.prepareSequences(groupContext) })
 	group.Go(func() error { return run.applier.OpenConnections(groupContext) })
 	group.Go(func() error {
+		if err := fence.AnnounceCutover(groupContext, run.source.Control, run.Lease.Tenant); err != nil {
+			return err
+		}
 		if run.GetSpecification().GetReverseAfterCutover() {
 			if err := run.prepareReverseJob(groupContext); err != nil {
 				return err

@@ -20,9 +20,14 @@ const (
 	AdmissionNone AdmissionKind = iota
 	// AdmissionActive holds while the generation of the tenant's bucket is unchanged.
 	AdmissionActive
-	// AdmissionExporting holds while the tenant's row has that state.
+	// AdmissionExporting does too. Its guards also limit the wait for a freeze, and mark the transaction as a reader of the export.
 	AdmissionExporting
+	// AdmissionBeforeCutover holds while the tenant's row has the state exporting.
+	AdmissionBeforeCutover
 )
+
+// HasGeneration reports whether the guards of the kind take the admission's bucket and generation.
+func (k AdmissionKind) HasGeneration() bool { return k == AdmissionActive || k == AdmissionExporting }
 
 // Admission is a result of cellshift.admit_tenant. It is valid only on its own backend, because
 // the next connection can reach a server that has failed over or has been restored.
@@ -79,8 +84,13 @@ func (b *Backend) GetBoundGuard(tenant domain.TenantKey) *Statement {
 func (b *Backend) ForgetAdmission(tenant domain.TenantKey) { delete(b.admissions, tenant) }
 
 func parseAdmission(result []byte) Admission {
-	if string(result) == "exporting" {
-		return Admission{Kind: AdmissionExporting}
+	if string(result) == "cutover" {
+		return Admission{Kind: AdmissionBeforeCutover}
+	}
+	kind := AdmissionActive
+	result, isExporting := bytes.CutSuffix(result, []byte(" exporting"))
+	if isExporting {
+		kind = AdmissionExporting
 	}
 	bucketText, generationText, _ := bytes.Cut(result, []byte(" "))
 	bucket, bucketErr := strconv.ParseInt(string(bucketText), 10, 32)
@@ -88,5 +98,5 @@ func parseAdmission(result []byte) Admission {
 	if bucketErr != nil || generationErr != nil {
 		return Admission{}
 	}
-	return Admission{Kind: AdmissionActive, Bucket: int32(bucket), Generation: generation}
+	return Admission{Kind: kind, Bucket: int32(bucket), Generation: generation}
 }
