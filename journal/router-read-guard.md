@@ -56,7 +56,24 @@ Registration is cheaper with one router, and loses overall:
 - 200 routers would poll a cell 4,000 times a second. That was not measured; by the 30 µs above it is at least a tenth of a core.
 - It needs `pg_signal_backend`, and does nothing for the moving tenant.
 
-@@STATES@@
+## Cold caches, and the moving tenant
+
+The same benchmark for the third build above, five runs each: 1.17 with no move, 1.21 and 1.24 for a neighbour of a move and of an old copy, 1.61 and 1.65 for the moving tenant and
+under reverse replication. That was more than the table of messages predicted, because a backend usually wakes on a core with cold caches. With 150 µs of sleep before each request
+and no affinity, the read takes 150 µs, and two runs give:
+
+| Sent before the read | µs |
+|---|---|
+| `check_owner` | 92, 96 |
+| Lookup of the tenant's row | 70, 60 |
+| Generation as a parameter, with the domain | 24, 34 |
+| **Generation as a constant, which the planner folds, with the domain** | 13, 18 |
+| The same without the domain | 7, 12 |
+| Bind only | 4, 1 |
+
+Two changes followed. A backend with a session tenant gets folded statements. And an exporting tenant's admission rests on a generation too, until the mover *announces* the cutover before
+the pause; a seal announces it if nobody has. The model then showed that `begin_export` must still revoke: an announcement can outlive its export.
+
 ## What failed
 
 - **The benchmark was unfair at first.** With the router's threads on the servers' cores, a router *without any guard* measured 1.27 (1.10 to 1.38). The guess that the new guard was being planned
@@ -65,7 +82,7 @@ Registration is cheaper with one router, and loses overall:
   arrives during it is lost, and no lock protects a function. During planning the statement is already valid, and receives it.
 - The lock's relation was first a composite type, which no query can lock. `pg_dump` restored the domain before it. It is now an OID that names nothing.
 - The first full check took 29 µs, against 19 before, a quarter of it for SHA-256. With `hashtext` it takes 21.
-- For an exporting tenant, a TID scan or one assignment less saved at most 2 of 11 µs. A generation would save 6, but a seal would then have to revoke admissions, or prove that a step before the pause has. Not built.
+- For an exporting tenant, a TID scan or one assignment less saved at most 2 of 11 µs.
 - The simple protocol's autocommit statements, until the bind-only guard applies, and all query strings with several statements, still parse their guard.
 
 ## A cell that is restored to a time before a move

@@ -46,8 +46,9 @@ func WarmCutoverPlans(ctx context.Context, conn *pgx.Conn) error {
 
 // AnnounceCutover makes routers read the tenant's row in each guard. Without it, Seal does the same work inside the pause.
 func AnnounceCutover(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey) error {
-	// Admissions end with their server, so a lost commit is harmless.
-	return wrapError("announce cutover", tenant, executeSQL(ctx, conn, "SET LOCAL synchronous_commit = off; "+formatCall("announce_cutover", tenant)))
+	// Admissions end with their server, so a lost commit is harmless. A delayed call must not queue behind the transactions of a later import.
+	return wrapError("announce cutover", tenant, executeSQL(ctx, conn, "SET LOCAL synchronous_commit = off; "+formatCall("announce_cutover", tenant)+
+		" FROM cellshift.ownership WHERE state = 'exporting' AND tenant = "+pg.QuoteLiteral(tenant)))
 }
 
 // Freeze waits for the exporting tenant's writers in flight, and makes new ones wait. Reads

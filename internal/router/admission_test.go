@@ -249,6 +249,7 @@ func TestAdmittedTenantIsNotCheckedInFull(t *testing.T) {
 	f.executeSQL(moving, "COMMIT")
 	require.Equal(t, "1", f.queryText(moving, holdsReaderLockSQL))
 	require.NoError(t, fence.AnnounceCutover(f.ctx, f.admins[0], "1"))
+	require.Equal(t, "t", f.queryText(f.admins[0], "SELECT cellshift.is_cutover_announced('1')"))
 	requireCheapGuards(moving, "1 1", "1")
 	require.NoError(t, fence.BeginExport(f.ctx, f.admins[0], fence.Lease{Tenant: "1", Epoch: 1, Generation: 2}))
 	requireCheapGuards(moving, "1 1", "1")
