@@ -339,8 +339,9 @@ func (s *session) abandonBackend() {
 		s.discardBackend()
 		return
 	}
-	// A rollback releases no session lock, which a replay would take a second time.
-	if s.transaction.isStarted && (s.transaction.effects.Has(sqlscan.FlagMayPin) || s.group.Catalog.GetRisks()&pool.RiskPinningState != 0) {
+	// A rollback releases no session lock, which a replay would take a second time. After a failed bound guard, nothing has run.
+	mayHaveRun := s.transaction.isStarted && s.round.retry.reason != retryWithFullCheck
+	if mayHaveRun && (s.transaction.effects.Has(sqlscan.FlagMayPin) || s.group.Catalog.GetRisks()&pool.RiskPinningState != 0) {
 		if hasState, err := s.backend.HasPinningState(); hasState || err != nil {
 			s.discardBackend()
 			return

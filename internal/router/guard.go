@@ -3,6 +3,7 @@ package router
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"strconv"
 	"unicode/utf8"
 
@@ -71,6 +72,9 @@ func (s *session) admitStatement(info *sqlscan.Statement) error {
 	}
 	t.isStarted = true
 	if isIrreversible && info.Kind == sqlscan.KindStandalone {
+		if err := s.waitForBoundGuard(); err != nil {
+			return err
+		}
 		s.round.hasCommitted, s.round.isReplayable = true, false
 	}
 	return nil
@@ -168,6 +172,14 @@ func (s *session) trySendBoundGuard(canReplay bool) bool {
 	s.expectResponse(wire.Bind, originBoundGuard)
 	s.round.isGuarded, s.round.hasSentGuard, s.round.checkedEpoch, t.hasGuardSettings = true, true, s.minimumEpoch, true
 	return true
+}
+
+// waitForBoundGuard receives the result of a queued bound guard, while the request can still be replayed.
+func (s *session) waitForBoundGuard() error {
+	if !slices.ContainsFunc(s.pending, func(e expectation) bool { return e.source == originBoundGuard }) {
+		return nil
+	}
+	return s.receiveResponses()
 }
 
 // sendGuard queues the guard without Sync: it shares the next statement's transaction, and its failure skips that statement.

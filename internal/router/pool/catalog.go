@@ -34,9 +34,10 @@ var (
 		rules AS (SELECT xmin, * FROM pg_rewrite WHERE oid >= %[1]d),
 		policies AS (SELECT xmin, * FROM pg_policy),
 		defaults AS (SELECT xmin, * FROM pg_attrdef) `, wire.FirstUserOID)
-	// digestSQL returns values that change with the application's code, and with the defaults of a new session.
+	// digestSQL returns a value that changes with the application's code, and one that changes when open backends become
+	// obsolete: with the defaults of a new session, and with a new installation of the fence, whose types have new OIDs.
 	digestSQL = applicationObjectsSQL + `SELECT concat(count(*), ' ', sum(version::text::int8)),
-			(SELECT md5(string_agg(concat(setdatabase, ' ', setrole, setconfig), '' ORDER BY setdatabase, setrole)) FROM pg_db_role_setting
+			(SELECT concat(to_regnamespace('cellshift')::oid, ' ', md5(string_agg(concat(setdatabase, ' ', setrole, setconfig), '' ORDER BY setdatabase, setrole))) FROM pg_db_role_setting
 			WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
 				AND setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user)))
 		FROM (SELECT xmin FROM routines UNION ALL SELECT xmin FROM rules UNION ALL SELECT xmin FROM policies UNION ALL SELECT xmin FROM defaults) AS objects (version)`

@@ -1,0 +1,64 @@
+package router_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/pg"
+)
+
+// revokeAdmissions has the effect of a move that another tenant in the bucket of tenant 1 begins.
+func (f *fixture) revokeAdmissions() {
+	f.executeSQL(f.admins[0], "SELECT cellshift.revoke_admissions('{1}')")
+}
+
+func TestEndOfAnAdmissionKeepsTheStateOfASession(t *testing.T) {
+	f := newFixture(t)
+	pgtest.Exec(t, f.cells[0].AppDSN, "CREATE FUNCTION take_lock() RETURNS void LANGUAGE sql AS 'SELECT pg_advisory_lock(7)'")
+	conn := f.connectClient("app@1")
+	f.useBoundGuard(conn)
+	f.executeSQL(conn, "SELECT take_lock()")
+	f.revokeAdmissions()
+	f.executeSQL(conn, counterSQL)
+	require.Equal(t, "t", f.queryText(conn, "SELECT pg_advisory_unlock(7)"))
+}
+
+func TestEndOfAnAdmissionFailsNoPipeline(t *testing.T) {
+	f := newFixture(t)
+	pgtest.Exec(t, f.cells[0].AppDSN, "CREATE PROCEDURE increment() LANGUAGE sql AS $$"+incrementSQL+"$$")
+	conn := f.connectClient("app@1")
+	f.useBoundGuard(conn)
+	f.revokeAdmissions()
+	var batch pgconn.Batch
+	for _, sql := range []string{incrementSQL, "CALL increment()"} {
+		batch.ExecParams(sql, nil, nil, nil, nil)
+	}
+	require.NoError(t, conn.PgConn().ExecBatch(f.ctx, &batch).Close())
+	require.Equal(t, "2", f.queryText(f.admins[0], counterSQL))
+}
+
+func TestCellThatWasRemovedAndAddedUnannouncedIsServed(t *testing.T) {
+	f := newFixture(t)
+	conn := f.connectClient("app@1")
+	f.cacheGuardPlans(conn)
+	f.authority.stopServer()
+	require.NoError(t, fence.Uninstall(f.ctx, f.admins[0]))
+	require.NoError(t, fence.Install(f.ctx, f.admins[0], f.schemas[0], cellNames[0]))
+	require.NoError(t, fence.Register(f.ctx, f.admins[0], []fence.Status{{Tenant: "1", State: fence.StateActive, Epoch: 1, Owner: cellNames[0]}}))
+	// The router notices the new installation when it next reads the catalog.
+	for {
+		f.executeSQL(conn, "BEGIN", counterSQL)
+		err := f.trySQL(conn, counterSQL)
+		f.executeSQL(conn, "ROLLBACK")
+		if err == nil {
+			break
+		}
+		require.NoError(t, pg.Sleep(f.ctx, 20*time.Millisecond), err)
+	}
+	f.cacheGuardPlans(conn)
+}
