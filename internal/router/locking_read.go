@@ -19,7 +19,7 @@ var lockingReadGuard = newGuardStatement(lockingReadSQL)
 // isLockingReadOfMovingTenant reports whether info can take row locks that a later request of its transaction relies on.
 func (s *session) isLockingReadOfMovingTenant(info *sqlscan.Statement) bool {
 	t := &s.transaction
-	return info.Kind == sqlscan.KindSelect && info.Flags.Has(sqlscan.FlagNeedsPrimary) && t.isExplicit && !t.isFailed &&
+	return info.Kind == sqlscan.KindSelect && info.Flags.Has(sqlscan.FlagNeedsPrimary) && t.isExplicit && !t.isReadOnly && !t.isFailed &&
 		t.tenant != nil && t.tenant.GetRoute().NextCell != ""
 }
 

@@ -62,3 +62,24 @@ func TestRequestsWaitAtTheTargetUntilTheAttemptEnds(t *testing.T) {
 	f.executeSQL(direct, "BEGIN", admitSQL)
 	require.Equal(t, "0", f.queryText(f.admins[1], "SELECT count(*) FROM pg_locks JOIN pg_database ON oid = database WHERE locktype = 'advisory' AND datname = current_database()"))
 }
+
+func TestRequestWithAShortStatementTimeoutDoesNotWaitAtTheTarget(t *testing.T) {
+	f := newFixture(t)
+	f.beginMove()
+	_, err := fence.BeginAttempt(f.ctx, f.admins[1], lease, 1, "SELECT 1")
+	require.NoError(t, err)
+	// The waits would take 40 s. An assignment inside the statement does not change its timer.
+	f.executeSQL(pgtest.Connect(t, f.cells[1].AdminDSN), "SET statement_timeout = '30s'", `DO $$ BEGIN
+		SET LOCAL statement_timeout = '30ms';
+		PERFORM cellshift.wait_for_activation('1') FROM generate_series(1, 1000);
+	END $$`)
+}
+
+func TestReadThatResemblesALockingOneCommitsAfterTheFlip(t *testing.T) {
+	f := newFixture(t)
+	f.beginKnownMove()
+	conn := f.connectClient("app@1")
+	f.executeSQL(conn, "BEGIN", "SELECT n AS update FROM item WHERE org_id = '1'")
+	f.runCutover()
+	f.executeSQL(conn, "COMMIT")
+}

@@ -126,7 +126,9 @@ BEGIN
         IF cellshift.is_owned(tenant) THEN
             RETURN;
         END IF;
-        PERFORM FROM pg_lock_status() WHERE pid = pg_backend_pid() AND (locktype = 'advisory' OR relation IS NOT NULL AND mode <> 'AccessShareLock');
+        -- The lock of admit_locking_read is not the application's.
+        PERFORM FROM pg_lock_status() WHERE pid = pg_backend_pid()
+            AND (locktype = 'advisory' AND classid <> 1129533516 OR relation IS NOT NULL AND mode <> 'AccessShareLock');
         IF NOT FOUND THEN
             RETURN;
         END IF;

@@ -40,6 +40,10 @@ END $$;
 CREATE OR REPLACE FUNCTION cellshift.wait_for_activation(tenant_key text) RETURNS void
 LANGUAGE plpgsql SET lock_timeout = '40ms' AS $$
 BEGIN
+    -- Such a client would be cancelled here. It waits in the router, where its timeout does not run.
+    IF current_setting('statement_timeout')::interval BETWEEN '1ms' AND '200ms' THEN
+        RETURN;
+    END IF;
     PERFORM pg_advisory_xact_lock_shared(1129533505, hashtext(tenant_key COLLATE "C"));
     RAISE SQLSTATE 'CS006'; -- The rollback releases the lock.
 EXCEPTION WHEN lock_not_available OR SQLSTATE 'CS006' THEN
