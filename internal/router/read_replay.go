@@ -16,6 +16,8 @@ const (
 	readReplayPeriod = time.Second
 	// unsampledEffects show in a query's text. The pool checks the functions that it calls.
 	unsampledEffects = unrepeatableEffects | sqlscan.FlagNeedsPrimary | sqlscan.FlagChangesSettings | sqlscan.FlagMayUnpin
+	// unrecordedSettingEffects give a transaction another role or search_path than its session's settings have.
+	unrecordedSettingEffects = sqlscan.FlagLocal | sqlscan.FlagChangesSettings
 )
 
 // sampleRead offers a query for its replay on the move's target, while the mover asks for that. It never blocks.
@@ -24,13 +26,13 @@ func (s *session) sampleRead(info *sqlscan.Statement, sql string, parameterTypes
 	if current == nil || info.Kind != sqlscan.KindSelect || current.key.tenant != s.transaction.tenant || !current.key.tenant.GetRoute().IsWarmingCache() {
 		return
 	}
-	if info.Flags.Has(unsampledEffects) || len(sql)+len(arguments) > maxSampledReadSize || len(current.reads) == cap(current.reads) {
+	if info.Flags.Has(unsampledEffects) || s.transaction.effects.Has(unrecordedSettingEffects) || len(sql)+len(arguments) > maxSampledReadSize || len(current.reads) == cap(current.reads) {
 		return
 	}
 	sql = strings.Clone(sql)
 	select {
 	case current.reads <- pool.Read{
-		Settings: s.settings, SQL: sql, ParameterTypes: slices.Clone(parameterTypes), Arguments: slices.Clone(arguments),
+		Tenant: current.key.tenant.Key, Settings: s.settings, SQL: sql, ParameterTypes: slices.Clone(parameterTypes), Arguments: slices.Clone(arguments),
 		Functions: sqlscan.ListCalledFunctions(sql, s.parameters.HasBackslashEscapes),
 	}:
 	default:
@@ -38,12 +40,13 @@ func (s *session) sampleRead(info *sqlscan.Statement, sql string, parameterTypes
 }
 
 // replayReads runs one read at a time, so that a router adds at most one request to the queue of the target's disk.
-func (u *warmUp) replayReads(target *pool.Pool, volatility pool.Volatility) {
+func (u *warmUp) replayReads(target *pool.Pool, replayer *pool.ReadReplayer) {
 	for start := time.Now(); len(u.reads) > 0 && time.Since(start) < readReplayPeriod; {
-		reads := make([]pool.Read, len(u.reads))
-		for index := range reads {
-			reads[index] = <-u.reads
+		if read := <-u.reads; u.key.tenant.GetRoute().IsWarmingCache() {
+			replayer.ReplayRead(target, read)
 		}
-		target.ReplayReads(reads, volatility, func() bool { return u.key.tenant.GetRoute().IsWarmingCache() })
+	}
+	if !u.key.tenant.GetRoute().IsWarmingCache() {
+		replayer.CloseConnection()
 	}
 }

@@ -121,14 +121,15 @@ func (w *warmer) runWarmUp(current *warmUp, user *auth.User) {
 		delete(w.warmUps, current.key)
 		current.isEnded.Store(true)
 	}()
-	warmed, volatility := map[*pool.Backend]uint64{}, pool.Volatility{}
+	warmed, replayer := map[*pool.Backend]uint64{}, &pool.ReadReplayer{}
+	defer replayer.CloseConnection()
 	for start := time.Now(); time.Since(start) < warmUpLifetime && current.key.tenant.GetRoute().NextCell == current.key.cell; {
 		if address := w.router.routes.GetCell(current.key.cell); address != nil {
 			group := w.router.pools.GetGroup(address, user)
 			if primary, err := group.GetPrimary(); err == nil {
 				primary.Warm(current.getWorkload(), warmed)
 				group.Types.Preload()
-				current.replayReads(primary.Pool, volatility)
+				current.replayReads(primary.Pool, replayer)
 			}
 		}
 		if pg.Sleep(w.router.ctx, warmUpInterval) != nil {

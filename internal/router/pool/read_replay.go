@@ -2,20 +2,33 @@ package pool
 
 import (
 	"encoding/binary"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
 
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
 
 const (
-	// beginReplaySQL makes the server refuse any write, and bounds a read's effect on the cell's other tenants.
-	beginReplaySQL = "BEGIN READ ONLY; SET LOCAL statement_timeout = 500; SET LOCAL lock_timeout = 10; SET LOCAL max_parallel_workers_per_gather = 0"
+	// limitReplaySQL bounds a read's effect on the cell's other tenants, and keeps its parameters out of the log of an error.
+	limitReplaySQL = `SET LOCAL statement_timeout = 500; SET LOCAL lock_timeout = 10; SET LOCAL max_parallel_workers_per_gather = 0;
+		SET LOCAL log_parameter_max_length_on_error = 0`
+	// endReplaySQL also releases a lock that a function has taken although it is declared STABLE.
+	endReplaySQL         = "ROLLBACK; SELECT pg_catalog.pg_advisory_unlock_all()"
+	volatileFunctionsSQL = "SELECT proname FROM pg_catalog.pg_proc WHERE provolatile OPERATOR(pg_catalog.=) 'v'"
 	// maxReplayedRowCount bounds the rows that the router receives and discards.
 	maxReplayedRowCount = 100
-	maxVolatilityCount  = 4096
+	// replayRedialDelay follows the failure of a replayer's connection.
+	replayRedialDelay = time.Second
 )
 
 // Read is a client's query, which another cell runs only to fill its cache.
 type Read struct {
+	Tenant         domain.TenantKey
 	Settings       *Settings
 	SQL            string
 	ParameterTypes []uint32
@@ -25,68 +38,129 @@ type Read struct {
 	Functions []string
 }
 
-// Volatility records, by name, whether a cell has such a function that is VOLATILE.
-type Volatility map[string]bool
+// ReadReplayer runs reads on a connection outside the pool, so that no client waits for them or gets state that they leave.
+// The zero value has no connection.
+type ReadReplayer struct {
+	backend      *Backend
+	nextDialTime time.Time
+	// volatileNames are those of the cell's VOLATILE functions at volatileNamesTime.
+	volatileNames     map[string]bool
+	volatileNamesTime time.Time
+}
 
-// ReplayReads runs reads on an idle backend while shouldContinue is true, and discards their results and errors.
-// It skips a read that names a volatile function, whose effects a rollback might not undo.
-func (p *Pool) ReplayReads(reads []Read, volatility Volatility, shouldContinue func() bool) {
-	backend := p.takeCold(func(*Backend) bool { return true })
-	if backend == nil {
+// ReplayRead runs read on the server of target, and discards its result or error.
+// It skips a read that calls a volatile function, whose effects a rollback might not undo.
+func (r *ReadReplayer) ReplayRead(target *Pool, read Read) {
+	if time.Now().Before(r.nextDialTime) {
 		return
 	}
-	var settings *Settings
-	for _, read := range reads {
-		if !shouldContinue() {
-			break
-		}
-		if read.Settings != settings {
-			backend.needsHandOver, settings = true, read.Settings
-			if backend.RunHandOver(settings) != nil {
-				return
-			}
-		}
-		if backend.replayRead(read, volatility) != nil {
-			backend.Discard()
-			return
+	var err error
+	if r.backend == nil {
+		r.backend, err = openBackend(target.ctx, target.target)
+	}
+	if err == nil {
+		err = r.refreshVolatileNames()
+	}
+	if err == nil && !r.hasVolatileName(read.Functions) {
+		if err = r.runRead(read); err == nil || IsStatementError(err) {
+			_, err = r.backend.Query(endReplaySQL)
 		}
 	}
-	// The hand-over releases any advisory lock that a view has taken.
-	backend.needsHandOver = true
-	if settings == nil || backend.RunHandOver(settings) == nil {
-		backend.Relinquish()
+	if err != nil {
+		r.CloseConnection()
+		r.nextDialTime = time.Now().Add(replayRedialDelay)
 	}
 }
 
-// replayRead returns an error only if the backend is unusable.
-func (b *Backend) replayRead(read Read, volatility Volatility) error {
-	for _, name := range read.Functions {
-		if isVolatile, err := b.isVolatile(name, volatility); err != nil || isVolatile {
+// CloseConnection does nothing if there is none. A later ReplayRead opens another.
+func (r *ReadReplayer) CloseConnection() {
+	if r.backend != nil {
+		_ = r.backend.Close() // The connection has nothing to commit.
+		r.backend = nil
+	}
+}
+
+func (r *ReadReplayer) refreshVolatileNames() error {
+	if time.Since(r.volatileNamesTime) < catalogRefreshAge {
+		return nil
+	}
+	rows, err := r.backend.Query(volatileFunctionsSQL)
+	if err != nil {
+		return err
+	}
+	r.volatileNames, r.volatileNamesTime = map[string]bool{}, time.Now()
+	for _, row := range rows {
+		r.volatileNames[row[0]] = true
+	}
+	return nil
+}
+
+func (r *ReadReplayer) hasVolatileName(names []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return r.volatileNames[name] })
+}
+
+// runRead leaves its transaction open. The plan shows the functions that views and policies call.
+func (r *ReadReplayer) runRead(read Read) error {
+	b, values := r.backend, map[string]string{sqlscan.TenantSetting: string(read.Tenant)}
+	maps.Copy(values, read.Settings.Values)
+	if _, err := b.queryOnce("BEGIN READ ONLY; " + FormatAssignment(values, true) + "; " + limitReplaySQL); err != nil {
+		return err
+	}
+	b.appendUnnamed("EXPLAIN (VERBOSE, COSTS OFF) "+read.SQL, read.ParameterTypes, removeResultFormats(read.Arguments), 0)
+	plan, err := b.readUntilReady(nil)
+	if err != nil || slices.ContainsFunc(plan, func(row []string) bool { return r.hasVolatileName(listPlanCalls(row[0])) }) {
+		return err
+	}
+	b.appendUnnamed(read.SQL, read.ParameterTypes, read.Arguments, maxReplayedRowCount)
+	return b.discardResponses()
+}
+
+// appendUnnamed queues one statement and Sync. A maxRowCount of 0 is no limit.
+func (b *Backend) appendUnnamed(sql string, parameterTypes []uint32, arguments []byte, maxRowCount uint32) {
+	b.Output = wire.AppendExecute(wire.AppendBind(wire.AppendParse(b.Output, "", sql, parameterTypes), "", "", arguments), "")
+	binary.BigEndian.PutUint32(b.Output[len(b.Output)-4:], maxRowCount)
+	b.Output = wire.AppendMessage(b.Output, wire.Sync)
+}
+
+// discardResponses sends the output, and skips the messages up to ReadyForQuery without buffering them.
+func (b *Backend) discardResponses() error {
+	defer b.startTimeout().Stop()
+	if err := b.Flush(); err != nil {
+		return err
+	}
+	for {
+		messageType, size, err := b.PeekHeader()
+		if err == nil {
+			_, err = b.ForwardInput(io.Discard, size)
+		}
+		if err != nil || messageType == wire.ReadyForQuery {
 			return err
 		}
 	}
-	if _, err := b.Query(beginReplaySQL); err != nil {
-		return err
-	}
-	b.Output = wire.AppendBind(wire.AppendParse(b.Output, "", read.SQL, read.ParameterTypes), "", "", read.Arguments)
-	b.Output = wire.AppendExecute(b.Output, "")
-	binary.BigEndian.PutUint32(b.Output[len(b.Output)-4:], maxReplayedRowCount)
-	if err := b.syncPipeline(); err != nil && !IsStatementError(err) {
-		return err
-	}
-	_, err := b.Query("ROLLBACK")
-	return err
 }
 
-func (b *Backend) isVolatile(name string, volatility Volatility) (bool, error) {
-	if isVolatile, isKnown := volatility[name]; isKnown || len(volatility) >= maxVolatilityCount {
-		return isVolatile || !isKnown, nil
+// removeResultFormats returns the remainder of a Bind message that asks for text. The server rejects a malformed one.
+func removeResultFormats(arguments []byte) []byte {
+	if len(arguments) < 2 {
+		return arguments
 	}
-	rows, err := b.Query(`SELECT 1 FROM pg_catalog.pg_proc WHERE provolatile OPERATOR(pg_catalog.=) 'v'
-		AND proname OPERATOR(pg_catalog.=) (` + EncodeText(name) + `)::pg_catalog.name LIMIT 1`)
-	if err != nil {
-		return false, err
+	valuesOffset := min(2+2*int(binary.BigEndian.Uint16(arguments)), len(arguments))
+	end := valuesOffset + 2
+	for value := range wire.IterateValues(arguments[valuesOffset:]) {
+		end += 4 + len(value)
 	}
-	volatility[name] = len(rows) > 0
-	return volatility[name], nil
+	return append(slices.Clone(arguments[:min(end, len(arguments))]), 0, 0)
+}
+
+// listPlanCalls returns the name before each opening parenthesis in a line of EXPLAIN, also inside a constant.
+func listPlanCalls(line string) (names []string) {
+	for prefix := range strings.SplitSeq(line, "(") {
+		// PostgreSQL quotes every name that has another character.
+		start := len(strings.TrimRight(prefix, "abcdefghijklmnopqrstuvwxyz0123456789_"))
+		if unquoted, isQuoted := strings.CutSuffix(prefix, `"`); isQuoted {
+			prefix, start = unquoted, strings.LastIndexByte(unquoted, '"')+1
+		}
+		names = append(names, prefix[start:])
+	}
+	return names
 }
