@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -78,6 +79,8 @@ func (f *fixture) runHistoryRequest(conn *pgx.Conn, key, template string, isExte
 // runHistoryScript fails on a value that is older than one that any client had seen before the request, or before its snapshot.
 func (f *fixture) runHistoryScript(conn *pgx.Conn, history *tenantHistory, script []string, isExtended bool) error {
 	minValue, maxValue := history.maxValue.Load(), int64(0)
+	// Only an explicit transaction can be open across the flip.
+	isExplicit := slices.Contains(script, "COMMIT")
 	for _, template := range script {
 		if !strings.Contains(script[0], "ISOLATION") {
 			minValue = history.maxValue.Load()
@@ -86,7 +89,7 @@ func (f *fixture) runHistoryScript(conn *pgx.Conn, history *tenantHistory, scrip
 		failure, isServerError := errors.AsType[*pgconn.PgError](err)
 		switch {
 		case isServerError && failure.Code == pgerrcode.DivisionByZero:
-		case isServerError && history.key == "1" && failure.ConstraintName == "cellshift_fence" && len(script) > 3:
+		case isServerError && history.key == "1" && failure.ConstraintName == "cellshift_fence" && isExplicit:
 			return f.trySQL(conn, "ROLLBACK")
 		case err != nil:
 			return fmt.Errorf("tenant %s, %q of %q: %w", history.key, template, script, err)
