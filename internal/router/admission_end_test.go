@@ -58,7 +58,7 @@ func TestCellThatWasRemovedAndAddedUnannouncedIsServed(t *testing.T) {
 		if err == nil {
 			break
 		}
-		require.NoError(t, pg.Sleep(f.ctx, 20*time.Millisecond), err)
+		require.NoError(t, pg.Sleep(f.ctx, 20*time.Millisecond), "the last error was %v", err)
 	}
 	f.cacheGuardPlans(conn)
 }
