@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/assignment"
@@ -12,17 +13,32 @@ import (
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/mover/copyaudit"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // beginSQL lets the server release the row locks of a suspended mover, for which its successor would wait.
 const beginSQL = "BEGIN ISOLATION LEVEL REPEATABLE READ; SET LOCAL idle_in_transaction_session_timeout = '2s'"
+
+const maxClearAttempts = 5
 
 // ClearRecords deletes the tenant's move records that the cell's state makes obsolete:
 // the spool and its ledger unless it is exporting, and those of the import if it owns the tenant. One
 // snapshot serves all statements, so a delayed call cannot touch a later move's records.
 // It then releases the shared rows of an active tenant.
 func ClearRecords(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey) error {
-	err := pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{BeginQuery: beginSQL}, func(transaction pgx.Tx) error {
+	err := deleteObsoleteRecords(ctx, conn, tenant)
+	// The job that has cut over and the reverse job delete the same records. Each conflict means that another transaction has committed.
+	for attempt := 1; attempt < maxClearAttempts && pg.HasCode(err, pgerrcode.SerializationFailure); attempt++ {
+		err = deleteObsoleteRecords(ctx, conn, tenant)
+	}
+	if err != nil {
+		return fmt.Errorf("clear obsolete move records: %w", err)
+	}
+	return assignment.Release(ctx, conn, tenant)
+}
+
+func deleteObsoleteRecords(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey) error {
+	return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{BeginQuery: beginSQL}, func(transaction pgx.Tx) error {
 		status, err := fence.GetStatus(ctx, transaction, tenant)
 		if err != nil {
 			return err
@@ -45,10 +61,6 @@ func ClearRecords(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey) 
 		failpoint.Reach(failpoint.Name("records/before-commit-" + status.State))
 		return nil
 	})
-	if err != nil {
-		return fmt.Errorf("clear obsolete move records: %w", err)
-	}
-	return assignment.Release(ctx, conn, tenant)
 }
 
 // DeletePreservedRows deletes the differences that copy audits have recorded, except those that can be the only copy of a row.
