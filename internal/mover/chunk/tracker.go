@@ -100,6 +100,8 @@ type Tracker struct {
 	mutex   sync.Mutex
 	clock   Clock
 	changed chan struct{}
+	// orphanCandidates has the chunks that can have rows whose parent has left the target, and which no round has listed.
+	orphanCandidates map[*Chunk]struct{}
 	// isCovered is true once CheckCoverage has succeeded.
 	isCovered bool
 	// withheld has the chunks that were found to differ before allowsRepairs was set.
@@ -110,7 +112,7 @@ type Tracker struct {
 }
 
 func newTracker(applier *transfer.Applier, chunkBytes int64) *Tracker {
-	tracker := &Tracker{applier: applier, chunkBytes: chunkBytes, byTable: map[*transfer.Table]*tableState{}, changed: make(chan struct{})}
+	tracker := &Tracker{applier: applier, chunkBytes: chunkBytes, byTable: map[*transfer.Table]*tableState{}, changed: make(chan struct{}), orphanCandidates: map[*Chunk]struct{}{}}
 	for _, table := range applier.Catalog.Owned {
 		state := &tableState{table: table, name: table.GetName()}
 		for _, ancestor := range table.Ancestors {

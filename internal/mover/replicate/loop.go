@@ -10,6 +10,7 @@ import (
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/cutover"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/mover/verify"
 )
 
@@ -109,6 +110,12 @@ func (loop *roundLoop) advanceRound(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if loop.tracker.TakeOrphanCandidates(latest.clock) {
+		if _, err := loop.spoolOrphans(ctx, transfer.KeepParentKeys); err != nil {
+			latest.batch.Snapshot.Close()
+			return err
+		}
+	}
 	if err := loop.offerSnapshots(ctx, latest); err != nil {
 		return err
 	}
@@ -140,16 +147,22 @@ func (loop *roundLoop) waitForNextRound(ctx context.Context, reason *waitReason)
 // sweepOrphans schedules the deletion of imported rows whose parent has left the target.
 // needsSweep stays true if there are any.
 func (loop *roundLoop) sweepOrphans(ctx context.Context) error {
-	orphans := loop.backlog.NewSpoolWriter()
-	err := loop.applier.ListOrphans(ctx, func(change changelog.Change) error { return orphans.Add(ctx, change) })
-	if err := errors.Join(err, orphans.Flush(ctx)); err != nil {
+	hasOrphans, err := loop.spoolOrphans(ctx, transfer.DeleteParentKeys)
+	if err != nil {
 		return err
 	}
-	loop.state.needsSweep = orphans.Count > 0
+	loop.state.needsSweep = hasOrphans
 	if loop.state.needsSweep {
 		loop.state.latest = nil
 	}
 	return nil
+}
+
+func (run *run) spoolOrphans(ctx context.Context, policy transfer.ParentKeyPolicy) (hasOrphans bool, err error) {
+	orphans := run.backlog.NewSpoolWriter()
+	err = run.applier.ListOrphans(ctx, policy, func(change changelog.Change) error { return orphans.Add(ctx, change) })
+	err = errors.Join(err, orphans.Flush(ctx))
+	return orphans.Count > 0, err
 }
 
 // searchOrphans finds the target rows that no comparison can, because they resolve to no tenant.

@@ -116,6 +116,9 @@ func (run *run) applyBatch(ctx context.Context, result *round, isFinal bool) err
 		return err
 	}
 	result.subtrees = run.subtrees.planSubtrees(batch.Changes, deferred, result.passedBarrier, batch.IsComplete(), isFinal)
+	if !result.subtrees.hasOnlyLooseLeaves(run.applier.Catalog) {
+		run.tracker.RecordSubtreeChange()
+	}
 	var descendants changelog.Set
 	var listing errgroup.Group
 	listing.Go(func() (err error) {

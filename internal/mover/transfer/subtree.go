@@ -118,10 +118,19 @@ func (side Side) getOrphanPredicate(link *tenancy.ParentLink) string {
 		parent.getPresenceSQL(link.ParentColumn), side.GetOwnerExpression(Alias), pg.QuoteLiteral(side.Tenant), side.getImportedPredicate())
 }
 
+// ParentKeyPolicy says what ListOrphans does with the recorded parent keys that no orphan needs.
+type ParentKeyPolicy bool
+
+const (
+	// KeepParentKeys permits concurrent transfers.
+	KeepParentKeys ParentKeyPolicy = false
+	// DeleteParentKeys requires that no other transfer is in progress.
+	DeleteParentKeys ParentKeyPolicy = true
+)
+
 // ListOrphans visits changes for the imported rows that have no parent on the target. No
-// predicate on the tenant finds them, so chunk verification cannot. If there are none, it
-// deletes the recorded parent keys. No other transfer may be in progress.
-func (applier *Applier) ListOrphans(ctx context.Context, visit func(changelog.Change) error) error {
+// predicate on the tenant finds them, so chunk verification cannot.
+func (applier *Applier) ListOrphans(ctx context.Context, policy ParentKeyPolicy, visit func(changelog.Change) error) error {
 	err := applier.UseTarget(ctx, func(conn *pgx.Conn) error {
 		rows, _ := conn.Query(ctx, `SELECT DISTINCT relation FROM cellshift.detached_parent WHERE tenant = $1`, applier.Lease.Tenant)
 		detachedTables, err := pgx.CollectRows(rows, pgx.RowTo[string])
@@ -138,6 +147,9 @@ func (applier *Applier) ListOrphans(ctx context.Context, visit func(changelog.Ch
 			parentTables = append(parentTables, parent.GetName())
 			// Most keys were recorded by updates, which have replaced their row.
 			for _, column := range parent.Target.getParentColumns() {
+				if policy == KeepParentKeys {
+					break
+				}
 				queries.Queue(fmt.Sprintf("DELETE FROM cellshift.detached_parent d WHERE %s AND d.parent_column = %s AND %s",
 					parent.Target.getLedgerPredicate("d"), pg.QuoteLiteral(column.Name), parent.Target.getPresenceSQL(column)))
 			}
@@ -149,7 +161,7 @@ func (applier *Applier) ListOrphans(ctx context.Context, visit func(changelog.Ch
 				})
 			}
 		}
-		if err := conn.SendBatch(ctx, &queries).Close(); err != nil || hasOrphans {
+		if err := conn.SendBatch(ctx, &queries).Close(); err != nil || hasOrphans || policy == KeepParentKeys {
 			return err
 		}
 		_, err = conn.Exec(ctx, `DELETE FROM cellshift.detached_parent WHERE tenant = $1 AND relation = ANY ($2)`, applier.Lease.Tenant, parentTables)
