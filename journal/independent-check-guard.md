@@ -49,6 +49,9 @@ It passes on 15 and 18, also with the router binary of 0e62bd1 against the new f
 | `admitted_export` ignores the state | 3 of 6 runs | |
 | No domain on the later rounds' parameter | 0 of 6: it needs a transaction that spans the whole move | `TestAdmissionEndsWithTheOwnership` fails |
 
+The folded guards and `announce_cutover` landed during the check, after the runs above. The test now also runs during the export, with and without the announcement,
+and passes. Reading found no way for an admission that rests on a generation to survive an announcement: a lease's generation never returns to an announced one.
+
 The throttle's controller ran 400 seeds of 2,000 windows with empty, denormal, huge and negative counts and an hour of standby lag. Its budget was always a number
 between 1/32 and 16, and the worst seed's mean was 0.22, or 7 MB/s.
 

@@ -43,22 +43,19 @@ func TestEndOfAnAdmissionFailsNoPipeline(t *testing.T) {
 }
 
 func TestCellThatWasRemovedAndAddedUnannouncedIsServed(t *testing.T) {
-	f := newFixture(t)
+	f := newFixture(t, withPoolSize(1, 1))
 	conn := f.connectClient("app@1")
 	f.cacheGuardPlans(conn)
+	// With two statements, the guard is not a prepared one.
+	const backendSQL = "SELECT 1; SELECT pg_backend_pid()"
+	oldBackend := f.queryText(conn, backendSQL)
 	f.authority.stopServer()
 	require.NoError(t, fence.Uninstall(f.ctx, f.admins[0]))
 	require.NoError(t, fence.Install(f.ctx, f.admins[0], f.schemas[0], cellNames[0]))
 	require.NoError(t, fence.Register(f.ctx, f.admins[0], []fence.Status{{Tenant: "1", State: fence.StateActive, Epoch: 1, Owner: cellNames[0]}}))
-	// The router notices the new installation when it next reads the catalog.
-	for {
-		f.executeSQL(conn, "BEGIN", counterSQL)
-		err := f.trySQL(conn, counterSQL)
-		f.executeSQL(conn, "ROLLBACK")
-		if err == nil {
-			break
-		}
-		require.NoError(t, pg.Sleep(f.ctx, 20*time.Millisecond), "the last error was %v", err)
+	// The router replaces the backend when it next reads the catalog.
+	for f.queryText(conn, backendSQL) == oldBackend {
+		require.NoError(t, pg.Sleep(f.ctx, 20*time.Millisecond))
 	}
 	f.cacheGuardPlans(conn)
 }

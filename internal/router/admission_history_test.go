@@ -111,7 +111,14 @@ func (f *fixture) runHistoryScript(conn *pgx.Conn, history *tenantHistory, scrip
 }
 
 func TestCutOffRoutersServeNoStaleReadWhileAdmissionsEnd(t *testing.T) {
-	const clientCount, phaseScriptCount = 4, 500
+	for _, isAnnounced := range []bool{true, false} {
+		t.Run(fmt.Sprint("announced=", isAnnounced), func(t *testing.T) { runHistoryTest(t, isAnnounced) })
+	}
+}
+
+// runHistoryTest with isAnnounced ends the exporting tenant's admissions before the freeze, and otherwise with the seal.
+func runHistoryTest(t *testing.T, isAnnounced bool) {
+	const clientCount, phaseScriptCount = 4, 300
 	f := newFixture(t)
 	histories := []*tenantHistory{{key: "1"}, {key: "2"}, {key: unusualKey}}
 	var conns []*pgx.Conn
@@ -149,6 +156,10 @@ func TestCutOffRoutersServeNoStaleReadWhileAdmissionsEnd(t *testing.T) {
 	runPhase()
 	f.beginMove()
 	require.NoError(t, fence.WaitForWriters(f.ctx, f.admins[0], lease, f.schemas[0], nil))
+	runPhase()
+	if isAnnounced {
+		require.NoError(t, fence.AnnounceCutover(f.ctx, f.admins[0], "1"))
+	}
 	f.sealTenant(f.freezeTenant())
 	f.activateTenant()
 	runPhase()
