@@ -58,3 +58,16 @@ It was not measured with real disk reads. Sorting the rows cannot help such an i
 
 - **Connection churn.** Eight sessions did 85% of the COPY time, so few pages were mapped twice.
 - **Idle streams.** See above.
+
+## An independent check
+
+A second model read the states of a chunk against rounds, evictions, subtrees, standbys and restarts. It found one wrong result, in which no logged change is lost.
+A parent leaves the tenant while a chunk of its children is in flight, and the new owner deletes those. The round's listing finds them on neither cell. They reach the target without a parent,
+so the comparison does not see them either. The sweep would delete them, but it runs when all tables are verified. If the tenant inserts a parent with that key before, they are its rows again: 33 of them in
+`TestChunksThatAreVerifiedDuringTheirTablesCopyFollowSubtrees`. The test's first version passed, because a unique violation in the same chunk made the copy start again under a new snapshot.
+
+| Option | Verdict |
+|---|---|
+| Make the subtree's wait include the chunks in flight | Rejected on paper. The second listing cannot reach grandchildren once the first has deleted their parents. |
+| List orphans after each round | Rejected on paper. Every update of a parent records a key, so the listing grows during a long copy. |
+| List orphans once such a chunk is copied, before its comparison | Chosen. It costs nothing without transfers, except one listing after a restart. |

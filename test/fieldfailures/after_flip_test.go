@@ -19,3 +19,23 @@ func TestTargetIsVacuumedAndWarmedBeforeTheCutover(t *testing.T) {
 	f.requireRows(target, `SELECT count(*) FILTER (WHERE vacuum_count > 0), count(*) FILTER (WHERE n_mod_since_analyze > 50)
 		FROM pg_stat_user_tables WHERE relname LIKE 'small%'`, "(1,0)")
 }
+
+func TestVerifiedTablesAreVacuumedDuringTheCopy(t *testing.T) {
+	t.Parallel()
+	// The copy of the last note waits for an advisory lock on the target.
+	f := newFixture(t, application{
+		schema: `CREATE FUNCTION wait_for_lock(id bigint) RETURNS boolean LANGUAGE plpgsql AS
+				'BEGIN IF id = 500 THEN PERFORM pg_advisory_xact_lock_shared(id); END IF; RETURN true; END';
+			ALTER TABLE notes ADD CHECK (wait_for_lock(id));
+			DO $$ BEGIN FOR i IN 1 .. 70 LOOP EXECUTE format('CREATE TABLE small_%s (id int PRIMARY KEY, organization_id bigint)', i); END LOOP; END $$`,
+		sourceRows: `INSERT INTO notes SELECT generate_series(1, 500), 1;
+			DO $$ BEGIN FOR i IN 1 .. 70 LOOP EXECUTE format('INSERT INTO small_%s SELECT generate_series(1, 1500), 1', i); END LOOP; END $$`,
+	}, testcluster.WithSetting("autovacuum", "on"), testcluster.WithSetting("autovacuum_naptime", "1h"))
+	blocker := f.openSession(target, "SELECT pg_advisory_lock(500)")
+	f.startMove("--unthrottled", "--max-streams", "4")
+	f.waitForCondition(target, "SELECT count(*) >= 32 FROM pg_stat_user_tables WHERE relname LIKE 'small%' AND vacuum_count > 0")
+	f.requireRows(target, "SELECT FROM notes WHERE id = 500")
+	f.execInSession(blocker, "SELECT pg_advisory_unlock(500)")
+	f.finishMove()
+	f.requireCopied(allNotes)
+}

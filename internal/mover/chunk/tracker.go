@@ -21,6 +21,9 @@ const (
 	stateCount
 )
 
+// SmallTableBytes is the size below which a table is copied early, and vacuumed by the mover.
+const SmallTableBytes = 64 << 20
+
 // Clock orders the tracker's events against the source snapshots of rounds.
 type Clock int64
 
@@ -128,14 +131,25 @@ func newTracker(applier *transfer.Applier, chunkBytes int64) *Tracker {
 			state.ancestors = append(state.ancestors, tracker.byTable[ancestor])
 		}
 	}
-	// Parents unblock other tables. Large tables go early, so that their verification
-	// overlaps the copy of the small ones.
+	// Parents unblock other tables. The largest table goes early, so that it does not finish alone.
 	slices.SortStableFunc(tracker.tables, func(left, right *tableState) int {
 		return cmp.Or(
 			cmp.Compare(min(1, len(right.table.Source.Children)), min(1, len(left.table.Source.Children))),
 			cmp.Compare(right.table.Source.GetEstimatedBytes(), left.table.Source.GetEstimatedBytes()))
 	})
+	advanceSmallTables(tracker.tables)
 	return tracker
+}
+
+// advanceSmallTables moves the small tables ahead of the large ones, so that their vacuum overlaps the copy of those.
+// The parents and the largest table stay first, since the others would wait for them.
+func advanceSmallTables(tables []*tableState) {
+	largestIndex := slices.IndexFunc(tables, func(state *tableState) bool { return len(state.table.Source.Children) == 0 })
+	if largestIndex < 0 {
+		return
+	}
+	getSizeClass := func(state *tableState) int64 { return min(1, state.table.Source.GetEstimatedBytes()/SmallTableBytes) }
+	slices.SortStableFunc(tables[largestIndex+1:], func(left, right *tableState) int { return cmp.Compare(getSizeClass(left), getSizeClass(right)) })
 }
 
 // updateState runs change under the mutex at a new Clock, and wakes the waiters.

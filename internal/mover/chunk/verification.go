@@ -24,6 +24,24 @@ func (tracker *Tracker) WaitForVerification(ctx context.Context) (hasChunk bool,
 	}
 }
 
+// WaitForVerifiedTables blocks until at least minCount tables are verified, and returns their OIDs on the target.
+// It returns nil once every chunk is copied.
+func (tracker *Tracker) WaitForVerifiedTables(ctx context.Context, minCount int) (relations []uint32, err error) {
+	err = tracker.waitUntil(ctx, func() bool {
+		relations = nil
+		if tracker.isCopied() {
+			return true
+		}
+		for _, state := range tracker.tables {
+			if state.isVerified() {
+				relations = append(relations, state.table.Target.OID)
+			}
+		}
+		return len(relations) >= minCount
+	})
+	return relations, err
+}
+
 // TakeVerificationBatch returns chunks that must equal the source under a snapshot taken
 // after clock, once that snapshot's round is applied. It returns nil if there are none.
 func (tracker *Tracker) TakeVerificationBatch(clock Clock) Batch {

@@ -96,6 +96,7 @@ func (replication *Replication) Run(ctx context.Context, specification *cellshif
 		})
 		group.Go(func() error { return run.copyChunks(ctx) })
 		group.Go(func() error { return run.verifyChunks(ctx) })
+		group.Go(func() error { return run.vacuumDuringCopy(ctx) })
 		group.Go(func() error { return run.auditCopy(ctx) })
 		group.Go(func() error { return run.serveSubtreeWaits(ctx) })
 		group.Go(func() error { return run.serveArrivalRefusals(ctx) })

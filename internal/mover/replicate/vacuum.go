@@ -6,13 +6,15 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/mover/chunk"
 )
 
 const (
 	// minVacuumedTableCount is the number of tables from which one autovacuum pass disturbs the sessions.
 	minVacuumedTableCount = 32
 	// maxVacuumedTableBytes keeps each statement short, since a migration waits for it. Autovacuum finishes larger tables one by one.
-	maxVacuumedTableBytes = 64 << 20
+	maxVacuumedTableBytes = chunk.SmallTableBytes
 	// The moves of tenants below minVacuumedRowCount vacuum one target at most once in vacuumInterval, which is autovacuum's default.
 	minVacuumedRowCount = 100_000
 	vacuumInterval      = time.Minute
@@ -43,8 +45,7 @@ func (run *run) vacuumTarget(ctx context.Context) (*waitReason, error) {
 	for _, table := range run.applier.Catalog.Owned {
 		relations = append(relations, table.Target.OID)
 	}
-	rows, _ := run.target.Control.Query(ctx, dueVacuumsSQL, relations, maxVacuumedTableBytes) // CollectRows reports the error.
-	statements, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	statements, err := run.listDueVacuums(ctx, relations)
 	if err == nil && len(statements) >= minVacuumedTableCount {
 		run.target.VacuumedAt.Store(time.Now().UnixNano())
 		run.Status.SetWaitingFor(fmt.Sprintf("%d tables of %s to be vacuumed or analyzed", len(statements), run.target.Name))
@@ -56,6 +57,23 @@ func (run *run) vacuumTarget(ctx context.Context) (*waitReason, error) {
 	return nil, nil
 }
 
+func (run *run) listDueVacuums(ctx context.Context, relations []uint32) (statements []string, err error) {
+	err = run.target.Reads.Use(ctx, func(conn *pgx.Conn) error {
+		rows, _ := conn.Query(ctx, dueVacuumsSQL, pgx.QueryExecModeDescribeExec, relations, maxVacuumedTableBytes) // CollectRows reports the error.
+		statements, err = pgx.CollectRows(rows, pgx.RowTo[string])
+		return err
+	})
+	return statements, err
+}
+
+func (run *run) executeVacuum(ctx context.Context, sql string) error {
+	err := run.target.Reads.Use(ctx, func(conn *pgx.Conn) error { return conn.PgConn().Exec(ctx, sql).Close() })
+	if err == nil {
+		run.Status.RecordProgress()
+	}
+	return err
+}
+
 // runOnTarget runs statements as throttled streams.
 func (run *run) runOnTarget(ctx context.Context, statements []string) error {
 	streams, ctx := run.throttle.NewGroup(ctx)
@@ -65,10 +83,9 @@ func (run *run) runOnTarget(ctx context.Context, statements []string) error {
 		}
 		streams.Go(func() error {
 			start := time.Now()
-			if err := run.target.Reads.Use(ctx, func(conn *pgx.Conn) error { return conn.PgConn().Exec(ctx, sql).Close() }); err != nil {
+			if err := run.executeVacuum(ctx, sql); err != nil {
 				return err
 			}
-			run.Status.RecordProgress()
 			return run.throttle.PaceRead(ctx, start)
 		})
 	}

@@ -1,0 +1,72 @@
+package replicate
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+)
+
+const (
+	// earlyVacuumStreamCount leaves most streams to the copy, whose last ones add little because they contend for the target's WAL.
+	earlyVacuumStreamCount = 2
+	// earlyVacuumSlice is how long a stream runs statements. After each one it would wait for a chunk's copy to end.
+	earlyVacuumSlice = time.Second
+)
+
+// vacuumDuringCopy does the work of vacuumTarget for the verified tables, until the last chunk is copied.
+func (run *run) vacuumDuringCopy(ctx context.Context) error {
+	var estimatedRowCount int64
+	for _, rowCount := range run.estimatedRows {
+		estimatedRowCount += rowCount
+	}
+	if estimatedRowCount < minVacuumedRowCount {
+		return nil
+	}
+	for verifiedCount, minStatementCount := 0, minVacuumedTableCount; ; {
+		relations, err := run.tracker.WaitForVerifiedTables(ctx, verifiedCount+minVacuumedTableCount)
+		if err != nil || relations == nil {
+			return err
+		}
+		verifiedCount = len(relations)
+		statements, err := run.listDueVacuums(ctx, relations)
+		if err == nil && len(statements) >= minStatementCount {
+			minStatementCount = 1
+			err = run.runDuringCopy(ctx, statements)
+		}
+		if err != nil {
+			return fmt.Errorf("vacuum %s: %w", run.target.Name, err)
+		}
+	}
+}
+
+// runDuringCopy omits the statements that have not started when the copy ends.
+func (run *run) runDuringCopy(ctx context.Context, statements []string) error {
+	queue := make(chan string, len(statements))
+	for _, sql := range statements {
+		queue <- sql
+	}
+	close(queue)
+	hasWork := func() bool { return len(queue) > 0 && run.tracker.GetPhase() == cellshiftv1.Phase_PHASE_COPYING }
+	group, ctx := errgroup.WithContext(ctx)
+	runSlice := func() (err error) {
+		for start := time.Now(); err == nil && hasWork() && time.Since(start) < earlyVacuumSlice; {
+			if sql, isOpen := <-queue; isOpen {
+				err = run.executeVacuum(ctx, sql)
+			}
+		}
+		return err
+	}
+	for range earlyVacuumStreamCount {
+		group.Go(func() (err error) {
+			for err == nil && hasWork() {
+				err = run.throttle.RunRead(ctx, runSlice)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
