@@ -24,7 +24,7 @@ Environment:
   CELLSHIFT_TOKEN        the operator token (required)
   CELLSHIFT_READ_TOKEN   a token that can only read, for dashboards and direct clients
   CELLSHIFT_ROUTER_TOKEN if set, routers use it instead of the read token, which
-                         then cannot send login reports
+                         then cannot send login and latency reports
   CELLSHIFT_MOVER_TOKEN  if set, the only token that receives the cells' DSNs
   CELLSHIFT_BACKUP_KEY   encrypts backups (default: the operator token)
   CELLSHIFT_TLS_CA, CELLSHIFT_TLS_CERT, CELLSHIFT_TLS_KEY
@@ -62,7 +62,7 @@ Environment:
 	flags.StringVar(&peers, "peers", "", "every controller as NAME=URL, separated by commas (default: this one alone)")
 	flags.StringSliceVar(&config.PeerHosts, "peer-hosts", nil, "admit only peers whose certificate is valid for one of these hosts (default: any certificate of the CA)")
 	flags.DurationVar(&config.ElectionTimeout, "election-timeout", member.DefaultElectionTimeout, "silence after which etcd elects another leader; at least 10 round trips")
-	flags.DurationVar(&config.CutoverTimeout, "cutover-timeout", controller.DefaultCutoverTimeout, "time after which the controllers finish a mover's cutover attempt")
+	flags.DurationVar(&config.CutoverTimeout, "cutover-timeout", controller.DefaultCutoverTimeout, "shortest time after which the controllers finish a mover's cutover attempt")
 	flags.StringSliceVar(&config.Etcd.Endpoints, "etcd-endpoints", nil, "URLs of an external etcd, in place of the embedded one")
 	flags.StringVar(&config.Etcd.Prefix, "etcd-prefix", "/cellshift/", "prefix of every key in the external etcd")
 	flags.StringVar(&config.Etcd.TLS.CA, "etcd-ca", "", "PEM file of the CA of the external etcd")

@@ -10,7 +10,7 @@ import (
 func newMemberCommand() *cobra.Command {
 	return newGroupCommand("member", "List, add and remove the controllers that form the authority",
 		`  cellshift member list
-  cellshift member remove c3 && cellshift member add c4 --peer-url https://c4.example:7402`,
+  cellshift member remove c3 && cellshift member add c4 --peer-url https://c4.example:7401`,
 		newMemberListCommand(), newMemberAddCommand(), newMemberRemoveCommand())
 }
 
@@ -48,7 +48,7 @@ func newMemberAddCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "add NAME --peer-url URL",
 		Short:   "Announce a new controller; it votes once it has started and caught up",
-		Example: "  cellshift member add c4 --peer-url https://c4.example:7402",
+		Example: "  cellshift member add c4 --peer-url https://c4.example:7401",
 		Args:    requireArguments("NAME"),
 		RunE: runWithOperator(func(cmd *cobra.Command, client operatorClient, args []string) error {
 			request.Name = args[0]

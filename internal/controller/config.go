@@ -54,7 +54,7 @@ type Tokens struct {
 	Operator string
 	// ReadOnly, if set, permits reads of routes and status. It also serves routers, unless Router is set.
 	ReadOnly string
-	// Router, if set, permits those reads and the routers' login reports.
+	// Router, if set, permits those reads and the routers' login and latency reports.
 	Router string
 	// Mover, if set, is the only token that receives the cells' DSNs.
 	Mover string

@@ -18,7 +18,7 @@ func newUnprivilegedDatabase(t *testing.T) pgtest.Database {
 	return useUnprivilegedRole(t, pgtest.NewDatabase(t))
 }
 
-// useUnprivilegedRole returns database with the role of docs/fence.md in AdminDSN.
+// useUnprivilegedRole returns database with the role of docs/privileges.md in AdminDSN.
 func useUnprivilegedRole(t *testing.T, database pgtest.Database) pgtest.Database {
 	t.Helper()
 	role := database.Name + "_installer"
