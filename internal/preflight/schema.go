@@ -17,7 +17,7 @@ import (
 const maxListedDifferences = 50
 
 // checkSchemas requires a rule for every table, and equal tables on both cells.
-func (r *run) checkSchemas(ctx context.Context) ([]*problem, error) {
+func (r *run) checkSchemas() []*problem {
 	var problems []*problem
 	const ruleRemedy = "add a rule for each table to the tenancy file (column, parent, shared, reference or local) and run `cellshift tenancy apply`"
 	for _, name := range r.SourceSchema.Unclassified {
@@ -32,19 +32,23 @@ func (r *run) checkSchemas(ctx context.Context) ([]*problem, error) {
 		problems = append(problems, newBlocker("schema", difference.String(),
 			fmt.Sprintf("run the same migrations on cells %s and %s", r.SourceName, r.TargetName)))
 	}
-	if len(problems) > 0 {
-		return problems, nil
-	}
+	return problems
+}
+
+// checkDefinitions requires the cells to answer a client's statements in the same way. checkSchemas must have passed.
+func (r *run) checkDefinitions(ctx context.Context) ([]*problem, error) {
 	for {
-		problems, err := r.checkDefinitions(ctx)
+		problems, err := r.compareDefinitions(ctx)
+		if err == nil && !hasBlocker(problems) {
+			close(r.definitionsMatched)
+		}
 		if !pg.HasCode(err, pgerrcode.LockNotAvailable) {
 			return problems, err
 		}
 	}
 }
 
-// checkDefinitions requires the cells to answer a client's statements in the same way.
-func (r *run) checkDefinitions(ctx context.Context) (problems []*problem, err error) {
+func (r *run) compareDefinitions(ctx context.Context) (problems []*problem, err error) {
 	source := schemadiff.Cell{Name: r.SourceName, Pool: r.Source, Schema: r.SourceSchema}
 	target := schemadiff.Cell{Name: r.TargetName, Pool: r.Target, Schema: r.TargetSchema}
 	result, err := cmp.Or(r.Comparisons, &schemadiff.Cache{}).Compare(ctx, source, target)
