@@ -37,3 +37,29 @@ Alone it takes little from the gate, because the small tables were copied last. 
 The copy's own spread is as large as the gain, so the moves' times do not separate the last two rows. Both rows include the overlapped preflight below.
 The largest table stays first: on three streams it needs most of the move.
 A stream runs statements for a second at a time, because after each release it waits for a chunk's copy to end.
+
+In one later run with the statement log, 172 analyses were still left when the copy ended, and the phase `ready` took 0.52 s instead of 1.34.
+
+## Overlapping the preflight's stages: no gain
+
+The commit "Overlap the preflight's sample and definitions with its row checks" started the row checks before the definitions were compared, and the sample as soon as the sizes were known.
+Preflight took 2.29, 2.30, 2.17, 2.34 and 2.21 s, against 2.37, 2.14 and 2.44 s. The log shows why. The first pass began only 0.03 s earlier, since the other catalog checks end about when the comparison does.
+The sample did overlap the large comparisons, but they share 8 sessions and the cores, and together took 0.74 s instead of 0.69. It was reverted.
+What remains is less work, not another order: a mover's first move spends 0.7 s on catalogs that later ones reuse.
+
+## Small tenants: counted, not reduced
+
+`bench/move throughput -tenants 24 -size 240MB`, with the other flags of [the small tenants' recipe](small-tenants.md) and every statement logged, once. The last 16 moves, with all cores busy,
+so that the times include waits for a core:
+
+| Per move, both cells | Statement time, ms | Share |
+|---|---|---|
+| The copy, with its chunk records | 4,190 | 34% |
+| Verification and the copy audit: 105 scripts on each cell, and their records | 3,930 | 32% |
+| The preflight's first pass: 399 reads and about 800 probes | 890 | 7% |
+| The catalog's digests: 15 on each cell | 610 | 5% |
+| Preparing sequences, once in four moves | 280 | 2% |
+| Everything else | 2,310 | 19% |
+
+The copy and the two comparisons are two thirds, and each visits every table on both cells. Nothing else reaches a tenth, and no check could be dropped, so nothing was changed.
+The mover opened about 15 sessions per move on each cell. Sending each table to a session that already knows it was not tried.

@@ -63,7 +63,6 @@ func (r *run) checkConflicts(ctx context.Context) ([]*problem, error) {
 	if err != nil {
 		return nil, err
 	}
-	close(r.sizesKnown)
 	for _, work := range owned {
 		deferred = append(deferred, work.deferred...)
 	}

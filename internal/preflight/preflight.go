@@ -55,11 +55,6 @@ type run struct {
 	mapping *remap.Mapping
 	// sizes has an entry for every owned table of the source.
 	sizes map[*tenancy.Table]*tenantSize
-	// definitionsMatched is closed when checkDefinitions has passed, and sizesKnown when sizes is complete.
-	definitionsMatched, sizesKnown chan struct{}
-	// These are the result of runSample.
-	sampleProblems []*problem
-	sampleErr      error
 	// The contexts of the application's expressions, by the OID of their table.
 	sourceContexts, targetContexts map[uint32]pg.ExpressionContext
 }
@@ -70,44 +65,35 @@ type check func(*run, context.Context) ([]*problem, error)
 func Run(ctx context.Context, request Request) (*cellshiftv1.Plan, error) {
 	sessions := newSessionPool(request)
 	defer sessions.close()
-	current := &run{Request: request, sessions: sessions, definitionsMatched: make(chan struct{}), sizesKnown: make(chan struct{})}
+	current := &run{Request: request, sessions: sessions}
 
-	// The row checks need the fence's functions and equal definitions. They start before those are checked, and count only if both pass.
+	// The row checks need the fence's functions. They start before the fence is checked, and count only if it passes.
 	rowContext, cancelRows := context.WithCancel(ctx)
 	defer cancelRows()
-	var preconditions errgroup.Group
-	var fenceProblems, definitionProblems, rowProblems []*problem
-	startPrecondition := func(runCheck check, problems *[]*problem) {
-		preconditions.Go(func() (err error) {
-			*problems, err = runCheck(current, ctx)
-			if err != nil || hasBlocker(*problems) {
-				cancelRows()
-			}
-			return err
-		})
-	}
-	startPrecondition((*run).checkFence, &fenceProblems)
-	schemaProblems := current.checkSchemas()
-	if len(schemaProblems) == 0 {
-		startPrecondition((*run).checkDefinitions, &definitionProblems)
-	}
+	var fenceCheck errgroup.Group
+	var fenceProblems, rowProblems []*problem
+	fenceCheck.Go(func() (err error) {
+		fenceProblems, err = current.checkFence(ctx)
+		if err != nil || len(fenceProblems) > 0 {
+			cancelRows()
+		}
+		return err
+	})
 	problems, err := current.runStages(ctx, []check{
-		(*run).checkSettings, (*run).checkUnsupported, (*run).checkExpressions, (*run).checkTenant, (*run).checkTenantContainers,
+		(*run).checkSettings, (*run).checkSchemas, (*run).checkUnsupported, (*run).checkExpressions, (*run).checkTenant, (*run).checkTenantContainers,
 		(*run).checkPublications,
 	})
-	problems = append(problems, schemaProblems...)
 	var rowErr error
-	if err == nil && !hasBlocker(problems) {
-		rowChecks := []check{(*run).checkConflicts, (*run).checkClosure, (*run).checkConstraints, (*run).runSample}
+	if err == nil && !slices.ContainsFunc(problems, (*problem).GetBlocking) {
+		rowChecks := []check{(*run).checkConflicts, (*run).checkClosure, (*run).checkConstraints}
 		if request.Thorough {
 			rowChecks = append(rowChecks, (*run).checkIndexes)
 		}
-		rowProblems, rowErr = current.runRowStages(rowContext, []check{(*run).checkRemap, (*run).loadTargetCatalog, (*run).checkSharedRows}, rowChecks, []check{(*run).getSampleResult})
+		rowProblems, rowErr = current.runRowStages(rowContext, []check{(*run).checkRemap, (*run).loadTargetCatalog, (*run).checkSharedRows}, rowChecks, []check{(*run).checkSample})
 	}
-	err = cmp.Or(preconditions.Wait(), err)
-	problems = slices.Concat(problems, definitionProblems, fenceProblems)
-	if err == nil && (hasBlocker(definitionProblems) || hasBlocker(fenceProblems)) {
-		return &cellshiftv1.Plan{Problems: problems}, nil
+	err = cmp.Or(fenceCheck.Wait(), err)
+	if err == nil && len(fenceProblems) > 0 {
+		return &cellshiftv1.Plan{Problems: append(problems, fenceProblems...)}, nil
 	}
 	if err = cmp.Or(err, rowErr); err != nil {
 		return nil, fmt.Errorf("preflight: %w", err)
@@ -125,25 +111,11 @@ func (r *run) runStages(ctx context.Context, stages ...[]check) (problems []*pro
 	for _, checks := range stages {
 		found, err := collectProblems(ctx, checks, func(ctx context.Context, runCheck check) ([]*problem, error) { return runCheck(r, ctx) })
 		problems = append(problems, found...)
-		if err != nil || hasBlocker(found) {
+		if err != nil || slices.ContainsFunc(found, (*problem).GetBlocking) {
 			return problems, err
 		}
 	}
 	return problems, nil
-}
-
-func hasBlocker(problems []*problem) bool {
-	return slices.ContainsFunc(problems, (*problem).GetBlocking)
-}
-
-// waitForEvent returns when event is closed or ctx has ended.
-func waitForEvent(ctx context.Context, event <-chan struct{}) error {
-	select {
-	case <-event:
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }
 
 // GetBlockingError returns nil, or an error that lists every blocking problem with its remedy.

@@ -1,7 +1,6 @@
 package preflight
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -18,20 +17,6 @@ const (
 	// minSampledRowCount is the size of a tenant below which its copy finds a refused row as soon as a sample would.
 	minSampledRowCount = 100_000
 )
-
-// runSample runs checkSample during the other row checks.
-func (r *run) runSample(ctx context.Context) ([]*problem, error) {
-	if err := cmp.Or(waitForEvent(ctx, r.definitionsMatched), waitForEvent(ctx, r.sizesKnown)); err != nil {
-		return nil, err
-	}
-	r.sampleProblems, r.sampleErr = r.checkSample(ctx)
-	return nil, nil
-}
-
-// getSampleResult is a later stage, because the other row checks describe a row that they refuse more precisely.
-func (r *run) getSampleResult(context.Context) ([]*problem, error) {
-	return r.sampleProblems, r.sampleErr
-}
 
 // checkSample copies a few rows of each table to the target, in transactions that it rolls back.
 func (r *run) checkSample(ctx context.Context) ([]*problem, error) {

@@ -17,7 +17,7 @@ import (
 const maxListedDifferences = 50
 
 // checkSchemas requires a rule for every table, and equal tables on both cells.
-func (r *run) checkSchemas() []*problem {
+func (r *run) checkSchemas(ctx context.Context) ([]*problem, error) {
 	var problems []*problem
 	const ruleRemedy = "add a rule for each table to the tenancy file (column, parent, shared, reference or local) and run `cellshift tenancy apply`"
 	for _, name := range r.SourceSchema.Unclassified {
@@ -32,23 +32,19 @@ func (r *run) checkSchemas() []*problem {
 		problems = append(problems, newBlocker("schema", difference.String(),
 			fmt.Sprintf("run the same migrations on cells %s and %s", r.SourceName, r.TargetName)))
 	}
-	return problems
-}
-
-// checkDefinitions requires the cells to answer a client's statements in the same way. checkSchemas must have passed.
-func (r *run) checkDefinitions(ctx context.Context) ([]*problem, error) {
+	if len(problems) > 0 {
+		return problems, nil
+	}
 	for {
-		problems, err := r.compareDefinitions(ctx)
-		if err == nil && !hasBlocker(problems) {
-			close(r.definitionsMatched)
-		}
+		problems, err := r.checkDefinitions(ctx)
 		if !pg.HasCode(err, pgerrcode.LockNotAvailable) {
 			return problems, err
 		}
 	}
 }
 
-func (r *run) compareDefinitions(ctx context.Context) (problems []*problem, err error) {
+// checkDefinitions requires the cells to answer a client's statements in the same way.
+func (r *run) checkDefinitions(ctx context.Context) (problems []*problem, err error) {
 	source := schemadiff.Cell{Name: r.SourceName, Pool: r.Source, Schema: r.SourceSchema}
 	target := schemadiff.Cell{Name: r.TargetName, Pool: r.Target, Schema: r.TargetSchema}
 	result, err := cmp.Or(r.Comparisons, &schemadiff.Cache{}).Compare(ctx, source, target)
