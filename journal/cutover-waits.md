@@ -122,6 +122,6 @@ the record across restarts and the activation. The old cell had one more wait, f
 
 ## Still open
 
-- docs/architecture.md lists the neighbours' transactions that still delay a move. Those open at its start cannot be told from the tenant's own, and PostgreSQL's slot creation waits for them too.
+- docs/replication.md lists the neighbours' transactions that still delay a move. Those open at its start cannot be told from the tenant's own, and PostgreSQL's slot creation waits for them too.
 - A direct writer that is cancelled gets 57P01, not 40001.
 - Long writers on direct connections need a long freeze, which stalls short writes. They are not in the fault workloads.
