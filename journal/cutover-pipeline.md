@@ -63,6 +63,18 @@ The second pause is freeze 3.7, drain 10.8, seal 3.8, commit 5.0 and activation 
 are four durable commits in a row, about 12 ms on this disk with the drain at zero. The goal allows 23 ms, of which the requests that queue behind the pause, and then run on backends
 without plans, already take 7 to 9. The drain is mostly the planning of unprepared statements, by reasoning and not by a profile; prepared statements per table, on connections that keep their tables, were not tried.
 
+## Separate machines
+
+`bench/remote run -native-schema -long-writers 0 -writes 500 -reads 1000 -connections 32 -interval 2s -moves 34 -control 40s -peer`, one run on nine virtual machines.
+An empty query from the client to a cell took 3.3 to 5.6 ms, and the mean steal time was 0.2% to 6% per machine. Median and maximum of 34 cutovers, in ms:
+
+| | Longest write | Its control | Longest read | Its control | Pause |
+|---|---|---|---|---|---|
+| Cellshift | 64 and 138 | 56 and 86 | 25 and 99 | 16 and 25 | 41 and 73 |
+| Peer | 83 and 142 | 37 and 51 | 84 and 135 | 15 and 25 | |
+
+The two controls for writes differ by 19 ms, for a reason that was not investigated, so the excess over the control flatters Cellshift.
+
 ## 32 at once
 
 `bench/move simultaneous`. Coalescing the pauses' catalog checks was my first guess, but every step was slow, the authority's commit included: the machine was saturated by the
@@ -92,6 +104,7 @@ The checks of the pause, each on its own connection. Fastest and mean execution 
 
 The pause was 199 ms, because the connections had been warmed before a slow gate, and because the warming check that ran beside the attempt made the pause open another.
 Running all checks as the last step of the preparation gave 43, 78 and 52 ms, for an idle tenant. Comparing only the sequences' shares would take 1 ms, but would miss a `setval`; not built.
+Under the load of `bench/move wide`, four cutovers in one run paused for 56 to 78 ms, of which the drain took 44 to 55. The longest write was 133 ms in the median and 159 at most; its control was 16.
 An ANALYZE between the preparation and the pause still costs the details.
 
 ## The first reference to an older shared row
