@@ -65,7 +65,7 @@ without plans, already take 7 to 9. The drain is mostly the planning of unprepar
 
 ## Separate machines
 
-`bench/remote run -native-schema -long-writers 0 -writes 500 -reads 1000 -connections 32 -interval 2s -moves 34 -control 40s -peer`, one run on nine virtual machines.
+`bench/remote run -native-schema -long-writers 0 -writes 500 -reads 1000 -connections 32 -interval 2s -moves 34 -control 40s -peer`, one run of d73e98b on nine virtual machines.
 An empty query from the client to a cell took 3.3 to 5.6 ms, and the mean steal time was 0.2% to 6% per machine. Median and maximum of 34 cutovers, in ms:
 
 | | Longest write | Its control | Longest read | Its control | Pause |
