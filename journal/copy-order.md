@@ -71,3 +71,6 @@ so the comparison does not see them either. The sweep would delete them, but it 
 | Make the subtree's wait include the chunks in flight | Rejected on paper. The second listing cannot reach grandchildren once the first has deleted their parents. |
 | List orphans after each round | Rejected on paper. Every update of a parent records a key, so the listing grows during a long copy. |
 | List orphans once such a chunk is copied, before its comparison | Chosen. It costs nothing without transfers, except one listing after a restart. |
+
+Two temporary tests followed the fix. In one the mover was killed between that chunk's commit and the listing. The other ran three times: about 10,000 random exchanges of unique values, transfers of parents,
+changes of parent and deletions during a slow copy from a cell with a standby, with two kills of the mover while the table was partly verified. All copies were equal, and the random runs reported no repair.
