@@ -74,6 +74,20 @@ and no affinity, the read takes 150 µs, and two runs give:
 Two changes followed. A backend with a session tenant gets folded statements. And an exporting tenant's admission rests on a generation too, until the mover *announces* the cutover before
 the pause; a seal announces it if nobody has. The model then showed that `begin_export` must still revoke: an announcement can outlive its export.
 
+`go run ./bench/fence -workloads mixed -rounds 7 -transactions 6000` afterwards, on the same cores and tmpfs:
+
+| State | Goal | Median | The seven runs |
+|---|---|---|---|
+| No move | 1.08 | 1.12 | 1.13, 1.26, 1.12, 1.17, 1.10, 1.07, 0.93 |
+| Neighbour of a move | 1.08 | 1.16 | 1.29, 1.09, 1.57, 1.08, 1.08, 1.16, 1.29 |
+| Neighbour of an old copy | 1.08 | 1.13 | 1.17, 1.27, 1.02, 1.00, 1.22, 1.13, 1.09 |
+| Moving | 1.25 | 1.39 | 1.47, 1.26, 1.20, 1.22, 1.57, 1.39, 1.56 |
+| Reverse replication | 1.25 | 1.55 | 1.78, 1.38, 1.55, 1.97, 1.37, 1.58, 1.31 |
+
+**Every goal is missed.** The limit with no guard is 0.97. What remains is a Bind and an Execute before each later statement and `COMMIT`, and for a moving tenant before every statement,
+with one `set_config`; its figures also include the write fence and the mover. Only the table of messages shows the gain of the last two changes. The builds were not alternated, and on another
+machine, under `perf`, the medians for no move, a neighbour and the moving tenant were 1.08, 1.09 and 1.44 before them, and 1.14, 1.26 and 1.49 after.
+
 ## What failed
 
 - **The benchmark was unfair at first.** With the router's threads on the servers' cores, a router *without any guard* measured 1.27 (1.10 to 1.38). The guess that the new guard was being planned
