@@ -1,6 +1,6 @@
 # Independent check of the cached read guard
 
-A checker that had not written the code compared the router's changes since 9b8e172 with `docs/router.md` and `docs/guarantees.md`.
+A model that had not written the code compared the router's changes since 9b8e172 with `docs/router.md` and `docs/guarantees.md`.
 It read the code, wrote a test for each suspicion, ran that on the unchanged code with PostgreSQL 18, and then fixed the cause.
 
 ## Promises checked

@@ -1,12 +1,12 @@
 # Independent check: no move loses or changes a row
 
-The checker wrote none of the code under test. It read the mover, the ledger and the copy audit, and then used real clusters.
+The checker, a model, wrote none of the code under test. It read the mover, the ledger and the copy audit, and then used real clusters.
 
 ## Promises
 
 | # | Promise | Where |
 |---|---|---|
-| 1 | Every acknowledged write is on the owner exactly once after a move, a revert or an abort, and no read is older than the client's writes. | Brief, guarantees 1 and 3 |
+| 1 | Every acknowledged write is on the owner exactly once after a move, a revert or an abort, and no read is older than the client's writes. | Guarantees 1 and 3 |
 | 2 | No flip without a verification of every chunk, and no row of the tenant lies outside the chunks. | Guarantees 4, architecture |
 | 3 | A dropped round, spooled key or chunk, a slot gap, or a restored disk voids the verification. | Round ledger |
 | 4 | A move follows a migration that reaches the cells in either order. | Verification |
