@@ -45,7 +45,7 @@ neighbours included, fell seconds behind. The published figures therefore use a 
 ## From 30 ms to 20
 
 Three of the ideas above had been rejected one by one, each because another part was as slow. Together they pay. Commit c815d45 against 8eb8028,
-alternating on an idle machine, with the first command of docs/performance.md. The later commit also has the fence's shared plans and the router's event loop.
+alternating on an idle machine, with the first command under "Earlier releases" in figures.md. The later commit also has the fence's shared plans and the router's event loop.
 
 | Median of 15 cutovers, ms | Before | After |
 |---|---|---|

@@ -12,7 +12,7 @@ All are `bench/move` on 8-core virtual machines with PostgreSQL 18. `SIZES` is `
 |---|---|
 | Unthrottled | `basic -size 1GB -unthrottled -native-schema SIZES -writes 100 -reads 100 -source-writes 100 -target-writes 100 -warm-up 1s -window 2s` |
 | Throttled | `basic -size 1GB SIZES LOAD -writes 300 -reads 500 -warm-up 8s` |
-| Standbys | `ratio` as in docs/performance.md, with `-source-size 500MB -target-size 300MB -warm-up 15s -window 20s -setting wal_init_zero=off` |
+| Standbys | `ratio` as in figures.md, with `-source-size 500MB -target-size 300MB -warm-up 15s -window 20s -setting wal_init_zero=off` |
 | Small | `small SIZES LOAD -reads 100 -warm-up 3s -window 2s` |
 | Many | `throughput -tenants 24 -size 240MB SIZES LOAD -warm-up 8s -window 6s` |
 | Concurrent | `concurrent -size 200MB -source-size 200MB -target-size 100MB -warm-up 1s -window 3s`, at the rates of Unthrottled |

@@ -64,5 +64,5 @@ against 21.7 s with c815d45. On another it took 9.7 s against 32.6 s.
 
 ## 50 GB with the default throttle
 
-Commit e560d47, otherwise as run 3: 1,099 s instead of 396, and no client fell behind. docs/performance.md has the figures. The target's neighbours' p99 still
+Commit e560d47, otherwise as run 3: 1,099 s instead of 396, and no client fell behind. figures.md has the figures. The target's neighbours' p99 still
 tripled. The probe times commits, and that log was on tmpfs, while their tables shared the disk with the copy. That is a guess; it was not examined.
