@@ -87,7 +87,7 @@ func writeProblems(out io.Writer, problems []*cellshiftv1.Problem) {
 	}
 }
 
-// readInputFile returns the content of path, or of standard input if path is "-". It reads no more than maxBytes and one.
+// readInputFile returns the content of path, or of standard input if path is "-". It fails if that exceeds maxBytes.
 func readInputFile(cmd *cobra.Command, path string, maxBytes int64) ([]byte, error) {
 	input := cmd.InOrStdin()
 	if path != "-" {

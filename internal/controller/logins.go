@@ -39,7 +39,7 @@ func (s workService) CheckLogins(ctx context.Context, request *cellshiftv1.Check
 		tenant.Job.LoginCheck = loginCheck
 		return nil
 	})
-	if err = cmp.Or(err, s.store.Synchronize(ctx)); err != nil {
+	if err := cmp.Or(err, s.store.Synchronize(ctx)); err != nil {
 		return nil, err
 	}
 	results, silentRouters := s.waitForLoginResults(ctx, loginCheck)

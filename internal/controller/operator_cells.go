@@ -49,7 +49,7 @@ func (s operatorService) AddCell(ctx context.Context, request *cellshiftv1.AddCe
 	if err == nil && request.CapacityBytes != nil {
 		err = s.setCapacity(ctx, request.GetName(), request.GetCapacityBytes())
 	}
-	if err = cmp.Or(err, s.store.Synchronize(ctx)); err != nil {
+	if err := cmp.Or(err, s.store.Synchronize(ctx)); err != nil {
 		return nil, err
 	}
 	response.Cell = s.describeCells()[request.GetName()]

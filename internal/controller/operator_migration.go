@@ -36,7 +36,7 @@ func (s operatorService) BeginMigration(ctx context.Context, _ *cellshiftv1.Begi
 		}
 		return s.store.CheckAvailableSince(getCaller(ctx).arrivalTime)
 	})
-	if err = cmp.Or(err, s.store.Synchronize(ctx)); err != nil {
+	if err := cmp.Or(err, s.store.Synchronize(ctx)); err != nil {
 		return nil, err
 	}
 	response := &cellshiftv1.BeginMigrationResponse{Id: id}
@@ -44,7 +44,7 @@ func (s operatorService) BeginMigration(ctx context.Context, _ *cellshiftv1.Begi
 	if err == nil {
 		response.Cells, err = s.fleet.SetMigration(ctx, fence.MigrationID(id))
 	}
-	// Nobody learns this ID. A migration that it replaced can have changed some cells only, so the moves then stay paused.
+	// After an error the caller does not receive id. A migration that it replaced can have changed some cells only, so the moves then stay paused.
 	if err != nil && !isReplacement {
 		err = errors.Join(err, s.resumeJobs(context.WithoutCancel(ctx), id, false))
 	}

@@ -59,7 +59,7 @@ func (s operatorService) StartMove(ctx context.Context, request *cellshiftv1.Sta
 func (s operatorService) newStart(ctx context.Context, request *cellshiftv1.StartMoveRequest, createTime time.Time) func(authority.Tenant) error {
 	return func(tenant authority.Tenant) error {
 		target, err := s.fleet.GetReadyCell(request.GetTarget())
-		if err = cmp.Or(err, checkOptions(request.GetOptions())); err != nil {
+		if err := cmp.Or(err, checkOptions(request.GetOptions())); err != nil {
 			return err
 		}
 		if target.GetDraining() {
@@ -173,7 +173,7 @@ func (s operatorService) GetMove(ctx context.Context, request *cellshiftv1.MoveR
 
 func (s operatorService) WatchMove(ctx context.Context, request *cellshiftv1.MoveRequest, stream *connect.ServerStream[cellshiftv1.MoveResponse]) error {
 	sent, err := s.readMove(ctx, request.GetTenant())
-	if err = cmp.Or(err, s.store.Synchronize(ctx)); err != nil {
+	if err := cmp.Or(err, s.store.Synchronize(ctx)); err != nil {
 		return err
 	}
 	var sendTime time.Time

@@ -173,7 +173,7 @@ func (s workService) FinishJob(ctx context.Context, request *cellshiftv1.FinishJ
 func (s workService) PrepareSequences(ctx context.Context, request *cellshiftv1.PrepareSequencesRequest) (*cellshiftv1.PrepareSequencesResponse, error) {
 	key, _ := authority.GetJobTenant(request.GetLease().GetJobId())
 	tenant, err := s.store.ReadTenant(ctx, key)
-	if err = cmp.Or(err, tenant.CheckLease(request.GetLease())); err != nil {
+	if err := cmp.Or(err, tenant.CheckLease(request.GetLease())); err != nil {
 		return nil, err
 	}
 	failpoint.Reach("controller/before-prepare-sequences")

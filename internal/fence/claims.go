@@ -46,7 +46,7 @@ func addClaimDigests(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema
 			continue
 		}
 		for _, link := range listDistinctLinks(table) {
-			err := executeDDL(ctx, conn, fmt.Sprintf("UPDATE cellshift.detached_parent SET digest_range = cellshift.get_digest_range(%s) WHERE relation = %s AND parent_column = %s AND %s",
+			err := ExecuteDDL(ctx, conn, fmt.Sprintf("UPDATE cellshift.detached_parent SET digest_range = cellshift.get_digest_range(%s) WHERE relation = %s AND parent_column = %s AND %s",
 				link.GetKeyDigestExpression("key"), pg.QuoteLiteral(table.Name.String()), pg.QuoteLiteral(link.ParentColumn.Name), lacksDigest))
 			if err != nil {
 				return fmt.Errorf("add digests to the claims on table %s: %w", table.Name, err)

@@ -13,7 +13,7 @@ import (
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
-// FreezeSignal lets another session of the source continue at the moment that a freeze has its lock,
+// FreezeSignal lets another session of the source continue as soon as a freeze has its lock,
 // without a round trip to the mover. It proves nothing: it also fires if the freeze fails.
 // It is a session-level advisory lock with a random key. The zero value does nothing.
 type FreezeSignal struct{ keySQL string }
@@ -94,11 +94,7 @@ func MarkDrained(ctx context.Context, conn *pgx.Conn, lease Lease, attempt domai
 // MarkDrainedAfter is MarkDrained for a final round whose transfers may not have ended. The server waits for them, and
 // the error is ErrTransferAborted unless all have committed. statements run in the same transaction and round trip.
 func MarkDrainedAfter(ctx context.Context, conn *pgx.Conn, lease Lease, attempt domain.Attempt, standbyTimeout time.Duration, transfers []TransferID, statements ...string) error {
-	identifiers := make([]string, len(transfers))
-	for index, transfer := range transfers {
-		identifiers[index] = string(transfer)
-	}
-	waitSQL := "SELECT cellshift.wait_for_transfers(" + pg.QuoteArray(identifiers) + "::xid8[])"
+	waitSQL := "SELECT cellshift.wait_for_transfers(" + pg.QuoteArray(transfers) + "::xid8[])"
 	_, err := commitStep(ctx, conn, standbyTimeout, slices.Concat([]string{waitSQL, lease.formatCall("mark_drained", formatInteger(attempt))}, statements)...)
 	return wrapError("record drain", lease.Tenant, err)
 }

@@ -62,7 +62,7 @@ func CheckHidingPrivileges(ctx context.Context, querier pg.Querier, schema *tena
 func removePolicies(ctx context.Context, conn *pgx.Conn) error {
 	repairs, err := listPolicyRepairs(ctx, conn, nil)
 	for _, repair := range repairs {
-		err = errors.Join(err, executeDDL(ctx, conn, repair.sql))
+		err = errors.Join(err, ExecuteDDL(ctx, conn, repair.sql))
 	}
 	return err
 }

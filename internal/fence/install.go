@@ -29,7 +29,7 @@ func Install(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name d
 	if err := saveSettings(ctx, conn, schema, name); err != nil {
 		return err
 	}
-	if err := executeDDL(ctx, conn, "SELECT cellshift.rebind_restored_tables()"); err != nil {
+	if err := ExecuteDDL(ctx, conn, "SELECT cellshift.rebind_restored_tables()"); err != nil {
 		return fmt.Errorf("bind the fence to restored tables: %w", err)
 	}
 	repairs, err := listRepairs(ctx, conn, schema)
@@ -39,7 +39,7 @@ func Install(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name d
 	// One table's failure must not leave the others unfenced.
 	var failures []error
 	for _, repair := range repairs {
-		if err := executeDDL(ctx, conn, repair.sql); err != nil {
+		if err := ExecuteDDL(ctx, conn, repair.sql); err != nil {
 			failures = append(failures, fmt.Errorf("install fence (%s): %w", repair.problem, err))
 			if ctx.Err() != nil || conn.IsClosed() {
 				return errors.Join(failures...)
@@ -48,7 +48,7 @@ func Install(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name d
 	}
 	failures = append(failures, removeObsolete(ctx, conn, listUnfencedTables(schema)), pruneReleasedKeys(ctx, conn), addClaimDigests(ctx, conn, schema))
 	failures = append(failures, refreshPredicates(ctx, conn))
-	if err := executeDDL(ctx, conn, "SELECT cellshift.grant_readers()"); err != nil {
+	if err := ExecuteDDL(ctx, conn, "SELECT cellshift.grant_readers()"); err != nil {
 		failures = append(failures, fmt.Errorf("update the privileges on schema cellshift: %w", err))
 	}
 	if len(repairs) > 0 {
@@ -69,7 +69,7 @@ func ClearPredicates(ctx context.Context, conn *pgx.Conn) error {
 
 // refreshPredicates writes nothing if the filter and the flags are current.
 func refreshPredicates(ctx context.Context, conn *pgx.Conn) error {
-	if err := executeDDL(ctx, conn, "SELECT cellshift.refresh_filter(), cellshift.refresh_import_flag(), cellshift.refresh_fenced_rows_flag()"); err != nil {
+	if err := ExecuteDDL(ctx, conn, "SELECT cellshift.refresh_filter(), cellshift.refresh_import_flag(), cellshift.refresh_fenced_rows_flag()"); err != nil {
 		return fmt.Errorf("refresh the fence's filter: %w", err)
 	}
 	return nil
@@ -103,7 +103,7 @@ func saveSettings(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, n
 	const columns = "(cell_name, key_type, default_columns, unfenced_tables)"
 	values := fmt.Sprintf("(%s, %s, %s, %s)", pg.QuoteLiteral(name), pg.QuoteLiteral(schema.RootKey.GetBaseType()),
 		pg.QuoteArray(schema.DefaultColumns), quoteOIDs(listUnfencedTables(schema)))
-	err := executeDDL(ctx, conn, fmt.Sprintf(`UPDATE cellshift.installation SET %[1]s = %[2]s WHERE %[1]s <> %[2]s;
+	err := ExecuteDDL(ctx, conn, fmt.Sprintf(`UPDATE cellshift.installation SET %[1]s = %[2]s WHERE %[1]s <> %[2]s;
 		SELECT cellshift.set_deadlock_timeout();
 		DO 'BEGIN PERFORM cellshift.create_event_triggers(); EXCEPTION WHEN insufficient_privilege THEN NULL; END'`, columns, values))
 	if err != nil {
@@ -160,7 +160,7 @@ func listRepairs(ctx context.Context, querier pg.Querier, schema *tenancy.Schema
 // removeObsolete removes the fence of unfencedTables, and what dropped or attached tables have left.
 func removeObsolete(ctx context.Context, conn *pgx.Conn, unfencedTables []uint32) error {
 	removal := "SELECT cellshift.remove_obsolete_tables(" + quoteOIDs(unfencedTables) + ")"
-	if err := executeDDL(ctx, conn, removal); err != nil {
+	if err := ExecuteDDL(ctx, conn, removal); err != nil {
 		return fmt.Errorf("remove obsolete fence functions: %w", err)
 	}
 	rows, _ := conn.Query(ctx, `SELECT format('SELECT cellshift.drop_triggers(%L, %L)', relation, array_agg(name))
@@ -170,7 +170,7 @@ func removeObsolete(ctx context.Context, conn *pgx.Conn, unfencedTables []uint32
 		return fmt.Errorf("list obsolete triggers: %w", err)
 	}
 	for _, statement := range statements {
-		if err := executeDDL(ctx, conn, statement); err != nil {
+		if err := ExecuteDDL(ctx, conn, statement); err != nil {
 			return fmt.Errorf("drop obsolete triggers: %w", err)
 		}
 	}

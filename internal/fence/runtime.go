@@ -155,15 +155,15 @@ func installRuntime(ctx context.Context, conn *pgx.Conn) error {
 	}
 	block := fmt.Sprintf(readSQL("install"), pg.QuoteLiteral(tablesSQL), pg.QuoteLiteral(runtimeSQL),
 		formatVersion, pg.QuoteLiteral(runtimeDigest), pg.QuoteLiteral(Publication))
-	if err := executeDDL(ctx, conn, "DO "+pg.QuoteLiteral(block)); err != nil {
+	if err := ExecuteDDL(ctx, conn, "DO "+pg.QuoteLiteral(block)); err != nil {
 		return fmt.Errorf("create schema cellshift: %w", err)
 	}
 	return nil
 }
 
-// executeDDL runs sql in one transaction with a short lock timeout, and retries while a lock is
+// ExecuteDDL runs sql in one transaction with a short lock timeout, and retries while a lock is
 // unavailable. The commit is asynchronous; flushLog makes a series of them durable.
-func executeDDL(ctx context.Context, conn *pgx.Conn, sql string) error {
+func ExecuteDDL(ctx context.Context, conn *pgx.Conn, sql string) error {
 	script := fmt.Sprintf("SET LOCAL synchronous_commit = off; SET LOCAL search_path = pg_catalog, pg_temp; SELECT %s; %s; SET LOCAL lock_timeout = %d; %s",
 		skipEventTriggersSQL, installationLockSQL, ddlLockTimeout.Milliseconds(), sql)
 	deadline := time.Now().Add(ddlRetryTimeout)
@@ -180,11 +180,6 @@ func executeDDL(ctx context.Context, conn *pgx.Conn, sql string) error {
 			return errors.Join(sleepError, err)
 		}
 	}
-}
-
-// ExecuteDDL is executeDDL for the other objects that Cellshift installs in a cell.
-func ExecuteDDL(ctx context.Context, conn *pgx.Conn, sql string) error {
-	return executeDDL(ctx, conn, sql)
 }
 
 // flushLog makes every earlier commit durable.

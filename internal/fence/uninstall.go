@@ -37,7 +37,7 @@ func Uninstall(ctx context.Context, conn *pgx.Conn) error {
 	if err := removeObsolete(ctx, conn, relations); err != nil {
 		return err
 	}
-	err = executeDDL(ctx, conn, requireNoDependentsSQL+
+	err = ExecuteDDL(ctx, conn, requireNoDependentsSQL+
 		"; SET LOCAL cellshift.is_installing = 'on'; DROP PUBLICATION IF EXISTS "+Publication+"; DROP SCHEMA IF EXISTS cellshift CASCADE")
 	if err != nil {
 		return fmt.Errorf("drop schema cellshift: %w", err)

@@ -91,10 +91,10 @@ func ListLongWriters(ctx context.Context, querier pg.Querier, tenant domain.Tena
 }
 
 // CancelWriters terminates the sessions of the tenant's writers that are at least age old, if a freeze
-// is waiting for them. It returns their descriptions, and whether it has spared a writer that was waiting for one of them.
-func CancelWriters(ctx context.Context, querier pg.Querier, tenant domain.TenantKey, age time.Duration) (descriptions []string, hasSpared bool, err error) {
-	err = querier.QueryRow(ctx, "SELECT * FROM cellshift.cancel_writers($1, $2)", tenant, age).Scan(&descriptions, &hasSpared)
-	return descriptions, hasSpared, wrapError("cancel long writers", tenant, err)
+// is waiting for them. It returns their descriptions, and whether it has skipped a writer that was waiting for one of them.
+func CancelWriters(ctx context.Context, querier pg.Querier, tenant domain.TenantKey, age time.Duration) (descriptions []string, hasSkipped bool, err error) {
+	err = querier.QueryRow(ctx, "SELECT * FROM cellshift.cancel_writers($1, $2)", tenant, age).Scan(&descriptions, &hasSkipped)
+	return descriptions, hasSkipped, wrapError("cancel long writers", tenant, err)
 }
 
 // pollUntil calls check until it returns true or an error. The interval is a quarter of the

@@ -18,8 +18,8 @@ import (
 var expressionEntryPattern = regexp.MustCompile(
 	`^\d+; (2604 \d+ DEFAULT|\d+ \d+ (TABLE|FOREIGN TABLE|INDEX|(CHECK |FK )?CONSTRAINT|DOMAIN|STATISTICS|(MATERIALIZED )?VIEW|POLICY|TRIGGER|RULE|FUNCTION|PROCEDURE|SEQUENCE)) `)
 
-// lendPrivilegesSQL returns a GRANT and its REVOKE for each privilege that role $1, or an owner in $2, lacks until the archive's own grants are restored.
-const lendPrivilegesSQL = `
+// temporaryGrantsSQL returns a GRANT and its REVOKE for each privilege that role $1, or an owner in $2, lacks until the archive's own grants are restored.
+const temporaryGrantsSQL = `
 SELECT format('GRANT %s TO %I', privilege, role_name), format('REVOKE %s FROM %I', privilege, role_name) FROM (
     SELECT format('%s ON SCHEMA %I', name, nspname), role_name FROM pg_namespace, unnest($2::text[]) role_name, unnest('{USAGE, CREATE}'::text[]) name
     WHERE NOT starts_with(nspname, 'pg_') AND nspname <> 'information_schema' AND NOT has_schema_privilege(role_name, oid, name)
@@ -59,7 +59,7 @@ func restoreEntries(ctx context.Context, entries string, to Access, restore func
 			count = len(lines)
 		}
 		if usesRole {
-			err = lendPrivileges(ctx, admin, config.User, owners, func() error { return restore(lines[:count], to.RoleDSN) })
+			err = runWithTemporaryGrants(ctx, admin, config.User, owners, func() error { return restore(lines[:count], to.RoleDSN) })
 		} else {
 			err = restore(lines[:count], to.AdminDSN)
 		}
@@ -68,11 +68,11 @@ func restoreEntries(ctx context.Context, entries string, to Access, restore func
 	return err
 }
 
-// lendPrivileges keeps them if work fails, since the database is then dropped.
-func lendPrivileges(ctx context.Context, admin *pgx.Conn, role string, owners []string, work func() error) error {
+// runWithTemporaryGrants does not revoke them if work fails, since the database is then dropped.
+func runWithTemporaryGrants(ctx context.Context, admin *pgx.Conn, role string, owners []string, work func() error) error {
 	var grants, revocations strings.Builder
 	var grant, revocation string
-	rows, _ := admin.Query(ctx, lendPrivilegesSQL, role, owners) // ForEachRow reports the error.
+	rows, _ := admin.Query(ctx, temporaryGrantsSQL, role, owners) // ForEachRow reports the error.
 	_, err := pgx.ForEachRow(rows, []any{&grant, &revocation}, func() error {
 		grants.WriteString(grant + ";")
 		revocations.WriteString(revocation + ";")

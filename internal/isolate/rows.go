@@ -70,7 +70,7 @@ func copyUnownedRows(ctx context.Context, from, to domain.DSN) error {
 			return fmt.Errorf("list reference and local tables: %w", err)
 		}
 		for _, table := range tables {
-			if err := useContext(ctx, writer, contexts, table.Name, func() error { return table.copyRows(ctx, template, writer) }); err != nil {
+			if err := runInExpressionContext(ctx, writer, contexts, table.Name, func() error { return table.copyRows(ctx, template, writer) }); err != nil {
 				return fmt.Errorf("copy rows of %s: %w", table.Name, err)
 			}
 		}
@@ -99,7 +99,7 @@ func refreshViews(ctx context.Context, template *pgx.Conn, to domain.DSN) error 
 	}
 	for _, name := range viewNames {
 		// The server itself makes a refresh a security-restricted operation.
-		err := useContext(ctx, writer, contexts, name, func() error {
+		err := runInExpressionContext(ctx, writer, contexts, name, func() error {
 			return writer.PgConn().Exec(ctx, "REFRESH MATERIALIZED VIEW "+name).Close()
 		})
 		if err != nil {
@@ -109,8 +109,8 @@ func refreshViews(ctx context.Context, template *pgx.Conn, to domain.DSN) error 
 	return nil
 }
 
-// useContext runs work in a transaction of writer, with the one of contexts that belongs to relationName.
-func useContext(ctx context.Context, writer *pgx.Conn, contexts map[uint32]pg.ExpressionContext, relationName string, work func() error) error {
+// runInExpressionContext runs work in a transaction of writer, with the one of contexts that belongs to relationName.
+func runInExpressionContext(ctx context.Context, writer *pgx.Conn, contexts map[uint32]pg.ExpressionContext, relationName string, work func() error) error {
 	var oid uint32
 	if err := writer.QueryRow(ctx, "SELECT $1::text::regclass::oid", relationName).Scan(&oid); err != nil {
 		return err

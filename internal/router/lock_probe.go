@@ -45,7 +45,7 @@ func (s *session) recordLockRisks(info *sqlscan.Statement, sql string) {
 }
 
 // sendLockProbe precedes the guard of a transaction that has a history. info is the next statement, or nil for several.
-// A move can last for days, so the lock table is read only during a cutover attempt, or if the statements leave a doubt.
+// A move can last for days, so the lock table is read only during a cutover attempt, or if an earlier statement can have taken an advisory lock.
 func (s *session) sendLockProbe(info *sqlscan.Statement) {
 	h := s.history
 	if h == nil || h.isReplaying || !s.transaction.isStarted || s.route == nil {
@@ -55,14 +55,14 @@ func (s *session) sendLockProbe(info *sqlscan.Statement) {
 		s.sendInternal(lockProbeStatement, noArguments, originLockProbe)
 		return
 	}
-	// A freeze can precede the news of its attempt, and refuses only a transaction's first write.
-	mayMeetFreeze := !h.hasProbedWrite && (info == nil || info.Kind != sqlscan.KindSelect || !s.request.hasOneStatement)
-	h.hasProbedWrite = h.hasProbedWrite || mayMeetFreeze && info != nil && info.Kind == sqlscan.KindOther
+	// A freeze can precede the route update for its attempt, and refuses only a transaction's first write.
+	mayWaitForFreeze := !h.hasProbedWrite && (info == nil || info.Kind != sqlscan.KindSelect || !s.request.hasOneStatement)
+	h.hasProbedWrite = h.hasProbedWrite || mayWaitForFreeze && info != nil && info.Kind == sqlscan.KindOther
 	s.round.hasNoAdvisoryLock = !h.earlierLocks.hasAdvisoryLock && !s.group.Catalog.MayTakeAdvisoryLocks()
 	switch {
-	case !s.round.hasNoAdvisoryLock && mayMeetFreeze:
+	case !s.round.hasNoAdvisoryLock && mayWaitForFreeze:
 		s.sendInternal(lockProbeStatement, noArguments, originLockProbe)
-	case s.round.hasNoAdvisoryLock && !h.earlierLocks.hasOtherLock && (mayMeetFreeze || info != nil && info.Flags.Has(sqlscan.FlagNeedsPrimary)):
+	case s.round.hasNoAdvisoryLock && !h.earlierLocks.hasOtherLock && (mayWaitForFreeze || info != nil && info.Flags.Has(sqlscan.FlagNeedsPrimary)):
 		s.sendInternal(readProbeStatement, noArguments, originReadProbe)
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
-// AssignmentPath leads from a row to the shared row that has to travel with it: the row that Reference
+// AssignmentPath leads from a row to the shared row that must move with it: the row that Reference
 // names, or the shared ancestor of that row.
 type AssignmentPath struct {
 	Reference *Reference
@@ -71,7 +71,7 @@ func (path AssignmentPath) GetKeysQuery(alias, fromSQL string) string {
 	const assignedAlias = "cellshift_assigned"
 	reference := path.Reference
 	selectColumns := func(columns []Column) string {
-		values := sliceutil.Map(columns, func(column Column) string { return column.qualify(alias) })
+		values := sliceutil.Map(columns, func(column Column) string { return column.Qualify(alias) })
 		return fmt.Sprintf("(SELECT DISTINCT %s %s AND %s) AS %s", strings.Join(values, ", "), fromSQL, reference.GetNamingPredicate(alias), alias)
 	}
 	if len(path.links) == 0 {

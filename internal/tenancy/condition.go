@@ -73,7 +73,7 @@ func (conditions conditions) getPredicate(alias string) string {
 	return joinAnd(sliceutil.Map(conditions, func(condition condition) string {
 		terms := sliceutil.Map(condition.values, func(value string) string { return compareWithConstant(condition.column, alias, value) })
 		if condition.matchesNull {
-			terms = append(terms, condition.column.qualify(alias)+" IS NULL")
+			terms = append(terms, condition.column.Qualify(alias)+" IS NULL")
 		}
 		return joinOr(terms...)
 	})...)

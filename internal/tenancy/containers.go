@@ -55,7 +55,7 @@ func FindContainers(ctx context.Context, querier pg.Querier, root *Table, key Co
 	var fields []string
 	for _, column := range root.Columns {
 		if class := column.dataType.getClass(); column == key || class.isString() || class == classUUID {
-			fields = append(fields, fmt.Sprintf(`(%s, %s::text COLLATE "C")`, pg.QuoteLiteral(column.Name), column.qualify("cellshift_root")))
+			fields = append(fields, fmt.Sprintf(`(%s, %s::text COLLATE "C")`, pg.QuoteLiteral(column.Name), column.Qualify("cellshift_root")))
 		}
 	}
 	prefixPattern := "^(tenant|org|organization|account|customer|client|" + regexp.QuoteMeta(strings.TrimSuffix(root.Name.Name, "s")) + ")s?[_-]?$"

@@ -85,7 +85,7 @@ func (cycle *cycle) getKeyColumns(table *Table) []Column {
 
 // getRowIdentity returns text that distinguishes a row from all others that a walk can return to.
 func (cycle *cycle) getRowIdentity(table *Table, alias string) string {
-	columns := sliceutil.Map(cycle.getKeyColumns(table), func(column Column) string { return column.qualify(alias) })
+	columns := sliceutil.Map(cycle.getKeyColumns(table), func(column Column) string { return column.Qualify(alias) })
 	return fmt.Sprintf("ROW(%d, %s)::pg_catalog.text", slices.Index(cycle.tables, table), strings.Join(columns, ", "))
 }
 

@@ -46,20 +46,20 @@ func areComparable(column, key Column) bool {
 // getBaseValue strips domains, because no operator accepts a domain over an enum.
 func getBaseValue(column Column, alias string) string {
 	if column.dataType.Kind == "d" {
-		return column.qualify(alias) + "::" + column.GetBaseType()
+		return column.Qualify(alias) + "::" + column.GetBaseType()
 	}
-	return column.qualify(alias)
+	return column.Qualify(alias)
 }
 
 // getText returns column as text in the default collation.
 func getText(column Column, alias string) string {
 	switch {
 	case column.dataType.getClass() == classNumeric:
-		return "pg_catalog.trim_scale(" + column.qualify(alias) + ")::pg_catalog.text"
+		return "pg_catalog.trim_scale(" + column.Qualify(alias) + ")::pg_catalog.text"
 	case column.Collation != "":
-		return "(" + column.qualify(alias) + "::pg_catalog.text COLLATE " + defaultCollation + ")"
+		return "(" + column.Qualify(alias) + "::pg_catalog.text COLLATE " + defaultCollation + ")"
 	default:
-		return column.qualify(alias) + "::pg_catalog.text"
+		return column.Qualify(alias) + "::pg_catalog.text"
 	}
 }
 

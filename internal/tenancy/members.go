@@ -98,7 +98,7 @@ func (cycle *cycle) selectKeys(table *Table, alias, isCertain string) string {
 	for index, key := range cycle.keys {
 		value := "NULL"
 		if key.table == table {
-			value = key.column.qualify(alias)
+			value = key.column.Qualify(alias)
 		}
 		value += "::" + key.column.GetBaseType()
 		if key.column.Collation != "" {
@@ -114,5 +114,5 @@ func (alternative *alternative) isApplicable(alias string) string {
 	if alternative.link != nil {
 		return alternative.link.namesParent(alias)
 	}
-	return joinAnd(alternative.getCondition(alias), alternative.column.qualify(alias)+" IS NOT NULL")
+	return joinAnd(alternative.getCondition(alias), alternative.column.Qualify(alias)+" IS NOT NULL")
 }

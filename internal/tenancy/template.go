@@ -20,9 +20,7 @@ const (
 )
 
 // Qualify returns the column of the row called alias.
-func (column Column) Qualify(alias string) string { return column.qualify(alias) }
-
-func (column Column) qualify(alias string) string {
+func (column Column) Qualify(alias string) string {
 	if alias == TemplateRow {
 		return placeholderDelimiter + columnPrefix + column.Name + placeholderDelimiter
 	}
@@ -57,7 +55,7 @@ func (table *Table) GetClaimantTemplate() string {
 // GetKeyHashTemplates returns GetKeyHashExpression and GetKeyDigestExpression of the parent row as templates.
 func (link *ParentLink) GetKeyHashTemplates() (hash, digest string) {
 	formatConstant := func(text string) string { return placeholderDelimiter + constantPrefix + text + placeholderDelimiter }
-	value := link.ParentColumn.qualify(TemplateRow)
+	value := link.ParentColumn.Qualify(TemplateRow)
 	return link.formatKeyHash(value, formatConstant(link.getHashSeed())), link.formatKeyDigest(value, formatConstant(link.getKeyName()))
 }
 

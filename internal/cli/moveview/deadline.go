@@ -29,6 +29,6 @@ func listDeadlineFields(move *cellshiftv1.Move) []field {
 	return fields
 }
 
-func formatTime(moment *timestamppb.Timestamp) string {
-	return moment.AsTime().Local().Format("2006-01-02 15:04 MST")
+func formatTime(timestamp *timestamppb.Timestamp) string {
+	return timestamp.AsTime().Local().Format("2006-01-02 15:04 MST")
 }

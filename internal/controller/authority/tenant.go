@@ -78,9 +78,9 @@ func NewID() string {
 	return strings.ToLower(rand.Text()[:16])
 }
 
-// NewTimeKey returns a key that sorts by moment.
-func NewTimeKey(moment time.Time, id string) string {
-	return fmt.Sprintf("%020d-%s", moment.UnixNano(), id)
+// NewTimeKey returns a key that sorts by timestamp.
+func NewTimeKey(timestamp time.Time, id string) string {
+	return fmt.Sprintf("%020d-%s", timestamp.UnixNano(), id)
 }
 
 // GetRoutedCell returns the cell of the tenant's route, or "" if it has none.

@@ -10,7 +10,7 @@ import (
 )
 
 // DeleteTenant removes the route of a tenant that has no root row. It changes no cell, so a root row
-// that is inserted during or after the call is accepted, and reviveTenants restores its route.
+// that is inserted during or after the call is accepted, and restoreDeletedTenants restores its route.
 func (f *Fleet) DeleteTenant(ctx context.Context, tenant authority.Tenant) error {
 	if tenant.GetIsDeleted() {
 		return nil
@@ -35,8 +35,8 @@ func (f *Fleet) DeleteTenant(ctx context.Context, tenant authority.Tenant) error
 	})
 }
 
-// reviveTenants restores the routes of the cell's deleted tenants that have a root row again.
-func (f *Fleet) reviveTenants(ctx context.Context, s session, schema *tenancy.Schema) error {
+// restoreDeletedTenants restores the routes of the cell's deleted tenants that have a root row again.
+func (f *Fleet) restoreDeletedTenants(ctx context.Context, s session, schema *tenancy.Schema) error {
 	var deleted []domain.TenantKey
 	for _, tenant := range f.tenants.listTenants(f.tenants.deleted) {
 		if tenant.GetCell() == s.name {
@@ -46,11 +46,11 @@ func (f *Fleet) reviveTenants(ctx context.Context, s session, schema *tenancy.Sc
 	if len(deleted) == 0 {
 		return nil
 	}
-	revived, err := fence.FilterRoots(ctx, s, schema, deleted)
+	restored, err := fence.FilterRoots(ctx, s, schema, deleted)
 	if err != nil {
 		return err
 	}
-	return forEach(ctx, revived, func(ctx context.Context, key domain.TenantKey) error {
+	return forEach(ctx, restored, func(ctx context.Context, key domain.TenantKey) error {
 		_, err := f.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
 			tenant.IsDeleted = false
 			return nil

@@ -74,7 +74,7 @@ func (f *Fleet) installFence(ctx context.Context, s session) (schema *tenancy.Sc
 			return err
 		}
 		// The cell's monitor reports a refused login, and tries again.
-		if err := f.leaveSuperuser(ctx, s); err != nil && !errors.Is(err, cellrole.ErrLoginRefused) {
+		if err := f.switchToCellRole(ctx, s); err != nil && !errors.Is(err, cellrole.ErrLoginRefused) {
 			return err
 		}
 		if err := cellrole.ReconcileAccess(ctx, s.Conn); err != nil {
@@ -141,7 +141,7 @@ func (f *Fleet) ApplyTenancy(ctx context.Context, file []byte) (*cellshiftv1.App
 		document.Content = file
 		return nil
 	})
-	if err = errors.Join(err, f.store.Synchronize(ctx)); err != nil {
+	if err := errors.Join(err, f.store.Synchronize(ctx)); err != nil {
 		return nil, err
 	}
 	response := &cellshiftv1.ApplyTenancyResponse{}

@@ -182,7 +182,7 @@ func (m *monitor) runSlowLoop(ctx context.Context, s session) {
 		if s.needsRole() && role.isDue() && m.fleet.store.IsAvailable() {
 			m.runStep(ctx, "superuser", maintenanceTimeout, func(ctx context.Context) error {
 				defer role.postponeStep(time.Now(), roleInterval)
-				return lockInstallation(ctx, s, func() error { return m.fleet.leaveSuperuser(ctx, s) })
+				return lockInstallation(ctx, s, func() error { return m.fleet.switchToCellRole(ctx, s) })
 			})
 		} else if !s.needsRole() {
 			m.reportStep(ctx, "superuser", nil)

@@ -43,7 +43,7 @@ func (f *Fleet) claimRootRows(ctx context.Context, s session, schema *tenancy.Sc
 	if err := f.confirmClaims(ctx, s.name, f.listPendingClaims(s.name)); err != nil {
 		return err
 	}
-	return f.reviveTenants(ctx, s, schema)
+	return f.restoreDeletedTenants(ctx, s, schema)
 }
 
 func (f *Fleet) claimKeys(ctx context.Context, name string, keys []domain.TenantKey) error {

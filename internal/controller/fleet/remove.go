@@ -46,7 +46,7 @@ func (f *Fleet) RemoveCell(ctx context.Context, request *cellshiftv1.RemoveCellR
 		record.State = authorityv1.CellState_CELL_STATE_REMOVING
 		return nil
 	})
-	if err = errors.Join(err, f.store.Synchronize(ctx)); err != nil {
+	if err := errors.Join(err, f.store.Synchronize(ctx)); err != nil {
 		return 0, err
 	}
 	guard := f.store.Cells.NewGuard(name, f.store.Cells.GetEntry(name).Revision)

@@ -78,7 +78,7 @@ func (f *Fleet) findDatabaseRecord(ctx context.Context, admin session, dsn domai
 		return nil, fmt.Errorf("read the database's identity: %w", err)
 	}
 	address, err := readAddress(ctx, admin, dsn)
-	if err = errors.Join(err, f.store.Synchronize(ctx)); err != nil {
+	if err := errors.Join(err, f.store.Synchronize(ctx)); err != nil {
 		return nil, err
 	}
 	isMatch := func(record *authorityv1.Cell) bool {
@@ -117,15 +117,15 @@ func (f *Fleet) installRole(ctx context.Context, admin session) error {
 		record.RoleDsn = string(roleDSN)
 		return nil
 	})
-	if err = errors.Join(err, f.store.Synchronize(ctx)); err != nil {
+	if err := errors.Join(err, f.store.Synchronize(ctx)); err != nil {
 		return err
 	}
 	return endOtherSessions(ctx, admin)
 }
 
-// leaveSuperuser gives a role to a cell that an earlier release has added.
+// switchToCellRole gives a role to a cell that an earlier release has added.
 // It returns nil or cellrole.ErrLoginRefused if s, which holds the installation lock, is the session in which to continue.
-func (f *Fleet) leaveSuperuser(ctx context.Context, s session) error {
+func (f *Fleet) switchToCellRole(ctx context.Context, s session) error {
 	if !s.needsRole() {
 		return nil
 	}

@@ -44,14 +44,14 @@ func (f *Fleet) ListWarnings(tenant authority.Tenant) (warnings []string) {
 	slices.Sort(cells)
 	for _, name := range slices.Compact(cells) {
 		write := f.store.FleetStatus.Get().GetCells()[name].GetUnguardedWrites()[string(tenant.Key)]
-		switch moment := write.GetTime().AsTime().Format(time.TimeOnly + " MST"); {
+		switch timeText := write.GetTime().AsTime().Format(time.TimeOnly + " MST"); {
 		case write == nil:
 		case write.GetIsRefused():
 			warnings = append(warnings, fmt.Sprintf("at %s, cell %s refused a write to the tenant's fenced copy by %s; "+
-				"if that is a cell-wide job, give its table hide_unowned or filter it with cellshift.is_owned, and otherwise connect it through a router", moment, name, write.GetSession()))
+				"if that is a cell-wide job, give its table hide_unowned or filter it with cellshift.is_owned, and otherwise connect it through a router", timeText, name, write.GetSession()))
 		default:
 			warnings = append(warnings, fmt.Sprintf("at %s, %s wrote the tenant on cell %s without the guard, so after a cutover it would read stale rows; "+
-				"connect it through a router, or call cellshift.check_owner in each transaction", moment, write.GetSession(), name))
+				"connect it through a router, or call cellshift.check_owner in each transaction", timeText, write.GetSession(), name))
 		}
 	}
 	return warnings

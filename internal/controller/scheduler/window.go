@@ -70,20 +70,20 @@ func parseMinute(text string) (int, error) {
 	if text == "24:00" {
 		return 24 * 60, nil
 	}
-	moment, err := time.Parse("15:04", text)
+	timestamp, err := time.Parse("15:04", text)
 	if err != nil {
 		return 0, fmt.Errorf("%q is not a time of day", text)
 	}
-	return getMinute(moment), nil
+	return getMinute(timestamp), nil
 }
 
-func getMinute(moment time.Time) int {
-	return 60*moment.Hour() + moment.Minute()
+func getMinute(timestamp time.Time) int {
+	return 60*timestamp.Hour() + timestamp.Minute()
 }
 
-// Contains reports whether moment is inside the window.
-func (w Window) Contains(moment time.Time) bool {
-	local := moment.In(w.location)
+// Contains reports whether timestamp is inside the window.
+func (w Window) Contains(timestamp time.Time) bool {
+	local := timestamp.In(w.location)
 	minute, today := getMinute(local), local.Weekday()
 	if w.startMinute < w.endMinute {
 		return w.days[today] && minute >= w.startMinute && minute < w.endMinute
@@ -94,7 +94,7 @@ func (w Window) Contains(moment time.Time) bool {
 // IsWindowOpen reports whether automatic cutovers are allowed now.
 func (s *Scheduler) IsWindowOpen() bool { return s.isWindowOpenAt(time.Now()) }
 
-func (s *Scheduler) isWindowOpenAt(moment time.Time) bool {
+func (s *Scheduler) isWindowOpenAt(timestamp time.Time) bool {
 	texts := s.store.Settings.Get().GetCutoverWindows()
 	return len(texts) == 0 || slices.ContainsFunc(texts, func(text string) bool {
 		cached, isCached := s.windows.Load(text)
@@ -106,6 +106,6 @@ func (s *Scheduler) isWindowOpenAt(moment time.Time) bool {
 			cached, _ = s.windows.LoadOrStore(text, window)
 		}
 		window, _ := cached.(Window)
-		return window.Contains(moment)
+		return window.Contains(timestamp)
 	})
 }

@@ -1,4 +1,4 @@
--- Two advisory locks that spare a router's clients an error or a retry during a cutover. Safety depends on neither.
+-- Two advisory locks that prevent an error or a retry for a router's clients during a cutover. Safety depends on neither.
 -- Both have two keys. The first is 'CSPL' or 'CSPA' as an integer; the router's lock probe ignores the former.
 
 -- Precedes a locking read, such as SELECT FOR UPDATE, of a moving tenant. If the transaction then met a freeze at its first write, it

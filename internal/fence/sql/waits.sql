@@ -67,20 +67,20 @@ BEGIN
 END $$;
 
 -- Terminates the writers of at least minimum_age, only while a freeze waits for them, and returns their descriptions.
--- One that waits for another of them is spared, since it may be short.
-CREATE OR REPLACE FUNCTION cellshift.cancel_writers(tenant_key text, minimum_age interval, OUT descriptions text[], OUT has_spared boolean)
+-- One that waits for another of them is skipped, since it may be short.
+CREATE OR REPLACE FUNCTION cellshift.cancel_writers(tenant_key text, minimum_age interval, OUT descriptions text[], OUT has_skipped boolean)
 LANGUAGE plpgsql AS $$
 DECLARE
     pids integer[];
     listed_at timestamptz := clock_timestamp();
 BEGIN
-    has_spared := false;
+    has_skipped := false;
     IF EXISTS (SELECT FROM cellshift.advisory_lock WHERE key = cellshift.get_write_lock(tenant_key) AND is_exclusive AND NOT granted) THEN
         -- The selection is complete before the first termination, which unblocks other writers.
         WITH writer AS MATERIALIZED (SELECT * FROM cellshift.list_writers(tenant_key, minimum_age) WHERE is_cancellable),
         classified AS MATERIALIZED (SELECT *, pg_blocking_pids(writer_pid) && ARRAY(SELECT writer_pid FROM writer) AS is_blocked FROM writer)
         SELECT array_agg(writer_pid) FILTER (WHERE NOT is_blocked), array_agg(writer_description) FILTER (WHERE NOT is_blocked), coalesce(bool_or(is_blocked), false)
-        INTO pids, descriptions, has_spared FROM classified;
+        INTO pids, descriptions, has_skipped FROM classified;
         descriptions := ARRAY(SELECT description FROM unnest(pids, descriptions) AS selected(pid, description) WHERE cellshift.terminate_transaction(pid, listed_at));
     END IF;
 END $$;

@@ -40,7 +40,7 @@ type Pools struct {
 	// JobSlots limits the jobs of each class that are connected to the cell.
 	JobSlots                 [jobClassCount]*semaphore.Weighted
 	Snapshots, Reads, Writes *pg.Pool
-	// Standbys take the place of Reads in that order.
+	// Standbys serve the copy's reads instead of Reads. The first usable one is selected.
 	Standbys standby.Servers
 	// The checks in a cutover's pause have their own connections, whose caches are warm.
 	catalogChecks, SequenceChecks, DefinitionChecks *pg.Pool

@@ -74,7 +74,8 @@ func (cutover *Cutover) sealSource(ctx context.Context, signal fence.FreezeSigna
 	freezing.Wait()
 	cutover.timeline.DrainMs = max(0, drainMs-cutover.timeline.FreezeMs)
 	// A drain succeeds only after the freeze.
-	if err = cmp.Or(freezeErr, explainTimeout(drainContext, err)); err != nil {
+	err = cmp.Or(freezeErr, explainTimeout(drainContext, err))
+	if err != nil {
 		if frozen != nil {
 			err = errors.Join(err, frozen.Release(ctx))
 		}

@@ -9,10 +9,8 @@ import (
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
-const (
-	// maxSlotDuration keeps a job that waits for something else from delaying the others.
-	maxSlotDuration = 500 * time.Millisecond
-)
+// maxSlotDuration keeps a job that waits for something else from delaying the others.
+const maxSlotDuration = 500 * time.Millisecond
 
 // Slots makes a mover prepare and attempt simultaneous cutovers one after another, in the order of their requests.
 // Both steps are bound by the processors, so overlapping them would lengthen each pause without ending the last one sooner.

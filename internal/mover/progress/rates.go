@@ -63,8 +63,8 @@ func (sample rateSample) getPercentRate(earlier rateSample) float64 {
 	return (sample.percent - earlier.percent) / max(sample.at.Sub(earlier.at), time.Millisecond).Seconds()
 }
 
-// findSample returns the index of the last sample that is not after moment, or 0.
-func (meter *rateMeter) findSample(moment time.Time) int {
-	index, _ := slices.BinarySearchFunc(meter.samples, moment.Add(1), func(sample rateSample, target time.Time) int { return sample.at.Compare(target) })
+// findSample returns the index of the last sample that is not after timestamp, or 0.
+func (meter *rateMeter) findSample(timestamp time.Time) int {
+	index, _ := slices.BinarySearchFunc(meter.samples, timestamp.Add(1), func(sample rateSample, target time.Time) int { return sample.at.Compare(target) })
 	return max(0, index-1)
 }

@@ -33,7 +33,7 @@ const (
 	// writerAgeLifetime is how long the greatest age of a writer describes the tenant.
 	writerAgeLifetime   = 10 * time.Second
 	maxNamedWriterCount = 3
-	// minCancelledAge spares short writers. A freeze that cancels waits up to this long for a young one.
+	// minCancelledAge exempts short writers. A freeze that cancels waits up to this long for one.
 	minCancelledAge          = time.Second
 	cancellationPollInterval = 20 * time.Millisecond
 )
@@ -228,15 +228,15 @@ func (loop *roundLoop) attemptCancellation(ctx context.Context) error {
 func (run *run) cancelWriters(ctx context.Context, age time.Duration) error {
 	return run.source.Snapshots.Use(ctx, func(conn *pgx.Conn) error {
 		for {
-			descriptions, hasSpared, err := fence.CancelWriters(ctx, conn, run.Lease.Tenant, age)
+			descriptions, hasSkipped, err := fence.CancelWriters(ctx, conn, run.Lease.Tenant, age)
 			for _, description := range descriptions {
 				run.Logger.Warn("cancelled a long writer", "transaction", description)
 			}
 			delay := cancellationPollInterval
-			if hasSpared {
-				delay = age / 2 // A spared writer can be old only because it has waited, so it gets time to finish.
+			if hasSkipped {
+				delay = age / 2 // A skipped writer can be old only because it has waited, so it gets time to finish.
 			}
-			if err = cmp.Or(err, pg.Sleep(ctx, delay)); err != nil {
+			if err := cmp.Or(err, pg.Sleep(ctx, delay)); err != nil {
 				return err
 			}
 		}

@@ -45,7 +45,7 @@ type CellLimiter struct {
 	activeJobs atomic.Int64
 	// isLimiting is set when a stream has had to wait for the budget.
 	isLimiting atomic.Bool
-	// chargedBytes counts those of the current window.
+	// chargedBytes counts the bytes that were charged in the current window.
 	chargedBytes atomic.Int64
 
 	mutex     sync.Mutex

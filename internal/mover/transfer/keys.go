@@ -36,7 +36,7 @@ type Replacement struct {
 	err     error
 }
 
-// OpenConnections opens the few connections that an urgent replacement and the checks beside it need.
+// OpenConnections opens the connections that an urgent replacement and the checks beside it need.
 func (applier *Applier) OpenConnections(ctx context.Context) error {
 	return cmp.Or(applier.Source.OpenConnections(ctx, 1+reservedSourceCount), applier.Target.OpenConnections(ctx, 1+reservedTargetCount))
 }

@@ -62,7 +62,8 @@ func (r *ReadReplayer) ReplayRead(target *Pool, read Read) {
 		err = r.refreshVolatileNames()
 	}
 	if err == nil && !r.hasVolatileName(read.Functions) {
-		if err = r.runRead(read); err == nil || IsStatementError(err) {
+		err = r.runRead(read)
+		if err == nil || IsStatementError(err) {
 			_, err = r.backend.Query(endReplaySQL)
 		}
 	}
