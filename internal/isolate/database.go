@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/cellrole"
 )
 
 // createDatabaseSQL reads the locale columns through JSON, because their names differ between versions.
@@ -26,7 +28,7 @@ SELECT statement FROM (
     UNION ALL
     SELECT 2, format('GRANT %s ON DATABASE %I TO %s%s', privilege_type, $1::text,
                      CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END, CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END)
-    FROM pg_database, aclexplode(datacl) WHERE datname = current_database() AND NOT starts_with(grantee::regrole::text, 'cellshift_cell_')
+    FROM pg_database, aclexplode(datacl) WHERE datname = current_database() AND NOT starts_with(grantee::regrole::text, '` + cellrole.NamePrefix + `')
     UNION ALL
     SELECT 3, format('SELECT pg_catalog.set_config(%1$L, %2$L, true); ALTER %3$s DATABASE %4$I SET %1$I FROM CURRENT',
                      option_name, option_value, CASE WHEN setrole <> 0 THEN format('ROLE %s IN', setrole::regrole) END, $1::text)

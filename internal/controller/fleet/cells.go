@@ -95,6 +95,13 @@ func readAddress(ctx context.Context, s session, dsn domain.DSN) (*cellshiftv1.C
 	return address, nil
 }
 
+func hasFenceSchema(ctx context.Context, s session) (exists bool, err error) {
+	if err := s.QueryRow(ctx, `SELECT to_regnamespace('cellshift') IS NOT NULL`).Scan(&exists); err != nil {
+		return false, fmt.Errorf("find schema cellshift: %w", err)
+	}
+	return exists, nil
+}
+
 // recordCell stores the DSNs of access.
 func (f *Fleet) recordCell(ctx context.Context, s session, schema *tenancy.Schema, access *authorityv1.Cell, isIsolated bool) error {
 	identity, err := f.readUniqueIdentity(ctx, s)
@@ -105,9 +112,9 @@ func (f *Fleet) recordCell(ctx context.Context, s session, schema *tenancy.Schem
 	if err != nil {
 		return err
 	}
-	var isInstalled bool
-	if err := s.QueryRow(ctx, `SELECT to_regnamespace('cellshift') IS NOT NULL`).Scan(&isInstalled); err != nil {
-		return fmt.Errorf("find schema cellshift: %w", err)
+	isInstalled, err := hasFenceSchema(ctx, s)
+	if err != nil {
+		return err
 	}
 	// For a ready cell the call only replaces the DSN, which a duplicate must not prevent.
 	if f.store.Cells.Get(s.name).GetState() != authorityv1.CellState_CELL_STATE_READY {

@@ -180,8 +180,7 @@ func restoreRole(ctx context.Context, name string, record *authorityv1.Cell) err
 		}
 	}
 	return useSuperuser(ctx, name, record, func(admin session) error {
-		var isInstalled bool
-		if err := admin.QueryRow(ctx, "SELECT to_regnamespace('cellshift') IS NOT NULL").Scan(&isInstalled); err != nil || !isInstalled {
+		if isInstalled, err := hasFenceSchema(ctx, admin); err != nil || !isInstalled {
 			record.RoleDsn = ""
 			return err
 		}

@@ -79,12 +79,12 @@ func forecastMove(move *cellshiftv1.Move, now, deadline time.Time, isWindowOpenA
 
 // describeSpeedRemedy names the change that makes the copy speedFactor times as fast. speedFactor is not positive and finite after the deadline.
 func describeSpeedRemedy(move *cellshiftv1.Move, speedFactor float64) string {
-	progress, isReachable := move.GetProgress(), speedFactor > 0 && !math.IsInf(speedFactor, 0)
+	progress, isAchievable := move.GetProgress(), speedFactor > 0 && !math.IsInf(speedFactor, 0)
 	var remedy string
 	switch progress.GetBottleneck() {
 	case cellshiftv1.Bottleneck_BOTTLENECK_MAX_RATE:
 		remedy = "remove the rate limit with `cellshift move limits --max-rate 0`"
-		if rate := speedMargin * speedFactor * float64(move.GetOptions().GetLimits().GetMaxBytesPerSecond()); isReachable && rate < math.MaxInt64 {
+		if rate := speedMargin * speedFactor * float64(move.GetOptions().GetLimits().GetMaxBytesPerSecond()); isAchievable && rate < math.MaxInt64 {
 			remedy = "raise --max-rate to " + textformat.FormatBytes(int64(rate)) + " with `cellshift move limits`"
 		}
 	case cellshiftv1.Bottleneck_BOTTLENECK_MAX_STREAMS:
@@ -96,7 +96,7 @@ func describeSpeedRemedy(move *cellshiftv1.Move, speedFactor float64) string {
 	case cellshiftv1.Bottleneck_BOTTLENECK_UNSPECIFIED:
 		remedy = "no limit of Cellshift slows it, so pause other moves or give the cells and the mover more capacity"
 	}
-	if !isReachable {
+	if !isAchievable {
 		return remedy
 	}
 	return fmt.Sprintf("the copy must be %.1f times as fast: %s", math.Ceil(10*speedFactor)/10, remedy)

@@ -92,7 +92,7 @@ BEGIN
     END IF;
 END $$;
 
--- An event trigger of its own offsets new sequences.
+-- Ignores can_add_sequences: without the schema cellshift_admin, a separate event trigger offsets new sequences.
 CREATE OR REPLACE FUNCTION cellshift.update_fence(relations oid[], can_add_sequences boolean) RETURNS void
 LANGUAGE sql RETURN cellshift.reconcile_tables(relations);
 

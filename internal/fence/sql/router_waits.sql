@@ -35,7 +35,7 @@ BEGIN
         ELSE pg_advisory_unlock(1129533505, hashtext(tenant_key COLLATE "C")) END;
 END $$;
 
--- Lets a request that reaches the target early continue at the moment of the activation. The
+-- Lets a request that reaches the target early continue as soon as the tenant is activated. The
 -- timeout fits into the part of a write's 5 s that a router reserves for its error.
 CREATE OR REPLACE FUNCTION cellshift.wait_for_activation(tenant_key text) RETURNS void
 LANGUAGE plpgsql SET lock_timeout = '40ms' AS $$

@@ -54,7 +54,7 @@ func (cell *CellLimiter) IsObserved() bool {
 	return cell.isRunning
 }
 
-func (cell *CellLimiter) shouldStop() bool {
+func (cell *CellLimiter) stopIfIdle() bool {
 	cell.mutex.Lock()
 	defer cell.mutex.Unlock()
 	cell.isRunning = time.Since(cell.lastUse) < idleTimeout
@@ -79,7 +79,7 @@ type controlLoop struct {
 
 func (cell *CellLimiter) runControlLoop() {
 	loop := &controlLoop{cell: cell, controller: newBudgetController(cell.maxBudget, initialBudget), routedCountStart: time.Now()}
-	for !cell.shouldStop() {
+	for !cell.stopIfIdle() {
 		if err := loop.runWindow(); err != nil {
 			// The jobs detect a failed cell themselves; until then the budget stays.
 			slog.Debug("throttle could not read the cell's load", "cell", cell.name, "error", err)

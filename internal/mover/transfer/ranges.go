@@ -15,7 +15,7 @@ type TableRange struct {
 const batchPrologue = "SET LOCAL lock_timeout = '50ms';"
 
 // CopyRanges copies the tenant's rows in ranges under a new snapshot: in one transaction, or after a
-// conflict in one for each range. The statements of getEpilogue commit with the ranges from index first on that have the volumes.
+// conflict in one for each range. getEpilogue returns the statements that commit with ranges[first:first+len(volumes)].
 // pace is called before each write, and may block.
 func (applier *Applier) CopyRanges(ctx context.Context, ranges []TableRange, pace func(byteCount int) error, getEpilogue func(first int, volumes []Volume) string) error {
 	items := make([]item, len(ranges))
