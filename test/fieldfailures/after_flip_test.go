@@ -39,3 +39,16 @@ func TestVerifiedTablesAreVacuumedDuringTheCopy(t *testing.T) {
 	f.finishMove()
 	f.requireCopied(allNotes)
 }
+
+// ANALYZE fails on these tables under Cellshift's search_path.
+func TestFailingVacuumDoesNotPreventTheCutover(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, application{
+		schema: `CREATE FUNCTION get_offset() RETURNS int LANGUAGE sql IMMUTABLE RETURN 1;
+			CREATE FUNCTION add_offset(id int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN id + get_offset(); END';
+			DO $$ BEGIN FOR i IN 1 .. 40 LOOP EXECUTE format('CREATE TABLE small_%s (id int PRIMARY KEY, organization_id bigint); CREATE INDEX ON small_%1$s (add_offset(id))', i); END LOOP; END $$`,
+		sourceRows: `DO $$ BEGIN FOR i IN 1 .. 40 LOOP EXECUTE format('INSERT INTO small_%s SELECT generate_series(1, 3000), 1', i); END LOOP; END $$`,
+	}, testcluster.WithSetting("autovacuum", "on"), testcluster.WithSetting("autovacuum_naptime", "1h"))
+	f.startReadyMove()
+	f.finishMove()
+}

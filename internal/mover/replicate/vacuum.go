@@ -2,10 +2,12 @@ package replicate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/cellshift/cellshift/internal/mover/chunk"
 )
@@ -66,8 +68,14 @@ func (run *run) listDueVacuums(ctx context.Context, relations []uint32) (stateme
 	return statements, err
 }
 
+// executeVacuum ignores a statement that the server rejects, since it affects only speed. ANALYZE
+// evaluates index expressions, whose functions can need the application's search_path.
 func (run *run) executeVacuum(ctx context.Context, sql string) error {
 	err := run.target.Reads.Use(ctx, func(conn *pgx.Conn) error { return conn.PgConn().Exec(ctx, sql).Close() })
+	if serverError, isRejected := errors.AsType[*pgconn.PgError](err); isRejected && serverError.SeverityUnlocalized == "ERROR" && ctx.Err() == nil {
+		run.Logger.Warn("a table was not vacuumed", "statement", sql, "error", err)
+		err = nil
+	}
 	if err == nil {
 		run.Status.RecordProgress()
 	}
