@@ -17,7 +17,8 @@ type Cache[Value any] struct {
 
 	mutex sync.Mutex
 	// loaded is closed when the latest load ends. It is nil if none is running.
-	loaded chan struct{}
+	loaded     chan struct{}
+	clearCount atomic.Int64
 }
 
 // Get returns the cached value if isCurrent accepts it, and otherwise stores and returns the result of load.
@@ -32,12 +33,12 @@ func (cache *Cache[Value]) Get(ctx context.Context, isCurrent func(*Value) bool,
 		loaded, isLoader := cache.joinLoad(cached)
 		if isLoader {
 			defer cache.endLoad()
-			return cache.storeResult(load())
+			return cache.loadValue(load)
 		}
 		select {
 		case <-loaded:
 		case <-timeout:
-			return cache.storeResult(load())
+			return cache.loadValue(load)
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		}
@@ -67,11 +68,18 @@ func (cache *Cache[Value]) endLoad() {
 	cache.loaded = nil
 }
 
-func (cache *Cache[Value]) storeResult(value *Value, err error) (*Value, error) {
+// loadValue does not store a value whose load has overlapped Clear.
+func (cache *Cache[Value]) loadValue(load func() (*Value, error)) (*Value, error) {
+	clearCount := cache.clearCount.Load()
+	value, err := load()
 	if err != nil {
 		return nil, err
 	}
-	cache.latest.Store(value)
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cache.clearCount.Load() == clearCount {
+		cache.latest.Store(value)
+	}
 	return value, nil
 }
 
@@ -79,7 +87,12 @@ func (cache *Cache[Value]) storeResult(value *Value, err error) (*Value, error) 
 func (cache *Cache[Value]) GetLatest() *Value { return cache.latest.Load() }
 
 // Clear makes the next Get load a value.
-func (cache *Cache[Value]) Clear() { cache.latest.Store(nil) }
+func (cache *Cache[Value]) Clear() {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	cache.clearCount.Add(1)
+	cache.latest.Store(nil)
+}
 
 // Caches has one Cache for each key. The zero value is empty.
 type Caches[Key comparable, Value any] struct{ byKey sync.Map }

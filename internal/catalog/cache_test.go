@@ -52,3 +52,15 @@ func TestCacheLoadsEachVersionOnce(t *testing.T) {
 		require.Equal(t, 4, *cache.GetLatest())
 	})
 }
+
+func TestClearDiscardsALoadInProgress(t *testing.T) {
+	t.Parallel()
+	var cache catalog.Cache[int]
+	value, err := cache.Get(t.Context(), func(*int) bool { return true }, func() (*int, error) {
+		cache.Clear()
+		return new(1), nil
+	})
+	require.NoError(t, err)
+	require.Equal(t, 1, *value)
+	require.Nil(t, cache.GetLatest())
+}

@@ -106,7 +106,7 @@ func (f *Fleet) fenceKeysOnOtherCells(ctx context.Context, name string, keys []d
 	var mutex sync.Mutex
 	cells := map[domain.TenantKey][]string{}
 	_ = forEach(ctx, others, func(ctx context.Context, other string) error {
-		_ = f.useCell(ctx, other, func(s session) error {
+		err := f.useCell(ctx, other, func(s session) error {
 			schema, err := f.getSchema(ctx, s)
 			if err != nil {
 				return err
@@ -128,6 +128,9 @@ func (f *Fleet) fenceKeysOnOtherCells(ctx context.Context, name string, keys []d
 			}
 			return err
 		})
+		if err != nil {
+			slog.Warn("cannot search a cell for the keys of new tenants, which are routed meanwhile", "error", err)
+		}
 		return nil
 	})
 	return cells
