@@ -67,8 +67,8 @@ func (s *session) admitStatement(info *sqlscan.Statement) error {
 			s.sendGuard(guard, admission, canReplay)
 		}
 	}
-	if s.isLockingReadOfMovingTenant(info) {
-		s.sendLockingReadGuard()
+	if guard := s.findFreezeGuard(info); guard != nil {
+		s.sendFreezeGuard(guard)
 	}
 	t.isStarted = true
 	if isIrreversible && info.Kind == sqlscan.KindStandalone {

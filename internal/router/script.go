@@ -54,8 +54,8 @@ func (s *session) sendScript(sql string, statements []sqlscan.Statement) error {
 			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, s.formatGuard(statements, canReplay)})
 			edited.results = append(edited.results, originGuard)
 		}
-		if s.isLockingReadOfMovingTenant(info) && s.hasScannableEncoding() {
-			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, s.formatLockingReadGuard()})
+		if guard := s.findFreezeGuard(info); guard != nil && s.hasScannableEncoding() {
+			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, s.formatFreezeGuard(guard)})
 			edited.results = append(edited.results, originGuard)
 		}
 		if needsGuard && s.needsCommitGuard(info) {

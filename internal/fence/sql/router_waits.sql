@@ -12,6 +12,14 @@ BEGIN
     END IF;
 END $$;
 
+-- Precedes a COPY FROM of a moving tenant. Its triggers fire only after its last row, and it cannot be replayed, so it counts as a writer from its start.
+CREATE OR REPLACE FUNCTION cellshift.admit_copy(tenant_key text) RETURNS SETOF void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cellshift.lock_tenant(tenant_key);
+    PERFORM cellshift.check_owner(tenant_key);
+END $$;
+
 -- Waits at most 100 ms or timeout_ms, and returns what remains of the latter. A transaction that only holds locks cannot prevent a freeze.
 CREATE OR REPLACE FUNCTION cellshift.wait_for_locking_reads(tenant_key text, timeout_ms bigint) RETURNS bigint
 LANGUAGE plpgsql SET lock_timeout = 0 AS $$

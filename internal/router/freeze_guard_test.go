@@ -1,6 +1,8 @@
 package router_test
 
 import (
+	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -41,6 +43,42 @@ func TestFreezeWaitsForLockingReadsAndHoldsNewOnes(t *testing.T) {
 			require.Equal(t, "1", f.queryText(f.admins[1], counterSQL))
 		})
 	}
+}
+
+func TestFreezeWaitsForACopyAndHoldsNewOnes(t *testing.T) {
+	const copySQL = "COPY item (org_id, id) FROM STDIN"
+	f := newFixture(t, withPoolSize(4, 4))
+	f.beginKnownMove()
+	early, late := f.connectClient("app@1"), f.connectClient("app@1")
+	input, output := io.Pipe()
+	copied := runInBackground(func() error {
+		_, err := early.PgConn().CopyFrom(f.ctx, input, copySQL)
+		return err
+	})
+	for f.queryText(f.admins[0], "SELECT count(*) FROM pg_stat_progress_copy WHERE datname = current_database()") == "0" {
+		require.Empty(t, copied)
+	}
+	var frozen *fence.Frozen
+	isFrozen := runInBackground(func() (err error) {
+		frozen, err = fence.Freeze(f.ctx, f.admins[0], lease, 1, fence.FreezeOptions{LockTimeout: testTimeout, IdleTimeout: testTimeout})
+		return err
+	})
+	f.requireWaiting(isFrozen)
+	_, err := io.WriteString(output, "1\t901\n")
+	require.NoError(t, err)
+	require.NoError(t, output.Close())
+	require.NoError(t, <-copied)
+	require.NoError(t, <-isFrozen)
+
+	// The router has no news of this attempt, so only the fence can hold the COPY before it takes data.
+	copied = runInBackground(func() error {
+		_, err := late.PgConn().CopyFrom(f.ctx, strings.NewReader("1\t902\n"), copySQL)
+		return err
+	})
+	f.requireWaiting(copied)
+	f.finishCutover(frozen)
+	require.NoError(t, <-copied)
+	require.Equal(t, "2", f.queryText(f.admins[1], "SELECT count(*) FROM item WHERE id > 900"))
 }
 
 func TestRequestsWaitAtTheTargetUntilTheAttemptEnds(t *testing.T) {
