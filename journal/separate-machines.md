@@ -34,6 +34,55 @@ remote run -writes 200 -reads 300 -neighbour-writes 50 -connections 32 -moves 10
 - Without any fault, the first attempt's lock timeout of 60 ms is often too short here, since a client's transaction takes 160 ms.
   21 of the first run's 150 attempts timed out at the freeze. Each one stalls writes for about 200 ms.
 
+### Faults at each step of the pipelined cutover
+
+The runs above predate the concurrent seal, the void and the rollback, the cached read guard and the cell's own role. A checker that wrote none of
+them repeated the test on ten machines of the same sizes, without added delay, with all data on the disks that lose power.
+
+```sh
+remote run -tables 8 -rows 10000 -neighbours 10 -neighbour-rows 10000 -outages -writes 200 -reads 300 \
+  -neighbour-writes 50 -connections 16 -moves 10000 -purge-every 5 -interval 700ms    # 4 long writers by default
+```
+
+A power loss arrives about 0.5 s after it is requested. By then the WAL writer has flushed, and soon afterwards the controllers take over, so holding the mover alone does not aim it.
+Instead, a build with failpoints slept 150 ms at the step. Each machine that was to fail polled that failpoint every 12 ms, and sent SIGSTOP to its server
+at the trigger; the power loss followed. The void and the rollback were reached by suspending the controllers at an earlier failpoint. For a partition, the mover was suspended for 0.3 to 0.7 s.
+A fault *missed* if its step was not reached within 18 s, and then came at an arbitrary time.
+
+| Commit | Variant | Power losses | Partitions | Missed | Moves | Rolled-back commits | Operations | Violations | Most steal time |
+|---|---|---|---|---|---|---|---|---|---|
+| 242a481 | | 23 | | 1 | 13 | 5 | 164,845 | 0 | 7% |
+| 242a481 | One mover; 1 neighbours' write/s; `wal_writer_delay = 10s`; `synchronous_commit` off except for the application's role | 19 | | 1 | 11 | 6 | 114,349 | 0 | 4% |
+| b10849e | | | 13 | 0 | 10 | 3 | 133,249 | 0 | 2% |
+| 8cae08a | Direct long writers instead; 5 suspensions of a quorum | | | 3 | 3 | 0 | 82,151 | 0 | 3% |
+| f475c6d | 10 neighbours' writes/s; `wal_writer_delay = 10s`; `-purge-every 4` | 23 | 5 | 3 | 28 | 7 | 234,117 | 0 | 7% |
+| 75a6c20 | The same with `-purge-every 7` | 12 | 3 | 1 | 19 | 4 | 124,474 | 0 | 12% |
+| 242a481 | Control: `synchronous_commit = off` for all roles | 2 | | 0 | 4 | 1 | 28,225 | 11 lost writes, 5 stale reads, 2 unexplained states | not recorded |
+
+- Busy neighbours flush the WAL within milliseconds, which would hide a step that does not wait for its commit. That is the reason for the quiet variants.
+- Both cells lost power after every step from the prepare to the completion, with only one of the seal and the drain record sent, and before and after the mover's void, a controller's void and the rollback.
+  One cell, the movers, the routers and all controllers each lost it at some of those steps, and all nine servers did six times. Seven partitions were one-way.
+- No move failed or stayed stuck. The longest took 41 s, or 53 s with the direct long writers.
+- Not covered: standbys, and a power loss during a purge, whose one try missed.
+
+The outage is the longest time between two acknowledged short writes of the tenant. It includes the failpoint's 150 ms.
+
+| Quorum lost during an attempt | Outage, s |
+|---|---|
+| All controllers lose power after the prepare, the seal or the recorded commit | 1.25; 0.72, 1.40; 1.30, 1.26 |
+| The mover and two controllers lose power after the seal | 1.46 |
+| Each controller and the mover are cut off from each other after the seal | 1.45, 1.55 |
+| The controllers are cut off from everything, or their answers are lost; includes 0.5 s of suspension | 1.84, 1.81; 1.82, 1.85 |
+| **The mover and two controllers are suspended after the seal of a long freeze** | **3.97, 3.96** (reads: 3.2, 3.3) |
+| All controllers are suspended for 4 s, and the mover loses power between its void and the unseal | 4.23, until the quorum returned |
+
+- **The goal of 2 s is missed in a long freeze whose mover fails too.** The remaining controller waits for the attempt's pause timeout, which is then all of `max-pause` (3.5 s),
+  and 0.4 s more, even if the source was sealed early. The documents now state that bound. Starting the timer when a controller sees the seal might shorten it, and was not tried.
+- A router has no timeout for a request to a silent cell. In two partitions that separated the cells, each with one router, the tenant's writers waited until their own timeout of 10 s.
+  In the second, a controller had activated the target after 1 s. The router on that side had earlier got the target's refusal with its hint of the source, which it could no longer reach.
+- After a cell's power loss, writes often resumed only after 5 s, which is the routers' TCP keepalive delay, although the cell was back sooner.
+  Once the next move waited 14 s for the mover's previous job to end. After a power loss of the routers, the clients waited for their own 10 s.
+
 ## Throughput against the number of cell pairs
 
 Commit 466607f. Each cell and each mover had its own 4-core machine, and one more had the controller, the router and the clients.
