@@ -162,3 +162,23 @@ offset file, which calls `malloc` inside an interrupted `malloc`. A stock server
 `client_connection_check_interval=1ms` and a query that allocates much, crashed within 15 s ("corrupted double-linked list"). With a
 library that reads the offset from a mapped file, it did not. The fault tests now preload that library. A jump reaches all of a server's
 processes at once, as a real one does, and no longer over two seconds.
+
+## Runs with long writers and the pipelined cutover
+
+`-run Random -long -clusters=2` on PostgreSQL 18, one 8-core virtual machine for each seed. Steal time was 0.3 to 3.4%.
+
+| Code | Seeds | `-cutovers` | Result |
+|---|---|---|---|
+| 3a10ea3 or a few minutes later | 100 to 102, 105, 106, 110 to 112 | 24 | Passed |
+| Before the clock library was replaced | 201, 205 to 207, 210 | 30 | 205 failed, as above; the others passed |
+| 1d17777 | 300 to 302, 305, 306, 310 | 40 | Passed |
+| About d07485b | 415, 416 | 40 | Passed |
+| f475c6d | 501, 503, 506, 507, 512, 515 to 517 | 64 | Passed: 512 steps, 611 cutovers, 12,630,050 operations |
+
+Repeating the ordinary suite on other machines found three rare failures, none of which a longer timeout would have cured:
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestAssignmentsSurviveAMoverFault` | The mover reached a failpoint and stopped itself before it had answered the request that armed it. | The answer is sent under the failpoints' lock. |
+| `TestRandomSessionsEqualDirectConnections` | Its simulated mover did not wait for writers that preceded the export. | It waits, as the real one does. |
+| `TestDriversAcrossCutovers/psql` | A `COPY FROM` fires its triggers after its last row, so the freeze did not see it, and it got 40001. The 5 ms of grace had hidden that for short ones. | A routed COPY takes the tenant's lock at its start. |
