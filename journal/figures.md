@@ -42,6 +42,73 @@ than the margin. During a move, writes have gained only 5% to 13%; [fence-cpu.md
 | A neighbour | | 110.4 to 112.0; up to 3,720 | 96.5; 2,017 |
 | The moving or moved tenant | | 115.5 to 117.1; up to 4,038 | 96.2 to 96.8; up to 2,028 |
 
+### The guard's last two changes
+
+`bench/fence -workloads mixed -states idle,moving -rounds 9 -transactions 8000` with both binaries, on another 8-core machine with up to 2% steal time. Its unfenced server took 386 to 470 µs,
+three times as long as above.
+
+| No move | Median | Runs |
+|---|---|---|
+| c1c75e0 | 1.16 | 1.18, 1.12, 1.14, 1.21, 1.33, 1.23, 1.16, 1.09, 1.13 |
+| b10849e, with folded guards and the announcement | 1.13 | 0.90, 1.26, 1.17, 1.14, 1.13, 1.04, 1.21, 1.13, 1.06 |
+
+They are not worse, and their gain is within the noise. On this machine the goal of 1.08 is missed.
+
+## Against the previous release
+
+`bench/move basic -unthrottled -warm-up 6s -window 4s`, alternating on a fresh 32-core machine; steal time 2.4% in the second run of 75a6c20, and about 0.1% otherwise.
+Each commit ran its own benchmark. The later one had `-long-writers 0`, and its workload still has locking reads and a hot row, which the earlier one lacks.
+
+| | 0e62bd1 | 75a6c20 |
+|---|---|---|
+| Move, s | 18.67, 17.65, 16.60 | 18.46, 18.76, 17.97 |
+| Preflight, s | 1.57, 1.18, 1.12 | 1.56, 1.62, 1.48 |
+| Copying, s | 16.51, 16.02, 15.03 | 16.30, 16.56, 15.97 |
+| Ready, s | 0.09, 0.08, 0.08 | 0.25, 0.25, 0.21 |
+| Pause, ms | 38, 17, 20 | 26, 25, 28 |
+| Longest write at the flip, ms | 64, 46, 38 | 69, 43, 61 |
+| Longest read at the flip, ms | 17, 19, 17 | 41, 23, 47 |
+| Source neighbours' p99 ratio | 1.72, 1.98, 1.75 | 1.47, 1.82, 1.92 |
+| Target's | 2.05, 2.21, 1.90 | 1.77, 2.28, 2.10 |
+| Mover's peak MB | 116, 119, 113 | 132, 131, 132 |
+| The tenant's errors | 0, 0, 0 | 2, 0, 0 |
+
+The median is 4.6% higher, inside the earlier range. The longest read at the flip is higher in every run; that was not investigated.
+The two errors passed the history check. Their SQLSTATE was in a log that the command did not keep, so their cause is unknown.
+
+## Against the peers
+
+The two commands of docs/performance.md, 8cae08a, three rounds on a fresh 32-core machine. The host became contended after the first round, so this is one valid run and not three.
+The benchmark marked only `native-8` of round 2 as overloaded, but the neighbours' p99 before the move was 23 to 683 ms in all of that round, against 4 to 6 in the first.
+
+| Round | Method | Steal, % | Move, s | p99 ratios: source, target | Longest write, read, ms |
+|---|---|---|---|---|---|
+| 1 | Default throttle | 0.0 | 29.4 | 1.73, 1.74 | 56, 29 |
+| | Unthrottled | 1.6 | 17.1 | 1.66, 1.71 | 78, 60 |
+| | `hybrid-8` | 0.1 | 11.8 | 1.89, 1.96 | 45, 42 |
+| | `native-8` | 0.1 | 20.1 | 2.21, 2.29 | 56, 51 |
+| 2 | Default throttle | 21 | 68.2 | 13.4, 1.07 | 1,109, 96 |
+| | Unthrottled | 44 | 39.2 | 278, 183 | 16,993, 1,026 |
+| | `hybrid-8` | 39 | 25.3 | 1.63, 3.68 | 7,522, 588 |
+| | `native-8` | 19 | 30.3 | 2.82, 0.84 | 1,207, 160 |
+| 3 | Default throttle | 18 | 71.6 | 188, 12.1 | 2,641, 103 |
+| | Unthrottled | 23 | 21.2 | 2.51, 3.05 | 116, 36 |
+| | `hybrid-8` | 5.4 | 13.1 | 2.10, 2.22 | 77, 75 |
+| | `native-8` | 14 | 26.2 | 37.2, 10.5 | 982, 114 |
+
+No client got an error. In round 1, Cellshift's 17.1 s were 2.2 of preflight, 14.5 of copying and 0.4 of the rest: 1.45 times `hybrid`, and 0.85 times `native`.
+The default throttle took 1.7 times as long, and gave the neighbours the same ratio as 8 unthrottled streams. Their p99 before the move was 4.1 ms there and 6.0 here, so during it 7 ms against 10.
+
+## Taken from other entries
+
+| Figure | Entry | Code |
+|---|---|---|
+| A move off a busy cell | [throttle.md](throttle.md#separate-machines) | The chosen design, before the rule for calibrations |
+| Small tenants | [small-tenants.md](small-tenants.md) | The commits of that entry |
+| Cutovers | [cutover-pipeline.md](cutover-pipeline.md), [cutover-waits.md](cutover-waits.md), [cutover-tie-break.md](cutover-tie-break.md) | d73e98b on separate machines; earlier commits otherwise |
+
+Not measured on this code: 50 GB, 100 cutovers at the stand-in load, and a target whose indexes exceed its memory.
+
 ## Earlier releases
 
 These runs were published with 0e62bd1, and most were measured on the version before it. Unless a section says otherwise: one 32-core machine, huge pages, `fsync` on, loopback, 400 tables.
