@@ -4,7 +4,7 @@
 
 The earlier docs/performance.md favoured Cellshift. It omitted `hybrid`, gave Cellshift 16 streams against the peers' 8, and led with an unthrottled move with huge pages.
 It had no CPU cost, and timed a catch-up whose log Cellshift had already read. The page now has one figure per question, and this entry has the runs.
-No two timed runs overlapped. All machines are AMD EPYC virtual machines without huge pages, with PostgreSQL 18.
+No two timed runs overlapped; the last minute of the guard's comparison ran during another machine's build. All machines are AMD EPYC virtual machines without huge pages, with PostgreSQL 18.
 
 ## The primary's CPU time
 
@@ -47,12 +47,14 @@ than the margin. During a move, writes have gained only 5% to 13%; [fence-cpu.md
 `bench/fence -workloads mixed -states idle,moving -rounds 9 -transactions 8000` with both binaries, on another 8-core machine with up to 2% steal time. Its unfenced server took 386 to 470 µs,
 three times as long as above.
 
-| No move | Median | Runs |
-|---|---|---|
-| c1c75e0 | 1.16 | 1.18, 1.12, 1.14, 1.21, 1.33, 1.23, 1.16, 1.09, 1.13 |
-| b10849e, with folded guards and the announcement | 1.13 | 0.90, 1.26, 1.17, 1.14, 1.13, 1.04, 1.21, 1.13, 1.06 |
+| State | Build | Median | Runs |
+|---|---|---|---|
+| No move | c1c75e0 | 1.16 | 1.18, 1.12, 1.14, 1.21, 1.33, 1.23, 1.16, 1.09, 1.13 |
+| | b10849e, with folded guards and the announcement | 1.13 | 0.90, 1.26, 1.17, 1.14, 1.13, 1.04, 1.21, 1.13, 1.06 |
+| Moving | c1c75e0 | 1.71 | 1.68, 1.51, 1.71, 1.45, 1.75, 1.82, 1.56, 1.92, 1.90 |
+| | b10849e | 1.57 | 1.57, 1.45, 1.57, 1.31, 1.59, 1.65, 1.55, 1.68, 1.47 |
 
-They are not worse, and their gain is within the noise. On this machine the goal of 1.08 is missed.
+Without a move the gain is within the noise. For the moving tenant the later build was lower in all nine rounds. On this machine both goals are missed.
 
 ## Against the previous release
 
