@@ -101,6 +101,21 @@ The benchmark marked only `native-8` of round 2 as overloaded, but the neighbour
 No client got an error. In round 1, Cellshift's 17.1 s were 2.2 of preflight, 14.5 of copying and 0.4 of the rest: 1.45 times `hybrid`, and 0.85 times `native`.
 The default throttle took 1.7 times as long, and gave the neighbours the same ratio as 8 unthrottled streams. Their p99 before the move was 4.1 ms there and 6.0 here, so during it 7 ms against 10.
 
+## A cold cache: one discarded run
+
+75a6c20 on nine machines. Both cells had `shared_buffers` and `effective_cache_size` of 512 MB, `debug_io_direct = data`, and a disk limited to 3,000 operations a second.
+
+```sh
+remote run -rows 3000000 -tables 40 -reads 4000 -writes 200 -neighbour-writes 50 -long-writers 0 -moves 1 -interval 130s -after-flip 40s
+```
+
+The readers achieved about 1,550 of their 4,000 reads a second and were behind before the move, so the run says nothing about read stalls. Whether the disk or
+the number of connections limited them was not examined; repeat it with a lower `-reads`. The move of 1.2 GB took 267 s, of which 30 s were in `ready`, and paused for 97 ms.
+The neighbours' write p99 ratios were 0.89 and 1.09. No client got an error, and the history passed.
+
+One result needs a valid run: the tenant's write p99 was 743 ms in the 40 s after the flip, against 32 ms in 40 s before the move. The saturated readers and the copy audit
+both used the target's disk then. There was no run without the warming.
+
 ## Taken from other entries
 
 | Figure | Entry | Code |
