@@ -283,3 +283,14 @@ On separate 4-core machines, with one mover for each pair of cells and 1.6 GB pe
 | 1 | 68, 56, 56 |
 | 2 | 98, 97, 99 |
 | 4 | 179, 198, 207 |
+
+## The tenant's errors
+
+```sh
+go run ./bench/move cutovers -cutovers 60 -long-writers 0 -size 50MB -source-size 50MB -target-size 50MB -source-tenants 100 -target-tenants 100 \
+    -reads 2000 -writes 2000 -source-writes 2000 -target-writes 1000 -warm-up 5s -window 5s -dir /dev/shm -setting max_wal_size=2GB
+```
+
+One run of the code of 75a6c20 on the idle 32-core machine, on tmpfs, also gave two errors, in 60 cutovers. Both were 40001. Which transactions got
+them was not recorded; those that read and then write are the candidates, since a replay fails if it reads other rows. The pause was 12 ms (at most 23), the longest
+write 17 ms (59), and the longest read 6 ms (29).
