@@ -21,7 +21,7 @@ import (
 
 const (
 	// formatVersion identifies the tables of the cellshift schema.
-	formatVersion = 3
+	formatVersion = 4
 
 	// A DDL statement that waits for a lock delays every later statement on its table,
 	// so it gives up quickly and tries again.
@@ -44,8 +44,8 @@ var sqlFiles embed.FS
 
 var (
 	tablesSQL = readSQL("tables", "mover")
-	// runtimeSQL has the idempotent migration to format version 3, and then the functions and views, which a new release replaces.
-	runtimeSQL = readSQLDirectory("version_3") + FormatEventTriggerSQL("cellshift") + readSQL(
+	// runtimeSQL has the idempotent migrations to format versions 3 and 4, and then the functions and views, which a new release replaces.
+	runtimeSQL = readSQLDirectory("version_3") + readSQLDirectory("version_4") + FormatEventTriggerSQL("cellshift") + readSQL(
 		"state",
 		"filter",
 		"fenced_rows",
