@@ -20,8 +20,8 @@ func newTenancyInferCommand() *cobra.Command {
 		Short: "Draft a tenancy file from a database's catalog",
 		Long: `Draft a tenancy file from a database's foreign keys and column names.
 
-Comments mark the rules and references that are GUESSED, the tables that are
-UNCLASSIFIED, and the *_id columns whose table is UNRESOLVED.
+Review the rules and references that are marked GUESSED. The tables and sequences that are
+UNCLASSIFIED, and the *_id columns whose table is UNRESOLVED, block every move.
 The command changes nothing, and needs no controller.`,
 		Example: `  cellshift tenancy infer --dsn "$CELL_1_DSN" --root public.organizations > tenancy.yaml`,
 		Args:    cobra.NoArgs,
@@ -48,8 +48,9 @@ The command changes nothing, and needs no controller.`,
 				for _, warning := range draft.Warnings {
 					fmt.Fprintf(cmd.ErrOrStderr(), "Warning: %s.\n", warning)
 				}
-				fmt.Fprintf(cmd.ErrOrStderr(), "Tables: %d declared, %d guessed, %d unclassified.\nNext: review the comments, then run cellshift tenancy apply FILE\n",
-					draft.CountTables(infer.ConfidenceDeclared), draft.CountTables(infer.ConfidenceGuessed), draft.CountTables(infer.ConfidenceUnclassified))
+				fmt.Fprintf(cmd.ErrOrStderr(), "Tables: %d declared, %d guessed, %d unclassified. Unresolved columns: %d. Unclassified sequences: %d.\nNext: review the comments, then run cellshift tenancy apply FILE\n",
+					draft.CountTables(infer.ConfidenceDeclared), draft.CountTables(infer.ConfidenceGuessed), draft.CountTables(infer.ConfidenceUnclassified),
+					draft.UnresolvedColumnCount, len(draft.Sequences))
 			})
 		},
 	}

@@ -28,6 +28,9 @@ func (r *run) checkSchemas(ctx context.Context) ([]*problem, error) {
 			problems = append(problems, newBlocker("tenancy", fmt.Sprintf("table %s on cell %s has no tenancy rule", name, r.TargetName), ruleRemedy))
 		}
 	}
+	for _, question := range r.SourceSchema.OpenQuestions {
+		problems = append(problems, newBlocker("tenancy", question.Description, question.Remedy))
+	}
 	for _, difference := range tenancy.CompareSchemas(r.SourceSchema, r.TargetSchema) {
 		problems = append(problems, newBlocker("schema", difference.String(),
 			fmt.Sprintf("run the same migrations on cells %s and %s", r.SourceName, r.TargetName)))

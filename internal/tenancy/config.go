@@ -15,6 +15,10 @@ type Config struct {
 	tables             map[TableName]*tableRule
 	references         []referenceRule
 	allowedDifferences []string
+	sequences          []sequenceRule
+	// unresolvedKeys and unconfirmedGuesses are the open questions of a draft.
+	unresolvedKeys     []unresolvedKey
+	unconfirmedGuesses []unconfirmedGuess
 }
 
 // GetRootTable returns the name of the table whose key identifies a tenant.

@@ -28,6 +28,8 @@ func LoadSchema(ctx context.Context, querier pg.Querier, config *Config) (*Schem
 		return nil, err
 	}
 	binder.completeTables()
+	binder.schema.OpenQuestions = binder.listOpenQuestions()
+	binder.schema.Sequences = newSequenceRules(config.sequences, binder.schema.RootKey)
 	return binder.schema, binder.schema.ReadSizes(ctx, querier)
 }
 

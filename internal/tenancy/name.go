@@ -64,18 +64,22 @@ func parseColumnName(text string) (string, error) {
 }
 
 // decodeIdentifier unquotes or folds token, and truncates it, as PostgreSQL does.
-func decodeIdentifier(token string) string {
+func decodeIdentifier(token string) string { return truncateIdentifier(unquoteIdentifier(token)) }
+
+func unquoteIdentifier(token string) string {
 	if strings.HasPrefix(token, `"`) {
-		token = strings.ReplaceAll(token[1:len(token)-1], `""`, `"`)
-	} else {
-		token = strings.Map(func(character rune) rune {
-			if 'A' <= character && character <= 'Z' {
-				return character + 'a' - 'A'
-			}
-			return character
-		}, token)
+		return strings.ReplaceAll(token[1:len(token)-1], `""`, `"`)
 	}
-	return strings.ToValidUTF8(token[:min(len(token), maxIdentifierBytes)], "")
+	return strings.Map(func(character rune) rune {
+		if 'A' <= character && character <= 'Z' {
+			return character + 'a' - 'A'
+		}
+		return character
+	}, token)
+}
+
+func truncateIdentifier(name string) string {
+	return strings.ToValidUTF8(name[:min(len(name), maxIdentifierBytes)], "")
 }
 
 func formatIdentifier(name string) string {

@@ -25,6 +25,7 @@ func Parse(file []byte) (*Config, error) {
 	}
 	parser := &parser{config: &Config{tables: map[TableName]*tableRule{}}}
 	parser.parseFile(document)
+	parser.parseDraftComments(file)
 	if len(parser.errorList) == 0 {
 		parser.checkKinds()
 	}
@@ -85,7 +86,7 @@ type parser struct {
 type fields map[string]*yaml.Node
 
 func (parser *parser) parseFile(document *yaml.Node) {
-	file := parser.parseFields(document, "the file", "version", "root", "default_columns", "tables", "references", "allowed_differences")
+	file := parser.parseFields(document, "the file", "version", "root", "default_columns", "tables", "references", "sequences", "allowed_differences")
 	if file == nil {
 		return
 	}
@@ -119,6 +120,9 @@ func (parser *parser) parseFile(document *yaml.Node) {
 	}
 	if node := file["references"]; !isNull(node) {
 		parser.parseReferences(node)
+	}
+	if node := file["sequences"]; !isNull(node) {
+		parser.parseSequences(node)
 	}
 }
 

@@ -17,7 +17,11 @@ func (parser *parser) parseReferences(node *yaml.Node) {
 	const subject = "an item of references"
 	for _, item := range listItems(node) {
 		values := parser.parseFields(item, subject, "from", "column", "to", "key", "when", "compare", "dangling")
-		if parser.requireFields(item, values, subject, "from", "column", "to") {
+		switch {
+		case !parser.requireFields(item, values, subject, "from", "column", "to"):
+		case values["to"].Value == UnresolvedTable:
+			parser.parseUnresolvedKey(item.Line, values)
+		default:
 			parser.config.references = append(parser.config.references, parser.parseReference(item.Line, values))
 		}
 	}

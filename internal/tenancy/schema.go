@@ -60,6 +60,10 @@ type Schema struct {
 	DefaultColumns []string
 	// AllowedDifferences has the patterns under allowed_differences.
 	AllowedDifferences []string
+	// OpenQuestions are the parts of a draft that nobody has answered. They block a move.
+	OpenQuestions []OpenQuestion
+	// Sequences has the entries under sequences.
+	Sequences SequenceRules
 
 	tablesByName map[TableName]*Table
 	functions    []Function

@@ -44,6 +44,8 @@ func TestTenantsMoveAndRevertUnderTraffic(t *testing.T) {
 			fmt.Sprintf("from tracker.seed import *; create_organization(%q, %q, %q)", seeded.slug, seeded.admin, seeded.member))
 	}
 	draft := c.MustRun("tenancy", "infer", "--dsn", string(c.GetAdminDSN(1)), "--root", "tracker_organization", "--key", "slug")
+	// The application has no groups, so the draft asks whether these empty tables are equal on all cells.
+	draft = regexp.MustCompile(`# (public\.auth_group(_permissions)?: reference) # UNCLASSIFIED.*`).ReplaceAllString(draft, "$1")
 	require.NotContains(t, draft, "# UNCLASSIFIED")
 	c.RegisterCells(draft)
 	serverURL := startServer(t, c)

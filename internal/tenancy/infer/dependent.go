@@ -22,7 +22,7 @@ func (inference *inference) classifyDependent() {
 			inference.addSharedParent(current)
 		case !current.isClassified && len(current.references) > 0 && inference.isLookupTable(current, nil) &&
 			!slices.ContainsFunc(current.references, func(other reference) bool { return !inference.nodes[other.target].isClassified }):
-			current.setKind(tenancy.KindReference, "it references only lookup tables")
+			current.setKind(tenancy.KindReference, "all its references lead to lookup tables")
 		}
 	}
 }

@@ -28,6 +28,10 @@ type Draft struct {
 	// File is YAML that Parse and LoadSchema accept. Comments mark what needs a review.
 	File   string       `json:"file"`
 	Tables []DraftTable `json:"tables"`
+	// UnresolvedColumnCount is the number of entries under references that lack a table.
+	UnresolvedColumnCount int `json:"unresolved_column_count"`
+	// Sequences has the names and patterns of the sequences that need an entry under sequences.
+	Sequences []string `json:"sequences,omitempty"`
 	// Warnings describe tenant data that no tenancy file can cover.
 	Warnings []string `json:"warnings,omitempty"`
 }
@@ -51,7 +55,7 @@ func (draft *Draft) CountTables(confidence Confidence) int {
 }
 
 const draftHeader = `# A draft from "cellshift tenancy infer". Review each GUESSED rule.
-# Write a rule for each UNCLASSIFIED table: a table with no rule blocks a move.
+# Each UNCLASSIFIED table or sequence, and each UNRESOLVED column, blocks every move until you answer it.
 `
 
 func (inference *inference) buildDraft() *Draft {
@@ -75,6 +79,8 @@ func (inference *inference) buildDraft() *Draft {
 		}
 		switch rules := inference.formatRules(current); {
 		case !current.isClassified && current.isInTenantSchema: // The warning covers it.
+		case current.isEmptyLookupTable:
+			fmt.Fprintf(&file, "  # %s: %s%s\n", name, current.kind, comment)
 		case !current.isClassified && len(current.unresolved) > 0:
 			fmt.Fprintf(&file, "  # %s: {parent: {column: %s, table: TABLE}}%s\n", name, tenancy.FormatColumn(current.unresolved[0].Name), comment)
 		case !current.isClassified:
@@ -90,7 +96,8 @@ func (inference *inference) buildDraft() *Draft {
 			}
 		}
 	}
-	inference.writeReferences(&file)
+	draft.UnresolvedColumnCount = inference.writeReferences(&file)
+	inference.writeSequences(&file, draft)
 	draft.File = file.String()
 	return draft
 }
@@ -102,10 +109,11 @@ func formatComment(label, text string) string {
 }
 
 // writeReferences declares the references that neither a foreign key nor a rule states.
-func (inference *inference) writeReferences(file *strings.Builder) {
+func (inference *inference) writeReferences(file *strings.Builder) (unresolvedCount int) {
 	var lines []string
 	for _, current := range inference.listNodes() {
-		if !current.isClassified || current.kind == tenancy.KindLocal {
+		// An unclassified table keeps its questions for the rule that it will get.
+		if !current.isClassified && current.isInTenantSchema || current.kind == tenancy.KindLocal {
 			continue
 		}
 		formatStart := func(column tenancy.Column) string {
@@ -118,13 +126,15 @@ func (inference *inference) writeReferences(file *strings.Builder) {
 			fields := append([]string{tenancy.FormatScalar(guessed.target.Name.String())}, guessed.formatCondition()...)
 			lines = append(lines, formatStart(guessed.column)+strings.Join(fields, ", ")+"} "+formatComment("GUESSED", guessed.guess))
 		}
+		unresolvedCount += len(current.unresolved)
 		for _, column := range current.unresolved {
-			lines = append(lines, "# "+formatStart(column)+"TABLE} "+formatComment("UNRESOLVED", "name the table of this "+column.Type+" column, or none"))
+			lines = append(lines, formatStart(column)+tenancy.UnresolvedTable+"} # name the table of this column, or none")
 		}
 	}
 	if len(lines) > 0 {
 		file.WriteString("references:\n  " + strings.Join(lines, "\n  ") + "\n")
 	}
+	return unresolvedCount
 }
 
 // formatCondition returns the `when` field of a polymorphic reference, or nothing.
@@ -140,6 +150,8 @@ func (node *node) describeOutcome() DraftTable {
 	switch {
 	case !node.isClassified && node.isInTenantSchema:
 		table.Confidence, table.Reason = ConfidenceUnclassified, "its schema appears to belong to one tenant"
+	case node.isEmptyLookupTable:
+		table.Confidence, table.Reason = ConfidenceUnclassified, strings.Join(append([]string{"it is empty, so it may hold tenants' rows later; " + node.guess}, node.notes...), "; ")
 	case !node.isClassified:
 		reason := "no reference leads to the root"
 		if len(node.references) > 0 {
@@ -192,7 +204,7 @@ func (inference *inference) chooseDefaultColumn() string {
 	}
 	if slices.ContainsFunc(inference.listNodes(), func(current *node) bool {
 		_, found := current.GetColumn(best)
-		return found && !current.isClassified
+		return found && (!current.isClassified || current.isEmptyLookupTable)
 	}) {
 		return ""
 	}

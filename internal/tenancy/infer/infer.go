@@ -30,7 +30,7 @@ var (
 )
 
 // CreateDraft drafts a tenancy file from the foreign keys and names in the catalog behind querier.
-// It reads no application data, except for a sample of each polymorphic type column and the root table.
+// It reads no application data, except for the root table, a sample of each polymorphic type column, and whether a lookup table has rows.
 func CreateDraft(ctx context.Context, querier pg.Querier, options Options) (*Draft, error) {
 	catalog, err := tenancy.LoadUnboundCatalog(ctx, querier)
 	if err != nil {
@@ -61,6 +61,12 @@ func CreateDraft(ctx context.Context, querier pg.Querier, options Options) (*Dra
 	inference.classifyByName()
 	inference.classifyOwned()
 	inference.classifyDependent()
+	if err := inference.findEmptyLookupTables(ctx, querier); err != nil {
+		return nil, err
+	}
+	if err := inference.findSequences(ctx, querier); err != nil {
+		return nil, err
+	}
 	return inference.buildDraft(), nil
 }
 
@@ -72,6 +78,8 @@ type node struct {
 	unresolved []tenancy.Column
 	// isInTenantSchema is true if the table's schema appears to belong to one tenant.
 	isInTenantSchema bool
+	// isEmptyLookupTable is true if no row supports the guess KindReference, so that the draft only suggests it.
+	isEmptyLookupTable bool
 	// parents has the candidates for an owned table's rule, and then the rule.
 	parents      []reference
 	isClassified bool
@@ -94,6 +102,7 @@ type inference struct {
 	nodes   map[*tenancy.UnboundTable]*node
 	// containers has the schemas and databases that are named after a tenant.
 	containers []tenancy.Container
+	sequences  []sequenceSuggestion
 }
 
 func (inference *inference) listNodes() []*node {

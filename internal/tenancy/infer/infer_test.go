@@ -42,7 +42,7 @@ func inferFile(t *testing.T, database *pgx.Conn, options infer.Options) string {
 func TestInferDraftsRules(t *testing.T) {
 	t.Parallel()
 	database := createDatabase(t, rootDDL+`
-		CREATE TABLE schema_migrations (version text); CREATE TABLE plans (id integer PRIMARY KEY); CREATE TABLE "line
+		CREATE TABLE schema_migrations (version text); CREATE TABLE plans (id integer PRIMARY KEY); INSERT INTO plans VALUES (1); CREATE TABLE "line
 break" ();
 		CREATE TABLE users (id bigint PRIMARY KEY, last_organization_id bigint REFERENCES organizations);
 		CREATE TABLE avatars (id bigint PRIMARY KEY, organization_id bigint REFERENCES organizations);
@@ -77,7 +77,7 @@ tables:
         when: {model_type: "App::Ticket"}
   public.users: shared # GUESSED
 references:
-  # - {from: public.uploads, column: model_id, to: TABLE} # UNRESOLVED
+  - {from: public.uploads, column: model_id, to: UNRESOLVED} # name the table of this column, or none
 `, inferFile(t, database, infer.Options{Root: rootName, Shared: []tenancy.TableName{{Schema: "public", Name: "avatars"}}}))
 }
 
@@ -113,7 +113,7 @@ func TestInferDraftsReferencesAndChildrenOfSharedTables(t *testing.T) {
 			archive_id uuid, label_id bigint, stripe_id text, subject_type text, subject_id bigint);
 		INSERT INTO organizations VALUES (1); INSERT INTO builds (id, organization_id, subject_type) VALUES (1, 1, 'Label');
 		CREATE TABLE types (id int PRIMARY KEY); CREATE TABLE permissions (id int PRIMARY KEY, type_id int REFERENCES types);
-		CREATE TABLE type_aliases (type_id int REFERENCES types);
+		CREATE TABLE type_aliases (type_id int REFERENCES types); INSERT INTO types VALUES (1); INSERT INTO permissions VALUES (1, 1);
 		CREATE TABLE grants (id bigint PRIMARY KEY, permission_id int NOT NULL REFERENCES permissions, user_id bigint NOT NULL REFERENCES users);
 		CREATE TABLE grant_uses (grant_id bigint NOT NULL);
 		CREATE TABLE alerts (organization_id bigint REFERENCES organizations, user_id bigint NOT NULL REFERENCES users);
@@ -135,14 +135,15 @@ tables:
   public.organizations: {column: id}
   public.permissions: reference # GUESSED
   # public.sessions: local # UNCLASSIFIED
-  public.type_aliases: reference # GUESSED
+  # public.type_aliases: reference # UNCLASSIFIED
   public.types: reference # GUESSED
   public.users: shared # GUESSED
 references:
   - {from: public.builds, column: archive_id, to: public.archives} # GUESSED
   - {from: public.builds, column: label_id, to: public.labels} # GUESSED
   - {from: public.builds, column: subject_id, to: public.labels, when: {subject_type: Label}} # GUESSED
-  # - {from: public.builds, column: stripe_id, to: TABLE} # UNRESOLVED
+  - {from: public.builds, column: stripe_id, to: UNRESOLVED} # name the table of this column, or none
+  - {from: public.jobs, column: worker_id, to: UNRESOLVED} # name the table of this column, or none
 `, inferFile(t, database, infer.Options{Root: rootName}))
 }
 
