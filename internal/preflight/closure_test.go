@@ -1,11 +1,13 @@
 package preflight
 
 import (
+	"encoding/json"
 	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.yaml.in/yaml/v3"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
@@ -43,6 +45,15 @@ var closureScenarios = map[string]closureScenario{
 	"copied shared row references a neighbour": {scenario{rules: "roles: {kind: shared, immutable: true}",
 		ddl:       lettersDDL + `CREATE TABLE roles (id int PRIMARY KEY, base int REFERENCES roles, letter int REFERENCES letters); CREATE TABLE members (org int, role int REFERENCES roles)`,
 		sourceSQL: `INSERT INTO letters VALUES (5, 2); INSERT INTO roles VALUES (1, 2, NULL), (2, 3, NULL), (3, 1, 5); INSERT INTO members VALUES (1, 1)`}, "", "such as (id)=(5) of tenant 2"},
+	"children of a synchronized row": {scenario{ddl: rolesDDL + `; CREATE TABLE grants (id int PRIMARY KEY, role int REFERENCES roles)`,
+		rules: "roles: {kind: shared, synchronized: true}, grants: {kind: shared, synchronized: true}"}, "", "rows of public.roles without their children in public.grants"},
+	"shared children of an immutable row": {scenario{ddl: rolesDDL + `; CREATE TABLE grants (id int PRIMARY KEY, role int REFERENCES roles)`,
+		rules: "roles: {kind: shared, immutable: true}, grants: shared"}, "", "rows of public.roles without their children in public.grants"},
+	"referenced children of an immutable row": {scenario{rules: "roles: {kind: shared, immutable: true}, grants: {kind: shared, immutable: true}",
+		ddl: rolesDDL + `; CREATE TABLE grants (id int PRIMARY KEY, role int REFERENCES roles ON DELETE CASCADE); CREATE TABLE uses (org int, used int REFERENCES grants)`},
+		"", "rows of public.roles without their children in public.grants"},
+	"immutable row references another": {scenario{rules: "roles: {kind: shared, immutable: true}, grants: {kind: shared, immutable: true}",
+		ddl: rolesDDL + `; CREATE TABLE grants (id int PRIMARY KEY, role int REFERENCES roles); CREATE TABLE uses (org int, used int REFERENCES grants)`}, "", ""},
 	"built-in row is equal": {scenario{ddl: profilesDDL + `INSERT INTO profiles VALUES (1, NULL, 'built-in')`, sourceSQL: `INSERT INTO seats VALUES (1, 1, 1)`}, seatsEntry, ""},
 	"built-in row is missing": {scenario{ddl: profilesDDL, sourceSQL: `INSERT INTO profiles VALUES (1, NULL, 'built-in'); INSERT INTO seats VALUES (1, 1, 1)`},
 		seatsEntry, "references 1 row missing on cell cell-2"},
@@ -103,12 +114,23 @@ func TestClosureViolations(t *testing.T) {
 				if line[1] == "references" {
 					request.applyFile(t, test.rules, strings.Join([]string{test.references, line[2]}, "\n"))
 				} else {
-					request.applyFile(t, line[2], test.references)
+					request.applyFile(t, replaceRules(t, test.rules, line[2]), test.references)
 				}
 				requireBlockers(t, runPlan(t, request))
 			}
 		})
 	}
+}
+
+// replaceRules returns the entries of rules and of replacements. The latter take precedence.
+func replaceRules(t *testing.T, rules, replacements string) string {
+	rulesByTable := map[string]any{}
+	for _, entries := range []string{rules, replacements} {
+		require.NoError(t, yaml.Unmarshal([]byte("{"+strings.ReplaceAll(entries, "public.", "")+"}"), &rulesByTable))
+	}
+	merged, err := json.Marshal(rulesByTable)
+	require.NoError(t, err)
+	return string(merged[1 : len(merged)-1])
 }
 
 func (request *testRequest) applyFile(t *testing.T, rules, references string) {

@@ -29,7 +29,7 @@ func (schema *Schema) ListContradictions() (contradictions []Contradiction) {
 			}
 		}
 	}
-	return append(contradictions, schema.partialKeys...)
+	return slices.Concat(contradictions, schema.partialKeys, schema.listUncopiedChildren())
 }
 
 // getRuleTarget returns the column whose values the rule expects.

@@ -1,0 +1,53 @@
+package tenancy
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cellshift/cellshift/internal/sliceutil"
+)
+
+// listUncopiedChildren returns a contradiction for each shared table that holds the children of copied rows.
+// A move copies an immutable or synchronized row because the tenant references it, and never follows a reference
+// in the opposite direction, so the row would arrive without them. A table holds children if no reference leads
+// from a tenant to it, or if its rows are deleted with the row that they reference.
+func (schema *Schema) listUncopiedChildren() (contradictions []Contradiction) {
+	reachable := schema.listReachableTables()
+	for _, parent := range reachable {
+		for _, reference := range parent.ReferencedBy {
+			child := reference.Child
+			isCascading := reference.ForeignKey != nil && reference.ForeignKey.OnDelete == ActionCascade
+			if parent.Kind != KindShared || child == parent || child.Kind != KindShared && !child.IsAssigned ||
+				reference.AllowsDangling || !isCascading && slices.Contains(reachable, child) {
+				continue
+			}
+			contradictions = append(contradictions, Contradiction{
+				Description: fmt.Sprintf("%s: a move would copy rows of %s without their children in %s", reference, parent.Name, child.Name),
+				Remedy: fmt.Sprintf("if the application writes the children to every cell, write under tables: `%s: reference`; "+
+					"if the target does not need them, add under references: `%s`", FormatScalar(child.Name.String()), reference.FormatEntry("dangling: true")),
+			})
+		}
+	}
+	return contradictions
+}
+
+// listReachableTables returns the tables of which a move can transfer a row.
+func (schema *Schema) listReachableTables() []*Table {
+	reachable := slices.DeleteFunc(slices.Clone(schema.Tables), func(table *Table) bool {
+		return table.Kind != KindOwned || table.IsAssigned
+	})
+	for index := 0; index < len(reachable); index++ {
+		table := reachable[index]
+		for _, reference := range table.References {
+			if parent := reference.Parent; parent.Kind == KindShared || parent.IsAssigned {
+				reachable = sliceutil.AppendDistinct(reachable, parent)
+			}
+		}
+		for _, reference := range table.ReferencedBy {
+			if table.IsAssigned && reference.Child.IsAssigned {
+				reachable = sliceutil.AppendDistinct(reachable, reference.Child)
+			}
+		}
+	}
+	return reachable
+}
