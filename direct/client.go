@@ -19,6 +19,7 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/apiclient"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // DefaultRetryTimeout is the value of a zero Config.RetryTimeout.
@@ -60,9 +61,11 @@ type route struct {
 
 // New returns a client without connecting.
 func New(config Config) (*Client, error) {
-	if _, err := pgxpool.ParseConfig(config.ConnectionSettings); err != nil || isURL(config.ConnectionSettings) {
-		// The parser's message can quote the password.
+	if isURL(config.ConnectionSettings) {
 		return nil, errors.New("ConnectionSettings is not a valid keyword/value string")
+	}
+	if _, err := pgxpool.ParseConfig(config.ConnectionSettings); err != nil {
+		return nil, pg.RedactParseError(err, "ConnectionSettings", "keyword/value string")
 	}
 	api, err := apiclient.New(apiclient.Config{
 		Endpoints: config.Endpoints, Token: config.Token,

@@ -1,12 +1,16 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/cli/apijson"
@@ -40,11 +44,10 @@ command to replace the DSN of a registered cell, for example after a password ch
 		Args: requireArguments("NAME"),
 		RunE: runWithOperator(func(cmd *cobra.Command, client operatorClient, args []string) error {
 			if dsnFile != "" {
-				content, err := readInputFile(cmd, dsnFile, maxDSNBytes)
-				if err != nil {
+				var err error
+				if dsn, err = readDSNFile(cmd, dsnFile); err != nil {
 					return err
 				}
-				dsn = strings.TrimSpace(string(content))
 			}
 			if dsn == "" {
 				return newUsageError("the DSN is empty")
@@ -65,6 +68,19 @@ command to replace the DSN of a registered cell, for example after a password ch
 	cmd.MarkFlagsOneRequired("dsn", "dsn-file")
 	cmd.MarkFlagsMutuallyExclusive("dsn", "dsn-file")
 	return cmd
+}
+
+// readDSNFile accepts UTF-8, and UTF-16 with a byte order mark.
+func readDSNFile(cmd *cobra.Command, path string) (string, error) {
+	content, err := readInputFile(cmd, path, maxDSNBytes)
+	if err != nil {
+		return "", err
+	}
+	content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	if err != nil || !utf8.Valid(content) || bytes.ContainsRune(content, 0) {
+		return "", fmt.Errorf("%s has an unknown encoding: save the file as UTF-8 text", path)
+	}
+	return strings.TrimSpace(string(content)), nil
 }
 
 func writeAddedCell(out io.Writer, response *cellshiftv1.AddCellResponse) {

@@ -34,6 +34,9 @@ The command changes nothing, and needs no controller.`,
 				}
 				names = append(names, name)
 			}
+			if err := pg.CheckDSN(domain.DSN(dsn)); err != nil {
+				return newUsageError("--dsn: %w", err)
+			}
 			conn, err := pg.Connect(cmd.Context(), domain.DSN(dsn))
 			if err != nil {
 				return err

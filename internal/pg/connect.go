@@ -3,7 +3,6 @@ package pg
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"time"
@@ -64,8 +63,7 @@ func GetKeepaliveSettings() map[string]string {
 func ParseConfig(dsn domain.DSN) (*pgx.ConnConfig, error) {
 	config, err := pgx.ParseConfig(string(dsn))
 	if err != nil {
-		// The parser's message can quote the password.
-		return nil, errors.New("DSN is not a valid PostgreSQL URL or keyword/value string")
+		return nil, RedactParseError(err, "DSN", "PostgreSQL URL or keyword/value string")
 	}
 	maps.Copy(config.RuntimeParams, sessionSettings)
 	maps.Copy(config.RuntimeParams, GetKeepaliveSettings())

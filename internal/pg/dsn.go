@@ -1,10 +1,15 @@
 package pg
 
 import (
+	"errors"
+	"fmt"
+	"net"
 	"net/url"
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/cellshift/cellshift/internal/domain"
 )
@@ -68,4 +73,49 @@ func ParseParameters(dsn domain.DSN) url.Values {
 		parameters.Set(match[1], escapePattern.ReplaceAllString(strings.TrimSuffix(strings.TrimPrefix(match[2], "'"), "'"), "$1"))
 	}
 	return parameters
+}
+
+// CheckDSN validates a DSN that a user has entered. Each host must come from dsn or from its service,
+// because the default, PGHOST or the local Unix socket, can belong to another server.
+func CheckDSN(dsn domain.DSN) error {
+	config, err := ParseConfig(dsn)
+	if err != nil {
+		return err
+	}
+	namedHosts, hasService := listNamedHosts(dsn), ParseParameters(dsn).Has("service")
+	for _, target := range ListTargets(&config.Config) {
+		network, _ := pgconn.NetworkAddress(target.Host, target.Port)
+		if target.Host == "" || !slices.Contains(namedHosts, target.Host) && (!hasService || network == "unix") {
+			return errors.New("DSN has no host: expected postgres://USER@HOST:PORT/DATABASE, or keyword/value pairs with host=HOST")
+		}
+	}
+	return nil
+}
+
+func listNamedHosts(dsn domain.DSN) []string {
+	hosts := strings.Split(ParseParameters(dsn).Get("host"), ",")
+	if parts := urlPattern.FindStringSubmatch(string(dsn)); parts != nil {
+		for address := range strings.SplitSeq(parts[3], ",") {
+			if host, _, err := net.SplitHostPort(address); err == nil {
+				address = host
+			}
+			host, _ := url.PathUnescape(strings.Trim(address, "[]")) // ParseConfig refuses a malformed escape.
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
+}
+
+// RedactParseError replaces an error of pgx's parser, whose message can quote the password. It keeps
+// the cause only if that concerns the TLS or service files. subject names the connection string.
+func RedactParseError(err error, subject, expectedForm string) error {
+	if failure, ok := errors.AsType[*pgconn.ParseConfigError](err); ok {
+		redacted := *failure
+		redacted.ConnString = ""
+		_, cause, _ := strings.Cut(redacted.Error(), ": ")
+		if strings.HasPrefix(cause, "failed to configure TLS") || strings.HasPrefix(cause, "failed to read service") {
+			return fmt.Errorf("%s: %s", subject, cause)
+		}
+	}
+	return fmt.Errorf("%s is not a valid %s", subject, expectedForm)
 }

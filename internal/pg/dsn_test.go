@@ -1,6 +1,8 @@
 package pg_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,5 +26,40 @@ func TestReplaceLogin(t *testing.T) {
 		hosts, _ := pg.SplitHosts(config)
 		require.Equal(t, []string{"worker", "NEW", database, "one:1", "two:2"}, append([]string{config.User, config.Password, config.Database}, hosts...))
 		require.Nil(t, config.TLSConfig)
+	}
+}
+
+func TestCheckDSNRequiresEveryHost(t *testing.T) {
+	t.Parallel()
+	serviceFile := filepath.Join(t.TempDir(), "services")
+	require.NoError(t, os.WriteFile(serviceFile, []byte("[cell]\nhost=one\n[empty]\ndbname=app\n"), 0o600))
+	for _, dsn := range []string{
+		"postgres://one", "postgres://admin:secret@one:1,two/app", "postgresql://[::1]:5,[::2]/app", "postgres://%2Fsockets/app", "postgres:///app?host=/sockets",
+		"dbname=app host=one,two", "host = '/my sockets'", "service=cell servicefile=" + serviceFile,
+	} {
+		require.NoError(t, pg.CheckDSN(domain.DSN(dsn)), dsn)
+	}
+	for _, dsn := range []string{
+		"", "dbname=app", "host=''", "host=one,", "postgres:///app", "postgres://admin:secret@:5432/app", "postgres://one,/app", "dbname=app password='a host=one'",
+		"\ufeffhost=one", "\ufeffpostgres://one/app?sslmode=disable", `"postgres://one/app?sslmode=disable"`, "DSN=postgres://one/app", "service=empty servicefile=" + serviceFile,
+	} {
+		require.ErrorContains(t, pg.CheckDSN(domain.DSN(dsn)), "DSN has no host", dsn)
+	}
+}
+
+func TestParseErrorNamesTheFileAndNoPassword(t *testing.T) {
+	t.Parallel()
+	absent := filepath.Join(t.TempDir(), "absent")
+	for dsn, expected := range map[string]string{
+		"postgres://admin:secret@one/app?sslmode=verify-full&sslrootcert=" + absent: absent,
+		"host=one password=secret sslcert=" + absent + " sslkey=" + absent:          absent,
+		"host=one password=secret service=cell servicefile=" + absent:               absent,
+		"host=one password=secret sslmode=strict":                                   "sslmode is invalid",
+		"postgres://admin:secret/1@one/app":                                         "not a valid",
+		"host=one password=my secret port=1":                                        "not a valid",
+	} {
+		_, err := pg.ParseConfig(domain.DSN(dsn))
+		require.ErrorContains(t, err, expected)
+		require.NotContains(t, err.Error(), "secret")
 	}
 }

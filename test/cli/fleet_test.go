@@ -57,7 +57,9 @@ func TestAdministrationCommands(t *testing.T) {
 	requireFailure(t, cluster, "empty", "restore", backupPath)
 
 	cluster.MustRun("cell", "remove", "cell-2")
-	cluster.MustRun("cell", "add", "cell-2", "--dsn-file", cluster.WriteFile("cell-2.dsn", string(cluster.GetAdminDSN(2))+"\n"))
+	cluster.MustRun("cell", "add", "cell-2", "--dsn-file", cluster.WriteFile("cell-2.dsn", "\ufeff"+string(cluster.GetAdminDSN(2))+"\r\n"))
+	requireFailure(t, cluster, "DSN has no host", "cell", "add", "cell-3", "--dsn", "dbname=app port=1")
+	requireFailure(t, cluster, "DSN has no host", "tenancy", "infer", "--root", "organizations", "--dsn", "dbname=app port=1")
 	audit := cluster.MustRun("audit")
 	require.Regexp(t, `(?s)UpdateSettings.*RemoveCell.*AddCell`, audit)
 	require.NotContains(t, audit, string(cluster.GetAdminDSN(2)))

@@ -26,6 +26,10 @@ func (f *Fleet) AddCell(ctx context.Context, request *cellshiftv1.AddCellRequest
 	if !cellNamePattern.MatchString(name) {
 		return nil, authority.NewError(authority.ErrInvalidArgument, "cell name %q must be up to 128 letters, digits, dots, hyphens and underscores", name)
 	}
+	// An isolated cell's DSN derives from a stored one, which an earlier release has accepted.
+	if err := pg.CheckDSN(dsn); err != nil && !isIsolated {
+		return nil, authority.NewError(authority.ErrInvalidArgument, "cell %s: %w", name, err)
+	}
 	config, err := f.readTenancy(ctx)
 	if err != nil {
 		return nil, err
