@@ -28,6 +28,35 @@ func TestHiddenRowsRefuseGuardedAndInsertingWriters(t *testing.T) {
 		"UPDATE note SET n = 1 WHERE id = 100")
 }
 
+func TestHiddenRowsRefuseTheWritesThatNameThem(t *testing.T) {
+	t.Parallel()
+	const (
+		finishSQL  = "UPDATE job SET n = 1 WHERE id = 1"
+		selectSQL  = "SELECT id FROM job WHERE n = 0 ORDER BY id LIMIT 1 FOR UPDATE"
+		dequeueSQL = "UPDATE job SET n = 1 WHERE id = (" + selectSQL + " SKIP LOCKED) RETURNING id"
+	)
+	f := newFixture(t, `CREATE TABLE job (id int PRIMARY KEY, org_id bigint, n int DEFAULT 0); INSERT INTO job VALUES (1, 1), (2, 2), (3, 2), (4, 2);
+		CREATE FUNCTION finish_in_sql() RETURNS void LANGUAGE sql AS '`+finishSQL+`';
+		CREATE FUNCTION finish_in_plpgsql() RETURNS void LANGUAGE plpgsql AS 'BEGIN `+finishSQL+`; END';
+		CREATE FUNCTION dequeue(OUT job_id int) LANGUAGE plpgsql AS 'BEGIN `+dequeueSQL+` INTO job_id; END'`, "  public.job: {hide_unowned: true}\n")
+	worker := f.connectApp("BEGIN")
+	require.Equal(t, "1", f.queryText(worker, selectSQL+" SKIP LOCKED"))
+	f.moveAway()
+	f.requireRefusal(f.try(worker, finishSQL), fence.StateSealed)
+
+	f.execute(f.app, "PREPARE finish AS "+finishSQL)
+	f.requireRefused(fence.StateSealed, finishSQL, "DELETE FROM job WHERE id = 1", "SELECT finish_in_sql()", "SELECT finish_in_plpgsql()", "EXECUTE finish",
+		"DO $$ BEGIN "+finishSQL+"; END $$", "MERGE INTO job USING (SELECT 1 AS id) AS done ON job.id = done.id WHEN MATCHED THEN DELETE",
+		"INSERT INTO job VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET n = 1", "INSERT INTO project SELECT 12, org_id FROM job WHERE id = 1",
+		finishSQL+"; "+selectSQL+" SKIP LOCKED", "WITH finished AS ("+finishSQL+") "+dequeueSQL, "WITH finished AS ("+finishSQL+") "+selectSQL+" SKIP LOCKED")
+
+	require.Equal(t, "2", f.queryText(f.app, selectSQL))
+	require.Equal(t, "2", f.queryText(f.app, "SELECT dequeue()"))
+	var id int
+	require.NoError(t, f.app.QueryRow(f.ctx, dequeueSQL).Scan(&id))
+	require.Equal(t, 3, id)
+}
+
 func TestHidingRequiresThatTheTriggersBypassRowSecurity(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, "", "")

@@ -1,11 +1,33 @@
 -- The row security of tables with hide_unowned.
 
--- The tenants whose copies the calling statement must not see. The session's own tenant is never one: a statement that
--- passed its guard before the seal would find no rows, and its UPDATE would not be refused.
+-- True if the text of a statement shows that a hidden row cannot make it skip a write that it aims at that row: it
+-- only reads, or its one write takes whatever rows SKIP LOCKED offers. A keyword in a literal or a comment counts as a write.
+CREATE OR REPLACE FUNCTION cellshift.may_skip_rows(statement text) RETURNS boolean
+LANGUAGE sql IMMUTABLE STRICT PARALLEL SAFE RETURN
+    CASE regexp_count(regexp_replace(statement COLLATE "C", E'\\mfor\\s+(no\\s+key\\s+)?update\\M', '', 'gi'), E'\\m(insert|update|delete|merge|execute)\\M', 1, 'i')
+        WHEN 0 THEN true
+        WHEN 1 THEN statement COLLATE "C" !~ E';\\s*\\S'
+            AND statement COLLATE "C" ~* E'\\mskip\\s+locked\\M'
+            -- A write in a WITH clause that precedes SKIP LOCKED is independent of it.
+            AND statement COLLATE "C" !~* E'\\(\\s*(insert|update|delete|merge)\\M.*\\)\\s*select\\M.*\\mskip\\s+locked\\M'
+        ELSE false END;
+
+-- The tenants whose copies the calling statement must not see. A policy cannot tell the target of a write from a subquery, so a
+-- statement that can write sees the tenants that have left: it would otherwise match no row and commit, where the fence must refuse it.
+-- The session's own tenant is never hidden, because a statement that passed its guard before the seal must still find its rows.
 CREATE OR REPLACE FUNCTION cellshift.list_hidden_tenants() RETURNS text[]
 LANGUAGE plpgsql STABLE PARALLEL SAFE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    call_stack text;
+    hides_departed boolean;
 BEGIN
-    RETURN ARRAY(SELECT tenant FROM cellshift.ownership WHERE state IN ('sealed', 'importing')
+    IF EXISTS (SELECT FROM cellshift.ownership WHERE has_departed) THEN
+        -- The first line is this function. Only PL/pgSQL quotes a calling statement, so that of another function stays unknown.
+        GET DIAGNOSTICS call_stack = PG_CONTEXT;
+        hides_departed := cellshift.may_skip_rows(CASE WHEN strpos(call_stack, E'\n') = 0 THEN current_query()
+            WHEN split_part(call_stack, E'\n', 2) LIKE 'SQL statement "%' THEN call_stack END);
+    END IF;
+    RETURN ARRAY(SELECT tenant FROM cellshift.ownership WHERE state IN ('sealed', 'importing') AND (NOT has_departed OR hides_departed)
         AND tenant IS DISTINCT FROM current_setting('cellshift.tenant', true) AND tenant IS DISTINCT FROM current_setting('cellshift.checked_tenant', true)
         AND NOT EXISTS (SELECT FROM cellshift.open_migration WHERE id = current_setting('cellshift.migration', true)));
 END $$;
