@@ -27,7 +27,7 @@ func (s *session) findCallEffects(info *sqlscan.Statement, sql string) pool.Call
 
 // admitCalls records the effects of a statement's calls, or fails it. arguments are those of Bind, or nil.
 func (s *session) admitCalls(info *sqlscan.Statement, sql string, arguments []byte) error {
-	s.recordLockRisks(info, sql)
+	s.recordReplayRisks(info, sql)
 	effects := s.findCallEffects(info, sql)
 	if effects.AssignsTenant {
 		return s.failStatement(addHint(newError(pgerrcode.FeatureNotSupported, "the statement calls a function that assigns %s, which the router cannot follow", sqlscan.TenantSetting),

@@ -61,7 +61,7 @@ func (s *session) admitStatement(info *sqlscan.Statement) error {
 			return err
 		}
 	case !s.round.isGuarded || isIrreversible:
-		s.sendLockProbe(info)
+		s.sendReplayProbe(info)
 		if canReplay := !isIrreversible && !s.round.mayCommit; !s.trySendBoundGuard(canReplay) {
 			guard, admission := s.selectGuard()
 			s.sendGuard(guard, admission, canReplay)
@@ -90,7 +90,6 @@ func (s *session) checkStatement(info *sqlscan.Statement) error {
 		return s.failStatement(newError(pgerrcode.ReadOnlySQLTransaction, "cannot create session state in a transaction that runs on a standby"))
 	}
 	s.transaction.effects |= info.Flags
-	s.round.hasLastingValue = s.round.hasLastingValue || info.Flags.Has(sqlscan.FlagLocal|sqlscan.FlagChangesSettings|sqlscan.FlagReadsTransactionTime)
 	s.addCustomSettings(info.CustomSettings)
 	s.router.pools.SettingNames.AddNames(info.ReadSettings)
 	return nil

@@ -3,6 +3,7 @@ package router
 import (
 	"hash/maphash"
 	"maps"
+	"regexp"
 	"slices"
 	"time"
 
@@ -20,10 +21,14 @@ const (
 	unrepeatableEffects = sqlscan.FlagMayPin | sqlscan.FlagDeallocatesAll | sqlscan.FlagHidesSettingName
 )
 
-var historySeed = maphash.MakeSeed()
+var (
+	historySeed = maphash.MakeSeed()
+	// writeTagPattern includes every COPY, because a history does not have the data of COPY FROM.
+	writeTagPattern = regexp.MustCompile(`^(COPY|(INSERT 0|UPDATE|DELETE|MERGE) [1-9])`)
+)
 
 // history records the open transaction of a moving tenant. If the tenant leaves, the old cell rolls the
-// transaction back, and it can continue on the new owner if its requests give the same results there.
+// transaction back, and it can continue on the new owner if its requests give the same results there, and write on neither cell.
 type history struct {
 	start    transaction
 	requests []recordedRequest
@@ -36,26 +41,24 @@ type history struct {
 	// changesIDs means that such a move was a remap. An ID that the client has read can then name another tenant's row.
 	changesIDs bool
 
-	// earlierLocks are those of requests, and locks also those of the current request.
-	earlierLocks, locks lockRisks
+	// earlierRisks are those of requests, and risks also those of the current request.
+	earlierRisks, risks replayRisks
 	// hasProbedWrite means that a request which can write has had a probe.
 	hasProbedWrite bool
+	// hasWritten means that the tag of a statement has reported a write.
+	hasWritten bool
 
 	// These describe the current request.
-	requestStart time.Time
-	// results hashes the rows and tags, and outcomes the errors and transaction statuses.
-	results, outcomes maphash.Hash
-	hasSentOutput     bool
-	hasLastingResult  bool
-	isReplaying       bool
+	requestStart  time.Time
+	results       maphash.Hash
+	hasSentOutput bool
+	isReplaying   bool
 }
 
 type recordedRequest struct {
 	request
-	changes           []statementChange
-	results, outcomes uint64
-	// hasLastingResult means that the request assigns settings, reads the transaction's time or leaves a portal suspended.
-	hasLastingResult bool
+	changes []statementChange
+	results uint64
 }
 
 // startRecording begins the history's entry for a request, and a new history if the request can begin a transaction.
@@ -82,9 +85,8 @@ func (h *history) observeRoute(tenant *routes.Tenant) {
 }
 
 func (h *history) startRequest() {
-	h.requestStart, h.hasSentOutput, h.hasLastingResult = time.Now(), false, false
+	h.requestStart, h.hasSentOutput = time.Now(), false
 	h.results.SetSeed(historySeed)
-	h.outcomes.SetSeed(historySeed)
 }
 
 // finishRecording adds the request to the history, or drops the history if no replay can need or use it.
@@ -97,16 +99,13 @@ func (s *session) finishRecording() {
 	h.duration += time.Since(h.requestStart)
 	h.observeRoute(t.tenant)
 	if !t.isExplicit || t.isStarted && !h.isMoving || !s.round.isComplete || s.round.hasCommitted || s.isPinned || t.effects.Has(unrepeatableEffects) ||
-		h.size > maxHistorySize || h.duration > maxHistoryDuration {
+		h.hasWritten || h.changesIDs || h.size > maxHistorySize || h.duration > maxHistoryDuration {
 		s.history = nil
 		return
 	}
-	recorded := recordedRequest{
-		request: s.request, changes: slices.Clone(s.undoLog), results: h.results.Sum64(), outcomes: h.outcomes.Sum64(),
-		hasLastingResult: h.hasLastingResult || s.round.hasLastingValue,
-	}
+	recorded := recordedRequest{request: s.request, changes: slices.Clone(s.undoLog), results: h.results.Sum64()}
 	recorded.frames = slices.Clone(recorded.frames)
-	h.requests, h.hasStarted, h.earlierLocks = append(h.requests, recorded), t.isStarted, h.locks
+	h.requests, h.hasStarted, h.earlierRisks = append(h.requests, recorded), t.isStarted, h.risks
 }
 
 // recordOutput hashes the results in output. Descriptions are left out, because they hold the OIDs of one cell's tables.
@@ -116,13 +115,15 @@ func (h *history) recordOutput(output []byte) {
 		var message wire.Message
 		message, output = wire.CutMessage(output)
 		switch message.GetType() {
-		case wire.DataRow, wire.CopyData, wire.CommandComplete:
+		case wire.DataRow, wire.CopyData, wire.PortalSuspended, wire.ReadyForQuery:
 			_, _ = h.results.Write(message) // Never fails.
-		case wire.PortalSuspended, wire.ReadyForQuery:
-			h.hasLastingResult = h.hasLastingResult || message.GetType() == wire.PortalSuspended
-			_, _ = h.outcomes.Write(message) // Never fails.
-		case wire.ErrorResponse:
-			_, _ = h.outcomes.WriteString(wire.DecodeError(message).Code) // Never fails.
+		case wire.CommandComplete:
+			h.hasWritten = h.hasWritten || writeTagPattern.Match(message.GetBody())
+			_, _ = h.results.Write(message) // Never fails.
+		case wire.ErrorResponse, wire.NoticeResponse:
+			// The other fields depend on the server's version.
+			report := wire.DecodeError(message)
+			maphash.WriteComparable(&h.results, [...]string{report.Code, report.Message, report.Detail, report.Hint})
 		}
 	}
 }
@@ -131,7 +132,6 @@ func (s *session) isReplaying() bool { return s.history != nil && s.history.isRe
 
 // flushOutput sends the client's output, except during a replay.
 func (s *session) flushOutput() error {
-	s.dropRepeatedAcknowledgements()
 	if h := s.history; h != nil {
 		h.recordOutput(s.client.Output)
 		if h.isReplaying {
@@ -145,7 +145,7 @@ func (s *session) flushOutput() error {
 func (s *session) canReplayTransaction() bool {
 	h, t := s.history, &s.transaction
 	return h != nil && len(h.requests) > 0 && !h.hasSentOutput && s.round.hasTenantLeft && s.round.isComplete && !s.round.hasCommitted &&
-		t.isFailed && !t.isCommitFailed && !t.effects.Has(unrepeatableEffects) && (s.round.hasNoAdvisoryLock || !h.hasStarted)
+		t.isFailed && !t.isCommitFailed && !t.effects.Has(unrepeatableEffects) && (s.round.isRepeatable || !h.hasStarted)
 }
 
 // replayTransaction repeats the history and then the request. If a result differs, it leaves the request's failure as it was.
@@ -155,7 +155,6 @@ func (s *session) replayTransaction() error {
 	failedStatements := s.statements
 	failedStatements.named = maps.Clone(failedStatements.named)
 	current := s.request
-	mayDiffer := s.round.isIndependentOfReads && !h.changesIDs && !s.group.Catalog.AssignsSettings()
 	s.abandonBackend()
 	s.undoStatementChanges(0)
 	for _, recorded := range slices.Backward(h.requests) {
@@ -164,7 +163,7 @@ func (s *session) replayTransaction() error {
 	}
 	s.portals.removeAll()
 	s.transaction, s.client.Output, s.wait.inherited = h.start, s.client.Output[:0], time.Since(h.requestStart)
-	isEqual, err := s.repeatHistory(mayDiffer)
+	isEqual, err := s.repeatHistory()
 	s.request, s.history = current, nil
 	if err != nil {
 		return err
@@ -182,8 +181,8 @@ func (s *session) replayTransaction() error {
 	return nil
 }
 
-// repeatHistory with mayDiffer accepts other rows, as READ COMMITTED does between two statements.
-func (s *session) repeatHistory(mayDiffer bool) (isEqual bool, err error) {
+// repeatHistory reports whether every result is equal, and the transaction has again had no effect.
+func (s *session) repeatHistory() (isEqual bool, err error) {
 	h := s.history
 	h.isReplaying = true
 	for _, recorded := range h.requests {
@@ -195,9 +194,18 @@ func (s *session) repeatHistory(mayDiffer bool) (isEqual bool, err error) {
 		if err := s.finishRound(); err != nil {
 			return false, err
 		}
-		if h.outcomes.Sum64() != recorded.outcomes || h.results.Sum64() != recorded.results && (!mayDiffer || recorded.hasLastingResult) {
+		if h.results.Sum64() != recorded.results {
 			return false, nil
 		}
 	}
-	return true, nil
+	if !h.hasStarted || s.backend == nil || s.transaction.isFailed {
+		// A rollback to a savepoint could keep a write that a failed transaction does not show.
+		return !h.hasStarted, nil
+	}
+	s.round.isRepeatable = false
+	s.sendInternal(replayProbeStatement, noArguments, originReplayProbe)
+	if err := ignoreInterruption(s.receiveResponses()); err != nil {
+		return false, s.handleLostBackend(err)
+	}
+	return s.round.isRepeatable, nil
 }

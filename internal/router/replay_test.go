@@ -6,9 +6,11 @@ import (
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 func (f *fixture) runCutover() {
@@ -35,14 +37,17 @@ func TestTransactionWithOnlyLocksDoesNotCommitAfterTheFlip(t *testing.T) {
 	}
 	for name, commit := range commits {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, withPoolSize(4, 4))
+			f := newFixture(t, withPoolSize(5, 5))
 			var conns []*pgx.Conn
 			for _, sql := range []string{counterSQL, counterSQL + " FOR UPDATE", "SELECT pg_advisory_xact_lock(1)", "LOCK org IN SHARE MODE"} {
 				conns = append(conns, f.connectClient("app@1"))
 				f.executeSQL(conns[len(conns)-1], "BEGIN", sql)
 			}
+			serializable := f.connectClient("app@1")
+			f.executeSQL(serializable, "BEGIN ISOLATION LEVEL SERIALIZABLE", "SELECT count(*) FROM item")
 			f.moveTenantUnannounced()
 			require.NoError(t, commit(f, conns[0]))
+			require.NoError(t, commit(f, serializable))
 			for _, conn := range conns[1:] {
 				f.requireCode(pgerrcode.SerializationFailure, commit(f, conn))
 				require.EqualValues(t, 'I', conn.PgConn().TxStatus())
@@ -53,7 +58,7 @@ func TestTransactionWithOnlyLocksDoesNotCommitAfterTheFlip(t *testing.T) {
 }
 
 func TestTransactionThatHasOnlyReadContinuesOnTheNewOwner(t *testing.T) {
-	for _, isolation := range []string{"READ COMMITTED", "REPEATABLE READ"} {
+	for _, isolation := range []string{"READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"} {
 		t.Run(isolation, func(t *testing.T) {
 			f := newFixture(t)
 			f.beginKnownMove()
@@ -76,6 +81,7 @@ func TestTransactionThatHasOnlyReadContinuesOnTheNewOwner(t *testing.T) {
 func TestTransactionWhoseResultHasChangedIsNotContinued(t *testing.T) {
 	for _, statements := range [][]string{
 		{"BEGIN ISOLATION LEVEL REPEATABLE READ", counterSQL},
+		{"BEGIN", "SET LOCAL shop.step = 5", counterSQL},
 		{"BEGIN", counterSQL + " FOR UPDATE"},
 		{"BEGIN", "SELECT pg_advisory_xact_lock(1)", counterSQL},
 		{"BEGIN", "DECLARE items CURSOR FOR " + counterSQL, "FETCH items"},
@@ -102,26 +108,75 @@ func TestTransactionWhoseResultHasChangedIsNotContinued(t *testing.T) {
 	}
 }
 
-func TestPlainReadsMustNotChangeAcrossARemap(t *testing.T) {
+func TestTransactionIsNotContinuedAcrossARemap(t *testing.T) {
 	f := newFixture(t)
 	f.isRemap = true
 	f.beginKnownMove()
 	conn := f.connectClient("app@1")
 	f.executeSQL(conn, "BEGIN", counterSQL)
 	f.runCutover()
-	f.executeSQL(f.connectClient("app@1"), incrementSQL)
 	f.requireCode(pgerrcode.SerializationFailure, f.trySQL(conn, "UPDATE item SET n = 100 WHERE org_id = '1'"))
 }
 
-func TestPlainReadsOfReadCommittedMayChange(t *testing.T) {
-	f := newFixture(t)
+// Each statement depends on the counter, which is 0 when it first runs and 1 in the replay.
+func TestReplayHidesNoDifference(t *testing.T) {
+	f := newFixture(t, withPoolSize(12, 12))
+	for _, cell := range f.cells {
+		pgtest.Exec(t, cell.AppDSN, `CREATE TABLE log (n int);
+			CREATE FUNCTION withdraw() RETURNS void LANGUAGE sql AS 'UPDATE item SET n = n - 1 WHERE n > 0';
+			CREATE FUNCTION try_withdraw() RETURNS boolean LANGUAGE plpgsql AS 'BEGIN UPDATE item SET n = n - 1 WHERE n > 0; RETURN FOUND; END'`)
+	}
 	f.beginKnownMove()
-	conn := f.connectClient("app@1")
-	f.executeSQL(conn, "BEGIN", "SET LOCAL shop.step = 5", counterSQL)
+	const counter = "(" + counterSQL + ")"
+	conns := map[string]*pgx.Conn{}
+	for _, sql := range []string{
+		"SELECT try_withdraw()",
+		"SELECT withdraw()",
+		"WITH withdrawn AS (UPDATE item SET n = n - 1 WHERE n > 0) SELECT 1",
+		"WITH logged AS (INSERT INTO log SELECT 1 WHERE " + counter + " = 0) SELECT 1",
+		"DO $$ BEGIN PERFORM pg_advisory_xact_lock(1) WHERE " + counter + " = 1; END $$",
+		"DO $$ BEGIN RAISE NOTICE 'balance %', " + counter + "; END $$",
+		"DO $$ BEGIN RAISE 'balance %', " + counter + "; END $$",
+		"INSERT INTO log VALUES (1)",
+	} {
+		conns[sql] = f.connectClient("app@1")
+		f.executeSQL(conns[sql], "BEGIN", "SAVEPOINT a")
+		if err := f.trySQL(conns[sql], sql); err != nil {
+			f.requireCode(pgerrcode.RaiseException, err)
+			f.executeSQL(conns[sql], "ROLLBACK TO a")
+		}
+	}
+	unchanged := f.connectClient("app@1")
+	f.executeSQL(unchanged, "BEGIN", "UPDATE item SET n = 7 WHERE n = 5", "DO $$ BEGIN RAISE NOTICE 'constant'; END $$")
 	f.runCutover()
 	f.executeSQL(f.connectClient("app@1"), incrementSQL)
-	f.executeSQL(conn, "UPDATE item SET n = n + current_setting('shop.step')::int WHERE org_id = '1'", "COMMIT")
-	require.Equal(t, "6", f.queryText(f.admins[1], counterSQL))
+	for sql, conn := range conns {
+		err := f.trySQL(conn, "SELECT 1")
+		require.Error(t, err, sql)
+		f.requireCode(pgerrcode.SerializationFailure, err)
+		f.executeSQL(conn, "COMMIT")
+	}
+	f.executeSQL(unchanged, incrementSQL, "COMMIT")
+	require.Equal(t, "2 0", f.queryText(f.admins[1], "SELECT concat(("+counterSQL+"), ' ', count(*)) FROM log"))
+}
+
+func TestRequestIsNotReplayedAfterItsNoticeIsDelivered(t *testing.T) {
+	f := newFixture(t)
+	config := f.connectClient("app@1").Config()
+	notices := make(chan string, 2)
+	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) { notices <- notice.Message }
+	conn, err := pgx.ConnectConfig(f.ctx, config)
+	require.NoError(t, err)
+	defer pg.Close(conn)
+	f.beginMove()
+	blocker := pgtest.Connect(t, f.cells[0].AdminDSN)
+	f.executeSQL(blocker, "SELECT pg_advisory_lock(1)")
+	result := f.startSQL(conn, "DO $$ BEGIN RAISE NOTICE 'declined'; PERFORM pg_advisory_xact_lock(1); "+incrementSQL+"; END $$")
+	require.Equal(t, "declined", <-notices)
+	f.finishCutover(f.freezeTenant())
+	f.executeSQL(blocker, "SELECT pg_advisory_unlock(1)")
+	f.requireCode(pgerrcode.SerializationFailure, <-result)
+	require.Equal(t, "0", f.queryText(f.admins[1], counterSQL))
 }
 
 func TestReplayAfterNoticeRepeatsNoAcknowledgement(t *testing.T) {
@@ -181,9 +236,10 @@ func TestTransactionIsJudgedByItsStatementsIfTheAttemptIsUnannounced(t *testing.
 		definition, firstSQL, lastSQL string
 		isContinued                   bool
 	}{
-		"changed read":         {"", counterSQL, incrementSQL, true},
+		"changed read":         {"", counterSQL, incrementSQL, false},
+		"conditional write":    {"CREATE TABLE log (n int)", "WITH logged AS (INSERT INTO log SELECT n FROM item WHERE org_id = '1' AND n = 0) SELECT 1", incrementSQL, false},
 		"equal read":           {"", "SELECT FROM item WHERE org_id = '1' FOR UPDATE", counterSQL, true},
-		"unused lock function": {lockFunctionSQL, counterSQL, incrementSQL, true},
+		"unused lock function": {lockFunctionSQL, "SELECT 1", incrementSQL, true},
 		"advisory lock":        {"", "SELECT pg_advisory_xact_lock(1)", counterSQL, false},
 		"lock function":        {lockFunctionSQL, "SELECT take_lock()", counterSQL, false},
 		"lock view":            {lockViewSQL, "TABLE locking", incrementSQL, false},

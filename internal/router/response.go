@@ -31,8 +31,7 @@ const (
 	originBoundGuard
 	originBegin
 	originCommitGuard
-	originLockProbe
-	originReadProbe
+	originReplayProbe
 	// originHandOver stands for all the statements of a hand-over.
 	originHandOver
 )
@@ -192,6 +191,9 @@ func (s *session) handleResponses() error {
 
 // readResponse returns the backend's next message. It passes large rows on to the client without buffering them.
 func (s *session) readResponse(current *expectation) (wire.Message, error) {
+	if err := s.deliverOverdueNotices(); err != nil {
+		return nil, err
+	}
 	for {
 		messageType, size, err := s.backend.PeekHeader()
 		if err != nil {
@@ -274,10 +276,8 @@ func (s *session) handleCompletion(source origin, tag []byte) {
 	switch source {
 	case originGuard:
 		s.recordGuardSuccess()
-	case originLockProbe:
-		s.round.hasNoAdvisoryLock, s.round.isIndependentOfReads = string(tag) != "SELECT 0\x00", string(tag) == "SELECT 2\x00"
-	case originReadProbe:
-		s.round.isIndependentOfReads = string(tag) == "SELECT 1\x00"
+	case originReplayProbe:
+		s.round.isRepeatable = string(tag) == "SELECT 1\x00"
 	case originClient:
 		s.round.hasCompletedStatement = true
 		switch string(tag) {

@@ -69,8 +69,6 @@ type waitState struct {
 	hintEpoch    domain.Epoch
 	isCutover    bool
 	needsPrimary bool
-	// deliveredCount is the number of acknowledgements that the client has received before a notice.
-	deliveredCount int
 	// needsSeparateHandOver gives a hand-over its own round trip, so that its error can be reported.
 	needsSeparateHandOver bool
 	// refusedBackendCount counts the hand-overs that have failed, since firstRefusal.
@@ -110,7 +108,7 @@ func (s *session) runWithRetries(attempt func() error) error {
 	s.undoLog = s.undoLog[:0]
 	defer s.finishWait()
 	for {
-		s.round = round{isReplayable: !saved.isStarted && !s.isPinned, mayCommit: saved.isStarted && !saved.isExplicit, repeatedCount: s.wait.deliveredCount}
+		s.round = round{isReplayable: !saved.isStarted && !s.isPinned, mayCommit: saved.isStarted && !saved.isExplicit}
 		if err := ignoreInterruption(attempt()); err != nil {
 			if err = s.handleLostBackend(err); err != nil {
 				return err

@@ -39,7 +39,7 @@ func (s *session) sendScript(sql string, statements []sqlscan.Statement) error {
 		return err
 	}
 	if t := &s.transaction; t.isExplicit && !t.isFailed {
-		s.sendLockProbe(nil)
+		s.sendReplayProbe(nil)
 	}
 	edited := &s.script
 	*edited = script{original: sql, edits: edited.edits[:0], results: edited.results[:0]}

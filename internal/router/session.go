@@ -82,16 +82,14 @@ type round struct {
 	checkedEpoch domain.Epoch
 	// hasTenantLeft means that failure is a refusal by a cell that no longer owns the tenant.
 	hasTenantLeft bool
-	// hasNoAdvisoryLock and isIndependentOfReads are the results of sendLockProbe.
-	hasNoAdvisoryLock, isIndependentOfReads bool
-	// hasLastingValue means that a result can show a value that lasts for the transaction: a setting, or its time.
-	hasLastingValue bool
+	// isRepeatable is the result of sendReplayProbe.
+	isRepeatable bool
 	// isComplete means that the client expects ReadyForQuery.
 	isComplete bool
 	// hasStandbyBarrier means that the standby has caught up since the request arrived.
 	hasStandbyBarrier bool
-	// acknowledgementCount counts those that preceded a notice. repeatedCount is how many more the client has from earlier attempts.
-	acknowledgementCount, repeatedCount int
+	// noticeDeadline is when a notice in the output must be delivered, or zero.
+	noticeDeadline time.Time
 	// committingTenants has the session's tenant at each translated COMMIT that has not completed.
 	committingTenants []*routes.Tenant
 	// undoLength is the length of the undo log before the message that is being translated.

@@ -126,9 +126,9 @@ BEGIN
         IF cellshift.is_owned(tenant) THEN
             RETURN;
         END IF;
-        -- The lock of admit_locking_read is not the application's.
+        -- The lock of admit_locking_read is not the application's, and a predicate lock of SERIALIZABLE excludes nobody.
         PERFORM FROM pg_lock_status() WHERE pid = pg_backend_pid()
-            AND (locktype = 'advisory' AND classid <> 1129533516 OR relation IS NOT NULL AND mode <> 'AccessShareLock');
+            AND (locktype = 'advisory' AND classid <> 1129533516 OR relation IS NOT NULL AND mode NOT IN ('AccessShareLock', 'SIReadLock'));
         IF NOT FOUND THEN
             RETURN;
         END IF;

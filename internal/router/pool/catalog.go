@@ -102,9 +102,6 @@ func (c *StateCatalog) GetRisks() Risks { return c.code.Load().risks }
 // GetCallEffects returns the functions whose calls need the router's attention, by name.
 func (c *StateCatalog) GetCallEffects() map[string]CallEffects { return c.code.Load().callEffects }
 
-// AssignsSettings reports whether the cell's code can assign a setting, if only for its transaction.
-func (c *StateCatalog) AssignsSettings() bool { return c.code.Load().assignsSettings }
-
 // MayTakeAdvisoryLocks reports whether the cell's code can take an advisory lock.
 func (c *StateCatalog) MayTakeAdvisoryLocks() bool {
 	code := c.code.Load()

@@ -15,14 +15,13 @@ type codeSummary struct {
 	risks                    Risks
 	listedNames, customNames []string
 	callEffects              map[string]CallEffects
-	assignsSettings          bool
 	takesAdvisoryLocks       bool
 	functionNames            map[string]bool
 	// plansHoldSettings means that an immutable function reads a setting, whose value the planner then stores in a plan.
 	plansHoldSettings bool
 }
 
-var unknownCode = &codeSummary{risks: allRisks, assignsSettings: true, plansHoldSettings: true}
+var unknownCode = &codeSummary{risks: allRisks, plansHoldSettings: true}
 
 // CallEffects are what a function can do, by itself or through others, that no check of a hand-over finds.
 type CallEffects struct {
@@ -103,7 +102,7 @@ func summarizeCode(digest string, rows [][]string) *codeSummary {
 			summary.addScannedCode(scanned)
 			ownEffects[name] = ownEffects[name].Merge(newCallEffects(text, scanned))
 		default:
-			summary.risks, summary.assignsSettings, summary.customNames = allRisks, true, sqlscan.AppendSettingNames(summary.customNames, text)
+			summary.risks, summary.customNames = allRisks, sqlscan.AppendSettingNames(summary.customNames, text)
 		}
 		if name == "" {
 			continue
@@ -131,7 +130,6 @@ func summarizeCode(digest string, rows [][]string) *codeSummary {
 
 func (s *codeSummary) addScannedCode(scanned sqlscan.Statement) {
 	s.customNames = append(append(s.customNames, scanned.CustomSettings...), scanned.ReadSettings...)
-	s.assignsSettings = s.assignsSettings || scanned.Flags.Has(sqlscan.FlagLocal|sqlscan.FlagChangesSettings)
 	s.takesAdvisoryLocks = s.takesAdvisoryLocks || scanned.Flags.Has(sqlscan.FlagTakesAdvisoryLock)
 	if scanned.Flags.Has(sqlscan.FlagChangesSettings) {
 		s.risks |= RiskSettings

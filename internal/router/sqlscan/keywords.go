@@ -70,7 +70,12 @@ func (s *Statement) scanKeyword(word []byte, first, previous token, tokens *lexe
 		s.Flags |= FlagMayReadRelation | FlagConditional
 	case "where", "case", "having", "limit", "fetch":
 		s.Flags |= FlagConditional
-	case "insert", "update", "delete", "merge", "share":
+	case "insert", "update", "delete", "merge":
+		s.Flags |= FlagNeedsPrimary
+		if !previous.isAnyWord("for", "key") {
+			s.Flags |= FlagWrites
+		}
+	case "share":
 		s.Flags |= FlagNeedsPrimary
 	case "into", "create":
 		s.Flags |= FlagNeedsPrimary
@@ -122,8 +127,6 @@ func (s *Statement) scanSessionEffect(name []byte, previous token, tokens *lexer
 		}
 	case "setseed", "dblink_connect", "dblink_connect_u":
 		s.Flags |= FlagChangesProcess
-	case "now", "transaction_timestamp", "current_timestamp", "current_time", "current_date", "localtimestamp", "localtime":
-		s.Flags |= FlagReadsTransactionTime
 	case "set_limit":
 		s.Flags |= FlagChangesSettings
 	case "query_to_xml", "query_to_xml_and_xmlschema", "ts_stat", "ts_rewrite":

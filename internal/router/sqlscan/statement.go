@@ -83,8 +83,8 @@ const (
 	FlagChangesProcess
 	// FlagRunsDynamicSQL marks code that executes text which it does not show.
 	FlagRunsDynamicSQL
-	// FlagReadsTransactionTime marks a use of now() or of one of its equivalents.
-	FlagReadsTransactionTime
+	// FlagWrites marks a statement with INSERT, UPDATE, DELETE or MERGE, other than in a locking clause.
+	FlagWrites
 	// FlagHasRelativeTime marks a constant such as 'today', whose value depends on the time of parsing.
 	FlagHasRelativeTime
 	// FlagTakesAdvisoryLock marks a call that takes an advisory lock for the transaction.
