@@ -46,6 +46,13 @@ func (log *Log) RecordErrorMessage(start time.Duration, message string) {
 	}
 }
 
+// GetErrorMessage returns what RecordErrorMessage has kept for the request that began at start, or "".
+func (log *Log) GetErrorMessage(start time.Duration) string {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	return log.errorMessages[start]
+}
+
 // checkNeighbourErrors requires an outage for each failed operation of a tenant that no move concerns.
 func (checker *checker) checkNeighbourErrors(tableName string, operations []Operation) {
 	for _, operation := range operations {

@@ -45,7 +45,7 @@ func (database *finalDatabase) ScanTable(ctx context.Context, table history.Tabl
 		if err := pool.QueryRow(ctx, "SELECT get_cell_index()").Scan(&row.Cell); err != nil {
 			return fmt.Errorf("identify cell: %w", err)
 		}
-		rows, _ := pool.Query(ctx, database.tables[table].getScanSQL()) // ForEachRow returns the error.
+		rows, _ := pool.Query(ctx, database.tables[table].getScanSQL(), database.listReferenceArguments(database.tables[table])...) // ForEachRow returns the error.
 		columns := []any{(*int32)(&row.Key.Tenant), &row.Key.Number, &row.State.Version, &row.State.Checksum, &row.IsIntact}
 		if _, err := pgx.ForEachRow(rows, columns, func() error { visit(row); return nil }); err != nil {
 			return fmt.Errorf("read cell %d: %w", row.Cell, err)

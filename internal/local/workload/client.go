@@ -139,6 +139,11 @@ func (client *client) sendStep(ctx context.Context, conn *pgx.Conn, step step, o
 	if step.kind != history.KindRead {
 		arguments = append(arguments, operation.Token)
 	}
+	if step.kind == history.KindInsert {
+		for _, reference := range step.row.table.references {
+			arguments = append(arguments, client.group.traffic.dataset.countReferencedRows(reference, operation.Key.Tenant))
+		}
+	}
 	if step.sql == step.row.table.statements.overwrite {
 		arguments = append(arguments, previous.Version, previous.Checksum)
 	}

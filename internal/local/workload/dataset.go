@@ -12,8 +12,11 @@ import (
 	"github.com/cellshift/cellshift/internal/local/history"
 )
 
-// BytesPerRow is the approximate size of a seeded row on disk, with its index entries.
-const BytesPerRow = 470
+// The approximate size of a seeded row on disk, with its index entries.
+const (
+	BytesPerRow                = 470
+	BytesPerRowWithForeignKeys = 510 // With Options.ForeignKeys and Options.UUIDKeys, in 400 tables.
+)
 
 // Options describes a dataset.
 type Options struct {
@@ -25,6 +28,12 @@ type Options struct {
 	MovingRowCount    int64
 	// Neighbours has one element for each cell.
 	Neighbours []Neighbours
+	// ControlRowCount, unless 0, adds Dataset.ControlTenant with that many rows.
+	ControlRowCount int64
+	// ForeignKeys adds the table members and the foreign keys of references.go, about 1.3 for each table, to the parent links.
+	ForeignKeys bool
+	// UUIDKeys gives a quarter of the tables random UUIDs as their primary keys.
+	UUIDKeys bool
 	// CollidingIDs starts the row IDs at 1 on every cell. By default they are disjoint.
 	CollidingIDs bool
 	// Remap marks the tables with `remap: true` in the tenancy file.
@@ -50,6 +59,8 @@ type Neighbours struct {
 type Dataset struct {
 	MovingTenants []history.TenantID
 	Neighbours    [][]history.TenantID // By cell, the largest first.
+	// ControlTenant stays on cell 1, where it can take a moving tenant's load without a move.
+	ControlTenant history.TenantID
 
 	options Options
 	tables  []*table
@@ -82,6 +93,9 @@ func NewDataset(options Options) *Dataset {
 		}
 		dataset.Neighbours = append(dataset.Neighbours, ids)
 	}
+	if options.ControlRowCount > 0 {
+		dataset.ControlTenant = addTenant(1, float64(options.ControlRowCount))
+	}
 	return dataset
 }
 
@@ -95,6 +109,11 @@ func (dataset *Dataset) GetTableNames() []string {
 		names[index] = table.name
 	}
 	return names
+}
+
+// HasUUIDKey reports whether a table's primary key is a random UUID. The other tables' seeded keys are contiguous integers.
+func (dataset *Dataset) HasUUIDKey(index history.TableIndex) bool {
+	return dataset.tables[index].hasUUIDKey
 }
 
 // GetInitialOwners returns every tenant with the cell on which Seed puts it.

@@ -135,7 +135,7 @@ func (generator *generator) generateDelete(tenantIndex int) step {
 	row := rowReference{table, rand.N(rowCount)}
 	if inserted := generator.insertedRows[tenantIndex]; len(inserted) > 0 && rand.IntN(4) > 0 {
 		row, generator.insertedRows[tenantIndex] = inserted[0], inserted[1:]
-	} else if row.number%rowsPerBlock < stableRowsPerBlock {
+	} else if !row.isDeletable() {
 		return generator.generateInsert(tenantIndex)
 	}
 	return step{row, row.table.statements.delete, history.KindDelete, true}
@@ -166,7 +166,7 @@ func (generator *generator) rememberWrites(request request) {
 		if step.row.table.isParent() {
 			candidates = generator.insertedParents
 		}
-		if inserted := candidates[request.tenantIndex]; step.kind == history.KindInsert && len(inserted) < maxRememberedRows {
+		if inserted := candidates[request.tenantIndex]; step.kind == history.KindInsert && !step.row.table.isPermanent && len(inserted) < maxRememberedRows {
 			candidates[request.tenantIndex] = append(inserted, step.row)
 		}
 	}

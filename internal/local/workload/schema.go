@@ -2,6 +2,7 @@ package workload
 
 import (
 	"fmt"
+	"slices"
 	"sort"
 	"strings"
 
@@ -22,7 +23,10 @@ var tableNames = []string{
 	"labels", "todos", "releases", "webhooks", "artifacts", "milestones", "snippets", "packages",
 }
 
-// table is a tenant table. All have the same columns apart from the one that names the owner.
+// uuidTableNames are those of tableNames whose primary key Options.UUIDKeys changes.
+var uuidTableNames = []string{"audit_events", "builds", "webhooks", "packages"}
+
+// table is a tenant table. All have the same columns apart from their keys and references.
 type table struct {
 	index         history.TableIndex
 	name          string
@@ -31,6 +35,10 @@ type table struct {
 	fixedRowCount int32   // Rows per tenant in a parent table, otherwise 0.
 	share         float64 // Of a tenant's rows, for the other tables.
 	isShared      bool
+	hasUUIDKey    bool
+	isReferenced  bool // By an element of some table's references.
+	isPermanent   bool // Clients delete none of its rows.
+	references    []reference
 	statements    statements
 }
 
@@ -42,8 +50,13 @@ func newTables(options Options) []*table {
 	pipelines := &table{name: "pipelines", ownerColumn: "project_id", parent: projects, fixedRowCount: parentRowCount}
 	users := &table{name: "users", ownerColumn: "creator_id", fixedRowCount: parentRowCount, isShared: true}
 	tables := []*table{{name: "organizations", ownerColumn: "id", fixedRowCount: 1}, projects, pipelines}
-	for rank, share := range getTableShares(max(options.TableCount, minTableCount) - len(tables)) {
-		next := &table{name: tableNames[rank%len(tableNames)], ownerColumn: "organization_id", share: share}
+	rankedCount, rankedShare := max(options.TableCount, minTableCount)-len(tables), 1.0
+	if options.ForeignKeys {
+		rankedCount, rankedShare = rankedCount-1, 1-membersTableShare
+	}
+	for rank, share := range getTableShares(rankedCount) {
+		next := &table{name: tableNames[rank%len(tableNames)], ownerColumn: "organization_id", share: share * rankedShare}
+		next.hasUUIDKey = options.UUIDKeys && slices.Contains(uuidTableNames, next.name)
 		if rank >= len(tableNames) {
 			next.name += fmt.Sprintf("_%d", rank/len(tableNames))
 		}
@@ -61,6 +74,10 @@ func newTables(options Options) []*table {
 		}
 		tables = append(tables, next)
 	}
+	if options.ForeignKeys {
+		tables = append(tables, &table{name: membersTableName, ownerColumn: "organization_id", share: membersTableShare, isPermanent: true})
+		addReferences(tables)
+	}
 	if options.SharedRows {
 		tables = append(tables, users)
 	}
@@ -69,6 +86,8 @@ func newTables(options Options) []*table {
 		if options.NativeReplication && !table.isRoot() {
 			table.ownerColumn, table.parent = "organization_id", nil
 		}
+	}
+	for _, table := range tables {
 		table.statements = newStatements(table)
 	}
 	return tables
@@ -100,7 +119,7 @@ tables:
 		if table.parent != nil {
 			rule = fmt.Sprintf("parent: {column: %s, table: public.%s}", table.ownerColumn, table.parent.name)
 		}
-		if dataset.options.Remap {
+		if dataset.options.Remap && !table.hasUUIDKey {
 			rule += ", remap: true"
 		}
 		if rule != "column: organization_id" {
@@ -123,6 +142,16 @@ func getCellDDL(cell history.CellIndex) string {
 
 func (table *table) getCreateDDL() string {
 	keyColumns := fmt.Sprintf("id bigserial, %s bigint NOT NULL", table.ownerColumn)
+	if table.hasUUIDKey {
+		keyColumns = fmt.Sprintf("id uuid NOT NULL DEFAULT gen_random_uuid(), %s bigint NOT NULL", table.ownerColumn)
+	}
+	for _, reference := range table.references {
+		columnType := "bigint"
+		if reference.table.hasUUIDKey {
+			columnType = "uuid"
+		}
+		keyColumns += ", " + reference.column + " " + columnType
+	}
 	if table.isRoot() {
 		keyColumns = "id bigint NOT NULL, plan_id integer NOT NULL DEFAULT 2 REFERENCES plans"
 	}
@@ -133,11 +162,19 @@ func (table *table) getCreateDDL() string {
 		ALTER TABLE %[1]s ALTER attachment SET STORAGE EXTERNAL`, table.name, keyColumns)
 }
 
-// getIndexDDL returns statements that can run concurrently.
+// getLookupIndexDDL creates the index by which clients, and the seeding of references, find a row.
+func (table *table) getLookupIndexDDL() string {
+	return fmt.Sprintf("CREATE UNIQUE INDEX %s_number_key ON %s (%s, number)", table.name, table.name, table.ownerColumn)
+}
+
+// getIndexDDL returns the statements for the other indexes, which can run concurrently.
 func (table *table) getIndexDDL() []string {
-	var statements []string
-	for suffix, columns := range map[string]string{"pkey": "id", "number_key": table.ownerColumn + ", number", "position_key": "position"} {
-		statements = append(statements, fmt.Sprintf("CREATE UNIQUE INDEX %s_%s ON %[1]s (%[3]s)", table.name, suffix, columns))
+	statements := []string{
+		fmt.Sprintf("CREATE UNIQUE INDEX %s_pkey ON %s (id)", table.name, table.name),
+		fmt.Sprintf("CREATE UNIQUE INDEX %s_position_key ON %s (position)", table.name, table.name),
+	}
+	for _, reference := range table.references {
+		statements = append(statements, fmt.Sprintf("CREATE INDEX ON %s (%s)", table.name, reference.column))
 	}
 	return statements
 }
@@ -150,33 +187,40 @@ func (table *table) getPrimaryKeyDDL(options Options) string {
 	return ddl
 }
 
-// getForeignKeyDDL returns statements for separate transactions, so that the
-// validation holds no lock that serializes the children of one parent.
-func (table *table) getForeignKeyDDL() []string {
-	if table.isRoot() || table.isShared {
-		return nil
+// getForeignKeyDDL returns the statements that add the foreign keys and those that validate them. The validation
+// is separate so that it holds no lock that serializes the children of one parent.
+func (table *table) getForeignKeyDDL() (additions, validations []string) {
+	addForeignKey := func(suffix, column, referenced, onDelete string) {
+		name := table.name + "_" + suffix + "_fkey"
+		additions = append(additions, fmt.Sprintf("ALTER TABLE %s ADD CONSTRAINT %s FOREIGN KEY (%s) REFERENCES %s ON DELETE %s NOT VALID", table.name, name, column, referenced, onDelete))
+		validations = append(validations, fmt.Sprintf("ALTER TABLE %s VALIDATE CONSTRAINT %s", table.name, name))
 	}
-	referenced := "organizations"
 	if table.parent != nil {
-		referenced = table.parent.name
+		addForeignKey("owner", table.ownerColumn, table.parent.name, "CASCADE")
+	} else if !table.isRoot() && !table.isShared {
+		addForeignKey("owner", table.ownerColumn, "organizations", "CASCADE")
 	}
-	return []string{
-		fmt.Sprintf("ALTER TABLE %s ADD CONSTRAINT %[1]s_owner_fkey FOREIGN KEY (%s) REFERENCES %s ON DELETE CASCADE NOT VALID",
-			table.name, table.ownerColumn, referenced),
-		fmt.Sprintf("ALTER TABLE %s VALIDATE CONSTRAINT %[1]s_owner_fkey", table.name),
+	for _, reference := range table.references {
+		addForeignKey(reference.column, reference.column, reference.table.name, reference.onDelete)
 	}
+	return additions, validations
 }
 
 // contentColumns are the columns whose values getContentSQL returns.
 const contentColumns = "position, title, body, attachment"
 
 // getContentSQL returns the values of contentColumns as a function of SQL expressions of
-// type bigint. The positions of rows 2n and 2n+1 differ only in the lowest bit, and are
-// otherwise pseudorandom, but unique: a plain hash collides in 30 million rows. One row in 500 has a TOAST value.
+// type bigint. One row in 500 has a TOAST value.
 func getContentSQL(tenant, number, checksum string) string {
-	return strings.NewReplacer("TENANT", tenant, "NUMBER", number, "CHECKSUM", checksum).Replace(`
-		(1::bigint << 62) | (((hashint8(NUMBER >> 1) & 1073741823) # TENANT) << 32) | NUMBER,
+	return getPositionSQL(tenant, number) + strings.NewReplacer("TENANT", tenant, "NUMBER", number, "CHECKSUM", checksum).Replace(`,
 		md5(CHECKSUM::text),
 		repeat(md5(((TENANT << 32) | NUMBER)::text), 8),
 		CASE WHEN (TENANT + NUMBER) % 500 = 1 THEN repeat(md5(NUMBER::text), 120) END`)
+}
+
+// getPositionSQL returns a row's initial position. The positions of rows 2n and 2n+1 differ only in the
+// lowest bit, and are otherwise pseudorandom, but unique: a plain hash collides in 30 million rows.
+func getPositionSQL(tenant, number string) string {
+	return strings.NewReplacer("TENANT", tenant, "NUMBER", number).Replace(
+		"((1::bigint << 62) | (((hashint8(NUMBER >> 1) & 1073741823) # TENANT) << 32) | NUMBER)")
 }

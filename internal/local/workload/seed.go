@@ -49,20 +49,34 @@ func (dataset *Dataset) seedCell(ctx context.Context, cell history.CellIndex, ds
 		return err
 	}
 	defer pool.Close()
-	var create, load, index, primaryKey, finish, link []task
+	// A table is loaded after those that it references have their lookup index.
+	var create, index, primaryKey, validate, link []task
+	var loadStages [][]task
+	var foreignKeys task // Concurrent additions would wait for each other's locks on the referenced tables.
 	for _, table := range dataset.tables {
 		create = append(create, task{statements: []string{table.getCreateDDL()}})
-		load = append(load, dataset.getLoadTasks(cell, table)...)
-		for _, ddl := range table.getIndexDDL() {
+		stageIndex := 2 * table.getReferenceDepth()
+		for len(loadStages) < stageIndex+2 {
+			loadStages = append(loadStages, nil)
+		}
+		loadStages[stageIndex] = append(loadStages[stageIndex], dataset.getLoadTasks(cell, table)...)
+		indexDDL := table.getIndexDDL()
+		if table.isReferenced {
+			loadStages[stageIndex+1] = append(loadStages[stageIndex+1], task{statements: []string{table.getLookupIndexDDL()}})
+		} else {
+			indexDDL = append(indexDDL, table.getLookupIndexDDL())
+		}
+		for _, ddl := range indexDDL {
 			index = append(index, task{statements: []string{ddl}})
 		}
 		primaryKey = append(primaryKey, task{statements: []string{table.getPrimaryKeyDDL(dataset.options), "VACUUM ANALYZE " + table.name}})
-		finish = append(finish, task{statements: table.getForeignKeyDDL()})
+		additions, validations := table.getForeignKeyDDL()
+		foreignKeys.statements, validate = append(foreignKeys.statements, additions...), append(validate, task{statements: validations})
 	}
 	if dataset.options.SharedRows {
 		link = []task{{statements: []string{dataset.getMembershipDDL(cell)}}}
 	}
-	for _, stage := range [][]task{{{statements: []string{getCellDDL(cell)}}}, create, load, index, primaryKey, finish, link} {
+	for _, stage := range slices.Concat([][]task{{{statements: []string{getCellDDL(cell)}}}, create}, loadStages, [][]task{index, primaryKey, {foreignKeys}, validate, link}) {
 		if err := runTasks(ctx, pool, stage); err != nil {
 			return err
 		}
@@ -109,6 +123,8 @@ func (dataset *Dataset) getLoadTasks(cell history.CellIndex, table *table) []tas
 	tenants := dataset.Neighbours[cell]
 	if cell == 0 {
 		tenants = slices.Concat(dataset.MovingTenants, tenants)
+	} else if cell == 1 && dataset.ControlTenant != 0 {
+		tenants = append(slices.Clone(tenants), dataset.ControlTenant)
 	}
 	var firstID, totalRowCount int64 = 1, 0
 	if !dataset.options.CollidingIDs {
@@ -120,30 +136,43 @@ func (dataset *Dataset) getLoadTasks(cell history.CellIndex, table *table) []tas
 		totalRowCount += rowCounts[index]
 	}
 	var tasks []task
+	arguments := append([]any{ids, rowCounts}, dataset.listReferenceArguments(table)...)
 	nextID, batchCount := firstID, totalRowCount/seedBatchRowCount+1
 	for batch := range batchCount {
-		tasks = append(tasks, task{statements: []string{table.getLoadSQL(firstID, nextID, batch, batchCount)}, arguments: []any{ids, rowCounts}})
+		tasks = append(tasks, task{statements: []string{table.getLoadSQL(firstID, nextID, batch, batchCount)}, arguments: arguments})
 		for _, rowCount := range rowCounts {
 			nextID += rowCount*(batch+1)/batchCount - rowCount*batch/batchCount
 		}
 	}
-	if !table.isRoot() {
+	if !table.isRoot() && !table.hasUUIDKey {
 		tasks = append(tasks, task{statements: []string{fmt.Sprintf("SELECT setval('%s_id_seq', %d, false)", table.name, nextID)}})
 	}
 	return tasks
 }
 
-// getLoadSQL inserts one batch for the tenants $1 with the row counts $2.
+// getLoadSQL inserts one batch for the tenants $1 with the row counts $2. The other parameters are those of listReferenceArguments.
 func (table *table) getLoadSQL(firstID, batchID, batch, batchCount int64) string {
 	// The IDs in parent tables are computable, so that children need no lookup.
-	parentID := fmt.Sprintf("%d + (ordinal - 1) * %d + number %% %[2]d", firstID, parentRowCount)
+	getParentID := func(number string) string {
+		return fmt.Sprintf("%d + (ordinal - 1) * %d + %s %% %d", firstID, parentRowCount, number, parentRowCount)
+	}
 	id, owner := fmt.Sprintf("%d + row_number() OVER () - 1", batchID), "tenant"
 	if table.isParent() {
-		id = parentID
+		id = getParentID("number")
+	} else if table.hasUUIDKey {
+		id = "md5(tenant || ' ' || number)::uuid"
 	}
 	if table.parent != nil {
-		owner = parentID
+		owner = getParentID("number")
 	}
+	referenceColumns, referenceValues := table.getReferenceSQL("batch.number",
+		func(index int) string { return fmt.Sprintf("($%d::integer[])[tenant]", 3+index) },
+		func(reference reference, number string) string {
+			if reference.table.parent != nil {
+				return getParentID(number)
+			}
+			return "tenant"
+		})
 	keyColumns, keyValues := "id, "+table.ownerColumn, id+", "+owner
 	if table.isRoot() {
 		keyColumns, keyValues = "id", "tenant"
@@ -157,5 +186,5 @@ func (table *table) getLoadSQL(firstID, batchID, batch, batchCount int64) string
 				generate_series(row_count * %d / %d, row_count * (%[6]d + 1) / %[7]d - 1) AS number
 			ORDER BY (number + (hashint8(tenant) & 1023) / 1024::float8) / row_count
 		) batch`,
-		table.name, keyColumns, contentColumns, keyValues, getContentSQL("tenant", "number", "0"), batch, batchCount)
+		table.name, keyColumns, contentColumns+referenceColumns, keyValues, getContentSQL("tenant", "number", "0")+referenceValues, batch, batchCount)
 }

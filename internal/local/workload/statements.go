@@ -3,7 +3,8 @@ package workload
 import "fmt"
 
 // statements is the SQL that clients run on one table. The parameters are the tenant,
-// the row's number and, for a write, its token. Each returns (cell, version, checksum).
+// the row's number and, for a write, its token. An insert also takes countReferencedRows of
+// each reference. Each returns (cell, version, checksum).
 // No statement names a surrogate ID, so clients also work across a remap.
 type statements struct {
 	read, insert, update, delete string
@@ -17,15 +18,17 @@ type statements struct {
 
 func newStatements(table *table) statements {
 	const response = "get_cell_index(), version, checksum"
-	condition := fmt.Sprintf("%s = %s AND number = $2::bigint", table.ownerColumn, table.getOwnerSQL())
+	condition := fmt.Sprintf("%s = %s AND number = $2::bigint", table.ownerColumn, table.getOwnerSQL("$2::bigint"))
 	getUpdate := func(assignments string) string {
 		return fmt.Sprintf("UPDATE %s SET %s WHERE %s RETURNING %s", table.name, assignments, condition, response)
 	}
 	const write = "version = version + 1, checksum = checksum + $3, title = md5((checksum + $3)::text), updated_at = now()"
+	referenceColumns, referenceValues := table.getReferenceSQL("$2::bigint", func(index int) string { return fmt.Sprintf("$%d::integer", 4+index) },
+		func(reference reference, number string) string { return reference.table.getOwnerSQL(number) })
 	result := statements{
 		read: fmt.Sprintf("SELECT %s FROM %s WHERE %s", response, table.name, condition),
 		insert: fmt.Sprintf("INSERT INTO %s (%s, number, version, checksum, %s) VALUES (%s, $2::bigint, 1, $3::bigint, %s) RETURNING %s",
-			table.name, table.ownerColumn, contentColumns, table.getOwnerSQL(), getContentSQL("$1::bigint", "$2::bigint", "$3::bigint"), response),
+			table.name, table.ownerColumn, contentColumns+referenceColumns, table.getOwnerSQL("$2::bigint"), getContentSQL("$1::bigint", "$2::bigint", "$3::bigint")+referenceValues, response),
 		update:    getUpdate(write),
 		delete:    fmt.Sprintf("DELETE FROM %s WHERE %s RETURNING get_cell_index(), version + 1, checksum + $3", table.name, condition),
 		beginSwap: getUpdate(write + ", position = -position"),
@@ -40,16 +43,16 @@ func newStatements(table *table) statements {
 	return result
 }
 
-// getOwnerSQL returns the value of the owner column for tenant $1 and row number $2.
-func (table *table) getOwnerSQL() string {
+// getOwnerSQL returns the value of the owner column for tenant $1 and the row with number.
+func (table *table) getOwnerSQL(number string) string {
 	if table.parent == nil {
 		return "$1::bigint"
 	}
-	return fmt.Sprintf("(SELECT id FROM %s WHERE %s = %s AND number = $2::bigint %% %d)",
-		table.parent.name, table.parent.ownerColumn, table.parent.getOwnerSQL(), parentRowCount)
+	return fmt.Sprintf("(SELECT id FROM %s WHERE %s = %s AND number = %s %% %d)",
+		table.parent.name, table.parent.ownerColumn, table.parent.getOwnerSQL(number), number, parentRowCount)
 }
 
-// getScanSQL returns (tenant, number, version, checksum, is intact) of every row.
+// getScanSQL returns (tenant, number, version, checksum, is intact) of every row. Its parameters are those of listReferenceArguments.
 func (table *table) getScanSQL() string {
 	from, alias, ancestor, hasRightParents := table.name+" t", "t", table, ""
 	for ; ancestor.parent != nil; ancestor = ancestor.parent {
@@ -62,9 +65,10 @@ func (table *table) getScanSQL() string {
 		hasRightParents += hasMembershipSQL
 	}
 	tenant := alias + "." + ancestor.ownerColumn
+	joins, hasRightReferences := table.getReferenceCheckSQL(tenant)
 	// The lowest bit of the position depends on the number of swaps.
 	return fmt.Sprintf(`
 		SELECT coalesce(%s, 0)::integer, t.number::integer, t.version, t.checksum,
 			coalesce((((t.position & -2) | (t.number & 1), t.title, t.body, t.attachment) IS NOT DISTINCT FROM (%s))%s, false)
-		FROM %s`, tenant, getContentSQL(tenant, "t.number", "t.checksum"), hasRightParents, from)
+		FROM %s`, tenant, getContentSQL(tenant, "t.number", "t.checksum"), hasRightParents+hasRightReferences, from+joins)
 }

@@ -68,9 +68,11 @@ type Group struct {
 	clients Clients
 	// lastWritten has an element for each of clients.Tenants. Reading the row that
 	// another client just wrote is the most likely way to observe a stale cell.
-	lastWritten []atomic.Pointer[rowReference]
-	cancel      context.CancelFunc
-	running     sync.WaitGroup
+	lastWritten   []atomic.Pointer[rowReference]
+	writes, reads *schedule
+	stopped       <-chan struct{}
+	cancel        context.CancelFunc
+	running       sync.WaitGroup
 	// Each request holds pauseMutex for reading.
 	pauseMutex sync.RWMutex
 	resume     func() // Ends the last pause.
@@ -93,6 +95,7 @@ func (traffic *Traffic) Start(ctx context.Context, clients Clients) (*Group, err
 	}
 	group := &Group{traffic: traffic, clients: clients, lastWritten: make([]atomic.Pointer[rowReference], len(clients.Tenants))}
 	writes, reads := &schedule{rate: clients.WritesPerSecond}, &schedule{rate: clients.ReadsPerSecond}
+	group.writes, group.reads = writes, reads
 	var members []*client
 	for index := range getClientCount(clients.WriterCount, writes.rate, 100) {
 		members = append(members, newClient(group, index, writes, (*generator).generateWrite))
@@ -112,6 +115,7 @@ func (traffic *Traffic) Start(ctx context.Context, clients Clients) (*Group, err
 	group.Index = history.GroupIndex(len(traffic.groups))
 	traffic.groups = append(traffic.groups, group)
 	ctx, group.cancel = context.WithCancel(ctx)
+	group.stopped = ctx.Done()
 	writes.origin, reads.origin = traffic.Log.GetTime(), traffic.Log.GetTime()
 	for _, member := range members {
 		group.running.Go(func() { member.runRequests(ctx) })
@@ -180,11 +184,30 @@ func (group *Group) Pause() (resume func()) {
 // GetSummary returns the group's counts and latencies so far.
 func (group *Group) GetSummary() history.Summary { return group.traffic.Log.GetSummary(group.Index) }
 
+// GetScheduleDelays returns for how long the oldest write and the oldest read that no client has begun have been due.
+// Both are 0 for a group that is on schedule or stopped.
+func (group *Group) GetScheduleDelays() (writes, reads time.Duration) {
+	select {
+	case <-group.stopped:
+		return 0, 0
+	default:
+		now := group.traffic.Log.GetTime()
+		return group.writes.getDelay(now), group.reads.getDelay(now)
+	}
+}
+
 // schedule assigns evenly spaced start times to the requests of several clients.
 type schedule struct {
 	origin   time.Duration
 	rate     float64
 	rowCount atomic.Int64
+}
+
+func (schedule *schedule) getDelay(now time.Duration) time.Duration {
+	if schedule.rate <= 0 {
+		return 0
+	}
+	return max(0, now-schedule.reserveTime(0))
 }
 
 func (schedule *schedule) reserveTime(rowCount int) time.Duration {

@@ -55,9 +55,10 @@ func checkTraffic(t *testing.T, traffic *workload.Traffic, cells []domain.DSN) *
 func TestTrafficWithoutFaultsIsCorrect(t *testing.T) {
 	t.Parallel()
 	for name, options := range map[string]workload.Options{
-		"default": {MovingRowCount: 1000, MovingTenantCount: 2, ParentChurn: true},
-		"shared":  {MovingRowCount: 1000, ParentChurn: true, SharedRows: true},
-		"native":  {MovingRowCount: 1000, NativeReplication: true},
+		"default":      {MovingRowCount: 1000, MovingTenantCount: 2, ParentChurn: true},
+		"shared":       {MovingRowCount: 1000, ParentChurn: true, SharedRows: true},
+		"foreign keys": {MovingRowCount: 5000, ForeignKeys: true, UUIDKeys: true, ControlRowCount: 100},
+		"native":       {MovingRowCount: 1000, NativeReplication: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -110,6 +111,36 @@ func TestCheckDetectsChangedRows(t *testing.T) {
 			require.Positive(t, checkTraffic(t, traffic, cells).ViolationCounts[expected])
 		})
 	}
+}
+
+func TestCheckDetectsChangedReferences(t *testing.T) {
+	t.Parallel()
+	dataset, cells := seedCells(t, workload.Options{MovingRowCount: 5000, ForeignKeys: true, UUIDKeys: true})
+	traffic, group := startTraffic(t, dataset, cells)
+	waitForWrites(t, group, 500)
+	group.Stop()
+	require.Positive(t, pgtest.QueryValue[int64](t, cells[0], "SELECT count(issue_id) FROM notes WHERE number >= 1 << 30"), "inserted rows have references")
+	require.Equal(t, "uuid", pgtest.QueryValue[string](t, cells[0], "SELECT pg_typeof(id)::text FROM builds LIMIT 1"))
+	require.NoError(t, checkTraffic(t, traffic, cells).GetError())
+	pgtest.Exec(t, cells[0], `
+		UPDATE notes SET issue_id = NULL WHERE organization_id = 1 AND number = 0;
+		UPDATE notes SET issue_id = (SELECT max(issue_id) FROM notes WHERE organization_id = 1) WHERE organization_id = 1 AND number IN (1, 2);
+		UPDATE notes SET issue_id = (SELECT issue_id FROM notes WHERE organization_id = 2 AND number = 4) WHERE organization_id = 1 AND number = 4`)
+	require.EqualValues(t, 4, checkTraffic(t, traffic, cells).ViolationCounts[history.CorruptRow])
+}
+
+func TestScheduleDelayGrowsWhileClientsAreBlocked(t *testing.T) {
+	t.Parallel()
+	dataset, cells := seedCells(t, workload.Options{MovingRowCount: 200})
+	_, group := startTraffic(t, dataset, cells)
+	group.Pause()
+	require.Eventually(t, func() bool {
+		writes, reads := group.GetScheduleDelays()
+		return min(writes, reads) > 200*time.Millisecond
+	}, time.Minute, 20*time.Millisecond)
+	group.Stop()
+	writes, reads := group.GetScheduleDelays()
+	require.Zero(t, writes+reads)
 }
 
 func TestSeedHasTheDocumentedShape(t *testing.T) {
