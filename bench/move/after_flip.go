@@ -11,12 +11,8 @@ import (
 	"github.com/cellshift/cellshift/internal/local/history"
 )
 
-const (
-	// flipMargin extends the measured period back over the pause.
-	flipMargin = time.Second
-	// counterInterval exceeds the second after which a backend reports its statistics.
-	counterInterval = 2 * time.Second
-)
+// counterInterval exceeds the second after which a backend reports its statistics.
+const counterInterval = 2 * time.Second
 
 // configureAfterFlip makes the time after the flip, and the control, long enough for an autovacuum pass.
 func configureAfterFlip(config *config) {
@@ -47,7 +43,6 @@ func measureAfterFlip(ctx context.Context, run *run) error {
 	if err != nil {
 		return err
 	}
-	start := run.traffic.Log.GetTime() - flipMargin
 	first, err := run.readTargetCounters(ctx)
 	latest := first
 	for end := time.Now().Add(run.config.Interval); err == nil && time.Now().Before(end); {
@@ -59,7 +54,7 @@ func measureAfterFlip(ctx context.Context, run *run) error {
 		run.figures["after_flip_block_reads_per_second_last"] = rate
 	}
 	run.figures["after_flip_autovacuums"] = latest.autovacuumCount - first.autovacuumCount
-	run.cutovers, run.config.Interval = []period{{start, run.traffic.Log.GetTime()}}, 0
+	run.config.Interval = 0 // It has passed.
 	return err
 }
 

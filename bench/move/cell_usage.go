@@ -3,28 +3,65 @@ package main
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 
 	"github.com/dustin/go-humanize"
+	"github.com/prometheus/procfs"
 
 	"github.com/cellshift/cellshift/bench/internal/harness"
+	"github.com/cellshift/cellshift/bench/internal/measure"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/history"
 )
 
-// readCellUsage returns, by figure name, what the two primaries have used since their start, their other clients included.
-func (run *run) readCellUsage(ctx context.Context) (figures, error) {
-	sourcePID, targetPID := run.cluster.Cells[sourceCell].GetPrimary().GetProcess().GetPID(), run.cluster.Cells[targetCell].GetPrimary().GetProcess().GetPID()
-	cpuSeconds, cpuErr := harness.ReadCPUTimes(sourcePID, targetPID)
+func (run *run) getPrimaryPID(cell history.CellIndex) int {
+	return run.cluster.Cells[cell].GetPrimary().GetProcess().GetPID()
+}
+
+func (run *run) getMonitoredCell(cell history.CellIndex) measure.MonitoredCell {
+	pid := run.getPrimaryPID(cell)
+	return measure.MonitoredCell{DSN: run.getAdminDSN(cell), ReadCPUSeconds: func() (float64, error) {
+		seconds, err := harness.SampleCPUTimes(pid)
+		return seconds[pid], err
+	}}
+}
+
+// saveUsage writes usage.csv. Second 0 is the start of the scenario.
+func (run *run) saveUsage(monitor *measure.Monitor) error {
+	file, err := os.Create(filepath.Join(run.outputDirectory, "usage.csv"))
+	if err != nil {
+		return err
+	}
+	return errors.Join(monitor.WriteCSV(file, run.experiment.Moving.Start), file.Close())
+}
+
+// readCellUsage returns, by figure name, what the two primaries, the routers and this program have used since their start.
+func (run *run) readCellUsage(ctx context.Context) (measure.Figures, error) {
+	sourcePID, targetPID := run.getPrimaryPID(sourceCell), run.getPrimaryPID(targetCell)
+	var routerPIDs []int
+	for _, node := range run.cluster.ListNodes(local.RoleRouter) {
+		routerPIDs = append(routerPIDs, run.cluster.GetProcess(node.Name).GetPID())
+	}
+	cpuSeconds, cpuErr := harness.SampleCPUTimes(append(routerPIDs, sourcePID, targetPID)...)
+	self, selfErr := procfs.Self()
+	stat, statErr := self.Stat()
 	var walBytes, indexReadCount float64
-	err := errors.Join(cpuErr,
+	err := errors.Join(cpuErr, selfErr, statErr,
 		run.queryValue(ctx, targetCell, &walBytes, "SELECT (pg_current_wal_insert_lsn() - '0/0')::float8"),
 		run.queryValue(ctx, targetCell, &indexReadCount, "SELECT sum(idx_blks_read)::float8 FROM pg_statio_user_indexes"))
-	return figures{
-		"source_cpu_seconds": cpuSeconds[sourcePID], "target_cpu_seconds": cpuSeconds[targetPID],
+	figures := measure.Figures{
+		"source_cpu_seconds": cpuSeconds[sourcePID], "target_cpu_seconds": cpuSeconds[targetPID], "client_cpu_seconds": stat.CPUTime(),
 		"target_wal_mb": walBytes / humanize.MByte, "target_index_pages_read": indexReadCount,
-	}, err
+	}
+	for _, pid := range routerPIDs {
+		figures["router_cpu_seconds"] += cpuSeconds[pid]
+	}
+	return figures, err
 }
 
 // addCellUsage adds the increase of each figure of readCellUsage since start.
-func (run *run) addCellUsage(ctx context.Context, start figures) error {
+func (run *run) addCellUsage(ctx context.Context, start measure.Figures) error {
 	end, err := run.readCellUsage(ctx)
 	for name, value := range end {
 		run.figures[name] = value - start[name]

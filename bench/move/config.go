@@ -29,18 +29,18 @@ type config struct {
 	Methods     []string
 	RepeatCount int
 
-	TableCount             int
-	Moving, Source, Target population
-	NativeSchema           bool
-	LongWriterCount        int
+	TableCount                 int
+	Moving, Source, Target     population
+	NativeSchema, SimpleSchema bool
+	LongWriterCount            int
 
 	RouterCount, StandbyCount, Concurrency, CutoverCount, StreamCount int
 	Synchronous, Unthrottled                                          bool
 	WarmUp, Window, Interval, Timeout                                 time.Duration
 
-	Directory, TargetDirectory, OutputDirectory string
-	Binary, BinDirectory                        string
-	Settings                                    postgres.Settings
+	Directory, SourceDirectory, TargetDirectory, HistoryDirectory, OutputDirectory string
+	Binary, BinDirectory                                                           string
+	Settings                                                                       postgres.Settings
 }
 
 type byteSize uint64
@@ -52,8 +52,6 @@ func (size *byteSize) Set(text string) error {
 	*size = byteSize(value)
 	return err
 }
-
-func (size *byteSize) getRowCount() int64 { return int64(*size / workload.BytesPerRow) }
 
 // getDefaultConfig returns the configuration of the scenario basic.
 func getDefaultConfig() config {
@@ -87,6 +85,7 @@ func parseConfig(scenarioName string, arguments []string) (config, error) {
 	config.Target.addFlags(flags, "target-", "the target's tenants")
 	flags.IntVar(&config.LongWriterCount, "long-writers", config.LongWriterCount, "connections of the moving tenants that run write transactions of 0.5 to 3 s; unless 0, each cell's other tenants have one")
 	flags.BoolVar(&config.NativeSchema, "native-schema", config.NativeSchema, "use the schema without parent rules; implied by any peer method")
+	flags.BoolVar(&config.SimpleSchema, "simple-schema", false, "omit the UUID keys, and the foreign keys other than the parent links")
 	flags.IntVar(&config.RouterCount, "routers", config.RouterCount, "router processes, each with its own cached routes; the peers run as many PgBouncers, up to 8")
 	flags.IntVar(&config.StandbyCount, "standbys", config.StandbyCount, "standbys of each cell")
 	flags.BoolVar(&config.Synchronous, "synchronous", false, "commits wait for a standby")
@@ -94,11 +93,13 @@ func parseConfig(scenarioName string, arguments []string) (config, error) {
 	flags.IntVar(&config.StreamCount, "streams", config.StreamCount, "stream limit of each Cellshift move; 0 is its default")
 	flags.IntVar(&config.Concurrency, "concurrency", config.Concurrency, "simultaneous moves")
 	flags.IntVar(&config.CutoverCount, "cutovers", config.CutoverCount, "cutovers to measure in the scenario cutovers")
-	flags.DurationVar(&config.WarmUp, "warm-up", config.WarmUp, "load before any measurement")
-	flags.DurationVar(&config.Window, "window", config.Window, "length of each steady-state measurement, and of the backlog in catchup")
-	flags.DurationVar(&config.Interval, "interval", config.Interval, "time after a cutover that still counts toward its stall")
+	flags.DurationVar(&config.WarmUp, "warm-up", config.WarmUp, "load before each cell's control")
+	flags.DurationVar(&config.Window, "window", config.Window, "length of each cell's control, of other steady-state measurements, and of the backlog in catchup")
+	flags.DurationVar(&config.Interval, "interval", config.Interval, "least time after a cutover that counts toward its stall, which lasts until the backlog has cleared")
 	flags.DurationVar(&config.Timeout, "timeout", config.Timeout, "limit for each run")
 	flags.StringVar(&config.Directory, "dir", config.Directory, "parent directory of the cluster's data")
+	flags.StringVar(&config.HistoryDirectory, "history-dir", "", "parent directory of the recorded operations, 67 bytes each (default: -dir)")
+	flags.StringVar(&config.SourceDirectory, "source-dir", "", "parent directory of a tablespace for the source's tables, if -dir is too small")
 	flags.StringVar(&config.TargetDirectory, "target-dir", "", "parent directory of a tablespace for the target's tables, if -dir is too small")
 	flags.StringVar(&config.OutputDirectory, "output", config.OutputDirectory, "parent directory of the JSON results, plots and logs")
 	flags.StringVar(&config.Binary, "binary", "", "cellshift binary (default: build the checkout)")
@@ -129,17 +130,20 @@ func (population *population) addFlags(flags *flag.FlagSet, prefix, description 
 	flags.Float64Var(&population.ReadsPerSecond, prefix+"reads", population.ReadsPerSecond, "rows read per second by "+description)
 }
 
-// getPopulations returns the population of each group of clients.
-func (config *config) getPopulations() []population {
-	return []population{movingGroup: config.Moving, sourceGroup: config.Source, targetGroup: config.Target}
+// getRowCount returns the number of rows that have the population's size.
+func (config *config) getRowCount(population population) int64 {
+	if config.SimpleSchema {
+		return int64(population.Size / workload.BytesPerRow)
+	}
+	return int64(population.Size / workload.BytesPerRowWithForeignKeys)
 }
 
 func (config *config) validate() error {
 	if min(config.Moving.TenantCount, config.Source.TenantCount, config.Target.TenantCount, config.RepeatCount, config.Concurrency) < 1 {
 		return errors.New("-tenants, -source-tenants, -target-tenants, -repeat and -concurrency must be at least 1")
 	}
-	if config.TargetDirectory != "" && config.StandbyCount > 0 {
-		return errors.New("-target-dir excludes -standbys: servers on one machine cannot share a tablespace")
+	if config.SourceDirectory+config.TargetDirectory != "" && config.StandbyCount > 0 {
+		return errors.New("-source-dir or -target-dir excludes -standbys: servers on one machine cannot share a tablespace")
 	}
 	for _, name := range config.Methods {
 		if _, err := newMethod(name, &run{config: *config}); err != nil {

@@ -16,6 +16,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/cellshift/cellshift/bench/internal/measure"
 )
 
 func main() {
@@ -62,6 +64,9 @@ func runBenchmark(config config) error {
 			slog.Info("starting run", "name", name)
 			figures, err := runOnce(ctx, config, methodName, filepath.Join(config.OutputDirectory, name))
 			if err != nil {
+				for _, figureName := range slices.Sorted(maps.Keys(figures)) {
+					fmt.Printf("failed_run.%s=%s\n", figureName, measure.FormatFigure(figures[figureName]))
+				}
 				return fmt.Errorf("%s (logs in %s): %w", name, config.OutputDirectory, err)
 			}
 			if err := results.addRun(methodName, figures); err != nil {

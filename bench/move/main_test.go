@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cellshift/cellshift/bench/internal/measure"
 	"github.com/cellshift/cellshift/internal/local/postgres"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
@@ -22,6 +23,7 @@ func TestScenariosRunAtSmallSize(t *testing.T) {
 		-setting shared_buffers=32MB -setting wal_buffers=4MB -setting fsync=off`
 	for command, expectedFigure := range map[string]string{
 		"cutovers -cutovers 2":                   "cutover_write_stall_max_ms",
+		"small":                                  "target_control_write_stall_max_ms",
 		"catchup":                                "catchup_writes_per_second",
 		"peak -methods native-2":                 "ready_seconds",
 		"throughput -tenants 2 -methods copy-2":  "tenants_per_hour",
@@ -41,6 +43,7 @@ func TestScenariosRunAtSmallSize(t *testing.T) {
 			require.NoError(t, err)
 			require.Positive(t, figures[expectedFigure])
 			require.Greater(t, figures["checked_rows"], 8000.0)
+			require.Contains(t, figures, "overloaded")
 		})
 	}
 }
@@ -71,9 +74,9 @@ func TestSummaryHasMedianAndEveryRun(t *testing.T) {
 	t.Parallel()
 	results := newResults(config{Methods: []string{"cellshift", "copy-8"}, OutputDirectory: t.TempDir()})
 	for _, seconds := range []float64{3, 1.234, 2} {
-		require.NoError(t, results.addRun("cellshift", figures{"move_seconds": seconds}))
+		require.NoError(t, results.addRun("cellshift", measure.Figures{"move_seconds": seconds}))
 	}
-	require.NoError(t, results.addRun("copy-8", figures{"move_seconds": 1}))
+	require.NoError(t, results.addRun("copy-8", measure.Figures{"move_seconds": 1}))
 	var output bytes.Buffer
 	results.printSummary(&output)
 	require.Contains(t, output.String(), "\ncopy-8.move_seconds=1\nmove_seconds=2 (3 1.23 2)\n")

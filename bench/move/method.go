@@ -23,7 +23,9 @@ type method interface {
 	install(context.Context) error
 	// getClients returns the access mode and the DSNs for the moving tenants.
 	getClients() workload.Clients
-	// move returns when the target owns the tenant.
+	// getResidentClients returns the same for the tenants that stay on a cell.
+	getResidentClients(history.CellIndex) workload.Clients
+	// move returns when the target owns the tenant. Like cutOver and revert, it records the cutover's request in run.experiment.
 	move(context.Context, history.TenantID) error
 	// replicate starts a move, and returns when it is ready for cutOver.
 	replicate(context.Context, history.TenantID) error

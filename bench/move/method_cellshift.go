@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -35,8 +36,8 @@ type cellshiftMethod struct {
 	progressLog rate.Sometimes
 
 	mutex            sync.Mutex
-	finishedMoves    []*cellshiftv1.Move
-	retainedWALBytes int64 // The maximum seen.
+	moves            []*cellshiftv1.Move // The latest state of each.
+	retainedWALBytes int64               // The maximum seen.
 }
 
 func (*cellshiftMethod) configure(*local.Options) error { return nil }
@@ -63,6 +64,10 @@ func (method *cellshiftMethod) install(ctx context.Context) (err error) {
 
 func (method *cellshiftMethod) getClients() workload.Clients {
 	return workload.Clients{Access: workload.AccessRouter, DSNs: method.run.cluster.ListRouterDSNs()}
+}
+
+func (method *cellshiftMethod) getResidentClients(history.CellIndex) workload.Clients {
+	return method.getClients()
 }
 
 func (method *cellshiftMethod) move(ctx context.Context, tenant history.TenantID) error {
@@ -95,6 +100,7 @@ func (method *cellshiftMethod) revert(ctx context.Context, tenant history.Tenant
 
 func (method *cellshiftMethod) changeOwner(ctx context.Context, tenant history.TenantID,
 	call func(context.Context, *cellshiftv1.MoveRequest) (*cellshiftv1.MoveResponse, error)) error {
+	method.run.experiment.RecordRequest(time.Now())
 	response, err := call(ctx, &cellshiftv1.MoveRequest{Tenant: tenant.String()})
 	if err != nil {
 		return err
@@ -147,8 +153,13 @@ func (method *cellshiftMethod) recordMove(move *cellshiftv1.Move) {
 	method.mutex.Lock()
 	defer method.mutex.Unlock()
 	method.retainedWALBytes = max(method.retainedWALBytes, move.GetProgress().GetRetainedWalBytes())
-	if move.GetPhase() == cellshiftv1.Phase_PHASE_MOVED {
-		method.finishedMoves = append(method.finishedMoves, move)
+	if move.GetPhase() == cellshiftv1.Phase_PHASE_MOVED && move.GetOptions().GetCutover() == cellshiftv1.CutoverMode_CUTOVER_MODE_AUTO {
+		method.run.experiment.RecordAutomaticRequest(move)
+	}
+	if index := slices.IndexFunc(method.moves, func(known *cellshiftv1.Move) bool { return known.GetId() == move.GetId() }); index >= 0 {
+		method.moves[index] = move
+	} else {
+		method.moves = append(method.moves, move)
 	}
 }
 
@@ -166,19 +177,9 @@ func (method *cellshiftMethod) addFigures(context.Context) error {
 		figures["mover_cpu_seconds"] += stat.CPUTime()
 	}
 	figures["retained_wal_max_mb"] = float64(method.retainedWALBytes) / humanize.MByte
-	figures["aborted_attempts"] = 0
-	var pauses []time.Duration
-	for _, move := range method.finishedMoves {
-		pauses = append(pauses, time.Duration(move.GetPauseMs()*float64(time.Millisecond)))
-		for _, attempt := range move.GetAttempts() {
-			if !attempt.GetCommitted() {
-				figures["aborted_attempts"]++
-			}
-		}
-	}
-	figures.addDistribution("pause", pauses)
-	if len(method.finishedMoves) > 0 {
-		changes := method.finishedMoves[0].GetPhaseChanges()
+	figures.AddAttempts(method.moves)
+	if len(method.moves) > 0 {
+		changes := method.moves[0].GetPhaseChanges()
 		for index := 1; index < len(changes); index++ {
 			phase := strings.ToLower(changes[index-1].GetPhase().String())
 			figures[phase+"_seconds"] += changes[index].GetTime().AsTime().Sub(changes[index-1].GetTime().AsTime()).Seconds()
@@ -190,7 +191,7 @@ func (method *cellshiftMethod) addFigures(context.Context) error {
 // saveMoves writes moves.jsonl, which has the timeline of every cutover attempt.
 func (method *cellshiftMethod) saveMoves() error {
 	var content []byte
-	for _, move := range method.finishedMoves {
+	for _, move := range method.moves {
 		move.Progress.Tables = nil
 		line, err := protojson.Marshal(move)
 		if err != nil {

@@ -27,6 +27,10 @@ func (method *copyMethod) getClients() workload.Clients {
 	return workload.Clients{Access: workload.AccessUnguarded, DSNs: method.run.getAppDSNs()}
 }
 
+func (method *copyMethod) getResidentClients(history.CellIndex) workload.Clients {
+	return method.getClients()
+}
+
 func (method *copyMethod) move(ctx context.Context, tenant history.TenantID) error {
 	return method.run.copyTenant(ctx, tenant, method.streamCount, "")
 }

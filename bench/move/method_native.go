@@ -82,12 +82,20 @@ func (method *nativeMethod) install(ctx context.Context) (err error) {
 }
 
 func (method *nativeMethod) getClients() workload.Clients {
+	return method.getPoolerClients(nativepeer.PoolerDatabase)
+}
+
+func (method *nativeMethod) getResidentClients(cell history.CellIndex) workload.Clients {
+	return method.getPoolerClients(nativepeer.CellDatabases[cell])
+}
+
+func (method *nativeMethod) getPoolerClients(database string) workload.Clients {
 	if len(method.poolers) == 0 {
 		return workload.Clients{Access: workload.AccessUnguarded, DSNs: method.run.getAppDSNs()}
 	}
 	clients := workload.Clients{Access: workload.AccessProxy}
 	for _, pooler := range method.poolers {
-		clients.DSNs = append(clients.DSNs, pooler.getClientDSN())
+		clients.DSNs = append(clients.DSNs, pooler.getClientDSN(database))
 	}
 	return clients
 }
@@ -170,6 +178,7 @@ func (method *nativeMethod) cutOver(ctx context.Context, tenant history.TenantID
 		emptyPublication := fmt.Sprintf("ALTER PUBLICATION %s DROP TABLE %s", name, strings.Join(method.run.dataset.GetTableNames(), ", "))
 		return errors.Join(method.run.executeSQL(ctx, targetCell, "DROP SUBSCRIPTION "+name), method.run.executeSQL(ctx, sourceCell, emptyPublication))
 	}
+	method.run.experiment.RecordRequest(time.Now())
 	method.owner = targetCell - method.owner
 	var consoles []*pgconn.PgConn
 	for _, pooler := range method.poolers {

@@ -13,6 +13,7 @@ import (
 	"gonum.org/v1/plot/vg"
 	"gonum.org/v1/plot/vg/draw"
 
+	"github.com/cellshift/cellshift/bench/internal/measure"
 	"github.com/cellshift/cellshift/internal/local/history"
 )
 
@@ -21,16 +22,16 @@ const plotRadius = 400 * time.Millisecond
 // plotCutover writes cutover.svg: the first moving tenant's highest latency in each
 // millisecond around the first write that its new owner acknowledged within a period.
 // It also adds the highest plotted latencies to the figures.
-func (run *run) plotCutover(within period) error {
+func (run *run) plotCutover(within measure.Period) error {
 	tenant := run.dataset.MovingTenants[0]
-	firstWrites := [2]time.Duration{within.end, within.end} // By cell.
+	firstWrites := [2]time.Duration{within.End, within.End} // By cell.
 	err := run.traffic.Log.ForEach(func(operation history.Operation) {
-		if operation.Key.Tenant == tenant && operation.Kind != history.KindRead && operation.Found && within.contains(operation.End) {
+		if operation.Key.Tenant == tenant && operation.Kind != history.KindRead && operation.Found && within.Contains(operation.End) {
 			firstWrites[operation.Cell] = min(firstWrites[operation.Cell], operation.End)
 		}
 	})
 	flip := slices.Max(firstWrites[:])
-	if err != nil || flip == within.end {
+	if err != nil || flip == within.End {
 		return err
 	}
 	writes, reads := map[int64]time.Duration{}, map[int64]time.Duration{}
@@ -45,7 +46,7 @@ func (run *run) plotCutover(within period) error {
 	})
 	for name, latencies := range map[string]map[int64]time.Duration{"write_stall_at_flip_ms": writes, "read_stall_at_flip_ms": reads} {
 		for _, latency := range latencies {
-			run.figures[name] = max(run.figures[name], toMilliseconds(latency))
+			run.figures[name] = max(run.figures[name], measure.ToMilliseconds(latency))
 		}
 	}
 	figure := plot.New()
@@ -62,7 +63,7 @@ func (run *run) plotCutover(within period) error {
 func addSeries(figure *plot.Plot, name string, latencies map[int64]time.Duration, shade color.Color) error {
 	var points plotter.XYs
 	for _, millisecond := range slices.Sorted(maps.Keys(latencies)) {
-		points = append(points, plotter.XY{X: float64(millisecond), Y: toMilliseconds(latencies[millisecond])})
+		points = append(points, plotter.XY{X: float64(millisecond), Y: measure.ToMilliseconds(latencies[millisecond])})
 	}
 	series, err := plotter.NewScatter(points)
 	if err != nil {

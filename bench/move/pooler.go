@@ -20,7 +20,7 @@ import (
 	"github.com/cellshift/cellshift/internal/local/process"
 )
 
-// pooler is a private PgBouncer in front of one of the cells.
+// pooler is a private PgBouncer in front of the cells.
 type pooler struct {
 	cluster  *local.Cluster
 	basePath string
@@ -66,10 +66,14 @@ func (pooler *pooler) writeFile(extension, content string) error {
 	return errors.Join(os.WriteFile(path, []byte(content), 0o600), os.Chown(path, int(pooler.owner.Uid), int(pooler.owner.Gid)))
 }
 
-func (pooler *pooler) writeConfiguration(server history.CellIndex) error {
+func (pooler *pooler) writeConfiguration(owner history.CellIndex) error {
+	var servers [2]string
+	for index := range servers {
+		servers[index] = fmt.Sprintf("host=127.0.0.1 port=%d dbname=%s", pooler.cluster.Cells[index].GetPrimary().Port, local.Database)
+	}
 	return pooler.writeFile("ini", nativepeer.PoolerConfiguration{
-		Server: fmt.Sprintf("host=127.0.0.1 port=%d", pooler.cluster.Cells[server].GetPrimary().Port), ListenAddress: "127.0.0.1", ListenPort: pooler.port.First,
-		AuthFile: pooler.getPath("users"), AdminUser: postgres.AppRole, PoolSize: 16,
+		Servers: servers, Owner: owner, ListenAddress: "127.0.0.1", ListenPort: pooler.port.First,
+		AuthFile: pooler.getPath("users"), AdminUser: postgres.AppRole, PoolSize: 32,
 	}.FormatFile())
 }
 
@@ -78,8 +82,8 @@ func (pooler *pooler) getDSN(database string) domain.DSN {
 }
 
 // getClientDSN selects unnamed statements, because PgBouncer pools named ones only since 1.21.
-func (pooler *pooler) getClientDSN() domain.DSN {
-	return pooler.getDSN(local.Database) + "&default_query_exec_mode=exec"
+func (pooler *pooler) getClientDSN(database string) domain.DSN {
+	return pooler.getDSN(database) + "&default_query_exec_mode=exec"
 }
 
 func (pooler *pooler) stop() {

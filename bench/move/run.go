@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,10 +9,12 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"time"
 
-	"github.com/dustin/go-humanize"
-
+	"github.com/cellshift/cellshift/bench/internal/harness"
+	"github.com/cellshift/cellshift/bench/internal/measure"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/local"
 	"github.com/cellshift/cellshift/internal/local/history"
@@ -20,15 +23,8 @@ import (
 )
 
 const (
-	sourceCell history.CellIndex = 0
-	targetCell history.CellIndex = 1
-)
-
-// The groups of clients, in the order in which startTraffic starts them.
-const (
-	movingGroup history.GroupIndex = iota
-	sourceGroup
-	targetGroup
+	sourceCell = measure.SourceCell
+	targetCell = measure.TargetCell
 )
 
 // run is one measurement of one method on its own cluster.
@@ -38,26 +34,18 @@ type run struct {
 	cluster         *local.Cluster
 	dataset         *workload.Dataset
 	traffic         *workload.Traffic
-	groups          []*workload.Group
+	experiment      *measure.Experiment
 	method          method
-	figures         figures
-
-	idle     period   // Load without a move.
-	moving   period   // From the start of the first move until Interval after the last.
-	cutovers []period // Set by the scenario cutovers.
+	figures         measure.Figures
 }
 
-// period is a time range on the history's clock.
-type period struct{ start, end time.Duration }
-
-func (period period) contains(offset time.Duration) bool {
-	return offset >= period.start && offset < period.end
-}
-
-func runOnce(ctx context.Context, config config, methodName, outputDirectory string) (_ figures, err error) {
+// runOnce also returns the figures of a run that fails under load.
+func runOnce(ctx context.Context, config config, methodName, outputDirectory string) (_ measure.Figures, err error) {
 	ctx, cancel := context.WithTimeout(ctx, config.Timeout)
 	defer cancel()
-	run := &run{config: config, outputDirectory: outputDirectory, figures: figures{}}
+	ctx, spaceWatcher := watchSpace(ctx, config.Directory, config.SourceDirectory, config.TargetDirectory, config.HistoryDirectory)
+	run := &run{config: config, outputDirectory: outputDirectory, figures: measure.Figures{}}
+	defer func() { err = errors.Join(err, spaceWatcher.stop(run.figures)) }()
 	run.method, err = newMethod(methodName, run)
 	if err != nil {
 		return nil, err
@@ -74,26 +62,31 @@ func runOnce(ctx context.Context, config config, methodName, outputDirectory str
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, run.saveLogs(), run.cluster.Delete(ctx)) }()
-	if config.TargetDirectory != "" {
-		tablespace := filepath.Join(config.TargetDirectory, filepath.Base(directory)+"-target")
+	for cell, parent := range []string{sourceCell: config.SourceDirectory, targetCell: config.TargetDirectory} {
+		if parent == "" {
+			continue
+		}
+		tablespace := filepath.Join(parent, filepath.Base(directory)+"-cell-"+strconv.Itoa(cell+1))
 		defer func() {
 			err = errors.Join(err, run.cluster.Crash(context.WithoutCancel(ctx)), os.RemoveAll(tablespace))
 		}()
-		if err := run.createTargetTablespace(ctx, tablespace); err != nil {
+		if err := run.createTablespace(ctx, history.CellIndex(cell), tablespace); err != nil {
 			return nil, err
 		}
 	}
 	if err := run.timeStep(ctx, "seed", run.seedCells); err != nil {
 		return nil, err
 	}
-	if err := run.preallocateWAL(ctx); err != nil {
-		return nil, err
-	}
 	defer run.method.close()
 	if err := run.timeStep(ctx, "install", run.method.install); err != nil {
 		return nil, err
 	}
-	run.traffic, err = workload.NewTraffic(run.dataset, directory)
+	historyDirectory, err := os.MkdirTemp(cmp.Or(config.HistoryDirectory, directory), "cellshift-history-")
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(historyDirectory)) }()
+	run.traffic, err = workload.NewTraffic(run.dataset, historyDirectory)
 	if err != nil {
 		return nil, err
 	}
@@ -117,115 +110,70 @@ func (run *run) createCluster(ctx context.Context, directory string) (err error)
 	return err
 }
 
-func (run *run) createTargetTablespace(ctx context.Context, directory string) error {
-	owner, err := getServerCredential(run.cluster)
+// measureScenario runs the scenario under load, and then checks and analyzes the history, also if the scenario has failed.
+func (run *run) measureScenario(ctx context.Context) error {
+	monitor, err := measure.StartMonitor(ctx, run.traffic.Log, [2]measure.MonitoredCell{run.getMonitoredCell(sourceCell), run.getMonitoredCell(targetCell)})
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(os.Mkdir(directory, 0o700), os.Chown(directory, int(owner.Uid), int(owner.Gid))); err != nil {
+	defer monitor.Stop()
+	run.experiment, err = measure.Start(ctx, run.traffic, run.getLoad())
+	if err != nil {
 		return err
 	}
-	return run.executeSQL(ctx, targetCell, "CREATE TABLESPACE target OWNER app LOCATION "+pg.QuoteLiteral(directory),
-		"ALTER ROLE app SET default_tablespace = target")
-}
-
-func (run *run) seedCells(ctx context.Context) error {
-	config := run.config
-	run.dataset = workload.NewDataset(workload.Options{
-		TableCount: config.TableCount, NativeReplication: config.NativeSchema,
-		MovingTenantCount: config.Moving.TenantCount, MovingRowCount: config.Moving.Size.getRowCount() / int64(config.Moving.TenantCount),
-		Neighbours: []workload.Neighbours{
-			{TenantCount: config.Source.TenantCount, RowCount: config.Source.Size.getRowCount()},
-			{TenantCount: config.Target.TenantCount, RowCount: config.Target.Size.getRowCount()},
-		},
-	})
-	if err := run.dataset.Seed(ctx, run.getAppDSNs()); err != nil {
+	scenarioErr := run.runScenario(ctx)
+	run.experiment.Moving.End = run.traffic.Log.GetTime()
+	monitor.Stop()
+	monitor.AddFigures(run.figures, run.experiment)
+	if err := errors.Join(run.traffic.Stop(), run.method.addFigures(ctx), run.saveUsage(monitor), run.analyzeHistory(), run.saveTimeline(), scenarioErr); err != nil {
 		return err
 	}
-	for index, name := range []string{"source_mb", "target_mb"} {
-		var size float64
-		if err := run.queryValue(ctx, history.CellIndex(index), &size, "SELECT pg_database_size(current_database())"); err != nil {
-			return err
-		}
-		run.figures[name] = size / humanize.MByte
-	}
-	return nil
+	return run.timeStep(ctx, "check", run.checkHistory)
 }
 
-// preallocateWAL gives the cells recycled WAL segments, as a server in production has.
-// A new server fills each new segment with zeros while every commit waits for it.
-func (run *run) preallocateWAL(ctx context.Context) error {
-	const walBytesPerWrite, loadSeconds = 1000, 200
-	byteCount := 2*float64(run.config.Moving.Size) + walBytesPerWrite*loadSeconds*(run.config.Moving.WritesPerSecond+run.config.Source.WritesPerSecond)
-	sql := fmt.Sprintf(`DO $$ BEGIN
-		WHILE (SELECT sum(size) FROM pg_ls_waldir()) < least(pg_size_bytes(current_setting('min_wal_size')), %.0f) LOOP
-			PERFORM pg_logical_emit_message(false, 'padding', ''), pg_switch_wal();
-		END LOOP;
-	END $$`, byteCount)
-	return errors.Join(run.executeSQL(ctx, sourceCell, sql, "CHECKPOINT"), run.executeSQL(ctx, targetCell, sql, "CHECKPOINT"))
-}
-
-// measureScenario runs the scenario under load, and then checks and analyzes the history.
-func (run *run) measureScenario(ctx context.Context) error {
-	if err := run.startTraffic(ctx); err != nil {
-		return err
-	}
-	slog.Info("measuring the load without a move")
-	sleep(ctx, run.config.WarmUp)
-	run.idle.start = run.traffic.Log.GetTime()
-	sleep(ctx, run.config.Window)
-	run.idle.end = run.traffic.Log.GetTime()
-
+func (run *run) runScenario(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go run.experiment.LogProgress(ctx, progressInterval)
 	cellUsage, err := run.readCellUsage(ctx)
 	if err != nil {
 		return err
 	}
 	slog.Info("running the scenario")
-	cpuTimes, err := readCPUTimes()
-	if err != nil {
-		return err
-	}
 	if err := scenarios[run.config.Scenario].measure(ctx, run); err != nil {
 		return err
 	}
-	sleep(ctx, run.config.Interval)
-	run.moving = period{run.idle.end, run.traffic.Log.GetTime()}
-	if err := errors.Join(run.addCPUFigures(cpuTimes), run.addCellUsage(ctx, cellUsage), run.traffic.Stop(), run.method.addFigures(ctx)); err != nil {
-		return err
-	}
-	if err := run.timeStep(ctx, "check", run.checkHistory); err != nil {
-		return err
-	}
-	return errors.Join(run.analyzeHistory(), run.saveTimeline())
+	run.experiment.Finish(ctx, run.config.Interval)
+	return run.addCellUsage(ctx, cellUsage)
 }
 
-// startTraffic connects the neighbours directly, so that their latency shows the cells'
-// state and is comparable between methods.
-func (run *run) startTraffic(ctx context.Context) error {
-	moving := run.method.getClients()
-	moving.Tenants = run.dataset.MovingTenants
-	for index, clients := range []workload.Clients{
-		movingGroup: moving,
-		sourceGroup: {Tenants: run.dataset.Neighbours[sourceCell], Access: workload.AccessUnguarded, DSNs: run.getAppDSNs()},
-		targetGroup: {Tenants: run.dataset.Neighbours[targetCell], Access: workload.AccessUnguarded, DSNs: run.getAppDSNs()},
-	} {
-		load := run.config.getPopulations()[index]
-		clients.WritesPerSecond, clients.ReadsPerSecond = load.WritesPerSecond, load.ReadsPerSecond
-		clients.WriterCount = max(len(clients.DSNs), min(16+int(load.WritesPerSecond/200), 128))
-		clients.ReaderCount = max(len(clients.DSNs), min(16+int(load.ReadsPerSecond/500), 128))
-		if load.WritesPerSecond > 0 {
-			clients.LongWriterCount = run.config.LongWriterCount
+// getLoad gives each group of clients at least one writer and one reader on every router.
+func (run *run) getLoad() measure.Load {
+	addRates := func(clients workload.Clients, tenants []history.TenantID, population population, longWriterCount int) workload.Clients {
+		clients.Tenants, clients.WritesPerSecond, clients.ReadsPerSecond = tenants, population.WritesPerSecond, population.ReadsPerSecond
+		clients.WriterCount = max(len(clients.DSNs), min(16+int(population.WritesPerSecond/200), 128))
+		clients.ReaderCount = max(len(clients.DSNs), min(16+int(population.ReadsPerSecond/500), 128))
+		if population.WritesPerSecond > 0 {
+			clients.LongWriterCount = longWriterCount
 		}
-		if history.GroupIndex(index) != movingGroup {
-			clients.LongWriterCount = min(clients.LongWriterCount, 1)
-		}
-		group, err := run.traffic.Start(ctx, clients)
-		if err != nil {
-			return err
-		}
-		run.groups = append(run.groups, group)
+		return clients
 	}
-	return nil
+	config := run.config
+	load := measure.Load{ControlTenant: run.dataset.ControlTenant, WarmUp: config.WarmUp, Window: config.Window}
+	load.Moving = addRates(run.method.getClients(), run.dataset.MovingTenants, config.Moving, config.LongWriterCount)
+	for cell, population := range []population{sourceCell: config.Source, targetCell: config.Target} {
+		load.Neighbours[cell] = addRates(run.method.getResidentClients(history.CellIndex(cell)), run.dataset.Neighbours[cell], population, min(config.LongWriterCount, 1))
+	}
+	return load
+}
+
+// analyzeHistory adds the clients' figures, and plots the cutover with the median write stall.
+func (run *run) analyzeHistory() error {
+	stalls, err := run.experiment.AnalyzeHistory(run.figures)
+	if err != nil || len(stalls.Writes) == 0 {
+		return err
+	}
+	return run.plotCutover(run.experiment.Periods[slices.Index(stalls.Writes, harness.GetPercentile(stalls.Writes, 50))])
 }
 
 func (run *run) checkHistory(ctx context.Context) error {

@@ -24,7 +24,7 @@ var scenarios = map[string]scenario{
 	"standin": {"a 50 GB tenant at 2,000 writes/s and 20,000 reads/s, behind 200 routers", func(config *config) {
 		setStandInLoad(config)
 		config.Moving.Size, config.Source.Size, config.Target.Size = 50*humanize.GByte, 6*humanize.GByte, 2*humanize.GByte
-		config.RouterCount = 200
+		config.RouterCount, config.Settings["max_connections"] = 200, "600"
 	}, measureMoves},
 	"ratio": {"a 4 GB tenant with 23% of its cell's data and 15% of its log; a standby for each cell", func(config *config) {
 		setStandInLoad(config)
@@ -127,7 +127,7 @@ func measureLag(ctx context.Context, run *run) error {
 		group.Go(func() error { defer close(stop); return action() })
 		lags, err := probe.sampleLag(ctx, stop)
 		err = errors.Join(err, group.Wait())
-		run.figures.addDistribution(name, lags)
+		run.figures.AddDistribution(name, lags)
 		return err
 	}
 	if err := sampleDuring("copying_lag", func() error { return run.replicateTenants(ctx, "ready", run.dataset.MovingTenants) }); err != nil {
@@ -148,9 +148,7 @@ func measureCutovers(ctx context.Context, run *run) error {
 	}
 	log, owner, action := run.traffic.Log, sourceCell, run.method.cutOver
 	sleep(ctx, run.config.Interval)
-	var durations []time.Duration
 	for index := range run.config.CutoverCount {
-		start := log.GetTime()
 		owner = targetCell - owner
 		if err := run.forEachTenant(ctx, run.dataset.MovingTenants, func(ctx context.Context, tenant history.TenantID) error {
 			if err := action(ctx, tenant); err != nil {
@@ -162,11 +160,8 @@ func measureCutovers(ctx context.Context, run *run) error {
 			return err
 		}
 		action = run.method.revert
-		durations = append(durations, log.GetTime()-start)
-		sleep(ctx, run.config.Interval)
-		run.cutovers = append(run.cutovers, period{start, log.GetTime()})
+		run.experiment.Finish(ctx, run.config.Interval)
 	}
-	run.figures.addDistribution("cutover_command", durations)
 	return nil
 }
 
@@ -184,15 +179,15 @@ func measureCatchUp(ctx context.Context, run *run) error {
 	if err := run.method.setPaused(ctx, tenant, true); err != nil {
 		return err
 	}
-	writeCount := run.groups[movingGroup].GetSummary().Writes.Count
+	writeCount := run.experiment.Clients.GetSummary().Writes.Count
 	sleep(ctx, run.config.Window)
-	run.groups[movingGroup].Stop()
-	run.groups[sourceGroup].Stop()
+	run.experiment.Clients.Stop()
+	run.experiment.Neighbours[sourceCell].Stop()
 	expected, err := probe.getFingerprint(ctx, probe.Source, tableNames)
 	if err != nil {
 		return err
 	}
-	run.figures["backlog_writes"] = float64(run.groups[movingGroup].GetSummary().Writes.Count - writeCount)
+	run.figures["backlog_writes"] = float64(run.experiment.Clients.GetSummary().Writes.Count - writeCount)
 
 	start := time.Now()
 	if err := run.method.setPaused(ctx, tenant, false); err != nil {

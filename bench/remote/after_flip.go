@@ -20,7 +20,7 @@ func (tenant *movingTenant) listStallsAfterFlips() (stalls []periodStalls, err e
 	}
 	err = tenant.log.ForEach(func(operation history.Operation) {
 		for index, start := range starts {
-			if operation.Group == tenant.clients.Index && operation.End >= start && operation.Intended < start+tenant.afterFlip {
+			if operation.Group == tenant.cutovers.Clients.Index && operation.End >= start && operation.Intended < start+tenant.afterFlip {
 				statistics[index].Add(operation)
 			}
 		}

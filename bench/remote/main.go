@@ -8,7 +8,8 @@
 //	remote run -rows 1000000 -moves 30
 //
 // `remote copy`, before `cell add`, times a plain parallel COPY of the tenant for reference.
-// `remote run -peer` needs `remote pooler` on each router's machine, and a superuser in CELL_n_DSN.
+// `remote run -peer` needs `remote pooler` on each router's machine. CELL_n_DSN must name a superuser.
+// `remote run` writes name=value lines to the standard error, and JSON to the standard output.
 // All subcommands need the same dataset flags, and each run needs freshly seeded cells.
 // Cells 2n-1 and 2n are a pair, between which one tenant moves back and forth. The first
 // SIGINT or SIGTERM ends the moves and starts the check.
@@ -24,6 +25,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cellshift/cellshift/bench/internal/measure"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/local/workload"
 )
@@ -38,7 +40,7 @@ type config struct {
 	moveInterval                              time.Duration
 	maxBytesPerSecond                         int64
 	isUnthrottled, expectsOutages             bool
-	hasNativeSchema                           bool
+	hasNativeSchema, hasSimpleSchema          bool
 	streamCount                               int
 	neighbourReadRate, sourceLoadFactor       float64
 	historyDirectory                          string
@@ -56,6 +58,7 @@ func main() {
 	flags.IntVar(&config.neighbourCount, "neighbours", 50, "dataset: other tenants on each cell of the first pair")
 	flags.Int64Var(&config.neighbourRowCount, "neighbour-rows", 100_000, "dataset: rows of those tenants on each cell")
 	flags.BoolVar(&config.hasNativeSchema, "native-schema", false, "dataset: no parent rules, as the subcommand copy requires")
+	flags.BoolVar(&config.hasSimpleSchema, "simple-schema", false, "dataset: no UUID keys, and no foreign keys other than the parent links")
 	flags.Float64Var(&config.writeRate, "writes", 500, "rows that each moving tenant writes per second")
 	flags.Float64Var(&config.readRate, "reads", 500, "rows that each moving tenant reads per second")
 	flags.Float64Var(&config.neighbourWriteRate, "neighbour-writes", 200, "rows that the neighbours on each cell write per second")
@@ -66,13 +69,13 @@ func main() {
 	flags.IntVar(&config.longWriterCount, "long-writers", 4, "connections of each moving tenant that run write transactions of 0.5 to 3 s; unless 0, each cell's neighbours have one")
 	flags.IntVar(&config.moveCount, "moves", 0, "moves of each tenant; 0 only follows an operator's moves until a signal")
 	flags.IntVar(&config.purgeInterval, "purge-every", 0, "purge the old copy after this many moves, so that the next move copies every row")
-	flags.DurationVar(&config.moveInterval, "interval", 3*time.Second, "delay before each move")
+	flags.DurationVar(&config.moveInterval, "interval", 3*time.Second, "delay before each move; a backlog after the previous flip extends it")
 	flags.DurationVar(&config.afterFlip, "after-flip", 0, "also report the stalls over this time after each flip, and over an equal control before the first move; less than -interval")
 	flags.Int64Var(&config.maxBytesPerSecond, "max-rate", 0, "limit of each move in bytes per second")
 	flags.BoolVar(&config.isUnthrottled, "unthrottled", false, "disable the adaptive throttle")
 	flags.BoolVar(&config.expectsOutages, "outages", false, "cells, routers or the network will fail, so accept the neighbours' connection errors")
 	flags.StringVar(&config.historyDirectory, "history-directory", os.TempDir(), "parent directory of the recorded operations")
-	flags.DurationVar(&config.controlDuration, "control", 0, "time without a move, before the first one, whose stalls are the control")
+	flags.DurationVar(&config.controlDuration, "control", 10*time.Second, "time for which each cell has the tenant's load before the first move")
 	flags.BoolVar(&config.hasPeer, "peer", false, "afterwards, repeat the load and the cutovers with logical replication and PgBouncer")
 	flags.StringVar(&config.poolerDirectory, "pooler-directory", filepath.Join(os.TempDir(), "cellshift-pooler"), "directory of PgBouncer's files on each router's machine")
 	flags.StringVar(&config.poolerHost, "pooler-host", "127.0.0.1", "address on which the subcommand pooler listens")
@@ -128,5 +131,8 @@ func newDataset(config config, cellCount int) *workload.Dataset {
 	for index := 2; index < cellCount; index += 2 {
 		neighbours[index] = workload.Neighbours{TenantCount: 1, RowCount: config.rowCount}
 	}
-	return workload.NewDataset(workload.Options{TableCount: config.tableCount, MovingRowCount: config.rowCount, Neighbours: neighbours, NativeReplication: config.hasNativeSchema})
+	return workload.NewDataset(workload.Options{
+		TableCount: config.tableCount, MovingRowCount: config.rowCount, Neighbours: neighbours, ControlRowCount: max(1, min(config.rowCount, measure.MaxControlRowCount)),
+		NativeReplication: config.hasNativeSchema, ForeignKeys: !config.hasSimpleSchema, UUIDKeys: !config.hasSimpleSchema,
+	})
 }

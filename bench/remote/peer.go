@@ -11,8 +11,10 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/cellshift/cellshift/bench/internal/harness"
+	"github.com/cellshift/cellshift/bench/internal/measure"
 	"github.com/cellshift/cellshift/bench/internal/nativepeer"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/local/history"
 	"github.com/cellshift/cellshift/internal/local/process"
 	"github.com/cellshift/cellshift/internal/local/workload"
 	"github.com/cellshift/cellshift/internal/pg"
@@ -31,7 +33,7 @@ type peer struct {
 }
 
 // measurePeer runs the load and the cutovers of config, and checks the history. It creates and drops peerDatabase.
-func measurePeer(ctx context.Context, config config) (_ *tenantResult, err error) {
+func measurePeer(ctx context.Context, config config) (_ measure.Figures, err error) {
 	config.hasNativeSchema = true
 	peer := &peer{config: config, dataset: newDataset(config, 2)}
 	defer func() { err = errors.Join(err, peer.dropDatabases(ctx)) }()
@@ -45,16 +47,29 @@ func measurePeer(ctx context.Context, config config) (_ *tenantResult, err error
 	if err != nil {
 		return nil, err
 	}
-	tenant := &movingTenant{id: peer.marker.Tenant, log: traffic.Log}
-	if err := peer.runCutovers(ctx, traffic, tenant); err != nil {
-		return nil, errors.Join(err, traffic.Stop())
+	if err := peer.connectPoolers(ctx); err != nil {
+		return nil, err
+	}
+	var clients [3]workload.Clients
+	for index, database := range []string{nativepeer.PoolerDatabase, nativepeer.CellDatabases[0], nativepeer.CellDatabases[1]} {
+		clients[index].Access = workload.AccessProxy
+		if clients[index].DSNs, err = listPoolerDSNs(config, database); err != nil {
+			return nil, err
+		}
+		for position := range clients[index].DSNs {
+			clients[index].DSNs[position] += "&default_query_exec_mode=exec" // PgBouncer pools named statements only since 1.21.
+		}
+	}
+	figures, err := runExperiment(ctx, traffic, config.getLoad(peer.dataset, clients[0], [2]workload.Clients(clients[1:])),
+		func(experiment *measure.Experiment) error { return peer.runCutovers(ctx, experiment) })
+	if err != nil {
+		return nil, err
 	}
 	report, err := traffic.Check(ctx, peer.appDSNs)
 	if err != nil {
 		return nil, err
 	}
-	summary, err := summarizeTenant(tenant)
-	return &summary, errors.Join(err, report.GetError())
+	return figures, report.GetError()
 }
 
 func (peer *peer) createDatabases(ctx context.Context) error {
@@ -96,74 +111,42 @@ func (peer *peer) startReplication(ctx context.Context) (err error) {
 	return err
 }
 
-// connectPoolers points each PgBouncer at the first cell, and returns the clients' DSNs.
-func (peer *peer) connectPoolers(ctx context.Context) ([]domain.DSN, error) {
+// connectPoolers points each PgBouncer at the first cell.
+func (peer *peer) connectPoolers(ctx context.Context) error {
 	consoleDSNs, err := listPoolerDSNs(peer.config, "pgbouncer")
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for _, dsn := range consoleDSNs {
 		console, err := pgconn.Connect(ctx, string(dsn))
 		if err != nil {
-			return nil, fmt.Errorf("connect to PgBouncer, which `remote pooler` starts on each router's machine: %w", err)
+			return fmt.Errorf("connect to PgBouncer, which `remote pooler` starts on each router's machine: %w", err)
 		}
 		peer.consoles = append(peer.consoles, console)
 	}
-	dsns, err := listPoolerDSNs(peer.config, nativepeer.PoolerDatabase)
-	for index := range dsns {
-		dsns[index] += "&default_query_exec_mode=exec" // PgBouncer pools named statements only since 1.21.
-	}
-	return dsns, errors.Join(err, peer.selectServer(ctx, &movingTenant{}), nativepeer.RunOnConsoles(ctx, peer.consoles, "RELOAD"))
+	return errors.Join(peer.selectServer(ctx, measure.SourceCell), nativepeer.RunOnConsoles(ctx, peer.consoles, "RELOAD"))
 }
 
-// selectServer makes the next RELOAD choose the tenant's owner.
-func (peer *peer) selectServer(ctx context.Context, tenant *movingTenant) error {
-	return nativepeer.RunOnConsoles(ctx, peer.consoles, "SET conffile = "+pg.QuoteLiteral(getPoolerFile(peer.config, tenant.owner)))
+// selectServer makes the next RELOAD choose owner.
+func (peer *peer) selectServer(ctx context.Context, owner history.CellIndex) error {
+	return nativepeer.RunOnConsoles(ctx, peer.consoles, "SET conffile = "+pg.QuoteLiteral(getPoolerFile(peer.config, owner)))
 }
 
-func (peer *peer) runCutovers(ctx context.Context, traffic *workload.Traffic, tenant *movingTenant) error {
-	dsns, err := peer.connectPoolers(ctx)
-	if err != nil {
-		return err
-	}
-	clients, err := startGroups(ctx, peer.config, traffic, peer.dataset, workload.Clients{Access: workload.AccessProxy, DSNs: dsns},
-		workload.Clients{Access: workload.AccessUnguarded, DSNs: peer.appDSNs})
-	if err != nil {
-		return err
-	}
-	tenant.clients = clients
-	tenant.planControl(peer.config)
-	if err := pg.Sleep(ctx, peer.config.getControlDelay()); err != nil {
-		return err
-	}
+func (peer *peer) runCutovers(ctx context.Context, experiment *measure.Experiment) error {
+	owner := measure.SourceCell
 	for range peer.config.moveCount {
-		tenant.owner ^= 1
-		if err := errors.Join(pg.Sleep(ctx, peer.config.moveInterval), peer.selectServer(ctx, tenant)); err != nil {
+		owner ^= 1
+		if err := errors.Join(pg.Sleep(ctx, peer.config.moveInterval-stallWindow), peer.selectServer(ctx, owner)); err != nil {
 			return err
 		}
+		experiment.RecordRequest(time.Now())
 		if err := nativepeer.CutOver(ctx, peer.consoles, &peer.marker); err != nil {
 			return err
 		}
-		tenant.log.RecordMove(tenant.id, tenant.owner)
-		tenant.flipTimes = append(tenant.flipTimes, tenant.log.GetTime())
+		experiment.Log.RecordMove(peer.marker.Tenant, owner)
+		experiment.Finish(ctx, stallWindow)
 	}
-	return pg.Sleep(ctx, 2*stallWindow)
-}
-
-// startGroups starts the clients of the first moving tenant, which it returns, and those of the neighbours. The templates give their access.
-func startGroups(ctx context.Context, config config, traffic *workload.Traffic, dataset *workload.Dataset, moving, neighbours workload.Clients) (*workload.Group, error) {
-	for index, factor := range []float64{config.sourceLoadFactor, 1} {
-		neighbours.Tenants, neighbours.LongWriterCount = dataset.Neighbours[index], min(1, config.longWriterCount)
-		neighbours.WritesPerSecond, neighbours.ReadsPerSecond = factor*config.neighbourWriteRate, factor*config.neighbourReadRate
-		neighbours.WriterCount, neighbours.ReaderCount = config.connectionCount, config.connectionCount
-		if _, err := traffic.Start(ctx, neighbours); err != nil {
-			return nil, err
-		}
-	}
-	moving.Tenants, moving.LongWriterCount = dataset.MovingTenants[:1], config.longWriterCount
-	moving.WritesPerSecond, moving.ReadsPerSecond = config.writeRate, config.readRate
-	moving.WriterCount, moving.ReaderCount = config.connectionCount, config.connectionCount
-	return traffic.Start(ctx, moving)
+	return nil
 }
 
 func (peer *peer) dropDatabases(ctx context.Context) (err error) {

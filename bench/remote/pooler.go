@@ -32,16 +32,17 @@ func runPooler(ctx context.Context, config config, cells []domain.DSN) error {
 		return err
 	}
 	files, authFile := map[string]string{}, filepath.Join(config.poolerDirectory, "users")
+	configuration := nativepeer.PoolerConfiguration{ListenAddress: config.poolerHost, ListenPort: config.poolerPort, AuthFile: authFile, PoolSize: poolerSize}
 	for index, dsn := range cells[:2] {
 		server, err := pgconn.ParseConfig(string(dsn))
 		if err != nil {
 			return err
 		}
 		files[authFile] = fmt.Sprintf("%q %q\n", server.User, server.Password)
-		files[getPoolerFile(config, history.CellIndex(index))] = nativepeer.PoolerConfiguration{
-			Server:        fmt.Sprintf("host=%s port=%d dbname=%s", server.Host, server.Port, peerDatabase),
-			ListenAddress: config.poolerHost, ListenPort: config.poolerPort, AuthFile: authFile, AdminUser: server.User, PoolSize: poolerSize,
-		}.FormatFile()
+		configuration.Servers[index], configuration.AdminUser = fmt.Sprintf("host=%s port=%d dbname=%s", server.Host, server.Port, peerDatabase), server.User
+	}
+	for _, configuration.Owner = range []history.CellIndex{0, 1} {
+		files[getPoolerFile(config, configuration.Owner)] = configuration.FormatFile()
 	}
 	for path, content := range files {
 		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {

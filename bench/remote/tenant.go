@@ -12,9 +12,9 @@ import (
 	"golang.org/x/time/rate"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/bench/internal/measure"
 	"github.com/cellshift/cellshift/internal/apiclient"
 	"github.com/cellshift/cellshift/internal/local/history"
-	"github.com/cellshift/cellshift/internal/local/workload"
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
@@ -26,10 +26,10 @@ const (
 // movingTenant moves between the two cells of a pair. Every call to the controllers may
 // fail with an unknown outcome, so only the route tells whether it has moved.
 type movingTenant struct {
-	id      history.TenantID
-	api     *apiclient.Client
-	log     *history.Log
-	clients *workload.Group
+	id       history.TenantID
+	api      *apiclient.Client
+	log      *history.Log
+	cutovers *measure.Cutovers
 	// afterFlip is the flag -after-flip. Its control ends at firstMoveTime.
 	afterFlip, firstMoveTime time.Duration
 
@@ -37,8 +37,6 @@ type movingTenant struct {
 	owner     history.CellIndex
 	epoch     int64
 	flipTimes []time.Duration // When each change of the route was observed.
-	// controlTimes are the middles of the control's windows.
-	controlTimes []time.Duration
 
 	// These fields are written only by moveRepeatedly.
 	finishedMoves  []*cellshiftv1.Move
@@ -83,7 +81,7 @@ func (tenant *movingTenant) moveRepeatedly(ctx context.Context, config config, t
 	options := &cellshiftv1.MoveOptions{Limits: &cellshiftv1.Limits{MaxBytesPerSecond: config.maxBytesPerSecond, Unthrottled: config.isUnthrottled}}
 	// The controllers keep the moves of an earlier run.
 	previousID := tenant.driveMove(ctx, func(context.Context, *cellshiftv1.Move) (isFinished bool, err error) { return true, nil }).GetId()
-	for committedCount := 0; committedCount < config.moveCount && pg.Sleep(ctx, config.moveInterval) == nil; {
+	for committedCount, delay := 0, config.moveInterval; committedCount < config.moveCount && pg.Sleep(ctx, delay) == nil; {
 		tenant.firstMoveStart = cmp.Or(tenant.firstMoveStart, tenant.log.GetTime())
 		progressLog := rate.Sometimes{Interval: time.Second}
 		request := &cellshiftv1.StartMoveRequest{Tenant: tenant.id.String(), Target: getCellName(target), Options: options}
@@ -105,7 +103,9 @@ func (tenant *movingTenant) moveRepeatedly(ctx context.Context, config config, t
 		if move.GetPhase() != cellshiftv1.Phase_PHASE_MOVED {
 			continue
 		}
-		committedCount, target = committedCount+1, target^1
+		tenant.cutovers.RecordAutomaticRequest(move)
+		tenant.cutovers.Finish(ctx, stallWindow)
+		committedCount, target, delay = committedCount+1, target^1, config.moveInterval-stallWindow
 		if config.purgeInterval > 0 && committedCount%config.purgeInterval == 0 {
 			tenant.purgeOldCopy(ctx)
 		}

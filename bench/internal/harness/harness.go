@@ -101,22 +101,49 @@ func StartPgBouncer(ctx context.Context, group *postgres.Group, directory string
 
 // ReadCPUTimes returns the CPU seconds of each process, with its running and ended children.
 func ReadCPUTimes(pids ...int) (map[int]float64, error) {
-	const ticksPerSecond = 100
 	// A backend's time passes to its parent only when it has exited.
 	time.Sleep(200 * time.Millisecond)
+	return SampleCPUTimes(pids...)
+}
+
+// SampleCPUTimes is ReadCPUTimes for processes whose children keep ending.
+func SampleCPUTimes(pids ...int) (map[int]float64, error) {
 	processes, err := procfs.AllProcs()
 	if err != nil {
 		return nil, fmt.Errorf("list processes: %w", err)
 	}
-	seconds := map[int]float64{}
+	children := map[int][]procfs.Proc{}
 	for _, current := range processes {
 		// An error means that the process has ended.
-		stat, err := current.Stat()
-		for _, pid := range pids {
-			if err == nil && pid != 0 && (stat.PID == pid || stat.PPID == pid) {
-				seconds[pid] += stat.CPUTime() + float64(stat.CUTime+stat.CSTime)/ticksPerSecond
-			}
+		if stat, err := current.Stat(); err == nil {
+			children[stat.PPID] = append(children[stat.PPID], current)
+		}
+	}
+	seconds := map[int]float64{}
+	for _, pid := range pids {
+		if parent, err := procfs.NewProc(pid); err == nil {
+			seconds[pid] = sumCPUTimes(parent, children[pid])
 		}
 	}
 	return seconds, nil
+}
+
+// sumCPUTimes reads again if a child has ended meanwhile, because its time could then count twice or not at all.
+func sumCPUTimes(parent procfs.Proc, children []procfs.Proc) float64 {
+	const ticksPerSecond = 100
+	getTotal := func(stat procfs.ProcStat) float64 {
+		return stat.CPUTime() + float64(stat.CUTime+stat.CSTime)/ticksPerSecond
+	}
+	for {
+		// A process that has ended yields zeros.
+		before, _ := parent.Stat()
+		seconds := getTotal(before)
+		for _, child := range children {
+			stat, _ := child.Stat()
+			seconds += getTotal(stat)
+		}
+		if after, _ := parent.Stat(); after.CUTime+after.CSTime == before.CUTime+before.CSTime {
+			return seconds
+		}
+	}
 }

@@ -21,16 +21,23 @@ import (
 // PoolerDatabase is the name under which clients reach the tenant's database through PgBouncer.
 const PoolerDatabase = "app"
 
-// PoolerConfiguration describes a PgBouncer in front of one cell.
+// CellDatabases are the names under which clients reach each cell, whichever owns the tenant.
+var CellDatabases = [2]string{"source", "target"}
+
+// PoolerConfiguration describes a PgBouncer in front of two cells.
 type PoolerConfiguration struct {
-	// Server has the host, the port and optionally the dbname, as keywords and values.
-	Server, ListenAddress, AuthFile, AdminUser string
-	ListenPort, PoolSize                       int
+	// Servers has each cell's host, port and dbname, as keywords and values.
+	Servers                            [2]string
+	Owner                              history.CellIndex // Of the tenant.
+	ListenAddress, AuthFile, AdminUser string
+	ListenPort, PoolSize               int
 }
 
 // FormatFile returns the content of pgbouncer.ini.
 func (configuration PoolerConfiguration) FormatFile() string {
 	return fmt.Sprintf(`[databases]
+%s = %s
+%s = %s
 %s = %s
 [pgbouncer]
 listen_addr = %s
@@ -46,7 +53,8 @@ max_client_conn = 1000
 server_login_retry = 0
 log_connections = 0
 log_disconnections = 0
-`, PoolerDatabase, configuration.Server, configuration.ListenAddress, configuration.ListenPort, configuration.AuthFile, configuration.AdminUser, configuration.PoolSize)
+`, PoolerDatabase, configuration.Servers[configuration.Owner], CellDatabases[0], configuration.Servers[0], CellDatabases[1], configuration.Servers[1],
+		configuration.ListenAddress, configuration.ListenPort, configuration.AuthFile, configuration.AdminUser, configuration.PoolSize)
 }
 
 // GetReplicationName names the tenant's publication, subscription and slot.

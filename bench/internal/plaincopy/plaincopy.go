@@ -8,8 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
@@ -82,7 +84,10 @@ func (copier Copier) planChunks(ctx context.Context, tenant history.TenantID) ([
 	for index, name := range copier.Dataset.GetTableNames() {
 		chunkCount := int64(copier.Dataset.GetSeededRowCount(history.TableIndex(index), tenant))/copyChunkRowCount + 1
 		var lowest, highest int64
-		if chunkCount > 1 {
+		formatKey := func(key int64) string { return strconv.FormatInt(key, 10) }
+		if copier.Dataset.HasUUIDKey(history.TableIndex(index)) {
+			highest, formatKey = math.MaxUint32, func(prefix int64) string { return fmt.Sprintf("'%08x-0000-0000-0000-000000000000'", prefix) }
+		} else if chunkCount > 1 {
 			// The seeded IDs are contiguous. The first and the last chunk have no outer bound.
 			sql := fmt.Sprintf("SELECT min(id), min(id) + (SELECT reltuples::bigint FROM pg_class WHERE oid = '%s'::regclass) FROM %[1]s", name)
 			if err := conn.QueryRow(ctx, sql).Scan(&lowest, &highest); err != nil {
@@ -92,10 +97,10 @@ func (copier Copier) planChunks(ctx context.Context, tenant history.TenantID) ([
 		for position := range chunkCount {
 			chunk := copyChunk{name, GetRowFilter(name, tenant)}
 			if position > 0 {
-				chunk.condition += fmt.Sprintf(" AND id >= %d", lowest+(highest-lowest)*position/chunkCount)
+				chunk.condition += " AND id >= " + formatKey(lowest+(highest-lowest)*position/chunkCount)
 			}
 			if position < chunkCount-1 {
-				chunk.condition += fmt.Sprintf(" AND id < %d", lowest+(highest-lowest)*(position+1)/chunkCount)
+				chunk.condition += " AND id < " + formatKey(lowest+(highest-lowest)*(position+1)/chunkCount)
 			}
 			chunks, progress[chunk] = append(chunks, chunk), (float64(position)+rand.Float64())/float64(chunkCount)
 		}

@@ -1,0 +1,60 @@
+// Package measure has the measurements that bench/move and bench/remote share: the controls
+// on both cells, the stalls of cutovers, the clients' errors and the cells' resource usage.
+package measure
+
+import (
+	"math"
+	"strconv"
+	"time"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/bench/internal/harness"
+)
+
+// Figures are the measurements of one run. A name ends with its unit.
+type Figures map[string]float64
+
+// FormatFigure rounds value to two decimals.
+func FormatFigure(value float64) string {
+	return strconv.FormatFloat(math.Round(value*100)/100, 'f', -1, 64)
+}
+
+// ToMilliseconds converts duration to the unit of latency figures.
+func ToMilliseconds(duration time.Duration) float64 { return duration.Seconds() * 1000 }
+
+// AddDistribution adds the median, the 99th percentile and the maximum of durations, if there are any.
+func (figures Figures) AddDistribution(name string, durations []time.Duration) {
+	if len(durations) == 0 {
+		return
+	}
+	for suffix, percentile := range map[string]float64{"_p50_ms": 50, "_p99_ms": 99, "_max_ms": 100} {
+		figures[name+suffix] = ToMilliseconds(harness.GetPercentile(durations, percentile))
+	}
+}
+
+// AddAttempts adds what Cellshift reports about the cutovers of moves, which have ended.
+func (figures Figures) AddAttempts(moves []*cellshiftv1.Move) {
+	var pauses []time.Duration
+	var firstCommitCount, abortedCount float64
+	for _, move := range moves {
+		for index, attempt := range move.GetAttempts() {
+			if !attempt.GetCommitted() || attempt.GetRolledBack() {
+				abortedCount++
+			} else if index == 0 {
+				firstCommitCount++
+			}
+		}
+		if move.GetPhase() == cellshiftv1.Phase_PHASE_MOVED {
+			pauses = append(pauses, time.Duration(move.GetPauseMs()*float64(time.Millisecond)))
+		}
+	}
+	figures["cutovers"], figures["first_attempts_committed"], figures["aborted_attempts"] = float64(len(pauses)), firstCommitCount, abortedCount
+	figures.AddDistribution("pause", pauses)
+}
+
+func (figures Figures) addFlag(name string, isSet bool) {
+	figures[name] = 0
+	if isSet {
+		figures[name] = 1
+	}
+}

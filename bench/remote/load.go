@@ -1,0 +1,57 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/cellshift/cellshift/bench/internal/measure"
+	"github.com/cellshift/cellshift/internal/local/workload"
+)
+
+// controlWarmUp precedes each control, so that it has no login or first plan.
+const controlWarmUp = 10 * time.Second
+
+// getLoad returns the clients of the first pair of cells. The arguments give their access and their DSNs.
+func (config config) getLoad(dataset *workload.Dataset, moving workload.Clients, neighbours [2]workload.Clients) measure.Load {
+	moving.Tenants, moving.LongWriterCount = dataset.MovingTenants[:1], config.longWriterCount
+	moving.WritesPerSecond, moving.ReadsPerSecond = config.writeRate, config.readRate
+	moving.WriterCount, moving.ReaderCount = config.connectionCount, config.connectionCount
+	for index, factor := range []float64{config.sourceLoadFactor, 1} {
+		clients := &neighbours[index]
+		clients.Tenants, clients.LongWriterCount = dataset.Neighbours[index], min(1, config.longWriterCount)
+		clients.WritesPerSecond, clients.ReadsPerSecond = factor*config.neighbourWriteRate, factor*config.neighbourReadRate
+		clients.WriterCount, clients.ReaderCount = config.connectionCount, config.connectionCount
+	}
+	return measure.Load{Moving: moving, Neighbours: neighbours, ControlTenant: dataset.ControlTenant, WarmUp: min(controlWarmUp, config.controlDuration), Window: config.controlDuration}
+}
+
+// runExperiment measures the controls, calls move, stops the clients, and returns the figures of the first pair of cells.
+func runExperiment(ctx context.Context, traffic *workload.Traffic, load measure.Load, move func(*measure.Experiment) error) (measure.Figures, error) {
+	cells := listDSNs("CELL_%d_DSN")
+	if len(cells) < 2 {
+		return nil, errors.New("CELL_1_DSN and CELL_2_DSN must be set")
+	}
+	monitor, err := measure.StartMonitor(ctx, traffic.Log, [2]measure.MonitoredCell{{DSN: cells[0]}, {DSN: cells[1]}})
+	if err != nil {
+		return nil, err
+	}
+	defer monitor.Stop()
+	experiment, err := measure.Start(ctx, traffic, load)
+	if err != nil {
+		return nil, errors.Join(err, traffic.Stop())
+	}
+	progressContext, stopProgress := context.WithCancel(ctx)
+	go experiment.LogProgress(progressContext, progressInterval)
+	err = move(experiment)
+	stopProgress()
+	experiment.Moving.End = traffic.Log.GetTime()
+	monitor.Stop()
+	if err := errors.Join(err, traffic.Stop()); err != nil {
+		return nil, err
+	}
+	figures := measure.Figures{}
+	monitor.AddFigures(figures, experiment)
+	_, err = experiment.AnalyzeHistory(figures)
+	return figures, err
+}
