@@ -67,6 +67,19 @@ name, and from `--custom-settings`. A statement that computes a name itself pins
 `TestRandomSessionsEqualDirectConnections` passed with 32 seeds, with explicit errors for 0.7% to 1.5% of the statements. Of its 4 seeds, all fail without
 `RESET ALL`, all without `DISCARD SEQUENCES`, and the 3 with functions if the catalog reports no risk.
 
+## Cached sequence values
+
+`DISCARD SEQUENCES` also drops preallocated values. With `CACHE 1000` and more clients than connections, 10,000 inserts used 9,999,000 IDs. No statement resets `currval` alone:
+`setval` changes the sequence and drops the cache too. Only the last option was built.
+
+| Option | Result |
+|---|---|
+| Reset only just before a statement that reads the state | Also drops the reader's own value, which its INSERT has just drawn. |
+| Record every sequence's `currval` at the hand-over, and compare later | An undefined one raises an error, so it needs a subtransaction per sequence. |
+| Reset before every explicit transaction | Exact, but an ORM begins one for each insert. |
+| Replace the calls by a function that tests the transaction's lock on the sequence | Exact inside a transaction, but the router would rewrite clients' statements, and not the cell's code. |
+| **Learn which applications read the state, and reset only for them** | One 40001 for a transaction that is open at an application's first read. A cell without a cached sequence behaves as before. |
+
 ## The pool's shares
 
 A fixed limit per tenant lets two tenants take a whole pool. A tenant may now hold a multiple of the *unused* capacity, which is the dynamic

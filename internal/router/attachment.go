@@ -133,6 +133,9 @@ func (s *session) tryAttach(info *sqlscan.Statement) error {
 
 // prepareBackend does the occasional work on an idle backend that needs a round trip of its own.
 func (s *session) prepareBackend(backend *pool.Backend) error {
+	if err := backend.PrepareSequenceState(s.isSequenceReader()); err != nil {
+		return err
+	}
 	if err := backend.EvictPrepared(); err != nil || backend.NeedsHandOver() {
 		return err
 	}

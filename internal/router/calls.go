@@ -33,6 +33,14 @@ func (s *session) admitCalls(info *sqlscan.Statement, sql string, arguments []by
 		return s.failStatement(addHint(newError(pgerrcode.FeatureNotSupported, "the statement calls a function that assigns %s, which the router cannot follow", sqlscan.TenantSetting),
 			"Name the tenant with SET, or with set_config in the statement itself."))
 	}
+	if effects.ReadsSequenceState || info.Flags.Has(sqlscan.FlagReadsSequenceState) {
+		if err := s.admitSequenceRead(); err != nil {
+			return err
+		}
+	}
+	if info.Kind.AccessesData() {
+		s.backend.RecordDataAccess()
+	}
 	s.backend.IsProcessChanged = s.backend.IsProcessChanged || effects.ChangesProcess
 	var names []string
 	for _, prefix := range effects.NamePrefixes {

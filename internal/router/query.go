@@ -1,6 +1,8 @@
 package router
 
 import (
+	"encoding/binary"
+
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
@@ -24,7 +26,7 @@ func (s *session) translateQuery(message wire.Message) error {
 
 func (s *session) sendQuery(message wire.Message) error {
 	if message.GetType() == wire.FunctionCall {
-		return s.forwardQuery(message, &sqlscan.Statement{Kind: sqlscan.KindStandalone}, "")
+		return s.forwardQuery(message, classifyFunctionCall(message), "")
 	}
 	text, rest, ok := wire.CutString(message.GetBody())
 	if !ok || len(rest) > 0 {
@@ -72,4 +74,15 @@ func (s *session) forwardQuery(message wire.Message, info *sqlscan.Statement, sq
 	s.backend.Unnamed = nil
 	s.forwardMessage(message).readsTypes = info.Flags.Has(sqlscan.FlagReadsTypes)
 	return nil
+}
+
+func classifyFunctionCall(message wire.Message) *sqlscan.Statement {
+	const currvalOID, lastvalOID = 1575, 2559
+	info := &sqlscan.Statement{Kind: sqlscan.KindStandalone}
+	if body := message.GetBody(); len(body) >= 4 {
+		if oid := binary.BigEndian.Uint32(body); oid == currvalOID || oid == lastvalOID || oid >= wire.FirstUserOID {
+			info.Flags = sqlscan.FlagReadsSequenceState
+		}
+	}
+	return info
 }

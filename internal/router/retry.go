@@ -28,14 +28,15 @@ const (
 type retryReason string
 
 const (
-	retryHeld           retryReason = "held"
-	retryHeldAsLong     retryReason = "long_transaction"
-	retryRefused        retryReason = "refused"
-	retryRerouted       retryReason = "rerouted"
-	retryUnavailable    retryReason = "unavailable"
-	retryOnPrimary      retryReason = "standby"
-	retryOnOtherBackend retryReason = "hand_over"
-	retryWithFullCheck  retryReason = "admission"
+	retryHeld              retryReason = "held"
+	retryHeldAsLong        retryReason = "long_transaction"
+	retryRefused           retryReason = "refused"
+	retryRerouted          retryReason = "rerouted"
+	retryUnavailable       retryReason = "unavailable"
+	retryOnPrimary         retryReason = "standby"
+	retryOnOtherBackend    retryReason = "hand_over"
+	retryWithFullCheck     retryReason = "admission"
+	retryWithSequenceReset retryReason = "sequence_state"
 )
 
 // retry says why an attempt did not serve its request.
@@ -214,7 +215,7 @@ func (s *session) waitBeforeRetry(failed retry) {
 		s.wait.needsPrimary = true
 		return
 	}
-	if failed.reason == retryOnOtherBackend || failed.reason == retryWithFullCheck {
+	if failed.reason == retryOnOtherBackend || failed.reason == retryWithFullCheck || failed.reason == retryWithSequenceReset {
 		return
 	}
 	if !s.wait.hasWaited() {

@@ -83,6 +83,8 @@ type Router struct {
 	classes     transactionClasses
 	latencies   latency.Recorder
 
+	sequenceReaders sequenceReaders
+
 	// Serve sets these.
 	ctx    context.Context
 	pools  *pool.Manager

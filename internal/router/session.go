@@ -44,7 +44,9 @@ type session struct {
 	pinningTenants []*routes.Tenant
 	// hasHiddenSettings means that the backend can have a setting whose name the router does not know.
 	hasHiddenSettings bool
-	poolClient        pool.Client
+	// hasReadSequenceState means that one of the session's statements could call currval or lastval.
+	hasReadSequenceState bool
+	poolClient           pool.Client
 	// shutdown ends when the router is told to stop.
 	shutdown context.Context
 

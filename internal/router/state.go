@@ -86,6 +86,9 @@ func (s *session) recordSessionState(effects sqlscan.Flags, customSettings []str
 		// A pinned session changes its tenant without attaching the backend again.
 		err = s.backend.PrepareSessionTenant("")
 	}
+	if err == nil && s.isPinned {
+		err = s.backend.PrepareSequenceState(s.isSequenceReader())
+	}
 	// EXECUTE and cursors can change settings while the session is pinned.
 	if err == nil && (effects.Has(sqlscan.FlagChangesSettings) || wasPinned && !s.isPinned) {
 		var settings *pool.Settings

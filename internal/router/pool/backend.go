@@ -71,6 +71,7 @@ type Backend struct {
 	fingerprint   fingerprint
 	admissions    map[domain.TenantKey]Admission
 	sessionTenant sessionTenant
+	sequences     sequenceState
 	handOver      handOver
 
 	// share is that of the tenant whose client holds the backend, or nil.

@@ -33,24 +33,32 @@ var (
 		routines AS (SELECT xmin, * FROM pg_proc WHERE oid >= %[1]d AND pronamespace NOT IN (SELECT oid FROM pg_namespace WHERE nspname IN ('cellshift', 'cellshift_admin'))),
 		rules AS (SELECT xmin, * FROM pg_rewrite WHERE oid >= %[1]d),
 		policies AS (SELECT xmin, * FROM pg_policy),
-		defaults AS (SELECT xmin, * FROM pg_attrdef) `, wire.FirstUserOID)
+		defaults AS (SELECT xmin, * FROM pg_attrdef),
+		cached_sequences AS (SELECT xmin FROM pg_sequence WHERE seqcache > 1),
+		-- The OIDs are those of currval and lastval. Only a cell with a cached sequence pays for this search.
+		sequence_reads AS (SELECT version FROM (SELECT xmin, conbin FROM pg_constraint WHERE contype = 'c' UNION ALL SELECT xmin, typdefaultbin FROM pg_type WHERE typtype = 'd'
+				UNION ALL SELECT xmin, tgqual FROM pg_trigger WHERE NOT starts_with(tgname, 'cellshift_')) AS expressions (version, tree)
+			WHERE EXISTS (SELECT FROM cached_sequences) AND tree::text ~ ':funcid (1575|2559) ') `, wire.FirstUserOID)
 	// digestSQL returns a value that changes with the application's code, and one that changes when open backends become
 	// obsolete: with the defaults of a new session, and with a new installation of the fence, whose types have new OIDs.
 	digestSQL = applicationObjectsSQL + `SELECT concat(count(*), ' ', sum(version::text::int8)),
 			(SELECT concat(to_regnamespace('cellshift')::oid, ' ', md5(string_agg(concat(setdatabase, ' ', setrole, setconfig), '' ORDER BY setdatabase, setrole))) FROM pg_db_role_setting
 			WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
 				AND setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user)))
-		FROM (SELECT xmin FROM routines UNION ALL SELECT xmin FROM rules UNION ALL SELECT xmin FROM policies UNION ALL SELECT xmin FROM defaults) AS objects (version)`
+		FROM (SELECT xmin FROM routines UNION ALL SELECT xmin FROM rules UNION ALL SELECT xmin FROM policies UNION ALL SELECT xmin FROM defaults
+			UNION ALL TABLE cached_sequences UNION ALL TABLE sequence_reads) AS objects (version)`
 	// codeSQL returns the name, language, text and immutability of all code that can create or name session state. Printing
 	// an expression locks its table, so only those that call a relevant function are printed.
 	codeSQL = applicationObjectsSQL + `, calls AS (SELECT ':funcid (' || string_agg(oid::text, '|') || ') ' AS pattern FROM pg_proc
-			WHERE pronamespace = 'pg_catalog'::regnamespace AND proname ~ '^(set_config|current_setting|query_to_xml.*|pg_(try_)?advisory_(xact_)?lock.*)$')
+			WHERE pronamespace = 'pg_catalog'::regnamespace AND proname ~ '^(set_config|current_setting|currval|lastval|query_to_xml.*|pg_(try_)?advisory_(xact_)?lock.*)$')
 		SELECT proname::text, lanname::text, concat(prosrc, pg_get_function_sqlbody(routines.oid), ';', pg_get_expr(proargdefaults, 0)), provolatile = 'i'
 			FROM routines JOIN pg_language ON pg_language.oid = prolang WHERE lanname NOT IN ('c', 'internal')
 		UNION ALL SELECT '', 'sql', pg_get_ruledef(oid), false FROM rules, calls WHERE concat(ev_qual, ev_action) ~ pattern
 		UNION ALL SELECT '', 'sql', concat(pg_get_expr(polqual, polrelid), ';', pg_get_expr(polwithcheck, polrelid)), false
 			FROM policies, calls WHERE concat(polqual, polwithcheck) ~ pattern
 		UNION ALL SELECT '', 'sql', pg_get_expr(adbin, adrelid), false FROM defaults, calls WHERE adbin::text ~ pattern
+		UNION ALL SELECT '', 'sql', 'lastval()', false FROM sequence_reads
+		UNION ALL SELECT '', '` + cachedSequenceMarker + `', '', false WHERE EXISTS (SELECT FROM cached_sequences)
 		UNION ALL SELECT '', '', name, false FROM pg_settings
 			WHERE (context = 'user' OR name = 'session_replication_role') AND name NOT IN ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable')`
 )

@@ -1,12 +1,18 @@
 package pool
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
 )
+
+// cachedSequenceMarker is the language of the row of codeSQL which reports a sequence with a CACHE above 1.
+const cachedSequenceMarker = "cached sequence"
+
+var sequenceReadPattern = regexp.MustCompile(`(?i)\b(currval|lastval)\b`)
 
 // codeSummary is what the router knows about the functions, views and policies of a cell.
 type codeSummary struct {
@@ -19,6 +25,8 @@ type codeSummary struct {
 	functionNames            map[string]bool
 	// plansHoldSettings means that an immutable function reads a setting, whose value the planner then stores in a plan.
 	plansHoldSettings bool
+	// readsSequenceState means that some code names currval or lastval.
+	hasCachedSequence, readsSequenceState bool
 }
 
 var unknownCode = &codeSummary{risks: allRisks, plansHoldSettings: true}
@@ -31,12 +39,15 @@ type CallEffects struct {
 	ResetSettings  []string
 	AssignsTenant  bool
 	ChangesProcess bool
+	// ReadsSequenceState includes SQL that the function does not show.
+	ReadsSequenceState bool
 }
 
 func newCallEffects(code string, scanned sqlscan.Statement) CallEffects {
 	effects := CallEffects{
 		ResetSettings: scanned.ResetSettings, ChangesProcess: scanned.Flags.Has(sqlscan.FlagChangesProcess),
-		AssignsTenant: slices.ContainsFunc(scanned.SetConfigCalls, func(call sqlscan.SetConfigCall) bool { return call.Name.Text == sqlscan.TenantSetting }),
+		ReadsSequenceState: scanned.Flags.Has(sqlscan.FlagReadsSequenceState),
+		AssignsTenant:      slices.ContainsFunc(scanned.SetConfigCalls, func(call sqlscan.SetConfigCall) bool { return call.Name.Text == sqlscan.TenantSetting }),
 	}
 	if scanned.Flags.Has(sqlscan.FlagHidesSettingName | sqlscan.FlagRunsDynamicSQL) {
 		effects.NamePrefixes = append(sqlscan.ListSettingPrefixes(code), "")
@@ -49,11 +60,12 @@ func (e CallEffects) Merge(other CallEffects) CallEffects {
 	return CallEffects{
 		NamePrefixes: mergeSets(e.NamePrefixes, other.NamePrefixes), ResetSettings: mergeSets(e.ResetSettings, other.ResetSettings),
 		AssignsTenant: e.AssignsTenant || other.AssignsTenant, ChangesProcess: e.ChangesProcess || other.ChangesProcess,
+		ReadsSequenceState: e.ReadsSequenceState || other.ReadsSequenceState,
 	}
 }
 
 func (e CallEffects) isEmpty() bool {
-	return len(e.NamePrefixes) == 0 && len(e.ResetSettings) == 0 && !e.AssignsTenant && !e.ChangesProcess
+	return len(e.NamePrefixes) == 0 && len(e.ResetSettings) == 0 && !e.AssignsTenant && !e.ChangesProcess && !e.ReadsSequenceState
 }
 
 func mergeSets(first, second []string) []string {
@@ -94,7 +106,10 @@ func summarizeCode(digest string, rows [][]string) *codeSummary {
 	var immutableNames, readerNames []string
 	for _, row := range rows {
 		name, language, text := row[0], row[1], row[2]
+		summary.readsSequenceState = summary.readsSequenceState || sequenceReadPattern.MatchString(text)
 		switch language {
+		case cachedSequenceMarker:
+			summary.hasCachedSequence = true
 		case "":
 			summary.listedNames = append(summary.listedNames, text)
 		case "sql", "plpgsql":

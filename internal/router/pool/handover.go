@@ -31,11 +31,10 @@ var ErrHandOverRefused = errors.New("the backend has state of its previous clien
 var (
 	noArguments = wire.AppendBinaryArguments(nil)
 
-	beginStatement            = NewInternalStatement("BEGIN ISOLATION LEVEL READ COMMITTED")
-	resetStatement            = NewInternalStatement("RESET ALL")
-	discardSequencesStatement = NewInternalStatement("DISCARD SEQUENCES")
-	discardPlansStatement     = NewInternalStatement("DISCARD PLANS")
-	commitStatement           = NewInternalStatement("COMMIT")
+	beginStatement        = NewInternalStatement("BEGIN ISOLATION LEVEL READ COMMITTED")
+	resetStatement        = NewInternalStatement("RESET ALL")
+	discardPlansStatement = NewInternalStatement("DISCARD PLANS")
+	commitStatement       = NewInternalStatement("COMMIT")
 )
 
 // newCheckStatement returns a statement that fails if the previous client has left state that it has not
@@ -100,7 +99,9 @@ func (b *Backend) AppendHandOver(settings *Settings) error {
 		b.Output = wire.AppendMessage(b.Output, wire.Flush)
 	}
 	b.appendStep(resetStatement, noArguments)
-	b.appendStep(discardSequencesStatement, noArguments)
+	if !b.sequences.mayKeep {
+		b.appendStep(discardSequencesStatement, noArguments)
+	}
 	if checks.code.plansHoldSettings {
 		b.appendStep(discardPlansStatement, noArguments)
 	}
@@ -155,6 +156,7 @@ func (b *Backend) ReadHandOver() error {
 	if progress.nextFingerprint.checks != nil {
 		b.fingerprint = progress.nextFingerprint
 	}
+	b.sequences.isInherited = b.sequences.mayKeep
 	b.settings, b.Notifications, b.needsHandOver, b.sessionTenant = progress.settings, nil, false, sessionTenant{}
 	return nil
 }

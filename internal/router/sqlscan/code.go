@@ -11,7 +11,7 @@ var settingPrefixPattern = regexp.MustCompile(`(?i)(?:'|\bset\s+(?:session\s+)?)
 var rawPlaceholderPattern = regexp.MustCompile(`%[\d$*-]*s`)
 
 // opaqueFlags are the effects of SQL whose text is not known.
-const opaqueFlags = FlagChangesSettings | FlagMayPin
+const opaqueFlags = FlagChangesSettings | FlagMayPin | FlagReadsSequenceState
 
 // ScanCode returns the effects on the session that a body in SQL or PL/pgSQL can have. It errs towards reporting them.
 func ScanCode(code string) Statement {
@@ -128,6 +128,9 @@ func (s *Statement) scanCodeBlock(arguments lexer) {
 		}
 		if containsAny(lowercase, "temp", "listen", "advisory", "prepare", "hold", "create") {
 			s.Flags |= FlagMayPin
+		}
+		if containsAny(lowercase, "currval", "lastval") {
+			s.Flags |= FlagReadsSequenceState
 		}
 		if containsAny(lowercase, "create", "alter") {
 			s.Flags |= FlagChangesCatalog

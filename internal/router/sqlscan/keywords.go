@@ -103,8 +103,10 @@ func (s *Statement) scanKeyword(word []byte, first, previous token, tokens *lexe
 // scanSessionEffect records what the use of a name can do to the session. Statements and the bodies of functions share it.
 func (s *Statement) scanSessionEffect(name []byte, previous token, tokens *lexer) {
 	switch string(name) {
-	case "nextval", "setval", "currval", "lastval":
+	case "nextval", "setval":
 		s.Flags |= FlagNeedsPrimary
+	case "currval", "lastval":
+		s.Flags |= FlagNeedsPrimary | FlagReadsSequenceState
 	case "pg_advisory_xact_lock", "pg_advisory_xact_lock_shared", "pg_try_advisory_xact_lock", "pg_try_advisory_xact_lock_shared":
 		s.Flags |= FlagNeedsPrimary | FlagTakesAdvisoryLock
 	case "hold":

@@ -89,6 +89,8 @@ const (
 	FlagHasRelativeTime
 	// FlagTakesAdvisoryLock marks a call that takes an advisory lock for the transaction.
 	FlagTakesAdvisoryLock
+	// FlagReadsSequenceState marks a statement that can call currval or lastval.
+	FlagReadsSequenceState
 )
 
 // Has reports whether any of the flags in mask is set.

@@ -1,0 +1,65 @@
+package router
+
+import (
+	"strings"
+	"sync"
+	"sync/atomic"
+	"unicode"
+
+	"github.com/jackc/pgerrcode"
+)
+
+// maxSequenceReaderCount bounds sequenceReaders. Beyond it, every application counts as a reader.
+const maxSequenceReaderCount = 1000
+
+// application identifies the clients that probably run the same code.
+type application struct {
+	role string
+	// name is application_name without its digits, which are often a process ID or a host's number.
+	name string
+}
+
+// sequenceReaders are the applications that have called currval or lastval. The zero value is empty.
+type sequenceReaders struct {
+	applications sync.Map
+	count        atomic.Int64
+}
+
+func (s *session) getApplication() application {
+	return application{s.user.Name, strings.Map(func(character rune) rune {
+		if unicode.IsDigit(character) {
+			return -1
+		}
+		return character
+	}, s.settings.Values["application_name"])}
+}
+
+func (s *session) isSequenceReader() bool {
+	readers := &s.router.sequenceReaders
+	if count := readers.count.Load(); s.hasReadSequenceState || count == 0 || count >= maxSequenceReaderCount {
+		return s.hasReadSequenceState || count > 0
+	}
+	_, isKnown := readers.applications.Load(s.getApplication())
+	return isKnown
+}
+
+// admitSequenceRead precedes a statement that can call currval or lastval. It does not run where it could get another client's value.
+func (s *session) admitSequenceRead() error {
+	if readers := &s.router.sequenceReaders; !s.hasReadSequenceState && readers.count.Load() < maxSequenceReaderCount {
+		if _, isKnown := readers.applications.LoadOrStore(s.getApplication(), true); !isKnown {
+			readers.count.Add(1)
+		}
+	}
+	s.hasReadSequenceState = true
+	if !s.backend.HasInheritedSequenceState() {
+		return nil
+	}
+	if err := s.receiveResponses(); err != nil {
+		return err
+	}
+	if s.round.isReplayable {
+		return s.scheduleRetry(retry{reason: retryWithSequenceReset})
+	}
+	failure := newError(pgerrcode.SerializationFailure, "currval and lastval are unavailable in this transaction, because its connection has kept the cached sequence values of another client")
+	return s.failStatement(addHint(failure, "Retry the transaction. The router now resets the connections of this role and application_name."))
+}
