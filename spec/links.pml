@@ -10,7 +10,7 @@
 #define MAX_KEYS 3
 #endif
 #ifndef MAX_WRITES
-#define MAX_WRITES 4
+#define MAX_WRITES 3
 #endif
 #define MAX_TRANSACTIONS 2    /* open at once */
 
