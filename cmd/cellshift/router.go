@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -62,6 +63,7 @@ SIGHUP reloads the users file and the TLS certificate.`,
 	flags.IntVar(&config.MaxMessageSize, "max-message-bytes", config.MaxMessageSize, "largest protocol message of a client")
 	flags.IntVar(&config.MaxBufferedSize, "max-buffered-bytes", config.MaxBufferedSize, "memory for all requests and messages above 64 KiB together")
 	flags.DurationVar(&config.QueueTimeout, "queue-timeout", config.QueueTimeout, "longest wait for a connection of an exhausted pool")
+	flags.DurationVar(&config.CellTimeout, "cell-timeout", config.CellTimeout, "time after which a statement fails if its server answers nothing, not even a new connection")
 	flags.StringVar(&options.certificateFile, "tls-cert", "", "PEM certificate for clients; makes TLS mandatory")
 	flags.StringVar(&options.keyFile, "tls-key", "", "PEM key of --tls-cert")
 	flags.StringVar(&config.CellTLS.Mode, "cell-sslmode", config.CellTLS.Mode, "TLS to cells: disable, prefer, require, verify-ca or verify-full")
@@ -79,6 +81,9 @@ func (o *routerOptions) completeConfig(cmd *cobra.Command) error {
 	}
 	if min(config.Pool.Size, config.Pool.TenantSize, config.MaxClientCount, config.MaxMessageSize, config.MaxBufferedSize) < 1 || config.QueueTimeout <= 0 {
 		return newUsageError("--pool-size, --tenant-pool-size, --max-clients, --max-message-bytes, --max-buffered-bytes and --queue-timeout must be positive")
+	}
+	if config.CellTimeout < time.Second {
+		return newUsageError("--cell-timeout is %v, expected at least 1s", config.CellTimeout)
 	}
 	if !slices.Contains([]string{"disable", "prefer", "require", "verify-ca", "verify-full"}, config.CellTLS.Mode) {
 		return newUsageError("--cell-sslmode is %q, expected disable, prefer, require, verify-ca or verify-full", config.CellTLS.Mode)

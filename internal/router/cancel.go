@@ -38,12 +38,22 @@ type cancelState struct {
 	// mutex is held while a request is sent, so that the backend cannot pass to another client before it arrives.
 	mutex  sync.Mutex
 	target *pool.Backend
+	// closeCause is not nil if the router has closed target.
+	closeCause error
 }
 
 func (c *cancelState) setTarget(backend *pool.Backend) {
 	c.mutex.Lock()
 	c.target = backend
 	c.mutex.Unlock()
+}
+
+// clearTarget also returns the reason for which the router has closed the target, or nil.
+func (c *cancelState) clearTarget() (closeCause error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	closeCause, c.target, c.closeCause = c.closeCause, nil, nil
+	return closeCause
 }
 
 // startRequest forgets a cancel request that arrived too late for the previous request.

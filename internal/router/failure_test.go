@@ -3,6 +3,8 @@ package router_test
 import (
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -10,6 +12,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cellshift/cellshift/internal/local/pgtest"
@@ -49,6 +52,25 @@ func TestLostBackendIsNeverRetryable(t *testing.T) {
 			require.Equal(t, "0", f.queryText(f.connectClient("app@1"), counterSQL))
 		})
 	}
+}
+
+func TestSilentServerFailsItsRequests(t *testing.T) {
+	const timeout = 3 * time.Second
+	f, server := newServerFixture(t, pgtest.Options{}, func(config *router.Config) { config.CellTimeout = timeout })
+	open, autocommit := f.connectClient("app@1"), f.connectClient("app@1")
+	f.executeSQL(open, "BEGIN", counterSQL)
+	f.executeSQL(autocommit, counterSQL)
+	// The other cell's server answers its probes.
+	slowResult := f.startSQL(f.connectClient("app@3"), fmt.Sprintf("SELECT pg_sleep(%v)", 2*timeout.Seconds()))
+	require.NoError(t, server.GetPrimary().Suspend())
+	defer func() { require.NoError(t, server.GetPrimary().Resume()) }()
+	openResult, autocommitResult := f.startSQL(open, incrementSQL), f.startSQL(autocommit, incrementSQL)
+	f.requireCode(pgerrcode.TransactionResolutionUnknown, <-autocommitResult)
+	err := <-openResult
+	f.requireCode(pgerrcode.ConnectionFailure, err)
+	failure, _ := errors.AsType[*pgconn.PgError](err)
+	require.Contains(t, failure.Detail, "answered neither the request nor a new connection for 3s")
+	require.NoError(t, <-slowResult)
 }
 
 func TestBackendLostBeforeTheStatementIsReplaced(t *testing.T) {

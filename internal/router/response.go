@@ -1,6 +1,7 @@
 package router
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -108,7 +109,11 @@ func (s *session) receiveResponses() error {
 	if err == nil {
 		err = s.handleResponses()
 	}
-	s.cancel.setTarget(nil)
+	if cause := s.cancel.clearTarget(); cause != nil {
+		if lost, ok := errors.AsType[*backendError](err); ok {
+			lost.cause = cause
+		}
+	}
 	s.pending = s.pending[:0]
 	if ignoreInterruption(err) != nil {
 		s.discardBackend()

@@ -49,6 +49,8 @@ type Config struct {
 	BufferTimeout time.Duration
 	// QueueTimeout limits how long a statement waits for a connection of an exhausted pool.
 	QueueTimeout time.Duration
+	// CellTimeout limits how long a statement waits for a server that answers nothing, not even a new connection.
+	CellTimeout time.Duration
 	// DefaultCell serves connections that name no tenant. If it is empty, they can only read the system catalogs.
 	DefaultCell domain.CellName
 	// CustomSettings are names of settings that functions compute, and that the router therefore cannot find by itself.
@@ -67,6 +69,7 @@ func GetDefaultConfig() Config {
 		MaxBufferedSize: 1 << 30,
 		BufferTimeout:   5 * time.Second,
 		QueueTimeout:    30 * time.Second,
+		CellTimeout:     15 * time.Second,
 		CellTLS:         pool.TLSOptions{Mode: "prefer"},
 	}
 }
@@ -115,6 +118,7 @@ func (r *Router) Serve(ctx context.Context, listener net.Listener) error {
 	background.Go(func() { r.routes.Watch(lifetime) })
 	background.Go(r.pools.Run)
 	background.Go(func() { r.cancelKeys.cancelVanishedClients(lifetime) })
+	background.Go(func() { r.cancelKeys.watchSilentServers(lifetime, r.config.CellTimeout) })
 	background.Go(func() { returnUnusedMemory(lifetime) })
 	background.Go(func() { r.reportLatencies(lifetime) })
 	background.Go(func() { newLoginChecker(r, listener.Addr()).run(lifetime) })
