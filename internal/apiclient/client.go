@@ -68,6 +68,8 @@ type Client struct {
 	Work     cellshiftv1connect.WorkServiceClient
 	Routes   cellshiftv1connect.RouteServiceClient
 	Operator cellshiftv1connect.OperatorServiceClient
+	// Coordinator is Routes for RenewShares. It selects its controller separately, so that the other calls stay distributed.
+	Coordinator cellshiftv1connect.RouteServiceClient
 
 	httpTransport *http.Transport
 }
@@ -105,6 +107,7 @@ func New(config Config) (*Client, error) {
 		Work:          cellshiftv1connect.NewWorkServiceClient(failover, placeholderURL, uncompressed),
 		Routes:        cellshiftv1connect.NewRouteServiceClient(failover, placeholderURL, uncompressed),
 		Operator:      cellshiftv1connect.NewOperatorServiceClient(failover, placeholderURL, uncompressed),
+		Coordinator:   cellshiftv1connect.NewRouteServiceClient(newFailoverClient(httpTransport, endpoints, config.Token), placeholderURL, uncompressed),
 		httpTransport: httpTransport,
 	}, nil
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/cellshift/cellshift/internal/apiclient"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/controller/fleet"
+	"github.com/cellshift/cellshift/internal/controller/shares"
 )
 
 // MaxRequestBytes admits the backup of a large fleet. It applies after the token is checked.
@@ -78,6 +79,11 @@ func (c *controller) authorizeRequests(next http.Handler) http.Handler {
 		case !c.config.Tokens.isPermitted(tokenRole, request.URL.Path):
 			writeError(response, request, connect.NewError(connect.CodePermissionDenied, errors.New("the "+string(tokenRole)+" token cannot call "+path.Base(request.URL.Path))))
 			return
+		case request.URL.Path == cellshiftv1connect.RouteServiceRenewSharesProcedure && !c.fleet.Shares.IsActive():
+			// The client tries its next endpoint. Behind a load balancer, only a new connection reaches another controller.
+			response.Header().Set("Connection", "close")
+			http.Error(response, shares.ErrNotCoordinator.Error(), http.StatusServiceUnavailable)
+			return
 		case request.TLS != nil:
 			description += " " + request.TLS.PeerCertificates[0].Subject.CommonName
 		}
@@ -104,8 +110,9 @@ func (tokens Tokens) isPermitted(tokenRole role, procedure string) bool {
 	switch {
 	case strings.HasPrefix(procedure, workPath):
 		return tokenRole == roleMover || (tokenRole == roleOperator && tokens.Mover == "")
-	case procedure == cellshiftv1connect.RouteServiceReportLoginsProcedure || procedure == cellshiftv1connect.RouteServiceReportLatencyProcedure:
-		// A report can delay a cutover, or slow a copy.
+	case procedure == cellshiftv1connect.RouteServiceReportLoginsProcedure || procedure == cellshiftv1connect.RouteServiceReportLatencyProcedure ||
+		procedure == cellshiftv1connect.RouteServiceRenewSharesProcedure:
+		// A report can delay a cutover, slow a copy, or take other routers' connections.
 		return tokenRole == roleRouter || tokenRole == roleOperator || (tokenRole == roleReadOnly && tokens.Router == "")
 	case strings.HasPrefix(procedure, routePath):
 		return true
@@ -162,6 +169,7 @@ var errorCodes = []struct {
 	{authority.ErrInvalidState, connect.CodeFailedPrecondition},
 	{authority.ErrSuperseded, connect.CodeFailedPrecondition},
 	{authority.ErrTryLater, connect.CodeAborted},
+	{shares.ErrNotCoordinator, connect.CodeUnavailable},
 	// Not UNAVAILABLE, which would make the client try every controller.
 	{fleet.ErrUnreachable, connect.CodeAborted},
 }

@@ -62,6 +62,10 @@ func (s routeService) WatchRoutes(ctx context.Context, request *cellshiftv1.Watc
 	return s.hub.Stream(ctx, request.GetCursor(), stream.Send)
 }
 
+func (s routeService) RenewShares(_ context.Context, request *cellshiftv1.RenewSharesRequest) (*cellshiftv1.RenewSharesResponse, error) {
+	return s.fleet.Shares.RenewShares(request)
+}
+
 // readTenant is a linearizable read that accepts any spelling of the key. The record is empty for an unknown tenant.
 func (c *controller) readTenant(ctx context.Context, text string) (authority.Tenant, error) {
 	tenant, err := c.store.ReadTenant(ctx, domain.TenantKey(text))

@@ -30,6 +30,8 @@ type fakeAuthority struct {
 	// ReportLatency updates these fields.
 	latencyReportCount int
 	requestCounts      map[string]int
+	// getShare answers RenewShares. If it is nil, the router's connections have no budget.
+	getShare func(*cellshiftv1.ConnectionReport) int32
 }
 
 func newFakeAuthority(t testing.TB, cells []*cellshiftv1.CellAddress) *fakeAuthority {

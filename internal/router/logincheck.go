@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"net"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -42,9 +40,8 @@ type loginChecker struct {
 	results map[string]*cellshiftv1.LoginResult
 }
 
-func newLoginChecker(r *Router, listenAddress net.Addr) *loginChecker {
-	hostname, _ := os.Hostname() // The address alone still identifies the router on its host.
-	return &loginChecker{router: r, name: hostname + "/" + listenAddress.String(), finished: make(chan *cellshiftv1.LoginResult)}
+func newLoginChecker(r *Router, name string) *loginChecker {
+	return &loginChecker{router: r, name: name, finished: make(chan *cellshiftv1.LoginResult)}
 }
 
 func (c *loginChecker) run(ctx context.Context) {
@@ -124,6 +121,9 @@ func (c *loginChecker) runCheck(ctx context.Context, check routes.LoginCheck) *c
 
 // checkUser fails if user can log in to the source and not to the target. Otherwise a cutover takes nothing from its clients.
 func (c *loginChecker) checkUser(ctx context.Context, check routes.LoginCheck, user *auth.User) error {
+	if err := pg.Sleep(ctx, c.router.pools.GetLoginDelay()); err != nil {
+		return err
+	}
 	var targetError error
 	finished := make(chan struct{})
 	go func() {

@@ -46,7 +46,4 @@ func (u *warmUp) replayReads(target *pool.Pool, replayer *pool.ReadReplayer) {
 			replayer.ReplayRead(target, read)
 		}
 	}
-	if !u.key.tenant.GetRoute().IsWarmingCache() {
-		replayer.CloseConnection()
-	}
 }

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -37,7 +38,7 @@ const shutdownTimeout = 5 * time.Second
 type Config struct {
 	// Users authenticate clients, and the router on the cells.
 	Users *auth.Store
-	// Pool bounds the connections of one role to one server.
+	// Pool bounds the connections of one role to one server. The share that the controllers assign bounds those of all roles.
 	Pool pool.Limits
 	// MaxClientCount limits client connections, including those that have not authenticated.
 	MaxClientCount int
@@ -116,12 +117,14 @@ func (r *Router) Serve(ctx context.Context, listener net.Listener) error {
 	r.pools.SettingNames.AddNames(sqlscan.AppendSettingNames(nil, strings.Join(r.config.CustomSettings, " ")))
 	r.warmer = newWarmer(r)
 	background.Go(func() { r.routes.Watch(lifetime) })
-	background.Go(r.pools.Run)
+	hostname, _ := os.Hostname() // The address alone still identifies the router on its host.
+	name := hostname + "/" + listener.Addr().String()
+	background.Go(func() { r.pools.Run(r.client.Coordinator, name) })
 	background.Go(func() { r.cancelKeys.cancelVanishedClients(lifetime) })
 	background.Go(func() { r.cancelKeys.watchSilentServers(lifetime, r.config.CellTimeout) })
 	background.Go(func() { returnUnusedMemory(lifetime) })
 	background.Go(func() { r.reportLatencies(lifetime) })
-	background.Go(func() { newLoginChecker(r, listener.Addr()).run(lifetime) })
+	background.Go(func() { newLoginChecker(r, name).run(lifetime) })
 
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	var err error

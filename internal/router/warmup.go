@@ -90,7 +90,7 @@ func (w *warmer) enrollSession(key warmUpKey, user *auth.User) *warmUp {
 	}
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
-	// Every session can be waiting when the cutover ends.
+	// Every session can be waiting when the cutover ends. runWarmUp limits the count to the backends on the source.
 	current.workload.BackendCount++
 	return current
 }
@@ -122,12 +122,15 @@ func (w *warmer) runWarmUp(current *warmUp, user *auth.User) {
 		current.isEnded.Store(true)
 	}()
 	warmed, replayer := map[*pool.Backend]uint64{}, &pool.ReadReplayer{}
-	defer replayer.CloseConnection()
 	for start := time.Now(); time.Since(start) < warmUpLifetime && current.key.tenant.GetRoute().NextCell == current.key.cell; {
 		if address := w.router.routes.GetCell(current.key.cell); address != nil {
 			group := w.router.pools.GetGroup(address, user)
 			if primary, err := group.GetPrimary(); err == nil {
-				primary.Warm(current.getWorkload(), warmed)
+				workload := current.getWorkload()
+				if source := w.router.routes.GetCell(current.key.tenant.GetRoute().Cell); source != nil {
+					workload.BackendCount = min(workload.BackendCount, max(w.router.pools.GetGroup(source, user).CountBackends(), 1))
+				}
+				primary.Warm(workload, warmed)
 				group.Types.Preload()
 				current.replayReads(primary.Pool, replayer)
 			}

@@ -999,6 +999,337 @@ func (x *ReportLatencyResponse) GetObservedCells() []string {
 	return nil
 }
 
+// ConnectionReport describes a router's connections to one cell. Each count is the maximum over the cell's servers.
+type ConnectionReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The share from the last response that the router has applied, or 0.
+	Share int32 `protobuf:"varint,1,opt,name=share,proto3" json:"share,omitempty"`
+	// Includes the connections that are being opened.
+	OpenCount int32 `protobuf:"varint,2,opt,name=open_count,json=openCount,proto3" json:"open_count,omitempty"`
+	// The share at which no recent request would have waited.
+	Demand int32 `protobuf:"varint,3,opt,name=demand,proto3" json:"demand,omitempty"`
+	// The part of demand that cannot be multiplexed: the connections of long transactions and pinned sessions, and one per role.
+	MinimumDemand int32 `protobuf:"varint,4,opt,name=minimum_demand,json=minimumDemand,proto3" json:"minimum_demand,omitempty"`
+	// The backends on the primary.
+	ProcessIds    []uint32 `protobuf:"varint,5,rep,packed,name=process_ids,json=processIds,proto3" json:"process_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConnectionReport) Reset() {
+	*x = ConnectionReport{}
+	mi := &file_cellshift_v1_route_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConnectionReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConnectionReport) ProtoMessage() {}
+
+func (x *ConnectionReport) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_route_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConnectionReport.ProtoReflect.Descriptor instead.
+func (*ConnectionReport) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ConnectionReport) GetShare() int32 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *ConnectionReport) GetOpenCount() int32 {
+	if x != nil {
+		return x.OpenCount
+	}
+	return 0
+}
+
+func (x *ConnectionReport) GetDemand() int32 {
+	if x != nil {
+		return x.Demand
+	}
+	return 0
+}
+
+func (x *ConnectionReport) GetMinimumDemand() int32 {
+	if x != nil {
+		return x.MinimumDemand
+	}
+	return 0
+}
+
+func (x *ConnectionReport) GetProcessIds() []uint32 {
+	if x != nil {
+		return x.ProcessIds
+	}
+	return nil
+}
+
+type RenewSharesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Differs for each start of a router.
+	RouterId string `protobuf:"bytes,1,opt,name=router_id,json=routerId,proto3" json:"router_id,omitempty"`
+	// The router's host and address, for display.
+	Router string `protobuf:"bytes,2,opt,name=router,proto3" json:"router,omitempty"`
+	// Increases with each call, so that a delayed transmission has no effect.
+	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// By cell.
+	Cells map[string]*ConnectionReport `protobuf:"bytes,4,rep,name=cells,proto3" json:"cells,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The router has closed its connections, and returns its shares.
+	IsFinal       bool `protobuf:"varint,5,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewSharesRequest) Reset() {
+	*x = RenewSharesRequest{}
+	mi := &file_cellshift_v1_route_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewSharesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewSharesRequest) ProtoMessage() {}
+
+func (x *RenewSharesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_route_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewSharesRequest.ProtoReflect.Descriptor instead.
+func (*RenewSharesRequest) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RenewSharesRequest) GetRouterId() string {
+	if x != nil {
+		return x.RouterId
+	}
+	return ""
+}
+
+func (x *RenewSharesRequest) GetRouter() string {
+	if x != nil {
+		return x.Router
+	}
+	return ""
+}
+
+func (x *RenewSharesRequest) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *RenewSharesRequest) GetCells() map[string]*ConnectionReport {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+func (x *RenewSharesRequest) GetIsFinal() bool {
+	if x != nil {
+		return x.IsFinal
+	}
+	return false
+}
+
+type RenewSharesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The most connections to each server of a cell, by cell. The share of an absent cell is unchanged.
+	Shares        map[string]int32 `protobuf:"bytes,1,rep,name=shares,proto3" json:"shares,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	RouterCount   int32            `protobuf:"varint,2,opt,name=router_count,json=routerCount,proto3" json:"router_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewSharesResponse) Reset() {
+	*x = RenewSharesResponse{}
+	mi := &file_cellshift_v1_route_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewSharesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewSharesResponse) ProtoMessage() {}
+
+func (x *RenewSharesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_route_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewSharesResponse.ProtoReflect.Descriptor instead.
+func (*RenewSharesResponse) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RenewSharesResponse) GetShares() map[string]int32 {
+	if x != nil {
+		return x.Shares
+	}
+	return nil
+}
+
+func (x *RenewSharesResponse) GetRouterCount() int32 {
+	if x != nil {
+		return x.RouterCount
+	}
+	return 0
+}
+
+// CellConnections says who holds the connections of a cell's primary.
+type CellConnections struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// max_connections, without the connections that PostgreSQL reserves.
+	Limit int32 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The part of limit that the routers divide.
+	Budget int32 `protobuf:"varint,2,opt,name=budget,proto3" json:"budget,omitempty"`
+	// The sum of the routers' shares.
+	GrantedCount int32 `protobuf:"varint,3,opt,name=granted_count,json=grantedCount,proto3" json:"granted_count,omitempty"`
+	// The sum of the routers' demands.
+	Demand int32 `protobuf:"varint,4,opt,name=demand,proto3" json:"demand,omitempty"`
+	// The open connections of the routers, of controllers and movers, and of all other clients of the server.
+	RouterCount    int32 `protobuf:"varint,5,opt,name=router_count,json=routerCount,proto3" json:"router_count,omitempty"`
+	CellshiftCount int32 `protobuf:"varint,6,opt,name=cellshift_count,json=cellshiftCount,proto3" json:"cellshift_count,omitempty"`
+	OtherCount     int32 `protobuf:"varint,7,opt,name=other_count,json=otherCount,proto3" json:"other_count,omitempty"`
+	// The router with the most open connections, and their number.
+	LargestRouter      string `protobuf:"bytes,8,opt,name=largest_router,json=largestRouter,proto3" json:"largest_router,omitempty"`
+	LargestRouterCount int32  `protobuf:"varint,9,opt,name=largest_router_count,json=largestRouterCount,proto3" json:"largest_router_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *CellConnections) Reset() {
+	*x = CellConnections{}
+	mi := &file_cellshift_v1_route_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellConnections) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellConnections) ProtoMessage() {}
+
+func (x *CellConnections) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_route_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellConnections.ProtoReflect.Descriptor instead.
+func (*CellConnections) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *CellConnections) GetLimit() int32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *CellConnections) GetBudget() int32 {
+	if x != nil {
+		return x.Budget
+	}
+	return 0
+}
+
+func (x *CellConnections) GetGrantedCount() int32 {
+	if x != nil {
+		return x.GrantedCount
+	}
+	return 0
+}
+
+func (x *CellConnections) GetDemand() int32 {
+	if x != nil {
+		return x.Demand
+	}
+	return 0
+}
+
+func (x *CellConnections) GetRouterCount() int32 {
+	if x != nil {
+		return x.RouterCount
+	}
+	return 0
+}
+
+func (x *CellConnections) GetCellshiftCount() int32 {
+	if x != nil {
+		return x.CellshiftCount
+	}
+	return 0
+}
+
+func (x *CellConnections) GetOtherCount() int32 {
+	if x != nil {
+		return x.OtherCount
+	}
+	return 0
+}
+
+func (x *CellConnections) GetLargestRouter() string {
+	if x != nil {
+		return x.LargestRouter
+	}
+	return ""
+}
+
+func (x *CellConnections) GetLargestRouterCount() int32 {
+	if x != nil {
+		return x.LargestRouterCount
+	}
+	return 0
+}
+
 var File_cellshift_v1_route_proto protoreflect.FileDescriptor
 
 const file_cellshift_v1_route_proto_rawDesc = "" +
@@ -1072,12 +1403,48 @@ const file_cellshift_v1_route_proto_rawDesc = "" +
 	"\x06router\x18\x01 \x01(\tR\x06router\x12/\n" +
 	"\x05cells\x18\x02 \x03(\v2\x19.cellshift.v1.CellLatencyR\x05cells\">\n" +
 	"\x15ReportLatencyResponse\x12%\n" +
-	"\x0eobserved_cells\x18\x01 \x03(\tR\robservedCells2\xe0\x02\n" +
+	"\x0eobserved_cells\x18\x01 \x03(\tR\robservedCells\"\xa7\x01\n" +
+	"\x10ConnectionReport\x12\x14\n" +
+	"\x05share\x18\x01 \x01(\x05R\x05share\x12\x1d\n" +
+	"\n" +
+	"open_count\x18\x02 \x01(\x05R\topenCount\x12\x16\n" +
+	"\x06demand\x18\x03 \x01(\x05R\x06demand\x12%\n" +
+	"\x0eminimum_demand\x18\x04 \x01(\x05R\rminimumDemand\x12\x1f\n" +
+	"\vprocess_ids\x18\x05 \x03(\rR\n" +
+	"processIds\"\x9d\x02\n" +
+	"\x12RenewSharesRequest\x12\x1b\n" +
+	"\trouter_id\x18\x01 \x01(\tR\brouterId\x12\x16\n" +
+	"\x06router\x18\x02 \x01(\tR\x06router\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12A\n" +
+	"\x05cells\x18\x04 \x03(\v2+.cellshift.v1.RenewSharesRequest.CellsEntryR\x05cells\x12\x19\n" +
+	"\bis_final\x18\x05 \x01(\bR\aisFinal\x1aX\n" +
+	"\n" +
+	"CellsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x124\n" +
+	"\x05value\x18\x02 \x01(\v2\x1e.cellshift.v1.ConnectionReportR\x05value:\x028\x01\"\xba\x01\n" +
+	"\x13RenewSharesResponse\x12E\n" +
+	"\x06shares\x18\x01 \x03(\v2-.cellshift.v1.RenewSharesResponse.SharesEntryR\x06shares\x12!\n" +
+	"\frouter_count\x18\x02 \x01(\x05R\vrouterCount\x1a9\n" +
+	"\vSharesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"\xc2\x02\n" +
+	"\x0fCellConnections\x12\x14\n" +
+	"\x05limit\x18\x01 \x01(\x05R\x05limit\x12\x16\n" +
+	"\x06budget\x18\x02 \x01(\x05R\x06budget\x12#\n" +
+	"\rgranted_count\x18\x03 \x01(\x05R\fgrantedCount\x12\x16\n" +
+	"\x06demand\x18\x04 \x01(\x05R\x06demand\x12!\n" +
+	"\frouter_count\x18\x05 \x01(\x05R\vrouterCount\x12'\n" +
+	"\x0fcellshift_count\x18\x06 \x01(\x05R\x0ecellshiftCount\x12\x1f\n" +
+	"\vother_count\x18\a \x01(\x05R\n" +
+	"otherCount\x12%\n" +
+	"\x0elargest_router\x18\b \x01(\tR\rlargestRouter\x120\n" +
+	"\x14largest_router_count\x18\t \x01(\x05R\x12largestRouterCount2\xb4\x03\n" +
 	"\fRouteService\x12I\n" +
 	"\bGetRoute\x12\x1d.cellshift.v1.GetRouteRequest\x1a\x1e.cellshift.v1.GetRouteResponse\x12T\n" +
 	"\vWatchRoutes\x12 .cellshift.v1.WatchRoutesRequest\x1a!.cellshift.v1.WatchRoutesResponse0\x01\x12U\n" +
 	"\fReportLogins\x12!.cellshift.v1.ReportLoginsRequest\x1a\".cellshift.v1.ReportLoginsResponse\x12X\n" +
-	"\rReportLatency\x12\".cellshift.v1.ReportLatencyRequest\x1a#.cellshift.v1.ReportLatencyResponseB=Z;github.com/cellshift/cellshift/api/cellshift/v1;cellshiftv1b\x06proto3"
+	"\rReportLatency\x12\".cellshift.v1.ReportLatencyRequest\x1a#.cellshift.v1.ReportLatencyResponse\x12R\n" +
+	"\vRenewShares\x12 .cellshift.v1.RenewSharesRequest\x1a!.cellshift.v1.RenewSharesResponseB=Z;github.com/cellshift/cellshift/api/cellshift/v1;cellshiftv1b\x06proto3"
 
 var (
 	file_cellshift_v1_route_proto_rawDescOnce sync.Once
@@ -1091,7 +1458,7 @@ func file_cellshift_v1_route_proto_rawDescGZIP() []byte {
 	return file_cellshift_v1_route_proto_rawDescData
 }
 
-var file_cellshift_v1_route_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_cellshift_v1_route_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_cellshift_v1_route_proto_goTypes = []any{
 	(*Route)(nil),                 // 0: cellshift.v1.Route
 	(*CacheWarming)(nil),          // 1: cellshift.v1.CacheWarming
@@ -1109,6 +1476,12 @@ var file_cellshift_v1_route_proto_goTypes = []any{
 	(*CellLatency)(nil),           // 13: cellshift.v1.CellLatency
 	(*ReportLatencyRequest)(nil),  // 14: cellshift.v1.ReportLatencyRequest
 	(*ReportLatencyResponse)(nil), // 15: cellshift.v1.ReportLatencyResponse
+	(*ConnectionReport)(nil),      // 16: cellshift.v1.ConnectionReport
+	(*RenewSharesRequest)(nil),    // 17: cellshift.v1.RenewSharesRequest
+	(*RenewSharesResponse)(nil),   // 18: cellshift.v1.RenewSharesResponse
+	(*CellConnections)(nil),       // 19: cellshift.v1.CellConnections
+	nil,                           // 20: cellshift.v1.RenewSharesRequest.CellsEntry
+	nil,                           // 21: cellshift.v1.RenewSharesResponse.SharesEntry
 }
 var file_cellshift_v1_route_proto_depIdxs = []int32{
 	2,  // 0: cellshift.v1.Route.long_transaction_hold:type_name -> cellshift.v1.LongTransactionHold
@@ -1123,19 +1496,24 @@ var file_cellshift_v1_route_proto_depIdxs = []int32{
 	12, // 9: cellshift.v1.CellLatency.observed:type_name -> cellshift.v1.RequestLatency
 	12, // 10: cellshift.v1.CellLatency.baseline:type_name -> cellshift.v1.RequestLatency
 	13, // 11: cellshift.v1.ReportLatencyRequest.cells:type_name -> cellshift.v1.CellLatency
-	4,  // 12: cellshift.v1.RouteService.GetRoute:input_type -> cellshift.v1.GetRouteRequest
-	6,  // 13: cellshift.v1.RouteService.WatchRoutes:input_type -> cellshift.v1.WatchRoutesRequest
-	9,  // 14: cellshift.v1.RouteService.ReportLogins:input_type -> cellshift.v1.ReportLoginsRequest
-	14, // 15: cellshift.v1.RouteService.ReportLatency:input_type -> cellshift.v1.ReportLatencyRequest
-	5,  // 16: cellshift.v1.RouteService.GetRoute:output_type -> cellshift.v1.GetRouteResponse
-	7,  // 17: cellshift.v1.RouteService.WatchRoutes:output_type -> cellshift.v1.WatchRoutesResponse
-	10, // 18: cellshift.v1.RouteService.ReportLogins:output_type -> cellshift.v1.ReportLoginsResponse
-	15, // 19: cellshift.v1.RouteService.ReportLatency:output_type -> cellshift.v1.ReportLatencyResponse
-	16, // [16:20] is the sub-list for method output_type
-	12, // [12:16] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	20, // 12: cellshift.v1.RenewSharesRequest.cells:type_name -> cellshift.v1.RenewSharesRequest.CellsEntry
+	21, // 13: cellshift.v1.RenewSharesResponse.shares:type_name -> cellshift.v1.RenewSharesResponse.SharesEntry
+	16, // 14: cellshift.v1.RenewSharesRequest.CellsEntry.value:type_name -> cellshift.v1.ConnectionReport
+	4,  // 15: cellshift.v1.RouteService.GetRoute:input_type -> cellshift.v1.GetRouteRequest
+	6,  // 16: cellshift.v1.RouteService.WatchRoutes:input_type -> cellshift.v1.WatchRoutesRequest
+	9,  // 17: cellshift.v1.RouteService.ReportLogins:input_type -> cellshift.v1.ReportLoginsRequest
+	14, // 18: cellshift.v1.RouteService.ReportLatency:input_type -> cellshift.v1.ReportLatencyRequest
+	17, // 19: cellshift.v1.RouteService.RenewShares:input_type -> cellshift.v1.RenewSharesRequest
+	5,  // 20: cellshift.v1.RouteService.GetRoute:output_type -> cellshift.v1.GetRouteResponse
+	7,  // 21: cellshift.v1.RouteService.WatchRoutes:output_type -> cellshift.v1.WatchRoutesResponse
+	10, // 22: cellshift.v1.RouteService.ReportLogins:output_type -> cellshift.v1.ReportLoginsResponse
+	15, // 23: cellshift.v1.RouteService.ReportLatency:output_type -> cellshift.v1.ReportLatencyResponse
+	18, // 24: cellshift.v1.RouteService.RenewShares:output_type -> cellshift.v1.RenewSharesResponse
+	20, // [20:25] is the sub-list for method output_type
+	15, // [15:20] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_v1_route_proto_init() }
@@ -1149,7 +1527,7 @@ func file_cellshift_v1_route_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellshift_v1_route_proto_rawDesc), len(file_cellshift_v1_route_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

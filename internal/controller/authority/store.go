@@ -61,6 +61,8 @@ type Store struct {
 	// AuditEvents and EarlierMoves are not mirrored. Their keys are in order of time.
 	AuditEvents  *Table[*cellshiftv1.AuditEvent]
 	EarlierMoves *Table[*cellshiftv1.Move]
+	// CellShares is not mirrored, because only a new coordinator reads it.
+	CellShares *Table[*authorityv1.CellShares]
 
 	Tenancy     Singleton[*authorityv1.Document]
 	Ledger      Singleton[*authorityv1.Document]
@@ -99,6 +101,7 @@ func Open(ctx context.Context, backend Backend) (*Store, error) {
 	s.Watermarks = newMirroredTable[*authorityv1.Watermark](s, "watermark")
 	s.AuditEvents = newTable[*cellshiftv1.AuditEvent](s, "audit-event")
 	s.EarlierMoves = newTable[*cellshiftv1.Move](s, "earlier-move")
+	s.CellShares = newTable[*authorityv1.CellShares](s, "cell-shares")
 	s.Tenancy = newSingleton[*authorityv1.Document](s, "tenancy")
 	s.Ledger = newSingleton[*authorityv1.Document](s, "ledger")
 	s.Settings = newSingleton[*cellshiftv1.Settings](s, "settings")

@@ -18,6 +18,7 @@ import (
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	"github.com/cellshift/cellshift/internal/catalog"
 	"github.com/cellshift/cellshift/internal/controller/authority"
+	"github.com/cellshift/cellshift/internal/controller/shares"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
 )
@@ -30,6 +31,9 @@ var ErrUnreachable = errors.New("unreachable")
 
 // Fleet is safe for concurrent use.
 type Fleet struct {
+	// Shares divides the connections that the monitors find available.
+	Shares *shares.Service
+
 	store *authority.Store
 	// bulkSlots limits the monitors that copy every tenant's key, and lookupSlots the lookups of unknown keys.
 	bulkSlots, lookupSlots *semaphore.Weighted
@@ -44,7 +48,8 @@ type Fleet struct {
 // New returns a Fleet for the cells of store.
 func New(store *authority.Store) *Fleet {
 	return &Fleet{
-		store: store, bulkSlots: semaphore.NewWeighted(cellConcurrency), lookupSlots: semaphore.NewWeighted(cellConcurrency),
+		Shares: shares.NewService(store),
+		store:  store, bulkSlots: semaphore.NewWeighted(cellConcurrency), lookupSlots: semaphore.NewWeighted(cellConcurrency),
 		tenants: newTenantIndex(store), estimates: map[string]cachedEstimates{},
 	}
 }

@@ -28,6 +28,7 @@ const (
 	// The intervals of periodic work. Each grows, up to sixfold, to dutyFactor times the work's duration.
 	reconcileInterval   = 5 * time.Second
 	maintenanceInterval = 500 * time.Millisecond
+	connectionsInterval = time.Second
 	statisticsInterval  = 2 * time.Second
 	sharesInterval      = 10 * time.Second
 	roleInterval        = 10 * time.Second
@@ -120,8 +121,14 @@ func (m *monitor) runRoleLoop(ctx context.Context) {
 func (m *monitor) runFastLoop(ctx context.Context, s session) {
 	slot := &slotGuard{fleet: m.fleet, neededTime: time.Now()}
 	// A failover ends the session, so each session starts with a reconciliation.
-	var reconciliation schedule
+	var reconciliation, sampling schedule
 	for !s.IsClosed() {
+		if sampling.isDue() {
+			m.runStep(ctx, "connections", checkTimeout, func(ctx context.Context) error {
+				defer sampling.postponeStep(time.Now(), connectionsInterval)
+				return m.sampleConnections(ctx, s)
+			})
+		}
 		if reconciliation.isDue() && m.fleet.store.IsAvailable() {
 			var isSettled bool
 			m.runStep(ctx, "reconcile", reconcileTimeout, func(ctx context.Context) (err error) {
@@ -142,6 +149,17 @@ func (m *monitor) runFastLoop(ctx context.Context, s session) {
 			return
 		}
 	}
+}
+
+func (m *monitor) sampleConnections(ctx context.Context, s session) error {
+	start := time.Now()
+	usage, err := pg.ReadConnectionUsage(ctx, s)
+	if err != nil {
+		return err
+	}
+	summary := m.fleet.Shares.RecordUsage(domain.CellName(m.name), usage, start)
+	m.updateStatus(func(status *authorityv1.CellStatus) { status.Connections = summary })
+	return nil
 }
 
 func (m *monitor) runSlowLoop(ctx context.Context, s session) {

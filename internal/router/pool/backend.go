@@ -58,14 +58,14 @@ type Backend struct {
 	// Notifications are the messages that arrived during Query. The holder forwards and clears them.
 	Notifications []byte
 
-	pool         *Pool
-	host         string
-	cancel       pgproto3.CancelRequest
-	generation   uint64
-	prepared     map[string]*Prepared
-	preparedSize int
-	useCount     uint64
-	releasedAt   time.Time
+	pool                    *Pool
+	host                    string
+	cancel                  pgproto3.CancelRequest
+	generation              uint64
+	prepared                map[string]*Prepared
+	preparedSize            int
+	useCount                uint64
+	releasedAt, activatedAt time.Time
 	// settings are those that were last assigned or recorded.
 	settings      *Settings
 	fingerprint   fingerprint

@@ -3,27 +3,14 @@ package pool
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"maps"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/auth"
 	"github.com/cellshift/cellshift/internal/router/routes"
-)
-
-const (
-	monitorInterval = 200 * time.Millisecond
-	// primaryTimelineSQL is the primary's timeline, in hexadecimal.
-	primaryTimelineSQL = "pg_catalog.left(pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_lsn()), 8)"
-	// roleSQL reports a standby's timeline late, never early: the control file follows replay.
-	roleSQL = `SELECT pg_catalog.pg_is_in_recovery(), CASE WHEN pg_catalog.pg_is_in_recovery()
-		THEN pg_catalog.to_hex(GREATEST((pg_catalog.pg_control_checkpoint()).timeline_id, (pg_catalog.pg_control_recovery()).min_recovery_end_timeline))
-		ELSE ` + primaryTimelineSQL + ` END`
 )
 
 // Group holds one role's connections to the servers of one cell, and follows a promotion.
@@ -42,9 +29,8 @@ type Group struct {
 	primaryTimeline uint64
 	loginParameters map[string]Parameters
 
-	probeMutex  sync.Mutex
-	probe       probe
-	probeUsedAt time.Time
+	// queryMutex limits QueryPrimary to one connection.
+	queryMutex sync.Mutex
 }
 
 // Server is one host of a cell.
@@ -62,14 +48,14 @@ type Server struct {
 	isProbed atomic.Bool
 }
 
-func newGroup(ctx context.Context, cache *routes.Cache, address *routes.Cell, user *auth.User, limits Limits, tls TLSOptions, names *SettingNames) *Group {
-	ctx, cancel := context.WithCancel(ctx)
-	group := &Group{Address: address, cancel: cancel, routes: cache, loginParameters: map[string]Parameters{}}
-	group.Types.group, group.Catalog.group, group.Catalog.learned = group, group, names
+func (m *Manager) newGroup(address *routes.Cell, user *auth.User) *Group {
+	ctx, cancel := context.WithCancel(m.ctx)
+	group := &Group{Address: address, cancel: cancel, routes: m.routes, loginParameters: map[string]Parameters{}}
+	group.Types.group, group.Catalog.group, group.Catalog.learned = group, group, &m.SettingNames
 	group.Catalog.code.Store(unknownCode)
 	for _, host := range address.Hosts {
-		target := endpoint{host: host, database: address.Database, user: user, tls: tls}
-		group.servers = append(group.servers, &Server{Pool: newPool(ctx, target, limits, &group.Catalog), group: group})
+		target := endpoint{host: host, database: address.Database, user: user, tls: m.tls}
+		group.servers = append(group.servers, &Server{Pool: newPool(ctx, target, m.limits, &group.Catalog, m.shares.getHost(hostKey{address.Name, host})), group: group})
 	}
 	if len(group.servers) == 1 {
 		group.primary.Store(group.servers[0])
@@ -103,49 +89,6 @@ func (g *Group) GetPrimary() (*Server, error) {
 	return nil, fmt.Errorf("no primary is known: %w", ErrUnavailable)
 }
 
-func (s *Server) monitorRole() {
-	var connection probe
-	defer connection.closeConnection()
-	for {
-		row, err := connection.queryRow(s, roleSQL)
-		switch {
-		case err != nil:
-			s.standbyTimeline.Store(0)
-			s.monitorError.Store(&err)
-		case row[0] == "t":
-			s.monitorError.Store(nil)
-			s.standbyTimeline.Store(parseTimeline(row[1]))
-		default:
-			s.monitorError.Store(nil)
-			s.standbyTimeline.Store(0)
-			s.group.recordPrimary(s, parseTimeline(row[1]))
-		}
-		s.isProbed.Store(true)
-		if pg.Sleep(s.ctx, monitorInterval) != nil {
-			return
-		}
-	}
-}
-
-func parseTimeline(hexadecimal string) uint64 {
-	timeline, _ := strconv.ParseUint(hexadecimal, 16, 32) // Zero, the result of a failure, is below every timeline.
-	return timeline
-}
-
-// recordPrimary ignores a deposed primary that is still running.
-func (g *Group) recordPrimary(server *Server, timeline uint64) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if timeline <= g.primaryTimeline {
-		return
-	}
-	g.primaryTimeline = timeline
-	if previous := g.primary.Swap(server); previous != nil && previous != server {
-		slog.Info("following promotion", "cell", g.Address.Name, "primary", server.target.host, "timeline", timeline)
-		previous.closeBackends()
-	}
-}
-
 // FindLoginParameters returns what a backend reported under the settings, if StoreLoginParameters saw them.
 func (g *Group) FindLoginParameters(settings *Settings) (Parameters, bool) {
 	g.mutex.Lock()
@@ -166,29 +109,15 @@ func (g *Group) StoreLoginParameters(settings *Settings, parameters Parameters) 
 	g.loginParameters[settings.key.Value()] = parameters
 }
 
-// QueryPrimary runs the router's own SQL on a connection that no client uses.
+// QueryPrimary runs the router's own SQL on the primary.
 func (g *Group) QueryPrimary(sql string) ([][]string, error) {
 	primary, err := g.GetPrimary()
 	if err != nil {
 		return nil, err
 	}
-	g.probeMutex.Lock()
-	defer g.probeMutex.Unlock()
-	if g.probe.backend != nil && !g.probe.backend.IsSilent() {
-		g.probe.closeConnection()
-	}
-	g.probeUsedAt = time.Now()
-	return g.probe.queryRows(primary, sql)
-}
-
-func (g *Group) closeIdleProbe(timeout time.Duration) {
-	if !g.probeMutex.TryLock() {
-		return
-	}
-	defer g.probeMutex.Unlock()
-	if time.Since(g.probeUsedAt) >= timeout {
-		g.probe.closeConnection()
-	}
+	g.queryMutex.Lock()
+	defer g.queryMutex.Unlock()
+	return primary.runQuery(sql)
 }
 
 // replaceBackends gives later requests and logins the current defaults of ALTER ROLE and ALTER DATABASE.
@@ -202,7 +131,6 @@ func (g *Group) replaceBackends() {
 }
 
 func (g *Group) closeIdle(timeout time.Duration) (openCount int) {
-	g.closeIdleProbe(min(timeout, probeIdleTimeout))
 	for _, server := range g.servers {
 		openCount += server.closeIdle(timeout)
 	}
@@ -213,48 +141,6 @@ func (g *Group) closeServers() {
 	g.cancel()
 	for _, server := range g.servers {
 		server.closeBackends()
+		server.host.removePool(server.Pool)
 	}
-	go func() {
-		g.probeMutex.Lock()
-		defer g.probeMutex.Unlock()
-		g.probe.closeConnection()
-	}()
-}
-
-// probe is a connection outside the pools, so that it never waits for clients.
-type probe struct {
-	backend *Backend
-	server  *Server
-}
-
-func (p *probe) queryRows(server *Server, sql string) (rows [][]string, err error) {
-	if p.server != server {
-		p.closeConnection()
-		p.backend, err = openBackend(server.ctx, server.target)
-		if err != nil {
-			return nil, err
-		}
-		p.server = server
-	}
-	rows, err = p.backend.Query(sql)
-	if err != nil {
-		p.closeConnection()
-	}
-	return rows, err
-}
-
-// queryRow runs sql, which must return exactly one row.
-func (p *probe) queryRow(server *Server, sql string) ([]string, error) {
-	rows, err := p.queryRows(server, sql)
-	if err != nil {
-		return nil, err
-	}
-	return rows[0], nil
-}
-
-func (p *probe) closeConnection() {
-	if p.backend != nil {
-		_ = p.backend.Close()
-	}
-	*p = probe{}
 }

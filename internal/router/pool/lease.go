@@ -101,7 +101,7 @@ func (c *Client) Settle(next *Pool) *Backend {
 
 // waitForCheck is called with the pool's mutex held.
 func (l *lease) waitForCheck() {
-	mutex := &l.backend.pool.mutex
+	mutex := l.backend.pool.mutex
 	for deadline := time.Now().Add(settleTimeout); l.state == leaseChecking; {
 		if time.Until(deadline) <= 0 {
 			l.revoke()

@@ -28,7 +28,7 @@ func (m *Manager) CheckLogin(ctx context.Context, address *routes.Cell, user *au
 	for range address.Hosts {
 		err := <-results
 		// The router's own pool can hold the last free connections.
-		if err == nil || pg.HasCode(err, pgerrcode.TooManyConnections) && m.hasBackend(address, user) {
+		if err == nil || pg.HasCode(err, pgerrcode.TooManyConnections) && m.GetGroup(address, user).CountBackends() > 0 {
 			return nil
 		}
 		// A server's refusal says more than a standby that is down.
@@ -51,14 +51,4 @@ func logInToPrimary(ctx context.Context, target endpoint) error {
 		return ErrUnavailable
 	}
 	return nil
-}
-
-func (m *Manager) hasBackend(address *routes.Cell, user *auth.User) bool {
-	primary, err := m.GetGroup(address, user).GetPrimary()
-	if err != nil {
-		return false
-	}
-	primary.mutex.Lock()
-	defer primary.mutex.Unlock()
-	return len(primary.backends) > 0
 }

@@ -2,12 +2,15 @@ package pool
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/cellshift/cellshift/api/cellshift/v1/cellshiftv1connect"
+	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/auth"
 	"github.com/cellshift/cellshift/internal/router/routes"
@@ -49,6 +52,7 @@ type Manager struct {
 	routes *routes.Cache
 	limits Limits
 	tls    TLSOptions
+	shares *shareClient
 
 	mutex  sync.RWMutex
 	groups map[groupKey]*Group
@@ -56,7 +60,7 @@ type Manager struct {
 
 // NewManager returns a manager whose connections end with ctx. The caller must call Run.
 func NewManager(ctx context.Context, cache *routes.Cache, limits Limits, tls TLSOptions) *Manager {
-	return &Manager{ctx: ctx, routes: cache, limits: limits, tls: tls, groups: map[groupKey]*Group{}}
+	return &Manager{ctx: ctx, routes: cache, limits: limits, tls: tls, shares: newShareClient(), groups: map[groupKey]*Group{}}
 }
 
 // GetGroup returns the connections of user to the cell at address.
@@ -71,13 +75,21 @@ func (m *Manager) GetGroup(address *routes.Cell, user *auth.User) *Group {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.groups[key] == nil {
-		m.groups[key] = newGroup(m.ctx, m.routes, address, user, m.limits, m.tls, &m.SettingNames)
+		m.groups[key] = m.newGroup(address, user)
 	}
 	return m.groups[key]
 }
 
-// Run closes unused connections until the manager's context ends, and then all of them.
-func (m *Manager) Run() {
+// Run renews the shares of the router with that name, and closes unused connections. When the manager's context ends, it closes all.
+func (m *Manager) Run(coordinator cellshiftv1connect.RouteServiceClient, name string) {
+	var maintenance sync.WaitGroup
+	maintenance.Go(m.runMaintenance)
+	returnShares := m.shares.renewShares(m.ctx, coordinator, name)
+	maintenance.Wait()
+	returnShares()
+}
+
+func (m *Manager) runMaintenance() {
 	for pg.Sleep(m.ctx, maintenanceInterval) == nil {
 		m.closeUnused()
 	}
@@ -90,10 +102,15 @@ func (m *Manager) Run() {
 
 func (m *Manager) closeUnused() {
 	var obsolete []groupKey
+	timeout := idleTimeout
+	if !m.shares.isConnected() {
+		// The backends show the coordinator that the router is alive, and still has its shares.
+		timeout = math.MaxInt64
+	}
 	m.mutex.RLock()
 	for key, group := range m.groups {
 		if m.routes.GetCell(key.address.Name) == key.address {
-			group.closeIdle(idleTimeout)
+			group.closeIdle(timeout)
 		} else if group.closeIdle(0) == 0 {
 			group.closeServers()
 			obsolete = append(obsolete, key)
@@ -105,4 +122,9 @@ func (m *Manager) closeUnused() {
 	for _, key := range obsolete {
 		delete(m.groups, key)
 	}
+	usedCells := map[domain.CellName]bool{}
+	for key := range m.groups {
+		usedCells[key.address.Name] = true
+	}
+	m.shares.removeCells(func(cell domain.CellName) bool { return !usedCells[cell] && m.routes.GetCell(cell) == nil })
 }

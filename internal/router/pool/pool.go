@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cellshift/cellshift/internal/domain"
@@ -21,7 +22,7 @@ const (
 	affinityTimeout = 10 * time.Second
 	// recallAge is the idle time after which a client records the state of its backend, so that the loss of the backend is harmless.
 	recallAge   = 5 * time.Second
-	idleTimeout = 5 * time.Minute
+	idleTimeout = time.Minute
 )
 
 // ErrUnavailable reports that a server cannot serve in the requested role now.
@@ -34,15 +35,25 @@ type Pool struct {
 	limits      Limits
 	catalog     *StateCatalog
 	serverStart serverStart
+	host        *host
+	// hasDialed is set by each attempt to open a backend.
+	hasDialed atomic.Bool
 
-	mutex    sync.Mutex
+	// mutex is that of host.
+	mutex    *sync.Mutex
 	backends map[*Backend]struct{}
+	// probes are the connections for the router's own queries. The value is true for an idle one.
+	probes map[*Backend]bool
 	// unleased and leased are the idle backends. The most recently used is last.
 	unleased, leased []*Backend
 	activeCount      int
 	shares           map[domain.TenantKey]*tenantShare
 	// waitingShares are served in rotation.
 	waitingShares []*tenantShare
+	waiterCount   int
+	// demand counts concurrent requests, and longUse the backends that one client has held for longUseDuration.
+	demand, longUse peak
+	windowStart     time.Time
 	// generation increases when the defaults of a new session change.
 	generation    uint64
 	dialCount     int
@@ -53,7 +64,7 @@ type Pool struct {
 
 // Limits bound a pool.
 type Limits struct {
-	// Size is the most backends that the pool opens.
+	// Size is the most backends that the pool opens, if the router's share allows them.
 	Size int
 	// TenantSize is the most that one tenant holds at a time. The limit falls in proportion as other tenants use the pool.
 	TenantSize int
@@ -67,11 +78,18 @@ type Request struct {
 	IsUrgent bool
 }
 
-func newPool(ctx context.Context, target endpoint, limits Limits, catalog *StateCatalog) *Pool {
-	return &Pool{
-		ctx: ctx, target: target, limits: limits, catalog: catalog,
-		backends: map[*Backend]struct{}{}, shares: map[domain.TenantKey]*tenantShare{},
+func newPool(ctx context.Context, target endpoint, limits Limits, catalog *StateCatalog, server *host) *Pool {
+	p := &Pool{
+		ctx: ctx, target: target, limits: limits, catalog: catalog, host: server, mutex: &server.mutex, windowStart: time.Now(),
+		backends: map[*Backend]struct{}{}, probes: map[*Backend]bool{}, shares: map[domain.TenantKey]*tenantShare{},
 	}
+	server.addPool(p)
+	return p
+}
+
+// isFull reports that the pool can open no further backend.
+func (p *Pool) isFull() bool {
+	return len(p.backends) >= p.limits.Size || p.host.openCount >= p.host.share
 }
 
 // Acquire returns the client's own backend, or another that needs a hand-over, or a waiter that the caller
@@ -103,6 +121,7 @@ func (p *Pool) takeIdle(request Request) (*Backend, *Waiter) {
 	share := p.getShare(request.Tenant)
 	if p.canAdmit(share) {
 		if backend := p.assignBackend(request, share); backend != nil {
+			p.recordDemand(0)
 			return backend, nil
 		}
 	}
@@ -118,7 +137,7 @@ func (p *Pool) assignBackend(request Request, share *tenantShare) *Backend {
 		backend = own.backend
 	case len(p.unleased) > 0:
 		backend = p.unleased[len(p.unleased)-1]
-	case len(p.leased) > 0 && (len(p.backends) >= p.limits.Size || request.IsUrgent || p.hasDialFailed || time.Since(p.leased[0].releasedAt) > affinityTimeout):
+	case len(p.leased) > 0 && (p.isFull() || request.IsUrgent || p.hasDialFailed || time.Since(p.leased[0].releasedAt) > affinityTimeout):
 		backend = p.leased[0]
 	default:
 		return nil
@@ -161,7 +180,7 @@ func (b *Backend) Relinquish() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	b.lease.setState(leaseEnded)
-	b.lease = nil
+	b.lease, b.releasedAt = nil, time.Now()
 	p.releaseBackend(b)
 }
 
@@ -178,6 +197,9 @@ func (p *Pool) releaseBackend(backend *Backend) {
 	default:
 		backend.lease.setState(leaseIdle)
 		p.leased = append(p.leased, backend)
+	}
+	if p.host.openCount > p.host.share || p.host.isCheckScheduled {
+		p.host.reclaimBackends()
 	}
 	p.serveWaiters()
 }
@@ -210,30 +232,44 @@ func (p *Pool) closeBackend(backend *Backend) {
 	if _, isOpen := p.backends[backend]; isOpen {
 		delete(p.backends, backend)
 		backendCount.Dec()
-		// Closing a TLS connection writes to it, which can block.
-		go func() { _ = backend.Close() }()
+		p.closeConnection(backend)
 	}
 }
 
-// startDials opens a backend for each waiter that could use one, and up to minimumSize.
-func (p *Pool) startDials() {
-	capacity := min(p.limits.Size-len(p.backends), maxDialCount)
-	if p.isDelayed || p.dialCount >= capacity {
-		return
-	}
-	demand := 0
+func (p *Pool) closeConnection(backend *Backend) {
+	p.host.openCount--
+	// Closing a TLS connection writes to it, which can block.
+	go func() { _ = backend.Close() }()
+}
+
+// countMissingBackends counts the waiters that could use a new backend, or what minimumSize lacks.
+func (p *Pool) countMissingBackends() int {
+	count := 0
 	for _, share := range p.waitingShares {
 		if p.canAdmit(share) {
-			demand += min(len(share.waiters), p.limits.TenantSize-share.activeCount)
+			count += min(len(share.waiters), p.limits.TenantSize-share.activeCount)
 		}
 	}
-	for ; p.dialCount < min(capacity, max(demand, p.minimumSize-len(p.backends))); p.dialCount++ {
-		go p.dialBackend(p.generation)
+	return min(max(count, p.minimumSize-len(p.backends)), p.limits.Size-len(p.backends))
+}
+
+// startDials opens the missing backends for which the host has room.
+func (p *Pool) startDials() {
+	h := p.host
+	if !p.isDelayed && h.openCount < h.share {
+		for count := min(p.countMissingBackends(), maxDialCount); p.dialCount < count && h.openCount < h.share; p.dialCount++ {
+			h.openCount++
+			go p.dialBackend(p.generation)
+		}
+	}
+	if p.waiterCount > 0 && (h.openCount >= h.share || h.share < p.limits.Size) {
+		h.scheduleCheck()
 	}
 }
 
 func (p *Pool) dialBackend(generation uint64) {
 	backend, err := p.openCheckedBackend()
+	p.hasDialed.Store(true)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.dialCount--
@@ -261,6 +297,7 @@ func (p *Pool) dialBackend(generation uint64) {
 
 func (p *Pool) handleDialFailure(err error) {
 	dialFailureCount.Inc()
+	p.host.openCount--
 	p.minimumSize = 0
 	// While some backend is open, as at the server's connection limit, waiters can still be served.
 	if len(p.backends) == 0 {
@@ -285,6 +322,9 @@ func (p *Pool) closeBackends() {
 	for backend := range p.backends {
 		p.closeBackend(backend)
 	}
+	for probe := range p.probes {
+		p.closeProbe(probe)
+	}
 	p.unleased, p.leased, p.minimumSize = nil, nil, 0
 	p.failWaiters(ErrUnavailable)
 }
@@ -301,10 +341,18 @@ func (p *Pool) replaceBackends() {
 func (p *Pool) closeIdle(timeout time.Duration) int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	for probe, isIdle := range p.probes {
+		if isIdle && time.Since(probe.releasedAt) >= timeout {
+			p.closeProbe(probe)
+		}
+	}
+	// Warm sets minimumSize again while a tenant still moves here.
+	warmCount := p.minimumSize
 	p.minimumSize = 0
 	for _, backend := range slices.Concat(p.unleased, p.leased) {
 		age := time.Since(backend.releasedAt)
-		if age >= timeout || age >= recallAge && backend.lease != nil && backend.lease.getRisks() != 0 || !backend.IsSilent() {
+		isExpired := timeout == 0 || age >= timeout && len(p.backends) > warmCount
+		if isExpired || age >= recallAge && backend.lease != nil && backend.lease.getRisks() != 0 || !backend.IsSilent() {
 			p.removeIdle(backend)
 			p.retireBackend(backend)
 		}

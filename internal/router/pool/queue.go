@@ -3,6 +3,7 @@ package pool
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/cellshift/cellshift/internal/domain"
 )
@@ -18,10 +19,11 @@ type Waiter struct {
 	// Done is closed when the request has left the queue.
 	Done chan struct{}
 
-	request Request
-	share   *tenantShare
-	backend *Backend
-	err     error
+	request   Request
+	startTime time.Time
+	share     *tenantShare
+	backend   *Backend
+	err       error
 }
 
 func (p *Pool) getShare(tenant domain.TenantKey) *tenantShare {
@@ -40,13 +42,13 @@ func (p *Pool) removeUnusedShares() {
 }
 
 // canAdmit limits a tenant to a multiple of the unused capacity, so that busy tenants always leave some for the next.
-// The multiple gives TenantSize to a tenant that is alone.
+// The multiple gives TenantSize to a tenant that is alone, or the same fraction of a smaller share.
 func (p *Pool) canAdmit(share *tenantShare) bool {
-	return share.activeCount*(p.limits.Size-p.limits.TenantSize) < p.limits.TenantSize*(p.limits.Size-p.activeCount)
+	return share.activeCount*(p.limits.Size-p.limits.TenantSize) < p.limits.TenantSize*(min(p.limits.Size, p.host.share)-p.activeCount)
 }
 
 func (p *Pool) activateBackend(backend *Backend, share *tenantShare) {
-	backend.share = share
+	backend.share, backend.activatedAt = share, time.Now()
 	share.activeCount++
 	p.activeCount++
 }
@@ -62,7 +64,9 @@ func (p *Pool) deactivateBackend(backend *Backend) {
 }
 
 func (p *Pool) addWaiter(request Request, share *tenantShare) *Waiter {
-	waiter := &Waiter{Done: make(chan struct{}), request: request, share: share}
+	waiter := &Waiter{Done: make(chan struct{}), request: request, startTime: time.Now(), share: share}
+	p.waiterCount++
+	p.recordDemand(0)
 	if len(share.waiters) == 0 {
 		p.waitingShares = append(p.waitingShares, share)
 	}
@@ -97,7 +101,18 @@ func (p *Pool) removeWaiter(waiter *Waiter) {
 		index := slices.Index(p.waitingShares, share)
 		p.waitingShares = slices.Delete(p.waitingShares, index, index+1)
 	}
+	p.waiterCount--
 	close(waiter.Done)
+}
+
+// getLongestWait returns zero without a waiter. isAdmittedOnly skips the tenants that are at their limit.
+func (p *Pool) getLongestWait(isAdmittedOnly bool) (longest time.Duration) {
+	for _, share := range p.waitingShares {
+		if !isAdmittedOnly || p.canAdmit(share) {
+			longest = max(longest, time.Since(share.waiters[0].startTime))
+		}
+	}
+	return longest
 }
 
 // FinishWait withdraws waiter. If both results are nil, it was still queued, or the client must call Settle.

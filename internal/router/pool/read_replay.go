@@ -2,6 +2,7 @@ package pool
 
 import (
 	"encoding/binary"
+	"errors"
 	"io"
 	"maps"
 	"slices"
@@ -38,10 +39,8 @@ type Read struct {
 	Functions []string
 }
 
-// ReadReplayer runs reads on a connection outside the pool, so that no client waits for them or gets state that they leave.
-// The zero value has no connection.
+// ReadReplayer runs reads for which no client waits, and that leave no state. The zero value is ready for use.
 type ReadReplayer struct {
-	backend      *Backend
 	nextDialTime time.Time
 	// volatileNames are those of the cell's VOLATILE functions at volatileNamesTime.
 	volatileNames     map[string]bool
@@ -54,38 +53,26 @@ func (r *ReadReplayer) ReplayRead(target *Pool, read Read) {
 	if time.Now().Before(r.nextDialTime) {
 		return
 	}
-	var err error
-	if r.backend == nil {
-		r.backend, err = openBackend(target.ctx, target.target)
-	}
-	if err == nil {
-		err = r.refreshVolatileNames()
-	}
-	if err == nil && !r.hasVolatileName(read.Functions) {
-		err = r.runRead(read)
-		if err == nil || IsStatementError(err) {
-			_, err = r.backend.Query(endReplaySQL)
+	err := target.useBackend(false, func(backend *Backend) error {
+		if err := r.refreshVolatileNames(backend); err != nil || r.hasVolatileName(read.Functions) {
+			return err
 		}
-	}
-	if err != nil {
-		r.CloseConnection()
+		err := r.runRead(backend, read)
+		if err == nil || IsStatementError(err) {
+			_, err = backend.Query(endReplaySQL)
+		}
+		return err
+	})
+	if err != nil && !errors.Is(err, errNoIdleBackend) {
 		r.nextDialTime = time.Now().Add(replayRedialDelay)
 	}
 }
 
-// CloseConnection does nothing if there is none. A later ReplayRead opens another.
-func (r *ReadReplayer) CloseConnection() {
-	if r.backend != nil {
-		_ = r.backend.Close() // The connection has nothing to commit.
-		r.backend = nil
-	}
-}
-
-func (r *ReadReplayer) refreshVolatileNames() error {
+func (r *ReadReplayer) refreshVolatileNames(backend *Backend) error {
 	if time.Since(r.volatileNamesTime) < catalogRefreshAge {
 		return nil
 	}
-	rows, err := r.backend.Query(volatileFunctionsSQL)
+	rows, err := backend.Query(volatileFunctionsSQL)
 	if err != nil {
 		return err
 	}
@@ -101,8 +88,8 @@ func (r *ReadReplayer) hasVolatileName(names []string) bool {
 }
 
 // runRead leaves its transaction open. The plan shows the functions that views and policies call.
-func (r *ReadReplayer) runRead(read Read) error {
-	b, values := r.backend, map[string]string{sqlscan.TenantSetting: string(read.Tenant)}
+func (r *ReadReplayer) runRead(b *Backend, read Read) error {
+	values := map[string]string{sqlscan.TenantSetting: string(read.Tenant)}
 	maps.Copy(values, read.Settings.Values)
 	if _, err := b.queryOnce("BEGIN READ ONLY; " + FormatAssignment(values, true) + "; " + limitReplaySQL); err != nil {
 		return err
@@ -131,7 +118,12 @@ func (b *Backend) discardResponses() error {
 	}
 	for {
 		messageType, size, err := b.PeekHeader()
-		if err == nil {
+		if err == nil && messageType == wire.ParameterStatus {
+			var message wire.Message
+			if message, err = b.ReadMessage(); err == nil {
+				b.RecordParameter(message)
+			}
+		} else if err == nil {
 			_, err = b.ForwardInput(io.Discard, size)
 		}
 		if err != nil || messageType == wire.ReadyForQuery {

@@ -15,8 +15,8 @@ const (
 	laggingDelay = time.Second
 	// flushDelay is how long a barrier waits for the primary to flush its WAL unprompted.
 	flushDelay = 2 * time.Millisecond
-	// probeIdleTimeout is how long a barrier keeps its connections without requests.
-	probeIdleTimeout = time.Minute
+	// barrierIdleTimeout is how long a barrier keeps its goroutine without requests.
+	barrierIdleTimeout = time.Minute
 )
 
 var errBarrierTimeout = errors.New("standby barrier timed out")
@@ -50,8 +50,8 @@ func (s *Server) WaitForVisibility() error {
 	return s.visibilityBarrier.waitForCheck(s, (*Server).runVisibilityBarrier)
 }
 
-func (s *Server) runReplayBarrier(primary *Server, probes *barrierProbes) error {
-	row, err := probes.primary.queryRow(primary, "SELECT pg_catalog.pg_current_wal_insert_lsn(), "+primaryTimelineSQL)
+func (s *Server) runReplayBarrier(primary *Server) error {
+	row, err := primary.queryRow("SELECT pg_catalog.pg_current_wal_insert_lsn(), " + primaryTimelineSQL)
 	if err != nil {
 		return err
 	}
@@ -64,23 +64,23 @@ func (s *Server) runReplayBarrier(primary *Server, probes *barrierProbes) error 
 		if !isFlushed && time.Since(start) > flushDelay {
 			isFlushed = true
 			// An idle primary leaves the last records of reads and open transactions unflushed.
-			if _, err := probes.primary.queryRows(primary, `SET LOCAL synchronous_commit = local;
+			if _, err := primary.runQuery(`SET LOCAL synchronous_commit = local;
 				SELECT pg_catalog.pg_logical_emit_message(true, 'cellshift_barrier', '')
-				WHERE pg_catalog.pg_current_wal_flush_lsn() OPERATOR(pg_catalog.<) '`+position+`'`); err != nil {
+				WHERE pg_catalog.pg_current_wal_flush_lsn() OPERATOR(pg_catalog.<) '` + position + `'`); err != nil {
 				return nil, err
 			}
 		}
-		return probes.standby.queryRow(s, "SELECT pg_catalog.pg_is_in_recovery() AND pg_catalog.pg_last_wal_replay_lsn() OPERATOR(pg_catalog.>=) '"+position+"'")
+		return s.queryRow("SELECT pg_catalog.pg_is_in_recovery() AND pg_catalog.pg_last_wal_replay_lsn() OPERATOR(pg_catalog.>=) '" + position + "'")
 	})
 }
 
-func (s *Server) runVisibilityBarrier(primary *Server, probes *barrierProbes) error {
-	row, err := probes.primary.queryRow(primary, "SELECT pg_catalog.pg_current_snapshot() WHERE NOT pg_catalog.pg_is_in_recovery() UNION ALL SELECT NULL")
+func (s *Server) runVisibilityBarrier(primary *Server) error {
+	row, err := primary.queryRow("SELECT pg_catalog.pg_current_snapshot() WHERE NOT pg_catalog.pg_is_in_recovery() UNION ALL SELECT NULL")
 	if err != nil {
 		return err
 	}
 	// A standby's snapshot does not list its running transactions, so the status of each candidate is read.
-	row, err = probes.standby.queryRow(s, fmt.Sprintf(`SELECT pg_catalog.array_agg(id)
+	row, err = s.queryRow(fmt.Sprintf(`SELECT pg_catalog.array_agg(id)
 		FROM pg_catalog.pg_snapshot_xmax(pg_catalog.pg_current_snapshot()) AS standby_end, LATERAL (
 			SELECT pg_catalog.pg_snapshot_xip('%[1]s') UNION ALL
 			SELECT pg_catalog.generate_series(pg_catalog.pg_snapshot_xmax('%[1]s')::pg_catalog.text::bigint,
@@ -91,8 +91,8 @@ func (s *Server) runVisibilityBarrier(primary *Server, probes *barrierProbes) er
 		return err
 	}
 	return pollUntilTrue(func() ([]string, error) {
-		return probes.primary.queryRow(primary, `SELECT pg_catalog.bool_and(pg_catalog.pg_visible_in_snapshot(id, pg_catalog.pg_current_snapshot()))
-			FROM pg_catalog.unnest('`+row[0]+`'::pg_catalog.xid8[]) AS id`)
+		return primary.queryRow(`SELECT pg_catalog.bool_and(pg_catalog.pg_visible_in_snapshot(id, pg_catalog.pg_current_snapshot()))
+			FROM pg_catalog.unnest('` + row[0] + `'::pg_catalog.xid8[]) AS id`)
 	})
 }
 
@@ -109,9 +109,7 @@ func pollUntilTrue(queryRow func() ([]string, error)) error {
 	return errBarrierTimeout
 }
 
-type barrierProbes struct{ primary, standby probe }
-
-type barrierCheck func(standby, primary *Server, probes *barrierProbes) error
+type barrierCheck func(standby, primary *Server) error
 
 // barrier runs one check for all the callers that arrived before the check began.
 type barrier struct {
@@ -157,9 +155,6 @@ func (b *barrier) waitForCheck(standby *Server, check barrierCheck) error {
 func (s *Server) MarkLagging() { s.laggingUntil.Store(new(time.Now().Add(laggingDelay))) }
 
 func (b *barrier) serveBatches(ctx context.Context, standby *Server, check barrierCheck) {
-	var probes barrierProbes
-	defer probes.primary.closeConnection()
-	defer probes.standby.closeConnection()
 	for {
 		select {
 		case batch := <-b.batches:
@@ -169,12 +164,12 @@ func (b *barrier) serveBatches(ctx context.Context, standby *Server, check barri
 			primary, err := standby.group.GetPrimary()
 			batch.err = err
 			if err == nil {
-				batch.err = check(standby, primary, &probes)
+				batch.err = check(standby, primary)
 			}
 			close(batch.done)
 			continue
 		case <-ctx.Done():
-		case <-time.After(probeIdleTimeout):
+		case <-time.After(barrierIdleTimeout):
 		}
 		if b.stopIfIdle() {
 			return

@@ -23,7 +23,10 @@ type Workload struct {
 func (p *Pool) Warm(workload Workload, warmed map[*Backend]uint64) {
 	p.catalog.Refresh()
 	p.mutex.Lock()
-	p.minimumSize = max(p.minimumSize, min(workload.BackendCount, p.limits.TenantSize)+len(p.leased))
+	count := min(workload.BackendCount, p.limits.TenantSize)
+	p.minimumSize = max(p.minimumSize, count+len(p.leased))
+	p.recordDemand(count)
+	p.host.reclaimBackends()
 	p.startDials()
 	p.mutex.Unlock()
 	for {
@@ -39,12 +42,23 @@ func (p *Pool) Warm(workload Workload, warmed map[*Backend]uint64) {
 	}
 }
 
+// CountBackends returns the number of pooled connections to the primary.
+func (g *Group) CountBackends() int {
+	primary, err := g.GetPrimary()
+	if err != nil {
+		return 0
+	}
+	primary.mutex.Lock()
+	defer primary.mutex.Unlock()
+	return len(primary.backends)
+}
+
 // takeCold takes a client's backend only if the pool is full, and the client can have no unrecorded state on it.
 func (p *Pool) takeCold(isCold func(*Backend) bool) *Backend {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, backend := range slices.Concat(p.unleased, p.leased) {
-		if (backend.lease == nil || len(p.backends) >= p.limits.Size && backend.lease.getRisks() == 0) && isCold(backend) {
+		if (backend.lease == nil || p.isFull() && backend.lease.getRisks() == 0) && isCold(backend) {
 			p.removeIdle(backend)
 			p.activateBackend(backend, p.getShare(""))
 			backend.grantLease(Request{Client: &Client{Interrupt: func() {}}})

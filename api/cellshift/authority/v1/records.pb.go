@@ -1088,6 +1088,105 @@ func (x *Router) GetResults() []*v1.LoginResult {
 	return nil
 }
 
+// CellShares is a recent copy of the coordinator's account of one cell, from which its successor starts.
+type CellShares struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By router ID.
+	Routers       map[string]*RouterShare `protobuf:"bytes,1,rep,name=routers,proto3" json:"routers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellShares) Reset() {
+	*x = CellShares{}
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellShares) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellShares) ProtoMessage() {}
+
+func (x *CellShares) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellShares.ProtoReflect.Descriptor instead.
+func (*CellShares) Descriptor() ([]byte, []int) {
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CellShares) GetRouters() map[string]*RouterShare {
+	if x != nil {
+		return x.Routers
+	}
+	return nil
+}
+
+type RouterShare struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The most connections that the router can hold.
+	ReservedCount int32    `protobuf:"varint,1,opt,name=reserved_count,json=reservedCount,proto3" json:"reserved_count,omitempty"`
+	ProcessIds    []uint32 `protobuf:"varint,2,rep,packed,name=process_ids,json=processIds,proto3" json:"process_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RouterShare) Reset() {
+	*x = RouterShare{}
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RouterShare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RouterShare) ProtoMessage() {}
+
+func (x *RouterShare) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RouterShare.ProtoReflect.Descriptor instead.
+func (*RouterShare) Descriptor() ([]byte, []int) {
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RouterShare) GetReservedCount() int32 {
+	if x != nil {
+		return x.ReservedCount
+	}
+	return 0
+}
+
+func (x *RouterShare) GetProcessIds() []uint32 {
+	if x != nil {
+		return x.ProcessIds
+	}
+	return nil
+}
+
 // LatencyReport is the sum of the routers' reports to one controller.
 type LatencyReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1098,7 +1197,7 @@ type LatencyReport struct {
 
 func (x *LatencyReport) Reset() {
 	*x = LatencyReport{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[10]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1209,7 @@ func (x *LatencyReport) String() string {
 func (*LatencyReport) ProtoMessage() {}
 
 func (x *LatencyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[10]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1222,7 @@ func (x *LatencyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyReport.ProtoReflect.Descriptor instead.
 func (*LatencyReport) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LatencyReport) GetCells() []*v1.CellLatency {
@@ -1142,7 +1241,7 @@ type MoverDrain struct {
 
 func (x *MoverDrain) Reset() {
 	*x = MoverDrain{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[11]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1253,7 @@ func (x *MoverDrain) String() string {
 func (*MoverDrain) ProtoMessage() {}
 
 func (x *MoverDrain) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[11]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1266,7 @@ func (x *MoverDrain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoverDrain.ProtoReflect.Descriptor instead.
 func (*MoverDrain) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MoverDrain) GetDraining() bool {
@@ -1186,7 +1285,7 @@ type TableProgressList struct {
 
 func (x *TableProgressList) Reset() {
 	*x = TableProgressList{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[12]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1297,7 @@ func (x *TableProgressList) String() string {
 func (*TableProgressList) ProtoMessage() {}
 
 func (x *TableProgressList) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[12]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1310,7 @@ func (x *TableProgressList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableProgressList.ProtoReflect.Descriptor instead.
 func (*TableProgressList) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TableProgressList) GetTables() []*v1.TableProgress {
@@ -1240,7 +1339,7 @@ type PlanJob struct {
 
 func (x *PlanJob) Reset() {
 	*x = PlanJob{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[13]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1351,7 @@ func (x *PlanJob) String() string {
 func (*PlanJob) ProtoMessage() {}
 
 func (x *PlanJob) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[13]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1364,7 @@ func (x *PlanJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanJob.ProtoReflect.Descriptor instead.
 func (*PlanJob) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PlanJob) GetTenant() string {
@@ -1349,7 +1448,7 @@ type Coordinator struct {
 
 func (x *Coordinator) Reset() {
 	*x = Coordinator{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[14]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1460,7 @@ func (x *Coordinator) String() string {
 func (*Coordinator) ProtoMessage() {}
 
 func (x *Coordinator) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[14]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1473,7 @@ func (x *Coordinator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coordinator.ProtoReflect.Descriptor instead.
 func (*Coordinator) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Coordinator) GetIncarnation() string {
@@ -1400,7 +1499,8 @@ type CellStatus struct {
 	WritesPerSecond  float64                `protobuf:"fixed64,5,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
 	RetainedWalBytes int64                  `protobuf:"varint,6,opt,name=retained_wal_bytes,json=retainedWalBytes,proto3" json:"retained_wal_bytes,omitempty"`
 	// Transaction IDs that the server assigned during the last minute.
-	RecentTransactionCount int64 `protobuf:"varint,7,opt,name=recent_transaction_count,json=recentTransactionCount,proto3" json:"recent_transaction_count,omitempty"`
+	RecentTransactionCount int64               `protobuf:"varint,7,opt,name=recent_transaction_count,json=recentTransactionCount,proto3" json:"recent_transaction_count,omitempty"`
+	Connections            *v1.CellConnections `protobuf:"bytes,21,opt,name=connections,proto3" json:"connections,omitempty"`
 	// By tenant.
 	UnguardedWrites map[string]*UnguardedWrite `protobuf:"bytes,50,rep,name=unguarded_writes,json=unguardedWrites,proto3" json:"unguarded_writes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields   protoimpl.UnknownFields
@@ -1409,7 +1509,7 @@ type CellStatus struct {
 
 func (x *CellStatus) Reset() {
 	*x = CellStatus{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[15]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1521,7 @@ func (x *CellStatus) String() string {
 func (*CellStatus) ProtoMessage() {}
 
 func (x *CellStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[15]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1534,7 @@ func (x *CellStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellStatus.ProtoReflect.Descriptor instead.
 func (*CellStatus) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CellStatus) GetReachable() bool {
@@ -1486,6 +1586,13 @@ func (x *CellStatus) GetRecentTransactionCount() int64 {
 	return 0
 }
 
+func (x *CellStatus) GetConnections() *v1.CellConnections {
+	if x != nil {
+		return x.Connections
+	}
+	return nil
+}
+
 func (x *CellStatus) GetUnguardedWrites() map[string]*UnguardedWrite {
 	if x != nil {
 		return x.UnguardedWrites
@@ -1505,7 +1612,7 @@ type UnguardedWrite struct {
 
 func (x *UnguardedWrite) Reset() {
 	*x = UnguardedWrite{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[16]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1624,7 @@ func (x *UnguardedWrite) String() string {
 func (*UnguardedWrite) ProtoMessage() {}
 
 func (x *UnguardedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[16]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1637,7 @@ func (x *UnguardedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnguardedWrite.ProtoReflect.Descriptor instead.
 func (*UnguardedWrite) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UnguardedWrite) GetIsRefused() bool {
@@ -1563,7 +1670,7 @@ type FleetStatus struct {
 
 func (x *FleetStatus) Reset() {
 	*x = FleetStatus{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[17]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1682,7 @@ func (x *FleetStatus) String() string {
 func (*FleetStatus) ProtoMessage() {}
 
 func (x *FleetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[17]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1695,7 @@ func (x *FleetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetStatus.ProtoReflect.Descriptor instead.
 func (*FleetStatus) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FleetStatus) GetCells() map[string]*CellStatus {
@@ -1615,7 +1722,7 @@ type PhaseEvent struct {
 
 func (x *PhaseEvent) Reset() {
 	*x = PhaseEvent{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[18]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1734,7 @@ func (x *PhaseEvent) String() string {
 func (*PhaseEvent) ProtoMessage() {}
 
 func (x *PhaseEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[18]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1747,7 @@ func (x *PhaseEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseEvent.ProtoReflect.Descriptor instead.
 func (*PhaseEvent) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{18}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PhaseEvent) GetId() string {
@@ -1709,7 +1816,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[19]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1828,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[19]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1841,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{19}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Watermark) GetCounter() int64 {
@@ -1760,7 +1867,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[20]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1879,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[20]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1892,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{20}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Backup) GetFormatVersion() int32 {
@@ -1934,7 +2041,17 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"\n" +
 	"registered\x18\x01 \x01(\bR\n" +
 	"registered\x123\n" +
-	"\aresults\x18\x02 \x03(\v2\x19.cellshift.v1.LoginResultR\aresults\"@\n" +
+	"\aresults\x18\x02 \x03(\v2\x19.cellshift.v1.LoginResultR\aresults\"\xb8\x01\n" +
+	"\n" +
+	"CellShares\x12I\n" +
+	"\arouters\x18\x01 \x03(\v2/.cellshift.authority.v1.CellShares.RoutersEntryR\arouters\x1a_\n" +
+	"\fRoutersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x129\n" +
+	"\x05value\x18\x02 \x01(\v2#.cellshift.authority.v1.RouterShareR\x05value:\x028\x01\"U\n" +
+	"\vRouterShare\x12%\n" +
+	"\x0ereserved_count\x18\x01 \x01(\x05R\rreservedCount\x12\x1f\n" +
+	"\vprocess_ids\x18\x02 \x03(\rR\n" +
+	"processIds\"@\n" +
 	"\rLatencyReport\x12/\n" +
 	"\x05cells\x18\x01 \x03(\v2\x19.cellshift.v1.CellLatencyR\x05cells\"(\n" +
 	"\n" +
@@ -1958,7 +2075,7 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	" \x01(\tR\x05error\"I\n" +
 	"\vCoordinator\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\tR\vincarnation\x12\x18\n" +
-	"\arenewal\x18\x02 \x01(\x03R\arenewal\"\xea\x03\n" +
+	"\arenewal\x18\x02 \x01(\x03R\arenewal\"\xab\x04\n" +
 	"\n" +
 	"CellStatus\x12\x1c\n" +
 	"\treachable\x18\x01 \x01(\bR\treachable\x12\x14\n" +
@@ -1968,7 +2085,8 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"size_bytes\x18\x04 \x01(\x03R\tsizeBytes\x12*\n" +
 	"\x11writes_per_second\x18\x05 \x01(\x01R\x0fwritesPerSecond\x12,\n" +
 	"\x12retained_wal_bytes\x18\x06 \x01(\x03R\x10retainedWalBytes\x128\n" +
-	"\x18recent_transaction_count\x18\a \x01(\x03R\x16recentTransactionCount\x12b\n" +
+	"\x18recent_transaction_count\x18\a \x01(\x03R\x16recentTransactionCount\x12?\n" +
+	"\vconnections\x18\x15 \x01(\v2\x1d.cellshift.v1.CellConnectionsR\vconnections\x12b\n" +
 	"\x10unguarded_writes\x182 \x03(\v27.cellshift.authority.v1.CellStatus.UnguardedWritesEntryR\x0funguardedWrites\x1aj\n" +
 	"\x14UnguardedWritesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12<\n" +
@@ -2049,7 +2167,7 @@ func file_cellshift_authority_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_cellshift_authority_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cellshift_authority_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_cellshift_authority_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_cellshift_authority_v1_records_proto_goTypes = []any{
 	(JobKind)(0),                   // 0: cellshift.authority.v1.JobKind
 	(Decision)(0),                  // 1: cellshift.authority.v1.Decision
@@ -2064,86 +2182,93 @@ var file_cellshift_authority_v1_records_proto_goTypes = []any{
 	(*Migration)(nil),              // 10: cellshift.authority.v1.Migration
 	(*Mover)(nil),                  // 11: cellshift.authority.v1.Mover
 	(*Router)(nil),                 // 12: cellshift.authority.v1.Router
-	(*LatencyReport)(nil),          // 13: cellshift.authority.v1.LatencyReport
-	(*MoverDrain)(nil),             // 14: cellshift.authority.v1.MoverDrain
-	(*TableProgressList)(nil),      // 15: cellshift.authority.v1.TableProgressList
-	(*PlanJob)(nil),                // 16: cellshift.authority.v1.PlanJob
-	(*Coordinator)(nil),            // 17: cellshift.authority.v1.Coordinator
-	(*CellStatus)(nil),             // 18: cellshift.authority.v1.CellStatus
-	(*UnguardedWrite)(nil),         // 19: cellshift.authority.v1.UnguardedWrite
-	(*FleetStatus)(nil),            // 20: cellshift.authority.v1.FleetStatus
-	(*PhaseEvent)(nil),             // 21: cellshift.authority.v1.PhaseEvent
-	(*Watermark)(nil),              // 22: cellshift.authority.v1.Watermark
-	(*Backup)(nil),                 // 23: cellshift.authority.v1.Backup
-	nil,                            // 24: cellshift.authority.v1.CellStatus.UnguardedWritesEntry
-	nil,                            // 25: cellshift.authority.v1.FleetStatus.CellsEntry
-	nil,                            // 26: cellshift.authority.v1.Backup.TenantsEntry
-	nil,                            // 27: cellshift.authority.v1.Backup.CellsEntry
-	nil,                            // 28: cellshift.authority.v1.Backup.AuditEventsEntry
-	nil,                            // 29: cellshift.authority.v1.Backup.EarlierMovesEntry
-	(*v1.Move)(nil),                // 30: cellshift.v1.Move
-	(*v1.CopyAudit)(nil),           // 31: cellshift.v1.CopyAudit
-	(v1.Phase)(0),                  // 32: cellshift.v1.Phase
-	(*v1.LongTransactionHold)(nil), // 33: cellshift.v1.LongTransactionHold
-	(*v1.CacheWarming)(nil),        // 34: cellshift.v1.CacheWarming
-	(*durationpb.Duration)(nil),    // 35: google.protobuf.Duration
-	(*v1.CellAddress)(nil),         // 36: cellshift.v1.CellAddress
-	(*timestamppb.Timestamp)(nil),  // 37: google.protobuf.Timestamp
-	(*v1.Progress)(nil),            // 38: cellshift.v1.Progress
-	(*v1.LoginResult)(nil),         // 39: cellshift.v1.LoginResult
-	(*v1.CellLatency)(nil),         // 40: cellshift.v1.CellLatency
-	(*v1.TableProgress)(nil),       // 41: cellshift.v1.TableProgress
-	(v1.CollisionPolicy)(0),        // 42: cellshift.v1.CollisionPolicy
-	(*v1.Plan)(nil),                // 43: cellshift.v1.Plan
-	(*v1.Settings)(nil),            // 44: cellshift.v1.Settings
-	(*v1.AuditEvent)(nil),          // 45: cellshift.v1.AuditEvent
+	(*CellShares)(nil),             // 13: cellshift.authority.v1.CellShares
+	(*RouterShare)(nil),            // 14: cellshift.authority.v1.RouterShare
+	(*LatencyReport)(nil),          // 15: cellshift.authority.v1.LatencyReport
+	(*MoverDrain)(nil),             // 16: cellshift.authority.v1.MoverDrain
+	(*TableProgressList)(nil),      // 17: cellshift.authority.v1.TableProgressList
+	(*PlanJob)(nil),                // 18: cellshift.authority.v1.PlanJob
+	(*Coordinator)(nil),            // 19: cellshift.authority.v1.Coordinator
+	(*CellStatus)(nil),             // 20: cellshift.authority.v1.CellStatus
+	(*UnguardedWrite)(nil),         // 21: cellshift.authority.v1.UnguardedWrite
+	(*FleetStatus)(nil),            // 22: cellshift.authority.v1.FleetStatus
+	(*PhaseEvent)(nil),             // 23: cellshift.authority.v1.PhaseEvent
+	(*Watermark)(nil),              // 24: cellshift.authority.v1.Watermark
+	(*Backup)(nil),                 // 25: cellshift.authority.v1.Backup
+	nil,                            // 26: cellshift.authority.v1.CellShares.RoutersEntry
+	nil,                            // 27: cellshift.authority.v1.CellStatus.UnguardedWritesEntry
+	nil,                            // 28: cellshift.authority.v1.FleetStatus.CellsEntry
+	nil,                            // 29: cellshift.authority.v1.Backup.TenantsEntry
+	nil,                            // 30: cellshift.authority.v1.Backup.CellsEntry
+	nil,                            // 31: cellshift.authority.v1.Backup.AuditEventsEntry
+	nil,                            // 32: cellshift.authority.v1.Backup.EarlierMovesEntry
+	(*v1.Move)(nil),                // 33: cellshift.v1.Move
+	(*v1.CopyAudit)(nil),           // 34: cellshift.v1.CopyAudit
+	(v1.Phase)(0),                  // 35: cellshift.v1.Phase
+	(*v1.LongTransactionHold)(nil), // 36: cellshift.v1.LongTransactionHold
+	(*v1.CacheWarming)(nil),        // 37: cellshift.v1.CacheWarming
+	(*durationpb.Duration)(nil),    // 38: google.protobuf.Duration
+	(*v1.CellAddress)(nil),         // 39: cellshift.v1.CellAddress
+	(*timestamppb.Timestamp)(nil),  // 40: google.protobuf.Timestamp
+	(*v1.Progress)(nil),            // 41: cellshift.v1.Progress
+	(*v1.LoginResult)(nil),         // 42: cellshift.v1.LoginResult
+	(*v1.CellLatency)(nil),         // 43: cellshift.v1.CellLatency
+	(*v1.TableProgress)(nil),       // 44: cellshift.v1.TableProgress
+	(v1.CollisionPolicy)(0),        // 45: cellshift.v1.CollisionPolicy
+	(*v1.Plan)(nil),                // 46: cellshift.v1.Plan
+	(*v1.CellConnections)(nil),     // 47: cellshift.v1.CellConnections
+	(*v1.Settings)(nil),            // 48: cellshift.v1.Settings
+	(*v1.AuditEvent)(nil),          // 49: cellshift.v1.AuditEvent
 }
 var file_cellshift_authority_v1_records_proto_depIdxs = []int32{
-	30, // 0: cellshift.authority.v1.Tenant.move:type_name -> cellshift.v1.Move
+	33, // 0: cellshift.authority.v1.Tenant.move:type_name -> cellshift.v1.Move
 	6,  // 1: cellshift.authority.v1.Tenant.job:type_name -> cellshift.authority.v1.Job
 	7,  // 2: cellshift.authority.v1.Tenant.cutover:type_name -> cellshift.authority.v1.Cutover
-	31, // 3: cellshift.authority.v1.Tenant.copy_audits:type_name -> cellshift.v1.CopyAudit
+	34, // 3: cellshift.authority.v1.Tenant.copy_audits:type_name -> cellshift.v1.CopyAudit
 	0,  // 4: cellshift.authority.v1.Job.kind:type_name -> cellshift.authority.v1.JobKind
 	5,  // 5: cellshift.authority.v1.Job.mover:type_name -> cellshift.authority.v1.MoverId
-	32, // 6: cellshift.authority.v1.Job.phase:type_name -> cellshift.v1.Phase
-	33, // 7: cellshift.authority.v1.Job.long_transaction_hold:type_name -> cellshift.v1.LongTransactionHold
-	34, // 8: cellshift.authority.v1.Job.cache_warming:type_name -> cellshift.v1.CacheWarming
+	35, // 6: cellshift.authority.v1.Job.phase:type_name -> cellshift.v1.Phase
+	36, // 7: cellshift.authority.v1.Job.long_transaction_hold:type_name -> cellshift.v1.LongTransactionHold
+	37, // 8: cellshift.authority.v1.Job.cache_warming:type_name -> cellshift.v1.CacheWarming
 	1,  // 9: cellshift.authority.v1.Cutover.decision:type_name -> cellshift.authority.v1.Decision
-	35, // 10: cellshift.authority.v1.Cutover.pause_timeout:type_name -> google.protobuf.Duration
-	36, // 11: cellshift.authority.v1.Cell.address:type_name -> cellshift.v1.CellAddress
+	38, // 10: cellshift.authority.v1.Cutover.pause_timeout:type_name -> google.protobuf.Duration
+	39, // 11: cellshift.authority.v1.Cell.address:type_name -> cellshift.v1.CellAddress
 	2,  // 12: cellshift.authority.v1.Cell.state:type_name -> cellshift.authority.v1.CellState
-	37, // 13: cellshift.authority.v1.Migration.start_time:type_name -> google.protobuf.Timestamp
+	40, // 13: cellshift.authority.v1.Migration.start_time:type_name -> google.protobuf.Timestamp
 	5,  // 14: cellshift.authority.v1.Mover.id:type_name -> cellshift.authority.v1.MoverId
-	38, // 15: cellshift.authority.v1.Mover.progress:type_name -> cellshift.v1.Progress
-	39, // 16: cellshift.authority.v1.Router.results:type_name -> cellshift.v1.LoginResult
-	40, // 17: cellshift.authority.v1.LatencyReport.cells:type_name -> cellshift.v1.CellLatency
-	41, // 18: cellshift.authority.v1.TableProgressList.tables:type_name -> cellshift.v1.TableProgress
-	42, // 19: cellshift.authority.v1.PlanJob.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	5,  // 20: cellshift.authority.v1.PlanJob.mover:type_name -> cellshift.authority.v1.MoverId
-	43, // 21: cellshift.authority.v1.PlanJob.plan:type_name -> cellshift.v1.Plan
-	24, // 22: cellshift.authority.v1.CellStatus.unguarded_writes:type_name -> cellshift.authority.v1.CellStatus.UnguardedWritesEntry
-	37, // 23: cellshift.authority.v1.UnguardedWrite.time:type_name -> google.protobuf.Timestamp
-	25, // 24: cellshift.authority.v1.FleetStatus.cells:type_name -> cellshift.authority.v1.FleetStatus.CellsEntry
-	32, // 25: cellshift.authority.v1.PhaseEvent.phase:type_name -> cellshift.v1.Phase
-	37, // 26: cellshift.authority.v1.PhaseEvent.time:type_name -> google.protobuf.Timestamp
-	26, // 27: cellshift.authority.v1.Backup.tenants:type_name -> cellshift.authority.v1.Backup.TenantsEntry
-	27, // 28: cellshift.authority.v1.Backup.cells:type_name -> cellshift.authority.v1.Backup.CellsEntry
-	9,  // 29: cellshift.authority.v1.Backup.tenancy:type_name -> cellshift.authority.v1.Document
-	9,  // 30: cellshift.authority.v1.Backup.ledger:type_name -> cellshift.authority.v1.Document
-	44, // 31: cellshift.authority.v1.Backup.settings:type_name -> cellshift.v1.Settings
-	28, // 32: cellshift.authority.v1.Backup.audit_events:type_name -> cellshift.authority.v1.Backup.AuditEventsEntry
-	29, // 33: cellshift.authority.v1.Backup.earlier_moves:type_name -> cellshift.authority.v1.Backup.EarlierMovesEntry
-	19, // 34: cellshift.authority.v1.CellStatus.UnguardedWritesEntry.value:type_name -> cellshift.authority.v1.UnguardedWrite
-	18, // 35: cellshift.authority.v1.FleetStatus.CellsEntry.value:type_name -> cellshift.authority.v1.CellStatus
-	4,  // 36: cellshift.authority.v1.Backup.TenantsEntry.value:type_name -> cellshift.authority.v1.Tenant
-	8,  // 37: cellshift.authority.v1.Backup.CellsEntry.value:type_name -> cellshift.authority.v1.Cell
-	45, // 38: cellshift.authority.v1.Backup.AuditEventsEntry.value:type_name -> cellshift.v1.AuditEvent
-	30, // 39: cellshift.authority.v1.Backup.EarlierMovesEntry.value:type_name -> cellshift.v1.Move
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	41, // 15: cellshift.authority.v1.Mover.progress:type_name -> cellshift.v1.Progress
+	42, // 16: cellshift.authority.v1.Router.results:type_name -> cellshift.v1.LoginResult
+	26, // 17: cellshift.authority.v1.CellShares.routers:type_name -> cellshift.authority.v1.CellShares.RoutersEntry
+	43, // 18: cellshift.authority.v1.LatencyReport.cells:type_name -> cellshift.v1.CellLatency
+	44, // 19: cellshift.authority.v1.TableProgressList.tables:type_name -> cellshift.v1.TableProgress
+	45, // 20: cellshift.authority.v1.PlanJob.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	5,  // 21: cellshift.authority.v1.PlanJob.mover:type_name -> cellshift.authority.v1.MoverId
+	46, // 22: cellshift.authority.v1.PlanJob.plan:type_name -> cellshift.v1.Plan
+	47, // 23: cellshift.authority.v1.CellStatus.connections:type_name -> cellshift.v1.CellConnections
+	27, // 24: cellshift.authority.v1.CellStatus.unguarded_writes:type_name -> cellshift.authority.v1.CellStatus.UnguardedWritesEntry
+	40, // 25: cellshift.authority.v1.UnguardedWrite.time:type_name -> google.protobuf.Timestamp
+	28, // 26: cellshift.authority.v1.FleetStatus.cells:type_name -> cellshift.authority.v1.FleetStatus.CellsEntry
+	35, // 27: cellshift.authority.v1.PhaseEvent.phase:type_name -> cellshift.v1.Phase
+	40, // 28: cellshift.authority.v1.PhaseEvent.time:type_name -> google.protobuf.Timestamp
+	29, // 29: cellshift.authority.v1.Backup.tenants:type_name -> cellshift.authority.v1.Backup.TenantsEntry
+	30, // 30: cellshift.authority.v1.Backup.cells:type_name -> cellshift.authority.v1.Backup.CellsEntry
+	9,  // 31: cellshift.authority.v1.Backup.tenancy:type_name -> cellshift.authority.v1.Document
+	9,  // 32: cellshift.authority.v1.Backup.ledger:type_name -> cellshift.authority.v1.Document
+	48, // 33: cellshift.authority.v1.Backup.settings:type_name -> cellshift.v1.Settings
+	31, // 34: cellshift.authority.v1.Backup.audit_events:type_name -> cellshift.authority.v1.Backup.AuditEventsEntry
+	32, // 35: cellshift.authority.v1.Backup.earlier_moves:type_name -> cellshift.authority.v1.Backup.EarlierMovesEntry
+	14, // 36: cellshift.authority.v1.CellShares.RoutersEntry.value:type_name -> cellshift.authority.v1.RouterShare
+	21, // 37: cellshift.authority.v1.CellStatus.UnguardedWritesEntry.value:type_name -> cellshift.authority.v1.UnguardedWrite
+	20, // 38: cellshift.authority.v1.FleetStatus.CellsEntry.value:type_name -> cellshift.authority.v1.CellStatus
+	4,  // 39: cellshift.authority.v1.Backup.TenantsEntry.value:type_name -> cellshift.authority.v1.Tenant
+	8,  // 40: cellshift.authority.v1.Backup.CellsEntry.value:type_name -> cellshift.authority.v1.Cell
+	49, // 41: cellshift.authority.v1.Backup.AuditEventsEntry.value:type_name -> cellshift.v1.AuditEvent
+	33, // 42: cellshift.authority.v1.Backup.EarlierMovesEntry.value:type_name -> cellshift.v1.Move
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_authority_v1_records_proto_init() }
@@ -2157,7 +2282,7 @@ func file_cellshift_authority_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellshift_authority_v1_records_proto_rawDesc), len(file_cellshift_authority_v1_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   27,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

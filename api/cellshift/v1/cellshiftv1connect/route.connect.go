@@ -44,6 +44,9 @@ const (
 	// RouteServiceReportLatencyProcedure is the fully-qualified name of the RouteService's
 	// ReportLatency RPC.
 	RouteServiceReportLatencyProcedure = "/cellshift.v1.RouteService/ReportLatency"
+	// RouteServiceRenewSharesProcedure is the fully-qualified name of the RouteService's RenewShares
+	// RPC.
+	RouteServiceRenewSharesProcedure = "/cellshift.v1.RouteService/RenewShares"
 )
 
 // RouteServiceClient is a client for the cellshift.v1.RouteService service.
@@ -59,6 +62,9 @@ type RouteServiceClient interface {
 	// ReportLatency carries the latency that a router's clients see to the movers' throttles.
 	// A router calls it every second, and twice as often while a cell is observed.
 	ReportLatency(context.Context, *v1.ReportLatencyRequest) (*v1.ReportLatencyResponse, error)
+	// RenewShares reports a router's connections, and returns how many it may hold on each cell. Only the coordinator
+	// serves it. A router makes one call at a time: twice per second, and at once when a request waits for a connection.
+	RenewShares(context.Context, *v1.RenewSharesRequest) (*v1.RenewSharesResponse, error)
 }
 
 // NewRouteServiceClient constructs a client for the cellshift.v1.RouteService service. By default,
@@ -96,6 +102,12 @@ func NewRouteServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(routeServiceMethods.ByName("ReportLatency")),
 			connect.WithClientOptions(opts...),
 		),
+		renewShares: connect.NewClient[v1.RenewSharesRequest, v1.RenewSharesResponse](
+			httpClient,
+			baseURL+RouteServiceRenewSharesProcedure,
+			connect.WithSchema(routeServiceMethods.ByName("RenewShares")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -105,6 +117,7 @@ type routeServiceClient struct {
 	watchRoutes   *connect.Client[v1.WatchRoutesRequest, v1.WatchRoutesResponse]
 	reportLogins  *connect.Client[v1.ReportLoginsRequest, v1.ReportLoginsResponse]
 	reportLatency *connect.Client[v1.ReportLatencyRequest, v1.ReportLatencyResponse]
+	renewShares   *connect.Client[v1.RenewSharesRequest, v1.RenewSharesResponse]
 }
 
 // GetRoute calls cellshift.v1.RouteService.GetRoute.
@@ -139,6 +152,15 @@ func (c *routeServiceClient) ReportLatency(ctx context.Context, req *v1.ReportLa
 	return nil, err
 }
 
+// RenewShares calls cellshift.v1.RouteService.RenewShares.
+func (c *routeServiceClient) RenewShares(ctx context.Context, req *v1.RenewSharesRequest) (*v1.RenewSharesResponse, error) {
+	response, err := c.renewShares.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // RouteServiceHandler is an implementation of the cellshift.v1.RouteService service.
 type RouteServiceHandler interface {
 	// GetRoute is a linearizable read of one route.
@@ -152,6 +174,9 @@ type RouteServiceHandler interface {
 	// ReportLatency carries the latency that a router's clients see to the movers' throttles.
 	// A router calls it every second, and twice as often while a cell is observed.
 	ReportLatency(context.Context, *v1.ReportLatencyRequest) (*v1.ReportLatencyResponse, error)
+	// RenewShares reports a router's connections, and returns how many it may hold on each cell. Only the coordinator
+	// serves it. A router makes one call at a time: twice per second, and at once when a request waits for a connection.
+	RenewShares(context.Context, *v1.RenewSharesRequest) (*v1.RenewSharesResponse, error)
 }
 
 // NewRouteServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -185,6 +210,12 @@ func NewRouteServiceHandler(svc RouteServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(routeServiceMethods.ByName("ReportLatency")),
 		connect.WithHandlerOptions(opts...),
 	)
+	routeServiceRenewSharesHandler := connect.NewUnaryHandlerSimple(
+		RouteServiceRenewSharesProcedure,
+		svc.RenewShares,
+		connect.WithSchema(routeServiceMethods.ByName("RenewShares")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/cellshift.v1.RouteService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case RouteServiceGetRouteProcedure:
@@ -195,6 +226,8 @@ func NewRouteServiceHandler(svc RouteServiceHandler, opts ...connect.HandlerOpti
 			routeServiceReportLoginsHandler.ServeHTTP(w, r)
 		case RouteServiceReportLatencyProcedure:
 			routeServiceReportLatencyHandler.ServeHTTP(w, r)
+		case RouteServiceRenewSharesProcedure:
+			routeServiceRenewSharesHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -218,4 +251,8 @@ func (UnimplementedRouteServiceHandler) ReportLogins(context.Context, *v1.Report
 
 func (UnimplementedRouteServiceHandler) ReportLatency(context.Context, *v1.ReportLatencyRequest) (*v1.ReportLatencyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.RouteService.ReportLatency is not implemented"))
+}
+
+func (UnimplementedRouteServiceHandler) RenewShares(context.Context, *v1.RenewSharesRequest) (*v1.RenewSharesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.RouteService.RenewShares is not implemented"))
 }

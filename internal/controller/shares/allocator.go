@@ -1,0 +1,169 @@
+package shares
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
+)
+
+const (
+	// silenceTimeout is the time without a report after which a router is not expected to lower its shares.
+	silenceTimeout = 3 * time.Second
+	// gracePeriod lets every connected router report its shares to a new coordinator.
+	gracePeriod = 1500 * time.Millisecond
+	// sampleLifetime is the age at which a sample of an unreachable cell no longer shows that a router is alive.
+	sampleLifetime = time.Minute
+)
+
+type routerID string
+
+type router struct {
+	id         routerID
+	name       string
+	sequence   uint64
+	reportTime time.Time
+	// isStopped means that the final report has arrived. The entry remains, so that a delayed earlier one has no effect.
+	isStopped bool
+}
+
+func (r *router) isSilent(now time.Time) bool { return now.Sub(r.reportTime) > silenceTimeout }
+
+// allocator is one coordinator's state. It reads no clock, and is not safe for concurrent use.
+type allocator struct {
+	routers  map[routerID]*router
+	accounts map[domain.CellName]*account
+	// servers has the same value for cells that are databases of one server.
+	servers map[domain.CellName]string
+	// graceEnd is when shares can change again.
+	graceEnd time.Time
+}
+
+// newAllocator starts from the copies of an earlier coordinator's accounts.
+func newAllocator(copies map[domain.CellName]*authorityv1.CellShares, now time.Time) *allocator {
+	a := &allocator{routers: map[routerID]*router{}, accounts: map[domain.CellName]*account{}}
+	for cell, saved := range copies {
+		current := a.getAccount(cell)
+		for id, share := range saved.GetRouters() {
+			entry := current.getHolding(a.getRouter(routerID(id)), now)
+			entry.processIDs = share.GetProcessIds()
+			current.setReservation(entry, int(share.GetReservedCount()))
+		}
+	}
+	if len(copies) > 0 {
+		a.startGracePeriod(now)
+	}
+	return a
+}
+
+// startGracePeriod follows a time in which reports could not arrive.
+func (a *allocator) startGracePeriod(now time.Time) {
+	a.graceEnd = now.Add(gracePeriod)
+	for _, known := range a.routers {
+		known.reportTime = now
+	}
+}
+
+func (a *allocator) getRouter(id routerID) *router {
+	if a.routers[id] == nil {
+		a.routers[id] = &router{id: id}
+	}
+	return a.routers[id]
+}
+
+func (a *allocator) getAccount(cell domain.CellName) *account {
+	if a.accounts[cell] == nil {
+		a.accounts[cell] = &account{holdings: map[routerID]*holding{}}
+	}
+	return a.accounts[cell]
+}
+
+// setCells gives each key of servers an account, and deletes the others.
+func (a *allocator) setCells(servers map[domain.CellName]string) {
+	a.servers = servers
+	maps.DeleteFunc(a.accounts, func(cell domain.CellName, _ *account) bool { return servers[cell] == "" })
+	for cell := range servers {
+		a.getAccount(cell)
+	}
+}
+
+func (a *allocator) renewShares(request *cellshiftv1.RenewSharesRequest, now time.Time) *cellshiftv1.RenewSharesResponse {
+	caller := a.getRouter(routerID(request.GetRouterId()))
+	response := &cellshiftv1.RenewSharesResponse{Shares: map[string]int32{}, RouterCount: int32(len(a.routers))}
+	if request.GetSequence() <= caller.sequence {
+		return response
+	}
+	caller.name, caller.sequence, caller.reportTime, caller.isStopped = request.GetRouter(), request.GetSequence(), now, request.GetIsFinal()
+	for cell, current := range a.accounts {
+		if caller.isStopped {
+			current.removeHolding(caller.id)
+			continue
+		}
+		entry := current.getHolding(caller, now)
+		current.applyReport(entry, request.GetCells()[string(cell)])
+		if !current.sampleTime.IsZero() && !now.Before(a.graceEnd) {
+			current.grantShare(entry, now)
+			response.Shares[string(cell)] = int32(entry.share)
+		}
+	}
+	return response
+}
+
+func (a *allocator) recordUsage(cell domain.CellName, usage pg.ConnectionUsage, start time.Time) *cellshiftv1.CellConnections {
+	if a.servers[cell] == "" {
+		return nil
+	}
+	cellCount, routerIDs := 0, map[pg.ProcessID]bool{}
+	for other, server := range a.servers {
+		if server != a.servers[cell] {
+			continue
+		}
+		cellCount++
+		for _, entry := range a.accounts[other].holdings {
+			for _, id := range entry.processIDs {
+				routerIDs[id] = true
+			}
+		}
+	}
+	return a.accounts[cell].recordUsage(usage, start, cellCount, routerIDs)
+}
+
+// removeDeadRouters releases the shares of each silent router of which no cell has a backend.
+// A router that is paused or cut off from the controllers keeps its backends, and thus all its shares.
+func (a *allocator) removeDeadRouters(now time.Time) {
+	for id, known := range a.routers {
+		if !known.isSilent(now) || !known.isStopped && a.hasBackend(known, now) {
+			continue
+		}
+		delete(a.routers, id)
+		for _, current := range a.accounts {
+			current.removeHolding(id)
+		}
+	}
+}
+
+func (a *allocator) hasBackend(known *router, now time.Time) bool {
+	for _, current := range a.accounts {
+		isReachable := now.Sub(current.sampleTime) < sampleLifetime || now.Sub(known.reportTime) < sampleLifetime
+		if entry := current.holdings[known.id]; entry != nil && len(entry.processIDs) > 0 && isReachable {
+			return true
+		}
+	}
+	return false
+}
+
+// copyAccounts returns the argument of a later newAllocator.
+func (a *allocator) copyAccounts() map[domain.CellName]*authorityv1.CellShares {
+	copies := map[domain.CellName]*authorityv1.CellShares{}
+	for cell, current := range a.accounts {
+		copies[cell] = &authorityv1.CellShares{Routers: map[string]*authorityv1.RouterShare{}}
+		for id, entry := range current.holdings {
+			copies[cell].Routers[string(id)] = &authorityv1.RouterShare{ReservedCount: int32(entry.reservedCount), ProcessIds: slices.Sorted(slices.Values(entry.processIDs))}
+		}
+	}
+	return copies
+}

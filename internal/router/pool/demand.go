@@ -1,0 +1,74 @@
+package pool
+
+import (
+	"time"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+)
+
+const (
+	// demandWindow is how long a peak counts at least. It counts for at most twice as long.
+	demandWindow = 5 * time.Second
+	// longUseDuration is the time with one client after which a backend counts as unavailable to the others.
+	longUseDuration = 50 * time.Millisecond
+)
+
+// peak is the largest value of the current and the previous window.
+type peak struct{ current, previous int }
+
+func (p *peak) recordValue(value int) { p.current = max(p.current, value) }
+func (p *peak) getValue() int         { return max(p.current, p.previous) }
+func (p *peak) startWindow()          { p.current, p.previous = 0, p.current }
+
+// recordDemand counts the requests that hold or wait for a backend, and extraCount expected ones.
+func (p *Pool) recordDemand(extraCount int) {
+	p.demand.recordValue(p.activeCount + p.waiterCount + extraCount)
+}
+
+// getShareFor returns the least share at which canAdmit lets one tenant hold backendCount backends.
+func (p *Pool) getShareFor(backendCount int) int {
+	if backendCount == 0 {
+		return 0
+	}
+	return min((backendCount-1)*p.limits.Size/p.limits.TenantSize+1, p.limits.Size)
+}
+
+// measureDemand returns the pool's parts of ConnectionReport.demand and minimum_demand.
+func (p *Pool) measureDemand(now time.Time) (demand, minimumDemand int) {
+	if now.Sub(p.windowStart) >= demandWindow {
+		p.windowStart = now
+		p.demand.startWindow()
+		p.longUse.startWindow()
+	}
+	longCount := 0
+	for backend := range p.backends {
+		if backend.share != nil && now.Sub(backend.activatedAt) >= longUseDuration {
+			longCount++
+		}
+	}
+	p.recordDemand(0)
+	p.longUse.recordValue(longCount)
+	return p.getShareFor(p.demand.getValue()), p.getShareFor(min(p.longUse.getValue()+1, p.demand.getValue()))
+}
+
+// addToReport merges the host into the report of its cell.
+func (h *host) addToReport(report *cellshiftv1.ConnectionReport, now time.Time) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	var demand, minimumDemand int
+	for _, p := range h.pools {
+		poolDemand, poolMinimum := p.measureDemand(now)
+		demand, minimumDemand = demand+poolDemand, minimumDemand+poolMinimum
+		if !p.isPrimary() {
+			continue
+		}
+		for backend := range p.backends {
+			report.ProcessIds = append(report.ProcessIds, backend.cancel.ProcessID)
+		}
+		for probe := range p.probes {
+			report.ProcessIds = append(report.ProcessIds, probe.cancel.ProcessID)
+		}
+	}
+	report.Share, report.OpenCount = max(report.GetShare(), int32(h.share)), max(report.GetOpenCount(), int32(h.openCount))
+	report.Demand, report.MinimumDemand = max(report.GetDemand(), int32(demand)), max(report.GetMinimumDemand(), int32(minimumDemand))
+}

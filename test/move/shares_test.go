@@ -1,0 +1,78 @@
+package move_test
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/test/testcluster"
+)
+
+// The routers' clients outnumber max_connections. A router is paused, one is killed, and the coordinator changes.
+func TestRoutersShareTheConnectionsOfACell(t *testing.T) {
+	t.Parallel()
+	const routerCount, clientsPerRouter = 6, 16
+	cluster := testcluster.Start(t, testcluster.WithSetting("max_connections", "60"), func(options *local.Options) { options.Movers, options.Routers = 1, routerCount })
+	cluster.ExecOnCells(`CREATE TABLE organizations (id int PRIMARY KEY); CREATE TABLE events (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), org int NOT NULL)`)
+	pgtest.Exec(t, cluster.GetAppDSN(1), `INSERT INTO organizations VALUES (1), (2)`)
+	cluster.RegisterCells("root: {table: organizations, key: id}\ndefault_columns: [org]\n")
+
+	var clients [routerCount]errgroup.Group
+	var isStopped atomic.Bool
+	var writeCounts [routerCount]atomic.Int64
+	defer isStopped.Store(true)
+	for index := range routerCount * clientsPerRouter {
+		routerIndex, tenant := index/clientsPerRouter, 1+index%2
+		conn := pgtest.Connect(t, cluster.GetTenantDSN(routerIndex+1, domain.TenantKey(fmt.Sprint(tenant))))
+		clients[routerIndex].Go(func() error {
+			for !isStopped.Load() {
+				if _, err := conn.Exec(context.WithoutCancel(t.Context()), "INSERT INTO events (org) SELECT $1 FROM pg_sleep(0.02)", tenant); err != nil {
+					return fmt.Errorf("router-%d: %w", routerIndex+1, err)
+				}
+				writeCounts[routerIndex].Add(1)
+			}
+			return nil
+		})
+	}
+	waitForWrites := func(count int) {
+		for index := range count {
+			expected := writeCounts[index].Load() + 100
+			cluster.WaitUntil(func(context.Context) error {
+				if actual := writeCounts[index].Load(); actual < expected {
+					return fmt.Errorf("router-%d has served %d writes, expected %d", index+1, actual, expected)
+				}
+				return nil
+			})
+		}
+	}
+	waitForWrites(routerCount)
+	cluster.Kill(fmt.Sprintf("router-%d", routerCount))
+	cluster.Suspend(fmt.Sprintf("router-%d", routerCount-1))
+	for _, node := range cluster.ListNodes(local.RoleController) {
+		cluster.Restart(node.Name)
+	}
+	waitForWrites(routerCount - 2)
+	cluster.Resume(fmt.Sprintf("router-%d", routerCount-1))
+	cluster.MustRun("move", "start", "1", "--to", "cell-2")
+	cluster.WaitForPhase("1", cellshiftv1.Phase_PHASE_MOVED)
+	for _, node := range cluster.ListNodes(local.RoleController) {
+		cluster.Kill(node.Name)
+	}
+	waitForWrites(routerCount - 1)
+	isStopped.Store(true)
+	for index := range routerCount - 1 {
+		require.NoError(t, clients[index].Wait())
+	}
+	require.Error(t, clients[routerCount-1].Wait())
+	for _, cellName := range []string{"cell-1", "cell-2"} {
+		require.NotRegexp(t, "too many clients|remaining connection slots", cluster.ReadLog(cellName))
+	}
+}
