@@ -20,7 +20,7 @@ build_binary() {
 
 common_directory=$staging_directory/common
 mkdir -p "$output_directory" "$common_directory/completions"
-cp -R LICENSE README.md deploy docs examples "$common_directory"
+cp -R CHANGELOG.md LICENSE README.md deploy docs examples "$common_directory"
 
 host_binary=$staging_directory/cellshift
 build_binary "$(go env GOHOSTOS)" "$(go env GOHOSTARCH)" "$host_binary"

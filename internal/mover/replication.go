@@ -19,7 +19,7 @@ func (job *job) replicateTenant(ctx context.Context) error {
 	shared := job.mover.cells.RetainReader(domain.DSN(job.assignment.Load().GetSource().GetDsn()))
 	defer func() { shared.Release() }()
 	classifier := newErrorClassifier(time.Now())
-	return job.retryWork(ctx, func(ctx context.Context, current *assignment) (err error) {
+	return job.retryWork(ctx, job.keepInheritedImport(func(ctx context.Context, current *assignment) (err error) {
 		defer func() { err = classifier.classifyError(err, job.getProgress(), time.Now()) }()
 		if dsn := domain.DSN(current.GetSource().GetDsn()); shared.DSN != dsn {
 			shared.Release()
@@ -45,7 +45,7 @@ func (job *job) replicateTenant(ctx context.Context) error {
 			return cmp.Or(context.Cause(ctx), err)
 		}
 		return nil
-	})
+	}))
 }
 
 func (job *job) newReplication() *replicate.Replication {

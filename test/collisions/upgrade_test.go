@@ -48,7 +48,7 @@ func startPreviousRelease(t *testing.T, sourceSQL string, isSuperuser bool) *tes
 
 func upgradeCluster(t *testing.T, c *testcluster.Cluster, afterStep func()) {
 	c.MustRun("backup", c.Directory+"/backup")
-	canPause := c.GetMove(movingTenant).GetPhase() != cellshiftv1.Phase_PHASE_MOVED
+	canPause := c.GetMove(movingTenant).GetPhase() < cellshiftv1.Phase_PHASE_MOVED
 	if canPause {
 		c.MustRun("move", "pause", "1")
 	}

@@ -45,7 +45,7 @@ type Purge struct {
 
 // ForgetChunks deletes the record of what was copied and verified, and the key mapping that it was copied with.
 func (purge Purge) ForgetChunks(ctx context.Context) error {
-	for _, table := range []string{"target_ledger", "chunk"} {
+	for _, table := range []string{"target_ledger", "chunk", "inherited_import"} {
 		if err := purge.deleteRecords(ctx, table); err != nil {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/cellshift/cellshift/internal/assignment"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
@@ -117,8 +118,12 @@ func (table *Table) checkCollision(ctx context.Context, target *pgx.Conn, index 
 	case err != nil:
 		return fmt.Errorf("check constraint %s: %w", index.Name, err)
 	}
-	return fmt.Errorf("%w: collision on constraint %s of %s: (%s) = %s belongs to a row on the target that is not the tenant's; change one of the rows, or start again with --on-collision isolate",
-		ErrUnmovable, index.Name, table.GetName(), expressions, value)
+	remedy := "change one of the rows, or start again with --on-collision isolate"
+	if table.Target.IsAssigned {
+		remedy += "; if both are one row that several tenants use, " + assignment.Conflict{Table: table.Target.Table}.GetRemedy()
+	}
+	return fmt.Errorf("%w: collision on constraint %s of %s: (%s) = %s belongs to a row on the target that is not the tenant's; %s",
+		ErrUnmovable, index.Name, table.GetName(), expressions, value, remedy)
 }
 
 // recheckDeferrableIndexes does, after the INSERT, the check that the replica role skips.

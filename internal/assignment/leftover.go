@@ -1,0 +1,69 @@
+package assignment
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// Departure describes a cell that lost a tenant without assigning its shared rows: by a cutover in format version 2, or by a forced
+// seal after a restore. Those rows stayed behind. One that nothing has changed since is an earlier version of the tenant's row with its key.
+type Departure struct {
+	tenant domain.TenantKey
+	// sealXID is the transaction that sealed the tenant. It is empty if the cell has no such departure.
+	sealXID string
+}
+
+// ReadDeparture returns the zero value unless the tenant has left conn's cell in that way.
+func ReadDeparture(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey) (Departure, error) {
+	departure := Departure{tenant: tenant}
+	// Every cutover that assigns rows is announced.
+	err := conn.QueryRow(ctx, `SELECT coalesce((SELECT seal_xid::text FROM cellshift.ownership JOIN cellshift.seal_counter USING (tenant), cellshift.widen_xid(seal_counter.xmin) AS seal_xid
+		WHERE tenant = $1 AND has_departed AND seal_xid < pg_snapshot_xmax(pg_current_snapshot())
+			AND NOT EXISTS (SELECT FROM cellshift.cutover_announcement WHERE tenant = $1)), '')`, pgx.QueryExecModeExec, tenant).Scan(&departure.sealXID)
+	if err != nil {
+		return Departure{}, fmt.Errorf("read the departure of tenant %s: %w", tenant, err)
+	}
+	return departure, nil
+}
+
+// HasOccurred reports whether the cell can have rows that the tenant has left behind.
+func (departure Departure) HasOccurred() bool { return departure.sealXID != "" }
+
+// GetUnchangedPredicate is true for a row, called alias, that was last written before the departure.
+func (departure Departure) GetUnchangedPredicate(alias string) string {
+	if !departure.HasOccurred() {
+		return "false"
+	}
+	return "cellshift.widen_xid(" + alias + ".xmin) < " + pg.QuoteLiteral(departure.sealXID) + "::xid8"
+}
+
+// GetUnusedPredicate is true for a row of table, called alias, that no other tenant's row references, directly or through
+// shared rows. It ignores the references from ignoredTables, and is false without a departure.
+func (departure Departure) GetUnusedPredicate(table *tenancy.Table, alias string, ignoredTables ...*tenancy.Table) string {
+	if !departure.HasOccurred() {
+		return "false"
+	}
+	predicate := "true"
+	referrer, ignoredTables := alias+"r", append(slices.Clone(ignoredTables), table)
+	for _, reference := range table.ReferencedBy {
+		child, isOther := reference.Child, "true"
+		if reference.AllowsDangling || slices.Contains(ignoredTables, child) {
+			continue
+		}
+		if child.Kind == tenancy.KindOwned {
+			isOther = "(" + child.GetImportedPredicate(referrer, departure.tenant) + ") IS NOT TRUE"
+		}
+		if child.IsAssigned {
+			isOther += " AND NOT " + departure.GetUnusedPredicate(child, referrer, ignoredTables...)
+		}
+		predicate += fmt.Sprintf(" AND NOT EXISTS (SELECT FROM %s AS %s WHERE %s AND %s)", child.GetRelation(), referrer, reference.GetJoinCondition(referrer, alias), isOther)
+	}
+	return "(" + predicate + ")"
+}
