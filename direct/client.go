@@ -49,14 +49,16 @@ type Client struct {
 	mutex  sync.Mutex
 	routes map[string]route
 	// pools is keyed by the settings that locate a cell. It is nil after Close.
-	pools map[string]*pgxpool.Pool
+	pools map[string]*cellPool
 }
 
 type route struct {
 	// tenant is the canonical spelling of the key.
 	tenant string
 	epoch  int64
-	pool   *pgxpool.Pool
+	pool   *cellPool
+	// restartCount is that of pool when the controllers were last asked for the route.
+	restartCount int64
 }
 
 // New returns a client without connecting.
@@ -77,7 +79,7 @@ func New(config Config) (*Client, error) {
 	if config.RetryTimeout == 0 {
 		config.RetryTimeout = DefaultRetryTimeout
 	}
-	return &Client{config: config, api: api, routes: map[string]route{}, pools: map[string]*pgxpool.Pool{}}, nil
+	return &Client{config: config, api: api, routes: map[string]route{}, pools: map[string]*cellPool{}}, nil
 }
 
 func isURL(settings string) bool {
@@ -121,14 +123,26 @@ func (client *Client) fetchRoute(ctx context.Context, tenant string) (route, err
 		return route{}, fmt.Errorf("create pool for cell %s: %w", response.GetCell().GetName(), err)
 	}
 	if fetched := response.GetRoute(); fetched.GetEpoch() >= client.routes[tenant].epoch {
-		client.routes[tenant] = route{tenant: fetched.GetTenant(), epoch: fetched.GetEpoch(), pool: pool}
+		client.routes[tenant] = route{tenant: fetched.GetTenant(), epoch: fetched.GetEpoch(), pool: pool, restartCount: pool.restartCount.Load()}
 	}
 	return client.routes[tenant], nil
 }
 
+// keepRoute accepts the restarts of cached's cell, for which the controllers have not answered.
+func (client *Client) keepRoute(tenant string, cached route) route {
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	kept := cached
+	kept.restartCount = cached.pool.restartCount.Load()
+	if client.routes[tenant] == cached {
+		client.routes[tenant] = kept
+	}
+	return kept
+}
+
 var settingEscaper = strings.NewReplacer(`\`, `\\`, `'`, `\'`)
 
-func (client *Client) getPoolLocked(address *cellshiftv1.CellAddress) (*pgxpool.Pool, error) {
+func (client *Client) getPoolLocked(address *cellshiftv1.CellAddress) (*cellPool, error) {
 	if client.pools == nil {
 		return nil, errClosed
 	}
@@ -149,7 +163,7 @@ func (client *Client) getPoolLocked(address *cellshiftv1.CellAddress) (*pgxpool.
 		return pool, nil
 	}
 	// A later keyword overrides an earlier one.
-	pool, err := pgxpool.New(context.Background(), "connect_timeout=3 "+client.config.ConnectionSettings+location)
+	pool, err := newCellPool("connect_timeout=3 " + client.config.ConnectionSettings + location)
 	if err != nil {
 		return nil, errors.New("the cell's address and ConnectionSettings do not form a valid connection string")
 	}

@@ -49,7 +49,7 @@ func TestClient(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.WithSingleNodes())
 	cluster.ExecOnCells("CREATE TABLE org (id int PRIMARY KEY); CREATE TABLE counter (id int PRIMARY KEY, org_id int, n int DEFAULT 0)")
-	pgtest.Exec(t, cluster.GetAppDSN(1), "INSERT INTO org SELECT generate_series(1, 5); INSERT INTO counter SELECT id, id FROM org")
+	pgtest.Exec(t, cluster.GetAppDSN(1), "INSERT INTO org SELECT generate_series(1, 6); INSERT INTO counter SELECT id, id FROM org")
 	cluster.RegisterCells("root: {table: public.org, key: id}\ndefault_columns: [org_id]")
 	client := newClient(t, cluster, testcluster.Timeout)
 	ctx := t.Context()
@@ -116,11 +116,34 @@ func TestClient(t *testing.T) {
 		require.Equal(t, connect.CodeNotFound, connect.CodeOf(increment(ctx, client, "99")))
 	})
 
+	t.Run("restart of a cell outdates the cached routes", func(t *testing.T) {
+		cluster := cluster.ForTest(t)
+		client := newClient(t, cluster, testcluster.Timeout)
+		require.NoError(t, increment(ctx, client, "6"))
+		move(t, "6")
+		// This is what a restored snapshot of the volume shows until a controller seals the tenant.
+		conn := pgtest.Connect(t, cluster.GetAdminDSN(1))
+		_, err := conn.Exec(ctx, `ALTER FUNCTION cellshift.check_owner RENAME TO saved_check_owner;
+			CREATE FUNCTION cellshift.check_owner(text) RETURNS void LANGUAGE plpgsql AS 'BEGIN END'`)
+		require.NoError(t, err)
+		require.NoError(t, cluster.Cells[0].Crash(ctx))
+		require.NoError(t, cluster.Cells[0].Start(ctx))
+		var port int
+		require.NoError(t, client.RunTransaction(ctx, "6", pgx.TxOptions{}, func(tx pgx.Tx) error {
+			return tx.QueryRow(ctx, "SELECT inet_server_port()").Scan(&port)
+		}))
+		require.Equal(t, cluster.Cells[1].GetPrimary().Port, port)
+		pgtest.Exec(t, cluster.GetAdminDSN(1), "DROP FUNCTION cellshift.check_owner; ALTER FUNCTION cellshift.saved_check_owner RENAME TO check_owner")
+	})
+
 	t.Run("cached route works without the controllers, and a refusal ends at the timeout", func(t *testing.T) {
 		client := newClient(t, cluster, 100*time.Millisecond)
 		require.NoError(t, increment(ctx, client, "5"))
 		cluster.ForTest(t).Kill("controller-1")
 		require.NoError(t, increment(ctx, client, "5"))
+		require.NoError(t, cluster.Cells[0].Crash(ctx))
+		require.NoError(t, cluster.Cells[0].Start(ctx))
+		cluster.ForTest(t).WaitUntil(func(ctx context.Context) error { return increment(ctx, client, "5") })
 
 		admin, err := pg.Connect(ctx, cluster.GetAdminDSN(1))
 		require.NoError(t, err)

@@ -22,6 +22,8 @@ const (
 	refreshTimeout = time.Second
 )
 
+var errRestarted = errors.New("the cell has restarted since the route was read")
+
 // IsRefused reports whether err is a refusal by a cell's fence. Nothing of the
 // transaction was applied, and it can be run again.
 func IsRefused(err error) bool {
@@ -45,16 +47,19 @@ func (client *Client) RunTransaction(ctx context.Context, tenant string, options
 	}
 	for retryIndex := 0; ; retryIndex++ {
 		isRetryable, err := runAttempt(ctx, current, options, work)
-		if !isRetryable || ctx.Err() != nil || time.Now().After(deadline) {
+		if !isRetryable || ctx.Err() != nil || time.Now().After(deadline) && !errors.Is(err, errRestarted) {
 			return err
 		}
 		// Without the controllers the cached route remains, since an aborted cutover makes it valid again.
 		refreshContext, cancel := context.WithTimeout(ctx, refreshTimeout)
 		fetched, fetchError := client.fetchRoute(refreshContext, tenant)
 		cancel()
-		if fetchError == nil && fetched != current {
+		switch {
+		case fetchError == nil && fetched != current:
 			current, retryIndex = fetched, 0
-		} else if errors.Is(fetchError, errClosed) || pg.Sleep(ctx, backoff.GetDelay(minRetryDelay, maxRetryDelay, retryIndex)) != nil {
+		case errors.Is(err, errRestarted):
+			current = client.keepRoute(tenant, current)
+		case errors.Is(fetchError, errClosed) || pg.Sleep(ctx, backoff.GetDelay(minRetryDelay, maxRetryDelay, retryIndex)) != nil:
 			return errors.Join(err, fetchError, ctx.Err())
 		}
 	}
@@ -70,6 +75,9 @@ func runAttempt(ctx context.Context, current route, options pgx.TxOptions, work 
 		return IsRefused(err) || isUnavailable(err), err
 	}
 	defer func() { _ = tx.Rollback(ctx) }() // Also if work panics. A failed rollback closes the connection.
+	if current.restartCount != current.pool.restartCount.Load() {
+		return true, errRestarted
+	}
 	err = work(tx)
 	if err == nil {
 		err = tx.Commit(ctx)

@@ -80,4 +80,4 @@ The model now has the restore. It also shows why the authority must not give an 
 writes a new one, and the first execution's delayed unseal then makes two owners (`SINGLE_EXECUTION`). That replaces the guard `FIRST_DRAIN_TIMELINE`.
 
 The cost is that a plain restart of the target between the freeze and the activation rolls the commit back, and that without a quorum such a target cannot void either.
-A virtual machine that is restored with its memory keeps its start time, and is not covered.
+A virtual machine that is restored with its memory keeps its start time; [restored-cells.md](restored-cells.md) covers that.

@@ -8,7 +8,13 @@ inline apply_decision(applied_decision, source, old_epoch, attempt_number) {
     ok = true;
     is_void = false;
     if
-    :: applied_decision == COMMITTED -> activate(OTHER(source), old_epoch, attempt_number, true, false)
+    :: applied_decision == COMMITTED ->
+        /* In the other searches the source need not answer, and break_ties has the void. */
+        if
+        :: RESTORES_MEMORY && REMOVED != REPEAT_LOST_VOID && WAS_UNSEALED(source, attempt_number) -> void_attempt(OTHER(source), old_epoch, attempt_number)
+        :: else
+        fi;
+        activate(OTHER(source), old_epoch, attempt_number, true, false)
     :: applied_decision == ROLLED_BACK -> reinstate(source, old_epoch, attempt_number)
     :: else -> unseal(source, old_epoch, attempt_number)
     fi

@@ -20,6 +20,9 @@
 #ifndef MAX_RESTORES
 #define MAX_RESTORES 0      /* returns of cell 1 to a disk copy, taken while it was importing */
 #endif
+#ifndef RESTORES_MEMORY
+#define RESTORES_MEMORY 0   /* a restore keeps the start time, and loses only a void whose unseal has ended */
+#endif
 #ifndef MAX_VOIDED_ATTEMPT
 #define MAX_VOIDED_ATTEMPT 0    /* later attempts get a decision in time */
 #endif
@@ -61,12 +64,15 @@
 #define BEGIN_BEFORE_SEAL 30        /* the target has recorded the attempt before the source is sealed */
 #define DRAIN_AFTER_TRANSFERS 31    /* the drain record waits for the final round's commits */
 #define COMMIT_AFTER_DRAIN 32       /* the mover asks for a commit only after its drain record succeeded */
+#define REPEAT_LOST_VOID 33         /* recovery voids a committed attempt again if its source says that it was unsealed */
 #ifndef REMOVED
 #define REMOVED NO_GUARD
 #endif
 #define GUARD(name, condition) (REMOVED == name || (condition))
 /* Only a void needs the record before the drain, which makes the same one. The largest searches have no void, and omit it. */
 #define RECORDS_BEGIN_SEPARATELY (MAX_VOIDED_ATTEMPT > 0 || MAX_FAILOVERS == 0)
+/* Assumption: a mover's attempt times out before a restore with memory has ended. */
+#define HAS_TARGET_SESSION (!RESTORES_MEMORY || restore_count == 0)
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 
 hidden byte ok;     /* the result of a compare-and-swap, within one d_step */
@@ -183,7 +189,8 @@ proctype run_server(bit cell) provided (!halted) {
     }
     :: d_step { cell == 1 && restore_count < MAX_RESTORES && disk_copy.state == 0 && primary[1].state == IMPORTING -> copy_row(disk_copy, primary[1]) }
     :: d_step {
-        cell == 1 && restore_count < MAX_RESTORES && disk_copy.state == IMPORTING ->
+        cell == 1 && restore_count < MAX_RESTORES && disk_copy.state == IMPORTING &&
+            (!RESTORES_MEMORY || primary[1].state == IMPORTING && primary[1].voided_attempt == attempt && WAS_UNSEALED(0, attempt)) ->
         copy_row(primary[1], disk_copy);
         replay_log(1);
         restore_count++;

@@ -34,8 +34,9 @@ bool writer_is_open[2];
 
 #define OTHER(cell) (1 - (cell))
 #define START_COUNT(cell) (timeline[cell] + (cell == 1 -> restore_count : 0))
-#define INCARNATION(cell) (REMOVED == START_TIME_CHECK -> timeline[cell] : START_COUNT(cell))
+#define INCARNATION(cell) (REMOVED == START_TIME_CHECK || RESTORES_MEMORY -> timeline[cell] : START_COUNT(cell))
 #define IS_OWNING(cell) (primary[cell].state == ACTIVE || primary[cell].state == EXPORTING)
+#define WAS_UNSEALED(cell, attempt_number) (IS_OWNING(cell) && primary[cell].aborted_attempt >= attempt_number)
 #define IS_CONFIRMED(cell) (primary[cell].state != EXPORTING || primary[cell].confirmed_timeline == timeline[cell])
 /* check_owner passes, and so does the trigger unless the tenant is frozen. */
 #define IS_SERVING(cell) (IS_OWNING(cell) && GUARD(TIMELINE_CHECK, IS_CONFIRMED(cell)))

@@ -145,8 +145,8 @@ start:
             atomic { succeeded = false; own_attempt = 0; log_is_complete[lease] = false; goto start }
         :: succeeded ->
             if
-            :: d_step { activate(OTHER(source), route_epoch, own_attempt, true, false); succeeded = ok }
-            :: d_step { activate(OTHER(source), route_epoch, own_attempt, false, false); succeeded = ok }
+            :: d_step { HAS_TARGET_SESSION -> activate(OTHER(source), route_epoch, own_attempt, true, false); succeeded = ok }
+            :: d_step { HAS_TARGET_SESSION -> activate(OTHER(source), route_epoch, own_attempt, false, false); succeeded = ok }
             fi;
             d_step { succeeded -> complete_attempt(own_attempt, false) }
             break

@@ -57,6 +57,7 @@ var (
 		"COMMIT_AFTER_DRAIN":       {1, 1, 0, 0, 0},
 		"SEAL_AFTER_COMPLETION":    {1, 1, 1, 1, 0},
 		"ROLL_BACK_OPEN_ATTEMPT":   {1, 1, 1, 0, 0},
+		"REPEAT_LOST_VOID":         {1, 1, 0, 1, 1},
 	}
 
 	guardPattern      = regexp.MustCompile(`(?m)^#define ([A-Z_]+) [1-9]\d* `)
@@ -131,9 +132,23 @@ func TestRemovingAnyGuardGivesCounterexample(t *testing.T) {
 	for _, guard := range guards {
 		t.Run(guard, func(t *testing.T) {
 			t.Parallel()
-			require.Contains(t, searchModel(t, counterexampleBounds[guard], "-DREMOVED="+guard), "pan:1: assertion violated")
+			defines := []string{"-DREMOVED=" + guard}
+			if guard == "REPEAT_LOST_VOID" {
+				defines = append(defines, memoryRestoreDefine)
+			}
+			require.Contains(t, searchModel(t, counterexampleBounds[guard], defines...), "pan:1: assertion violated")
 		})
 	}
+}
+
+const memoryRestoreDefine = "-DRESTORES_MEMORY=1"
+
+func TestRestoreWithMemoryKeepsTheInvariantsIfTheSourceAnswers(t *testing.T) {
+	t.Parallel()
+	report := searchModel(t, bounds{1, 2, 0, 2, 1}, memoryRestoreDefine)
+	require.Contains(t, report, "errors: 0\n")
+	require.NotContains(t, report, "Search not completed")
+	t.Log(stateCountPattern.FindString(report))
 }
 
 // A model in which no cutover can commit would keep the invariants too.

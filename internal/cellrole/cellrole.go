@@ -45,7 +45,7 @@ const createRoleSQL = `
 	GRANT pg_read_all_stats, pg_signal_backend TO %[1]s;
 	GRANT SET ON PARAMETER session_replication_role, deadlock_timeout TO %[1]s;
 	GRANT USAGE ON LANGUAGE plpgsql, sql TO %[1]s;
-	GRANT EXECUTE ON FUNCTION pg_replication_origin_create, pg_replication_origin_drop, pg_replication_origin_oid, pg_replication_origin_session_setup TO %[1]s;
+	GRANT EXECUTE ON FUNCTION pg_replication_origin_create, pg_replication_origin_drop, pg_replication_origin_oid, pg_replication_origin_session_setup, pg_stat_file(text) TO %[1]s;
 	DO $$ BEGIN IF current_setting('server_version_num')::int >= 160000 THEN
 		GRANT EXECUTE ON FUNCTION pg_log_standby_snapshot TO %[1]s;
 		GRANT pg_use_reserved_connections TO %[1]s;

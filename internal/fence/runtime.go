@@ -47,6 +47,7 @@ var (
 	// runtimeSQL has the idempotent migrations to format versions 3 and 4, and then the functions and views, which a new release replaces.
 	runtimeSQL = readSQLDirectory("version_3") + readSQLDirectory("version_4") + FormatEventTriggerSQL("cellshift") + readSQL(
 		"state",
+		"confirmed_server",
 		"filter",
 		"fenced_rows",
 		"open_migration",

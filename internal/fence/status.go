@@ -33,7 +33,7 @@ const (
 const (
 	// StateFrozen means that a write's wait for a freeze has expired.
 	StateFrozen State = "frozen"
-	// StateUnconfirmed means that the tenant was exporting on another timeline.
+	// StateUnconfirmed means that the tenant was exporting on another timeline, or that the server is restored and no controller has confirmed it.
 	StateUnconfirmed State = "unconfirmed"
 	// StateStale means that the transaction's snapshot precedes a change of owner.
 	StateStale State = "stale"

@@ -342,6 +342,21 @@ func TestRouterThatHasMissedAMoveAsksOtherCellsAfterARestore(t *testing.T) {
 	f.requireCell(0, f.connectClient("app@2"))
 }
 
+func TestRouterAsksACellAgainThatDidNotAnswerAfterARestore(t *testing.T) {
+	f, server := newServerFixture(t, pgtest.Options{})
+	restore := f.copyDisk(server)
+	f.moveTenantUnannounced()
+	f.executeSQL(f.admins[1], incrementSQL, "ALTER FUNCTION cellshift.find_later_epochs RENAME TO unavailable")
+	restore()
+	time.Sleep(2 * time.Second)
+	conn := f.connectClient("app@1")
+	require.Equal(t, "0", f.queryText(conn, counterSQL), "nothing that the router can reach knows of the move")
+	f.executeSQL(f.admins[1], "ALTER FUNCTION cellshift.unavailable RENAME TO find_later_epochs")
+	for f.queryText(conn, counterSQL) != "1" {
+		require.NoError(t, pg.Sleep(f.ctx, 10*time.Millisecond))
+	}
+}
+
 // connectUntilServed repeats a login and a read, which a slow machine can make exceed a short buffer timeout.
 func (f *fixture) connectUntilServed(tenant domain.TenantKey, expectedCounter string) *pgx.Conn {
 	for {

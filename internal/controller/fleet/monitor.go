@@ -136,6 +136,7 @@ func (m *monitor) runFastLoop(ctx context.Context, s session) {
 				isSettled, err = m.fleet.reconcileCell(ctx, s)
 				return err
 			})
+			m.runStep(ctx, "confirm", reconcileTimeout, func(ctx context.Context) error { return m.fleet.confirmServer(ctx, s) })
 			if !isSettled {
 				reconciliation = schedule{}
 			}

@@ -142,6 +142,9 @@ func (f *Fleet) applyDecision(ctx context.Context, tenant authority.Tenant) erro
 	return f.useCell(ctx, tenant.GetCell(), func(owner session) error {
 		switch cutover.GetDecision() {
 		case authorityv1.Decision_DECISION_COMMIT:
+			if err := f.repeatLostVoid(ctx, tenant, owner); err != nil {
+				return err
+			}
 			return fence.Activate(ctx, owner.Conn, tenant.Key, epoch, attempt, cutover.GetReverse())
 		case authorityv1.Decision_DECISION_ROLLBACK:
 			return fence.Reinstate(ctx, owner.Conn, tenant.Key, epoch, attempt)

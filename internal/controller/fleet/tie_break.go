@@ -71,3 +71,29 @@ func (f *Fleet) applyMirroredDecision(ctx context.Context, tenant authority.Tena
 	})
 	return isServed, err
 }
+
+// sourceQueryTimeout bounds the delay that a source which does not answer adds to the recovery of a commit.
+const sourceQueryTimeout = 400 * time.Millisecond
+
+// repeatLostVoid voids a committed attempt whose source says that it has been unsealed. A target that was restored together
+// with its memory has no trace of the first void, nor of the restore. A source that does not answer must not block the activation.
+func (f *Fleet) repeatLostVoid(ctx context.Context, tenant authority.Tenant, target session) error {
+	job, attempt := tenant.GetJob(), domain.Attempt(tenant.GetCutover().GetAttempt())
+	queryContext, cancel := context.WithTimeout(ctx, sourceQueryTimeout)
+	defer cancel()
+	var row fence.Status
+	if err := f.useCell(queryContext, job.GetSource(), func(source session) (err error) {
+		row, err = fence.GetStatus(queryContext, source, tenant.Key)
+		return err
+	}); err != nil {
+		slog.Debug("the source of a committed attempt does not answer", "tenant", tenant.Key, "attempt", attempt, "error", err)
+	}
+	if !isOwning(row) || row.Attempt < attempt {
+		return nil
+	}
+	err := fence.VoidAttempt(ctx, target.Conn, tenant.Key, domain.Epoch(job.GetEpoch()), attempt, domain.CellName(job.GetSource()))
+	if fence.IsSuperseded(err) {
+		return nil // Activate reports why the attempt cannot be voided.
+	}
+	return err
+}

@@ -117,7 +117,7 @@ END $$;
 CREATE OR REPLACE FUNCTION cellshift.resolve_ownership(tenant_key text, raises_refusal boolean) RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    current_state text := cellshift.get_state(tenant_key);
+    current_state text := CASE WHEN cellshift.require_confirmed_server() THEN cellshift.get_state(tenant_key) END;
 BEGIN
     IF current_state IS NULL THEN
         IF tenant_key IS NULL AND raises_refusal THEN
@@ -153,7 +153,7 @@ BEGIN
         FOUND := pg_catalog.set_config('cellshift.max_wait_ms', max_wait_ms::pg_catalog.text, true) IS NULL;
     END IF;
     SELECT o.state, o.timeline INTO visible_state, confirmed_timeline FROM cellshift.ownership AS o
-    WHERE o.tenant OPERATOR(pg_catalog.=) $1 COLLATE pg_catalog."C" AND o.xmax OPERATOR(pg_catalog.=) '0'::pg_catalog.xid;
+    WHERE o.tenant OPERATOR(pg_catalog.=) $1 COLLATE pg_catalog."C" AND o.xmax OPERATOR(pg_catalog.=) '0'::pg_catalog.xid AND cellshift.require_confirmed_server();
     -- The transaction can outlast a whole move. It still sees the tenant's rows (list_hidden_tenants), and the shared rows that it creates are the tenant's (assign_new_row).
     FOUND := pg_catalog.set_config('cellshift.checked_tenant', $1, true) IS NULL;
     IF visible_state OPERATOR(pg_catalog.=) 'active' THEN

@@ -29,7 +29,7 @@ DECLARE
     reference_guard record := cellshift.create_reference_guard(root, bound, salt);
     snapshot_guard record := cellshift.create_snapshot_guard(root, bound, salt);
 BEGIN
-    branches := concat(hidden_parent_guard.branch, sign_up_guard.branch, old_id_guard.branch, CASE
+    branches := concat(E'\n        WHEN NOT cellshift.require_confirmed_server() THEN false', hidden_parent_guard.branch, sign_up_guard.branch, old_id_guard.branch, CASE
         WHEN bound ? 'is_immutable' THEN format($sql$
         WHEN TG_OP OPERATOR(pg_catalog.<>) 'INSERT' AND pg_catalog.record_image_eq(OLD, NEW) IS NOT TRUE THEN cellshift.raise_immutable(%L::pg_catalog.oid, TG_OP) IS NULL$sql$, root)
         WHEN bound ? 'is_owned_by_assignment' THEN E'\n        WHEN NOT cellshift.has_assignments() THEN true' END, reference_guard.branch, snapshot_guard.branch);

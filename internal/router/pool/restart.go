@@ -8,10 +8,15 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/routes"
 )
+
+// epochQueryInterval separates the queries to a cell that has not answered.
+const epochQueryInterval = time.Second
 
 // serverStart identifies the run of a server for which the routes have been checked.
 type serverStart struct {
@@ -35,18 +40,28 @@ func (p *Pool) openCheckedBackend() (*Backend, error) {
 	p.serverStart.mutex.Lock()
 	defer p.serverStart.mutex.Unlock()
 	if group := p.catalog.group; p.serverStart.startTime != rows[0][0] && !group.routes.IsCurrent() {
-		group.findLaterEpochs(p.ctx, p.target)
+		if silentCells := group.findLaterEpochs(p.ctx, p.target, nil); len(silentCells) > 0 {
+			go group.repeatEpochQueries(p.ctx, p.target, silentCells)
+		}
 	}
 	p.serverStart.startTime = rows[0][0]
 	return backend, nil
 }
 
-// findLaterEpochs corrects the routes to the group's cell from every other cell that answers. template has the login.
-func (g *Group) findLaterEpochs(ctx context.Context, template endpoint) {
+// repeatEpochQueries asks cells until each has answered, or the routes are current again.
+func (g *Group) repeatEpochQueries(ctx context.Context, template endpoint, cells []domain.CellName) {
+	for len(cells) > 0 && pg.Sleep(ctx, epochQueryInterval) == nil && !g.routes.IsCurrent() {
+		cells = g.findLaterEpochs(ctx, template, cells)
+	}
+}
+
+// findLaterEpochs corrects the routes to the group's cell from cells, or from all others if that is nil, and returns those of which
+// no server has answered. template has the login.
+func (g *Group) findLaterEpochs(ctx context.Context, template endpoint, cells []domain.CellName) (silentCells []domain.CellName) {
 	// EncodeTextArray cannot spell a newline.
 	tenants := slices.DeleteFunc(g.routes.ListTenants(g.Address.Name), func(tenant *routes.Tenant) bool { return strings.Contains(string(tenant.Key), "\n") })
 	if len(tenants) == 0 {
-		return
+		return nil
 	}
 	var keys, epochs []string
 	for _, tenant := range tenants {
@@ -54,21 +69,29 @@ func (g *Group) findLaterEpochs(ctx context.Context, template endpoint) {
 	}
 	sql := fmt.Sprintf("SELECT * FROM cellshift.find_later_epochs(%s, '{%s}')", EncodeTextArray(keys), strings.Join(epochs, ","))
 	var queries sync.WaitGroup
+	var answered sync.Map
 	for _, cell := range g.routes.ListCells() {
-		if cell.Name == g.Address.Name {
+		if cell.Name == g.Address.Name || cells != nil && !slices.Contains(cells, cell.Name) {
 			continue
 		}
+		silentCells = append(silentCells, cell.Name)
 		for _, host := range cell.Hosts {
 			queries.Go(func() {
 				target := template
 				target.host, target.database = host, cell.Database
-				if err := recordLaterEpochs(ctx, target, cell.Name, sql, tenants); err != nil {
-					slog.Warn("cannot compare the routes to a restarted server with another cell", "restarted", template.host, "cell", cell.Name, "error", err)
+				if err := recordLaterEpochs(ctx, target, cell.Name, sql, tenants); err == nil {
+					answered.Store(cell.Name, true)
+				} else if cells == nil {
+					slog.Warn("cannot compare the routes to a restarted server with another cell yet", "restarted", template.host, "cell", cell.Name, "error", err)
 				}
 			})
 		}
 	}
 	queries.Wait()
+	return slices.DeleteFunc(silentCells, func(cell domain.CellName) bool {
+		_, hasAnswered := answered.Load(cell)
+		return hasAnswered
+	})
 }
 
 func recordLaterEpochs(ctx context.Context, target endpoint, cell domain.CellName, sql string, tenants []*routes.Tenant) error {

@@ -6,6 +6,7 @@ DECLARE
     cellshift_token pg_catalog.text;
 BEGIN
     IF (CASE
+        WHEN NOT cellshift.require_confirmed_server() THEN false
         WHEN true THEN cellshift.admit_write_HASH('OID', cellshift.find_owner_HASH(TG_OP, OLD, NEW), TG_OP, OLD, NEW)
     END) THEN RETURN no_row; END IF;
     FOUND := cellshift.guard_write_HASH('OID', TG_RELID, TG_OP, OLD.ctid, NEW.ctid, OLD, NEW) IS NULL;

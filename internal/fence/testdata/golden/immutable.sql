@@ -6,6 +6,7 @@ DECLARE
     cellshift_token pg_catalog.text;
 BEGIN
     IF (CASE
+        WHEN NOT cellshift.require_confirmed_server() THEN false
         WHEN TG_OP OPERATOR(pg_catalog.<>) 'INSERT' AND pg_catalog.record_image_eq(OLD, NEW) IS NOT TRUE THEN cellshift.raise_immutable('OID'::pg_catalog.oid, TG_OP) IS NULL
         WHEN NOT cellshift.has_fenced_rows() THEN true
     END) THEN RETURN no_row; END IF;

@@ -6,6 +6,7 @@ DECLARE
     cellshift_token pg_catalog.text;
 BEGIN
     IF (CASE
+        WHEN NOT cellshift.require_confirmed_server() THEN false
         WHEN CASE WHEN cellshift.has_assignments() AND TG_OP OPERATOR(pg_catalog.<>) 'DELETE' THEN cellshift.guard_references_HASH('OID', TG_OP, OLD, NEW) IS NULL END THEN false
     END) THEN RETURN no_row; END IF;
     RETURN no_row;

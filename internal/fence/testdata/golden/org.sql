@@ -6,6 +6,7 @@ DECLARE
     cellshift_token pg_catalog.text;
 BEGIN
     IF (CASE
+        WHEN NOT cellshift.require_confirmed_server() THEN false
         WHEN CASE WHEN TG_OP OPERATOR(pg_catalog.<>) 'DELETE' THEN cellshift.record_sign_up_HASH('OID', TG_OP, OLD, NEW) IS NULL END THEN false
         WHEN true THEN cellshift.admit_write_HASH('OID', COALESCE(NEW."id", OLD."id")::pg_catalog.text, TG_OP, OLD."id", NEW."id")
     END) THEN RETURN no_row; END IF;

@@ -6,6 +6,7 @@ DECLARE
     cellshift_token pg_catalog.text;
 BEGIN
     IF (CASE
+        WHEN NOT cellshift.require_confirmed_server() THEN false
         WHEN cellshift.has_import() AND cellshift.is_bulk_write(TG_RELID) THEN false
         WHEN cellshift.has_fenced_rows() AND TG_OP OPERATOR(pg_catalog.=) 'DELETE' AND cellshift.has_successor_HASH(TG_OP, OLD."id", NEW."id") THEN false
         WHEN cellshift.has_import() AND TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' AND NOT cellshift.check_claims_HASH('OID', TG_OP, OLD."id", NEW."id", '2346143185', '"public"."plain_column""id"') THEN false

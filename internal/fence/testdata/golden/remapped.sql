@@ -6,6 +6,7 @@ DECLARE
     cellshift_token pg_catalog.text;
 BEGIN
     IF (CASE
+        WHEN NOT cellshift.require_confirmed_server() THEN false
         WHEN CASE WHEN cellshift.is_remapped(pg_catalog.current_setting('cellshift.tenant', true)) THEN cellshift.guard_old_ids_HASH('OID', TG_OP, OLD, NEW) IS NULL END THEN false
         WHEN true THEN cellshift.admit_write_HASH('OID', COALESCE(NEW."org_id", OLD."org_id")::pg_catalog.text, TG_OP, OLD."org_id", NEW."org_id", OLD."id", NEW."id")
     END) THEN RETURN no_row; END IF;

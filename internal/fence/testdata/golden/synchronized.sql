@@ -6,6 +6,7 @@ DECLARE
     cellshift_token pg_catalog.text;
 BEGIN
     IF (CASE
+        WHEN NOT cellshift.require_confirmed_server() THEN false
         WHEN NOT cellshift.has_fenced_rows() THEN true
     END) THEN RETURN no_row; END IF;
     FOUND := cellshift.log_shared_change('OID', CASE WHEN TG_OP OPERATOR(pg_catalog.<>) 'INSERT' THEN ARRAY[OLD."id"::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[] END,

@@ -6,6 +6,7 @@ DECLARE
     cellshift_token pg_catalog.text;
 BEGIN
     IF (CASE
+        WHEN NOT cellshift.require_confirmed_server() THEN false
         WHEN CASE WHEN cellshift.has_fenced_rows() AND cellshift.uses_transaction_snapshot() AND cellshift.precedes_move() THEN cellshift.guard_old_snapshot_HASH('OID', TG_OP, OLD, NEW) IS NULL END THEN false
         WHEN cellshift.is_bulk_write(TG_RELID) THEN false
         WHEN cellshift.has_import() AND TG_OP OPERATOR(pg_catalog.=) 'INSERT' AND cellshift.names_other_parent_HASH(TG_OP, OLD."project_id", NEW."project_id") THEN false

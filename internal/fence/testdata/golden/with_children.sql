@@ -6,6 +6,7 @@ DECLARE
     cellshift_token pg_catalog.text;
 BEGIN
     IF (CASE
+        WHEN NOT cellshift.require_confirmed_server() THEN false
         WHEN NOT cellshift.has_fenced_rows() THEN TG_NAME OPERATOR(pg_catalog.=) 'cellshift_fence_OID'::pg_catalog.name
         WHEN cellshift.has_import() AND cellshift.is_bulk_write(TG_RELID) THEN false
         WHEN cellshift.has_fenced_rows() AND TG_OP OPERATOR(pg_catalog.=) 'DELETE' AND cellshift.has_successor_HASH(TG_OP, OLD."id", NEW."id") THEN false

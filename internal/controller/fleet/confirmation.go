@@ -1,0 +1,36 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/cellshift/cellshift/internal/cellrole"
+	"github.com/cellshift/cellshift/internal/fence"
+)
+
+// confirmServer records the cell's server unless it still owns a tenant that has left. Until then, a restored server refuses all tenants.
+// The rows are read and the record is written in one session, and so on one server.
+func (f *Fleet) confirmServer(ctx context.Context, s session) error {
+	if isNeeded, err := fence.NeedsConfirmation(ctx, s.Conn); err != nil || !isNeeded {
+		return err
+	}
+	if err := f.store.Synchronize(ctx); err != nil {
+		return err
+	}
+	rows, err := fence.ListStatuses(ctx, s, fence.StateActive, fence.StateExporting)
+	if err != nil {
+		return err
+	}
+	for _, row := range rows {
+		if slices.Contains([]correction{correctionSeal, correctionSealOutdated}, getCorrection(s.name, row, f.store.GetTenant(row.Tenant))) {
+			return fmt.Errorf("tenant %q has left, and is not sealed yet", row.Tenant)
+		}
+	}
+	if err := fence.ConfirmServer(ctx, s.Conn); err != nil || !cellrole.IsCellRole(s.Conn) {
+		return err
+	}
+	// A role of format version 3 lacks this privilege, and the error makes the monitor repair it.
+	_, err = s.Exec(ctx, "SELECT pg_stat_file('PG_VERSION')")
+	return err
+}
