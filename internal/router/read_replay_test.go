@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
@@ -82,4 +83,27 @@ func TestRepeatedReadsUseNoConnectionOfANeighbour(t *testing.T) {
 		f.executeSQL(client, "SELECT read_slowly()")
 	}
 	require.NotEqual(t, replayingPID, f.queryText(neighbour, "SELECT pg_backend_pid()"))
+}
+
+func TestFailureOfARepeatedReadIsCounted(t *testing.T) {
+	f := newFixture(t)
+	countFailures := func() (count float64) {
+		families, err := prometheus.DefaultGatherer.Gather()
+		require.NoError(t, err)
+		for _, family := range families {
+			for _, metric := range family.GetMetric() {
+				if family.GetName() == "cellshift_router_repeated_reads_total" && metric.GetLabel()[0].GetValue() == "failed" {
+					count = metric.GetCounter().GetValue()
+				}
+			}
+		}
+		return count
+	}
+	f.beginMove()
+	f.publishCacheWarming()
+	client := f.connectClient("app@1")
+	// The target has no row yet, so the read fails there after its plan has been made.
+	for initialCount := countFailures(); countFailures() < initialCount+20; time.Sleep(5 * time.Millisecond) {
+		f.executeSQL(client, "SELECT 1 / count(*) FROM item WHERE org_id = '1'")
+	}
 }

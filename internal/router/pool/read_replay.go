@@ -1,13 +1,19 @@
 package pool
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
+	"log/slog"
 	"maps"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
@@ -27,6 +33,14 @@ const (
 	replayRedialDelay = time.Second
 )
 
+var (
+	errReadSkipped = errors.New("the read was not repeated")
+
+	repeatedReadCount = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "cellshift_router_repeated_reads_total", Help: "Reads that were offered to a move's target to warm its cache.",
+	}, []string{"outcome"})
+)
+
 // Read is a client's query, which another cell runs only to fill its cache.
 type Read struct {
 	Tenant         domain.TenantKey
@@ -42,30 +56,63 @@ type Read struct {
 // ReadReplayer runs reads for which no client waits, and that leave no state. The zero value is ready for use.
 type ReadReplayer struct {
 	nextDialTime time.Time
+	// loggedCodes are SQLSTATEs, and the empty string for a failure of the connection.
+	loggedCodes []string
 	// volatileNames are those of the cell's VOLATILE functions at volatileNamesTime.
 	volatileNames     map[string]bool
 	volatileNamesTime time.Time
 }
 
-// ReplayRead runs read on the server of target, and discards its result or error.
-// It skips a read that calls a volatile function, whose effects a rollback might not undo.
+// ReplayRead runs read on the server of target, and discards its result. It skips a read that calls a volatile
+// function, whose effects a rollback might not undo. It counts each outcome, and logs the first of each kind of failure.
 func (r *ReadReplayer) ReplayRead(target *Pool, read Read) {
-	if time.Now().Before(r.nextDialTime) {
-		return
+	err := r.tryReplayRead(target, read)
+	switch failure, isServerError := errors.AsType[*pgconn.PgError](err); {
+	case err == nil:
+		repeatedReadCount.WithLabelValues("completed").Inc()
+	case errors.Is(err, errReadSkipped) || errors.Is(err, errNoIdleBackend):
+		repeatedReadCount.WithLabelValues("skipped").Inc()
+	case isServerError:
+		// The message can quote a value of the read.
+		r.reportFailure(target, failure.Code, "sqlstate", failure.Code)
+	default:
+		r.reportFailure(target, "", "error", err.Error())
 	}
+}
+
+func (r *ReadReplayer) reportFailure(target *Pool, code, attribute, value string) {
+	repeatedReadCount.WithLabelValues("failed").Inc()
+	if !slices.Contains(r.loggedCodes, code) {
+		r.loggedCodes = append(r.loggedCodes, code)
+		slog.Warn("a read that warms the target's cache has failed", "cell", target.catalog.group.Address.Name, attribute, value)
+	}
+}
+
+func (r *ReadReplayer) tryReplayRead(target *Pool, read Read) error {
+	if time.Now().Before(r.nextDialTime) {
+		return errReadSkipped
+	}
+	// readErr leaves the backend usable.
+	var readErr error
 	err := target.useBackend(false, func(backend *Backend) error {
-		if err := r.refreshVolatileNames(backend); err != nil || r.hasVolatileName(read.Functions) {
+		if err := r.refreshVolatileNames(backend); err != nil {
 			return err
 		}
-		err := r.runRead(backend, read)
-		if err == nil || IsStatementError(err) {
-			_, err = backend.Query(endReplaySQL)
+		if r.hasVolatileName(read.Functions) {
+			readErr = errReadSkipped
+			return nil
 		}
+		readErr = r.runRead(backend, read)
+		if readErr != nil && !errors.Is(readErr, errReadSkipped) && !IsStatementError(readErr) {
+			return readErr
+		}
+		_, err := backend.Query(endReplaySQL)
 		return err
 	})
 	if err != nil && !errors.Is(err, errNoIdleBackend) {
 		r.nextDialTime = time.Now().Add(replayRedialDelay)
 	}
+	return cmp.Or(err, readErr)
 }
 
 func (r *ReadReplayer) refreshVolatileNames(backend *Backend) error {
@@ -96,8 +143,11 @@ func (r *ReadReplayer) runRead(b *Backend, read Read) error {
 	}
 	b.appendUnnamed("EXPLAIN (VERBOSE, COSTS OFF) "+read.SQL, read.ParameterTypes, removeResultFormats(read.Arguments), 0)
 	plan, err := b.readUntilReady(nil)
-	if err != nil || slices.ContainsFunc(plan, func(row []string) bool { return r.hasVolatileName(listPlanCalls(row[0])) }) {
+	if err != nil {
 		return err
+	}
+	if slices.ContainsFunc(plan, func(row []string) bool { return r.hasVolatileName(listPlanCalls(row[0])) }) {
+		return errReadSkipped
 	}
 	b.appendUnnamed(read.SQL, read.ParameterTypes, read.Arguments, maxReplayedRowCount)
 	return b.discardResponses()
@@ -110,24 +160,24 @@ func (b *Backend) appendUnnamed(sql string, parameterTypes []uint32, arguments [
 	b.Output = wire.AppendMessage(b.Output, wire.Sync)
 }
 
-// discardResponses sends the output, and skips the messages up to ReadyForQuery without buffering them.
-func (b *Backend) discardResponses() error {
+// discardResponses sends the output, and skips the messages up to ReadyForQuery without buffering them. It returns the server's error.
+func (b *Backend) discardResponses() (failure error) {
 	defer b.startTimeout().Stop()
 	if err := b.Flush(); err != nil {
 		return err
 	}
 	for {
 		messageType, size, err := b.PeekHeader()
-		if err == nil && messageType == wire.ParameterStatus {
+		if err == nil && messageType == wire.ErrorResponse {
 			var message wire.Message
 			if message, err = b.ReadMessage(); err == nil {
-				b.RecordParameter(message)
+				failure = wire.DecodeError(message)
 			}
 		} else if err == nil {
 			_, err = b.ForwardInput(io.Discard, size)
 		}
 		if err != nil || messageType == wire.ReadyForQuery {
-			return err
+			return cmp.Or(err, failure)
 		}
 	}
 }
