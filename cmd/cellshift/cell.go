@@ -31,6 +31,7 @@ func newCellCommand() *cobra.Command {
 func newCellAddCommand() *cobra.Command {
 	var dsn, dsnFile string
 	var capacity int64
+	var isDryRun bool
 	request := &cellshiftv1.AddCellRequest{}
 	cmd := &cobra.Command{
 		Use:   "add NAME --dsn DSN",
@@ -53,6 +54,10 @@ command to replace the DSN of a registered cell, for example after a password ch
 				return newUsageError("the DSN is empty")
 			}
 			request.Name, request.Dsn, request.CapacityBytes = args[0], dsn, getChangedFlag(cmd, "capacity", &capacity)
+			change := &cellshiftv1.PlanSequenceJumpsRequest_Cell{Cell: request}
+			if err := printSequenceJumps(cmd, client, &cellshiftv1.PlanSequenceJumpsRequest{Change: change}, isDryRun); err != nil || isDryRun {
+				return err
+			}
 			response, err := client.AddCell(cmd.Context(), request)
 			if err != nil {
 				return err
@@ -65,6 +70,7 @@ command to replace the DSN of a registered cell, for example after a password ch
 	cmd.Flags().Var(sizeValue{&capacity}, "capacity", "disk space for the database and its WAL, such as 8TB, against which 'move plan' checks; 0 removes it")
 	cmd.Flags().BoolVar(&request.AllowAllTablesPublication, "allow-all-tables-publication", false,
 		"confirm that the consumers of the database's publications FOR ALL TABLES ignore unknown tables")
+	addJumpsFlag(cmd, &isDryRun)
 	cmd.MarkFlagsOneRequired("dsn", "dsn-file")
 	cmd.MarkFlagsMutuallyExclusive("dsn", "dsn-file")
 	return cmd

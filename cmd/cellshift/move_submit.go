@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -32,7 +33,7 @@ nothing. After that each move is queued or refused by itself, and any refusal ex
 		Args: requireArguments("FILE"),
 	}
 	defaults := addMoveOptionFlags(cmd)
-	dryRun := cmd.Flags().Bool("dry-run", false, "only print the moves as they were read")
+	dryRun := cmd.Flags().Bool("dry-run", false, "print the moves as they were read, with the reason for each that would be refused; queue nothing")
 	wait := addBatchWaitFlag(cmd)
 	cmd.MarkFlagsMutuallyExclusive("dry-run", "wait")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -45,14 +46,26 @@ nothing. After that each move is queued or refused by itself, and any refusal ex
 			return fmt.Errorf("%s: %w", args[0], err)
 		}
 		request := &cellshiftv1.StartMovesRequest{Moves: moves}
-		if *dryRun {
-			return printTable(cmd, request, moves, []string{"TENANT", "TO", "CUTOVER", "ON COLLISION", "PRIORITY"}, formatRequestRow)
-		}
 		return runWithOperator(func(cmd *cobra.Command, client operatorClient, _ []string) error {
+			if *dryRun {
+				return planBatch(cmd, client, request)
+			}
 			return submitMoves(cmd, client, request, *wait)
 		})(cmd, args)
 	}
 	return cmd
+}
+
+// planBatch prints the moves, and fails with the refusals that submitMoves would get.
+func planBatch(cmd *cobra.Command, client operatorClient, request *cellshiftv1.StartMovesRequest) error {
+	refusals := []error{printTable(cmd, request, request.GetMoves(), []string{"TENANT", "TO", "CUTOVER", "ON COLLISION", "PRIORITY"}, formatRequestRow)}
+	response, err := client.PlanBatch(cmd.Context(), request)
+	for _, result := range response.GetResults() {
+		if result.GetError() != "" {
+			refusals = append(refusals, fmt.Errorf("the move of tenant %q would be refused: %s", result.GetTenant(), result.GetError()))
+		}
+	}
+	return errors.Join(append(refusals, err)...)
 }
 
 func formatRequestRow(request *cellshiftv1.StartMoveRequest) []string {

@@ -22,7 +22,8 @@ func newTenancyCommand() *cobra.Command {
 }
 
 func newTenancyApplyCommand() *cobra.Command {
-	return &cobra.Command{
+	var isDryRun bool
+	command := &cobra.Command{
 		Use:     "apply FILE",
 		Short:   "Store the tenancy file and update the fence of every cell",
 		Example: "  cellshift tenancy apply tenancy.yaml",
@@ -31,6 +32,12 @@ func newTenancyApplyCommand() *cobra.Command {
 			file, err := readInputFile(cmd, args[0], tenancy.MaxFileBytes)
 			if err != nil {
 				return err
+			}
+			change := &cellshiftv1.PlanSequenceJumpsRequest_TenancyFile{TenancyFile: file}
+			if err := printSequenceJumps(cmd, client, &cellshiftv1.PlanSequenceJumpsRequest{Change: change}, isDryRun); err != nil {
+				return fmt.Errorf("apply %s: %w", args[0], err)
+			} else if isDryRun {
+				return nil
 			}
 			response, err := client.ApplyTenancy(cmd.Context(), &cellshiftv1.ApplyTenancyRequest{File: file})
 			if err != nil {
@@ -46,6 +53,8 @@ func newTenancyApplyCommand() *cobra.Command {
 			})
 		}),
 	}
+	addJumpsFlag(command, &isDryRun)
+	return command
 }
 
 func newTenancyGetCommand() *cobra.Command {

@@ -15,7 +15,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/api/cellshift/v1/cellshiftv1connect"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 )
 
@@ -36,7 +35,7 @@ func (c *controller) interceptOperator(next connect.UnaryFunc) connect.UnaryFunc
 			}
 			return err
 		}
-		if isReadOnly(procedure) || procedure == cellshiftv1connect.OperatorServicePlanMoveProcedure {
+		if isReadOnly(procedure) || strings.HasPrefix(path.Base(procedure), "Plan") {
 			err = call()
 		} else {
 			message, _ := request.Any().(proto.Message)

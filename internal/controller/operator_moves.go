@@ -105,7 +105,22 @@ func checkLimits(limits *cellshiftv1.Limits) error {
 }
 
 func (s operatorService) StartMoves(ctx context.Context, request *cellshiftv1.StartMovesRequest) (*cellshiftv1.StartMovesResponse, error) {
-	moves := request.GetMoves()
+	return s.runBatch(ctx, request.GetMoves(), func(key domain.TenantKey, start func(authority.Tenant) error) (authority.Tenant, error) {
+		return s.applyCommand(ctx, "start-move", key, start)
+	})
+}
+
+func (s operatorService) PlanBatch(ctx context.Context, request *cellshiftv1.StartMovesRequest) (*cellshiftv1.StartMovesResponse, error) {
+	return s.runBatch(ctx, request.GetMoves(), func(key domain.TenantKey, start func(authority.Tenant) error) (authority.Tenant, error) {
+		tenant := s.store.GetTenant(key).Clone()
+		return tenant, start(tenant)
+	})
+}
+
+// runBatch passes the transition that starts each of moves to apply.
+func (s operatorService) runBatch(ctx context.Context, moves []*cellshiftv1.StartMoveRequest,
+	apply func(domain.TenantKey, func(authority.Tenant) error) (authority.Tenant, error),
+) (*cellshiftv1.StartMovesResponse, error) {
 	if slices.ContainsFunc(moves, func(move *cellshiftv1.StartMoveRequest) bool { return s.store.Tenants.Get(move.GetTenant()) == nil }) {
 		s.fleet.DiscoverTenants(ctx)
 	}
@@ -128,7 +143,7 @@ func (s operatorService) StartMoves(ctx context.Context, request *cellshiftv1.St
 		}
 		isListed[key] = true
 		group.Go(func() error {
-			tenant, err := s.applyCommand(ctx, "start-move", key, s.newStart(ctx, move, start.Add(time.Duration(index))))
+			tenant, err := apply(key, s.newStart(ctx, move, start.Add(time.Duration(index))))
 			if errors.Is(err, authority.ErrUnavailable) {
 				return err // The client repeats the batch, and each start is idempotent.
 			}

@@ -2,11 +2,13 @@ package idrange
 
 import (
 	"context"
+	"crypto/sha256"
 	_ "embed"
 	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -16,7 +18,12 @@ import (
 )
 
 //go:embed install.sql
-var installSQL string
+var installTemplate string
+
+var (
+	installDigest = fmt.Sprintf("%.16x", sha256.Sum256([]byte(installTemplate)))
+	installSQL    = strings.Replace(installTemplate, "@digest@", installDigest, 1)
+)
 
 const uninstallSQL = `
 DROP FUNCTION IF EXISTS cellshift.offset_new_sequences(), cellshift.offset_sequences(oid[]) CASCADE;
@@ -57,6 +64,9 @@ func applyAllocation(ctx context.Context, current *survey, decided allocation) e
 	if len(decided.exhaustedNames) > 0 {
 		slog.WarnContext(ctx, "sequences have no unused range left, so their IDs can collide; convert their columns to bigint",
 			"cell", current.cellName, "sequences", decided.exhaustedNames)
+	}
+	if jumps := decided.listJumps(current.cellName); len(jumps) > 0 {
+		slog.InfoContext(ctx, "sequences jump to new shares", "cell", current.cellName, "jumps", fmt.Sprint(jumps))
 	}
 	var unlocked []grant
 	var lockErrors []error

@@ -30,6 +30,7 @@ WITH sequence_use AS MATERIALIZED (
 const listSequencesSQL = sequenceUseSQL + `
 SELECT DISTINCT format('%I.%I', n.nspname, c.relname) COLLATE "C", s.seqincrement, s.seqcache, s.seqstart, s.seqmin, s.seqmax,
        COALESCE(root_schema.nspname, ''), COALESCE(root.relname, ''), COALESCE(a.attname, ''), COALESCE(u.expression, ''),
+       n.nspname, c.relname, ` + tenancy.IsStandaloneSequenceSQL + `,
        COALESCE(root.oid = u.table_oid AND (root.relkind = 'r' AND root.relpages BETWEEN 1 AND 128 OR EXISTS (
            SELECT FROM pg_index i JOIN pg_class ic ON ic.oid = i.indexrelid
            WHERE i.indrelid = u.table_oid AND i.indkey[0] = u.column_number AND i.indisvalid AND i.indpred IS NULL
@@ -48,21 +49,25 @@ var plainDefaultPattern = regexp.MustCompile(`^(nextval\('([^']|'')*'::regclass\
 
 // listSequences returns, sorted by name, the sequences that need shares. Those that only supply
 // reference, local or unclassified tables are left out: a migration that inserts a reference
-// row must get the same ID on every cell.
+// row must get the same ID on every cell. So are the standalone ones that are not declared as keys.
 func listSequences(ctx context.Context, q pg.Querier, schema *tenancy.Schema) ([]*sequence, error) {
 	graph := buildReferenceGraph(schema)
 	var (
 		sequences                                       []*sequence
 		name, columnName, expression                    string
-		tableName                                       tenancy.TableName
+		tableName, sequenceName                         tenancy.TableName
 		increment, cacheSize, start, minValue, maxValue int64
-		isCheapToProbe                                  bool
+		isStandalone, isCheapToProbe                    bool
 	)
 	rows, _ := q.Query(ctx, listSequencesSQL)
 	_, err := pgx.ForEachRow(rows, []any{&name, &increment, &cacheSize, &start, &minValue, &maxValue,
-		&tableName.Schema, &tableName.Name, &columnName, &expression, &isCheapToProbe}, func() error {
+		&tableName.Schema, &tableName.Name, &columnName, &expression, &sequenceName.Schema, &sequenceName.Name, &isStandalone, &isCheapToProbe}, func() error {
 		table := schema.GetTable(tableName)
-		if tableName.Name != "" && (table == nil || table.Kind != tenancy.KindOwned && table.Kind != tenancy.KindShared) {
+		needsShare := table != nil && (table.Kind == tenancy.KindOwned || table.Kind == tenancy.KindShared)
+		if isStandalone {
+			needsShare = schema.Sequences.GetKind(sequenceName) == tenancy.SequenceKey
+		}
+		if !needsShare {
 			return nil
 		}
 		if len(sequences) == 0 || sequences[len(sequences)-1].name != name {

@@ -1,5 +1,5 @@
 // Package idrange gives each cell a disjoint range, its share, of every sequence that
-// supplies tenant rows, so that a new ID never equals an ID on another cell.
+// supplies tenant rows or that the tenancy file declares as a key, so that a new ID never equals an ID on another cell.
 //
 // The authority stores one high-water mark per sequence (the ledger), and each cell stores
 // its own shares. A range is recorded in the ledger before a cell uses it and is never

@@ -35,6 +35,7 @@ BEGIN
         ), used_sequence AS (
             SELECT d.objid AS oid FROM fenced_table t
             JOIN pg_depend d ON d.refclassid = 'pg_class'::regclass AND d.refobjid = t.oid AND d.classid = 'pg_class'::regclass
+            WHERE d.deptype = 'i' -- OWNED BY alone does not make a sequence the source of a column's values.
             UNION
             SELECT d.refobjid FROM fenced_table t
             JOIN pg_attrdef a ON a.adrelid = t.oid
@@ -61,11 +62,16 @@ BEGIN
     PERFORM cellshift.offset_sequences(ARRAY(SELECT objid FROM pg_event_trigger_ddl_commands() WHERE classid = 'pg_class'::regclass));
 END
 $$;
+-- The digest of this file, by which a later release replaces the functions.
+COMMENT ON FUNCTION cellshift.offset_sequences IS '@digest@';
 REVOKE ALL ON FUNCTION cellshift.offset_sequences, cellshift.offset_new_sequences FROM PUBLIC;
 
 -- Event triggers fire in name order, and this one must follow the one that fences a new table.
 DO $$
 BEGIN
+    IF to_regnamespace('cellshift_admin') IS NOT NULL THEN
+        RETURN;
+    END IF;
     CREATE EVENT TRIGGER cellshift_zz_offset_new_sequences ON ddl_command_end
         WHEN TAG IN ('CREATE TABLE', 'ALTER TABLE') EXECUTE FUNCTION cellshift.offset_new_sequences();
 EXCEPTION WHEN duplicate_object OR insufficient_privilege THEN

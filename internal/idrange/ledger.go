@@ -67,17 +67,25 @@ type grant struct {
 	share    share
 }
 
+func parseLedger(stored []byte) (*ledger, error) {
+	current := &ledger{Version: ledgerVersion, CellIndexes: map[domain.CellName]int{}, Sequences: map[string]*ledgerEntry{}}
+	if err := decodeLedger(stored, current); err != nil {
+		return nil, err
+	}
+	if current.Version != ledgerVersion {
+		return nil, fmt.Errorf("format version is %d, expected %d", current.Version, ledgerVersion)
+	}
+	return current, nil
+}
+
 func updateLedger(ctx context.Context, store Store, change func(*ledger)) error {
 	err := store.Update(ctx, func(stored []byte) ([]byte, error) {
-		current := ledger{Version: ledgerVersion, CellIndexes: map[domain.CellName]int{}, Sequences: map[string]*ledgerEntry{}}
-		if err := decodeLedger(stored, &current); err != nil {
+		current, err := parseLedger(stored)
+		if err != nil {
 			return nil, err
 		}
-		if current.Version != ledgerVersion {
-			return nil, fmt.Errorf("format version is %d, expected %d", current.Version, ledgerVersion)
-		}
-		change(&current)
-		return encodeLedger(&current)
+		change(current)
+		return encodeLedger(current)
 	})
 	if err != nil {
 		return fmt.Errorf("update sequence ledger: %w", err)

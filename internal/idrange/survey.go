@@ -30,8 +30,23 @@ type survey struct {
 	orderedNames []string
 }
 
-// openSurvey reads a cell. The caller closes the survey's conn.
+// openSurvey installs this package's objects in a cell, and reads it. The caller closes the survey's conn.
 func openSurvey(ctx context.Context, name domain.CellName, dsn domain.DSN, schema *tenancy.Schema) (*survey, error) {
+	current, err := connectSurvey(ctx, name, dsn)
+	if err != nil {
+		return nil, err
+	}
+	if err = current.installObjects(ctx); err == nil {
+		err = current.readCell(ctx, schema, true)
+	}
+	if err != nil {
+		pg.Close(current.conn)
+		return nil, err
+	}
+	return current, nil
+}
+
+func connectSurvey(ctx context.Context, name domain.CellName, dsn domain.DSN) (*survey, error) {
 	config, err := pg.ParseConfig(dsn)
 	if err != nil {
 		return nil, err
@@ -43,23 +58,15 @@ func openSurvey(ctx context.Context, name domain.CellName, dsn domain.DSN, schem
 	if err != nil {
 		return nil, fmt.Errorf("connect to primary: %w", err)
 	}
-	current := &survey{conn: conn, cellName: name}
-	if err := current.readCell(ctx, schema); err != nil {
-		pg.Close(conn)
-		return nil, err
-	}
-	return current, nil
+	return &survey{conn: conn, cellName: name}, nil
 }
 
-func (s *survey) readCell(ctx context.Context, schema *tenancy.Schema) (err error) {
-	if err := s.installObjects(ctx); err != nil {
-		return err
-	}
+func (s *survey) readCell(ctx context.Context, schema *tenancy.Schema, hasShareTable bool) (err error) {
 	s.sequences, err = listSequences(ctx, s.conn, schema)
 	if err != nil {
 		return err
 	}
-	if err := s.readPositions(ctx); err != nil {
+	if err := s.readPositions(ctx, hasShareTable); err != nil {
 		return err
 	}
 	return s.probeColumns(ctx)
@@ -67,7 +74,8 @@ func (s *survey) readCell(ctx context.Context, schema *tenancy.Schema) (err erro
 
 func (s *survey) installObjects(ctx context.Context) error {
 	var isInstalled bool
-	err := s.conn.QueryRow(ctx, `SELECT to_regclass('cellshift.sequence_share') IS NOT NULL AND to_regproc('cellshift.offset_sequences') IS NOT NULL`).Scan(&isInstalled)
+	err := s.conn.QueryRow(ctx, `SELECT to_regclass('cellshift.sequence_share') IS NOT NULL 
+		AND obj_description(to_regproc('cellshift.offset_sequences'), 'pg_proc') IS NOT DISTINCT FROM $1`, installDigest).Scan(&isInstalled)
 	if err != nil || isInstalled {
 		return err
 	}
@@ -78,15 +86,11 @@ func (s *survey) installObjects(ctx context.Context) error {
 }
 
 // readPositions reads the shares and the positions under the share lock, so that they agree.
-func (s *survey) readPositions(ctx context.Context) error {
+func (s *survey) readPositions(ctx context.Context, hasShareTable bool) error {
 	batch := &pgx.Batch{}
-	batch.Queue(`SELECT pg_advisory_xact_lock_shared($1)`, shareLockKey)
-	batch.Queue(`SELECT concat_ws('/', $1::text, (SELECT oid FROM pg_database WHERE datname = current_database()),
-			'cellshift.sequence_share'::regclass::oid, left(pg_walfile_name(pg_current_wal_lsn()), 8)),
-		COALESCE((SELECT cell_index FROM cellshift.sequence_setting), -1)`, s.cellName).
-		QueryRow(func(row pgx.Row) error { return row.Scan(&s.holder, &s.cellIndex) })
-	batch.Queue(`SELECT sequence_name, is_descending, holder, first_value, last_value, base_value, is_ordered
-		FROM cellshift.sequence_share ORDER BY sequence_name COLLATE "C"`).Query(s.scanShares)
+	if hasShareTable {
+		s.queueShareReads(batch)
+	}
 	for _, state := range s.sequences {
 		batch.Queue(`SELECT last_value FROM ` + state.name).QueryRow(func(row pgx.Row) error {
 			var value int64
@@ -96,6 +100,16 @@ func (s *survey) readPositions(ctx context.Context) error {
 		})
 	}
 	return s.conn.SendBatch(ctx, batch).Close()
+}
+
+func (s *survey) queueShareReads(batch *pgx.Batch) {
+	batch.Queue(`SELECT pg_advisory_xact_lock_shared($1)`, shareLockKey)
+	batch.Queue(`SELECT concat_ws('/', $1::text, (SELECT oid FROM pg_database WHERE datname = current_database()),
+			'cellshift.sequence_share'::regclass::oid, left(pg_walfile_name(pg_current_wal_lsn()), 8)),
+		COALESCE((SELECT cell_index FROM cellshift.sequence_setting), -1)`, s.cellName).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&s.holder, &s.cellIndex) })
+	batch.Queue(`SELECT sequence_name, is_descending, holder, first_value, last_value, base_value, is_ordered
+		FROM cellshift.sequence_share ORDER BY sequence_name COLLATE "C"`).Query(s.scanShares)
 }
 
 func (s *survey) scanShares(rows pgx.Rows) error {

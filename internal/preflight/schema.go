@@ -28,9 +28,11 @@ func (r *run) checkSchemas(ctx context.Context) ([]*problem, error) {
 			problems = append(problems, newBlocker("tenancy", fmt.Sprintf("table %s on cell %s has no tenancy rule", name, r.TargetName), ruleRemedy))
 		}
 	}
-	for _, question := range r.SourceSchema.OpenQuestions {
-		problems = append(problems, newBlocker("tenancy", question.Description, question.Remedy))
+	questionProblems, err := r.checkOpenQuestions(ctx)
+	if err != nil {
+		return nil, err
 	}
+	problems = append(problems, questionProblems...)
 	for _, difference := range tenancy.CompareSchemas(r.SourceSchema, r.TargetSchema) {
 		problems = append(problems, newBlocker("schema", difference.String(),
 			fmt.Sprintf("run the same migrations on cells %s and %s", r.SourceName, r.TargetName)))
@@ -55,12 +57,14 @@ func (r *run) checkDefinitions(ctx context.Context) (problems []*problem, err er
 		return nil, err
 	}
 	blocking := result.ListBlocking()
-	remedy := schemadiff.GetRemedy(r.SourceName, r.TargetName, blocking)
+	getRemedy := func(subject schemadiff.Difference) string {
+		return schemadiff.GetRemedy(r.SourceName, r.TargetName, subject, blocking)
+	}
 	for _, difference := range blocking[:min(len(blocking), maxListedDifferences)] {
-		problems = append(problems, newBlocker("schema", difference.Description, remedy))
+		problems = append(problems, newBlocker("schema", difference.Description, getRemedy(difference)))
 	}
 	if len(blocking) > maxListedDifferences {
-		problems = append(problems, newBlocker("schema", fmt.Sprintf("%d more definitions differ", len(blocking)-maxListedDifferences), remedy))
+		problems = append(problems, newBlocker("schema", fmt.Sprintf("%d more definitions differ", len(blocking)-maxListedDifferences), getRemedy(blocking[maxListedDifferences])))
 	}
 	if !r.Thorough {
 		return problems, nil

@@ -25,10 +25,10 @@ var (
 	copyGuard        = newFreezeGuard("SELECT cellshift.admit_copy(%[1]s)")
 )
 
-// findFreezeGuard returns nil unless the tenant is moving, and info is a COPY FROM or can take row locks that a later request of its transaction relies on.
+// findFreezeGuard returns nil unless the tenant is moving, and info is a COPY FROM, or can take row locks or sequence values that a later request relies on.
 func (s *session) findFreezeGuard(info *sqlscan.Statement) *freezeGuard {
 	t := &s.transaction
-	isLockingRead := info.Kind == sqlscan.KindSelect && info.Flags.Has(sqlscan.FlagNeedsPrimary) && t.isExplicit
+	isLockingRead := info.Kind == sqlscan.KindSelect && info.Flags.Has(sqlscan.FlagNeedsPrimary)
 	switch {
 	case !isLockingRead && info.Kind != sqlscan.KindCopyIn, t.isReadOnly, t.isFailed, t.tenant == nil, t.tenant.GetRoute().NextCell == "":
 		return nil

@@ -11,6 +11,7 @@ import (
 	"github.com/cellshift/cellshift/internal/catalog"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 // Version changes with every compared definition that catalog.Catalog does not watch, except for the server's configuration
@@ -101,7 +102,11 @@ func (cache *Cache) Compare(ctx context.Context, source, target Cell) (Result, e
 	if err != nil {
 		return Result{}, err
 	}
-	isAllowed := func(difference Difference) bool { return IsAllowed(source.Schema.AllowedDifferences, difference.Name) }
+	isAllowed := func(difference Difference) bool {
+		// A tenant's sequence exists only where the tenant has been, and a move defines it on the target.
+		sequence, isSequence := difference.getSequence()
+		return isSequence && source.Schema.Sequences.GetKind(sequence) == tenancy.SequenceTenant || IsAllowed(source.Schema.AllowedDifferences, difference.Name)
+	}
 	return Result{
 		Differences: slices.DeleteFunc(slices.Clone(compared.differences), isAllowed), SourceVersion: current.source.version, TargetVersion: current.target.version,
 	}, nil

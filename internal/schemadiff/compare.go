@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 const maxDescriptionLength = 300
@@ -26,12 +27,31 @@ type Difference struct {
 	IsBlocking bool
 }
 
-// GetRemedy returns the advice for differences between two cells.
-func GetRemedy(source, target domain.CellName, differences []Difference) string {
-	const maxListedNames = 5
+// getSequence returns false unless the difference is about a sequence.
+func (difference Difference) getSequence() (tenancy.TableName, bool) {
+	object, _, _ := strings.Cut(difference.Name, ": ")
+	text, isSequence := strings.CutPrefix(object, "sequence ")
+	name, err := tenancy.ParseTableName(text)
+	return name, isSequence && err == nil
+}
+
+// GetRemedy returns the advice for subject, which is one of differences.
+func GetRemedy(source, target domain.CellName, subject Difference, differences []Difference) string {
+	// No exception helps an application that calls nextval on the target.
+	isMissingSequence := func(difference Difference) bool {
+		_, isSequence := difference.getSequence()
+		return isSequence && !strings.Contains(difference.Name, ": ")
+	}
+	if isMissingSequence(subject) {
+		return fmt.Sprintf("create each sequence on cell %s, with the owner and the privileges that it has on cell %s; "+
+			"for one that belongs to a tenant, write `tenant` under `sequences` in the tenancy file, and run `cellshift tenancy apply`", target, source)
+	}
+	const maxListedNames = 20
 	var names []string
-	for _, difference := range differences[:min(len(differences), maxListedNames)] {
-		names = append(names, fmt.Sprintf("%q", difference.Name))
+	for _, difference := range differences {
+		if !isMissingSequence(difference) && len(names) < maxListedNames {
+			names = append(names, fmt.Sprintf("%q", difference.Name))
+		}
 	}
 	return fmt.Sprintf("make cells %s and %s equal; for an intended difference, add its name to the tenancy file (* matches any text), "+
 		"as in allowed_differences: [%s], and run `cellshift tenancy apply`", source, target, strings.Join(names, ", "))

@@ -46,7 +46,8 @@ access_list(object, prefix, owner, acl) AS (
 ),
 plain(object, property, value) AS (
     SELECT object, '', CASE WHEN relkind = 'S' AND EXISTS (
-        SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = r.oid AND deptype IN ('a', 'i')) THEN 'owned' ELSE '' END FROM relation r
+        SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = r.oid AND deptype = 'i'
+        UNION ALL SELECT FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND refobjid = r.oid AND classid = 'pg_attrdef'::regclass) THEN 'owned' ELSE '' END FROM relation r
     UNION ALL SELECT object, '', '' FROM routine
     UNION ALL SELECT object, '', '' FROM data_type
     UNION ALL SELECT 'schema ' || quote_ident(nspname), '', '' FROM namespace

@@ -19,6 +19,12 @@ func TestBatchRebalanceAndDrain(t *testing.T) {
 	require.Equal(t, "cell-2", proposal.Moves[0].Target)
 	require.Len(t, testcluster.RunJSON[moveList](cluster, "cell", "drain", "cell-1", "--dry-run").Moves, 4)
 	requireFailure(t, cluster, "line 3", "move", "submit", cluster.WriteFile("invalid.csv", "tenant,to\nacme,cell-2\nglobex\n"))
+	require.Contains(t, cluster.MustRun("move", "submit", cluster.WriteFile("valid.csv", "tenant,to\nacme,cell-2\n"), "--dry-run"), "acme")
+	dryRun := requireFailure(t, cluster, `the move of tenant "007" would be refused`,
+		"move", "submit", cluster.WriteFile("refused.csv", "tenant,to\nacme,cell-2\n007,cell-2\nglobex,cell-9\n"), "--dry-run", "--json")
+	require.Contains(t, dryRun.Stdout, `"tenant": "007"`)
+	require.Contains(t, dryRun.Stderr, "cell-9")
+	require.NotContains(t, dryRun.Stderr, "acme")
 	require.JSONEq(t, `{"moves": []}`, cluster.MustRun("move", "list", "--json"))
 
 	batchFile := cluster.WriteFile("moves.csv", "tenant,to\nacme,cell-2\nunknown,cell-2\n")

@@ -21,7 +21,7 @@ func TestExitStatusWithoutCluster(t *testing.T) {
 		{"version --json", 0, `"version"`},
 		{"move start --help", 0, "Examples:"},
 		{"completion bash", 0, "complete"},
-		{"move submit - --dry-run --json", 0, `"tenant": "007"`},
+		{"move submit - --dry-run", 1, "CELLSHIFT_ENDPOINTS is not set"},
 		{"move status 42", 1, "CELLSHIFT_ENDPOINTS is not set"},
 		{"move submit missing.csv", 1, "missing.csv"},
 		{"", 2, "needs a command"},

@@ -1411,6 +1411,201 @@ func (x *AddCellResponse) GetDuplicateTenants() []string {
 	return nil
 }
 
+type PlanSequenceJumpsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Change:
+	//
+	//	*PlanSequenceJumpsRequest_Cell
+	//	*PlanSequenceJumpsRequest_TenancyFile
+	Change        isPlanSequenceJumpsRequest_Change `protobuf_oneof:"change"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanSequenceJumpsRequest) Reset() {
+	*x = PlanSequenceJumpsRequest{}
+	mi := &file_cellshift_v1_operator_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanSequenceJumpsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanSequenceJumpsRequest) ProtoMessage() {}
+
+func (x *PlanSequenceJumpsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_operator_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanSequenceJumpsRequest.ProtoReflect.Descriptor instead.
+func (*PlanSequenceJumpsRequest) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *PlanSequenceJumpsRequest) GetChange() isPlanSequenceJumpsRequest_Change {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *PlanSequenceJumpsRequest) GetCell() *AddCellRequest {
+	if x != nil {
+		if x, ok := x.Change.(*PlanSequenceJumpsRequest_Cell); ok {
+			return x.Cell
+		}
+	}
+	return nil
+}
+
+func (x *PlanSequenceJumpsRequest) GetTenancyFile() []byte {
+	if x != nil {
+		if x, ok := x.Change.(*PlanSequenceJumpsRequest_TenancyFile); ok {
+			return x.TenancyFile
+		}
+	}
+	return nil
+}
+
+type isPlanSequenceJumpsRequest_Change interface {
+	isPlanSequenceJumpsRequest_Change()
+}
+
+type PlanSequenceJumpsRequest_Cell struct {
+	Cell *AddCellRequest `protobuf:"bytes,1,opt,name=cell,proto3,oneof"`
+}
+
+type PlanSequenceJumpsRequest_TenancyFile struct {
+	TenancyFile []byte `protobuf:"bytes,2,opt,name=tenancy_file,json=tenancyFile,proto3,oneof"`
+}
+
+func (*PlanSequenceJumpsRequest_Cell) isPlanSequenceJumpsRequest_Change() {}
+
+func (*PlanSequenceJumpsRequest_TenancyFile) isPlanSequenceJumpsRequest_Change() {}
+
+type SequenceJump struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Cell      string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Sequence  string                 `protobuf:"bytes,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	FromValue int64                  `protobuf:"varint,3,opt,name=from_value,json=fromValue,proto3" json:"from_value,omitempty"`
+	// It can differ if a cell issues IDs or gets a share meanwhile.
+	ToValue       int64 `protobuf:"varint,4,opt,name=to_value,json=toValue,proto3" json:"to_value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SequenceJump) Reset() {
+	*x = SequenceJump{}
+	mi := &file_cellshift_v1_operator_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SequenceJump) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SequenceJump) ProtoMessage() {}
+
+func (x *SequenceJump) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_operator_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SequenceJump.ProtoReflect.Descriptor instead.
+func (*SequenceJump) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *SequenceJump) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *SequenceJump) GetSequence() string {
+	if x != nil {
+		return x.Sequence
+	}
+	return ""
+}
+
+func (x *SequenceJump) GetFromValue() int64 {
+	if x != nil {
+		return x.FromValue
+	}
+	return 0
+}
+
+func (x *SequenceJump) GetToValue() int64 {
+	if x != nil {
+		return x.ToValue
+	}
+	return 0
+}
+
+type PlanSequenceJumpsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Jumps         []*SequenceJump        `protobuf:"bytes,1,rep,name=jumps,proto3" json:"jumps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanSequenceJumpsResponse) Reset() {
+	*x = PlanSequenceJumpsResponse{}
+	mi := &file_cellshift_v1_operator_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanSequenceJumpsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanSequenceJumpsResponse) ProtoMessage() {}
+
+func (x *PlanSequenceJumpsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_operator_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanSequenceJumpsResponse.ProtoReflect.Descriptor instead.
+func (*PlanSequenceJumpsResponse) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *PlanSequenceJumpsResponse) GetJumps() []*SequenceJump {
+	if x != nil {
+		return x.Jumps
+	}
+	return nil
+}
+
 type ListCellsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1419,7 +1614,7 @@ type ListCellsRequest struct {
 
 func (x *ListCellsRequest) Reset() {
 	*x = ListCellsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[17]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1626,7 @@ func (x *ListCellsRequest) String() string {
 func (*ListCellsRequest) ProtoMessage() {}
 
 func (x *ListCellsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[17]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1639,7 @@ func (x *ListCellsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCellsRequest.ProtoReflect.Descriptor instead.
 func (*ListCellsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{17}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{20}
 }
 
 type ListCellsResponse struct {
@@ -1456,7 +1651,7 @@ type ListCellsResponse struct {
 
 func (x *ListCellsResponse) Reset() {
 	*x = ListCellsResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[18]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1663,7 @@ func (x *ListCellsResponse) String() string {
 func (*ListCellsResponse) ProtoMessage() {}
 
 func (x *ListCellsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[18]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1676,7 @@ func (x *ListCellsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCellsResponse.ProtoReflect.Descriptor instead.
 func (*ListCellsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{18}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListCellsResponse) GetCells() []*Cell {
@@ -1504,7 +1699,7 @@ type RemoveCellRequest struct {
 
 func (x *RemoveCellRequest) Reset() {
 	*x = RemoveCellRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[19]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1711,7 @@ func (x *RemoveCellRequest) String() string {
 func (*RemoveCellRequest) ProtoMessage() {}
 
 func (x *RemoveCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[19]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1724,7 @@ func (x *RemoveCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveCellRequest.ProtoReflect.Descriptor instead.
 func (*RemoveCellRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{19}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RemoveCellRequest) GetName() string {
@@ -1562,7 +1757,7 @@ type RemoveCellResponse struct {
 
 func (x *RemoveCellResponse) Reset() {
 	*x = RemoveCellResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[20]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1769,7 @@ func (x *RemoveCellResponse) String() string {
 func (*RemoveCellResponse) ProtoMessage() {}
 
 func (x *RemoveCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[20]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1782,7 @@ func (x *RemoveCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveCellResponse.ProtoReflect.Descriptor instead.
 func (*RemoveCellResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{20}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RemoveCellResponse) GetRemovedTenantCount() int64 {
@@ -1612,7 +1807,7 @@ type ProposedMove struct {
 
 func (x *ProposedMove) Reset() {
 	*x = ProposedMove{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[21]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1819,7 @@ func (x *ProposedMove) String() string {
 func (*ProposedMove) ProtoMessage() {}
 
 func (x *ProposedMove) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[21]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1832,7 @@ func (x *ProposedMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposedMove.ProtoReflect.Descriptor instead.
 func (*ProposedMove) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{21}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ProposedMove) GetTenant() string {
@@ -1698,7 +1893,7 @@ type DrainCellRequest struct {
 
 func (x *DrainCellRequest) Reset() {
 	*x = DrainCellRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[22]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1905,7 @@ func (x *DrainCellRequest) String() string {
 func (*DrainCellRequest) ProtoMessage() {}
 
 func (x *DrainCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[22]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1918,7 @@ func (x *DrainCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainCellRequest.ProtoReflect.Descriptor instead.
 func (*DrainCellRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{22}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DrainCellRequest) GetName() string {
@@ -1772,7 +1967,7 @@ type DrainCellResponse struct {
 
 func (x *DrainCellResponse) Reset() {
 	*x = DrainCellResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[23]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1979,7 @@ func (x *DrainCellResponse) String() string {
 func (*DrainCellResponse) ProtoMessage() {}
 
 func (x *DrainCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[23]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1992,7 @@ func (x *DrainCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainCellResponse.ProtoReflect.Descriptor instead.
 func (*DrainCellResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{23}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DrainCellResponse) GetMoves() []*ProposedMove {
@@ -1828,7 +2023,7 @@ type RebalanceRequest struct {
 
 func (x *RebalanceRequest) Reset() {
 	*x = RebalanceRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[24]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +2035,7 @@ func (x *RebalanceRequest) String() string {
 func (*RebalanceRequest) ProtoMessage() {}
 
 func (x *RebalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[24]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +2048,7 @@ func (x *RebalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceRequest.ProtoReflect.Descriptor instead.
 func (*RebalanceRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{24}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RebalanceRequest) GetMetric() LoadMetric {
@@ -1893,7 +2088,7 @@ type RebalanceResponse struct {
 
 func (x *RebalanceResponse) Reset() {
 	*x = RebalanceResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[25]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +2100,7 @@ func (x *RebalanceResponse) String() string {
 func (*RebalanceResponse) ProtoMessage() {}
 
 func (x *RebalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[25]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +2113,7 @@ func (x *RebalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceResponse.ProtoReflect.Descriptor instead.
 func (*RebalanceResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{25}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RebalanceResponse) GetMoves() []*ProposedMove {
@@ -1938,7 +2133,7 @@ type CreateTenantRequest struct {
 
 func (x *CreateTenantRequest) Reset() {
 	*x = CreateTenantRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[26]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2145,7 @@ func (x *CreateTenantRequest) String() string {
 func (*CreateTenantRequest) ProtoMessage() {}
 
 func (x *CreateTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[26]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2158,7 @@ func (x *CreateTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenantRequest.ProtoReflect.Descriptor instead.
 func (*CreateTenantRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{26}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CreateTenantRequest) GetTenant() string {
@@ -1989,7 +2184,7 @@ type CreateTenantResponse struct {
 
 func (x *CreateTenantResponse) Reset() {
 	*x = CreateTenantResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[27]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2196,7 @@ func (x *CreateTenantResponse) String() string {
 func (*CreateTenantResponse) ProtoMessage() {}
 
 func (x *CreateTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[27]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2209,7 @@ func (x *CreateTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenantResponse.ProtoReflect.Descriptor instead.
 func (*CreateTenantResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{27}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CreateTenantResponse) GetRoute() *Route {
@@ -2033,7 +2228,7 @@ type DeleteTenantRequest struct {
 
 func (x *DeleteTenantRequest) Reset() {
 	*x = DeleteTenantRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[28]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2240,7 @@ func (x *DeleteTenantRequest) String() string {
 func (*DeleteTenantRequest) ProtoMessage() {}
 
 func (x *DeleteTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[28]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2253,7 @@ func (x *DeleteTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTenantRequest.ProtoReflect.Descriptor instead.
 func (*DeleteTenantRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{28}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DeleteTenantRequest) GetTenant() string {
@@ -2078,7 +2273,7 @@ type DeleteTenantResponse struct {
 
 func (x *DeleteTenantResponse) Reset() {
 	*x = DeleteTenantResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[29]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2285,7 @@ func (x *DeleteTenantResponse) String() string {
 func (*DeleteTenantResponse) ProtoMessage() {}
 
 func (x *DeleteTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[29]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2298,7 @@ func (x *DeleteTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTenantResponse.ProtoReflect.Descriptor instead.
 func (*DeleteTenantResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{29}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DeleteTenantResponse) GetCell() string {
@@ -2121,7 +2316,7 @@ type BeginMigrationRequest struct {
 
 func (x *BeginMigrationRequest) Reset() {
 	*x = BeginMigrationRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[30]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2328,7 @@ func (x *BeginMigrationRequest) String() string {
 func (*BeginMigrationRequest) ProtoMessage() {}
 
 func (x *BeginMigrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[30]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2341,7 @@ func (x *BeginMigrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginMigrationRequest.ProtoReflect.Descriptor instead.
 func (*BeginMigrationRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{30}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{33}
 }
 
 type BeginMigrationResponse struct {
@@ -2160,7 +2355,7 @@ type BeginMigrationResponse struct {
 
 func (x *BeginMigrationResponse) Reset() {
 	*x = BeginMigrationResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[31]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2172,7 +2367,7 @@ func (x *BeginMigrationResponse) String() string {
 func (*BeginMigrationResponse) ProtoMessage() {}
 
 func (x *BeginMigrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[31]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2185,7 +2380,7 @@ func (x *BeginMigrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginMigrationResponse.ProtoReflect.Descriptor instead.
 func (*BeginMigrationResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{31}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *BeginMigrationResponse) GetId() string {
@@ -2212,7 +2407,7 @@ type EndMigrationRequest struct {
 
 func (x *EndMigrationRequest) Reset() {
 	*x = EndMigrationRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[32]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2224,7 +2419,7 @@ func (x *EndMigrationRequest) String() string {
 func (*EndMigrationRequest) ProtoMessage() {}
 
 func (x *EndMigrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[32]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2237,7 +2432,7 @@ func (x *EndMigrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndMigrationRequest.ProtoReflect.Descriptor instead.
 func (*EndMigrationRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{32}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *EndMigrationRequest) GetId() string {
@@ -2259,7 +2454,7 @@ type EndMigrationResponse struct {
 
 func (x *EndMigrationResponse) Reset() {
 	*x = EndMigrationResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[33]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2466,7 @@ func (x *EndMigrationResponse) String() string {
 func (*EndMigrationResponse) ProtoMessage() {}
 
 func (x *EndMigrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[33]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2479,7 @@ func (x *EndMigrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndMigrationResponse.ProtoReflect.Descriptor instead.
 func (*EndMigrationResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{33}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *EndMigrationResponse) GetDifferences() []string {
@@ -2318,7 +2513,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[34]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2525,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[34]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2538,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{34}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Tenant) GetRoute() *Route {
@@ -2402,7 +2597,7 @@ type ListTenantsRequest struct {
 
 func (x *ListTenantsRequest) Reset() {
 	*x = ListTenantsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[35]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2414,7 +2609,7 @@ func (x *ListTenantsRequest) String() string {
 func (*ListTenantsRequest) ProtoMessage() {}
 
 func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[35]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2427,7 +2622,7 @@ func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsRequest.ProtoReflect.Descriptor instead.
 func (*ListTenantsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{35}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListTenantsRequest) GetCell() string {
@@ -2462,7 +2657,7 @@ type ListTenantsResponse struct {
 
 func (x *ListTenantsResponse) Reset() {
 	*x = ListTenantsResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[36]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2474,7 +2669,7 @@ func (x *ListTenantsResponse) String() string {
 func (*ListTenantsResponse) ProtoMessage() {}
 
 func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[36]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2487,7 +2682,7 @@ func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsResponse.ProtoReflect.Descriptor instead.
 func (*ListTenantsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{36}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListTenantsResponse) GetTenants() []*Tenant {
@@ -2515,7 +2710,7 @@ type PlanMoveRequest struct {
 
 func (x *PlanMoveRequest) Reset() {
 	*x = PlanMoveRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[37]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2527,7 +2722,7 @@ func (x *PlanMoveRequest) String() string {
 func (*PlanMoveRequest) ProtoMessage() {}
 
 func (x *PlanMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[37]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2540,7 +2735,7 @@ func (x *PlanMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanMoveRequest.ProtoReflect.Descriptor instead.
 func (*PlanMoveRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{37}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PlanMoveRequest) GetTenant() string {
@@ -2575,7 +2770,7 @@ type PlanMoveResponse struct {
 
 func (x *PlanMoveResponse) Reset() {
 	*x = PlanMoveResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[38]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2587,7 +2782,7 @@ func (x *PlanMoveResponse) String() string {
 func (*PlanMoveResponse) ProtoMessage() {}
 
 func (x *PlanMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[38]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2600,7 +2795,7 @@ func (x *PlanMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanMoveResponse.ProtoReflect.Descriptor instead.
 func (*PlanMoveResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{38}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PlanMoveResponse) GetSource() string {
@@ -2635,7 +2830,7 @@ type StartMoveRequest struct {
 
 func (x *StartMoveRequest) Reset() {
 	*x = StartMoveRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[39]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +2842,7 @@ func (x *StartMoveRequest) String() string {
 func (*StartMoveRequest) ProtoMessage() {}
 
 func (x *StartMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[39]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +2855,7 @@ func (x *StartMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoveRequest.ProtoReflect.Descriptor instead.
 func (*StartMoveRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{39}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *StartMoveRequest) GetTenant() string {
@@ -2693,7 +2888,7 @@ type StartMovesRequest struct {
 
 func (x *StartMovesRequest) Reset() {
 	*x = StartMovesRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[40]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2705,7 +2900,7 @@ func (x *StartMovesRequest) String() string {
 func (*StartMovesRequest) ProtoMessage() {}
 
 func (x *StartMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[40]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2718,7 +2913,7 @@ func (x *StartMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMovesRequest.ProtoReflect.Descriptor instead.
 func (*StartMovesRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{40}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *StartMovesRequest) GetMoves() []*StartMoveRequest {
@@ -2739,7 +2934,7 @@ type StartMoveResult struct {
 
 func (x *StartMoveResult) Reset() {
 	*x = StartMoveResult{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[41]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2751,7 +2946,7 @@ func (x *StartMoveResult) String() string {
 func (*StartMoveResult) ProtoMessage() {}
 
 func (x *StartMoveResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[41]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2764,7 +2959,7 @@ func (x *StartMoveResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoveResult.ProtoReflect.Descriptor instead.
 func (*StartMoveResult) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{41}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *StartMoveResult) GetTenant() string {
@@ -2798,7 +2993,7 @@ type StartMovesResponse struct {
 
 func (x *StartMovesResponse) Reset() {
 	*x = StartMovesResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[42]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2810,7 +3005,7 @@ func (x *StartMovesResponse) String() string {
 func (*StartMovesResponse) ProtoMessage() {}
 
 func (x *StartMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[42]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2823,7 +3018,7 @@ func (x *StartMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMovesResponse.ProtoReflect.Descriptor instead.
 func (*StartMovesResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{42}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *StartMovesResponse) GetResults() []*StartMoveResult {
@@ -2849,7 +3044,7 @@ type ListMovesRequest struct {
 
 func (x *ListMovesRequest) Reset() {
 	*x = ListMovesRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[43]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2861,7 +3056,7 @@ func (x *ListMovesRequest) String() string {
 func (*ListMovesRequest) ProtoMessage() {}
 
 func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[43]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2874,7 +3069,7 @@ func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesRequest.ProtoReflect.Descriptor instead.
 func (*ListMovesRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{43}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListMovesRequest) GetActiveOnly() bool {
@@ -2915,7 +3110,7 @@ type ListMovesResponse struct {
 
 func (x *ListMovesResponse) Reset() {
 	*x = ListMovesResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[44]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2927,7 +3122,7 @@ func (x *ListMovesResponse) String() string {
 func (*ListMovesResponse) ProtoMessage() {}
 
 func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[44]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2940,7 +3135,7 @@ func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesResponse.ProtoReflect.Descriptor instead.
 func (*ListMovesResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{44}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListMovesResponse) GetMoves() []*Move {
@@ -2963,7 +3158,7 @@ type ProgressSample struct {
 
 func (x *ProgressSample) Reset() {
 	*x = ProgressSample{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[45]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2975,7 +3170,7 @@ func (x *ProgressSample) String() string {
 func (*ProgressSample) ProtoMessage() {}
 
 func (x *ProgressSample) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[45]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2988,7 +3183,7 @@ func (x *ProgressSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressSample.ProtoReflect.Descriptor instead.
 func (*ProgressSample) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{45}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ProgressSample) GetTime() *timestamppb.Timestamp {
@@ -3035,7 +3230,7 @@ type GetMoveHistoryResponse struct {
 
 func (x *GetMoveHistoryResponse) Reset() {
 	*x = GetMoveHistoryResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[46]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3047,7 +3242,7 @@ func (x *GetMoveHistoryResponse) String() string {
 func (*GetMoveHistoryResponse) ProtoMessage() {}
 
 func (x *GetMoveHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[46]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3060,7 +3255,7 @@ func (x *GetMoveHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMoveHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetMoveHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{46}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetMoveHistoryResponse) GetSamples() []*ProgressSample {
@@ -3087,7 +3282,7 @@ type SetMoveLimitsRequest struct {
 
 func (x *SetMoveLimitsRequest) Reset() {
 	*x = SetMoveLimitsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[47]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3099,7 +3294,7 @@ func (x *SetMoveLimitsRequest) String() string {
 func (*SetMoveLimitsRequest) ProtoMessage() {}
 
 func (x *SetMoveLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[47]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3112,7 +3307,7 @@ func (x *SetMoveLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMoveLimitsRequest.ProtoReflect.Descriptor instead.
 func (*SetMoveLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{47}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SetMoveLimitsRequest) GetTenant() string {
@@ -3188,7 +3383,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[48]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3200,7 +3395,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[48]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3213,7 +3408,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{48}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Settings) GetMaxMoves() int32 {
@@ -3287,7 +3482,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[49]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3299,7 +3494,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[49]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3312,7 +3507,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{49}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{52}
 }
 
 type CutoverWindows struct {
@@ -3324,7 +3519,7 @@ type CutoverWindows struct {
 
 func (x *CutoverWindows) Reset() {
 	*x = CutoverWindows{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[50]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3336,7 +3531,7 @@ func (x *CutoverWindows) String() string {
 func (*CutoverWindows) ProtoMessage() {}
 
 func (x *CutoverWindows) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[50]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3349,7 +3544,7 @@ func (x *CutoverWindows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutoverWindows.ProtoReflect.Descriptor instead.
 func (*CutoverWindows) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{50}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *CutoverWindows) GetWindows() []string {
@@ -3376,7 +3571,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[51]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3388,7 +3583,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[51]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3401,7 +3596,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{51}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *UpdateSettingsRequest) GetMaxMoves() int32 {
@@ -3476,7 +3671,7 @@ type SettingsResponse struct {
 
 func (x *SettingsResponse) Reset() {
 	*x = SettingsResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[52]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3488,7 +3683,7 @@ func (x *SettingsResponse) String() string {
 func (*SettingsResponse) ProtoMessage() {}
 
 func (x *SettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[52]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3501,7 +3696,7 @@ func (x *SettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsResponse.ProtoReflect.Descriptor instead.
 func (*SettingsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{52}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SettingsResponse) GetSettings() *Settings {
@@ -3523,7 +3718,7 @@ type Mover struct {
 
 func (x *Mover) Reset() {
 	*x = Mover{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[53]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3535,7 +3730,7 @@ func (x *Mover) String() string {
 func (*Mover) ProtoMessage() {}
 
 func (x *Mover) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[53]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3548,7 +3743,7 @@ func (x *Mover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mover.ProtoReflect.Descriptor instead.
 func (*Mover) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{53}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Mover) GetName() string {
@@ -3587,7 +3782,7 @@ type ListMoversRequest struct {
 
 func (x *ListMoversRequest) Reset() {
 	*x = ListMoversRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[54]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3599,7 +3794,7 @@ func (x *ListMoversRequest) String() string {
 func (*ListMoversRequest) ProtoMessage() {}
 
 func (x *ListMoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[54]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3612,7 +3807,7 @@ func (x *ListMoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMoversRequest.ProtoReflect.Descriptor instead.
 func (*ListMoversRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{54}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{57}
 }
 
 type ListMoversResponse struct {
@@ -3624,7 +3819,7 @@ type ListMoversResponse struct {
 
 func (x *ListMoversResponse) Reset() {
 	*x = ListMoversResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[55]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3636,7 +3831,7 @@ func (x *ListMoversResponse) String() string {
 func (*ListMoversResponse) ProtoMessage() {}
 
 func (x *ListMoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[55]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3649,7 +3844,7 @@ func (x *ListMoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMoversResponse.ProtoReflect.Descriptor instead.
 func (*ListMoversResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{55}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListMoversResponse) GetMovers() []*Mover {
@@ -3670,7 +3865,7 @@ type DrainMoverRequest struct {
 
 func (x *DrainMoverRequest) Reset() {
 	*x = DrainMoverRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[56]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3682,7 +3877,7 @@ func (x *DrainMoverRequest) String() string {
 func (*DrainMoverRequest) ProtoMessage() {}
 
 func (x *DrainMoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[56]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3695,7 +3890,7 @@ func (x *DrainMoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainMoverRequest.ProtoReflect.Descriptor instead.
 func (*DrainMoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{56}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *DrainMoverRequest) GetName() string {
@@ -3720,7 +3915,7 @@ type DrainMoverResponse struct {
 
 func (x *DrainMoverResponse) Reset() {
 	*x = DrainMoverResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[57]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3732,7 +3927,7 @@ func (x *DrainMoverResponse) String() string {
 func (*DrainMoverResponse) ProtoMessage() {}
 
 func (x *DrainMoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[57]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3745,7 +3940,7 @@ func (x *DrainMoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainMoverResponse.ProtoReflect.Descriptor instead.
 func (*DrainMoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{57}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{60}
 }
 
 type Member struct {
@@ -3763,7 +3958,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[58]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3775,7 +3970,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[58]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3788,7 +3983,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{58}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Member) GetName() string {
@@ -3834,7 +4029,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[59]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3846,7 +4041,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[59]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3859,7 +4054,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{59}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{62}
 }
 
 type ListMembersResponse struct {
@@ -3871,7 +4066,7 @@ type ListMembersResponse struct {
 
 func (x *ListMembersResponse) Reset() {
 	*x = ListMembersResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[60]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3883,7 +4078,7 @@ func (x *ListMembersResponse) String() string {
 func (*ListMembersResponse) ProtoMessage() {}
 
 func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[60]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3896,7 +4091,7 @@ func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersResponse.ProtoReflect.Descriptor instead.
 func (*ListMembersResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{60}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ListMembersResponse) GetMembers() []*Member {
@@ -3916,7 +4111,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[61]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3928,7 +4123,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[61]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3941,7 +4136,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{61}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *AddMemberRequest) GetName() string {
@@ -3968,7 +4163,7 @@ type AddMemberResponse struct {
 
 func (x *AddMemberResponse) Reset() {
 	*x = AddMemberResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[62]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3980,7 +4175,7 @@ func (x *AddMemberResponse) String() string {
 func (*AddMemberResponse) ProtoMessage() {}
 
 func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[62]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3993,7 +4188,7 @@ func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberResponse.ProtoReflect.Descriptor instead.
 func (*AddMemberResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{62}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *AddMemberResponse) GetPeers() string {
@@ -4012,7 +4207,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[63]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4024,7 +4219,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[63]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4037,7 +4232,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{63}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -4055,7 +4250,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[64]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4067,7 +4262,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[64]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4080,7 +4275,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{64}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{67}
 }
 
 type BackupRequest struct {
@@ -4091,7 +4286,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[65]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4103,7 +4298,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[65]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4116,7 +4311,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{65}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{68}
 }
 
 type BackupResponse struct {
@@ -4129,7 +4324,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[66]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4141,7 +4336,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[66]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4154,7 +4349,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{66}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *BackupResponse) GetChunk() []byte {
@@ -4173,7 +4368,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[67]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4185,7 +4380,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[67]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4198,7 +4393,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{67}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *RestoreRequest) GetBackup() []byte {
@@ -4221,7 +4416,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[68]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4233,7 +4428,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[68]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4246,7 +4441,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{68}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *RestoreResponse) GetCellCount() int64 {
@@ -4293,7 +4488,7 @@ type AuditEvent struct {
 
 func (x *AuditEvent) Reset() {
 	*x = AuditEvent{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[69]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4305,7 +4500,7 @@ func (x *AuditEvent) String() string {
 func (*AuditEvent) ProtoMessage() {}
 
 func (x *AuditEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[69]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4318,7 +4513,7 @@ func (x *AuditEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEvent.ProtoReflect.Descriptor instead.
 func (*AuditEvent) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{69}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *AuditEvent) GetTime() *timestamppb.Timestamp {
@@ -4366,7 +4561,7 @@ type ListAuditEventsRequest struct {
 
 func (x *ListAuditEventsRequest) Reset() {
 	*x = ListAuditEventsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[70]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4378,7 +4573,7 @@ func (x *ListAuditEventsRequest) String() string {
 func (*ListAuditEventsRequest) ProtoMessage() {}
 
 func (x *ListAuditEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[70]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4391,7 +4586,7 @@ func (x *ListAuditEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditEventsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{70}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ListAuditEventsRequest) GetLimit() int32 {
@@ -4411,7 +4606,7 @@ type ListAuditEventsResponse struct {
 
 func (x *ListAuditEventsResponse) Reset() {
 	*x = ListAuditEventsResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[71]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4423,7 +4618,7 @@ func (x *ListAuditEventsResponse) String() string {
 func (*ListAuditEventsResponse) ProtoMessage() {}
 
 func (x *ListAuditEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[71]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4436,7 +4631,7 @@ func (x *ListAuditEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditEventsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{71}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ListAuditEventsResponse) GetEvents() []*AuditEvent {
@@ -4553,7 +4748,19 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\x0fAddCellResponse\x12&\n" +
 	"\x04cell\x18\x01 \x01(\v2\x12.cellshift.v1.CellR\x04cell\x121\n" +
 	"\bproblems\x18\x02 \x03(\v2\x15.cellshift.v1.ProblemR\bproblems\x12+\n" +
-	"\x11duplicate_tenants\x18\x03 \x03(\tR\x10duplicateTenants\"\x12\n" +
+	"\x11duplicate_tenants\x18\x03 \x03(\tR\x10duplicateTenants\"}\n" +
+	"\x18PlanSequenceJumpsRequest\x122\n" +
+	"\x04cell\x18\x01 \x01(\v2\x1c.cellshift.v1.AddCellRequestH\x00R\x04cell\x12#\n" +
+	"\ftenancy_file\x18\x02 \x01(\fH\x00R\vtenancyFileB\b\n" +
+	"\x06change\"x\n" +
+	"\fSequenceJump\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\tR\bsequence\x12\x1d\n" +
+	"\n" +
+	"from_value\x18\x03 \x01(\x03R\tfromValue\x12\x19\n" +
+	"\bto_value\x18\x04 \x01(\x03R\atoValue\"M\n" +
+	"\x19PlanSequenceJumpsResponse\x120\n" +
+	"\x05jumps\x18\x01 \x03(\v2\x1a.cellshift.v1.SequenceJumpR\x05jumps\"\x12\n" +
 	"\x10ListCellsRequest\"=\n" +
 	"\x11ListCellsResponse\x12(\n" +
 	"\x05cells\x18\x01 \x03(\v2\x12.cellshift.v1.CellR\x05cells\"b\n" +
@@ -4770,13 +4977,14 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"LoadMetric\x12\x1b\n" +
 	"\x17LOAD_METRIC_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10LOAD_METRIC_SIZE\x10\x01\x12\x16\n" +
-	"\x12LOAD_METRIC_WRITES\x10\x022\xc7\x18\n" +
+	"\x12LOAD_METRIC_WRITES\x10\x022\xfd\x19\n" +
 	"\x0fOperatorService\x12L\n" +
 	"\tGetAccess\x12\x1e.cellshift.v1.GetAccessRequest\x1a\x1f.cellshift.v1.GetAccessResponse\x12U\n" +
 	"\fApplyTenancy\x12!.cellshift.v1.ApplyTenancyRequest\x1a\".cellshift.v1.ApplyTenancyResponse\x12O\n" +
 	"\n" +
 	"GetTenancy\x12\x1f.cellshift.v1.GetTenancyRequest\x1a .cellshift.v1.GetTenancyResponse\x12F\n" +
-	"\aAddCell\x12\x1c.cellshift.v1.AddCellRequest\x1a\x1d.cellshift.v1.AddCellResponse\x12L\n" +
+	"\aAddCell\x12\x1c.cellshift.v1.AddCellRequest\x1a\x1d.cellshift.v1.AddCellResponse\x12d\n" +
+	"\x11PlanSequenceJumps\x12&.cellshift.v1.PlanSequenceJumpsRequest\x1a'.cellshift.v1.PlanSequenceJumpsResponse\x12L\n" +
 	"\tListCells\x12\x1e.cellshift.v1.ListCellsRequest\x1a\x1f.cellshift.v1.ListCellsResponse\x12O\n" +
 	"\n" +
 	"RemoveCell\x12\x1f.cellshift.v1.RemoveCellRequest\x1a .cellshift.v1.RemoveCellResponse\x12L\n" +
@@ -4790,7 +4998,8 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\bPlanMove\x12\x1d.cellshift.v1.PlanMoveRequest\x1a\x1e.cellshift.v1.PlanMoveResponse\x12G\n" +
 	"\tStartMove\x12\x1e.cellshift.v1.StartMoveRequest\x1a\x1a.cellshift.v1.MoveResponse\x12O\n" +
 	"\n" +
-	"StartMoves\x12\x1f.cellshift.v1.StartMovesRequest\x1a .cellshift.v1.StartMovesResponse\x12@\n" +
+	"StartMoves\x12\x1f.cellshift.v1.StartMovesRequest\x1a .cellshift.v1.StartMovesResponse\x12N\n" +
+	"\tPlanBatch\x12\x1f.cellshift.v1.StartMovesRequest\x1a .cellshift.v1.StartMovesResponse\x12@\n" +
 	"\aGetMove\x12\x19.cellshift.v1.MoveRequest\x1a\x1a.cellshift.v1.MoveResponse\x12L\n" +
 	"\tListMoves\x12\x1e.cellshift.v1.ListMovesRequest\x1a\x1f.cellshift.v1.ListMovesResponse\x12D\n" +
 	"\tWatchMove\x12\x19.cellshift.v1.MoveRequest\x1a\x1a.cellshift.v1.MoveResponse0\x01\x12Q\n" +
@@ -4834,242 +5043,251 @@ func file_cellshift_v1_operator_proto_rawDescGZIP() []byte {
 }
 
 var file_cellshift_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cellshift_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
+var file_cellshift_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
 var file_cellshift_v1_operator_proto_goTypes = []any{
-	(CutoverMode)(0),                // 0: cellshift.v1.CutoverMode
-	(DeadlineState)(0),              // 1: cellshift.v1.DeadlineState
-	(LoadMetric)(0),                 // 2: cellshift.v1.LoadMetric
-	(*GetAccessRequest)(nil),        // 3: cellshift.v1.GetAccessRequest
-	(*GetAccessResponse)(nil),       // 4: cellshift.v1.GetAccessResponse
-	(*MoveOptions)(nil),             // 5: cellshift.v1.MoveOptions
-	(*PhaseChange)(nil),             // 6: cellshift.v1.PhaseChange
-	(*CutoverAttempt)(nil),          // 7: cellshift.v1.CutoverAttempt
-	(*ReverseStatus)(nil),           // 8: cellshift.v1.ReverseStatus
-	(*DeadlineStatus)(nil),          // 9: cellshift.v1.DeadlineStatus
-	(*Move)(nil),                    // 10: cellshift.v1.Move
-	(*MoveRequest)(nil),             // 11: cellshift.v1.MoveRequest
-	(*MoveResponse)(nil),            // 12: cellshift.v1.MoveResponse
-	(*ApplyTenancyRequest)(nil),     // 13: cellshift.v1.ApplyTenancyRequest
-	(*ApplyTenancyResponse)(nil),    // 14: cellshift.v1.ApplyTenancyResponse
-	(*GetTenancyRequest)(nil),       // 15: cellshift.v1.GetTenancyRequest
-	(*GetTenancyResponse)(nil),      // 16: cellshift.v1.GetTenancyResponse
-	(*Cell)(nil),                    // 17: cellshift.v1.Cell
-	(*AddCellRequest)(nil),          // 18: cellshift.v1.AddCellRequest
-	(*AddCellResponse)(nil),         // 19: cellshift.v1.AddCellResponse
-	(*ListCellsRequest)(nil),        // 20: cellshift.v1.ListCellsRequest
-	(*ListCellsResponse)(nil),       // 21: cellshift.v1.ListCellsResponse
-	(*RemoveCellRequest)(nil),       // 22: cellshift.v1.RemoveCellRequest
-	(*RemoveCellResponse)(nil),      // 23: cellshift.v1.RemoveCellResponse
-	(*ProposedMove)(nil),            // 24: cellshift.v1.ProposedMove
-	(*DrainCellRequest)(nil),        // 25: cellshift.v1.DrainCellRequest
-	(*DrainCellResponse)(nil),       // 26: cellshift.v1.DrainCellResponse
-	(*RebalanceRequest)(nil),        // 27: cellshift.v1.RebalanceRequest
-	(*RebalanceResponse)(nil),       // 28: cellshift.v1.RebalanceResponse
-	(*CreateTenantRequest)(nil),     // 29: cellshift.v1.CreateTenantRequest
-	(*CreateTenantResponse)(nil),    // 30: cellshift.v1.CreateTenantResponse
-	(*DeleteTenantRequest)(nil),     // 31: cellshift.v1.DeleteTenantRequest
-	(*DeleteTenantResponse)(nil),    // 32: cellshift.v1.DeleteTenantResponse
-	(*BeginMigrationRequest)(nil),   // 33: cellshift.v1.BeginMigrationRequest
-	(*BeginMigrationResponse)(nil),  // 34: cellshift.v1.BeginMigrationResponse
-	(*EndMigrationRequest)(nil),     // 35: cellshift.v1.EndMigrationRequest
-	(*EndMigrationResponse)(nil),    // 36: cellshift.v1.EndMigrationResponse
-	(*Tenant)(nil),                  // 37: cellshift.v1.Tenant
-	(*ListTenantsRequest)(nil),      // 38: cellshift.v1.ListTenantsRequest
-	(*ListTenantsResponse)(nil),     // 39: cellshift.v1.ListTenantsResponse
-	(*PlanMoveRequest)(nil),         // 40: cellshift.v1.PlanMoveRequest
-	(*PlanMoveResponse)(nil),        // 41: cellshift.v1.PlanMoveResponse
-	(*StartMoveRequest)(nil),        // 42: cellshift.v1.StartMoveRequest
-	(*StartMovesRequest)(nil),       // 43: cellshift.v1.StartMovesRequest
-	(*StartMoveResult)(nil),         // 44: cellshift.v1.StartMoveResult
-	(*StartMovesResponse)(nil),      // 45: cellshift.v1.StartMovesResponse
-	(*ListMovesRequest)(nil),        // 46: cellshift.v1.ListMovesRequest
-	(*ListMovesResponse)(nil),       // 47: cellshift.v1.ListMovesResponse
-	(*ProgressSample)(nil),          // 48: cellshift.v1.ProgressSample
-	(*GetMoveHistoryResponse)(nil),  // 49: cellshift.v1.GetMoveHistoryResponse
-	(*SetMoveLimitsRequest)(nil),    // 50: cellshift.v1.SetMoveLimitsRequest
-	(*Settings)(nil),                // 51: cellshift.v1.Settings
-	(*GetSettingsRequest)(nil),      // 52: cellshift.v1.GetSettingsRequest
-	(*CutoverWindows)(nil),          // 53: cellshift.v1.CutoverWindows
-	(*UpdateSettingsRequest)(nil),   // 54: cellshift.v1.UpdateSettingsRequest
-	(*SettingsResponse)(nil),        // 55: cellshift.v1.SettingsResponse
-	(*Mover)(nil),                   // 56: cellshift.v1.Mover
-	(*ListMoversRequest)(nil),       // 57: cellshift.v1.ListMoversRequest
-	(*ListMoversResponse)(nil),      // 58: cellshift.v1.ListMoversResponse
-	(*DrainMoverRequest)(nil),       // 59: cellshift.v1.DrainMoverRequest
-	(*DrainMoverResponse)(nil),      // 60: cellshift.v1.DrainMoverResponse
-	(*Member)(nil),                  // 61: cellshift.v1.Member
-	(*ListMembersRequest)(nil),      // 62: cellshift.v1.ListMembersRequest
-	(*ListMembersResponse)(nil),     // 63: cellshift.v1.ListMembersResponse
-	(*AddMemberRequest)(nil),        // 64: cellshift.v1.AddMemberRequest
-	(*AddMemberResponse)(nil),       // 65: cellshift.v1.AddMemberResponse
-	(*RemoveMemberRequest)(nil),     // 66: cellshift.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),    // 67: cellshift.v1.RemoveMemberResponse
-	(*BackupRequest)(nil),           // 68: cellshift.v1.BackupRequest
-	(*BackupResponse)(nil),          // 69: cellshift.v1.BackupResponse
-	(*RestoreRequest)(nil),          // 70: cellshift.v1.RestoreRequest
-	(*RestoreResponse)(nil),         // 71: cellshift.v1.RestoreResponse
-	(*AuditEvent)(nil),              // 72: cellshift.v1.AuditEvent
-	(*ListAuditEventsRequest)(nil),  // 73: cellshift.v1.ListAuditEventsRequest
-	(*ListAuditEventsResponse)(nil), // 74: cellshift.v1.ListAuditEventsResponse
-	(CollisionPolicy)(0),            // 75: cellshift.v1.CollisionPolicy
-	(*Limits)(nil),                  // 76: cellshift.v1.Limits
-	(Phase)(0),                      // 77: cellshift.v1.Phase
-	(*timestamppb.Timestamp)(nil),   // 78: google.protobuf.Timestamp
-	(*CutoverTimeline)(nil),         // 79: cellshift.v1.CutoverTimeline
-	(*Progress)(nil),                // 80: cellshift.v1.Progress
-	(*CopyAudit)(nil),               // 81: cellshift.v1.CopyAudit
-	(*Problem)(nil),                 // 82: cellshift.v1.Problem
-	(*CellAddress)(nil),             // 83: cellshift.v1.CellAddress
-	(*Route)(nil),                   // 84: cellshift.v1.Route
-	(*Plan)(nil),                    // 85: cellshift.v1.Plan
-	(*durationpb.Duration)(nil),     // 86: google.protobuf.Duration
+	(CutoverMode)(0),                  // 0: cellshift.v1.CutoverMode
+	(DeadlineState)(0),                // 1: cellshift.v1.DeadlineState
+	(LoadMetric)(0),                   // 2: cellshift.v1.LoadMetric
+	(*GetAccessRequest)(nil),          // 3: cellshift.v1.GetAccessRequest
+	(*GetAccessResponse)(nil),         // 4: cellshift.v1.GetAccessResponse
+	(*MoveOptions)(nil),               // 5: cellshift.v1.MoveOptions
+	(*PhaseChange)(nil),               // 6: cellshift.v1.PhaseChange
+	(*CutoverAttempt)(nil),            // 7: cellshift.v1.CutoverAttempt
+	(*ReverseStatus)(nil),             // 8: cellshift.v1.ReverseStatus
+	(*DeadlineStatus)(nil),            // 9: cellshift.v1.DeadlineStatus
+	(*Move)(nil),                      // 10: cellshift.v1.Move
+	(*MoveRequest)(nil),               // 11: cellshift.v1.MoveRequest
+	(*MoveResponse)(nil),              // 12: cellshift.v1.MoveResponse
+	(*ApplyTenancyRequest)(nil),       // 13: cellshift.v1.ApplyTenancyRequest
+	(*ApplyTenancyResponse)(nil),      // 14: cellshift.v1.ApplyTenancyResponse
+	(*GetTenancyRequest)(nil),         // 15: cellshift.v1.GetTenancyRequest
+	(*GetTenancyResponse)(nil),        // 16: cellshift.v1.GetTenancyResponse
+	(*Cell)(nil),                      // 17: cellshift.v1.Cell
+	(*AddCellRequest)(nil),            // 18: cellshift.v1.AddCellRequest
+	(*AddCellResponse)(nil),           // 19: cellshift.v1.AddCellResponse
+	(*PlanSequenceJumpsRequest)(nil),  // 20: cellshift.v1.PlanSequenceJumpsRequest
+	(*SequenceJump)(nil),              // 21: cellshift.v1.SequenceJump
+	(*PlanSequenceJumpsResponse)(nil), // 22: cellshift.v1.PlanSequenceJumpsResponse
+	(*ListCellsRequest)(nil),          // 23: cellshift.v1.ListCellsRequest
+	(*ListCellsResponse)(nil),         // 24: cellshift.v1.ListCellsResponse
+	(*RemoveCellRequest)(nil),         // 25: cellshift.v1.RemoveCellRequest
+	(*RemoveCellResponse)(nil),        // 26: cellshift.v1.RemoveCellResponse
+	(*ProposedMove)(nil),              // 27: cellshift.v1.ProposedMove
+	(*DrainCellRequest)(nil),          // 28: cellshift.v1.DrainCellRequest
+	(*DrainCellResponse)(nil),         // 29: cellshift.v1.DrainCellResponse
+	(*RebalanceRequest)(nil),          // 30: cellshift.v1.RebalanceRequest
+	(*RebalanceResponse)(nil),         // 31: cellshift.v1.RebalanceResponse
+	(*CreateTenantRequest)(nil),       // 32: cellshift.v1.CreateTenantRequest
+	(*CreateTenantResponse)(nil),      // 33: cellshift.v1.CreateTenantResponse
+	(*DeleteTenantRequest)(nil),       // 34: cellshift.v1.DeleteTenantRequest
+	(*DeleteTenantResponse)(nil),      // 35: cellshift.v1.DeleteTenantResponse
+	(*BeginMigrationRequest)(nil),     // 36: cellshift.v1.BeginMigrationRequest
+	(*BeginMigrationResponse)(nil),    // 37: cellshift.v1.BeginMigrationResponse
+	(*EndMigrationRequest)(nil),       // 38: cellshift.v1.EndMigrationRequest
+	(*EndMigrationResponse)(nil),      // 39: cellshift.v1.EndMigrationResponse
+	(*Tenant)(nil),                    // 40: cellshift.v1.Tenant
+	(*ListTenantsRequest)(nil),        // 41: cellshift.v1.ListTenantsRequest
+	(*ListTenantsResponse)(nil),       // 42: cellshift.v1.ListTenantsResponse
+	(*PlanMoveRequest)(nil),           // 43: cellshift.v1.PlanMoveRequest
+	(*PlanMoveResponse)(nil),          // 44: cellshift.v1.PlanMoveResponse
+	(*StartMoveRequest)(nil),          // 45: cellshift.v1.StartMoveRequest
+	(*StartMovesRequest)(nil),         // 46: cellshift.v1.StartMovesRequest
+	(*StartMoveResult)(nil),           // 47: cellshift.v1.StartMoveResult
+	(*StartMovesResponse)(nil),        // 48: cellshift.v1.StartMovesResponse
+	(*ListMovesRequest)(nil),          // 49: cellshift.v1.ListMovesRequest
+	(*ListMovesResponse)(nil),         // 50: cellshift.v1.ListMovesResponse
+	(*ProgressSample)(nil),            // 51: cellshift.v1.ProgressSample
+	(*GetMoveHistoryResponse)(nil),    // 52: cellshift.v1.GetMoveHistoryResponse
+	(*SetMoveLimitsRequest)(nil),      // 53: cellshift.v1.SetMoveLimitsRequest
+	(*Settings)(nil),                  // 54: cellshift.v1.Settings
+	(*GetSettingsRequest)(nil),        // 55: cellshift.v1.GetSettingsRequest
+	(*CutoverWindows)(nil),            // 56: cellshift.v1.CutoverWindows
+	(*UpdateSettingsRequest)(nil),     // 57: cellshift.v1.UpdateSettingsRequest
+	(*SettingsResponse)(nil),          // 58: cellshift.v1.SettingsResponse
+	(*Mover)(nil),                     // 59: cellshift.v1.Mover
+	(*ListMoversRequest)(nil),         // 60: cellshift.v1.ListMoversRequest
+	(*ListMoversResponse)(nil),        // 61: cellshift.v1.ListMoversResponse
+	(*DrainMoverRequest)(nil),         // 62: cellshift.v1.DrainMoverRequest
+	(*DrainMoverResponse)(nil),        // 63: cellshift.v1.DrainMoverResponse
+	(*Member)(nil),                    // 64: cellshift.v1.Member
+	(*ListMembersRequest)(nil),        // 65: cellshift.v1.ListMembersRequest
+	(*ListMembersResponse)(nil),       // 66: cellshift.v1.ListMembersResponse
+	(*AddMemberRequest)(nil),          // 67: cellshift.v1.AddMemberRequest
+	(*AddMemberResponse)(nil),         // 68: cellshift.v1.AddMemberResponse
+	(*RemoveMemberRequest)(nil),       // 69: cellshift.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),      // 70: cellshift.v1.RemoveMemberResponse
+	(*BackupRequest)(nil),             // 71: cellshift.v1.BackupRequest
+	(*BackupResponse)(nil),            // 72: cellshift.v1.BackupResponse
+	(*RestoreRequest)(nil),            // 73: cellshift.v1.RestoreRequest
+	(*RestoreResponse)(nil),           // 74: cellshift.v1.RestoreResponse
+	(*AuditEvent)(nil),                // 75: cellshift.v1.AuditEvent
+	(*ListAuditEventsRequest)(nil),    // 76: cellshift.v1.ListAuditEventsRequest
+	(*ListAuditEventsResponse)(nil),   // 77: cellshift.v1.ListAuditEventsResponse
+	(CollisionPolicy)(0),              // 78: cellshift.v1.CollisionPolicy
+	(*Limits)(nil),                    // 79: cellshift.v1.Limits
+	(Phase)(0),                        // 80: cellshift.v1.Phase
+	(*timestamppb.Timestamp)(nil),     // 81: google.protobuf.Timestamp
+	(*CutoverTimeline)(nil),           // 82: cellshift.v1.CutoverTimeline
+	(*Progress)(nil),                  // 83: cellshift.v1.Progress
+	(*CopyAudit)(nil),                 // 84: cellshift.v1.CopyAudit
+	(*Problem)(nil),                   // 85: cellshift.v1.Problem
+	(*CellAddress)(nil),               // 86: cellshift.v1.CellAddress
+	(*Route)(nil),                     // 87: cellshift.v1.Route
+	(*Plan)(nil),                      // 88: cellshift.v1.Plan
+	(*durationpb.Duration)(nil),       // 89: google.protobuf.Duration
 }
 var file_cellshift_v1_operator_proto_depIdxs = []int32{
 	0,   // 0: cellshift.v1.MoveOptions.cutover:type_name -> cellshift.v1.CutoverMode
-	75,  // 1: cellshift.v1.MoveOptions.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	76,  // 2: cellshift.v1.MoveOptions.limits:type_name -> cellshift.v1.Limits
-	77,  // 3: cellshift.v1.PhaseChange.phase:type_name -> cellshift.v1.Phase
-	78,  // 4: cellshift.v1.PhaseChange.time:type_name -> google.protobuf.Timestamp
-	79,  // 5: cellshift.v1.CutoverAttempt.timeline:type_name -> cellshift.v1.CutoverTimeline
-	78,  // 6: cellshift.v1.CutoverAttempt.time:type_name -> google.protobuf.Timestamp
-	77,  // 7: cellshift.v1.ReverseStatus.phase:type_name -> cellshift.v1.Phase
-	80,  // 8: cellshift.v1.ReverseStatus.progress:type_name -> cellshift.v1.Progress
-	78,  // 9: cellshift.v1.ReverseStatus.expire_time:type_name -> google.protobuf.Timestamp
+	78,  // 1: cellshift.v1.MoveOptions.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	79,  // 2: cellshift.v1.MoveOptions.limits:type_name -> cellshift.v1.Limits
+	80,  // 3: cellshift.v1.PhaseChange.phase:type_name -> cellshift.v1.Phase
+	81,  // 4: cellshift.v1.PhaseChange.time:type_name -> google.protobuf.Timestamp
+	82,  // 5: cellshift.v1.CutoverAttempt.timeline:type_name -> cellshift.v1.CutoverTimeline
+	81,  // 6: cellshift.v1.CutoverAttempt.time:type_name -> google.protobuf.Timestamp
+	80,  // 7: cellshift.v1.ReverseStatus.phase:type_name -> cellshift.v1.Phase
+	83,  // 8: cellshift.v1.ReverseStatus.progress:type_name -> cellshift.v1.Progress
+	81,  // 9: cellshift.v1.ReverseStatus.expire_time:type_name -> google.protobuf.Timestamp
 	1,   // 10: cellshift.v1.DeadlineStatus.state:type_name -> cellshift.v1.DeadlineState
-	78,  // 11: cellshift.v1.DeadlineStatus.expected_finish_time:type_name -> google.protobuf.Timestamp
-	77,  // 12: cellshift.v1.Move.phase:type_name -> cellshift.v1.Phase
+	81,  // 11: cellshift.v1.DeadlineStatus.expected_finish_time:type_name -> google.protobuf.Timestamp
+	80,  // 12: cellshift.v1.Move.phase:type_name -> cellshift.v1.Phase
 	5,   // 13: cellshift.v1.Move.options:type_name -> cellshift.v1.MoveOptions
-	80,  // 14: cellshift.v1.Move.progress:type_name -> cellshift.v1.Progress
+	83,  // 14: cellshift.v1.Move.progress:type_name -> cellshift.v1.Progress
 	7,   // 15: cellshift.v1.Move.attempts:type_name -> cellshift.v1.CutoverAttempt
 	6,   // 16: cellshift.v1.Move.phase_changes:type_name -> cellshift.v1.PhaseChange
-	78,  // 17: cellshift.v1.Move.create_time:type_name -> google.protobuf.Timestamp
-	78,  // 18: cellshift.v1.Move.finish_time:type_name -> google.protobuf.Timestamp
+	81,  // 17: cellshift.v1.Move.create_time:type_name -> google.protobuf.Timestamp
+	81,  // 18: cellshift.v1.Move.finish_time:type_name -> google.protobuf.Timestamp
 	8,   // 19: cellshift.v1.Move.reverse:type_name -> cellshift.v1.ReverseStatus
-	81,  // 20: cellshift.v1.Move.copy_audits:type_name -> cellshift.v1.CopyAudit
+	84,  // 20: cellshift.v1.Move.copy_audits:type_name -> cellshift.v1.CopyAudit
 	9,   // 21: cellshift.v1.Move.deadline:type_name -> cellshift.v1.DeadlineStatus
 	10,  // 22: cellshift.v1.MoveResponse.move:type_name -> cellshift.v1.Move
-	82,  // 23: cellshift.v1.ApplyTenancyResponse.problems:type_name -> cellshift.v1.Problem
-	83,  // 24: cellshift.v1.Cell.address:type_name -> cellshift.v1.CellAddress
+	85,  // 23: cellshift.v1.ApplyTenancyResponse.problems:type_name -> cellshift.v1.Problem
+	86,  // 24: cellshift.v1.Cell.address:type_name -> cellshift.v1.CellAddress
 	17,  // 25: cellshift.v1.AddCellResponse.cell:type_name -> cellshift.v1.Cell
-	82,  // 26: cellshift.v1.AddCellResponse.problems:type_name -> cellshift.v1.Problem
-	17,  // 27: cellshift.v1.ListCellsResponse.cells:type_name -> cellshift.v1.Cell
-	5,   // 28: cellshift.v1.DrainCellRequest.options:type_name -> cellshift.v1.MoveOptions
-	24,  // 29: cellshift.v1.DrainCellResponse.moves:type_name -> cellshift.v1.ProposedMove
-	2,   // 30: cellshift.v1.RebalanceRequest.metric:type_name -> cellshift.v1.LoadMetric
-	5,   // 31: cellshift.v1.RebalanceRequest.options:type_name -> cellshift.v1.MoveOptions
-	24,  // 32: cellshift.v1.RebalanceResponse.moves:type_name -> cellshift.v1.ProposedMove
-	84,  // 33: cellshift.v1.CreateTenantResponse.route:type_name -> cellshift.v1.Route
-	83,  // 34: cellshift.v1.BeginMigrationResponse.cells:type_name -> cellshift.v1.CellAddress
-	84,  // 35: cellshift.v1.Tenant.route:type_name -> cellshift.v1.Route
-	77,  // 36: cellshift.v1.Tenant.phase:type_name -> cellshift.v1.Phase
-	2,   // 37: cellshift.v1.ListTenantsRequest.order:type_name -> cellshift.v1.LoadMetric
-	37,  // 38: cellshift.v1.ListTenantsResponse.tenants:type_name -> cellshift.v1.Tenant
-	75,  // 39: cellshift.v1.PlanMoveRequest.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	85,  // 40: cellshift.v1.PlanMoveResponse.plan:type_name -> cellshift.v1.Plan
-	5,   // 41: cellshift.v1.StartMoveRequest.options:type_name -> cellshift.v1.MoveOptions
-	42,  // 42: cellshift.v1.StartMovesRequest.moves:type_name -> cellshift.v1.StartMoveRequest
-	10,  // 43: cellshift.v1.StartMoveResult.move:type_name -> cellshift.v1.Move
-	44,  // 44: cellshift.v1.StartMovesResponse.results:type_name -> cellshift.v1.StartMoveResult
-	10,  // 45: cellshift.v1.ListMovesResponse.moves:type_name -> cellshift.v1.Move
-	78,  // 46: cellshift.v1.ProgressSample.time:type_name -> google.protobuf.Timestamp
-	48,  // 47: cellshift.v1.GetMoveHistoryResponse.samples:type_name -> cellshift.v1.ProgressSample
-	78,  // 48: cellshift.v1.SetMoveLimitsRequest.deadline:type_name -> google.protobuf.Timestamp
-	86,  // 49: cellshift.v1.Settings.reverse_duration:type_name -> google.protobuf.Duration
-	86,  // 50: cellshift.v1.Settings.max_pause:type_name -> google.protobuf.Duration
-	53,  // 51: cellshift.v1.UpdateSettingsRequest.cutover_windows:type_name -> cellshift.v1.CutoverWindows
-	86,  // 52: cellshift.v1.UpdateSettingsRequest.reverse_duration:type_name -> google.protobuf.Duration
-	86,  // 53: cellshift.v1.UpdateSettingsRequest.max_pause:type_name -> google.protobuf.Duration
-	51,  // 54: cellshift.v1.SettingsResponse.settings:type_name -> cellshift.v1.Settings
-	56,  // 55: cellshift.v1.ListMoversResponse.movers:type_name -> cellshift.v1.Mover
-	61,  // 56: cellshift.v1.ListMembersResponse.members:type_name -> cellshift.v1.Member
-	84,  // 57: cellshift.v1.RestoreResponse.advanced_routes:type_name -> cellshift.v1.Route
-	78,  // 58: cellshift.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
-	72,  // 59: cellshift.v1.ListAuditEventsResponse.events:type_name -> cellshift.v1.AuditEvent
-	3,   // 60: cellshift.v1.OperatorService.GetAccess:input_type -> cellshift.v1.GetAccessRequest
-	13,  // 61: cellshift.v1.OperatorService.ApplyTenancy:input_type -> cellshift.v1.ApplyTenancyRequest
-	15,  // 62: cellshift.v1.OperatorService.GetTenancy:input_type -> cellshift.v1.GetTenancyRequest
-	18,  // 63: cellshift.v1.OperatorService.AddCell:input_type -> cellshift.v1.AddCellRequest
-	20,  // 64: cellshift.v1.OperatorService.ListCells:input_type -> cellshift.v1.ListCellsRequest
-	22,  // 65: cellshift.v1.OperatorService.RemoveCell:input_type -> cellshift.v1.RemoveCellRequest
-	25,  // 66: cellshift.v1.OperatorService.DrainCell:input_type -> cellshift.v1.DrainCellRequest
-	27,  // 67: cellshift.v1.OperatorService.Rebalance:input_type -> cellshift.v1.RebalanceRequest
-	29,  // 68: cellshift.v1.OperatorService.CreateTenant:input_type -> cellshift.v1.CreateTenantRequest
-	31,  // 69: cellshift.v1.OperatorService.DeleteTenant:input_type -> cellshift.v1.DeleteTenantRequest
-	38,  // 70: cellshift.v1.OperatorService.ListTenants:input_type -> cellshift.v1.ListTenantsRequest
-	33,  // 71: cellshift.v1.OperatorService.BeginMigration:input_type -> cellshift.v1.BeginMigrationRequest
-	35,  // 72: cellshift.v1.OperatorService.EndMigration:input_type -> cellshift.v1.EndMigrationRequest
-	40,  // 73: cellshift.v1.OperatorService.PlanMove:input_type -> cellshift.v1.PlanMoveRequest
-	42,  // 74: cellshift.v1.OperatorService.StartMove:input_type -> cellshift.v1.StartMoveRequest
-	43,  // 75: cellshift.v1.OperatorService.StartMoves:input_type -> cellshift.v1.StartMovesRequest
-	11,  // 76: cellshift.v1.OperatorService.GetMove:input_type -> cellshift.v1.MoveRequest
-	46,  // 77: cellshift.v1.OperatorService.ListMoves:input_type -> cellshift.v1.ListMovesRequest
-	11,  // 78: cellshift.v1.OperatorService.WatchMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 79: cellshift.v1.OperatorService.GetMoveHistory:input_type -> cellshift.v1.MoveRequest
-	11,  // 80: cellshift.v1.OperatorService.PauseMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 81: cellshift.v1.OperatorService.ResumeMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 82: cellshift.v1.OperatorService.VerifyMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 83: cellshift.v1.OperatorService.AbortMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 84: cellshift.v1.OperatorService.CutoverMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 85: cellshift.v1.OperatorService.RevertMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 86: cellshift.v1.OperatorService.PurgeMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 87: cellshift.v1.OperatorService.RestartCopyAudit:input_type -> cellshift.v1.MoveRequest
-	11,  // 88: cellshift.v1.OperatorService.WaiveCopyAudits:input_type -> cellshift.v1.MoveRequest
-	50,  // 89: cellshift.v1.OperatorService.SetMoveLimits:input_type -> cellshift.v1.SetMoveLimitsRequest
-	52,  // 90: cellshift.v1.OperatorService.GetSettings:input_type -> cellshift.v1.GetSettingsRequest
-	54,  // 91: cellshift.v1.OperatorService.UpdateSettings:input_type -> cellshift.v1.UpdateSettingsRequest
-	57,  // 92: cellshift.v1.OperatorService.ListMovers:input_type -> cellshift.v1.ListMoversRequest
-	59,  // 93: cellshift.v1.OperatorService.DrainMover:input_type -> cellshift.v1.DrainMoverRequest
-	62,  // 94: cellshift.v1.OperatorService.ListMembers:input_type -> cellshift.v1.ListMembersRequest
-	64,  // 95: cellshift.v1.OperatorService.AddMember:input_type -> cellshift.v1.AddMemberRequest
-	66,  // 96: cellshift.v1.OperatorService.RemoveMember:input_type -> cellshift.v1.RemoveMemberRequest
-	68,  // 97: cellshift.v1.OperatorService.Backup:input_type -> cellshift.v1.BackupRequest
-	70,  // 98: cellshift.v1.OperatorService.Restore:input_type -> cellshift.v1.RestoreRequest
-	73,  // 99: cellshift.v1.OperatorService.ListAuditEvents:input_type -> cellshift.v1.ListAuditEventsRequest
-	4,   // 100: cellshift.v1.OperatorService.GetAccess:output_type -> cellshift.v1.GetAccessResponse
-	14,  // 101: cellshift.v1.OperatorService.ApplyTenancy:output_type -> cellshift.v1.ApplyTenancyResponse
-	16,  // 102: cellshift.v1.OperatorService.GetTenancy:output_type -> cellshift.v1.GetTenancyResponse
-	19,  // 103: cellshift.v1.OperatorService.AddCell:output_type -> cellshift.v1.AddCellResponse
-	21,  // 104: cellshift.v1.OperatorService.ListCells:output_type -> cellshift.v1.ListCellsResponse
-	23,  // 105: cellshift.v1.OperatorService.RemoveCell:output_type -> cellshift.v1.RemoveCellResponse
-	26,  // 106: cellshift.v1.OperatorService.DrainCell:output_type -> cellshift.v1.DrainCellResponse
-	28,  // 107: cellshift.v1.OperatorService.Rebalance:output_type -> cellshift.v1.RebalanceResponse
-	30,  // 108: cellshift.v1.OperatorService.CreateTenant:output_type -> cellshift.v1.CreateTenantResponse
-	32,  // 109: cellshift.v1.OperatorService.DeleteTenant:output_type -> cellshift.v1.DeleteTenantResponse
-	39,  // 110: cellshift.v1.OperatorService.ListTenants:output_type -> cellshift.v1.ListTenantsResponse
-	34,  // 111: cellshift.v1.OperatorService.BeginMigration:output_type -> cellshift.v1.BeginMigrationResponse
-	36,  // 112: cellshift.v1.OperatorService.EndMigration:output_type -> cellshift.v1.EndMigrationResponse
-	41,  // 113: cellshift.v1.OperatorService.PlanMove:output_type -> cellshift.v1.PlanMoveResponse
-	12,  // 114: cellshift.v1.OperatorService.StartMove:output_type -> cellshift.v1.MoveResponse
-	45,  // 115: cellshift.v1.OperatorService.StartMoves:output_type -> cellshift.v1.StartMovesResponse
-	12,  // 116: cellshift.v1.OperatorService.GetMove:output_type -> cellshift.v1.MoveResponse
-	47,  // 117: cellshift.v1.OperatorService.ListMoves:output_type -> cellshift.v1.ListMovesResponse
-	12,  // 118: cellshift.v1.OperatorService.WatchMove:output_type -> cellshift.v1.MoveResponse
-	49,  // 119: cellshift.v1.OperatorService.GetMoveHistory:output_type -> cellshift.v1.GetMoveHistoryResponse
-	12,  // 120: cellshift.v1.OperatorService.PauseMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 121: cellshift.v1.OperatorService.ResumeMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 122: cellshift.v1.OperatorService.VerifyMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 123: cellshift.v1.OperatorService.AbortMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 124: cellshift.v1.OperatorService.CutoverMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 125: cellshift.v1.OperatorService.RevertMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 126: cellshift.v1.OperatorService.PurgeMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 127: cellshift.v1.OperatorService.RestartCopyAudit:output_type -> cellshift.v1.MoveResponse
-	12,  // 128: cellshift.v1.OperatorService.WaiveCopyAudits:output_type -> cellshift.v1.MoveResponse
-	12,  // 129: cellshift.v1.OperatorService.SetMoveLimits:output_type -> cellshift.v1.MoveResponse
-	55,  // 130: cellshift.v1.OperatorService.GetSettings:output_type -> cellshift.v1.SettingsResponse
-	55,  // 131: cellshift.v1.OperatorService.UpdateSettings:output_type -> cellshift.v1.SettingsResponse
-	58,  // 132: cellshift.v1.OperatorService.ListMovers:output_type -> cellshift.v1.ListMoversResponse
-	60,  // 133: cellshift.v1.OperatorService.DrainMover:output_type -> cellshift.v1.DrainMoverResponse
-	63,  // 134: cellshift.v1.OperatorService.ListMembers:output_type -> cellshift.v1.ListMembersResponse
-	65,  // 135: cellshift.v1.OperatorService.AddMember:output_type -> cellshift.v1.AddMemberResponse
-	67,  // 136: cellshift.v1.OperatorService.RemoveMember:output_type -> cellshift.v1.RemoveMemberResponse
-	69,  // 137: cellshift.v1.OperatorService.Backup:output_type -> cellshift.v1.BackupResponse
-	71,  // 138: cellshift.v1.OperatorService.Restore:output_type -> cellshift.v1.RestoreResponse
-	74,  // 139: cellshift.v1.OperatorService.ListAuditEvents:output_type -> cellshift.v1.ListAuditEventsResponse
-	100, // [100:140] is the sub-list for method output_type
-	60,  // [60:100] is the sub-list for method input_type
-	60,  // [60:60] is the sub-list for extension type_name
-	60,  // [60:60] is the sub-list for extension extendee
-	0,   // [0:60] is the sub-list for field type_name
+	85,  // 26: cellshift.v1.AddCellResponse.problems:type_name -> cellshift.v1.Problem
+	18,  // 27: cellshift.v1.PlanSequenceJumpsRequest.cell:type_name -> cellshift.v1.AddCellRequest
+	21,  // 28: cellshift.v1.PlanSequenceJumpsResponse.jumps:type_name -> cellshift.v1.SequenceJump
+	17,  // 29: cellshift.v1.ListCellsResponse.cells:type_name -> cellshift.v1.Cell
+	5,   // 30: cellshift.v1.DrainCellRequest.options:type_name -> cellshift.v1.MoveOptions
+	27,  // 31: cellshift.v1.DrainCellResponse.moves:type_name -> cellshift.v1.ProposedMove
+	2,   // 32: cellshift.v1.RebalanceRequest.metric:type_name -> cellshift.v1.LoadMetric
+	5,   // 33: cellshift.v1.RebalanceRequest.options:type_name -> cellshift.v1.MoveOptions
+	27,  // 34: cellshift.v1.RebalanceResponse.moves:type_name -> cellshift.v1.ProposedMove
+	87,  // 35: cellshift.v1.CreateTenantResponse.route:type_name -> cellshift.v1.Route
+	86,  // 36: cellshift.v1.BeginMigrationResponse.cells:type_name -> cellshift.v1.CellAddress
+	87,  // 37: cellshift.v1.Tenant.route:type_name -> cellshift.v1.Route
+	80,  // 38: cellshift.v1.Tenant.phase:type_name -> cellshift.v1.Phase
+	2,   // 39: cellshift.v1.ListTenantsRequest.order:type_name -> cellshift.v1.LoadMetric
+	40,  // 40: cellshift.v1.ListTenantsResponse.tenants:type_name -> cellshift.v1.Tenant
+	78,  // 41: cellshift.v1.PlanMoveRequest.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	88,  // 42: cellshift.v1.PlanMoveResponse.plan:type_name -> cellshift.v1.Plan
+	5,   // 43: cellshift.v1.StartMoveRequest.options:type_name -> cellshift.v1.MoveOptions
+	45,  // 44: cellshift.v1.StartMovesRequest.moves:type_name -> cellshift.v1.StartMoveRequest
+	10,  // 45: cellshift.v1.StartMoveResult.move:type_name -> cellshift.v1.Move
+	47,  // 46: cellshift.v1.StartMovesResponse.results:type_name -> cellshift.v1.StartMoveResult
+	10,  // 47: cellshift.v1.ListMovesResponse.moves:type_name -> cellshift.v1.Move
+	81,  // 48: cellshift.v1.ProgressSample.time:type_name -> google.protobuf.Timestamp
+	51,  // 49: cellshift.v1.GetMoveHistoryResponse.samples:type_name -> cellshift.v1.ProgressSample
+	81,  // 50: cellshift.v1.SetMoveLimitsRequest.deadline:type_name -> google.protobuf.Timestamp
+	89,  // 51: cellshift.v1.Settings.reverse_duration:type_name -> google.protobuf.Duration
+	89,  // 52: cellshift.v1.Settings.max_pause:type_name -> google.protobuf.Duration
+	56,  // 53: cellshift.v1.UpdateSettingsRequest.cutover_windows:type_name -> cellshift.v1.CutoverWindows
+	89,  // 54: cellshift.v1.UpdateSettingsRequest.reverse_duration:type_name -> google.protobuf.Duration
+	89,  // 55: cellshift.v1.UpdateSettingsRequest.max_pause:type_name -> google.protobuf.Duration
+	54,  // 56: cellshift.v1.SettingsResponse.settings:type_name -> cellshift.v1.Settings
+	59,  // 57: cellshift.v1.ListMoversResponse.movers:type_name -> cellshift.v1.Mover
+	64,  // 58: cellshift.v1.ListMembersResponse.members:type_name -> cellshift.v1.Member
+	87,  // 59: cellshift.v1.RestoreResponse.advanced_routes:type_name -> cellshift.v1.Route
+	81,  // 60: cellshift.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
+	75,  // 61: cellshift.v1.ListAuditEventsResponse.events:type_name -> cellshift.v1.AuditEvent
+	3,   // 62: cellshift.v1.OperatorService.GetAccess:input_type -> cellshift.v1.GetAccessRequest
+	13,  // 63: cellshift.v1.OperatorService.ApplyTenancy:input_type -> cellshift.v1.ApplyTenancyRequest
+	15,  // 64: cellshift.v1.OperatorService.GetTenancy:input_type -> cellshift.v1.GetTenancyRequest
+	18,  // 65: cellshift.v1.OperatorService.AddCell:input_type -> cellshift.v1.AddCellRequest
+	20,  // 66: cellshift.v1.OperatorService.PlanSequenceJumps:input_type -> cellshift.v1.PlanSequenceJumpsRequest
+	23,  // 67: cellshift.v1.OperatorService.ListCells:input_type -> cellshift.v1.ListCellsRequest
+	25,  // 68: cellshift.v1.OperatorService.RemoveCell:input_type -> cellshift.v1.RemoveCellRequest
+	28,  // 69: cellshift.v1.OperatorService.DrainCell:input_type -> cellshift.v1.DrainCellRequest
+	30,  // 70: cellshift.v1.OperatorService.Rebalance:input_type -> cellshift.v1.RebalanceRequest
+	32,  // 71: cellshift.v1.OperatorService.CreateTenant:input_type -> cellshift.v1.CreateTenantRequest
+	34,  // 72: cellshift.v1.OperatorService.DeleteTenant:input_type -> cellshift.v1.DeleteTenantRequest
+	41,  // 73: cellshift.v1.OperatorService.ListTenants:input_type -> cellshift.v1.ListTenantsRequest
+	36,  // 74: cellshift.v1.OperatorService.BeginMigration:input_type -> cellshift.v1.BeginMigrationRequest
+	38,  // 75: cellshift.v1.OperatorService.EndMigration:input_type -> cellshift.v1.EndMigrationRequest
+	43,  // 76: cellshift.v1.OperatorService.PlanMove:input_type -> cellshift.v1.PlanMoveRequest
+	45,  // 77: cellshift.v1.OperatorService.StartMove:input_type -> cellshift.v1.StartMoveRequest
+	46,  // 78: cellshift.v1.OperatorService.StartMoves:input_type -> cellshift.v1.StartMovesRequest
+	46,  // 79: cellshift.v1.OperatorService.PlanBatch:input_type -> cellshift.v1.StartMovesRequest
+	11,  // 80: cellshift.v1.OperatorService.GetMove:input_type -> cellshift.v1.MoveRequest
+	49,  // 81: cellshift.v1.OperatorService.ListMoves:input_type -> cellshift.v1.ListMovesRequest
+	11,  // 82: cellshift.v1.OperatorService.WatchMove:input_type -> cellshift.v1.MoveRequest
+	11,  // 83: cellshift.v1.OperatorService.GetMoveHistory:input_type -> cellshift.v1.MoveRequest
+	11,  // 84: cellshift.v1.OperatorService.PauseMove:input_type -> cellshift.v1.MoveRequest
+	11,  // 85: cellshift.v1.OperatorService.ResumeMove:input_type -> cellshift.v1.MoveRequest
+	11,  // 86: cellshift.v1.OperatorService.VerifyMove:input_type -> cellshift.v1.MoveRequest
+	11,  // 87: cellshift.v1.OperatorService.AbortMove:input_type -> cellshift.v1.MoveRequest
+	11,  // 88: cellshift.v1.OperatorService.CutoverMove:input_type -> cellshift.v1.MoveRequest
+	11,  // 89: cellshift.v1.OperatorService.RevertMove:input_type -> cellshift.v1.MoveRequest
+	11,  // 90: cellshift.v1.OperatorService.PurgeMove:input_type -> cellshift.v1.MoveRequest
+	11,  // 91: cellshift.v1.OperatorService.RestartCopyAudit:input_type -> cellshift.v1.MoveRequest
+	11,  // 92: cellshift.v1.OperatorService.WaiveCopyAudits:input_type -> cellshift.v1.MoveRequest
+	53,  // 93: cellshift.v1.OperatorService.SetMoveLimits:input_type -> cellshift.v1.SetMoveLimitsRequest
+	55,  // 94: cellshift.v1.OperatorService.GetSettings:input_type -> cellshift.v1.GetSettingsRequest
+	57,  // 95: cellshift.v1.OperatorService.UpdateSettings:input_type -> cellshift.v1.UpdateSettingsRequest
+	60,  // 96: cellshift.v1.OperatorService.ListMovers:input_type -> cellshift.v1.ListMoversRequest
+	62,  // 97: cellshift.v1.OperatorService.DrainMover:input_type -> cellshift.v1.DrainMoverRequest
+	65,  // 98: cellshift.v1.OperatorService.ListMembers:input_type -> cellshift.v1.ListMembersRequest
+	67,  // 99: cellshift.v1.OperatorService.AddMember:input_type -> cellshift.v1.AddMemberRequest
+	69,  // 100: cellshift.v1.OperatorService.RemoveMember:input_type -> cellshift.v1.RemoveMemberRequest
+	71,  // 101: cellshift.v1.OperatorService.Backup:input_type -> cellshift.v1.BackupRequest
+	73,  // 102: cellshift.v1.OperatorService.Restore:input_type -> cellshift.v1.RestoreRequest
+	76,  // 103: cellshift.v1.OperatorService.ListAuditEvents:input_type -> cellshift.v1.ListAuditEventsRequest
+	4,   // 104: cellshift.v1.OperatorService.GetAccess:output_type -> cellshift.v1.GetAccessResponse
+	14,  // 105: cellshift.v1.OperatorService.ApplyTenancy:output_type -> cellshift.v1.ApplyTenancyResponse
+	16,  // 106: cellshift.v1.OperatorService.GetTenancy:output_type -> cellshift.v1.GetTenancyResponse
+	19,  // 107: cellshift.v1.OperatorService.AddCell:output_type -> cellshift.v1.AddCellResponse
+	22,  // 108: cellshift.v1.OperatorService.PlanSequenceJumps:output_type -> cellshift.v1.PlanSequenceJumpsResponse
+	24,  // 109: cellshift.v1.OperatorService.ListCells:output_type -> cellshift.v1.ListCellsResponse
+	26,  // 110: cellshift.v1.OperatorService.RemoveCell:output_type -> cellshift.v1.RemoveCellResponse
+	29,  // 111: cellshift.v1.OperatorService.DrainCell:output_type -> cellshift.v1.DrainCellResponse
+	31,  // 112: cellshift.v1.OperatorService.Rebalance:output_type -> cellshift.v1.RebalanceResponse
+	33,  // 113: cellshift.v1.OperatorService.CreateTenant:output_type -> cellshift.v1.CreateTenantResponse
+	35,  // 114: cellshift.v1.OperatorService.DeleteTenant:output_type -> cellshift.v1.DeleteTenantResponse
+	42,  // 115: cellshift.v1.OperatorService.ListTenants:output_type -> cellshift.v1.ListTenantsResponse
+	37,  // 116: cellshift.v1.OperatorService.BeginMigration:output_type -> cellshift.v1.BeginMigrationResponse
+	39,  // 117: cellshift.v1.OperatorService.EndMigration:output_type -> cellshift.v1.EndMigrationResponse
+	44,  // 118: cellshift.v1.OperatorService.PlanMove:output_type -> cellshift.v1.PlanMoveResponse
+	12,  // 119: cellshift.v1.OperatorService.StartMove:output_type -> cellshift.v1.MoveResponse
+	48,  // 120: cellshift.v1.OperatorService.StartMoves:output_type -> cellshift.v1.StartMovesResponse
+	48,  // 121: cellshift.v1.OperatorService.PlanBatch:output_type -> cellshift.v1.StartMovesResponse
+	12,  // 122: cellshift.v1.OperatorService.GetMove:output_type -> cellshift.v1.MoveResponse
+	50,  // 123: cellshift.v1.OperatorService.ListMoves:output_type -> cellshift.v1.ListMovesResponse
+	12,  // 124: cellshift.v1.OperatorService.WatchMove:output_type -> cellshift.v1.MoveResponse
+	52,  // 125: cellshift.v1.OperatorService.GetMoveHistory:output_type -> cellshift.v1.GetMoveHistoryResponse
+	12,  // 126: cellshift.v1.OperatorService.PauseMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 127: cellshift.v1.OperatorService.ResumeMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 128: cellshift.v1.OperatorService.VerifyMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 129: cellshift.v1.OperatorService.AbortMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 130: cellshift.v1.OperatorService.CutoverMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 131: cellshift.v1.OperatorService.RevertMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 132: cellshift.v1.OperatorService.PurgeMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 133: cellshift.v1.OperatorService.RestartCopyAudit:output_type -> cellshift.v1.MoveResponse
+	12,  // 134: cellshift.v1.OperatorService.WaiveCopyAudits:output_type -> cellshift.v1.MoveResponse
+	12,  // 135: cellshift.v1.OperatorService.SetMoveLimits:output_type -> cellshift.v1.MoveResponse
+	58,  // 136: cellshift.v1.OperatorService.GetSettings:output_type -> cellshift.v1.SettingsResponse
+	58,  // 137: cellshift.v1.OperatorService.UpdateSettings:output_type -> cellshift.v1.SettingsResponse
+	61,  // 138: cellshift.v1.OperatorService.ListMovers:output_type -> cellshift.v1.ListMoversResponse
+	63,  // 139: cellshift.v1.OperatorService.DrainMover:output_type -> cellshift.v1.DrainMoverResponse
+	66,  // 140: cellshift.v1.OperatorService.ListMembers:output_type -> cellshift.v1.ListMembersResponse
+	68,  // 141: cellshift.v1.OperatorService.AddMember:output_type -> cellshift.v1.AddMemberResponse
+	70,  // 142: cellshift.v1.OperatorService.RemoveMember:output_type -> cellshift.v1.RemoveMemberResponse
+	72,  // 143: cellshift.v1.OperatorService.Backup:output_type -> cellshift.v1.BackupResponse
+	74,  // 144: cellshift.v1.OperatorService.Restore:output_type -> cellshift.v1.RestoreResponse
+	77,  // 145: cellshift.v1.OperatorService.ListAuditEvents:output_type -> cellshift.v1.ListAuditEventsResponse
+	104, // [104:146] is the sub-list for method output_type
+	62,  // [62:104] is the sub-list for method input_type
+	62,  // [62:62] is the sub-list for extension type_name
+	62,  // [62:62] is the sub-list for extension extendee
+	0,   // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_v1_operator_proto_init() }
@@ -5080,15 +5298,19 @@ func file_cellshift_v1_operator_proto_init() {
 	file_cellshift_v1_route_proto_init()
 	file_cellshift_v1_work_proto_init()
 	file_cellshift_v1_operator_proto_msgTypes[15].OneofWrappers = []any{}
-	file_cellshift_v1_operator_proto_msgTypes[47].OneofWrappers = []any{}
-	file_cellshift_v1_operator_proto_msgTypes[51].OneofWrappers = []any{}
+	file_cellshift_v1_operator_proto_msgTypes[17].OneofWrappers = []any{
+		(*PlanSequenceJumpsRequest_Cell)(nil),
+		(*PlanSequenceJumpsRequest_TenancyFile)(nil),
+	}
+	file_cellshift_v1_operator_proto_msgTypes[50].OneofWrappers = []any{}
+	file_cellshift_v1_operator_proto_msgTypes[54].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellshift_v1_operator_proto_rawDesc), len(file_cellshift_v1_operator_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   72,
+			NumMessages:   75,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,45 +20,66 @@ import (
 
 var cellNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
 
-// AddCell registers a database as a cell. It can be repeated after any failure.
-func (f *Fleet) AddCell(ctx context.Context, request *cellshiftv1.AddCellRequest, isIsolated bool) (*cellshiftv1.AddCellResponse, error) {
+// checkedCell is a database that meets the requirements of a cell.
+type checkedCell struct {
+	session  session
+	access   *authorityv1.Cell
+	schema   *tenancy.Schema
+	warnings []*cellshiftv1.Problem
+}
+
+// useNewCell checks the database of request and calls register, as openNewCell does. It then calls setUp, unless that is nil.
+func (f *Fleet) useNewCell(ctx context.Context, request *cellshiftv1.AddCellRequest, isIsolated bool, register, setUp func(checkedCell) error) error {
 	name, dsn := request.GetName(), domain.DSN(request.GetDsn())
 	if !cellNamePattern.MatchString(name) {
-		return nil, authority.NewError(authority.ErrInvalidArgument, "cell name %q must be up to 128 letters, digits, dots, hyphens and underscores", name)
+		return authority.NewError(authority.ErrInvalidArgument, "cell name %q must be up to 128 letters, digits, dots, hyphens and underscores", name)
 	}
 	// An isolated cell's DSN derives from a stored one, which an earlier release has accepted.
 	if err := pg.CheckDSN(dsn); err != nil && !isIsolated {
-		return nil, authority.NewError(authority.ErrInvalidArgument, "cell %s: %w", name, err)
+		return authority.NewError(authority.ErrInvalidArgument, "cell %s: %w", name, err)
 	}
 	config, err := f.readTenancy(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	var schema *tenancy.Schema
-	var problems []*cellshiftv1.Problem
+	var checked checkedCell
 	s, err := f.openNewCell(ctx, name, dsn, func(s session, access *authorityv1.Cell) (err error) {
-		problems, err = checkNewCell(ctx, s, request)
+		checked.session, checked.access = s, access
+		checked.warnings, err = checkNewCell(ctx, s, request)
 		if err != nil {
 			return err
 		}
-		schema, err = tenancy.LoadSchema(ctx, s, config)
+		checked.schema, err = tenancy.LoadSchema(ctx, s, config)
 		if err != nil {
 			return authority.NewError(authority.ErrInvalidState, "the tenancy file does not match the schema of cell %s: %w", name, err)
 		}
-		dsn = GetSessionDSN(access)
-		return f.recordCell(ctx, s, schema, access, isIsolated)
+		return register(checked)
 	})
 	if s.Conn != nil {
 		defer pg.Close(s.Conn)
 	}
+	if err != nil || setUp == nil {
+		return err
+	}
+	return setUp(checked)
+}
+
+// AddCell registers a database as a cell. It can be repeated after any failure.
+func (f *Fleet) AddCell(ctx context.Context, request *cellshiftv1.AddCellRequest, isIsolated bool) (*cellshiftv1.AddCellResponse, error) {
+	name, response := request.GetName(), &cellshiftv1.AddCellResponse{}
+	err := f.useNewCell(ctx, request, isIsolated, func(checked checkedCell) error {
+		return f.recordCell(ctx, checked.session, checked.schema, checked.access, isIsolated)
+	}, func(checked checkedCell) error {
+		failpoint.Reach("controller/after-cell-record")
+		if err := f.setUpCell(ctx, checked.session, GetSessionDSN(checked.access)); err != nil {
+			return fmt.Errorf("set up cell %s (repeat `cellshift cell add`, or undo it with `cellshift cell remove`): %w", name, err)
+		}
+		response.Problems = slices.Concat(checked.warnings, listSchemaWarnings(ctx, checked.session, checked.schema))
+		return nil
+	})
 	if err != nil {
 		return nil, err
 	}
-	failpoint.Reach("controller/after-cell-record")
-	if err := f.setUpCell(ctx, s, dsn); err != nil {
-		return nil, fmt.Errorf("set up cell %s (repeat `cellshift cell add`, or undo it with `cellshift cell remove`): %w", name, err)
-	}
-	response := &cellshiftv1.AddCellResponse{Problems: slices.Concat(problems, listSchemaWarnings(name, schema))}
 	for _, tenant := range f.ListDuplicateTenants() {
 		if slices.Contains(tenant.GetDuplicateCells(), name) {
 			response.DuplicateTenants = append(response.DuplicateTenants, string(tenant.Key))

@@ -149,10 +149,15 @@ func (f *Fleet) ApplyTenancy(ctx context.Context, file []byte) (*cellshiftv1.App
 	err = f.useReadyCells(ctx, func(s session) error {
 		schema, err := f.ensureInstalled(ctx, s)
 		if err == nil {
+			warnings := listSchemaWarnings(ctx, s, schema)
 			mutex.Lock()
 			defer mutex.Unlock()
 			response.Cells = append(response.Cells, s.name)
-			response.Problems = append(response.Problems, listSchemaWarnings(s.name, schema)...)
+			for _, warning := range warnings { // Every cell has the file's own questions.
+				if !slices.ContainsFunc(response.Problems, func(other *cellshiftv1.Problem) bool { return other.GetDescription() == warning.GetDescription() }) {
+					response.Problems = append(response.Problems, warning)
+				}
+			}
 		}
 		return err
 	})
@@ -165,13 +170,17 @@ func (f *Fleet) ApplyTenancy(ctx context.Context, file []byte) (*cellshiftv1.App
 	return response, nil
 }
 
-func listSchemaWarnings(name string, schema *tenancy.Schema) []*cellshiftv1.Problem {
+func listSchemaWarnings(ctx context.Context, s session, schema *tenancy.Schema) []*cellshiftv1.Problem {
 	var problems []*cellshiftv1.Problem
 	for _, table := range schema.Unclassified {
 		problems = append(problems, &cellshiftv1.Problem{
-			Check: "tenancy", Description: fmt.Sprintf("table %s on cell %s has no rule, which blocks every move", table, name),
+			Check: "tenancy", Description: fmt.Sprintf("table %s on cell %s has no rule, which blocks every move", table, s.name),
 			Remedy: "add a rule for it to the tenancy file and run `cellshift tenancy apply`",
 		})
+	}
+	sequences, _ := tenancy.ListStandaloneSequences(ctx, s) // The preflight of a move repeats the check.
+	for _, question := range slices.Concat(schema.OpenQuestions, schema.Sequences.ListOpenQuestions(domain.CellName(s.name), sequences)) {
+		problems = append(problems, &cellshiftv1.Problem{Check: "tenancy", Description: question.Description + ", which blocks every move", Remedy: question.Remedy})
 	}
 	return problems
 }

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/tenantsequence"
 )
 
 const (
@@ -45,8 +47,10 @@ type Cutover struct {
 	// LockTimeout bounds the wait for the tenant's writers in flight. It must not exceed Limits.GetMaxLockTimeout.
 	LockTimeout time.Duration
 	// Drain makes the target equal to the frozen source, and verifies that. It is called while the freeze is requested, on the goroutine of Run.
-	Drain    func(context.Context, Freeze) (FinalRound, error)
-	Progress *cellshiftv1.Progress
+	Drain func(context.Context, Freeze) (FinalRound, error)
+	// Sequences is nil unless the tenant has sequences of its own.
+	Sequences *tenantsequence.Transfer
+	Progress  *cellshiftv1.Progress
 
 	attempt  domain.Attempt
 	timeline cellshiftv1.CutoverTimeline
@@ -75,6 +79,9 @@ func (cutover *Cutover) Run(ctx context.Context) error {
 		isCommitted, err = cutover.decideAttempt(ctx, cause == nil)
 		return err
 	})
+	if err != nil || !isCommitted {
+		cutover.releaseSequences(ctx, false)
+	}
 	switch {
 	case err != nil:
 		return errors.Join(cause, err, cutover.breakTie(ctx))
@@ -82,6 +89,7 @@ func (cutover *Cutover) Run(ctx context.Context) error {
 		err = runStep("activate", &timeline.ActivateMs, func() error {
 			return fence.ActivateAndRelease(ctx, cutover.Target, cutover.Lease.Tenant, cutover.Lease.Epoch, cutover.attempt, cutover.ExportsAfterwards)
 		})
+		cutover.releaseSequences(ctx, err == nil)
 	default:
 		if cause == nil {
 			cause = errors.New("the authority aborted the attempt")
@@ -113,6 +121,16 @@ func (cutover *Cutover) breakTie(ctx context.Context) error {
 		return err
 	}
 	return cutover.unsealSource(ctx)
+}
+
+// releaseSequences cannot change the attempt's outcome: after an error the locks end with their session.
+func (cutover *Cutover) releaseSequences(ctx context.Context, isActivated bool) {
+	if cutover.Sequences == nil {
+		return
+	}
+	if err := cutover.Sequences.Finish(ctx, isActivated); err != nil {
+		slog.WarnContext(ctx, "the source's sequences can still issue values", "tenant", cutover.Lease.Tenant, "error", err)
+	}
 }
 
 func (cutover *Cutover) unsealSource(ctx context.Context) error {

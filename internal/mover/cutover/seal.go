@@ -101,7 +101,10 @@ func (cutover *Cutover) sealSource(ctx context.Context, signal fence.FreezeSigna
 		// The drain record proves the commits, so their answers cannot change the outcome.
 		_ = final.Finish()
 		sealing.Wait()
-		return errors.Join(explainTimeout(drainContext, recordErr), sealErr)
+		if err := errors.Join(explainTimeout(drainContext, recordErr), sealErr); err != nil || cutover.Sequences == nil {
+			return err
+		}
+		return explainTimeout(drainContext, runStep("sequences", new(float64), func() error { return cutover.Sequences.CopyPositions(drainContext) }))
 	})
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/cellshift/cellshift/internal/mover/cutover"
 	"github.com/cellshift/cellshift/internal/mover/ledger"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/tenantsequence"
 )
 
 // gateRetryDelay is the least time between two evaluations of cutoverGates. After a slow
@@ -133,7 +134,7 @@ func (loop *roundLoop) attemptCutover(ctx context.Context, lockTimeout time.Dura
 	if time.Since(loop.checksWarmedAt) > warmChecksLifetime {
 		loop.warmDrainChecks(ctx)
 	}
-	err := attempt.Run(ctx)
+	err := run.runAttempt(ctx, attempt)
 	loop.releaseSlot()
 	if err == nil {
 		run.Logger.Info("cutover committed", "timeline", attempt.GetTimeline())
@@ -156,7 +157,7 @@ func (loop *roundLoop) attemptCutover(ctx context.Context, lockTimeout time.Dura
 // isAttemptRepeatable reports whether the run can continue after an attempt that has failed with err.
 func isAttemptRepeatable(err error) bool {
 	return ledger.IsIncomplete(err) || errors.Is(err, fence.ErrFreezeTimeout) || errors.Is(err, errNotDrained) || errors.Is(err, fence.ErrTransferAborted) ||
-		errors.Is(err, fence.ErrUncheckedAssignment) || errors.Is(err, idrange.ErrOutOfOrder)
+		errors.Is(err, fence.ErrUncheckedAssignment) || errors.Is(err, idrange.ErrOutOfOrder) || errors.Is(err, tenantsequence.ErrInUse)
 }
 
 // prepareReverseJob creates the target's slot, and records the chunks on the source as copied and

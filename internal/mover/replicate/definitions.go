@@ -27,6 +27,8 @@ type definitionState struct {
 	comparison schemadiff.Result
 	// viewExpiries has, by name, the time until which a materialized view counts as refreshed.
 	viewExpiries map[string]time.Time
+	// tenantSequences has the quoted names of the sequences that move with the tenant.
+	tenantSequences []string
 }
 
 func newComparedCell(endpoint *cells.Endpoint) schemadiff.Cell {
@@ -43,7 +45,7 @@ func (run *run) checkDefinitions(ctx context.Context) (*waitReason, error) {
 	}
 	if blocking := result.ListBlocking(); len(blocking) > 0 {
 		return newWaitReason("the cells' schemas to become equal; difference 1 of %d: %s; remedy: %s",
-			len(blocking), blocking[0].Description, schemadiff.GetRemedy(run.source.Name, run.target.Name, blocking)), nil
+			len(blocking), blocking[0].Description, schemadiff.GetRemedy(run.source.Name, run.target.Name, blocking[0], blocking)), nil
 	}
 	run.definitions.comparison = result
 	failpoint.Reach("gate/after-definitions")

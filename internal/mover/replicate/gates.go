@@ -38,7 +38,7 @@ var cutoverGates = []gate{
 	(*run).checkClosure,
 	(*run).checkStandbys,
 	(*run).checkChunkRecords,
-	(*run).checkDefinitions,
+	(*run).checkDefinitionsAndSequences,
 	(*run).refreshViews,
 	(*run).checkLogins,
 	(*run).checkReferencedRows,

@@ -44,6 +44,9 @@ const (
 	OperatorServiceGetTenancyProcedure = "/cellshift.v1.OperatorService/GetTenancy"
 	// OperatorServiceAddCellProcedure is the fully-qualified name of the OperatorService's AddCell RPC.
 	OperatorServiceAddCellProcedure = "/cellshift.v1.OperatorService/AddCell"
+	// OperatorServicePlanSequenceJumpsProcedure is the fully-qualified name of the OperatorService's
+	// PlanSequenceJumps RPC.
+	OperatorServicePlanSequenceJumpsProcedure = "/cellshift.v1.OperatorService/PlanSequenceJumps"
 	// OperatorServiceListCellsProcedure is the fully-qualified name of the OperatorService's ListCells
 	// RPC.
 	OperatorServiceListCellsProcedure = "/cellshift.v1.OperatorService/ListCells"
@@ -80,6 +83,9 @@ const (
 	// OperatorServiceStartMovesProcedure is the fully-qualified name of the OperatorService's
 	// StartMoves RPC.
 	OperatorServiceStartMovesProcedure = "/cellshift.v1.OperatorService/StartMoves"
+	// OperatorServicePlanBatchProcedure is the fully-qualified name of the OperatorService's PlanBatch
+	// RPC.
+	OperatorServicePlanBatchProcedure = "/cellshift.v1.OperatorService/PlanBatch"
 	// OperatorServiceGetMoveProcedure is the fully-qualified name of the OperatorService's GetMove RPC.
 	OperatorServiceGetMoveProcedure = "/cellshift.v1.OperatorService/GetMove"
 	// OperatorServiceListMovesProcedure is the fully-qualified name of the OperatorService's ListMoves
@@ -161,6 +167,8 @@ type OperatorServiceClient interface {
 	// AddCell checks a cell's settings, installs the fence and registers its tenants.
 	// Repeating it for a registered cell replaces the DSN, which must name the same database.
 	AddCell(context.Context, *v1.AddCellRequest) (*v1.AddCellResponse, error)
+	// PlanSequenceJumps lists the sequences that an AddCell or an ApplyTenancy would advance. It advances none.
+	PlanSequenceJumps(context.Context, *v1.PlanSequenceJumpsRequest) (*v1.PlanSequenceJumpsResponse, error)
 	ListCells(context.Context, *v1.ListCellsRequest) (*v1.ListCellsResponse, error)
 	// RemoveCell uninstalls the fence, and deletes the routes of the tenants that the cell owns.
 	RemoveCell(context.Context, *v1.RemoveCellRequest) (*v1.RemoveCellResponse, error)
@@ -183,6 +191,8 @@ type OperatorServiceClient interface {
 	StartMove(context.Context, *v1.StartMoveRequest) (*v1.MoveResponse, error)
 	// StartMoves queues a batch. Each entry succeeds or fails by itself.
 	StartMoves(context.Context, *v1.StartMovesRequest) (*v1.StartMovesResponse, error)
+	// PlanBatch returns the errors that StartMoves would return, and queues nothing.
+	PlanBatch(context.Context, *v1.StartMovesRequest) (*v1.StartMovesResponse, error)
 	// GetMove returns the tenant's latest move.
 	GetMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
 	ListMoves(context.Context, *v1.ListMovesRequest) (*v1.ListMovesResponse, error)
@@ -261,6 +271,12 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(operatorServiceMethods.ByName("AddCell")),
 			connect.WithClientOptions(opts...),
 		),
+		planSequenceJumps: connect.NewClient[v1.PlanSequenceJumpsRequest, v1.PlanSequenceJumpsResponse](
+			httpClient,
+			baseURL+OperatorServicePlanSequenceJumpsProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("PlanSequenceJumps")),
+			connect.WithClientOptions(opts...),
+		),
 		listCells: connect.NewClient[v1.ListCellsRequest, v1.ListCellsResponse](
 			httpClient,
 			baseURL+OperatorServiceListCellsProcedure,
@@ -331,6 +347,12 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+OperatorServiceStartMovesProcedure,
 			connect.WithSchema(operatorServiceMethods.ByName("StartMoves")),
+			connect.WithClientOptions(opts...),
+		),
+		planBatch: connect.NewClient[v1.StartMovesRequest, v1.StartMovesResponse](
+			httpClient,
+			baseURL+OperatorServicePlanBatchProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("PlanBatch")),
 			connect.WithClientOptions(opts...),
 		),
 		getMove: connect.NewClient[v1.MoveRequest, v1.MoveResponse](
@@ -482,46 +504,48 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 
 // operatorServiceClient implements OperatorServiceClient.
 type operatorServiceClient struct {
-	getAccess        *connect.Client[v1.GetAccessRequest, v1.GetAccessResponse]
-	applyTenancy     *connect.Client[v1.ApplyTenancyRequest, v1.ApplyTenancyResponse]
-	getTenancy       *connect.Client[v1.GetTenancyRequest, v1.GetTenancyResponse]
-	addCell          *connect.Client[v1.AddCellRequest, v1.AddCellResponse]
-	listCells        *connect.Client[v1.ListCellsRequest, v1.ListCellsResponse]
-	removeCell       *connect.Client[v1.RemoveCellRequest, v1.RemoveCellResponse]
-	drainCell        *connect.Client[v1.DrainCellRequest, v1.DrainCellResponse]
-	rebalance        *connect.Client[v1.RebalanceRequest, v1.RebalanceResponse]
-	createTenant     *connect.Client[v1.CreateTenantRequest, v1.CreateTenantResponse]
-	deleteTenant     *connect.Client[v1.DeleteTenantRequest, v1.DeleteTenantResponse]
-	listTenants      *connect.Client[v1.ListTenantsRequest, v1.ListTenantsResponse]
-	beginMigration   *connect.Client[v1.BeginMigrationRequest, v1.BeginMigrationResponse]
-	endMigration     *connect.Client[v1.EndMigrationRequest, v1.EndMigrationResponse]
-	planMove         *connect.Client[v1.PlanMoveRequest, v1.PlanMoveResponse]
-	startMove        *connect.Client[v1.StartMoveRequest, v1.MoveResponse]
-	startMoves       *connect.Client[v1.StartMovesRequest, v1.StartMovesResponse]
-	getMove          *connect.Client[v1.MoveRequest, v1.MoveResponse]
-	listMoves        *connect.Client[v1.ListMovesRequest, v1.ListMovesResponse]
-	watchMove        *connect.Client[v1.MoveRequest, v1.MoveResponse]
-	getMoveHistory   *connect.Client[v1.MoveRequest, v1.GetMoveHistoryResponse]
-	pauseMove        *connect.Client[v1.MoveRequest, v1.MoveResponse]
-	resumeMove       *connect.Client[v1.MoveRequest, v1.MoveResponse]
-	verifyMove       *connect.Client[v1.MoveRequest, v1.MoveResponse]
-	abortMove        *connect.Client[v1.MoveRequest, v1.MoveResponse]
-	cutoverMove      *connect.Client[v1.MoveRequest, v1.MoveResponse]
-	revertMove       *connect.Client[v1.MoveRequest, v1.MoveResponse]
-	purgeMove        *connect.Client[v1.MoveRequest, v1.MoveResponse]
-	restartCopyAudit *connect.Client[v1.MoveRequest, v1.MoveResponse]
-	waiveCopyAudits  *connect.Client[v1.MoveRequest, v1.MoveResponse]
-	setMoveLimits    *connect.Client[v1.SetMoveLimitsRequest, v1.MoveResponse]
-	getSettings      *connect.Client[v1.GetSettingsRequest, v1.SettingsResponse]
-	updateSettings   *connect.Client[v1.UpdateSettingsRequest, v1.SettingsResponse]
-	listMovers       *connect.Client[v1.ListMoversRequest, v1.ListMoversResponse]
-	drainMover       *connect.Client[v1.DrainMoverRequest, v1.DrainMoverResponse]
-	listMembers      *connect.Client[v1.ListMembersRequest, v1.ListMembersResponse]
-	addMember        *connect.Client[v1.AddMemberRequest, v1.AddMemberResponse]
-	removeMember     *connect.Client[v1.RemoveMemberRequest, v1.RemoveMemberResponse]
-	backup           *connect.Client[v1.BackupRequest, v1.BackupResponse]
-	restore          *connect.Client[v1.RestoreRequest, v1.RestoreResponse]
-	listAuditEvents  *connect.Client[v1.ListAuditEventsRequest, v1.ListAuditEventsResponse]
+	getAccess         *connect.Client[v1.GetAccessRequest, v1.GetAccessResponse]
+	applyTenancy      *connect.Client[v1.ApplyTenancyRequest, v1.ApplyTenancyResponse]
+	getTenancy        *connect.Client[v1.GetTenancyRequest, v1.GetTenancyResponse]
+	addCell           *connect.Client[v1.AddCellRequest, v1.AddCellResponse]
+	planSequenceJumps *connect.Client[v1.PlanSequenceJumpsRequest, v1.PlanSequenceJumpsResponse]
+	listCells         *connect.Client[v1.ListCellsRequest, v1.ListCellsResponse]
+	removeCell        *connect.Client[v1.RemoveCellRequest, v1.RemoveCellResponse]
+	drainCell         *connect.Client[v1.DrainCellRequest, v1.DrainCellResponse]
+	rebalance         *connect.Client[v1.RebalanceRequest, v1.RebalanceResponse]
+	createTenant      *connect.Client[v1.CreateTenantRequest, v1.CreateTenantResponse]
+	deleteTenant      *connect.Client[v1.DeleteTenantRequest, v1.DeleteTenantResponse]
+	listTenants       *connect.Client[v1.ListTenantsRequest, v1.ListTenantsResponse]
+	beginMigration    *connect.Client[v1.BeginMigrationRequest, v1.BeginMigrationResponse]
+	endMigration      *connect.Client[v1.EndMigrationRequest, v1.EndMigrationResponse]
+	planMove          *connect.Client[v1.PlanMoveRequest, v1.PlanMoveResponse]
+	startMove         *connect.Client[v1.StartMoveRequest, v1.MoveResponse]
+	startMoves        *connect.Client[v1.StartMovesRequest, v1.StartMovesResponse]
+	planBatch         *connect.Client[v1.StartMovesRequest, v1.StartMovesResponse]
+	getMove           *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	listMoves         *connect.Client[v1.ListMovesRequest, v1.ListMovesResponse]
+	watchMove         *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	getMoveHistory    *connect.Client[v1.MoveRequest, v1.GetMoveHistoryResponse]
+	pauseMove         *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	resumeMove        *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	verifyMove        *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	abortMove         *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	cutoverMove       *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	revertMove        *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	purgeMove         *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	restartCopyAudit  *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	waiveCopyAudits   *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	setMoveLimits     *connect.Client[v1.SetMoveLimitsRequest, v1.MoveResponse]
+	getSettings       *connect.Client[v1.GetSettingsRequest, v1.SettingsResponse]
+	updateSettings    *connect.Client[v1.UpdateSettingsRequest, v1.SettingsResponse]
+	listMovers        *connect.Client[v1.ListMoversRequest, v1.ListMoversResponse]
+	drainMover        *connect.Client[v1.DrainMoverRequest, v1.DrainMoverResponse]
+	listMembers       *connect.Client[v1.ListMembersRequest, v1.ListMembersResponse]
+	addMember         *connect.Client[v1.AddMemberRequest, v1.AddMemberResponse]
+	removeMember      *connect.Client[v1.RemoveMemberRequest, v1.RemoveMemberResponse]
+	backup            *connect.Client[v1.BackupRequest, v1.BackupResponse]
+	restore           *connect.Client[v1.RestoreRequest, v1.RestoreResponse]
+	listAuditEvents   *connect.Client[v1.ListAuditEventsRequest, v1.ListAuditEventsResponse]
 }
 
 // GetAccess calls cellshift.v1.OperatorService.GetAccess.
@@ -554,6 +578,15 @@ func (c *operatorServiceClient) GetTenancy(ctx context.Context, req *v1.GetTenan
 // AddCell calls cellshift.v1.OperatorService.AddCell.
 func (c *operatorServiceClient) AddCell(ctx context.Context, req *v1.AddCellRequest) (*v1.AddCellResponse, error) {
 	response, err := c.addCell.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PlanSequenceJumps calls cellshift.v1.OperatorService.PlanSequenceJumps.
+func (c *operatorServiceClient) PlanSequenceJumps(ctx context.Context, req *v1.PlanSequenceJumpsRequest) (*v1.PlanSequenceJumpsResponse, error) {
+	response, err := c.planSequenceJumps.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -662,6 +695,15 @@ func (c *operatorServiceClient) StartMove(ctx context.Context, req *v1.StartMove
 // StartMoves calls cellshift.v1.OperatorService.StartMoves.
 func (c *operatorServiceClient) StartMoves(ctx context.Context, req *v1.StartMovesRequest) (*v1.StartMovesResponse, error) {
 	response, err := c.startMoves.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PlanBatch calls cellshift.v1.OperatorService.PlanBatch.
+func (c *operatorServiceClient) PlanBatch(ctx context.Context, req *v1.StartMovesRequest) (*v1.StartMovesResponse, error) {
+	response, err := c.planBatch.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -886,6 +928,8 @@ type OperatorServiceHandler interface {
 	// AddCell checks a cell's settings, installs the fence and registers its tenants.
 	// Repeating it for a registered cell replaces the DSN, which must name the same database.
 	AddCell(context.Context, *v1.AddCellRequest) (*v1.AddCellResponse, error)
+	// PlanSequenceJumps lists the sequences that an AddCell or an ApplyTenancy would advance. It advances none.
+	PlanSequenceJumps(context.Context, *v1.PlanSequenceJumpsRequest) (*v1.PlanSequenceJumpsResponse, error)
 	ListCells(context.Context, *v1.ListCellsRequest) (*v1.ListCellsResponse, error)
 	// RemoveCell uninstalls the fence, and deletes the routes of the tenants that the cell owns.
 	RemoveCell(context.Context, *v1.RemoveCellRequest) (*v1.RemoveCellResponse, error)
@@ -908,6 +952,8 @@ type OperatorServiceHandler interface {
 	StartMove(context.Context, *v1.StartMoveRequest) (*v1.MoveResponse, error)
 	// StartMoves queues a batch. Each entry succeeds or fails by itself.
 	StartMoves(context.Context, *v1.StartMovesRequest) (*v1.StartMovesResponse, error)
+	// PlanBatch returns the errors that StartMoves would return, and queues nothing.
+	PlanBatch(context.Context, *v1.StartMovesRequest) (*v1.StartMovesResponse, error)
 	// GetMove returns the tenant's latest move.
 	GetMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
 	ListMoves(context.Context, *v1.ListMovesRequest) (*v1.ListMovesResponse, error)
@@ -982,6 +1028,12 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(operatorServiceMethods.ByName("AddCell")),
 		connect.WithHandlerOptions(opts...),
 	)
+	operatorServicePlanSequenceJumpsHandler := connect.NewUnaryHandlerSimple(
+		OperatorServicePlanSequenceJumpsProcedure,
+		svc.PlanSequenceJumps,
+		connect.WithSchema(operatorServiceMethods.ByName("PlanSequenceJumps")),
+		connect.WithHandlerOptions(opts...),
+	)
 	operatorServiceListCellsHandler := connect.NewUnaryHandlerSimple(
 		OperatorServiceListCellsProcedure,
 		svc.ListCells,
@@ -1052,6 +1104,12 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		OperatorServiceStartMovesProcedure,
 		svc.StartMoves,
 		connect.WithSchema(operatorServiceMethods.ByName("StartMoves")),
+		connect.WithHandlerOptions(opts...),
+	)
+	operatorServicePlanBatchHandler := connect.NewUnaryHandlerSimple(
+		OperatorServicePlanBatchProcedure,
+		svc.PlanBatch,
+		connect.WithSchema(operatorServiceMethods.ByName("PlanBatch")),
 		connect.WithHandlerOptions(opts...),
 	)
 	operatorServiceGetMoveHandler := connect.NewUnaryHandlerSimple(
@@ -1208,6 +1266,8 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 			operatorServiceGetTenancyHandler.ServeHTTP(w, r)
 		case OperatorServiceAddCellProcedure:
 			operatorServiceAddCellHandler.ServeHTTP(w, r)
+		case OperatorServicePlanSequenceJumpsProcedure:
+			operatorServicePlanSequenceJumpsHandler.ServeHTTP(w, r)
 		case OperatorServiceListCellsProcedure:
 			operatorServiceListCellsHandler.ServeHTTP(w, r)
 		case OperatorServiceRemoveCellProcedure:
@@ -1232,6 +1292,8 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 			operatorServiceStartMoveHandler.ServeHTTP(w, r)
 		case OperatorServiceStartMovesProcedure:
 			operatorServiceStartMovesHandler.ServeHTTP(w, r)
+		case OperatorServicePlanBatchProcedure:
+			operatorServicePlanBatchHandler.ServeHTTP(w, r)
 		case OperatorServiceGetMoveProcedure:
 			operatorServiceGetMoveHandler.ServeHTTP(w, r)
 		case OperatorServiceListMovesProcedure:
@@ -1305,6 +1367,10 @@ func (UnimplementedOperatorServiceHandler) AddCell(context.Context, *v1.AddCellR
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.OperatorService.AddCell is not implemented"))
 }
 
+func (UnimplementedOperatorServiceHandler) PlanSequenceJumps(context.Context, *v1.PlanSequenceJumpsRequest) (*v1.PlanSequenceJumpsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.OperatorService.PlanSequenceJumps is not implemented"))
+}
+
 func (UnimplementedOperatorServiceHandler) ListCells(context.Context, *v1.ListCellsRequest) (*v1.ListCellsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.OperatorService.ListCells is not implemented"))
 }
@@ -1351,6 +1417,10 @@ func (UnimplementedOperatorServiceHandler) StartMove(context.Context, *v1.StartM
 
 func (UnimplementedOperatorServiceHandler) StartMoves(context.Context, *v1.StartMovesRequest) (*v1.StartMovesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.OperatorService.StartMoves is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) PlanBatch(context.Context, *v1.StartMovesRequest) (*v1.StartMovesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.OperatorService.PlanBatch is not implemented"))
 }
 
 func (UnimplementedOperatorServiceHandler) GetMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error) {

@@ -1,0 +1,100 @@
+package idrange
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// Jump is the advance of one cell's sequence to a new share.
+type Jump struct {
+	Cell     domain.CellName
+	Sequence string
+	From, To int64
+}
+
+func (jump Jump) String() string { return fmt.Sprintf("%s:%d->%d", jump.Sequence, jump.From, jump.To) }
+
+func (decided allocation) listJumps(cellName domain.CellName) (jumps []Jump) {
+	for _, granted := range decided.grants {
+		if state := granted.sequence; granted.getJump() > 0 {
+			jumps = append(jumps, Jump{cellName, state.name, state.toValue(state.position), state.toValue(state.position + granted.getJump())})
+		}
+	}
+	return jumps
+}
+
+// PlanJumps returns the jumps of AssignShares for each of names in turn. It changes neither a cell nor the ledger, and a cell needs no fence.
+// As in AssignShares, a cell that is not named is skipped if it cannot be read.
+func PlanJumps(ctx context.Context, store Store, names []domain.CellName, cells map[domain.CellName]domain.DSN, schema *tenancy.Schema) ([]Jump, error) {
+	plan := &jumpPlan{cells: cells, schema: schema, surveys: map[domain.CellName]*survey{}}
+	if err := store.Update(ctx, func(stored []byte) (_ []byte, err error) {
+		plan.ledger, err = parseLedger(stored)
+		return stored, err
+	}); err != nil {
+		return nil, fmt.Errorf("read sequence ledger: %w", err)
+	}
+	for _, name := range names {
+		invalidatedShares, err := plan.reconcileCell(ctx, name)
+		if err != nil {
+			return nil, fmt.Errorf("read sequences on cell %s: %w", name, err)
+		}
+		if invalidatedShares {
+			for _, other := range slices.Sorted(maps.Keys(cells)) {
+				_, _ = plan.reconcileCell(ctx, other)
+			}
+		}
+	}
+	return plan.jumps, nil
+}
+
+// jumpPlan applies allocations to its copies of the ledger and of the cells' sequences.
+type jumpPlan struct {
+	cells   map[domain.CellName]domain.DSN
+	schema  *tenancy.Schema
+	ledger  *ledger
+	surveys map[domain.CellName]*survey
+	jumps   []Jump
+}
+
+func (plan *jumpPlan) reconcileCell(ctx context.Context, name domain.CellName) (invalidatedShares bool, err error) {
+	if plan.surveys[name] == nil {
+		plan.surveys[name], err = readSurvey(ctx, name, plan.cells[name], plan.schema)
+		if err != nil {
+			return false, err
+		}
+	}
+	allocations, invalidatedShares := plan.ledger.allocateShares([]*survey{plan.surveys[name]})
+	plan.jumps = append(plan.jumps, allocations[0].listJumps(name)...)
+	for _, granted := range allocations[0].grants {
+		state := granted.sequence
+		state.position, state.share, state.isShareCurrent, state.isShareOccupied = state.position+granted.getJump(), granted.share, true, false
+	}
+	return invalidatedShares, nil
+}
+
+// readSurvey is openSurvey without the installation. The survey's conn is closed.
+func readSurvey(ctx context.Context, name domain.CellName, dsn domain.DSN, schema *tenancy.Schema) (*survey, error) {
+	if dsn == "" {
+		return nil, errUnknownCell
+	}
+	current, err := connectSurvey(ctx, name, dsn)
+	if err != nil {
+		return nil, err
+	}
+	defer pg.Close(current.conn)
+	current.holder = string(name)
+	var hasShareTable bool
+	if err = current.conn.QueryRow(ctx, `SELECT to_regclass('cellshift.sequence_share') IS NOT NULL`).Scan(&hasShareTable); err == nil {
+		err = current.readCell(ctx, schema, hasShareTable)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return current, nil
+}
