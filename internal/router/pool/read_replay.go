@@ -39,6 +39,9 @@ var (
 	repeatedReadCount = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "cellshift_router_repeated_reads_total", Help: "Reads that were offered to a move's target to warm its cache.",
 	}, []string{"outcome"})
+	completedReadCount = repeatedReadCount.WithLabelValues("completed")
+	skippedReadCount   = repeatedReadCount.WithLabelValues("skipped")
+	failedReadCount    = repeatedReadCount.WithLabelValues("failed")
 )
 
 // Read is a client's query, which another cell runs only to fill its cache.
@@ -69,9 +72,9 @@ func (r *ReadReplayer) ReplayRead(target *Pool, read Read) {
 	err := r.tryReplayRead(target, read)
 	switch failure, isServerError := errors.AsType[*pgconn.PgError](err); {
 	case err == nil:
-		repeatedReadCount.WithLabelValues("completed").Inc()
+		completedReadCount.Inc()
 	case errors.Is(err, errReadSkipped) || errors.Is(err, errNoIdleBackend):
-		repeatedReadCount.WithLabelValues("skipped").Inc()
+		skippedReadCount.Inc()
 	case isServerError:
 		// The message can quote a value of the read.
 		r.reportFailure(target, failure.Code, "sqlstate", failure.Code)
@@ -81,7 +84,7 @@ func (r *ReadReplayer) ReplayRead(target *Pool, read Read) {
 }
 
 func (r *ReadReplayer) reportFailure(target *Pool, code, attribute, value string) {
-	repeatedReadCount.WithLabelValues("failed").Inc()
+	failedReadCount.Inc()
 	if !slices.Contains(r.loggedCodes, code) {
 		r.loggedCodes = append(r.loggedCodes, code)
 		slog.Warn("a read that warms the target's cache has failed", "cell", target.catalog.group.Address.Name, attribute, value)
