@@ -103,7 +103,7 @@ func (job *job) acquireSlot(ctx context.Context, class cells.JobClass, access *c
 	if slots.TryAcquire(1) {
 		return nil
 	}
-	job.status.SetWaitingFor(fmt.Sprintf("another job on %s to end: max_connections = %d allows %d at once", access.GetName(), limit.MaxConnections, limit.GetJobCount()))
+	job.status.SetWaitingFor(fmt.Sprintf("another job on %s to end: max_connections = %d allows %d at once, with %d connections available", access.GetName(), limit.MaxConnections, limit.GetJobCount(), limit.AvailableCount))
 	job.isQueued.Store(true)
 	defer job.isQueued.Store(false)
 	defer job.status.SetWaitingFor("")

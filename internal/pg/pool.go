@@ -48,6 +48,9 @@ const readBufferBytes = 128 << 10
 // Pool is a connection pool that is bound to one primary: it refuses to follow a failover.
 type Pool struct {
 	pool *pgxpool.Pool
+	// minimumSize and admitConnection are the arguments of LimitGrowth.
+	minimumSize     int32
+	admitConnection func(context.Context) bool
 }
 
 // NewPool returns a pool of up to size connections. setUp, if not nil, runs on each new one.
@@ -77,7 +80,12 @@ func NewPool(dsn domain.DSN, identity Identity, size int32, setUp func(context.C
 		return connection.IdleDuration > time.Second && ctx.Value(withoutPingKey{}) == nil
 	}
 	var encoding atomic.Pointer[Encoding]
-	config.BeforeConnect = func(_ context.Context, connConfig *pgx.ConnConfig) error {
+	created := &Pool{}
+	config.BeforeConnect = func(ctx context.Context, connConfig *pgx.ConnConfig) error {
+		// The total includes this connection.
+		if created.admitConnection != nil && created.pool.Stat().TotalConns() > created.minimumSize && !created.admitConnection(ctx) {
+			return ErrSessionLimit
+		}
 		if known := encoding.Load(); known != nil {
 			enableTranscoding(connConfig, known)
 		}
@@ -95,8 +103,14 @@ func NewPool(dsn domain.DSN, identity Identity, size int32, setUp func(context.C
 		}
 		return setUp(ctx, conn)
 	}
-	pool, err := pgxpool.NewWithConfig(context.Background(), config)
-	return &Pool{pool: pool}, err
+	created.pool, err = pgxpool.NewWithConfig(context.Background(), config)
+	return created, err
+}
+
+// LimitGrowth makes the pool ask admitConnection before it opens a connection beyond minimumSize. After
+// a refusal, the caller waits for another connection. It must be called before the pool's first use.
+func (pool *Pool) LimitGrowth(minimumSize int32, admitConnection func(context.Context) bool) {
+	pool.minimumSize, pool.admitConnection = minimumSize, admitConnection
 }
 
 type withoutPingKey struct{}

@@ -11,7 +11,9 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -40,6 +42,8 @@ type Fleet struct {
 	tenants                *tenantIndex
 
 	installations catalog.Caches[string, installation]
+	// standingSessions maps the name of a cell to its standingSession.
+	standingSessions sync.Map
 
 	mutex     sync.Mutex
 	estimates map[string]cachedEstimates
@@ -87,7 +91,15 @@ func (f *Fleet) useCell(ctx context.Context, name string, work func(session) err
 	if record == nil {
 		return newCellNotFoundError(name)
 	}
-	return useRecord(ctx, name, record, work)
+	hasConnected := false
+	err := useRecord(ctx, name, record, func(s session) error {
+		hasConnected = true
+		return work(s)
+	})
+	if !hasConnected && pg.HasCode(err, pgerrcode.TooManyConnections) {
+		return f.useStandingSession(ctx, name, err, work)
+	}
+	return err
 }
 
 // useRecord is useCell for a record that may not be the stored one.
@@ -134,10 +146,13 @@ func (f *Fleet) listDSNs() map[domain.CellName]domain.DSN {
 }
 
 // openSession tries all hosts of dsn at once, so that a deposed primary that hangs does not delay it.
-func openSession(ctx context.Context, name string, dsn domain.DSN) (session, error) {
+func openSession(ctx context.Context, name string, dsn domain.DSN, adjustments ...func(*pgconn.Config)) (session, error) {
 	config, err := pg.ParseConfig(dsn)
 	if err != nil {
 		return session{}, authority.NewError(authority.ErrInvalidArgument, "cell %s: %w", name, err)
+	}
+	for _, adjust := range adjustments {
+		adjust(&config.Config)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

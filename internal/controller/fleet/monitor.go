@@ -152,17 +152,6 @@ func (m *monitor) runFastLoop(ctx context.Context, s session) {
 	}
 }
 
-func (m *monitor) sampleConnections(ctx context.Context, s session) error {
-	start := time.Now()
-	usage, err := pg.ReadConnectionUsage(ctx, s)
-	if err != nil {
-		return err
-	}
-	summary := m.fleet.Shares.RecordUsage(domain.CellName(m.name), usage, start)
-	m.updateStatus(func(status *authorityv1.CellStatus) { status.Connections = summary })
-	return nil
-}
-
 func (m *monitor) runSlowLoop(ctx context.Context, s session) {
 	var maintenance, sampling, shares, predicates, role schedule
 	var activity activityMeter

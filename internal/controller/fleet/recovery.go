@@ -27,8 +27,10 @@ func (f *Fleet) RunRecovery(ctx context.Context, cutoverTimeout time.Duration, o
 		tenant  domain.TenantKey
 		attempt int64
 	}
+	ctx = withStandingSessions(ctx)
 	var workers sync.WaitGroup
 	defer workers.Wait()
+	workers.Go(func() { f.keepStandingSessions(ctx) })
 	cancels := map[attemptKey]context.CancelFunc{}
 	for {
 		changed := f.store.Tenants.Changed.GetChannel()

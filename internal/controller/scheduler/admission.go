@@ -83,6 +83,9 @@ func (s *Scheduler) checkCells(ctx context.Context, tenant authority.Tenant, tar
 	if _, err := s.fleet.GetReadyCell(target); err != nil {
 		return err
 	}
+	if err := s.fleet.CheckConnections(tenant.GetCell(), target); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, cellCheckTimeout)
 	defer cancel()
 	return s.fleet.CheckCells(ctx, tenant, target)

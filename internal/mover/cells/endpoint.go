@@ -103,7 +103,7 @@ func (endpoint *Endpoint) NewOldReaderReport(setWaitingFor func(description stri
 // NewPreflightRequest describes the checks of a move from source to target.
 func NewPreflightRequest(tenant domain.TenantKey, source, target *Endpoint, policy cellshiftv1.CollisionPolicy) preflight.Request {
 	return preflight.Request{
-		Tenant: tenant, OnCollision: policy, MaxSessions: int(min(source.Capacity.MaxConnections, target.Capacity.MaxConnections) / 35),
+		Tenant: tenant, OnCollision: policy, MaxSessions: min(source.Capacity.getPreflightCount(), target.Capacity.getPreflightCount()),
 		SourceName: source.Name, Source: source.Preflights, SourceSchema: source.Catalog.Schema,
 		TargetName: target.Name, Target: target.Preflights, TargetSchema: target.Catalog.Schema, Comparisons: &target.Comparisons,
 		SourceFenceCheck: &source.FenceCheck, TargetFenceCheck: &target.FenceCheck,

@@ -76,13 +76,20 @@ func openPools(registry *Registry, name domain.CellName, dsn domain.DSN, identit
 		err = errors.Join(err, poolErr)
 		return pool
 	}
-	pools.Snapshots, pools.catalogChecks, pools.SequenceChecks = openPool(unboundedPoolSize, nil), openPool(capacity.getCheckerCount(), nil), openPool(unboundedPoolSize, nil)
+	pools.Snapshots, pools.catalogChecks = openPool(unboundedPoolSize, nil), openPool(capacity.getCheckerCount(), nil)
+	pools.SequenceChecks = pools.Snapshots
+	if !capacity.isScarce() {
+		pools.SequenceChecks = openPool(unboundedPoolSize, nil)
+	}
 	pools.DefinitionChecks = openPool(capacity.getCheckerCount(), nil)
 	pools.Preflights = openPool(unboundedPoolSize, nil, preflight.ConfigureSession)
 	pools.Reads, pools.Writes = openPool(capacity.getReaderCount(), transfer.SetUpReadSession), openPool(capacity.getWriterCount(), transfer.SetUpWriteSession)
 	if err != nil {
 		return nil, err
 	}
+	gate := &connectionGate{checks: pools.catalogChecks}
+	pools.Reads.LimitGrowth(minPoolSize, gate.admitConnection)
+	pools.Writes.LimitGrowth(minPoolSize, gate.admitConnection)
 	pools.Standbys, err = standby.OpenServers(dsn, capacity.getReaderCount(), capacity.hasSynchronousStandbys)
 	if err != nil {
 		return nil, err
