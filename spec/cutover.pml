@@ -51,7 +51,7 @@
 #define FORCE_SEAL_EPOCH 17         /* a forced seal does not affect a later ownership */
 #define DRAIN_SESSION 18            /* the drain is recorded in a session that is older than the final round */
 #define TARGET_STANDBY 19           /* the target's standby replays the drain before the commit */
-#define SOURCE_STANDBY 20           /* a standby of the source that can be promoted has replayed begin_export */
+#define SOURCE_STANDBY 20           /* a standby of the source that can be promoted has replayed begin_export and permit_seal */
 #define VOID_BEFORE_UNSEAL 21       /* without a decision, the source is unsealed only after a void has succeeded */
 #define ACTIVATE_VOIDED 22          /* a voided attempt cannot be activated */
 #define ACTIVATE_INCARNATION 23     /* an open attempt is activated only by the server incarnation that began it */

@@ -37,7 +37,9 @@ bool writer_is_open[2];
 #define INCARNATION(cell) (REMOVED == START_TIME_CHECK || RESTORES_MEMORY -> timeline[cell] : START_COUNT(cell))
 #define IS_OWNING(cell) (primary[cell].state == ACTIVE || primary[cell].state == EXPORTING)
 #define WAS_UNSEALED(cell, attempt_number) (IS_OWNING(cell) && primary[cell].aborted_attempt >= attempt_number)
-#define IS_CONFIRMED(cell) (primary[cell].state != EXPORTING || primary[cell].confirmed_timeline == timeline[cell])
+/* ownership.timeline of an export that began with an activation, until permit_seal. */
+#define UNSEALABLE 255
+#define IS_CONFIRMED(cell) (primary[cell].state != EXPORTING || primary[cell].confirmed_timeline == UNSEALABLE || primary[cell].confirmed_timeline == timeline[cell])
 /* check_owner passes, and so does the trigger unless the tenant is frozen. */
 #define IS_SERVING(cell) (IS_OWNING(cell) && GUARD(TIMELINE_CHECK, IS_CONFIRMED(cell)))
 #define MAY_TAKE_GENERATION(cell, new_generation) GUARD(GENERATION_ORDER, primary[cell].generation <= new_generation)
@@ -47,7 +49,7 @@ bool writer_is_open[2];
 /* check_attempt, in freeze and again in seal. */
 #define MAY_SEAL(cell, route_epoch, held_generation, attempt_number) \
     (primary[cell].state == EXPORTING && primary[cell].epoch == route_epoch && primary[cell].generation == held_generation \
-    && GUARD(ABORTED_ATTEMPT, attempt_number > primary[cell].aborted_attempt) && IS_CONFIRMED(cell))
+    && GUARD(ABORTED_ATTEMPT, attempt_number > primary[cell].aborted_attempt) && IS_CONFIRMED(cell) && primary[cell].confirmed_timeline != UNSEALABLE)
 #define HAS_DRAINED(cell, route_epoch, attempt_number) \
     (primary[cell].state == IMPORTING && primary[cell].epoch == route_epoch && primary[cell].drained_attempt == attempt_number)
 #define IS_SAME_INCARNATION(cell) (primary[cell].begun_incarnation == INCARNATION(cell))
@@ -104,6 +106,13 @@ inline begin_export(cell, route_epoch, new_generation) {
         fi;
         primary[cell].state = EXPORTING;
         primary[cell].generation = new_generation
+    :: else
+    fi
+}
+
+inline permit_seal(cell) {
+    if
+    :: primary[cell].confirmed_timeline == UNSEALABLE -> primary[cell].confirmed_timeline = timeline[cell]
     :: else
     fi
 }
@@ -206,7 +215,7 @@ inline activate(cell, old_epoch, attempt_number, is_exporting, is_forced) {
         GUARD(ACTIVATE_ATTEMPT, primary[cell].epoch == old_epoch && primary[cell].drained_attempt == attempt_number) ->
         primary[cell].state = (is_exporting -> EXPORTING : ACTIVE);
         primary[cell].epoch = old_epoch + 1;
-        primary[cell].confirmed_timeline = timeline[cell];
+        primary[cell].confirmed_timeline = UNSEALABLE;
         primary[cell].activated_attempt = attempt_number;
         clear_drain(cell)
     :: else
@@ -216,7 +225,7 @@ inline activate(cell, old_epoch, attempt_number, is_exporting, is_forced) {
 
 inline confirm_timeline(cell, route_epoch) {
     if
-    :: IS_OWNING(cell) && primary[cell].epoch == route_epoch -> primary[cell].confirmed_timeline = timeline[cell]
+    :: IS_OWNING(cell) && primary[cell].epoch == route_epoch && !IS_CONFIRMED(cell) -> primary[cell].confirmed_timeline = timeline[cell]
     :: else
     fi
 }

@@ -75,6 +75,11 @@ start:
     atomic {
         begin_export(source, route_epoch, lease);
         succeeded = ok;
+        /* A reverse job calls this only in a revert, before it checks the standbys. */
+        if
+        :: ok -> permit_seal(source)
+        :: else
+        fi;
         if
         :: ok && REMOVED != SOURCE_STANDBY -> replay_log(source)
         :: else

@@ -126,6 +126,12 @@ func Unseal(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey, epoch 
 	return wrapError("unseal", tenant, err)
 }
 
+// PermitSeal must precede the first attempt of an export that began with an activation, and the standbys must have its
+// commit before that attempt. Until then the tenant needs no ConfirmTimeline after a failover. It does nothing for another export.
+func PermitSeal(ctx context.Context, conn *pgx.Conn, lease Lease) error {
+	return wrapError("permit seal", lease.Tenant, executeSQL(ctx, conn, lease.formatCall("permit_seal")))
+}
+
 // ConfirmTimeline lets an exporting tenant be served again after a failover. The caller must
 // open conn first, and then read from the authority that the route names this cell at epoch
 // and that no attempt is undecided.

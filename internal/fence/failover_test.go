@@ -119,6 +119,28 @@ func TestPromotedStandbyThatMissedSealRefusesTenant(t *testing.T) {
 	require.True(t, f.beginImport(fence.Lease{Tenant: "1", Epoch: 2, Generation: 2}))
 }
 
+func TestActivatedTenantNeedsNoConfirmationUntilItCanBeSealed(t *testing.T) {
+	t.Parallel()
+	f, server, _ := newReplicatedFixture(t)
+	for _, tenant := range []domain.TenantKey{"3", "4"} {
+		importLease := fence.Lease{Tenant: tenant, Epoch: 1, Generation: 1}
+		f.beginImport(importLease)
+		require.NoError(t, fence.MarkDrained(f.ctx, f.admin, importLease, 1, 0))
+		require.NoError(t, fence.Activate(f.ctx, f.admin, tenant, 1, 1, true))
+		require.NoError(t, fence.BeginExport(f.ctx, f.admin, fence.Lease{Tenant: tenant, Epoch: 2, Generation: 2}))
+	}
+	require.NoError(t, fence.PermitSeal(f.ctx, f.admin, fence.Lease{Tenant: "4", Epoch: 2, Generation: 2}))
+	require.NoError(t, fence.WaitForStandbys(f.ctx, f.admin))
+
+	_, err := server.Promote(f.ctx)
+	require.NoError(t, err)
+	pg.Close(f.admin)
+	f.admin, f.app = f.connectAdmin(), f.connectApp("SELECT")
+	f.execute(f.app, "SELECT cellshift.check_owner('3'); INSERT INTO org VALUES (3); INSERT INTO project VALUES (30, 3)")
+	require.NoError(t, fence.PermitSeal(f.ctx, f.admin, fence.Lease{Tenant: "4", Epoch: 2, Generation: 2}))
+	f.requireRefused(fence.StateUnconfirmed, "SELECT cellshift.check_owner('4')", "INSERT INTO org VALUES (4)")
+}
+
 func TestDelayedStandbyDoesNotDelayTheSealAndHasItAfterAPromotion(t *testing.T) {
 	t.Parallel()
 	f, _, standby := newReplicatedFixture(t)

@@ -42,6 +42,10 @@ func TestImportAndActivation(t *testing.T) {
 	// A delayed activation succeeds without effect after the tenant has moved on.
 	reverse := fence.Lease{Tenant: "3", Epoch: 5, Generation: 3}
 	require.NoError(t, fence.BeginExport(f.ctx, f.admin, reverse))
+	_, err := fence.Freeze(f.ctx, f.admin, reverse, 8, freezeOptions)
+	require.ErrorIs(t, err, fence.ErrSuperseded, "an export that began with an activation needs PermitSeal")
+	require.ErrorIs(t, fence.PermitSeal(f.ctx, f.admin, fence.Lease{Tenant: "3", Epoch: 5, Generation: 2}), fence.ErrSuperseded)
+	require.NoError(t, fence.PermitSeal(f.ctx, f.admin, reverse))
 	frozen, err := fence.Freeze(f.ctx, f.admin, reverse, 8, freezeOptions)
 	require.NoError(t, err)
 	require.NoError(t, frozen.Seal(f.ctx, "cell-2"))

@@ -35,7 +35,7 @@ BEGIN
     -- A state that is read after the lock needs no second query.
     IF cellshift.is_export_expected(tenant_key) AND pg_catalog.pg_try_advisory_xact_lock_shared(cellshift.get_write_lock(tenant_key)) THEN
         PERFORM FROM cellshift.ownership WHERE tenant OPERATOR(pg_catalog.=) tenant_key COLLATE pg_catalog."C" AND state OPERATOR(pg_catalog.=) 'exporting'
-            AND xmax OPERATOR(pg_catalog.=) '0'::pg_catalog.xid AND timeline OPERATOR(pg_catalog.=) cellshift.get_writer_timeline();
+            AND xmax OPERATOR(pg_catalog.=) '0'::pg_catalog.xid AND timeline OPERATOR(pg_catalog.=) ANY (ARRAY[0, cellshift.get_writer_timeline()]);
     END IF;
     IF NOT FOUND THEN
         is_admitted := cellshift.check_writable(tenant_key);

@@ -28,6 +28,11 @@ CREATE OR REPLACE FUNCTION cellshift.get_timeline() RETURNS integer
 LANGUAGE sql RETURN CASE WHEN pg_is_in_recovery() THEN cellshift.get_standby_timeline()
     ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::integer END;
 
+-- ownership.timeline is 0 for an export that began with an activation, until permit_seal. Like the state active,
+-- it cannot be sealed, so a promoted standby has missed no seal.
+CREATE OR REPLACE FUNCTION cellshift.is_timeline_confirmed(confirmed_timeline integer) RETURNS boolean
+LANGUAGE sql RETURN confirmed_timeline = 0 OR confirmed_timeline IS NOT DISTINCT FROM cellshift.get_timeline();
+
 -- The 64-bit form of an xid that is less than 2^31 away from the current snapshot.
 CREATE OR REPLACE FUNCTION cellshift.widen_xid(short_xid xid) RETURNS xid8
 LANGUAGE plpgsql STABLE STRICT AS $$
@@ -73,7 +78,7 @@ BEGIN
             END IF;
         END IF;
     END IF;
-    RETURN CASE WHEN visible_state = 'exporting' AND confirmed_timeline IS DISTINCT FROM cellshift.get_timeline()
+    RETURN CASE WHEN visible_state = 'exporting' AND NOT cellshift.is_timeline_confirmed(confirmed_timeline)
         THEN 'unconfirmed' ELSE visible_state END;
 END $$;
 
@@ -164,7 +169,7 @@ BEGIN
         SELECT o.state, o.timeline INTO visible_state, confirmed_timeline FROM cellshift.ownership AS o
         WHERE o.tenant OPERATOR(pg_catalog.=) $1 COLLATE pg_catalog."C" AND o.xmax OPERATOR(pg_catalog.=) '0'::pg_catalog.xid;
     END IF;
-    IF visible_state OPERATOR(pg_catalog.=) 'active' OR visible_state OPERATOR(pg_catalog.=) 'exporting' AND confirmed_timeline OPERATOR(pg_catalog.=) cellshift.get_timeline() THEN
+    IF visible_state OPERATOR(pg_catalog.=) 'active' OR visible_state OPERATOR(pg_catalog.=) 'exporting' AND cellshift.is_timeline_confirmed(confirmed_timeline) THEN
         RETURN;
     END IF;
     FOUND := cellshift.resolve_ownership($1, true);

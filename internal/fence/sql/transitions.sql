@@ -6,7 +6,7 @@
 CREATE OR REPLACE VIEW cellshift.status AS
 SELECT ownership.*, lease.generation, lease.has_retained_rows, lease.aborted_attempt, lease.sealed_attempt,
     lease.drained_attempt, lease.activated_attempt,
-    ownership.state <> 'exporting' OR ownership.timeline IS NOT DISTINCT FROM cellshift.get_timeline() AS is_confirmed
+    ownership.state <> 'exporting' OR cellshift.is_timeline_confirmed(ownership.timeline) AS is_confirmed
 FROM cellshift.ownership JOIN cellshift.lease USING (tenant);
 
 -- The holders of, and waiters for, advisory locks with one bigint key in this database.
@@ -227,7 +227,7 @@ CREATE OR REPLACE FUNCTION cellshift.check_attempt(status cellshift.status, rout
 LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM cellshift.require_status(status, status.state = 'exporting' AND status.epoch = route_epoch
-        AND status.generation = held_generation AND attempt > coalesce(status.aborted_attempt, -1));
+        AND status.generation = held_generation AND attempt > coalesce(status.aborted_attempt, -1) AND status.timeline <> 0);
     PERFORM cellshift.require_confirmed(status);
 END $$;
 
@@ -339,12 +339,25 @@ BEGIN
         PERFORM cellshift.check_not_void(tenant_key, attempt);
     END IF;
     UPDATE cellshift.ownership SET state = CASE WHEN is_exporting THEN 'exporting' ELSE 'active' END, epoch = old_epoch + 1,
-        owner = (SELECT cell_name FROM cellshift.installation), timeline = cellshift.get_timeline(), has_departed = false
+        owner = (SELECT cell_name FROM cellshift.installation), timeline = 0, has_departed = false
     WHERE tenant = tenant_key;
     UPDATE cellshift.lease SET activated_attempt = attempt, drained_attempt = NULL, begun_attempt = NULL, has_retained_rows = false WHERE tenant = tenant_key;
     DELETE FROM cellshift.cascaded_change WHERE tenant = tenant_key;
     IF is_exporting THEN
         PERFORM cellshift.count_move(tenant_key);
+    END IF;
+END $$;
+
+-- Lets an export that began with an activation be sealed. From here on, a failover makes it unconfirmed.
+CREATE OR REPLACE FUNCTION cellshift.permit_seal(tenant_key text, route_epoch bigint, held_generation bigint) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    status cellshift.status := cellshift.get_status(tenant_key);
+BEGIN
+    IF status.timeline = 0 THEN
+        status := cellshift.lock_lease(tenant_key);
+        PERFORM cellshift.require_status(status, status.state = 'exporting' AND status.epoch = route_epoch AND status.generation = held_generation);
+        UPDATE cellshift.ownership SET timeline = cellshift.get_timeline() WHERE tenant = tenant_key AND timeline = 0;
     END IF;
 END $$;
 
@@ -405,7 +418,7 @@ BEGIN
         UPDATE cellshift.ownership SET state = 'importing' WHERE tenant = tenant_key;
         PERFORM cellshift.wait_for_transfers('{}'), cellshift.mark_drained(tenant_key, attempt, 0, attempt);
         PERFORM cellshift.activate(tenant_key, attempt, attempt, false, false);
-        UPDATE cellshift.ownership SET state = 'exporting' WHERE tenant = tenant_key;
+        UPDATE cellshift.ownership SET state = 'exporting', timeline = cellshift.get_timeline() WHERE tenant = tenant_key;
     END LOOP;
     PERFORM cellshift.request_replay_position(), set_config('cellshift.replay_target', '', true), cellshift.wait_for_replay();
     RAISE SQLSTATE 'CS006';

@@ -18,6 +18,9 @@ const (
 
 // checkStandbys keeps an attempt from starting while a standby would fail it, or would know nothing of it if promoted.
 func (run *run) checkStandbys(ctx context.Context) (*waitReason, error) {
+	if err := fence.PermitSeal(ctx, run.source.Control, run.Lease); err != nil {
+		return nil, err
+	}
 	for _, endpoint := range []*cells.Endpoint{run.source, run.target} {
 		address, err := pg.FindDetachedStandby(ctx, endpoint.DSN)
 		if err != nil {

@@ -32,6 +32,12 @@ func (run *run) startReplication(ctx context.Context) error {
 	if err := fence.BeginExport(ctx, source.Control, run.Lease); err != nil {
 		return fmt.Errorf("begin export on %s: %w", source.Name, err)
 	}
+	if !run.specification.GetIsReverse() {
+		// The export can be that of an earlier move's reverse job.
+		if err := fence.PermitSeal(ctx, source.Control, run.Lease); err != nil {
+			return fmt.Errorf("begin export on %s: %w", source.Name, err)
+		}
+	}
 	failpoint.Reach("start/after-export")
 	if err := cleanup.ClearRecords(ctx, source.Control, run.Lease.Tenant); err != nil {
 		return err
