@@ -21,7 +21,7 @@ func newMoveCommand() *cobra.Command {
 		newMovePlanCommand(), newMoveStartCommand(), newMoveSubmitCommand(),
 		newMoveStatusCommand(), newMoveListCommand(), newMoveWatchCommand(), newMoveWaitCommand(),
 		newMovePauseCommand(), newMoveResumeCommand(), newMoveLimitsCommand(), newMoveVerifyCommand(),
-		newMoveCutoverCommand(), newMoveAbortCommand(), newMoveRevertCommand(), newMoveAuditCommand(), newMovePurgeCommand())
+		newMoveCutoverCommand(), newMoveAbortCommand(), newMoveRevertCommand(), newMoveAuditCommand(), newMoveRestoreCommand(), newMovePurgeCommand())
 }
 
 // moveMethod is a method expression of operatorClient that acts on a tenant's latest move.

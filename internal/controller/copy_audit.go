@@ -11,6 +11,10 @@ func (s operatorService) RestartCopyAudit(ctx context.Context, request *cellshif
 	return s.updateMove(ctx, request.GetTenant(), authority.Tenant.RestartCopyAudit)
 }
 
+func (s operatorService) RestorePreservedRows(ctx context.Context, request *cellshiftv1.RestorePreservedRowsRequest) (*cellshiftv1.MoveResponse, error) {
+	return s.updateMove(ctx, request.GetTenant(), func(tenant authority.Tenant) error { return tenant.RestorePreservedRows(request.GetConfirmed()) })
+}
+
 func (s operatorService) WaiveCopyAudits(ctx context.Context, request *cellshiftv1.MoveRequest) (*cellshiftv1.MoveResponse, error) {
 	return s.updateMove(ctx, request.GetTenant(), authority.Tenant.WaiveCopyAudits)
 }

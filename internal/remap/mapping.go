@@ -54,6 +54,18 @@ func (m *Mapping) listDependencies(table tenancy.TableName, columnName string) [
 	return m.columns[columnID{table, columnName}]
 }
 
+// Invert returns the mapping from target values to source values.
+func (m *Mapping) Invert() *Mapping {
+	if m == nil {
+		return nil
+	}
+	inverse := &Mapping{columns: m.columns, shifts: map[columnID]shift{}}
+	for id, forward := range m.shifts {
+		inverse.shifts[id] = forward.invert()
+	}
+	return inverse
+}
+
 // IsShifted reports whether the mapping can change the column.
 func (m *Mapping) IsShifted(table tenancy.TableName, column tenancy.Column) bool {
 	return len(m.listDependencies(table, column.Name)) > 0

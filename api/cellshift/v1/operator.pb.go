@@ -3265,6 +3265,59 @@ func (x *GetMoveHistoryResponse) GetSamples() []*ProgressSample {
 	return nil
 }
 
+type RestorePreservedRowsRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// Restoration.confirmed.
+	Confirmed     []string `protobuf:"bytes,2,rep,name=confirmed,proto3" json:"confirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestorePreservedRowsRequest) Reset() {
+	*x = RestorePreservedRowsRequest{}
+	mi := &file_cellshift_v1_operator_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestorePreservedRowsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestorePreservedRowsRequest) ProtoMessage() {}
+
+func (x *RestorePreservedRowsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_operator_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestorePreservedRowsRequest.ProtoReflect.Descriptor instead.
+func (*RestorePreservedRowsRequest) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *RestorePreservedRowsRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *RestorePreservedRowsRequest) GetConfirmed() []string {
+	if x != nil {
+		return x.Confirmed
+	}
+	return nil
+}
+
 type SetMoveLimitsRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -3282,7 +3335,7 @@ type SetMoveLimitsRequest struct {
 
 func (x *SetMoveLimitsRequest) Reset() {
 	*x = SetMoveLimitsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[50]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3294,7 +3347,7 @@ func (x *SetMoveLimitsRequest) String() string {
 func (*SetMoveLimitsRequest) ProtoMessage() {}
 
 func (x *SetMoveLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[50]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3307,7 +3360,7 @@ func (x *SetMoveLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMoveLimitsRequest.ProtoReflect.Descriptor instead.
 func (*SetMoveLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{50}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SetMoveLimitsRequest) GetTenant() string {
@@ -3383,7 +3436,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[51]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3395,7 +3448,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[51]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3408,7 +3461,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{51}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Settings) GetMaxMoves() int32 {
@@ -3482,7 +3535,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[52]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3494,7 +3547,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[52]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3507,7 +3560,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{52}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{53}
 }
 
 type CutoverWindows struct {
@@ -3519,7 +3572,7 @@ type CutoverWindows struct {
 
 func (x *CutoverWindows) Reset() {
 	*x = CutoverWindows{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[53]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3531,7 +3584,7 @@ func (x *CutoverWindows) String() string {
 func (*CutoverWindows) ProtoMessage() {}
 
 func (x *CutoverWindows) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[53]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3544,7 +3597,7 @@ func (x *CutoverWindows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutoverWindows.ProtoReflect.Descriptor instead.
 func (*CutoverWindows) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{53}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *CutoverWindows) GetWindows() []string {
@@ -3571,7 +3624,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[54]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3583,7 +3636,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[54]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3596,7 +3649,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{54}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *UpdateSettingsRequest) GetMaxMoves() int32 {
@@ -3671,7 +3724,7 @@ type SettingsResponse struct {
 
 func (x *SettingsResponse) Reset() {
 	*x = SettingsResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[55]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3683,7 +3736,7 @@ func (x *SettingsResponse) String() string {
 func (*SettingsResponse) ProtoMessage() {}
 
 func (x *SettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[55]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3696,7 +3749,7 @@ func (x *SettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsResponse.ProtoReflect.Descriptor instead.
 func (*SettingsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{55}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *SettingsResponse) GetSettings() *Settings {
@@ -3718,7 +3771,7 @@ type Mover struct {
 
 func (x *Mover) Reset() {
 	*x = Mover{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[56]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3730,7 +3783,7 @@ func (x *Mover) String() string {
 func (*Mover) ProtoMessage() {}
 
 func (x *Mover) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[56]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3743,7 +3796,7 @@ func (x *Mover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mover.ProtoReflect.Descriptor instead.
 func (*Mover) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{56}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Mover) GetName() string {
@@ -3782,7 +3835,7 @@ type ListMoversRequest struct {
 
 func (x *ListMoversRequest) Reset() {
 	*x = ListMoversRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[57]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3794,7 +3847,7 @@ func (x *ListMoversRequest) String() string {
 func (*ListMoversRequest) ProtoMessage() {}
 
 func (x *ListMoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[57]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3807,7 +3860,7 @@ func (x *ListMoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMoversRequest.ProtoReflect.Descriptor instead.
 func (*ListMoversRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{57}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{58}
 }
 
 type ListMoversResponse struct {
@@ -3819,7 +3872,7 @@ type ListMoversResponse struct {
 
 func (x *ListMoversResponse) Reset() {
 	*x = ListMoversResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[58]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3831,7 +3884,7 @@ func (x *ListMoversResponse) String() string {
 func (*ListMoversResponse) ProtoMessage() {}
 
 func (x *ListMoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[58]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3844,7 +3897,7 @@ func (x *ListMoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMoversResponse.ProtoReflect.Descriptor instead.
 func (*ListMoversResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{58}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ListMoversResponse) GetMovers() []*Mover {
@@ -3865,7 +3918,7 @@ type DrainMoverRequest struct {
 
 func (x *DrainMoverRequest) Reset() {
 	*x = DrainMoverRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[59]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3877,7 +3930,7 @@ func (x *DrainMoverRequest) String() string {
 func (*DrainMoverRequest) ProtoMessage() {}
 
 func (x *DrainMoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[59]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3890,7 +3943,7 @@ func (x *DrainMoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainMoverRequest.ProtoReflect.Descriptor instead.
 func (*DrainMoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{59}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *DrainMoverRequest) GetName() string {
@@ -3915,7 +3968,7 @@ type DrainMoverResponse struct {
 
 func (x *DrainMoverResponse) Reset() {
 	*x = DrainMoverResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[60]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3927,7 +3980,7 @@ func (x *DrainMoverResponse) String() string {
 func (*DrainMoverResponse) ProtoMessage() {}
 
 func (x *DrainMoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[60]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3940,7 +3993,7 @@ func (x *DrainMoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainMoverResponse.ProtoReflect.Descriptor instead.
 func (*DrainMoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{60}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{61}
 }
 
 type Member struct {
@@ -3958,7 +4011,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[61]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3970,7 +4023,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[61]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3983,7 +4036,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{61}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Member) GetName() string {
@@ -4029,7 +4082,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[62]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4041,7 +4094,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[62]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4054,7 +4107,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{62}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{63}
 }
 
 type ListMembersResponse struct {
@@ -4066,7 +4119,7 @@ type ListMembersResponse struct {
 
 func (x *ListMembersResponse) Reset() {
 	*x = ListMembersResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[63]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4078,7 +4131,7 @@ func (x *ListMembersResponse) String() string {
 func (*ListMembersResponse) ProtoMessage() {}
 
 func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[63]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4091,7 +4144,7 @@ func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersResponse.ProtoReflect.Descriptor instead.
 func (*ListMembersResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{63}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ListMembersResponse) GetMembers() []*Member {
@@ -4111,7 +4164,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[64]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4123,7 +4176,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[64]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4136,7 +4189,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{64}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *AddMemberRequest) GetName() string {
@@ -4163,7 +4216,7 @@ type AddMemberResponse struct {
 
 func (x *AddMemberResponse) Reset() {
 	*x = AddMemberResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[65]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4175,7 +4228,7 @@ func (x *AddMemberResponse) String() string {
 func (*AddMemberResponse) ProtoMessage() {}
 
 func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[65]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4188,7 +4241,7 @@ func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberResponse.ProtoReflect.Descriptor instead.
 func (*AddMemberResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{65}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *AddMemberResponse) GetPeers() string {
@@ -4207,7 +4260,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[66]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4219,7 +4272,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[66]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4232,7 +4285,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{66}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -4250,7 +4303,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[67]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4262,7 +4315,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[67]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4275,7 +4328,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{67}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{68}
 }
 
 type BackupRequest struct {
@@ -4286,7 +4339,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[68]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4298,7 +4351,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[68]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4311,7 +4364,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{68}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{69}
 }
 
 type BackupResponse struct {
@@ -4324,7 +4377,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[69]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4336,7 +4389,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[69]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4349,7 +4402,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{69}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *BackupResponse) GetChunk() []byte {
@@ -4368,7 +4421,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[70]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4380,7 +4433,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[70]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4393,7 +4446,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{70}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *RestoreRequest) GetBackup() []byte {
@@ -4416,7 +4469,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[71]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4428,7 +4481,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[71]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4441,7 +4494,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{71}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *RestoreResponse) GetCellCount() int64 {
@@ -4488,7 +4541,7 @@ type AuditEvent struct {
 
 func (x *AuditEvent) Reset() {
 	*x = AuditEvent{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[72]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4500,7 +4553,7 @@ func (x *AuditEvent) String() string {
 func (*AuditEvent) ProtoMessage() {}
 
 func (x *AuditEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[72]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4513,7 +4566,7 @@ func (x *AuditEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEvent.ProtoReflect.Descriptor instead.
 func (*AuditEvent) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{72}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *AuditEvent) GetTime() *timestamppb.Timestamp {
@@ -4561,7 +4614,7 @@ type ListAuditEventsRequest struct {
 
 func (x *ListAuditEventsRequest) Reset() {
 	*x = ListAuditEventsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[73]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4573,7 +4626,7 @@ func (x *ListAuditEventsRequest) String() string {
 func (*ListAuditEventsRequest) ProtoMessage() {}
 
 func (x *ListAuditEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[73]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4586,7 +4639,7 @@ func (x *ListAuditEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditEventsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{73}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ListAuditEventsRequest) GetLimit() int32 {
@@ -4606,7 +4659,7 @@ type ListAuditEventsResponse struct {
 
 func (x *ListAuditEventsResponse) Reset() {
 	*x = ListAuditEventsResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[74]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4618,7 +4671,7 @@ func (x *ListAuditEventsResponse) String() string {
 func (*ListAuditEventsResponse) ProtoMessage() {}
 
 func (x *ListAuditEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[74]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4631,7 +4684,7 @@ func (x *ListAuditEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditEventsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{74}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ListAuditEventsResponse) GetEvents() []*AuditEvent {
@@ -4863,7 +4916,10 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"rowsCopied\x12(\n" +
 	"\x10bytes_per_second\x18\x05 \x01(\x01R\x0ebytesPerSecond\"P\n" +
 	"\x16GetMoveHistoryResponse\x126\n" +
-	"\asamples\x18\x01 \x03(\v2\x1c.cellshift.v1.ProgressSampleR\asamples\"\xbe\x03\n" +
+	"\asamples\x18\x01 \x03(\v2\x1c.cellshift.v1.ProgressSampleR\asamples\"S\n" +
+	"\x1bRestorePreservedRowsRequest\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1c\n" +
+	"\tconfirmed\x18\x02 \x03(\tR\tconfirmed\"\xbe\x03\n" +
 	"\x14SetMoveLimitsRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12$\n" +
 	"\vmax_streams\x18\x02 \x01(\x05H\x00R\n" +
@@ -4977,7 +5033,7 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"LoadMetric\x12\x1b\n" +
 	"\x17LOAD_METRIC_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10LOAD_METRIC_SIZE\x10\x01\x12\x16\n" +
-	"\x12LOAD_METRIC_WRITES\x10\x022\xfd\x19\n" +
+	"\x12LOAD_METRIC_WRITES\x10\x022\xdc\x1a\n" +
 	"\x0fOperatorService\x12L\n" +
 	"\tGetAccess\x12\x1e.cellshift.v1.GetAccessRequest\x1a\x1f.cellshift.v1.GetAccessResponse\x12U\n" +
 	"\fApplyTenancy\x12!.cellshift.v1.ApplyTenancyRequest\x1a\".cellshift.v1.ApplyTenancyResponse\x12O\n" +
@@ -5015,7 +5071,8 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"RevertMove\x12\x19.cellshift.v1.MoveRequest\x1a\x1a.cellshift.v1.MoveResponse\x12B\n" +
 	"\tPurgeMove\x12\x19.cellshift.v1.MoveRequest\x1a\x1a.cellshift.v1.MoveResponse\x12I\n" +
 	"\x10RestartCopyAudit\x12\x19.cellshift.v1.MoveRequest\x1a\x1a.cellshift.v1.MoveResponse\x12H\n" +
-	"\x0fWaiveCopyAudits\x12\x19.cellshift.v1.MoveRequest\x1a\x1a.cellshift.v1.MoveResponse\x12O\n" +
+	"\x0fWaiveCopyAudits\x12\x19.cellshift.v1.MoveRequest\x1a\x1a.cellshift.v1.MoveResponse\x12]\n" +
+	"\x14RestorePreservedRows\x12).cellshift.v1.RestorePreservedRowsRequest\x1a\x1a.cellshift.v1.MoveResponse\x12O\n" +
 	"\rSetMoveLimits\x12\".cellshift.v1.SetMoveLimitsRequest\x1a\x1a.cellshift.v1.MoveResponse\x12O\n" +
 	"\vGetSettings\x12 .cellshift.v1.GetSettingsRequest\x1a\x1e.cellshift.v1.SettingsResponse\x12U\n" +
 	"\x0eUpdateSettings\x12#.cellshift.v1.UpdateSettingsRequest\x1a\x1e.cellshift.v1.SettingsResponse\x12O\n" +
@@ -5043,127 +5100,128 @@ func file_cellshift_v1_operator_proto_rawDescGZIP() []byte {
 }
 
 var file_cellshift_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cellshift_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
+var file_cellshift_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
 var file_cellshift_v1_operator_proto_goTypes = []any{
-	(CutoverMode)(0),                  // 0: cellshift.v1.CutoverMode
-	(DeadlineState)(0),                // 1: cellshift.v1.DeadlineState
-	(LoadMetric)(0),                   // 2: cellshift.v1.LoadMetric
-	(*GetAccessRequest)(nil),          // 3: cellshift.v1.GetAccessRequest
-	(*GetAccessResponse)(nil),         // 4: cellshift.v1.GetAccessResponse
-	(*MoveOptions)(nil),               // 5: cellshift.v1.MoveOptions
-	(*PhaseChange)(nil),               // 6: cellshift.v1.PhaseChange
-	(*CutoverAttempt)(nil),            // 7: cellshift.v1.CutoverAttempt
-	(*ReverseStatus)(nil),             // 8: cellshift.v1.ReverseStatus
-	(*DeadlineStatus)(nil),            // 9: cellshift.v1.DeadlineStatus
-	(*Move)(nil),                      // 10: cellshift.v1.Move
-	(*MoveRequest)(nil),               // 11: cellshift.v1.MoveRequest
-	(*MoveResponse)(nil),              // 12: cellshift.v1.MoveResponse
-	(*ApplyTenancyRequest)(nil),       // 13: cellshift.v1.ApplyTenancyRequest
-	(*ApplyTenancyResponse)(nil),      // 14: cellshift.v1.ApplyTenancyResponse
-	(*GetTenancyRequest)(nil),         // 15: cellshift.v1.GetTenancyRequest
-	(*GetTenancyResponse)(nil),        // 16: cellshift.v1.GetTenancyResponse
-	(*Cell)(nil),                      // 17: cellshift.v1.Cell
-	(*AddCellRequest)(nil),            // 18: cellshift.v1.AddCellRequest
-	(*AddCellResponse)(nil),           // 19: cellshift.v1.AddCellResponse
-	(*PlanSequenceJumpsRequest)(nil),  // 20: cellshift.v1.PlanSequenceJumpsRequest
-	(*SequenceJump)(nil),              // 21: cellshift.v1.SequenceJump
-	(*PlanSequenceJumpsResponse)(nil), // 22: cellshift.v1.PlanSequenceJumpsResponse
-	(*ListCellsRequest)(nil),          // 23: cellshift.v1.ListCellsRequest
-	(*ListCellsResponse)(nil),         // 24: cellshift.v1.ListCellsResponse
-	(*RemoveCellRequest)(nil),         // 25: cellshift.v1.RemoveCellRequest
-	(*RemoveCellResponse)(nil),        // 26: cellshift.v1.RemoveCellResponse
-	(*ProposedMove)(nil),              // 27: cellshift.v1.ProposedMove
-	(*DrainCellRequest)(nil),          // 28: cellshift.v1.DrainCellRequest
-	(*DrainCellResponse)(nil),         // 29: cellshift.v1.DrainCellResponse
-	(*RebalanceRequest)(nil),          // 30: cellshift.v1.RebalanceRequest
-	(*RebalanceResponse)(nil),         // 31: cellshift.v1.RebalanceResponse
-	(*CreateTenantRequest)(nil),       // 32: cellshift.v1.CreateTenantRequest
-	(*CreateTenantResponse)(nil),      // 33: cellshift.v1.CreateTenantResponse
-	(*DeleteTenantRequest)(nil),       // 34: cellshift.v1.DeleteTenantRequest
-	(*DeleteTenantResponse)(nil),      // 35: cellshift.v1.DeleteTenantResponse
-	(*BeginMigrationRequest)(nil),     // 36: cellshift.v1.BeginMigrationRequest
-	(*BeginMigrationResponse)(nil),    // 37: cellshift.v1.BeginMigrationResponse
-	(*EndMigrationRequest)(nil),       // 38: cellshift.v1.EndMigrationRequest
-	(*EndMigrationResponse)(nil),      // 39: cellshift.v1.EndMigrationResponse
-	(*Tenant)(nil),                    // 40: cellshift.v1.Tenant
-	(*ListTenantsRequest)(nil),        // 41: cellshift.v1.ListTenantsRequest
-	(*ListTenantsResponse)(nil),       // 42: cellshift.v1.ListTenantsResponse
-	(*PlanMoveRequest)(nil),           // 43: cellshift.v1.PlanMoveRequest
-	(*PlanMoveResponse)(nil),          // 44: cellshift.v1.PlanMoveResponse
-	(*StartMoveRequest)(nil),          // 45: cellshift.v1.StartMoveRequest
-	(*StartMovesRequest)(nil),         // 46: cellshift.v1.StartMovesRequest
-	(*StartMoveResult)(nil),           // 47: cellshift.v1.StartMoveResult
-	(*StartMovesResponse)(nil),        // 48: cellshift.v1.StartMovesResponse
-	(*ListMovesRequest)(nil),          // 49: cellshift.v1.ListMovesRequest
-	(*ListMovesResponse)(nil),         // 50: cellshift.v1.ListMovesResponse
-	(*ProgressSample)(nil),            // 51: cellshift.v1.ProgressSample
-	(*GetMoveHistoryResponse)(nil),    // 52: cellshift.v1.GetMoveHistoryResponse
-	(*SetMoveLimitsRequest)(nil),      // 53: cellshift.v1.SetMoveLimitsRequest
-	(*Settings)(nil),                  // 54: cellshift.v1.Settings
-	(*GetSettingsRequest)(nil),        // 55: cellshift.v1.GetSettingsRequest
-	(*CutoverWindows)(nil),            // 56: cellshift.v1.CutoverWindows
-	(*UpdateSettingsRequest)(nil),     // 57: cellshift.v1.UpdateSettingsRequest
-	(*SettingsResponse)(nil),          // 58: cellshift.v1.SettingsResponse
-	(*Mover)(nil),                     // 59: cellshift.v1.Mover
-	(*ListMoversRequest)(nil),         // 60: cellshift.v1.ListMoversRequest
-	(*ListMoversResponse)(nil),        // 61: cellshift.v1.ListMoversResponse
-	(*DrainMoverRequest)(nil),         // 62: cellshift.v1.DrainMoverRequest
-	(*DrainMoverResponse)(nil),        // 63: cellshift.v1.DrainMoverResponse
-	(*Member)(nil),                    // 64: cellshift.v1.Member
-	(*ListMembersRequest)(nil),        // 65: cellshift.v1.ListMembersRequest
-	(*ListMembersResponse)(nil),       // 66: cellshift.v1.ListMembersResponse
-	(*AddMemberRequest)(nil),          // 67: cellshift.v1.AddMemberRequest
-	(*AddMemberResponse)(nil),         // 68: cellshift.v1.AddMemberResponse
-	(*RemoveMemberRequest)(nil),       // 69: cellshift.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),      // 70: cellshift.v1.RemoveMemberResponse
-	(*BackupRequest)(nil),             // 71: cellshift.v1.BackupRequest
-	(*BackupResponse)(nil),            // 72: cellshift.v1.BackupResponse
-	(*RestoreRequest)(nil),            // 73: cellshift.v1.RestoreRequest
-	(*RestoreResponse)(nil),           // 74: cellshift.v1.RestoreResponse
-	(*AuditEvent)(nil),                // 75: cellshift.v1.AuditEvent
-	(*ListAuditEventsRequest)(nil),    // 76: cellshift.v1.ListAuditEventsRequest
-	(*ListAuditEventsResponse)(nil),   // 77: cellshift.v1.ListAuditEventsResponse
-	(CollisionPolicy)(0),              // 78: cellshift.v1.CollisionPolicy
-	(*Limits)(nil),                    // 79: cellshift.v1.Limits
-	(Phase)(0),                        // 80: cellshift.v1.Phase
-	(*timestamppb.Timestamp)(nil),     // 81: google.protobuf.Timestamp
-	(*CutoverTimeline)(nil),           // 82: cellshift.v1.CutoverTimeline
-	(*Progress)(nil),                  // 83: cellshift.v1.Progress
-	(*CopyAudit)(nil),                 // 84: cellshift.v1.CopyAudit
-	(*Problem)(nil),                   // 85: cellshift.v1.Problem
-	(*CellAddress)(nil),               // 86: cellshift.v1.CellAddress
-	(*Route)(nil),                     // 87: cellshift.v1.Route
-	(*Plan)(nil),                      // 88: cellshift.v1.Plan
-	(*durationpb.Duration)(nil),       // 89: google.protobuf.Duration
+	(CutoverMode)(0),                    // 0: cellshift.v1.CutoverMode
+	(DeadlineState)(0),                  // 1: cellshift.v1.DeadlineState
+	(LoadMetric)(0),                     // 2: cellshift.v1.LoadMetric
+	(*GetAccessRequest)(nil),            // 3: cellshift.v1.GetAccessRequest
+	(*GetAccessResponse)(nil),           // 4: cellshift.v1.GetAccessResponse
+	(*MoveOptions)(nil),                 // 5: cellshift.v1.MoveOptions
+	(*PhaseChange)(nil),                 // 6: cellshift.v1.PhaseChange
+	(*CutoverAttempt)(nil),              // 7: cellshift.v1.CutoverAttempt
+	(*ReverseStatus)(nil),               // 8: cellshift.v1.ReverseStatus
+	(*DeadlineStatus)(nil),              // 9: cellshift.v1.DeadlineStatus
+	(*Move)(nil),                        // 10: cellshift.v1.Move
+	(*MoveRequest)(nil),                 // 11: cellshift.v1.MoveRequest
+	(*MoveResponse)(nil),                // 12: cellshift.v1.MoveResponse
+	(*ApplyTenancyRequest)(nil),         // 13: cellshift.v1.ApplyTenancyRequest
+	(*ApplyTenancyResponse)(nil),        // 14: cellshift.v1.ApplyTenancyResponse
+	(*GetTenancyRequest)(nil),           // 15: cellshift.v1.GetTenancyRequest
+	(*GetTenancyResponse)(nil),          // 16: cellshift.v1.GetTenancyResponse
+	(*Cell)(nil),                        // 17: cellshift.v1.Cell
+	(*AddCellRequest)(nil),              // 18: cellshift.v1.AddCellRequest
+	(*AddCellResponse)(nil),             // 19: cellshift.v1.AddCellResponse
+	(*PlanSequenceJumpsRequest)(nil),    // 20: cellshift.v1.PlanSequenceJumpsRequest
+	(*SequenceJump)(nil),                // 21: cellshift.v1.SequenceJump
+	(*PlanSequenceJumpsResponse)(nil),   // 22: cellshift.v1.PlanSequenceJumpsResponse
+	(*ListCellsRequest)(nil),            // 23: cellshift.v1.ListCellsRequest
+	(*ListCellsResponse)(nil),           // 24: cellshift.v1.ListCellsResponse
+	(*RemoveCellRequest)(nil),           // 25: cellshift.v1.RemoveCellRequest
+	(*RemoveCellResponse)(nil),          // 26: cellshift.v1.RemoveCellResponse
+	(*ProposedMove)(nil),                // 27: cellshift.v1.ProposedMove
+	(*DrainCellRequest)(nil),            // 28: cellshift.v1.DrainCellRequest
+	(*DrainCellResponse)(nil),           // 29: cellshift.v1.DrainCellResponse
+	(*RebalanceRequest)(nil),            // 30: cellshift.v1.RebalanceRequest
+	(*RebalanceResponse)(nil),           // 31: cellshift.v1.RebalanceResponse
+	(*CreateTenantRequest)(nil),         // 32: cellshift.v1.CreateTenantRequest
+	(*CreateTenantResponse)(nil),        // 33: cellshift.v1.CreateTenantResponse
+	(*DeleteTenantRequest)(nil),         // 34: cellshift.v1.DeleteTenantRequest
+	(*DeleteTenantResponse)(nil),        // 35: cellshift.v1.DeleteTenantResponse
+	(*BeginMigrationRequest)(nil),       // 36: cellshift.v1.BeginMigrationRequest
+	(*BeginMigrationResponse)(nil),      // 37: cellshift.v1.BeginMigrationResponse
+	(*EndMigrationRequest)(nil),         // 38: cellshift.v1.EndMigrationRequest
+	(*EndMigrationResponse)(nil),        // 39: cellshift.v1.EndMigrationResponse
+	(*Tenant)(nil),                      // 40: cellshift.v1.Tenant
+	(*ListTenantsRequest)(nil),          // 41: cellshift.v1.ListTenantsRequest
+	(*ListTenantsResponse)(nil),         // 42: cellshift.v1.ListTenantsResponse
+	(*PlanMoveRequest)(nil),             // 43: cellshift.v1.PlanMoveRequest
+	(*PlanMoveResponse)(nil),            // 44: cellshift.v1.PlanMoveResponse
+	(*StartMoveRequest)(nil),            // 45: cellshift.v1.StartMoveRequest
+	(*StartMovesRequest)(nil),           // 46: cellshift.v1.StartMovesRequest
+	(*StartMoveResult)(nil),             // 47: cellshift.v1.StartMoveResult
+	(*StartMovesResponse)(nil),          // 48: cellshift.v1.StartMovesResponse
+	(*ListMovesRequest)(nil),            // 49: cellshift.v1.ListMovesRequest
+	(*ListMovesResponse)(nil),           // 50: cellshift.v1.ListMovesResponse
+	(*ProgressSample)(nil),              // 51: cellshift.v1.ProgressSample
+	(*GetMoveHistoryResponse)(nil),      // 52: cellshift.v1.GetMoveHistoryResponse
+	(*RestorePreservedRowsRequest)(nil), // 53: cellshift.v1.RestorePreservedRowsRequest
+	(*SetMoveLimitsRequest)(nil),        // 54: cellshift.v1.SetMoveLimitsRequest
+	(*Settings)(nil),                    // 55: cellshift.v1.Settings
+	(*GetSettingsRequest)(nil),          // 56: cellshift.v1.GetSettingsRequest
+	(*CutoverWindows)(nil),              // 57: cellshift.v1.CutoverWindows
+	(*UpdateSettingsRequest)(nil),       // 58: cellshift.v1.UpdateSettingsRequest
+	(*SettingsResponse)(nil),            // 59: cellshift.v1.SettingsResponse
+	(*Mover)(nil),                       // 60: cellshift.v1.Mover
+	(*ListMoversRequest)(nil),           // 61: cellshift.v1.ListMoversRequest
+	(*ListMoversResponse)(nil),          // 62: cellshift.v1.ListMoversResponse
+	(*DrainMoverRequest)(nil),           // 63: cellshift.v1.DrainMoverRequest
+	(*DrainMoverResponse)(nil),          // 64: cellshift.v1.DrainMoverResponse
+	(*Member)(nil),                      // 65: cellshift.v1.Member
+	(*ListMembersRequest)(nil),          // 66: cellshift.v1.ListMembersRequest
+	(*ListMembersResponse)(nil),         // 67: cellshift.v1.ListMembersResponse
+	(*AddMemberRequest)(nil),            // 68: cellshift.v1.AddMemberRequest
+	(*AddMemberResponse)(nil),           // 69: cellshift.v1.AddMemberResponse
+	(*RemoveMemberRequest)(nil),         // 70: cellshift.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),        // 71: cellshift.v1.RemoveMemberResponse
+	(*BackupRequest)(nil),               // 72: cellshift.v1.BackupRequest
+	(*BackupResponse)(nil),              // 73: cellshift.v1.BackupResponse
+	(*RestoreRequest)(nil),              // 74: cellshift.v1.RestoreRequest
+	(*RestoreResponse)(nil),             // 75: cellshift.v1.RestoreResponse
+	(*AuditEvent)(nil),                  // 76: cellshift.v1.AuditEvent
+	(*ListAuditEventsRequest)(nil),      // 77: cellshift.v1.ListAuditEventsRequest
+	(*ListAuditEventsResponse)(nil),     // 78: cellshift.v1.ListAuditEventsResponse
+	(CollisionPolicy)(0),                // 79: cellshift.v1.CollisionPolicy
+	(*Limits)(nil),                      // 80: cellshift.v1.Limits
+	(Phase)(0),                          // 81: cellshift.v1.Phase
+	(*timestamppb.Timestamp)(nil),       // 82: google.protobuf.Timestamp
+	(*CutoverTimeline)(nil),             // 83: cellshift.v1.CutoverTimeline
+	(*Progress)(nil),                    // 84: cellshift.v1.Progress
+	(*CopyAudit)(nil),                   // 85: cellshift.v1.CopyAudit
+	(*Problem)(nil),                     // 86: cellshift.v1.Problem
+	(*CellAddress)(nil),                 // 87: cellshift.v1.CellAddress
+	(*Route)(nil),                       // 88: cellshift.v1.Route
+	(*Plan)(nil),                        // 89: cellshift.v1.Plan
+	(*durationpb.Duration)(nil),         // 90: google.protobuf.Duration
 }
 var file_cellshift_v1_operator_proto_depIdxs = []int32{
 	0,   // 0: cellshift.v1.MoveOptions.cutover:type_name -> cellshift.v1.CutoverMode
-	78,  // 1: cellshift.v1.MoveOptions.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	79,  // 2: cellshift.v1.MoveOptions.limits:type_name -> cellshift.v1.Limits
-	80,  // 3: cellshift.v1.PhaseChange.phase:type_name -> cellshift.v1.Phase
-	81,  // 4: cellshift.v1.PhaseChange.time:type_name -> google.protobuf.Timestamp
-	82,  // 5: cellshift.v1.CutoverAttempt.timeline:type_name -> cellshift.v1.CutoverTimeline
-	81,  // 6: cellshift.v1.CutoverAttempt.time:type_name -> google.protobuf.Timestamp
-	80,  // 7: cellshift.v1.ReverseStatus.phase:type_name -> cellshift.v1.Phase
-	83,  // 8: cellshift.v1.ReverseStatus.progress:type_name -> cellshift.v1.Progress
-	81,  // 9: cellshift.v1.ReverseStatus.expire_time:type_name -> google.protobuf.Timestamp
+	79,  // 1: cellshift.v1.MoveOptions.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	80,  // 2: cellshift.v1.MoveOptions.limits:type_name -> cellshift.v1.Limits
+	81,  // 3: cellshift.v1.PhaseChange.phase:type_name -> cellshift.v1.Phase
+	82,  // 4: cellshift.v1.PhaseChange.time:type_name -> google.protobuf.Timestamp
+	83,  // 5: cellshift.v1.CutoverAttempt.timeline:type_name -> cellshift.v1.CutoverTimeline
+	82,  // 6: cellshift.v1.CutoverAttempt.time:type_name -> google.protobuf.Timestamp
+	81,  // 7: cellshift.v1.ReverseStatus.phase:type_name -> cellshift.v1.Phase
+	84,  // 8: cellshift.v1.ReverseStatus.progress:type_name -> cellshift.v1.Progress
+	82,  // 9: cellshift.v1.ReverseStatus.expire_time:type_name -> google.protobuf.Timestamp
 	1,   // 10: cellshift.v1.DeadlineStatus.state:type_name -> cellshift.v1.DeadlineState
-	81,  // 11: cellshift.v1.DeadlineStatus.expected_finish_time:type_name -> google.protobuf.Timestamp
-	80,  // 12: cellshift.v1.Move.phase:type_name -> cellshift.v1.Phase
+	82,  // 11: cellshift.v1.DeadlineStatus.expected_finish_time:type_name -> google.protobuf.Timestamp
+	81,  // 12: cellshift.v1.Move.phase:type_name -> cellshift.v1.Phase
 	5,   // 13: cellshift.v1.Move.options:type_name -> cellshift.v1.MoveOptions
-	83,  // 14: cellshift.v1.Move.progress:type_name -> cellshift.v1.Progress
+	84,  // 14: cellshift.v1.Move.progress:type_name -> cellshift.v1.Progress
 	7,   // 15: cellshift.v1.Move.attempts:type_name -> cellshift.v1.CutoverAttempt
 	6,   // 16: cellshift.v1.Move.phase_changes:type_name -> cellshift.v1.PhaseChange
-	81,  // 17: cellshift.v1.Move.create_time:type_name -> google.protobuf.Timestamp
-	81,  // 18: cellshift.v1.Move.finish_time:type_name -> google.protobuf.Timestamp
+	82,  // 17: cellshift.v1.Move.create_time:type_name -> google.protobuf.Timestamp
+	82,  // 18: cellshift.v1.Move.finish_time:type_name -> google.protobuf.Timestamp
 	8,   // 19: cellshift.v1.Move.reverse:type_name -> cellshift.v1.ReverseStatus
-	84,  // 20: cellshift.v1.Move.copy_audits:type_name -> cellshift.v1.CopyAudit
+	85,  // 20: cellshift.v1.Move.copy_audits:type_name -> cellshift.v1.CopyAudit
 	9,   // 21: cellshift.v1.Move.deadline:type_name -> cellshift.v1.DeadlineStatus
 	10,  // 22: cellshift.v1.MoveResponse.move:type_name -> cellshift.v1.Move
-	85,  // 23: cellshift.v1.ApplyTenancyResponse.problems:type_name -> cellshift.v1.Problem
-	86,  // 24: cellshift.v1.Cell.address:type_name -> cellshift.v1.CellAddress
+	86,  // 23: cellshift.v1.ApplyTenancyResponse.problems:type_name -> cellshift.v1.Problem
+	87,  // 24: cellshift.v1.Cell.address:type_name -> cellshift.v1.CellAddress
 	17,  // 25: cellshift.v1.AddCellResponse.cell:type_name -> cellshift.v1.Cell
-	85,  // 26: cellshift.v1.AddCellResponse.problems:type_name -> cellshift.v1.Problem
+	86,  // 26: cellshift.v1.AddCellResponse.problems:type_name -> cellshift.v1.Problem
 	18,  // 27: cellshift.v1.PlanSequenceJumpsRequest.cell:type_name -> cellshift.v1.AddCellRequest
 	21,  // 28: cellshift.v1.PlanSequenceJumpsResponse.jumps:type_name -> cellshift.v1.SequenceJump
 	17,  // 29: cellshift.v1.ListCellsResponse.cells:type_name -> cellshift.v1.Cell
@@ -5172,33 +5230,33 @@ var file_cellshift_v1_operator_proto_depIdxs = []int32{
 	2,   // 32: cellshift.v1.RebalanceRequest.metric:type_name -> cellshift.v1.LoadMetric
 	5,   // 33: cellshift.v1.RebalanceRequest.options:type_name -> cellshift.v1.MoveOptions
 	27,  // 34: cellshift.v1.RebalanceResponse.moves:type_name -> cellshift.v1.ProposedMove
-	87,  // 35: cellshift.v1.CreateTenantResponse.route:type_name -> cellshift.v1.Route
-	86,  // 36: cellshift.v1.BeginMigrationResponse.cells:type_name -> cellshift.v1.CellAddress
-	87,  // 37: cellshift.v1.Tenant.route:type_name -> cellshift.v1.Route
-	80,  // 38: cellshift.v1.Tenant.phase:type_name -> cellshift.v1.Phase
+	88,  // 35: cellshift.v1.CreateTenantResponse.route:type_name -> cellshift.v1.Route
+	87,  // 36: cellshift.v1.BeginMigrationResponse.cells:type_name -> cellshift.v1.CellAddress
+	88,  // 37: cellshift.v1.Tenant.route:type_name -> cellshift.v1.Route
+	81,  // 38: cellshift.v1.Tenant.phase:type_name -> cellshift.v1.Phase
 	2,   // 39: cellshift.v1.ListTenantsRequest.order:type_name -> cellshift.v1.LoadMetric
 	40,  // 40: cellshift.v1.ListTenantsResponse.tenants:type_name -> cellshift.v1.Tenant
-	78,  // 41: cellshift.v1.PlanMoveRequest.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	88,  // 42: cellshift.v1.PlanMoveResponse.plan:type_name -> cellshift.v1.Plan
+	79,  // 41: cellshift.v1.PlanMoveRequest.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	89,  // 42: cellshift.v1.PlanMoveResponse.plan:type_name -> cellshift.v1.Plan
 	5,   // 43: cellshift.v1.StartMoveRequest.options:type_name -> cellshift.v1.MoveOptions
 	45,  // 44: cellshift.v1.StartMovesRequest.moves:type_name -> cellshift.v1.StartMoveRequest
 	10,  // 45: cellshift.v1.StartMoveResult.move:type_name -> cellshift.v1.Move
 	47,  // 46: cellshift.v1.StartMovesResponse.results:type_name -> cellshift.v1.StartMoveResult
 	10,  // 47: cellshift.v1.ListMovesResponse.moves:type_name -> cellshift.v1.Move
-	81,  // 48: cellshift.v1.ProgressSample.time:type_name -> google.protobuf.Timestamp
+	82,  // 48: cellshift.v1.ProgressSample.time:type_name -> google.protobuf.Timestamp
 	51,  // 49: cellshift.v1.GetMoveHistoryResponse.samples:type_name -> cellshift.v1.ProgressSample
-	81,  // 50: cellshift.v1.SetMoveLimitsRequest.deadline:type_name -> google.protobuf.Timestamp
-	89,  // 51: cellshift.v1.Settings.reverse_duration:type_name -> google.protobuf.Duration
-	89,  // 52: cellshift.v1.Settings.max_pause:type_name -> google.protobuf.Duration
-	56,  // 53: cellshift.v1.UpdateSettingsRequest.cutover_windows:type_name -> cellshift.v1.CutoverWindows
-	89,  // 54: cellshift.v1.UpdateSettingsRequest.reverse_duration:type_name -> google.protobuf.Duration
-	89,  // 55: cellshift.v1.UpdateSettingsRequest.max_pause:type_name -> google.protobuf.Duration
-	54,  // 56: cellshift.v1.SettingsResponse.settings:type_name -> cellshift.v1.Settings
-	59,  // 57: cellshift.v1.ListMoversResponse.movers:type_name -> cellshift.v1.Mover
-	64,  // 58: cellshift.v1.ListMembersResponse.members:type_name -> cellshift.v1.Member
-	87,  // 59: cellshift.v1.RestoreResponse.advanced_routes:type_name -> cellshift.v1.Route
-	81,  // 60: cellshift.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
-	75,  // 61: cellshift.v1.ListAuditEventsResponse.events:type_name -> cellshift.v1.AuditEvent
+	82,  // 50: cellshift.v1.SetMoveLimitsRequest.deadline:type_name -> google.protobuf.Timestamp
+	90,  // 51: cellshift.v1.Settings.reverse_duration:type_name -> google.protobuf.Duration
+	90,  // 52: cellshift.v1.Settings.max_pause:type_name -> google.protobuf.Duration
+	57,  // 53: cellshift.v1.UpdateSettingsRequest.cutover_windows:type_name -> cellshift.v1.CutoverWindows
+	90,  // 54: cellshift.v1.UpdateSettingsRequest.reverse_duration:type_name -> google.protobuf.Duration
+	90,  // 55: cellshift.v1.UpdateSettingsRequest.max_pause:type_name -> google.protobuf.Duration
+	55,  // 56: cellshift.v1.SettingsResponse.settings:type_name -> cellshift.v1.Settings
+	60,  // 57: cellshift.v1.ListMoversResponse.movers:type_name -> cellshift.v1.Mover
+	65,  // 58: cellshift.v1.ListMembersResponse.members:type_name -> cellshift.v1.Member
+	88,  // 59: cellshift.v1.RestoreResponse.advanced_routes:type_name -> cellshift.v1.Route
+	82,  // 60: cellshift.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
+	76,  // 61: cellshift.v1.ListAuditEventsResponse.events:type_name -> cellshift.v1.AuditEvent
 	3,   // 62: cellshift.v1.OperatorService.GetAccess:input_type -> cellshift.v1.GetAccessRequest
 	13,  // 63: cellshift.v1.OperatorService.ApplyTenancy:input_type -> cellshift.v1.ApplyTenancyRequest
 	15,  // 64: cellshift.v1.OperatorService.GetTenancy:input_type -> cellshift.v1.GetTenancyRequest
@@ -5230,61 +5288,63 @@ var file_cellshift_v1_operator_proto_depIdxs = []int32{
 	11,  // 90: cellshift.v1.OperatorService.PurgeMove:input_type -> cellshift.v1.MoveRequest
 	11,  // 91: cellshift.v1.OperatorService.RestartCopyAudit:input_type -> cellshift.v1.MoveRequest
 	11,  // 92: cellshift.v1.OperatorService.WaiveCopyAudits:input_type -> cellshift.v1.MoveRequest
-	53,  // 93: cellshift.v1.OperatorService.SetMoveLimits:input_type -> cellshift.v1.SetMoveLimitsRequest
-	55,  // 94: cellshift.v1.OperatorService.GetSettings:input_type -> cellshift.v1.GetSettingsRequest
-	57,  // 95: cellshift.v1.OperatorService.UpdateSettings:input_type -> cellshift.v1.UpdateSettingsRequest
-	60,  // 96: cellshift.v1.OperatorService.ListMovers:input_type -> cellshift.v1.ListMoversRequest
-	62,  // 97: cellshift.v1.OperatorService.DrainMover:input_type -> cellshift.v1.DrainMoverRequest
-	65,  // 98: cellshift.v1.OperatorService.ListMembers:input_type -> cellshift.v1.ListMembersRequest
-	67,  // 99: cellshift.v1.OperatorService.AddMember:input_type -> cellshift.v1.AddMemberRequest
-	69,  // 100: cellshift.v1.OperatorService.RemoveMember:input_type -> cellshift.v1.RemoveMemberRequest
-	71,  // 101: cellshift.v1.OperatorService.Backup:input_type -> cellshift.v1.BackupRequest
-	73,  // 102: cellshift.v1.OperatorService.Restore:input_type -> cellshift.v1.RestoreRequest
-	76,  // 103: cellshift.v1.OperatorService.ListAuditEvents:input_type -> cellshift.v1.ListAuditEventsRequest
-	4,   // 104: cellshift.v1.OperatorService.GetAccess:output_type -> cellshift.v1.GetAccessResponse
-	14,  // 105: cellshift.v1.OperatorService.ApplyTenancy:output_type -> cellshift.v1.ApplyTenancyResponse
-	16,  // 106: cellshift.v1.OperatorService.GetTenancy:output_type -> cellshift.v1.GetTenancyResponse
-	19,  // 107: cellshift.v1.OperatorService.AddCell:output_type -> cellshift.v1.AddCellResponse
-	22,  // 108: cellshift.v1.OperatorService.PlanSequenceJumps:output_type -> cellshift.v1.PlanSequenceJumpsResponse
-	24,  // 109: cellshift.v1.OperatorService.ListCells:output_type -> cellshift.v1.ListCellsResponse
-	26,  // 110: cellshift.v1.OperatorService.RemoveCell:output_type -> cellshift.v1.RemoveCellResponse
-	29,  // 111: cellshift.v1.OperatorService.DrainCell:output_type -> cellshift.v1.DrainCellResponse
-	31,  // 112: cellshift.v1.OperatorService.Rebalance:output_type -> cellshift.v1.RebalanceResponse
-	33,  // 113: cellshift.v1.OperatorService.CreateTenant:output_type -> cellshift.v1.CreateTenantResponse
-	35,  // 114: cellshift.v1.OperatorService.DeleteTenant:output_type -> cellshift.v1.DeleteTenantResponse
-	42,  // 115: cellshift.v1.OperatorService.ListTenants:output_type -> cellshift.v1.ListTenantsResponse
-	37,  // 116: cellshift.v1.OperatorService.BeginMigration:output_type -> cellshift.v1.BeginMigrationResponse
-	39,  // 117: cellshift.v1.OperatorService.EndMigration:output_type -> cellshift.v1.EndMigrationResponse
-	44,  // 118: cellshift.v1.OperatorService.PlanMove:output_type -> cellshift.v1.PlanMoveResponse
-	12,  // 119: cellshift.v1.OperatorService.StartMove:output_type -> cellshift.v1.MoveResponse
-	48,  // 120: cellshift.v1.OperatorService.StartMoves:output_type -> cellshift.v1.StartMovesResponse
-	48,  // 121: cellshift.v1.OperatorService.PlanBatch:output_type -> cellshift.v1.StartMovesResponse
-	12,  // 122: cellshift.v1.OperatorService.GetMove:output_type -> cellshift.v1.MoveResponse
-	50,  // 123: cellshift.v1.OperatorService.ListMoves:output_type -> cellshift.v1.ListMovesResponse
-	12,  // 124: cellshift.v1.OperatorService.WatchMove:output_type -> cellshift.v1.MoveResponse
-	52,  // 125: cellshift.v1.OperatorService.GetMoveHistory:output_type -> cellshift.v1.GetMoveHistoryResponse
-	12,  // 126: cellshift.v1.OperatorService.PauseMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 127: cellshift.v1.OperatorService.ResumeMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 128: cellshift.v1.OperatorService.VerifyMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 129: cellshift.v1.OperatorService.AbortMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 130: cellshift.v1.OperatorService.CutoverMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 131: cellshift.v1.OperatorService.RevertMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 132: cellshift.v1.OperatorService.PurgeMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 133: cellshift.v1.OperatorService.RestartCopyAudit:output_type -> cellshift.v1.MoveResponse
-	12,  // 134: cellshift.v1.OperatorService.WaiveCopyAudits:output_type -> cellshift.v1.MoveResponse
-	12,  // 135: cellshift.v1.OperatorService.SetMoveLimits:output_type -> cellshift.v1.MoveResponse
-	58,  // 136: cellshift.v1.OperatorService.GetSettings:output_type -> cellshift.v1.SettingsResponse
-	58,  // 137: cellshift.v1.OperatorService.UpdateSettings:output_type -> cellshift.v1.SettingsResponse
-	61,  // 138: cellshift.v1.OperatorService.ListMovers:output_type -> cellshift.v1.ListMoversResponse
-	63,  // 139: cellshift.v1.OperatorService.DrainMover:output_type -> cellshift.v1.DrainMoverResponse
-	66,  // 140: cellshift.v1.OperatorService.ListMembers:output_type -> cellshift.v1.ListMembersResponse
-	68,  // 141: cellshift.v1.OperatorService.AddMember:output_type -> cellshift.v1.AddMemberResponse
-	70,  // 142: cellshift.v1.OperatorService.RemoveMember:output_type -> cellshift.v1.RemoveMemberResponse
-	72,  // 143: cellshift.v1.OperatorService.Backup:output_type -> cellshift.v1.BackupResponse
-	74,  // 144: cellshift.v1.OperatorService.Restore:output_type -> cellshift.v1.RestoreResponse
-	77,  // 145: cellshift.v1.OperatorService.ListAuditEvents:output_type -> cellshift.v1.ListAuditEventsResponse
-	104, // [104:146] is the sub-list for method output_type
-	62,  // [62:104] is the sub-list for method input_type
+	53,  // 93: cellshift.v1.OperatorService.RestorePreservedRows:input_type -> cellshift.v1.RestorePreservedRowsRequest
+	54,  // 94: cellshift.v1.OperatorService.SetMoveLimits:input_type -> cellshift.v1.SetMoveLimitsRequest
+	56,  // 95: cellshift.v1.OperatorService.GetSettings:input_type -> cellshift.v1.GetSettingsRequest
+	58,  // 96: cellshift.v1.OperatorService.UpdateSettings:input_type -> cellshift.v1.UpdateSettingsRequest
+	61,  // 97: cellshift.v1.OperatorService.ListMovers:input_type -> cellshift.v1.ListMoversRequest
+	63,  // 98: cellshift.v1.OperatorService.DrainMover:input_type -> cellshift.v1.DrainMoverRequest
+	66,  // 99: cellshift.v1.OperatorService.ListMembers:input_type -> cellshift.v1.ListMembersRequest
+	68,  // 100: cellshift.v1.OperatorService.AddMember:input_type -> cellshift.v1.AddMemberRequest
+	70,  // 101: cellshift.v1.OperatorService.RemoveMember:input_type -> cellshift.v1.RemoveMemberRequest
+	72,  // 102: cellshift.v1.OperatorService.Backup:input_type -> cellshift.v1.BackupRequest
+	74,  // 103: cellshift.v1.OperatorService.Restore:input_type -> cellshift.v1.RestoreRequest
+	77,  // 104: cellshift.v1.OperatorService.ListAuditEvents:input_type -> cellshift.v1.ListAuditEventsRequest
+	4,   // 105: cellshift.v1.OperatorService.GetAccess:output_type -> cellshift.v1.GetAccessResponse
+	14,  // 106: cellshift.v1.OperatorService.ApplyTenancy:output_type -> cellshift.v1.ApplyTenancyResponse
+	16,  // 107: cellshift.v1.OperatorService.GetTenancy:output_type -> cellshift.v1.GetTenancyResponse
+	19,  // 108: cellshift.v1.OperatorService.AddCell:output_type -> cellshift.v1.AddCellResponse
+	22,  // 109: cellshift.v1.OperatorService.PlanSequenceJumps:output_type -> cellshift.v1.PlanSequenceJumpsResponse
+	24,  // 110: cellshift.v1.OperatorService.ListCells:output_type -> cellshift.v1.ListCellsResponse
+	26,  // 111: cellshift.v1.OperatorService.RemoveCell:output_type -> cellshift.v1.RemoveCellResponse
+	29,  // 112: cellshift.v1.OperatorService.DrainCell:output_type -> cellshift.v1.DrainCellResponse
+	31,  // 113: cellshift.v1.OperatorService.Rebalance:output_type -> cellshift.v1.RebalanceResponse
+	33,  // 114: cellshift.v1.OperatorService.CreateTenant:output_type -> cellshift.v1.CreateTenantResponse
+	35,  // 115: cellshift.v1.OperatorService.DeleteTenant:output_type -> cellshift.v1.DeleteTenantResponse
+	42,  // 116: cellshift.v1.OperatorService.ListTenants:output_type -> cellshift.v1.ListTenantsResponse
+	37,  // 117: cellshift.v1.OperatorService.BeginMigration:output_type -> cellshift.v1.BeginMigrationResponse
+	39,  // 118: cellshift.v1.OperatorService.EndMigration:output_type -> cellshift.v1.EndMigrationResponse
+	44,  // 119: cellshift.v1.OperatorService.PlanMove:output_type -> cellshift.v1.PlanMoveResponse
+	12,  // 120: cellshift.v1.OperatorService.StartMove:output_type -> cellshift.v1.MoveResponse
+	48,  // 121: cellshift.v1.OperatorService.StartMoves:output_type -> cellshift.v1.StartMovesResponse
+	48,  // 122: cellshift.v1.OperatorService.PlanBatch:output_type -> cellshift.v1.StartMovesResponse
+	12,  // 123: cellshift.v1.OperatorService.GetMove:output_type -> cellshift.v1.MoveResponse
+	50,  // 124: cellshift.v1.OperatorService.ListMoves:output_type -> cellshift.v1.ListMovesResponse
+	12,  // 125: cellshift.v1.OperatorService.WatchMove:output_type -> cellshift.v1.MoveResponse
+	52,  // 126: cellshift.v1.OperatorService.GetMoveHistory:output_type -> cellshift.v1.GetMoveHistoryResponse
+	12,  // 127: cellshift.v1.OperatorService.PauseMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 128: cellshift.v1.OperatorService.ResumeMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 129: cellshift.v1.OperatorService.VerifyMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 130: cellshift.v1.OperatorService.AbortMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 131: cellshift.v1.OperatorService.CutoverMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 132: cellshift.v1.OperatorService.RevertMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 133: cellshift.v1.OperatorService.PurgeMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 134: cellshift.v1.OperatorService.RestartCopyAudit:output_type -> cellshift.v1.MoveResponse
+	12,  // 135: cellshift.v1.OperatorService.WaiveCopyAudits:output_type -> cellshift.v1.MoveResponse
+	12,  // 136: cellshift.v1.OperatorService.RestorePreservedRows:output_type -> cellshift.v1.MoveResponse
+	12,  // 137: cellshift.v1.OperatorService.SetMoveLimits:output_type -> cellshift.v1.MoveResponse
+	59,  // 138: cellshift.v1.OperatorService.GetSettings:output_type -> cellshift.v1.SettingsResponse
+	59,  // 139: cellshift.v1.OperatorService.UpdateSettings:output_type -> cellshift.v1.SettingsResponse
+	62,  // 140: cellshift.v1.OperatorService.ListMovers:output_type -> cellshift.v1.ListMoversResponse
+	64,  // 141: cellshift.v1.OperatorService.DrainMover:output_type -> cellshift.v1.DrainMoverResponse
+	67,  // 142: cellshift.v1.OperatorService.ListMembers:output_type -> cellshift.v1.ListMembersResponse
+	69,  // 143: cellshift.v1.OperatorService.AddMember:output_type -> cellshift.v1.AddMemberResponse
+	71,  // 144: cellshift.v1.OperatorService.RemoveMember:output_type -> cellshift.v1.RemoveMemberResponse
+	73,  // 145: cellshift.v1.OperatorService.Backup:output_type -> cellshift.v1.BackupResponse
+	75,  // 146: cellshift.v1.OperatorService.Restore:output_type -> cellshift.v1.RestoreResponse
+	78,  // 147: cellshift.v1.OperatorService.ListAuditEvents:output_type -> cellshift.v1.ListAuditEventsResponse
+	105, // [105:148] is the sub-list for method output_type
+	62,  // [62:105] is the sub-list for method input_type
 	62,  // [62:62] is the sub-list for extension type_name
 	62,  // [62:62] is the sub-list for extension extendee
 	0,   // [0:62] is the sub-list for field type_name
@@ -5302,15 +5362,15 @@ func file_cellshift_v1_operator_proto_init() {
 		(*PlanSequenceJumpsRequest_Cell)(nil),
 		(*PlanSequenceJumpsRequest_TenancyFile)(nil),
 	}
-	file_cellshift_v1_operator_proto_msgTypes[50].OneofWrappers = []any{}
-	file_cellshift_v1_operator_proto_msgTypes[54].OneofWrappers = []any{}
+	file_cellshift_v1_operator_proto_msgTypes[51].OneofWrappers = []any{}
+	file_cellshift_v1_operator_proto_msgTypes[55].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellshift_v1_operator_proto_rawDesc), len(file_cellshift_v1_operator_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   75,
+			NumMessages:   76,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -722,7 +722,9 @@ type CopyAudit struct {
 	// The keys that the owner lacks or has changed, with an explanation. Their stored rows survive the purge.
 	PreservedCount int64 `protobuf:"varint,10,opt,name=preserved_count,json=preservedCount,proto3" json:"preserved_count,omitempty"`
 	// The latest ledger for which ReportLostLedger has restarted the audit.
-	LostLedgerId  string `protobuf:"bytes,11,opt,name=lost_ledger_id,json=lostLedgerId,proto3" json:"lost_ledger_id,omitempty"`
+	LostLedgerId string `protobuf:"bytes,11,opt,name=lost_ledger_id,json=lostLedgerId,proto3" json:"lost_ledger_id,omitempty"`
+	// Present while a running audit must first restore the preserved rows.
+	Restoration   *Restoration `protobuf:"bytes,12,opt,name=restoration,proto3" json:"restoration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -834,6 +836,59 @@ func (x *CopyAudit) GetLostLedgerId() string {
 	return ""
 }
 
+func (x *CopyAudit) GetRestoration() *Restoration {
+	if x != nil {
+		return x.Restoration
+	}
+	return nil
+}
+
+// Restoration writes the preserved rows of a key to the owner, if the log proves that no later write or deletion is undone.
+type Restoration struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Also restores the keys that an earlier restoration has left unconfirmed: by their IDs, by table names, or "all".
+	Confirmed     []string `protobuf:"bytes,1,rep,name=confirmed,proto3" json:"confirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restoration) Reset() {
+	*x = Restoration{}
+	mi := &file_cellshift_v1_work_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restoration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restoration) ProtoMessage() {}
+
+func (x *Restoration) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_work_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restoration.ProtoReflect.Descriptor instead.
+func (*Restoration) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Restoration) GetConfirmed() []string {
+	if x != nil {
+		return x.Confirmed
+	}
+	return nil
+}
+
 // Cleanup ends an import on the target. Abort and purge are both cleanups.
 type Cleanup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -849,7 +904,7 @@ type Cleanup struct {
 
 func (x *Cleanup) Reset() {
 	*x = Cleanup{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[5]
+	mi := &file_cellshift_v1_work_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +916,7 @@ func (x *Cleanup) String() string {
 func (*Cleanup) ProtoMessage() {}
 
 func (x *Cleanup) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[5]
+	mi := &file_cellshift_v1_work_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +929,7 @@ func (x *Cleanup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cleanup.ProtoReflect.Descriptor instead.
 func (*Cleanup) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{5}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Cleanup) GetDeleteRows() bool {
@@ -908,7 +963,7 @@ type Planning struct {
 
 func (x *Planning) Reset() {
 	*x = Planning{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[6]
+	mi := &file_cellshift_v1_work_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +975,7 @@ func (x *Planning) String() string {
 func (*Planning) ProtoMessage() {}
 
 func (x *Planning) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[6]
+	mi := &file_cellshift_v1_work_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +988,7 @@ func (x *Planning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Planning.ProtoReflect.Descriptor instead.
 func (*Planning) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{6}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Planning) GetOnCollision() CollisionPolicy {
@@ -956,7 +1011,7 @@ type TableProgress struct {
 
 func (x *TableProgress) Reset() {
 	*x = TableProgress{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[7]
+	mi := &file_cellshift_v1_work_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1023,7 @@ func (x *TableProgress) String() string {
 func (*TableProgress) ProtoMessage() {}
 
 func (x *TableProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[7]
+	mi := &file_cellshift_v1_work_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1036,7 @@ func (x *TableProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableProgress.ProtoReflect.Descriptor instead.
 func (*TableProgress) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{7}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TableProgress) GetTable() string {
@@ -1033,7 +1088,7 @@ type Verification struct {
 
 func (x *Verification) Reset() {
 	*x = Verification{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[8]
+	mi := &file_cellshift_v1_work_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1100,7 @@ func (x *Verification) String() string {
 func (*Verification) ProtoMessage() {}
 
 func (x *Verification) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[8]
+	mi := &file_cellshift_v1_work_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1113,7 @@ func (x *Verification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verification.ProtoReflect.Descriptor instead.
 func (*Verification) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{8}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Verification) GetRequest() int64 {
@@ -1119,7 +1174,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[9]
+	mi := &file_cellshift_v1_work_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1186,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[9]
+	mi := &file_cellshift_v1_work_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1199,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{9}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Progress) GetJobId() string {
@@ -1335,7 +1390,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[10]
+	mi := &file_cellshift_v1_work_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1402,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[10]
+	mi := &file_cellshift_v1_work_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1415,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{10}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Problem) GetBlocking() bool {
@@ -1402,7 +1457,7 @@ type TableSize struct {
 
 func (x *TableSize) Reset() {
 	*x = TableSize{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[11]
+	mi := &file_cellshift_v1_work_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1469,7 @@ func (x *TableSize) String() string {
 func (*TableSize) ProtoMessage() {}
 
 func (x *TableSize) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[11]
+	mi := &file_cellshift_v1_work_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1482,7 @@ func (x *TableSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableSize.ProtoReflect.Descriptor instead.
 func (*TableSize) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{11}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TableSize) GetTable() string {
@@ -1475,7 +1530,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[12]
+	mi := &file_cellshift_v1_work_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1542,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[12]
+	mi := &file_cellshift_v1_work_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1555,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{12}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Plan) GetProblems() []*Problem {
@@ -1597,7 +1652,7 @@ type CutoverTimeline struct {
 
 func (x *CutoverTimeline) Reset() {
 	*x = CutoverTimeline{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[13]
+	mi := &file_cellshift_v1_work_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1664,7 @@ func (x *CutoverTimeline) String() string {
 func (*CutoverTimeline) ProtoMessage() {}
 
 func (x *CutoverTimeline) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[13]
+	mi := &file_cellshift_v1_work_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1677,7 @@ func (x *CutoverTimeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutoverTimeline.ProtoReflect.Descriptor instead.
 func (*CutoverTimeline) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{13}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CutoverTimeline) GetPrepareMs() float64 {
@@ -1685,7 +1740,7 @@ type WatchJobsRequest struct {
 
 func (x *WatchJobsRequest) Reset() {
 	*x = WatchJobsRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[14]
+	mi := &file_cellshift_v1_work_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1752,7 @@ func (x *WatchJobsRequest) String() string {
 func (*WatchJobsRequest) ProtoMessage() {}
 
 func (x *WatchJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[14]
+	mi := &file_cellshift_v1_work_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1765,7 @@ func (x *WatchJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobsRequest.ProtoReflect.Descriptor instead.
 func (*WatchJobsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{14}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WatchJobsRequest) GetMover() string {
@@ -1737,7 +1792,7 @@ type WatchJobsResponse struct {
 
 func (x *WatchJobsResponse) Reset() {
 	*x = WatchJobsResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[15]
+	mi := &file_cellshift_v1_work_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1749,7 +1804,7 @@ func (x *WatchJobsResponse) String() string {
 func (*WatchJobsResponse) ProtoMessage() {}
 
 func (x *WatchJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[15]
+	mi := &file_cellshift_v1_work_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1762,7 +1817,7 @@ func (x *WatchJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobsResponse.ProtoReflect.Descriptor instead.
 func (*WatchJobsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{15}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WatchJobsResponse) GetJobs() []*Job {
@@ -1794,7 +1849,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[16]
+	mi := &file_cellshift_v1_work_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +1861,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[16]
+	mi := &file_cellshift_v1_work_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +1874,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{16}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HeartbeatRequest) GetMover() string {
@@ -1867,7 +1922,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[17]
+	mi := &file_cellshift_v1_work_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +1934,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[17]
+	mi := &file_cellshift_v1_work_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +1947,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{17}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HeartbeatResponse) GetLatencies() []*CellLatency {
@@ -1912,7 +1967,7 @@ type JobLease struct {
 
 func (x *JobLease) Reset() {
 	*x = JobLease{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[18]
+	mi := &file_cellshift_v1_work_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +1979,7 @@ func (x *JobLease) String() string {
 func (*JobLease) ProtoMessage() {}
 
 func (x *JobLease) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[18]
+	mi := &file_cellshift_v1_work_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +1992,7 @@ func (x *JobLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobLease.ProtoReflect.Descriptor instead.
 func (*JobLease) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{18}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *JobLease) GetJobId() string {
@@ -1964,7 +2019,7 @@ type SetPhaseRequest struct {
 
 func (x *SetPhaseRequest) Reset() {
 	*x = SetPhaseRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[19]
+	mi := &file_cellshift_v1_work_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2031,7 @@ func (x *SetPhaseRequest) String() string {
 func (*SetPhaseRequest) ProtoMessage() {}
 
 func (x *SetPhaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[19]
+	mi := &file_cellshift_v1_work_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2044,7 @@ func (x *SetPhaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPhaseRequest.ProtoReflect.Descriptor instead.
 func (*SetPhaseRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{19}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetPhaseRequest) GetLease() *JobLease {
@@ -2014,7 +2069,7 @@ type SetPhaseResponse struct {
 
 func (x *SetPhaseResponse) Reset() {
 	*x = SetPhaseResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[20]
+	mi := &file_cellshift_v1_work_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2026,7 +2081,7 @@ func (x *SetPhaseResponse) String() string {
 func (*SetPhaseResponse) ProtoMessage() {}
 
 func (x *SetPhaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[20]
+	mi := &file_cellshift_v1_work_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2039,7 +2094,7 @@ func (x *SetPhaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPhaseResponse.ProtoReflect.Descriptor instead.
 func (*SetPhaseResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{20}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{21}
 }
 
 type HoldLongTransactionsRequest struct {
@@ -2052,7 +2107,7 @@ type HoldLongTransactionsRequest struct {
 
 func (x *HoldLongTransactionsRequest) Reset() {
 	*x = HoldLongTransactionsRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[21]
+	mi := &file_cellshift_v1_work_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +2119,7 @@ func (x *HoldLongTransactionsRequest) String() string {
 func (*HoldLongTransactionsRequest) ProtoMessage() {}
 
 func (x *HoldLongTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[21]
+	mi := &file_cellshift_v1_work_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +2132,7 @@ func (x *HoldLongTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldLongTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*HoldLongTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{21}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HoldLongTransactionsRequest) GetLease() *JobLease {
@@ -2102,7 +2157,7 @@ type HoldLongTransactionsResponse struct {
 
 func (x *HoldLongTransactionsResponse) Reset() {
 	*x = HoldLongTransactionsResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[22]
+	mi := &file_cellshift_v1_work_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2169,7 @@ func (x *HoldLongTransactionsResponse) String() string {
 func (*HoldLongTransactionsResponse) ProtoMessage() {}
 
 func (x *HoldLongTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[22]
+	mi := &file_cellshift_v1_work_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2182,7 @@ func (x *HoldLongTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldLongTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*HoldLongTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{22}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{23}
 }
 
 type WarmTargetCacheRequest struct {
@@ -2140,7 +2195,7 @@ type WarmTargetCacheRequest struct {
 
 func (x *WarmTargetCacheRequest) Reset() {
 	*x = WarmTargetCacheRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[23]
+	mi := &file_cellshift_v1_work_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2207,7 @@ func (x *WarmTargetCacheRequest) String() string {
 func (*WarmTargetCacheRequest) ProtoMessage() {}
 
 func (x *WarmTargetCacheRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[23]
+	mi := &file_cellshift_v1_work_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2220,7 @@ func (x *WarmTargetCacheRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmTargetCacheRequest.ProtoReflect.Descriptor instead.
 func (*WarmTargetCacheRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{23}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WarmTargetCacheRequest) GetLease() *JobLease {
@@ -2190,7 +2245,7 @@ type WarmTargetCacheResponse struct {
 
 func (x *WarmTargetCacheResponse) Reset() {
 	*x = WarmTargetCacheResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[24]
+	mi := &file_cellshift_v1_work_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2202,7 +2257,7 @@ func (x *WarmTargetCacheResponse) String() string {
 func (*WarmTargetCacheResponse) ProtoMessage() {}
 
 func (x *WarmTargetCacheResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[24]
+	mi := &file_cellshift_v1_work_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2215,7 +2270,7 @@ func (x *WarmTargetCacheResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmTargetCacheResponse.ProtoReflect.Descriptor instead.
 func (*WarmTargetCacheResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{24}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{25}
 }
 
 type FinishJobRequest struct {
@@ -2230,7 +2285,7 @@ type FinishJobRequest struct {
 
 func (x *FinishJobRequest) Reset() {
 	*x = FinishJobRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[25]
+	mi := &file_cellshift_v1_work_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2297,7 @@ func (x *FinishJobRequest) String() string {
 func (*FinishJobRequest) ProtoMessage() {}
 
 func (x *FinishJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[25]
+	mi := &file_cellshift_v1_work_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2310,7 @@ func (x *FinishJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishJobRequest.ProtoReflect.Descriptor instead.
 func (*FinishJobRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{25}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FinishJobRequest) GetLease() *JobLease {
@@ -2294,7 +2349,7 @@ type FinishJobResponse struct {
 
 func (x *FinishJobResponse) Reset() {
 	*x = FinishJobResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[26]
+	mi := &file_cellshift_v1_work_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2306,7 +2361,7 @@ func (x *FinishJobResponse) String() string {
 func (*FinishJobResponse) ProtoMessage() {}
 
 func (x *FinishJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[26]
+	mi := &file_cellshift_v1_work_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2319,7 +2374,7 @@ func (x *FinishJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishJobResponse.ProtoReflect.Descriptor instead.
 func (*FinishJobResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{26}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{27}
 }
 
 type PrepareSequencesRequest struct {
@@ -2331,7 +2386,7 @@ type PrepareSequencesRequest struct {
 
 func (x *PrepareSequencesRequest) Reset() {
 	*x = PrepareSequencesRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[27]
+	mi := &file_cellshift_v1_work_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2398,7 @@ func (x *PrepareSequencesRequest) String() string {
 func (*PrepareSequencesRequest) ProtoMessage() {}
 
 func (x *PrepareSequencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[27]
+	mi := &file_cellshift_v1_work_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2411,7 @@ func (x *PrepareSequencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareSequencesRequest.ProtoReflect.Descriptor instead.
 func (*PrepareSequencesRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{27}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PrepareSequencesRequest) GetLease() *JobLease {
@@ -2374,7 +2429,7 @@ type PrepareSequencesResponse struct {
 
 func (x *PrepareSequencesResponse) Reset() {
 	*x = PrepareSequencesResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[28]
+	mi := &file_cellshift_v1_work_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2386,7 +2441,7 @@ func (x *PrepareSequencesResponse) String() string {
 func (*PrepareSequencesResponse) ProtoMessage() {}
 
 func (x *PrepareSequencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[28]
+	mi := &file_cellshift_v1_work_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2399,7 +2454,7 @@ func (x *PrepareSequencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareSequencesResponse.ProtoReflect.Descriptor instead.
 func (*PrepareSequencesResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{28}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{29}
 }
 
 type CheckLoginsRequest struct {
@@ -2411,7 +2466,7 @@ type CheckLoginsRequest struct {
 
 func (x *CheckLoginsRequest) Reset() {
 	*x = CheckLoginsRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[29]
+	mi := &file_cellshift_v1_work_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2478,7 @@ func (x *CheckLoginsRequest) String() string {
 func (*CheckLoginsRequest) ProtoMessage() {}
 
 func (x *CheckLoginsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[29]
+	mi := &file_cellshift_v1_work_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2491,7 @@ func (x *CheckLoginsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckLoginsRequest.ProtoReflect.Descriptor instead.
 func (*CheckLoginsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{29}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CheckLoginsRequest) GetLease() *JobLease {
@@ -2456,7 +2511,7 @@ type CheckLoginsResponse struct {
 
 func (x *CheckLoginsResponse) Reset() {
 	*x = CheckLoginsResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[30]
+	mi := &file_cellshift_v1_work_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2468,7 +2523,7 @@ func (x *CheckLoginsResponse) String() string {
 func (*CheckLoginsResponse) ProtoMessage() {}
 
 func (x *CheckLoginsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[30]
+	mi := &file_cellshift_v1_work_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2481,7 +2536,7 @@ func (x *CheckLoginsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckLoginsResponse.ProtoReflect.Descriptor instead.
 func (*CheckLoginsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{30}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CheckLoginsResponse) GetFailure() string {
@@ -2504,7 +2559,7 @@ type PrepareCutoverRequest struct {
 
 func (x *PrepareCutoverRequest) Reset() {
 	*x = PrepareCutoverRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[31]
+	mi := &file_cellshift_v1_work_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2516,7 +2571,7 @@ func (x *PrepareCutoverRequest) String() string {
 func (*PrepareCutoverRequest) ProtoMessage() {}
 
 func (x *PrepareCutoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[31]
+	mi := &file_cellshift_v1_work_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2529,7 +2584,7 @@ func (x *PrepareCutoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareCutoverRequest.ProtoReflect.Descriptor instead.
 func (*PrepareCutoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{31}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PrepareCutoverRequest) GetLease() *JobLease {
@@ -2563,7 +2618,7 @@ type PrepareCutoverResponse struct {
 
 func (x *PrepareCutoverResponse) Reset() {
 	*x = PrepareCutoverResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[32]
+	mi := &file_cellshift_v1_work_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2575,7 +2630,7 @@ func (x *PrepareCutoverResponse) String() string {
 func (*PrepareCutoverResponse) ProtoMessage() {}
 
 func (x *PrepareCutoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[32]
+	mi := &file_cellshift_v1_work_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2588,7 +2643,7 @@ func (x *PrepareCutoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareCutoverResponse.ProtoReflect.Descriptor instead.
 func (*PrepareCutoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{32}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PrepareCutoverResponse) GetAttempt() int64 {
@@ -2609,7 +2664,7 @@ type DecideCutoverRequest struct {
 
 func (x *DecideCutoverRequest) Reset() {
 	*x = DecideCutoverRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[33]
+	mi := &file_cellshift_v1_work_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2621,7 +2676,7 @@ func (x *DecideCutoverRequest) String() string {
 func (*DecideCutoverRequest) ProtoMessage() {}
 
 func (x *DecideCutoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[33]
+	mi := &file_cellshift_v1_work_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2634,7 +2689,7 @@ func (x *DecideCutoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideCutoverRequest.ProtoReflect.Descriptor instead.
 func (*DecideCutoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{33}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DecideCutoverRequest) GetLease() *JobLease {
@@ -2667,7 +2722,7 @@ type DecideCutoverResponse struct {
 
 func (x *DecideCutoverResponse) Reset() {
 	*x = DecideCutoverResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[34]
+	mi := &file_cellshift_v1_work_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2679,7 +2734,7 @@ func (x *DecideCutoverResponse) String() string {
 func (*DecideCutoverResponse) ProtoMessage() {}
 
 func (x *DecideCutoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[34]
+	mi := &file_cellshift_v1_work_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2692,7 +2747,7 @@ func (x *DecideCutoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideCutoverResponse.ProtoReflect.Descriptor instead.
 func (*DecideCutoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{34}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DecideCutoverResponse) GetCommitted() bool {
@@ -2715,7 +2770,7 @@ type CompleteCutoverRequest struct {
 
 func (x *CompleteCutoverRequest) Reset() {
 	*x = CompleteCutoverRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[35]
+	mi := &file_cellshift_v1_work_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2782,7 @@ func (x *CompleteCutoverRequest) String() string {
 func (*CompleteCutoverRequest) ProtoMessage() {}
 
 func (x *CompleteCutoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[35]
+	mi := &file_cellshift_v1_work_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2795,7 @@ func (x *CompleteCutoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteCutoverRequest.ProtoReflect.Descriptor instead.
 func (*CompleteCutoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{35}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CompleteCutoverRequest) GetLease() *JobLease {
@@ -2779,7 +2834,7 @@ type CompleteCutoverResponse struct {
 
 func (x *CompleteCutoverResponse) Reset() {
 	*x = CompleteCutoverResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[36]
+	mi := &file_cellshift_v1_work_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2791,7 +2846,7 @@ func (x *CompleteCutoverResponse) String() string {
 func (*CompleteCutoverResponse) ProtoMessage() {}
 
 func (x *CompleteCutoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[36]
+	mi := &file_cellshift_v1_work_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2804,7 +2859,7 @@ func (x *CompleteCutoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteCutoverResponse.ProtoReflect.Descriptor instead.
 func (*CompleteCutoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{36}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{37}
 }
 
 type FinishCopyAuditRequest struct {
@@ -2818,7 +2873,7 @@ type FinishCopyAuditRequest struct {
 
 func (x *FinishCopyAuditRequest) Reset() {
 	*x = FinishCopyAuditRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[37]
+	mi := &file_cellshift_v1_work_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2830,7 +2885,7 @@ func (x *FinishCopyAuditRequest) String() string {
 func (*FinishCopyAuditRequest) ProtoMessage() {}
 
 func (x *FinishCopyAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[37]
+	mi := &file_cellshift_v1_work_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2843,7 +2898,7 @@ func (x *FinishCopyAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCopyAuditRequest.ProtoReflect.Descriptor instead.
 func (*FinishCopyAuditRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{37}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FinishCopyAuditRequest) GetLease() *JobLease {
@@ -2868,7 +2923,7 @@ type FinishCopyAuditResponse struct {
 
 func (x *FinishCopyAuditResponse) Reset() {
 	*x = FinishCopyAuditResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[38]
+	mi := &file_cellshift_v1_work_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2880,7 +2935,7 @@ func (x *FinishCopyAuditResponse) String() string {
 func (*FinishCopyAuditResponse) ProtoMessage() {}
 
 func (x *FinishCopyAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[38]
+	mi := &file_cellshift_v1_work_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2893,7 +2948,7 @@ func (x *FinishCopyAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCopyAuditResponse.ProtoReflect.Descriptor instead.
 func (*FinishCopyAuditResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{38}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{39}
 }
 
 type ReportLostLedgerRequest struct {
@@ -2906,7 +2961,7 @@ type ReportLostLedgerRequest struct {
 
 func (x *ReportLostLedgerRequest) Reset() {
 	*x = ReportLostLedgerRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[39]
+	mi := &file_cellshift_v1_work_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2918,7 +2973,7 @@ func (x *ReportLostLedgerRequest) String() string {
 func (*ReportLostLedgerRequest) ProtoMessage() {}
 
 func (x *ReportLostLedgerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[39]
+	mi := &file_cellshift_v1_work_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2931,7 +2986,7 @@ func (x *ReportLostLedgerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLostLedgerRequest.ProtoReflect.Descriptor instead.
 func (*ReportLostLedgerRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{39}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReportLostLedgerRequest) GetLease() *JobLease {
@@ -2958,7 +3013,7 @@ type ReportLostLedgerResponse struct {
 
 func (x *ReportLostLedgerResponse) Reset() {
 	*x = ReportLostLedgerResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[40]
+	mi := &file_cellshift_v1_work_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2970,7 +3025,7 @@ func (x *ReportLostLedgerResponse) String() string {
 func (*ReportLostLedgerResponse) ProtoMessage() {}
 
 func (x *ReportLostLedgerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[40]
+	mi := &file_cellshift_v1_work_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2983,7 +3038,7 @@ func (x *ReportLostLedgerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLostLedgerResponse.ProtoReflect.Descriptor instead.
 func (*ReportLostLedgerResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{40}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ReportLostLedgerResponse) GetIsAuditRunning() bool {
@@ -3037,7 +3092,7 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\n" +
 	"copy_audit\x18\b \x01(\v2\x17.cellshift.v1.CopyAuditR\tcopyAudit\x126\n" +
 	"\tmax_pause\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\bmaxPause\x125\n" +
-	"\x17cancel_writers_after_ms\x182 \x01(\x03R\x14cancelWritersAfterMs\"\x80\x03\n" +
+	"\x17cancel_writers_after_ms\x182 \x01(\x03R\x14cancelWritersAfterMs\"\xbd\x03\n" +
 	"\tCopyAudit\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x03R\x05epoch\x122\n" +
@@ -3050,7 +3105,10 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\x05error\x18\t \x01(\tR\x05error\x12'\n" +
 	"\x0fpreserved_count\x18\n" +
 	" \x01(\x03R\x0epreservedCount\x12$\n" +
-	"\x0elost_ledger_id\x18\v \x01(\tR\flostLedgerId\"p\n" +
+	"\x0elost_ledger_id\x18\v \x01(\tR\flostLedgerId\x12;\n" +
+	"\vrestoration\x18\f \x01(\v2\x19.cellshift.v1.RestorationR\vrestoration\"+\n" +
+	"\vRestoration\x12\x1c\n" +
+	"\tconfirmed\x18\x01 \x03(\tR\tconfirmed\"p\n" +
 	"\aCleanup\x12\x1f\n" +
 	"\vdelete_rows\x18\x01 \x01(\bR\n" +
 	"deleteRows\x12\x1d\n" +
@@ -3272,7 +3330,7 @@ func file_cellshift_v1_work_proto_rawDescGZIP() []byte {
 }
 
 var file_cellshift_v1_work_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_cellshift_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_cellshift_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_cellshift_v1_work_proto_goTypes = []any{
 	(Phase)(0),                           // 0: cellshift.v1.Phase
 	(CollisionPolicy)(0),                 // 1: cellshift.v1.CollisionPolicy
@@ -3283,121 +3341,123 @@ var file_cellshift_v1_work_proto_goTypes = []any{
 	(*Job)(nil),                          // 6: cellshift.v1.Job
 	(*Replication)(nil),                  // 7: cellshift.v1.Replication
 	(*CopyAudit)(nil),                    // 8: cellshift.v1.CopyAudit
-	(*Cleanup)(nil),                      // 9: cellshift.v1.Cleanup
-	(*Planning)(nil),                     // 10: cellshift.v1.Planning
-	(*TableProgress)(nil),                // 11: cellshift.v1.TableProgress
-	(*Verification)(nil),                 // 12: cellshift.v1.Verification
-	(*Progress)(nil),                     // 13: cellshift.v1.Progress
-	(*Problem)(nil),                      // 14: cellshift.v1.Problem
-	(*TableSize)(nil),                    // 15: cellshift.v1.TableSize
-	(*Plan)(nil),                         // 16: cellshift.v1.Plan
-	(*CutoverTimeline)(nil),              // 17: cellshift.v1.CutoverTimeline
-	(*WatchJobsRequest)(nil),             // 18: cellshift.v1.WatchJobsRequest
-	(*WatchJobsResponse)(nil),            // 19: cellshift.v1.WatchJobsResponse
-	(*HeartbeatRequest)(nil),             // 20: cellshift.v1.HeartbeatRequest
-	(*HeartbeatResponse)(nil),            // 21: cellshift.v1.HeartbeatResponse
-	(*JobLease)(nil),                     // 22: cellshift.v1.JobLease
-	(*SetPhaseRequest)(nil),              // 23: cellshift.v1.SetPhaseRequest
-	(*SetPhaseResponse)(nil),             // 24: cellshift.v1.SetPhaseResponse
-	(*HoldLongTransactionsRequest)(nil),  // 25: cellshift.v1.HoldLongTransactionsRequest
-	(*HoldLongTransactionsResponse)(nil), // 26: cellshift.v1.HoldLongTransactionsResponse
-	(*WarmTargetCacheRequest)(nil),       // 27: cellshift.v1.WarmTargetCacheRequest
-	(*WarmTargetCacheResponse)(nil),      // 28: cellshift.v1.WarmTargetCacheResponse
-	(*FinishJobRequest)(nil),             // 29: cellshift.v1.FinishJobRequest
-	(*FinishJobResponse)(nil),            // 30: cellshift.v1.FinishJobResponse
-	(*PrepareSequencesRequest)(nil),      // 31: cellshift.v1.PrepareSequencesRequest
-	(*PrepareSequencesResponse)(nil),     // 32: cellshift.v1.PrepareSequencesResponse
-	(*CheckLoginsRequest)(nil),           // 33: cellshift.v1.CheckLoginsRequest
-	(*CheckLoginsResponse)(nil),          // 34: cellshift.v1.CheckLoginsResponse
-	(*PrepareCutoverRequest)(nil),        // 35: cellshift.v1.PrepareCutoverRequest
-	(*PrepareCutoverResponse)(nil),       // 36: cellshift.v1.PrepareCutoverResponse
-	(*DecideCutoverRequest)(nil),         // 37: cellshift.v1.DecideCutoverRequest
-	(*DecideCutoverResponse)(nil),        // 38: cellshift.v1.DecideCutoverResponse
-	(*CompleteCutoverRequest)(nil),       // 39: cellshift.v1.CompleteCutoverRequest
-	(*CompleteCutoverResponse)(nil),      // 40: cellshift.v1.CompleteCutoverResponse
-	(*FinishCopyAuditRequest)(nil),       // 41: cellshift.v1.FinishCopyAuditRequest
-	(*FinishCopyAuditResponse)(nil),      // 42: cellshift.v1.FinishCopyAuditResponse
-	(*ReportLostLedgerRequest)(nil),      // 43: cellshift.v1.ReportLostLedgerRequest
-	(*ReportLostLedgerResponse)(nil),     // 44: cellshift.v1.ReportLostLedgerResponse
-	(*timestamppb.Timestamp)(nil),        // 45: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),          // 46: google.protobuf.Duration
-	(*CellLatency)(nil),                  // 47: cellshift.v1.CellLatency
-	(*LongTransactionHold)(nil),          // 48: cellshift.v1.LongTransactionHold
-	(*CacheWarming)(nil),                 // 49: cellshift.v1.CacheWarming
+	(*Restoration)(nil),                  // 9: cellshift.v1.Restoration
+	(*Cleanup)(nil),                      // 10: cellshift.v1.Cleanup
+	(*Planning)(nil),                     // 11: cellshift.v1.Planning
+	(*TableProgress)(nil),                // 12: cellshift.v1.TableProgress
+	(*Verification)(nil),                 // 13: cellshift.v1.Verification
+	(*Progress)(nil),                     // 14: cellshift.v1.Progress
+	(*Problem)(nil),                      // 15: cellshift.v1.Problem
+	(*TableSize)(nil),                    // 16: cellshift.v1.TableSize
+	(*Plan)(nil),                         // 17: cellshift.v1.Plan
+	(*CutoverTimeline)(nil),              // 18: cellshift.v1.CutoverTimeline
+	(*WatchJobsRequest)(nil),             // 19: cellshift.v1.WatchJobsRequest
+	(*WatchJobsResponse)(nil),            // 20: cellshift.v1.WatchJobsResponse
+	(*HeartbeatRequest)(nil),             // 21: cellshift.v1.HeartbeatRequest
+	(*HeartbeatResponse)(nil),            // 22: cellshift.v1.HeartbeatResponse
+	(*JobLease)(nil),                     // 23: cellshift.v1.JobLease
+	(*SetPhaseRequest)(nil),              // 24: cellshift.v1.SetPhaseRequest
+	(*SetPhaseResponse)(nil),             // 25: cellshift.v1.SetPhaseResponse
+	(*HoldLongTransactionsRequest)(nil),  // 26: cellshift.v1.HoldLongTransactionsRequest
+	(*HoldLongTransactionsResponse)(nil), // 27: cellshift.v1.HoldLongTransactionsResponse
+	(*WarmTargetCacheRequest)(nil),       // 28: cellshift.v1.WarmTargetCacheRequest
+	(*WarmTargetCacheResponse)(nil),      // 29: cellshift.v1.WarmTargetCacheResponse
+	(*FinishJobRequest)(nil),             // 30: cellshift.v1.FinishJobRequest
+	(*FinishJobResponse)(nil),            // 31: cellshift.v1.FinishJobResponse
+	(*PrepareSequencesRequest)(nil),      // 32: cellshift.v1.PrepareSequencesRequest
+	(*PrepareSequencesResponse)(nil),     // 33: cellshift.v1.PrepareSequencesResponse
+	(*CheckLoginsRequest)(nil),           // 34: cellshift.v1.CheckLoginsRequest
+	(*CheckLoginsResponse)(nil),          // 35: cellshift.v1.CheckLoginsResponse
+	(*PrepareCutoverRequest)(nil),        // 36: cellshift.v1.PrepareCutoverRequest
+	(*PrepareCutoverResponse)(nil),       // 37: cellshift.v1.PrepareCutoverResponse
+	(*DecideCutoverRequest)(nil),         // 38: cellshift.v1.DecideCutoverRequest
+	(*DecideCutoverResponse)(nil),        // 39: cellshift.v1.DecideCutoverResponse
+	(*CompleteCutoverRequest)(nil),       // 40: cellshift.v1.CompleteCutoverRequest
+	(*CompleteCutoverResponse)(nil),      // 41: cellshift.v1.CompleteCutoverResponse
+	(*FinishCopyAuditRequest)(nil),       // 42: cellshift.v1.FinishCopyAuditRequest
+	(*FinishCopyAuditResponse)(nil),      // 43: cellshift.v1.FinishCopyAuditResponse
+	(*ReportLostLedgerRequest)(nil),      // 44: cellshift.v1.ReportLostLedgerRequest
+	(*ReportLostLedgerResponse)(nil),     // 45: cellshift.v1.ReportLostLedgerResponse
+	(*timestamppb.Timestamp)(nil),        // 46: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),          // 47: google.protobuf.Duration
+	(*CellLatency)(nil),                  // 48: cellshift.v1.CellLatency
+	(*LongTransactionHold)(nil),          // 49: cellshift.v1.LongTransactionHold
+	(*CacheWarming)(nil),                 // 50: cellshift.v1.CacheWarming
 }
 var file_cellshift_v1_work_proto_depIdxs = []int32{
-	45, // 0: cellshift.v1.Limits.deadline:type_name -> google.protobuf.Timestamp
+	46, // 0: cellshift.v1.Limits.deadline:type_name -> google.protobuf.Timestamp
 	4,  // 1: cellshift.v1.Job.source:type_name -> cellshift.v1.CellAccess
 	4,  // 2: cellshift.v1.Job.target:type_name -> cellshift.v1.CellAccess
 	5,  // 3: cellshift.v1.Job.limits:type_name -> cellshift.v1.Limits
 	7,  // 4: cellshift.v1.Job.replication:type_name -> cellshift.v1.Replication
-	9,  // 5: cellshift.v1.Job.cleanup:type_name -> cellshift.v1.Cleanup
-	10, // 6: cellshift.v1.Job.planning:type_name -> cellshift.v1.Planning
+	10, // 5: cellshift.v1.Job.cleanup:type_name -> cellshift.v1.Cleanup
+	11, // 6: cellshift.v1.Job.planning:type_name -> cellshift.v1.Planning
 	0,  // 7: cellshift.v1.Replication.phase:type_name -> cellshift.v1.Phase
 	1,  // 8: cellshift.v1.Replication.on_collision:type_name -> cellshift.v1.CollisionPolicy
 	8,  // 9: cellshift.v1.Replication.copy_audit:type_name -> cellshift.v1.CopyAudit
-	46, // 10: cellshift.v1.Replication.max_pause:type_name -> google.protobuf.Duration
+	47, // 10: cellshift.v1.Replication.max_pause:type_name -> google.protobuf.Duration
 	2,  // 11: cellshift.v1.CopyAudit.state:type_name -> cellshift.v1.CopyAuditState
-	1,  // 12: cellshift.v1.Planning.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	12, // 13: cellshift.v1.Progress.verification:type_name -> cellshift.v1.Verification
-	11, // 14: cellshift.v1.Progress.tables:type_name -> cellshift.v1.TableProgress
-	3,  // 15: cellshift.v1.Progress.bottleneck:type_name -> cellshift.v1.Bottleneck
-	14, // 16: cellshift.v1.Plan.problems:type_name -> cellshift.v1.Problem
-	15, // 17: cellshift.v1.Plan.tables:type_name -> cellshift.v1.TableSize
-	6,  // 18: cellshift.v1.WatchJobsResponse.jobs:type_name -> cellshift.v1.Job
-	13, // 19: cellshift.v1.HeartbeatRequest.progress:type_name -> cellshift.v1.Progress
-	47, // 20: cellshift.v1.HeartbeatResponse.latencies:type_name -> cellshift.v1.CellLatency
-	22, // 21: cellshift.v1.SetPhaseRequest.lease:type_name -> cellshift.v1.JobLease
-	0,  // 22: cellshift.v1.SetPhaseRequest.phase:type_name -> cellshift.v1.Phase
-	22, // 23: cellshift.v1.HoldLongTransactionsRequest.lease:type_name -> cellshift.v1.JobLease
-	48, // 24: cellshift.v1.HoldLongTransactionsRequest.hold:type_name -> cellshift.v1.LongTransactionHold
-	22, // 25: cellshift.v1.WarmTargetCacheRequest.lease:type_name -> cellshift.v1.JobLease
-	49, // 26: cellshift.v1.WarmTargetCacheRequest.warming:type_name -> cellshift.v1.CacheWarming
-	22, // 27: cellshift.v1.FinishJobRequest.lease:type_name -> cellshift.v1.JobLease
-	16, // 28: cellshift.v1.FinishJobRequest.plan:type_name -> cellshift.v1.Plan
-	13, // 29: cellshift.v1.FinishJobRequest.progress:type_name -> cellshift.v1.Progress
-	22, // 30: cellshift.v1.PrepareSequencesRequest.lease:type_name -> cellshift.v1.JobLease
-	22, // 31: cellshift.v1.CheckLoginsRequest.lease:type_name -> cellshift.v1.JobLease
-	22, // 32: cellshift.v1.PrepareCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	13, // 33: cellshift.v1.PrepareCutoverRequest.progress:type_name -> cellshift.v1.Progress
-	46, // 34: cellshift.v1.PrepareCutoverRequest.pause_timeout:type_name -> google.protobuf.Duration
-	22, // 35: cellshift.v1.DecideCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	22, // 36: cellshift.v1.CompleteCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	17, // 37: cellshift.v1.CompleteCutoverRequest.timeline:type_name -> cellshift.v1.CutoverTimeline
-	22, // 38: cellshift.v1.FinishCopyAuditRequest.lease:type_name -> cellshift.v1.JobLease
-	8,  // 39: cellshift.v1.FinishCopyAuditRequest.result:type_name -> cellshift.v1.CopyAudit
-	22, // 40: cellshift.v1.ReportLostLedgerRequest.lease:type_name -> cellshift.v1.JobLease
-	18, // 41: cellshift.v1.WorkService.WatchJobs:input_type -> cellshift.v1.WatchJobsRequest
-	20, // 42: cellshift.v1.WorkService.Heartbeat:input_type -> cellshift.v1.HeartbeatRequest
-	23, // 43: cellshift.v1.WorkService.SetPhase:input_type -> cellshift.v1.SetPhaseRequest
-	29, // 44: cellshift.v1.WorkService.FinishJob:input_type -> cellshift.v1.FinishJobRequest
-	31, // 45: cellshift.v1.WorkService.PrepareSequences:input_type -> cellshift.v1.PrepareSequencesRequest
-	33, // 46: cellshift.v1.WorkService.CheckLogins:input_type -> cellshift.v1.CheckLoginsRequest
-	25, // 47: cellshift.v1.WorkService.HoldLongTransactions:input_type -> cellshift.v1.HoldLongTransactionsRequest
-	27, // 48: cellshift.v1.WorkService.WarmTargetCache:input_type -> cellshift.v1.WarmTargetCacheRequest
-	35, // 49: cellshift.v1.WorkService.PrepareCutover:input_type -> cellshift.v1.PrepareCutoverRequest
-	37, // 50: cellshift.v1.WorkService.DecideCutover:input_type -> cellshift.v1.DecideCutoverRequest
-	39, // 51: cellshift.v1.WorkService.CompleteCutover:input_type -> cellshift.v1.CompleteCutoverRequest
-	41, // 52: cellshift.v1.WorkService.FinishCopyAudit:input_type -> cellshift.v1.FinishCopyAuditRequest
-	43, // 53: cellshift.v1.WorkService.ReportLostLedger:input_type -> cellshift.v1.ReportLostLedgerRequest
-	19, // 54: cellshift.v1.WorkService.WatchJobs:output_type -> cellshift.v1.WatchJobsResponse
-	21, // 55: cellshift.v1.WorkService.Heartbeat:output_type -> cellshift.v1.HeartbeatResponse
-	24, // 56: cellshift.v1.WorkService.SetPhase:output_type -> cellshift.v1.SetPhaseResponse
-	30, // 57: cellshift.v1.WorkService.FinishJob:output_type -> cellshift.v1.FinishJobResponse
-	32, // 58: cellshift.v1.WorkService.PrepareSequences:output_type -> cellshift.v1.PrepareSequencesResponse
-	34, // 59: cellshift.v1.WorkService.CheckLogins:output_type -> cellshift.v1.CheckLoginsResponse
-	26, // 60: cellshift.v1.WorkService.HoldLongTransactions:output_type -> cellshift.v1.HoldLongTransactionsResponse
-	28, // 61: cellshift.v1.WorkService.WarmTargetCache:output_type -> cellshift.v1.WarmTargetCacheResponse
-	36, // 62: cellshift.v1.WorkService.PrepareCutover:output_type -> cellshift.v1.PrepareCutoverResponse
-	38, // 63: cellshift.v1.WorkService.DecideCutover:output_type -> cellshift.v1.DecideCutoverResponse
-	40, // 64: cellshift.v1.WorkService.CompleteCutover:output_type -> cellshift.v1.CompleteCutoverResponse
-	42, // 65: cellshift.v1.WorkService.FinishCopyAudit:output_type -> cellshift.v1.FinishCopyAuditResponse
-	44, // 66: cellshift.v1.WorkService.ReportLostLedger:output_type -> cellshift.v1.ReportLostLedgerResponse
-	54, // [54:67] is the sub-list for method output_type
-	41, // [41:54] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	9,  // 12: cellshift.v1.CopyAudit.restoration:type_name -> cellshift.v1.Restoration
+	1,  // 13: cellshift.v1.Planning.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	13, // 14: cellshift.v1.Progress.verification:type_name -> cellshift.v1.Verification
+	12, // 15: cellshift.v1.Progress.tables:type_name -> cellshift.v1.TableProgress
+	3,  // 16: cellshift.v1.Progress.bottleneck:type_name -> cellshift.v1.Bottleneck
+	15, // 17: cellshift.v1.Plan.problems:type_name -> cellshift.v1.Problem
+	16, // 18: cellshift.v1.Plan.tables:type_name -> cellshift.v1.TableSize
+	6,  // 19: cellshift.v1.WatchJobsResponse.jobs:type_name -> cellshift.v1.Job
+	14, // 20: cellshift.v1.HeartbeatRequest.progress:type_name -> cellshift.v1.Progress
+	48, // 21: cellshift.v1.HeartbeatResponse.latencies:type_name -> cellshift.v1.CellLatency
+	23, // 22: cellshift.v1.SetPhaseRequest.lease:type_name -> cellshift.v1.JobLease
+	0,  // 23: cellshift.v1.SetPhaseRequest.phase:type_name -> cellshift.v1.Phase
+	23, // 24: cellshift.v1.HoldLongTransactionsRequest.lease:type_name -> cellshift.v1.JobLease
+	49, // 25: cellshift.v1.HoldLongTransactionsRequest.hold:type_name -> cellshift.v1.LongTransactionHold
+	23, // 26: cellshift.v1.WarmTargetCacheRequest.lease:type_name -> cellshift.v1.JobLease
+	50, // 27: cellshift.v1.WarmTargetCacheRequest.warming:type_name -> cellshift.v1.CacheWarming
+	23, // 28: cellshift.v1.FinishJobRequest.lease:type_name -> cellshift.v1.JobLease
+	17, // 29: cellshift.v1.FinishJobRequest.plan:type_name -> cellshift.v1.Plan
+	14, // 30: cellshift.v1.FinishJobRequest.progress:type_name -> cellshift.v1.Progress
+	23, // 31: cellshift.v1.PrepareSequencesRequest.lease:type_name -> cellshift.v1.JobLease
+	23, // 32: cellshift.v1.CheckLoginsRequest.lease:type_name -> cellshift.v1.JobLease
+	23, // 33: cellshift.v1.PrepareCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	14, // 34: cellshift.v1.PrepareCutoverRequest.progress:type_name -> cellshift.v1.Progress
+	47, // 35: cellshift.v1.PrepareCutoverRequest.pause_timeout:type_name -> google.protobuf.Duration
+	23, // 36: cellshift.v1.DecideCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	23, // 37: cellshift.v1.CompleteCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	18, // 38: cellshift.v1.CompleteCutoverRequest.timeline:type_name -> cellshift.v1.CutoverTimeline
+	23, // 39: cellshift.v1.FinishCopyAuditRequest.lease:type_name -> cellshift.v1.JobLease
+	8,  // 40: cellshift.v1.FinishCopyAuditRequest.result:type_name -> cellshift.v1.CopyAudit
+	23, // 41: cellshift.v1.ReportLostLedgerRequest.lease:type_name -> cellshift.v1.JobLease
+	19, // 42: cellshift.v1.WorkService.WatchJobs:input_type -> cellshift.v1.WatchJobsRequest
+	21, // 43: cellshift.v1.WorkService.Heartbeat:input_type -> cellshift.v1.HeartbeatRequest
+	24, // 44: cellshift.v1.WorkService.SetPhase:input_type -> cellshift.v1.SetPhaseRequest
+	30, // 45: cellshift.v1.WorkService.FinishJob:input_type -> cellshift.v1.FinishJobRequest
+	32, // 46: cellshift.v1.WorkService.PrepareSequences:input_type -> cellshift.v1.PrepareSequencesRequest
+	34, // 47: cellshift.v1.WorkService.CheckLogins:input_type -> cellshift.v1.CheckLoginsRequest
+	26, // 48: cellshift.v1.WorkService.HoldLongTransactions:input_type -> cellshift.v1.HoldLongTransactionsRequest
+	28, // 49: cellshift.v1.WorkService.WarmTargetCache:input_type -> cellshift.v1.WarmTargetCacheRequest
+	36, // 50: cellshift.v1.WorkService.PrepareCutover:input_type -> cellshift.v1.PrepareCutoverRequest
+	38, // 51: cellshift.v1.WorkService.DecideCutover:input_type -> cellshift.v1.DecideCutoverRequest
+	40, // 52: cellshift.v1.WorkService.CompleteCutover:input_type -> cellshift.v1.CompleteCutoverRequest
+	42, // 53: cellshift.v1.WorkService.FinishCopyAudit:input_type -> cellshift.v1.FinishCopyAuditRequest
+	44, // 54: cellshift.v1.WorkService.ReportLostLedger:input_type -> cellshift.v1.ReportLostLedgerRequest
+	20, // 55: cellshift.v1.WorkService.WatchJobs:output_type -> cellshift.v1.WatchJobsResponse
+	22, // 56: cellshift.v1.WorkService.Heartbeat:output_type -> cellshift.v1.HeartbeatResponse
+	25, // 57: cellshift.v1.WorkService.SetPhase:output_type -> cellshift.v1.SetPhaseResponse
+	31, // 58: cellshift.v1.WorkService.FinishJob:output_type -> cellshift.v1.FinishJobResponse
+	33, // 59: cellshift.v1.WorkService.PrepareSequences:output_type -> cellshift.v1.PrepareSequencesResponse
+	35, // 60: cellshift.v1.WorkService.CheckLogins:output_type -> cellshift.v1.CheckLoginsResponse
+	27, // 61: cellshift.v1.WorkService.HoldLongTransactions:output_type -> cellshift.v1.HoldLongTransactionsResponse
+	29, // 62: cellshift.v1.WorkService.WarmTargetCache:output_type -> cellshift.v1.WarmTargetCacheResponse
+	37, // 63: cellshift.v1.WorkService.PrepareCutover:output_type -> cellshift.v1.PrepareCutoverResponse
+	39, // 64: cellshift.v1.WorkService.DecideCutover:output_type -> cellshift.v1.DecideCutoverResponse
+	41, // 65: cellshift.v1.WorkService.CompleteCutover:output_type -> cellshift.v1.CompleteCutoverResponse
+	43, // 66: cellshift.v1.WorkService.FinishCopyAudit:output_type -> cellshift.v1.FinishCopyAuditResponse
+	45, // 67: cellshift.v1.WorkService.ReportLostLedger:output_type -> cellshift.v1.ReportLostLedgerResponse
+	55, // [55:68] is the sub-list for method output_type
+	42, // [42:55] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_v1_work_proto_init() }
@@ -3417,7 +3477,7 @@ func file_cellshift_v1_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellshift_v1_work_proto_rawDesc), len(file_cellshift_v1_work_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

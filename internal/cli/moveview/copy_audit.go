@@ -12,11 +12,7 @@ import (
 
 // CheckAudited is the Condition of a copy audit. It concerns the latest old copy.
 func CheckAudited(move *cellshiftv1.Move) (bool, error) {
-	audits := listRetainedAudits(move)
-	if len(audits) == 0 {
-		return true, nil
-	}
-	switch latest := audits[len(audits)-1]; latest.GetState() {
+	switch latest := GetLatestAudit(move); latest.GetState() {
 	case cellshiftv1.CopyAuditState_COPY_AUDIT_STATE_RUNNING:
 		return false, nil
 	case cellshiftv1.CopyAuditState_COPY_AUDIT_STATE_FAILED, cellshiftv1.CopyAuditState_COPY_AUDIT_STATE_INTERRUPTED:
@@ -24,6 +20,15 @@ func CheckAudited(move *cellshiftv1.Move) (bool, error) {
 	default:
 		return true, nil
 	}
+}
+
+// GetLatestAudit returns the audit of the latest old copy, or nil.
+func GetLatestAudit(move *cellshiftv1.Move) *cellshiftv1.CopyAudit {
+	audits := listRetainedAudits(move)
+	if len(audits) == 0 {
+		return nil
+	}
+	return audits[len(audits)-1]
 }
 
 // listRetainedAudits leaves out the audits of purged copies.
@@ -70,5 +75,5 @@ func formatAudit(move *cellshiftv1.Move, audit *cellshiftv1.CopyAudit) string {
 	default:
 		return summary
 	}
-	return summary + "; the old rows are in cellshift.copy_audit_difference\n" + strings.Join(audit.GetDifferences(), "\n")
+	return summary + "; `" + FormatCommand("restore", move.GetTenant()) + "` shows and restores the old rows\n" + strings.Join(audit.GetDifferences(), "\n")
 }

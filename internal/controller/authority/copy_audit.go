@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
@@ -91,24 +92,49 @@ func (t Tenant) startReverseJob(cell string, duration time.Duration) {
 
 // RestartCopyAudit audits the previous owner's copy again. If the reverse job has ended, it starts one for the audit's duration.
 func (t Tenant) RestartCopyAudit() error {
-	if err := t.CheckMove(); err != nil {
-		return err
-	}
-	if IsActive(t.Move) {
-		return NewError(ErrInvalidState, "the move of tenant %q is in phase %s: audit the old copy after it has finished", t.Key, GetPhaseName(t.Move.GetPhase()))
-	}
-	t.addInterruptedCopyAudit()
-	audit := t.getLatestCopyAudit()
+	audit, err := t.getRestartableCopyAudit()
 	switch {
-	case audit == nil:
-		return NewError(ErrInvalidState, "no previous owner holds a copy of tenant %q", t.Key)
+	case err != nil:
+		return err
 	case audit.GetState() == auditFailed && t.GetJobCopyAudit() == nil:
 		// Every difference would count as explained by the gap in the log.
-		return NewError(ErrInvalidState, "the reverse replication of tenant %q has ended, so its failed copy audit cannot be repeated: resolve the differences, then waive it", t.Key)
+		return NewError(ErrInvalidState, "the reverse replication of tenant %q has ended, so its failed copy audit cannot be repeated: run `cellshift move restore`, or waive it", t.Key)
 	case audit.GetState() != auditRunning:
 		t.restartCopyAudit(audit)
 	}
 	return nil
+}
+
+// maxConfirmedBytes bounds the size of the tenant's record.
+const maxConfirmedBytes = 64 << 10
+
+// RestorePreservedRows starts an audit that first restores the preserved rows. After a gap in the log, a preserved key stays unexplained.
+func (t Tenant) RestorePreservedRows(confirmed []string) error {
+	restoration := &cellshiftv1.Restoration{Confirmed: confirmed}
+	if size := proto.Size(restoration); size > maxConfirmedBytes {
+		return NewError(ErrInvalidArgument, "confirmed has %d bytes, expected at most %d: confirm whole tables, or fewer keys at a time", size, maxConfirmedBytes)
+	}
+	audit, err := t.getRestartableCopyAudit()
+	if err != nil {
+		return err
+	}
+	t.restartCopyAudit(audit)
+	audit.Restoration = restoration
+	return nil
+}
+
+func (t Tenant) getRestartableCopyAudit() (*cellshiftv1.CopyAudit, error) {
+	if err := t.CheckMove(); err != nil {
+		return nil, err
+	}
+	if IsActive(t.Move) {
+		return nil, NewError(ErrInvalidState, "the move of tenant %q is in phase %s: audit the old copy after it has finished", t.Key, GetPhaseName(t.Move.GetPhase()))
+	}
+	t.addInterruptedCopyAudit()
+	if audit := t.getLatestCopyAudit(); audit != nil {
+		return audit, nil
+	}
+	return nil, NewError(ErrInvalidState, "no previous owner holds a copy of tenant %q", t.Key)
 }
 
 // addInterruptedCopyAudit gives the newest copy without an audit one, in the state that fits its job. An earlier release has left such a
@@ -147,7 +173,7 @@ func (t Tenant) getLatestCopyAudit() *cellshiftv1.CopyAudit {
 // restartCopyAudit leaves a cleanup job in place; finishCleanup resumes the audit after it.
 func (t Tenant) restartCopyAudit(audit *cellshiftv1.CopyAudit) {
 	audit.State, audit.Request, audit.Error = auditRunning, audit.GetRequest()+1, ""
-	audit.UnexplainedCount, audit.ExplainedCount, audit.Differences = 0, 0, nil
+	audit.UnexplainedCount, audit.ExplainedCount, audit.Differences, audit.Restoration = 0, 0, nil, nil
 	t.resumeCopyAudit()
 }
 
@@ -179,7 +205,7 @@ func (t Tenant) FinishCopyAudit(lease *cellshiftv1.JobLease, result *cellshiftv1
 		return nil
 	}
 	audit.UnexplainedCount, audit.ExplainedCount, audit.Differences = result.GetUnexplainedCount(), result.GetExplainedCount(), result.GetDifferences()
-	audit.PreservedCount = result.GetPreservedCount()
+	audit.PreservedCount, audit.Restoration = result.GetPreservedCount(), nil
 	switch {
 	case audit.GetUnexplainedCount() > 0:
 		audit.State = auditFailed
@@ -286,10 +312,11 @@ func (t Tenant) checkCopyAuditOfTarget(target string) error {
 }
 
 func (t Tenant) newCopyAuditError(audit *cellshiftv1.CopyAudit) error {
-	result := "was interrupted (" + audit.GetError() + ")"
+	result, remedy := "was interrupted ("+audit.GetError()+")", "`cellshift move audit` passes"
 	if audit.GetState() == auditFailed {
 		result = fmt.Sprintf("found %d keys that differ without an explanation, such as %q", audit.GetUnexplainedCount(), audit.GetDifferences()[:min(1, len(audit.GetDifferences()))])
+		remedy = "`cellshift move restore` has written its rows to the owner"
 	}
-	return NewError(ErrInvalidState, "the copy audit of tenant %q on cell %s %s: the old copy is preserved until `cellshift move audit` passes, or waives the audit with --waive",
-		t.Key, audit.GetCell(), result)
+	return NewError(ErrInvalidState, "the copy audit of tenant %q on cell %s %s: the old copy is preserved until %s, or you run `cellshift move audit --waive`",
+		t.Key, audit.GetCell(), result, remedy)
 }

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -23,6 +24,7 @@ import (
 	"github.com/cellshift/cellshift/internal/mover/chunk"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/mover/verify"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // maxSuspectCount bounds the keys of one chunk that wait in memory for their second comparison.
@@ -191,4 +193,12 @@ func (audit *Audit) checkSuspects(ctx context.Context, pair verify.Pair, chunk *
 	defer audit.mutex.Unlock()
 	audit.suspects[chunk] = versions
 	return outcomeSuspect, err
+}
+
+// WaitWhileHeld returns when a test has disabled point.
+func WaitWhileHeld(ctx context.Context, point failpoint.Name) (err error) {
+	for err == nil && failpoint.IsEnabled(point) {
+		err = pg.Sleep(ctx, 50*time.Millisecond)
+	}
+	return err
 }

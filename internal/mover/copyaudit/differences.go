@@ -29,7 +29,8 @@ const (
 
 // SurvivesPurgeSQL is true for the records of cellshift.copy_audit_difference that only an operator deletes. After a rewrite,
 // a failover or a gap in the log, nothing tells a row that the owner has changed or deleted from one whose write it has lost.
-const SurvivesPurgeSQL = "is_explained AND (is_missing OR old_rows IS NOT NULL)"
+// Nor is it certain that a key which a restoration has not written is obsolete.
+const SurvivesPurgeSQL = "restore_state <> 'restored' AND (is_explained OR restore_state <> '') AND (is_missing OR old_rows IS NOT NULL)"
 
 // descriptions names the cells by their roles after the flip: the source is the owner.
 var descriptions = map[verify.DifferenceKind]string{
@@ -77,7 +78,7 @@ func (page *differencePage) getKeysSQL() string {
 func (audit *Audit) readStoredBytes(ctx context.Context) error {
 	var byteCount int64
 	err := audit.Applier.UseTarget(ctx, func(conn *pgx.Conn) error {
-		return conn.QueryRow(ctx, `SELECT coalesce(sum(`+recordBytesSQL+`), 0) FROM cellshift.copy_audit_difference WHERE tenant = $1 AND epoch = $2`,
+		return conn.QueryRow(ctx, `SELECT coalesce(sum(`+recordBytesSQL+`), 0) FROM cellshift.copy_audit_difference WHERE tenant = $1 AND epoch = $2 AND restore_state <> 'restored'`,
 			audit.Applier.Lease.Tenant, audit.Applier.Lease.Epoch).Scan(&byteCount)
 	})
 	if err != nil {

@@ -90,10 +90,11 @@ func (run *run) auditCopy(ctx context.Context) error {
 }
 
 func (run *run) finishCopyAudit(ctx context.Context) error {
-	for failpoint.IsEnabled("audit/hold") {
-		if err := pg.Sleep(ctx, auditPollInterval); err != nil {
-			return err
-		}
+	if err := copyaudit.WaitWhileHeld(ctx, "audit/hold"); err != nil {
+		return err
+	}
+	if err := run.restorePreservedRows(ctx); err != nil {
+		return err
 	}
 	if err := run.copyAudit.CompareChunks(ctx); err != nil {
 		return err

@@ -1,6 +1,9 @@
 package transfer
 
-import "github.com/cellshift/cellshift/internal/mover/changelog"
+import (
+	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
 
 // GetKeysSQL returns the FROM and WHERE clauses for the rows with the keys, whoever owns them.
 func (side Side) GetKeysSQL(keys []changelog.Key) string {
@@ -10,4 +13,15 @@ func (side Side) GetKeysSQL(keys []changelog.Key) string {
 // GetCopiedPredicate is true for the selected row if the tenant's import has written it. It is never NULL.
 func (side Side) GetCopiedPredicate() string {
 	return "coalesce(" + side.getImportedPredicate() + ", false)"
+}
+
+// GetSourceValueSQL returns the value that a column of the selected row has, or would have, on the source.
+func (side Side) GetSourceValueSQL(column tenancy.Column) string {
+	return side.keyMapping.Invert().GetTargetSQL(side.Name, column, Alias)
+}
+
+// GetDuplicatePredicate is true if another row conflicts with the selected one on index.
+func (side Side) GetDuplicatePredicate(index tenancy.UniqueIndex) string {
+	return "EXISTS (SELECT FROM " + side.GetRelation() + " other WHERE (other.tableoid, other.ctid) <> (" + Alias + ".tableoid, " + Alias + ".ctid) AND " +
+		getConflictPredicate(index, "(SELECT "+Alias+".*) selected") + ")"
 }

@@ -124,6 +124,9 @@ const (
 	// OperatorServiceWaiveCopyAuditsProcedure is the fully-qualified name of the OperatorService's
 	// WaiveCopyAudits RPC.
 	OperatorServiceWaiveCopyAuditsProcedure = "/cellshift.v1.OperatorService/WaiveCopyAudits"
+	// OperatorServiceRestorePreservedRowsProcedure is the fully-qualified name of the OperatorService's
+	// RestorePreservedRows RPC.
+	OperatorServiceRestorePreservedRowsProcedure = "/cellshift.v1.OperatorService/RestorePreservedRows"
 	// OperatorServiceSetMoveLimitsProcedure is the fully-qualified name of the OperatorService's
 	// SetMoveLimits RPC.
 	OperatorServiceSetMoveLimitsProcedure = "/cellshift.v1.OperatorService/SetMoveLimits"
@@ -218,6 +221,8 @@ type OperatorServiceClient interface {
 	RestartCopyAudit(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
 	// WaiveCopyAudits allows the tenant's old copies to be purged or overwritten, whatever their audits have found.
 	WaiveCopyAudits(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
+	// RestorePreservedRows is RestartCopyAudit, after a mover has written to the owner the preserved rows that it lacks or has stale.
+	RestorePreservedRows(context.Context, *v1.RestorePreservedRowsRequest) (*v1.MoveResponse, error)
 	SetMoveLimits(context.Context, *v1.SetMoveLimitsRequest) (*v1.MoveResponse, error)
 	GetSettings(context.Context, *v1.GetSettingsRequest) (*v1.SettingsResponse, error)
 	// UpdateSettings replaces the fields that are present. Zero selects the default.
@@ -433,6 +438,12 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(operatorServiceMethods.ByName("WaiveCopyAudits")),
 			connect.WithClientOptions(opts...),
 		),
+		restorePreservedRows: connect.NewClient[v1.RestorePreservedRowsRequest, v1.MoveResponse](
+			httpClient,
+			baseURL+OperatorServiceRestorePreservedRowsProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("RestorePreservedRows")),
+			connect.WithClientOptions(opts...),
+		),
 		setMoveLimits: connect.NewClient[v1.SetMoveLimitsRequest, v1.MoveResponse](
 			httpClient,
 			baseURL+OperatorServiceSetMoveLimitsProcedure,
@@ -504,48 +515,49 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 
 // operatorServiceClient implements OperatorServiceClient.
 type operatorServiceClient struct {
-	getAccess         *connect.Client[v1.GetAccessRequest, v1.GetAccessResponse]
-	applyTenancy      *connect.Client[v1.ApplyTenancyRequest, v1.ApplyTenancyResponse]
-	getTenancy        *connect.Client[v1.GetTenancyRequest, v1.GetTenancyResponse]
-	addCell           *connect.Client[v1.AddCellRequest, v1.AddCellResponse]
-	planSequenceJumps *connect.Client[v1.PlanSequenceJumpsRequest, v1.PlanSequenceJumpsResponse]
-	listCells         *connect.Client[v1.ListCellsRequest, v1.ListCellsResponse]
-	removeCell        *connect.Client[v1.RemoveCellRequest, v1.RemoveCellResponse]
-	drainCell         *connect.Client[v1.DrainCellRequest, v1.DrainCellResponse]
-	rebalance         *connect.Client[v1.RebalanceRequest, v1.RebalanceResponse]
-	createTenant      *connect.Client[v1.CreateTenantRequest, v1.CreateTenantResponse]
-	deleteTenant      *connect.Client[v1.DeleteTenantRequest, v1.DeleteTenantResponse]
-	listTenants       *connect.Client[v1.ListTenantsRequest, v1.ListTenantsResponse]
-	beginMigration    *connect.Client[v1.BeginMigrationRequest, v1.BeginMigrationResponse]
-	endMigration      *connect.Client[v1.EndMigrationRequest, v1.EndMigrationResponse]
-	planMove          *connect.Client[v1.PlanMoveRequest, v1.PlanMoveResponse]
-	startMove         *connect.Client[v1.StartMoveRequest, v1.MoveResponse]
-	startMoves        *connect.Client[v1.StartMovesRequest, v1.StartMovesResponse]
-	planBatch         *connect.Client[v1.StartMovesRequest, v1.StartMovesResponse]
-	getMove           *connect.Client[v1.MoveRequest, v1.MoveResponse]
-	listMoves         *connect.Client[v1.ListMovesRequest, v1.ListMovesResponse]
-	watchMove         *connect.Client[v1.MoveRequest, v1.MoveResponse]
-	getMoveHistory    *connect.Client[v1.MoveRequest, v1.GetMoveHistoryResponse]
-	pauseMove         *connect.Client[v1.MoveRequest, v1.MoveResponse]
-	resumeMove        *connect.Client[v1.MoveRequest, v1.MoveResponse]
-	verifyMove        *connect.Client[v1.MoveRequest, v1.MoveResponse]
-	abortMove         *connect.Client[v1.MoveRequest, v1.MoveResponse]
-	cutoverMove       *connect.Client[v1.MoveRequest, v1.MoveResponse]
-	revertMove        *connect.Client[v1.MoveRequest, v1.MoveResponse]
-	purgeMove         *connect.Client[v1.MoveRequest, v1.MoveResponse]
-	restartCopyAudit  *connect.Client[v1.MoveRequest, v1.MoveResponse]
-	waiveCopyAudits   *connect.Client[v1.MoveRequest, v1.MoveResponse]
-	setMoveLimits     *connect.Client[v1.SetMoveLimitsRequest, v1.MoveResponse]
-	getSettings       *connect.Client[v1.GetSettingsRequest, v1.SettingsResponse]
-	updateSettings    *connect.Client[v1.UpdateSettingsRequest, v1.SettingsResponse]
-	listMovers        *connect.Client[v1.ListMoversRequest, v1.ListMoversResponse]
-	drainMover        *connect.Client[v1.DrainMoverRequest, v1.DrainMoverResponse]
-	listMembers       *connect.Client[v1.ListMembersRequest, v1.ListMembersResponse]
-	addMember         *connect.Client[v1.AddMemberRequest, v1.AddMemberResponse]
-	removeMember      *connect.Client[v1.RemoveMemberRequest, v1.RemoveMemberResponse]
-	backup            *connect.Client[v1.BackupRequest, v1.BackupResponse]
-	restore           *connect.Client[v1.RestoreRequest, v1.RestoreResponse]
-	listAuditEvents   *connect.Client[v1.ListAuditEventsRequest, v1.ListAuditEventsResponse]
+	getAccess            *connect.Client[v1.GetAccessRequest, v1.GetAccessResponse]
+	applyTenancy         *connect.Client[v1.ApplyTenancyRequest, v1.ApplyTenancyResponse]
+	getTenancy           *connect.Client[v1.GetTenancyRequest, v1.GetTenancyResponse]
+	addCell              *connect.Client[v1.AddCellRequest, v1.AddCellResponse]
+	planSequenceJumps    *connect.Client[v1.PlanSequenceJumpsRequest, v1.PlanSequenceJumpsResponse]
+	listCells            *connect.Client[v1.ListCellsRequest, v1.ListCellsResponse]
+	removeCell           *connect.Client[v1.RemoveCellRequest, v1.RemoveCellResponse]
+	drainCell            *connect.Client[v1.DrainCellRequest, v1.DrainCellResponse]
+	rebalance            *connect.Client[v1.RebalanceRequest, v1.RebalanceResponse]
+	createTenant         *connect.Client[v1.CreateTenantRequest, v1.CreateTenantResponse]
+	deleteTenant         *connect.Client[v1.DeleteTenantRequest, v1.DeleteTenantResponse]
+	listTenants          *connect.Client[v1.ListTenantsRequest, v1.ListTenantsResponse]
+	beginMigration       *connect.Client[v1.BeginMigrationRequest, v1.BeginMigrationResponse]
+	endMigration         *connect.Client[v1.EndMigrationRequest, v1.EndMigrationResponse]
+	planMove             *connect.Client[v1.PlanMoveRequest, v1.PlanMoveResponse]
+	startMove            *connect.Client[v1.StartMoveRequest, v1.MoveResponse]
+	startMoves           *connect.Client[v1.StartMovesRequest, v1.StartMovesResponse]
+	planBatch            *connect.Client[v1.StartMovesRequest, v1.StartMovesResponse]
+	getMove              *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	listMoves            *connect.Client[v1.ListMovesRequest, v1.ListMovesResponse]
+	watchMove            *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	getMoveHistory       *connect.Client[v1.MoveRequest, v1.GetMoveHistoryResponse]
+	pauseMove            *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	resumeMove           *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	verifyMove           *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	abortMove            *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	cutoverMove          *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	revertMove           *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	purgeMove            *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	restartCopyAudit     *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	waiveCopyAudits      *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	restorePreservedRows *connect.Client[v1.RestorePreservedRowsRequest, v1.MoveResponse]
+	setMoveLimits        *connect.Client[v1.SetMoveLimitsRequest, v1.MoveResponse]
+	getSettings          *connect.Client[v1.GetSettingsRequest, v1.SettingsResponse]
+	updateSettings       *connect.Client[v1.UpdateSettingsRequest, v1.SettingsResponse]
+	listMovers           *connect.Client[v1.ListMoversRequest, v1.ListMoversResponse]
+	drainMover           *connect.Client[v1.DrainMoverRequest, v1.DrainMoverResponse]
+	listMembers          *connect.Client[v1.ListMembersRequest, v1.ListMembersResponse]
+	addMember            *connect.Client[v1.AddMemberRequest, v1.AddMemberResponse]
+	removeMember         *connect.Client[v1.RemoveMemberRequest, v1.RemoveMemberResponse]
+	backup               *connect.Client[v1.BackupRequest, v1.BackupResponse]
+	restore              *connect.Client[v1.RestoreRequest, v1.RestoreResponse]
+	listAuditEvents      *connect.Client[v1.ListAuditEventsRequest, v1.ListAuditEventsResponse]
 }
 
 // GetAccess calls cellshift.v1.OperatorService.GetAccess.
@@ -823,6 +835,15 @@ func (c *operatorServiceClient) WaiveCopyAudits(ctx context.Context, req *v1.Mov
 	return nil, err
 }
 
+// RestorePreservedRows calls cellshift.v1.OperatorService.RestorePreservedRows.
+func (c *operatorServiceClient) RestorePreservedRows(ctx context.Context, req *v1.RestorePreservedRowsRequest) (*v1.MoveResponse, error) {
+	response, err := c.restorePreservedRows.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // SetMoveLimits calls cellshift.v1.OperatorService.SetMoveLimits.
 func (c *operatorServiceClient) SetMoveLimits(ctx context.Context, req *v1.SetMoveLimitsRequest) (*v1.MoveResponse, error) {
 	response, err := c.setMoveLimits.CallUnary(ctx, connect.NewRequest(req))
@@ -979,6 +1000,8 @@ type OperatorServiceHandler interface {
 	RestartCopyAudit(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
 	// WaiveCopyAudits allows the tenant's old copies to be purged or overwritten, whatever their audits have found.
 	WaiveCopyAudits(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
+	// RestorePreservedRows is RestartCopyAudit, after a mover has written to the owner the preserved rows that it lacks or has stale.
+	RestorePreservedRows(context.Context, *v1.RestorePreservedRowsRequest) (*v1.MoveResponse, error)
 	SetMoveLimits(context.Context, *v1.SetMoveLimitsRequest) (*v1.MoveResponse, error)
 	GetSettings(context.Context, *v1.GetSettingsRequest) (*v1.SettingsResponse, error)
 	// UpdateSettings replaces the fields that are present. Zero selects the default.
@@ -1190,6 +1213,12 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(operatorServiceMethods.ByName("WaiveCopyAudits")),
 		connect.WithHandlerOptions(opts...),
 	)
+	operatorServiceRestorePreservedRowsHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceRestorePreservedRowsProcedure,
+		svc.RestorePreservedRows,
+		connect.WithSchema(operatorServiceMethods.ByName("RestorePreservedRows")),
+		connect.WithHandlerOptions(opts...),
+	)
 	operatorServiceSetMoveLimitsHandler := connect.NewUnaryHandlerSimple(
 		OperatorServiceSetMoveLimitsProcedure,
 		svc.SetMoveLimits,
@@ -1320,6 +1349,8 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 			operatorServiceRestartCopyAuditHandler.ServeHTTP(w, r)
 		case OperatorServiceWaiveCopyAuditsProcedure:
 			operatorServiceWaiveCopyAuditsHandler.ServeHTTP(w, r)
+		case OperatorServiceRestorePreservedRowsProcedure:
+			operatorServiceRestorePreservedRowsHandler.ServeHTTP(w, r)
 		case OperatorServiceSetMoveLimitsProcedure:
 			operatorServiceSetMoveLimitsHandler.ServeHTTP(w, r)
 		case OperatorServiceGetSettingsProcedure:
@@ -1473,6 +1504,10 @@ func (UnimplementedOperatorServiceHandler) RestartCopyAudit(context.Context, *v1
 
 func (UnimplementedOperatorServiceHandler) WaiveCopyAudits(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.OperatorService.WaiveCopyAudits is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) RestorePreservedRows(context.Context, *v1.RestorePreservedRowsRequest) (*v1.MoveResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.OperatorService.RestorePreservedRows is not implemented"))
 }
 
 func (UnimplementedOperatorServiceHandler) SetMoveLimits(context.Context, *v1.SetMoveLimitsRequest) (*v1.MoveResponse, error) {
