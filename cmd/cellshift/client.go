@@ -16,6 +16,7 @@ import (
 	"github.com/cellshift/cellshift/internal/apiclient"
 	"github.com/cellshift/cellshift/internal/cli/apijson"
 	"github.com/cellshift/cellshift/internal/cli/textformat"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
 type operatorClient = cellshiftv1connect.OperatorServiceClient
@@ -74,15 +75,18 @@ func writeTable[T any](out io.Writer, items []T, header []string, formatRow func
 	textformat.WriteTable(out, header, rows)
 }
 
+// writeProblems prints each remedy once, after its problems.
 func writeProblems(out io.Writer, problems []*cellshiftv1.Problem) {
-	for _, problem := range problems {
-		severity := "Warning"
-		if problem.GetBlocking() {
-			severity = "Blocking"
+	for _, group := range sliceutil.GroupBy(problems, (*cellshiftv1.Problem).GetRemedy) {
+		for _, problem := range group {
+			severity := "Warning"
+			if problem.GetBlocking() {
+				severity = "Blocking"
+			}
+			fmt.Fprintf(out, "%s (%s): %s\n", severity, problem.GetCheck(), textformat.EscapeText(problem.GetDescription()))
 		}
-		fmt.Fprintf(out, "%s (%s): %s\n", severity, problem.GetCheck(), textformat.EscapeText(problem.GetDescription()))
-		if problem.GetRemedy() != "" {
-			fmt.Fprintln(out, "  Remedy:", textformat.EscapeText(problem.GetRemedy()))
+		if remedy := group[0].GetRemedy(); remedy != "" {
+			fmt.Fprintln(out, "  Remedy:", textformat.EscapeText(remedy))
 		}
 	}
 }

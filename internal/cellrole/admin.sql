@@ -105,6 +105,18 @@ BEGIN
     END LOOP;
 END $$;
 
+-- Grants what an administrator has revoked from PUBLIC in pg_catalog, such as pg_stat_activity, which the fence's triggers read.
+CREATE OR REPLACE FUNCTION cellshift_admin.grant_catalog_access() RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    checked_role regrole := cellshift_admin.get_role();
+    missing_privilege text;
+BEGIN
+    FOR missing_privilege IN SELECT privilege FROM (@public_catalog_objects@) AS object WHERE NOT is_held LOOP
+        EXECUTE format('GRANT %s TO %s', missing_privilege, checked_role);
+    END LOOP;
+END $$;
+
 -- The event triggers call this instead of cellshift.update_fence and cellshift.offset_new_sequences, which the cell's role could redefine for a superuser's DDL.
 CREATE OR REPLACE FUNCTION cellshift_admin.update_fence(relations oid[], can_add_sequences boolean) RETURNS void
 LANGUAGE plpgsql AS $$
@@ -126,6 +138,7 @@ LANGUAGE plpgsql AS $$
 DECLARE
     cell_role regrole := cellshift_admin.get_role();
 BEGIN
+    PERFORM cellshift_admin.grant_catalog_access();
     PERFORM cellshift_admin.grant_access(ARRAY(SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p')
         AND NOT (has_table_privilege(cell_role, oid, 'SELECT') AND has_schema_privilege(cell_role, relnamespace, 'USAGE'))));
 END $$;
@@ -134,7 +147,7 @@ END $$;
 CREATE OR REPLACE FUNCTION cellshift_admin.reconcile() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
-    PERFORM cellshift_admin.grant_access(NULL), cellshift_admin.grant_code_access();
+    PERFORM cellshift_admin.grant_access(NULL), cellshift_admin.grant_code_access(), cellshift_admin.grant_catalog_access();
     IF (SELECT count(*) < 2 FROM pg_event_trigger WHERE evtname IN ('cellshift_ddl_command_end', 'cellshift_sql_drop')
         AND evtenabled = 'A' AND evtfoid = 'cellshift_admin.handle_ddl'::regproc) THEN
         DROP EVENT TRIGGER IF EXISTS cellshift_zz_offset_new_sequences;

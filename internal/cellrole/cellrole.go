@@ -109,6 +109,9 @@ func Install(ctx context.Context, admin *pgx.Conn, adminDSN, previousDSN domain.
 	if err == nil {
 		err = executeDDL(ctx, admin, fmt.Sprintf(createRoleSQL, role, pg.QuoteLiteral(verifier), pg.QuoteIdentifier(database)))
 	}
+	if err == nil && isNew {
+		err = grantMemberships(ctx, admin, role)
+	}
 	if err != nil {
 		return "", fmt.Errorf("create role %s: %w", role, err)
 	}

@@ -38,9 +38,15 @@ const listTransfersSQL = `
 		UNION ALL SELECT 3, false, 'SCHEMA cellshift', nspowner FROM pg_namespace WHERE nspname = 'cellshift'
 	) AS owned(step, needs_lock, object, owner) WHERE pg_get_userbyid(owner) <> $1 ORDER BY step`
 
+// formatAdminSchema returns the script that defines the schema cellshift_admin for role.
+func formatAdminSchema(role string) string {
+	return fmt.Sprintf(createAdminSchemaSQL, role) + fence.FormatEventTriggerSQL("cellshift_admin") +
+		strings.Replace(adminSQL, "@public_catalog_objects@", fence.PublicCatalogObjectsSQL, 1)
+}
+
 // transferOwnership locks one relation at a time. The functions change their owner together with the event triggers.
 func transferOwnership(ctx context.Context, admin *pgx.Conn, role string) error {
-	script := fmt.Sprintf(createAdminSchemaSQL, role) + fence.FormatEventTriggerSQL("cellshift_admin") + adminSQL + "SELECT cellshift_admin.reconcile();"
+	script := formatAdminSchema(role) + "SELECT cellshift_admin.reconcile();"
 	var relationTransfers, otherTransfers []string
 	var needsLock bool
 	var statement string

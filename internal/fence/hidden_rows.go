@@ -30,16 +30,18 @@ func listPolicyRepairs(ctx context.Context, querier pg.Querier, tables []*tenanc
 		name := "cellshift_hide_" + getDigest(expression)[:8]
 		if installed[table.OID] != name {
 			repairs = append(repairs, repair{
-				problem: fmt.Sprintf("table %s: its policy for hide_unowned is missing or outdated", table.Name),
-				sql:     "SELECT cellshift.set_hiding_policy(" + formatList([]string{formatInteger(table.OID), name, expression}, pg.QuoteLiteral) + ")",
+				problem:   fmt.Sprintf("table %s: its policy for hide_unowned is missing or outdated", table.Name),
+				relations: []uint32{table.OID},
+				sql:       "SELECT cellshift.set_hiding_policy(" + formatList([]string{formatInteger(table.OID), name, expression}, pg.QuoteLiteral) + ")",
 			})
 		}
 		delete(installed, table.OID)
 	}
 	for relation := range installed {
 		repairs = append(repairs, repair{
-			problem: fmt.Sprintf("the table with OID %d has a policy for hide_unowned, and no such rule", relation),
-			sql:     fmt.Sprintf("SELECT cellshift.set_hiding_policy(%d::oid, NULL, NULL)", relation),
+			problem:   fmt.Sprintf("the table with OID %d has a policy for hide_unowned, and no such rule", relation),
+			relations: []uint32{relation},
+			sql:       fmt.Sprintf("SELECT cellshift.set_hiding_policy(%d::oid, NULL, NULL)", relation),
 		})
 	}
 	return repairs, nil
@@ -62,7 +64,7 @@ func CheckHidingPrivileges(ctx context.Context, querier pg.Querier, schema *tena
 func removePolicies(ctx context.Context, conn *pgx.Conn) error {
 	repairs, err := listPolicyRepairs(ctx, conn, nil)
 	for _, repair := range repairs {
-		err = errors.Join(err, ExecuteDDL(ctx, conn, repair.sql))
+		err = errors.Join(err, ExecuteDDL(ctx, conn, repair.sql, repair.relations...))
 	}
 	return err
 }

@@ -17,6 +17,8 @@ import (
 type repair struct {
 	problem string
 	sql     string
+	// relations has the application's table that sql locks, if any.
+	relations []uint32
 }
 
 // Install fences the tables of schema, and reconciles the fence after DDL or a new tenancy
@@ -39,7 +41,7 @@ func Install(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name d
 	// One table's failure must not leave the others unfenced.
 	var failures []error
 	for _, repair := range repairs {
-		if err := ExecuteDDL(ctx, conn, repair.sql); err != nil {
+		if err := ExecuteDDL(ctx, conn, repair.sql, repair.relations...); err != nil {
 			failures = append(failures, fmt.Errorf("install fence (%s): %w", repair.problem, err))
 			if ctx.Err() != nil || conn.IsClosed() {
 				return errors.Join(failures...)
@@ -148,8 +150,9 @@ func listRepairs(ctx context.Context, querier pg.Querier, schema *tenancy.Schema
 		}
 		if problem != "" {
 			repairs = append(repairs, repair{
-				problem: fmt.Sprintf("table %s: %s", table.Name, problem),
-				sql:     "SELECT cellshift.install_table(" + formatList([]string{formatInteger(table.OID), definition, digest}, pg.QuoteLiteral) + ")",
+				problem:   fmt.Sprintf("table %s: %s", table.Name, problem),
+				sql:       "SELECT cellshift.install_table(" + formatList([]string{formatInteger(table.OID), definition, digest}, pg.QuoteLiteral) + ")",
+				relations: []uint32{table.OID},
 			})
 		}
 	}
@@ -163,14 +166,17 @@ func removeObsolete(ctx context.Context, conn *pgx.Conn, unfencedTables []uint32
 	if err := ExecuteDDL(ctx, conn, removal); err != nil {
 		return fmt.Errorf("remove obsolete fence functions: %w", err)
 	}
-	rows, _ := conn.Query(ctx, `SELECT format('SELECT cellshift.drop_triggers(%L, %L)', relation, array_agg(name))
+	rows, _ := conn.Query(ctx, `SELECT format('SELECT cellshift.drop_triggers(%L, %L)', relation, array_agg(name)), relation::oid
 		FROM cellshift.stray_trigger GROUP BY relation`) // CollectRows reports the error.
-	statements, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	drops, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct {
+		SQL      string
+		Relation uint32
+	}])
 	if err != nil {
 		return fmt.Errorf("list obsolete triggers: %w", err)
 	}
-	for _, statement := range statements {
-		if err := ExecuteDDL(ctx, conn, statement); err != nil {
+	for _, drop := range drops {
+		if err := ExecuteDDL(ctx, conn, drop.SQL, drop.Relation); err != nil {
 			return fmt.Errorf("drop obsolete triggers: %w", err)
 		}
 	}

@@ -11,9 +11,11 @@ import (
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-// ListRoots returns the key of every root row. The cell needs no fence.
+const rootAlias = "cellshift_root"
+
+// ListRoots returns the key of every root row that is not another's descendant. The cell needs no fence.
 func ListRoots(ctx context.Context, querier pg.Querier, schema *tenancy.Schema) ([]domain.TenantKey, error) {
-	return listRoots(ctx, querier, schema, "true")
+	return listKeys(ctx, querier, schema, schema.Root.GetColumnOwnerExpression(rootAlias), "true")
 }
 
 // ListUnexpectedRoots returns the keys that have a root row, and no fence row or one in StateForeign. The
@@ -28,10 +30,14 @@ func FilterRoots(ctx context.Context, querier pg.Querier, schema *tenancy.Schema
 }
 
 func listRoots(ctx context.Context, querier pg.Querier, schema *tenancy.Schema, condition string) ([]domain.TenantKey, error) {
+	return listKeys(ctx, querier, schema, schema.Root.GetOwnerExpression(rootAlias), condition)
+}
+
+func listKeys(ctx context.Context, querier pg.Querier, schema *tenancy.Schema, keyExpression, condition string) ([]domain.TenantKey, error) {
 	rows, _ := querier.Query(ctx, fmt.Sprintf(`SELECT DISTINCT tenant_key
-		FROM (SELECT %s COLLATE "C" AS tenant_key FROM %s AS cellshift_root) AS roots
+		FROM (SELECT %s COLLATE "C" AS tenant_key FROM %s AS %s) AS roots
 		WHERE tenant_key IS NOT NULL AND %s ORDER BY 1`,
-		schema.Root.GetOwnerExpression("cellshift_root"), schema.Root.GetRelation(), condition))
+		keyExpression, schema.Root.GetRelation(), rootAlias, condition))
 	tenants, err := pgx.CollectRows(rows, pgx.RowTo[domain.TenantKey])
 	if err != nil {
 		return nil, fmt.Errorf("list the tenant keys of %s: %w", schema.Root.Name, err)

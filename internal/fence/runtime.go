@@ -163,18 +163,22 @@ func installRuntime(ctx context.Context, conn *pgx.Conn) error {
 }
 
 // ExecuteDDL runs sql in one transaction with a short lock timeout, and retries while a lock is
-// unavailable. The commit is asynchronous; flushLog makes a series of them durable.
-func ExecuteDDL(ctx context.Context, conn *pgx.Conn, sql string) error {
+// unavailable. The commit is asynchronous; flushLog makes a series of them durable. If sql locks the
+// application's tables, relations has their OIDs, and their autovacuum is cancelled.
+func ExecuteDDL(ctx context.Context, conn *pgx.Conn, sql string, relations ...uint32) error {
 	script := fmt.Sprintf("SET LOCAL synchronous_commit = off; SET LOCAL search_path = pg_catalog, pg_temp; SELECT %s; %s; SET LOCAL lock_timeout = %d; %s",
 		skipEventTriggersSQL, installationLockSQL, ddlLockTimeout.Milliseconds(), sql)
 	deadline := time.Now().Add(ddlRetryTimeout)
 	for retryIndex := 0; ; retryIndex++ {
-		err := executeSQL(ctx, conn, script)
+		autovacuumLock, err := formatAutovacuumLock(ctx, conn, relations)
+		if err == nil {
+			err = executeSQL(ctx, conn, autovacuumLock+script)
+		}
 		if !pg.HasCode(err, pgerrcode.LockNotAvailable, pgerrcode.DeadlockDetected) {
 			return err
 		}
 		if time.Now().After(deadline) {
-			return fmt.Errorf("another transaction has held a conflicting lock for %v: %w", ddlRetryTimeout, err)
+			return fmt.Errorf("another transaction, or an autovacuum against wraparound, has held a conflicting lock for %v: %w", ddlRetryTimeout, err)
 		}
 		delay := backoff.GetDelay(ddlLockTimeout, maxDDLBackoff, retryIndex)
 		if sleepError := pg.Sleep(ctx, delay/2+rand.N(delay)); sleepError != nil {

@@ -37,7 +37,7 @@ type Access struct {
 // CreateDatabase returns the administrator's DSN of the tenant's database on the servers of target, whose fence
 // must be installed. The database is built under a temporary name and then renamed, so a repeated,
 // concurrent or interrupted call never exposes an incomplete one.
-func CreateDatabase(ctx context.Context, target Access, tenant domain.TenantKey) (domain.DSN, error) {
+func CreateDatabase(ctx context.Context, source Source, target Access, tenant domain.TenantKey) (domain.DSN, error) {
 	template, err := pg.Connect(ctx, target.AdminDSN)
 	if err != nil {
 		return "", fmt.Errorf("isolate tenant %s: %w", tenant, err)
@@ -48,7 +48,7 @@ func CreateDatabase(ctx context.Context, target Access, tenant domain.TenantKey)
 		return "", fmt.Errorf("isolate tenant %s: %w", tenant, err)
 	}
 	database := isolatedDatabase{
-		template: template, templateDSN: target.AdminDSN, templateRoleDSN: target.RoleDSN, name: getDatabaseName(templateName, tenant),
+		source: source, template: template, templateDSN: target.AdminDSN, templateRoleDSN: target.RoleDSN, name: getDatabaseName(templateName, tenant),
 		comment: fmt.Sprintf("Cellshift isolated cell (format 1) for tenant %q, from database %q", tenant, templateName),
 	}
 	if err := database.ensureExists(ctx); err != nil {
@@ -69,6 +69,7 @@ func getDatabaseName(templateName string, tenant domain.TenantKey) string {
 }
 
 type isolatedDatabase struct {
+	source Source
 	// template is a session on the database whose schema is copied.
 	template                     *pgx.Conn
 	templateDSN, templateRoleDSN domain.DSN
@@ -125,6 +126,9 @@ func (d isolatedDatabase) buildDatabase(ctx context.Context, stagingName string)
 		return err
 	}
 	if err := copyUnownedRows(ctx, d.templateRoleDSN, staging.RoleDSN); err != nil {
+		return err
+	}
+	if err := copyBuiltInRows(ctx, d.source, staging.RoleDSN); err != nil {
 		return err
 	}
 	if err := refreshViews(ctx, d.template, staging.AdminDSN); err != nil {

@@ -60,6 +60,7 @@ func TestCreateDatabase(t *testing.T) {
 	roleDSN, err := cellrole.Install(t.Context(), conn, database.AdminDSN, "")
 	require.NoError(t, err)
 	access := Access{AdminDSN: database.AdminDSN, RoleDSN: roleDSN}
+	source := Source{DSN: roleDSN, Schema: schema}
 
 	const tenant = "Jiva's Systems"
 	name := getDatabaseName(database.Name, tenant)
@@ -68,12 +69,12 @@ func TestCreateDatabase(t *testing.T) {
 	var group errgroup.Group
 	for index := range dsns {
 		group.Go(func() (err error) {
-			dsns[index], err = CreateDatabase(t.Context(), access, tenant)
+			dsns[index], err = CreateDatabase(t.Context(), source, access, tenant)
 			return err
 		})
 	}
 	require.NoError(t, group.Wait())
-	repeated, err := CreateDatabase(t.Context(), access, tenant)
+	repeated, err := CreateDatabase(t.Context(), source, access, tenant)
 	require.NoError(t, err)
 	require.Equal(t, []domain.DSN{repeated, repeated, repeated}, dsns)
 	require.EqualValues(t, 1, pgtest.QueryValue[int64](t, repeated, `SELECT count(*) FROM pg_database WHERE starts_with(datname, $1)`, name))
@@ -100,7 +101,7 @@ func TestCreateDatabase(t *testing.T) {
 	}
 
 	pgtest.Exec(t, database.AdminDSN, "CREATE DATABASE "+getDatabaseName(database.Name, "7"))
-	_, err = CreateDatabase(t.Context(), access, "7")
+	_, err = CreateDatabase(t.Context(), source, access, "7")
 	require.ErrorContains(t, err, "was not created by Cellshift")
 }
 

@@ -21,7 +21,7 @@ WITH fenced AS MATERIALIZED (
 )
 SELECT format('%I.%I', n.nspname, c.relname),
        columns.names,
-       COALESCE((SELECT string_agg((SELECT format('num_nulls(%s) > 0', string_agg(quote_ident(attname), ', '))
+       format('ONLY %I.%I WHERE ', n.nspname, c.relname) || COALESCE((SELECT string_agg((SELECT format('num_nulls(%s) > 0', string_agg(quote_ident(attname), ', '))
                                     FROM pg_attribute WHERE attrelid = c.oid AND attnum = ANY (k.conkey)), ' AND ')
                  FROM pg_constraint k WHERE k.conrelid = c.oid AND k.contype = 'f' AND k.confrelid IN (SELECT oid FROM fenced)), 'true')
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace,
@@ -40,17 +40,36 @@ FROM pg_sequences, format('%I.%I', schemaname, sequencename) AS name
 WHERE last_value IS NOT NULL AND schemaname <> 'cellshift' AND schemaname !~ '^pg_temp_'
   AND name NOT IN (SELECT sequence_name FROM cellshift.sequence_share)`
 
-type unownedTable struct {
-	Name, Columns, Filter string
+// rowSelection has the rows of table Name that a FROM clause with its WHERE clause selects.
+type rowSelection struct {
+	Name, Columns, From string
 }
 
 // copyUnownedRows copies the rows of reference and local tables, under one snapshot.
 func copyUnownedRows(ctx context.Context, from, to domain.DSN) error {
-	template, err := pg.Connect(ctx, from)
+	return useCopySessions(ctx, from, to, func(template, writer *pgx.Conn) error {
+		rows, _ := template.Query(ctx, listUnownedTablesSQL)
+		selections, err := pgx.CollectRows(rows, pgx.RowToStructByPos[rowSelection])
+		if err != nil {
+			return fmt.Errorf("list reference and local tables: %w", err)
+		}
+		if err := copySelections(ctx, template, writer, selections); err != nil {
+			return err
+		}
+		if err := executeGenerated(ctx, template, writer, copySequencesSQL); err != nil {
+			return fmt.Errorf("copy sequence values: %w", err)
+		}
+		return nil
+	})
+}
+
+// useCopySessions runs work with a reader that keeps one snapshot, and a writer that fires no trigger.
+func useCopySessions(ctx context.Context, from, to domain.DSN, work func(reader, writer *pgx.Conn) error) error {
+	reader, err := pg.Connect(ctx, from)
 	if err != nil {
 		return err
 	}
-	defer pg.Close(template)
+	defer pg.Close(reader)
 	writer, err := pg.Connect(ctx, to)
 	if err != nil {
 		return err
@@ -59,26 +78,20 @@ func copyUnownedRows(ctx context.Context, from, to domain.DSN) error {
 	if _, err := writer.Exec(ctx, `SET session_replication_role = replica`); err != nil {
 		return err
 	}
+	return pgx.BeginTxFunc(ctx, reader, pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}, func(pgx.Tx) error { return work(reader, writer) })
+}
+
+func copySelections(ctx context.Context, reader, writer *pgx.Conn, selections []rowSelection) error {
 	contexts, err := pg.ReadExpressionContexts(ctx, writer)
 	if err != nil {
 		return err
 	}
-	return pgx.BeginTxFunc(ctx, template, pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}, func(tx pgx.Tx) error {
-		rows, _ := tx.Query(ctx, listUnownedTablesSQL)
-		tables, err := pgx.CollectRows(rows, pgx.RowToStructByPos[unownedTable])
-		if err != nil {
-			return fmt.Errorf("list reference and local tables: %w", err)
+	for _, selection := range selections {
+		if err := runInExpressionContext(ctx, writer, contexts, selection.Name, func() error { return selection.copyRows(ctx, reader, writer) }); err != nil {
+			return fmt.Errorf("copy rows of %s: %w", selection.Name, err)
 		}
-		for _, table := range tables {
-			if err := runInExpressionContext(ctx, writer, contexts, table.Name, func() error { return table.copyRows(ctx, template, writer) }); err != nil {
-				return fmt.Errorf("copy rows of %s: %w", table.Name, err)
-			}
-		}
-		if err := executeGenerated(ctx, template, writer, copySequencesSQL); err != nil {
-			return fmt.Errorf("copy sequence values: %w", err)
-		}
-		return nil
-	})
+	}
+	return nil
 }
 
 // refreshViews fills the materialized views that are populated in template.
@@ -120,16 +133,16 @@ func runInExpressionContext(ctx context.Context, writer *pgx.Conn, contexts map[
 	})
 }
 
-func (table unownedTable) copyRows(ctx context.Context, from, to *pgx.Conn) error {
+func (selection rowSelection) copyRows(ctx context.Context, from, to *pgx.Conn) error {
 	reader, writer := io.Pipe()
 	var group errgroup.Group
 	group.Go(func() error {
-		_, err := from.PgConn().CopyTo(ctx, writer, fmt.Sprintf("COPY (SELECT %s FROM ONLY %s WHERE %s) TO STDOUT", table.Columns, table.Name, table.Filter))
+		_, err := from.PgConn().CopyTo(ctx, writer, fmt.Sprintf("COPY (SELECT %s FROM %s) TO STDOUT", selection.Columns, selection.From))
 		writer.CloseWithError(err)
 		return err
 	})
 	group.Go(func() error {
-		_, err := to.PgConn().CopyFrom(ctx, reader, fmt.Sprintf("COPY %s (%s) FROM STDIN", table.Name, table.Columns))
+		_, err := to.PgConn().CopyFrom(ctx, reader, fmt.Sprintf("COPY %s (%s) FROM STDIN", selection.Name, selection.Columns))
 		reader.CloseWithError(err)
 		return err
 	})

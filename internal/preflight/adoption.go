@@ -32,7 +32,8 @@ func (r *run) listAdoptionComparisons(parent *tenancy.Table) []*comparison {
 			report: func(matches *matchSummary) *problem {
 				found := r.newConflictProblem(danglingReferenceCheck, fmt.Sprintf(
 					"column %s of table %s on cell %s has %s to missing rows of %s whose keys tenant %s uses, such as %s; the move would attach those rows to the tenant",
-					link.Column.Name, link.Child.Name, r.TargetName, matches.formatCount("reference"), parent.Name, r.Tenant, matches.formatSamples()))
+					link.Column.Name, link.Child.Name, r.TargetName, matches.formatCount("reference"), parent.Name, r.Tenant, matches.formatSamples()),
+					parent, []tenancy.Column{link.ParentColumn})
 				if found.Blocking {
 					found.Remedy = "delete the orphaned rows on the target, or " + found.Remedy
 				}

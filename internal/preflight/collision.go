@@ -2,11 +2,14 @@ package preflight
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/remap"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -112,21 +115,32 @@ func (r *run) newIndexComparison(source, target keySet, index tenancy.UniqueInde
 	result.source, result.target = source, target
 	result.report = func(matches *matchSummary) *problem {
 		return r.newConflictProblem(collisionCheck, fmt.Sprintf("constraint %s of table %s: %s of tenant %s already in use on cell %s, such as (%s) = %s",
-			index.Name, source.table.Name, matches.formatCount("key"), r.Tenant, r.TargetName, strings.Join(index.Expressions, ", "), matches.formatSamples()))
+			index.Name, source.table.Name, matches.formatCount("key"), r.Tenant, r.TargetName, strings.Join(index.Expressions, ", "), matches.formatSamples()),
+			source.table, slices.DeleteFunc(slices.Clone(source.table.Columns), func(column tenancy.Column) bool { return !mentionsColumn(index, column) }))
 	}
 	return result
 }
 
-// newConflictProblem returns a problem that --on-collision isolate resolves.
-func (r *run) newConflictProblem(checkName, description string) *problem {
-	isolateCommand := "`" + r.formatMoveCommand("isolate") + "`"
-	switch r.OnCollision {
-	case cellshiftv1.CollisionPolicy_COLLISION_POLICY_ISOLATE:
+func mentionsColumn(index tenancy.UniqueIndex, column tenancy.Column) bool {
+	pattern := regexp.MustCompile(`(^|[^\pL\pN_])(` + regexp.QuoteMeta(column.Name) + "|" + regexp.QuoteMeta(column.Quote()) + `)($|[^\pL\pN_])`)
+	return slices.ContainsFunc(index.Expressions, pattern.MatchString)
+}
+
+// newConflictProblem returns a problem that --on-collision isolate resolves. It offers a remap only if that would shift one of columns of table.
+func (r *run) newConflictProblem(checkName, description string, table *tenancy.Table, columns []tenancy.Column) *problem {
+	if r.OnCollision == cellshiftv1.CollisionPolicy_COLLISION_POLICY_ISOLATE {
+		r.needsIsolation = true
 		return newAdvisory(checkName, description, "none needed: the tenant moves into a new database on the target's servers")
-	case cellshiftv1.CollisionPolicy_COLLISION_POLICY_REMAP:
-		return newBlocker(checkName, description, "remap only shifts the integer keys of tables marked `remap: true`: mark the table, change the conflicting values, or run "+isolateCommand)
-	default:
-		return newBlocker(checkName, description, "run "+isolateCommand+" to keep every ID in a new database, or mark the tables `remap: true` and run `"+
-			r.formatMoveCommand("remap")+"` to shift their IDs")
 	}
+	remedy := "run `" + r.formatMoveCommand("isolate") + "` to keep every value in a new database"
+	origins := remap.ListOrigins(r.SourceSchema, table, columns)
+	if r.OnCollision == cellshiftv1.CollisionPolicy_COLLISION_POLICY_REMAP {
+		origins = slices.DeleteFunc(origins, func(origin *tenancy.Table) bool { return origin.Remap })
+	}
+	if len(origins) == 0 {
+		return newBlocker(checkName, description, "change the conflicting values on one of the cells, or "+remedy)
+	}
+	names := sliceutil.Map(origins, func(origin *tenancy.Table) string { return origin.Name.String() })
+	return newBlocker(checkName, description+"; a remap of "+strings.Join(names, " and ")+" would shift them",
+		remedy+"; or give the rule of each table to remap `remap: true` (`{kind: shared, remap: true}` for a shared one), run `cellshift tenancy apply`, and then `"+r.formatMoveCommand("remap")+"`")
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/remap"
 	"github.com/cellshift/cellshift/internal/schemadiff"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -53,6 +54,8 @@ type run struct {
 	catalog  *targetCatalog
 	// mapping is nil unless the policy is remap, or the move reverts a remap.
 	mapping *remap.Mapping
+	// needsIsolation is true once a conflict has been left to the policy isolate.
+	needsIsolation bool
 	// sizes has an entry for every owned table of the source.
 	sizes map[*tenancy.Table]*tenantSize
 	// The contexts of the application's expressions, by the OID of their table.
@@ -89,7 +92,7 @@ func Run(ctx context.Context, request Request) (*cellshiftv1.Plan, error) {
 		if request.Thorough {
 			rowChecks = append(rowChecks, (*run).checkIndexes)
 		}
-		rowProblems, rowErr = current.runRowStages(rowContext, []check{(*run).checkRemap, (*run).loadTargetCatalog, (*run).checkSharedRows}, rowChecks, []check{(*run).checkSample})
+		rowProblems, rowErr = current.runRowStages(rowContext, []check{(*run).checkRemap, (*run).loadTargetCatalog, (*run).checkSharedRows}, rowChecks, []check{(*run).checkSample, (*run).checkIsolation})
 	}
 	err = cmp.Or(fenceCheck.Wait(), err)
 	if err == nil && len(fenceProblems) > 0 {
@@ -122,12 +125,11 @@ func (r *run) runStages(ctx context.Context, stages ...[]check) (problems []*pro
 func GetBlockingError(plan *cellshiftv1.Plan) error {
 	var lines []string
 	blocking := slices.DeleteFunc(slices.Clone(plan.GetProblems()), func(found *problem) bool { return !found.Blocking })
-	for index, found := range blocking {
-		lines = append(lines, found.Check+": "+found.Description)
-		// Consecutive problems with one remedy state it once.
-		if index == len(blocking)-1 || blocking[index+1].Remedy != found.Remedy {
-			lines = append(lines, "  remedy: "+found.Remedy)
+	for _, group := range sliceutil.GroupBy(blocking, (*problem).GetRemedy) {
+		for _, found := range group {
+			lines = append(lines, found.Check+": "+found.Description)
 		}
+		lines = append(lines, "  remedy: "+group[0].Remedy)
 	}
 	if len(lines) == 0 {
 		return nil

@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/cli/textformat"
+	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
 )
@@ -48,6 +50,7 @@ type cellSettings struct {
 	canSetReplicationRole, canSetDeadlockTimeout, canUseOrigins bool
 	canDisplaceStandby                                          bool
 	lacksOrigins                                                bool
+	missingCatalogPrivileges                                    []string
 }
 
 // CheckCell returns the problems of a database's version, settings and privileges.
@@ -80,6 +83,9 @@ func readSettings(ctx context.Context, q pg.Querier) (cellSettings, error) {
 		if pg.HasCode(err, pgerrcode.InsufficientPrivilege) {
 			err = nil
 		}
+	}
+	if err == nil {
+		s.missingCatalogPrivileges, err = fence.ListMissingCatalogPrivileges(ctx, q)
 	}
 	if err != nil {
 		return s, fmt.Errorf("read settings: %w", err)
@@ -162,6 +168,8 @@ func (s cellSettings) listBlockers(subject string) []*problem {
 			"run GRANT pg_read_all_stats TO " + s.role},
 		{s.canCreate, "privileges", "does not allow role " + s.role + " to create schemas and publications",
 			"grant CREATE on the database to " + s.role},
+		{len(s.missingCatalogPrivileges) == 0, "privileges", "has revoked from PUBLIC privileges on pg_catalog that role " + s.role + " needs",
+			"run as a superuser: `GRANT " + strings.Join(s.missingCatalogPrivileges, " TO "+s.role+"; GRANT ") + " TO " + s.role + "`"},
 	}
 	var problems []*problem
 	for _, requirement := range requirements {

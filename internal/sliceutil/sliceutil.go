@@ -33,3 +33,16 @@ func CompareBooleans(left, right bool) int {
 		return 1
 	}
 }
+
+// GroupBy returns the items that have equal keys, with the groups in the order of their first items.
+func GroupBy[Item any, Key comparable](items []Item, getKey func(Item) Key) (groups [][]Item) {
+	indexes := map[Key]int{}
+	for _, item := range items {
+		key := getKey(item)
+		if _, exists := indexes[key]; !exists {
+			indexes[key], groups = len(groups), append(groups, nil)
+		}
+		groups[indexes[key]] = append(groups[indexes[key]], item)
+	}
+	return groups
+}

@@ -76,6 +76,9 @@ func (table *Table) formatRule(alternatives []*alternative) string {
 	if table.Remap {
 		rule += ", remap: true"
 	}
+	if table.HidesUnowned {
+		rule += ", hide_unowned: true"
+	}
 	return fmt.Sprintf("%s: {%s}", FormatScalar(table.Name.String()), rule)
 }
 
@@ -119,7 +122,15 @@ func (table *Table) isPrimaryKey(columns []Column) bool {
 
 // ListRemappableColumns returns the integer key columns that a table marked `remap` defines itself. A remap shifts one of them.
 func (table *Table) ListRemappableColumns() []Column {
-	if !table.Remap || !table.KeyIsUnique {
+	if !table.Remap {
+		return nil
+	}
+	return table.ListOwnIntegerKeyColumns()
+}
+
+// ListOwnIntegerKeyColumns is ListRemappableColumns, as if the table were marked.
+func (table *Table) ListOwnIntegerKeyColumns() []Column {
+	if !table.KeyIsUnique {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(table.Key), func(column Column) bool {

@@ -11,7 +11,7 @@ import (
 )
 
 // AddIsolatedCell creates a database for one tenant on the servers of target, and returns its cell's name.
-func (f *Fleet) AddIsolatedCell(ctx context.Context, target string, key domain.TenantKey) (string, error) {
+func (f *Fleet) AddIsolatedCell(ctx context.Context, source, target string, key domain.TenantKey) (string, error) {
 	record, err := f.GetReadyCell(target)
 	if err != nil {
 		return "", err
@@ -21,7 +21,14 @@ func (f *Fleet) AddIsolatedCell(ctx context.Context, target string, key domain.T
 		digest := sha256.Sum256([]byte(name))
 		name = fmt.Sprintf("%.100s-tenant-%x", target, digest[:8])
 	}
-	dsn, err := isolate.CreateDatabase(ctx, isolate.Access{AdminDSN: domain.DSN(record.GetDsn()), RoleDSN: GetSessionDSN(record)}, key)
+	origin := isolate.Source{DSN: GetSessionDSN(f.store.Cells.Get(source))}
+	if err := f.useCell(ctx, source, func(s session) (err error) {
+		origin.Schema, err = f.ensureInstalled(ctx, s)
+		return err
+	}); err != nil {
+		return "", err
+	}
+	dsn, err := isolate.CreateDatabase(ctx, origin, isolate.Access{AdminDSN: domain.DSN(record.GetDsn()), RoleDSN: GetSessionDSN(record)}, key)
 	if err != nil {
 		return "", fmt.Errorf("create a database for tenant %q beside cell %s: %w", key, target, err)
 	}

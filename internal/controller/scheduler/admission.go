@@ -69,7 +69,7 @@ func (s *Scheduler) prepareCells(ctx context.Context, tenant authority.Tenant) (
 	if s.store.GetTenant(tenant.Key).GetJob().GetId() != tenant.GetJob().GetId() {
 		return "", nil // The move was aborted during the plan.
 	}
-	isolatedCell, err = s.fleet.AddIsolatedCell(ctx, target, tenant.Key)
+	isolatedCell, err = s.fleet.AddIsolatedCell(ctx, tenant.GetCell(), target, tenant.Key)
 	if err != nil {
 		return "", err
 	}

@@ -18,7 +18,7 @@ BEGIN
             JOIN pg_class ON relnamespace = pg_namespace.oid AND relname = address_names[2]
             WHERE object_type = 'table constraint' AND NOT original AND NOT is_temporary AND nspname NOT IN ('cellshift', 'cellshift_admin'));
     ELSIF TG_TAG = 'REVOKE' THEN
-        revokes_access := EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE object_type IN ('TABLE', 'SCHEMA') AND NOT in_extension);
+        revokes_access := EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE object_type IN ('TABLE', 'SCHEMA', 'FUNCTION', 'ROUTINE') AND NOT in_extension);
     ELSE
         -- A function that is created during an extension's script would belong to the extension.
         relations := ARRAY(

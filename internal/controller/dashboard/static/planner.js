@@ -56,8 +56,9 @@ function renderPlan(source, target, plan, problems) {
       createFigure("WAL on the target", formatBytes(plan.targetWalBytes)),
       plan.targetCapacityBytes && createFigure("Free on the target", formatBytes(Math.max(0, plan.targetCapacityBytes - toNumber(plan.targetUsedBytes)))),
       durations.size > 0 && createFigure("Duration", [...durations].join(" to "))),
-    ...problems.map((problem) => createNotice(problem.blocking ? "error" : "",
-      createElement("strong", {}, problem.blocking ? "Blocked: " : "Warning: "), problem.description, problem.remedy && `\n${problem.remedy}`)),
+    ...problems.map((problem, index) => createNotice(problem.blocking ? "error" : "",
+      createElement("strong", {}, problem.blocking ? "Blocked: " : "Warning: "), problem.description,
+      problem.remedy && problem.remedy !== problems[index + 1]?.remedy && `\n${problem.remedy}`)),
     problems.length === 0 && createNotice("success", "All checks passed."),
   ].filter(Boolean);
 }
