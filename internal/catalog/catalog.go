@@ -29,7 +29,8 @@ type Catalog struct {
 	// Collation identifies the database's default collation, and the library's version of it and of each collation that a column has.
 	Collation string
 
-	digest splitDigest
+	digest        splitDigest
+	lockTableSize int
 }
 
 // StorageVersion identifies a table's stored values. If Table and a column's entry are unchanged, every change of that column was logged.
@@ -88,8 +89,8 @@ func ReadCatalog(ctx context.Context, querier pg.Querier, config *tenancy.Config
 	err = querier.QueryRow(ctx, `SELECT concat_ws('/', datlocprovider, datcollate, pg_database_collation_actual_version(oid),
 		to_jsonb(d) ->> 'daticulocale', to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticurules',
 		(SELECT string_agg(collname || ' ' || pg_collation_actual_version(oid), ',' ORDER BY collname) FROM pg_collation
-			WHERE collprovider <> 'd' AND oid IN (SELECT attcollation FROM pg_attribute WHERE attrelid >= 16384)))
-		FROM pg_database d WHERE datname = current_database()`).Scan(&catalog.Collation)
+			WHERE collprovider <> 'd' AND oid IN (SELECT attcollation FROM pg_attribute WHERE attrelid >= 16384))), `+LockTableSizeSQL+`
+		FROM pg_database d WHERE datname = current_database()`).Scan(&catalog.Collation, &catalog.lockTableSize)
 	if err != nil {
 		return nil, fmt.Errorf("read default collation: %w", err)
 	}

@@ -131,6 +131,9 @@ func (scan *scan) planGroup(ctx context.Context, group []tableRanges) error {
 		// With a LIMIT the planner would scan a large table, in the hope of an early match.
 		statements[index] = fmt.Sprintf("WITH owned AS MATERIALIZED (SELECT %s) SELECT 1 FROM owned LIMIT 1",
 			transfer.Side{Table: current.table, Tenant: scan.tenant}.GetRangeSQL(transfer.Range{}))
+		if current.table.HasManyPartitions() {
+			statements[index] = "SELECT 1" // The search would lock all of them.
+		}
 	}
 	results, err := scan.cell.runScript(ctx, "", statements)
 	for index := 0; index < len(results) && err == nil; index++ {

@@ -72,7 +72,7 @@ func (referrers Referrers) listTasks(ctx context.Context, scan *scan, planned []
 		for _, reference := range referrers.ListReferences(table) {
 			if !unindexed[reference] {
 				selections = append(selections, selection{reference, side.GetRangeSQL(keyRange)})
-			} else if keyRange.Lower == nil {
+			} else if keyRange.IsFirst() {
 				selections = append(selections, selection{reference, side.GetRangeSQL(transfer.Range{})})
 			}
 		}

@@ -1,10 +1,12 @@
 package mover
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/mover/cells"
@@ -53,8 +55,19 @@ func (job *job) startThrottle(endpoints ...*cells.Endpoint) *throttle.Throttle {
 	}
 	job.mutex.Lock()
 	defer job.mutex.Unlock()
-	started := throttle.New(job.assignment.Load().GetLimits(), limiters...)
-	job.applyLimits = started.SetLimits
+	maxStreams := cells.GetRangeTransactionLimit(endpoints...)
+	started := throttle.New(limitStreams(job.assignment.Load().GetLimits(), maxStreams), limiters...)
+	job.applyLimits = func(limits *cellshiftv1.Limits) { started.SetLimits(limitStreams(limits, maxStreams)) }
 	job.status.SetThrottle(started)
 	return started
+}
+
+// limitStreams returns limits with at most maxStreams streams.
+func limitStreams(limits *cellshiftv1.Limits, maxStreams int) *cellshiftv1.Limits {
+	if int(cmp.Or(limits.GetMaxStreams(), throttle.DefaultStreams)) <= maxStreams {
+		return limits
+	}
+	limited := proto.CloneOf(cmp.Or(limits, &cellshiftv1.Limits{}))
+	limited.MaxStreams = int32(maxStreams) //nolint:gosec // It is below an int32.
+	return limited
 }

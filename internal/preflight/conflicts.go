@@ -57,7 +57,8 @@ func (r *run) checkConflicts(ctx context.Context) ([]*problem, error) {
 		all, deferred = append(all, comparisons...), append(deferred, comparisons...)
 	}
 
-	err := runConcurrently(ctx, slices.Collect(slices.Chunk(owned, tablesPerBatch)), func(ctx context.Context, _ int, works []*tableWork) error {
+	batches := batchByLocks(owned, tablesPerBatch, func(work *tableWork) *tenancy.Table { return work.table })
+	err := runConcurrently(ctx, batches, func(ctx context.Context, _ int, works []*tableWork) error {
 		return r.sessions.useSession(ctx, func(current session) error { return r.runFirstPass(ctx, current, works) })
 	})
 	if err != nil {

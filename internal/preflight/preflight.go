@@ -84,7 +84,7 @@ func Run(ctx context.Context, request Request) (*cellshiftv1.Plan, error) {
 	})
 	problems, err := current.runStages(ctx, []check{
 		(*run).checkSettings, (*run).checkSchemas, (*run).checkUnsupported, (*run).checkExpressions, (*run).checkTenant, (*run).checkTenantContainers,
-		(*run).checkPublications,
+		(*run).checkPublications, (*run).checkLockTables,
 	})
 	var rowErr error
 	if err == nil && !slices.ContainsFunc(problems, (*problem).GetBlocking) {

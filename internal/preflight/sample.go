@@ -3,12 +3,12 @@ package preflight
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/jackc/pgerrcode"
 
 	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 const (
@@ -33,7 +33,8 @@ func (r *run) checkSample(ctx context.Context) ([]*problem, error) {
 	}
 	applier.Catalog.SetMapping(r.mapping)
 	applier.Catalog.SetExpressionContexts(r.targetContexts)
-	return collectProblems(ctx, slices.Collect(slices.Chunk(tables, tablesPerSample)), func(ctx context.Context, tables []*transfer.Table) ([]*problem, error) {
+	batches := batchByLocks(tables, tablesPerSample, func(table *transfer.Table) *tenancy.Table { return table.Source.Table })
+	return collectProblems(ctx, batches, func(ctx context.Context, tables []*transfer.Table) ([]*problem, error) {
 		var refused []*transfer.DataError
 		err := r.sessions.useCapacity(ctx, func() (err error) {
 			refused, err = applier.CopySample(ctx, tables)

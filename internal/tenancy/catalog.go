@@ -35,6 +35,9 @@ type relationRecord struct {
 	Schema, Name, Kind string
 	Unlogged           bool
 	Inherits           []uint32
+	IndexCount         int
+	// PartitionColumn is the first column of a range or list partition key, or empty.
+	PartitionColumn string
 }
 
 type columnRecord struct {
@@ -138,6 +141,8 @@ func (catalog *catalog) addRelations(records []relationRecord) map[uint32]*relat
 			continue // a partition of an extension's table
 		}
 		root.Unlogged = root.Unlogged || record.Unlogged
+		root.LockCount += 1 + record.IndexCount
+		root.partitionColumnNames = sliceutil.AppendDistinct(root.partitionColumnNames, record.PartitionColumn)
 		root.hasForeignPartition = root.hasForeignPartition || record.Kind == "f"
 		if record.OID != record.Root {
 			byOID[record.OID] = root

@@ -31,6 +31,9 @@ SELECT document, set_config('search_path', previous_path, true) FROM (
         'Relations', (
             SELECT json_agg(r) FROM (
                 SELECT oid::int8, nspname AS schema, relname AS name, relkind AS kind, relpersistence = 'u' AS unlogged, root::int8,
+                    (SELECT count(*) FROM pg_catalog.pg_index WHERE indrelid = r.oid) AS indexcount,
+                    (SELECT attname FROM pg_catalog.pg_partitioned_table JOIN pg_catalog.pg_attribute ON attrelid = partrelid AND attnum = partattrs[0]
+                        WHERE partrelid = r.oid AND partstrat <> 'h') AS partitioncolumn,
                     ARRAY(SELECT inhparent::int8 FROM pg_catalog.pg_inherits WHERE inhrelid = r.oid AND NOT relispartition ORDER BY inhseqno) AS inherits
                 FROM relation r
             ) r

@@ -105,7 +105,9 @@ type Table struct {
 	Unlogged bool
 	// Partitions has the descendants of a partitioned table, at every level.
 	Partitions []TableName
-	Columns    []Column
+	// LockCount is the number of relations that a query of the whole table locks: the table, its partitions and their indexes.
+	LockCount int
+	Columns   []Column
 	// Key is the primary key, or else the best unique index on NOT NULL columns. A table
 	// with neither is a multiset: KeyIsUnique is false, and Key may be empty or have
 	// nullable columns, whose NULL is the empty string in the text of a key.
@@ -125,10 +127,11 @@ type Table struct {
 	// These are set by Schema.ReadSizes.
 	estimatedRows, estimatedBytes atomic.Int64
 
-	rootKey      Column
-	keyOperators []string
-	alternatives []*alternative
-	cycle        *cycle // nil unless the table is its own ancestor
+	rootKey              Column
+	keyOperators         []string
+	partitionColumnNames []string
+	alternatives         []*alternative
+	cycle                *cycle // nil unless the table is its own ancestor
 }
 
 // GetRelation returns the table's name for FROM and DELETE FROM. It includes

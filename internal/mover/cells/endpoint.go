@@ -13,6 +13,7 @@ import (
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/preflight"
+	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 const (
@@ -102,8 +103,9 @@ func (endpoint *Endpoint) NewOldReaderReport(setWaitingFor func(description stri
 
 // NewPreflightRequest describes the checks of a move from source to target.
 func NewPreflightRequest(tenant domain.TenantKey, source, target *Endpoint, policy cellshiftv1.CollisionPolicy) preflight.Request {
+	maxSessions := min(source.Capacity.getPreflightCount(), target.Capacity.getPreflightCount(), getTransactionLimit((*tenancy.Table).GetScanLockCount, source, target))
 	return preflight.Request{
-		Tenant: tenant, OnCollision: policy, MaxSessions: min(source.Capacity.getPreflightCount(), target.Capacity.getPreflightCount()),
+		Tenant: tenant, OnCollision: policy, MaxSessions: maxSessions,
 		SourceName: source.Name, Source: source.Preflights, SourceSchema: source.Catalog.Schema,
 		TargetName: target.Name, Target: target.Preflights, TargetSchema: target.Catalog.Schema, Comparisons: &target.Comparisons,
 		SourceFenceCheck: &source.FenceCheck, TargetFenceCheck: &target.FenceCheck,

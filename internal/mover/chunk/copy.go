@@ -5,15 +5,13 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 
-	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
-	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -73,17 +71,31 @@ func (tracker *Tracker) selectCopy() *tableState {
 	return selected
 }
 
-// Copy copies a batch of TakeCopyBatch. After an error the tracker must be discarded.
+// Copy copies a batch of TakeCopyBatch, or splits a chunk that is too large. After an error the tracker must be discarded.
 func (tracker *Tracker) Copy(ctx context.Context, batch Batch, pace func(byteCount int) error) error {
 	for range batch {
 		failpoint.Reach("copy/before-chunk")
 	}
 	volumes := make([]transfer.Volume, len(batch))
-	err := tracker.applier.CopyRanges(ctx, batch.GetRanges(), tracker.countSentBytes(batch, pace), func(first int, copied []transfer.Volume) string {
+	// The cancellation keeps a standby's reader from repeating the chunk on the primary.
+	copyContext, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	guard := &sizeGuard{tracker: tracker, chunk: batch[0], limitBytes: splitFactor * tracker.chunkBytes}
+	guardedPace := func(byteCount int) error {
+		if len(batch) == 1 && guard.addSentBytes(ctx, byteCount) != nil {
+			cancel(errChunkTooLarge)
+			return errChunkTooLarge
+		}
+		return pace(byteCount)
+	}
+	err := tracker.applier.CopyRanges(copyContext, batch.GetRanges(), tracker.countSentBytes(batch, guardedPace), func(first int, copied []transfer.Volume) string {
 		copy(volumes[first:], copied)
 		// An idle session would report its rows up to 10 s later, and so after the target's vacuum.
 		return "SELECT pg_stat_force_next_flush();" + batch[first:first+len(copied)].getCopiedSQL(copied)
 	})
+	if guard.parts != nil {
+		return tracker.splitChunk(ctx, batch[0], guard.parts)
+	}
 	if err != nil {
 		return fmt.Errorf("copy %s: %w", batch, err)
 	}
@@ -107,7 +119,7 @@ func (batch Batch) getCopiedSQL(volumes []transfer.Volume) string {
 
 // getDefectSQL returns a statement that loses the chunk's last row if a test has enabled that, and otherwise "".
 func (chunk *Chunk) getDefectSQL() string {
-	if len(chunk.owner.chunks) == 1 || !failpoint.IsEnabled("sabotage/drop-last-row") {
+	if chunk.Range.IsFirst() && chunk.Range.Upper == nil || !failpoint.IsEnabled("sabotage/drop-last-row") {
 		return ""
 	}
 	target := chunk.Table.Target
@@ -144,26 +156,6 @@ func (tracker *Tracker) markCopied(ctx context.Context, chunk *Chunk, volume tra
 	return nil
 }
 
-// analyzeTable makes the target's planner aware of the tenant. Otherwise verification, and
-// the application after the cutover, would read a large tenant as if it had no rows.
-func (tracker *Tracker) analyzeTable(ctx context.Context, table transfer.Side) error {
-	columns := slices.Clone(table.Key)
-	for _, column := range table.OwnerColumns {
-		if !slices.ContainsFunc(columns, func(other tenancy.Column) bool { return other.Name == column.Name }) {
-			columns = append(columns, column)
-		}
-	}
-	err := tracker.applier.Target.Use(ctx, func(conn *pgx.Conn) error {
-		_, err := conn.Exec(ctx, fmt.Sprintf("SET LOCAL lock_timeout = '3s'; SET LOCAL default_statistics_target = 25; ANALYZE %s (%s)",
-			table.Name.Quote(), transfer.JoinColumns(columns, tenancy.Column.Quote)))
-		return err
-	})
-	if pg.HasCode(err, pgerrcode.LockNotAvailable) {
-		return nil // A vacuum or a migration holds the table; statistics affect only speed.
-	}
-	return err
-}
-
 // ClassifyKeys divides a round's changed keys. Keys of copied chunks are applicable. Keys
 // of a chunk in flight are deferred, because its snapshot may predate them. The others are
 // dropped: their chunk's snapshot will follow the round's, which must be open already.
@@ -177,24 +169,18 @@ func (tracker *Tracker) ClassifyKeys(ctx context.Context, table *transfer.Table,
 		byState[runs[0].state] = keys
 		return byState[stateCopied], byState[stateCopying], nil
 	}
-	// Only the server can order keys of every type and collation.
-	var cases strings.Builder
-	for _, run := range runs {
-		fmt.Fprintf(&cases, " WHEN %s THEN %d", run.keyRange.GetPredicate(table.Source, transfer.Alias), run.state)
-	}
-	err = tracker.applier.Source.Use(ctx, func(conn *pgx.Conn) error {
-		rows, _ := conn.Query(ctx, fmt.Sprintf("SELECT cellshift_ordinal, CASE%s END FROM %s", cases.String(), transfer.GetKeyRelationSQL(table.Source.Key, keys)), pgx.QueryExecModeExec)
-		var ordinal, keyState int
-		_, err := pgx.ForEachRow(rows, []any{&ordinal, &keyState}, func() error {
-			byState[chunkState(keyState)] = append(byState[chunkState(keyState)], keys[ordinal-1])
-			return nil
-		})
+	var groups [][]changelog.Key
+	err = tracker.applier.Source.Use(ctx, func(conn *pgx.Conn) (err error) {
+		groups, err = table.Source.GroupKeys(ctx, conn, keys, sliceutil.Map(runs, func(run chunkRun) transfer.Range { return run.keyRange }))
 		return err
 	})
+	for index, group := range groups {
+		byState[runs[index].state] = append(byState[runs[index].state], group...)
+	}
 	return byState[stateCopied], byState[stateCopying], err
 }
 
-// chunkRun is a maximal sequence of chunks that are pending, in flight, or copied.
+// chunkRun is a maximal sequence of chunks of one partition group that are pending, in flight, or copied.
 type chunkRun struct {
 	state    chunkState
 	keyRange transfer.Range
@@ -207,7 +193,7 @@ func (state *tableState) getRuns() []chunkRun {
 	var runs []chunkRun
 	for _, chunk := range state.chunks {
 		runState := min(chunk.state, stateCopied) // A verified chunk needs its changes too.
-		if last := len(runs) - 1; last >= 0 && runs[last].state == runState {
+		if last := len(runs) - 1; last >= 0 && runs[last].state == runState && runs[last].keyRange.Partition == chunk.Range.Partition {
 			runs[last].keyRange.Upper = chunk.Range.Upper
 		} else {
 			runs = append(runs, chunkRun{state: runState, keyRange: chunk.Range})

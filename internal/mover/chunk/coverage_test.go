@@ -42,10 +42,11 @@ func TestUncoveredRowsAreCounted(t *testing.T) {
 }
 
 func TestChunksOfAnotherCollationAreNotRestored(t *testing.T) {
+	side, _ := createTable(t, `CREATE TABLE item (name text PRIMARY KEY, org int NOT NULL)`)
 	records := []chunkRecord{{Index: 0, KeySignature: "name; old", UpperBound: []string{"m"}}, {Index: 1, KeySignature: "name; old", LowerBound: []string{"m"}}}
 	for collationSignature, expected := range map[string]bool{"; old": true, "; new": false, "": false} {
-		state := &tableState{keySignature: "name", collationSignature: collationSignature}
-		require.Equal(t, expected, state.canRestoreChunks(records, true), "collation signature %q", collationSignature)
-		require.True(t, state.canRestoreChunks([]chunkRecord{{KeySignature: "name"}}, true), "one chunk needs no order")
+		state := &tableState{keySignature: "name", collationSignature: collationSignature, planner: planner{table: side, usesCollations: collationSignature != ""}}
+		require.Equal(t, expected, state.orderRecords(records) != nil, "collation signature %q", collationSignature)
+		require.NotNil(t, state.orderRecords([]chunkRecord{{KeySignature: "name"}}), "one chunk needs no order")
 	}
 }

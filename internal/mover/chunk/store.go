@@ -1,10 +1,8 @@
 package chunk
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 
@@ -13,6 +11,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/sliceutil"
@@ -39,14 +38,16 @@ type LoadOptions struct {
 }
 
 type chunkRecord struct {
-	Index                  int
-	Relation, KeySignature string
-	LowerBound, UpperBound []string
-	Copied                 bool
-	RowCount, ByteCount    int64
-	VerifiedSignature      Signature
-	AuditRequest           int64
-	EstimatedTableRows     *int64
+	Index                                    int
+	Relation, KeySignature                   string
+	LowerBound, UpperBound                   []string
+	Copied                                   bool
+	RowCount, ByteCount                      int64
+	VerifiedSignature                        Signature
+	AuditRequest                             int64
+	EstimatedTableRows                       *int64
+	BoundColumn, PartitionColumn             string
+	PartitionLowerBound, PartitionUpperBound []string
 }
 
 // Load reads the import's chunks from the target, and plans those of tables that have none.
@@ -71,22 +72,20 @@ func Load(ctx context.Context, applier *transfer.Applier, options LoadOptions) (
 			// Under another collation, the same bounds select other rows than those that were copied and verified.
 			state.collationSignature = "; " + options.SourceCollation
 		}
-		if state.canRestoreChunks(stored, isTextKey) {
-			tracker.restoreChunks(state, stored)
+		state.planner = planner{table: table.Source, chunkBytes: options.ChunkBytes, usesCollations: state.collationSignature != ""}
+		if ordered := state.orderRecords(stored); ordered != nil {
+			tracker.restoreChunks(state, ordered)
 			// Only the mover that ran the preflight has options.EstimatedRows.
 			if rowCount := stored[0].EstimatedTableRows; rowCount != nil {
 				state.estimatedRows, state.hasEstimate = *rowCount, true
+			} else if len(stored) > 1 && !table.Source.HasManyPartitions() {
+				state.estimatedRows = int64(len(stored)) * state.planner.getChunkRowCount()
 			}
-			state.estimatedRows = cmp.Or(estimateRowCount(table.Source, options.ChunkBytes, len(stored)), state.estimatedRows)
 			continue
 		}
 		planned, plannedNames = append(planned, state), append(plannedNames, table.GetName())
 		group.Go(func() error {
-			chunkBytes := options.ChunkBytes
-			if isTextKey && state.collationSignature == "" {
-				chunkBytes = math.MaxInt64 // A range would select different rows on the two cells.
-			}
-			ranges, rowCount, err := PlanRanges(groupContext, applier.Source, table.Source, chunkBytes)
+			ranges, rowCount, err := state.planner.planTable(groupContext, applier.Source)
 			if len(ranges) > 2 && failpoint.IsEnabled("sabotage/drop-chunk") {
 				ranges = slices.Delete(ranges, 1, 2)
 			}
@@ -95,7 +94,7 @@ func Load(ctx context.Context, applier *transfer.Applier, options LoadOptions) (
 				state.addChunk(keyRange, options.HasRetainedRows || len(stored) > 0)
 			}
 			if rowCount > 0 {
-				state.estimatedRows = rowCount
+				state.estimatedRows, state.hasEstimate = rowCount, true
 			}
 			return err
 		})
@@ -107,7 +106,7 @@ func Load(ctx context.Context, applier *transfer.Applier, options LoadOptions) (
 		if _, err := conn.Exec(ctx, `DELETE FROM cellshift.chunk WHERE tenant = $1 AND relation = ANY ($2)`, applier.Lease.Tenant, plannedNames); err != nil {
 			return err
 		}
-		return writeRecords(ctx, conn, applier.Lease, planned, func(*transfer.Table) Signature { return "" }, "true")
+		return writeRecords(ctx, conn, applier.Lease, listRecords(planned, func(*transfer.Table) Signature { return "" }), "true")
 	})
 	if err != nil {
 		return nil, fmt.Errorf("record chunks: %w", err)
@@ -116,12 +115,6 @@ func Load(ctx context.Context, applier *transfer.Applier, options LoadOptions) (
 		state.isCopied = state.counts[statePending] == 0
 	}
 	return tracker, nil
-}
-
-// isOrderedByCollation is false only for the common types that are known not to be.
-func isOrderedByCollation(column tenancy.Column) bool {
-	return !slices.Contains([]string{"smallint", "integer", "bigint", "numeric", "uuid", "bytea", "boolean", "date",
-		"timestamp with time zone", "timestamp without time zone"}, column.GetBaseType())
 }
 
 func getKeySignature(table *transfer.Table) string {
@@ -140,21 +133,57 @@ func (state *tableState) getRecordSignature(chunkCount int) string {
 	return state.keySignature + state.collationSignature
 }
 
-// canRestoreChunks reports whether records divide the table without a gap, in an order that both cells still have.
-func (state *tableState) canRestoreChunks(records []chunkRecord, isTextKey bool) bool {
-	ranges := make([]transfer.Range, len(records))
-	for index, record := range records {
-		if record.Index != index || record.KeySignature != state.getRecordSignature(len(records)) {
-			return false
-		}
-		ranges[index] = transfer.Range{Lower: record.LowerBound, Upper: record.UpperBound}
+// orderRecords returns records, which are sorted by index, in the order of their ranges. It returns
+// nil unless they divide the table without a gap, in an order that both cells still have.
+func (state *tableState) orderRecords(records []chunkRecord) (ordered []chunkRecord) {
+	getStart := func(partitionBound, bound []string) [2]changelog.Key {
+		return [2]changelog.Key{changelog.NewKey(partitionBound...), changelog.NewKey(bound...)}
 	}
-	return len(listGaps(ranges)) == 0 && (len(records) == 1 || !isTextKey || state.collationSignature != "")
+	byStart := map[[2]changelog.Key]chunkRecord{}
+	for index, record := range records {
+		if record.Index != index || record.KeySignature != state.getRecordSignature(len(records)) || state.hasUnorderedBounds(record) {
+			return nil
+		}
+		byStart[getStart(record.PartitionLowerBound, record.LowerBound)] = record
+	}
+	start := getStart(nil, nil)
+	for range records {
+		record, isFound := byStart[start]
+		if !isFound {
+			return nil
+		}
+		ordered = append(ordered, record)
+		switch {
+		case record.UpperBound != nil:
+			start = getStart(record.PartitionLowerBound, record.UpperBound)
+		case record.PartitionUpperBound != nil:
+			start = getStart(record.PartitionUpperBound, nil)
+		case len(ordered) == len(records):
+			return ordered
+		default:
+			return nil
+		}
+	}
+	return nil
+}
+
+// hasUnorderedBounds reports whether a bound of record applies to a column that the cells order differently.
+func (state *tableState) hasUnorderedBounds(record chunkRecord) bool {
+	hasBounds := record.LowerBound != nil || record.UpperBound != nil
+	return slices.ContainsFunc(state.planner.table.Key, func(column tenancy.Column) bool {
+		isCompared := column.Name == record.PartitionColumn || hasBounds && (record.BoundColumn == "" || record.BoundColumn == column.Name)
+		return isCompared && state.planner.isUnordered(column)
+	})
 }
 
 func (tracker *Tracker) restoreChunks(state *tableState, records []chunkRecord) {
+	var partition *transfer.Range
 	for _, record := range records {
-		chunk := state.addChunk(transfer.Range{Lower: record.LowerBound, Upper: record.UpperBound}, record.Copied)
+		if record.PartitionColumn != "" && record.LowerBound == nil {
+			partition = &transfer.Range{Column: record.PartitionColumn, Lower: record.PartitionLowerBound, Upper: record.PartitionUpperBound}
+		}
+		chunk := state.addChunk(transfer.Range{Lower: record.LowerBound, Upper: record.UpperBound, Column: record.BoundColumn, Partition: partition}, record.Copied)
+		chunk.index = record.Index
 		chunk.auditRequest = record.AuditRequest
 		state.volume.RowCount += record.RowCount
 		state.volume.ByteCount += record.ByteCount
@@ -185,7 +214,8 @@ func readRecords(ctx context.Context, applier *transfer.Applier) (map[string][]c
 		if err != nil {
 			return err
 		}
-		rows, _ := conn.Query(ctx, `SELECT chunk_index, relation, key_signature, lower_bound, upper_bound, copied, row_count, byte_count, verified_signature, audit_request, estimated_table_rows
+		rows, _ := conn.Query(ctx, `SELECT chunk_index, relation, key_signature, lower_bound, upper_bound, copied, row_count, byte_count, verified_signature, audit_request, estimated_table_rows,
+				bound_column, partition_column, partition_lower_bound, partition_upper_bound
 			FROM cellshift.chunk WHERE tenant = $1 ORDER BY chunk_index`, tenant)
 		stored, err := pgx.CollectRows(rows, pgx.RowToStructByPos[chunkRecord])
 		for _, record := range stored {
@@ -195,23 +225,41 @@ func readRecords(ctx context.Context, applier *transfer.Applier) (map[string][]c
 	})
 }
 
-// writeRecords stores the chunks of tables for lease's epoch, in one statement, if condition holds.
-func writeRecords(ctx context.Context, conn *pgx.Conn, lease fence.Lease, tables []*tableState, getSignature func(*transfer.Table) Signature, condition string) error {
+// newRecord describes the chunk as one of chunkCount in its table.
+func (chunk *Chunk) newRecord(chunkCount int, signature Signature) chunkRecord {
+	state := chunk.owner
+	record := chunkRecord{
+		Index: chunk.index, Relation: state.name, KeySignature: state.getRecordSignature(chunkCount), VerifiedSignature: signature, Copied: chunk.state >= stateCopied,
+		LowerBound: chunk.Range.Lower, UpperBound: chunk.Range.Upper, BoundColumn: chunk.Range.Column,
+	}
+	if partition := chunk.Range.Partition; partition != nil {
+		record.PartitionColumn, record.PartitionLowerBound, record.PartitionUpperBound = partition.Column, partition.Lower, partition.Upper
+	}
+	if state.hasEstimate {
+		record.EstimatedTableRows = &state.estimatedRows
+	}
+	return record
+}
+
+func listRecords(tables []*tableState, getSignature func(*transfer.Table) Signature) []chunkRecord {
 	records := []chunkRecord{}
 	for _, state := range tables {
-		record := chunkRecord{Relation: state.table.GetName(), KeySignature: state.getRecordSignature(len(state.chunks)), VerifiedSignature: getSignature(state.table)}
-		if state.hasEstimate {
-			record.EstimatedTableRows = &state.estimatedRows
-		}
+		signature := getSignature(state.table)
 		for _, chunk := range state.chunks {
-			record.Index, record.LowerBound, record.UpperBound, record.Copied = chunk.index, chunk.Range.Lower, chunk.Range.Upper, chunk.state >= stateCopied
-			records = append(records, record)
+			records = append(records, chunk.newRecord(len(state.chunks), signature))
 		}
 	}
+	return records
+}
+
+// writeRecords stores records for lease's epoch, in one statement, if condition holds.
+func writeRecords(ctx context.Context, conn *pgx.Conn, lease fence.Lease, records []chunkRecord, condition string) error {
 	_, err := conn.Exec(ctx, `
-		INSERT INTO cellshift.chunk (tenant, epoch, relation, chunk_index, key_signature, lower_bound, upper_bound, copied, verified_signature, estimated_table_rows)
+		INSERT INTO cellshift.chunk (tenant, epoch, relation, chunk_index, key_signature, lower_bound, upper_bound, copied, verified_signature, estimated_table_rows,
+			bound_column, partition_column, partition_lower_bound, partition_upper_bound)
 		SELECT $1::text, $2::bigint, * FROM json_to_recordset($3) AS records("Relation" text, "Index" integer, "KeySignature" text,
-			"LowerBound" text[], "UpperBound" text[], "Copied" boolean, "VerifiedSignature" text, "EstimatedTableRows" bigint) WHERE `+condition+`
+			"LowerBound" text[], "UpperBound" text[], "Copied" boolean, "VerifiedSignature" text, "EstimatedTableRows" bigint,
+			"BoundColumn" text, "PartitionColumn" text, "PartitionLowerBound" text[], "PartitionUpperBound" text[]) WHERE `+condition+`
 		ON CONFLICT (tenant, relation, chunk_index) DO UPDATE SET verified_signature = excluded.verified_signature`,
 		pgx.QueryExecModeDescribeExec, lease.Tenant, lease.Epoch, records)
 	return err
@@ -221,7 +269,7 @@ func writeRecords(ctx context.Context, conn *pgx.Conn, lease fence.Lease, tables
 func (tracker *Tracker) WriteReversed(ctx context.Context, source *pgx.Conn, getSignature func(*transfer.Table) Signature) error {
 	next := tracker.applier.Lease
 	next.Epoch++
-	if err := writeRecords(ctx, source, next, tracker.tables, getSignature, fence.GetExportPredicate(tracker.applier.Lease)); err != nil {
+	if err := writeRecords(ctx, source, next, listRecords(tracker.tables, getSignature), fence.GetExportPredicate(tracker.applier.Lease)); err != nil {
 		return fmt.Errorf("record chunks for reverse replication: %w", err)
 	}
 	return nil

@@ -32,6 +32,7 @@ type Chunk struct {
 	transfer.TableRange
 
 	owner *tableState
+	// index identifies the chunk's record. After a split it is not the chunk's position.
 	index int
 	state chunkState
 	// predatesTracker is true if the target had the chunk's rows when the tracker was loaded.
@@ -61,6 +62,7 @@ type tableState struct {
 	prerequisites []*tableState
 	ancestors     []*tableState
 	signature     Signature
+	planner       planner
 	// keySignature identifies the key's columns, and collationSignature the order of a text key if both cells share it.
 	keySignature, collationSignature string
 	chunks                           []*Chunk
@@ -99,6 +101,9 @@ type Tracker struct {
 	chunkBytes int64
 	tables     []*tableState
 	byTable    map[*transfer.Table]*tableState
+
+	// splitMutex serializes the changes of the tables' chunks slices, which also require mutex.
+	splitMutex sync.Mutex
 
 	mutex   sync.Mutex
 	clock   Clock

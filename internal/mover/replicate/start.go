@@ -58,6 +58,7 @@ func (run *run) startReplication(ctx context.Context) error {
 	run.applier = &transfer.Applier{
 		Catalog: transfer.NewCatalog(source.Catalog.Schema, target.Catalog.Schema, run.Lease.Tenant),
 		Lease:   run.Lease, Source: source.Reads, Target: target.Writes, Spool: run.backlog.Spool,
+		MaxTransfers: cells.GetRangeTransactionLimit(source, target),
 	}
 	run.applier.Catalog.SetMapping(mapping)
 	run.isRemapped, run.closure = mapping != nil, run.newClosureGate(mapping)

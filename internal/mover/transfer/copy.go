@@ -57,7 +57,10 @@ func (applier *Applier) copyRows(ctx context.Context, transfer transfer, source,
 	}
 	sent, stored, err := rows.run(ctx, source.PgConn(), target.PgConn())
 	if err == nil && transfer.pace != nil {
-		_, err = source.Exec(ctx, "RESET idle_session_timeout")
+		// A proxy may have closed the idle connection while the rows in its buffers were paced. Few transfers need it again.
+		if _, err := source.Exec(ctx, "RESET idle_session_timeout"); err != nil {
+			pg.Close(source)
+		}
 	}
 	if err == nil && transfer.evicts {
 		err = applier.insertStagedRows(ctx, source, target, transfer)

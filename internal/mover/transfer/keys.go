@@ -43,12 +43,13 @@ func (applier *Applier) OpenConnections(ctx context.Context) error {
 
 // StartReplacement runs ReplaceKeys on other goroutines. If isUrgent, it uses only as many connections as are open and idle.
 func (applier *Applier) StartReplacement(ctx context.Context, snapshot pg.SnapshotID, markerSQL string, keys map[*Table][]changelog.Key, isUrgent bool) *Replacement {
-	transferCount := maxTransfers
+	transferCount := applier.getTransferLimit()
 	if isUrgent {
-		transferCount = max(1, min(maxTransfers, applier.Source.GetIdleCount()-reservedSourceCount, applier.Target.GetIdleCount()-reservedTargetCount))
+		transferCount = max(1, min(transferCount, applier.Source.GetIdleCount()-reservedSourceCount, applier.Target.GetIdleCount()-reservedTargetCount))
 	}
-	transfers := distributeKeys(keys, transferCount)
-	replacement := &Replacement{commits: make(chan fence.TransferID, len(transfers)), ended: make(chan struct{})}
+	transfers, keys, err := applier.divideByPartition(ctx, keys)
+	transfers = append(transfers, distributeKeys(keys, transferCount)...)
+	replacement := &Replacement{commits: make(chan fence.TransferID, len(transfers)), ended: make(chan struct{}), err: err}
 	go func() {
 		defer close(replacement.ended)
 		if len(transfers) > 0 {
@@ -56,6 +57,10 @@ func (applier *Applier) StartReplacement(ctx context.Context, snapshot pg.Snapsh
 		}
 	}()
 	return replacement
+}
+
+func (applier *Applier) getTransferLimit() int {
+	return min(maxTransfers, cmp.Or(applier.MaxTransfers, maxTransfers))
 }
 
 // WaitUntilCommitting returns the replacement's transactions as soon as only their commits remain. If all of those
@@ -81,6 +86,7 @@ func (replacement *Replacement) Wait() error {
 func (applier *Applier) runKeyTransfers(ctx context.Context, snapshot pg.SnapshotID, markerSQL string, transfers [][]item, commits chan<- fence.TransferID) error {
 	conflicted := make([]bool, len(transfers))
 	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(applier.getTransferLimit())
 	for index, items := range transfers {
 		group.Go(func() error {
 			if slices.ContainsFunc(items, func(item item) bool { return item.table.hasDeferrableIndex() }) {
@@ -117,7 +123,7 @@ func (applier *Applier) runKeyTransfers(ctx context.Context, snapshot pg.Snapsho
 // resolveConflicts runs the transfers of each table one after another.
 func (applier *Applier) resolveConflicts(ctx context.Context, transfers map[*Table][]transfer) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxTransfers)
+	group.SetLimit(applier.getTransferLimit())
 	for _, parts := range transfers {
 		group.Go(func() error {
 			for _, part := range parts {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/jackc/pgerrcode"
@@ -30,6 +31,8 @@ type Applier struct {
 	Source, Target *pg.Pool
 	// Standbys, if not nil, serves the reads of CopyRanges whenever it can.
 	Standbys StandbySource
+	// MaxTransfers, if not zero, lowers the number of a replacement's concurrent transactions.
+	MaxTransfers int
 	// Spool durably schedules changes for a later round.
 	Spool func(context.Context, []changelog.Change) error
 
@@ -40,6 +43,8 @@ type Applier struct {
 	referencesAreSettled atomic.Bool
 	// isSourceUTF8 is set by Prepare.
 	isSourceUTF8 bool
+	// partitionRanges maps a source table's OID to the []Range of its partition groups.
+	partitionRanges sync.Map
 }
 
 // item selects rows of one table: by keys if there are any, otherwise by keyRange.

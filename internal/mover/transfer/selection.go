@@ -13,35 +13,59 @@ import (
 // Range is a half-open interval of a table's key, in text form. A nil bound is open.
 type Range struct {
 	Lower, Upper []string
+	// Column, if not empty, is the only column of the key to which the bounds apply. Its NULL precedes every bound.
+	Column string
+	// Partition, if not nil, is the PartitionGroup.Range to which the interval is limited. The ranges of one group share the pointer.
+	Partition *Range
+}
+
+// IsFirst reports whether no range of the table precedes this one.
+func (keyRange Range) IsFirst() bool {
+	return keyRange.Lower == nil && (keyRange.Partition == nil || keyRange.Partition.IsFirst())
+}
+
+// ListColumns returns the columns to which the bounds apply.
+func (keyRange Range) ListColumns(side Side) []tenancy.Column {
+	if keyRange.Column == "" {
+		return side.Key
+	}
+	return slices.DeleteFunc(slices.Clone(side.Key), func(column tenancy.Column) bool { return column.Name != keyRange.Column })
 }
 
 // GetPredicate returns the condition that the row called alias lies in the range.
 func (keyRange Range) GetPredicate(side Side, alias string) string {
-	terms := []string{"true"}
+	terms, columns := []string{"true"}, keyRange.ListColumns(side)
+	if keyRange.Partition != nil {
+		terms[0] = keyRange.Partition.GetPredicate(side, alias)
+	}
 	if keyRange.Lower != nil {
-		terms = append(terms, side.compareWithBound(alias, ">=", keyRange.Lower))
+		terms = append(terms, side.compareWithBound(columns, alias, ">=", keyRange.Lower))
 	}
 	if keyRange.Upper != nil {
-		terms = append(terms, side.compareWithBound(alias, "<", keyRange.Upper))
+		comparison := side.compareWithBound(columns, alias, "<", keyRange.Upper)
+		if keyRange.Column != "" && keyRange.Lower == nil && !columns[0].NotNull {
+			comparison = fmt.Sprintf("(%s OR %s IS NULL)", comparison, columns[0].Qualify(alias))
+		}
+		terms = append(terms, comparison)
 	}
 	return strings.Join(terms, " AND ")
 }
 
-// compareWithBound compares the key of the row called alias with bound, in the order of the key's types.
-func (side Side) compareWithBound(alias, operatorName string, bound []string) string {
+// compareWithBound compares columns of the row called alias with bound, in the order of their types.
+func (side Side) compareWithBound(columns []tenancy.Column, alias, operatorName string, bound []string) string {
 	values := make([]string, len(bound))
 	for index, value := range bound {
-		values[index] = pg.QuoteLiteral(side.keyMapping.MapValue(side.Name, side.Key[index], value)) + "::" + side.Key[index].GetBaseType()
+		values[index] = pg.QuoteLiteral(side.keyMapping.MapValue(side.Name, columns[index], value)) + "::" + columns[index].GetBaseType()
 	}
-	operator := side.Key[0].GetOperator(operatorName)
-	if !slices.ContainsFunc(side.Key, func(column tenancy.Column) bool { return column.GetOperator(operatorName) != operator }) {
-		key := JoinColumns(side.Key, func(column tenancy.Column) string { return column.GetBaseValue(alias) })
+	operator := columns[0].GetOperator(operatorName)
+	if !slices.ContainsFunc(columns, func(column tenancy.Column) bool { return column.GetOperator(operatorName) != operator }) {
+		key := JoinColumns(columns, func(column tenancy.Column) string { return column.GetBaseValue(alias) })
 		return fmt.Sprintf("(%s) %s (%s)", key, operator, strings.Join(values, ", "))
 	}
 	// A row comparison has one operator name, and these operators are in different schemas.
 	last, strictName := len(bound)-1, operatorName[:1]
-	condition := side.Key[last].GetComparison(alias, operatorName, values[last])
-	for index, column := range slices.Backward(side.Key[:last]) {
+	condition := columns[last].GetComparison(alias, operatorName, values[last])
+	for index, column := range slices.Backward(columns[:last]) {
 		condition = fmt.Sprintf("%s AND (%s OR %s)", column.GetComparison(alias, strictName+"=", values[index]), column.GetComparison(alias, strictName, values[index]), condition)
 	}
 	return condition
@@ -68,14 +92,18 @@ func GetKeyRelationSQL(columns []tenancy.Column, keys []changelog.Key) string {
 		if !column.NotNull && column.HasNoEmptyText() {
 			value = "nullif(" + value + ", '')"
 		}
-		value += "::" + column.GetBaseType()
-		if column.Collation != "" {
-			value += " COLLATE " + column.Collation
-		}
-		values = append(values, value+" AS "+column.Quote())
+		values = append(values, castText(value, column)+" AS "+column.Quote())
 	}
 	return fmt.Sprintf("(SELECT %s, cellshift_ordinal FROM unnest(%s) WITH ORDINALITY k(%s, cellshift_ordinal)) %s",
 		strings.Join(values, ", "), strings.Join(arrays, ", "), strings.Join(names, ", "), Alias)
+}
+
+// castText converts textSQL to the base type and the collation of column.
+func castText(textSQL string, column tenancy.Column) string {
+	if column.Collation == "" {
+		return textSQL + "::" + column.GetBaseType()
+	}
+	return textSQL + "::" + column.GetBaseType() + " COLLATE " + column.Collation
 }
 
 // getColumnValues transposes keys into the values of each column.
@@ -112,7 +140,8 @@ func (side Side) getKeyPredicate(columns []tenancy.Column, keys []changelog.Key)
 		default: // Unlike IS NOT DISTINCT FROM, the equality of arrays can be hashed.
 			matches = append(matches, fmt.Sprintf("ARRAY[%s] = ARRAY[%s]", value, keyValue))
 		}
-		if hasNulls {
+		// The planner prunes partitions, and so avoids their locks, only by constants.
+		if hasNulls || slices.Contains(side.ListPruningColumns(), column) {
 			indexConditions = append(indexConditions, getNullableMembershipSQL(column, values))
 		}
 	}
