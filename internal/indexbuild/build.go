@@ -108,7 +108,7 @@ func replaceUnderLock(ctx context.Context, conn *pgx.Conn, createFirst func([]in
 		if err != nil || len(placeholders) == 0 {
 			return err
 		}
-		if err := runWithKeepalive(ctx, conn, func() error { return createFirst(placeholders) }); err != nil {
+		if err := pg.RunWithKeepalive(ctx, func() error { return createFirst(placeholders) }, conn); err != nil {
 			return err
 		}
 		var expressionTables []string
@@ -127,22 +127,6 @@ func replaceUnderLock(ctx context.Context, conn *pgx.Conn, createFirst func([]in
 		for _, table := range expressionTables {
 			if _, err := conn.Exec(ctx, "ANALYZE (SKIP_LOCKED) "+table); err != nil {
 				return fmt.Errorf("analyze %s: %w", table, err)
-			}
-		}
-	}
-}
-
-// runWithKeepalive keeps conn, and so its lock, from the server's idle timeout while this process runs work.
-func runWithKeepalive(ctx context.Context, conn *pgx.Conn, work func() error) error {
-	result := make(chan error, 1)
-	go func() { result <- work() }()
-	for {
-		select {
-		case err := <-result:
-			return err
-		case <-time.After(time.Second):
-			if err := conn.Ping(ctx); err != nil {
-				return errors.Join(err, <-result)
 			}
 		}
 	}

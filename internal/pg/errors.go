@@ -1,7 +1,10 @@
 package pg
 
 import (
+	"context"
 	"errors"
+	"io"
+	"net"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -17,4 +20,12 @@ func IsDataError(err error) bool {
 	serverError, isServerError := errors.AsType[*pgconn.PgError](err)
 	return isServerError && len(serverError.Code) == 5 && slices.Contains(dataErrorClasses, serverError.Code[:2]) &&
 		!HasCode(err, pgerrcode.UniqueViolation, pgerrcode.ExclusionViolation)
+}
+
+// IsConnectionLost reports whether an established connection has ended without an error from the server.
+func IsConnectionLost(err error) bool {
+	_, isNetworkError := errors.AsType[*net.OpError](err)
+	_, isConnectError := errors.AsType[*pgconn.ConnectError](err)
+	return !isConnectError && !errors.Is(err, context.Canceled) &&
+		(isNetworkError || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, pgconn.ErrConnClosed))
 }

@@ -3,7 +3,6 @@ package replicate
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/cellshift/cellshift/internal/mover/cells"
 	"github.com/cellshift/cellshift/internal/mover/chunk"
@@ -11,10 +10,6 @@ import (
 	"github.com/cellshift/cellshift/internal/mover/throttle"
 	"github.com/cellshift/cellshift/internal/pg"
 )
-
-// maxPacedDuration bounds the age of a chunk's snapshot under a low rate, and the time for which its source connection
-// can be silent while the socket buffers drain. A proxy closes such a connection as idle.
-const maxPacedDuration = 8 * time.Second
 
 // prepareStandbys must follow every wait and write of the run's start, since its marker stands for them.
 func (run *run) prepareStandbys() {
@@ -59,11 +54,11 @@ func (run *run) acquireCopyStream(ctx context.Context, streams *throttle.Group) 
 
 // copyBatch copies one batch at the throttle's rate. The batch holds table locks on both
 // cells, and the application queues behind a migration that waits for them. So once a
-// session waits for a table lock, or after maxPacedDuration, the batch finishes at full speed, and its stream waits
+// session waits for a table lock, or at the pacingTimeout, the batch finishes at full speed, and its stream waits
 // for the deferred bytes after the commit. See journal/long-run.md.
 func (run *run) copyBatch(ctx context.Context, batch chunk.Batch) error {
 	paceContext, stopPacing := context.WithCancel(ctx)
-	defer time.AfterFunc(maxPacedDuration, stopPacing).Stop()
+	recordOutcome := run.pacingTimeout.startTimer(stopPacing)
 	var lockWatcher sync.WaitGroup
 	defer lockWatcher.Wait()
 	defer stopPacing()
@@ -87,6 +82,7 @@ func (run *run) copyBatch(ctx context.Context, batch chunk.Batch) error {
 		return context.Cause(ctx)
 	})
 	stopPacing()
+	recordOutcome(err)
 	if err != nil {
 		return err
 	}

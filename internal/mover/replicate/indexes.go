@@ -61,5 +61,5 @@ func (loop *roundLoop) finishIndexes(ctx context.Context) error {
 func (loop *roundLoop) buildIndexes(ctx context.Context) error {
 	loop.Status.SetWaitingFor("the target's deferred indexes to be built")
 	loop.areIndexesDeferred = false
-	return indexbuild.Build(ctx, loop.target.Reads, loop.throttle)
+	return loop.runWithKeepalive(ctx, func() error { return indexbuild.Build(ctx, loop.target.Reads, loop.throttle) })
 }

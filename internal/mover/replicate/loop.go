@@ -25,8 +25,8 @@ type roundLoop struct {
 	areIndexesDeferred      bool
 	isReverseImportExpected bool
 	// slot is the job's request to the target's CutoverSlots, or nil.
-	slot           *cutover.SlotRequest
-	checksWarmedAt time.Time
+	slot                     *cutover.SlotRequest
+	checksWarmedAt, pingedAt time.Time
 }
 
 // prepareRoundLoop does the work between the loading of the chunks and their copy.
@@ -131,6 +131,9 @@ func (loop *roundLoop) advanceRound(ctx context.Context) error {
 
 func (loop *roundLoop) waitForNextRound(ctx context.Context, reason *waitReason) error {
 	loop.reportWait(reason)
+	if err := loop.pingControls(ctx); err != nil {
+		return err
+	}
 	latest := loop.state.latest
 	interval := getRoundInterval(latest, loop.GetSpecification().GetCutoverAllowed(), loop.GetJobCount())
 	select {

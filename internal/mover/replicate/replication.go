@@ -50,6 +50,8 @@ type Replication struct {
 	schedule      cutoverSchedule
 	// cacheWarmingEnd is when the routers stop, or have stopped, repeating reads on the target.
 	cacheWarmingEnd time.Time
+	// pacingTimeout is changed by the copy's streams.
+	pacingTimeout pacingTimeout
 }
 
 // New returns a replication that resumes in the phase of the job's specification.

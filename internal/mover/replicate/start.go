@@ -24,7 +24,7 @@ import (
 // startReplication checks the cells, takes over both fences and loads the chunks.
 func (run *run) startReplication(ctx context.Context) error {
 	source, target := run.source, run.target
-	if err := run.checkCells(ctx); err != nil {
+	if err := run.runWithKeepalive(ctx, func() error { return run.checkCells(ctx) }); err != nil {
 		return err
 	}
 	// The export comes first: it fails on a sealed source, whose target may be about to activate.
@@ -80,13 +80,17 @@ func (run *run) startReplication(ctx context.Context) error {
 		return err
 	}
 	run.signatures = map[string]chunk.Signature{}
-	run.tracker, err = chunk.Load(ctx, run.applier, chunk.LoadOptions{
+	options := chunk.LoadOptions{
 		ChunkBytes: run.ChunkBytes, HasRetainedRows: hasRetainedRows,
 		SourceCollation: source.Catalog.Collation, TargetCollation: target.Catalog.Collation, EstimatedRows: run.estimatedRows,
 		GetSignature: func(table *transfer.Table) chunk.Signature {
 			run.signatures[table.GetName()] = getSignature(table, source, target, ledgerID, run.specification)
 			return run.signatures[table.GetName()]
 		},
+	}
+	err = run.runWithKeepalive(ctx, func() (err error) {
+		run.tracker, err = chunk.Load(ctx, run.applier, options)
+		return err
 	})
 	if err != nil {
 		return err
