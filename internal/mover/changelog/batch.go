@@ -3,6 +3,7 @@ package changelog
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
@@ -22,9 +23,10 @@ type Batch struct {
 	roundNumber int64
 	marker      *marker
 	// endLSN is the marker's position, or that of an earlier commit that the snapshot does not contain.
-	endLSN                      pglogrepl.LSN
-	entries                     []*entry
-	spooled                     map[Change]int64
+	endLSN  pglogrepl.LSN
+	entries []*entry
+	// spooled has the changes of each row of the spool that the batch has read, by its version.
+	spooled                     map[int64][]Change
 	spoolWrites, spoolAdditions int
 	hasWholeSpool               bool
 	// hasAllEntries is false if an entry may have moved to the spool before the batch took it.
@@ -145,8 +147,8 @@ func (batch *Batch) PrepareSettlement(deferred Set) *Settlement {
 		Marker: batch.GetMarker(),
 	}}
 	round := &settlement.Round
-	for change, version := range batch.spooled {
-		if _, isDeferred := deferred[change]; !isDeferred {
+	for version, changes := range batch.spooled {
+		if !slices.ContainsFunc(changes, func(change Change) bool { _, isDeferred := deferred[change]; return isDeferred }) {
 			round.DrainedVersions, settlement.releasesChanges = append(round.DrainedVersions, version), true
 		}
 	}

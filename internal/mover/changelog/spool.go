@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -127,11 +126,11 @@ func (backlog *Backlog) Spool(ctx context.Context, changes []Change) error {
 
 func (queue *queue) writeSpool(ctx context.Context, changes []Change, isAddition bool) error {
 	for page := range slices.Chunk(changes, spoolPageSize) {
-		encoded := make([][]byte, len(page))
-		for index, change := range page {
-			encoded[index] = change.encode()
+		encoded, err := encodeSpoolRows(page)
+		if err != nil {
+			return err
 		}
-		err := queue.reader.pool.Use(ctx, func(conn *pgx.Conn) error {
+		err = queue.reader.pool.Use(ctx, func(conn *pgx.Conn) error {
 			status, err := fence.GetStatus(ctx, conn, queue.tenant)
 			if pg.HasCode(err, pgerrcode.CharacterNotInRepertoire, pgerrcode.UntranslatableCharacter) {
 				return nil // Any role can log a message, and this one names a tenant that the database cannot hold.
@@ -185,33 +184,36 @@ func (writer *SpoolWriter) Flush(ctx context.Context) error {
 	return writer.backlog.Spool(ctx, page)
 }
 
+// spoolPageSQL selects tenant $1's rows after version $2 that hold about $3 changes. A row that starts with $4 counts as $5.
+const spoolPageSQL = `SELECT version, change, weight FROM (
+		SELECT *, sum(weight) OVER (ORDER BY version ROWS UNBOUNDED PRECEDING) AS total_weight FROM (
+			SELECT version, change, CASE WHEN substr(change, 1, 1) = decode($4, 'escape') THEN $5::int ELSE 1 END AS weight
+			FROM cellshift.spooled_change WHERE tenant = $1 AND version > $2 ORDER BY version LIMIT $3) spooled
+	) weighed WHERE total_weight - weight < $3 ORDER BY version`
+
 // readSpool adds one page of the spool, as of the batch's snapshot.
 func (batch *Batch) readSpool(ctx context.Context) error {
 	backlog := batch.backlog
-	rows, _ := batch.Snapshot.GetConn().Query(ctx,
-		`SELECT version, change FROM cellshift.spooled_change WHERE tenant = $1 AND version > $2 ORDER BY version LIMIT $3`,
-		pgx.QueryExecModeExec, backlog.lease.Tenant, backlog.spoolCursor, spoolPageSize)
-	batch.spooled = map[Change]int64{}
+	rows, _ := batch.Snapshot.GetConn().Query(ctx, spoolPageSQL, pgx.QueryExecModeExec, backlog.lease.Tenant, backlog.spoolCursor, spoolPageSize, string(bundlePrefix), bundleSize)
+	batch.spooled = map[int64][]Change{}
 	var version int64
 	var encoded []byte
-	_, err := pgx.ForEachRow(rows, []any{&version, &encoded}, func() error {
-		change, transactionID, ok := parseChange(string(encoded))
-		parsedID, err := strconv.ParseUint(transactionID, 10, 32)
-		if err != nil || !ok {
-			return fmt.Errorf("change %q is malformed", encoded)
+	var weight, totalWeight int
+	_, err := pgx.ForEachRow(rows, []any{&version, &encoded, &weight}, func() error {
+		isDropped := totalWeight == 0 && failpoint.IsEnabled("sabotage/drop-spooled-key")
+		totalWeight += weight
+		changes, err := decodeSpoolRow(encoded)
+		if err != nil || isDropped {
+			return err
 		}
-		change.TransactionID = uint32(parsedID)
-		batch.spooled[change] = version
-		batch.Changes.Add(change)
+		batch.spooled[version] = changes
+		for _, change := range changes {
+			batch.Changes.Add(change)
+		}
 		return nil
 	})
-	isLastPage := len(batch.spooled) < spoolPageSize
+	isLastPage := totalWeight < spoolPageSize
 	batch.hasWholeSpool = isLastPage && backlog.spoolCursor == 0
-	if len(batch.spooled) > 0 && failpoint.IsEnabled("sabotage/drop-spooled-key") {
-		dropped := slices.Collect(maps.Keys(batch.spooled))[0]
-		delete(batch.spooled, dropped)
-		delete(batch.Changes, dropped)
-	}
 	backlog.spoolCursor = version
 	if isLastPage {
 		backlog.spoolCursor = 0

@@ -1,0 +1,76 @@
+package changelog
+
+import (
+	"bytes"
+	"cmp"
+	"compress/flate"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/cellshift/cellshift/internal/sliceutil"
+)
+
+// A row of the spool holds one change, so that the repeated changes of a hot key coalesce. That costs about 500 bytes of WAL, which
+// the slot retains until the whole transaction is read. So the changes of a bulk write are stored in bundles, at a few bytes each.
+const (
+	// minBundledCount exceeds the changes that a busy tenant's ordinary traffic logs within maxEntryAge.
+	minBundledCount = 50_000
+	bundleSize      = 10_000
+	// bundlePrefix starts a bundle, and is no Kind.
+	bundlePrefix = '*'
+)
+
+// encodeSpoolRows returns the values of the spool's rows for changes. A bundle stays in the spool while one
+// of its changes is deferred, so it has only changes of KindRow, which are deferred only for a chunk's copy.
+func encodeSpoolRows(changes []Change) (rows [][]byte, err error) {
+	var bundled []Change
+	for _, change := range changes {
+		if change.Kind == KindRow && len(changes) >= minBundledCount {
+			bundled = append(bundled, change)
+		} else {
+			rows = append(rows, change.encode())
+		}
+	}
+	slices.SortFunc(bundled, func(left, right Change) int {
+		return cmp.Or(cmp.Compare(left.TableOID, right.TableOID), cmp.Compare(left.Key, right.Key))
+	})
+	for bundle := range slices.Chunk(bundled, bundleSize) {
+		row := bytes.NewBuffer([]byte{bundlePrefix})
+		compressor, err := flate.NewWriter(row, flate.BestSpeed)
+		if err == nil {
+			err = errors.Join(gob.NewEncoder(compressor).Encode(sliceutil.Map(bundle, Change.encode)), compressor.Close())
+		}
+		if err != nil {
+			return nil, fmt.Errorf("encode a bundle of %d changes: %w", len(bundle), err)
+		}
+		rows = append(rows, row.Bytes())
+	}
+	return rows, nil
+}
+
+func isBundle(row []byte) bool { return len(row) > 0 && row[0] == bundlePrefix }
+
+// decodeSpoolRow returns the changes of a result of encodeSpoolRows.
+func decodeSpoolRow(row []byte) ([]Change, error) {
+	encodedChanges := [][]byte{row}
+	if isBundle(row) {
+		encodedChanges = nil
+		if err := gob.NewDecoder(flate.NewReader(bytes.NewReader(row[1:]))).Decode(&encodedChanges); err != nil {
+			return nil, fmt.Errorf("decode a bundle of changes: %w", err)
+		}
+	}
+	changes := make([]Change, len(encodedChanges))
+	for index, encoded := range encodedChanges {
+		change, transactionID, ok := parseChange(string(encoded))
+		parsedID, err := strconv.ParseUint(transactionID, 10, 32)
+		if err != nil || !ok {
+			return nil, fmt.Errorf("change %q is malformed", encoded)
+		}
+		change.TransactionID = uint32(parsedID)
+		changes[index] = change
+	}
+	return changes, nil
+}
