@@ -22,13 +22,14 @@ const MinChunkCount = 3
 const isDedicatedSQL = `NOT EXISTS (SELECT FROM cellshift.ownership WHERE state IN ('active', 'exporting', 'importing') AND tenant <> $1)`
 
 // Defer replaces with placeholders the indexes of tables that the move does not need. It skips
-// a table that has rows, is partitioned or is in use, and does nothing on a cell with another tenant.
+// a table that has rows, is partitioned or is in use, and does nothing on a cell with another tenant,
+// or with a temp_file_limit, which the sort of a build could exceed.
 func Defer(ctx context.Context, pool *pg.Pool, lease fence.Lease, tables []*tenancy.Table) error {
 	for _, table := range tables {
-		isDedicated := true
+		canDefer := true
 		err := transfer.UseLease(ctx, pool, lease, func(conn *pgx.Conn) error {
-			err := conn.QueryRow(ctx, "SELECT "+isDedicatedSQL, lease.Tenant).Scan(&isDedicated)
-			if err != nil || !isDedicated || table.Partitioned {
+			err := conn.QueryRow(ctx, "SELECT current_setting('temp_file_limit') = '-1' AND "+isDedicatedSQL, lease.Tenant).Scan(&canDefer)
+			if err != nil || !canDefer || table.Partitioned {
 				return err
 			}
 			return deferTable(ctx, conn, lease, table)
@@ -36,7 +37,7 @@ func Defer(ctx context.Context, pool *pg.Pool, lease fence.Lease, tables []*tena
 		if err != nil && !pg.HasCode(err, pgerrcode.LockNotAvailable, pgerrcode.InsufficientPrivilege) {
 			return fmt.Errorf("defer the indexes of %s: %w", table.Name, err)
 		}
-		if !isDedicated {
+		if !canDefer {
 			break
 		}
 	}

@@ -156,7 +156,12 @@ func (scope ExpressionContext) GetLeaveSQL() string {
 func (scope ExpressionContext) getAssignmentSQL(formatArguments func(string) string) string {
 	var calls []string
 	assign := func(name, value string) {
-		calls = append(calls, fmt.Sprintf("pg_catalog.set_config(%s, %s)", QuoteLiteral(name), formatArguments(value)))
+		call := fmt.Sprintf("pg_catalog.set_config(%s, %s)", QuoteLiteral(name), formatArguments(value))
+		if strings.Contains(name, ".") {
+			// A module's parameter, which the owner may lack the privilege to set, looks like the application's until a session loads the module.
+			call = fmt.Sprintf("CASE WHEN ('NO_SHOW_ALL' OPERATOR(pg_catalog.=) ANY (pg_catalog.pg_settings_get_flags(%s))) IS NOT FALSE THEN %s END", QuoteLiteral(name), call)
+		}
+		calls = append(calls, call)
 	}
 	if scope.CanAssumeOwner {
 		assign("role", scope.Owner)

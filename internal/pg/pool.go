@@ -69,7 +69,7 @@ func NewPool(dsn domain.DSN, identity Identity, size int32, setUp func(context.C
 	config.ConnConfig.RuntimeParams["idle_in_transaction_session_timeout"] = "5min"
 	config.ConnConfig.RuntimeParams["client_connection_check_interval"] = "1s"
 	config.ConnConfig.BuildFrontend = func(input io.Reader, output io.Writer) *pgproto3.Frontend {
-		return pgproto3.NewFrontend(bufio.NewReaderSize(input, readBufferBytes), output)
+		return pgproto3.NewFrontend(&fragmentingReader{source: bufio.NewReaderSize(input, readBufferBytes)}, output)
 	}
 	config.ConnConfig.StatementCacheCapacity = 4096 // Some statements exist once per foreign key.
 	for _, adjust := range adjustments {

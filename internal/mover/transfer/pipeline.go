@@ -11,6 +11,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
@@ -42,6 +44,9 @@ type scriptReader struct {
 	outputs  []copyOutput
 	isBinary bool
 	hashRows bool
+	// rowHash has the fragments of the current row, and isRowContinued is true if another follows.
+	rowHash        maphash.Hash
+	isRowContinued bool
 }
 
 // readResponses consumes messages up to ReadyForQuery, passes COPY messages to forward, and
@@ -90,10 +95,11 @@ func (script *scriptReader) getLastOutput() *copyOutput {
 	return &script.outputs[len(script.outputs)-1]
 }
 
-// addRow accounts for one CopyData message. The server sends one per row.
+// addRow accounts for one CopyData message. The server sends one per row, and the pool's connection divides a large one.
 func (script *scriptReader) addRow(row []byte) {
-	output := script.getLastOutput()
-	if script.isBinary {
+	output, isFirst, isLast := script.getLastOutput(), !script.isRowContinued, len(row) != pg.CopyFragmentBytes
+	script.isRowContinued = !isLast
+	if script.isBinary && isFirst {
 		if output.rowCount == 0 && bytes.HasPrefix(row, binarySignature) {
 			row = row[binaryHeaderBytes:]
 		}
@@ -101,10 +107,19 @@ func (script *scriptReader) addRow(row []byte) {
 			return
 		}
 	}
-	output.rowCount++
 	output.byteCount += int64(len(row))
-	if script.hashRows {
-		output.hashSum += maphash.Bytes(digestSeed, row)
+	if isLast {
+		output.rowCount++
+	}
+	if !script.hashRows {
+		return
+	}
+	if isFirst {
+		script.rowHash.SetSeed(digestSeed)
+	}
+	_, _ = script.rowHash.Write(row) // It never fails.
+	if isLast {
+		output.hashSum += script.rowHash.Sum64()
 	}
 }
 

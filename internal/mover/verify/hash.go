@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 // maxHashTerms bounds the depth of the server's expression tree.
@@ -25,14 +26,24 @@ var hashFormats = map[string]string{
 	"integer":                     integerHashFormat,
 	"bigint":                      integerHashFormat,
 	"boolean":                     "hashint4extended(%[2]d, (%[1]s)::boolean::int)",
+	"bytea":                       "hashint4extended(%[2]d, hash_array_extended(ARRAY[(%[1]s)::bytea], 0))",
 	"uuid":                        "uuid_hash_extended((%s)::uuid, %d)",
 	"timestamp with time zone":    "hashint4extended(%[2]d, hash_array_extended(ARRAY[timestamptz_send((%[1]s)::timestamptz)], 0))",
 	"timestamp without time zone": "hashint4extended(%[2]d, hash_array_extended(ARRAY[timestamp_send((%[1]s)::timestamp)], 0))",
 }
 
+// getFieldSQL returns a column as a field of a row whose text is hashed. That text is limited to 1 GB,
+// and can be twice as long as a value of these types, so their hash stands for them.
+func getFieldSQL(side transfer.Side, column tenancy.Column) string {
+	if typeName := column.GetBaseType(); typeName == "bytea" || typeName == "text" {
+		return fmt.Sprintf(hashFormats[typeName], side.GetValueSQL(column), 0)
+	}
+	return side.GetValueSQL(column)
+}
+
 // getTextHashSQL is as strong as getRowHashSQL, and takes half as long to plan but longer for each row.
 func getTextHashSQL(table *transfer.Table, side transfer.Side) string {
-	return fmt.Sprintf(textHashFormat, "ROW("+transfer.JoinColumns(table.ListComparedColumns(), side.GetValueSQL)+")", 0)
+	return fmt.Sprintf(textHashFormat, "ROW("+transfer.JoinColumns(table.ListComparedColumns(), func(column tenancy.Column) string { return getFieldSQL(side, column) })+")", 0)
 }
 
 // getRowHashSQL hashes the combination of the columns' hashes again, so that the sum over
@@ -43,7 +54,7 @@ func getRowHashSQL(table *transfer.Table, side transfer.Side) string {
 		if format, isKnown := hashFormats[column.GetBaseType()]; isKnown && len(terms) < maxHashTerms {
 			terms = append(terms, "coalesce("+fmt.Sprintf(format, side.GetValueSQL(column), index+1)+", 0)")
 		} else {
-			otherValues = append(otherValues, side.GetValueSQL(column))
+			otherValues = append(otherValues, getFieldSQL(side, column))
 		}
 	}
 	if len(otherValues) > 0 || len(terms) == 0 {
