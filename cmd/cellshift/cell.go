@@ -67,7 +67,7 @@ command to replace the DSN of a registered cell, for example after a password ch
 	}
 	cmd.Flags().StringVar(&dsn, "dsn", "", "administrator connection string of the cell's database")
 	cmd.Flags().StringVar(&dsnFile, "dsn-file", "", "file that holds the DSN, or - for standard input; keeps the password out of the process list")
-	cmd.Flags().Var(sizeValue{&capacity}, "capacity", "disk space for the database and its WAL, such as 8TB, against which 'move plan' checks; 0 removes it")
+	cmd.Flags().Var(sizeValue{&capacity}, "capacity", "disk space for the database and its WAL, such as 8TB, that a move into the cell must fit in; 0 removes it")
 	cmd.Flags().BoolVar(&request.AllowAllTablesPublication, "allow-all-tables-publication", false,
 		"confirm that the consumers of the database's publications FOR ALL TABLES ignore unknown tables")
 	addJumpsFlag(cmd, &isDryRun)

@@ -3,6 +3,9 @@ package controller
 import (
 	"context"
 	"fmt"
+	"log/slog"
+	"slices"
+	"time"
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
@@ -10,8 +13,14 @@ import (
 	"github.com/cellshift/cellshift/internal/controller/authority"
 )
 
-// maxCapacityFraction leaves room for the error of the estimates, and for the cell's growth during the move.
-const maxCapacityFraction = 0.9
+const (
+	// maxCapacityFraction leaves room for the error of the estimates, and for the cell's growth during the move.
+	maxCapacityFraction = 0.9
+	// stopCapacityFraction is the use at which a cell's imports fail.
+	stopCapacityFraction  = 0.95
+	capacityCheckInterval = 500 * time.Millisecond
+	capacityRemedy        = "choose another target, purge its old copies, or enlarge its disk and repeat `cellshift cell add` with --capacity"
+)
 
 func (c *controller) setCapacity(ctx context.Context, name string, capacityBytes int64) error {
 	_, err := c.store.Cells.Update(ctx, name, func(record *authorityv1.Cell) error {
@@ -24,7 +33,7 @@ func (c *controller) setCapacity(ctx context.Context, name string, capacityBytes
 	return err
 }
 
-// addCapacityCheck compares what plan needs with the target's capacity. The result is a warning, because both sides are estimates.
+// addCapacityCheck compares what plan needs with the target's capacity. A target that has an old copy needs little more space, so there the result is a warning.
 func (c *controller) addCapacityCheck(plan *cellshiftv1.Plan, planned authority.Tenant, target string) {
 	if plan.GetTargetBytes() == 0 {
 		return
@@ -41,10 +50,49 @@ func (c *controller) addCapacityCheck(plan *cellshiftv1.Plan, planned authority.
 	neededBytes := plan.GetTargetBytes() + plan.GetTargetPeakWalBytes()
 	if capacity := plan.GetTargetCapacityBytes(); capacity > 0 && float64(plan.GetTargetUsedBytes()+neededBytes) > maxCapacityFraction*float64(capacity) {
 		plan.Problems = append(plan.Problems, &cellshiftv1.Problem{
-			Check: "capacity",
+			Check: "capacity", Blocking: !slices.Contains(planned.GetRetainedCells(), target),
 			Description: fmt.Sprintf("the move needs about %s with its WAL, which fills cell %s to %.0f%% of its capacity of %s", textformat.FormatBytes(neededBytes), target,
 				100*float64(plan.GetTargetUsedBytes()+neededBytes)/float64(capacity), textformat.FormatBytes(capacity)),
-			Remedy: "choose another target, purge its old copies, or enlarge its disk and repeat `cellshift cell add` with --capacity",
+			Remedy: capacityRemedy,
 		})
+	}
+}
+
+func (s workService) CheckCapacity(ctx context.Context, request *cellshiftv1.CheckCapacityRequest) (*cellshiftv1.CheckCapacityResponse, error) {
+	sizes := request.GetPlan()
+	tenant, err := s.updateJob(ctx, "check-capacity", request.GetLease(), func(tenant authority.Tenant) error {
+		err := tenant.CheckLease(request.GetLease())
+		if err == nil {
+			tenant.Job.TargetPeakWalBytes = sizes.GetTargetPeakWalBytes()
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	plan := &cellshiftv1.Plan{Bytes: sizes.GetBytes(), TargetBytes: sizes.GetTargetBytes(), TargetPeakWalBytes: sizes.GetTargetPeakWalBytes()}
+	s.addCapacityCheck(plan, tenant, tenant.GetJob().GetTarget())
+	return &cellshiftv1.CheckCapacityResponse{Problems: plan.GetProblems()}, nil
+}
+
+// guardCapacities fails the moves that are filling a cell beyond stopCapacityFraction of its capacity, until ctx ends. The coordinator runs it.
+func (c *controller) guardCapacities(ctx context.Context) {
+	for authority.Sleep(ctx, capacityCheckInterval) {
+		for _, tenant := range c.fleet.ListTenantsWithJob() {
+			job := tenant.GetJob()
+			capacity, status := c.store.Cells.Get(job.GetTarget()).GetCapacityBytes(), c.store.FleetStatus.Get().GetCells()[job.GetTarget()]
+			usedBytes := status.GetSizeBytes() + status.GetRetainedWalBytes() + job.GetTargetPeakWalBytes()
+			if capacity == 0 || float64(usedBytes) <= stopCapacityFraction*float64(capacity) || !tenant.IsLoadingTarget() {
+				continue
+			}
+			cause := fmt.Sprintf("cell %s is about to be full: its database and WAL take %s of its capacity of %s; %s",
+				job.GetTarget(), textformat.FormatBytes(usedBytes), textformat.FormatBytes(capacity), capacityRemedy)
+			if _, err := c.store.UpdateTenant(ctx, tenant.Key, func(current authority.Tenant) error {
+				current.FailLoad(job.GetId(), cause)
+				return nil
+			}); err != nil {
+				slog.Warn("a move into a full cell was not stopped", "tenant", tenant.Key, "error", err)
+			}
+		}
 	}
 }

@@ -132,7 +132,7 @@ func (c *controller) run(ctx context.Context, api *atomic.Pointer[http.ServeMux]
 	workers.Go(func() { c.sampleProgress(ctx) })
 	workers.Go(func() { c.publishLatencies(ctx) })
 	workers.Go(func() {
-		c.runCoordinator(ctx, c.scheduler.Run, c.scheduler.RemoveExpiredRecords, c.fleet.RunMonitors, c.fleet.Shares.Run, c.deliverPhaseEvents)
+		c.runCoordinator(ctx, c.scheduler.Run, c.scheduler.RemoveExpiredRecords, c.fleet.RunMonitors, c.guardCapacities, c.fleet.Shares.Run, c.deliverPhaseEvents)
 	})
 	select {
 	case <-ctx.Done():

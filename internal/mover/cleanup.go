@@ -131,6 +131,11 @@ func (job *job) removeCopy(ctx context.Context, target *cells.Endpoint, deletesR
 		if err := deletion.DeletePreservedRows(ctx); err != nil {
 			return err
 		}
+		if !hasRetainedRows {
+			if err := deletion.ReclaimSpace(ctx, target.DSN, target.HasTableLockWaiter); err != nil {
+				return err
+			}
+		}
 	} else if err := deletion.DeleteDanglingRows(ctx); err != nil {
 		return err
 	}

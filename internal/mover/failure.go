@@ -1,48 +1,58 @@
 package mover
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"time"
 
+	"connectrpc.com/connect"
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/catalog"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/remap"
 )
 
-// A data error can be transient, for example while a migration has reached only one cell. It fails the job once it has
-// ended minDataErrorCount tries, and has lasted about as long as the work that the failure discards.
+// Any error can be transient, for example while a migration has reached only one cell. It fails the job
+// once it has ended minErrorCount tries and has lasted for its timeout, while the job made no progress.
 const (
-	minDataErrorCount   = 3
-	minDataErrorTimeout = 5 * time.Second
-	maxDataErrorTimeout = 15 * time.Minute
+	minErrorCount = 3
+	// The timeout of a refused row or statement is the duration of the work that the failure discards, within these bounds.
+	minDataErrorTimeout   = 5 * time.Second
+	minServerErrorTimeout = 30 * time.Second
+	maxErrorTimeout       = 15 * time.Minute
+	// diskFullTimeout is short because the cell's tenants cannot write meanwhile.
+	diskFullTimeout = 15 * time.Second
 	// nominalCopyBytesPerSecond converts the copied bytes, which outlive a mover's restart, to a duration.
 	nominalCopyBytesPerSecond = 10_000_000
-	// dataErrorResetInterval is the time without a recurrence after which an error counts as resolved.
-	dataErrorResetInterval = time.Minute
+	// errorResetInterval is the time without a recurrence after which an error counts as resolved.
+	errorResetInterval = time.Minute
 )
 
-// dataErrorKind identifies a data error apart from its row, which can differ between tries.
-type dataErrorKind struct{ tableName, code string }
+// errorKind identifies an error apart from its row, which can differ between tries.
+type errorKind struct{ tableName, code string }
 
-// dataErrorSeries describes the recurrences of one dataErrorKind.
-type dataErrorSeries struct {
-	count              int
-	deadline, latestAt time.Time
-	// copiedChunkCount is the job's progress at latestAt.
-	copiedChunkCount int64
+// errorSeries describes the recurrences of one errorKind.
+type errorSeries struct {
+	count                       int
+	firstAt, latestAt, deadline time.Time
+	// stepCount is the highest result of countSteps at a recurrence.
+	stepCount int64
 }
 
 // errorClassifier decides which errors fail a replication job. It retries all others, and shows them in its status.
 type errorClassifier struct {
 	jobStartedAt time.Time
-	dataErrors   map[dataErrorKind]dataErrorSeries
+	series       map[errorKind]errorSeries
 }
 
 func newErrorClassifier(jobStartedAt time.Time) *errorClassifier {
-	return &errorClassifier{jobStartedAt: jobStartedAt, dataErrors: map[dataErrorKind]dataErrorSeries{}}
+	return &errorClassifier{jobStartedAt: jobStartedAt, series: map[errorKind]errorSeries{}}
 }
 
 // classifyError returns err, wrapped in transfer.ErrUnmovable if no retry can resolve it.
@@ -53,32 +63,69 @@ func (classifier *errorClassifier) classifyError(err error, progress *cellshiftv
 	if description := remap.DescribeUnmappableKey(err); description != "" {
 		return fmt.Errorf("%w: %s", transfer.ErrUnmovable, description)
 	}
-	if errors.Is(err, remap.ErrImpossible) || transfer.IsDataError(err) && classifier.recordDataError(getDataErrorKind(err), progress, now) {
+	if errors.Is(err, remap.ErrImpossible) {
 		return fmt.Errorf("%w: %w", transfer.ErrUnmovable, err)
+	}
+	if isWaitedFor(err) {
+		// The time of the wait counts for no error, except for a full disk, which also crashes its server.
+		maps.DeleteFunc(classifier.series, func(kind errorKind, _ errorSeries) bool { return kind.code != pgerrcode.DiskFull })
+		return err
+	}
+	if series := classifier.recordError(err, progress, now); series.count >= minErrorCount && !now.Before(series.deadline) {
+		return fmt.Errorf("%w: %w (in %d tries over %s)", transfer.ErrUnmovable, err, series.count, now.Sub(series.firstAt).Round(time.Second))
 	}
 	return err
 }
 
-func (classifier *errorClassifier) recordDataError(kind dataErrorKind, progress *cellshiftv1.Progress, now time.Time) (isPermanent bool) {
-	series, copiedChunkCount := classifier.dataErrors[kind], progress.GetChunksCopied()
-	// The copy of one large chunk can take longer than dataErrorResetInterval to reach the same row again.
-	isCopyStalled := copiedChunkCount == series.copiedChunkCount && copiedChunkCount < progress.GetChunksTotal()
-	if series.count == 0 || now.Sub(series.latestAt) > dataErrorResetInterval && !isCopyStalled {
-		workDuration := max(now.Sub(classifier.jobStartedAt), time.Duration(progress.GetBytesCopied()/nominalCopyBytesPerSecond)*time.Second)
-		series = dataErrorSeries{deadline: now.Add(min(max(workDuration, minDataErrorTimeout), maxDataErrorTimeout))}
-	}
-	series.count++
-	series.latestAt, series.copiedChunkCount = now, copiedChunkCount
-	classifier.dataErrors[kind] = series
-	return series.count >= minDataErrorCount && !now.Before(series.deadline)
+// isWaitedFor reports whether err is an outage of a cell or of the controllers, or the effect of an operator's change that is under way.
+func isWaitedFor(err error) bool {
+	_, isBlocked := errors.AsType[*transfer.BlockedError](err)
+	_, isControllerError := errors.AsType[*connect.Error](err)
+	return isBlocked || isControllerError || pg.IsOutage(err) || transfer.IsReferrerError(err) ||
+		errors.Is(err, catalog.ErrChanged) || errors.Is(err, errReassigned) || errors.Is(err, context.Canceled)
 }
 
-func getDataErrorKind(err error) (kind dataErrorKind) {
+func (classifier *errorClassifier) recordError(err error, progress *cellshiftv1.Progress, now time.Time) errorSeries {
+	kind, stepCount := getErrorKind(err), countSteps(progress)
+	series := classifier.series[kind]
+	// Other chunks can be copied between the recurrences of a refused row.
+	hasProgressed := stepCount > series.stepCount && !transfer.IsDataError(err)
+	// Before the move is ready, a try can take longer than errorResetInterval to reach the same step again.
+	isStalled := stepCount <= series.stepCount && progress.GetVerification() == nil
+	if series.count == 0 || hasProgressed || now.Sub(series.latestAt) > errorResetInterval && !isStalled {
+		workDuration := max(now.Sub(classifier.jobStartedAt), time.Duration(progress.GetBytesCopied()/nominalCopyBytesPerSecond)*time.Second)
+		series = errorSeries{firstAt: now, deadline: now.Add(getErrorTimeout(err, workDuration))}
+	}
+	series.count++
+	series.latestAt, series.stepCount = now, max(series.stepCount, stepCount)
+	classifier.series[kind] = series
+	return series
+}
+
+func countSteps(progress *cellshiftv1.Progress) int64 {
+	return progress.GetChunksCopied() + progress.GetChunksVerified() + progress.GetChunksAudited()
+}
+
+func getErrorTimeout(err error, workDuration time.Duration) time.Duration {
+	switch {
+	case pg.HasCode(err, pgerrcode.DiskFull):
+		return diskFullTimeout
+	case transfer.IsDataError(err):
+		return min(max(workDuration, minDataErrorTimeout), maxErrorTimeout)
+	case pg.IsStatementRefused(err):
+		return min(max(workDuration, minServerErrorTimeout), maxErrorTimeout)
+	}
+	return maxErrorTimeout
+}
+
+func getErrorKind(err error) (kind errorKind) {
 	if dataError, isLocated := errors.AsType[*transfer.DataError](err); isLocated {
 		kind.tableName = dataError.Table.GetName()
 	}
 	if serverError, isServerError := errors.AsType[*pgconn.PgError](err); isServerError {
 		kind.code = serverError.Code
+	} else if transfer.IsDataError(err) {
+		kind.code = pgerrcode.DataException
 	}
 	return kind
 }

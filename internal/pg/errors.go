@@ -29,3 +29,19 @@ func IsConnectionLost(err error) bool {
 	return !isConnectError && !errors.Is(err, context.Canceled) &&
 		(isNetworkError || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, pgconn.ErrConnClosed))
 }
+
+// IsOutage reports whether the server is down, does not answer, or accepts no more sessions or no writes.
+func IsOutage(err error) bool {
+	_, isConnectError := errors.AsType[*pgconn.ConnectError](err)
+	return isConnectError || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, ErrSessionLimit) ||
+		HasCode(err, pgerrcode.CrashShutdown, pgerrcode.CannotConnectNow, pgerrcode.TooManyConnections, pgerrcode.ReadOnlySQLTransaction)
+}
+
+// contentionClasses are the SQLSTATE classes whose errors depend on other sessions. CS is that of the fence.
+var contentionClasses = []string{"08", "23", "25", "40", "55", "57", "CS"}
+
+// IsStatementRefused reports whether the server refused a statement for a reason that does not end with another session's transaction.
+func IsStatementRefused(err error) bool {
+	serverError, isServerError := errors.AsType[*pgconn.PgError](err)
+	return isServerError && len(serverError.Code) == 5 && !slices.Contains(contentionClasses, serverError.Code[:2])
+}

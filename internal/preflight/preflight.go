@@ -39,6 +39,8 @@ type Request struct {
 	SourceFenceCheck, TargetFenceCheck *FenceCheck
 	// Thorough adds the advisory checks of `move plan`.
 	Thorough bool
+	// EstimatesSpace adds the plan's estimates even if the run is not Thorough.
+	EstimatesSpace bool
 	// MaxSessions bounds the connections to each cell. Zero selects the default.
 	MaxSessions int
 	// Throttle, if not nil, limits the checks as streams.
@@ -103,7 +105,7 @@ func Run(ctx context.Context, request Request) (*cellshiftv1.Plan, error) {
 	}
 	plan := &cellshiftv1.Plan{Problems: append(problems, rowProblems...)}
 	current.addSizes(plan)
-	if request.Thorough && current.sizes != nil {
+	if (request.Thorough || request.EstimatesSpace) && current.sizes != nil {
 		return plan, current.addEstimates(ctx, plan)
 	}
 	return plan, nil

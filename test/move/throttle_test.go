@@ -32,6 +32,7 @@ func TestSlowMoveIsPlannedMeasuredAndReportedAgainstItsDeadline(t *testing.T) {
 	require.Greater(t, plan.GetTargetBytes(), plan.GetBytes())
 	require.Positive(t, plan.GetTargetPeakWalBytes())
 	require.Contains(t, fmt.Sprint(plan.GetProblems()), "of its capacity of 4.8 MiB")
+	cluster.MustRun("cell", "add", "cell-2", "--dsn", string(cluster.GetAdminDSN(2)), "--capacity", "100GB")
 
 	require.Contains(t, cluster.Run("move", "start", tenant, "--to", "cell-2", "--deadline", "-1h").Stderr, "expected a time in the future")
 	cluster.MustRun("move", "start", tenant, "--to", "cell-2", "--max-rate", "8kB", "--deadline", "240h")

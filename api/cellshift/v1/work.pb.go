@@ -596,8 +596,10 @@ type Replication struct {
 	MaxPause *durationpb.Duration `protobuf:"bytes,20,opt,name=max_pause,json=maxPause,proto3" json:"max_pause,omitempty"`
 	// MoveOptions.cancel_writers_after_ms.
 	CancelWritersAfterMs int64 `protobuf:"varint,50,opt,name=cancel_writers_after_ms,json=cancelWritersAfterMs,proto3" json:"cancel_writers_after_ms,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The target has a declared capacity, so preflight ends with CheckCapacity.
+	ChecksCapacity bool `protobuf:"varint,71,opt,name=checks_capacity,json=checksCapacity,proto3" json:"checks_capacity,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Replication) Reset() {
@@ -698,6 +700,13 @@ func (x *Replication) GetCancelWritersAfterMs() int64 {
 		return x.CancelWritersAfterMs
 	}
 	return 0
+}
+
+func (x *Replication) GetChecksCapacity() bool {
+	if x != nil {
+		return x.ChecksCapacity
+	}
+	return false
 }
 
 // CopyAudit is the comparison of one old copy with the owner, after the flip.
@@ -2377,6 +2386,102 @@ func (*FinishJobResponse) Descriptor() ([]byte, []int) {
 	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{27}
 }
 
+type CheckCapacityRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lease         *JobLease              `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	Plan          *Plan                  `protobuf:"bytes,2,opt,name=plan,proto3" json:"plan,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckCapacityRequest) Reset() {
+	*x = CheckCapacityRequest{}
+	mi := &file_cellshift_v1_work_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckCapacityRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckCapacityRequest) ProtoMessage() {}
+
+func (x *CheckCapacityRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_work_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckCapacityRequest.ProtoReflect.Descriptor instead.
+func (*CheckCapacityRequest) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *CheckCapacityRequest) GetLease() *JobLease {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
+func (x *CheckCapacityRequest) GetPlan() *Plan {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
+}
+
+type CheckCapacityResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Problems      []*Problem             `protobuf:"bytes,1,rep,name=problems,proto3" json:"problems,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckCapacityResponse) Reset() {
+	*x = CheckCapacityResponse{}
+	mi := &file_cellshift_v1_work_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckCapacityResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckCapacityResponse) ProtoMessage() {}
+
+func (x *CheckCapacityResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_work_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckCapacityResponse.ProtoReflect.Descriptor instead.
+func (*CheckCapacityResponse) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *CheckCapacityResponse) GetProblems() []*Problem {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
 type PrepareSequencesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lease         *JobLease              `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
@@ -2386,7 +2491,7 @@ type PrepareSequencesRequest struct {
 
 func (x *PrepareSequencesRequest) Reset() {
 	*x = PrepareSequencesRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[28]
+	mi := &file_cellshift_v1_work_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2398,7 +2503,7 @@ func (x *PrepareSequencesRequest) String() string {
 func (*PrepareSequencesRequest) ProtoMessage() {}
 
 func (x *PrepareSequencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[28]
+	mi := &file_cellshift_v1_work_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2411,7 +2516,7 @@ func (x *PrepareSequencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareSequencesRequest.ProtoReflect.Descriptor instead.
 func (*PrepareSequencesRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{28}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PrepareSequencesRequest) GetLease() *JobLease {
@@ -2429,7 +2534,7 @@ type PrepareSequencesResponse struct {
 
 func (x *PrepareSequencesResponse) Reset() {
 	*x = PrepareSequencesResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[29]
+	mi := &file_cellshift_v1_work_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2441,7 +2546,7 @@ func (x *PrepareSequencesResponse) String() string {
 func (*PrepareSequencesResponse) ProtoMessage() {}
 
 func (x *PrepareSequencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[29]
+	mi := &file_cellshift_v1_work_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2454,7 +2559,7 @@ func (x *PrepareSequencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareSequencesResponse.ProtoReflect.Descriptor instead.
 func (*PrepareSequencesResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{29}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{31}
 }
 
 type CheckLoginsRequest struct {
@@ -2466,7 +2571,7 @@ type CheckLoginsRequest struct {
 
 func (x *CheckLoginsRequest) Reset() {
 	*x = CheckLoginsRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[30]
+	mi := &file_cellshift_v1_work_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2478,7 +2583,7 @@ func (x *CheckLoginsRequest) String() string {
 func (*CheckLoginsRequest) ProtoMessage() {}
 
 func (x *CheckLoginsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[30]
+	mi := &file_cellshift_v1_work_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2491,7 +2596,7 @@ func (x *CheckLoginsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckLoginsRequest.ProtoReflect.Descriptor instead.
 func (*CheckLoginsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{30}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CheckLoginsRequest) GetLease() *JobLease {
@@ -2511,7 +2616,7 @@ type CheckLoginsResponse struct {
 
 func (x *CheckLoginsResponse) Reset() {
 	*x = CheckLoginsResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[31]
+	mi := &file_cellshift_v1_work_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2523,7 +2628,7 @@ func (x *CheckLoginsResponse) String() string {
 func (*CheckLoginsResponse) ProtoMessage() {}
 
 func (x *CheckLoginsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[31]
+	mi := &file_cellshift_v1_work_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2536,7 +2641,7 @@ func (x *CheckLoginsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckLoginsResponse.ProtoReflect.Descriptor instead.
 func (*CheckLoginsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{31}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CheckLoginsResponse) GetFailure() string {
@@ -2559,7 +2664,7 @@ type PrepareCutoverRequest struct {
 
 func (x *PrepareCutoverRequest) Reset() {
 	*x = PrepareCutoverRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[32]
+	mi := &file_cellshift_v1_work_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2571,7 +2676,7 @@ func (x *PrepareCutoverRequest) String() string {
 func (*PrepareCutoverRequest) ProtoMessage() {}
 
 func (x *PrepareCutoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[32]
+	mi := &file_cellshift_v1_work_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2584,7 +2689,7 @@ func (x *PrepareCutoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareCutoverRequest.ProtoReflect.Descriptor instead.
 func (*PrepareCutoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{32}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PrepareCutoverRequest) GetLease() *JobLease {
@@ -2618,7 +2723,7 @@ type PrepareCutoverResponse struct {
 
 func (x *PrepareCutoverResponse) Reset() {
 	*x = PrepareCutoverResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[33]
+	mi := &file_cellshift_v1_work_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2630,7 +2735,7 @@ func (x *PrepareCutoverResponse) String() string {
 func (*PrepareCutoverResponse) ProtoMessage() {}
 
 func (x *PrepareCutoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[33]
+	mi := &file_cellshift_v1_work_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2643,7 +2748,7 @@ func (x *PrepareCutoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareCutoverResponse.ProtoReflect.Descriptor instead.
 func (*PrepareCutoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{33}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PrepareCutoverResponse) GetAttempt() int64 {
@@ -2664,7 +2769,7 @@ type DecideCutoverRequest struct {
 
 func (x *DecideCutoverRequest) Reset() {
 	*x = DecideCutoverRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[34]
+	mi := &file_cellshift_v1_work_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2676,7 +2781,7 @@ func (x *DecideCutoverRequest) String() string {
 func (*DecideCutoverRequest) ProtoMessage() {}
 
 func (x *DecideCutoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[34]
+	mi := &file_cellshift_v1_work_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2689,7 +2794,7 @@ func (x *DecideCutoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideCutoverRequest.ProtoReflect.Descriptor instead.
 func (*DecideCutoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{34}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DecideCutoverRequest) GetLease() *JobLease {
@@ -2722,7 +2827,7 @@ type DecideCutoverResponse struct {
 
 func (x *DecideCutoverResponse) Reset() {
 	*x = DecideCutoverResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[35]
+	mi := &file_cellshift_v1_work_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2734,7 +2839,7 @@ func (x *DecideCutoverResponse) String() string {
 func (*DecideCutoverResponse) ProtoMessage() {}
 
 func (x *DecideCutoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[35]
+	mi := &file_cellshift_v1_work_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2747,7 +2852,7 @@ func (x *DecideCutoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideCutoverResponse.ProtoReflect.Descriptor instead.
 func (*DecideCutoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{35}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DecideCutoverResponse) GetCommitted() bool {
@@ -2770,7 +2875,7 @@ type CompleteCutoverRequest struct {
 
 func (x *CompleteCutoverRequest) Reset() {
 	*x = CompleteCutoverRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[36]
+	mi := &file_cellshift_v1_work_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2782,7 +2887,7 @@ func (x *CompleteCutoverRequest) String() string {
 func (*CompleteCutoverRequest) ProtoMessage() {}
 
 func (x *CompleteCutoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[36]
+	mi := &file_cellshift_v1_work_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2795,7 +2900,7 @@ func (x *CompleteCutoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteCutoverRequest.ProtoReflect.Descriptor instead.
 func (*CompleteCutoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{36}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CompleteCutoverRequest) GetLease() *JobLease {
@@ -2834,7 +2939,7 @@ type CompleteCutoverResponse struct {
 
 func (x *CompleteCutoverResponse) Reset() {
 	*x = CompleteCutoverResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[37]
+	mi := &file_cellshift_v1_work_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2846,7 +2951,7 @@ func (x *CompleteCutoverResponse) String() string {
 func (*CompleteCutoverResponse) ProtoMessage() {}
 
 func (x *CompleteCutoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[37]
+	mi := &file_cellshift_v1_work_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2859,7 +2964,7 @@ func (x *CompleteCutoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteCutoverResponse.ProtoReflect.Descriptor instead.
 func (*CompleteCutoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{37}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{39}
 }
 
 type FinishCopyAuditRequest struct {
@@ -2873,7 +2978,7 @@ type FinishCopyAuditRequest struct {
 
 func (x *FinishCopyAuditRequest) Reset() {
 	*x = FinishCopyAuditRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[38]
+	mi := &file_cellshift_v1_work_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2885,7 +2990,7 @@ func (x *FinishCopyAuditRequest) String() string {
 func (*FinishCopyAuditRequest) ProtoMessage() {}
 
 func (x *FinishCopyAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[38]
+	mi := &file_cellshift_v1_work_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2898,7 +3003,7 @@ func (x *FinishCopyAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCopyAuditRequest.ProtoReflect.Descriptor instead.
 func (*FinishCopyAuditRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{38}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *FinishCopyAuditRequest) GetLease() *JobLease {
@@ -2923,7 +3028,7 @@ type FinishCopyAuditResponse struct {
 
 func (x *FinishCopyAuditResponse) Reset() {
 	*x = FinishCopyAuditResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[39]
+	mi := &file_cellshift_v1_work_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2935,7 +3040,7 @@ func (x *FinishCopyAuditResponse) String() string {
 func (*FinishCopyAuditResponse) ProtoMessage() {}
 
 func (x *FinishCopyAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[39]
+	mi := &file_cellshift_v1_work_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2948,7 +3053,7 @@ func (x *FinishCopyAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCopyAuditResponse.ProtoReflect.Descriptor instead.
 func (*FinishCopyAuditResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{39}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{41}
 }
 
 type ReportLostLedgerRequest struct {
@@ -2961,7 +3066,7 @@ type ReportLostLedgerRequest struct {
 
 func (x *ReportLostLedgerRequest) Reset() {
 	*x = ReportLostLedgerRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[40]
+	mi := &file_cellshift_v1_work_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2973,7 +3078,7 @@ func (x *ReportLostLedgerRequest) String() string {
 func (*ReportLostLedgerRequest) ProtoMessage() {}
 
 func (x *ReportLostLedgerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[40]
+	mi := &file_cellshift_v1_work_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2986,7 +3091,7 @@ func (x *ReportLostLedgerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLostLedgerRequest.ProtoReflect.Descriptor instead.
 func (*ReportLostLedgerRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{40}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReportLostLedgerRequest) GetLease() *JobLease {
@@ -3013,7 +3118,7 @@ type ReportLostLedgerResponse struct {
 
 func (x *ReportLostLedgerResponse) Reset() {
 	*x = ReportLostLedgerResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[41]
+	mi := &file_cellshift_v1_work_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3025,7 +3130,7 @@ func (x *ReportLostLedgerResponse) String() string {
 func (*ReportLostLedgerResponse) ProtoMessage() {}
 
 func (x *ReportLostLedgerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[41]
+	mi := &file_cellshift_v1_work_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3038,7 +3143,7 @@ func (x *ReportLostLedgerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLostLedgerResponse.ProtoReflect.Descriptor instead.
 func (*ReportLostLedgerResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{41}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReportLostLedgerResponse) GetIsAuditRunning() bool {
@@ -3079,7 +3184,7 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\acleanup\x18\n" +
 	" \x01(\v2\x15.cellshift.v1.CleanupH\x00R\acleanup\x124\n" +
 	"\bplanning\x18\v \x01(\v2\x16.cellshift.v1.PlanningH\x00R\bplanningB\b\n" +
-	"\x06action\"\xed\x03\n" +
+	"\x06action\"\x96\x04\n" +
 	"\vReplication\x12)\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x13.cellshift.v1.PhaseR\x05phase\x12'\n" +
 	"\x0fcutover_allowed\x18\x02 \x01(\bR\x0ecutoverAllowed\x121\n" +
@@ -3092,7 +3197,8 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\n" +
 	"copy_audit\x18\b \x01(\v2\x17.cellshift.v1.CopyAuditR\tcopyAudit\x126\n" +
 	"\tmax_pause\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\bmaxPause\x125\n" +
-	"\x17cancel_writers_after_ms\x182 \x01(\x03R\x14cancelWritersAfterMs\"\xbd\x03\n" +
+	"\x17cancel_writers_after_ms\x182 \x01(\x03R\x14cancelWritersAfterMs\x12'\n" +
+	"\x0fchecks_capacity\x18G \x01(\bR\x0echecksCapacity\"\xbd\x03\n" +
 	"\tCopyAudit\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x03R\x05epoch\x122\n" +
@@ -3231,7 +3337,12 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12&\n" +
 	"\x04plan\x18\x03 \x01(\v2\x12.cellshift.v1.PlanR\x04plan\x122\n" +
 	"\bprogress\x18\x04 \x01(\v2\x16.cellshift.v1.ProgressR\bprogress\"\x13\n" +
-	"\x11FinishJobResponse\"G\n" +
+	"\x11FinishJobResponse\"l\n" +
+	"\x14CheckCapacityRequest\x12,\n" +
+	"\x05lease\x18\x01 \x01(\v2\x16.cellshift.v1.JobLeaseR\x05lease\x12&\n" +
+	"\x04plan\x18\x02 \x01(\v2\x12.cellshift.v1.PlanR\x04plan\"J\n" +
+	"\x15CheckCapacityResponse\x121\n" +
+	"\bproblems\x18\x01 \x03(\v2\x15.cellshift.v1.ProblemR\bproblems\"G\n" +
 	"\x17PrepareSequencesRequest\x12,\n" +
 	"\x05lease\x18\x01 \x01(\v2\x16.cellshift.v1.JobLeaseR\x05lease\"\x1a\n" +
 	"\x18PrepareSequencesResponse\"B\n" +
@@ -3301,12 +3412,13 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\x13BOTTLENECK_MAX_RATE\x10\x01\x12\x1a\n" +
 	"\x16BOTTLENECK_MAX_STREAMS\x10\x02\x12 \n" +
 	"\x1cBOTTLENECK_NEIGHBOUR_LATENCY\x10\x03\x12\x1a\n" +
-	"\x16BOTTLENECK_STANDBY_LAG\x10\x042\xa4\t\n" +
+	"\x16BOTTLENECK_STANDBY_LAG\x10\x042\xfe\t\n" +
 	"\vWorkService\x12N\n" +
 	"\tWatchJobs\x12\x1e.cellshift.v1.WatchJobsRequest\x1a\x1f.cellshift.v1.WatchJobsResponse0\x01\x12L\n" +
 	"\tHeartbeat\x12\x1e.cellshift.v1.HeartbeatRequest\x1a\x1f.cellshift.v1.HeartbeatResponse\x12I\n" +
 	"\bSetPhase\x12\x1d.cellshift.v1.SetPhaseRequest\x1a\x1e.cellshift.v1.SetPhaseResponse\x12L\n" +
-	"\tFinishJob\x12\x1e.cellshift.v1.FinishJobRequest\x1a\x1f.cellshift.v1.FinishJobResponse\x12a\n" +
+	"\tFinishJob\x12\x1e.cellshift.v1.FinishJobRequest\x1a\x1f.cellshift.v1.FinishJobResponse\x12X\n" +
+	"\rCheckCapacity\x12\".cellshift.v1.CheckCapacityRequest\x1a#.cellshift.v1.CheckCapacityResponse\x12a\n" +
 	"\x10PrepareSequences\x12%.cellshift.v1.PrepareSequencesRequest\x1a&.cellshift.v1.PrepareSequencesResponse\x12R\n" +
 	"\vCheckLogins\x12 .cellshift.v1.CheckLoginsRequest\x1a!.cellshift.v1.CheckLoginsResponse\x12m\n" +
 	"\x14HoldLongTransactions\x12).cellshift.v1.HoldLongTransactionsRequest\x1a*.cellshift.v1.HoldLongTransactionsResponse\x12^\n" +
@@ -3330,7 +3442,7 @@ func file_cellshift_v1_work_proto_rawDescGZIP() []byte {
 }
 
 var file_cellshift_v1_work_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_cellshift_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_cellshift_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_cellshift_v1_work_proto_goTypes = []any{
 	(Phase)(0),                           // 0: cellshift.v1.Phase
 	(CollisionPolicy)(0),                 // 1: cellshift.v1.CollisionPolicy
@@ -3364,28 +3476,30 @@ var file_cellshift_v1_work_proto_goTypes = []any{
 	(*WarmTargetCacheResponse)(nil),      // 29: cellshift.v1.WarmTargetCacheResponse
 	(*FinishJobRequest)(nil),             // 30: cellshift.v1.FinishJobRequest
 	(*FinishJobResponse)(nil),            // 31: cellshift.v1.FinishJobResponse
-	(*PrepareSequencesRequest)(nil),      // 32: cellshift.v1.PrepareSequencesRequest
-	(*PrepareSequencesResponse)(nil),     // 33: cellshift.v1.PrepareSequencesResponse
-	(*CheckLoginsRequest)(nil),           // 34: cellshift.v1.CheckLoginsRequest
-	(*CheckLoginsResponse)(nil),          // 35: cellshift.v1.CheckLoginsResponse
-	(*PrepareCutoverRequest)(nil),        // 36: cellshift.v1.PrepareCutoverRequest
-	(*PrepareCutoverResponse)(nil),       // 37: cellshift.v1.PrepareCutoverResponse
-	(*DecideCutoverRequest)(nil),         // 38: cellshift.v1.DecideCutoverRequest
-	(*DecideCutoverResponse)(nil),        // 39: cellshift.v1.DecideCutoverResponse
-	(*CompleteCutoverRequest)(nil),       // 40: cellshift.v1.CompleteCutoverRequest
-	(*CompleteCutoverResponse)(nil),      // 41: cellshift.v1.CompleteCutoverResponse
-	(*FinishCopyAuditRequest)(nil),       // 42: cellshift.v1.FinishCopyAuditRequest
-	(*FinishCopyAuditResponse)(nil),      // 43: cellshift.v1.FinishCopyAuditResponse
-	(*ReportLostLedgerRequest)(nil),      // 44: cellshift.v1.ReportLostLedgerRequest
-	(*ReportLostLedgerResponse)(nil),     // 45: cellshift.v1.ReportLostLedgerResponse
-	(*timestamppb.Timestamp)(nil),        // 46: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),          // 47: google.protobuf.Duration
-	(*CellLatency)(nil),                  // 48: cellshift.v1.CellLatency
-	(*LongTransactionHold)(nil),          // 49: cellshift.v1.LongTransactionHold
-	(*CacheWarming)(nil),                 // 50: cellshift.v1.CacheWarming
+	(*CheckCapacityRequest)(nil),         // 32: cellshift.v1.CheckCapacityRequest
+	(*CheckCapacityResponse)(nil),        // 33: cellshift.v1.CheckCapacityResponse
+	(*PrepareSequencesRequest)(nil),      // 34: cellshift.v1.PrepareSequencesRequest
+	(*PrepareSequencesResponse)(nil),     // 35: cellshift.v1.PrepareSequencesResponse
+	(*CheckLoginsRequest)(nil),           // 36: cellshift.v1.CheckLoginsRequest
+	(*CheckLoginsResponse)(nil),          // 37: cellshift.v1.CheckLoginsResponse
+	(*PrepareCutoverRequest)(nil),        // 38: cellshift.v1.PrepareCutoverRequest
+	(*PrepareCutoverResponse)(nil),       // 39: cellshift.v1.PrepareCutoverResponse
+	(*DecideCutoverRequest)(nil),         // 40: cellshift.v1.DecideCutoverRequest
+	(*DecideCutoverResponse)(nil),        // 41: cellshift.v1.DecideCutoverResponse
+	(*CompleteCutoverRequest)(nil),       // 42: cellshift.v1.CompleteCutoverRequest
+	(*CompleteCutoverResponse)(nil),      // 43: cellshift.v1.CompleteCutoverResponse
+	(*FinishCopyAuditRequest)(nil),       // 44: cellshift.v1.FinishCopyAuditRequest
+	(*FinishCopyAuditResponse)(nil),      // 45: cellshift.v1.FinishCopyAuditResponse
+	(*ReportLostLedgerRequest)(nil),      // 46: cellshift.v1.ReportLostLedgerRequest
+	(*ReportLostLedgerResponse)(nil),     // 47: cellshift.v1.ReportLostLedgerResponse
+	(*timestamppb.Timestamp)(nil),        // 48: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),          // 49: google.protobuf.Duration
+	(*CellLatency)(nil),                  // 50: cellshift.v1.CellLatency
+	(*LongTransactionHold)(nil),          // 51: cellshift.v1.LongTransactionHold
+	(*CacheWarming)(nil),                 // 52: cellshift.v1.CacheWarming
 }
 var file_cellshift_v1_work_proto_depIdxs = []int32{
-	46, // 0: cellshift.v1.Limits.deadline:type_name -> google.protobuf.Timestamp
+	48, // 0: cellshift.v1.Limits.deadline:type_name -> google.protobuf.Timestamp
 	4,  // 1: cellshift.v1.Job.source:type_name -> cellshift.v1.CellAccess
 	4,  // 2: cellshift.v1.Job.target:type_name -> cellshift.v1.CellAccess
 	5,  // 3: cellshift.v1.Job.limits:type_name -> cellshift.v1.Limits
@@ -3395,7 +3509,7 @@ var file_cellshift_v1_work_proto_depIdxs = []int32{
 	0,  // 7: cellshift.v1.Replication.phase:type_name -> cellshift.v1.Phase
 	1,  // 8: cellshift.v1.Replication.on_collision:type_name -> cellshift.v1.CollisionPolicy
 	8,  // 9: cellshift.v1.Replication.copy_audit:type_name -> cellshift.v1.CopyAudit
-	47, // 10: cellshift.v1.Replication.max_pause:type_name -> google.protobuf.Duration
+	49, // 10: cellshift.v1.Replication.max_pause:type_name -> google.protobuf.Duration
 	2,  // 11: cellshift.v1.CopyAudit.state:type_name -> cellshift.v1.CopyAuditState
 	9,  // 12: cellshift.v1.CopyAudit.restoration:type_name -> cellshift.v1.Restoration
 	1,  // 13: cellshift.v1.Planning.on_collision:type_name -> cellshift.v1.CollisionPolicy
@@ -3406,58 +3520,63 @@ var file_cellshift_v1_work_proto_depIdxs = []int32{
 	16, // 18: cellshift.v1.Plan.tables:type_name -> cellshift.v1.TableSize
 	6,  // 19: cellshift.v1.WatchJobsResponse.jobs:type_name -> cellshift.v1.Job
 	14, // 20: cellshift.v1.HeartbeatRequest.progress:type_name -> cellshift.v1.Progress
-	48, // 21: cellshift.v1.HeartbeatResponse.latencies:type_name -> cellshift.v1.CellLatency
+	50, // 21: cellshift.v1.HeartbeatResponse.latencies:type_name -> cellshift.v1.CellLatency
 	23, // 22: cellshift.v1.SetPhaseRequest.lease:type_name -> cellshift.v1.JobLease
 	0,  // 23: cellshift.v1.SetPhaseRequest.phase:type_name -> cellshift.v1.Phase
 	23, // 24: cellshift.v1.HoldLongTransactionsRequest.lease:type_name -> cellshift.v1.JobLease
-	49, // 25: cellshift.v1.HoldLongTransactionsRequest.hold:type_name -> cellshift.v1.LongTransactionHold
+	51, // 25: cellshift.v1.HoldLongTransactionsRequest.hold:type_name -> cellshift.v1.LongTransactionHold
 	23, // 26: cellshift.v1.WarmTargetCacheRequest.lease:type_name -> cellshift.v1.JobLease
-	50, // 27: cellshift.v1.WarmTargetCacheRequest.warming:type_name -> cellshift.v1.CacheWarming
+	52, // 27: cellshift.v1.WarmTargetCacheRequest.warming:type_name -> cellshift.v1.CacheWarming
 	23, // 28: cellshift.v1.FinishJobRequest.lease:type_name -> cellshift.v1.JobLease
 	17, // 29: cellshift.v1.FinishJobRequest.plan:type_name -> cellshift.v1.Plan
 	14, // 30: cellshift.v1.FinishJobRequest.progress:type_name -> cellshift.v1.Progress
-	23, // 31: cellshift.v1.PrepareSequencesRequest.lease:type_name -> cellshift.v1.JobLease
-	23, // 32: cellshift.v1.CheckLoginsRequest.lease:type_name -> cellshift.v1.JobLease
-	23, // 33: cellshift.v1.PrepareCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	14, // 34: cellshift.v1.PrepareCutoverRequest.progress:type_name -> cellshift.v1.Progress
-	47, // 35: cellshift.v1.PrepareCutoverRequest.pause_timeout:type_name -> google.protobuf.Duration
-	23, // 36: cellshift.v1.DecideCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	23, // 37: cellshift.v1.CompleteCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	18, // 38: cellshift.v1.CompleteCutoverRequest.timeline:type_name -> cellshift.v1.CutoverTimeline
-	23, // 39: cellshift.v1.FinishCopyAuditRequest.lease:type_name -> cellshift.v1.JobLease
-	8,  // 40: cellshift.v1.FinishCopyAuditRequest.result:type_name -> cellshift.v1.CopyAudit
-	23, // 41: cellshift.v1.ReportLostLedgerRequest.lease:type_name -> cellshift.v1.JobLease
-	19, // 42: cellshift.v1.WorkService.WatchJobs:input_type -> cellshift.v1.WatchJobsRequest
-	21, // 43: cellshift.v1.WorkService.Heartbeat:input_type -> cellshift.v1.HeartbeatRequest
-	24, // 44: cellshift.v1.WorkService.SetPhase:input_type -> cellshift.v1.SetPhaseRequest
-	30, // 45: cellshift.v1.WorkService.FinishJob:input_type -> cellshift.v1.FinishJobRequest
-	32, // 46: cellshift.v1.WorkService.PrepareSequences:input_type -> cellshift.v1.PrepareSequencesRequest
-	34, // 47: cellshift.v1.WorkService.CheckLogins:input_type -> cellshift.v1.CheckLoginsRequest
-	26, // 48: cellshift.v1.WorkService.HoldLongTransactions:input_type -> cellshift.v1.HoldLongTransactionsRequest
-	28, // 49: cellshift.v1.WorkService.WarmTargetCache:input_type -> cellshift.v1.WarmTargetCacheRequest
-	36, // 50: cellshift.v1.WorkService.PrepareCutover:input_type -> cellshift.v1.PrepareCutoverRequest
-	38, // 51: cellshift.v1.WorkService.DecideCutover:input_type -> cellshift.v1.DecideCutoverRequest
-	40, // 52: cellshift.v1.WorkService.CompleteCutover:input_type -> cellshift.v1.CompleteCutoverRequest
-	42, // 53: cellshift.v1.WorkService.FinishCopyAudit:input_type -> cellshift.v1.FinishCopyAuditRequest
-	44, // 54: cellshift.v1.WorkService.ReportLostLedger:input_type -> cellshift.v1.ReportLostLedgerRequest
-	20, // 55: cellshift.v1.WorkService.WatchJobs:output_type -> cellshift.v1.WatchJobsResponse
-	22, // 56: cellshift.v1.WorkService.Heartbeat:output_type -> cellshift.v1.HeartbeatResponse
-	25, // 57: cellshift.v1.WorkService.SetPhase:output_type -> cellshift.v1.SetPhaseResponse
-	31, // 58: cellshift.v1.WorkService.FinishJob:output_type -> cellshift.v1.FinishJobResponse
-	33, // 59: cellshift.v1.WorkService.PrepareSequences:output_type -> cellshift.v1.PrepareSequencesResponse
-	35, // 60: cellshift.v1.WorkService.CheckLogins:output_type -> cellshift.v1.CheckLoginsResponse
-	27, // 61: cellshift.v1.WorkService.HoldLongTransactions:output_type -> cellshift.v1.HoldLongTransactionsResponse
-	29, // 62: cellshift.v1.WorkService.WarmTargetCache:output_type -> cellshift.v1.WarmTargetCacheResponse
-	37, // 63: cellshift.v1.WorkService.PrepareCutover:output_type -> cellshift.v1.PrepareCutoverResponse
-	39, // 64: cellshift.v1.WorkService.DecideCutover:output_type -> cellshift.v1.DecideCutoverResponse
-	41, // 65: cellshift.v1.WorkService.CompleteCutover:output_type -> cellshift.v1.CompleteCutoverResponse
-	43, // 66: cellshift.v1.WorkService.FinishCopyAudit:output_type -> cellshift.v1.FinishCopyAuditResponse
-	45, // 67: cellshift.v1.WorkService.ReportLostLedger:output_type -> cellshift.v1.ReportLostLedgerResponse
-	55, // [55:68] is the sub-list for method output_type
-	42, // [42:55] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	23, // 31: cellshift.v1.CheckCapacityRequest.lease:type_name -> cellshift.v1.JobLease
+	17, // 32: cellshift.v1.CheckCapacityRequest.plan:type_name -> cellshift.v1.Plan
+	15, // 33: cellshift.v1.CheckCapacityResponse.problems:type_name -> cellshift.v1.Problem
+	23, // 34: cellshift.v1.PrepareSequencesRequest.lease:type_name -> cellshift.v1.JobLease
+	23, // 35: cellshift.v1.CheckLoginsRequest.lease:type_name -> cellshift.v1.JobLease
+	23, // 36: cellshift.v1.PrepareCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	14, // 37: cellshift.v1.PrepareCutoverRequest.progress:type_name -> cellshift.v1.Progress
+	49, // 38: cellshift.v1.PrepareCutoverRequest.pause_timeout:type_name -> google.protobuf.Duration
+	23, // 39: cellshift.v1.DecideCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	23, // 40: cellshift.v1.CompleteCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	18, // 41: cellshift.v1.CompleteCutoverRequest.timeline:type_name -> cellshift.v1.CutoverTimeline
+	23, // 42: cellshift.v1.FinishCopyAuditRequest.lease:type_name -> cellshift.v1.JobLease
+	8,  // 43: cellshift.v1.FinishCopyAuditRequest.result:type_name -> cellshift.v1.CopyAudit
+	23, // 44: cellshift.v1.ReportLostLedgerRequest.lease:type_name -> cellshift.v1.JobLease
+	19, // 45: cellshift.v1.WorkService.WatchJobs:input_type -> cellshift.v1.WatchJobsRequest
+	21, // 46: cellshift.v1.WorkService.Heartbeat:input_type -> cellshift.v1.HeartbeatRequest
+	24, // 47: cellshift.v1.WorkService.SetPhase:input_type -> cellshift.v1.SetPhaseRequest
+	30, // 48: cellshift.v1.WorkService.FinishJob:input_type -> cellshift.v1.FinishJobRequest
+	32, // 49: cellshift.v1.WorkService.CheckCapacity:input_type -> cellshift.v1.CheckCapacityRequest
+	34, // 50: cellshift.v1.WorkService.PrepareSequences:input_type -> cellshift.v1.PrepareSequencesRequest
+	36, // 51: cellshift.v1.WorkService.CheckLogins:input_type -> cellshift.v1.CheckLoginsRequest
+	26, // 52: cellshift.v1.WorkService.HoldLongTransactions:input_type -> cellshift.v1.HoldLongTransactionsRequest
+	28, // 53: cellshift.v1.WorkService.WarmTargetCache:input_type -> cellshift.v1.WarmTargetCacheRequest
+	38, // 54: cellshift.v1.WorkService.PrepareCutover:input_type -> cellshift.v1.PrepareCutoverRequest
+	40, // 55: cellshift.v1.WorkService.DecideCutover:input_type -> cellshift.v1.DecideCutoverRequest
+	42, // 56: cellshift.v1.WorkService.CompleteCutover:input_type -> cellshift.v1.CompleteCutoverRequest
+	44, // 57: cellshift.v1.WorkService.FinishCopyAudit:input_type -> cellshift.v1.FinishCopyAuditRequest
+	46, // 58: cellshift.v1.WorkService.ReportLostLedger:input_type -> cellshift.v1.ReportLostLedgerRequest
+	20, // 59: cellshift.v1.WorkService.WatchJobs:output_type -> cellshift.v1.WatchJobsResponse
+	22, // 60: cellshift.v1.WorkService.Heartbeat:output_type -> cellshift.v1.HeartbeatResponse
+	25, // 61: cellshift.v1.WorkService.SetPhase:output_type -> cellshift.v1.SetPhaseResponse
+	31, // 62: cellshift.v1.WorkService.FinishJob:output_type -> cellshift.v1.FinishJobResponse
+	33, // 63: cellshift.v1.WorkService.CheckCapacity:output_type -> cellshift.v1.CheckCapacityResponse
+	35, // 64: cellshift.v1.WorkService.PrepareSequences:output_type -> cellshift.v1.PrepareSequencesResponse
+	37, // 65: cellshift.v1.WorkService.CheckLogins:output_type -> cellshift.v1.CheckLoginsResponse
+	27, // 66: cellshift.v1.WorkService.HoldLongTransactions:output_type -> cellshift.v1.HoldLongTransactionsResponse
+	29, // 67: cellshift.v1.WorkService.WarmTargetCache:output_type -> cellshift.v1.WarmTargetCacheResponse
+	39, // 68: cellshift.v1.WorkService.PrepareCutover:output_type -> cellshift.v1.PrepareCutoverResponse
+	41, // 69: cellshift.v1.WorkService.DecideCutover:output_type -> cellshift.v1.DecideCutoverResponse
+	43, // 70: cellshift.v1.WorkService.CompleteCutover:output_type -> cellshift.v1.CompleteCutoverResponse
+	45, // 71: cellshift.v1.WorkService.FinishCopyAudit:output_type -> cellshift.v1.FinishCopyAuditResponse
+	47, // 72: cellshift.v1.WorkService.ReportLostLedger:output_type -> cellshift.v1.ReportLostLedgerResponse
+	59, // [59:73] is the sub-list for method output_type
+	45, // [45:59] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_v1_work_proto_init() }
@@ -3477,7 +3596,7 @@ func file_cellshift_v1_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellshift_v1_work_proto_rawDesc), len(file_cellshift_v1_work_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   42,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

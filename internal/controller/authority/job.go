@@ -80,6 +80,21 @@ func (t Tenant) RejectJob(jobID, cause string, isFinal bool) {
 	}
 }
 
+// IsLoadingTarget reports whether a move is still copying, or building indexes, on a target that has no old copy.
+func (t Tenant) IsLoadingTarget() bool {
+	job := t.GetJob()
+	return job.GetKind() == authorityv1.JobKind_JOB_KIND_FORWARD && t.Cutover == nil && !slices.Contains(t.GetRetainedCells(), job.GetTarget()) &&
+		(job.GetPhase() == cellshiftv1.Phase_PHASE_COPYING || job.GetPhase() == cellshiftv1.Phase_PHASE_VERIFYING)
+}
+
+// FailLoad fails the move of job jobID if IsLoadingTarget.
+func (t Tenant) FailLoad(jobID, cause string) {
+	if t.GetJob().GetId() == jobID && t.IsLoadingTarget() {
+		t.Move.Error = cause
+		t.endMove(true)
+	}
+}
+
 // AssignJob leases the job to mover under a new generation, or revokes the lease if mover is nil.
 // It does nothing unless the job equals expected, or while an attempt is not completed.
 func (t Tenant) AssignJob(expected *authorityv1.Job, mover *authorityv1.MoverId, lastProgress *cellshiftv1.Progress) {

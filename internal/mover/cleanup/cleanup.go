@@ -167,8 +167,8 @@ func (purge Purge) deleteLevel(ctx context.Context, level []*tenancy.Table) erro
 func (purge Purge) runDelete(ctx context.Context, table *tenancy.Table, getDeleteSQL func(resultSQL string) string) (rowCount int64, err error) {
 	failpoint.Reach("cleanup/before-delete")
 	err = transfer.UseLease(ctx, purge.Pool, purge.Lease, func(conn *pgx.Conn) error {
-		// The durable commit that ends the import flushes this one.
-		if _, err := conn.Exec(ctx, "SET LOCAL synchronous_commit = off"); err != nil {
+		// The durable commit that ends the import flushes this one. ReclaimSpace needs the count of dead rows at once.
+		if _, err := conn.Exec(ctx, "SET LOCAL synchronous_commit = off; SELECT pg_stat_force_next_flush()"); err != nil {
 			return err
 		}
 		var violations []closure.Violation

@@ -90,6 +90,13 @@ func (replication *Replication) Run(ctx context.Context, specification *cellshif
 		if err != nil {
 			return err
 		}
+		reserve, err := run.createReserve(ctx)
+		if err != nil {
+			return err
+		}
+		if reserve != nil {
+			group.Go(func() error { return run.holdReserve(ctx, reserve) })
+		}
 		group.Go(func() error {
 			run.prepareSequencesEarly(ctx)
 			return nil

@@ -111,13 +111,17 @@ func (run *run) checkCells(ctx context.Context) error {
 		run.Status.SetWaitingFor("")
 		request := cells.NewPreflightRequest(run.Lease.Tenant, source, target, specification.GetOnCollision())
 		request.Throttle, request.Job = run.throttle, run.getRemapJob()
+		request.EstimatesSpace = specification.GetChecksCapacity()
 		plan, err := preflight.Run(ctx, request)
+		if err == nil && request.EstimatesSpace {
+			err = run.checkCapacity(ctx, plan)
+		}
 		if err != nil {
 			return fmt.Errorf("preflight: %w", err)
 		}
 		if err := preflight.GetBlockingError(plan); err != nil {
 			if preflight.IsBlockedOnlyByFence(plan) {
-				return err
+				return &transfer.BlockedError{Cause: err}
 			}
 			return fmt.Errorf("%w: %w", transfer.ErrUnmovable, err)
 		}
@@ -127,7 +131,7 @@ func (run *run) checkCells(ctx context.Context) error {
 		return nil // Preflight includes the checks below.
 	}
 	if differences := tenancy.CompareSchemas(source.Catalog.Schema, target.Catalog.Schema); len(differences) > 0 {
-		return fmt.Errorf("the cells' schemas must become equal: %s", differences[0])
+		return &transfer.BlockedError{Cause: fmt.Errorf("the cells' schemas must become equal: %s", differences[0])}
 	}
 	var group errgroup.Group
 	for _, endpoint := range []*cells.Endpoint{source, target} {
@@ -142,7 +146,10 @@ func (run *run) checkCells(ctx context.Context) error {
 			return nil
 		})
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return &transfer.BlockedError{Cause: err}
+	}
+	return nil
 }
 
 // getSignature covers every event that can change a table's rows, or the meaning of its

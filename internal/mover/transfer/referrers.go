@@ -111,6 +111,9 @@ func (side Side) GetReferrerCheckSQL() string {
 	return "DO " + pg.QuoteLiteral("#variable_conflict use_column\nDECLARE cellshift_sample text; BEGIN "+block.String()+" END") + ";"
 }
 
+// IsReferrerError reports whether a statement of GetReferrerCheckSQL has failed.
+func IsReferrerError(err error) bool { return pg.HasCode(err, "CS050") }
+
 // getReferrerSearchSQL returns PL/pgSQL statements that raise an error if a resident references a row of the query goneSQL.
 func (side Side) getReferrerSearchSQL(reference *tenancy.Reference, goneSQL string) string {
 	prefix := fmt.Sprintf("%s: the tenant has deleted a row whose copy is referenced by a row that is not the tenant's, such as (%s)=(",

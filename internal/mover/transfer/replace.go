@@ -24,6 +24,13 @@ import (
 // another tenant's row.
 var ErrUnmovable = errors.New("the tenant cannot be moved")
 
+// BlockedError means that a job waits, for any time, for a change that the operator has begun, such as a migration that has reached only one cell.
+type BlockedError struct{ Cause error }
+
+func (err *BlockedError) Error() string { return err.Cause.Error() }
+
+func (err *BlockedError) Unwrap() error { return err.Cause }
+
 // Applier writes one tenant's rows to the target. It is safe for concurrent use.
 type Applier struct {
 	Catalog        *Catalog

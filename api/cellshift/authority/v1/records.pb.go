@@ -530,8 +530,10 @@ type Job struct {
 	LoginCheck          string                  `protobuf:"bytes,20,opt,name=login_check,json=loginCheck,proto3" json:"login_check,omitempty"`
 	LongTransactionHold *v1.LongTransactionHold `protobuf:"bytes,30,opt,name=long_transaction_hold,json=longTransactionHold,proto3" json:"long_transaction_hold,omitempty"`
 	CacheWarming        *v1.CacheWarming        `protobuf:"bytes,50,opt,name=cache_warming,json=cacheWarming,proto3" json:"cache_warming,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Plan.target_peak_wal_bytes, if the move has checked the target's capacity.
+	TargetPeakWalBytes int64 `protobuf:"varint,71,opt,name=target_peak_wal_bytes,json=targetPeakWalBytes,proto3" json:"target_peak_wal_bytes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -681,6 +683,13 @@ func (x *Job) GetCacheWarming() *v1.CacheWarming {
 		return x.CacheWarming
 	}
 	return nil
+}
+
+func (x *Job) GetTargetPeakWalBytes() int64 {
+	if x != nil {
+		return x.TargetPeakWalBytes
+	}
+	return 0
 }
 
 type Cutover struct {
@@ -1986,7 +1995,7 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"is_deleted\x182 \x01(\bR\tisDeleted\"?\n" +
 	"\aMoverId\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\tR\vincarnation\"\x91\x05\n" +
+	"\vincarnation\x18\x02 \x01(\tR\vincarnation\"\xc4\x05\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x123\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1f.cellshift.authority.v1.JobKindR\x04kind\x12\x16\n" +
@@ -2010,7 +2019,8 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"\vlogin_check\x18\x14 \x01(\tR\n" +
 	"loginCheck\x12U\n" +
 	"\x15long_transaction_hold\x18\x1e \x01(\v2!.cellshift.v1.LongTransactionHoldR\x13longTransactionHold\x12?\n" +
-	"\rcache_warming\x182 \x01(\v2\x1a.cellshift.v1.CacheWarmingR\fcacheWarming\"\xeb\x01\n" +
+	"\rcache_warming\x182 \x01(\v2\x1a.cellshift.v1.CacheWarmingR\fcacheWarming\x121\n" +
+	"\x15target_peak_wal_bytes\x18G \x01(\x03R\x12targetPeakWalBytes\"\xeb\x01\n" +
 	"\aCutover\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x03R\aattempt\x12<\n" +
 	"\bdecision\x18\x02 \x01(\x0e2 .cellshift.authority.v1.DecisionR\bdecision\x12\x18\n" +

@@ -41,6 +41,9 @@ const (
 	WorkServiceSetPhaseProcedure = "/cellshift.v1.WorkService/SetPhase"
 	// WorkServiceFinishJobProcedure is the fully-qualified name of the WorkService's FinishJob RPC.
 	WorkServiceFinishJobProcedure = "/cellshift.v1.WorkService/FinishJob"
+	// WorkServiceCheckCapacityProcedure is the fully-qualified name of the WorkService's CheckCapacity
+	// RPC.
+	WorkServiceCheckCapacityProcedure = "/cellshift.v1.WorkService/CheckCapacity"
 	// WorkServicePrepareSequencesProcedure is the fully-qualified name of the WorkService's
 	// PrepareSequences RPC.
 	WorkServicePrepareSequencesProcedure = "/cellshift.v1.WorkService/PrepareSequences"
@@ -79,6 +82,8 @@ type WorkServiceClient interface {
 	SetPhase(context.Context, *v1.SetPhaseRequest) (*v1.SetPhaseResponse, error)
 	// FinishJob ends a job. A replication job finishes this way only with an error.
 	FinishJob(context.Context, *v1.FinishJobRequest) (*v1.FinishJobResponse, error)
+	// CheckCapacity compares what a move needs with its target's declared capacity.
+	CheckCapacity(context.Context, *v1.CheckCapacityRequest) (*v1.CheckCapacityResponse, error)
 	// PrepareSequences makes the target's sequences continue above the tenant's IDs.
 	PrepareSequences(context.Context, *v1.PrepareSequencesRequest) (*v1.PrepareSequencesResponse, error)
 	// CheckLogins makes the routers log in to the target, and waits for their results.
@@ -132,6 +137,12 @@ func NewWorkServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+WorkServiceFinishJobProcedure,
 			connect.WithSchema(workServiceMethods.ByName("FinishJob")),
+			connect.WithClientOptions(opts...),
+		),
+		checkCapacity: connect.NewClient[v1.CheckCapacityRequest, v1.CheckCapacityResponse](
+			httpClient,
+			baseURL+WorkServiceCheckCapacityProcedure,
+			connect.WithSchema(workServiceMethods.ByName("CheckCapacity")),
 			connect.WithClientOptions(opts...),
 		),
 		prepareSequences: connect.NewClient[v1.PrepareSequencesRequest, v1.PrepareSequencesResponse](
@@ -197,6 +208,7 @@ type workServiceClient struct {
 	heartbeat            *connect.Client[v1.HeartbeatRequest, v1.HeartbeatResponse]
 	setPhase             *connect.Client[v1.SetPhaseRequest, v1.SetPhaseResponse]
 	finishJob            *connect.Client[v1.FinishJobRequest, v1.FinishJobResponse]
+	checkCapacity        *connect.Client[v1.CheckCapacityRequest, v1.CheckCapacityResponse]
 	prepareSequences     *connect.Client[v1.PrepareSequencesRequest, v1.PrepareSequencesResponse]
 	checkLogins          *connect.Client[v1.CheckLoginsRequest, v1.CheckLoginsResponse]
 	holdLongTransactions *connect.Client[v1.HoldLongTransactionsRequest, v1.HoldLongTransactionsResponse]
@@ -234,6 +246,15 @@ func (c *workServiceClient) SetPhase(ctx context.Context, req *v1.SetPhaseReques
 // FinishJob calls cellshift.v1.WorkService.FinishJob.
 func (c *workServiceClient) FinishJob(ctx context.Context, req *v1.FinishJobRequest) (*v1.FinishJobResponse, error) {
 	response, err := c.finishJob.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CheckCapacity calls cellshift.v1.WorkService.CheckCapacity.
+func (c *workServiceClient) CheckCapacity(ctx context.Context, req *v1.CheckCapacityRequest) (*v1.CheckCapacityResponse, error) {
+	response, err := c.checkCapacity.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -331,6 +352,8 @@ type WorkServiceHandler interface {
 	SetPhase(context.Context, *v1.SetPhaseRequest) (*v1.SetPhaseResponse, error)
 	// FinishJob ends a job. A replication job finishes this way only with an error.
 	FinishJob(context.Context, *v1.FinishJobRequest) (*v1.FinishJobResponse, error)
+	// CheckCapacity compares what a move needs with its target's declared capacity.
+	CheckCapacity(context.Context, *v1.CheckCapacityRequest) (*v1.CheckCapacityResponse, error)
 	// PrepareSequences makes the target's sequences continue above the tenant's IDs.
 	PrepareSequences(context.Context, *v1.PrepareSequencesRequest) (*v1.PrepareSequencesResponse, error)
 	// CheckLogins makes the routers log in to the target, and waits for their results.
@@ -380,6 +403,12 @@ func NewWorkServiceHandler(svc WorkServiceHandler, opts ...connect.HandlerOption
 		WorkServiceFinishJobProcedure,
 		svc.FinishJob,
 		connect.WithSchema(workServiceMethods.ByName("FinishJob")),
+		connect.WithHandlerOptions(opts...),
+	)
+	workServiceCheckCapacityHandler := connect.NewUnaryHandlerSimple(
+		WorkServiceCheckCapacityProcedure,
+		svc.CheckCapacity,
+		connect.WithSchema(workServiceMethods.ByName("CheckCapacity")),
 		connect.WithHandlerOptions(opts...),
 	)
 	workServicePrepareSequencesHandler := connect.NewUnaryHandlerSimple(
@@ -446,6 +475,8 @@ func NewWorkServiceHandler(svc WorkServiceHandler, opts ...connect.HandlerOption
 			workServiceSetPhaseHandler.ServeHTTP(w, r)
 		case WorkServiceFinishJobProcedure:
 			workServiceFinishJobHandler.ServeHTTP(w, r)
+		case WorkServiceCheckCapacityProcedure:
+			workServiceCheckCapacityHandler.ServeHTTP(w, r)
 		case WorkServicePrepareSequencesProcedure:
 			workServicePrepareSequencesHandler.ServeHTTP(w, r)
 		case WorkServiceCheckLoginsProcedure:
@@ -487,6 +518,10 @@ func (UnimplementedWorkServiceHandler) SetPhase(context.Context, *v1.SetPhaseReq
 
 func (UnimplementedWorkServiceHandler) FinishJob(context.Context, *v1.FinishJobRequest) (*v1.FinishJobResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.WorkService.FinishJob is not implemented"))
+}
+
+func (UnimplementedWorkServiceHandler) CheckCapacity(context.Context, *v1.CheckCapacityRequest) (*v1.CheckCapacityResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.WorkService.CheckCapacity is not implemented"))
 }
 
 func (UnimplementedWorkServiceHandler) PrepareSequences(context.Context, *v1.PrepareSequencesRequest) (*v1.PrepareSequencesResponse, error) {

@@ -1,0 +1,99 @@
+package replicate
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/sliceutil"
+)
+
+// PostgreSQL does not report free space, and on a full disk it cannot even vacuum the deleted rows of a failed move. So a move holds
+// a reserve: a temporary table in each of the target's tablespaces that it writes to. The server frees it when the run ends, or crashes.
+const (
+	maxReserveBytes = 64 << 20
+	minReserveBytes = 1 << 20
+	// reserveDivisor is the ratio of the tenant's bytes to the reserve.
+	reserveDivisor = 16
+	// reserveFreezeInterval keeps the reserve, which autovacuum cannot process, from holding back the database's oldest transaction ID.
+	reserveFreezeInterval = 10 * time.Minute
+)
+
+// reserveTablespacesSQL lists the tablespaces of the tables $1, their partitions and their indexes, in which the session may create a table.
+const reserveTablespacesSQL = `
+	SELECT DISTINCT spcname::text FROM pg_class c LEFT JOIN pg_index ON indexrelid = c.oid JOIN pg_database d ON datname = current_database()
+		JOIN pg_tablespace t ON t.oid = coalesce(nullif(c.reltablespace, 0), d.dattablespace)
+	WHERE c.relkind IN ('r', 'i') AND c.oid >= 16384 AND coalesce(pg_partition_root(coalesce(indrelid, c.oid)), indrelid, c.oid) = ANY ($1::oid[])
+		AND (t.oid = d.dattablespace OR has_tablespace_privilege(t.oid, 'CREATE'))`
+
+// checkCapacity adds a problem to plan if the tenant does not fit in the declared capacity of the target.
+func (run *run) checkCapacity(ctx context.Context, plan *cellshiftv1.Plan) error {
+	response, err := run.Authority.CheckCapacity(ctx, &cellshiftv1.CheckCapacityRequest{Lease: run.JobLease, Plan: plan})
+	if err != nil {
+		return fmt.Errorf("check the capacity of %s: %w", run.target.Name, err)
+	}
+	plan.Problems = append(plan.Problems, response.GetProblems()...)
+	return nil
+}
+
+// createReserve returns the connection that holds the reserve, or nil if the move needs none.
+func (run *run) createReserve(ctx context.Context) (*pgx.Conn, error) {
+	byteCount := min(maxReserveBytes, run.GetProgress().GetBytesEstimated()/reserveDivisor)
+	if byteCount < minReserveBytes || run.phase >= cellshiftv1.Phase_PHASE_READY || run.specification.GetIsReverse() || run.specification.GetIsRevert() {
+		return nil, nil
+	}
+	conn, err := pg.Connect(ctx, run.target.DSN)
+	if err != nil {
+		return nil, err
+	}
+	rows, _ := conn.Query(ctx, reserveTablespacesSQL, sliceutil.Map(run.applier.Catalog.Owned, func(table *transfer.Table) uint32 { return table.Target.OID }))
+	tablespaces, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	for index := 0; index < len(tablespaces) && err == nil; index++ {
+		// Under this fillfactor each row takes a page. The replica role skips the application's event triggers.
+		_, err = conn.Exec(ctx, fmt.Sprintf(`SET LOCAL session_replication_role = replica;
+			CREATE TEMPORARY TABLE cellshift_reserve_%d WITH (fillfactor = 10) TABLESPACE %s AS
+			SELECT repeat('x', 600) AS filler FROM generate_series(1, %d / current_setting('block_size')::int)`, index, pg.QuoteIdentifier(tablespaces[index]), byteCount))
+	}
+	if err == nil {
+		return conn, nil
+	}
+	pg.Close(conn)
+	if pg.HasCode(err, pgerrcode.InsufficientPrivilege) {
+		run.Logger.Warn("the move holds no reserve of disk space", "error", err)
+		return nil, nil
+	}
+	return nil, fmt.Errorf("reserve %d bytes on %s: %w", byteCount, run.target.Name, err)
+}
+
+// holdReserve closes conn once the move is ready.
+func (run *run) holdReserve(ctx context.Context, conn *pgx.Conn) error {
+	defer pg.Close(conn)
+	for frozenAt := time.Now(); run.GetSpecification().GetPhase() < cellshiftv1.Phase_PHASE_READY; {
+		err := pg.Sleep(ctx, pg.KeepaliveInterval)
+		if err == nil {
+			err = conn.Ping(ctx)
+		}
+		if err == nil && time.Since(frozenAt) > reserveFreezeInterval {
+			frozenAt, err = time.Now(), freezeReserve(ctx, conn)
+		}
+		if err != nil {
+			return fmt.Errorf("hold the reserve on %s: %w", run.target.Name, err)
+		}
+	}
+	return nil
+}
+
+func freezeReserve(ctx context.Context, conn *pgx.Conn) error {
+	var statement string
+	err := conn.QueryRow(ctx, `SELECT coalesce('VACUUM FREEZE ' || string_agg(oid::regclass::text, ', '), '') FROM pg_class WHERE relnamespace = pg_my_temp_schema() AND relkind = 'r'`).Scan(&statement)
+	if err == nil {
+		_, err = conn.Exec(ctx, statement)
+	}
+	return err
+}
