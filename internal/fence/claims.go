@@ -56,8 +56,8 @@ func addClaimDigests(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema
 	return nil
 }
 
-// OutdateSnapshots marks the existing snapshots as older than tenant's import or export. Call it after the wait for
-// older writers, since a snapshot from before their commit can show a parent that they have deleted or transferred.
+// OutdateSnapshots marks the existing snapshots as older than tenant's import. Call it after the wait for
+// older writers, since a snapshot from before their commit can show a parent that they have deleted.
 func OutdateSnapshots(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey) error {
 	return wrapError("outdate snapshots", tenant, executeSQL(ctx, conn, "SET LOCAL synchronous_commit = off;"+formatCall("count_move", tenant)))
 }

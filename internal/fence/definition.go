@@ -47,6 +47,8 @@ type tableDefinition struct {
 	HasEnforcedAncestors bool `json:"has_enforced_ancestors,omitempty"`
 	// HasFallbackDescendants makes a change of any tenant's row matter to the exporting tenants.
 	HasFallbackDescendants bool `json:"has_fallback_descendants"`
+	// CanFallBack is true if a row can get its tenant from a later alternative because an ancestor is absent.
+	CanFallBack bool `json:"can_fall_back,omitempty"`
 	// OwnerForeignKeys reference a row of the same tenant, so they never cascade from a neighbour.
 	OwnerForeignKeys []string `json:"owner_foreign_keys"`
 
@@ -66,7 +68,7 @@ type expressionTemplates struct {
 	OwnerColumns string `json:"owner_columns,omitempty"`
 	// OwnerValues is an array of those columns' values. It is absent if the table has no parent.
 	OwnerValues string `json:"owner_values,omitempty"`
-	// HasUnknownOwner is true if Owner can have changed since the transaction's snapshot. It is absent if the table has no parent.
+	// HasUnknownOwner is true if Owner has read an outdated edge, or has fallen back from an absent parent. It is absent if the table has no parent.
 	HasUnknownOwner string `json:"has_unknown_owner,omitempty"`
 	IsDangling      string `json:"is_dangling"`
 	Key             string `json:"key"`
@@ -171,7 +173,7 @@ func (definition *tableDefinition) addOwner(schema *tenancy.Schema, table *tenan
 		templates.OwnerValues = compile(formatValues(ownerColumns, rowAlias))
 		templates.HasUnknownOwner = compile(formatUnknownOwner(table))
 	}
-	definition.HasFallbackDescendants = table.HasFallbackDescendants()
+	definition.HasFallbackDescendants, definition.CanFallBack = table.HasFallbackDescendants(), canFallBack(table)
 	definition.HasEnforcedAncestors = len(table.Parents) > 0 && areLinksEnforced(table)
 	definition.RootLinks = sliceutil.Map(schema.ListRootLinks(table), func(link *tenancy.ParentLink) rootLink {
 		return rootLink{link.Child.Name.Quote(), link.Column.Name, link.Parent.Name.Quote(), link.ParentColumn.Name}
@@ -190,12 +192,19 @@ func (definition *tableDefinition) addOwner(schema *tenancy.Schema, table *tenan
 	}
 }
 
-// formatUnknownOwner includes a row that has fallen back to a later alternative, whose absent parent may exist now.
 func formatUnknownOwner(table *tenancy.Table) string {
-	if areLinksEnforced(table) {
+	if !canFallBack(table) {
 		return table.GetReplacedAncestorTemplate()
 	}
-	return fmt.Sprintf("(%s OR %s AND %s IS NOT NULL)", table.GetReplacedAncestorTemplate(), table.GetDanglingTemplate(), table.GetOwnerTemplate(rowAlias))
+	return fmt.Sprintf("(cellshift.uses_transaction_snapshot() AND %s OR %s AND %s IS NOT NULL)",
+		table.GetReplacedAncestorTemplate(), table.GetDanglingTemplate(), table.GetOwnerTemplate(rowAlias))
+}
+
+// canFallBack reports whether a later alternative can apply to a row, or to one of its ancestors, because a row above that is absent.
+func canFallBack(table *tenancy.Table, descendants ...*tenancy.Table) bool {
+	return !slices.Contains(descendants, table) && slices.ContainsFunc(table.Parents, func(link *tenancy.ParentLink) bool {
+		return link.HasFallback() && (!link.Enforced || !areLinksEnforced(link.Parent)) || canFallBack(link.Parent, append(descendants, table)...)
+	})
 }
 
 // addLinks describes the keys that the children of an owned table name.
@@ -244,7 +253,7 @@ func appendAncestors(ancestors []uint32, table *tenancy.Table) []uint32 {
 }
 
 // areLinksEnforced also holds for a tree. Its rows can form a cycle without a tenant, but a tenant gets such
-// rows only by a transfer, after which its cutover waits for their writers.
+// rows only by the end of an edge, after which its cutover waits for their writers.
 func areLinksEnforced(table *tenancy.Table, descendants ...*tenancy.Table) bool {
 	return slices.Contains(descendants, table) || !slices.ContainsFunc(table.Parents, func(link *tenancy.ParentLink) bool {
 		return !link.Enforced || !areLinksEnforced(link.Parent, append(descendants, table)...)

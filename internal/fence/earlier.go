@@ -44,9 +44,10 @@ func recordEarlierTransactions(ctx context.Context, conn *pgx.Conn, lease Lease,
 }
 
 // getEarlierPredicate is true for a row of openTransactions unless a record says that it began later.
+// A prepared transaction gets another identifier when the server restarts, so no record covers it.
 func getEarlierPredicate(lease Lease, isImport bool) string {
-	return fmt.Sprintf(`NOT EXISTS (SELECT FROM cellshift.earlier_transaction
-		WHERE tenant = %s AND is_import = %t AND epoch = %d AND timeline = cellshift.get_timeline() AND identifier <> ALL (identifiers))`,
+	return fmt.Sprintf(`(pid IS NULL OR NOT EXISTS (SELECT FROM cellshift.earlier_transaction
+		WHERE tenant = %s AND is_import = %t AND epoch = %d AND timeline = cellshift.get_timeline() AND identifier <> ALL (identifiers)))`,
 		pg.QuoteLiteral(lease.Tenant), isImport, lease.Epoch)
 }
 
@@ -65,10 +66,9 @@ func listRelations(schema *tenancy.Schema, isSelected func(*tenancy.Table) bool)
 func WaitForWriters(ctx context.Context, conn *pgx.Conn, lease Lease, schema *tenancy.Schema, report func(description string)) error {
 	// A change of these tables is logged for the tenants that are exporting at that time, which an importing one was not.
 	sharedRelations := listRelations(schema, func(table *tenancy.Table) bool {
-		return table.Kind == tenancy.KindShared || table.Kind == tenancy.KindOwned && (table.HasFallbackDescendants() || !areLinksEnforced(table))
+		return table.Kind == tenancy.KindShared || table.Kind == tenancy.KindOwned && !areLinksEnforced(table)
 	})
-	return waitForTransactions(ctx, conn,
-		fmt.Sprintf("cellshift.unlogged_writer WHERE %s OR %s", getEarlierPredicate(lease, false), getWriterPredicate(sharedRelations)), report)
+	return waitForTransactions(ctx, conn, "cellshift.unlogged_writer", getEarlierPredicate(lease, false)+" OR "+getWriterPredicate(sharedRelations), report)
 }
 
 // WaitForLinkWriters returns when every transaction that may write a parent or a child without
@@ -84,8 +84,8 @@ func WaitForLinkWriters(ctx context.Context, conn *pgx.Conn, lease Lease, schema
 	if len(slices.Concat(linkTables, unenforcedTables)) == 0 {
 		return nil
 	}
-	return waitForTransactions(ctx, conn, fmt.Sprintf("%s WHERE NOT is_cellshift AND (%s AND %s OR %s)",
-		openTransactions, getEarlierPredicate(lease, true), getWriterPredicate(linkTables), getWriterPredicate(unenforcedTables)), report)
+	return waitForTransactions(ctx, conn, openTransactions, fmt.Sprintf("NOT is_cellshift AND (%s AND %s OR %s)",
+		getEarlierPredicate(lease, true), getWriterPredicate(linkTables), getWriterPredicate(unenforcedTables)), report)
 }
 
 // WaitForTenantReaders returns when every transaction that can have passed the read guard of the importing tenant
@@ -93,7 +93,7 @@ func WaitForLinkWriters(ctx context.Context, conn *pgx.Conn, lease Lease, schema
 // report is as for WaitForWriters.
 func WaitForTenantReaders(ctx context.Context, conn *pgx.Conn, lease Lease, report func(description string)) error {
 	lease.Epoch--
-	return waitForSelection(ctx, conn, fmt.Sprintf(`%s AND (%s
+	return waitForTransactions(ctx, conn, openTransactions, fmt.Sprintf(`%s AND pid IS NOT NULL AND (%s
 		OR identifier IN (SELECT virtualtransaction FROM pg_locks WHERE relation = 'cellshift.export_reader'::regclass))`,
-		applicationTransactions, getEarlierPredicate(lease, false)), openTransactions, report)
+		isApplicationSQL, getEarlierPredicate(lease, false)), report)
 }

@@ -38,18 +38,18 @@ func TestLogHasChangesOfParents(t *testing.T) {
 	t.Parallel()
 	f := newExportingFixture(t, "", "")
 	f.requireLogged("INSERT INTO note VALUES (101, 10)", "r 1 note 101", "c 1 note id 101")
-	f.requireLogged("UPDATE note SET id = 102 WHERE id = 101", "r 1 note 101", "r 1 note 102", "d 1 note id 101", "d 1 note id 102")
-	f.requireLogged("UPDATE note SET project_id = 11 WHERE id = 102", "r 1 note 102", "p 1 note id 102")
-	f.requireLogged("UPDATE project SET org_id = 2 WHERE id = 11", "r 1 project 11", "o 1 project id 11")
-	f.requireLogged("UPDATE project SET org_id = NULL WHERE id = 11")
+	f.requireLogged("UPDATE note SET id = 102 WHERE id = 101", "r 1 note 101", "r 1 note 102", "t 1 note id 101", "t 1 note id 102")
+	f.requireLogged("UPDATE note SET project_id = 11 WHERE id = 102", "r 1 note 102", "t 1 note id 102")
+	f.requireLogged("UPDATE project SET org_id = 2 WHERE id = 11", "r 1 project 11", "t 1 project id 11")
+	f.requireLogged("UPDATE project SET org_id = NULL WHERE id = 11", "t 1 project id 11")
 	f.requireLogged("UPDATE project SET org_id = 1 WHERE id = 11", "r 1 project 11", "t 1 project id 11")
 	// The cascaded note has no parent any more, and the neighbour's is logged too.
-	f.requireLogged("DELETE FROM project WHERE id = 11", "r 1 project 11", "r 1 note 102", "c 1 note id 102")
-	f.requireLogged("DELETE FROM project WHERE id = 20", "r 1 note 200", "c 1 note id 200")
+	f.requireLogged("DELETE FROM project WHERE id = 11", "r 1 project 11", "r 1 note 102", "t 1 note id 102")
+	f.requireLogged("DELETE FROM project WHERE id = 20", "r 1 note 200", "t 1 note id 200")
 	f.requireLogged("INSERT INTO attachment VALUES (3000, 300)", "r 1 attachment 3000")
 
 	f.execute(f.connectAdmin(), "SET session_replication_role = replica; DELETE FROM project WHERE id = 10")
-	require.Equal(t, []string{"r 1 project 10", "d 1 project id 10"}, f.readLog(), "replica role skips the foreign key")
+	require.Equal(t, []string{"r 1 project 10", "t 1 project id 10"}, f.readLog(), "replica role skips the foreign key")
 }
 
 func TestLogHasParentThatOneStatementReplaces(t *testing.T) {
@@ -99,7 +99,7 @@ func TestLogResolvesTreesAndAlternatives(t *testing.T) {
 		INSERT INTO folder VALUES (1, NULL, 1), (2, 1, NULL), (3, 2, NULL), (4, NULL, 2);`, `
   public.folder: {any_of: [{parent: {column: parent_id, table: public.folder}}, {column: org_id}]}`)
 	f.requireLogged("INSERT INTO folder VALUES (5, 3, NULL), (6, 4, NULL)", "r 1 folder 5")
-	f.requireLogged("UPDATE folder SET parent_id = 4 WHERE id = 3", "r 1 folder 3", "o 1 folder id 3", "d 1 folder id 3", "d 1 folder id 3")
+	f.requireLogged("UPDATE folder SET parent_id = 4 WHERE id = 3", "r 1 folder 3", "t 1 folder id 3")
 	require.NoError(t, f.freeze(1).Seal(f.ctx, "cell-2"))
 	f.requireRefused(fence.StateSealed, "INSERT INTO folder VALUES (7, 2, NULL)", "DELETE FROM folder WHERE id = 1", "UPDATE folder SET parent_id = 2 WHERE id = 6")
 	f.execute(f.app, "DELETE FROM folder WHERE id = 4")
@@ -114,10 +114,10 @@ func TestLogHasNeighboursParentOfRowThatFallsBack(t *testing.T) {
 	f.beginExport()
 	f.requireLogged(neighbourWrite)
 	f.requireLogged("INSERT INTO project VALUES (21, 2)", "c 1 project id 21")
-	f.requireLogged("UPDATE project SET id = 22 WHERE id = 21", "d 1 project id 21", "d 1 project id 22")
-	f.requireLogged("UPDATE project SET id = 21, org_id = NULL WHERE id = 22", "d 1 project id 22", "d 1 project id 21")
-	f.requireLogged("UPDATE project SET org_id = 2 WHERE id = 21", "d 1 project id 21", "d 1 project id 21")
-	f.requireLogged("ALTER TABLE project RENAME org_id TO owner_id; DELETE FROM project WHERE id = 21", "d 1 project id 21")
+	f.requireLogged("UPDATE project SET id = 22 WHERE id = 21", "t 1 project id 21", "t 1 project id 22")
+	f.requireLogged("UPDATE project SET id = 21, org_id = NULL WHERE id = 22", "t 1 project id 22", "t 1 project id 21")
+	f.requireLogged("UPDATE project SET org_id = 2 WHERE id = 21", "t 1 project id 21")
+	f.requireLogged("ALTER TABLE project RENAME org_id TO owner_id; DELETE FROM project WHERE id = 21", "t 1 project id 21")
 }
 
 // The comment loses its tenant although neither it nor any key changes.
@@ -129,7 +129,7 @@ func TestLogHasParentWhoseReferenceIsSetToNull(t *testing.T) {
 		INSERT INTO topic VALUES (1, 11); INSERT INTO comment VALUES (1, 1);`, `
   public.topic: {parent: {column: project_id, table: public.project}}
   public.comment: {parent: {column: topic_id, table: public.topic}}`)
-	f.requireLogged("DELETE FROM project WHERE id = 11", "r 1 project 11", "r 1 topic 1", "d 1 topic id 1")
+	f.requireLogged("DELETE FROM project WHERE id = 11", "r 1 project 11", "r 1 topic 1", "t 1 topic id 1")
 }
 
 func TestLogIsWrittenBySnapshotOlderThanExport(t *testing.T) {

@@ -1,9 +1,11 @@
 package fence_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cellshift/cellshift/internal/fence"
@@ -57,30 +59,24 @@ func TestSnapshotBeforeTheCommitOfAnUnloggedTransferIsLogged(t *testing.T) {
 	f.beginExport()
 	writer := f.connectApp("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT 1")
 	f.execute(f.app, "COMMIT")
-	require.NoError(t, fence.WaitForChildWriters(f.ctx, f.admin, lease, f.schema, nil))
+	require.NoError(t, fence.EndAllEdges(f.ctx, f.admin, f.schema, nil))
 	f.execute(writer, "UPDATE note SET n = 1 WHERE id = 200; COMMIT")
 	require.Contains(t, f.readLog(), "r 1 note 200")
 }
 
-// The first writer misses the transfer of project 20, and the second one misses that of note 210.
-func TestExportWaitsForEachLevelOfWriters(t *testing.T) {
+// The first writer misses the unlogged transfer of project 20. The second one misses that of note 210, whose key is therefore logged.
+func TestNewLedgerWaitsForChildWritersWhoseEdgesAreLogged(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, "INSERT INTO project VALUES (21, 2); INSERT INTO note VALUES (210, 21)", "")
+	f.startLog()
 	f.execute(f.app, "BEGIN; UPDATE project SET org_id = 1 WHERE id = 20")
 	f.beginExport()
-	first, second := f.connectApp("BEGIN; UPDATE note SET project_id = 20 WHERE id = 210"), f.connectApp("")
+	first := f.connectApp("BEGIN; UPDATE note SET project_id = 20 WHERE id = 210")
 	f.execute(f.app, "COMMIT")
-	reportCount := 0
-	require.NoError(t, fence.WaitForChildWriters(f.ctx, f.admin, lease, f.schema, func(string) {
-		reportCount++
-		if reportCount == 1 {
-			f.execute(second, "BEGIN; INSERT INTO attachment VALUES (2100, 210)")
-			f.execute(first, "COMMIT")
-		} else {
-			f.execute(second, "COMMIT")
-		}
-	}))
-	require.Equal(t, "1", f.queryText(f.admin, "SELECT count(*) FROM attachment WHERE id = 2100"))
+	f.requireWaitsFor(func(ctx context.Context, conn *pgx.Conn, report func(string)) error {
+		return fence.EndAllEdges(ctx, conn, f.schema, report)
+	}, newBlocker(first, "COMMIT"))
+	require.Equal(t, []string{"t 1 note id 210"}, f.readLog())
 }
 
 func TestOldSnapshotWithLockedAncestorsIsNotAffectedByAMove(t *testing.T) {

@@ -54,7 +54,7 @@ var (
 		"unguarded_writes",
 		"hidden_rows",
 		"guard",
-		"transfers",
+		"edges",
 		"exported_rows",
 		"owner_cache",
 		"transitions",

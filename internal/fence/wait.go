@@ -3,6 +3,7 @@ package fence
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -10,28 +11,89 @@ import (
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
 const (
 	minPollInterval = 200 * time.Microsecond
 	maxPollInterval = 100 * time.Millisecond
 
-	openTransactions     = "cellshift.open_transaction"
-	preparedTransactions = "cellshift.prepared_transaction"
-	// applicationTransactions omits Cellshift's own and pg_dump's.
-	applicationTransactions = openTransactions + " WHERE NOT is_cellshift AND (is_writer OR NOT is_dump)"
+	openTransactions = "cellshift.open_transaction"
+	// isApplicationSQL is false for the rows of cellshift.open_transaction that are Cellshift's own or pg_dump's.
+	isApplicationSQL = "NOT is_cellshift AND (is_writer OR NOT is_dump)"
 )
+
+// Transaction is an open or prepared transaction.
+type Transaction struct {
+	Identifier, Description string
+	// WrittenTables has the tables that it has begun to write, or their partition roots.
+	WrittenTables []uint32
+	// IsHeld is true if it has waited for the tenant's hold on edges. It then commits before the tenant's seal, or never.
+	IsHeld bool
+}
+
+// Wait has those of a set of transactions that had not ended at the last poll, oldest first.
+// It is valid until the server restarts.
+type Wait struct{ Remaining []Transaction }
+
+// listTransactions returns the rows of source, a view with the columns of cellshift.open_transaction, that satisfy predicate.
+func listTransactions(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey, source, predicate string, arguments ...any) ([]Transaction, error) {
+	rows, _ := conn.Query(ctx, "SELECT identifier, description, written_tables, cellshift.get_held_writer_lock($1) = ANY (advisory_keys) FROM "+
+		source+" WHERE "+predicate+" ORDER BY start_time", append([]any{tenant}, arguments...)...) // CollectRows reports the error.
+	transactions, err := pgx.CollectRows(rows, pgx.RowToStructByPos[Transaction])
+	if err != nil {
+		return nil, fmt.Errorf("list open transactions: %w", err)
+	}
+	return transactions, nil
+}
+
+// PollWaits updates waits, in at most one round trip.
+func PollWaits(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey, waits ...*Wait) error {
+	var identifiers []string
+	for _, wait := range waits {
+		identifiers = append(identifiers, sliceutil.Map(wait.Remaining, func(transaction Transaction) string { return transaction.Identifier })...)
+	}
+	if len(identifiers) == 0 {
+		return nil
+	}
+	open, err := listTransactions(ctx, conn, tenant, openTransactions, "identifier = ANY ($2)", identifiers)
+	if err != nil {
+		return err
+	}
+	for _, wait := range waits {
+		wait.Remaining = slices.DeleteFunc(slices.Clone(open), func(current Transaction) bool {
+			return !slices.ContainsFunc(wait.Remaining, func(awaited Transaction) bool { return awaited.Identifier == current.Identifier })
+		})
+	}
+	return nil
+}
+
+// waitForTransactions returns when the transactions that listTransactions finds now have ended.
+// report, which may be nil, receives the oldest remaining one before each poll.
+func waitForTransactions(ctx context.Context, conn *pgx.Conn, source, predicate string, report func(description string)) error {
+	transactions, err := listTransactions(ctx, conn, "", source, predicate)
+	if err != nil {
+		return err
+	}
+	wait := &Wait{Remaining: transactions}
+	return pollUntil(ctx, func() (bool, error) {
+		if len(wait.Remaining) > 0 && report != nil {
+			report(AddRemedy(wait.Remaining[0].Description))
+		}
+		err := PollWaits(ctx, conn, "", wait)
+		return len(wait.Remaining) == 0, err
+	})
+}
 
 // WaitForSnapshots returns when every transaction that is now open in this database has ended,
 // except Cellshift's own and pg_dump's. report is as for WaitForWriters.
 func WaitForSnapshots(ctx context.Context, conn *pgx.Conn, report func(description string)) error {
-	return waitForTransactions(ctx, conn, applicationTransactions, report)
+	return waitForTransactions(ctx, conn, openTransactions, isApplicationSQL, report)
 }
 
-// getWriterPredicate is true for a row of openTransactions that has begun to write one of relations or their partitions.
-func getWriterPredicate(relations []uint32) string {
-	return fmt.Sprintf(`identifier IN (SELECT virtualtransaction FROM pg_locks
-		WHERE mode = 'RowExclusiveLock' AND coalesce(pg_partition_root(relation), relation) = ANY (%s::oid[]))`, quoteOIDs(relations))
+// getWriterPredicate is true for a row of openTransactions that has begun to write one of tables or their partitions.
+func getWriterPredicate(tables []uint32) string {
+	return "written_tables && " + quoteOIDs(tables) + "::oid[]"
 }
 
 // AddRemedy extends the description of a transaction that a move waits for.
@@ -40,38 +102,6 @@ func AddRemedy(description string) string {
 		return description + ". End it with COMMIT PREPARED or ROLLBACK PREPARED"
 	}
 	return description + ". Let it finish, or end it with pg_terminate_backend(pid)"
-}
-
-// waitForTransactions waits for the open transactions that selection lists now. It lists the
-// prepared transactions afterwards, because an open one can end by becoming prepared.
-func waitForTransactions(ctx context.Context, conn *pgx.Conn, selection string, report func(description string)) error {
-	if err := waitForSelection(ctx, conn, selection, openTransactions, report); err != nil {
-		return err
-	}
-	return waitForSelection(ctx, conn, preparedTransactions, preparedTransactions, report)
-}
-
-// waitForSelection returns when view has none of the transactions that selection lists now.
-func waitForSelection(ctx context.Context, conn *pgx.Conn, selection, view string, report func(description string)) error {
-	var identifiers []string
-	if err := conn.QueryRow(ctx, "SELECT array_agg(identifier) FROM "+selection).Scan(&identifiers); err != nil {
-		return fmt.Errorf("list open transactions: %w", err)
-	}
-	if len(identifiers) == 0 {
-		return nil
-	}
-	err := pollUntil(ctx, func() (bool, error) {
-		var oldest *string
-		err := conn.QueryRow(ctx, "SELECT (array_agg(description ORDER BY start_time))[1] FROM "+view+" WHERE identifier = ANY ($1)", identifiers).Scan(&oldest)
-		if oldest != nil && report != nil {
-			report(AddRemedy(*oldest))
-		}
-		return oldest == nil, err
-	})
-	if err != nil {
-		return fmt.Errorf("wait for open transactions: %w", err)
-	}
-	return nil
 }
 
 // Writer is a transaction that holds an exporting tenant's lock.

@@ -120,8 +120,8 @@ func (table *Table) GetParentOwnersTemplate() string {
 			owners = append(owners, resolver.resolveAlternative(table, &alternative{link: link}, alias))
 		}
 		parentAlias := resolver.createAlias()
-		isAbsent := fmt.Sprintf("NOT EXISTS (SELECT FROM %s AS %s WHERE %s AND NOT cellshift.may_be_deleted(%[2]s.xmax))",
-			link.Parent.GetRelationTemplate(), parentAlias, link.GetJoinCondition(alias, parentAlias))
+		isAbsent := fmt.Sprintf("NOT EXISTS (SELECT FROM %s AS %s WHERE %s AND NOT cellshift.may_be_deleted(%s, %t))",
+			link.Parent.GetRelationTemplate(), parentAlias, link.GetJoinCondition(alias, parentAlias), formatRowVersion(parentAlias), link.parentIsUnique)
 		absences = append(absences, restrictValue(joinAnd(link.namesParent(alias), isAbsent), "''"))
 	}
 	array := "ARRAY[" + strings.Join(slices.Concat(owners, absences), ", ") + "] COLLATE " + defaultCollation

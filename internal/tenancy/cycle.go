@@ -184,7 +184,7 @@ func (cycle *cycle) formatBranch(resolver *resolver, key parentKey) string {
 		pushes = append(pushes, formatPush(number, fmt.Sprintf("cellshift_items[%d]", len(items))))
 	}
 	if resolver.resolution == resolveReplacement {
-		items = append(items, markReplaced(alias))
+		items = append(items, markReplaced(alias, key.column))
 		pushes = append(pushes, formatPush(0, fmt.Sprintf("cellshift_items[%d]", len(items))))
 	}
 	var statements []string

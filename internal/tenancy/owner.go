@@ -42,7 +42,7 @@ const (
 	resolveImport resolution = "import"
 	// resolveAbsence yields absentMarker if an ancestor is absent.
 	resolveAbsence resolution = "absence"
-	// resolveReplacement yields replacedMarker if an ancestor has been updated or deleted since the transaction's snapshot.
+	// resolveReplacement yields replacedMarker if the edge of an ancestor can have ended since the transaction's snapshot.
 	resolveReplacement resolution = "replacement"
 
 	absentMarker   = "'absent'::pg_catalog.text"
@@ -118,7 +118,7 @@ func (resolver *resolver) selectFromParent(link *ParentLink, childAlias string, 
 	parent, alias := link.Parent, resolver.createAlias()
 	value := coalesceValues(append([]string{resolver.resolveAlternatives(parent, parent.alternatives, alias)}, defaults...)...)
 	if resolver.resolution == resolveReplacement {
-		value = coalesceValues(markReplaced(alias), value)
+		value = coalesceValues(markReplaced(alias, link.ParentColumn), value)
 	}
 	limit := ""
 	if !link.parentIsUnique {
@@ -127,8 +127,13 @@ func (resolver *resolver) selectFromParent(link *ParentLink, childAlias string, 
 	return fmt.Sprintf("(SELECT %s FROM %s AS %s WHERE %s%s)", value, getRelation(parent, resolver.isTemplate), alias, link.GetJoinCondition(childAlias, alias), limit)
 }
 
-func markReplaced(alias string) string {
-	return restrictValue(fmt.Sprintf("cellshift.is_row_replaced(%s.tableoid, %[1]s.ctid, %[1]s.xmax)", alias), replacedMarker)
+func markReplaced(alias string, key Column) string {
+	return restrictValue(fmt.Sprintf("cellshift.is_edge_outdated(%s, %s)", formatRowVersion(alias), key.Qualify(alias)), replacedMarker)
+}
+
+// formatRowVersion returns the arguments that identify the visible version of the row called alias.
+func formatRowVersion(alias string) string {
+	return alias + ".tableoid, " + alias + ".ctid, " + alias + ".xmax"
 }
 
 func (resolver *resolver) selectDetachedTenant(key parentKey, value string) string {

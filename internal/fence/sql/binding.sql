@@ -77,6 +77,13 @@ END $$;
 CREATE OR REPLACE FUNCTION cellshift.render_template(bound jsonb, field text, alias text, images jsonb DEFAULT NULL) RETURNS text
 LANGUAGE sql STABLE RETURN format(bound -> 'templates' ->> field, VARIADIC cellshift.render_operands(bound -> 'operands', alias, images));
 
+-- Replaces each placeholder in statements, such as @OLD.owner@, with that template's expression for that row, or with NULL.
+CREATE OR REPLACE FUNCTION cellshift.render_statements(bound jsonb, statements text) RETURNS text
+LANGUAGE sql STABLE RETURN (
+    SELECT string_agg(CASE WHEN part_index % 2 = 1 THEN part
+        ELSE coalesce(cellshift.render_template(bound, split_part(part, '.', 2), split_part(part, '.', 1)), 'NULL') END, '' ORDER BY part_index)
+    FROM string_to_table(statements, '@') WITH ORDINALITY AS parts(part, part_index));
+
 -- The definition of fenced, with operands that are valid now. It also has each template's expression for
 -- the row called cellshift_image as a field, and the field is_rebound if a name or a type has changed.
 CREATE OR REPLACE FUNCTION cellshift.bind_record(fenced cellshift.fenced_table) RETURNS jsonb
@@ -152,7 +159,8 @@ DECLARE
     new_owner text; new_is_dangling boolean; new_key text[]; new_links text[];
     old_hashes bigint[]; new_hashes bigint[]; parent_owners text[];
     fenced text[];
-    is_reparented boolean;
+    successor text[];
+    is_reparented boolean := false;
 BEGIN
     PERFORM cellshift.bind_owner_functions();
     BEGIN
@@ -160,6 +168,19 @@ BEGIN
             SELECT * INTO old_owner, old_is_dangling, old_key, old_links, old_hashes FROM cellshift.evaluate_image(bound, old_row);
             IF old_owner IS NULL AND cellshift.has_import() AND bound ? 'claimant' THEN
                 EXECUTE format('SELECT %s FROM (SELECT ($1).*) AS cellshift_image', bound ->> 'claimant') INTO old_owner USING old_row;
+            END IF;
+            IF old_owner IS NULL AND old_is_dangling AND NOT bound ? 'has_enforced_ancestors' THEN
+                PERFORM cellshift.lock_possible_owners();
+                SELECT * INTO old_owner, old_is_dangling FROM cellshift.evaluate_image(bound, old_row);
+            END IF;
+        END IF;
+        IF operation = 'UPDATE' AND bound ? 'owner_columns' THEN
+            EXECUTE format('SELECT (SELECT %1$s FROM (SELECT ($1).*) AS cellshift_image) IS DISTINCT FROM (SELECT %1$s FROM (SELECT ($2).*) AS cellshift_image) COLLATE "C"',
+                bound ->> 'owner_columns') INTO is_reparented USING old_row, new_row;
+        ELSIF operation = 'DELETE' THEN
+            EXECUTE format('SELECT %s FROM (SELECT ($1).*) AS cellshift_image', bound ->> 'successor') INTO successor USING old_row;
+            IF successor IS NOT NULL THEN
+                SELECT true, successor[1], old_key, old_links INTO is_reparented, new_owner, new_key, new_links;
             END IF;
         END IF;
         IF operation <> 'DELETE' THEN
@@ -179,20 +200,9 @@ BEGIN
     IF cellshift.has_import() THEN
         PERFORM cellshift.guard_claims(root, leaf, new_tid, cellshift.get_array(bound, 'link_enforced')::boolean[], old_hashes, new_hashes, parent_owners);
     END IF;
-    IF (bound -> 'has_fallback_descendants')::boolean
-        AND (old_links IS DISTINCT FROM new_links OR old_owner IS DISTINCT FROM new_owner) THEN
-        PERFORM cellshift.log_fallback_links(root, operation, cellshift.get_array(bound, 'link_columns'),
-            cellshift.get_array(bound, 'link_enforced')::boolean[], old_links, new_links);
-    END IF;
-    fenced := cellshift.guard_change(root, leaf, new_tid, old_owner, old_is_dangling, old_key, old_links,
-        new_owner, new_is_dangling, new_key, new_links, cellshift.get_array(bound, 'link_columns'), cellshift.get_array(bound, 'link_enforced')::boolean[]);
+    fenced := cellshift.guard_change(root, leaf, new_tid, is_reparented, old_owner, old_is_dangling, old_key, old_links, new_owner, new_is_dangling, new_key, new_links,
+        cellshift.get_array(bound, 'link_columns'), cellshift.get_array(bound, 'link_enforced')::boolean[], (bound -> 'has_fallback_descendants')::boolean);
     IF fenced IS NOT NULL THEN
         PERFORM cellshift.admit_cascade(fenced, leaf, operation, old_tid, old_row, new_row);
-    ELSIF new_owner = old_owner AND new_links <> '{}' AND bound -> 'ancestors' <> '[]' THEN
-        EXECUTE format('SELECT (SELECT %1$s FROM (SELECT ($1).*) AS cellshift_image) IS DISTINCT FROM (SELECT %1$s FROM (SELECT ($2).*) AS cellshift_image) COLLATE "C"',
-            bound ->> 'owner_columns') INTO is_reparented USING old_row, new_row;
-        IF is_reparented THEN
-            PERFORM cellshift.log_reparenting(root, new_owner, cellshift.get_array(bound, 'link_columns'), new_links);
-        END IF;
     END IF;
 END $$;

@@ -143,14 +143,16 @@ BEGIN
         AND cellshift.get_state(tenant) NOT IN ('active', 'exporting');
 END $$;
 
--- True if a row of the snapshot can have been deleted before the import, and so without a released key.
-CREATE OR REPLACE FUNCTION cellshift.may_be_deleted(row_xmax xid) RETURNS boolean
+-- True if a parent row of the snapshot can have lost its key before the import, and so without a released key.
+-- A key share lock conflicts only with a deletion, and with an update of a column that has a unique index.
+CREATE OR REPLACE FUNCTION cellshift.may_be_deleted(leaf oid, row_tid tid, row_xmax xid, is_key_unique boolean) RETURNS boolean
 LANGUAGE plpgsql AS $$
 BEGIN
-    IF NOT cellshift.is_replaced(row_xmax) THEN
+    IF row_xmax = '0' OR NOT cellshift.uses_transaction_snapshot() THEN
         RETURN false;
     END IF;
-    RETURN cellshift.precedes_move();
+    RETURN EXISTS (SELECT FROM cellshift.move_counter WHERE cellshift.is_replaced(xmax))
+        AND cellshift.has_row_changed(leaf, row_tid, CASE WHEN is_key_unique THEN 'KEY SHARE' ELSE 'SHARE' END);
 END $$;
 
 -- parent_owners has the other tenants whose rows a row names, and '' for an absent parent. A reference to a

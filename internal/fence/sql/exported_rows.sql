@@ -23,7 +23,7 @@ BEGIN
     RETURN false;
 END $$;
 
--- links is NULL for an UPDATE. Returns false if the write needs the general path.
+-- links is NULL unless the write is an INSERT. Returns false if the write needs the general path.
 -- This runs with the writer's search_path, and must qualify every name.
 CREATE OR REPLACE FUNCTION cellshift.admit_row(root oid, tenant_key text, row_key text[], link_columns text[], link_enforced boolean[], links text[]) RETURNS boolean
 LANGUAGE plpgsql AS $$
@@ -51,7 +51,7 @@ BEGIN
     IF links IS NULL THEN
         RETURN FOUND;
     ELSIF false OPERATOR(pg_catalog.=) ANY (link_enforced) OR pg_catalog.current_setting('session_replication_role') OPERATOR(pg_catalog.=) 'replica' THEN
-        RETURN cellshift.log_links(root, ARRAY[tenant_key], false, link_columns, link_enforced, links, NULL) IS NOT NULL;
+        RETURN cellshift.log_new_keys(root, ARRAY[tenant_key], link_columns, link_enforced, links) IS NOT NULL;
     END IF;
     RETURN FOUND;
 END $$;

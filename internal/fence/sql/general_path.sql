@@ -1,48 +1,34 @@
 -- Generates the function that guards any write to an owned table. A session compiles it only when
 -- the trigger function's shortcut has declined a write.
 
--- The statements that accept a write if the filter allows it, and otherwise compute the
--- arguments of admit_row and guard_change. They run after the write, when its xid exists.
+-- The statements that compute the arguments of guard_change. They run after the write, when its xid exists.
+-- A row without a tenant is resolved again, together with is_dangling, because its parent can appear between two snapshots.
 CREATE OR REPLACE FUNCTION cellshift.render_owned_statements(bound jsonb) RETURNS text
-LANGUAGE sql STABLE RETURN format($template$
-    IF TG_OP = 'INSERT' OR TG_OP = 'UPDATE' AND %3$s = %4$s COLLATE "C" THEN
-        new_owner := %2$s;
-        IF cellshift.is_unfiltered_on_pinned_path(new_owner) AND logs_fallback IS NULL THEN RETURN; END IF;
-        old_owner := CASE WHEN TG_OP = 'UPDATE' THEN new_owner END;
-    ELSIF TG_OP = 'DELETE' THEN
-        old_owner := %1$s;
-        -- One statement can delete a parent and insert its key again, for another tenant.
-        successor := %11$s;
-        IF successor IS NOT NULL THEN
-            new_owner := successor[1];
-            new_key := %7$s;
-            new_links := %9$s;
-        ELSIF cellshift.is_unfiltered_on_pinned_path(old_owner) AND logs_fallback IS NULL THEN
-            RETURN;
-        END IF;
-    ELSE
-        old_owner := %1$s;
-        new_owner := %2$s;
-    END IF;
+LANGUAGE sql STABLE RETURN cellshift.render_statements(bound, concat($template$
+    is_reparented := TG_OP = 'UPDATE' AND @OLD.owner_columns@ IS DISTINCT FROM @NEW.owner_columns@ COLLATE "C";
     IF TG_OP <> 'INSERT' THEN
-        old_key := %7$s;
-        old_links := %9$s;
+        old_owner := @OLD.owner@;
+        old_key := @OLD.key@;
+        old_links := @OLD.links@;
         -- An import's row can precede its parent, also under a foreign key.
-        IF old_owner IS NULL AND cellshift.has_import() THEN old_owner := %12$s; END IF;
-        IF old_owner IS NULL THEN old_is_dangling := %5$s; END IF;
+        IF old_owner IS NULL AND cellshift.has_import() THEN old_owner := @OLD.claimant@; END IF;
+        IF old_owner IS NULL THEN$template$, CASE WHEN NOT bound ? 'has_enforced_ancestors' THEN $template$
+            -- The parent can also appear while the write waits for a freeze.
+            IF @OLD.is_dangling@ THEN FOUND := cellshift.lock_possible_owners() IS NULL; END IF;$template$ END, $template$
+            SELECT @OLD.owner@, @OLD.is_dangling@ INTO old_owner, old_is_dangling;
+        END IF;
     END IF;
     IF TG_OP <> 'DELETE' THEN
-        new_key := %8$s;
-        new_links := %10$s;
-        IF new_owner IS NULL THEN new_is_dangling := %6$s; END IF;
+        new_owner := CASE WHEN TG_OP = 'UPDATE' AND NOT is_reparented THEN old_owner ELSE @NEW.owner@ END;
+        new_key := @NEW.key@;
+        new_links := @NEW.links@;
+        IF new_owner IS NULL THEN SELECT @NEW.owner@, @NEW.is_dangling@ INTO new_owner, new_is_dangling; END IF;
+    ELSE
+        -- One statement can delete a parent and insert its key again, with another parent.
+        successor := @OLD.successor@;
+        IF successor IS NOT NULL THEN is_reparented := true; new_owner := successor[1]; new_key := old_key; new_links := old_links; END IF;
     END IF;
-$template$,
-    cellshift.render_template(bound, 'owner', 'OLD'), cellshift.render_template(bound, 'owner', 'NEW'),
-    cellshift.render_template(bound, 'owner_columns', 'OLD'), cellshift.render_template(bound, 'owner_columns', 'NEW'),
-    cellshift.render_template(bound, 'is_dangling', 'OLD'), cellshift.render_template(bound, 'is_dangling', 'NEW'),
-    cellshift.render_template(bound, 'key', 'OLD'), cellshift.render_template(bound, 'key', 'NEW'),
-    cellshift.render_template(bound, 'links', 'OLD'), cellshift.render_template(bound, 'links', 'NEW'),
-    cellshift.render_template(bound, 'successor', 'OLD'), coalesce(cellshift.render_template(bound, 'claimant', 'OLD'), 'NULL'));
+$template$));
 
 -- Makes statements survive SQL that no longer matches the catalog: a write excludes concurrent DDL on its own
 -- table, but not on an ancestor. They must not include the logging, which would assign an xid to the subtransaction.
@@ -59,54 +45,34 @@ $template$, statements, recovery);
 CREATE OR REPLACE FUNCTION cellshift.render_general_path(bound jsonb, has_handler boolean) RETURNS text
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
-    block_template text := CASE WHEN has_handler
-        THEN cellshift.render_handler('%s', 'PERFORM cellshift.guard_unbound_change(root, TG_RELID, TG_OP, old_tid, new_tid, OLD, NEW); RETURN;') ELSE '%s' END;
-    old_columns text := cellshift.render_template(bound, 'owner_columns', 'OLD');
-    new_columns text := cellshift.render_template(bound, 'owner_columns', 'NEW');
     statements text := cellshift.render_owned_statements(bound);
     claims text;
-    reparenting text;
 BEGIN
-    IF bound ? 'link_hashes' THEN
-        claims := format('old_hashes := %s; new_hashes := %s;',
-            cellshift.render_template(bound, 'link_hashes', 'OLD'), cellshift.render_template(bound, 'link_hashes', 'NEW'));
+    IF bound ? 'link_hashes' OR bound ? 'parent_owners' THEN
+        statements := statements || cellshift.render_statements(bound, $template$    IF cellshift.has_import() THEN
+        old_hashes := @OLD.link_hashes@;
+        new_hashes := @NEW.link_hashes@;
+        IF TG_OP = 'INSERT' OR TG_OP = 'UPDATE' AND is_reparented THEN parent_owners := @NEW.parent_owners@; END IF;
     END IF;
-    IF bound -> 'ancestors' <> '[]' THEN
-        -- Under a foreign key, guard_change finds a new dangling row, but not one that has changed its parent.
-        claims := format($sql$%s IF TG_OP <> 'DELETE' AND %s IS DISTINCT FROM %s COLLATE "C" THEN parent_owners := %s; END IF;$sql$,
-            claims, old_columns, new_columns,
-            coalesce(cellshift.render_template(bound, 'parent_owners', 'NEW'), $sql$CASE TG_OP WHEN 'UPDATE' THEN ARRAY[''] END$sql$));
-    END IF;
-    IF claims IS NOT NULL THEN
+$template$);
         claims := format($template$
-    IF cellshift.has_import() THEN %s
+    IF cellshift.has_import() THEN
         FOUND := cellshift.guard_claims(root, TG_RELID, new_tid, %L, old_hashes, new_hashes, parent_owners) IS NULL;
-    END IF;$template$, format(block_template, claims), cellshift.get_array(bound, 'link_enforced'));
+    END IF;$template$, cellshift.get_array(bound, 'link_enforced'));
     END IF;
-    IF (bound -> 'has_fallback_descendants')::boolean THEN
-        statements := format($template$
-    logs_fallback := CASE WHEN TG_OP = 'UPDATE' AND %s = %s COLLATE "C" AND %s = %s THEN NULL
-        WHEN cellshift.list_exporting_tenants() <> '{}' THEN true END;$template$, old_columns, new_columns,
-            cellshift.render_template(bound, 'links', 'OLD'), cellshift.render_template(bound, 'links', 'NEW')) || statements;
-    END IF;
-    IF bound -> 'ancestors' <> '[]' AND bound -> 'link_columns' <> '[]' THEN
-        reparenting := format($template$
-    ELSIF new_owner = old_owner AND %s IS DISTINCT FROM %s COLLATE "C" THEN
-        PERFORM cellshift.log_reparenting(root, new_owner, %L, new_links);$template$, old_columns, new_columns, cellshift.get_array(bound, 'link_columns'));
+    IF has_handler THEN
+        statements := cellshift.render_handler(statements, 'PERFORM cellshift.guard_unbound_change(root, TG_RELID, TG_OP, old_tid, new_tid, OLD, NEW); RETURN;');
     END IF;
     RETURN format($template$
 DECLARE
-    logs_fallback boolean; successor text[]; fenced text[]; parent_owners text[];
+    is_reparented boolean; successor text[]; fenced text[]; parent_owners text[];
     old_owner text; old_is_dangling boolean; old_key text[]; old_links text[]; old_hashes bigint[];
     new_owner text; new_is_dangling boolean; new_key text[]; new_links text[]; new_hashes bigint[];
-BEGIN%1$s%2$s
-    IF logs_fallback THEN
-        PERFORM cellshift.log_fallback_links(root, TG_OP, %3$L, %4$L, old_links, new_links);
-    END IF;
-    fenced := cellshift.guard_change(root, TG_RELID, new_tid,
-        old_owner, old_is_dangling, old_key, old_links, new_owner, new_is_dangling, new_key, new_links, %3$L, %4$L);
+BEGIN%s%s
+    fenced := cellshift.guard_change(root, TG_RELID, new_tid, is_reparented,
+        old_owner, old_is_dangling, old_key, old_links, new_owner, new_is_dangling, new_key, new_links, %L, %L, %L);
     IF fenced IS NOT NULL THEN
-        PERFORM cellshift.admit_cascade(fenced, TG_RELID, TG_OP, old_tid, OLD, NEW);%5$s
+        PERFORM cellshift.admit_cascade(fenced, TG_RELID, TG_OP, old_tid, OLD, NEW);
     END IF;
-END$template$, claims, format(block_template, statements), cellshift.get_array(bound, 'link_columns'), cellshift.get_array(bound, 'link_enforced'), reparenting);
+END$template$, statements, claims, cellshift.get_array(bound, 'link_columns'), cellshift.get_array(bound, 'link_enforced'), bound ->> 'has_fallback_descendants');
 END $$;

@@ -118,74 +118,50 @@ BEGIN
     RETURN true;
 END $$;
 
--- Logs the parent keys whose children have changed without a message of their own.
-CREATE OR REPLACE FUNCTION cellshift.log_links(root oid, tenant_keys text[], is_update boolean,
-    link_columns text[], link_enforced boolean[], old_links text[], new_links text[]) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    link_value text;
-    -- A foreign key is not checked in replica role, and lets an update pass a key from row to row.
-    is_enforced boolean := NOT is_update AND current_setting('session_replication_role') <> 'replica';
+-- Logs the keys of a row's old and new image, each for its tenants. The key of an absent image is NULL.
+CREATE OR REPLACE FUNCTION cellshift.log_row(root oid, old_tenants text[], old_key text[], new_tenants text[], new_key text[]) RETURNS void
+LANGUAGE plpgsql AS $$
 BEGIN
-    FOR link_index IN 1 .. cardinality(link_columns) LOOP
-        CONTINUE WHEN old_links[link_index] IS NOT DISTINCT FROM new_links[link_index] OR link_enforced[link_index] AND is_enforced;
-        FOREACH link_value IN ARRAY array_remove(ARRAY[old_links[link_index], nullif(new_links[link_index], old_links[link_index])], NULL) LOOP
-            PERFORM cellshift.log_change(CASE WHEN is_enforced THEN 'c' ELSE 'd' END, tenant_keys, root, ARRAY[link_columns[link_index], link_value]);
-        END LOOP;
-    END LOOP;
-END $$;
-
--- Logs a parent's keys for every exporting tenant, whoever owns the parent: its descendants
--- can fall back to another any_of alternative, and so to any tenant. It takes no lock, because
--- a neighbour's change that misses the drain is equivalent to one that follows the cutover.
-CREATE OR REPLACE FUNCTION cellshift.log_fallback_links(root oid, operation text,
-    link_columns text[], link_enforced boolean[], old_links text[], new_links text[]) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    tenant_keys text[] := cellshift.list_exporting_tenants();
-BEGIN
-    IF tenant_keys <> '{}' THEN
-        PERFORM cellshift.log_links(root, tenant_keys, true, link_columns, link_enforced, old_links, NULL);
-        PERFORM cellshift.log_links(root, tenant_keys, operation = 'UPDATE', link_columns, link_enforced, NULL, new_links);
+    IF old_tenants <> '{}' AND old_key IS NOT NULL THEN
+        FOUND := cellshift.log_change('r', old_tenants, root, old_key);
+    END IF;
+    IF new_tenants <> '{}' AND new_key IS NOT NULL AND (new_tenants, new_key) IS DISTINCT FROM (old_tenants, old_key) THEN
+        FOUND := cellshift.log_change('r', new_tenants, root, new_key);
     END IF;
 END $$;
 
--- Locks and logs a change of one row. The key of an absent row image is NULL. Returns NULL,
--- or {tenant, state} if the row is fenced: the caller must then call admit_cascade.
-CREATE OR REPLACE FUNCTION cellshift.guard_change(root oid, leaf oid, new_tid tid,
+-- Locks and logs a change of one row. The key of an absent row image is NULL. is_reparented means that an UPDATE has changed
+-- an owner column. Returns NULL, or {tenant, state} if the row is fenced: the caller must then call admit_cascade.
+CREATE OR REPLACE FUNCTION cellshift.guard_change(root oid, leaf oid, new_tid tid, is_reparented boolean,
     old_owner text, old_is_dangling boolean, old_key text[], old_links text[],
     new_owner text, new_is_dangling boolean, new_key text[], new_links text[],
-    link_columns text[], link_enforced boolean[]) RETURNS text[]
+    link_columns text[], link_enforced boolean[], has_fallback_descendants boolean) RETURNS text[]
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     current_state text;
     fenced text[];
     old_tenants text[];
     new_tenants text[];
-    all_tenants text[];
 BEGIN
+    IF old_links <> '{}' AND cellshift.has_fenced_rows() THEN
+        FOUND := cellshift.log_ended_edges(root, ARRAY[old_owner, new_owner], is_reparented, link_columns, link_enforced, old_links, new_links) IS NULL;
+    END IF;
+
     IF old_owner IS NOT NULL THEN
-        current_state := cellshift.lock_tenant(old_owner);
+        current_state := CASE WHEN cellshift.is_unfiltered_on_pinned_path(old_owner) THEN 'active' ELSE cellshift.lock_tenant(old_owner) END;
         IF current_state <> 'active' THEN
             old_tenants := ARRAY[old_owner];
             fenced := CASE WHEN current_state <> 'exporting' THEN ARRAY[old_owner, current_state] END;
         END IF;
     ELSIF old_is_dangling THEN
-        old_tenants := cellshift.list_exporting_tenants();
-        IF old_tenants <> '{}' THEN
-            -- Under foreign keys this transaction has removed the ancestor, whose own trigger locks the tenant that it had.
-            PERFORM FROM cellshift.fenced_table WHERE relation = root AND definition ? 'has_enforced_ancestors'
-                AND current_setting('session_replication_role') <> 'replica';
-            IF NOT FOUND THEN
-                old_tenants := cellshift.lock_exporting_tenants();
-            END IF;
-        END IF;
+        -- The caller has locked them, unless foreign keys prove that this transaction has removed the ancestor, whose own trigger locks its tenant.
+        old_tenants := CASE current_setting('session_replication_role') WHEN 'replica' THEN cellshift.lock_exporting_tenants() ELSE cellshift.list_exporting_tenants() END;
     END IF;
 
     IF new_owner = old_owner THEN
         new_tenants := old_tenants;
     ELSIF new_owner IS NOT NULL THEN
-        current_state := cellshift.lock_tenant(new_owner);
+        current_state := CASE WHEN cellshift.is_unfiltered_on_pinned_path(new_owner) THEN 'active' ELSE cellshift.lock_tenant(new_owner) END;
         IF current_state <> 'active' THEN
             new_tenants := ARRAY[new_owner];
             IF current_state <> 'exporting' THEN
@@ -199,28 +175,18 @@ BEGIN
         new_tenants := cellshift.lock_exporting_tenants();
         IF old_is_dangling IS NOT TRUE AND cellshift.has_departed_tenant(new_tenants) THEN
             INSERT INTO cellshift.pending_orphan VALUES (root, leaf, new_tid);
-        ELSIF cellshift.has_import() AND old_is_dangling IS NOT TRUE THEN
+        ELSIF cellshift.has_import() AND (old_is_dangling IS NOT TRUE OR is_reparented) THEN
             -- A foreign key does not stop a row whose parent is present, and itself waits for an import.
             INSERT INTO cellshift.pending_orphan VALUES (root, leaf, new_tid, false, pg_relation_filenode(leaf));
         END IF;
     END IF;
 
-    IF old_tenants IS NOT NULL THEN
-        FOUND := cellshift.log_change('r', old_tenants, root, old_key);
-    END IF;
-    IF new_tenants IS NOT NULL AND (new_tenants IS DISTINCT FROM old_tenants OR new_key <> old_key) THEN
-        FOUND := cellshift.log_change('r', new_tenants, root, new_key);
-    END IF;
-    IF link_columns <> '{}' AND (old_links IS DISTINCT FROM new_links OR old_owner IS DISTINCT FROM new_owner) THEN
-        all_tenants := CASE WHEN new_tenants <@ old_tenants THEN old_tenants ELSE coalesce(old_tenants || new_tenants, '{}') END;
-        IF old_key IS NOT NULL AND new_key IS NOT NULL AND old_owner IS DISTINCT FROM new_owner THEN
-            FOUND := cellshift.log_transfer(root, all_tenants, new_tenants, link_columns, old_links, new_links) IS NULL;
-        ELSE
-            FOUND := cellshift.log_links(root, all_tenants, old_key IS NOT NULL AND new_key IS NOT NULL, link_columns, link_enforced, old_links, new_links) IS NULL;
-        END IF;
-    ELSIF old_is_dangling AND NOT new_is_dangling THEN
-        -- ON DELETE SET NULL: the row had a tenant before its parent was deleted, and so had its descendants.
-        FOUND := cellshift.log_links(root, old_tenants, true, link_columns, link_enforced, old_links, NULL) IS NULL;
+    FOUND := cellshift.log_row(root, old_tenants, old_key, new_tenants, new_key) IS NULL;
+    IF old_key IS NULL AND new_links <> '{}' THEN
+        -- The row can take children from the tenant to which they had fallen back. That needs no lock: if the
+        -- message misses the drain, the insertion is equivalent to one that follows the cutover.
+        new_tenants := CASE WHEN has_fallback_descendants THEN cellshift.list_moving_tenants() ELSE new_tenants END;
+        FOUND := CASE WHEN new_tenants <> '{}' THEN cellshift.log_new_keys(root, new_tenants, link_columns, link_enforced, new_links) IS NULL END IS NULL;
     END IF;
     RETURN fenced;
 END $$;
@@ -231,15 +197,7 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     tenant_keys text[] := cellshift.list_exporting_tenants();
 BEGIN
-    IF tenant_keys = '{}' THEN
-        RETURN;
-    END IF;
-    IF old_key IS NOT NULL THEN
-        PERFORM cellshift.log_change('r', tenant_keys, root, old_key);
-    END IF;
-    IF new_key IS NOT NULL AND new_key IS DISTINCT FROM old_key THEN
-        PERFORM cellshift.log_change('r', tenant_keys, root, new_key);
-    END IF;
+    FOUND := cellshift.log_row(root, tenant_keys, old_key, tenant_keys, new_key) IS NULL;
 END $$;
 
 -- The triggers of a cascaded change run at depth 1, like those of a direct one. Only a WHEN

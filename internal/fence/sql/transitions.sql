@@ -153,6 +153,7 @@ BEGIN
         PERFORM cellshift.count_move(tenant_key);
         PERFORM cellshift.count_assignments();
     END IF;
+    PERFORM cellshift.outdate_edges(NULL);
 END $$;
 
 CREATE OR REPLACE FUNCTION cellshift.end_export(tenant_key text, route_epoch bigint, new_generation bigint) RETURNS void
@@ -384,7 +385,7 @@ BEGIN
         PERFORM cellshift.require_status(status, status.epoch < owner_epoch);
         PERFORM cellshift.write_seal(tenant_key, owner_epoch, new_owner, NULL);
         PERFORM cellshift.add_to_filter(ARRAY[tenant_key]);
-        PERFORM cellshift.count_move(tenant_key);
+        PERFORM cellshift.count_move(tenant_key), cellshift.outdate_edges(NULL);
     END IF;
 END $$;
 
@@ -397,7 +398,7 @@ BEGIN
     UPDATE cellshift.ownership SET state = 'foreign', owner = new_owner WHERE tenant = tenant_key;
     UPDATE cellshift.seal_counter SET seal_count = seal_count + 1 WHERE tenant = tenant_key;
     PERFORM cellshift.add_to_filter(ARRAY[tenant_key]);
-    PERFORM cellshift.count_move(tenant_key);
+    PERFORM cellshift.count_move(tenant_key), cellshift.outdate_edges(NULL);
 END $$;
 
 -- Runs the steps of a cutover for a key that no other session sees, and rolls them back. The

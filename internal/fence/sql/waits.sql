@@ -1,26 +1,31 @@
 -- The transactions and standbys that a move waits for.
 
--- The open transactions of this database's other sessions. Vacuum and the server's own
--- processes change no row.
+-- The open and prepared transactions of this database, other than this session's. Vacuum and the server's own processes change no row.
+-- A transaction keeps its identifier when it is prepared, and its locks pass to a holder without a pid before its session gives them up.
+-- So one reading of pg_locks cannot miss it.
 CREATE OR REPLACE VIEW cellshift.open_transaction AS
-SELECT locks.virtualtransaction AS identifier, activity.pid, activity.xact_start AS start_time,
+SELECT locks.virtualtransaction AS identifier, locks.pid, coalesce(activity.xact_start, prepared.prepared) AS start_time,
     locks.is_writer, cellshift.widen_xid(activity.backend_xmin) AS snapshot_xmin,
-    activity.application_name = 'pg_dump' AS is_dump,
-    activity.application_name = 'cellshift' AND activity.usename = SESSION_USER AS is_cellshift,
-    format('transaction of pid %s (role %s, application "%s"), open for %s', activity.pid, activity.usename, activity.application_name,
-        coalesce(date_trunc('second', clock_timestamp() - activity.xact_start)::text, 'an unknown time')) AS description
+    coalesce(activity.application_name = 'pg_dump', false) AS is_dump,
+    coalesce(activity.application_name = 'cellshift' AND activity.usename = SESSION_USER, false) AS is_cellshift,
+    CASE WHEN locks.pid IS NULL THEN format('prepared transaction %L of role %s, prepared %s ago', gid, owner, date_trunc('second', clock_timestamp() - prepared.prepared))
+        ELSE format('transaction of pid %s (role %s, application "%s"), open for %s', locks.pid, activity.usename, activity.application_name,
+            coalesce(date_trunc('second', clock_timestamp() - activity.xact_start)::text, 'an unknown time')) END AS description,
+    ARRAY(SELECT coalesce(pg_partition_root(relation)::oid, relation) FROM unnest(locks.written_relations) AS relation) AS written_tables,
+    locks.advisory_keys
 FROM (
-    SELECT pid, virtualtransaction, bool_or(locktype = 'transactionid' OR locktype = 'relation' AND mode = 'RowExclusiveLock') AS is_writer
-    FROM pg_locks GROUP BY pid, virtualtransaction HAVING bool_or(virtualxid = virtualtransaction)
-) AS locks JOIN pg_stat_activity AS activity USING (pid)
-WHERE activity.datname = current_database()
-    AND activity.usesysid IS NOT NULL AND activity.pid <> pg_backend_pid()
-    AND activity.pid NOT IN (SELECT pid FROM pg_stat_get_progress_info('VACUUM'));
-
-CREATE OR REPLACE VIEW cellshift.prepared_transaction AS
-SELECT transaction::text AS identifier, prepared AS start_time,
-    format('prepared transaction %L of role %s, prepared %s ago', gid, owner, date_trunc('second', clock_timestamp() - prepared)) AS description
-FROM pg_prepared_xacts WHERE database = current_database();
+    SELECT pid, virtualtransaction, bool_or(locktype = 'transactionid' OR locktype = 'relation' AND mode = 'RowExclusiveLock') AS is_writer,
+        bool_or(database = (SELECT oid FROM pg_database WHERE datname = current_database())) AS has_local_lock,
+        array_agg(transactionid) FILTER (WHERE locktype = 'transactionid') AS transaction_ids,
+        array_agg(relation) FILTER (WHERE locktype = 'relation' AND mode = 'RowExclusiveLock') AS written_relations,
+        coalesce(array_agg((classid::bigint << 32) | objid::bigint) FILTER (WHERE locktype = 'advisory' AND objsubid = 1 AND granted AND mode = 'ShareLock'), '{}') AS advisory_keys
+    FROM pg_locks GROUP BY pid, virtualtransaction HAVING pid IS NULL AND bool_or(locktype = 'transactionid') OR bool_or(virtualxid = virtualtransaction)
+) AS locks
+LEFT JOIN pg_stat_activity AS activity USING (pid)
+LEFT JOIN pg_prepared_xacts AS prepared ON locks.pid IS NULL AND prepared.transaction = ANY (locks.transaction_ids)
+WHERE CASE WHEN activity.pid IS NULL THEN locks.has_local_lock
+    ELSE activity.datname = current_database() AND activity.usesysid IS NOT NULL AND activity.pid <> pg_backend_pid()
+        AND activity.pid NOT IN (SELECT pid FROM pg_stat_get_progress_info('VACUUM')) END;
 
 -- The transactions that have written, or can still write, without logging. Any other
 -- snapshot notices an export through xmax, unless it precedes the tenant's registration.
@@ -48,12 +53,7 @@ BEGIN
             SELECT FROM pg_stat_get_activity(writer.pid) AS activity JOIN pg_roles ON oid = usesysid
             WHERE activity.pid = writer.pid AND (pg_has_role(oid, 'USAGE') OR pg_has_role('pg_signal_backend', 'USAGE'))
                 AND (NOT rolsuper OR (SELECT rolsuper FROM pg_roles WHERE rolname = CURRENT_USER))), pid
-        FROM (
-            SELECT description, start_time, pid FROM cellshift.open_transaction WHERE identifier = ANY (holders)
-            UNION ALL
-            SELECT description, start_time, NULL FROM cellshift.prepared_transaction WHERE identifier IN (
-                SELECT transactionid::text FROM pg_locks WHERE pid IS NULL AND virtualtransaction = ANY (holders))
-        ) AS writer WHERE start_time <= clock_timestamp() - minimum_age ORDER BY start_time;
+        FROM cellshift.open_transaction AS writer WHERE identifier = ANY (holders) AND start_time <= clock_timestamp() - minimum_age ORDER BY start_time;
     END IF;
 END $$;
 

@@ -118,11 +118,11 @@ func (backlog *Backlog) updateQueue(change func(*queue)) error {
 func (backlog *Backlog) checkAttached() error { return backlog.updateQueue(func(*queue) {}) }
 
 // OpenLedger is ledger.Open. The backlog's rounds continue that ledger.
-func (backlog *Backlog) OpenLedger(ctx context.Context, source, target *pgx.Conn) (ledger.Opened, error) {
+func (backlog *Backlog) OpenLedger(ctx context.Context, source, target *pgx.Conn, beforeStart func() error) (ledger.Opened, error) {
 	if err := backlog.reader.RecordReleasedRounds(ctx); err != nil {
 		return ledger.Opened{}, err
 	}
-	opened, err := ledger.Open(ctx, source, target, backlog.lease, string(backlog.reader.Incarnation))
+	opened, err := ledger.Open(ctx, source, target, backlog.lease, string(backlog.reader.Incarnation), beforeStart)
 	backlog.released, backlog.lastRoundNumber = opened.Position, opened.RoundNumber
 	return opened, err
 }

@@ -84,7 +84,7 @@ func (f *consumerFixture) startGeneration() (violation error) {
 	f.backlog, err = f.reader.Attach(f.lease)
 	require.NoError(f.t, err)
 	f.t.Cleanup(f.backlog.RequestLowLatency()) // Only the test decides when an attached queue is spooled.
-	opened, err := f.backlog.OpenLedger(ctx, f.source, f.target)
+	opened, err := f.backlog.OpenLedger(ctx, f.source, f.target, func() error { return nil })
 	require.NoError(f.t, err)
 	require.NoError(f.t, ledger.RecordVerifiedChunks(ctx, f.target, f.lease, nil))
 	return opened.Violation
@@ -343,7 +343,7 @@ func TestLedgerRefusesIncompleteCopy(t *testing.T) {
 	require.ErrorContains(t, f.sealAfter(f.runFinalRound), "the spool has 0 changes, and the ledger has counted 1")
 	require.ErrorIs(t, f.startGeneration(), ledger.ErrViolated)
 
-	_, err = f.backlog.OpenLedger(ctx, f.source, f.target)
+	_, err = f.backlog.OpenLedger(ctx, f.source, f.target, func() error { return nil })
 	require.NoError(t, err)
 	require.ErrorContains(t, f.sealAfter(f.runFinalRound), "no record that every chunk")
 

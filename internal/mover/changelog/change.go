@@ -7,7 +7,6 @@ package changelog
 
 import (
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 )
@@ -20,24 +19,19 @@ type Kind byte
 const (
 	// KindRow names one row by its key.
 	KindRow Kind = 'r'
-	// KindLooseChildren names the children that no foreign key ties to a parent.
-	// Its key is the parent's column name and value.
-	KindLooseChildren Kind = 'c'
-	// KindArrival names all descendants of a parent that the tenant got from another. Format version 2 also logs departures so.
-	KindArrival Kind = 't'
-	// KindDeparture names all descendants of a parent that changed tenant otherwise.
-	KindDeparture Kind = 'o'
-	// KindReparenting names all descendants of a parent that got another parent, both of which its writer saw as the tenant's.
-	KindReparenting Kind = 'p'
+	// KindEndedEdge names a parent key whose row has got another parent or tenant, or has given the key up. Its key, and
+	// those of the next two kinds, are the parent's column name and value.
+	KindEndedEdge Kind = 't'
+	// KindNewKey names the children of an inserted parent that no foreign key ties to it.
+	KindNewKey Kind = 'c'
 	// KindDescendants names all descendants of a parent.
 	KindDescendants Kind = 'd'
 
 	kindMarker Kind = 'm'
 )
 
-func (kind Kind) isKnown() bool {
-	return slices.Contains([]Kind{KindRow, KindLooseChildren, KindArrival, KindDeparture, KindReparenting, KindDescendants, kindMarker}, kind)
-}
+// kinds has the meaning of each letter. Format version 3 of the fence had three letters for an ended edge.
+var kinds = map[string]Kind{"r": KindRow, "t": KindEndedEdge, "o": KindEndedEdge, "p": KindEndedEdge, "c": KindNewKey, "d": KindDescendants, "m": kindMarker}
 
 // Key is a comparable tuple of column values in text form.
 type Key string
@@ -69,7 +63,7 @@ func (key Key) String() string {
 type Change struct {
 	Kind     Kind
 	TableOID uint32
-	// TransactionID distinguishes repeated logged changes of one subtree. Otherwise it is zero.
+	// TransactionID distinguishes the ends of one key's edges. Otherwise it is zero.
 	TransactionID uint32
 	Key           Key
 }
@@ -82,6 +76,12 @@ func (set Set) Add(change Change) bool {
 	size := len(set)
 	set[change] = struct{}{}
 	return len(set) > size
+}
+
+// Contains reports whether the set has change.
+func (set Set) Contains(change Change) bool {
+	_, isPresent := set[change]
+	return isPresent
 }
 
 // changeOverheadBytes is the memory of one buffered change without its key.
@@ -98,7 +98,7 @@ func (change Change) encode() []byte {
 // in a logged message and the transaction ID in the spool.
 func parseChange(encoded string) (change Change, qualifier string, ok bool) {
 	fields := strings.SplitN(encoded, separator, 3)
-	if len(fields) < 3 || len(fields[0]) != 1 || !Kind(fields[0][0]).isKnown() {
+	if len(fields) < 3 || kinds[fields[0]] == 0 {
 		return Change{}, "", false
 	}
 	oidText, _, _ := strings.Cut(fields[2], separator)
@@ -106,5 +106,5 @@ func parseChange(encoded string) (change Change, qualifier string, ok bool) {
 	if err != nil {
 		return Change{}, "", false
 	}
-	return Change{Kind: Kind(fields[0][0]), TableOID: uint32(tableOID), Key: Key(fields[2][len(oidText):])}, fields[1], true
+	return Change{Kind: kinds[fields[0]], TableOID: uint32(tableOID), Key: Key(fields[2][len(oidText):])}, fields[1], true
 }

@@ -171,7 +171,7 @@ func (reader *Reader) collectMessage(ctx context.Context, begin *pglogrepl.Begin
 		return nil
 	case failpoint.IsEnabled("sabotage/drop-log-message"):
 		return nil
-	case change.Kind != KindRow:
+	case change.Kind == KindEndedEdge:
 		change.TransactionID = begin.Xid
 	}
 	tenant := domain.TenantKey(qualifier)

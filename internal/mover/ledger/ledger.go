@@ -63,9 +63,9 @@ type Opened struct {
 	Violation error
 }
 
-// Open resumes the tenant's ledger if the two cells agree on it, and otherwise starts a new one. The export and
-// the import must have begun under lease, and the source must have recorded every round that its reader has released.
-func Open(ctx context.Context, source, target *pgx.Conn, lease fence.Lease, incarnation string) (opened Opened, err error) {
+// Open resumes the tenant's ledger if the two cells agree on it, and otherwise starts a new one once beforeStart has succeeded.
+// The export and the import must have begun under lease, and the source must have recorded every round that its reader has released.
+func Open(ctx context.Context, source, target *pgx.Conn, lease fence.Lease, incarnation string, beforeStart func() error) (opened Opened, err error) {
 	var entry string
 	err = target.QueryRow(ctx, `UPDATE cellshift.target_ledger AS entry SET verified_chunk_count = NULL FROM (`+fence.GetLeaseCheckSQL(lease)+`) AS lease
 		WHERE tenant = $1 RETURNING ledger_id, round_number, applied_lsn::text, entry::text, set_config('synchronous_commit', 'off', true)`,
@@ -80,6 +80,9 @@ func Open(ctx context.Context, source, target *pgx.Conn, lease fence.Lease, inca
 		opened = Opened{Violation: err}
 	case !errors.Is(err, pgx.ErrNoRows):
 		return Opened{}, fmt.Errorf("read the round ledger: %w", err)
+	}
+	if err := beforeStart(); err != nil {
+		return Opened{}, err
 	}
 	opened.ID = ID(rand.Text())
 	tenant, id := pg.QuoteLiteral(lease.Tenant), pg.QuoteLiteral(opened.ID)

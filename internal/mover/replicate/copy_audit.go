@@ -8,8 +8,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/failpoint"
+	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/mover/cells"
 	"github.com/cellshift/cellshift/internal/mover/chunk"
 	"github.com/cellshift/cellshift/internal/mover/copyaudit"
@@ -139,12 +142,9 @@ func (run auditedRun) CompareBatches(ctx context.Context, batches []chunk.Batch,
 }
 
 func (run auditedRun) WaitForSubtrees(ctx context.Context) error {
-	required := run.subtrees.started.Load() + 1
-	sendSignal(run.subtrees.requested)
-	for run.subtrees.passed.Load() < required {
-		if err := pg.Sleep(ctx, auditPollInterval); err != nil {
-			return err
-		}
+	err := run.source.Snapshots.Use(ctx, func(conn *pgx.Conn) error { return fence.WaitForChildWriters(ctx, conn, run.source.Catalog.Schema, nil) })
+	if err != nil {
+		return err
 	}
 	// The round in progress can have begun before the wait ended.
 	pair, err := run.requestSnapshots(ctx)

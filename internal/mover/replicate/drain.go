@@ -53,7 +53,7 @@ func (loop *roundLoop) drainChanges(ctx context.Context, freeze cutover.Freeze) 
 	}, nil
 }
 
-// runFinalRounds runs one round, unless a row has just changed tenant or been assigned. The caller must finish the last one.
+// runFinalRounds runs one round, unless a row has just changed tenant or parent, or been assigned. The caller must finish the last one.
 func (loop *roundLoop) runFinalRounds(ctx context.Context, freeze cutover.Freeze) (*round, error) {
 	for {
 		final, err := loop.runRound(ctx, &freeze)
@@ -77,11 +77,8 @@ func (loop *roundLoop) checkFinalRound(ctx context.Context, final *round) (isLas
 		return false, fmt.Errorf("%w: waiting for %s", errNotDrained, reason.description)
 	case final.hasNewAssignments:
 		return false, nil
-	case final.subtrees.hasWaitingArrivals:
-		if err := loop.subtrees.waitForAll(ctx); err != nil {
-			return false, fmt.Errorf("%w: a row changed tenant while other transactions were open", errNotDrained)
-		}
-		return false, nil
+	case final.subtrees.isIncomplete:
+		return false, loop.waitForBlockers(ctx, final.subtrees)
 	}
 	return true, loop.requireNoOrphans(ctx, final)
 }

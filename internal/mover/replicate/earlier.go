@@ -13,32 +13,36 @@ import (
 // waitForEarlierTransactions returns when no open transaction can have missed the start of the export or the import.
 func (run *run) waitForEarlierTransactions(ctx context.Context, hasRetainedRows bool) error {
 	source, target := run.source, run.target
-	newReport := func(endpoint *cells.Endpoint) func(string) {
-		return func(description string) {
-			run.Status.SetWaitingFor(fmt.Sprintf("a transaction on %s that began before the move: %s", endpoint.Name, description))
-		}
-	}
 	defer run.Status.SetWaitingFor("")
 	err := fence.RecordEarlierExportTransactions(ctx, source.Control, run.Lease, getTriggerVersion(source))
 	if err == nil {
 		err = fence.RecordEarlierImportTransactions(ctx, target.Control, run.Lease, getTriggerVersion(target))
 	}
 	if err == nil {
-		err = fence.WaitForWriters(ctx, source.Control, run.Lease, source.Catalog.Schema, newReport(source))
-	}
-	if err == nil {
-		err = fence.WaitForChildWriters(ctx, source.Control, run.Lease, source.Catalog.Schema, newReport(source))
+		err = fence.WaitForWriters(ctx, source.Control, run.Lease, source.Catalog.Schema, run.newEarlierReport(source))
 	}
 	if err == nil && hasRetainedRows {
 		err = fence.WaitForTenantReaders(ctx, target.Control, run.Lease, target.NewOldReaderReport(run.Status.SetWaitingFor))
 	}
 	if err == nil {
-		err = fence.WaitForLinkWriters(ctx, target.Control, run.Lease, target.Catalog.Schema, newReport(target))
+		err = fence.WaitForLinkWriters(ctx, target.Control, run.Lease, target.Catalog.Schema, run.newEarlierReport(target))
 	}
 	if err != nil {
 		return err
 	}
 	return fence.OutdateSnapshots(ctx, target.Control, run.Lease.Tenant)
+}
+
+// endAllEdges precedes a new ledger, which counts as the end of every edge: nothing proves that the log has those that ended before it.
+func (run *run) endAllEdges(ctx context.Context) error {
+	defer run.Status.SetWaitingFor("")
+	return fence.EndAllEdges(ctx, run.source.Control, run.source.Catalog.Schema, run.newEarlierReport(run.source))
+}
+
+func (run *run) newEarlierReport(endpoint *cells.Endpoint) func(description string) {
+	return func(description string) {
+		run.Status.SetWaitingFor(fmt.Sprintf("a transaction on %s that began before the move: %s", endpoint.Name, description))
+	}
 }
 
 // expectReverseImport runs once a move is ready, and not at its start, because the source's inserts of parent rows then cost more.

@@ -10,7 +10,7 @@ import (
 
 // openLedger returns the ID of the ledger that the run's rounds continue.
 func (run *run) openLedger(ctx context.Context) (ledger.ID, error) {
-	opened, err := run.backlog.OpenLedger(ctx, run.source.Control, run.target.Control)
+	opened, err := run.backlog.OpenLedger(ctx, run.source.Control, run.target.Control, func() error { return run.endAllEdges(ctx) })
 	if err == nil && opened.Violation != nil {
 		run.reportViolation(opened.Violation)
 	}

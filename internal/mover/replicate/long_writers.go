@@ -44,7 +44,7 @@ type intervention int
 const (
 	interventionNone intervention = iota
 	// interventionHold makes routers delay new long transactions, while open ones finish and short ones continue.
-	// If parent rows keep arriving from other tenants, the fence refuses that meanwhile.
+	// If the tenant's edges keep ending, the fence delays those writes meanwhile.
 	interventionHold
 	// interventionLongFreeze attempts the cutover with the longest lock timeout, and so delays every write.
 	interventionLongFreeze
@@ -173,19 +173,10 @@ func (run *run) getHoldDuration() time.Duration {
 	return min(maxHoldDuration, cmp.Or(run.GetSpecification().GetMaxPause().AsDuration(), domain.DefaultMaxPause))
 }
 
-func (loop *roundLoop) refuseRecurringArrivals() (isRefusing bool) {
-	if !loop.subtrees.hasRecentArrival() {
-		return false
-	}
-	loop.Logger.Info("refusing transfers of rows to the tenant", "duration", loop.getHoldDuration())
-	loop.subtrees.refuseArrivals()
-	return true
-}
-
 func (loop *roundLoop) holdLongTransactions(ctx context.Context) error {
 	duration := loop.getHoldDuration()
 	cancelsWriters := loop.schedule.recordHold(time.Now(), duration)
-	if loop.refuseRecurringArrivals() {
+	if loop.holdRecurringEdges() {
 		loop.state.latest = nil
 	}
 	if loop.schedule.writers.blockedSince.IsZero() {
@@ -204,7 +195,7 @@ func (loop *roundLoop) holdLongTransactions(ctx context.Context) error {
 func (loop *roundLoop) attemptLongFreeze(ctx context.Context) error {
 	now, lockTimeout := time.Now(), loop.schedule.limits.GetMaxLockTimeout()
 	loop.schedule.recordIntervention(now, now.Add(lockTimeout))
-	loop.refuseRecurringArrivals()
+	loop.holdRecurringEdges()
 	return loop.attemptCutover(ctx, lockTimeout)
 }
 

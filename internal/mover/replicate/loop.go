@@ -21,6 +21,8 @@ type roundLoop struct {
 	*run
 	state      roundState
 	changeRate changeRate
+	pending    pendingKeys
+	edgeHolds  edgeHoldHistory
 	// areIndexesDeferred is true while the target has the placeholders that it had when the run started.
 	areIndexesDeferred      bool
 	isReverseImportExpected bool
@@ -31,7 +33,7 @@ type roundLoop struct {
 
 // prepareRoundLoop does the work between the loading of the chunks and their copy.
 func (run *run) prepareRoundLoop(ctx context.Context) (*roundLoop, error) {
-	loop := &roundLoop{run: run, state: roundState{
+	loop := &roundLoop{run: run, pending: pendingKeys{}, state: roundState{
 		needsSweep: true, needsOrphanSearch: run.specification.GetVerificationRequest() > 0 || run.tracker.HasVoidedVerification,
 	}}
 	if err := loop.prepareIndexes(ctx); err != nil {
@@ -121,8 +123,8 @@ func (loop *roundLoop) advanceRound(ctx context.Context) error {
 	}
 	loop.state.latest = &roundOutcome{
 		chunkPhase: loop.tracker.GetPhase(), isComplete: latest.isComplete && latest.batch.IsComplete(), changesPerSecond: loop.changeRate.recordRound(len(latest.batch.Changes), time.Now()),
-		duration: latest.duration, missingReference: latest.missingReference, subtreeWait: loop.subtrees.getWaitReason(latest.subtrees),
-		expectsArrivals: loop.subtrees.expectsArrivals(),
+		duration: latest.duration, missingReference: latest.missingReference, subtreeWait: latest.subtrees.getWaitReason(),
+		needsEdgeHold: loop.canHoldHelp(latest.subtrees),
 	}
 	// The verifier sets the flag before the tracker learns of the repair, so it is read after the phase.
 	loop.state.needsOrphanSearch = loop.hasRepaired.Swap(false) || loop.state.needsOrphanSearch

@@ -28,10 +28,8 @@ type round struct {
 	clock chunk.Clock
 	// standbyPosition is at or after every commit that the chunks copied up to clock have read on a standby.
 	standbyPosition pglogrepl.LSN
-	// passedBarrier is the last subtree barrier that was passed before the snapshot.
-	passedBarrier int64
-	duration      time.Duration
-	subtrees      subtreePlan
+	duration        time.Duration
+	subtrees        subtreePlan
 	// isComplete is true if the copied chunks equal the snapshot: no change was left in the spool.
 	isComplete bool
 	// missingReference is set if the target lacks a referenced row.
@@ -64,7 +62,12 @@ func (round *round) getWaitReason() *waitReason {
 // the snapshot of the result's batch. freeze is nil unless the round is a final one.
 func (loop *roundLoop) runRound(ctx context.Context, freeze *cutover.Freeze) (_ *round, err error) {
 	start, isFinal := time.Now(), freeze != nil
-	result := &round{clock: loop.tracker.GetClock(), standbyPosition: loop.standbys.GetReadPosition(), passedBarrier: loop.subtrees.passed.Load()}
+	result := &round{clock: loop.tracker.GetClock(), standbyPosition: loop.standbys.GetReadPosition()}
+	if !isFinal {
+		if err := loop.pollWaits(ctx); err != nil {
+			return nil, err
+		}
+	}
 	result.batch, err = loop.takeBatch(ctx, freeze)
 	if err != nil {
 		return nil, err
@@ -76,7 +79,7 @@ func (loop *roundLoop) runRound(ctx context.Context, freeze *cutover.Freeze) (_ 
 		_ = result.finish() // The round has failed anyway.
 		return nil, fmt.Errorf("apply changes: %w", err)
 	}
-	loop.state.needsSweep = loop.state.needsSweep || result.subtrees.hasTransfers
+	loop.state.needsSweep = loop.state.needsSweep || result.subtrees.hasEndedEdges
 	if violation := loop.closure.roundViolation; violation != nil {
 		loop.state.isTargetPrepared = false // The gates run again.
 		if isFinal {
@@ -107,27 +110,30 @@ func (run *run) takeBatch(ctx context.Context, freeze *cutover.Freeze) (*changel
 	return batch, nil
 }
 
-func (run *run) applyBatch(ctx context.Context, result *round, isFinal bool) error {
-	batch, deferred := result.batch, changelog.Set{}
+func (loop *roundLoop) applyBatch(ctx context.Context, result *round, isFinal bool) (err error) {
+	run, batch, deferred := loop.run, result.batch, changelog.Set{}
 	if len(batch.Changes) > 0 && !isFinal && failpoint.IsEnabled("sabotage/drop-round") {
 		return batch.PrepareSettlement(nil).Commit(ctx)
 	}
 	if err := run.applier.RemoveInvalidChanges(ctx, batch.Changes); err != nil {
 		return err
 	}
-	result.subtrees = run.subtrees.planSubtrees(batch.Changes, deferred, result.passedBarrier, batch.IsComplete(), isFinal)
-	if !result.subtrees.hasOnlyLooseLeaves(run.applier.Catalog) {
+	if result.subtrees, err = loop.planSubtrees(ctx, batch, deferred, isFinal); err != nil {
+		return err
+	}
+	hasOnlyNewLeaves := run.applier.Catalog.NamesOnlyNewLeaves(result.subtrees.listed)
+	if !hasOnlyNewLeaves {
 		run.tracker.RecordSubtreeChange()
 	}
 	var descendants changelog.Set
 	var listing errgroup.Group
 	listing.Go(func() (err error) {
-		descendants, err = run.listDescendants(ctx, batch, result.subtrees)
+		descendants, err = run.listDescendants(ctx, batch, result.subtrees.listed)
 		return err
 	})
-	// The children of an inserted or deleted parent are usually in the batch, so a final round does not wait for their listing.
+	// The children of an inserted parent are usually in the batch, so a final round does not wait for their listing.
 	// A listing of more than one level needs the target's rows as they were before the round.
-	listsConcurrently := isFinal && result.subtrees.hasOnlyLooseLeaves(run.applier.Catalog)
+	listsConcurrently := isFinal && hasOnlyNewLeaves
 	changes := []changelog.Set{batch.Changes}
 	if !listsConcurrently {
 		if err := listing.Wait(); err != nil {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/mover/cells"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/chunk"
@@ -44,7 +45,6 @@ type run struct {
 	tracker        *chunk.Tracker
 	standbys       *standby.Source
 	throttle       *throttle.Throttle
-	subtrees       *subtreeBarriers
 	closure        *closureGate
 	startedAt      time.Time
 	// copyAudit is nil unless the target is an old copy under audit.
@@ -62,6 +62,8 @@ type run struct {
 	definitions definitionState
 	// pairRequests asks the round loop for the snapshots of its next complete round.
 	pairRequests chan chan *snapshotPair
+	// edgeHoldRequests is served by serveEdgeHolds.
+	edgeHoldRequests chan fence.EdgeHold
 	// wake starts the next round at once.
 	wake chan struct{}
 }
@@ -76,7 +78,7 @@ func (replication *Replication) Run(ctx context.Context, specification *cellshif
 	run := &run{
 		Replication: replication, specification: specification, source: connections.Source, target: connections.Target,
 		reader: connections.Reader, backlog: backlog, throttle: connections.Throttle,
-		pairRequests: make(chan chan *snapshotPair, 1), wake: make(chan struct{}, 1), subtrees: newSubtreeBarriers(), startedAt: time.Now(),
+		pairRequests: make(chan chan *snapshotPair, 1), wake: make(chan struct{}, 1), edgeHoldRequests: make(chan fence.EdgeHold, 1), startedAt: time.Now(),
 	}
 
 	group, ctx := errgroup.WithContext(ctx)
@@ -105,8 +107,7 @@ func (replication *Replication) Run(ctx context.Context, specification *cellshif
 		group.Go(func() error { return run.verifyChunks(ctx) })
 		group.Go(func() error { return run.vacuumDuringCopy(ctx) })
 		group.Go(func() error { return run.auditCopy(ctx) })
-		group.Go(func() error { return run.serveSubtreeWaits(ctx) })
-		group.Go(func() error { return run.serveArrivalRefusals(ctx) })
+		group.Go(func() error { return run.serveEdgeHolds(ctx) })
 		group.Go(func() error { return run.closure.serveScans(ctx) })
 		return loop.runSteps(ctx)
 	})

@@ -40,8 +40,8 @@ type roundOutcome struct {
 	// missingReference prevents the phase READY, and subtreeWait and longWriter prevent an attempt.
 	missingReference, subtreeWait, longWriter *waitReason
 	isReported, areWritersChecked             bool
-	// expectsArrivals is true if parent rows keep arriving from other tenants.
-	expectsArrivals bool
+	// needsEdgeHold is true if new pending keys keep blocking the cutover.
+	needsEdgeHold bool
 }
 
 // jobState is the input of chooseStep that does not belong to one run.
@@ -123,7 +123,7 @@ func chooseCutoverStep(state roundState, job jobState, now time.Time) step {
 	next, attemptAt := interventionNone, now
 	if latest.longWriter != nil {
 		next = job.schedule.chooseIntervention(now)
-	} else if latest.expectsArrivals && !now.Before(job.schedule.writers.nextInterventionAt) {
+	} else if latest.needsEdgeHold && !now.Before(job.schedule.writers.nextInterventionAt) {
 		next = interventionHold
 	}
 	if next == interventionHold {
@@ -140,7 +140,7 @@ func chooseCutoverStep(state roundState, job jobState, now time.Time) step {
 		return step{action: actionCheckWriters}
 	case latest.longWriter != nil && next == interventionNone:
 		return step{action: actionWait, reason: latest.longWriter}
-	case latest.subtreeWait != nil && (next == interventionNone || next == interventionLongFreeze && !latest.expectsArrivals):
+	case latest.subtreeWait != nil && (next == interventionNone || next == interventionLongFreeze && !latest.needsEdgeHold):
 		return step{action: actionWait, reason: latest.subtreeWait}
 	case !isPrepared && now.Before(state.closedGate.retryAt):
 		return step{action: actionWait, reason: state.closedGate.reason}

@@ -20,13 +20,13 @@ type loggedValue struct {
 	text   string
 }
 
-// RemoveInvalidChanges deletes the changes whose key has a value that its column's type refuses. Such a key
+// RemoveInvalidChanges deletes the changes whose key has a value that its column's type refuses, or names no link. Such a key
 // names no row: it is forged, or older than a migration, after which its table is verified again.
 // Keys of the common types cost no round trip.
 func (applier *Applier) RemoveInvalidChanges(ctx context.Context, changes changelog.Set) error {
 	uncheckedByType := map[string][]loggedValue{}
 	for change := range changes {
-		if !utf8.ValidString(string(change.Key)) {
+		if !utf8.ValidString(string(change.Key)) || change.Kind != changelog.KindRow && len(applier.Catalog.listLinks(change)) == 0 {
 			delete(changes, change)
 			continue
 		}

@@ -24,43 +24,73 @@ func (applier *Applier) ListChildren(ctx context.Context, snapshot *pg.Snapshot,
 		defer mutex.Unlock()
 		return visit(change)
 	}
-	// A table such as projects can have hundreds of links, so the queries are prepared and pipelined.
-	var sourceQueries, targetQueries pgx.Batch
-	for _, queries := range []*pgx.Batch{&sourceQueries, &targetQueries} {
-		queries.Queue(`SELECT set_config('plan_cache_mode', 'force_generic_plan', true), set_config('enable_seqscan', 'off', true)`)
-	}
+	queries := newLookups()
 	for link, keys := range applier.groupParentKeys(changes) {
 		child := applier.Catalog.GetTable(link.Child.OID)
 		predicate := fmt.Sprintf("%s AND %s %s ANY ($1::text[]::%s[])", link.GetCondition(Alias), link.GetParentValue(Alias), link.ParentColumn.GetOperator("="), link.ParentColumn.GetBaseType())
 		// The source's children are listed whoever owns them now.
-		child.queueListing(&sourceQueries, child.Source, predicate, visitExclusively, child.Source.getParentValues(link, keys))
-		child.queueListing(&targetQueries, child.Target, predicate+" AND coalesce("+child.Target.getImportedPredicate()+", false)", visitExclusively, child.Target.getParentValues(link, keys))
+		child.queueListing(&queries.source, child.Source, predicate, visitExclusively, child.Source.getParentValues(link, keys))
+		child.queueListing(&queries.target, child.Target, predicate+" AND coalesce("+child.Target.getImportedPredicate()+", false)", visitExclusively, child.Target.getParentValues(link, keys))
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return snapshot.GetConn().SendBatch(ctx, &sourceQueries).Close() })
-	group.Go(func() error {
-		return applier.Target.Use(ctx, func(conn *pgx.Conn) error { return conn.SendBatch(ctx, &targetQueries).Close() })
-	})
-	if err := group.Wait(); err != nil {
+	if err := applier.runLookups(ctx, snapshot, queries); err != nil {
 		return fmt.Errorf("list children: %w", err)
 	}
 	return nil
 }
 
+// lookups are index searches on both cells. A table such as projects can have hundreds of links, so they are prepared and pipelined.
+type lookups struct{ source, target pgx.Batch }
+
+func newLookups() *lookups {
+	queries := &lookups{}
+	for _, batch := range []*pgx.Batch{&queries.source, &queries.target} {
+		batch.Queue(`SELECT set_config('plan_cache_mode', 'force_generic_plan', true), set_config('enable_seqscan', 'off', true)`)
+	}
+	return queries
+}
+
+// runLookups takes one round trip, or none if nothing is queued.
+func (applier *Applier) runLookups(ctx context.Context, snapshot *pg.Snapshot, queries *lookups) error {
+	if queries.source.Len() == 1 {
+		return nil
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return snapshot.GetConn().SendBatch(ctx, &queries.source).Close() })
+	group.Go(func() error {
+		return applier.Target.Use(ctx, func(conn *pgx.Conn) error { return conn.SendBatch(ctx, &queries.target).Close() })
+	})
+	return group.Wait()
+}
+
 func (applier *Applier) groupParentKeys(changes []changelog.Change) map[*tenancy.ParentLink][]changelog.Key {
 	parentKeys := map[*tenancy.ParentLink][]changelog.Key{}
 	for _, change := range changes {
-		table, values := applier.Catalog.GetTable(change.TableOID), change.Key.GetValues()
-		if table == nil || len(values) != 2 {
-			continue
-		}
-		for _, link := range table.Source.Children {
-			if link.ParentColumn.Name == values[0] && (change.Kind != changelog.KindLooseChildren || !link.Enforced) {
-				parentKeys[link] = append(parentKeys[link], changelog.NewKey(values[1]))
-			}
+		for _, link := range applier.Catalog.listLinks(change) {
+			parentKeys[link] = append(parentKeys[link], changelog.NewKey(change.Key.GetValues()[1]))
 		}
 	}
 	return parentKeys
+}
+
+// listLinks returns the links to the children that change stands for, which is not of KindRow.
+func (catalog *Catalog) listLinks(change changelog.Change) (links []*tenancy.ParentLink) {
+	table, values := catalog.GetTable(change.TableOID), change.Key.GetValues()
+	if table == nil || len(values) != 2 {
+		return nil
+	}
+	for _, link := range table.Source.Children {
+		if link.ParentColumn.Name == values[0] && (change.Kind != changelog.KindNewKey || !link.Enforced) {
+			links = append(links, link)
+		}
+	}
+	return links
+}
+
+// NamesOnlyNewLeaves reports whether changes stand only for children of inserted parents that are no parents themselves.
+func (catalog *Catalog) NamesOnlyNewLeaves(changes []changelog.Change) bool {
+	return !slices.ContainsFunc(changes, func(change changelog.Change) bool {
+		return change.Kind != changelog.KindNewKey || slices.ContainsFunc(catalog.listLinks(change), func(link *tenancy.ParentLink) bool { return len(link.Child.Children) > 0 })
+	})
 }
 
 // getParentValues returns this side's values of keys, which are source values of link's parent column.
