@@ -49,7 +49,7 @@ func TestLogHasChangesOfParents(t *testing.T) {
 	f.requireLogged("INSERT INTO attachment VALUES (3000, 300)", "r 1 attachment 3000")
 
 	f.execute(f.connectAdmin(), "SET session_replication_role = replica; DELETE FROM project WHERE id = 10")
-	require.Equal(t, []string{"r 1 project 10", "t 1 project id 10"}, f.readLog(), "replica role skips the foreign key")
+	require.Equal(t, []string{"t 1 project id 10", "r 1 project 10"}, f.readLog(), "replica role skips the foreign key")
 }
 
 func TestLogHasParentThatOneStatementReplaces(t *testing.T) {

@@ -14,7 +14,7 @@ END $$;
 -- The caller must not have locked owners for this row.
 CREATE OR REPLACE FUNCTION cellshift.log_ended_edges(root oid, owners text[], is_reparented boolean,
     link_columns text[], link_enforced boolean[], old_links text[], new_links text[]) RETURNS void
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     tenant_keys text[];
     item text;

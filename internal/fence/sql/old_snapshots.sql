@@ -79,7 +79,9 @@ BEGIN
         OR (TG_OP = 'INSERT' OR TG_OP = 'UPDATE' AND @OLD.owner_columns@ IS DISTINCT FROM @NEW.owner_columns@ COLLATE "C") AND @NEW.has_unknown_owner@) IS NOT TRUE THEN RETURN; END IF;
     IF TG_OP = 'INSERT' THEN cellshift_links := @NEW.links@; ELSE cellshift_old_key := @OLD.key@; END IF;
     IF TG_OP <> 'DELETE' THEN cellshift_new_key := @NEW.key@; END IF;$template$),
-            $sql$RAISE serialization_failure USING MESSAGE = format('a move is in progress, and the tenancy rule of table %s no longer matches the schema', root::regclass);$sql$)
+            -- A current snapshot can pass: after a migration, a mover waits for the open writers and verifies the table again.
+            $sql$IF NOT cellshift.is_bucket_outdated(-1) THEN RETURN; END IF;
+    RAISE serialization_failure USING MESSAGE = format('a move has begun since the snapshot of this transaction, and the tenancy rule of table %s no longer matches the schema', root::regclass);$sql$)
         || format('    PERFORM cellshift.guard_unknown_owner(root, cellshift_old_key, cellshift_new_key, %L, %L, cellshift_links);',
             cellshift.get_array(bound, 'link_columns'), cellshift.get_array(bound, 'link_enforced')));
     branch := cellshift.render_guard_call(concat('cellshift.has_fenced_rows()',

@@ -113,6 +113,7 @@ DECLARE
     -- A function that many tables share can have its own copy of the filter, which saves a call.
     is_unfiltered text := CASE WHEN binding.passes_rows OR salt <> '' THEN 'cellshift.is_unfiltered(cellshift_owner)' ELSE 'cellshift.probe_filter(cellshift_owner)' END;
     link_arguments text := 'NULL, NULL, NULL';
+    deletion text;
 BEGIN
     IF bound ? 'is_owned_by_assignment' THEN
         is_unfiltered := format($sql$(cellshift_owner OPERATOR(pg_catalog.=) '' OR %s)$sql$, is_unfiltered);
@@ -121,19 +122,25 @@ BEGIN
         link_arguments := format($sql$%L, %L, CASE WHEN TG_OP OPERATOR(pg_catalog.=) 'INSERT' THEN %s END$sql$,
             cellshift.get_array(bound, 'link_columns'), cellshift.get_array(bound, 'link_enforced'), cellshift.render_template(bound, 'links', NULL, binding.images));
     END IF;
+    IF bound -> 'link_enforced' @> 'false' THEN
+        deletion := format($sql$
+    IF cellshift.has_fenced_rows() AND TG_OP OPERATOR(pg_catalog.=) 'DELETE' AND cellshift_owner IS NOT NULL THEN
+        FOUND := cellshift.log_ended_edges(root, ARRAY[cellshift_owner], false, %L, %L, %s, NULL) IS NULL;
+    END IF;$sql$, cellshift.get_array(bound, 'link_columns'), cellshift.get_array(bound, 'link_enforced'), cellshift.render_template(bound, 'links', NULL, binding.images));
+    END IF;
     function_name := cellshift.create_generated_function('admit_write', 'root oid, cellshift_owner text, ' || binding.parameters || salt, 'boolean', false, format($template$
-BEGIN
+BEGIN%s
     IF %s THEN
         IF %s THEN RETURN true; END IF;
         RETURN CASE WHEN %s THEN cellshift.admit_row(root, cellshift_owner, %s, %s) END;
     END IF;
     RETURN false;
-END$template$, cellshift.render_unchanged(binding.comparisons, ownership_columns), is_unfiltered,
+END$template$, deletion, cellshift.render_unchanged(binding.comparisons, ownership_columns), is_unfiltered,
         cellshift.render_unchanged(binding.comparisons - ownership_columns, all_columns), cellshift.render_template(bound, 'key', NULL, binding.images), link_arguments));
     arguments := binding.arguments;
 END $$;
 
--- Creates the function that reserves an inserted row's link values during an import.
+-- Creates the function that reserves or releases a row's link values during an import.
 CREATE OR REPLACE FUNCTION cellshift.create_claim_check(root oid, bound jsonb, salt text, OUT call text, OUT function_name text)
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -154,7 +161,7 @@ BEGIN
     RETURN %s IS NOT NULL;
 END$template$, cellshift.render_template(bound, 'link_hashes', NULL, binding.images), CASE link_enforced
         WHEN '{true}' THEN 'hashes[1] IS NULL OR cellshift.reserve_key(root, hashes[1], hashes[2])'
-        ELSE format($sql$cellshift.guard_claims(root, NULL, NULL, %L, NULL, hashes, NULL)$sql$, link_enforced) END));
+        ELSE format($sql$cellshift.guard_claims(root, NULL, NULL, %L, CASE TG_OP WHEN 'DELETE' THEN hashes END, CASE TG_OP WHEN 'INSERT' THEN hashes END, NULL)$sql$, link_enforced) END));
     call := format('%s(%L, %s)', function_name, root, binding.arguments);
 END $$;
 
@@ -167,7 +174,7 @@ DECLARE
     claim_check record;
     is_insert constant text := $sql$TG_OP OPERATOR(pg_catalog.=) 'INSERT'$sql$;
     claim_branch constant text := E'\n        WHEN cellshift.has_import() AND %s AND NOT %s THEN false';
-    ends_edge text;
+    changes_claims text := CASE WHEN bound -> 'link_enforced' @> 'false' THEN $sql$TG_OP OPERATOR(pg_catalog.<>) 'UPDATE'$sql$ ELSE is_insert END;
 BEGIN
     IF (bound -> 'has_fallback_descendants')::boolean THEN
         -- A change of any tenant's owner or link column must be logged.
@@ -184,21 +191,18 @@ BEGIN
     END IF;
     bulk_branches := branches;
     IF bound ? 'has_successor' THEN
-        -- A deletion ends an edge unless a foreign key removes the children. That lets them pass to a row which the same statement inserts.
-        IF NOT bound -> 'link_enforced' @> 'false' THEN
-            binding := cellshift.bind_image_columns(root, cellshift.get_array(bound, 'link_columns'), false);
-            function_names := function_names || cellshift.create_generated_function('ends_edge', binding.parameters || salt, 'boolean', true, format(E'\nBEGIN%sEND',
-                cellshift.render_handler(format($sql$RETURN current_setting('session_replication_role') = 'replica' OR %s;$sql$,
-                    cellshift.render_template(bound, 'has_successor', NULL, binding.images)), 'RETURN true;')));
-            ends_edge := format(' AND %s(%s)', function_names[cardinality(function_names)], binding.arguments);
-        END IF;
+        -- Children survive their parent under a foreign key in replica role, and if one statement deletes it and inserts its key again.
+        binding := cellshift.bind_image_columns(root, cellshift.get_array(bound, 'link_columns'), false);
+        function_names := function_names || cellshift.create_generated_function('bypasses_foreign_key', binding.parameters || salt, 'boolean', true, format(E'\nBEGIN%sEND',
+            cellshift.render_handler(format($sql$RETURN current_setting('session_replication_role') = 'replica' OR %s;$sql$,
+                cellshift.render_template(bound, 'has_successor', NULL, binding.images)), 'RETURN true;')));
         branches := format($sql$%s
-        WHEN cellshift.has_fenced_rows() AND TG_OP OPERATOR(pg_catalog.=) 'DELETE'%s THEN false$sql$, branches, ends_edge);
+        WHEN cellshift.has_fenced_rows() AND TG_OP OPERATOR(pg_catalog.=) 'DELETE' AND %s(%s) THEN false$sql$, branches, function_names[cardinality(function_names)], binding.arguments);
         claim_check := cellshift.create_claim_check(root, bound, salt);
         function_names := function_names || claim_check.function_name;
-        bulk_branches := branches || format(claim_branch, is_insert,
-            format($sql$(cellshift.reserve_all_keys(cellshift.get_cache_token(NEW.xmin, NEW.xmax, NEW.cmin, '{}')) OR %s)$sql$, claim_check.call));
-        branches := branches || format(claim_branch, is_insert, claim_check.call);
+        bulk_branches := branches || format(claim_branch, changes_claims,
+            format($sql$(%s AND cellshift.reserve_all_keys(cellshift.get_cache_token(NEW.xmin, NEW.xmax, NEW.cmin, '{}')) OR %s)$sql$, is_insert, claim_check.call));
+        branches := branches || format(claim_branch, changes_claims, claim_check.call);
     END IF;
 END $$;
 

@@ -1,0 +1,2 @@
+-- The view open_transaction includes these.
+DROP VIEW IF EXISTS cellshift.prepared_transaction;
