@@ -18,47 +18,36 @@ END
 -- guard_write_HASH
 -- (root oid, TG_RELID oid, TG_OP text, old_tid tid, new_tid tid, OLD anyelement, NEW anyelement /* -531932994 */) RETURNS void SET search_path = pg_catalog, pg_temp
 DECLARE
-    logs_fallback boolean; successor text[]; fenced text[]; parent_owners text[];
+    is_reparented boolean; successor text[]; fenced text[]; parent_owners text[];
     old_owner text; old_is_dangling boolean; old_key text[]; old_links text[]; old_hashes bigint[];
     new_owner text; new_is_dangling boolean; new_key text[]; new_links text[]; new_hashes bigint[];
 BEGIN
-    IF TG_OP = 'INSERT' OR TG_OP = 'UPDATE' AND OLD."org_id"::pg_catalog.text = NEW."org_id"::pg_catalog.text COLLATE "C" THEN
-        new_owner := (NEW."org_id"::pg_catalog.text);
-        IF cellshift.is_unfiltered_on_pinned_path(new_owner) AND logs_fallback IS NULL THEN RETURN; END IF;
-        old_owner := CASE WHEN TG_OP = 'UPDATE' THEN new_owner END;
-    ELSIF TG_OP = 'DELETE' THEN
-        old_owner := (OLD."org_id"::pg_catalog.text);
-        -- One statement can delete a parent and insert its key again, for another tenant.
-        successor := NULL::pg_catalog.text[];
-        IF successor IS NOT NULL THEN
-            new_owner := successor[1];
-            new_key := ARRAY[OLD."id"::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[];
-            new_links := ARRAY[]::pg_catalog.text[];
-        ELSIF cellshift.is_unfiltered_on_pinned_path(old_owner) AND logs_fallback IS NULL THEN
-            RETURN;
-        END IF;
-    ELSE
-        old_owner := (OLD."org_id"::pg_catalog.text);
-        new_owner := (NEW."org_id"::pg_catalog.text);
-    END IF;
+    is_reparented := TG_OP = 'UPDATE' AND OLD."org_id"::pg_catalog.text IS DISTINCT FROM NEW."org_id"::pg_catalog.text COLLATE "C";
     IF TG_OP <> 'INSERT' THEN
+        old_owner := (OLD."org_id"::pg_catalog.text);
         old_key := ARRAY[OLD."id"::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[];
         old_links := ARRAY[]::pg_catalog.text[];
         -- An import's row can precede its parent, also under a foreign key.
         IF old_owner IS NULL AND cellshift.has_import() THEN old_owner := (OLD."org_id"::pg_catalog.text); END IF;
-        IF old_owner IS NULL THEN old_is_dangling := false; END IF;
+        IF old_owner IS NULL THEN
+            -- The parent can also appear while the write waits for a freeze.
+            IF false THEN FOUND := cellshift.lock_possible_owners() IS NULL; END IF;
+            SELECT (OLD."org_id"::pg_catalog.text), false INTO old_owner, old_is_dangling;
+        END IF;
     END IF;
     IF TG_OP <> 'DELETE' THEN
+        new_owner := CASE WHEN TG_OP = 'UPDATE' AND NOT is_reparented THEN old_owner ELSE (NEW."org_id"::pg_catalog.text) END;
         new_key := ARRAY[NEW."id"::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[];
         new_links := ARRAY[]::pg_catalog.text[];
-        IF new_owner IS NULL THEN new_is_dangling := false; END IF;
+        IF new_owner IS NULL THEN SELECT (NEW."org_id"::pg_catalog.text), false INTO new_owner, new_is_dangling; END IF;
+    ELSE
+        -- One statement can delete a parent and insert its key again, with another parent.
+        successor := NULL::pg_catalog.text[];
+        IF successor IS NOT NULL THEN is_reparented := true; new_owner := successor[1]; new_key := old_key; new_links := old_links; END IF;
     END IF;
 
-    IF logs_fallback THEN
-        PERFORM cellshift.log_fallback_links(root, TG_OP, '{}', '{}', old_links, new_links);
-    END IF;
-    fenced := cellshift.guard_change(root, TG_RELID, new_tid,
-        old_owner, old_is_dangling, old_key, old_links, new_owner, new_is_dangling, new_key, new_links, '{}', '{}');
+    fenced := cellshift.guard_change(root, TG_RELID, new_tid, is_reparented,
+        old_owner, old_is_dangling, old_key, old_links, new_owner, new_is_dangling, new_key, new_links, '{}', '{}', 'false');
     IF fenced IS NOT NULL THEN
         PERFORM cellshift.admit_cascade(fenced, TG_RELID, TG_OP, old_tid, OLD, NEW);
     END IF;

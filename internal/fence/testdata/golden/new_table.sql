@@ -17,47 +17,36 @@ END
 -- guard_write_HASH
 -- (root oid, TG_RELID oid, TG_OP text, old_tid tid, new_tid tid, OLD anyelement, NEW anyelement /* 553234397 */ /* OID */) RETURNS void SET search_path = pg_catalog, pg_temp
 DECLARE
-    logs_fallback boolean; successor text[]; fenced text[]; parent_owners text[];
+    is_reparented boolean; successor text[]; fenced text[]; parent_owners text[];
     old_owner text; old_is_dangling boolean; old_key text[]; old_links text[]; old_hashes bigint[];
     new_owner text; new_is_dangling boolean; new_key text[]; new_links text[]; new_hashes bigint[];
 BEGIN
-    IF TG_OP = 'INSERT' OR TG_OP = 'UPDATE' AND concat(OLD."org_id") = concat(NEW."org_id") COLLATE "C" THEN
-        new_owner := cellshift.format_value(NEW."org_id");
-        IF cellshift.is_unfiltered_on_pinned_path(new_owner) AND logs_fallback IS NULL THEN RETURN; END IF;
-        old_owner := CASE WHEN TG_OP = 'UPDATE' THEN new_owner END;
-    ELSIF TG_OP = 'DELETE' THEN
-        old_owner := cellshift.format_value(OLD."org_id");
-        -- One statement can delete a parent and insert its key again, for another tenant.
-        successor := NULL::text[];
-        IF successor IS NOT NULL THEN
-            new_owner := successor[1];
-            new_key := ARRAY[cellshift.format_value(OLD."id") COLLATE pg_catalog."C"]::pg_catalog.text[];
-            new_links := NULL::text[];
-        ELSIF cellshift.is_unfiltered_on_pinned_path(old_owner) AND logs_fallback IS NULL THEN
-            RETURN;
-        END IF;
-    ELSE
-        old_owner := cellshift.format_value(OLD."org_id");
-        new_owner := cellshift.format_value(NEW."org_id");
-    END IF;
+    is_reparented := TG_OP = 'UPDATE' AND concat(OLD."org_id") IS DISTINCT FROM concat(NEW."org_id") COLLATE "C";
     IF TG_OP <> 'INSERT' THEN
+        old_owner := cellshift.format_value(OLD."org_id");
         old_key := ARRAY[cellshift.format_value(OLD."id") COLLATE pg_catalog."C"]::pg_catalog.text[];
         old_links := NULL::text[];
         -- An import's row can precede its parent, also under a foreign key.
         IF old_owner IS NULL AND cellshift.has_import() THEN old_owner := NULL; END IF;
-        IF old_owner IS NULL THEN old_is_dangling := false; END IF;
+        IF old_owner IS NULL THEN
+            -- The parent can also appear while the write waits for a freeze.
+            IF false THEN FOUND := cellshift.lock_possible_owners() IS NULL; END IF;
+            SELECT cellshift.format_value(OLD."org_id"), false INTO old_owner, old_is_dangling;
+        END IF;
     END IF;
     IF TG_OP <> 'DELETE' THEN
+        new_owner := CASE WHEN TG_OP = 'UPDATE' AND NOT is_reparented THEN old_owner ELSE cellshift.format_value(NEW."org_id") END;
         new_key := ARRAY[cellshift.format_value(NEW."id") COLLATE pg_catalog."C"]::pg_catalog.text[];
         new_links := NULL::text[];
-        IF new_owner IS NULL THEN new_is_dangling := false; END IF;
+        IF new_owner IS NULL THEN SELECT cellshift.format_value(NEW."org_id"), false INTO new_owner, new_is_dangling; END IF;
+    ELSE
+        -- One statement can delete a parent and insert its key again, with another parent.
+        successor := NULL::text[];
+        IF successor IS NOT NULL THEN is_reparented := true; new_owner := successor[1]; new_key := old_key; new_links := old_links; END IF;
     END IF;
 
-    IF logs_fallback THEN
-        PERFORM cellshift.log_fallback_links(root, TG_OP, '{}', '{}', old_links, new_links);
-    END IF;
-    fenced := cellshift.guard_change(root, TG_RELID, new_tid,
-        old_owner, old_is_dangling, old_key, old_links, new_owner, new_is_dangling, new_key, new_links, '{}', '{}');
+    fenced := cellshift.guard_change(root, TG_RELID, new_tid, is_reparented,
+        old_owner, old_is_dangling, old_key, old_links, new_owner, new_is_dangling, new_key, new_links, '{}', '{}', NULL);
     IF fenced IS NOT NULL THEN
         PERFORM cellshift.admit_cascade(fenced, TG_RELID, TG_OP, old_tid, OLD, NEW);
     END IF;

@@ -7,7 +7,7 @@ DECLARE
 BEGIN
     IF (CASE
         WHEN NOT cellshift.require_confirmed_server() THEN false
-        WHEN CASE WHEN cellshift.has_fenced_rows() AND cellshift.uses_transaction_snapshot() AND cellshift.precedes_move() THEN cellshift.guard_old_snapshot_HASH('OID', TG_OP, OLD, NEW) IS NULL END THEN false
+        WHEN CASE WHEN cellshift.has_fenced_rows() AND cellshift.uses_transaction_snapshot() AND cellshift.is_bucket_outdated(-1) THEN cellshift.guard_old_snapshot_HASH('OID', TG_OP, OLD, NEW) IS NULL END THEN false
     END) THEN RETURN no_row; END IF;
     FOUND := cellshift.guard_write_HASH('OID', TG_RELID, TG_OP, OLD.ctid, NEW.ctid, OLD, NEW) IS NULL;
     RETURN no_row;
@@ -17,51 +17,38 @@ END
 -- guard_write_HASH
 -- (root oid, TG_RELID oid, TG_OP text, old_tid tid, new_tid tid, OLD anyelement, NEW anyelement /* 724941298 */ /* OID */) RETURNS void SET search_path = pg_catalog, pg_temp
 DECLARE
-    logs_fallback boolean; successor text[]; fenced text[]; parent_owners text[];
+    is_reparented boolean; successor text[]; fenced text[]; parent_owners text[];
     old_owner text; old_is_dangling boolean; old_key text[]; old_links text[]; old_hashes bigint[];
     new_owner text; new_is_dangling boolean; new_key text[]; new_links text[]; new_hashes bigint[];
 BEGIN
-    IF cellshift.has_import() THEN 
-BEGIN  IF TG_OP <> 'DELETE' AND OLD."owner_id"::pg_catalog.text IS DISTINCT FROM NEW."owner_id"::pg_catalog.text COLLATE "C" THEN parent_owners := array_remove(ARRAY[CASE WHEN ((NEW."owner_id" IS NOT NULL) AND NOT EXISTS (SELECT FROM (SELECT "id" AS "id", "org_id" AS "org_id", tableoid, ctid, xmax FROM ONLY "public"."new_parent") AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) NEW."owner_id" AND NOT cellshift.may_be_deleted(cellshift_parent_1.xmax))) THEN '' END] COLLATE pg_catalog."default", NULL); END IF;
-EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception OR no_data_found OR too_many_rows THEN
-    PERFORM cellshift.guard_unbound_change(root, TG_RELID, TG_OP, old_tid, new_tid, OLD, NEW); RETURN;
-WHEN cardinality_violation THEN
-    RAISE serialization_failure USING MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
-END;
-
-        FOUND := cellshift.guard_claims(root, TG_RELID, new_tid, '{}', old_hashes, new_hashes, parent_owners) IS NULL;
-    END IF;
 BEGIN 
-    IF TG_OP = 'INSERT' OR TG_OP = 'UPDATE' AND OLD."owner_id"::pg_catalog.text = NEW."owner_id"::pg_catalog.text COLLATE "C" THEN
-        new_owner := (COALESCE((SELECT cellshift_parent_1."org_id"::pg_catalog.text FROM (SELECT "id" AS "id", "org_id" AS "org_id", tableoid, ctid, xmax FROM ONLY "public"."new_parent") AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) NEW."owner_id"), CASE WHEN (NEW."owner_id" IS NOT NULL) THEN (SELECT cellshift_detached.tenant FROM cellshift.detached_parent AS cellshift_detached WHERE cellshift_detached.relation = 'public.renamed_parent' AND cellshift_detached.key = ((NEW."owner_id")::pg_catalog.text COLLATE pg_catalog."default") AND cellshift_detached.parent_column = 'id' AND EXISTS (SELECT FROM cellshift.ownership AS cellshift_ownership WHERE cellshift_ownership.tenant = cellshift_detached.tenant AND cellshift_ownership.state IN ('importing', 'sealed') OFFSET 0) LIMIT 1) END));
-        IF cellshift.is_unfiltered_on_pinned_path(new_owner) AND logs_fallback IS NULL THEN RETURN; END IF;
-        old_owner := CASE WHEN TG_OP = 'UPDATE' THEN new_owner END;
-    ELSIF TG_OP = 'DELETE' THEN
-        old_owner := (COALESCE((SELECT cellshift_parent_1."org_id"::pg_catalog.text FROM (SELECT "id" AS "id", "org_id" AS "org_id", tableoid, ctid, xmax FROM ONLY "public"."new_parent") AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) OLD."owner_id"), CASE WHEN (OLD."owner_id" IS NOT NULL) THEN (SELECT cellshift_detached.tenant FROM cellshift.detached_parent AS cellshift_detached WHERE cellshift_detached.relation = 'public.renamed_parent' AND cellshift_detached.key = ((OLD."owner_id")::pg_catalog.text COLLATE pg_catalog."default") AND cellshift_detached.parent_column = 'id' AND EXISTS (SELECT FROM cellshift.ownership AS cellshift_ownership WHERE cellshift_ownership.tenant = cellshift_detached.tenant AND cellshift_ownership.state IN ('importing', 'sealed') OFFSET 0) LIMIT 1) END));
-        -- One statement can delete a parent and insert its key again, for another tenant.
-        successor := NULL::pg_catalog.text[];
-        IF successor IS NOT NULL THEN
-            new_owner := successor[1];
-            new_key := ARRAY[OLD."id"::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[];
-            new_links := ARRAY[]::pg_catalog.text[];
-        ELSIF cellshift.is_unfiltered_on_pinned_path(old_owner) AND logs_fallback IS NULL THEN
-            RETURN;
-        END IF;
-    ELSE
-        old_owner := (COALESCE((SELECT cellshift_parent_1."org_id"::pg_catalog.text FROM (SELECT "id" AS "id", "org_id" AS "org_id", tableoid, ctid, xmax FROM ONLY "public"."new_parent") AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) OLD."owner_id"), CASE WHEN (OLD."owner_id" IS NOT NULL) THEN (SELECT cellshift_detached.tenant FROM cellshift.detached_parent AS cellshift_detached WHERE cellshift_detached.relation = 'public.renamed_parent' AND cellshift_detached.key = ((OLD."owner_id")::pg_catalog.text COLLATE pg_catalog."default") AND cellshift_detached.parent_column = 'id' AND EXISTS (SELECT FROM cellshift.ownership AS cellshift_ownership WHERE cellshift_ownership.tenant = cellshift_detached.tenant AND cellshift_ownership.state IN ('importing', 'sealed') OFFSET 0) LIMIT 1) END));
-        new_owner := (COALESCE((SELECT cellshift_parent_1."org_id"::pg_catalog.text FROM (SELECT "id" AS "id", "org_id" AS "org_id", tableoid, ctid, xmax FROM ONLY "public"."new_parent") AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) NEW."owner_id"), CASE WHEN (NEW."owner_id" IS NOT NULL) THEN (SELECT cellshift_detached.tenant FROM cellshift.detached_parent AS cellshift_detached WHERE cellshift_detached.relation = 'public.renamed_parent' AND cellshift_detached.key = ((NEW."owner_id")::pg_catalog.text COLLATE pg_catalog."default") AND cellshift_detached.parent_column = 'id' AND EXISTS (SELECT FROM cellshift.ownership AS cellshift_ownership WHERE cellshift_ownership.tenant = cellshift_detached.tenant AND cellshift_ownership.state IN ('importing', 'sealed') OFFSET 0) LIMIT 1) END));
-    END IF;
+    is_reparented := TG_OP = 'UPDATE' AND OLD."owner_id"::pg_catalog.text IS DISTINCT FROM NEW."owner_id"::pg_catalog.text COLLATE "C";
     IF TG_OP <> 'INSERT' THEN
+        old_owner := (COALESCE((SELECT cellshift_parent_1."org_id"::pg_catalog.text FROM (SELECT "id" AS "id", "org_id" AS "org_id", tableoid, ctid, xmax FROM ONLY "public"."new_parent") AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) OLD."owner_id"), CASE WHEN (OLD."owner_id" IS NOT NULL) THEN (SELECT cellshift_detached.tenant FROM cellshift.detached_parent AS cellshift_detached WHERE cellshift_detached.relation = 'public.renamed_parent' AND cellshift_detached.key = ((OLD."owner_id")::pg_catalog.text COLLATE pg_catalog."default") AND cellshift_detached.parent_column = 'id' AND EXISTS (SELECT FROM cellshift.ownership AS cellshift_ownership WHERE cellshift_ownership.tenant = cellshift_detached.tenant AND cellshift_ownership.state IN ('importing', 'sealed') OFFSET 0) LIMIT 1) END));
         old_key := ARRAY[OLD."id"::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[];
         old_links := ARRAY[]::pg_catalog.text[];
         -- An import's row can precede its parent, also under a foreign key.
         IF old_owner IS NULL AND cellshift.has_import() THEN old_owner := (COALESCE((SELECT cellshift_parent_1."org_id"::pg_catalog.text FROM (SELECT "id" AS "id", "org_id" AS "org_id", tableoid, ctid, xmax FROM ONLY "public"."new_parent") AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) OLD."owner_id"), (SELECT cellshift_detached.tenant FROM cellshift.detached_parent AS cellshift_detached WHERE cellshift_detached.relation = 'public.renamed_parent' AND cellshift_detached.key = ((OLD."owner_id")::pg_catalog.text COLLATE pg_catalog."default") AND cellshift_detached.parent_column = 'id' AND EXISTS (SELECT FROM cellshift.ownership AS cellshift_ownership WHERE cellshift_ownership.tenant = cellshift_detached.tenant AND cellshift_ownership.state IN ('importing', 'sealed') OFFSET 0) LIMIT 1))); END IF;
-        IF old_owner IS NULL THEN old_is_dangling := (CASE WHEN (OLD."owner_id" IS NOT NULL) THEN NULLIF(COALESCE((SELECT COALESCE(NULL::pg_catalog.text, '') FROM (SELECT "id" AS "id", "org_id" AS "org_id", tableoid, ctid, xmax FROM ONLY "public"."new_parent") AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) OLD."owner_id"), 'absent'::pg_catalog.text), '') END IS NOT NULL); END IF;
+        IF old_owner IS NULL THEN
+            -- The parent can also appear while the write waits for a freeze.
+            IF (CASE WHEN (OLD."owner_id" IS NOT NULL) THEN NULLIF(COALESCE((SELECT COALESCE(NULL::pg_catalog.text, '') FROM (SELECT "id" AS "id", "org_id" AS "org_id", tableoid, ctid, xmax FROM ONLY "public"."new_parent") AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) OLD."owner_id"), 'absent'::pg_catalog.text), '') END IS NOT NULL) THEN FOUND := cellshift.lock_possible_owners() IS NULL; END IF;
+            SELECT (COALESCE((SELECT cellshift_parent_1."org_id"::pg_catalog.text FROM (SELECT "id" AS "id", "org_id" AS "org_id", tableoid, ctid, xmax FROM ONLY "public"."new_parent") AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) OLD."owner_id"), CASE WHEN (OLD."owner_id" IS NOT NULL) THEN (SELECT cellshift_detached.tenant FROM cellshift.detached_parent AS cellshift_detached WHERE cellshift_detached.relation = 'public.renamed_parent' AND cellshift_detached.key = ((OLD."owner_id")::pg_catalog.text COLLATE pg_catalog."default") AND cellshift_detached.parent_column = 'id' AND EXISTS (SELECT FROM cellshift.ownership AS cellshift_ownership WHERE cellshift_ownership.tenant = cellshift_detached.tenant AND cellshift_ownership.state IN ('importing', 'sealed') OFFSET 0) LIMIT 1) END)), (CASE WHEN (OLD."owner_id" IS NOT NULL) THEN NULLIF(COALESCE((SELECT COALESCE(NULL::pg_catalog.text, '') FROM (SELECT "id" AS "id", "org_id" AS "org_id", tableoid, ctid, xmax FROM ONLY "public"."new_parent") AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) OLD."owner_id"), 'absent'::pg_catalog.text), '') END IS NOT NULL) INTO old_owner, old_is_dangling;
+        END IF;
     END IF;
     IF TG_OP <> 'DELETE' THEN
+        new_owner := CASE WHEN TG_OP = 'UPDATE' AND NOT is_reparented THEN old_owner ELSE (COALESCE((SELECT cellshift_parent_1."org_id"::pg_catalog.text FROM (SELECT "id" AS "id", "org_id" AS "org_id", tableoid, ctid, xmax FROM ONLY "public"."new_parent") AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) NEW."owner_id"), CASE WHEN (NEW."owner_id" IS NOT NULL) THEN (SELECT cellshift_detached.tenant FROM cellshift.detached_parent AS cellshift_detached WHERE cellshift_detached.relation = 'public.renamed_parent' AND cellshift_detached.key = ((NEW."owner_id")::pg_catalog.text COLLATE pg_catalog."default") AND cellshift_detached.parent_column = 'id' AND EXISTS (SELECT FROM cellshift.ownership AS cellshift_ownership WHERE cellshift_ownership.tenant = cellshift_detached.tenant AND cellshift_ownership.state IN ('importing', 'sealed') OFFSET 0) LIMIT 1) END)) END;
         new_key := ARRAY[NEW."id"::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[];
         new_links := ARRAY[]::pg_catalog.text[];
-        IF new_owner IS NULL THEN new_is_dangling := (CASE WHEN (NEW."owner_id" IS NOT NULL) THEN NULLIF(COALESCE((SELECT COALESCE(NULL::pg_catalog.text, '') FROM (SELECT "id" AS "id", "org_id" AS "org_id", tableoid, ctid, xmax FROM ONLY "public"."new_parent") AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) NEW."owner_id"), 'absent'::pg_catalog.text), '') END IS NOT NULL); END IF;
+        IF new_owner IS NULL THEN SELECT (COALESCE((SELECT cellshift_parent_1."org_id"::pg_catalog.text FROM (SELECT "id" AS "id", "org_id" AS "org_id", tableoid, ctid, xmax FROM ONLY "public"."new_parent") AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) NEW."owner_id"), CASE WHEN (NEW."owner_id" IS NOT NULL) THEN (SELECT cellshift_detached.tenant FROM cellshift.detached_parent AS cellshift_detached WHERE cellshift_detached.relation = 'public.renamed_parent' AND cellshift_detached.key = ((NEW."owner_id")::pg_catalog.text COLLATE pg_catalog."default") AND cellshift_detached.parent_column = 'id' AND EXISTS (SELECT FROM cellshift.ownership AS cellshift_ownership WHERE cellshift_ownership.tenant = cellshift_detached.tenant AND cellshift_ownership.state IN ('importing', 'sealed') OFFSET 0) LIMIT 1) END)), (CASE WHEN (NEW."owner_id" IS NOT NULL) THEN NULLIF(COALESCE((SELECT COALESCE(NULL::pg_catalog.text, '') FROM (SELECT "id" AS "id", "org_id" AS "org_id", tableoid, ctid, xmax FROM ONLY "public"."new_parent") AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) NEW."owner_id"), 'absent'::pg_catalog.text), '') END IS NOT NULL) INTO new_owner, new_is_dangling; END IF;
+    ELSE
+        -- One statement can delete a parent and insert its key again, with another parent.
+        successor := NULL::pg_catalog.text[];
+        IF successor IS NOT NULL THEN is_reparented := true; new_owner := successor[1]; new_key := old_key; new_links := old_links; END IF;
+    END IF;
+    IF cellshift.has_import() THEN
+        old_hashes := NULL;
+        new_hashes := NULL;
+        IF TG_OP = 'INSERT' OR TG_OP = 'UPDATE' AND is_reparented THEN parent_owners := array_remove(ARRAY[CASE WHEN ((NEW."owner_id" IS NOT NULL) AND NOT EXISTS (SELECT FROM (SELECT "id" AS "id", "org_id" AS "org_id", tableoid, ctid, xmax FROM ONLY "public"."new_parent") AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) NEW."owner_id" AND NOT cellshift.may_be_deleted(cellshift_parent_1.tableoid, cellshift_parent_1.ctid, cellshift_parent_1.xmax, true))) THEN '' END] COLLATE pg_catalog."default", NULL); END IF;
     END IF;
 
 EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception OR no_data_found OR too_many_rows THEN
@@ -70,11 +57,11 @@ WHEN cardinality_violation THEN
     RAISE serialization_failure USING MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
 END;
 
-    IF logs_fallback THEN
-        PERFORM cellshift.log_fallback_links(root, TG_OP, '{}', '{}', old_links, new_links);
+    IF cellshift.has_import() THEN
+        FOUND := cellshift.guard_claims(root, TG_RELID, new_tid, '{}', old_hashes, new_hashes, parent_owners) IS NULL;
     END IF;
-    fenced := cellshift.guard_change(root, TG_RELID, new_tid,
-        old_owner, old_is_dangling, old_key, old_links, new_owner, new_is_dangling, new_key, new_links, '{}', '{}');
+    fenced := cellshift.guard_change(root, TG_RELID, new_tid, is_reparented,
+        old_owner, old_is_dangling, old_key, old_links, new_owner, new_is_dangling, new_key, new_links, '{}', '{}', 'false');
     IF fenced IS NOT NULL THEN
         PERFORM cellshift.admit_cascade(fenced, TG_RELID, TG_OP, old_tid, OLD, NEW);
     END IF;
@@ -82,17 +69,18 @@ END
 
 -- guard_old_snapshot_HASH
 -- (root oid, TG_OP text, OLD anyelement, NEW anyelement /* -528674030 */ /* OID */) RETURNS void SET search_path = pg_catalog, pg_temp
-DECLARE cellshift_is_reparented boolean; cellshift_old_key text[]; cellshift_old_links text[]; cellshift_new_key text[]; cellshift_new_links text[];
+DECLARE cellshift_old_key text[]; cellshift_new_key text[]; cellshift_links text[];
 BEGIN
 BEGIN 
-    cellshift_is_reparented := TG_OP = 'UPDATE' AND OLD."owner_id"::pg_catalog.text IS DISTINCT FROM NEW."owner_id"::pg_catalog.text COLLATE "C";
-    IF (TG_OP <> 'INSERT' AND (((SELECT COALESCE(CASE WHEN cellshift.is_row_replaced(cellshift_parent_1.tableoid, cellshift_parent_1.ctid, cellshift_parent_1.xmax) THEN 'replaced'::pg_catalog.text END, NULL::pg_catalog.text) FROM (SELECT "id" AS "id", "org_id" AS "org_id", tableoid, ctid, xmax FROM ONLY "public"."new_parent") AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) OLD."owner_id") IS NOT NULL) OR (CASE WHEN (OLD."owner_id" IS NOT NULL) THEN NULLIF(COALESCE((SELECT COALESCE(NULL::pg_catalog.text, '') FROM (SELECT "id" AS "id", "org_id" AS "org_id", tableoid, ctid, xmax FROM ONLY "public"."new_parent") AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) OLD."owner_id"), 'absent'::pg_catalog.text), '') END IS NOT NULL) AND ((SELECT cellshift_parent_1."org_id"::pg_catalog.text FROM (SELECT "id" AS "id", "org_id" AS "org_id", tableoid, ctid, xmax FROM ONLY "public"."new_parent") AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) OLD."owner_id")) IS NOT NULL) OR (TG_OP = 'INSERT' OR cellshift_is_reparented) AND (((SELECT COALESCE(CASE WHEN cellshift.is_row_replaced(cellshift_parent_1.tableoid, cellshift_parent_1.ctid, cellshift_parent_1.xmax) THEN 'replaced'::pg_catalog.text END, NULL::pg_catalog.text) FROM (SELECT "id" AS "id", "org_id" AS "org_id", tableoid, ctid, xmax FROM ONLY "public"."new_parent") AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) NEW."owner_id") IS NOT NULL) OR (CASE WHEN (NEW."owner_id" IS NOT NULL) THEN NULLIF(COALESCE((SELECT COALESCE(NULL::pg_catalog.text, '') FROM (SELECT "id" AS "id", "org_id" AS "org_id", tableoid, ctid, xmax FROM ONLY "public"."new_parent") AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) NEW."owner_id"), 'absent'::pg_catalog.text), '') END IS NOT NULL) AND ((SELECT cellshift_parent_1."org_id"::pg_catalog.text FROM (SELECT "id" AS "id", "org_id" AS "org_id", tableoid, ctid, xmax FROM ONLY "public"."new_parent") AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) NEW."owner_id")) IS NOT NULL)) IS NOT TRUE THEN RETURN; END IF;
-    IF TG_OP <> 'INSERT' THEN cellshift_old_key := ARRAY[OLD."id"::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[]; cellshift_old_links := ARRAY[]::pg_catalog.text[]; END IF;
-    IF TG_OP <> 'DELETE' THEN cellshift_new_key := ARRAY[NEW."id"::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[]; cellshift_new_links := ARRAY[]::pg_catalog.text[]; END IF;
+    IF (TG_OP <> 'INSERT' AND ((SELECT COALESCE(CASE WHEN cellshift.is_edge_outdated(cellshift_parent_1.tableoid, cellshift_parent_1.ctid, cellshift_parent_1.xmax, cellshift_parent_1."id") THEN 'replaced'::pg_catalog.text END, NULL::pg_catalog.text) FROM (SELECT "id" AS "id", "org_id" AS "org_id", tableoid, ctid, xmax FROM ONLY "public"."new_parent") AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) OLD."owner_id") IS NOT NULL)
+        OR (TG_OP = 'INSERT' OR TG_OP = 'UPDATE' AND OLD."owner_id"::pg_catalog.text IS DISTINCT FROM NEW."owner_id"::pg_catalog.text COLLATE "C") AND ((SELECT COALESCE(CASE WHEN cellshift.is_edge_outdated(cellshift_parent_1.tableoid, cellshift_parent_1.ctid, cellshift_parent_1.xmax, cellshift_parent_1."id") THEN 'replaced'::pg_catalog.text END, NULL::pg_catalog.text) FROM (SELECT "id" AS "id", "org_id" AS "org_id", tableoid, ctid, xmax FROM ONLY "public"."new_parent") AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) NEW."owner_id") IS NOT NULL)) IS NOT TRUE THEN RETURN; END IF;
+    IF TG_OP = 'INSERT' THEN cellshift_links := ARRAY[]::pg_catalog.text[]; ELSE cellshift_old_key := ARRAY[OLD."id"::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[]; END IF;
+    IF TG_OP <> 'DELETE' THEN cellshift_new_key := ARRAY[NEW."id"::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[]; END IF;
 EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception OR no_data_found OR too_many_rows THEN
+    IF NOT cellshift.is_bucket_outdated(-1) THEN RETURN; END IF;
     RAISE serialization_failure USING MESSAGE = format('a move has begun since the snapshot of this transaction, and the tenancy rule of table %s no longer matches the schema', root::regclass);
 WHEN cardinality_violation THEN
     RAISE serialization_failure USING MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
 END;
-    PERFORM cellshift.guard_unknown_owner(root, cellshift_is_reparented, cellshift_old_key, cellshift_new_key, '{}', '{}', cellshift_old_links, cellshift_new_links);
+    PERFORM cellshift.guard_unknown_owner(root, cellshift_old_key, cellshift_new_key, '{}', '{}', cellshift_links);
 END

@@ -7,7 +7,7 @@ DECLARE
 BEGIN
     IF (CASE
         WHEN NOT cellshift.require_confirmed_server() THEN false
-        WHEN CASE WHEN cellshift.has_fenced_rows() AND cellshift.uses_transaction_snapshot() AND cellshift.precedes_move() THEN cellshift.guard_old_snapshot_HASH('OID', TG_OP, OLD, NEW) IS NULL END THEN false
+        WHEN CASE WHEN cellshift.has_fenced_rows() AND cellshift.uses_transaction_snapshot() AND cellshift.is_bucket_outdated(-1) THEN cellshift.guard_old_snapshot_HASH('OID', TG_OP, OLD, NEW) IS NULL END THEN false
         WHEN cellshift.is_bulk_write(TG_RELID) THEN false
         WHEN cellshift.has_fenced_rows() AND TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' THEN false
         WHEN true THEN cellshift.admit_write_HASH('OID', cellshift.find_owner_HASH(TG_OP, OLD."parent_id", NEW."parent_id", OLD."org_id", NEW."org_id", OLD."id", NEW."id"), TG_OP, OLD."parent_id", NEW."parent_id", OLD."org_id", NEW."org_id", OLD."id", NEW."id")
@@ -28,53 +28,36 @@ END
 -- guard_write_HASH
 -- (root oid, TG_RELID oid, TG_OP text, old_tid tid, new_tid tid, OLD anyelement, NEW anyelement /* -530002221 */) RETURNS void SET search_path = pg_catalog, pg_temp
 DECLARE
-    logs_fallback boolean; successor text[]; fenced text[]; parent_owners text[];
+    is_reparented boolean; successor text[]; fenced text[]; parent_owners text[];
     old_owner text; old_is_dangling boolean; old_key text[]; old_links text[]; old_hashes bigint[];
     new_owner text; new_is_dangling boolean; new_key text[]; new_links text[]; new_hashes bigint[];
 BEGIN
-    IF cellshift.has_import() THEN 
-BEGIN old_hashes := ARRAY[CASE WHEN (OLD."id") IS NOT NULL THEN pg_catalog.hash_array_extended(ARRAY[(OLD."id")::bigint], '1926906586'::bigint) END, cellshift.get_key_digest('"public"."tree""id"' || (OLD."id")::bigint::text)]; new_hashes := ARRAY[CASE WHEN (NEW."id") IS NOT NULL THEN pg_catalog.hash_array_extended(ARRAY[(NEW."id")::bigint], '1926906586'::bigint) END, cellshift.get_key_digest('"public"."tree""id"' || (NEW."id")::bigint::text)]; IF TG_OP <> 'DELETE' AND ROW(OLD."parent_id", OLD."org_id", OLD."id")::pg_catalog.text IS DISTINCT FROM ROW(NEW."parent_id", NEW."org_id", NEW."id")::pg_catalog.text COLLATE "C" THEN parent_owners := array_remove(array_remove(ARRAY[CASE WHEN (NEW."parent_id" IS NOT NULL AND (NEW."id" OPERATOR(pg_catalog.=) NEW."parent_id") IS NOT TRUE) THEN cellshift.resolve_import_HASH(1, (NEW."parent_id")::pg_catalog.text COLLATE pg_catalog."default", ROW(0, NEW."id")::pg_catalog.text, NULL) END, CASE WHEN ((NEW."parent_id" IS NOT NULL AND (NEW."id" OPERATOR(pg_catalog.=) NEW."parent_id") IS NOT TRUE) AND NOT EXISTS (SELECT FROM ONLY "public"."tree" AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) NEW."parent_id" AND NOT cellshift.may_be_deleted(cellshift_parent_1.xmax))) THEN '' END] COLLATE pg_catalog."default", (COALESCE(CASE WHEN (NEW."parent_id" IS NOT NULL AND (NEW."id" OPERATOR(pg_catalog.=) NEW."parent_id") IS NOT TRUE) THEN cellshift.resolve_owner_HASH(1, (NEW."parent_id")::pg_catalog.text COLLATE pg_catalog."default", ROW(0, NEW."id")::pg_catalog.text, NULL) END, NEW."org_id"::pg_catalog.text)) COLLATE pg_catalog."default"), NULL); END IF;
-EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception OR no_data_found OR too_many_rows THEN
-    PERFORM cellshift.guard_unbound_change(root, TG_RELID, TG_OP, old_tid, new_tid, OLD, NEW); RETURN;
-WHEN cardinality_violation THEN
-    RAISE serialization_failure USING MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
-END;
-
-        FOUND := cellshift.guard_claims(root, TG_RELID, new_tid, '{true}', old_hashes, new_hashes, parent_owners) IS NULL;
-    END IF;
 BEGIN 
-    logs_fallback := CASE WHEN TG_OP = 'UPDATE' AND ROW(OLD."parent_id", OLD."org_id", OLD."id")::pg_catalog.text = ROW(NEW."parent_id", NEW."org_id", NEW."id")::pg_catalog.text COLLATE "C" AND ARRAY[OLD."id"::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[] = ARRAY[NEW."id"::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[] THEN NULL
-        WHEN cellshift.list_exporting_tenants() <> '{}' THEN true END;
-    IF TG_OP = 'INSERT' OR TG_OP = 'UPDATE' AND ROW(OLD."parent_id", OLD."org_id", OLD."id")::pg_catalog.text = ROW(NEW."parent_id", NEW."org_id", NEW."id")::pg_catalog.text COLLATE "C" THEN
-        new_owner := (COALESCE(CASE WHEN (NEW."parent_id" IS NOT NULL AND (NEW."id" OPERATOR(pg_catalog.=) NEW."parent_id") IS NOT TRUE) THEN cellshift.resolve_owner_HASH(1, (NEW."parent_id")::pg_catalog.text COLLATE pg_catalog."default", ROW(0, NEW."id")::pg_catalog.text, NULL) END, NEW."org_id"::pg_catalog.text));
-        IF cellshift.is_unfiltered_on_pinned_path(new_owner) AND logs_fallback IS NULL THEN RETURN; END IF;
-        old_owner := CASE WHEN TG_OP = 'UPDATE' THEN new_owner END;
-    ELSIF TG_OP = 'DELETE' THEN
-        old_owner := (COALESCE(CASE WHEN (OLD."parent_id" IS NOT NULL AND (OLD."id" OPERATOR(pg_catalog.=) OLD."parent_id") IS NOT TRUE) THEN cellshift.resolve_owner_HASH(1, (OLD."parent_id")::pg_catalog.text COLLATE pg_catalog."default", ROW(0, OLD."id")::pg_catalog.text, NULL) END, OLD."org_id"::pg_catalog.text));
-        -- One statement can delete a parent and insert its key again, for another tenant.
-        successor := COALESCE((SELECT ARRAY[(COALESCE(CASE WHEN (cellshift_successor."parent_id" IS NOT NULL AND (cellshift_successor."id" OPERATOR(pg_catalog.=) cellshift_successor."parent_id") IS NOT TRUE) THEN cellshift.resolve_owner_HASH(1, (cellshift_successor."parent_id")::pg_catalog.text COLLATE pg_catalog."default", ROW(0, cellshift_successor."id")::pg_catalog.text, NULL) END, cellshift_successor."org_id"::pg_catalog.text))] FROM ONLY "public"."tree" AS cellshift_successor WHERE cellshift_successor."id" OPERATOR(pg_catalog.=) OLD."id" LIMIT 1));
-        IF successor IS NOT NULL THEN
-            new_owner := successor[1];
-            new_key := ARRAY[OLD."id"::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[];
-            new_links := ARRAY[OLD."id"::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[];
-        ELSIF cellshift.is_unfiltered_on_pinned_path(old_owner) AND logs_fallback IS NULL THEN
-            RETURN;
-        END IF;
-    ELSE
-        old_owner := (COALESCE(CASE WHEN (OLD."parent_id" IS NOT NULL AND (OLD."id" OPERATOR(pg_catalog.=) OLD."parent_id") IS NOT TRUE) THEN cellshift.resolve_owner_HASH(1, (OLD."parent_id")::pg_catalog.text COLLATE pg_catalog."default", ROW(0, OLD."id")::pg_catalog.text, NULL) END, OLD."org_id"::pg_catalog.text));
-        new_owner := (COALESCE(CASE WHEN (NEW."parent_id" IS NOT NULL AND (NEW."id" OPERATOR(pg_catalog.=) NEW."parent_id") IS NOT TRUE) THEN cellshift.resolve_owner_HASH(1, (NEW."parent_id")::pg_catalog.text COLLATE pg_catalog."default", ROW(0, NEW."id")::pg_catalog.text, NULL) END, NEW."org_id"::pg_catalog.text));
-    END IF;
+    is_reparented := TG_OP = 'UPDATE' AND ROW(OLD."parent_id", OLD."org_id", OLD."id")::pg_catalog.text IS DISTINCT FROM ROW(NEW."parent_id", NEW."org_id", NEW."id")::pg_catalog.text COLLATE "C";
     IF TG_OP <> 'INSERT' THEN
+        old_owner := (COALESCE(CASE WHEN (OLD."parent_id" IS NOT NULL AND (OLD."id" OPERATOR(pg_catalog.=) OLD."parent_id") IS NOT TRUE) THEN cellshift.resolve_owner_HASH(1, (OLD."parent_id")::pg_catalog.text COLLATE pg_catalog."default", ROW(0, OLD."id")::pg_catalog.text, NULL) END, OLD."org_id"::pg_catalog.text));
         old_key := ARRAY[OLD."id"::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[];
         old_links := ARRAY[OLD."id"::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[];
         -- An import's row can precede its parent, also under a foreign key.
         IF old_owner IS NULL AND cellshift.has_import() THEN old_owner := (COALESCE(CASE WHEN (OLD."parent_id" IS NOT NULL AND (OLD."id" OPERATOR(pg_catalog.=) OLD."parent_id") IS NOT TRUE) THEN cellshift.resolve_import_HASH(1, (OLD."parent_id")::pg_catalog.text COLLATE pg_catalog."default", ROW(0, OLD."id")::pg_catalog.text, NULL) END, OLD."org_id"::pg_catalog.text)); END IF;
-        IF old_owner IS NULL THEN old_is_dangling := (COALESCE(CASE WHEN (OLD."parent_id" IS NOT NULL AND (OLD."id" OPERATOR(pg_catalog.=) OLD."parent_id") IS NOT TRUE) THEN cellshift.resolve_absence_HASH(1, (OLD."parent_id")::pg_catalog.text COLLATE pg_catalog."default", ROW(0, OLD."id")::pg_catalog.text, NULL) END, NULL::pg_catalog.text) IS NOT NULL); END IF;
+        IF old_owner IS NULL THEN
+            SELECT (COALESCE(CASE WHEN (OLD."parent_id" IS NOT NULL AND (OLD."id" OPERATOR(pg_catalog.=) OLD."parent_id") IS NOT TRUE) THEN cellshift.resolve_owner_HASH(1, (OLD."parent_id")::pg_catalog.text COLLATE pg_catalog."default", ROW(0, OLD."id")::pg_catalog.text, NULL) END, OLD."org_id"::pg_catalog.text)), (COALESCE(CASE WHEN (OLD."parent_id" IS NOT NULL AND (OLD."id" OPERATOR(pg_catalog.=) OLD."parent_id") IS NOT TRUE) THEN cellshift.resolve_absence_HASH(1, (OLD."parent_id")::pg_catalog.text COLLATE pg_catalog."default", ROW(0, OLD."id")::pg_catalog.text, NULL) END, NULL::pg_catalog.text) IS NOT NULL) INTO old_owner, old_is_dangling;
+        END IF;
     END IF;
     IF TG_OP <> 'DELETE' THEN
+        new_owner := CASE WHEN TG_OP = 'UPDATE' AND NOT is_reparented THEN old_owner ELSE (COALESCE(CASE WHEN (NEW."parent_id" IS NOT NULL AND (NEW."id" OPERATOR(pg_catalog.=) NEW."parent_id") IS NOT TRUE) THEN cellshift.resolve_owner_HASH(1, (NEW."parent_id")::pg_catalog.text COLLATE pg_catalog."default", ROW(0, NEW."id")::pg_catalog.text, NULL) END, NEW."org_id"::pg_catalog.text)) END;
         new_key := ARRAY[NEW."id"::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[];
         new_links := ARRAY[NEW."id"::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[];
-        IF new_owner IS NULL THEN new_is_dangling := (COALESCE(CASE WHEN (NEW."parent_id" IS NOT NULL AND (NEW."id" OPERATOR(pg_catalog.=) NEW."parent_id") IS NOT TRUE) THEN cellshift.resolve_absence_HASH(1, (NEW."parent_id")::pg_catalog.text COLLATE pg_catalog."default", ROW(0, NEW."id")::pg_catalog.text, NULL) END, NULL::pg_catalog.text) IS NOT NULL); END IF;
+        IF new_owner IS NULL THEN SELECT (COALESCE(CASE WHEN (NEW."parent_id" IS NOT NULL AND (NEW."id" OPERATOR(pg_catalog.=) NEW."parent_id") IS NOT TRUE) THEN cellshift.resolve_owner_HASH(1, (NEW."parent_id")::pg_catalog.text COLLATE pg_catalog."default", ROW(0, NEW."id")::pg_catalog.text, NULL) END, NEW."org_id"::pg_catalog.text)), (COALESCE(CASE WHEN (NEW."parent_id" IS NOT NULL AND (NEW."id" OPERATOR(pg_catalog.=) NEW."parent_id") IS NOT TRUE) THEN cellshift.resolve_absence_HASH(1, (NEW."parent_id")::pg_catalog.text COLLATE pg_catalog."default", ROW(0, NEW."id")::pg_catalog.text, NULL) END, NULL::pg_catalog.text) IS NOT NULL) INTO new_owner, new_is_dangling; END IF;
+    ELSE
+        -- One statement can delete a parent and insert its key again, with another parent.
+        successor := COALESCE((SELECT ARRAY[(COALESCE(CASE WHEN (cellshift_successor."parent_id" IS NOT NULL AND (cellshift_successor."id" OPERATOR(pg_catalog.=) cellshift_successor."parent_id") IS NOT TRUE) THEN cellshift.resolve_owner_HASH(1, (cellshift_successor."parent_id")::pg_catalog.text COLLATE pg_catalog."default", ROW(0, cellshift_successor."id")::pg_catalog.text, NULL) END, cellshift_successor."org_id"::pg_catalog.text))] FROM ONLY "public"."tree" AS cellshift_successor WHERE cellshift_successor."id" OPERATOR(pg_catalog.=) OLD."id" LIMIT 1));
+        IF successor IS NOT NULL THEN is_reparented := true; new_owner := successor[1]; new_key := old_key; new_links := old_links; END IF;
+    END IF;
+    IF cellshift.has_import() THEN
+        old_hashes := ARRAY[CASE WHEN (OLD."id") IS NOT NULL THEN pg_catalog.hash_array_extended(ARRAY[(OLD."id")::bigint], '1926906586'::bigint) END, cellshift.get_key_digest('"public"."tree""id"' || (OLD."id")::bigint::text)];
+        new_hashes := ARRAY[CASE WHEN (NEW."id") IS NOT NULL THEN pg_catalog.hash_array_extended(ARRAY[(NEW."id")::bigint], '1926906586'::bigint) END, cellshift.get_key_digest('"public"."tree""id"' || (NEW."id")::bigint::text)];
+        IF TG_OP = 'INSERT' OR TG_OP = 'UPDATE' AND is_reparented THEN parent_owners := array_remove(array_remove(ARRAY[CASE WHEN (NEW."parent_id" IS NOT NULL AND (NEW."id" OPERATOR(pg_catalog.=) NEW."parent_id") IS NOT TRUE) THEN cellshift.resolve_import_HASH(1, (NEW."parent_id")::pg_catalog.text COLLATE pg_catalog."default", ROW(0, NEW."id")::pg_catalog.text, NULL) END, CASE WHEN ((NEW."parent_id" IS NOT NULL AND (NEW."id" OPERATOR(pg_catalog.=) NEW."parent_id") IS NOT TRUE) AND NOT EXISTS (SELECT FROM ONLY "public"."tree" AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) NEW."parent_id" AND NOT cellshift.may_be_deleted(cellshift_parent_1.tableoid, cellshift_parent_1.ctid, cellshift_parent_1.xmax, true))) THEN '' END] COLLATE pg_catalog."default", (COALESCE(CASE WHEN (NEW."parent_id" IS NOT NULL AND (NEW."id" OPERATOR(pg_catalog.=) NEW."parent_id") IS NOT TRUE) THEN cellshift.resolve_owner_HASH(1, (NEW."parent_id")::pg_catalog.text COLLATE pg_catalog."default", ROW(0, NEW."id")::pg_catalog.text, NULL) END, NEW."org_id"::pg_catalog.text)) COLLATE pg_catalog."default"), NULL); END IF;
     END IF;
 
 EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception OR no_data_found OR too_many_rows THEN
@@ -83,15 +66,13 @@ WHEN cardinality_violation THEN
     RAISE serialization_failure USING MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
 END;
 
-    IF logs_fallback THEN
-        PERFORM cellshift.log_fallback_links(root, TG_OP, '{id}', '{true}', old_links, new_links);
+    IF cellshift.has_import() THEN
+        FOUND := cellshift.guard_claims(root, TG_RELID, new_tid, '{true}', old_hashes, new_hashes, parent_owners) IS NULL;
     END IF;
-    fenced := cellshift.guard_change(root, TG_RELID, new_tid,
-        old_owner, old_is_dangling, old_key, old_links, new_owner, new_is_dangling, new_key, new_links, '{id}', '{true}');
+    fenced := cellshift.guard_change(root, TG_RELID, new_tid, is_reparented,
+        old_owner, old_is_dangling, old_key, old_links, new_owner, new_is_dangling, new_key, new_links, '{id}', '{true}', 'true');
     IF fenced IS NOT NULL THEN
         PERFORM cellshift.admit_cascade(fenced, TG_RELID, TG_OP, old_tid, OLD, NEW);
-    ELSIF new_owner = old_owner AND ROW(OLD."parent_id", OLD."org_id", OLD."id")::pg_catalog.text IS DISTINCT FROM ROW(NEW."parent_id", NEW."org_id", NEW."id")::pg_catalog.text COLLATE "C" THEN
-        PERFORM cellshift.log_reparenting(root, new_owner, '{id}', new_links);
     END IF;
 END
 
@@ -113,24 +94,25 @@ END;
 BEGIN
     IF (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (cellshift_old_1 OPERATOR(pg_catalog.=) cellshift_new_1 OR cellshift_old_1 IS NULL AND cellshift_new_1 IS NULL) AND (cellshift_old_2 OPERATOR(pg_catalog.=) cellshift_new_2 OR cellshift_old_2 IS NULL AND cellshift_new_2 IS NULL) AND cellshift_old_3 OPERATOR(pg_catalog.=) cellshift_new_3) THEN
         IF cellshift.probe_filter(cellshift_owner) THEN RETURN true; END IF;
-        RETURN CASE WHEN true THEN cellshift.admit_row(root, cellshift_owner, ARRAY[COALESCE(cellshift_new_3, cellshift_old_3)::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[], '{id}', '{true}', CASE WHEN TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' THEN ARRAY[COALESCE(cellshift_new_3, cellshift_old_3)::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[] END) END;
+        RETURN CASE WHEN true THEN cellshift.admit_row(root, cellshift_owner, ARRAY[COALESCE(cellshift_new_3, cellshift_old_3)::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[], '{id}', '{true}', CASE WHEN TG_OP OPERATOR(pg_catalog.=) 'INSERT' THEN ARRAY[COALESCE(cellshift_new_3, cellshift_old_3)::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[] END) END;
     END IF;
     RETURN false;
 END
 
 -- guard_old_snapshot_HASH
 -- (root oid, TG_OP text, OLD anyelement, NEW anyelement /* -18271796 */) RETURNS void SET search_path = pg_catalog, pg_temp
-DECLARE cellshift_is_reparented boolean; cellshift_old_key text[]; cellshift_old_links text[]; cellshift_new_key text[]; cellshift_new_links text[];
+DECLARE cellshift_old_key text[]; cellshift_new_key text[]; cellshift_links text[];
 BEGIN
 BEGIN 
-    cellshift_is_reparented := TG_OP = 'UPDATE' AND ROW(OLD."parent_id", OLD."org_id", OLD."id")::pg_catalog.text IS DISTINCT FROM ROW(NEW."parent_id", NEW."org_id", NEW."id")::pg_catalog.text COLLATE "C";
-    IF (TG_OP <> 'INSERT' AND (COALESCE(CASE WHEN (OLD."parent_id" IS NOT NULL AND (OLD."id" OPERATOR(pg_catalog.=) OLD."parent_id") IS NOT TRUE) THEN cellshift.resolve_replacement_HASH(1, (OLD."parent_id")::pg_catalog.text COLLATE pg_catalog."default", ROW(0, OLD."id")::pg_catalog.text, NULL) END, NULL::pg_catalog.text) IS NOT NULL) OR (TG_OP = 'INSERT' OR cellshift_is_reparented) AND (COALESCE(CASE WHEN (NEW."parent_id" IS NOT NULL AND (NEW."id" OPERATOR(pg_catalog.=) NEW."parent_id") IS NOT TRUE) THEN cellshift.resolve_replacement_HASH(1, (NEW."parent_id")::pg_catalog.text COLLATE pg_catalog."default", ROW(0, NEW."id")::pg_catalog.text, NULL) END, NULL::pg_catalog.text) IS NOT NULL)) IS NOT TRUE THEN RETURN; END IF;
-    IF TG_OP <> 'INSERT' THEN cellshift_old_key := ARRAY[OLD."id"::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[]; cellshift_old_links := ARRAY[OLD."id"::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[]; END IF;
-    IF TG_OP <> 'DELETE' THEN cellshift_new_key := ARRAY[NEW."id"::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[]; cellshift_new_links := ARRAY[NEW."id"::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[]; END IF;
+    IF (TG_OP <> 'INSERT' AND (COALESCE(CASE WHEN (OLD."parent_id" IS NOT NULL AND (OLD."id" OPERATOR(pg_catalog.=) OLD."parent_id") IS NOT TRUE) THEN cellshift.resolve_replacement_HASH(1, (OLD."parent_id")::pg_catalog.text COLLATE pg_catalog."default", ROW(0, OLD."id")::pg_catalog.text, NULL) END, NULL::pg_catalog.text) IS NOT NULL)
+        OR (TG_OP = 'INSERT' OR TG_OP = 'UPDATE' AND ROW(OLD."parent_id", OLD."org_id", OLD."id")::pg_catalog.text IS DISTINCT FROM ROW(NEW."parent_id", NEW."org_id", NEW."id")::pg_catalog.text COLLATE "C") AND (COALESCE(CASE WHEN (NEW."parent_id" IS NOT NULL AND (NEW."id" OPERATOR(pg_catalog.=) NEW."parent_id") IS NOT TRUE) THEN cellshift.resolve_replacement_HASH(1, (NEW."parent_id")::pg_catalog.text COLLATE pg_catalog."default", ROW(0, NEW."id")::pg_catalog.text, NULL) END, NULL::pg_catalog.text) IS NOT NULL)) IS NOT TRUE THEN RETURN; END IF;
+    IF TG_OP = 'INSERT' THEN cellshift_links := ARRAY[NEW."id"::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[]; ELSE cellshift_old_key := ARRAY[OLD."id"::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[]; END IF;
+    IF TG_OP <> 'DELETE' THEN cellshift_new_key := ARRAY[NEW."id"::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[]; END IF;
 EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception OR no_data_found OR too_many_rows THEN
+    IF NOT cellshift.is_bucket_outdated(-1) THEN RETURN; END IF;
     RAISE serialization_failure USING MESSAGE = format('a move has begun since the snapshot of this transaction, and the tenancy rule of table %s no longer matches the schema', root::regclass);
 WHEN cardinality_violation THEN
     RAISE serialization_failure USING MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
 END;
-    PERFORM cellshift.guard_unknown_owner(root, cellshift_is_reparented, cellshift_old_key, cellshift_new_key, '{id}', '{true}', cellshift_old_links, cellshift_new_links);
+    PERFORM cellshift.guard_unknown_owner(root, cellshift_old_key, cellshift_new_key, '{id}', '{true}', cellshift_links);
 END
