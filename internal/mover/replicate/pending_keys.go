@@ -33,8 +33,8 @@ type pendingKeys map[changelog.Change]*pendingKey
 type subtreePlan struct {
 	// listed has the parents whose descendants the round applies.
 	listed []changelog.Change
-	// hasEndedEdges is true if one of those is the key of an ended edge.
-	hasEndedEdges bool
+	// hasTransfers is true if one of those has changed tenant.
+	hasTransfers bool
 	// waiting has the keys that are the tenant's on the source, and whose wait had not ended before the round's snapshot.
 	waiting []*pendingKey
 	// isIncomplete is true if one of those can have an unlogged descendant that commits after the snapshot, even if the tenant is frozen.
@@ -66,9 +66,11 @@ func (pending pendingKeys) plan(changes changelog.Set, owned transfer.OwnedKeys,
 		}
 		key := pending[change]
 		isWaiting := key.wait == nil || len(key.wait.Remaining) > 0
+		isOwned, isPresent := owned.Source[change]
 		// The first listing does not wait: the round's other changes can delete the target's path to the descendants, and verification needs them.
-		if (owned.Source.Contains(change) || owned.Target.Contains(change)) && (!isWaiting || !key.isListed || isFinal) {
-			plan.listed, plan.hasEndedEdges = append(plan.listed, change), true
+		if (isOwned || owned.Target[change]) && (!isWaiting || !key.isListed || isFinal) {
+			plan.listed = append(plan.listed, change)
+			plan.hasTransfers = plan.hasTransfers || isPresent && isOwned != owned.Target[change]
 			key.isListed = key.isListed || !isFinal
 		}
 		if isWaiting {
@@ -77,7 +79,7 @@ func (pending pendingKeys) plan(changes changelog.Set, owned transfer.OwnedKeys,
 			delete(pending, change)
 		}
 		// A key that is the tenant's only on the target is not after this round.
-		if isWaiting && owned.Source.Contains(change) {
+		if isWaiting && isOwned {
 			plan.waiting = append(plan.waiting, key)
 			plan.isIncomplete = plan.isIncomplete || key.wait == nil || findBlocker(key) != nil
 		}

@@ -79,7 +79,7 @@ func (loop *roundLoop) runRound(ctx context.Context, freeze *cutover.Freeze) (_ 
 		_ = result.finish() // The round has failed anyway.
 		return nil, fmt.Errorf("apply changes: %w", err)
 	}
-	loop.state.needsSweep = loop.state.needsSweep || result.subtrees.hasEndedEdges
+	loop.state.needsSweep = loop.state.needsSweep || result.subtrees.hasTransfers
 	if violation := loop.closure.roundViolation; violation != nil {
 		loop.state.isTargetPrepared = false // The gates run again.
 		if isFinal {

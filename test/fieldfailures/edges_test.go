@@ -1,0 +1,95 @@
+package fieldfailures
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/pg"
+)
+
+// The snapshot precedes both edges, and only reads until the tenant has moved.
+func TestRowThatLeavesAnArrivedParentKeepsItsChildrenAndWaitsForNoReader(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, newReactionsApplication("INSERT INTO notes VALUES (1, 3); INSERT INTO reactions SELECT generate_series(1, 50), 1"))
+	f.startReadyMove()
+	reader := f.openSession(source, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM reactions")
+	f.execSQL(source, "UPDATE projects SET organization_id = 1 WHERE id = 3; UPDATE notes SET project_id = 1 WHERE id = 1")
+	f.finishMove()
+	f.requireRows(target, "SELECT count(*) FROM reactions", "(50)")
+	_, err := reader.Exec(t.Context(), "DELETE FROM reactions WHERE id = 1")
+	requireRefusal(t, err)
+}
+
+// The key is a neighbour's at its own edge's end, and becomes the tenant's through an insertion, which has no wait.
+func TestNeighboursKeyStaysPendingUntilTheTenantInsertsIt(t *testing.T) {
+	t.Parallel()
+	app := newReactionsApplication("INSERT INTO notes VALUES (1, 3); INSERT INTO reactions VALUES (1, 1)")
+	app.schema += "; ALTER TABLE reactions DROP CONSTRAINT reactions_note_id_fkey"
+	f := newFixture(t, app)
+	f.startReadyMove()
+	writer := f.openSession(source, "BEGIN; INSERT INTO reactions VALUES (2, 1)")
+	f.execSQL(source, "DELETE FROM notes WHERE id = 1")
+	f.waitForRound()
+	f.waitForRound()
+	f.execSQL(source, "INSERT INTO notes VALUES (1, 1)")
+	f.requestCutover()
+	f.waitForReason(fmt.Sprintf("pid %d ", writer.PgConn().PID()))
+	f.execInSession(writer, "COMMIT")
+	f.waitForCutover()
+	f.requireRows(target, "SELECT * FROM reactions", "(1,1)", "(2,1)")
+}
+
+// A neighbour always has an open write of a descendant table, so each of the tenant's reparentings blocks the cutover.
+func TestCutoverCommitsWhileTheTenantKeepsReparenting(t *testing.T) {
+	t.Parallel()
+	for name, prefix := range map[string]string{"first write": "", "after another write": "UPDATE organizations SET revision = revision + 1 WHERE id = 1;"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, newReactionsApplication("INSERT INTO notes VALUES (1, 1), (2, 1), (3, 3); INSERT INTO reactions VALUES (1, 1), (2, 2), (3, 3), (4, 3)"))
+			f.startReadyMove()
+			var writers errgroup.Group
+			var isStopped atomic.Bool
+			var earlyRefusalCount atomic.Int64
+			startWriter := func(sql string) {
+				conn := pgtest.Connect(t, f.GetAppDSN(source))
+				writers.Go(func() error {
+					for ; !isStopped.Load(); time.Sleep(5 * time.Millisecond) {
+						start := time.Now()
+						_, err := conn.Exec(t.Context(), sql)
+						if err != nil && !pg.HasCode(err, pgerrcode.SerializationFailure) {
+							return err
+						}
+						if serverError, _ := errors.AsType[*pgconn.PgError](err); time.Since(start) < 5*time.Second {
+							if refusal, _ := fence.ParseRefusal(serverError); refusal.State == fence.StateFrozen {
+								earlyRefusalCount.Add(1)
+							}
+						}
+					}
+					return nil
+				})
+			}
+			for index := range 2 {
+				startWriter(fmt.Sprintf("UPDATE reactions SET note_id = 3 WHERE id = %d; SELECT pg_sleep(%f)", 3+index, 0.3+0.11*float64(index)))
+				startWriter(fmt.Sprintf("%s UPDATE notes SET project_id = 3 - project_id WHERE id = %d", prefix, 1+index))
+			}
+			f.waitForRound()
+			f.finishMove()
+			isStopped.Store(true)
+			require.NoError(t, writers.Wait())
+			f.requireCopied("SELECT * FROM notes WHERE id < 3", "SELECT * FROM reactions WHERE id < 3")
+			if prefix == "" {
+				require.Zero(t, earlyRefusalCount.Load())
+			}
+		})
+	}
+}
