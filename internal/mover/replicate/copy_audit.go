@@ -142,7 +142,9 @@ func (run auditedRun) CompareBatches(ctx context.Context, batches []chunk.Batch,
 }
 
 func (run auditedRun) WaitForSubtrees(ctx context.Context) error {
-	err := run.source.Snapshots.Use(ctx, func(conn *pgx.Conn) error { return fence.WaitForChildWriters(ctx, conn, run.source.Catalog.Schema, nil) })
+	err := run.source.Snapshots.Use(ctx, func(conn *pgx.Conn) error {
+		return fence.WaitForChildWriters(ctx, conn, run.source.Catalog.Schema, nil)
+	})
 	if err != nil {
 		return err
 	}

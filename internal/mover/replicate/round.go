@@ -118,7 +118,8 @@ func (loop *roundLoop) applyBatch(ctx context.Context, result *round, isFinal bo
 	if err := run.applier.RemoveInvalidChanges(ctx, batch.Changes); err != nil {
 		return err
 	}
-	if result.subtrees, err = loop.planSubtrees(ctx, batch, deferred, isFinal); err != nil {
+	result.subtrees, err = loop.planSubtrees(ctx, batch, deferred, isFinal)
+	if err != nil {
 		return err
 	}
 	hasOnlyNewLeaves := run.applier.Catalog.NamesOnlyNewLeaves(result.subtrees.listed)
