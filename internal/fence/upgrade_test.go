@@ -15,26 +15,74 @@ import (
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-// newFormat2Fixture returns a cell that the release with format version 2 has fenced. The
-// file has that release's tables, functions and definitions of the tables in defaultTables.
-func newFormat2Fixture(t *testing.T) *fixture {
+func readCompressedScript(t *testing.T, path string) string {
 	t.Helper()
-	file, err := os.Open("testdata/format_2.sql.gz")
+	file, err := os.Open(path)
 	require.NoError(t, err)
 	defer func() { _ = file.Close() }()
 	reader, err := gzip.NewReader(file)
 	require.NoError(t, err)
 	script, err := io.ReadAll(reader)
 	require.NoError(t, err)
+	return string(script)
+}
 
+func newEmptyFixture(t *testing.T) *fixture {
+	t.Helper()
 	database := pgtest.NewDatabase(t)
-	f := &fixture{Database: database, t: t, ctx: t.Context(), app: pgtest.Connect(t, database.AppDSN)}
+	config, err := tenancy.Parse([]byte(defaultTenancy))
+	require.NoError(t, err)
+	return &fixture{Database: database, t: t, ctx: t.Context(), config: config, app: pgtest.Connect(t, database.AppDSN)}
+}
+
+// newFormat2Fixture returns a cell that the release with format version 2 has fenced. The
+// file has that release's tables, functions and definitions of the tables in defaultTables.
+func newFormat2Fixture(t *testing.T) *fixture {
+	t.Helper()
+	f := newEmptyFixture(t)
 	f.execute(f.app, defaultTables)
 	f.admin = f.connectAdmin()
-	f.execute(f.admin, string(script)+`; SELECT cellshift.register_tenants('{1,2}', '{active,active}', '{1,1}', '{"",""}')`)
-	f.config, err = tenancy.Parse([]byte(defaultTenancy))
-	require.NoError(t, err)
+	f.execute(f.admin, readCompressedScript(t, "testdata/format_2.sql.gz")+`; SELECT cellshift.register_tenants('{1,2}', '{active,active}', '{1,1}', '{"",""}')`)
 	return f
+}
+
+// newFormat3Fixture returns defaultTables as the release with format version 3 has fenced them. Tenant 1 has left,
+// and its old copy is the target of a reverse job with one preserved row. The file is the output of pg_dump --inserts.
+func newFormat3Fixture(t *testing.T) *fixture {
+	t.Helper()
+	f := newEmptyFixture(t)
+	pgtest.Exec(t, f.AdminDSN, readCompressedScript(t, "testdata/format_3.sql.gz"))
+	f.admin = f.connectAdmin()
+	f.execute(f.admin, "SET cellshift.is_installing = on; SELECT cellshift.rebind_restored_tables(); RESET cellshift.is_installing")
+	return f
+}
+
+func TestInstallMigratesFormatVersion3(t *testing.T) {
+	t.Parallel()
+	f := newFormat3Fixture(t)
+	const versionSQL = "SELECT format_version FROM cellshift.installation"
+	require.Equal(t, "3", f.queryText(f.admin, versionSQL))
+	status := f.getStatus()
+	requireFence := func() {
+		t.Helper()
+		f.requireRefused(fence.StateImporting, tenantCheck, tenantWrite, "DELETE FROM note WHERE id = 100", "INSERT INTO attachment VALUES (1, 100)")
+		f.execute(f.app, neighbourWrite+`; INSERT INTO project VALUES (21, 2); INSERT INTO note VALUES (201, 21); INSERT INTO attachment VALUES (2001, 201);
+			UPDATE note SET project_id = 20 WHERE id = 201; DELETE FROM attachment WHERE id = 2001; DELETE FROM note WHERE id = 201; DELETE FROM project WHERE id = 21`)
+		require.Equal(t, status, f.getStatus())
+		require.Equal(t, "(100,10,0)", f.queryText(f.admin, "SELECT old_rows[1] FROM cellshift.copy_audit_difference"))
+	}
+	requireFence()
+	// The earlier trigger functions run until each table is installed again.
+	require.NoError(t, fence.InstallRuntime(f.ctx, f.admin))
+	requireFence()
+	f.install()
+	requireFence()
+	require.Equal(t, "4", f.queryText(f.admin, versionSQL))
+
+	// A release that changes only functions runs every migration again.
+	f.execute(f.admin, "UPDATE cellshift.installation SET runtime_digest = ''")
+	f.install()
+	requireFence()
 }
 
 func TestInstallMigratesTheClaimsOfFormatVersion2(t *testing.T) {
@@ -107,8 +155,10 @@ func TestMigratedSchemaEqualsNewSchema(t *testing.T) {
 		UNION ALL SELECT indexdef FROM pg_indexes WHERE schemaname = 'cellshift'
 		UNION ALL SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE connamespace = 'cellshift'::regnamespace) AS lines(line)`
 	migrated, created := newFormat2Fixture(t), newFixture(t, "", "")
-	migrated.install()
-	require.Equal(t, created.queryText(created.admin, describeSQL), migrated.queryText(migrated.admin, describeSQL))
+	for _, f := range []*fixture{migrated, newFormat3Fixture(t)} {
+		f.install()
+		require.Equal(t, created.queryText(created.admin, describeSQL), f.queryText(f.admin, describeSQL))
+	}
 	// The previous admit_row makes this call, and can have started before the upgrade's commit.
 	migrated.execute(migrated.admin, "SELECT cellshift.log_links('note'::regclass, '{1}', false, false, '{id}', '{false}', '{100}', NULL)")
 }

@@ -11,7 +11,7 @@ import (
 // A release without the round ledger can have lost rows of a copy that it reports as verified.
 func TestUpgradeVerifiesAReadyMoveAgain(t *testing.T) {
 	t.Parallel()
-	c := startPreviousRelease(t, `INSERT INTO proj SELECT g, 1 FROM generate_series(10, 2000) g; INSERT INTO note SELECT id, id FROM proj; ANALYZE proj, note`, true)
+	c := startFormat2Release(t, `INSERT INTO proj SELECT g, 1 FROM generate_series(10, 2000) g; INSERT INTO note SELECT id, id FROM proj; ANALYZE proj, note`, true)
 	startManualMove(c)
 	pgtest.Exec(t, c.GetAdminDSN(2), `SET session_replication_role = replica; SET cellshift.mover = 'on'; DELETE FROM note WHERE id > 1990`)
 	upgradeCluster(t, c, func() { pgtest.Exec(t, c.GetAppDSN(1), `DELETE FROM note WHERE id = (SELECT min(id) FROM note)`) })

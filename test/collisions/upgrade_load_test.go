@@ -18,7 +18,7 @@ func TestUpgradeUnderLoad(t *testing.T) {
 	for _, isSuperuser := range []bool{true, false} {
 		t.Run(fmt.Sprint("superuser=", isSuperuser), func(t *testing.T) {
 			t.Parallel()
-			c := startPreviousRelease(t, `INSERT INTO proj VALUES (5, 1), (6, 2)`, isSuperuser)
+			c := startFormat2Release(t, `INSERT INTO proj VALUES (5, 1), (6, 2)`, isSuperuser)
 			startManualMove(c)
 			var group sync.WaitGroup
 			var isStopped atomic.Bool

@@ -1,24 +1,19 @@
 package collisions
 
 import (
-	"os"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/local"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
-// startPreviousReleaseWithUsers gives the tenant users 1 and 2, and user 3 as the manager of user 2.
-func startPreviousReleaseWithUsers(t *testing.T) *testcluster.Cluster {
-	if os.Getenv("CELLSHIFT_PREVIOUS_BINARY") == "" {
-		t.Skip("CELLSHIFT_PREVIOUS_BINARY is not set")
-	}
-	c := testcluster.Start(t, func(options *local.Options) { options.Executable = os.Getenv("CELLSHIFT_PREVIOUS_BINARY") })
+// startFormat2ReleaseWithUsers gives the tenant users 1 and 2, and user 3 as the manager of user 2.
+func startFormat2ReleaseWithUsers(t *testing.T) *testcluster.Cluster {
+	c := testcluster.Start(t, testcluster.WithSingleNodes(), testcluster.WithRelease(t, testcluster.Format2Release))
 	c.ExecOnCells(`CREATE TABLE org (id int PRIMARY KEY); CREATE TABLE avatar (id int PRIMARY KEY, image text);
 		CREATE TABLE users (id int PRIMARY KEY, password text, manager int REFERENCES users, avatar int REFERENCES avatar);
 		CREATE TABLE seat (org int, user_id int REFERENCES users, PRIMARY KEY (org, user_id))`)
@@ -33,7 +28,7 @@ const tenantPasswordsSQL = `SELECT string_agg(password, '' ORDER BY id) FROM use
 
 func TestUpgradeAdoptsCopiedSharedRows(t *testing.T) {
 	t.Parallel()
-	c := startPreviousReleaseWithUsers(t)
+	c := startFormat2ReleaseWithUsers(t)
 	startManualMove(c)
 	upgradeCluster(t, c, func() { pgtest.Exec(t, c.GetAppDSN(1), `UPDATE users SET password = upper(password) WHERE id = 3`) })
 	c.MustRun("move", "cutover", "1")
@@ -46,7 +41,7 @@ func TestUpgradeDuringReverseReplicationOfSharedRows(t *testing.T) {
 	t.Parallel()
 	t.Run("equal rows", func(t *testing.T) {
 		t.Parallel()
-		c := startPreviousReleaseWithUsers(t)
+		c := startFormat2ReleaseWithUsers(t)
 		c.MustRun("move", "start", "1", "--to", "cell-2", "--wait")
 		upgradeCluster(t, c, func() {})
 		waitForValue(t, c, c.GetAdminDSN(1), `SELECT count(*) = 4 FROM cellshift.row_assignment`)
@@ -56,7 +51,7 @@ func TestUpgradeDuringReverseReplicationOfSharedRows(t *testing.T) {
 	})
 	t.Run("row that the owner has changed", func(t *testing.T) {
 		t.Parallel()
-		c := startPreviousReleaseWithUsers(t)
+		c := startFormat2ReleaseWithUsers(t)
 		c.MustRun("move", "start", "1", "--to", "cell-2", "--wait")
 		pgtest.Exec(t, c.GetTenantDSN(1, "1"), `UPDATE users SET password = 'A' WHERE id = 1`)
 		upgradeCluster(t, c, func() {})
@@ -67,7 +62,7 @@ func TestUpgradeDuringReverseReplicationOfSharedRows(t *testing.T) {
 	// Both cells could write the row, so nothing says which version is right.
 	t.Run("row that both cells have changed", func(t *testing.T) {
 		t.Parallel()
-		c := startPreviousReleaseWithUsers(t)
+		c := startFormat2ReleaseWithUsers(t)
 		c.MustRun("move", "start", "1", "--to", "cell-2", "--wait")
 		pgtest.Exec(t, c.GetTenantDSN(1, "1"), `UPDATE users SET password = 'A' WHERE id = 1`)
 		pgtest.Exec(t, c.GetAppDSN(1), `UPDATE users SET password = 'x' WHERE id = 1`)
@@ -89,7 +84,7 @@ func TestUpgradeDuringReverseReplicationOfSharedRows(t *testing.T) {
 // That release's purge left the shared rows on the source.
 func TestPurgedTenantReturnsToItsOutdatedSharedRows(t *testing.T) {
 	t.Parallel()
-	c := startPreviousReleaseWithUsers(t)
+	c := startFormat2ReleaseWithUsers(t)
 	c.MustRun("move", "start", "1", "--to", "cell-2", "--wait")
 	c.MustRun("move", "purge", "1")
 	pgtest.Exec(t, c.GetTenantDSN(1, "1"), `UPDATE users SET password = upper(password); UPDATE avatar SET image = 'new'`)
@@ -108,7 +103,7 @@ func TestPurgedTenantReturnsToItsOutdatedSharedRows(t *testing.T) {
 
 func TestUpgradeKeepsTheCopyOfAMoveThatNewChecksRefuse(t *testing.T) {
 	t.Parallel()
-	c := startPreviousReleaseWithUsers(t)
+	c := startFormat2ReleaseWithUsers(t)
 	pgtest.Exec(t, c.GetAppDSN(1), `INSERT INTO seat VALUES (2, 1)`)
 	pgtest.Exec(t, c.GetAppDSN(2), `INSERT INTO users VALUES (3, 'other', NULL, NULL)`)
 	startManualMove(c)

@@ -18,13 +18,12 @@ import (
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
-// startPreviousRelease needs CELLSHIFT_PREVIOUS_BINARY, a build of an earlier release.
-func startPreviousRelease(t *testing.T, sourceSQL string, isSuperuser bool) *testcluster.Cluster {
-	if os.Getenv("CELLSHIFT_PREVIOUS_BINARY") == "" {
-		t.Skip("CELLSHIFT_PREVIOUS_BINARY is not set")
-	}
-	c := testcluster.Start(t, testcluster.WithArguments(local.RoleMover, "--chunk-size", "64kB"),
-		func(options *local.Options) { options.Executable = os.Getenv("CELLSHIFT_PREVIOUS_BINARY") })
+func startFormat2Release(t *testing.T, sourceSQL string, isSuperuser bool) *testcluster.Cluster {
+	return startRelease(t, testcluster.Format2Release, sourceSQL, isSuperuser)
+}
+
+func startRelease(t *testing.T, release testcluster.Release, sourceSQL string, isSuperuser bool, options ...testcluster.Option) *testcluster.Cluster {
+	c := testcluster.Start(t, append(options, testcluster.WithArguments(local.RoleMover, "--chunk-size", "64kB"), testcluster.WithRelease(t, release))...)
 	c.ExecOnCells(`CREATE TABLE org (id int PRIMARY KEY);` + danglingDDL)
 	pgtest.Exec(t, c.GetAppDSN(1), `INSERT INTO org VALUES (1), (2);`+sourceSQL)
 	pgtest.Exec(t, c.GetAppDSN(2), `INSERT INTO org VALUES (9)`)
@@ -100,7 +99,7 @@ func TestUpgradeInMidCopy(t *testing.T) {
 	for name, isSuperuser := range map[string]bool{"superuser": true, "unprivileged": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startPreviousRelease(t, `INSERT INTO proj SELECT g, 1 FROM generate_series(10, 20000) g; INSERT INTO note SELECT id, id FROM proj; ANALYZE proj, note`, isSuperuser)
+			c := startFormat2Release(t, `INSERT INTO proj SELECT g, 1 FROM generate_series(10, 20000) g; INSERT INTO note SELECT id, id FROM proj; ANALYZE proj, note`, isSuperuser)
 			c.MustRun("move", "start", "1", "--to", "cell-2", "--cutover", "manual", "--max-rate", "50kB")
 			waitForValue(t, c, c.GetAdminDSN(2), hasImportedProjectSQL)
 			upgradeCluster(t, c, func() {
@@ -127,7 +126,7 @@ func TestUpgradeInMidCopy(t *testing.T) {
 
 func TestUpgradeClaimsRecordedKeys(t *testing.T) {
 	t.Parallel()
-	c := startPreviousRelease(t, `INSERT INTO proj VALUES (5, 1)`, true)
+	c := startFormat2Release(t, `INSERT INTO proj VALUES (5, 1)`, true)
 	startManualMove(c)
 	pgtest.Exec(t, c.GetAppDSN(1), `DELETE FROM proj`)
 	waitForValue(t, c, c.GetAdminDSN(2), `SELECT NOT EXISTS (SELECT FROM proj)`)

@@ -13,7 +13,6 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/local"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/test/testcluster"
@@ -190,11 +189,7 @@ func TestEveryServerMustAdmitTheRole(t *testing.T) {
 
 func TestUpgradeLeavesSuperuser(t *testing.T) {
 	t.Parallel()
-	previousBinary := os.Getenv("CELLSHIFT_PREVIOUS_BINARY")
-	if previousBinary == "" {
-		t.Skip("CELLSHIFT_PREVIOUS_BINARY is not set")
-	}
-	cluster := testcluster.Start(t, testcluster.WithSingleNodes(), func(options *local.Options) { options.Executable = previousBinary })
+	cluster := testcluster.Start(t, testcluster.WithSingleNodes(), testcluster.WithRelease(t, testcluster.Format2Release))
 	cluster.ExecOnCells("CREATE TABLE org (id int PRIMARY KEY); CREATE TABLE item (id serial PRIMARY KEY, org_id int)")
 	pgtest.Exec(t, cluster.GetAppDSN(1), "INSERT INTO org VALUES (1); INSERT INTO item (org_id) VALUES (1)")
 	cluster.RegisterCells("root: {table: public.org, key: id}\ndefault_columns: [org_id]")

@@ -1,24 +1,18 @@
 package sabotage
 
 import (
-	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cellshift/cellshift/internal/local"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
-// CELLSHIFT_PREVIOUS_BINARY is a build of a release without copy audits.
-func TestMovesOfThePreviousReleaseAreAudited(t *testing.T) {
-	previousBinary := os.Getenv("CELLSHIFT_PREVIOUS_BINARY")
-	if previousBinary == "" {
-		t.Skip("CELLSHIFT_PREVIOUS_BINARY is not set")
-	}
+// That release had no copy audits.
+func TestMovesOfFormatVersion2AreAudited(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, func(options *local.Options) { options.Executable = previousBinary })
+	f := newFixture(t, testcluster.WithRelease(t, testcluster.Format2Release))
 	complete, incomplete, unreplicated := f.createTenant(t), f.createTenant(t), f.createTenant(t)
 	complete.startReadyMove()
 	expected := incomplete.startMoveWithLostNote()
