@@ -28,6 +28,20 @@ func TestHiddenRowsRefuseGuardedAndInsertingWriters(t *testing.T) {
 		"UPDATE note SET n = 1 WHERE id = 100")
 }
 
+func TestFencedTenantsAreListedOnlyForAPolicy(t *testing.T) {
+	t.Parallel()
+	const listSQL = "SELECT cellshift.list_hidden_tenants()"
+	f := newFixture(t, "", "")
+	f.moveAway()
+	require.ErrorContains(t, f.try(f.app, listSQL), "permission denied")
+	f.applyTenancy(defaultTenancy + hiddenProjectRule)
+	f.execute(f.admin, "UPDATE cellshift.installation SET runtime_digest = ''")
+	f.install()
+	require.Equal(t, "1", f.queryText(f.app, "SELECT count(*) FROM project"))
+	f.applyTenancy(defaultTenancy)
+	require.ErrorContains(t, f.try(f.app, listSQL), "permission denied")
+}
+
 func TestHiddenRowsRefuseTheWritesThatNameThem(t *testing.T) {
 	t.Parallel()
 	const (

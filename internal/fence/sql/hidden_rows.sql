@@ -32,6 +32,17 @@ BEGIN
         AND NOT EXISTS (SELECT FROM cellshift.open_migration WHERE id = current_setting('cellshift.migration', true)));
 END $$;
 
+-- A policy calls list_hidden_tenants as the querying role. Without a policy, no role may list the keys.
+CREATE OR REPLACE FUNCTION cellshift.update_hiding_grant() RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF EXISTS (SELECT FROM pg_policy WHERE starts_with(polname, 'cellshift_hide_')) THEN
+        GRANT EXECUTE ON FUNCTION cellshift.list_hidden_tenants TO PUBLIC;
+    ELSE
+        REVOKE ALL ON FUNCTION cellshift.list_hidden_tenants FROM PUBLIC;
+    END IF;
+END $$;
+
 -- A trigger that cannot see a fenced parent would accept the writes to its children.
 CREATE OR REPLACE FUNCTION cellshift.check_hiding_privileges(relation regclass) RETURNS void
 LANGUAGE plpgsql AS $$
@@ -64,6 +75,7 @@ BEGIN
                 PERFORM cellshift.execute_ddl(format('ALTER TABLE %s DISABLE ROW LEVEL SECURITY, NO FORCE ROW LEVEL SECURITY', relation));
             END IF;
         END IF;
+        PERFORM cellshift.update_hiding_grant();
         RETURN;
     END IF;
     PERFORM cellshift.check_hiding_privileges(relation);
@@ -81,6 +93,7 @@ BEGIN
     PERFORM cellshift.execute_ddl(format($sql$CREATE POLICY %I ON %s AS RESTRICTIVE
         USING (((%s) COLLATE "C" = ANY ((SELECT cellshift.list_hidden_tenants())::text[])) IS NOT TRUE OR ctid = '(4294967295,0)') WITH CHECK (true)$sql$,
         policy_name, relation, owner_expression));
+    PERFORM cellshift.update_hiding_grant();
 END $$;
 
 -- Trigger functions run as the owner of the schema.
