@@ -80,6 +80,7 @@ var (
 		"migrations",
 		"restore",
 		"readers",
+		"direct_reads",
 		"owner_commands",
 		"privileges",
 	)

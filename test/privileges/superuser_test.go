@@ -187,6 +187,23 @@ func TestEveryServerMustAdmitTheRole(t *testing.T) {
 	requireUnprivilegedRole(t, adminDSN)
 }
 
+func TestWritesContinueAfterReassignOwned(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.WithSingleNodes())
+	cluster.ExecOnCells(`CREATE SCHEMA tracker; CREATE TABLE tracker.org (id int PRIMARY KEY); CREATE TABLE tracker.project (id int PRIMARY KEY, org_id int REFERENCES tracker.org);
+		CREATE TABLE tracker.note (id int PRIMARY KEY, project_id int REFERENCES tracker.project ON DELETE CASCADE)`)
+	pgtest.Exec(t, cluster.GetAppDSN(1), "INSERT INTO tracker.org VALUES (1), (2); INSERT INTO tracker.project VALUES (1, 1), (2, 2), (3, 2)")
+	cluster.RegisterCells("root: {table: tracker.org, key: id}\ndefault_columns: [org_id]\ntables: {tracker.note: {parent: {column: project_id, table: tracker.project}}}")
+	cluster.MustRun("move", "start", "1", "--to", "cell-2", "--wait")
+	cluster.Kill("controller-1")
+	pgtest.Exec(t, cluster.GetAdminDSN(1), "CREATE ROLE new_owner; REASSIGN OWNED BY app TO new_owner")
+	conn := pgtest.Connect(t, cluster.GetAdminDSN(1))
+	_, err := conn.Exec(t.Context(), "SET ROLE new_owner; INSERT INTO tracker.note VALUES (1, 2); UPDATE tracker.note SET project_id = 3; DELETE FROM tracker.project WHERE id = 3")
+	require.NoError(t, err)
+	_, err = conn.Exec(t.Context(), "INSERT INTO tracker.note VALUES (2, 1)")
+	require.ErrorContains(t, err, "does not own tenant 1")
+}
+
 func TestUpgradeLeavesSuperuser(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.WithSingleNodes(), testcluster.WithRelease(t, testcluster.Format2Release))
