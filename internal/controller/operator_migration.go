@@ -42,6 +42,9 @@ func (s operatorService) BeginMigration(ctx context.Context, _ *cellshiftv1.Begi
 	response := &cellshiftv1.BeginMigrationResponse{Id: id}
 	err = s.waitForPausedJobs(ctx)
 	if err == nil {
+		err = s.fleet.RevokeLapsedLeases(ctx)
+	}
+	if err == nil {
 		response.Cells, err = s.fleet.SetMigration(ctx, fence.MigrationID(id))
 	}
 	// After an error the caller does not receive id. A migration that it replaced can have changed some cells only, so the moves then stay paused.

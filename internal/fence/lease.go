@@ -50,6 +50,11 @@ func EndImport(ctx context.Context, conn *pgx.Conn, lease Lease, rowsRetained bo
 	return wrapError("end import", lease.Tenant, executeSQL(ctx, conn, lease.formatCall("end_import", formatBoolean(rowsRetained))))
 }
 
+// RevokeEarlierLeases makes the cell refuse the import's generations below lease's, and changes no state. It terminates sessions as BeginImport does.
+func RevokeEarlierLeases(ctx context.Context, conn *pgx.Conn, lease Lease) error {
+	return wrapError("revoke earlier leases", lease.Tenant, executeSQL(ctx, conn, lease.formatCall("take_import_lease")))
+}
+
 // EndImportTransactions returns when every transaction that has passed a lease check has ended. It terminates sessions as BeginImport does.
 func EndImportTransactions(ctx context.Context, conn *pgx.Conn, lease Lease) error {
 	return wrapError("end the import's transactions", lease.Tenant, executeSQL(ctx, conn, lease.formatCall("preempt_lease")))

@@ -138,3 +138,23 @@ func TestDeleteTenant(t *testing.T) {
 
 	requireFailure(t, cluster, "larger than the limit", "move", "submit", "/dev/zero")
 }
+
+func TestMigrateExcludesAMoverWhoseLeaseHasLapsed(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	cluster.MustRun("move", "start", "acme", "--to", "cell-2", "--cutover", "manual")
+	cluster.MustRun("move", "wait", "acme", "--phase", "ready")
+	leaseCheck := pgtest.QueryValue[string](t, cluster.GetAdminDSN(2),
+		"SELECT format('SELECT cellshift.check_lease(%L, %s, %s)', tenant, epoch, generation) FROM cellshift.status WHERE tenant = 'acme'")
+	pgtest.Exec(t, cluster.GetAdminDSN(2), leaseCheck)
+	cluster.Suspend("mover-1")
+	migration, err := cluster.API.Operator.BeginMigration(t.Context(), &cellshiftv1.BeginMigrationRequest{})
+	require.NoError(t, err)
+	_, err = pgtest.Connect(t, cluster.GetAdminDSN(2)).Exec(t.Context(), leaseCheck)
+	require.ErrorContains(t, err, "CS001", "the mover can still write to the copy")
+
+	cluster.Resume("mover-1")
+	_, err = cluster.API.Operator.EndMigration(t.Context(), &cellshiftv1.EndMigrationRequest{Id: migration.GetId()})
+	require.NoError(t, err)
+	cluster.MustRun("move", "cutover", "acme")
+}

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -8,6 +9,7 @@ import (
 	"sync"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/pg"
@@ -18,6 +20,29 @@ import (
 
 // comparisonPoolSize is the number of connections with which a comparison reads one cell.
 const comparisonPoolSize = 2
+
+// RevokeLapsedLeases makes each replication's target refuse the movers that have lost the job. Such a
+// mover does not hear of a pause while it is cut off from the controllers, and a paused successor takes no lease on the cells.
+func (f *Fleet) RevokeLapsedLeases(ctx context.Context) error {
+	return forEach(ctx, f.ListTenantsWithJob(), func(ctx context.Context, listed authority.Tenant) error {
+		tenant, err := f.store.UpdateTenant(ctx, listed.Key, func(tenant authority.Tenant) error {
+			if authority.IsReplication(tenant.GetJob()) && tenant.GetJob().GetMover() == nil {
+				tenant.Generation++
+			}
+			return nil
+		})
+		job := tenant.GetJob()
+		if err != nil || !authority.IsReplication(job) || job.GetNeedsAdmission() {
+			return err
+		}
+		lease := fence.Lease{Tenant: tenant.Key, Epoch: domain.Epoch(job.GetEpoch()), Generation: domain.Generation(cmp.Or(job.GetGeneration(), tenant.GetGeneration()))}
+		err = f.useCell(ctx, job.GetTarget(), func(target session) error { return fence.RevokeEarlierLeases(ctx, target.Conn, lease) })
+		if fence.IsSuperseded(err) {
+			return nil // The cell already has a later generation.
+		}
+		return err
+	})
+}
 
 // SetMigration calls fence.SetMigration on every ready cell, and returns their primaries in the order of their names.
 func (f *Fleet) SetMigration(ctx context.Context, id fence.MigrationID) ([]*cellshiftv1.CellAddress, error) {

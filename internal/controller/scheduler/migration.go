@@ -10,12 +10,11 @@ func (s *Scheduler) IsMigrating() bool {
 	return s.store.Migration.Get().GetId() != ""
 }
 
-// FindUnpausedTenant returns a tenant that is in a cutover, or whose mover can still replicate it.
+// FindUnpausedTenant returns a tenant that is in a cutover, or whose mover has not reported a pause. A silent mover soon loses its job.
 func (s *Scheduler) FindUnpausedTenant() (key domain.TenantKey, isFound bool) {
-	movers := s.listLiveMovers(nil)
 	for _, tenant := range s.fleet.ListTenantsWithJob() {
 		job := tenant.GetJob()
-		if tenant.GetCutover() != nil || authority.IsReplication(job) && movers.findMover(job.GetMover()) != nil && !s.getReportedProgress(job).GetIsPaused() {
+		if tenant.GetCutover() != nil || authority.IsReplication(job) && job.GetMover() != nil && !s.getReportedProgress(job).GetIsPaused() {
 			return tenant.Key, true
 		}
 	}
