@@ -19,7 +19,7 @@ func TestUpgradeOfALiveCluster(t *testing.T) {
 		t.Run(string(release), func(t *testing.T) {
 			t.Parallel()
 			c := startRelease(t, release, `INSERT INTO proj VALUES (5, 2); INSERT INTO note VALUES (5, 5);
-				INSERT INTO proj SELECT g, 1 FROM generate_series(10, 6000) g; INSERT INTO note SELECT id, id FROM proj WHERE org = 1; ANALYZE proj, note`, true, testcluster.WithSingleNodes())
+				INSERT INTO proj SELECT g, 1 FROM generate_series(10, 6000) g; INSERT INTO note SELECT id, id FROM proj WHERE org = 1; ANALYZE proj, note`, true, withOneController)
 			c.MustRun("move", "start", "2", "--to", "cell-2", "--unthrottled", "--wait")
 			c.MustRun("move", "start", "1", "--to", "cell-2", "--cutover", "manual", "--max-rate", "20kB")
 			const copiedSQL = "SELECT id, xmin FROM proj WHERE org = 1"

@@ -13,7 +13,7 @@ import (
 
 // startFormat2ReleaseWithUsers gives the tenant users 1 and 2, and user 3 as the manager of user 2.
 func startFormat2ReleaseWithUsers(t *testing.T) *testcluster.Cluster {
-	c := testcluster.Start(t, testcluster.WithSingleNodes(), testcluster.WithRelease(t, testcluster.Format2Release))
+	c := testcluster.Start(t, withOneController, testcluster.WithRelease(t, testcluster.Format2Release))
 	c.ExecOnCells(`CREATE TABLE org (id int PRIMARY KEY); CREATE TABLE avatar (id int PRIMARY KEY, image text);
 		CREATE TABLE users (id int PRIMARY KEY, password text, manager int REFERENCES users, avatar int REFERENCES avatar);
 		CREATE TABLE seat (org int, user_id int REFERENCES users, PRIMARY KEY (org, user_id))`)

@@ -18,6 +18,9 @@ import (
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
+// withOneController gives the smallest cluster in which a mover can be drained.
+func withOneController(options *local.Options) { options.Controllers, options.Routers = 1, 1 }
+
 func startFormat2Release(t *testing.T, sourceSQL string, isSuperuser bool) *testcluster.Cluster {
 	return startRelease(t, testcluster.Format2Release, sourceSQL, isSuperuser)
 }
@@ -82,10 +85,13 @@ func waitForCurrentFence(t *testing.T, c *testcluster.Cluster, cellNumber int) {
 	require.NoError(t, err)
 	config, err := tenancy.Parse(file)
 	require.NoError(t, err)
-	conn, err := pg.Connect(t.Context(), c.GetAdminDSN(cellNumber))
-	require.NoError(t, err)
-	defer pg.Close(conn)
 	c.WaitUntil(func(ctx context.Context) error {
+		// The change to the cell's role ends the superuser's sessions.
+		conn, err := pg.Connect(ctx, c.GetAdminDSN(cellNumber))
+		if err != nil {
+			return err
+		}
+		defer pg.Close(conn)
 		schema, err := tenancy.LoadSchema(ctx, conn, config)
 		if err != nil {
 			return err
