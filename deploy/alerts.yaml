@@ -106,3 +106,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The webhook has been failing for 10 minutes. Events are dropped after an hour.
+      - alert: CellshiftGlobalTablesLagging
+        expr: max by (cell) (cellshift_controller_cell_global_lag_seconds) > 5
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The global tables of {{ $labels.cell }} are more than 5 s behind their home. Its tenants cannot reference new rows.
+          description: "`cellshift cell list` shows the cause. A mover must be running."
+      - alert: CellshiftGlobalLogFull
+        expr: max(cellshift_controller_cell_global_log_entries) > 2000000
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The home's log of changed global rows has twice the entries to which the controllers prune it.

@@ -109,7 +109,7 @@ func newCellListCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			header := []string{"NAME", "HOSTS", "DATABASE", "TENANTS", "SIZE", "WRITES/S", "RETAINED WAL", "MOVES OUT", "MOVES IN", "STATE"}
+			header := []string{"NAME", "HOSTS", "DATABASE", "TENANTS", "SIZE", "WRITES/S", "RETAINED WAL", "GLOBAL", "MOVES OUT", "MOVES IN", "STATE"}
 			return printTable(cmd, response, response.GetCells(), header, formatCellRow)
 		}),
 	}
@@ -131,9 +131,19 @@ func formatCellRow(cell *cellshiftv1.Cell) []string {
 	return []string{
 		cell.GetName(), strings.Join(cell.GetAddress().GetHosts(), ","), cell.GetAddress().GetDatabase(),
 		textformat.FormatCount(cell.GetTenantCount()), textformat.FormatBytes(cell.GetSizeBytes()),
-		textformat.FormatCount(int64(cell.GetWritesPerSecond())), textformat.FormatBytes(cell.GetRetainedWalBytes()),
+		textformat.FormatCount(int64(cell.GetWritesPerSecond())), textformat.FormatBytes(cell.GetRetainedWalBytes()), formatGlobalTables(cell.GetGlobalTables()),
 		strconv.Itoa(int(cell.GetOutgoingMoves())), strconv.Itoa(int(cell.GetIncomingMoves())), state,
 	}
+}
+
+func formatGlobalTables(status *cellshiftv1.GlobalTablesStatus) string {
+	switch {
+	case status == nil:
+		return "-"
+	case status.GetIsHome():
+		return "home, log " + textformat.FormatCount(status.GetLogEntryCount())
+	}
+	return fmt.Sprintf("lag %.1fs", status.GetLagSeconds())
 }
 
 func newCellRemoveCommand() *cobra.Command {

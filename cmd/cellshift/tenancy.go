@@ -22,7 +22,7 @@ func newTenancyCommand() *cobra.Command {
 }
 
 func newTenancyApplyCommand() *cobra.Command {
-	var isDryRun bool
+	var isDryRun, prefersHome bool
 	command := &cobra.Command{
 		Use:     "apply FILE",
 		Short:   "Store the tenancy file and update the fence of every cell",
@@ -39,7 +39,7 @@ func newTenancyApplyCommand() *cobra.Command {
 			} else if isDryRun {
 				return nil
 			}
-			response, err := client.ApplyTenancy(cmd.Context(), &cellshiftv1.ApplyTenancyRequest{File: file})
+			response, err := client.ApplyTenancy(cmd.Context(), &cellshiftv1.ApplyTenancyRequest{File: file, PreferHome: prefersHome})
 			if err != nil {
 				return fmt.Errorf("apply %s: %w", args[0], err)
 			}
@@ -54,6 +54,7 @@ func newTenancyApplyCommand() *cobra.Command {
 		}),
 	}
 	addJumpsFlag(command, &isDryRun)
+	command.Flags().BoolVar(&prefersHome, "prefer-home", false, "in a table that becomes global, replace each other cell's row with the home's row that has the same key")
 	return command
 }
 

@@ -161,7 +161,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_
 DECLARE
     statement text := CASE
         WHEN command = 'LOCK SEQUENCE' THEN (SELECT format('ALTER SEQUENCE %s CACHE %s', relation, seqcache) FROM pg_sequence WHERE seqrelid = relation)
-        WHEN starts_with(trigger_name, 'cellshift_') IS NOT TRUE THEN NULL
+        WHEN starts_with(lower(trigger_name), 'cellshift_') IS NOT TRUE THEN NULL
         WHEN command = 'DROP TRIGGER' THEN format('DROP TRIGGER %I ON %s', trigger_name, relation)
         WHEN command IN ('ENABLE TRIGGER', 'ENABLE REPLICA TRIGGER', 'ENABLE ALWAYS TRIGGER') THEN format('ALTER TABLE %s %s %I', relation, command, trigger_name) END;
 BEGIN

@@ -13,9 +13,11 @@ import (
 )
 
 // listOutgoingReferences returns the references through which a moved row of table can name a row that does not move with it.
+// A global row needs no check: it has one version, and the cutover waits until the target has it.
 func listOutgoingReferences(table *tenancy.Table) []*tenancy.Reference {
 	return slices.DeleteFunc(slices.Clone(table.References), func(reference *tenancy.Reference) bool {
-		return reference.AllowsDangling || reference.IsOwnerPreserving() || reference.Parent.IsAssigned && reference.IsValidated()
+		return reference.AllowsDangling || reference.IsOwnerPreserving() || reference.Parent.IsAssigned && reference.IsValidated() ||
+			reference.Parent.Kind == tenancy.KindGlobal
 	})
 }
 

@@ -30,6 +30,8 @@ var (
 	reachableGauge   = newGaugeDescription("cell_reachable", "1 if the coordinator is connected to a cell's primary.", "cell")
 	cellErrorGauge   = newGaugeDescription("cell_error", "1 if a cell's maintenance or reconciliation fails.", "cell")
 	retainedGauge    = newGaugeDescription("cell_retained_wal_bytes", "WAL that a cell's replication slot retains.", "cell")
+	globalLagGauge   = newGaugeDescription("cell_global_lag_seconds", "Age of a cell's replica of the global tables.", "cell")
+	globalLogGauge   = newGaugeDescription("cell_global_log_entries", "Entries in the home's log of changed global rows.", "cell")
 	budgetGauge      = newGaugeDescription("wal_budget_bytes", "The fleet's WAL budget per cell.")
 )
 
@@ -130,7 +132,7 @@ func (m *metrics) Describe(descriptions chan<- *prometheus.Desc) {
 	}
 	for _, description := range []*prometheus.Desc{
 		readyGauge, coordinatorGauge, watchersGauge, moversGauge, reverseJobsGauge, cutoversGauge, duplicatesGauge,
-		webhookGauge, tenantsGauge, reachableGauge, cellErrorGauge, retainedGauge, budgetGauge,
+		webhookGauge, tenantsGauge, reachableGauge, cellErrorGauge, retainedGauge, budgetGauge, globalLagGauge, globalLogGauge,
 	} {
 		descriptions <- description
 	}
@@ -171,6 +173,11 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 		report(reachableGauge, convertFlag(cell.GetReachable()), name)
 		report(cellErrorGauge, convertFlag(cell.GetError() != ""), name)
 		report(retainedGauge, float64(cell.GetRetainedWalBytes()), name)
+		if status := cell.GetGlobalTables(); status.GetIsHome() {
+			report(globalLogGauge, float64(status.GetLogEntryCount()), name)
+		} else if status != nil {
+			report(globalLagGauge, status.GetLagSeconds(), name)
+		}
 	}
 }
 

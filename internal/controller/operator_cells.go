@@ -26,7 +26,7 @@ const (
 )
 
 func (s operatorService) ApplyTenancy(ctx context.Context, request *cellshiftv1.ApplyTenancyRequest) (*cellshiftv1.ApplyTenancyResponse, error) {
-	return s.fleet.ApplyTenancy(ctx, request.GetFile())
+	return s.fleet.ApplyTenancy(ctx, request)
 }
 
 func (s operatorService) GetTenancy(context.Context, *cellshiftv1.GetTenancyRequest) (*cellshiftv1.GetTenancyResponse, error) {
@@ -64,7 +64,7 @@ func (c *controller) describeCells() map[string]*cellshiftv1.Cell {
 			Name: name, Address: entry.Value.GetAddress(), Draining: entry.Value.GetDraining(), TenantCount: c.fleet.CountTenants(name),
 			Reachable: !c.fleet.IsUnreachable(name), Error: status.GetError(), ServerVersion: status.GetServerVersion(),
 			SizeBytes: status.GetSizeBytes(), WritesPerSecond: status.GetWritesPerSecond(), RetainedWalBytes: status.GetRetainedWalBytes(),
-			CapacityBytes: entry.Value.GetCapacityBytes(),
+			CapacityBytes: entry.Value.GetCapacityBytes(), GlobalTables: status.GetGlobalTables(),
 		}
 		if _, err := c.fleet.GetReadyCell(name); err != nil {
 			cells[name].Error = err.Error()

@@ -36,6 +36,9 @@ func (s workService) WatchJobs(ctx context.Context, request *cellshiftv1.WatchJo
 	for {
 		tenantsChanged, plansChanged := s.store.Tenants.Changed.GetChannel(), s.store.Plans.Changed.GetChannel()
 		response := &cellshiftv1.WatchJobsResponse{Jobs: s.listJobs(mover), TenancyFile: s.store.Tenancy.Get().GetContent()}
+		if proto.Equal(s.scheduler.SelectGlobalMover(), mover) {
+			response.GlobalReplication = s.fleet.DescribeGlobalReplication()
+		}
 		if s.store.IsAvailable() && (sent == nil || !proto.Equal(response, sent)) {
 			if err := stream.Send(response); err != nil {
 				return err

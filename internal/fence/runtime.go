@@ -82,6 +82,7 @@ var (
 		"readers",
 		"direct_reads",
 		"owner_commands",
+		"global",
 		"privileges",
 	)
 	runtimeDigest = getDigest(runtimeSQL)

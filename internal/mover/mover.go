@@ -51,6 +51,7 @@ type Mover struct {
 	jobs  map[jobKey]*job
 	// revokedJobs have been cancelled, and may not have ended yet.
 	revokedJobs []*job
+	globalLinks globalLinks
 }
 
 type jobKey struct {
@@ -60,7 +61,7 @@ type jobKey struct {
 
 // New returns a mover that has not contacted the controllers yet.
 func New(config Config) *Mover {
-	return &Mover{config: config, incarnation: rand.Text(), cells: cells.NewRegistry(), jobs: map[jobKey]*job{}}
+	return &Mover{config: config, incarnation: rand.Text(), cells: cells.NewRegistry(), jobs: map[jobKey]*job{}, globalLinks: globalLinks{}}
 }
 
 // IsReady reports whether the controllers accepted the latest heartbeat.
@@ -116,6 +117,7 @@ func (mover *Mover) reconcileJobs(ctx context.Context, assigned *cellshiftv1.Wat
 			mover.jobs[key] = mover.startJob(ctx, next, running)
 		}
 	}
+	mover.globalLinks.reconcile(ctx, assigned.GetGlobalReplication(), running)
 	jobsGauge.Set(float64(len(mover.jobs)))
 }
 

@@ -52,6 +52,8 @@ var closureScenarios = map[string]closureScenario{
 	"referenced children of an immutable row": {scenario{rules: "roles: {kind: shared, immutable: true}, grants: {kind: shared, immutable: true}",
 		ddl: rolesDDL + `; CREATE TABLE grants (id int PRIMARY KEY, role int REFERENCES roles ON DELETE CASCADE); CREATE TABLE uses (org int, used int REFERENCES grants)`},
 		"", "rows of public.roles without their children in public.grants"},
+	"shared children of a global row": {scenario{ddl: rolesDDL + `; CREATE TABLE grants (id int PRIMARY KEY, role int REFERENCES roles)`,
+		rules: "roles: global, grants: shared"}, "", "rows of public.roles without their children in public.grants"},
 	"immutable row references another": {scenario{rules: "roles: {kind: shared, immutable: true}, grants: {kind: shared, immutable: true}",
 		ddl: rolesDDL + `; CREATE TABLE grants (id int PRIMARY KEY, role int REFERENCES roles); CREATE TABLE uses (org int, used int REFERENCES grants)`}, "", ""},
 	"built-in row is equal": {scenario{ddl: profilesDDL + `INSERT INTO profiles VALUES (1, NULL, 'built-in')`, sourceSQL: `INSERT INTO seats VALUES (1, 1, 1)`}, seatsEntry, ""},
@@ -91,7 +93,7 @@ var closureScenarios = map[string]closureScenario{
 			CREATE TABLE settings (org int PRIMARY KEY); CREATE TABLE options (org int REFERENCES settings)`}, "", ""},
 }
 
-var suggestedLinePattern = regexp.MustCompile("(tables|references): `([^`]+)`")
+var suggestedLinePattern = regexp.MustCompile("(tables|references): `((?:[^`]|`, `)+)`")
 
 // TestClosureViolations also requires that each line which a remedy prints makes the checks pass.
 func TestClosureViolations(t *testing.T) {
@@ -114,7 +116,7 @@ func TestClosureViolations(t *testing.T) {
 				if line[1] == "references" {
 					request.applyFile(t, test.rules, strings.Join([]string{test.references, line[2]}, "\n"))
 				} else {
-					request.applyFile(t, replaceRules(t, test.rules, line[2]), test.references)
+					request.applyFile(t, replaceRules(t, test.rules, strings.ReplaceAll(line[2], "`", "")), test.references)
 				}
 				requireBlockers(t, runPlan(t, request))
 			}
@@ -134,7 +136,7 @@ func replaceRules(t *testing.T, rules, replacements string) string {
 }
 
 func (request *testRequest) applyFile(t *testing.T, rules, references string) {
-	config, err := tenancy.Parse([]byte("root: {table: orgs, key: id}\ndefault_columns: [org]\ntables: {" + rules + "}\nreferences:\n" + references))
+	config, err := tenancy.Parse([]byte("root: {table: orgs, key: id}\ndefault_columns: [org]\nglobal_home: cell-1\ntables: {" + rules + "}\nreferences:\n" + references))
 	require.NoError(t, err)
 	request.SourceSchema, request.TargetSchema = installFence(t, config, request.SourceName, request.Source), installFence(t, config, request.TargetName, request.Target)
 }

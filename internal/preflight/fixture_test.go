@@ -30,7 +30,7 @@ type testRequest struct {
 }
 
 func (s scenario) createRequest(t testing.TB) testRequest {
-	config, err := tenancy.Parse([]byte("root: {table: orgs, key: id}\ndefault_columns: [org]\ntables: {" + s.rules + "}"))
+	config, err := tenancy.Parse([]byte("root: {table: orgs, key: id}\ndefault_columns: [org]\nglobal_home: cell-1\ntables: {" + s.rules + "}"))
 	require.NoError(t, err)
 	request := testRequest{Request: Request{Tenant: "1", SourceName: "cell-1", TargetName: "cell-2"}}
 	request.Source, request.SourceSchema = createCell(t, config, request.SourceName, s.ddl, "INSERT INTO orgs VALUES (1), (2);"+s.sourceSQL)

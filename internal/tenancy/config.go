@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/cellshift/cellshift/internal/domain"
 )
 
 // Config is a parsed tenancy file. It is immutable.
@@ -15,6 +17,7 @@ type Config struct {
 	tables             map[TableName]*tableRule
 	references         []referenceRule
 	allowedDifferences []string
+	globalHome         domain.CellName
 	sequences          []sequenceRule
 	// unresolvedKeys and unconfirmedGuesses are the open questions of a draft.
 	unresolvedKeys     []unresolvedKey

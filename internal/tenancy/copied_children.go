@@ -7,24 +7,24 @@ import (
 	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
-// listUncopiedChildren returns a contradiction for each shared table that holds the children of copied rows.
+// listUncopiedChildren returns a contradiction for each shared table that holds the children of copied or global rows.
 // A move copies an immutable or synchronized row because the tenant references it, and never follows a reference
 // in the opposite direction, so the row would arrive without them. A table holds children if no reference leads
 // from a tenant to it, or if its rows are deleted with the row that they reference.
 func (schema *Schema) listUncopiedChildren() (contradictions []Contradiction) {
 	reachable := schema.listReachableTables()
-	for _, parent := range reachable {
+	for _, parent := range schema.Tables {
+		isCopied := parent.Kind == KindShared && slices.Contains(reachable, parent)
 		for _, reference := range parent.ReferencedBy {
 			child := reference.Child
-			isCascading := reference.ForeignKey != nil && reference.ForeignKey.OnDelete == ActionCascade
-			if parent.Kind != KindShared || child == parent || child.Kind != KindShared && !child.IsAssigned ||
+			isCascading := isCopied && reference.ForeignKey != nil && reference.ForeignKey.OnDelete == ActionCascade
+			if !isCopied && parent.Kind != KindGlobal || child == parent || child.Kind != KindShared && !child.IsAssigned ||
 				reference.AllowsDangling || !isCascading && slices.Contains(reachable, child) {
 				continue
 			}
 			contradictions = append(contradictions, Contradiction{
-				Description: fmt.Sprintf("%s: a move would copy rows of %s without their children in %s", reference, parent.Name, child.Name),
-				Remedy: fmt.Sprintf("if the application writes the children to every cell, write under tables: `%s: reference`; "+
-					"if the target does not need them, add under references: `%s`", FormatScalar(child.Name.String()), reference.FormatEntry("dangling: true")),
+				Description: fmt.Sprintf("%s: the target would have rows of %s without their children in %s", reference, parent.Name, child.Name),
+				Remedy:      child.FormatGlobalRemedy() + "; or if the target does not need them, add under references: `" + reference.FormatEntry("dangling: true") + "`",
 			})
 		}
 	}

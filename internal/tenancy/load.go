@@ -18,7 +18,7 @@ func LoadSchema(ctx context.Context, querier pg.Querier, config *Config) (*Schem
 	}
 	binder := &binder{config: config, catalog: catalog, schema: &Schema{tablesByName: map[TableName]*Table{}}}
 	binder.schema.DefaultColumns = sliceutil.Map(config.defaultColumns, func(column columnReference) string { return column.name })
-	binder.schema.AllowedDifferences = config.allowedDifferences
+	binder.schema.AllowedDifferences, binder.schema.GlobalHome = config.allowedDifferences, config.globalHome
 	if binder.bindRoot() {
 		binder.bindTables()
 		binder.checkAssignedParents()
@@ -166,7 +166,7 @@ func (binder *binder) findListedRule(relation *relation) *tableRule {
 // bindTable reports whether the rule classifies the table on this cell.
 func (binder *binder) bindTable(relation *relation, rule *tableRule) bool {
 	relation.Kind, relation.Remap, relation.Sharing, relation.rootKey = rule.kind, rule.remap, rule.sharing, binder.schema.RootKey
-	if relation.hasForeignPartition && (rule.kind == KindOwned || rule.kind == KindShared) {
+	if relation.hasForeignPartition && (rule.kind == KindOwned || rule.kind == KindShared || rule.kind == KindGlobal) {
 		binder.addError(rule.line, "table %s has a foreign table as a partition, whose writes cannot be fenced", relation.Name)
 	}
 	if rule.isAssigned() {

@@ -86,7 +86,7 @@ type parser struct {
 type fields map[string]*yaml.Node
 
 func (parser *parser) parseFile(document *yaml.Node) {
-	file := parser.parseFields(document, "the file", "version", "root", "default_columns", "tables", "references", "sequences", "allowed_differences")
+	file := parser.parseFields(document, "the file", "version", "root", "default_columns", "global_home", "tables", "references", "sequences", "allowed_differences")
 	if file == nil {
 		return
 	}
@@ -118,6 +118,7 @@ func (parser *parser) parseFile(document *yaml.Node) {
 			parser.parseTableEntry(entry)
 		}
 	}
+	parser.parseGlobalHome(file["global_home"])
 	if node := file["references"]; !isNull(node) {
 		parser.parseReferences(node)
 	}
@@ -140,7 +141,7 @@ func (parser *parser) parseTableEntry(entry mappingEntry) {
 	if entry.value.Kind != yaml.MappingNode {
 		rule.kind, isValid = parseKind(entry.value.Value)
 		if !isValid {
-			parser.addError(rule.line, "invalid rule %q for table %s: expected shared, reference, local, or a mapping with column, parent, any_of or kind", entry.value.Value, name)
+			parser.addError(rule.line, "invalid rule %q for table %s: expected shared, global, reference, local, or a mapping with column, parent, any_of or kind", entry.value.Value, name)
 		}
 		return
 	}
@@ -158,7 +159,7 @@ func (parser *parser) parseTableEntry(entry mappingEntry) {
 }
 
 func parseKind(text string) (Kind, bool) {
-	for _, kind := range []Kind{KindShared, KindReference, KindLocal} {
+	for _, kind := range []Kind{KindShared, KindGlobal, KindReference, KindLocal} {
 		if text == kind.String() {
 			return kind, true
 		}
@@ -174,7 +175,7 @@ func (parser *parser) parseKindRule(values fields, subject string, rule *tableRu
 	isImmutable, isSynchronized := parser.parseBoolean(values, "immutable"), parser.parseBoolean(values, "synchronized")
 	switch {
 	case !isValid:
-		parser.addError(kindNode.Line, "invalid kind %q in %s: expected shared, reference or local", kindNode.Value, subject)
+		parser.addError(kindNode.Line, "invalid kind %q in %s: expected shared, global, reference or local", kindNode.Value, subject)
 	case values["column"] != nil || values["parent"] != nil || values["any_of"] != nil || values["when"] != nil:
 		parser.addError(kindNode.Line, "%s has column, parent, any_of or when beside kind: the rows of a %s table have no owner rule", subject, kind)
 	case values["hide_unowned"] != nil:
@@ -289,7 +290,9 @@ func (parser *parser) checkKinds() {
 			if alternative.parent == nil {
 				continue
 			}
-			if parent := tables[alternative.parent.table]; parent != nil && parent.kind != KindOwned && parent.kind != KindShared {
+			if parent := tables[alternative.parent.table]; parent != nil && parent.kind == KindGlobal {
+				parser.addError(alternative.parent.line, "parent table %s is global (line %d), so its rows have no tenant: declare its children `global` too", alternative.parent.table, parent.line)
+			} else if parent != nil && parent.kind != KindOwned && parent.kind != KindShared {
 				parser.addError(alternative.parent.line, "parent table %s is %s (line %d), so its rows have no tenant", alternative.parent.table, parent.kind, parent.line)
 			}
 		}

@@ -53,7 +53,7 @@ func (relation *relation) listPartialKeys(schema *Schema) (contradictions []Cont
 		isCovered := slices.ContainsFunc(relation.References, func(reference *Reference) bool {
 			return reference.Parent == key.Referenced && slices.Equal(reference.Columns, key.Columns)
 		})
-		isBetweenStayingRows := (relation.Kind == KindLocal || relation.Kind == KindReference) && key.Referenced.Kind != KindOwned
+		isBetweenStayingRows := (relation.Kind == KindLocal || relation.Kind == KindReference || relation.Kind == KindGlobal) && key.Referenced.Kind != KindOwned
 		if isCovered || isBetweenStayingRows || schema.GetTable(key.Referenced.Name) == nil {
 			continue
 		}

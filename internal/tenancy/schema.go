@@ -9,6 +9,7 @@ import (
 	"math"
 	"sync/atomic"
 
+	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/sliceutil"
 )
@@ -26,11 +27,13 @@ const (
 	KindReference
 	// KindLocal rows are ignored.
 	KindLocal
+	// KindGlobal rows are writable on one cell, are replicated to the others, and are not moved.
+	KindGlobal
 )
 
 // String returns the kind's name in a tenancy file.
 func (kind Kind) String() string {
-	return [...]string{"owned", "shared", "reference", "local"}[kind]
+	return [...]string{"owned", "shared", "reference", "local", "global"}[kind]
 }
 
 // Sharing says which cells may write the rows of a shared table.
@@ -60,6 +63,8 @@ type Schema struct {
 	DefaultColumns []string
 	// AllowedDifferences has the patterns under allowed_differences.
 	AllowedDifferences []string
+	// GlobalHome is the result of Config.GetGlobalHome.
+	GlobalHome domain.CellName
 	// OpenQuestions are the parts of a draft that nobody has answered. They block a move.
 	OpenQuestions []OpenQuestion
 	// Sequences has the entries under sequences.

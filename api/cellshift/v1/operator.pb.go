@@ -960,8 +960,10 @@ func (x *MoveResponse) GetMove() *Move {
 }
 
 type ApplyTenancyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	File          []byte                 `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	File  []byte                 `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	// In a table that becomes global, the home's row replaces another cell's different row with the same key.
+	PreferHome    bool `protobuf:"varint,70,opt,name=prefer_home,json=preferHome,proto3" json:"prefer_home,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1001,6 +1003,13 @@ func (x *ApplyTenancyRequest) GetFile() []byte {
 		return x.File
 	}
 	return nil
+}
+
+func (x *ApplyTenancyRequest) GetPreferHome() bool {
+	if x != nil {
+		return x.PreferHome
+	}
+	return false
 }
 
 type ApplyTenancyResponse struct {
@@ -1154,6 +1163,8 @@ type Cell struct {
 	ServerVersion string `protobuf:"bytes,12,opt,name=server_version,json=serverVersion,proto3" json:"server_version,omitempty"`
 	// The disk space for the database and its WAL. Zero if the operator has not given it.
 	CapacityBytes int64 `protobuf:"varint,30,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	// Absent if the cell has no global tables.
+	GlobalTables  *GlobalTablesStatus `protobuf:"bytes,70,opt,name=global_tables,json=globalTables,proto3" json:"global_tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1279,6 +1290,75 @@ func (x *Cell) GetCapacityBytes() int64 {
 	return 0
 }
 
+func (x *Cell) GetGlobalTables() *GlobalTablesStatus {
+	if x != nil {
+		return x.GlobalTables
+	}
+	return nil
+}
+
+type GlobalTablesStatus struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	IsHome bool                   `protobuf:"varint,1,opt,name=is_home,json=isHome,proto3" json:"is_home,omitempty"`
+	// The entries in the home's log of changed keys.
+	LogEntryCount int64 `protobuf:"varint,2,opt,name=log_entry_count,json=logEntryCount,proto3" json:"log_entry_count,omitempty"`
+	// A replica has every change that the home had committed this long ago.
+	LagSeconds    float64 `protobuf:"fixed64,3,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GlobalTablesStatus) Reset() {
+	*x = GlobalTablesStatus{}
+	mi := &file_cellshift_v1_operator_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GlobalTablesStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GlobalTablesStatus) ProtoMessage() {}
+
+func (x *GlobalTablesStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_operator_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GlobalTablesStatus.ProtoReflect.Descriptor instead.
+func (*GlobalTablesStatus) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *GlobalTablesStatus) GetIsHome() bool {
+	if x != nil {
+		return x.IsHome
+	}
+	return false
+}
+
+func (x *GlobalTablesStatus) GetLogEntryCount() int64 {
+	if x != nil {
+		return x.LogEntryCount
+	}
+	return 0
+}
+
+func (x *GlobalTablesStatus) GetLagSeconds() float64 {
+	if x != nil {
+		return x.LagSeconds
+	}
+	return 0
+}
+
 type AddCellRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1293,7 +1373,7 @@ type AddCellRequest struct {
 
 func (x *AddCellRequest) Reset() {
 	*x = AddCellRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[15]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1385,7 @@ func (x *AddCellRequest) String() string {
 func (*AddCellRequest) ProtoMessage() {}
 
 func (x *AddCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[15]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1398,7 @@ func (x *AddCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddCellRequest.ProtoReflect.Descriptor instead.
 func (*AddCellRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{15}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AddCellRequest) GetName() string {
@@ -1362,7 +1442,7 @@ type AddCellResponse struct {
 
 func (x *AddCellResponse) Reset() {
 	*x = AddCellResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[16]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1454,7 @@ func (x *AddCellResponse) String() string {
 func (*AddCellResponse) ProtoMessage() {}
 
 func (x *AddCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[16]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1467,7 @@ func (x *AddCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddCellResponse.ProtoReflect.Descriptor instead.
 func (*AddCellResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{16}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AddCellResponse) GetCell() *Cell {
@@ -1424,7 +1504,7 @@ type PlanSequenceJumpsRequest struct {
 
 func (x *PlanSequenceJumpsRequest) Reset() {
 	*x = PlanSequenceJumpsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[17]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1516,7 @@ func (x *PlanSequenceJumpsRequest) String() string {
 func (*PlanSequenceJumpsRequest) ProtoMessage() {}
 
 func (x *PlanSequenceJumpsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[17]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1529,7 @@ func (x *PlanSequenceJumpsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanSequenceJumpsRequest.ProtoReflect.Descriptor instead.
 func (*PlanSequenceJumpsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{17}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PlanSequenceJumpsRequest) GetChange() isPlanSequenceJumpsRequest_Change {
@@ -1506,7 +1586,7 @@ type SequenceJump struct {
 
 func (x *SequenceJump) Reset() {
 	*x = SequenceJump{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[18]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1598,7 @@ func (x *SequenceJump) String() string {
 func (*SequenceJump) ProtoMessage() {}
 
 func (x *SequenceJump) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[18]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1611,7 @@ func (x *SequenceJump) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequenceJump.ProtoReflect.Descriptor instead.
 func (*SequenceJump) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{18}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SequenceJump) GetCell() string {
@@ -1571,7 +1651,7 @@ type PlanSequenceJumpsResponse struct {
 
 func (x *PlanSequenceJumpsResponse) Reset() {
 	*x = PlanSequenceJumpsResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[19]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1663,7 @@ func (x *PlanSequenceJumpsResponse) String() string {
 func (*PlanSequenceJumpsResponse) ProtoMessage() {}
 
 func (x *PlanSequenceJumpsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[19]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1676,7 @@ func (x *PlanSequenceJumpsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanSequenceJumpsResponse.ProtoReflect.Descriptor instead.
 func (*PlanSequenceJumpsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{19}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PlanSequenceJumpsResponse) GetJumps() []*SequenceJump {
@@ -1614,7 +1694,7 @@ type ListCellsRequest struct {
 
 func (x *ListCellsRequest) Reset() {
 	*x = ListCellsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[20]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1706,7 @@ func (x *ListCellsRequest) String() string {
 func (*ListCellsRequest) ProtoMessage() {}
 
 func (x *ListCellsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[20]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1719,7 @@ func (x *ListCellsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCellsRequest.ProtoReflect.Descriptor instead.
 func (*ListCellsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{20}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{21}
 }
 
 type ListCellsResponse struct {
@@ -1651,7 +1731,7 @@ type ListCellsResponse struct {
 
 func (x *ListCellsResponse) Reset() {
 	*x = ListCellsResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[21]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1743,7 @@ func (x *ListCellsResponse) String() string {
 func (*ListCellsResponse) ProtoMessage() {}
 
 func (x *ListCellsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[21]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1756,7 @@ func (x *ListCellsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCellsResponse.ProtoReflect.Descriptor instead.
 func (*ListCellsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{21}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListCellsResponse) GetCells() []*Cell {
@@ -1699,7 +1779,7 @@ type RemoveCellRequest struct {
 
 func (x *RemoveCellRequest) Reset() {
 	*x = RemoveCellRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[22]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1791,7 @@ func (x *RemoveCellRequest) String() string {
 func (*RemoveCellRequest) ProtoMessage() {}
 
 func (x *RemoveCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[22]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1804,7 @@ func (x *RemoveCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveCellRequest.ProtoReflect.Descriptor instead.
 func (*RemoveCellRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{22}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RemoveCellRequest) GetName() string {
@@ -1757,7 +1837,7 @@ type RemoveCellResponse struct {
 
 func (x *RemoveCellResponse) Reset() {
 	*x = RemoveCellResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[23]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1849,7 @@ func (x *RemoveCellResponse) String() string {
 func (*RemoveCellResponse) ProtoMessage() {}
 
 func (x *RemoveCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[23]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1862,7 @@ func (x *RemoveCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveCellResponse.ProtoReflect.Descriptor instead.
 func (*RemoveCellResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{23}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RemoveCellResponse) GetRemovedTenantCount() int64 {
@@ -1807,7 +1887,7 @@ type ProposedMove struct {
 
 func (x *ProposedMove) Reset() {
 	*x = ProposedMove{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[24]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1899,7 @@ func (x *ProposedMove) String() string {
 func (*ProposedMove) ProtoMessage() {}
 
 func (x *ProposedMove) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[24]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +1912,7 @@ func (x *ProposedMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposedMove.ProtoReflect.Descriptor instead.
 func (*ProposedMove) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{24}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ProposedMove) GetTenant() string {
@@ -1893,7 +1973,7 @@ type DrainCellRequest struct {
 
 func (x *DrainCellRequest) Reset() {
 	*x = DrainCellRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[25]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +1985,7 @@ func (x *DrainCellRequest) String() string {
 func (*DrainCellRequest) ProtoMessage() {}
 
 func (x *DrainCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[25]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +1998,7 @@ func (x *DrainCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainCellRequest.ProtoReflect.Descriptor instead.
 func (*DrainCellRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{25}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DrainCellRequest) GetName() string {
@@ -1967,7 +2047,7 @@ type DrainCellResponse struct {
 
 func (x *DrainCellResponse) Reset() {
 	*x = DrainCellResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[26]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +2059,7 @@ func (x *DrainCellResponse) String() string {
 func (*DrainCellResponse) ProtoMessage() {}
 
 func (x *DrainCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[26]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2072,7 @@ func (x *DrainCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainCellResponse.ProtoReflect.Descriptor instead.
 func (*DrainCellResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{26}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DrainCellResponse) GetMoves() []*ProposedMove {
@@ -2023,7 +2103,7 @@ type RebalanceRequest struct {
 
 func (x *RebalanceRequest) Reset() {
 	*x = RebalanceRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[27]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2115,7 @@ func (x *RebalanceRequest) String() string {
 func (*RebalanceRequest) ProtoMessage() {}
 
 func (x *RebalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[27]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2128,7 @@ func (x *RebalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceRequest.ProtoReflect.Descriptor instead.
 func (*RebalanceRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{27}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RebalanceRequest) GetMetric() LoadMetric {
@@ -2088,7 +2168,7 @@ type RebalanceResponse struct {
 
 func (x *RebalanceResponse) Reset() {
 	*x = RebalanceResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[28]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2180,7 @@ func (x *RebalanceResponse) String() string {
 func (*RebalanceResponse) ProtoMessage() {}
 
 func (x *RebalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[28]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2193,7 @@ func (x *RebalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceResponse.ProtoReflect.Descriptor instead.
 func (*RebalanceResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{28}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RebalanceResponse) GetMoves() []*ProposedMove {
@@ -2133,7 +2213,7 @@ type CreateTenantRequest struct {
 
 func (x *CreateTenantRequest) Reset() {
 	*x = CreateTenantRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[29]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2145,7 +2225,7 @@ func (x *CreateTenantRequest) String() string {
 func (*CreateTenantRequest) ProtoMessage() {}
 
 func (x *CreateTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[29]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2158,7 +2238,7 @@ func (x *CreateTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenantRequest.ProtoReflect.Descriptor instead.
 func (*CreateTenantRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{29}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CreateTenantRequest) GetTenant() string {
@@ -2184,7 +2264,7 @@ type CreateTenantResponse struct {
 
 func (x *CreateTenantResponse) Reset() {
 	*x = CreateTenantResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[30]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2276,7 @@ func (x *CreateTenantResponse) String() string {
 func (*CreateTenantResponse) ProtoMessage() {}
 
 func (x *CreateTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[30]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2289,7 @@ func (x *CreateTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenantResponse.ProtoReflect.Descriptor instead.
 func (*CreateTenantResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{30}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CreateTenantResponse) GetRoute() *Route {
@@ -2228,7 +2308,7 @@ type DeleteTenantRequest struct {
 
 func (x *DeleteTenantRequest) Reset() {
 	*x = DeleteTenantRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[31]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2320,7 @@ func (x *DeleteTenantRequest) String() string {
 func (*DeleteTenantRequest) ProtoMessage() {}
 
 func (x *DeleteTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[31]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2333,7 @@ func (x *DeleteTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTenantRequest.ProtoReflect.Descriptor instead.
 func (*DeleteTenantRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{31}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DeleteTenantRequest) GetTenant() string {
@@ -2273,7 +2353,7 @@ type DeleteTenantResponse struct {
 
 func (x *DeleteTenantResponse) Reset() {
 	*x = DeleteTenantResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[32]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2285,7 +2365,7 @@ func (x *DeleteTenantResponse) String() string {
 func (*DeleteTenantResponse) ProtoMessage() {}
 
 func (x *DeleteTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[32]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2298,7 +2378,7 @@ func (x *DeleteTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTenantResponse.ProtoReflect.Descriptor instead.
 func (*DeleteTenantResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{32}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DeleteTenantResponse) GetCell() string {
@@ -2316,7 +2396,7 @@ type BeginMigrationRequest struct {
 
 func (x *BeginMigrationRequest) Reset() {
 	*x = BeginMigrationRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[33]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2408,7 @@ func (x *BeginMigrationRequest) String() string {
 func (*BeginMigrationRequest) ProtoMessage() {}
 
 func (x *BeginMigrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[33]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2421,7 @@ func (x *BeginMigrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginMigrationRequest.ProtoReflect.Descriptor instead.
 func (*BeginMigrationRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{33}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{34}
 }
 
 type BeginMigrationResponse struct {
@@ -2355,7 +2435,7 @@ type BeginMigrationResponse struct {
 
 func (x *BeginMigrationResponse) Reset() {
 	*x = BeginMigrationResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[34]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2367,7 +2447,7 @@ func (x *BeginMigrationResponse) String() string {
 func (*BeginMigrationResponse) ProtoMessage() {}
 
 func (x *BeginMigrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[34]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2380,7 +2460,7 @@ func (x *BeginMigrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginMigrationResponse.ProtoReflect.Descriptor instead.
 func (*BeginMigrationResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{34}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BeginMigrationResponse) GetId() string {
@@ -2407,7 +2487,7 @@ type EndMigrationRequest struct {
 
 func (x *EndMigrationRequest) Reset() {
 	*x = EndMigrationRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[35]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2499,7 @@ func (x *EndMigrationRequest) String() string {
 func (*EndMigrationRequest) ProtoMessage() {}
 
 func (x *EndMigrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[35]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2512,7 @@ func (x *EndMigrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndMigrationRequest.ProtoReflect.Descriptor instead.
 func (*EndMigrationRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{35}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *EndMigrationRequest) GetId() string {
@@ -2454,7 +2534,7 @@ type EndMigrationResponse struct {
 
 func (x *EndMigrationResponse) Reset() {
 	*x = EndMigrationResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[36]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2546,7 @@ func (x *EndMigrationResponse) String() string {
 func (*EndMigrationResponse) ProtoMessage() {}
 
 func (x *EndMigrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[36]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2559,7 @@ func (x *EndMigrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndMigrationResponse.ProtoReflect.Descriptor instead.
 func (*EndMigrationResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{36}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *EndMigrationResponse) GetDifferences() []string {
@@ -2513,7 +2593,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[37]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +2605,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[37]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +2618,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{37}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Tenant) GetRoute() *Route {
@@ -2597,7 +2677,7 @@ type ListTenantsRequest struct {
 
 func (x *ListTenantsRequest) Reset() {
 	*x = ListTenantsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[38]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2609,7 +2689,7 @@ func (x *ListTenantsRequest) String() string {
 func (*ListTenantsRequest) ProtoMessage() {}
 
 func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[38]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2622,7 +2702,7 @@ func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsRequest.ProtoReflect.Descriptor instead.
 func (*ListTenantsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{38}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListTenantsRequest) GetCell() string {
@@ -2657,7 +2737,7 @@ type ListTenantsResponse struct {
 
 func (x *ListTenantsResponse) Reset() {
 	*x = ListTenantsResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[39]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2669,7 +2749,7 @@ func (x *ListTenantsResponse) String() string {
 func (*ListTenantsResponse) ProtoMessage() {}
 
 func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[39]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2682,7 +2762,7 @@ func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsResponse.ProtoReflect.Descriptor instead.
 func (*ListTenantsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{39}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListTenantsResponse) GetTenants() []*Tenant {
@@ -2710,7 +2790,7 @@ type PlanMoveRequest struct {
 
 func (x *PlanMoveRequest) Reset() {
 	*x = PlanMoveRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[40]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2722,7 +2802,7 @@ func (x *PlanMoveRequest) String() string {
 func (*PlanMoveRequest) ProtoMessage() {}
 
 func (x *PlanMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[40]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2735,7 +2815,7 @@ func (x *PlanMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanMoveRequest.ProtoReflect.Descriptor instead.
 func (*PlanMoveRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{40}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PlanMoveRequest) GetTenant() string {
@@ -2770,7 +2850,7 @@ type PlanMoveResponse struct {
 
 func (x *PlanMoveResponse) Reset() {
 	*x = PlanMoveResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[41]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2782,7 +2862,7 @@ func (x *PlanMoveResponse) String() string {
 func (*PlanMoveResponse) ProtoMessage() {}
 
 func (x *PlanMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[41]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2795,7 +2875,7 @@ func (x *PlanMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanMoveResponse.ProtoReflect.Descriptor instead.
 func (*PlanMoveResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{41}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PlanMoveResponse) GetSource() string {
@@ -2830,7 +2910,7 @@ type StartMoveRequest struct {
 
 func (x *StartMoveRequest) Reset() {
 	*x = StartMoveRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[42]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +2922,7 @@ func (x *StartMoveRequest) String() string {
 func (*StartMoveRequest) ProtoMessage() {}
 
 func (x *StartMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[42]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2855,7 +2935,7 @@ func (x *StartMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoveRequest.ProtoReflect.Descriptor instead.
 func (*StartMoveRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{42}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *StartMoveRequest) GetTenant() string {
@@ -2888,7 +2968,7 @@ type StartMovesRequest struct {
 
 func (x *StartMovesRequest) Reset() {
 	*x = StartMovesRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[43]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2900,7 +2980,7 @@ func (x *StartMovesRequest) String() string {
 func (*StartMovesRequest) ProtoMessage() {}
 
 func (x *StartMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[43]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2913,7 +2993,7 @@ func (x *StartMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMovesRequest.ProtoReflect.Descriptor instead.
 func (*StartMovesRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{43}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *StartMovesRequest) GetMoves() []*StartMoveRequest {
@@ -2934,7 +3014,7 @@ type StartMoveResult struct {
 
 func (x *StartMoveResult) Reset() {
 	*x = StartMoveResult{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[44]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2946,7 +3026,7 @@ func (x *StartMoveResult) String() string {
 func (*StartMoveResult) ProtoMessage() {}
 
 func (x *StartMoveResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[44]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2959,7 +3039,7 @@ func (x *StartMoveResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoveResult.ProtoReflect.Descriptor instead.
 func (*StartMoveResult) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{44}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *StartMoveResult) GetTenant() string {
@@ -2993,7 +3073,7 @@ type StartMovesResponse struct {
 
 func (x *StartMovesResponse) Reset() {
 	*x = StartMovesResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[45]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3005,7 +3085,7 @@ func (x *StartMovesResponse) String() string {
 func (*StartMovesResponse) ProtoMessage() {}
 
 func (x *StartMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[45]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3018,7 +3098,7 @@ func (x *StartMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMovesResponse.ProtoReflect.Descriptor instead.
 func (*StartMovesResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{45}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *StartMovesResponse) GetResults() []*StartMoveResult {
@@ -3044,7 +3124,7 @@ type ListMovesRequest struct {
 
 func (x *ListMovesRequest) Reset() {
 	*x = ListMovesRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[46]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3056,7 +3136,7 @@ func (x *ListMovesRequest) String() string {
 func (*ListMovesRequest) ProtoMessage() {}
 
 func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[46]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3069,7 +3149,7 @@ func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesRequest.ProtoReflect.Descriptor instead.
 func (*ListMovesRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{46}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListMovesRequest) GetActiveOnly() bool {
@@ -3110,7 +3190,7 @@ type ListMovesResponse struct {
 
 func (x *ListMovesResponse) Reset() {
 	*x = ListMovesResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[47]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3122,7 +3202,7 @@ func (x *ListMovesResponse) String() string {
 func (*ListMovesResponse) ProtoMessage() {}
 
 func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[47]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3135,7 +3215,7 @@ func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesResponse.ProtoReflect.Descriptor instead.
 func (*ListMovesResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{47}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListMovesResponse) GetMoves() []*Move {
@@ -3158,7 +3238,7 @@ type ProgressSample struct {
 
 func (x *ProgressSample) Reset() {
 	*x = ProgressSample{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[48]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3170,7 +3250,7 @@ func (x *ProgressSample) String() string {
 func (*ProgressSample) ProtoMessage() {}
 
 func (x *ProgressSample) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[48]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3183,7 +3263,7 @@ func (x *ProgressSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressSample.ProtoReflect.Descriptor instead.
 func (*ProgressSample) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{48}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ProgressSample) GetTime() *timestamppb.Timestamp {
@@ -3230,7 +3310,7 @@ type GetMoveHistoryResponse struct {
 
 func (x *GetMoveHistoryResponse) Reset() {
 	*x = GetMoveHistoryResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[49]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3242,7 +3322,7 @@ func (x *GetMoveHistoryResponse) String() string {
 func (*GetMoveHistoryResponse) ProtoMessage() {}
 
 func (x *GetMoveHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[49]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3255,7 +3335,7 @@ func (x *GetMoveHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMoveHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetMoveHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{49}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetMoveHistoryResponse) GetSamples() []*ProgressSample {
@@ -3276,7 +3356,7 @@ type RestorePreservedRowsRequest struct {
 
 func (x *RestorePreservedRowsRequest) Reset() {
 	*x = RestorePreservedRowsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[50]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3288,7 +3368,7 @@ func (x *RestorePreservedRowsRequest) String() string {
 func (*RestorePreservedRowsRequest) ProtoMessage() {}
 
 func (x *RestorePreservedRowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[50]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3301,7 +3381,7 @@ func (x *RestorePreservedRowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePreservedRowsRequest.ProtoReflect.Descriptor instead.
 func (*RestorePreservedRowsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{50}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RestorePreservedRowsRequest) GetTenant() string {
@@ -3335,7 +3415,7 @@ type SetMoveLimitsRequest struct {
 
 func (x *SetMoveLimitsRequest) Reset() {
 	*x = SetMoveLimitsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[51]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3347,7 +3427,7 @@ func (x *SetMoveLimitsRequest) String() string {
 func (*SetMoveLimitsRequest) ProtoMessage() {}
 
 func (x *SetMoveLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[51]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3360,7 +3440,7 @@ func (x *SetMoveLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMoveLimitsRequest.ProtoReflect.Descriptor instead.
 func (*SetMoveLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{51}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SetMoveLimitsRequest) GetTenant() string {
@@ -3436,7 +3516,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[52]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3448,7 +3528,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[52]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3461,7 +3541,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{52}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Settings) GetMaxMoves() int32 {
@@ -3535,7 +3615,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[53]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3547,7 +3627,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[53]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3560,7 +3640,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{53}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{54}
 }
 
 type CutoverWindows struct {
@@ -3572,7 +3652,7 @@ type CutoverWindows struct {
 
 func (x *CutoverWindows) Reset() {
 	*x = CutoverWindows{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[54]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3584,7 +3664,7 @@ func (x *CutoverWindows) String() string {
 func (*CutoverWindows) ProtoMessage() {}
 
 func (x *CutoverWindows) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[54]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3597,7 +3677,7 @@ func (x *CutoverWindows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutoverWindows.ProtoReflect.Descriptor instead.
 func (*CutoverWindows) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{54}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *CutoverWindows) GetWindows() []string {
@@ -3624,7 +3704,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[55]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3636,7 +3716,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[55]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3649,7 +3729,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{55}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *UpdateSettingsRequest) GetMaxMoves() int32 {
@@ -3724,7 +3804,7 @@ type SettingsResponse struct {
 
 func (x *SettingsResponse) Reset() {
 	*x = SettingsResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[56]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3736,7 +3816,7 @@ func (x *SettingsResponse) String() string {
 func (*SettingsResponse) ProtoMessage() {}
 
 func (x *SettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[56]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3749,7 +3829,7 @@ func (x *SettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsResponse.ProtoReflect.Descriptor instead.
 func (*SettingsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{56}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *SettingsResponse) GetSettings() *Settings {
@@ -3771,7 +3851,7 @@ type Mover struct {
 
 func (x *Mover) Reset() {
 	*x = Mover{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[57]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3783,7 +3863,7 @@ func (x *Mover) String() string {
 func (*Mover) ProtoMessage() {}
 
 func (x *Mover) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[57]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3796,7 +3876,7 @@ func (x *Mover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mover.ProtoReflect.Descriptor instead.
 func (*Mover) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{57}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Mover) GetName() string {
@@ -3835,7 +3915,7 @@ type ListMoversRequest struct {
 
 func (x *ListMoversRequest) Reset() {
 	*x = ListMoversRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[58]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3847,7 +3927,7 @@ func (x *ListMoversRequest) String() string {
 func (*ListMoversRequest) ProtoMessage() {}
 
 func (x *ListMoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[58]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3860,7 +3940,7 @@ func (x *ListMoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMoversRequest.ProtoReflect.Descriptor instead.
 func (*ListMoversRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{58}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{59}
 }
 
 type ListMoversResponse struct {
@@ -3872,7 +3952,7 @@ type ListMoversResponse struct {
 
 func (x *ListMoversResponse) Reset() {
 	*x = ListMoversResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[59]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3884,7 +3964,7 @@ func (x *ListMoversResponse) String() string {
 func (*ListMoversResponse) ProtoMessage() {}
 
 func (x *ListMoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[59]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3897,7 +3977,7 @@ func (x *ListMoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMoversResponse.ProtoReflect.Descriptor instead.
 func (*ListMoversResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{59}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListMoversResponse) GetMovers() []*Mover {
@@ -3918,7 +3998,7 @@ type DrainMoverRequest struct {
 
 func (x *DrainMoverRequest) Reset() {
 	*x = DrainMoverRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[60]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3930,7 +4010,7 @@ func (x *DrainMoverRequest) String() string {
 func (*DrainMoverRequest) ProtoMessage() {}
 
 func (x *DrainMoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[60]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3943,7 +4023,7 @@ func (x *DrainMoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainMoverRequest.ProtoReflect.Descriptor instead.
 func (*DrainMoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{60}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *DrainMoverRequest) GetName() string {
@@ -3968,7 +4048,7 @@ type DrainMoverResponse struct {
 
 func (x *DrainMoverResponse) Reset() {
 	*x = DrainMoverResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[61]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3980,7 +4060,7 @@ func (x *DrainMoverResponse) String() string {
 func (*DrainMoverResponse) ProtoMessage() {}
 
 func (x *DrainMoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[61]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3993,7 +4073,7 @@ func (x *DrainMoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainMoverResponse.ProtoReflect.Descriptor instead.
 func (*DrainMoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{61}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{62}
 }
 
 type Member struct {
@@ -4011,7 +4091,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[62]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4023,7 +4103,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[62]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4036,7 +4116,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{62}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Member) GetName() string {
@@ -4082,7 +4162,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[63]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4094,7 +4174,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[63]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4107,7 +4187,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{63}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{64}
 }
 
 type ListMembersResponse struct {
@@ -4119,7 +4199,7 @@ type ListMembersResponse struct {
 
 func (x *ListMembersResponse) Reset() {
 	*x = ListMembersResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[64]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4131,7 +4211,7 @@ func (x *ListMembersResponse) String() string {
 func (*ListMembersResponse) ProtoMessage() {}
 
 func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[64]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4144,7 +4224,7 @@ func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersResponse.ProtoReflect.Descriptor instead.
 func (*ListMembersResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{64}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ListMembersResponse) GetMembers() []*Member {
@@ -4164,7 +4244,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[65]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4176,7 +4256,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[65]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4189,7 +4269,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{65}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *AddMemberRequest) GetName() string {
@@ -4216,7 +4296,7 @@ type AddMemberResponse struct {
 
 func (x *AddMemberResponse) Reset() {
 	*x = AddMemberResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[66]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4228,7 +4308,7 @@ func (x *AddMemberResponse) String() string {
 func (*AddMemberResponse) ProtoMessage() {}
 
 func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[66]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4241,7 +4321,7 @@ func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberResponse.ProtoReflect.Descriptor instead.
 func (*AddMemberResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{66}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *AddMemberResponse) GetPeers() string {
@@ -4260,7 +4340,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[67]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4272,7 +4352,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[67]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4285,7 +4365,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{67}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -4303,7 +4383,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[68]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4315,7 +4395,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[68]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4328,7 +4408,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{68}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{69}
 }
 
 type BackupRequest struct {
@@ -4339,7 +4419,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[69]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4351,7 +4431,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[69]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4364,7 +4444,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{69}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{70}
 }
 
 type BackupResponse struct {
@@ -4377,7 +4457,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[70]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4389,7 +4469,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[70]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4402,7 +4482,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{70}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *BackupResponse) GetChunk() []byte {
@@ -4421,7 +4501,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[71]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4433,7 +4513,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[71]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4446,7 +4526,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{71}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *RestoreRequest) GetBackup() []byte {
@@ -4469,7 +4549,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[72]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4481,7 +4561,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[72]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4494,7 +4574,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{72}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *RestoreResponse) GetCellCount() int64 {
@@ -4541,7 +4621,7 @@ type AuditEvent struct {
 
 func (x *AuditEvent) Reset() {
 	*x = AuditEvent{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[73]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4553,7 +4633,7 @@ func (x *AuditEvent) String() string {
 func (*AuditEvent) ProtoMessage() {}
 
 func (x *AuditEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[73]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4566,7 +4646,7 @@ func (x *AuditEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEvent.ProtoReflect.Descriptor instead.
 func (*AuditEvent) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{73}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *AuditEvent) GetTime() *timestamppb.Timestamp {
@@ -4614,7 +4694,7 @@ type ListAuditEventsRequest struct {
 
 func (x *ListAuditEventsRequest) Reset() {
 	*x = ListAuditEventsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[74]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4626,7 +4706,7 @@ func (x *ListAuditEventsRequest) String() string {
 func (*ListAuditEventsRequest) ProtoMessage() {}
 
 func (x *ListAuditEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[74]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4639,7 +4719,7 @@ func (x *ListAuditEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditEventsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{74}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ListAuditEventsRequest) GetLimit() int32 {
@@ -4659,7 +4739,7 @@ type ListAuditEventsResponse struct {
 
 func (x *ListAuditEventsResponse) Reset() {
 	*x = ListAuditEventsResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[75]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4671,7 +4751,7 @@ func (x *ListAuditEventsResponse) String() string {
 func (*ListAuditEventsResponse) ProtoMessage() {}
 
 func (x *ListAuditEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[75]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4684,7 +4764,7 @@ func (x *ListAuditEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditEventsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{75}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ListAuditEventsResponse) GetEvents() []*AuditEvent {
@@ -4767,15 +4847,17 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\vMoveRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"6\n" +
 	"\fMoveResponse\x12&\n" +
-	"\x04move\x18\x01 \x01(\v2\x12.cellshift.v1.MoveR\x04move\")\n" +
+	"\x04move\x18\x01 \x01(\v2\x12.cellshift.v1.MoveR\x04move\"J\n" +
 	"\x13ApplyTenancyRequest\x12\x12\n" +
-	"\x04file\x18\x01 \x01(\fR\x04file\"_\n" +
+	"\x04file\x18\x01 \x01(\fR\x04file\x12\x1f\n" +
+	"\vprefer_home\x18F \x01(\bR\n" +
+	"preferHome\"_\n" +
 	"\x14ApplyTenancyResponse\x12\x14\n" +
 	"\x05cells\x18\x01 \x03(\tR\x05cells\x121\n" +
 	"\bproblems\x18\x02 \x03(\v2\x15.cellshift.v1.ProblemR\bproblems\"\x13\n" +
 	"\x11GetTenancyRequest\"(\n" +
 	"\x12GetTenancyResponse\x12\x12\n" +
-	"\x04file\x18\x01 \x01(\fR\x04file\"\xd7\x03\n" +
+	"\x04file\x18\x01 \x01(\fR\x04file\"\x9e\x04\n" +
 	"\x04Cell\x123\n" +
 	"\aaddress\x18\x01 \x01(\v2\x19.cellshift.v1.CellAddressR\aaddress\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -4791,7 +4873,13 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	" \x01(\bR\treachable\x12\x14\n" +
 	"\x05error\x18\v \x01(\tR\x05error\x12%\n" +
 	"\x0eserver_version\x18\f \x01(\tR\rserverVersion\x12%\n" +
-	"\x0ecapacity_bytes\x18\x1e \x01(\x03R\rcapacityBytes\"\xb6\x01\n" +
+	"\x0ecapacity_bytes\x18\x1e \x01(\x03R\rcapacityBytes\x12E\n" +
+	"\rglobal_tables\x18F \x01(\v2 .cellshift.v1.GlobalTablesStatusR\fglobalTables\"v\n" +
+	"\x12GlobalTablesStatus\x12\x17\n" +
+	"\ais_home\x18\x01 \x01(\bR\x06isHome\x12&\n" +
+	"\x0flog_entry_count\x18\x02 \x01(\x03R\rlogEntryCount\x12\x1f\n" +
+	"\vlag_seconds\x18\x03 \x01(\x01R\n" +
+	"lagSeconds\"\xb6\x01\n" +
 	"\x0eAddCellRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03dsn\x18\x02 \x01(\tR\x03dsn\x12?\n" +
@@ -5100,7 +5188,7 @@ func file_cellshift_v1_operator_proto_rawDescGZIP() []byte {
 }
 
 var file_cellshift_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cellshift_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
+var file_cellshift_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
 var file_cellshift_v1_operator_proto_goTypes = []any{
 	(CutoverMode)(0),                    // 0: cellshift.v1.CutoverMode
 	(DeadlineState)(0),                  // 1: cellshift.v1.DeadlineState
@@ -5120,234 +5208,236 @@ var file_cellshift_v1_operator_proto_goTypes = []any{
 	(*GetTenancyRequest)(nil),           // 15: cellshift.v1.GetTenancyRequest
 	(*GetTenancyResponse)(nil),          // 16: cellshift.v1.GetTenancyResponse
 	(*Cell)(nil),                        // 17: cellshift.v1.Cell
-	(*AddCellRequest)(nil),              // 18: cellshift.v1.AddCellRequest
-	(*AddCellResponse)(nil),             // 19: cellshift.v1.AddCellResponse
-	(*PlanSequenceJumpsRequest)(nil),    // 20: cellshift.v1.PlanSequenceJumpsRequest
-	(*SequenceJump)(nil),                // 21: cellshift.v1.SequenceJump
-	(*PlanSequenceJumpsResponse)(nil),   // 22: cellshift.v1.PlanSequenceJumpsResponse
-	(*ListCellsRequest)(nil),            // 23: cellshift.v1.ListCellsRequest
-	(*ListCellsResponse)(nil),           // 24: cellshift.v1.ListCellsResponse
-	(*RemoveCellRequest)(nil),           // 25: cellshift.v1.RemoveCellRequest
-	(*RemoveCellResponse)(nil),          // 26: cellshift.v1.RemoveCellResponse
-	(*ProposedMove)(nil),                // 27: cellshift.v1.ProposedMove
-	(*DrainCellRequest)(nil),            // 28: cellshift.v1.DrainCellRequest
-	(*DrainCellResponse)(nil),           // 29: cellshift.v1.DrainCellResponse
-	(*RebalanceRequest)(nil),            // 30: cellshift.v1.RebalanceRequest
-	(*RebalanceResponse)(nil),           // 31: cellshift.v1.RebalanceResponse
-	(*CreateTenantRequest)(nil),         // 32: cellshift.v1.CreateTenantRequest
-	(*CreateTenantResponse)(nil),        // 33: cellshift.v1.CreateTenantResponse
-	(*DeleteTenantRequest)(nil),         // 34: cellshift.v1.DeleteTenantRequest
-	(*DeleteTenantResponse)(nil),        // 35: cellshift.v1.DeleteTenantResponse
-	(*BeginMigrationRequest)(nil),       // 36: cellshift.v1.BeginMigrationRequest
-	(*BeginMigrationResponse)(nil),      // 37: cellshift.v1.BeginMigrationResponse
-	(*EndMigrationRequest)(nil),         // 38: cellshift.v1.EndMigrationRequest
-	(*EndMigrationResponse)(nil),        // 39: cellshift.v1.EndMigrationResponse
-	(*Tenant)(nil),                      // 40: cellshift.v1.Tenant
-	(*ListTenantsRequest)(nil),          // 41: cellshift.v1.ListTenantsRequest
-	(*ListTenantsResponse)(nil),         // 42: cellshift.v1.ListTenantsResponse
-	(*PlanMoveRequest)(nil),             // 43: cellshift.v1.PlanMoveRequest
-	(*PlanMoveResponse)(nil),            // 44: cellshift.v1.PlanMoveResponse
-	(*StartMoveRequest)(nil),            // 45: cellshift.v1.StartMoveRequest
-	(*StartMovesRequest)(nil),           // 46: cellshift.v1.StartMovesRequest
-	(*StartMoveResult)(nil),             // 47: cellshift.v1.StartMoveResult
-	(*StartMovesResponse)(nil),          // 48: cellshift.v1.StartMovesResponse
-	(*ListMovesRequest)(nil),            // 49: cellshift.v1.ListMovesRequest
-	(*ListMovesResponse)(nil),           // 50: cellshift.v1.ListMovesResponse
-	(*ProgressSample)(nil),              // 51: cellshift.v1.ProgressSample
-	(*GetMoveHistoryResponse)(nil),      // 52: cellshift.v1.GetMoveHistoryResponse
-	(*RestorePreservedRowsRequest)(nil), // 53: cellshift.v1.RestorePreservedRowsRequest
-	(*SetMoveLimitsRequest)(nil),        // 54: cellshift.v1.SetMoveLimitsRequest
-	(*Settings)(nil),                    // 55: cellshift.v1.Settings
-	(*GetSettingsRequest)(nil),          // 56: cellshift.v1.GetSettingsRequest
-	(*CutoverWindows)(nil),              // 57: cellshift.v1.CutoverWindows
-	(*UpdateSettingsRequest)(nil),       // 58: cellshift.v1.UpdateSettingsRequest
-	(*SettingsResponse)(nil),            // 59: cellshift.v1.SettingsResponse
-	(*Mover)(nil),                       // 60: cellshift.v1.Mover
-	(*ListMoversRequest)(nil),           // 61: cellshift.v1.ListMoversRequest
-	(*ListMoversResponse)(nil),          // 62: cellshift.v1.ListMoversResponse
-	(*DrainMoverRequest)(nil),           // 63: cellshift.v1.DrainMoverRequest
-	(*DrainMoverResponse)(nil),          // 64: cellshift.v1.DrainMoverResponse
-	(*Member)(nil),                      // 65: cellshift.v1.Member
-	(*ListMembersRequest)(nil),          // 66: cellshift.v1.ListMembersRequest
-	(*ListMembersResponse)(nil),         // 67: cellshift.v1.ListMembersResponse
-	(*AddMemberRequest)(nil),            // 68: cellshift.v1.AddMemberRequest
-	(*AddMemberResponse)(nil),           // 69: cellshift.v1.AddMemberResponse
-	(*RemoveMemberRequest)(nil),         // 70: cellshift.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),        // 71: cellshift.v1.RemoveMemberResponse
-	(*BackupRequest)(nil),               // 72: cellshift.v1.BackupRequest
-	(*BackupResponse)(nil),              // 73: cellshift.v1.BackupResponse
-	(*RestoreRequest)(nil),              // 74: cellshift.v1.RestoreRequest
-	(*RestoreResponse)(nil),             // 75: cellshift.v1.RestoreResponse
-	(*AuditEvent)(nil),                  // 76: cellshift.v1.AuditEvent
-	(*ListAuditEventsRequest)(nil),      // 77: cellshift.v1.ListAuditEventsRequest
-	(*ListAuditEventsResponse)(nil),     // 78: cellshift.v1.ListAuditEventsResponse
-	(CollisionPolicy)(0),                // 79: cellshift.v1.CollisionPolicy
-	(*Limits)(nil),                      // 80: cellshift.v1.Limits
-	(Phase)(0),                          // 81: cellshift.v1.Phase
-	(*timestamppb.Timestamp)(nil),       // 82: google.protobuf.Timestamp
-	(*CutoverTimeline)(nil),             // 83: cellshift.v1.CutoverTimeline
-	(*Progress)(nil),                    // 84: cellshift.v1.Progress
-	(*CopyAudit)(nil),                   // 85: cellshift.v1.CopyAudit
-	(*Problem)(nil),                     // 86: cellshift.v1.Problem
-	(*CellAddress)(nil),                 // 87: cellshift.v1.CellAddress
-	(*Route)(nil),                       // 88: cellshift.v1.Route
-	(*Plan)(nil),                        // 89: cellshift.v1.Plan
-	(*durationpb.Duration)(nil),         // 90: google.protobuf.Duration
+	(*GlobalTablesStatus)(nil),          // 18: cellshift.v1.GlobalTablesStatus
+	(*AddCellRequest)(nil),              // 19: cellshift.v1.AddCellRequest
+	(*AddCellResponse)(nil),             // 20: cellshift.v1.AddCellResponse
+	(*PlanSequenceJumpsRequest)(nil),    // 21: cellshift.v1.PlanSequenceJumpsRequest
+	(*SequenceJump)(nil),                // 22: cellshift.v1.SequenceJump
+	(*PlanSequenceJumpsResponse)(nil),   // 23: cellshift.v1.PlanSequenceJumpsResponse
+	(*ListCellsRequest)(nil),            // 24: cellshift.v1.ListCellsRequest
+	(*ListCellsResponse)(nil),           // 25: cellshift.v1.ListCellsResponse
+	(*RemoveCellRequest)(nil),           // 26: cellshift.v1.RemoveCellRequest
+	(*RemoveCellResponse)(nil),          // 27: cellshift.v1.RemoveCellResponse
+	(*ProposedMove)(nil),                // 28: cellshift.v1.ProposedMove
+	(*DrainCellRequest)(nil),            // 29: cellshift.v1.DrainCellRequest
+	(*DrainCellResponse)(nil),           // 30: cellshift.v1.DrainCellResponse
+	(*RebalanceRequest)(nil),            // 31: cellshift.v1.RebalanceRequest
+	(*RebalanceResponse)(nil),           // 32: cellshift.v1.RebalanceResponse
+	(*CreateTenantRequest)(nil),         // 33: cellshift.v1.CreateTenantRequest
+	(*CreateTenantResponse)(nil),        // 34: cellshift.v1.CreateTenantResponse
+	(*DeleteTenantRequest)(nil),         // 35: cellshift.v1.DeleteTenantRequest
+	(*DeleteTenantResponse)(nil),        // 36: cellshift.v1.DeleteTenantResponse
+	(*BeginMigrationRequest)(nil),       // 37: cellshift.v1.BeginMigrationRequest
+	(*BeginMigrationResponse)(nil),      // 38: cellshift.v1.BeginMigrationResponse
+	(*EndMigrationRequest)(nil),         // 39: cellshift.v1.EndMigrationRequest
+	(*EndMigrationResponse)(nil),        // 40: cellshift.v1.EndMigrationResponse
+	(*Tenant)(nil),                      // 41: cellshift.v1.Tenant
+	(*ListTenantsRequest)(nil),          // 42: cellshift.v1.ListTenantsRequest
+	(*ListTenantsResponse)(nil),         // 43: cellshift.v1.ListTenantsResponse
+	(*PlanMoveRequest)(nil),             // 44: cellshift.v1.PlanMoveRequest
+	(*PlanMoveResponse)(nil),            // 45: cellshift.v1.PlanMoveResponse
+	(*StartMoveRequest)(nil),            // 46: cellshift.v1.StartMoveRequest
+	(*StartMovesRequest)(nil),           // 47: cellshift.v1.StartMovesRequest
+	(*StartMoveResult)(nil),             // 48: cellshift.v1.StartMoveResult
+	(*StartMovesResponse)(nil),          // 49: cellshift.v1.StartMovesResponse
+	(*ListMovesRequest)(nil),            // 50: cellshift.v1.ListMovesRequest
+	(*ListMovesResponse)(nil),           // 51: cellshift.v1.ListMovesResponse
+	(*ProgressSample)(nil),              // 52: cellshift.v1.ProgressSample
+	(*GetMoveHistoryResponse)(nil),      // 53: cellshift.v1.GetMoveHistoryResponse
+	(*RestorePreservedRowsRequest)(nil), // 54: cellshift.v1.RestorePreservedRowsRequest
+	(*SetMoveLimitsRequest)(nil),        // 55: cellshift.v1.SetMoveLimitsRequest
+	(*Settings)(nil),                    // 56: cellshift.v1.Settings
+	(*GetSettingsRequest)(nil),          // 57: cellshift.v1.GetSettingsRequest
+	(*CutoverWindows)(nil),              // 58: cellshift.v1.CutoverWindows
+	(*UpdateSettingsRequest)(nil),       // 59: cellshift.v1.UpdateSettingsRequest
+	(*SettingsResponse)(nil),            // 60: cellshift.v1.SettingsResponse
+	(*Mover)(nil),                       // 61: cellshift.v1.Mover
+	(*ListMoversRequest)(nil),           // 62: cellshift.v1.ListMoversRequest
+	(*ListMoversResponse)(nil),          // 63: cellshift.v1.ListMoversResponse
+	(*DrainMoverRequest)(nil),           // 64: cellshift.v1.DrainMoverRequest
+	(*DrainMoverResponse)(nil),          // 65: cellshift.v1.DrainMoverResponse
+	(*Member)(nil),                      // 66: cellshift.v1.Member
+	(*ListMembersRequest)(nil),          // 67: cellshift.v1.ListMembersRequest
+	(*ListMembersResponse)(nil),         // 68: cellshift.v1.ListMembersResponse
+	(*AddMemberRequest)(nil),            // 69: cellshift.v1.AddMemberRequest
+	(*AddMemberResponse)(nil),           // 70: cellshift.v1.AddMemberResponse
+	(*RemoveMemberRequest)(nil),         // 71: cellshift.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),        // 72: cellshift.v1.RemoveMemberResponse
+	(*BackupRequest)(nil),               // 73: cellshift.v1.BackupRequest
+	(*BackupResponse)(nil),              // 74: cellshift.v1.BackupResponse
+	(*RestoreRequest)(nil),              // 75: cellshift.v1.RestoreRequest
+	(*RestoreResponse)(nil),             // 76: cellshift.v1.RestoreResponse
+	(*AuditEvent)(nil),                  // 77: cellshift.v1.AuditEvent
+	(*ListAuditEventsRequest)(nil),      // 78: cellshift.v1.ListAuditEventsRequest
+	(*ListAuditEventsResponse)(nil),     // 79: cellshift.v1.ListAuditEventsResponse
+	(CollisionPolicy)(0),                // 80: cellshift.v1.CollisionPolicy
+	(*Limits)(nil),                      // 81: cellshift.v1.Limits
+	(Phase)(0),                          // 82: cellshift.v1.Phase
+	(*timestamppb.Timestamp)(nil),       // 83: google.protobuf.Timestamp
+	(*CutoverTimeline)(nil),             // 84: cellshift.v1.CutoverTimeline
+	(*Progress)(nil),                    // 85: cellshift.v1.Progress
+	(*CopyAudit)(nil),                   // 86: cellshift.v1.CopyAudit
+	(*Problem)(nil),                     // 87: cellshift.v1.Problem
+	(*CellAddress)(nil),                 // 88: cellshift.v1.CellAddress
+	(*Route)(nil),                       // 89: cellshift.v1.Route
+	(*Plan)(nil),                        // 90: cellshift.v1.Plan
+	(*durationpb.Duration)(nil),         // 91: google.protobuf.Duration
 }
 var file_cellshift_v1_operator_proto_depIdxs = []int32{
 	0,   // 0: cellshift.v1.MoveOptions.cutover:type_name -> cellshift.v1.CutoverMode
-	79,  // 1: cellshift.v1.MoveOptions.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	80,  // 2: cellshift.v1.MoveOptions.limits:type_name -> cellshift.v1.Limits
-	81,  // 3: cellshift.v1.PhaseChange.phase:type_name -> cellshift.v1.Phase
-	82,  // 4: cellshift.v1.PhaseChange.time:type_name -> google.protobuf.Timestamp
-	83,  // 5: cellshift.v1.CutoverAttempt.timeline:type_name -> cellshift.v1.CutoverTimeline
-	82,  // 6: cellshift.v1.CutoverAttempt.time:type_name -> google.protobuf.Timestamp
-	81,  // 7: cellshift.v1.ReverseStatus.phase:type_name -> cellshift.v1.Phase
-	84,  // 8: cellshift.v1.ReverseStatus.progress:type_name -> cellshift.v1.Progress
-	82,  // 9: cellshift.v1.ReverseStatus.expire_time:type_name -> google.protobuf.Timestamp
+	80,  // 1: cellshift.v1.MoveOptions.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	81,  // 2: cellshift.v1.MoveOptions.limits:type_name -> cellshift.v1.Limits
+	82,  // 3: cellshift.v1.PhaseChange.phase:type_name -> cellshift.v1.Phase
+	83,  // 4: cellshift.v1.PhaseChange.time:type_name -> google.protobuf.Timestamp
+	84,  // 5: cellshift.v1.CutoverAttempt.timeline:type_name -> cellshift.v1.CutoverTimeline
+	83,  // 6: cellshift.v1.CutoverAttempt.time:type_name -> google.protobuf.Timestamp
+	82,  // 7: cellshift.v1.ReverseStatus.phase:type_name -> cellshift.v1.Phase
+	85,  // 8: cellshift.v1.ReverseStatus.progress:type_name -> cellshift.v1.Progress
+	83,  // 9: cellshift.v1.ReverseStatus.expire_time:type_name -> google.protobuf.Timestamp
 	1,   // 10: cellshift.v1.DeadlineStatus.state:type_name -> cellshift.v1.DeadlineState
-	82,  // 11: cellshift.v1.DeadlineStatus.expected_finish_time:type_name -> google.protobuf.Timestamp
-	81,  // 12: cellshift.v1.Move.phase:type_name -> cellshift.v1.Phase
+	83,  // 11: cellshift.v1.DeadlineStatus.expected_finish_time:type_name -> google.protobuf.Timestamp
+	82,  // 12: cellshift.v1.Move.phase:type_name -> cellshift.v1.Phase
 	5,   // 13: cellshift.v1.Move.options:type_name -> cellshift.v1.MoveOptions
-	84,  // 14: cellshift.v1.Move.progress:type_name -> cellshift.v1.Progress
+	85,  // 14: cellshift.v1.Move.progress:type_name -> cellshift.v1.Progress
 	7,   // 15: cellshift.v1.Move.attempts:type_name -> cellshift.v1.CutoverAttempt
 	6,   // 16: cellshift.v1.Move.phase_changes:type_name -> cellshift.v1.PhaseChange
-	82,  // 17: cellshift.v1.Move.create_time:type_name -> google.protobuf.Timestamp
-	82,  // 18: cellshift.v1.Move.finish_time:type_name -> google.protobuf.Timestamp
+	83,  // 17: cellshift.v1.Move.create_time:type_name -> google.protobuf.Timestamp
+	83,  // 18: cellshift.v1.Move.finish_time:type_name -> google.protobuf.Timestamp
 	8,   // 19: cellshift.v1.Move.reverse:type_name -> cellshift.v1.ReverseStatus
-	85,  // 20: cellshift.v1.Move.copy_audits:type_name -> cellshift.v1.CopyAudit
+	86,  // 20: cellshift.v1.Move.copy_audits:type_name -> cellshift.v1.CopyAudit
 	9,   // 21: cellshift.v1.Move.deadline:type_name -> cellshift.v1.DeadlineStatus
 	10,  // 22: cellshift.v1.MoveResponse.move:type_name -> cellshift.v1.Move
-	86,  // 23: cellshift.v1.ApplyTenancyResponse.problems:type_name -> cellshift.v1.Problem
-	87,  // 24: cellshift.v1.Cell.address:type_name -> cellshift.v1.CellAddress
-	17,  // 25: cellshift.v1.AddCellResponse.cell:type_name -> cellshift.v1.Cell
-	86,  // 26: cellshift.v1.AddCellResponse.problems:type_name -> cellshift.v1.Problem
-	18,  // 27: cellshift.v1.PlanSequenceJumpsRequest.cell:type_name -> cellshift.v1.AddCellRequest
-	21,  // 28: cellshift.v1.PlanSequenceJumpsResponse.jumps:type_name -> cellshift.v1.SequenceJump
-	17,  // 29: cellshift.v1.ListCellsResponse.cells:type_name -> cellshift.v1.Cell
-	5,   // 30: cellshift.v1.DrainCellRequest.options:type_name -> cellshift.v1.MoveOptions
-	27,  // 31: cellshift.v1.DrainCellResponse.moves:type_name -> cellshift.v1.ProposedMove
-	2,   // 32: cellshift.v1.RebalanceRequest.metric:type_name -> cellshift.v1.LoadMetric
-	5,   // 33: cellshift.v1.RebalanceRequest.options:type_name -> cellshift.v1.MoveOptions
-	27,  // 34: cellshift.v1.RebalanceResponse.moves:type_name -> cellshift.v1.ProposedMove
-	88,  // 35: cellshift.v1.CreateTenantResponse.route:type_name -> cellshift.v1.Route
-	87,  // 36: cellshift.v1.BeginMigrationResponse.cells:type_name -> cellshift.v1.CellAddress
-	88,  // 37: cellshift.v1.Tenant.route:type_name -> cellshift.v1.Route
-	81,  // 38: cellshift.v1.Tenant.phase:type_name -> cellshift.v1.Phase
-	2,   // 39: cellshift.v1.ListTenantsRequest.order:type_name -> cellshift.v1.LoadMetric
-	40,  // 40: cellshift.v1.ListTenantsResponse.tenants:type_name -> cellshift.v1.Tenant
-	79,  // 41: cellshift.v1.PlanMoveRequest.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	89,  // 42: cellshift.v1.PlanMoveResponse.plan:type_name -> cellshift.v1.Plan
-	5,   // 43: cellshift.v1.StartMoveRequest.options:type_name -> cellshift.v1.MoveOptions
-	45,  // 44: cellshift.v1.StartMovesRequest.moves:type_name -> cellshift.v1.StartMoveRequest
-	10,  // 45: cellshift.v1.StartMoveResult.move:type_name -> cellshift.v1.Move
-	47,  // 46: cellshift.v1.StartMovesResponse.results:type_name -> cellshift.v1.StartMoveResult
-	10,  // 47: cellshift.v1.ListMovesResponse.moves:type_name -> cellshift.v1.Move
-	82,  // 48: cellshift.v1.ProgressSample.time:type_name -> google.protobuf.Timestamp
-	51,  // 49: cellshift.v1.GetMoveHistoryResponse.samples:type_name -> cellshift.v1.ProgressSample
-	82,  // 50: cellshift.v1.SetMoveLimitsRequest.deadline:type_name -> google.protobuf.Timestamp
-	90,  // 51: cellshift.v1.Settings.reverse_duration:type_name -> google.protobuf.Duration
-	90,  // 52: cellshift.v1.Settings.max_pause:type_name -> google.protobuf.Duration
-	57,  // 53: cellshift.v1.UpdateSettingsRequest.cutover_windows:type_name -> cellshift.v1.CutoverWindows
-	90,  // 54: cellshift.v1.UpdateSettingsRequest.reverse_duration:type_name -> google.protobuf.Duration
-	90,  // 55: cellshift.v1.UpdateSettingsRequest.max_pause:type_name -> google.protobuf.Duration
-	55,  // 56: cellshift.v1.SettingsResponse.settings:type_name -> cellshift.v1.Settings
-	60,  // 57: cellshift.v1.ListMoversResponse.movers:type_name -> cellshift.v1.Mover
-	65,  // 58: cellshift.v1.ListMembersResponse.members:type_name -> cellshift.v1.Member
-	88,  // 59: cellshift.v1.RestoreResponse.advanced_routes:type_name -> cellshift.v1.Route
-	82,  // 60: cellshift.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
-	76,  // 61: cellshift.v1.ListAuditEventsResponse.events:type_name -> cellshift.v1.AuditEvent
-	3,   // 62: cellshift.v1.OperatorService.GetAccess:input_type -> cellshift.v1.GetAccessRequest
-	13,  // 63: cellshift.v1.OperatorService.ApplyTenancy:input_type -> cellshift.v1.ApplyTenancyRequest
-	15,  // 64: cellshift.v1.OperatorService.GetTenancy:input_type -> cellshift.v1.GetTenancyRequest
-	18,  // 65: cellshift.v1.OperatorService.AddCell:input_type -> cellshift.v1.AddCellRequest
-	20,  // 66: cellshift.v1.OperatorService.PlanSequenceJumps:input_type -> cellshift.v1.PlanSequenceJumpsRequest
-	23,  // 67: cellshift.v1.OperatorService.ListCells:input_type -> cellshift.v1.ListCellsRequest
-	25,  // 68: cellshift.v1.OperatorService.RemoveCell:input_type -> cellshift.v1.RemoveCellRequest
-	28,  // 69: cellshift.v1.OperatorService.DrainCell:input_type -> cellshift.v1.DrainCellRequest
-	30,  // 70: cellshift.v1.OperatorService.Rebalance:input_type -> cellshift.v1.RebalanceRequest
-	32,  // 71: cellshift.v1.OperatorService.CreateTenant:input_type -> cellshift.v1.CreateTenantRequest
-	34,  // 72: cellshift.v1.OperatorService.DeleteTenant:input_type -> cellshift.v1.DeleteTenantRequest
-	41,  // 73: cellshift.v1.OperatorService.ListTenants:input_type -> cellshift.v1.ListTenantsRequest
-	36,  // 74: cellshift.v1.OperatorService.BeginMigration:input_type -> cellshift.v1.BeginMigrationRequest
-	38,  // 75: cellshift.v1.OperatorService.EndMigration:input_type -> cellshift.v1.EndMigrationRequest
-	43,  // 76: cellshift.v1.OperatorService.PlanMove:input_type -> cellshift.v1.PlanMoveRequest
-	45,  // 77: cellshift.v1.OperatorService.StartMove:input_type -> cellshift.v1.StartMoveRequest
-	46,  // 78: cellshift.v1.OperatorService.StartMoves:input_type -> cellshift.v1.StartMovesRequest
-	46,  // 79: cellshift.v1.OperatorService.PlanBatch:input_type -> cellshift.v1.StartMovesRequest
-	11,  // 80: cellshift.v1.OperatorService.GetMove:input_type -> cellshift.v1.MoveRequest
-	49,  // 81: cellshift.v1.OperatorService.ListMoves:input_type -> cellshift.v1.ListMovesRequest
-	11,  // 82: cellshift.v1.OperatorService.WatchMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 83: cellshift.v1.OperatorService.GetMoveHistory:input_type -> cellshift.v1.MoveRequest
-	11,  // 84: cellshift.v1.OperatorService.PauseMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 85: cellshift.v1.OperatorService.ResumeMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 86: cellshift.v1.OperatorService.VerifyMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 87: cellshift.v1.OperatorService.AbortMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 88: cellshift.v1.OperatorService.CutoverMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 89: cellshift.v1.OperatorService.RevertMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 90: cellshift.v1.OperatorService.PurgeMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 91: cellshift.v1.OperatorService.RestartCopyAudit:input_type -> cellshift.v1.MoveRequest
-	11,  // 92: cellshift.v1.OperatorService.WaiveCopyAudits:input_type -> cellshift.v1.MoveRequest
-	53,  // 93: cellshift.v1.OperatorService.RestorePreservedRows:input_type -> cellshift.v1.RestorePreservedRowsRequest
-	54,  // 94: cellshift.v1.OperatorService.SetMoveLimits:input_type -> cellshift.v1.SetMoveLimitsRequest
-	56,  // 95: cellshift.v1.OperatorService.GetSettings:input_type -> cellshift.v1.GetSettingsRequest
-	58,  // 96: cellshift.v1.OperatorService.UpdateSettings:input_type -> cellshift.v1.UpdateSettingsRequest
-	61,  // 97: cellshift.v1.OperatorService.ListMovers:input_type -> cellshift.v1.ListMoversRequest
-	63,  // 98: cellshift.v1.OperatorService.DrainMover:input_type -> cellshift.v1.DrainMoverRequest
-	66,  // 99: cellshift.v1.OperatorService.ListMembers:input_type -> cellshift.v1.ListMembersRequest
-	68,  // 100: cellshift.v1.OperatorService.AddMember:input_type -> cellshift.v1.AddMemberRequest
-	70,  // 101: cellshift.v1.OperatorService.RemoveMember:input_type -> cellshift.v1.RemoveMemberRequest
-	72,  // 102: cellshift.v1.OperatorService.Backup:input_type -> cellshift.v1.BackupRequest
-	74,  // 103: cellshift.v1.OperatorService.Restore:input_type -> cellshift.v1.RestoreRequest
-	77,  // 104: cellshift.v1.OperatorService.ListAuditEvents:input_type -> cellshift.v1.ListAuditEventsRequest
-	4,   // 105: cellshift.v1.OperatorService.GetAccess:output_type -> cellshift.v1.GetAccessResponse
-	14,  // 106: cellshift.v1.OperatorService.ApplyTenancy:output_type -> cellshift.v1.ApplyTenancyResponse
-	16,  // 107: cellshift.v1.OperatorService.GetTenancy:output_type -> cellshift.v1.GetTenancyResponse
-	19,  // 108: cellshift.v1.OperatorService.AddCell:output_type -> cellshift.v1.AddCellResponse
-	22,  // 109: cellshift.v1.OperatorService.PlanSequenceJumps:output_type -> cellshift.v1.PlanSequenceJumpsResponse
-	24,  // 110: cellshift.v1.OperatorService.ListCells:output_type -> cellshift.v1.ListCellsResponse
-	26,  // 111: cellshift.v1.OperatorService.RemoveCell:output_type -> cellshift.v1.RemoveCellResponse
-	29,  // 112: cellshift.v1.OperatorService.DrainCell:output_type -> cellshift.v1.DrainCellResponse
-	31,  // 113: cellshift.v1.OperatorService.Rebalance:output_type -> cellshift.v1.RebalanceResponse
-	33,  // 114: cellshift.v1.OperatorService.CreateTenant:output_type -> cellshift.v1.CreateTenantResponse
-	35,  // 115: cellshift.v1.OperatorService.DeleteTenant:output_type -> cellshift.v1.DeleteTenantResponse
-	42,  // 116: cellshift.v1.OperatorService.ListTenants:output_type -> cellshift.v1.ListTenantsResponse
-	37,  // 117: cellshift.v1.OperatorService.BeginMigration:output_type -> cellshift.v1.BeginMigrationResponse
-	39,  // 118: cellshift.v1.OperatorService.EndMigration:output_type -> cellshift.v1.EndMigrationResponse
-	44,  // 119: cellshift.v1.OperatorService.PlanMove:output_type -> cellshift.v1.PlanMoveResponse
-	12,  // 120: cellshift.v1.OperatorService.StartMove:output_type -> cellshift.v1.MoveResponse
-	48,  // 121: cellshift.v1.OperatorService.StartMoves:output_type -> cellshift.v1.StartMovesResponse
-	48,  // 122: cellshift.v1.OperatorService.PlanBatch:output_type -> cellshift.v1.StartMovesResponse
-	12,  // 123: cellshift.v1.OperatorService.GetMove:output_type -> cellshift.v1.MoveResponse
-	50,  // 124: cellshift.v1.OperatorService.ListMoves:output_type -> cellshift.v1.ListMovesResponse
-	12,  // 125: cellshift.v1.OperatorService.WatchMove:output_type -> cellshift.v1.MoveResponse
-	52,  // 126: cellshift.v1.OperatorService.GetMoveHistory:output_type -> cellshift.v1.GetMoveHistoryResponse
-	12,  // 127: cellshift.v1.OperatorService.PauseMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 128: cellshift.v1.OperatorService.ResumeMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 129: cellshift.v1.OperatorService.VerifyMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 130: cellshift.v1.OperatorService.AbortMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 131: cellshift.v1.OperatorService.CutoverMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 132: cellshift.v1.OperatorService.RevertMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 133: cellshift.v1.OperatorService.PurgeMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 134: cellshift.v1.OperatorService.RestartCopyAudit:output_type -> cellshift.v1.MoveResponse
-	12,  // 135: cellshift.v1.OperatorService.WaiveCopyAudits:output_type -> cellshift.v1.MoveResponse
-	12,  // 136: cellshift.v1.OperatorService.RestorePreservedRows:output_type -> cellshift.v1.MoveResponse
-	12,  // 137: cellshift.v1.OperatorService.SetMoveLimits:output_type -> cellshift.v1.MoveResponse
-	59,  // 138: cellshift.v1.OperatorService.GetSettings:output_type -> cellshift.v1.SettingsResponse
-	59,  // 139: cellshift.v1.OperatorService.UpdateSettings:output_type -> cellshift.v1.SettingsResponse
-	62,  // 140: cellshift.v1.OperatorService.ListMovers:output_type -> cellshift.v1.ListMoversResponse
-	64,  // 141: cellshift.v1.OperatorService.DrainMover:output_type -> cellshift.v1.DrainMoverResponse
-	67,  // 142: cellshift.v1.OperatorService.ListMembers:output_type -> cellshift.v1.ListMembersResponse
-	69,  // 143: cellshift.v1.OperatorService.AddMember:output_type -> cellshift.v1.AddMemberResponse
-	71,  // 144: cellshift.v1.OperatorService.RemoveMember:output_type -> cellshift.v1.RemoveMemberResponse
-	73,  // 145: cellshift.v1.OperatorService.Backup:output_type -> cellshift.v1.BackupResponse
-	75,  // 146: cellshift.v1.OperatorService.Restore:output_type -> cellshift.v1.RestoreResponse
-	78,  // 147: cellshift.v1.OperatorService.ListAuditEvents:output_type -> cellshift.v1.ListAuditEventsResponse
-	105, // [105:148] is the sub-list for method output_type
-	62,  // [62:105] is the sub-list for method input_type
-	62,  // [62:62] is the sub-list for extension type_name
-	62,  // [62:62] is the sub-list for extension extendee
-	0,   // [0:62] is the sub-list for field type_name
+	87,  // 23: cellshift.v1.ApplyTenancyResponse.problems:type_name -> cellshift.v1.Problem
+	88,  // 24: cellshift.v1.Cell.address:type_name -> cellshift.v1.CellAddress
+	18,  // 25: cellshift.v1.Cell.global_tables:type_name -> cellshift.v1.GlobalTablesStatus
+	17,  // 26: cellshift.v1.AddCellResponse.cell:type_name -> cellshift.v1.Cell
+	87,  // 27: cellshift.v1.AddCellResponse.problems:type_name -> cellshift.v1.Problem
+	19,  // 28: cellshift.v1.PlanSequenceJumpsRequest.cell:type_name -> cellshift.v1.AddCellRequest
+	22,  // 29: cellshift.v1.PlanSequenceJumpsResponse.jumps:type_name -> cellshift.v1.SequenceJump
+	17,  // 30: cellshift.v1.ListCellsResponse.cells:type_name -> cellshift.v1.Cell
+	5,   // 31: cellshift.v1.DrainCellRequest.options:type_name -> cellshift.v1.MoveOptions
+	28,  // 32: cellshift.v1.DrainCellResponse.moves:type_name -> cellshift.v1.ProposedMove
+	2,   // 33: cellshift.v1.RebalanceRequest.metric:type_name -> cellshift.v1.LoadMetric
+	5,   // 34: cellshift.v1.RebalanceRequest.options:type_name -> cellshift.v1.MoveOptions
+	28,  // 35: cellshift.v1.RebalanceResponse.moves:type_name -> cellshift.v1.ProposedMove
+	89,  // 36: cellshift.v1.CreateTenantResponse.route:type_name -> cellshift.v1.Route
+	88,  // 37: cellshift.v1.BeginMigrationResponse.cells:type_name -> cellshift.v1.CellAddress
+	89,  // 38: cellshift.v1.Tenant.route:type_name -> cellshift.v1.Route
+	82,  // 39: cellshift.v1.Tenant.phase:type_name -> cellshift.v1.Phase
+	2,   // 40: cellshift.v1.ListTenantsRequest.order:type_name -> cellshift.v1.LoadMetric
+	41,  // 41: cellshift.v1.ListTenantsResponse.tenants:type_name -> cellshift.v1.Tenant
+	80,  // 42: cellshift.v1.PlanMoveRequest.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	90,  // 43: cellshift.v1.PlanMoveResponse.plan:type_name -> cellshift.v1.Plan
+	5,   // 44: cellshift.v1.StartMoveRequest.options:type_name -> cellshift.v1.MoveOptions
+	46,  // 45: cellshift.v1.StartMovesRequest.moves:type_name -> cellshift.v1.StartMoveRequest
+	10,  // 46: cellshift.v1.StartMoveResult.move:type_name -> cellshift.v1.Move
+	48,  // 47: cellshift.v1.StartMovesResponse.results:type_name -> cellshift.v1.StartMoveResult
+	10,  // 48: cellshift.v1.ListMovesResponse.moves:type_name -> cellshift.v1.Move
+	83,  // 49: cellshift.v1.ProgressSample.time:type_name -> google.protobuf.Timestamp
+	52,  // 50: cellshift.v1.GetMoveHistoryResponse.samples:type_name -> cellshift.v1.ProgressSample
+	83,  // 51: cellshift.v1.SetMoveLimitsRequest.deadline:type_name -> google.protobuf.Timestamp
+	91,  // 52: cellshift.v1.Settings.reverse_duration:type_name -> google.protobuf.Duration
+	91,  // 53: cellshift.v1.Settings.max_pause:type_name -> google.protobuf.Duration
+	58,  // 54: cellshift.v1.UpdateSettingsRequest.cutover_windows:type_name -> cellshift.v1.CutoverWindows
+	91,  // 55: cellshift.v1.UpdateSettingsRequest.reverse_duration:type_name -> google.protobuf.Duration
+	91,  // 56: cellshift.v1.UpdateSettingsRequest.max_pause:type_name -> google.protobuf.Duration
+	56,  // 57: cellshift.v1.SettingsResponse.settings:type_name -> cellshift.v1.Settings
+	61,  // 58: cellshift.v1.ListMoversResponse.movers:type_name -> cellshift.v1.Mover
+	66,  // 59: cellshift.v1.ListMembersResponse.members:type_name -> cellshift.v1.Member
+	89,  // 60: cellshift.v1.RestoreResponse.advanced_routes:type_name -> cellshift.v1.Route
+	83,  // 61: cellshift.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
+	77,  // 62: cellshift.v1.ListAuditEventsResponse.events:type_name -> cellshift.v1.AuditEvent
+	3,   // 63: cellshift.v1.OperatorService.GetAccess:input_type -> cellshift.v1.GetAccessRequest
+	13,  // 64: cellshift.v1.OperatorService.ApplyTenancy:input_type -> cellshift.v1.ApplyTenancyRequest
+	15,  // 65: cellshift.v1.OperatorService.GetTenancy:input_type -> cellshift.v1.GetTenancyRequest
+	19,  // 66: cellshift.v1.OperatorService.AddCell:input_type -> cellshift.v1.AddCellRequest
+	21,  // 67: cellshift.v1.OperatorService.PlanSequenceJumps:input_type -> cellshift.v1.PlanSequenceJumpsRequest
+	24,  // 68: cellshift.v1.OperatorService.ListCells:input_type -> cellshift.v1.ListCellsRequest
+	26,  // 69: cellshift.v1.OperatorService.RemoveCell:input_type -> cellshift.v1.RemoveCellRequest
+	29,  // 70: cellshift.v1.OperatorService.DrainCell:input_type -> cellshift.v1.DrainCellRequest
+	31,  // 71: cellshift.v1.OperatorService.Rebalance:input_type -> cellshift.v1.RebalanceRequest
+	33,  // 72: cellshift.v1.OperatorService.CreateTenant:input_type -> cellshift.v1.CreateTenantRequest
+	35,  // 73: cellshift.v1.OperatorService.DeleteTenant:input_type -> cellshift.v1.DeleteTenantRequest
+	42,  // 74: cellshift.v1.OperatorService.ListTenants:input_type -> cellshift.v1.ListTenantsRequest
+	37,  // 75: cellshift.v1.OperatorService.BeginMigration:input_type -> cellshift.v1.BeginMigrationRequest
+	39,  // 76: cellshift.v1.OperatorService.EndMigration:input_type -> cellshift.v1.EndMigrationRequest
+	44,  // 77: cellshift.v1.OperatorService.PlanMove:input_type -> cellshift.v1.PlanMoveRequest
+	46,  // 78: cellshift.v1.OperatorService.StartMove:input_type -> cellshift.v1.StartMoveRequest
+	47,  // 79: cellshift.v1.OperatorService.StartMoves:input_type -> cellshift.v1.StartMovesRequest
+	47,  // 80: cellshift.v1.OperatorService.PlanBatch:input_type -> cellshift.v1.StartMovesRequest
+	11,  // 81: cellshift.v1.OperatorService.GetMove:input_type -> cellshift.v1.MoveRequest
+	50,  // 82: cellshift.v1.OperatorService.ListMoves:input_type -> cellshift.v1.ListMovesRequest
+	11,  // 83: cellshift.v1.OperatorService.WatchMove:input_type -> cellshift.v1.MoveRequest
+	11,  // 84: cellshift.v1.OperatorService.GetMoveHistory:input_type -> cellshift.v1.MoveRequest
+	11,  // 85: cellshift.v1.OperatorService.PauseMove:input_type -> cellshift.v1.MoveRequest
+	11,  // 86: cellshift.v1.OperatorService.ResumeMove:input_type -> cellshift.v1.MoveRequest
+	11,  // 87: cellshift.v1.OperatorService.VerifyMove:input_type -> cellshift.v1.MoveRequest
+	11,  // 88: cellshift.v1.OperatorService.AbortMove:input_type -> cellshift.v1.MoveRequest
+	11,  // 89: cellshift.v1.OperatorService.CutoverMove:input_type -> cellshift.v1.MoveRequest
+	11,  // 90: cellshift.v1.OperatorService.RevertMove:input_type -> cellshift.v1.MoveRequest
+	11,  // 91: cellshift.v1.OperatorService.PurgeMove:input_type -> cellshift.v1.MoveRequest
+	11,  // 92: cellshift.v1.OperatorService.RestartCopyAudit:input_type -> cellshift.v1.MoveRequest
+	11,  // 93: cellshift.v1.OperatorService.WaiveCopyAudits:input_type -> cellshift.v1.MoveRequest
+	54,  // 94: cellshift.v1.OperatorService.RestorePreservedRows:input_type -> cellshift.v1.RestorePreservedRowsRequest
+	55,  // 95: cellshift.v1.OperatorService.SetMoveLimits:input_type -> cellshift.v1.SetMoveLimitsRequest
+	57,  // 96: cellshift.v1.OperatorService.GetSettings:input_type -> cellshift.v1.GetSettingsRequest
+	59,  // 97: cellshift.v1.OperatorService.UpdateSettings:input_type -> cellshift.v1.UpdateSettingsRequest
+	62,  // 98: cellshift.v1.OperatorService.ListMovers:input_type -> cellshift.v1.ListMoversRequest
+	64,  // 99: cellshift.v1.OperatorService.DrainMover:input_type -> cellshift.v1.DrainMoverRequest
+	67,  // 100: cellshift.v1.OperatorService.ListMembers:input_type -> cellshift.v1.ListMembersRequest
+	69,  // 101: cellshift.v1.OperatorService.AddMember:input_type -> cellshift.v1.AddMemberRequest
+	71,  // 102: cellshift.v1.OperatorService.RemoveMember:input_type -> cellshift.v1.RemoveMemberRequest
+	73,  // 103: cellshift.v1.OperatorService.Backup:input_type -> cellshift.v1.BackupRequest
+	75,  // 104: cellshift.v1.OperatorService.Restore:input_type -> cellshift.v1.RestoreRequest
+	78,  // 105: cellshift.v1.OperatorService.ListAuditEvents:input_type -> cellshift.v1.ListAuditEventsRequest
+	4,   // 106: cellshift.v1.OperatorService.GetAccess:output_type -> cellshift.v1.GetAccessResponse
+	14,  // 107: cellshift.v1.OperatorService.ApplyTenancy:output_type -> cellshift.v1.ApplyTenancyResponse
+	16,  // 108: cellshift.v1.OperatorService.GetTenancy:output_type -> cellshift.v1.GetTenancyResponse
+	20,  // 109: cellshift.v1.OperatorService.AddCell:output_type -> cellshift.v1.AddCellResponse
+	23,  // 110: cellshift.v1.OperatorService.PlanSequenceJumps:output_type -> cellshift.v1.PlanSequenceJumpsResponse
+	25,  // 111: cellshift.v1.OperatorService.ListCells:output_type -> cellshift.v1.ListCellsResponse
+	27,  // 112: cellshift.v1.OperatorService.RemoveCell:output_type -> cellshift.v1.RemoveCellResponse
+	30,  // 113: cellshift.v1.OperatorService.DrainCell:output_type -> cellshift.v1.DrainCellResponse
+	32,  // 114: cellshift.v1.OperatorService.Rebalance:output_type -> cellshift.v1.RebalanceResponse
+	34,  // 115: cellshift.v1.OperatorService.CreateTenant:output_type -> cellshift.v1.CreateTenantResponse
+	36,  // 116: cellshift.v1.OperatorService.DeleteTenant:output_type -> cellshift.v1.DeleteTenantResponse
+	43,  // 117: cellshift.v1.OperatorService.ListTenants:output_type -> cellshift.v1.ListTenantsResponse
+	38,  // 118: cellshift.v1.OperatorService.BeginMigration:output_type -> cellshift.v1.BeginMigrationResponse
+	40,  // 119: cellshift.v1.OperatorService.EndMigration:output_type -> cellshift.v1.EndMigrationResponse
+	45,  // 120: cellshift.v1.OperatorService.PlanMove:output_type -> cellshift.v1.PlanMoveResponse
+	12,  // 121: cellshift.v1.OperatorService.StartMove:output_type -> cellshift.v1.MoveResponse
+	49,  // 122: cellshift.v1.OperatorService.StartMoves:output_type -> cellshift.v1.StartMovesResponse
+	49,  // 123: cellshift.v1.OperatorService.PlanBatch:output_type -> cellshift.v1.StartMovesResponse
+	12,  // 124: cellshift.v1.OperatorService.GetMove:output_type -> cellshift.v1.MoveResponse
+	51,  // 125: cellshift.v1.OperatorService.ListMoves:output_type -> cellshift.v1.ListMovesResponse
+	12,  // 126: cellshift.v1.OperatorService.WatchMove:output_type -> cellshift.v1.MoveResponse
+	53,  // 127: cellshift.v1.OperatorService.GetMoveHistory:output_type -> cellshift.v1.GetMoveHistoryResponse
+	12,  // 128: cellshift.v1.OperatorService.PauseMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 129: cellshift.v1.OperatorService.ResumeMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 130: cellshift.v1.OperatorService.VerifyMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 131: cellshift.v1.OperatorService.AbortMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 132: cellshift.v1.OperatorService.CutoverMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 133: cellshift.v1.OperatorService.RevertMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 134: cellshift.v1.OperatorService.PurgeMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 135: cellshift.v1.OperatorService.RestartCopyAudit:output_type -> cellshift.v1.MoveResponse
+	12,  // 136: cellshift.v1.OperatorService.WaiveCopyAudits:output_type -> cellshift.v1.MoveResponse
+	12,  // 137: cellshift.v1.OperatorService.RestorePreservedRows:output_type -> cellshift.v1.MoveResponse
+	12,  // 138: cellshift.v1.OperatorService.SetMoveLimits:output_type -> cellshift.v1.MoveResponse
+	60,  // 139: cellshift.v1.OperatorService.GetSettings:output_type -> cellshift.v1.SettingsResponse
+	60,  // 140: cellshift.v1.OperatorService.UpdateSettings:output_type -> cellshift.v1.SettingsResponse
+	63,  // 141: cellshift.v1.OperatorService.ListMovers:output_type -> cellshift.v1.ListMoversResponse
+	65,  // 142: cellshift.v1.OperatorService.DrainMover:output_type -> cellshift.v1.DrainMoverResponse
+	68,  // 143: cellshift.v1.OperatorService.ListMembers:output_type -> cellshift.v1.ListMembersResponse
+	70,  // 144: cellshift.v1.OperatorService.AddMember:output_type -> cellshift.v1.AddMemberResponse
+	72,  // 145: cellshift.v1.OperatorService.RemoveMember:output_type -> cellshift.v1.RemoveMemberResponse
+	74,  // 146: cellshift.v1.OperatorService.Backup:output_type -> cellshift.v1.BackupResponse
+	76,  // 147: cellshift.v1.OperatorService.Restore:output_type -> cellshift.v1.RestoreResponse
+	79,  // 148: cellshift.v1.OperatorService.ListAuditEvents:output_type -> cellshift.v1.ListAuditEventsResponse
+	106, // [106:149] is the sub-list for method output_type
+	63,  // [63:106] is the sub-list for method input_type
+	63,  // [63:63] is the sub-list for extension type_name
+	63,  // [63:63] is the sub-list for extension extendee
+	0,   // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_v1_operator_proto_init() }
@@ -5357,20 +5447,20 @@ func file_cellshift_v1_operator_proto_init() {
 	}
 	file_cellshift_v1_route_proto_init()
 	file_cellshift_v1_work_proto_init()
-	file_cellshift_v1_operator_proto_msgTypes[15].OneofWrappers = []any{}
-	file_cellshift_v1_operator_proto_msgTypes[17].OneofWrappers = []any{
+	file_cellshift_v1_operator_proto_msgTypes[16].OneofWrappers = []any{}
+	file_cellshift_v1_operator_proto_msgTypes[18].OneofWrappers = []any{
 		(*PlanSequenceJumpsRequest_Cell)(nil),
 		(*PlanSequenceJumpsRequest_TenancyFile)(nil),
 	}
-	file_cellshift_v1_operator_proto_msgTypes[51].OneofWrappers = []any{}
-	file_cellshift_v1_operator_proto_msgTypes[55].OneofWrappers = []any{}
+	file_cellshift_v1_operator_proto_msgTypes[52].OneofWrappers = []any{}
+	file_cellshift_v1_operator_proto_msgTypes[56].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellshift_v1_operator_proto_rawDesc), len(file_cellshift_v1_operator_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   76,
+			NumMessages:   77,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1792,11 +1792,13 @@ func (x *WatchJobsRequest) GetIncarnation() string {
 }
 
 type WatchJobsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Jobs          []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
-	TenancyFile   []byte                 `protobuf:"bytes,2,opt,name=tenancy_file,json=tenancyFile,proto3" json:"tenancy_file,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Jobs        []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	TenancyFile []byte                 `protobuf:"bytes,2,opt,name=tenancy_file,json=tenancyFile,proto3" json:"tenancy_file,omitempty"`
+	// Set for the one mover that replicates the global tables.
+	GlobalReplication *GlobalReplication `protobuf:"bytes,70,opt,name=global_replication,json=globalReplication,proto3" json:"global_replication,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WatchJobsResponse) Reset() {
@@ -1843,6 +1845,66 @@ func (x *WatchJobsResponse) GetTenancyFile() []byte {
 	return nil
 }
 
+func (x *WatchJobsResponse) GetGlobalReplication() *GlobalReplication {
+	if x != nil {
+		return x.GlobalReplication
+	}
+	return nil
+}
+
+type GlobalReplication struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Home  *CellAccess            `protobuf:"bytes,1,opt,name=home,proto3" json:"home,omitempty"`
+	// In the order of their names.
+	Replicas      []*CellAccess `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GlobalReplication) Reset() {
+	*x = GlobalReplication{}
+	mi := &file_cellshift_v1_work_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GlobalReplication) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GlobalReplication) ProtoMessage() {}
+
+func (x *GlobalReplication) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_work_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GlobalReplication.ProtoReflect.Descriptor instead.
+func (*GlobalReplication) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *GlobalReplication) GetHome() *CellAccess {
+	if x != nil {
+		return x.Home
+	}
+	return nil
+}
+
+func (x *GlobalReplication) GetReplicas() []*CellAccess {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
 type HeartbeatRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Mover       string                 `protobuf:"bytes,1,opt,name=mover,proto3" json:"mover,omitempty"`
@@ -1858,7 +1920,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[17]
+	mi := &file_cellshift_v1_work_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +1932,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[17]
+	mi := &file_cellshift_v1_work_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +1945,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{17}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HeartbeatRequest) GetMover() string {
@@ -1931,7 +1993,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[18]
+	mi := &file_cellshift_v1_work_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2005,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[18]
+	mi := &file_cellshift_v1_work_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2018,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{18}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HeartbeatResponse) GetLatencies() []*CellLatency {
@@ -1976,7 +2038,7 @@ type JobLease struct {
 
 func (x *JobLease) Reset() {
 	*x = JobLease{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[19]
+	mi := &file_cellshift_v1_work_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2050,7 @@ func (x *JobLease) String() string {
 func (*JobLease) ProtoMessage() {}
 
 func (x *JobLease) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[19]
+	mi := &file_cellshift_v1_work_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2063,7 @@ func (x *JobLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobLease.ProtoReflect.Descriptor instead.
 func (*JobLease) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{19}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *JobLease) GetJobId() string {
@@ -2028,7 +2090,7 @@ type SetPhaseRequest struct {
 
 func (x *SetPhaseRequest) Reset() {
 	*x = SetPhaseRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[20]
+	mi := &file_cellshift_v1_work_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2102,7 @@ func (x *SetPhaseRequest) String() string {
 func (*SetPhaseRequest) ProtoMessage() {}
 
 func (x *SetPhaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[20]
+	mi := &file_cellshift_v1_work_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2115,7 @@ func (x *SetPhaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPhaseRequest.ProtoReflect.Descriptor instead.
 func (*SetPhaseRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{20}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetPhaseRequest) GetLease() *JobLease {
@@ -2078,7 +2140,7 @@ type SetPhaseResponse struct {
 
 func (x *SetPhaseResponse) Reset() {
 	*x = SetPhaseResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[21]
+	mi := &file_cellshift_v1_work_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2152,7 @@ func (x *SetPhaseResponse) String() string {
 func (*SetPhaseResponse) ProtoMessage() {}
 
 func (x *SetPhaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[21]
+	mi := &file_cellshift_v1_work_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2165,7 @@ func (x *SetPhaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPhaseResponse.ProtoReflect.Descriptor instead.
 func (*SetPhaseResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{21}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{22}
 }
 
 type HoldLongTransactionsRequest struct {
@@ -2116,7 +2178,7 @@ type HoldLongTransactionsRequest struct {
 
 func (x *HoldLongTransactionsRequest) Reset() {
 	*x = HoldLongTransactionsRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[22]
+	mi := &file_cellshift_v1_work_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2190,7 @@ func (x *HoldLongTransactionsRequest) String() string {
 func (*HoldLongTransactionsRequest) ProtoMessage() {}
 
 func (x *HoldLongTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[22]
+	mi := &file_cellshift_v1_work_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2203,7 @@ func (x *HoldLongTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldLongTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*HoldLongTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{22}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HoldLongTransactionsRequest) GetLease() *JobLease {
@@ -2166,7 +2228,7 @@ type HoldLongTransactionsResponse struct {
 
 func (x *HoldLongTransactionsResponse) Reset() {
 	*x = HoldLongTransactionsResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[23]
+	mi := &file_cellshift_v1_work_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2240,7 @@ func (x *HoldLongTransactionsResponse) String() string {
 func (*HoldLongTransactionsResponse) ProtoMessage() {}
 
 func (x *HoldLongTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[23]
+	mi := &file_cellshift_v1_work_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2253,7 @@ func (x *HoldLongTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldLongTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*HoldLongTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{23}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{24}
 }
 
 type WarmTargetCacheRequest struct {
@@ -2204,7 +2266,7 @@ type WarmTargetCacheRequest struct {
 
 func (x *WarmTargetCacheRequest) Reset() {
 	*x = WarmTargetCacheRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[24]
+	mi := &file_cellshift_v1_work_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2278,7 @@ func (x *WarmTargetCacheRequest) String() string {
 func (*WarmTargetCacheRequest) ProtoMessage() {}
 
 func (x *WarmTargetCacheRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[24]
+	mi := &file_cellshift_v1_work_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2291,7 @@ func (x *WarmTargetCacheRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmTargetCacheRequest.ProtoReflect.Descriptor instead.
 func (*WarmTargetCacheRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{24}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WarmTargetCacheRequest) GetLease() *JobLease {
@@ -2254,7 +2316,7 @@ type WarmTargetCacheResponse struct {
 
 func (x *WarmTargetCacheResponse) Reset() {
 	*x = WarmTargetCacheResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[25]
+	mi := &file_cellshift_v1_work_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2328,7 @@ func (x *WarmTargetCacheResponse) String() string {
 func (*WarmTargetCacheResponse) ProtoMessage() {}
 
 func (x *WarmTargetCacheResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[25]
+	mi := &file_cellshift_v1_work_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +2341,7 @@ func (x *WarmTargetCacheResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmTargetCacheResponse.ProtoReflect.Descriptor instead.
 func (*WarmTargetCacheResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{25}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{26}
 }
 
 type FinishJobRequest struct {
@@ -2294,7 +2356,7 @@ type FinishJobRequest struct {
 
 func (x *FinishJobRequest) Reset() {
 	*x = FinishJobRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[26]
+	mi := &file_cellshift_v1_work_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2306,7 +2368,7 @@ func (x *FinishJobRequest) String() string {
 func (*FinishJobRequest) ProtoMessage() {}
 
 func (x *FinishJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[26]
+	mi := &file_cellshift_v1_work_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2319,7 +2381,7 @@ func (x *FinishJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishJobRequest.ProtoReflect.Descriptor instead.
 func (*FinishJobRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{26}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FinishJobRequest) GetLease() *JobLease {
@@ -2358,7 +2420,7 @@ type FinishJobResponse struct {
 
 func (x *FinishJobResponse) Reset() {
 	*x = FinishJobResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[27]
+	mi := &file_cellshift_v1_work_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2370,7 +2432,7 @@ func (x *FinishJobResponse) String() string {
 func (*FinishJobResponse) ProtoMessage() {}
 
 func (x *FinishJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[27]
+	mi := &file_cellshift_v1_work_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2383,7 +2445,7 @@ func (x *FinishJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishJobResponse.ProtoReflect.Descriptor instead.
 func (*FinishJobResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{27}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{28}
 }
 
 type CheckCapacityRequest struct {
@@ -2396,7 +2458,7 @@ type CheckCapacityRequest struct {
 
 func (x *CheckCapacityRequest) Reset() {
 	*x = CheckCapacityRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[28]
+	mi := &file_cellshift_v1_work_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2408,7 +2470,7 @@ func (x *CheckCapacityRequest) String() string {
 func (*CheckCapacityRequest) ProtoMessage() {}
 
 func (x *CheckCapacityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[28]
+	mi := &file_cellshift_v1_work_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2421,7 +2483,7 @@ func (x *CheckCapacityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckCapacityRequest.ProtoReflect.Descriptor instead.
 func (*CheckCapacityRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{28}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CheckCapacityRequest) GetLease() *JobLease {
@@ -2447,7 +2509,7 @@ type CheckCapacityResponse struct {
 
 func (x *CheckCapacityResponse) Reset() {
 	*x = CheckCapacityResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[29]
+	mi := &file_cellshift_v1_work_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2459,7 +2521,7 @@ func (x *CheckCapacityResponse) String() string {
 func (*CheckCapacityResponse) ProtoMessage() {}
 
 func (x *CheckCapacityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[29]
+	mi := &file_cellshift_v1_work_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2472,7 +2534,7 @@ func (x *CheckCapacityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckCapacityResponse.ProtoReflect.Descriptor instead.
 func (*CheckCapacityResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{29}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CheckCapacityResponse) GetProblems() []*Problem {
@@ -2491,7 +2553,7 @@ type PrepareSequencesRequest struct {
 
 func (x *PrepareSequencesRequest) Reset() {
 	*x = PrepareSequencesRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[30]
+	mi := &file_cellshift_v1_work_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2503,7 +2565,7 @@ func (x *PrepareSequencesRequest) String() string {
 func (*PrepareSequencesRequest) ProtoMessage() {}
 
 func (x *PrepareSequencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[30]
+	mi := &file_cellshift_v1_work_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +2578,7 @@ func (x *PrepareSequencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareSequencesRequest.ProtoReflect.Descriptor instead.
 func (*PrepareSequencesRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{30}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PrepareSequencesRequest) GetLease() *JobLease {
@@ -2534,7 +2596,7 @@ type PrepareSequencesResponse struct {
 
 func (x *PrepareSequencesResponse) Reset() {
 	*x = PrepareSequencesResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[31]
+	mi := &file_cellshift_v1_work_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2608,7 @@ func (x *PrepareSequencesResponse) String() string {
 func (*PrepareSequencesResponse) ProtoMessage() {}
 
 func (x *PrepareSequencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[31]
+	mi := &file_cellshift_v1_work_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2621,7 @@ func (x *PrepareSequencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareSequencesResponse.ProtoReflect.Descriptor instead.
 func (*PrepareSequencesResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{31}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{32}
 }
 
 type CheckLoginsRequest struct {
@@ -2571,7 +2633,7 @@ type CheckLoginsRequest struct {
 
 func (x *CheckLoginsRequest) Reset() {
 	*x = CheckLoginsRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[32]
+	mi := &file_cellshift_v1_work_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2583,7 +2645,7 @@ func (x *CheckLoginsRequest) String() string {
 func (*CheckLoginsRequest) ProtoMessage() {}
 
 func (x *CheckLoginsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[32]
+	mi := &file_cellshift_v1_work_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2596,7 +2658,7 @@ func (x *CheckLoginsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckLoginsRequest.ProtoReflect.Descriptor instead.
 func (*CheckLoginsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{32}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CheckLoginsRequest) GetLease() *JobLease {
@@ -2616,7 +2678,7 @@ type CheckLoginsResponse struct {
 
 func (x *CheckLoginsResponse) Reset() {
 	*x = CheckLoginsResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[33]
+	mi := &file_cellshift_v1_work_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2628,7 +2690,7 @@ func (x *CheckLoginsResponse) String() string {
 func (*CheckLoginsResponse) ProtoMessage() {}
 
 func (x *CheckLoginsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[33]
+	mi := &file_cellshift_v1_work_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2641,7 +2703,7 @@ func (x *CheckLoginsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckLoginsResponse.ProtoReflect.Descriptor instead.
 func (*CheckLoginsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{33}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CheckLoginsResponse) GetFailure() string {
@@ -2664,7 +2726,7 @@ type PrepareCutoverRequest struct {
 
 func (x *PrepareCutoverRequest) Reset() {
 	*x = PrepareCutoverRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[34]
+	mi := &file_cellshift_v1_work_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2676,7 +2738,7 @@ func (x *PrepareCutoverRequest) String() string {
 func (*PrepareCutoverRequest) ProtoMessage() {}
 
 func (x *PrepareCutoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[34]
+	mi := &file_cellshift_v1_work_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2689,7 +2751,7 @@ func (x *PrepareCutoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareCutoverRequest.ProtoReflect.Descriptor instead.
 func (*PrepareCutoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{34}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PrepareCutoverRequest) GetLease() *JobLease {
@@ -2723,7 +2785,7 @@ type PrepareCutoverResponse struct {
 
 func (x *PrepareCutoverResponse) Reset() {
 	*x = PrepareCutoverResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[35]
+	mi := &file_cellshift_v1_work_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2735,7 +2797,7 @@ func (x *PrepareCutoverResponse) String() string {
 func (*PrepareCutoverResponse) ProtoMessage() {}
 
 func (x *PrepareCutoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[35]
+	mi := &file_cellshift_v1_work_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2748,7 +2810,7 @@ func (x *PrepareCutoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareCutoverResponse.ProtoReflect.Descriptor instead.
 func (*PrepareCutoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{35}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PrepareCutoverResponse) GetAttempt() int64 {
@@ -2769,7 +2831,7 @@ type DecideCutoverRequest struct {
 
 func (x *DecideCutoverRequest) Reset() {
 	*x = DecideCutoverRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[36]
+	mi := &file_cellshift_v1_work_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2781,7 +2843,7 @@ func (x *DecideCutoverRequest) String() string {
 func (*DecideCutoverRequest) ProtoMessage() {}
 
 func (x *DecideCutoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[36]
+	mi := &file_cellshift_v1_work_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2794,7 +2856,7 @@ func (x *DecideCutoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideCutoverRequest.ProtoReflect.Descriptor instead.
 func (*DecideCutoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{36}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DecideCutoverRequest) GetLease() *JobLease {
@@ -2827,7 +2889,7 @@ type DecideCutoverResponse struct {
 
 func (x *DecideCutoverResponse) Reset() {
 	*x = DecideCutoverResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[37]
+	mi := &file_cellshift_v1_work_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2839,7 +2901,7 @@ func (x *DecideCutoverResponse) String() string {
 func (*DecideCutoverResponse) ProtoMessage() {}
 
 func (x *DecideCutoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[37]
+	mi := &file_cellshift_v1_work_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2852,7 +2914,7 @@ func (x *DecideCutoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideCutoverResponse.ProtoReflect.Descriptor instead.
 func (*DecideCutoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{37}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DecideCutoverResponse) GetCommitted() bool {
@@ -2875,7 +2937,7 @@ type CompleteCutoverRequest struct {
 
 func (x *CompleteCutoverRequest) Reset() {
 	*x = CompleteCutoverRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[38]
+	mi := &file_cellshift_v1_work_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2887,7 +2949,7 @@ func (x *CompleteCutoverRequest) String() string {
 func (*CompleteCutoverRequest) ProtoMessage() {}
 
 func (x *CompleteCutoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[38]
+	mi := &file_cellshift_v1_work_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2900,7 +2962,7 @@ func (x *CompleteCutoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteCutoverRequest.ProtoReflect.Descriptor instead.
 func (*CompleteCutoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{38}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CompleteCutoverRequest) GetLease() *JobLease {
@@ -2939,7 +3001,7 @@ type CompleteCutoverResponse struct {
 
 func (x *CompleteCutoverResponse) Reset() {
 	*x = CompleteCutoverResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[39]
+	mi := &file_cellshift_v1_work_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2951,7 +3013,7 @@ func (x *CompleteCutoverResponse) String() string {
 func (*CompleteCutoverResponse) ProtoMessage() {}
 
 func (x *CompleteCutoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[39]
+	mi := &file_cellshift_v1_work_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2964,7 +3026,7 @@ func (x *CompleteCutoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteCutoverResponse.ProtoReflect.Descriptor instead.
 func (*CompleteCutoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{39}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{40}
 }
 
 type FinishCopyAuditRequest struct {
@@ -2978,7 +3040,7 @@ type FinishCopyAuditRequest struct {
 
 func (x *FinishCopyAuditRequest) Reset() {
 	*x = FinishCopyAuditRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[40]
+	mi := &file_cellshift_v1_work_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2990,7 +3052,7 @@ func (x *FinishCopyAuditRequest) String() string {
 func (*FinishCopyAuditRequest) ProtoMessage() {}
 
 func (x *FinishCopyAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[40]
+	mi := &file_cellshift_v1_work_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3003,7 +3065,7 @@ func (x *FinishCopyAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCopyAuditRequest.ProtoReflect.Descriptor instead.
 func (*FinishCopyAuditRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{40}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *FinishCopyAuditRequest) GetLease() *JobLease {
@@ -3028,7 +3090,7 @@ type FinishCopyAuditResponse struct {
 
 func (x *FinishCopyAuditResponse) Reset() {
 	*x = FinishCopyAuditResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[41]
+	mi := &file_cellshift_v1_work_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3040,7 +3102,7 @@ func (x *FinishCopyAuditResponse) String() string {
 func (*FinishCopyAuditResponse) ProtoMessage() {}
 
 func (x *FinishCopyAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[41]
+	mi := &file_cellshift_v1_work_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3053,7 +3115,7 @@ func (x *FinishCopyAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCopyAuditResponse.ProtoReflect.Descriptor instead.
 func (*FinishCopyAuditResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{41}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{42}
 }
 
 type ReportLostLedgerRequest struct {
@@ -3066,7 +3128,7 @@ type ReportLostLedgerRequest struct {
 
 func (x *ReportLostLedgerRequest) Reset() {
 	*x = ReportLostLedgerRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[42]
+	mi := &file_cellshift_v1_work_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3078,7 +3140,7 @@ func (x *ReportLostLedgerRequest) String() string {
 func (*ReportLostLedgerRequest) ProtoMessage() {}
 
 func (x *ReportLostLedgerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[42]
+	mi := &file_cellshift_v1_work_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3091,7 +3153,7 @@ func (x *ReportLostLedgerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLostLedgerRequest.ProtoReflect.Descriptor instead.
 func (*ReportLostLedgerRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{42}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReportLostLedgerRequest) GetLease() *JobLease {
@@ -3118,7 +3180,7 @@ type ReportLostLedgerResponse struct {
 
 func (x *ReportLostLedgerResponse) Reset() {
 	*x = ReportLostLedgerResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[43]
+	mi := &file_cellshift_v1_work_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3130,7 +3192,7 @@ func (x *ReportLostLedgerResponse) String() string {
 func (*ReportLostLedgerResponse) ProtoMessage() {}
 
 func (x *ReportLostLedgerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[43]
+	mi := &file_cellshift_v1_work_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3143,7 +3205,7 @@ func (x *ReportLostLedgerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLostLedgerResponse.ProtoReflect.Descriptor instead.
 func (*ReportLostLedgerResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{43}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReportLostLedgerResponse) GetIsAuditRunning() bool {
@@ -3303,10 +3365,14 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\bpause_ms\x18\a \x01(\x01R\apauseMs\"J\n" +
 	"\x10WatchJobsRequest\x12\x14\n" +
 	"\x05mover\x18\x01 \x01(\tR\x05mover\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\tR\vincarnation\"]\n" +
+	"\vincarnation\x18\x02 \x01(\tR\vincarnation\"\xad\x01\n" +
 	"\x11WatchJobsResponse\x12%\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x11.cellshift.v1.JobR\x04jobs\x12!\n" +
-	"\ftenancy_file\x18\x02 \x01(\fR\vtenancyFile\"\xc1\x01\n" +
+	"\ftenancy_file\x18\x02 \x01(\fR\vtenancyFile\x12N\n" +
+	"\x12global_replication\x18F \x01(\v2\x1f.cellshift.v1.GlobalReplicationR\x11globalReplication\"w\n" +
+	"\x11GlobalReplication\x12,\n" +
+	"\x04home\x18\x01 \x01(\v2\x18.cellshift.v1.CellAccessR\x04home\x124\n" +
+	"\breplicas\x18\x02 \x03(\v2\x18.cellshift.v1.CellAccessR\breplicas\"\xc1\x01\n" +
 	"\x10HeartbeatRequest\x12\x14\n" +
 	"\x05mover\x18\x01 \x01(\tR\x05mover\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\tR\vincarnation\x122\n" +
@@ -3442,7 +3508,7 @@ func file_cellshift_v1_work_proto_rawDescGZIP() []byte {
 }
 
 var file_cellshift_v1_work_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_cellshift_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_cellshift_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_cellshift_v1_work_proto_goTypes = []any{
 	(Phase)(0),                           // 0: cellshift.v1.Phase
 	(CollisionPolicy)(0),                 // 1: cellshift.v1.CollisionPolicy
@@ -3465,41 +3531,42 @@ var file_cellshift_v1_work_proto_goTypes = []any{
 	(*CutoverTimeline)(nil),              // 18: cellshift.v1.CutoverTimeline
 	(*WatchJobsRequest)(nil),             // 19: cellshift.v1.WatchJobsRequest
 	(*WatchJobsResponse)(nil),            // 20: cellshift.v1.WatchJobsResponse
-	(*HeartbeatRequest)(nil),             // 21: cellshift.v1.HeartbeatRequest
-	(*HeartbeatResponse)(nil),            // 22: cellshift.v1.HeartbeatResponse
-	(*JobLease)(nil),                     // 23: cellshift.v1.JobLease
-	(*SetPhaseRequest)(nil),              // 24: cellshift.v1.SetPhaseRequest
-	(*SetPhaseResponse)(nil),             // 25: cellshift.v1.SetPhaseResponse
-	(*HoldLongTransactionsRequest)(nil),  // 26: cellshift.v1.HoldLongTransactionsRequest
-	(*HoldLongTransactionsResponse)(nil), // 27: cellshift.v1.HoldLongTransactionsResponse
-	(*WarmTargetCacheRequest)(nil),       // 28: cellshift.v1.WarmTargetCacheRequest
-	(*WarmTargetCacheResponse)(nil),      // 29: cellshift.v1.WarmTargetCacheResponse
-	(*FinishJobRequest)(nil),             // 30: cellshift.v1.FinishJobRequest
-	(*FinishJobResponse)(nil),            // 31: cellshift.v1.FinishJobResponse
-	(*CheckCapacityRequest)(nil),         // 32: cellshift.v1.CheckCapacityRequest
-	(*CheckCapacityResponse)(nil),        // 33: cellshift.v1.CheckCapacityResponse
-	(*PrepareSequencesRequest)(nil),      // 34: cellshift.v1.PrepareSequencesRequest
-	(*PrepareSequencesResponse)(nil),     // 35: cellshift.v1.PrepareSequencesResponse
-	(*CheckLoginsRequest)(nil),           // 36: cellshift.v1.CheckLoginsRequest
-	(*CheckLoginsResponse)(nil),          // 37: cellshift.v1.CheckLoginsResponse
-	(*PrepareCutoverRequest)(nil),        // 38: cellshift.v1.PrepareCutoverRequest
-	(*PrepareCutoverResponse)(nil),       // 39: cellshift.v1.PrepareCutoverResponse
-	(*DecideCutoverRequest)(nil),         // 40: cellshift.v1.DecideCutoverRequest
-	(*DecideCutoverResponse)(nil),        // 41: cellshift.v1.DecideCutoverResponse
-	(*CompleteCutoverRequest)(nil),       // 42: cellshift.v1.CompleteCutoverRequest
-	(*CompleteCutoverResponse)(nil),      // 43: cellshift.v1.CompleteCutoverResponse
-	(*FinishCopyAuditRequest)(nil),       // 44: cellshift.v1.FinishCopyAuditRequest
-	(*FinishCopyAuditResponse)(nil),      // 45: cellshift.v1.FinishCopyAuditResponse
-	(*ReportLostLedgerRequest)(nil),      // 46: cellshift.v1.ReportLostLedgerRequest
-	(*ReportLostLedgerResponse)(nil),     // 47: cellshift.v1.ReportLostLedgerResponse
-	(*timestamppb.Timestamp)(nil),        // 48: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),          // 49: google.protobuf.Duration
-	(*CellLatency)(nil),                  // 50: cellshift.v1.CellLatency
-	(*LongTransactionHold)(nil),          // 51: cellshift.v1.LongTransactionHold
-	(*CacheWarming)(nil),                 // 52: cellshift.v1.CacheWarming
+	(*GlobalReplication)(nil),            // 21: cellshift.v1.GlobalReplication
+	(*HeartbeatRequest)(nil),             // 22: cellshift.v1.HeartbeatRequest
+	(*HeartbeatResponse)(nil),            // 23: cellshift.v1.HeartbeatResponse
+	(*JobLease)(nil),                     // 24: cellshift.v1.JobLease
+	(*SetPhaseRequest)(nil),              // 25: cellshift.v1.SetPhaseRequest
+	(*SetPhaseResponse)(nil),             // 26: cellshift.v1.SetPhaseResponse
+	(*HoldLongTransactionsRequest)(nil),  // 27: cellshift.v1.HoldLongTransactionsRequest
+	(*HoldLongTransactionsResponse)(nil), // 28: cellshift.v1.HoldLongTransactionsResponse
+	(*WarmTargetCacheRequest)(nil),       // 29: cellshift.v1.WarmTargetCacheRequest
+	(*WarmTargetCacheResponse)(nil),      // 30: cellshift.v1.WarmTargetCacheResponse
+	(*FinishJobRequest)(nil),             // 31: cellshift.v1.FinishJobRequest
+	(*FinishJobResponse)(nil),            // 32: cellshift.v1.FinishJobResponse
+	(*CheckCapacityRequest)(nil),         // 33: cellshift.v1.CheckCapacityRequest
+	(*CheckCapacityResponse)(nil),        // 34: cellshift.v1.CheckCapacityResponse
+	(*PrepareSequencesRequest)(nil),      // 35: cellshift.v1.PrepareSequencesRequest
+	(*PrepareSequencesResponse)(nil),     // 36: cellshift.v1.PrepareSequencesResponse
+	(*CheckLoginsRequest)(nil),           // 37: cellshift.v1.CheckLoginsRequest
+	(*CheckLoginsResponse)(nil),          // 38: cellshift.v1.CheckLoginsResponse
+	(*PrepareCutoverRequest)(nil),        // 39: cellshift.v1.PrepareCutoverRequest
+	(*PrepareCutoverResponse)(nil),       // 40: cellshift.v1.PrepareCutoverResponse
+	(*DecideCutoverRequest)(nil),         // 41: cellshift.v1.DecideCutoverRequest
+	(*DecideCutoverResponse)(nil),        // 42: cellshift.v1.DecideCutoverResponse
+	(*CompleteCutoverRequest)(nil),       // 43: cellshift.v1.CompleteCutoverRequest
+	(*CompleteCutoverResponse)(nil),      // 44: cellshift.v1.CompleteCutoverResponse
+	(*FinishCopyAuditRequest)(nil),       // 45: cellshift.v1.FinishCopyAuditRequest
+	(*FinishCopyAuditResponse)(nil),      // 46: cellshift.v1.FinishCopyAuditResponse
+	(*ReportLostLedgerRequest)(nil),      // 47: cellshift.v1.ReportLostLedgerRequest
+	(*ReportLostLedgerResponse)(nil),     // 48: cellshift.v1.ReportLostLedgerResponse
+	(*timestamppb.Timestamp)(nil),        // 49: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),          // 50: google.protobuf.Duration
+	(*CellLatency)(nil),                  // 51: cellshift.v1.CellLatency
+	(*LongTransactionHold)(nil),          // 52: cellshift.v1.LongTransactionHold
+	(*CacheWarming)(nil),                 // 53: cellshift.v1.CacheWarming
 }
 var file_cellshift_v1_work_proto_depIdxs = []int32{
-	48, // 0: cellshift.v1.Limits.deadline:type_name -> google.protobuf.Timestamp
+	49, // 0: cellshift.v1.Limits.deadline:type_name -> google.protobuf.Timestamp
 	4,  // 1: cellshift.v1.Job.source:type_name -> cellshift.v1.CellAccess
 	4,  // 2: cellshift.v1.Job.target:type_name -> cellshift.v1.CellAccess
 	5,  // 3: cellshift.v1.Job.limits:type_name -> cellshift.v1.Limits
@@ -3509,7 +3576,7 @@ var file_cellshift_v1_work_proto_depIdxs = []int32{
 	0,  // 7: cellshift.v1.Replication.phase:type_name -> cellshift.v1.Phase
 	1,  // 8: cellshift.v1.Replication.on_collision:type_name -> cellshift.v1.CollisionPolicy
 	8,  // 9: cellshift.v1.Replication.copy_audit:type_name -> cellshift.v1.CopyAudit
-	49, // 10: cellshift.v1.Replication.max_pause:type_name -> google.protobuf.Duration
+	50, // 10: cellshift.v1.Replication.max_pause:type_name -> google.protobuf.Duration
 	2,  // 11: cellshift.v1.CopyAudit.state:type_name -> cellshift.v1.CopyAuditState
 	9,  // 12: cellshift.v1.CopyAudit.restoration:type_name -> cellshift.v1.Restoration
 	1,  // 13: cellshift.v1.Planning.on_collision:type_name -> cellshift.v1.CollisionPolicy
@@ -3519,64 +3586,67 @@ var file_cellshift_v1_work_proto_depIdxs = []int32{
 	15, // 17: cellshift.v1.Plan.problems:type_name -> cellshift.v1.Problem
 	16, // 18: cellshift.v1.Plan.tables:type_name -> cellshift.v1.TableSize
 	6,  // 19: cellshift.v1.WatchJobsResponse.jobs:type_name -> cellshift.v1.Job
-	14, // 20: cellshift.v1.HeartbeatRequest.progress:type_name -> cellshift.v1.Progress
-	50, // 21: cellshift.v1.HeartbeatResponse.latencies:type_name -> cellshift.v1.CellLatency
-	23, // 22: cellshift.v1.SetPhaseRequest.lease:type_name -> cellshift.v1.JobLease
-	0,  // 23: cellshift.v1.SetPhaseRequest.phase:type_name -> cellshift.v1.Phase
-	23, // 24: cellshift.v1.HoldLongTransactionsRequest.lease:type_name -> cellshift.v1.JobLease
-	51, // 25: cellshift.v1.HoldLongTransactionsRequest.hold:type_name -> cellshift.v1.LongTransactionHold
-	23, // 26: cellshift.v1.WarmTargetCacheRequest.lease:type_name -> cellshift.v1.JobLease
-	52, // 27: cellshift.v1.WarmTargetCacheRequest.warming:type_name -> cellshift.v1.CacheWarming
-	23, // 28: cellshift.v1.FinishJobRequest.lease:type_name -> cellshift.v1.JobLease
-	17, // 29: cellshift.v1.FinishJobRequest.plan:type_name -> cellshift.v1.Plan
-	14, // 30: cellshift.v1.FinishJobRequest.progress:type_name -> cellshift.v1.Progress
-	23, // 31: cellshift.v1.CheckCapacityRequest.lease:type_name -> cellshift.v1.JobLease
-	17, // 32: cellshift.v1.CheckCapacityRequest.plan:type_name -> cellshift.v1.Plan
-	15, // 33: cellshift.v1.CheckCapacityResponse.problems:type_name -> cellshift.v1.Problem
-	23, // 34: cellshift.v1.PrepareSequencesRequest.lease:type_name -> cellshift.v1.JobLease
-	23, // 35: cellshift.v1.CheckLoginsRequest.lease:type_name -> cellshift.v1.JobLease
-	23, // 36: cellshift.v1.PrepareCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	14, // 37: cellshift.v1.PrepareCutoverRequest.progress:type_name -> cellshift.v1.Progress
-	49, // 38: cellshift.v1.PrepareCutoverRequest.pause_timeout:type_name -> google.protobuf.Duration
-	23, // 39: cellshift.v1.DecideCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	23, // 40: cellshift.v1.CompleteCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	18, // 41: cellshift.v1.CompleteCutoverRequest.timeline:type_name -> cellshift.v1.CutoverTimeline
-	23, // 42: cellshift.v1.FinishCopyAuditRequest.lease:type_name -> cellshift.v1.JobLease
-	8,  // 43: cellshift.v1.FinishCopyAuditRequest.result:type_name -> cellshift.v1.CopyAudit
-	23, // 44: cellshift.v1.ReportLostLedgerRequest.lease:type_name -> cellshift.v1.JobLease
-	19, // 45: cellshift.v1.WorkService.WatchJobs:input_type -> cellshift.v1.WatchJobsRequest
-	21, // 46: cellshift.v1.WorkService.Heartbeat:input_type -> cellshift.v1.HeartbeatRequest
-	24, // 47: cellshift.v1.WorkService.SetPhase:input_type -> cellshift.v1.SetPhaseRequest
-	30, // 48: cellshift.v1.WorkService.FinishJob:input_type -> cellshift.v1.FinishJobRequest
-	32, // 49: cellshift.v1.WorkService.CheckCapacity:input_type -> cellshift.v1.CheckCapacityRequest
-	34, // 50: cellshift.v1.WorkService.PrepareSequences:input_type -> cellshift.v1.PrepareSequencesRequest
-	36, // 51: cellshift.v1.WorkService.CheckLogins:input_type -> cellshift.v1.CheckLoginsRequest
-	26, // 52: cellshift.v1.WorkService.HoldLongTransactions:input_type -> cellshift.v1.HoldLongTransactionsRequest
-	28, // 53: cellshift.v1.WorkService.WarmTargetCache:input_type -> cellshift.v1.WarmTargetCacheRequest
-	38, // 54: cellshift.v1.WorkService.PrepareCutover:input_type -> cellshift.v1.PrepareCutoverRequest
-	40, // 55: cellshift.v1.WorkService.DecideCutover:input_type -> cellshift.v1.DecideCutoverRequest
-	42, // 56: cellshift.v1.WorkService.CompleteCutover:input_type -> cellshift.v1.CompleteCutoverRequest
-	44, // 57: cellshift.v1.WorkService.FinishCopyAudit:input_type -> cellshift.v1.FinishCopyAuditRequest
-	46, // 58: cellshift.v1.WorkService.ReportLostLedger:input_type -> cellshift.v1.ReportLostLedgerRequest
-	20, // 59: cellshift.v1.WorkService.WatchJobs:output_type -> cellshift.v1.WatchJobsResponse
-	22, // 60: cellshift.v1.WorkService.Heartbeat:output_type -> cellshift.v1.HeartbeatResponse
-	25, // 61: cellshift.v1.WorkService.SetPhase:output_type -> cellshift.v1.SetPhaseResponse
-	31, // 62: cellshift.v1.WorkService.FinishJob:output_type -> cellshift.v1.FinishJobResponse
-	33, // 63: cellshift.v1.WorkService.CheckCapacity:output_type -> cellshift.v1.CheckCapacityResponse
-	35, // 64: cellshift.v1.WorkService.PrepareSequences:output_type -> cellshift.v1.PrepareSequencesResponse
-	37, // 65: cellshift.v1.WorkService.CheckLogins:output_type -> cellshift.v1.CheckLoginsResponse
-	27, // 66: cellshift.v1.WorkService.HoldLongTransactions:output_type -> cellshift.v1.HoldLongTransactionsResponse
-	29, // 67: cellshift.v1.WorkService.WarmTargetCache:output_type -> cellshift.v1.WarmTargetCacheResponse
-	39, // 68: cellshift.v1.WorkService.PrepareCutover:output_type -> cellshift.v1.PrepareCutoverResponse
-	41, // 69: cellshift.v1.WorkService.DecideCutover:output_type -> cellshift.v1.DecideCutoverResponse
-	43, // 70: cellshift.v1.WorkService.CompleteCutover:output_type -> cellshift.v1.CompleteCutoverResponse
-	45, // 71: cellshift.v1.WorkService.FinishCopyAudit:output_type -> cellshift.v1.FinishCopyAuditResponse
-	47, // 72: cellshift.v1.WorkService.ReportLostLedger:output_type -> cellshift.v1.ReportLostLedgerResponse
-	59, // [59:73] is the sub-list for method output_type
-	45, // [45:59] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	21, // 20: cellshift.v1.WatchJobsResponse.global_replication:type_name -> cellshift.v1.GlobalReplication
+	4,  // 21: cellshift.v1.GlobalReplication.home:type_name -> cellshift.v1.CellAccess
+	4,  // 22: cellshift.v1.GlobalReplication.replicas:type_name -> cellshift.v1.CellAccess
+	14, // 23: cellshift.v1.HeartbeatRequest.progress:type_name -> cellshift.v1.Progress
+	51, // 24: cellshift.v1.HeartbeatResponse.latencies:type_name -> cellshift.v1.CellLatency
+	24, // 25: cellshift.v1.SetPhaseRequest.lease:type_name -> cellshift.v1.JobLease
+	0,  // 26: cellshift.v1.SetPhaseRequest.phase:type_name -> cellshift.v1.Phase
+	24, // 27: cellshift.v1.HoldLongTransactionsRequest.lease:type_name -> cellshift.v1.JobLease
+	52, // 28: cellshift.v1.HoldLongTransactionsRequest.hold:type_name -> cellshift.v1.LongTransactionHold
+	24, // 29: cellshift.v1.WarmTargetCacheRequest.lease:type_name -> cellshift.v1.JobLease
+	53, // 30: cellshift.v1.WarmTargetCacheRequest.warming:type_name -> cellshift.v1.CacheWarming
+	24, // 31: cellshift.v1.FinishJobRequest.lease:type_name -> cellshift.v1.JobLease
+	17, // 32: cellshift.v1.FinishJobRequest.plan:type_name -> cellshift.v1.Plan
+	14, // 33: cellshift.v1.FinishJobRequest.progress:type_name -> cellshift.v1.Progress
+	24, // 34: cellshift.v1.CheckCapacityRequest.lease:type_name -> cellshift.v1.JobLease
+	17, // 35: cellshift.v1.CheckCapacityRequest.plan:type_name -> cellshift.v1.Plan
+	15, // 36: cellshift.v1.CheckCapacityResponse.problems:type_name -> cellshift.v1.Problem
+	24, // 37: cellshift.v1.PrepareSequencesRequest.lease:type_name -> cellshift.v1.JobLease
+	24, // 38: cellshift.v1.CheckLoginsRequest.lease:type_name -> cellshift.v1.JobLease
+	24, // 39: cellshift.v1.PrepareCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	14, // 40: cellshift.v1.PrepareCutoverRequest.progress:type_name -> cellshift.v1.Progress
+	50, // 41: cellshift.v1.PrepareCutoverRequest.pause_timeout:type_name -> google.protobuf.Duration
+	24, // 42: cellshift.v1.DecideCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	24, // 43: cellshift.v1.CompleteCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	18, // 44: cellshift.v1.CompleteCutoverRequest.timeline:type_name -> cellshift.v1.CutoverTimeline
+	24, // 45: cellshift.v1.FinishCopyAuditRequest.lease:type_name -> cellshift.v1.JobLease
+	8,  // 46: cellshift.v1.FinishCopyAuditRequest.result:type_name -> cellshift.v1.CopyAudit
+	24, // 47: cellshift.v1.ReportLostLedgerRequest.lease:type_name -> cellshift.v1.JobLease
+	19, // 48: cellshift.v1.WorkService.WatchJobs:input_type -> cellshift.v1.WatchJobsRequest
+	22, // 49: cellshift.v1.WorkService.Heartbeat:input_type -> cellshift.v1.HeartbeatRequest
+	25, // 50: cellshift.v1.WorkService.SetPhase:input_type -> cellshift.v1.SetPhaseRequest
+	31, // 51: cellshift.v1.WorkService.FinishJob:input_type -> cellshift.v1.FinishJobRequest
+	33, // 52: cellshift.v1.WorkService.CheckCapacity:input_type -> cellshift.v1.CheckCapacityRequest
+	35, // 53: cellshift.v1.WorkService.PrepareSequences:input_type -> cellshift.v1.PrepareSequencesRequest
+	37, // 54: cellshift.v1.WorkService.CheckLogins:input_type -> cellshift.v1.CheckLoginsRequest
+	27, // 55: cellshift.v1.WorkService.HoldLongTransactions:input_type -> cellshift.v1.HoldLongTransactionsRequest
+	29, // 56: cellshift.v1.WorkService.WarmTargetCache:input_type -> cellshift.v1.WarmTargetCacheRequest
+	39, // 57: cellshift.v1.WorkService.PrepareCutover:input_type -> cellshift.v1.PrepareCutoverRequest
+	41, // 58: cellshift.v1.WorkService.DecideCutover:input_type -> cellshift.v1.DecideCutoverRequest
+	43, // 59: cellshift.v1.WorkService.CompleteCutover:input_type -> cellshift.v1.CompleteCutoverRequest
+	45, // 60: cellshift.v1.WorkService.FinishCopyAudit:input_type -> cellshift.v1.FinishCopyAuditRequest
+	47, // 61: cellshift.v1.WorkService.ReportLostLedger:input_type -> cellshift.v1.ReportLostLedgerRequest
+	20, // 62: cellshift.v1.WorkService.WatchJobs:output_type -> cellshift.v1.WatchJobsResponse
+	23, // 63: cellshift.v1.WorkService.Heartbeat:output_type -> cellshift.v1.HeartbeatResponse
+	26, // 64: cellshift.v1.WorkService.SetPhase:output_type -> cellshift.v1.SetPhaseResponse
+	32, // 65: cellshift.v1.WorkService.FinishJob:output_type -> cellshift.v1.FinishJobResponse
+	34, // 66: cellshift.v1.WorkService.CheckCapacity:output_type -> cellshift.v1.CheckCapacityResponse
+	36, // 67: cellshift.v1.WorkService.PrepareSequences:output_type -> cellshift.v1.PrepareSequencesResponse
+	38, // 68: cellshift.v1.WorkService.CheckLogins:output_type -> cellshift.v1.CheckLoginsResponse
+	28, // 69: cellshift.v1.WorkService.HoldLongTransactions:output_type -> cellshift.v1.HoldLongTransactionsResponse
+	30, // 70: cellshift.v1.WorkService.WarmTargetCache:output_type -> cellshift.v1.WarmTargetCacheResponse
+	40, // 71: cellshift.v1.WorkService.PrepareCutover:output_type -> cellshift.v1.PrepareCutoverResponse
+	42, // 72: cellshift.v1.WorkService.DecideCutover:output_type -> cellshift.v1.DecideCutoverResponse
+	44, // 73: cellshift.v1.WorkService.CompleteCutover:output_type -> cellshift.v1.CompleteCutoverResponse
+	46, // 74: cellshift.v1.WorkService.FinishCopyAudit:output_type -> cellshift.v1.FinishCopyAuditResponse
+	48, // 75: cellshift.v1.WorkService.ReportLostLedger:output_type -> cellshift.v1.ReportLostLedgerResponse
+	62, // [62:76] is the sub-list for method output_type
+	48, // [48:62] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_v1_work_proto_init() }
@@ -3596,7 +3666,7 @@ func file_cellshift_v1_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellshift_v1_work_proto_rawDesc), len(file_cellshift_v1_work_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

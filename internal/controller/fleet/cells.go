@@ -53,6 +53,9 @@ func (f *Fleet) useNewCell(ctx context.Context, request *cellshiftv1.AddCellRequ
 		if err != nil {
 			return authority.NewError(authority.ErrInvalidState, "the tenancy file does not match the schema of cell %s: %w", name, err)
 		}
+		if err := f.checkNewReplica(ctx, s, config, checked.schema); err != nil {
+			return err
+		}
 		return register(checked)
 	})
 	if s.Conn != nil {
@@ -74,7 +77,7 @@ func (f *Fleet) AddCell(ctx context.Context, request *cellshiftv1.AddCellRequest
 		if err := f.setUpCell(ctx, checked.session, GetSessionDSN(checked.access)); err != nil {
 			return fmt.Errorf("set up cell %s (repeat `cellshift cell add`, or undo it with `cellshift cell remove`): %w", name, err)
 		}
-		response.Problems = slices.Concat(checked.warnings, listSchemaWarnings(ctx, checked.session, checked.schema))
+		response.Problems = slices.Concat(checked.warnings, listSchemaWarnings(ctx, checked.session, checked.schema), f.waitForReplicas(ctx, []string{name}, false))
 		return nil
 	})
 	if err != nil {

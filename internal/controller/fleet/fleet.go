@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
@@ -44,6 +45,7 @@ type Fleet struct {
 	installations catalog.Caches[string, installation]
 	// standingSessions maps the name of a cell to its standingSession.
 	standingSessions sync.Map
+	globalHome       atomic.Pointer[parsedHome]
 
 	mutex     sync.Mutex
 	estimates map[string]cachedEstimates

@@ -15,6 +15,7 @@ import (
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/global"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
@@ -91,6 +92,9 @@ func (f *Fleet) installFence(ctx context.Context, s session) (schema *tenancy.Sc
 		if err := fence.Install(ctx, s.Conn, schema, domain.CellName(s.name)); err != nil {
 			return err
 		}
+		if err := global.Install(ctx, s.Conn, schema, domain.CellName(s.name)); err != nil {
+			return err
+		}
 		entry, err := f.store.Cells.Read(ctx, s.name)
 		if err != nil {
 			return err
@@ -129,12 +133,16 @@ func (f *Fleet) readTenancy(ctx context.Context) (*tenancy.Config, error) {
 }
 
 // ApplyTenancy stores a tenancy file that matches every reachable cell, and updates their fences.
-func (f *Fleet) ApplyTenancy(ctx context.Context, file []byte) (*cellshiftv1.ApplyTenancyResponse, error) {
+func (f *Fleet) ApplyTenancy(ctx context.Context, request *cellshiftv1.ApplyTenancyRequest) (*cellshiftv1.ApplyTenancyResponse, error) {
+	file := request.GetFile()
 	config, err := tenancy.ParseNewFile(file)
 	if err != nil {
 		return nil, authority.NewError(authority.ErrInvalidArgument, "%w", err)
 	}
 	if err := f.checkTenancy(ctx, config); err != nil {
+		return nil, err
+	}
+	if err := f.checkGlobalTables(ctx, config, request.GetPreferHome()); err != nil {
 		return nil, err
 	}
 	_, err = f.store.Tenancy.Update(ctx, func(document *authorityv1.Document) error {
@@ -166,6 +174,7 @@ func (f *Fleet) ApplyTenancy(ctx context.Context, file []byte) (*cellshiftv1.App
 			Check: "fence", Description: err.Error(), Remedy: "the controllers keep trying; `cellshift cell list` shows the result",
 		})
 	}
+	response.Problems = append(response.Problems, f.waitForReplicas(ctx, response.Cells, request.GetPreferHome())...)
 	slices.Sort(response.Cells)
 	return response, nil
 }

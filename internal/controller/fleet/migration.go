@@ -44,7 +44,7 @@ func (f *Fleet) RevokeLapsedLeases(ctx context.Context) error {
 	})
 }
 
-// SetMigration calls fence.SetMigration on every ready cell, and returns their primaries in the order of their names.
+// SetMigration calls fence.SetMigration on every ready cell, and returns their primaries: the home of the global tables first, and the others in the order of their names.
 func (f *Fleet) SetMigration(ctx context.Context, id fence.MigrationID) ([]*cellshiftv1.CellAddress, error) {
 	var mutex sync.Mutex
 	primaries := map[string]*cellshiftv1.CellAddress{}
@@ -55,7 +55,11 @@ func (f *Fleet) SetMigration(ctx context.Context, id fence.MigrationID) ([]*cell
 		mutex.Unlock()
 		return fence.SetMigration(ctx, s.Conn, id)
 	})
-	return sliceutil.Map(slices.Sorted(maps.Keys(primaries)), func(name string) *cellshiftv1.CellAddress { return primaries[name] }), err
+	names := slices.Sorted(maps.Keys(primaries))
+	if index := slices.Index(names, f.getGlobalHome()); index > 0 {
+		names = slices.Concat(names[index:index+1], names[:index], names[index+1:])
+	}
+	return sliceutil.Map(names, func(name string) *cellshiftv1.CellAddress { return primaries[name] }), err
 }
 
 // CompareCells describes what would block a move from the first ready cell to each other one, or back.

@@ -90,6 +90,7 @@ func (f *Fleet) startMonitor(ctx context.Context, name string, dsn domain.DSN, w
 	workers.Go(func() { m.keepSession(ctx, m.runFastLoop) })
 	workers.Go(func() { m.keepSession(ctx, m.runSlowLoop) })
 	workers.Go(func() { m.runTargetSlotLoop(ctx) })
+	workers.Go(func() { m.runGlobalLoop(ctx) })
 	return m
 }
 
@@ -263,7 +264,7 @@ func (m *monitor) getStatus() *authorityv1.CellStatus {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	status := proto.CloneOf(m.status)
-	for _, step := range []string{"connect", "reconcile", "register", "slot", "sequences", "statistics", "superuser"} {
+	for _, step := range []string{"connect", "reconcile", "register", "slot", "global", "sequences", "statistics", "superuser"} {
 		status.Error = cmp.Or(status.GetError(), m.failures[step])
 	}
 	return status

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/global"
 	"github.com/cellshift/cellshift/internal/idrange"
 	"github.com/cellshift/cellshift/internal/indexbuild"
 	"github.com/cellshift/cellshift/internal/pg"
@@ -85,6 +87,9 @@ func (f *Fleet) uninstallCell(ctx context.Context, s session, access *authorityv
 	if err := endOtherSessions(ctx, s); err != nil {
 		return err
 	}
+	if err := global.Uninstall(ctx, s.Conn); err != nil {
+		return err
+	}
 	if err := fence.Uninstall(ctx, s.Conn); err != nil {
 		return err
 	}
@@ -99,7 +104,7 @@ func (f *Fleet) uninstallCell(ctx context.Context, s session, access *authorityv
 func (f *Fleet) checkRemovable(ctx context.Context, name string, access *authorityv1.Cell, force bool) (isReachable bool, err error) {
 	references := f.listReferences(name)
 	if !force {
-		if err := checkUnused(name, references); err != nil {
+		if err := cmp.Or(checkUnused(name, references), f.checkNotHome(name)); err != nil {
 			return false, err
 		}
 	}

@@ -68,6 +68,21 @@ func (movers moverSet) findMover(id *authorityv1.MoverId) *moverState {
 	return nil
 }
 
+// SelectGlobalMover returns the mover that replicates the global tables, or nil. It is the oldest
+// live one, so a new mover causes no handover. A draining mover has the job only if all are draining.
+func (s *Scheduler) SelectGlobalMover() *authorityv1.MoverId {
+	var best *moverState
+	for _, mover := range s.listLiveMovers(nil) {
+		if best == nil || best.isDraining && !mover.isDraining || best.isDraining == mover.isDraining && mover.createRevision < best.createRevision {
+			best = mover
+		}
+	}
+	if best == nil {
+		return nil
+	}
+	return best.id
+}
+
 // selectLeastLoaded returns nil if every mover is draining.
 func (movers moverSet) selectLeastLoaded() *moverState {
 	var best *moverState

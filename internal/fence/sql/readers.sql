@@ -7,7 +7,8 @@ CREATE OR REPLACE FUNCTION cellshift.mark_reader() RETURNS boolean LANGUAGE sql 
 -- Only a role's own privileges count. Its members then gain and lose access to the tables and to this schema together.
 CREATE OR REPLACE FUNCTION cellshift.list_readers() RETURNS oid[]
 LANGUAGE sql STABLE AS $$
-    WITH fenced AS MATERIALIZED (SELECT pg_class.* FROM cellshift.fenced_table JOIN pg_class ON oid = relation AND relkind IN ('r', 'p'))
+    WITH fenced AS MATERIALIZED (SELECT pg_class.* FROM pg_class WHERE relkind IN ('r', 'p')
+        AND oid IN (SELECT relation FROM cellshift.fenced_table UNION SELECT relation::oid FROM cellshift.global_table))
     SELECT ARRAY(
         SELECT grantee FROM fenced, aclexplode(coalesce(relacl, acldefault('r', relowner)))
         WHERE privilege_type = 'SELECT' AND grantee NOT IN (0, (SELECT nspowner FROM pg_namespace WHERE nspname = 'cellshift'))

@@ -66,7 +66,7 @@ WHERE actual.tgenabled::text IS DISTINCT FROM expected.mode;
 CREATE OR REPLACE VIEW cellshift.stray_trigger AS
 SELECT tgrelid AS relation, tgname::text AS name
 FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid
-WHERE pronamespace = 'cellshift'::regnamespace AND tgparentid = 0 AND tgname LIKE 'cellshift%'
+WHERE pronamespace = 'cellshift'::regnamespace AND tgparentid = 0 AND tgname LIKE 'cellshift%' AND NOT starts_with(tgname, 'cellshift_global_')
 EXCEPT SELECT relation, name FROM cellshift.expected_trigger;
 
 -- The tables that are not completely fenced as registered.

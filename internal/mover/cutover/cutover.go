@@ -50,7 +50,9 @@ type Cutover struct {
 	Drain func(context.Context, Freeze) (FinalRound, error)
 	// Sequences is nil unless the tenant has sequences of its own.
 	Sequences *tenantsequence.Transfer
-	Progress  *cellshiftv1.Progress
+	// CheckSealed can be nil. It is called after the seal and the drain's commit, and its error aborts the attempt.
+	CheckSealed func(context.Context) error
+	Progress    *cellshiftv1.Progress
 
 	attempt  domain.Attempt
 	timeline cellshiftv1.CutoverTimeline
@@ -74,6 +76,9 @@ func (cutover *Cutover) Run(ctx context.Context) error {
 	}
 	pauseStart := time.Now()
 	cause := cutover.sealSource(ctx, signal)
+	if cause == nil && cutover.CheckSealed != nil {
+		cause = runStep("sealed-check", new(float64), func() error { return cutover.CheckSealed(ctx) })
+	}
 	var isCommitted bool
 	err = runStep("commit", &timeline.CommitMs, func() (err error) {
 		isCommitted, err = cutover.decideAttempt(ctx, cause == nil)

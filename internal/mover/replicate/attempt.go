@@ -134,7 +134,7 @@ func (loop *roundLoop) attemptCutover(ctx context.Context, lockTimeout time.Dura
 	if time.Since(loop.checksWarmedAt) > warmChecksLifetime {
 		loop.warmDrainChecks(ctx)
 	}
-	err := run.runAttempt(ctx, attempt)
+	err := run.runAttemptInBarrier(ctx, attempt)
 	loop.releaseSlot()
 	if err == nil {
 		run.Logger.Info("cutover committed", "timeline", attempt.GetTimeline())

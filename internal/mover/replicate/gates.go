@@ -41,6 +41,7 @@ var cutoverGates = []gate{
 	(*run).checkDefinitionsAndSequences,
 	(*run).refreshViews,
 	(*run).checkLogins,
+	(*run).checkGlobalTables,
 	(*run).checkReferencedRows,
 }
 

@@ -1512,6 +1512,7 @@ type CellStatus struct {
 	Connections            *v1.CellConnections `protobuf:"bytes,21,opt,name=connections,proto3" json:"connections,omitempty"`
 	// By tenant.
 	UnguardedWrites map[string]*UnguardedWrite `protobuf:"bytes,50,rep,name=unguarded_writes,json=unguardedWrites,proto3" json:"unguarded_writes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	GlobalTables    *v1.GlobalTablesStatus     `protobuf:"bytes,70,opt,name=global_tables,json=globalTables,proto3" json:"global_tables,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1605,6 +1606,13 @@ func (x *CellStatus) GetConnections() *v1.CellConnections {
 func (x *CellStatus) GetUnguardedWrites() map[string]*UnguardedWrite {
 	if x != nil {
 		return x.UnguardedWrites
+	}
+	return nil
+}
+
+func (x *CellStatus) GetGlobalTables() *v1.GlobalTablesStatus {
+	if x != nil {
+		return x.GlobalTables
 	}
 	return nil
 }
@@ -2085,7 +2093,7 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	" \x01(\tR\x05error\"I\n" +
 	"\vCoordinator\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\tR\vincarnation\x12\x18\n" +
-	"\arenewal\x18\x02 \x01(\x03R\arenewal\"\xab\x04\n" +
+	"\arenewal\x18\x02 \x01(\x03R\arenewal\"\xf2\x04\n" +
 	"\n" +
 	"CellStatus\x12\x1c\n" +
 	"\treachable\x18\x01 \x01(\bR\treachable\x12\x14\n" +
@@ -2097,7 +2105,8 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"\x12retained_wal_bytes\x18\x06 \x01(\x03R\x10retainedWalBytes\x128\n" +
 	"\x18recent_transaction_count\x18\a \x01(\x03R\x16recentTransactionCount\x12?\n" +
 	"\vconnections\x18\x15 \x01(\v2\x1d.cellshift.v1.CellConnectionsR\vconnections\x12b\n" +
-	"\x10unguarded_writes\x182 \x03(\v27.cellshift.authority.v1.CellStatus.UnguardedWritesEntryR\x0funguardedWrites\x1aj\n" +
+	"\x10unguarded_writes\x182 \x03(\v27.cellshift.authority.v1.CellStatus.UnguardedWritesEntryR\x0funguardedWrites\x12E\n" +
+	"\rglobal_tables\x18F \x01(\v2 .cellshift.v1.GlobalTablesStatusR\fglobalTables\x1aj\n" +
 	"\x14UnguardedWritesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12<\n" +
 	"\x05value\x18\x02 \x01(\v2&.cellshift.authority.v1.UnguardedWriteR\x05value:\x028\x01\"y\n" +
@@ -2227,8 +2236,9 @@ var file_cellshift_authority_v1_records_proto_goTypes = []any{
 	(v1.CollisionPolicy)(0),        // 45: cellshift.v1.CollisionPolicy
 	(*v1.Plan)(nil),                // 46: cellshift.v1.Plan
 	(*v1.CellConnections)(nil),     // 47: cellshift.v1.CellConnections
-	(*v1.Settings)(nil),            // 48: cellshift.v1.Settings
-	(*v1.AuditEvent)(nil),          // 49: cellshift.v1.AuditEvent
+	(*v1.GlobalTablesStatus)(nil),  // 48: cellshift.v1.GlobalTablesStatus
+	(*v1.Settings)(nil),            // 49: cellshift.v1.Settings
+	(*v1.AuditEvent)(nil),          // 50: cellshift.v1.AuditEvent
 }
 var file_cellshift_authority_v1_records_proto_depIdxs = []int32{
 	33, // 0: cellshift.authority.v1.Tenant.move:type_name -> cellshift.v1.Move
@@ -2256,29 +2266,30 @@ var file_cellshift_authority_v1_records_proto_depIdxs = []int32{
 	46, // 22: cellshift.authority.v1.PlanJob.plan:type_name -> cellshift.v1.Plan
 	47, // 23: cellshift.authority.v1.CellStatus.connections:type_name -> cellshift.v1.CellConnections
 	27, // 24: cellshift.authority.v1.CellStatus.unguarded_writes:type_name -> cellshift.authority.v1.CellStatus.UnguardedWritesEntry
-	40, // 25: cellshift.authority.v1.UnguardedWrite.time:type_name -> google.protobuf.Timestamp
-	28, // 26: cellshift.authority.v1.FleetStatus.cells:type_name -> cellshift.authority.v1.FleetStatus.CellsEntry
-	35, // 27: cellshift.authority.v1.PhaseEvent.phase:type_name -> cellshift.v1.Phase
-	40, // 28: cellshift.authority.v1.PhaseEvent.time:type_name -> google.protobuf.Timestamp
-	29, // 29: cellshift.authority.v1.Backup.tenants:type_name -> cellshift.authority.v1.Backup.TenantsEntry
-	30, // 30: cellshift.authority.v1.Backup.cells:type_name -> cellshift.authority.v1.Backup.CellsEntry
-	9,  // 31: cellshift.authority.v1.Backup.tenancy:type_name -> cellshift.authority.v1.Document
-	9,  // 32: cellshift.authority.v1.Backup.ledger:type_name -> cellshift.authority.v1.Document
-	48, // 33: cellshift.authority.v1.Backup.settings:type_name -> cellshift.v1.Settings
-	31, // 34: cellshift.authority.v1.Backup.audit_events:type_name -> cellshift.authority.v1.Backup.AuditEventsEntry
-	32, // 35: cellshift.authority.v1.Backup.earlier_moves:type_name -> cellshift.authority.v1.Backup.EarlierMovesEntry
-	14, // 36: cellshift.authority.v1.CellShares.RoutersEntry.value:type_name -> cellshift.authority.v1.RouterShare
-	21, // 37: cellshift.authority.v1.CellStatus.UnguardedWritesEntry.value:type_name -> cellshift.authority.v1.UnguardedWrite
-	20, // 38: cellshift.authority.v1.FleetStatus.CellsEntry.value:type_name -> cellshift.authority.v1.CellStatus
-	4,  // 39: cellshift.authority.v1.Backup.TenantsEntry.value:type_name -> cellshift.authority.v1.Tenant
-	8,  // 40: cellshift.authority.v1.Backup.CellsEntry.value:type_name -> cellshift.authority.v1.Cell
-	49, // 41: cellshift.authority.v1.Backup.AuditEventsEntry.value:type_name -> cellshift.v1.AuditEvent
-	33, // 42: cellshift.authority.v1.Backup.EarlierMovesEntry.value:type_name -> cellshift.v1.Move
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	48, // 25: cellshift.authority.v1.CellStatus.global_tables:type_name -> cellshift.v1.GlobalTablesStatus
+	40, // 26: cellshift.authority.v1.UnguardedWrite.time:type_name -> google.protobuf.Timestamp
+	28, // 27: cellshift.authority.v1.FleetStatus.cells:type_name -> cellshift.authority.v1.FleetStatus.CellsEntry
+	35, // 28: cellshift.authority.v1.PhaseEvent.phase:type_name -> cellshift.v1.Phase
+	40, // 29: cellshift.authority.v1.PhaseEvent.time:type_name -> google.protobuf.Timestamp
+	29, // 30: cellshift.authority.v1.Backup.tenants:type_name -> cellshift.authority.v1.Backup.TenantsEntry
+	30, // 31: cellshift.authority.v1.Backup.cells:type_name -> cellshift.authority.v1.Backup.CellsEntry
+	9,  // 32: cellshift.authority.v1.Backup.tenancy:type_name -> cellshift.authority.v1.Document
+	9,  // 33: cellshift.authority.v1.Backup.ledger:type_name -> cellshift.authority.v1.Document
+	49, // 34: cellshift.authority.v1.Backup.settings:type_name -> cellshift.v1.Settings
+	31, // 35: cellshift.authority.v1.Backup.audit_events:type_name -> cellshift.authority.v1.Backup.AuditEventsEntry
+	32, // 36: cellshift.authority.v1.Backup.earlier_moves:type_name -> cellshift.authority.v1.Backup.EarlierMovesEntry
+	14, // 37: cellshift.authority.v1.CellShares.RoutersEntry.value:type_name -> cellshift.authority.v1.RouterShare
+	21, // 38: cellshift.authority.v1.CellStatus.UnguardedWritesEntry.value:type_name -> cellshift.authority.v1.UnguardedWrite
+	20, // 39: cellshift.authority.v1.FleetStatus.CellsEntry.value:type_name -> cellshift.authority.v1.CellStatus
+	4,  // 40: cellshift.authority.v1.Backup.TenantsEntry.value:type_name -> cellshift.authority.v1.Tenant
+	8,  // 41: cellshift.authority.v1.Backup.CellsEntry.value:type_name -> cellshift.authority.v1.Cell
+	50, // 42: cellshift.authority.v1.Backup.AuditEventsEntry.value:type_name -> cellshift.v1.AuditEvent
+	33, // 43: cellshift.authority.v1.Backup.EarlierMovesEntry.value:type_name -> cellshift.v1.Move
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_authority_v1_records_proto_init() }

@@ -1,0 +1,160 @@
+-- The functions of global tables. A position is a snapshot of the home, with the number of log entries that are
+-- visible in it and the exclusive or of their tokens. Equal checksums mean equal rows.
+
+-- The condition is that of NOT pg_visible_in_snapshot, in a form that uses the index.
+CREATE OR REPLACE FUNCTION cellshift.list_global_changes(since pg_snapshot) RETURNS SETOF cellshift.global_change
+LANGUAGE sql STABLE SET enable_seqscan = off SET jit = off AS $$
+    SELECT * FROM cellshift.global_change WHERE transaction_id >= pg_snapshot_xmax(since)
+    UNION ALL
+    SELECT * FROM cellshift.global_change WHERE transaction_id = ANY (ARRAY(SELECT pg_snapshot_xip(since)))
+$$;
+
+-- All fields are NULL on a replica before its first synchronization.
+CREATE OR REPLACE FUNCTION cellshift.get_global_position(OUT home_snapshot pg_snapshot, OUT change_count bigint, OUT checksum bigint)
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    state cellshift.global_state := (SELECT global_state FROM cellshift.global_state);
+    latest cellshift.global_checkpoint;
+BEGIN
+    IF state.is_home IS NOT TRUE THEN
+        SELECT state.home_snapshot, state.change_count, state.checksum INTO home_snapshot, change_count, checksum;
+        RETURN;
+    END IF;
+    SELECT * INTO latest FROM cellshift.global_checkpoint AS stored ORDER BY stored.change_count DESC LIMIT 1;
+    IF latest.system_id IS DISTINCT FROM (pg_control_system()).system_identifier THEN
+        RAISE EXCEPTION 'the controllers have not started the log of global tables on this server yet' USING ERRCODE = 'object_not_in_prerequisite_state';
+    END IF;
+    SELECT pg_current_snapshot(), latest.change_count + count(*), latest.checksum # coalesce(bit_xor(token), 0)
+    INTO home_snapshot, change_count, checksum FROM cellshift.list_global_changes(latest.home_snapshot);
+END $$;
+
+-- True if this cell has exactly the entries of the given position, and possibly later ones.
+CREATE OR REPLACE FUNCTION cellshift.contains_global_position(other_snapshot pg_snapshot, other_checksum bigint) RETURNS boolean
+LANGUAGE sql STABLE AS $$
+    SELECT coalesce(own.checksum = other_checksum
+        OR own.checksum # (SELECT bit_xor(token) FROM cellshift.list_global_changes(other_snapshot)) = other_checksum, false)
+    FROM cellshift.get_global_position() AS own
+$$;
+
+-- Home: records the current position, and deletes the entries before the oldest checkpoint that is within both limits.
+CREATE OR REPLACE FUNCTION cellshift.maintain_global_log(max_age interval, max_entry_count bigint, tombstone_age interval) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    current_system_id bigint := (pg_control_system()).system_identifier;
+    base cellshift.global_checkpoint;
+BEGIN
+    PERFORM pg_advisory_xact_lock(hashtextextended('cellshift global log', 4));
+    -- The log is new, or its transaction IDs are those of another server. A random checksum makes every replica compare its tables.
+    IF NOT EXISTS (SELECT FROM cellshift.global_checkpoint WHERE system_id = current_system_id) THEN
+        WITH former AS (DELETE FROM cellshift.global_checkpoint RETURNING change_count)
+        SELECT coalesce(min(change_count), 0) INTO base.change_count FROM former;
+        UPDATE cellshift.global_change SET transaction_id = pg_current_xact_id();
+        INSERT INTO cellshift.global_checkpoint VALUES (base.change_count, hashtextextended(gen_random_uuid()::text, 0), '1:1:', current_system_id);
+        RETURN;
+    END IF;
+    INSERT INTO cellshift.global_checkpoint SELECT change_count, checksum, home_snapshot, current_system_id FROM cellshift.get_global_position() AS own
+    WHERE change_count > (SELECT max(change_count) FROM cellshift.global_checkpoint);
+    SELECT * INTO base FROM cellshift.global_checkpoint
+    WHERE created_at < now() - max_age OR change_count < (SELECT max(change_count) FROM cellshift.global_checkpoint) - max_entry_count
+    ORDER BY change_count DESC LIMIT 1;
+    DELETE FROM cellshift.global_checkpoint WHERE change_count < base.change_count;
+    DELETE FROM cellshift.global_change WHERE transaction_id < pg_snapshot_xmax(base.home_snapshot) AND pg_visible_in_snapshot(transaction_id, base.home_snapshot)
+        AND (NOT is_tombstone OR created_at < now() - tombstone_age);
+END $$;
+
+-- A deletion with referential actions holds this lock in shared mode, and a cutover holds it exclusively.
+CREATE OR REPLACE FUNCTION cellshift.get_global_deletion_lock() RETURNS bigint
+LANGUAGE sql IMMUTABLE RETURN hashtextextended('cellshift global deletion', 4);
+
+CREATE OR REPLACE FUNCTION cellshift.is_mover_session() RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN CASE WHEN current_setting('cellshift.mover', true) = 'on'
+        THEN pg_has_role(SESSION_USER, (SELECT nspowner FROM pg_namespace WHERE nspname = 'cellshift'), 'MEMBER') ELSE false END;
+END $$;
+
+CREATE OR REPLACE FUNCTION cellshift.is_global_replicator() RETURNS boolean
+LANGUAGE sql STABLE RETURN CASE WHEN current_setting('cellshift.global_replicator', true) = 'on' THEN cellshift.is_mover_session() ELSE false END;
+
+-- Makes each ascending sequence of root continue above its column's values.
+CREATE OR REPLACE FUNCTION cellshift.advance_global_sequences(root regclass) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    statement text;
+BEGIN
+    FOR statement IN
+        SELECT format('SELECT setval(%1$s, least(max(%2$I), %3$s)) FROM %4$s HAVING max(%2$I) > coalesce(pg_sequence_last_value(%1$s), %5$s - 1)',
+            seqrelid, attname, seqmax, root, seqstart)
+        FROM pg_attribute JOIN pg_sequence ON seqincrement > 0 AND seqrelid IN (
+            SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND (refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, attrelid, attnum)
+            UNION SELECT refobjid FROM pg_attrdef JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = pg_attrdef.oid
+            WHERE (adrelid, adnum) = (attrelid, attnum) AND refclassid = 'pg_class'::regclass)
+        WHERE attrelid = root AND atttypid IN ('smallint'::regtype, 'integer'::regtype, 'bigint'::regtype)
+    LOOP
+        EXECUTE statement;
+    END LOOP;
+END $$;
+
+-- Refuses a write to a replica, unless it is a migration's or an operator's. The table is then compared with the home's again.
+CREATE OR REPLACE FUNCTION cellshift.admit_replica_write(root regclass, home_cell text) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF NOT cellshift.is_mover_session() THEN
+        PERFORM FROM cellshift.open_migration WHERE id = current_setting('cellshift.migration', true) FOR SHARE;
+        IF NOT FOUND THEN
+            RAISE EXCEPTION 'global table % is read-only on this cell: its home is cell %', root, home_cell USING
+                ERRCODE = 'read_only_sql_transaction', CONSTRAINT = 'cellshift_global', DETAIL = json_build_object('home', home_cell),
+                HINT = format('Send the transaction to the home, through a router with dbname=DATABASE@cell:%s.', home_cell);
+        END IF;
+    END IF;
+    INSERT INTO cellshift.global_modification VALUES (root) ON CONFLICT DO NOTHING;
+END $$;
+
+-- The latest synchronization that has ended. One with a number that is greater by 2 has started after this call.
+CREATE OR REPLACE FUNCTION cellshift.get_global_cycle() RETURNS bigint
+LANGUAGE sql RETURN coalesce(pg_sequence_last_value('cellshift.global_cycle'), 0);
+
+-- Pauses briefly and returns false, unless the replica has everything that the home had committed when get_global_cycle returned start_cycle.
+CREATE OR REPLACE FUNCTION cellshift.poll_global_cycle(start_cycle bigint, start_time timestamptz) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF cellshift.get_global_cycle() >= start_cycle + 2 THEN
+        IF current_setting('transaction_isolation') IN ('repeatable read', 'serializable')
+            AND (SELECT insertion_count FROM cellshift.global_state) < pg_sequence_last_value('cellshift.global_insertion_count') THEN
+            RAISE EXCEPTION 'rows of global tables have arrived since the snapshot of this transaction' USING ERRCODE = 'serialization_failure';
+        END IF;
+        RETURN true;
+    ELSIF clock_timestamp() > start_time + interval '5 s' THEN
+        RAISE EXCEPTION 'the global tables of this cell have not caught up with their home within 5 s' USING
+            ERRCODE = 'serialization_failure', HINT = '`cellshift cell list` shows the cause.';
+    END IF;
+    PERFORM pg_sleep(0.005);
+    RETURN false;
+END $$;
+
+-- Public. Returns when this cell has every change of a global table that the home had committed before the call.
+CREATE OR REPLACE FUNCTION cellshift.wait_for_global_tables() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    start_time timestamptz := clock_timestamp();
+    start_cycle bigint;
+BEGIN
+    IF current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN
+        RAISE EXCEPTION 'wait_for_global_tables needs READ COMMITTED: call it before the transaction' USING ERRCODE = 'feature_not_supported';
+    ELSIF EXISTS (SELECT FROM cellshift.global_state WHERE NOT is_home) THEN
+        start_cycle := cellshift.get_global_cycle();
+        WHILE NOT cellshift.poll_global_cycle(start_cycle, start_time) LOOP END LOOP;
+    END IF;
+END $$;
+
+-- Changes when rows of root can have changed without an entry in the log. It is NULL while the table's triggers are incomplete.
+CREATE OR REPLACE FUNCTION cellshift.get_global_signature(root regclass) RETURNS text
+LANGUAGE sql STABLE AS $$
+    SELECT md5(string_agg(concat_ws('/', oid, relfilenode, triggers.version, columns.version), ';' ORDER BY oid))
+    FROM pg_class, LATERAL (
+        SELECT string_agg(xmin::text, ',' ORDER BY tgname), bool_and(tgenabled = 'A') FROM pg_trigger WHERE tgrelid = pg_class.oid AND starts_with(tgname, 'cellshift_global_')
+    ) AS triggers(version, is_enabled), LATERAL (
+        SELECT string_agg(concat_ws(' ', attnum, attname, atttypid, atttypmod, attgenerated), ',' ORDER BY attnum) FROM pg_attribute WHERE attrelid = pg_class.oid AND attnum > 0
+    ) AS columns(version)
+    WHERE oid = ANY (ARRAY(SELECT cellshift.list_members(root))) HAVING bool_and(triggers.is_enabled IS TRUE)
+$$;

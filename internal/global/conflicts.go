@@ -1,0 +1,160 @@
+package global
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/sliceutil"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// Member is a cell with a new tenancy file bound to its schema.
+type Member struct {
+	Name   domain.CellName
+	Conn   *pgx.Conn
+	Schema *tenancy.Schema
+	// HasFence is false for a database that `cell add` has not changed yet.
+	HasFence bool
+}
+
+// digest is an MD5 sum that a cell has computed.
+type digest [16]byte
+
+// uniqueValue is the row that has one value of a unique index.
+type uniqueValue struct {
+	cell      domain.CellName
+	key       rowKey
+	rowDigest digest
+}
+
+// FindConflicts returns ErrConflict if replicas that are about to join have rows that cannot be merged with each other's and the
+// home's: different rows with one value of a unique index. With prefersHome, rows with the same key may differ. It reads only keys and digests.
+func FindConflicts(ctx context.Context, home Member, replicas []Member, prefersHome bool) error {
+	var conflicts []string
+	for _, table := range ListTables(home.Schema) {
+		joining, err := listJoiningMembers(ctx, table.Name, home, replicas)
+		if err != nil {
+			return err
+		}
+		if len(joining) == 0 {
+			continue
+		}
+		for _, index := range table.UniqueIndexes {
+			conflict, err := findIndexConflict(ctx, table, index, append(joining, home), prefersHome)
+			if err != nil {
+				return fmt.Errorf("compare global table %s: %w", table.Name, err)
+			}
+			if conflict != "" {
+				conflicts = append(conflicts, conflict)
+				break
+			}
+		}
+	}
+	if len(conflicts) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: the rows of global tables cannot be merged on cell %s:\n%s\nmake each pair equal, or delete or change one of its rows; "+
+		"if rows with the same key are versions of one row and the home's is right, run `cellshift tenancy apply --prefer-home`", ErrConflict, home.Name, strings.Join(conflicts, "\n"))
+}
+
+// listJoiningMembers returns the replicas that have rows of their own in the table called name.
+func listJoiningMembers(ctx context.Context, name tenancy.TableName, home Member, replicas []Member) (joining []Member, err error) {
+	for _, member := range append(slices.Clone(replicas), home) {
+		table := member.Schema.GetTable(name)
+		if table == nil {
+			continue
+		}
+		var isInstalled, isReplicated, hasRows bool
+		err := member.Conn.QueryRow(ctx, `SELECT to_regclass('cellshift.global_table') IS NOT NULL, EXISTS (SELECT FROM `+table.GetRelation()+`)`).Scan(&isInstalled, &hasRows)
+		if err == nil && isInstalled {
+			err = member.Conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM cellshift.global_table, cellshift.global_state WHERE relation = $1::oid AND (is_home OR signature IS NOT NULL))`, table.OID).Scan(&isReplicated)
+		}
+		if err == nil && member.HasFence && !isReplicated {
+			err = checkCopies(ctx, member, table, home.Name)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("cell %s: %w", member.Name, err)
+		}
+		if hasRows && !isReplicated && member.Name != home.Name {
+			joining = append(joining, member)
+		}
+	}
+	return joining, nil
+}
+
+// checkCopies refuses the rows that a move has copied while table was `shared`, unless their current version is on the home.
+func checkCopies(ctx context.Context, member Member, table *tenancy.Table, home domain.CellName) error {
+	var tenant *string
+	err := member.Conn.QueryRow(ctx, `SELECT min(tenant) FROM cellshift.ownership o WHERE state IN ('importing', 'sealed') AND (owner <> $2 OR $3)
+		AND EXISTS (SELECT FROM cellshift.row_assignment a WHERE a.tenant = o.tenant AND relation = $1)`, table.Name.Quote(), home, member.Name == home).Scan(&tenant)
+	if err == nil && tenant != nil {
+		return fmt.Errorf("%w: table %s has copies of the shared rows of tenant %q, which is not on the home: run `cellshift move abort` or `cellshift move purge` first", ErrConflict, table.Name, *tenant)
+	}
+	return err
+}
+
+// findIndexConflict keeps the values of all members but the last in memory.
+func findIndexConflict(ctx context.Context, table *tenancy.Table, index tenancy.UniqueIndex, members []Member, prefersHome bool) (description string, err error) {
+	if index.Exclusion {
+		return "", nil
+	}
+	values, conflictCount := map[digest]uniqueValue{}, 0
+	var samples []string
+	for memberIndex, member := range members {
+		isHome := memberIndex == len(members)-1
+		var valueDigest, rowDigest []byte
+		var key rowKey
+		rows, _ := member.Conn.Query(ctx, getUniqueValuesSQL(member, table, index, members), pgx.QueryExecModeExec) // ForEachRow reports the error.
+		_, err := pgx.ForEachRow(rows, []any{&valueDigest, &key, &rowDigest}, func() error {
+			switch other, exists := values[digest(valueDigest)]; {
+			case !exists && !isHome:
+				values[digest(valueDigest)] = uniqueValue{member.Name, key, digest(rowDigest)}
+			case exists && other.rowDigest != digest(rowDigest) && (!prefersHome || other.key != key):
+				if conflictCount++; len(samples) < maxSampleCount {
+					samples = append(samples, fmt.Sprintf("%s on %s and %s on %s", formatSamples([]rowKey{other.key}), other.cell, formatSamples([]rowKey{key}), member.Name))
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return "", fmt.Errorf("cell %s: %w", member.Name, err)
+		}
+	}
+	if conflictCount == 0 {
+		return "", nil
+	}
+	return fmt.Sprintf("table %s has different rows with the same value of index %s; found %d, such as the keys %s", table.Name, index.Name, conflictCount, strings.Join(samples, ", ")), nil
+}
+
+// getUniqueValuesSQL returns a query for each row's digest of the index's value, its key, and its digest of the columns that all members have.
+func getUniqueValuesSQL(member Member, table *tenancy.Table, index tenancy.UniqueIndex, members []Member) string {
+	columns := slices.DeleteFunc(slices.Clone(table.Columns), func(column tenancy.Column) bool {
+		return column.Generated || slices.ContainsFunc(members, func(other Member) bool {
+			_, exists := other.Schema.GetTable(table.Name).GetColumn(column.Name)
+			return !exists
+		})
+	})
+	conditions := []string{"true"}
+	if index.Predicate != "" {
+		conditions = append(conditions, "("+index.Predicate+")")
+	}
+	if !index.NullsNotDistinct {
+		conditions = append(conditions, "num_nulls("+strings.Join(index.Expressions, ", ")+") = 0")
+	}
+	// On a replica, the rows that a move has copied from the home do not count.
+	if member.HasFence {
+		conditions = append(conditions, formatSQL(`NOT EXISTS (SELECT FROM cellshift.row_assignment JOIN cellshift.ownership USING (tenant)
+			WHERE relation = @relation@ AND key = @key@ AND state IN ('importing', 'sealed'))`, operands{"relation": pg.QuoteLiteral(table.Name.Quote()), "key": table.GetAssignmentKey("cellshift_row")}))
+	}
+	return formatSQL(`SELECT decode(md5(convert_to(@value@, 'UTF8')), 'hex'), @key@, decode(md5(convert_to(@row@, 'UTF8')), 'hex') FROM @relation@ cellshift_row WHERE @conditions@`, operands{
+		"value": formatArray(index.Expressions), "relation": table.GetRelation(), "conditions": strings.Join(conditions, " AND "),
+		"key": formatArray(sliceutil.Map(table.Key, func(column tenancy.Column) string { return qualifyColumn(column.Name) })),
+		"row": formatArray(sliceutil.Map(columns, func(column tenancy.Column) string { return qualifyColumn(column.Name) })),
+	})
+}

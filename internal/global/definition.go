@@ -1,0 +1,120 @@
+package global
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cellshift/cellshift/internal/sliceutil"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// The aliases of a reference's two rows.
+const (
+	childAlias  = "cellshift_child"
+	parentAlias = "cellshift_parent"
+)
+
+// definition is what a mover needs to know of a table's rule. It is stored in the cell,
+// so that replication continues while a migration has outdated the tenancy file.
+type definition struct {
+	Key []keyColumn `json:"key"`
+	// Referrers lead here from tables that are not global.
+	Referrers []reference `json:"referrers"`
+	// Parents are the table's own foreign keys.
+	Parents []reference `json:"parents"`
+	// DeferrableIndexes are the constraints that replica role does not check, besides Parents.
+	DeferrableIndexes []tenancy.UniqueIndex `json:"deferrable_indexes"`
+}
+
+type keyColumn struct {
+	Name     string `json:"name"`
+	Type     string `json:"type"`
+	Operator string `json:"operator"`
+}
+
+// reference is a tenancy.Reference by its SQL. Relation is the table at its other end.
+type reference struct {
+	Description string `json:"description"`
+	Relation    string `json:"relation"`
+	Join        string `json:"join"`
+	// NamingPredicate is true for a child row that names a parent.
+	NamingPredicate string `json:"naming_predicate"`
+}
+
+// ListTables returns the global tables of schema.
+func ListTables(schema *tenancy.Schema) []*tenancy.Table {
+	return slices.DeleteFunc(slices.Clone(schema.Tables), func(table *tenancy.Table) bool { return table.Kind != tenancy.KindGlobal })
+}
+
+func newDefinition(table *tenancy.Table) definition {
+	describe := func(origin *tenancy.Reference, other *tenancy.Table) reference {
+		return reference{origin.String(), other.GetRelation(), origin.GetJoinCondition(childAlias, parentAlias), origin.GetNamingPredicate(childAlias)}
+	}
+	result := definition{DeferrableIndexes: slices.DeleteFunc(slices.Clone(table.UniqueIndexes), func(index tenancy.UniqueIndex) bool { return !index.Deferrable })}
+	for _, column := range listKeyColumns(table) {
+		result.Key = append(result.Key, keyColumn{column.Name, column.GetBaseType(), column.GetOperator("=")})
+	}
+	for _, origin := range listReferrers(table) {
+		result.Referrers = append(result.Referrers, describe(origin, origin.Child))
+	}
+	for _, origin := range table.References {
+		if origin.IsValidated() {
+			result.Parents = append(result.Parents, describe(origin, origin.Parent))
+		}
+	}
+	return result
+}
+
+// listKeyColumns includes the identity columns, which no UPDATE could replicate.
+func listKeyColumns(table *tenancy.Table) []tenancy.Column {
+	return sliceutil.AppendDistinct(slices.Clone(table.Key), slices.DeleteFunc(slices.Clone(table.Columns), func(column tenancy.Column) bool { return !column.Identity })...)
+}
+
+// listReferrers returns the references to a global table from rows of which the home may know nothing.
+func listReferrers(table *tenancy.Table) []*tenancy.Reference {
+	return slices.DeleteFunc(slices.Clone(table.ReferencedBy), func(origin *tenancy.Reference) bool {
+		return origin.Child.Kind == tenancy.KindGlobal || origin.AllowsDangling && origin.ForeignKey == nil
+	})
+}
+
+// findDeletionBlocker returns one of references, or of those that a cascade reaches, whose action can fail or leave a dangling row.
+func findDeletionBlocker(references []*tenancy.Reference) *tenancy.Reference {
+	for index := 0; index < len(references); index++ {
+		current := references[index]
+		if current.ForeignKey == nil || current.Child.Sharing == tenancy.SharingImmutable {
+			return current
+		}
+		switch action := current.ForeignKey.OnDelete; {
+		case action == tenancy.ActionCascade:
+			references = sliceutil.AppendDistinct(references, slices.DeleteFunc(slices.Clone(current.Child.ReferencedBy), func(next *tenancy.Reference) bool { return next.ForeignKey == nil })...)
+		case action != tenancy.ActionSetNull || slices.ContainsFunc(current.Columns, func(column tenancy.Column) bool { return column.NotNull }):
+			return current
+		}
+	}
+	return nil
+}
+
+// CheckSchema returns an error for the first global table of schema that cannot be replicated.
+func CheckSchema(schema *tenancy.Schema) error {
+	for _, table := range ListTables(schema) {
+		if err := checkTable(table); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkTable(table *tenancy.Table) error {
+	switch {
+	case !table.KeyIsUnique:
+		return fmt.Errorf("global table %s has no primary key, and no unique index on NOT NULL columns", table.Name)
+	case table.Unlogged:
+		return fmt.Errorf("global table %s is unlogged, so a crash would empty it on one cell: run ALTER TABLE ... SET LOGGED", table.Name)
+	}
+	for _, origin := range table.References {
+		if kind := origin.Parent.Kind; origin.ForeignKey != nil && kind != tenancy.KindGlobal && kind != tenancy.KindReference {
+			return fmt.Errorf("%s leads from a global table to rows that only one cell has: declare %s `global` too, or drop the foreign key", origin, origin.Parent.Name)
+		}
+	}
+	return nil
+}

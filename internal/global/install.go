@@ -1,0 +1,179 @@
+package global
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/sliceutil"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// installedTriggersSQL omits the function of a trigger that is disabled, also on a partition, or that the table's owner cannot clone.
+const installedTriggersSQL = `
+	SELECT tgrelid, tgrelid::regclass::text, tgname::text, CASE WHEN has_function_privilege(relowner, tgfoid, 'EXECUTE')
+		AND NOT EXISTS (SELECT FROM pg_trigger clone WHERE clone.tgname = t.tgname AND clone.tgenabled <> t.tgenabled
+			AND clone.tgrelid = ANY (ARRAY(SELECT cellshift.list_members(t.tgrelid))))
+		THEN proname || tgenabled::text ELSE '' END
+	FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid JOIN pg_class c ON c.oid = tgrelid
+	WHERE pronamespace = to_regnamespace('cellshift') AND starts_with(proname, 'global_trigger_') AND tgparentid = 0`
+
+const createTriggerSQL = `
+	CREATE OR REPLACE FUNCTION cellshift.@function@() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS @source@;
+	REVOKE ALL ON FUNCTION cellshift.@function@ FROM PUBLIC;
+	SELECT cellshift.execute_ddl('GRANT EXECUTE ON FUNCTION cellshift.@function@ TO ' || relowner::regrole) FROM pg_class WHERE oid = @oid@;
+	SET LOCAL cellshift.is_installing = on;
+	CREATE OR REPLACE TRIGGER @name@ @events@ ON @table@ FOR EACH @level@ EXECUTE FUNCTION cellshift.@function@();
+	SELECT cellshift.enable_trigger(@oid@, @name_literal@, 'A') WHERE '@mode@' = 'A';`
+
+// registerTableSQL lets the home win in a table that a migration has created after its rule, and may have seeded on every cell.
+const registerTableSQL = `
+	SELECT cellshift.advance_global_sequences(@oid@) FROM cellshift.global_state
+	WHERE is_home AND NOT EXISTS (SELECT FROM cellshift.global_table WHERE relation = @oid@);
+	INSERT INTO cellshift.global_table AS stored (relation, definition, prefers_home) SELECT @oid@, @definition@, @name@ = ANY (missing_tables) FROM cellshift.global_state
+	ON CONFLICT (relation) DO UPDATE SET definition = excluded.definition;`
+
+// resetSQL forgets everything that belongs to another home.
+const resetSQL = `
+	WITH former AS (DELETE FROM cellshift.global_state WHERE (home_cell, is_home) <> (@home@, @is_home@) RETURNING 1),
+	tables AS (DELETE FROM cellshift.global_table WHERE EXISTS (TABLE former)),
+	changes AS (DELETE FROM cellshift.global_change WHERE EXISTS (TABLE former))
+	DELETE FROM cellshift.global_checkpoint WHERE EXISTS (TABLE former);`
+
+const dropUnusedFunctionsSQL = `
+	SELECT cellshift.execute_ddl('DROP FUNCTION ' || oid::regprocedure) FROM pg_proc
+	WHERE pronamespace = 'cellshift'::regnamespace AND starts_with(proname, 'global_trigger_') AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgfoid = pg_proc.oid);`
+
+type installedTrigger struct {
+	OID                     uint32
+	Table, Name, Definition string
+}
+
+// Install makes the cell called name the home or a replica of the global tables of schema, or neither if there are none.
+// The fence must be installed. If nothing has changed, it writes nothing. A table that has lost its rule stays global.
+func Install(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name domain.CellName) error {
+	rows, _ := conn.Query(ctx, installedTriggersSQL) // CollectRows reports the error.
+	installed, err := pgx.CollectRows(rows, pgx.RowToStructByPos[installedTrigger])
+	var definitions map[uint32]definition
+	var hasState bool
+	if err == nil {
+		err = conn.QueryRow(ctx, `SELECT json_object_agg(relation::oid, definition), EXISTS (TABLE cellshift.global_state) FROM cellshift.global_table`).Scan(&definitions, &hasState)
+	}
+	if err != nil {
+		return fmt.Errorf("read the installed global tables: %w", err)
+	}
+	home := schema.GlobalHome
+	if home == "" && !hasState && len(installed) == 0 {
+		return nil
+	}
+	fragments := operands{"home": pg.QuoteLiteral(home), "is_home": strconv.FormatBool(home == name),
+		"missing": pg.QuoteArray(sliceutil.Map(schema.Missing, tenancy.TableName.String))}
+	err = fence.ExecuteDDL(ctx, conn, formatSQL(resetSQL+`INSERT INTO cellshift.global_state (home_cell, is_home) SELECT @home@, @is_home@ WHERE @home@ <> '' ON CONFLICT DO NOTHING`, fragments))
+	if err != nil {
+		return fmt.Errorf("record the home of the global tables: %w", err)
+	}
+	// One table's failure must not leave the others writable.
+	var failures []error
+	for _, table := range schema.Tables {
+		if table.Kind == tenancy.KindGlobal {
+			failures = append(failures, checkTable(table))
+		}
+		if script := getTableSQL(table, listTriggers(table, home, name), installed, definitions); script != "" {
+			if err := fence.ExecuteDDL(ctx, conn, script); err != nil {
+				failures = append(failures, fmt.Errorf("install the triggers for global tables on %s: %w", table.Name, err))
+			}
+		}
+	}
+	if home == "" {
+		failures = append(failures, Uninstall(ctx, conn))
+	}
+	failures = append(failures, MaintainLog(ctx, conn, DefaultRetention))
+	return errors.Join(append(failures, fence.ExecuteDDL(ctx, conn, dropUnusedFunctionsSQL+formatSQL(`
+		DELETE FROM cellshift.global_table WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = relation);
+		UPDATE cellshift.global_state SET missing_tables = @missing@ WHERE missing_tables <> @missing@`, fragments)))...)
+}
+
+func listTriggers(table *tenancy.Table, home, name domain.CellName) []trigger {
+	switch isGlobal := table.Kind == tenancy.KindGlobal; {
+	case isGlobal && home != name:
+		return listReplicaTriggers(home)
+	case isGlobal && table.KeyIsUnique:
+		return listHomeTriggers(table)
+	case home != name:
+		return listReferenceTriggers(table)
+	}
+	return nil
+}
+
+// getTableSQL returns the statements that give table the expected triggers and definition, or "" if it has them.
+func getTableSQL(table *tenancy.Table, expected []trigger, installed []installedTrigger, definitions map[uint32]definition) (script string) {
+	oid := formatOID(table.OID)
+	for _, current := range installed {
+		if current.OID == table.OID && !slices.ContainsFunc(expected, func(other trigger) bool { return other.name == current.Name }) {
+			script += current.getDropSQL()
+		}
+	}
+	for _, current := range expected {
+		function := current.getFunctionName()
+		if !slices.ContainsFunc(installed, func(other installedTrigger) bool {
+			return other.OID == table.OID && other.Name == current.name && other.Definition == function+current.getMode()
+		}) {
+			script += formatSQL(createTriggerSQL, operands{
+				"function": function, "source": pg.QuoteLiteral(current.source), "oid": oid, "table": table.Name.Quote(), "mode": current.getMode(),
+				"name": pg.QuoteIdentifier(current.name), "name_literal": pg.QuoteLiteral(current.name), "events": current.events, "level": current.level,
+			})
+		}
+	}
+	stored, isStored := definitions[table.OID]
+	if table.Kind != tenancy.KindGlobal || !table.KeyIsUnique {
+		if isStored {
+			script += "DELETE FROM cellshift.global_table WHERE relation = " + oid
+		}
+		return script
+	}
+	// Strings cannot fail.
+	encoded, _ := json.Marshal(newDefinition(table))
+	if previous, _ := json.Marshal(stored); script != "" || !slices.Equal(previous, encoded) {
+		script += formatSQL(registerTableSQL, operands{"oid": oid, "definition": pg.QuoteLiteral(string(encoded)), "name": pg.QuoteLiteral(table.Name.String())})
+	}
+	return script
+}
+
+func (installed installedTrigger) getDropSQL() string {
+	return fmt.Sprintf("SELECT cellshift.alter_trigger(%s, %s, 'DROP TRIGGER');", pg.QuoteLiteral(installed.Table), pg.QuoteLiteral(installed.Name))
+}
+
+// Uninstall drops the triggers, one at a time. The cell then accepts every write to the former global tables.
+func Uninstall(ctx context.Context, conn *pgx.Conn) error {
+	var isInstalled bool
+	if err := conn.QueryRow(ctx, `SELECT to_regclass('cellshift.global_table') IS NOT NULL`).Scan(&isInstalled); err != nil || !isInstalled {
+		return err
+	}
+	rows, _ := conn.Query(ctx, installedTriggersSQL) // CollectRows reports the error.
+	installed, err := pgx.CollectRows(rows, pgx.RowToStructByPos[installedTrigger])
+	for _, script := range append(sliceutil.Map(installed, installedTrigger.getDropSQL), formatSQL(resetSQL, operands{"home": "''", "is_home": "false"})) {
+		if err == nil {
+			err = fence.ExecuteDDL(ctx, conn, script)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("drop the triggers for global tables: %w", err)
+	}
+	return nil
+}
+
+// PreferHome lets the first comparison of each table on a replica replace the rows that differ from the home's.
+func PreferHome(ctx context.Context, querier pg.Querier) error {
+	if _, err := querier.Exec(ctx, `UPDATE cellshift.global_table SET prefers_home = true WHERE signature IS NULL`); err != nil {
+		return fmt.Errorf("let the home's rows replace those that differ: %w", err)
+	}
+	return nil
+}

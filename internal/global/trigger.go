@@ -1,0 +1,191 @@
+package global
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"strconv"
+
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/sliceutil"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// referenceTriggerName is capitalized so that the trigger fires before those of foreign keys, whose names start with "RI_".
+const referenceTriggerName = "Cellshift_global_reference"
+
+// trigger is one that a table needs.
+type trigger struct {
+	name, events, level, source string
+}
+
+// getFunctionName depends on the source alone, so a trigger is current if it has this function.
+func (expected trigger) getFunctionName() string {
+	return fmt.Sprintf("global_trigger_%.16x", sha256.Sum256([]byte(expected.source)))
+}
+
+// getMode returns the value of pg_trigger.tgenabled. Like a foreign key, the reference trigger does not fire in replica role.
+func (expected trigger) getMode() string {
+	if expected.name == referenceTriggerName {
+		return "O"
+	}
+	return "A"
+}
+
+// homeSource refuses what the replicas could not repeat, and logs the keys. If a migration has renamed a key column, it logs the whole table.
+const homeSource = `
+DECLARE
+    root regclass := coalesce(pg_partition_root(TG_RELID), TG_RELID);
+    is_referenced CONSTANT boolean := @is_referenced@;
+    deletion_blocker CONSTANT text := @deletion_blocker@;
+    old_key text[];
+    new_key text[];
+    changes_referenced_key boolean;
+BEGIN
+    IF TG_OP = 'TRUNCATE' AND is_referenced THEN
+        RAISE EXCEPTION 'global table % cannot be truncated, because rows on other cells can reference it', root USING ERRCODE = 'object_not_in_prerequisite_state';
+    ELSIF TG_OP = 'TRUNCATE' THEN
+        INSERT INTO cellshift.global_change (relation, operation) VALUES (root, 'T');
+        RETURN NULL;
+    ELSIF TG_WHEN = 'BEFORE' AND TG_OP = 'DELETE' THEN
+        IF deletion_blocker IS NOT NULL THEN
+            RAISE EXCEPTION 'rows of global table % cannot be deleted, because the % could keep or need them on another cell', root, deletion_blocker USING
+                ERRCODE = 'object_not_in_prerequisite_state', HINT = 'Mark the row as inactive, or give that reference a foreign key with ON DELETE CASCADE or SET NULL.';
+        END IF;
+        PERFORM pg_advisory_xact_lock_shared(cellshift.get_global_deletion_lock());
+        RETURN OLD;
+    END IF;
+    BEGIN
+        old_key := CASE WHEN TG_OP <> 'INSERT' THEN @old_key@ END;
+        new_key := CASE WHEN TG_OP <> 'DELETE' THEN @new_key@ END;
+        changes_referenced_key := is_referenced AND TG_OP = 'UPDATE' AND (old_key <> new_key OR @old_referenced@ <> @new_referenced@);
+    EXCEPTION WHEN undefined_column THEN
+        IF is_referenced AND TG_OP = 'DELETE' THEN
+            RAISE;
+        END IF;
+        old_key := NULL;
+        new_key := NULL;
+    END;
+    IF changes_referenced_key THEN
+        RAISE EXCEPTION 'the key of a row of global table % cannot change, because rows on other cells can reference it', root USING ERRCODE = 'object_not_in_prerequisite_state';
+    ELSIF TG_WHEN = 'BEFORE' THEN
+        RETURN NEW;
+    ELSIF old_key IS NULL AND new_key IS NULL THEN
+        INSERT INTO cellshift.global_change (relation, operation) VALUES (root, 'T');
+    ELSIF old_key = new_key THEN
+        INSERT INTO cellshift.global_change (relation, key, operation) VALUES (root, new_key, 'U');
+    ELSE
+        INSERT INTO cellshift.global_change (relation, key, operation, is_tombstone)
+        SELECT root, old_key, 'D', is_referenced WHERE old_key IS NOT NULL
+        UNION ALL
+        SELECT root, new_key, CASE WHEN cellshift.is_global_replicator() THEN 'M' ELSE 'I' END, false WHERE new_key IS NOT NULL;
+    END IF;
+    RETURN NULL;
+END`
+
+// replicaSource skips the writes that a replicated deletion causes in global tables: the home has logged those itself.
+const replicaSource = `
+DECLARE
+    root regclass := coalesce(pg_partition_root(TG_RELID), TG_RELID);
+BEGIN
+    IF NOT cellshift.is_global_replicator() THEN
+        PERFORM cellshift.admit_replica_write(root, @home@);
+        PERFORM cellshift.advance_global_sequences(root) WHERE TG_OP = 'INSERT' AND TG_LEVEL = 'STATEMENT';
+    ELSIF pg_trigger_depth() > 1 THEN
+        RETURN NULL;
+    END IF;
+    IF TG_OP = 'DELETE' THEN
+        RETURN OLD;
+    END IF;
+    RETURN NEW;
+END`
+
+// referenceSource lets the foreign keys decide if a migration has renamed what it reads.
+const referenceSource = `
+DECLARE
+    start_cycle bigint;
+    start_time timestamptz;
+    is_current boolean;
+BEGIN
+    @waits@
+    RETURN NULL;
+EXCEPTION WHEN undefined_column OR undefined_table OR undefined_function THEN
+    RETURN NULL;
+END`
+
+// referenceWait locks the referenced row as soon as it has arrived. It also finds a row that the replicator has deleted
+// and inserted again, which the foreign key's own check would miss.
+const referenceWait = `
+    IF @names_parent@ AND (TG_OP = 'INSERT' OR @old_columns@ <> @new_columns@) THEN
+        start_cycle := NULL;
+        is_current := false;
+        LOOP
+            PERFORM FROM @parent@ AS cellshift_parent WHERE @join@ FOR KEY SHARE;
+            EXIT WHEN FOUND OR is_current;
+            start_time := coalesce(start_time, clock_timestamp());
+            start_cycle := coalesce(start_cycle, cellshift.get_global_cycle());
+            is_current := cellshift.poll_global_cycle(start_cycle, start_time);
+        END LOOP;
+    END IF;`
+
+func listHomeTriggers(table *tenancy.Table) []trigger {
+	referrers := listReferrers(table)
+	var referenced []tenancy.Column
+	for _, origin := range referrers {
+		referenced = sliceutil.AppendDistinct(referenced, origin.ParentColumns...)
+	}
+	blocker := "NULL"
+	if found := findDeletionBlocker(referrers); found != nil {
+		blocker = pg.QuoteLiteral(found.String())
+	}
+	key := listKeyColumns(table)
+	source := formatSQL(homeSource, operands{
+		"is_referenced": strconv.FormatBool(len(referrers) > 0), "deletion_blocker": blocker,
+		"old_key": formatValues(key, "OLD"), "new_key": formatValues(key, "NEW"),
+		"old_referenced": formatValues(referenced, "OLD"), "new_referenced": formatValues(referenced, "NEW"),
+	})
+	triggers := []trigger{
+		{"cellshift_global_log", "AFTER INSERT OR UPDATE OR DELETE", "ROW", source},
+		{"cellshift_global_truncate", "BEFORE TRUNCATE", "STATEMENT", source},
+	}
+	if len(referrers) > 0 {
+		triggers = append(triggers, trigger{"cellshift_global_key", "BEFORE UPDATE OR DELETE", "ROW", source})
+	}
+	return triggers
+}
+
+// listReplicaTriggers has a statement trigger for a write that matches no row, and a row trigger for one that names a partition.
+func listReplicaTriggers(home domain.CellName) []trigger {
+	source := formatSQL(replicaSource, operands{"home": pg.QuoteLiteral(home)})
+	return []trigger{
+		{"cellshift_global_row", "BEFORE INSERT OR UPDATE OR DELETE", "ROW", source},
+		{"cellshift_global_statement", "BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE", "STATEMENT", source},
+	}
+}
+
+// listReferenceTriggers returns what a table that is not global needs on a replica.
+func listReferenceTriggers(table *tenancy.Table) []trigger {
+	var waits string
+	for _, origin := range table.References {
+		if origin.Parent.Kind == tenancy.KindGlobal && origin.ForeignKey != nil {
+			waits += formatSQL(referenceWait, operands{
+				"names_parent": origin.GetNamingPredicate("NEW"), "parent": origin.Parent.GetRelation(), "join": origin.GetJoinCondition("NEW", parentAlias),
+				"old_columns": formatValues(origin.Columns, "OLD"), "new_columns": formatValues(origin.Columns, "NEW"),
+			})
+		}
+	}
+	if waits == "" {
+		return nil
+	}
+	return []trigger{{referenceTriggerName, "AFTER INSERT OR UPDATE", "ROW", formatSQL(referenceSource, operands{"waits": waits})}}
+}
+
+// formatValues returns a text array of the columns' values in the row called alias, which does not depend on the session's settings.
+func formatValues(columns []tenancy.Column, alias string) string {
+	return "ARRAY[" + joinItems(columns, ", ", func(column tenancy.Column) string {
+		if column.IsInteger() {
+			return column.Qualify(alias) + "::text"
+		}
+		return "cellshift.format_value(" + column.Qualify(alias) + `) COLLATE "C"`
+	}) + "]::text[]"
+}

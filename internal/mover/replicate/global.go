@@ -1,0 +1,53 @@
+package replicate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/global"
+	"github.com/cellshift/cellshift/internal/mover/cells"
+	"github.com/cellshift/cellshift/internal/mover/cutover"
+)
+
+// globalGateTimeout exceeds two idle cycles of the replication of global tables.
+const globalGateTimeout = 3 * time.Second
+
+// checkGlobalTables is a cutover gate. It keeps an attempt from pausing the tenant for a replica that is not catching up.
+func (run *run) checkGlobalTables(ctx context.Context) (*waitReason, error) {
+	tableCount := len(global.ListTables(run.source.Catalog.Schema))
+	if tableCount == 0 {
+		return nil, nil
+	}
+	for _, endpoint := range []*cells.Endpoint{run.source, run.target} {
+		err := endpoint.Reads.Use(ctx, func(conn *pgx.Conn) error { return global.WaitUntilCurrent(ctx, conn, tableCount, globalGateTimeout) })
+		if errors.Is(err, global.ErrNotCurrent) {
+			return newWaitReason("cell %s to catch up with the home: %v", endpoint.Name, err), nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+// runAttemptInBarrier calls runAttempt within a global.Barrier, if the cells have global tables.
+func (run *run) runAttemptInBarrier(ctx context.Context, attempt *cutover.Cutover) error {
+	if len(global.ListTables(run.source.Catalog.Schema)) == 0 {
+		return run.runAttempt(ctx, attempt)
+	}
+	openContext, cancel := context.WithTimeout(ctx, cells.HealthTimeout)
+	defer cancel()
+	barrier, err := global.OpenBarrier(openContext, global.Cell{Name: run.source.Name, DSN: run.source.DSN}, global.Cell{Name: run.target.Name, DSN: run.target.DSN})
+	if err == nil {
+		defer barrier.Close()
+		attempt.CheckSealed = func(ctx context.Context) error { return barrier.WaitForTarget(ctx, attempt.Limits.GetDrainTimeout()) }
+		err = run.runAttempt(ctx, attempt)
+	}
+	if errors.Is(err, global.ErrNotCurrent) {
+		return fmt.Errorf("%w: %w", errNotDrained, err)
+	}
+	return err
+}
