@@ -13,7 +13,7 @@ import (
 )
 
 func newTenancyInferCommand() *cobra.Command {
-	var dsn, root, key string
+	var dsn, root, key, globalHome string
 	var sharedTables []string
 	command := &cobra.Command{
 		Use:   "infer --dsn DSN --root TABLE",
@@ -42,7 +42,7 @@ The command changes nothing, and needs no controller.`,
 				return err
 			}
 			defer pg.Close(conn)
-			draft, err := infer.CreateDraft(cmd.Context(), conn, infer.Options{Root: names[0], Key: key, Shared: names[1:]})
+			draft, err := infer.CreateDraft(cmd.Context(), conn, infer.Options{Root: names[0], Key: key, Shared: names[1:], GlobalHome: globalHome})
 			if err != nil {
 				return err
 			}
@@ -62,6 +62,7 @@ The command changes nothing, and needs no controller.`,
 	flags.StringVar(&root, "root", "", "table that has one row for each tenant")
 	flags.StringVar(&key, "key", "", "column of the root table that identifies a tenant (default: its primary key)")
 	flags.StringArrayVar(&sharedTables, "shared", nil, "table whose rows several tenants use (repeatable)")
+	flags.StringVar(&globalHome, "global-home", infer.DefaultGlobalHome, "name of the cell on which the draft's global tables are writable")
 	requireFlags(command, "dsn", "root")
 	return command
 }

@@ -49,11 +49,13 @@ func runManage(t *testing.T, dsn domain.DSN, arguments ...string) {
 }
 
 // startServer returns the URL of an application server that connects to the router.
-func startServer(t *testing.T, c *testcluster.Cluster) string {
+func startServer(t *testing.T, c *testcluster.Cluster, environment ...string) string {
 	ports, err := freeport.Reserve(1)
 	require.NoError(t, err)
 	address, server := freeport.FormatAddress(ports.First), process.NewHandle(filepath.Join(t.TempDir(), "django"))
-	require.NoError(t, server.Start(newManageCommand(context.Background(), c.GetRouterDSN(1), "runserver", "--noreload", address), false))
+	command := newManageCommand(context.Background(), c.GetRouterDSN(1), "runserver", "--noreload", address)
+	command.Env = append(command.Env, environment...)
+	require.NoError(t, server.Start(command, false))
 	t.Cleanup(func() {
 		assert.NoError(t, server.Kill(context.Background()))
 		ports.Release()

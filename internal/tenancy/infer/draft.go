@@ -58,7 +58,7 @@ const draftHeader = `# A draft from "cellshift tenancy infer". Review each GUESS
 # Each UNCLASSIFIED table or sequence, and each UNRESOLVED column, blocks every move until you answer it.
 `
 
-func (inference *inference) buildDraft() *Draft {
+func (inference *inference) buildDraft(globalHome string) *Draft {
 	draft := &Draft{Warnings: inference.listWarnings()}
 	var file strings.Builder
 	file.WriteString(draftHeader)
@@ -68,6 +68,9 @@ func (inference *inference) buildDraft() *Draft {
 	fmt.Fprintf(&file, "version: %s\nroot: {table: %s, key: %s}\n", tenancy.FileVersion, tenancy.FormatScalar(inference.root.Name.String()), tenancy.FormatColumn(inference.rootKey.Name))
 	if column := inference.chooseDefaultColumn(); column != "" {
 		fmt.Fprintf(&file, "default_columns: [%s] # for tables that are added later\n", tenancy.FormatColumn(column))
+	}
+	if slices.ContainsFunc(inference.listNodes(), func(current *node) bool { return current.kind == tenancy.KindGlobal }) {
+		fmt.Fprintf(&file, "global_home: %s # the name of this database in `cellshift cell add`\n", tenancy.FormatScalar(globalHome))
 	}
 	file.WriteString("tables:\n")
 	for _, current := range inference.listNodes() {

@@ -20,7 +20,12 @@ type Options struct {
 	Key string
 	// Shared tables are known to be used by several tenants, so they own no other table.
 	Shared []tenancy.TableName
+	// GlobalHome is the cell that a draft with global tables names as their home. It defaults to DefaultGlobalHome.
+	GlobalHome string
 }
+
+// DefaultGlobalHome is the name of the first cell in the documentation.
+const DefaultGlobalHome = "cell-1"
 
 var (
 	migrationTableNames = strings.Fields(`schema_migrations ar_internal_metadata alembic_version django_migrations
@@ -30,7 +35,7 @@ var (
 )
 
 // CreateDraft drafts a tenancy file from the foreign keys and names in the catalog behind querier.
-// It reads no application data, except for the root table, a sample of each polymorphic type column, and whether a lookup table has rows.
+// It reads no application data, except for the root table, a sample of each polymorphic type column and of each reference to a shared table, and whether a lookup table has rows.
 func CreateDraft(ctx context.Context, querier pg.Querier, options Options) (*Draft, error) {
 	catalog, err := tenancy.LoadUnboundCatalog(ctx, querier)
 	if err != nil {
@@ -61,13 +66,16 @@ func CreateDraft(ctx context.Context, querier pg.Querier, options Options) (*Dra
 	inference.classifyByName()
 	inference.classifyOwned()
 	inference.classifyDependent()
+	if err := inference.classifyGlobal(ctx, querier); err != nil {
+		return nil, err
+	}
 	if err := inference.findEmptyLookupTables(ctx, querier); err != nil {
 		return nil, err
 	}
 	if err := inference.findSequences(ctx, querier); err != nil {
 		return nil, err
 	}
-	return inference.buildDraft(), nil
+	return inference.buildDraft(cmp.Or(options.GlobalHome, DefaultGlobalHome)), nil
 }
 
 // node is a table in the graph of references.

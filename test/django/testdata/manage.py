@@ -8,6 +8,18 @@ from django.conf import settings
 from django.core.management import execute_from_command_line
 
 database_url = urlsplit(os.environ["DATABASE_URL"])
+connection_settings = {
+    "ENGINE": "django.db.backends.postgresql",
+    "HOST": database_url.hostname,
+    "PORT": database_url.port,
+    "NAME": database_url.path[1:],
+    "USER": database_url.username,
+    "PASSWORD": unquote(database_url.password),
+}
+# After a remap, an ID that a request has read before the cutover names another row.
+databases = {"default": {**connection_settings, "ATOMIC_REQUESTS": True}}
+if "GLOBAL_HOME" in os.environ:
+    databases["home"] = {**connection_settings, "NAME": f"{connection_settings['NAME']}@cell:{os.environ['GLOBAL_HOME']}"}
 settings.configure(
     SECRET_KEY="test",
     ALLOWED_HOSTS=["127.0.0.1"],
@@ -21,18 +33,8 @@ settings.configure(
         "django.contrib.sessions.middleware.SessionMiddleware",
         "django.contrib.auth.middleware.AuthenticationMiddleware",
     ],
-    DATABASES={
-        "default": {
-            "ENGINE": "django.db.backends.postgresql",
-            # After a remap, an ID that a request has read before the cutover names another row.
-            "ATOMIC_REQUESTS": True,
-            "HOST": database_url.hostname,
-            "PORT": database_url.port,
-            "NAME": database_url.path[1:],
-            "USER": database_url.username,
-            "PASSWORD": unquote(database_url.password),
-        }
-    },
+    DATABASES=databases,
+    DATABASE_ROUTERS=["tracker.routers.GlobalRouter"] if "home" in databases else [],
     LOGGING={"version": 1, "handlers": {"stderr": {"class": "logging.StreamHandler"}}, "loggers": {"django.request": {"handlers": ["stderr"]}}},
 )
 execute_from_command_line(sys.argv)

@@ -2,15 +2,16 @@ from functools import wraps
 
 from django.conf import settings
 from django.contrib import auth
-from django.db import connection
+from django.contrib.auth.models import User
+from django.db import IntegrityError, connection
 from django.http import HttpResponse, HttpResponseForbidden, JsonResponse
 from django.urls import path
 
-from tracker.models import Membership, Note
+from tracker.models import Membership, Note, Organization
 
 
 class TenantMiddleware:
-    """The only code that is specific to Cellshift."""
+    """With routers.py, the only code that is specific to Cellshift."""
 
     def __init__(self, get_response):
         self.get_response = get_response
@@ -42,6 +43,19 @@ def log_in(request, slug):
     return HttpResponse()
 
 
+def sign_up(request, slug):
+    try:
+        User.objects.create_user(request.POST["username"], password=request.POST["password"])
+    except IntegrityError:
+        return HttpResponse(status=409)
+    return HttpResponse()
+
+
+def join_organization(request, slug):
+    Membership.objects.create(organization=Organization.objects.get(slug=slug), user=User.objects.get(username=request.POST["username"]), is_admin=False)
+    return HttpResponse()
+
+
 @require_membership
 def get_profile(request, membership):
     user = request.user
@@ -70,6 +84,8 @@ def list_notes(request, membership):
 
 urlpatterns = [
     path("<slug>/login", log_in),
+    path("<slug>/sign-up", sign_up),
+    path("<slug>/join", join_organization),
     path("<slug>/profile", get_profile),
     path("<slug>/password", change_password),
     path("<slug>/notes/new", create_note),

@@ -1,0 +1,113 @@
+package infer
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/sliceutil"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// referrerSampleRowCount bounds the rows of each table that are read to find a shared row of several tenants.
+const referrerSampleRowCount = 10000
+
+// classifyGlobal marks each shared table that has a row which several tenants reference.
+func (inference *inference) classifyGlobal(ctx context.Context, querier pg.Querier) error {
+	for _, current := range inference.listNodes() {
+		samples := inference.listReferrerSamples(current)
+		if current.kind != tenancy.KindShared || len(samples) == 0 {
+			continue
+		}
+		var isContended bool
+		err := querier.QueryRow(ctx, "SELECT EXISTS (SELECT FROM ("+strings.Join(samples, " UNION ALL ")+
+			") sample(key_column, key, tenant) GROUP BY key_column, key HAVING count(DISTINCT tenant) > 1)").Scan(&isContended)
+		if err != nil {
+			return fmt.Errorf("look for rows of table %s that several tenants reference: %w", current.Name, err)
+		}
+		if isContended {
+			inference.markGlobal(current)
+		}
+	}
+	return nil
+}
+
+// listReferrerSamples returns, for each reference from a tenant's table to shared, a query for some referenced keys and their tenants.
+func (inference *inference) listReferrerSamples(shared *node) (samples []string) {
+	for _, child := range inference.listNodes() {
+		for _, reference := range child.references {
+			if reference.target != shared.UnboundTable || reference.typeColumn != "" {
+				continue
+			}
+			if tenant := inference.getTenantSQL(child, nil); tenant != "" {
+				samples = append(samples, fmt.Sprintf(`(SELECT %s, %[2]s::text COLLATE "C", %s::text COLLATE "C" FROM %s row_0 WHERE %[2]s IS NOT NULL LIMIT %[5]d)`,
+					pg.QuoteLiteral(reference.key.Name), reference.column.Qualify("row_0"), tenant, child.GetRelation(), referrerSampleRowCount))
+			}
+		}
+	}
+	return samples
+}
+
+// getTenantSQL returns the tenant of the row of current that is called row_N, where N is the length of path, or "" if no plain
+// references lead to the root. It follows only the first that does, so it yields NULL for some rows of an any_of.
+func (inference *inference) getTenantSQL(current *node, path []*node) string {
+	alias, parentAlias := fmt.Sprint("row_", len(path)), fmt.Sprint("row_", len(path)+1)
+	if current.UnboundTable == inference.root && len(current.parents) == 0 {
+		return inference.rootKey.Qualify(alias)
+	}
+	for _, parent := range current.parents {
+		target := inference.nodes[parent.target]
+		if parent.typeColumn != "" || parent.guess != "" && parent.column.Type != parent.key.Type && !(parent.column.IsInteger() && parent.key.IsInteger()) {
+			continue
+		}
+		matches := func(value string) string {
+			return parent.key.Qualify(parentAlias) + " " + parent.key.GetOperator("=") + " " + value
+		}
+		if current.UnboundTable == inference.root {
+			ancestor := func(alias string) string {
+				return inference.rootKey.Qualify(alias) + ", " + parent.column.Qualify(alias)
+			}
+			return fmt.Sprintf("(WITH RECURSIVE ancestor(key, parent) AS (SELECT %s UNION SELECT %s FROM ancestor JOIN %s %s ON %s) SELECT key FROM ancestor WHERE parent IS NULL)",
+				ancestor(alias), ancestor(parentAlias), current.GetRelation(), parentAlias, matches("ancestor.parent"))
+		}
+		if target == current || slices.Contains(path, target) {
+			continue
+		}
+		if tenant := inference.getTenantSQL(target, append(path, current)); tenant != "" {
+			return fmt.Sprintf("(SELECT %s FROM %s %s WHERE %s LIMIT 1)", tenant, target.GetRelation(), parentAlias, matches(parent.column.Qualify(alias)))
+		}
+	}
+	return ""
+}
+
+// markGlobal also marks the tables without a tenant that reference a global one, or that it references.
+func (inference *inference) markGlobal(contended *node) {
+	contended.setKind(tenancy.KindGlobal, "several tenants reference one of its rows, so the application must write it on the cell global_home")
+	for marked := []*node{contended}; len(marked) > 0; marked = marked[1:] {
+		current := marked[0]
+		current.parents = nil
+		for _, other := range inference.listNodes() {
+			isChild, isParent := other.hasReferenceTo(current), current.hasReferenceTo(other)
+			switch {
+			case !isChild && !isParent || other.kind == tenancy.KindGlobal || other.kind == tenancy.KindLocal || other.isInTenantSchema:
+			case inference.reachesRoot(other.UnboundTable, map[*tenancy.UnboundTable]bool{}):
+				other.parents = slices.DeleteFunc(other.parents, func(parent reference) bool { return parent.target == current.UnboundTable })
+				if isParent {
+					current.notes = sliceutil.AppendDistinct(current.notes, "it can have no foreign key to "+other.Name.String())
+				}
+			case isParent:
+				other.setKind(tenancy.KindGlobal, "the global table "+current.Name.String()+" references it")
+				marked = append(marked, other)
+			default:
+				other.setKind(tenancy.KindGlobal, "it holds children of the global table "+current.Name.String())
+				marked = append(marked, other)
+			}
+		}
+	}
+}
+
+func (node *node) hasReferenceTo(other *node) bool {
+	return slices.ContainsFunc(node.references, func(reference reference) bool { return reference.target == other.UnboundTable })
+}
