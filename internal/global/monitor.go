@@ -45,7 +45,7 @@ func MaintainLog(ctx context.Context, querier pg.Querier, retention Retention) e
 // ReadStatus returns nil for a cell without global tables.
 func ReadStatus(ctx context.Context, querier pg.Querier) (*Status, error) {
 	rows, _ := querier.Query(ctx, `SELECT is_home, (SELECT coalesce(max(change_count) - min(change_count), 0) FROM cellshift.global_checkpoint),
-		CASE WHEN is_home THEN '0' ELSE clock_timestamp() - greatest(to_timestamp(pg_sequence_last_value('cellshift.global_cycle_time') / 1e6), created_at, pg_postmaster_start_time()) END,
+		CASE WHEN is_home THEN '0' ELSE clock_timestamp() - greatest(to_timestamp(pg_sequence_last_value('cellshift.global_cycle_time') / 1e6), created_at) END,
 		error FROM cellshift.global_state`) // CollectOneRow reports the error.
 	status, err := pgx.CollectOneRow(rows, pgx.RowToAddrOfStructByPos[Status])
 	if err != nil && !errors.Is(err, pgx.ErrNoRows) {

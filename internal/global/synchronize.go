@@ -75,8 +75,8 @@ func (worker *replicator) synchronize(ctx context.Context) error {
 		return err
 	}
 	_, err = worker.replica.Exec(ctx, `WITH cleared AS (UPDATE cellshift.global_state SET error = '' WHERE error <> '')
-		SELECT setval('cellshift.global_insertion_count', insertion_count), setval('cellshift.global_cycle_time', $1), setval('cellshift.global_cycle', cellshift.get_global_cycle() + 1)
-		FROM cellshift.global_state`, startTime)
+		SELECT setval('cellshift.global_insertion_count', insertion_count), setval('cellshift.global_cycle_time', $1), setval('cellshift.global_cycle', cellshift.get_global_cycle() + 1),
+			set_config('synchronous_commit', 'off', true) FROM cellshift.global_state`, startTime)
 	return err
 }
 

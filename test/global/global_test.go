@@ -112,15 +112,10 @@ func TestPromisesHoldAcrossMovesAndFailovers(t *testing.T) {
 
 func TestCutoverWaitsForTheTargetsReplica(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t)
+	c := startCluster(t, testcluster.WithArguments(local.RoleController, "--cutover-timeout", "10s"))
 	c.RegisterCells(globalFile)
 	c.MustRun("move", "start", "1", "--to", "cell-2", "--cutover", "manual")
 	c.WaitForPhase("1", cellshiftv1.Phase_PHASE_READY)
-
-	t.Log("a deletion cascades through two levels of the import")
-	pgtest.Exec(t, c.GetAppDSN(1), "DELETE FROM users WHERE id = 2")
-	waitForGlobalTables(c, 2)
-	requireValidForeignKeys(t, c.GetAppDSN(2))
 
 	c.ArmFailpoint("mover-1", "cutover/before-freeze", "stop")
 	cutover := c.NewCommand(t.Context(), "move", "cutover", "1")
@@ -141,12 +136,13 @@ func TestCutoverWaitsForTheTargetsReplica(t *testing.T) {
 	require.NoError(t, cutover.Wait())
 	require.Equal(t, "second", pgtest.QueryValue[string](t, c.GetTenantDSN(1, "1"), "SELECT hash FROM credentials"))
 
-	t.Log("and through the old copy on the home")
-	pgtest.Exec(t, c.GetAppDSN(1), "DELETE FROM users WHERE id = 3")
-	waitForGlobalTables(c, 2)
-	c.MustRun("move", "purge", "1")
-	for number := 1; number <= 2; number++ {
-		requireValidForeignKeys(t, c.GetAppDSN(number))
-		require.Equal(t, 1, pgtest.QueryValue[int](t, c.GetAppDSN(number), "SELECT count(*) FROM tasks"), fmt.Sprint("cell ", number))
+	t.Log("a deletion cascades through two levels of the old copy, on the home and then on the replica")
+	for index, command := range []string{"revert", "purge"} {
+		pgtest.Exec(t, c.GetAppDSN(1), fmt.Sprint("DELETE FROM users WHERE id = ", 2+index))
+		waitForGlobalTables(c, 2)
+		requireValidForeignKeys(t, c.GetAppDSN(1))
+		requireValidForeignKeys(t, c.GetAppDSN(2))
+		c.MustRun("move", command, "1")
 	}
+	require.Equal(t, 2, pgtest.QueryValue[int](t, c.GetAppDSN(1), "SELECT count(*) FROM tasks"))
 }

@@ -41,11 +41,13 @@ var statements = map[history.GlobalKind]string{
 
 // traffic uses a few recent users, on the home and in tenants 1 and 2, all through a router.
 type traffic struct {
-	cluster           *testcluster.Cluster
-	start             time.Time
-	cancel            context.CancelFunc
-	clients           sync.WaitGroup
-	latestKey         atomic.Int32
+	cluster   *testcluster.Cluster
+	start     time.Time
+	cancel    context.CancelFunc
+	clients   sync.WaitGroup
+	latestKey atomic.Int32
+	// insertions is read-locked by each insertion of latestKey. A deletion first advances that key, so no deleted key is inserted again.
+	insertions        sync.RWMutex
 	mutex             sync.Mutex
 	operations        []history.GlobalOperation
 	referenceCounts   [3]atomic.Int64
@@ -82,8 +84,14 @@ func (traffic *traffic) runClient(ctx context.Context, index int) {
 		switch {
 		case index == 0 && time.Since(deletionTime) > deletionInterval:
 			kinds, deletionTime = []history.GlobalKind{history.GlobalReference, history.GlobalDelete, history.GlobalReference}, time.Now()
+			traffic.insertions.Lock()
+			traffic.latestKey.Add(1)
+			traffic.insertions.Unlock()
 		case random.IntN(4) == 0:
-			kinds, key = []history.GlobalKind{history.GlobalInsert, history.GlobalReference, history.GlobalTenantRead}, history.GlobalKey(traffic.latestKey.Add(random.Int32N(2)))
+			traffic.insertions.RLock()
+			kinds, key = []history.GlobalKind{history.GlobalReference, history.GlobalTenantRead}, history.GlobalKey(traffic.latestKey.Add(random.Int32N(2)))
+			traffic.runOperation(context.WithoutCancel(ctx), conns, history.GlobalOperation{Kind: history.GlobalInsert, Key: key})
+			traffic.insertions.RUnlock()
 		}
 		for _, kind := range kinds {
 			operation := history.GlobalOperation{Kind: kind, Key: key}

@@ -139,8 +139,8 @@ DECLARE
     start_time timestamptz := clock_timestamp();
     start_cycle bigint;
 BEGIN
-    IF current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN
-        RAISE EXCEPTION 'wait_for_global_tables needs READ COMMITTED: call it before the transaction' USING ERRCODE = 'feature_not_supported';
+    IF pg_is_in_recovery() OR current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN
+        RAISE EXCEPTION 'wait_for_global_tables needs a primary and READ COMMITTED: call it before the transaction' USING ERRCODE = 'feature_not_supported';
     ELSIF EXISTS (SELECT FROM cellshift.global_state WHERE NOT is_home) THEN
         start_cycle := cellshift.get_global_cycle();
         WHILE NOT cellshift.poll_global_cycle(start_cycle, start_time) LOOP END LOOP;

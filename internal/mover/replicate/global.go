@@ -23,7 +23,14 @@ func (run *run) checkGlobalTables(ctx context.Context) (*waitReason, error) {
 		return nil, nil
 	}
 	for _, endpoint := range []*cells.Endpoint{run.source, run.target} {
-		err := endpoint.Reads.Use(ctx, func(conn *pgx.Conn) error { return global.WaitUntilCurrent(ctx, conn, tableCount, globalGateTimeout) })
+		err := endpoint.Reads.Use(ctx, func(conn *pgx.Conn) error {
+			timeout := globalGateTimeout
+			// A slow gate delays its next evaluation.
+			if status, err := global.ReadStatus(ctx, conn); err == nil && status != nil && (status.Error != "" || status.Lag > timeout) {
+				timeout = 0
+			}
+			return global.WaitUntilCurrent(ctx, conn, tableCount, timeout)
+		})
 		if errors.Is(err, global.ErrNotCurrent) {
 			return newWaitReason("cell %s to catch up with the home: %v", endpoint.Name, err), nil
 		} else if err != nil {

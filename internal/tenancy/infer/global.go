@@ -59,7 +59,7 @@ func (inference *inference) getTenantSQL(current *node, path []*node) string {
 	}
 	for _, parent := range current.parents {
 		target := inference.nodes[parent.target]
-		if parent.typeColumn != "" || parent.guess != "" && parent.column.Type != parent.key.Type && !(parent.column.IsInteger() && parent.key.IsInteger()) {
+		if parent.typeColumn != "" || parent.guess != "" && parent.column.Type != parent.key.Type && (!parent.column.IsInteger() || !parent.key.IsInteger()) {
 			continue
 		}
 		matches := func(value string) string {

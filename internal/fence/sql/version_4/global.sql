@@ -56,8 +56,9 @@ CREATE TABLE IF NOT EXISTS cellshift.global_modification (
     PRIMARY KEY (relation, transaction_id)
 );
 
--- Replica: registers that every snapshot can read, and that write no WAL. They describe the latest synchronization:
+-- Replica: registers that every snapshot can read. They describe the latest synchronization:
 -- its number, its start in microseconds since the epoch, and global_state.insertion_count after it.
-CREATE UNLOGGED SEQUENCE IF NOT EXISTS cellshift.global_cycle MINVALUE 0;
-CREATE UNLOGGED SEQUENCE IF NOT EXISTS cellshift.global_cycle_time MINVALUE 0;
-CREATE UNLOGGED SEQUENCE IF NOT EXISTS cellshift.global_insertion_count MINVALUE 0;
+-- They are logged because an unlogged sequence can be unreadable on a promoted standby.
+CREATE SEQUENCE IF NOT EXISTS cellshift.global_cycle MINVALUE 0;
+CREATE SEQUENCE IF NOT EXISTS cellshift.global_cycle_time MINVALUE 0;
+CREATE SEQUENCE IF NOT EXISTS cellshift.global_insertion_count MINVALUE 0;
