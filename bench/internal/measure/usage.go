@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -23,6 +25,13 @@ const (
 	ticksPerSecond = 100 // USER_HZ, the unit of /proc/stat.
 )
 
+const sampleSQL = `
+	SELECT sum(count), json_object_agg(activity, count), pg_read_file('/proc/stat', 0, 256)
+	FROM (
+		SELECT coalesce(CASE WHEN state = 'active' THEN wait_event_type || ':' || wait_event END, state, 'starting') AS activity, count(*)
+		FROM pg_stat_activity WHERE backend_type = 'client backend' GROUP BY 1
+	) activities`
+
 // MonitoredCell describes a cell for StartMonitor.
 type MonitoredCell struct {
 	// DSN names a superuser, who can read the server's /proc/stat.
@@ -35,6 +44,7 @@ type MonitoredCell struct {
 type usageSample struct {
 	time                                                  time.Duration
 	cpuSeconds, machineSeconds, idleSeconds, stealSeconds float64
+	backendCounts                                         map[string]int // By wait event, or by state for a backend that has none or is idle.
 	connectionCount                                       int
 }
 
@@ -86,7 +96,7 @@ func (monitor *Monitor) Stop() {
 	monitor.running.Wait()
 }
 
-// AddFigures adds each cell's usage during the moves and during its control.
+// AddFigures adds each cell's usage during the moves and during its control, and logs what its backends did then.
 func (monitor *Monitor) AddFigures(figures Figures, experiment *Experiment) {
 	for cell, samples := range monitor.samples {
 		addUsage(figures, cellNames[cell]+"_", samples, experiment.Moving)
@@ -96,7 +106,7 @@ func (monitor *Monitor) AddFigures(figures Figures, experiment *Experiment) {
 
 // addUsage adds the means and the worst values of the intervals between samples that end in period.
 func addUsage(figures Figures, prefix string, samples []usageSample, period Period) {
-	firstIndex := -1
+	firstIndex, sampleCount, backendCounts := -1, 0, map[string]int{}
 	for index := 1; index < len(samples); index++ {
 		if !period.Contains(samples[index].time) {
 			continue
@@ -104,12 +114,28 @@ func addUsage(figures Figures, prefix string, samples []usageSample, period Peri
 		if firstIndex < 0 {
 			firstIndex = index - 1
 		}
+		sampleCount++
+		for activity, count := range samples[index].backendCounts {
+			backendCounts[activity] += count
+		}
 		mean, latest := getUsage(samples[firstIndex], samples[index]), getUsage(samples[index-1], samples[index])
 		figures[prefix+"cpu_cores"], figures[prefix+"machine_idle_percent"], figures[prefix+"steal_percent"] = mean.cores, mean.idlePercent, mean.stealPercent
 		for name, value := range map[string]float64{"cpu_cores_max": latest.cores, "steal_percent_max": latest.stealPercent, "connections_max": float64(samples[index].connectionCount)} {
 			figures[prefix+name] = max(figures[prefix+name], value)
 		}
 	}
+	logActivities(strings.TrimSuffix(prefix, "_"), backendCounts, sampleCount)
+}
+
+// logActivities logs the mean number of backends in each of the most frequent activities.
+func logActivities(periodName string, backendCounts map[string]int, sampleCount int) {
+	const maxActivityCount = 6
+	activities := slices.SortedFunc(maps.Keys(backendCounts), func(a, b string) int { return backendCounts[b] - backendCounts[a] })
+	var means []string
+	for _, activity := range activities[:min(len(activities), maxActivityCount)] {
+		means = append(means, fmt.Sprintf("%s %.1f", activity, float64(backendCounts[activity])/float64(sampleCount)))
+	}
+	slog.Info("mean backends", "of", periodName, "activities", strings.Join(means, ", "))
 }
 
 // WriteCSV writes a row for each cell and second. Second 0 is origin.
@@ -143,7 +169,7 @@ func (sampler *sampler) appendSample(ctx context.Context, samples *[]usageSample
 	}
 	var sample usageSample
 	var stat string
-	err = sampler.conn.QueryRow(ctx, "SELECT count(*), pg_read_file('/proc/stat', 0, 256) FROM pg_stat_activity WHERE backend_type = 'client backend'").Scan(&sample.connectionCount, &stat)
+	err = sampler.conn.QueryRow(ctx, sampleSQL).Scan(&sample.connectionCount, &sample.backendCounts, &stat)
 	if err := errors.Join(err, sample.parseStat(stat)); err != nil {
 		return err
 	}

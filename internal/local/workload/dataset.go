@@ -15,7 +15,7 @@ import (
 // The approximate size of a seeded row on disk, with its index entries.
 const (
 	BytesPerRow                = 470
-	BytesPerRowWithForeignKeys = 530 // With Options.ForeignKeys and Options.UUIDKeys, in 400 tables.
+	BytesPerRowWithForeignKeys = 510 // With Options.ForeignKeys and Options.UUIDKeys, in 400 tables.
 )
 
 // Options describes a dataset.
