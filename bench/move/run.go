@@ -123,6 +123,7 @@ func (run *run) measureScenario(ctx context.Context) error {
 	}
 	scenarioErr := run.runScenario(ctx)
 	run.experiment.Moving.End = run.traffic.Log.GetTime()
+	run.figures["scenario_seconds"] = run.experiment.Moving.GetDuration().Seconds()
 	monitor.Stop()
 	monitor.AddFigures(run.figures, run.experiment)
 	if err := errors.Join(run.traffic.Stop(), run.method.addFigures(ctx), run.saveUsage(monitor), run.analyzeHistory(), run.saveTimeline(), scenarioErr); err != nil {
@@ -140,11 +141,10 @@ func (run *run) runScenario(ctx context.Context) error {
 		return err
 	}
 	slog.Info("running the scenario")
-	if err := scenarios[run.config.Scenario].measure(ctx, run); err != nil {
-		return err
+	if err = scenarios[run.config.Scenario].measure(ctx, run); err == nil {
+		run.experiment.Finish(ctx, run.config.Interval)
 	}
-	run.experiment.Finish(ctx, run.config.Interval)
-	return run.addCellUsage(ctx, cellUsage)
+	return errors.Join(err, run.addCellUsage(context.WithoutCancel(ctx), cellUsage))
 }
 
 // getLoad gives each group of clients at least one writer and one reader on every router.
