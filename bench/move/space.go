@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math"
 	"slices"
 	"syscall"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/procfs"
+	"golang.org/x/time/rate"
 
 	"github.com/cellshift/cellshift/bench/internal/measure"
 	"github.com/cellshift/cellshift/internal/pg"
@@ -23,13 +25,14 @@ const minAvailableBytes = 500 * humanize.MByte
 type spaceWatcher struct {
 	cancel                             context.CancelFunc
 	done                               chan error
+	memoryLog                          rate.Sometimes
 	minMemoryBytes, minFileSystemBytes uint64
 }
 
 // watchSpace returns a context that ends when space runs out. It ignores empty elements of directories.
 func watchSpace(ctx context.Context, directories ...string) (context.Context, *spaceWatcher) {
 	directories = slices.DeleteFunc(directories, func(directory string) bool { return directory == "" })
-	watcher := &spaceWatcher{done: make(chan error, 1), minMemoryBytes: math.MaxUint64, minFileSystemBytes: math.MaxUint64}
+	watcher := &spaceWatcher{done: make(chan error, 1), memoryLog: rate.Sometimes{Interval: 3 * progressInterval}, minMemoryBytes: math.MaxUint64, minFileSystemBytes: math.MaxUint64}
 	ctx, watcher.cancel = context.WithCancel(ctx)
 	go func() {
 		defer watcher.cancel()
@@ -58,6 +61,7 @@ func (watcher *spaceWatcher) checkSpace(directories []string) error {
 	if err := errors.Join(openErr, readErr); err != nil {
 		return fmt.Errorf("read the available memory: %w", err)
 	}
+	watcher.memoryLog.Do(func() { slog.Info("memory", "available", humanize.Bytes(*memory.MemAvailableBytes)) })
 	watcher.minMemoryBytes = min(watcher.minMemoryBytes, *memory.MemAvailableBytes)
 	if watcher.minMemoryBytes < minAvailableBytes {
 		return fmt.Errorf("the machine has only %s of available memory", humanize.Bytes(watcher.minMemoryBytes))

@@ -20,9 +20,10 @@ import (
 )
 
 const (
-	sampleInterval = time.Second
-	sampleTimeout  = 5 * time.Second
-	ticksPerSecond = 100 // USER_HZ, the unit of /proc/stat.
+	sampleInterval    = time.Second
+	samplesPerLogLine = 10
+	sampleTimeout     = 5 * time.Second
+	ticksPerSecond    = 100 // USER_HZ, the unit of /proc/stat.
 )
 
 const sampleSQL = `
@@ -83,6 +84,8 @@ func StartMonitor(ctx context.Context, log *history.Log, cells [2]MonitoredCell)
 			for pg.Sleep(ctx, sampleInterval) == nil {
 				if err := sampler.appendSample(ctx, &monitor.samples[index]); err != nil && ctx.Err() == nil {
 					slog.Warn("skipping a sample of a cell's usage", "cell", cellNames[index], "error", err)
+				} else if samples := monitor.samples[index]; len(samples)%samplesPerLogLine == 0 {
+					logUsage(cellNames[index], samples[len(samples)-samplesPerLogLine:])
 				}
 			}
 		})
@@ -96,7 +99,7 @@ func (monitor *Monitor) Stop() {
 	monitor.running.Wait()
 }
 
-// AddFigures adds each cell's usage during the moves and during its control, and logs what its backends did then.
+// AddFigures adds each cell's usage during the moves and during its control.
 func (monitor *Monitor) AddFigures(figures Figures, experiment *Experiment) {
 	for cell, samples := range monitor.samples {
 		addUsage(figures, cellNames[cell]+"_", samples, experiment.Moving)
@@ -106,7 +109,7 @@ func (monitor *Monitor) AddFigures(figures Figures, experiment *Experiment) {
 
 // addUsage adds the means and the worst values of the intervals between samples that end in period.
 func addUsage(figures Figures, prefix string, samples []usageSample, period Period) {
-	firstIndex, sampleCount, backendCounts := -1, 0, map[string]int{}
+	firstIndex := -1
 	for index := 1; index < len(samples); index++ {
 		if !period.Contains(samples[index].time) {
 			continue
@@ -114,28 +117,30 @@ func addUsage(figures Figures, prefix string, samples []usageSample, period Peri
 		if firstIndex < 0 {
 			firstIndex = index - 1
 		}
-		sampleCount++
-		for activity, count := range samples[index].backendCounts {
-			backendCounts[activity] += count
-		}
 		mean, latest := getUsage(samples[firstIndex], samples[index]), getUsage(samples[index-1], samples[index])
 		figures[prefix+"cpu_cores"], figures[prefix+"machine_idle_percent"], figures[prefix+"steal_percent"] = mean.cores, mean.idlePercent, mean.stealPercent
 		for name, value := range map[string]float64{"cpu_cores_max": latest.cores, "steal_percent_max": latest.stealPercent, "connections_max": float64(samples[index].connectionCount)} {
 			figures[prefix+name] = max(figures[prefix+name], value)
 		}
 	}
-	logActivities(strings.TrimSuffix(prefix, "_"), backendCounts, sampleCount)
 }
 
-// logActivities logs the mean number of backends in each of the most frequent activities.
-func logActivities(periodName string, backendCounts map[string]int, sampleCount int) {
-	const maxActivityCount = 6
+// logUsage logs the usage between the first and the last of samples, and the mean number of backends in the most frequent activities.
+func logUsage(cellName string, samples []usageSample) {
+	const maxActivityCount = 5
+	backendCounts := map[string]int{}
+	for _, sample := range samples {
+		for activity, count := range sample.backendCounts {
+			backendCounts[activity] += count
+		}
+	}
 	activities := slices.SortedFunc(maps.Keys(backendCounts), func(a, b string) int { return backendCounts[b] - backendCounts[a] })
 	var means []string
 	for _, activity := range activities[:min(len(activities), maxActivityCount)] {
-		means = append(means, fmt.Sprintf("%s %.1f", activity, float64(backendCounts[activity])/float64(sampleCount)))
+		means = append(means, fmt.Sprintf("%s %.0f", activity, float64(backendCounts[activity])/float64(len(samples))))
 	}
-	slog.Info("mean backends", "of", periodName, "activities", strings.Join(means, ", "))
+	usage := getUsage(samples[0], samples[len(samples)-1])
+	slog.Info("usage", "cell", cellName, "cores", FormatFigure(usage.cores), "machine_idle_percent", int(usage.idlePercent), "backends", strings.Join(means, ", "))
 }
 
 // WriteCSV writes a row for each cell and second. Second 0 is origin.
