@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strings"
 
 	"go.yaml.in/yaml/v3"
 	"golang.org/x/text/encoding/unicode"
@@ -20,6 +19,8 @@ var (
 	unresolvedCommentPattern = regexp.MustCompile(`^\s*# - (\{from: .*, to: TABLE\}) # UNRESOLVED: `)
 	guessCommentPattern      = regexp.MustCompile(`^\s*(.*): reference # GUESSED: it references only lookup tables`)
 )
+
+var lineBreakPattern = regexp.MustCompile(`\r\n?|\n`)
 
 // OpenQuestion is a part of the tenancy file without which a move could give a wrong result.
 type OpenQuestion struct {
@@ -49,7 +50,7 @@ func (parser *parser) parseUnresolvedKey(line int, values fields) {
 // parseDraftComments ignores a comment that it cannot parse, so that every stored file stays valid.
 func (parser *parser) parseDraftComments(file []byte) {
 	text, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), file) // decodeDocument has validated the encoding.
-	for index, line := range strings.Split(string(text), "\n") {
+	for index, line := range lineBreakPattern.Split(string(text), -1) {
 		var entry struct{ From, Column string }
 		if match := unresolvedCommentPattern.FindStringSubmatch(line); match != nil && yaml.Unmarshal([]byte(match[1]), &entry) == nil {
 			table, _ := ParseTableName(entry.From)

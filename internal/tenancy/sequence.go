@@ -161,7 +161,7 @@ const maxListedSequences = 10
 
 // ListOpenQuestions describes those of names, which are on cell, that have no entry.
 func (rules SequenceRules) ListOpenQuestions(cell domain.CellName, names []TableName) (questions []OpenQuestion) {
-	const remedy = "add each to the tenancy file, as in `sequences: {NAME: KIND}`, and run `cellshift tenancy apply`. KIND is `key` if the values must be unique across cells, " +
+	const remedy = "add a line `NAME: KIND` for each under `sequences` in the tenancy file, and run `cellshift tenancy apply`. KIND is `key` if the values must be unique across cells, " +
 		"`tenant` if it is one tenant's own (NAME then has " + TenantPlaceholder + " in place of the tenant key), or `local` if no moved row depends on it"
 	names = slices.DeleteFunc(slices.Clone(names), func(name TableName) bool { return rules.GetKind(name) != SequenceUnclassified })
 	for _, name := range names[:min(len(names), maxListedSequences)] {

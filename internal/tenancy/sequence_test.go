@@ -72,7 +72,7 @@ references:
 `
 	fromWindows, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(draft, "\n", "\r\n"))
 	require.NoError(t, err)
-	for _, file := range []string{draft, fromWindows} {
+	for _, file := range []string{draft, fromWindows, strings.ReplaceAll(draft, "\n", "\r")} {
 		require.Equal(t, []string{
 			`line 7 of the tenancy file leaves column "priorityId" of table public.issue unresolved`,
 			"line 8 of the tenancy file leaves column subject_id of table public.issue unresolved",

@@ -50,7 +50,7 @@ func TestStandaloneSequencesFollowTheirRules(t *testing.T) {
 	require.EqualValues(t, 3, drawValue(1, "ticket_number_2"))
 	require.EqualValues(t, 1, drawValue(2, "ticket_number_4"))
 	require.Contains(t, applyTenancy(c, draft+`allowed_differences: ["sequence *"]`).Stdout, "sequence public.ticket_number_1 on cell cell-1")
-	require.Contains(t, requireRefusal(t, c, "move", "start", "1", "--to", "cell-2", "--wait"), "sequences: {NAME: KIND}")
+	require.Contains(t, requireRefusal(t, c, "move", "start", "1", "--to", "cell-2", "--wait"), "`NAME: KIND`")
 
 	t.Log("a key jumps as announced")
 	file := regexp.MustCompile(`# (.*: (key|tenant)) # UNCLASSIFIED.*`).ReplaceAllString(draft, "$1")
