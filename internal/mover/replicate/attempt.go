@@ -150,8 +150,13 @@ func (loop *roundLoop) attemptCutover(ctx context.Context, lockTimeout time.Dura
 	if ledger.IsIncomplete(err) {
 		run.backlog.RereadSpool()
 	}
+	precedesSeal := errors.Is(err, fence.ErrFreezeTimeout) || errors.Is(err, errNotDrained)
 	// A transfer that the attempt has abandoned can still commit. After the next round, it would restore old rows.
-	return fence.EndImportTransactions(ctx, run.target.Control, run.Lease)
+	if err := fence.EndImportTransactions(ctx, run.target.Control, run.Lease); err != nil || precedesSeal {
+		return err
+	}
+	// While the source was sealed, writes below absent parents were not logged for the tenant.
+	return run.waitForUnloggedWriters(ctx)
 }
 
 // isAttemptRepeatable reports whether the run can continue after an attempt that has failed with err.

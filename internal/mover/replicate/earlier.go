@@ -19,7 +19,7 @@ func (run *run) waitForEarlierTransactions(ctx context.Context, hasRetainedRows 
 		err = fence.RecordEarlierImportTransactions(ctx, target.Control, run.Lease, getTriggerVersion(target))
 	}
 	if err == nil {
-		err = fence.WaitForWriters(ctx, source.Control, run.Lease, source.Catalog.Schema, run.newEarlierReport(source))
+		err = run.waitForUnloggedWriters(ctx)
 	}
 	if err == nil && hasRetainedRows {
 		err = fence.WaitForTenantReaders(ctx, target.Control, run.Lease, target.NewOldReaderReport(run.Status.SetWaitingFor))
@@ -31,6 +31,10 @@ func (run *run) waitForEarlierTransactions(ctx context.Context, hasRetainedRows 
 		return err
 	}
 	return fence.OutdateSnapshots(ctx, target.Control, run.Lease.Tenant)
+}
+
+func (run *run) waitForUnloggedWriters(ctx context.Context) error {
+	return fence.WaitForWriters(ctx, run.source.Control, run.Lease, run.source.Catalog.Schema, run.newEarlierReport(run.source))
 }
 
 // endAllEdges precedes a new ledger, which counts as the end of every edge: nothing proves that the log has those that ended before it.
