@@ -2,6 +2,7 @@ package fence
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -62,30 +63,21 @@ func OutdateSnapshots(ctx context.Context, conn *pgx.Conn, tenant domain.TenantK
 	return wrapError("outdate snapshots", tenant, executeSQL(ctx, conn, "SET LOCAL synchronous_commit = off;"+formatCall("count_move", tenant)))
 }
 
-// ReleasedKey identifies a row of cellshift.released_key, and is decoded from that row's JSON form.
-type ReleasedKey struct {
-	Hash   int64  `json:"key_hash"`
-	Digest *int64 `json:"key_digest"`
-}
-
-// WaitForReleasedKeys returns when no open transaction can have seen the deleted parents that had keys.
-func WaitForReleasedKeys(ctx context.Context, conn *pgx.Conn, keys []ReleasedKey) error {
-	hashes, digests := make([]int64, len(keys)), make([]*int64, len(keys))
-	for index, key := range keys {
-		hashes[index], digests[index] = key.Hash, key.Digest
+// DrainReleasedKeys deletes the keys that neighbours have released so far, once no transaction can add a child below them unnoticed.
+// It waits for the writers of child tables, and outdates the other snapshots.
+func DrainReleasedKeys(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey, schema *tenancy.Schema) error {
+	var horizon *string
+	err := pruneReleasedKeys(ctx, conn)
+	if err == nil {
+		err = conn.QueryRow(ctx, "SELECT max(horizon)::text FROM cellshift.released_key").Scan(&horizon)
 	}
-	err := pollUntil(ctx, func() (isFree bool, err error) {
-		err = pruneReleasedKeys(ctx, conn)
-		if err == nil {
-			err = conn.QueryRow(ctx, `SELECT NOT EXISTS (SELECT FROM cellshift.released_key JOIN unnest($1::bigint[], $2::bigint[]) AS awaited(hash, digest)
-				ON key_hash = hash AND key_digest IS NOT DISTINCT FROM digest)`, hashes, digests).Scan(&isFree)
-		}
-		return isFree, err
-	})
-	if err != nil {
-		return fmt.Errorf("wait for the transactions that have seen a deleted parent: %w", err)
+	if err == nil {
+		err = errors.Join(OutdateSnapshots(ctx, conn, tenant), WaitForChildWriters(ctx, conn, schema, nil))
 	}
-	return nil
+	if err == nil { // The lock is that of prune_released_keys.
+		_, err = conn.Exec(ctx, "DELETE FROM cellshift.released_key WHERE (SELECT pg_advisory_xact_lock(hashtextextended('released keys', 4))) IS NOT NULL AND horizon <= $1::text::xid8", horizon)
+	}
+	return wrapError("wait for the transactions that have seen a deleted parent", tenant, err)
 }
 
 // pruneReleasedKeys must not run in a transaction that has written.

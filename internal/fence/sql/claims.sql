@@ -6,7 +6,7 @@
 --   inserts a parent          locks the key, and reads the claims    waits for the holders of that lock
 --     or, beside a mover      probes the exclusion constraint        waits for it at that constraint
 --   names an absent parent    checks again at commit, under a lock   searches for such rows under that lock
---   deletes a parent          records the key in released_key        waits for all who have seen the parent
+--   deletes a parent          records the key in released_key        waits for the writers of child tables
 --
 -- A key is identified by its hash together with its digest. PostgreSQL's hash follows the type's equality,
 -- but is equal for many different keys: 1 and 2^32 as bigint or microseconds, 7 and -7 as numeric.

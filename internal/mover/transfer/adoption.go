@@ -1,9 +1,8 @@
 package transfer
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -34,13 +33,9 @@ func newClaims() claims { return claims{keyArrays{}, keyArrays{}} }
 
 func (claimed claims) isEmpty() bool { return len(claimed.owned)+len(claimed.skipped) == 0 }
 
-// releasedKeysError means that a neighbour has just deleted parents with keys that a transfer claims.
+// errReleasedKeys means that a neighbour has just deleted parents with keys that a transfer claims.
 // An open transaction that has seen one of them can still add a child.
-type releasedKeysError struct{ keys []fence.ReleasedKey }
-
-func (err *releasedKeysError) Error() string {
-	return fmt.Sprintf("%d parent keys were in use on the target until recently", len(err.keys))
-}
+var errReleasedKeys = errors.New("a parent key was in use on the target until recently")
 
 // addKeys adds the text of an array of column's values. It ignores nil.
 func (claimed claims) addKeys(parent *Table, column tenancy.Column, array []byte) {
@@ -94,13 +89,12 @@ func (applier *Applier) getAdoptionScript(ctx context.Context, source, target *p
 		adoptedSQL := child.Target.getFromSQL(fmt.Sprintf("%s AND %s %s ANY ((%s)::%s[]) AND %s", link.GetCondition(Alias), link.GetParentValue(Alias),
 			link.ParentColumn.GetOperator("="), keysSQL, link.ParentColumn.GetBaseType(), link.GetAdoptedPredicate(Alias, child.Target.Tenant)))
 		// One snapshot serves both parts, since a key is pruned as soon as its last child has committed.
-		checks.addStatement(fmt.Sprintf(`SELECT * FROM (SELECT count(*), (SELECT json_agg(r) FROM unnest(%s) k(key) JOIN cellshift.released_key r ON %s
-			WHERE EXISTS (SELECT FROM cellshift.released_key)) %s) found(adopted_count, released_keys) WHERE adopted_count > 0 OR released_keys IS NOT NULL`,
+		checks.addStatement(fmt.Sprintf(`SELECT * FROM (SELECT count(*), (SELECT count(*) FROM unnest(%s) k(key) JOIN cellshift.released_key r ON %s
+			WHERE EXISTS (SELECT FROM cellshift.released_key)) %s) found(adopted_count, released_count) WHERE adopted_count > 0 OR released_count > 0`,
 			keysSQL, fence.GetReleasedPredicate(link, "r", "k.key"), adoptedSQL),
 			func(row [][]byte) error {
-				if releasedKeys := row[1]; releasedKeys != nil {
-					var released releasedKeysError
-					return cmp.Or(json.Unmarshal(releasedKeys, &released.keys), error(&released))
+				if releasedCount := string(row[1]); releasedCount != "0" {
+					return errReleasedKeys
 				}
 				return child.requireOwnedRows(ctx, source, target, transfer.snapshot, link, adoptedSQL)
 			})

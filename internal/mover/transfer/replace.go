@@ -143,11 +143,12 @@ func (applier *Applier) runTransfer(ctx context.Context, transfer transfer) erro
 		if IsDataError(err) {
 			return applier.findRefusedRow(ctx, transfer, err)
 		}
-		released, isReleased := errors.AsType[*releasedKeysError](err)
-		if !isReleased {
+		if !errors.Is(err, errReleasedKeys) {
 			return err
 		}
-		if err := applier.Target.Use(ctx, func(conn *pgx.Conn) error { return fence.WaitForReleasedKeys(ctx, conn, released.keys) }); err != nil {
+		if err := applier.Target.Use(ctx, func(conn *pgx.Conn) error {
+			return fence.DrainReleasedKeys(ctx, conn, applier.Lease.Tenant, applier.Catalog.targetSchema)
+		}); err != nil {
 			return err
 		}
 	}

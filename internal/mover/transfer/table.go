@@ -55,15 +55,16 @@ type Catalog struct {
 	// Owned has parents before their children.
 	Owned []*Table
 
-	byOID  map[uint32]*Table
-	shared []*Table
+	targetSchema *tenancy.Schema
+	byOID        map[uint32]*Table
+	shared       []*Table
 	// references has every foreign key from a moved table to a shared table.
 	references []*reference
 }
 
 // NewCatalog pairs the tables of two schemas in which tenancy.CompareSchemas finds no difference.
 func NewCatalog(source, target *tenancy.Schema, tenant domain.TenantKey) *Catalog {
-	catalog := &Catalog{byOID: map[uint32]*Table{}}
+	catalog := &Catalog{targetSchema: target, byOID: map[uint32]*Table{}}
 	for _, sourceTable := range source.Tables {
 		if sourceTable.Kind != tenancy.KindLocal {
 			catalog.byOID[sourceTable.OID] = newTable(Side{Table: sourceTable, Tenant: tenant}, Side{Table: target.GetTable(sourceTable.Name), Tenant: tenant})
