@@ -49,6 +49,26 @@ func TestNeighboursKeyStaysPendingUntilTheTenantInsertsIt(t *testing.T) {
 	f.requireRows(target, "SELECT * FROM reactions", "(1,1)", "(2,1)")
 }
 
+// No key that changes is the tenant's on either cell. Board 1 falls back to the tenant, and board 2 leaves it.
+func TestRowsFollowANeighboursParentThatTheyFallBackFrom(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, application{
+		schema:     `CREATE TABLE boards (id bigint PRIMARY KEY, project_id bigint, organization_id bigint, title text); CREATE INDEX ON boards (project_id)`,
+		rules:      "  boards: {any_of: [{parent: {column: project_id, table: projects}}, {column: organization_id}]}\n",
+		sourceRows: "INSERT INTO projects VALUES (4, 2, 'd'), (6, 2, 'e'); INSERT INTO boards VALUES (1, 4, 1, 'old'), (2, 5, 1, 'old')",
+	})
+	f.startReadyMove()
+	f.execSQL(source, "UPDATE projects SET id = 5 WHERE id = 6")
+	f.waitForCondition(target, "NOT EXISTS (SELECT FROM boards)")
+	writer := f.openSession(source, "BEGIN; UPDATE boards SET title = 'new' WHERE id = 1")
+	f.execSQL(source, "DELETE FROM projects WHERE id = 4")
+	f.requestCutover()
+	f.waitForReason(fmt.Sprintf("pid %d ", writer.PgConn().PID()))
+	f.execInSession(writer, "COMMIT")
+	f.waitForCutover()
+	f.requireRows(target, "SELECT * FROM boards", "(1,4,1,new)")
+}
+
 // A neighbour always has an open write of a descendant table, so each of the tenant's reparentings blocks the cutover.
 func TestCutoverCommitsWhileTheTenantKeepsReparenting(t *testing.T) {
 	t.Parallel()

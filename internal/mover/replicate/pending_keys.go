@@ -24,6 +24,8 @@ type pendingKey struct {
 	waitingSince time.Time
 	// isListed is true once an applied round has listed the subtree.
 	isListed bool
+	// hasFallenBack is true if the key counts as the tenant's on the source, because its descendants have fallen back to the tenant.
+	hasFallenBack bool
 }
 
 // pendingKeys belongs to the round loop.
@@ -68,7 +70,7 @@ func (pending pendingKeys) plan(changes changelog.Set, owned transfer.OwnedKeys,
 		isWaiting := key.wait == nil || len(key.wait.Remaining) > 0
 		isOwned, isPresent := owned.Source[change]
 		// The first listing does not wait: the round's other changes can delete the target's path to the descendants, and verification needs them.
-		if (isOwned || owned.Target[change]) && (!isWaiting || !key.isListed || isFinal) {
+		if (isOwned || owned.Target[change] || owned.Fallbacks.Contains(change)) && (!isWaiting || !key.isListed || isFinal) {
 			plan.listed = append(plan.listed, change)
 			plan.hasTransfers = plan.hasTransfers || isPresent && isOwned != owned.Target[change]
 			key.isListed = key.isListed || !isFinal
@@ -79,7 +81,7 @@ func (pending pendingKeys) plan(changes changelog.Set, owned transfer.OwnedKeys,
 			delete(pending, change)
 		}
 		// A key that is the tenant's only on the target is not after this round.
-		if isWaiting && isOwned {
+		if isWaiting && (isOwned || key.hasFallenBack) {
 			plan.waiting = append(plan.waiting, key)
 			plan.isIncomplete = plan.isIncomplete || key.wait == nil || findBlocker(key) != nil
 		}
@@ -90,6 +92,9 @@ func (pending pendingKeys) plan(changes changelog.Set, owned transfer.OwnedKeys,
 // planSubtrees begins the waits of the batch's new keys. A final round does so only if it needs one of them.
 func (loop *roundLoop) planSubtrees(ctx context.Context, batch *changelog.Batch, deferred changelog.Set, isFinal bool) (subtreePlan, error) {
 	owned, err := loop.applier.FindOwnedKeys(ctx, batch.Snapshot, batch.Changes)
+	if err == nil {
+		err = loop.findFallenBackKeys(ctx, batch.Snapshot, owned.Fallbacks)
+	}
 	if err != nil {
 		return subtreePlan{}, err
 	}
@@ -105,6 +110,24 @@ func (loop *roundLoop) planSubtrees(ctx context.Context, batch *changelog.Batch,
 		loop.edgeHolds.lastBlockedAt = time.Now()
 	}
 	return plan, nil
+}
+
+// findFallenBackKeys decides once, and together, for the new keys among fallbacks. A row that falls back later does so by another ended edge.
+func (loop *roundLoop) findFallenBackKeys(ctx context.Context, snapshot *pg.Snapshot, fallbacks changelog.Set) error {
+	newKeys := slices.DeleteFunc(slices.Collect(maps.Keys(fallbacks)), func(change changelog.Change) bool { return loop.pending[change] != nil })
+	descendants, err := loop.listDescendants(ctx, snapshot, nil, newKeys)
+	if err != nil {
+		return err
+	}
+	rows, _ := loop.groupKeys(descendants)
+	hasOwnedRow, err := transfer.HasOwnedRow(ctx, snapshot, rows)
+	if err != nil {
+		return err
+	}
+	for _, change := range newKeys {
+		loop.pending[change] = &pendingKey{hasFallenBack: hasOwnedRow || len(descendants) >= maxExpandedChanges}
+	}
+	return nil
 }
 
 func (loop *roundLoop) beginWaits(ctx context.Context) error {

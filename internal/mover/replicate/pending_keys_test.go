@@ -28,6 +28,8 @@ func TestPlanOfAnEndedEdge(t *testing.T) {
 		"new key of a neighbour":          {expected: outcome{false, true, false, true}},
 		"neighbour's key waits":           {key: pendingKey{wait: open}, isFinal: true, expected: outcome{false, true, false, true}},
 		"neighbour's key arrives":         {key: pendingKey{wait: open}, owned: onSource, expected: outcome{true, true, true, true}},
+		"neighbour's key with fallbacks":  {owned: transfer.OwnedKeys{Fallbacks: edges}, expected: outcome{true, true, false, true}},
+		"descendants have fallen back":    {key: pendingKey{wait: open, hasFallenBack: true}, owned: transfer.OwnedKeys{Fallbacks: edges}, expected: outcome{true, true, true, true}},
 		"listed key waits":                {key: pendingKey{wait: open, isListed: true}, owned: onSource, expected: outcome{false, true, true, true}},
 		"only a held writer is left":      {key: pendingKey{wait: held, isListed: true}, owned: onSource, isFinal: true, expected: outcome{true, true, false, true}},
 		"wait has ended":                  {key: pendingKey{wait: ended, isListed: true}, owned: onSource, expected: outcome{true, false, false, false}},

@@ -129,7 +129,7 @@ func (loop *roundLoop) applyBatch(ctx context.Context, result *round, isFinal bo
 	var descendants changelog.Set
 	var listing errgroup.Group
 	listing.Go(func() (err error) {
-		descendants, err = run.listDescendants(ctx, batch, result.subtrees.listed)
+		descendants, err = run.listDescendants(ctx, batch.Snapshot, batch.Changes, result.subtrees.listed)
 		return err
 	})
 	// The children of an inserted parent are usually in the batch, so a final round does not wait for their listing.

@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -15,7 +16,11 @@ import (
 type KeyOwnership map[changelog.Change]bool
 
 // OwnedKeys has the ownership on both cells. On the target, a recorded key whose row is absent is the tenant's.
-type OwnedKeys struct{ Source, Target KeyOwnership }
+type OwnedKeys struct {
+	Source, Target KeyOwnership
+	// Fallbacks has the other keys whose descendants can be the tenant's on either cell, through a later any_of alternative.
+	Fallbacks changelog.Set
+}
 
 // FindOwnedKeys looks up the keys of the ended edges among changes, on the source under snapshot. It uses one query per parent column and cell.
 func (applier *Applier) FindOwnedKeys(ctx context.Context, snapshot *pg.Snapshot, changes changelog.Set) (OwnedKeys, error) {
@@ -26,7 +31,7 @@ func (applier *Applier) FindOwnedKeys(ctx context.Context, snapshot *pg.Snapshot
 			edges[link] = append(edges[link], change)
 		}
 	}
-	owned, queries := OwnedKeys{Source: KeyOwnership{}, Target: KeyOwnership{}}, newLookups()
+	owned, queries := OwnedKeys{Source: KeyOwnership{}, Target: KeyOwnership{}, Fallbacks: changelog.Set{}}, newLookups()
 	for link, linkEdges := range edges {
 		parent, column := applier.Catalog.GetTable(link.Parent.OID), link.ParentColumn
 		keys := make([]changelog.Key, len(linkEdges))
@@ -55,5 +60,23 @@ func (applier *Applier) FindOwnedKeys(ctx context.Context, snapshot *pg.Snapshot
 	if err := applier.runLookups(ctx, snapshot, queries); err != nil {
 		return OwnedKeys{}, fmt.Errorf("look up the keys of ended edges: %w", err)
 	}
+	for link, linkEdges := range edges {
+		if link.Parent.HasFallbackDescendants() {
+			for _, edge := range slices.DeleteFunc(linkEdges, func(edge changelog.Change) bool { return owned.Source[edge] }) {
+				owned.Fallbacks.Add(edge)
+			}
+		}
+	}
 	return owned, nil
+}
+
+// HasOwnedRow reports whether one of keys is the tenant's on the source, under snapshot.
+func HasOwnedRow(ctx context.Context, snapshot *pg.Snapshot, keys map[*Table][]changelog.Key) (hasRow bool, err error) {
+	for table, tableKeys := range keys {
+		err = snapshot.GetConn().QueryRow(ctx, "SELECT EXISTS (SELECT "+table.Source.getOwnedKeysSQL(tableKeys)+")", pgx.QueryExecModeExec).Scan(&hasRow)
+		if hasRow || err != nil {
+			break
+		}
+	}
+	return hasRow, err
 }
