@@ -138,6 +138,13 @@ func TestRowThatFallsBackFromAnAbsentParentIsLockedAndLogged(t *testing.T) {
 	f.requireLogged("COMMIT", "r 1 label 3")
 }
 
+// The cascade's trigger finds no project, and attributes the label to tenant 2.
+func TestDeletionEndsTheEdgeOfACascadedRowThatFallsBack(t *testing.T) {
+	t.Parallel()
+	f := newExportingFixture(t, fallbackTable+"ALTER TABLE label ADD FOREIGN KEY (project_id) REFERENCES project ON DELETE CASCADE; INSERT INTO label VALUES (1, 11, 2)", fallbackRule)
+	f.requireLogged("DELETE FROM project WHERE id = 11", "r 1 project 11", "t 1 project id 11")
+}
+
 func TestWriteOfAnOrphanThatTheTenantHasAdoptedIsRefusedAfterTheSeal(t *testing.T) {
 	t.Parallel()
 	f := newExportingFixture(t, "INSERT INTO attachment VALUES (3000, 300), (3001, 300), (4000, 400)", "")

@@ -144,7 +144,9 @@ DECLARE
     new_tenants text[];
 BEGIN
     IF old_links <> '{}' AND cellshift.has_fenced_rows() THEN
-        FOUND := cellshift.log_ended_edges(root, ARRAY[old_owner, new_owner], is_reparented, link_columns, link_enforced, old_links, new_links) IS NULL;
+        -- A child that can fall back is attributed to another tenant even while a foreign key's action removes it.
+        FOUND := cellshift.log_ended_edges(root, ARRAY[old_owner, new_owner], is_reparented, link_columns,
+            CASE WHEN has_fallback_descendants THEN array_replace(link_enforced, true, false) ELSE link_enforced END, old_links, new_links) IS NULL;
     END IF;
 
     IF old_owner IS NOT NULL THEN
