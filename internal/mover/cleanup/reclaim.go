@@ -86,7 +86,7 @@ func vacuumTable(ctx context.Context, dsn domain.DSN, tableName string, hasLockW
 		}
 	})
 	// The server ends the vacuum when the connection closes. The cost limit is five times autovacuum's default.
-	if _, err := conn.Exec(ctx, "SET client_connection_check_interval = '100ms'; SET vacuum_cost_delay = '2ms'; SET vacuum_cost_limit = 1000"); err != nil {
+	if _, err := conn.Exec(ctx, "SET client_connection_check_interval = '100ms'; SET vacuum_cost_delay = '2ms'; SET vacuum_cost_limit = 1000; SET backend_flush_after = '256kB'"); err != nil {
 		return err
 	}
 	_, err = conn.Exec(ctx, "VACUUM (PARALLEL 0) "+tableName)

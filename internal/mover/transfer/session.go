@@ -34,8 +34,9 @@ func CanUseOrigins(ctx context.Context, querier pg.Querier) (isAllowed bool, err
 
 // SetUpReadSession prepares a connection for the statements that this package generates.
 func SetUpReadSession(ctx context.Context, conn *pgx.Conn) error {
-	// The streams are the unit of parallelism, so that the throttle controls all of it.
-	_, err := conn.Exec(ctx, `SET max_parallel_workers_per_gather = 0; SET work_mem = '32MB'`)
+	// The streams are the unit of parallelism, so that the throttle controls all of it. Without backend_flush_after, the kernel
+	// writes the session's dirty pages in one burst, behind which every commit waits. Reads dirty pages too, with hint bits.
+	_, err := conn.Exec(ctx, `SET max_parallel_workers_per_gather = 0; SET work_mem = '32MB'; SET backend_flush_after = '256kB'`)
 	return err
 }
 
