@@ -40,7 +40,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Requests on router {{ $labels.instance }} have been waiting for pooled connections for 5 minutes.
-          description: Look for long transactions and pinned sessions, or raise --pool-size.
+          description: Look for long transactions and pinned sessions, or raise --pool-size, or the cell's max_connections if the router's share is below its demand.
 
   - name: cellshift-moves
     rules:
