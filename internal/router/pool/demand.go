@@ -8,9 +8,14 @@ import (
 
 const (
 	// demandWindow is how long a peak counts at least. It counts for at most twice as long.
-	demandWindow = 5 * time.Second
-	// longUseDuration is the time with one client after which a backend counts as unavailable to the others.
-	longUseDuration = 50 * time.Millisecond
+	demandWindow = 15 * time.Second
+	// toleratedWaitTime is the sum of short waits per maintenanceInterval that raises no demand. A connection
+	// that moves to another router is a new backend, whose cold caches cost more than those waits.
+	toleratedWaitTime = 50 * time.Millisecond
+	// longUseDuration is the time with one client after which a backend counts as unavailable to
+	// a request that has waited for waitCheckInterval. After pinnedUseDuration, it counts without one.
+	longUseDuration   = 50 * time.Millisecond
+	pinnedUseDuration = 5 * time.Second
 )
 
 // peak is the largest value of the current and the previous window.
@@ -20,9 +25,11 @@ func (p *peak) recordValue(value int) { p.current = max(p.current, value) }
 func (p *peak) getValue() int         { return max(p.current, p.previous) }
 func (p *peak) startWindow()          { p.current, p.previous = 0, p.current }
 
-// recordDemand counts the requests that hold or wait for a backend, and extraCount expected ones.
-func (p *Pool) recordDemand(extraCount int) {
-	p.demand.recordValue(p.activeCount + p.waiterCount + extraCount)
+// recordWait counts the waiters as demand once their waits add up.
+func (p *Pool) recordWait(waiter *Waiter) {
+	if p.waitTime += time.Since(waiter.startTime); p.waitTime >= toleratedWaitTime {
+		p.demand.recordValue(p.activeCount + p.waiterCount)
+	}
 }
 
 // getShareFor returns the least share at which canAdmit lets one tenant hold backendCount backends.
@@ -40,13 +47,17 @@ func (p *Pool) measureDemand(now time.Time) (demand, minimumDemand int) {
 		p.demand.startWindow()
 		p.longUse.startWindow()
 	}
-	longCount := 0
+	p.demand.recordValue(max(p.activeCount, min(p.waiterCount, 1)))
+	longCount, threshold := 0, pinnedUseDuration
+	if p.getLongestWait(false) >= waitCheckInterval {
+		p.demand.recordValue(p.activeCount + p.waiterCount)
+		threshold = longUseDuration
+	}
 	for backend := range p.backends {
-		if backend.share != nil && now.Sub(backend.activatedAt) >= longUseDuration {
+		if backend.share != nil && now.Sub(backend.activatedAt) >= threshold {
 			longCount++
 		}
 	}
-	p.recordDemand(0)
 	p.longUse.recordValue(longCount)
 	return p.getShareFor(p.demand.getValue()), p.getShareFor(min(p.longUse.getValue()+1, p.demand.getValue()))
 }

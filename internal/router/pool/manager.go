@@ -84,7 +84,7 @@ func (m *Manager) GetGroup(address *routes.Cell, user *auth.User) *Group {
 func (m *Manager) Run(coordinator cellshiftv1connect.RouteServiceClient, name string) {
 	var maintenance sync.WaitGroup
 	maintenance.Go(m.runMaintenance)
-	returnShares := m.shares.renewShares(m.ctx, coordinator, name)
+	returnShares := m.shares.renewShares(m.ctx, coordinator, name, m.routes.IsCurrent)
 	maintenance.Wait()
 	returnShares()
 }

@@ -51,7 +51,9 @@ type Pool struct {
 	// waitingShares are served in rotation.
 	waitingShares []*tenantShare
 	waiterCount   int
-	// demand counts concurrent requests, and longUse the backends that one client has held for longUseDuration.
+	// waitTime is the sum of the waits that have ended since the last closeIdle.
+	waitTime time.Duration
+	// demand counts concurrent requests, and longUse the backends that one client holds for long.
 	demand, longUse peak
 	windowStart     time.Time
 	// generation increases when the defaults of a new session change.
@@ -121,7 +123,6 @@ func (p *Pool) takeIdle(request Request) (*Backend, *Waiter) {
 	share := p.getShare(request.Tenant)
 	if p.canAdmit(share) {
 		if backend := p.assignBackend(request, share); backend != nil {
-			p.recordDemand(0)
 			return backend, nil
 		}
 	}
@@ -348,7 +349,7 @@ func (p *Pool) closeIdle(timeout time.Duration) int {
 	}
 	// Warm sets minimumSize again while a tenant still moves here.
 	warmCount := p.minimumSize
-	p.minimumSize = 0
+	p.minimumSize, p.waitTime = 0, 0
 	for _, backend := range slices.Concat(p.unleased, p.leased) {
 		age := time.Since(backend.releasedAt)
 		isExpired := timeout == 0 || age >= timeout && len(p.backends) > warmCount

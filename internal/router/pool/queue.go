@@ -51,6 +51,7 @@ func (p *Pool) activateBackend(backend *Backend, share *tenantShare) {
 	backend.share, backend.activatedAt = share, time.Now()
 	share.activeCount++
 	p.activeCount++
+	p.demand.recordValue(p.activeCount)
 }
 
 // deactivateBackend also undoes the grant of a lease whose hand-over has not succeeded.
@@ -66,7 +67,6 @@ func (p *Pool) deactivateBackend(backend *Backend) {
 func (p *Pool) addWaiter(request Request, share *tenantShare) *Waiter {
 	waiter := &Waiter{Done: make(chan struct{}), request: request, startTime: time.Now(), share: share}
 	p.waiterCount++
-	p.recordDemand(0)
 	if len(share.waiters) == 0 {
 		p.waitingShares = append(p.waitingShares, share)
 	}
@@ -102,6 +102,7 @@ func (p *Pool) removeWaiter(waiter *Waiter) {
 		p.waitingShares = slices.Delete(p.waitingShares, index, index+1)
 	}
 	p.waiterCount--
+	p.recordWait(waiter)
 	close(waiter.Done)
 }
 

@@ -29,6 +29,8 @@ const (
 	finalRenewalTimeout   = 200 * time.Millisecond
 	// shareTimeout is the time without an answer after which a router without a share uses a default.
 	shareTimeout = 2 * time.Second
+	// unlistedTimeout is the time with current routes and no first answer that shows an endpoint list without the coordinator.
+	unlistedTimeout = 10 * time.Second
 	// initialShare is that default if the controllers have never assigned a share on the cell. Otherwise it is 1.
 	initialShare = 4
 	// unlimitedShare applies while the controllers refuse to assign shares.
@@ -41,7 +43,7 @@ const (
 var (
 	shareGauge  = newCellGauge("connection_share", "Connections that the router may hold on each server of a cell.")
 	openGauge   = newCellGauge("cell_connections", "Connections to the server of a cell on which the router has the most.")
-	demandGauge = newCellGauge("connection_demand", "The share at which no request of the last 5 to 10 s would have waited.")
+	demandGauge = newCellGauge("connection_demand", "The share that the requests of the last 15 to 30 s have needed.")
 )
 
 func newCellGauge(name, help string) *prometheus.GaugeVec {
@@ -69,11 +71,14 @@ type shareClient struct {
 	// isUnlimited means that the last answer was a refusal to take part.
 	isUnlimited bool
 	answerTime  time.Time
+	// routerCount is zero until the first answer.
 	routerCount int
+	// routesCurrentSince is the last call at which the routes were not current.
+	routesCurrentSince time.Time
 }
 
 func newShareClient() *shareClient {
-	return &shareClient{requests: make(chan struct{}, 1), hosts: map[hostKey]*host{}, grants: map[domain.CellName]grant{}}
+	return &shareClient{routesCurrentSince: time.Now(), requests: make(chan struct{}, 1), hosts: map[hostKey]*host{}, grants: map[domain.CellName]grant{}}
 }
 
 func (c *shareClient) getHost(key hostKey) *host {
@@ -137,17 +142,20 @@ func (c *shareClient) listReports() map[string]*cellshiftv1.ConnectionReport {
 }
 
 // applyAnswer returns true if a share has fallen, which the router should confirm at once.
-func (c *shareClient) applyAnswer(response *cellshiftv1.RenewSharesResponse, err error) (hasDecreased bool) {
+func (c *shareClient) applyAnswer(response *cellshiftv1.RenewSharesResponse, err error, areRoutesCurrent bool) (hasDecreased bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if !areRoutesCurrent {
+		c.routesCurrentSince = time.Now()
+	}
 	switch code := connect.CodeOf(err); {
 	case err == nil:
-		c.isUnlimited, c.answerTime, c.routerCount = false, time.Now(), int(response.GetRouterCount())
+		c.isUnlimited, c.answerTime, c.routerCount = false, time.Now(), max(int(response.GetRouterCount()), 1)
 		for cell, share := range response.GetShares() {
 			hasDecreased = hasDecreased || int(share) < c.grants[domain.CellName(cell)].share
 			c.grants[domain.CellName(cell)] = grant{share: int(share), answerTime: c.answerTime}
 		}
-	case code == connect.CodeUnimplemented || code == connect.CodePermissionDenied:
+	case code == connect.CodeUnimplemented || code == connect.CodePermissionDenied || c.routerCount == 0 && time.Since(c.routesCurrentSince) > unlistedTimeout:
 		if !c.isUnlimited {
 			slog.Warn("the controllers assign no connections to this router, so only --pool-size limits them", "error", err)
 		}
@@ -171,7 +179,7 @@ func (c *shareClient) removeCells(isRemoved func(domain.CellName) bool) {
 }
 
 // renewShares calls the coordinator until ctx ends. It returns the function that gives the shares up.
-func (c *shareClient) renewShares(ctx context.Context, coordinator cellshiftv1connect.RouteServiceClient, name string) (returnShares func()) {
+func (c *shareClient) renewShares(ctx context.Context, coordinator cellshiftv1connect.RouteServiceClient, name string, areRoutesCurrent func() bool) (returnShares func()) {
 	id, sequence := rand.Text()[:12], uint64(0)
 	call := func(ctx context.Context, timeout time.Duration, request *cellshiftv1.RenewSharesRequest) (*cellshiftv1.RenewSharesResponse, error) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -184,7 +192,7 @@ func (c *shareClient) renewShares(ctx context.Context, coordinator cellshiftv1co
 		reports := c.listReports()
 		recordMetrics(reports)
 		response, err := call(ctx, renewalTimeout, &cellshiftv1.RenewSharesRequest{Cells: reports})
-		hasDecreased, isConnected := c.applyAnswer(response, err), c.isConnected()
+		hasDecreased, isConnected := c.applyAnswer(response, err, areRoutesCurrent()), c.isConnected()
 		if !isConnected && !hasFailed && ctx.Err() == nil {
 			slog.Warn("the coordinator does not answer, so the router keeps its last shares of the cells' connections", "error", err)
 		}

@@ -25,7 +25,7 @@ func (p *Pool) Warm(workload Workload, warmed map[*Backend]uint64) {
 	p.mutex.Lock()
 	count := min(workload.BackendCount, p.limits.TenantSize)
 	p.minimumSize = max(p.minimumSize, count+len(p.leased))
-	p.recordDemand(count)
+	p.demand.recordValue(count)
 	p.host.reclaimBackends()
 	p.startDials()
 	p.mutex.Unlock()
