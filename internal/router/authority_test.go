@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -32,6 +33,8 @@ type fakeAuthority struct {
 	requestCounts      map[string]int
 	// getShare answers RenewShares. If it is nil, the router's connections have no budget.
 	getShare func(*cellshiftv1.ConnectionReport) int32
+	// codeVersion is that of every cell in those answers, unless it is 0.
+	codeVersion atomic.Int64
 }
 
 func newFakeAuthority(t testing.TB, cells []*cellshiftv1.CellAddress) *fakeAuthority {

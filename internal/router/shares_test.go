@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/internal/local/postgres"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router"
@@ -27,9 +29,12 @@ func (a *fakeAuthority) RenewShares(ctx context.Context, request *cellshiftv1.Re
 	if a.getShare == nil {
 		return a.UnimplementedRouteServiceHandler.RenewShares(ctx, request)
 	}
-	response := &cellshiftv1.RenewSharesResponse{Shares: map[string]int32{}}
+	response := &cellshiftv1.RenewSharesResponse{Shares: map[string]int32{}, CodeVersions: map[string]*cellshiftv1.CodeVersion{}}
 	for _, cell := range a.cells {
 		response.Shares[cell.GetName()] = a.getShare(request.GetCells()[cell.GetName()])
+		if hash := a.codeVersion.Load(); hash != 0 {
+			response.CodeVersions[cell.GetName()] = &cellshiftv1.CodeVersion{Hash: hash}
+		}
 	}
 	return response, nil
 }
@@ -138,4 +143,26 @@ func TestTargetIsPreparedWithinItsShare(t *testing.T) {
 		f.requireCell(1, conn)
 	}
 	f.waitUntil(1, routerBackendsSQL+" <= 2")
+}
+
+func TestCatalogIsReadWhenTheCodeVersionChanges(t *testing.T) {
+	f := newFixture(t)
+	admin := pgtest.Connect(t, f.cells[0].AdminDSN)
+	publishVersion := func() {
+		version, err := pg.ReadCodeVersion(f.ctx, admin)
+		require.NoError(t, err)
+		require.NotEqual(t, f.authority.codeVersion.Swap(version), version)
+	}
+	publishVersion()
+	f.restartWithShares(newFixedShare(2))
+	conn := f.connectClient("app@1")
+	for _, value := range []string{"5MB", "6MB"} {
+		f.executeSQL(admin, fmt.Sprintf("ALTER ROLE app IN DATABASE %s SET work_mem = '%s'", pg.QuoteIdentifier(f.cells[0].Name), value))
+		publishVersion()
+		for start := time.Now(); f.queryText(conn, "SELECT current_setting('work_mem')") != value; time.Sleep(10 * time.Millisecond) {
+			require.Less(t, time.Since(start), 20*time.Second, "the periodic refresh takes 30 s")
+		}
+	}
+	f.executeSQL(admin, "CREATE FUNCTION added() RETURNS int LANGUAGE sql RETURN 1")
+	publishVersion()
 }

@@ -1006,7 +1006,7 @@ type ConnectionReport struct {
 	Share int32 `protobuf:"varint,1,opt,name=share,proto3" json:"share,omitempty"`
 	// Includes the connections that are being opened.
 	OpenCount int32 `protobuf:"varint,2,opt,name=open_count,json=openCount,proto3" json:"open_count,omitempty"`
-	// The share at which no recent request would have waited.
+	// The share that recent requests have needed.
 	Demand int32 `protobuf:"varint,3,opt,name=demand,proto3" json:"demand,omitempty"`
 	// The part of demand that cannot be multiplexed: the connections of long transactions and pinned sessions, and one per role.
 	MinimumDemand int32 `protobuf:"varint,4,opt,name=minimum_demand,json=minimumDemand,proto3" json:"minimum_demand,omitempty"`
@@ -1165,8 +1165,10 @@ func (x *RenewSharesRequest) GetIsFinal() bool {
 type RenewSharesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The most connections to each server of a cell, by cell. The share of an absent cell is unchanged.
-	Shares        map[string]int32 `protobuf:"bytes,1,rep,name=shares,proto3" json:"shares,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	RouterCount   int32            `protobuf:"varint,2,opt,name=router_count,json=routerCount,proto3" json:"router_count,omitempty"`
+	Shares      map[string]int32 `protobuf:"bytes,1,rep,name=shares,proto3" json:"shares,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	RouterCount int32            `protobuf:"varint,2,opt,name=router_count,json=routerCount,proto3" json:"router_count,omitempty"`
+	// By cell.
+	CodeVersions  map[string]*CodeVersion `protobuf:"bytes,3,rep,name=code_versions,json=codeVersions,proto3" json:"code_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1215,6 +1217,67 @@ func (x *RenewSharesResponse) GetRouterCount() int32 {
 	return 0
 }
 
+func (x *RenewSharesResponse) GetCodeVersions() map[string]*CodeVersion {
+	if x != nil {
+		return x.CodeVersions
+	}
+	return nil
+}
+
+// CodeVersion changes with a cell's functions, views, policies and session defaults. A router reads those only when it does.
+type CodeVersion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Hash  int64                  `protobuf:"fixed64,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	// The time since the sample began.
+	AgeMs         int64 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CodeVersion) Reset() {
+	*x = CodeVersion{}
+	mi := &file_cellshift_v1_route_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CodeVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CodeVersion) ProtoMessage() {}
+
+func (x *CodeVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_route_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CodeVersion.ProtoReflect.Descriptor instead.
+func (*CodeVersion) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *CodeVersion) GetHash() int64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+func (x *CodeVersion) GetAgeMs() int64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 // CellConnections says who holds the connections of a cell's primary.
 type CellConnections struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1239,7 +1302,7 @@ type CellConnections struct {
 
 func (x *CellConnections) Reset() {
 	*x = CellConnections{}
-	mi := &file_cellshift_v1_route_proto_msgTypes[19]
+	mi := &file_cellshift_v1_route_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1314,7 @@ func (x *CellConnections) String() string {
 func (*CellConnections) ProtoMessage() {}
 
 func (x *CellConnections) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_route_proto_msgTypes[19]
+	mi := &file_cellshift_v1_route_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1327,7 @@ func (x *CellConnections) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellConnections.ProtoReflect.Descriptor instead.
 func (*CellConnections) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{19}
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CellConnections) GetLimit() int32 {
@@ -1421,13 +1484,20 @@ const file_cellshift_v1_route_proto_rawDesc = "" +
 	"\n" +
 	"CellsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x124\n" +
-	"\x05value\x18\x02 \x01(\v2\x1e.cellshift.v1.ConnectionReportR\x05value:\x028\x01\"\xba\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1e.cellshift.v1.ConnectionReportR\x05value:\x028\x01\"\xf0\x02\n" +
 	"\x13RenewSharesResponse\x12E\n" +
 	"\x06shares\x18\x01 \x03(\v2-.cellshift.v1.RenewSharesResponse.SharesEntryR\x06shares\x12!\n" +
-	"\frouter_count\x18\x02 \x01(\x05R\vrouterCount\x1a9\n" +
+	"\frouter_count\x18\x02 \x01(\x05R\vrouterCount\x12X\n" +
+	"\rcode_versions\x18\x03 \x03(\v23.cellshift.v1.RenewSharesResponse.CodeVersionsEntryR\fcodeVersions\x1a9\n" +
 	"\vSharesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"\xc2\x02\n" +
+	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\x1aZ\n" +
+	"\x11CodeVersionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.cellshift.v1.CodeVersionR\x05value:\x028\x01\"8\n" +
+	"\vCodeVersion\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\x10R\x04hash\x12\x15\n" +
+	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\"\xc2\x02\n" +
 	"\x0fCellConnections\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\x05R\x05limit\x12\x16\n" +
 	"\x06budget\x18\x02 \x01(\x05R\x06budget\x12#\n" +
@@ -1458,7 +1528,7 @@ func file_cellshift_v1_route_proto_rawDescGZIP() []byte {
 	return file_cellshift_v1_route_proto_rawDescData
 }
 
-var file_cellshift_v1_route_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_cellshift_v1_route_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_cellshift_v1_route_proto_goTypes = []any{
 	(*Route)(nil),                 // 0: cellshift.v1.Route
 	(*CacheWarming)(nil),          // 1: cellshift.v1.CacheWarming
@@ -1479,9 +1549,11 @@ var file_cellshift_v1_route_proto_goTypes = []any{
 	(*ConnectionReport)(nil),      // 16: cellshift.v1.ConnectionReport
 	(*RenewSharesRequest)(nil),    // 17: cellshift.v1.RenewSharesRequest
 	(*RenewSharesResponse)(nil),   // 18: cellshift.v1.RenewSharesResponse
-	(*CellConnections)(nil),       // 19: cellshift.v1.CellConnections
-	nil,                           // 20: cellshift.v1.RenewSharesRequest.CellsEntry
-	nil,                           // 21: cellshift.v1.RenewSharesResponse.SharesEntry
+	(*CodeVersion)(nil),           // 19: cellshift.v1.CodeVersion
+	(*CellConnections)(nil),       // 20: cellshift.v1.CellConnections
+	nil,                           // 21: cellshift.v1.RenewSharesRequest.CellsEntry
+	nil,                           // 22: cellshift.v1.RenewSharesResponse.SharesEntry
+	nil,                           // 23: cellshift.v1.RenewSharesResponse.CodeVersionsEntry
 }
 var file_cellshift_v1_route_proto_depIdxs = []int32{
 	2,  // 0: cellshift.v1.Route.long_transaction_hold:type_name -> cellshift.v1.LongTransactionHold
@@ -1496,24 +1568,26 @@ var file_cellshift_v1_route_proto_depIdxs = []int32{
 	12, // 9: cellshift.v1.CellLatency.observed:type_name -> cellshift.v1.RequestLatency
 	12, // 10: cellshift.v1.CellLatency.baseline:type_name -> cellshift.v1.RequestLatency
 	13, // 11: cellshift.v1.ReportLatencyRequest.cells:type_name -> cellshift.v1.CellLatency
-	20, // 12: cellshift.v1.RenewSharesRequest.cells:type_name -> cellshift.v1.RenewSharesRequest.CellsEntry
-	21, // 13: cellshift.v1.RenewSharesResponse.shares:type_name -> cellshift.v1.RenewSharesResponse.SharesEntry
-	16, // 14: cellshift.v1.RenewSharesRequest.CellsEntry.value:type_name -> cellshift.v1.ConnectionReport
-	4,  // 15: cellshift.v1.RouteService.GetRoute:input_type -> cellshift.v1.GetRouteRequest
-	6,  // 16: cellshift.v1.RouteService.WatchRoutes:input_type -> cellshift.v1.WatchRoutesRequest
-	9,  // 17: cellshift.v1.RouteService.ReportLogins:input_type -> cellshift.v1.ReportLoginsRequest
-	14, // 18: cellshift.v1.RouteService.ReportLatency:input_type -> cellshift.v1.ReportLatencyRequest
-	17, // 19: cellshift.v1.RouteService.RenewShares:input_type -> cellshift.v1.RenewSharesRequest
-	5,  // 20: cellshift.v1.RouteService.GetRoute:output_type -> cellshift.v1.GetRouteResponse
-	7,  // 21: cellshift.v1.RouteService.WatchRoutes:output_type -> cellshift.v1.WatchRoutesResponse
-	10, // 22: cellshift.v1.RouteService.ReportLogins:output_type -> cellshift.v1.ReportLoginsResponse
-	15, // 23: cellshift.v1.RouteService.ReportLatency:output_type -> cellshift.v1.ReportLatencyResponse
-	18, // 24: cellshift.v1.RouteService.RenewShares:output_type -> cellshift.v1.RenewSharesResponse
-	20, // [20:25] is the sub-list for method output_type
-	15, // [15:20] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	21, // 12: cellshift.v1.RenewSharesRequest.cells:type_name -> cellshift.v1.RenewSharesRequest.CellsEntry
+	22, // 13: cellshift.v1.RenewSharesResponse.shares:type_name -> cellshift.v1.RenewSharesResponse.SharesEntry
+	23, // 14: cellshift.v1.RenewSharesResponse.code_versions:type_name -> cellshift.v1.RenewSharesResponse.CodeVersionsEntry
+	16, // 15: cellshift.v1.RenewSharesRequest.CellsEntry.value:type_name -> cellshift.v1.ConnectionReport
+	19, // 16: cellshift.v1.RenewSharesResponse.CodeVersionsEntry.value:type_name -> cellshift.v1.CodeVersion
+	4,  // 17: cellshift.v1.RouteService.GetRoute:input_type -> cellshift.v1.GetRouteRequest
+	6,  // 18: cellshift.v1.RouteService.WatchRoutes:input_type -> cellshift.v1.WatchRoutesRequest
+	9,  // 19: cellshift.v1.RouteService.ReportLogins:input_type -> cellshift.v1.ReportLoginsRequest
+	14, // 20: cellshift.v1.RouteService.ReportLatency:input_type -> cellshift.v1.ReportLatencyRequest
+	17, // 21: cellshift.v1.RouteService.RenewShares:input_type -> cellshift.v1.RenewSharesRequest
+	5,  // 22: cellshift.v1.RouteService.GetRoute:output_type -> cellshift.v1.GetRouteResponse
+	7,  // 23: cellshift.v1.RouteService.WatchRoutes:output_type -> cellshift.v1.WatchRoutesResponse
+	10, // 24: cellshift.v1.RouteService.ReportLogins:output_type -> cellshift.v1.ReportLoginsResponse
+	15, // 25: cellshift.v1.RouteService.ReportLatency:output_type -> cellshift.v1.ReportLatencyResponse
+	18, // 26: cellshift.v1.RouteService.RenewShares:output_type -> cellshift.v1.RenewSharesResponse
+	22, // [22:27] is the sub-list for method output_type
+	17, // [17:22] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_v1_route_proto_init() }
@@ -1527,7 +1601,7 @@ func file_cellshift_v1_route_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellshift_v1_route_proto_rawDesc), len(file_cellshift_v1_route_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

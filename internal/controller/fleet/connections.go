@@ -37,7 +37,8 @@ func (m *monitor) sampleConnections(ctx context.Context, s session) error {
 	if err != nil {
 		return err
 	}
-	summary := m.fleet.Shares.RecordUsage(domain.CellName(m.name), usage, start)
+	codeVersion, err := pg.ReadCodeVersion(ctx, s)
+	summary := m.fleet.Shares.RecordUsage(domain.CellName(m.name), usage, codeVersion, start)
 	m.updateStatus(func(status *authorityv1.CellStatus) { status.Connections = summary })
-	return nil
+	return err
 }

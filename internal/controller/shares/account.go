@@ -43,6 +43,8 @@ type account struct {
 	budget        int
 	// sampleTime is when the last sample began, or zero if the budget is unknown.
 	sampleTime time.Time
+	// codeVersion is from the same sample, or 0.
+	codeVersion int64
 	// unreportedIDs are the backends of the last sample that no router had reported.
 	unreportedIDs map[pg.ProcessID]bool
 	// isOutdated means that an input of allocateShares has changed since allocationTime.

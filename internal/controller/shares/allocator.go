@@ -93,7 +93,7 @@ func (a *allocator) setCells(servers map[domain.CellName]string) {
 
 func (a *allocator) renewShares(request *cellshiftv1.RenewSharesRequest, now time.Time) *cellshiftv1.RenewSharesResponse {
 	caller := a.getRouter(routerID(request.GetRouterId()))
-	response := &cellshiftv1.RenewSharesResponse{Shares: map[string]int32{}, RouterCount: int32(len(a.routers))}
+	response := &cellshiftv1.RenewSharesResponse{Shares: map[string]int32{}, CodeVersions: map[string]*cellshiftv1.CodeVersion{}, RouterCount: int32(len(a.routers))}
 	if request.GetSequence() <= caller.sequence {
 		return response
 	}
@@ -105,7 +105,13 @@ func (a *allocator) renewShares(request *cellshiftv1.RenewSharesRequest, now tim
 		}
 		entry := current.getHolding(caller, now)
 		current.applyReport(entry, request.GetCells()[string(cell)])
-		if !current.sampleTime.IsZero() && !now.Before(a.graceEnd) {
+		if current.sampleTime.IsZero() {
+			continue
+		}
+		if current.codeVersion != 0 && entry.demand+entry.openCount > 0 {
+			response.CodeVersions[string(cell)] = &cellshiftv1.CodeVersion{Hash: current.codeVersion, AgeMs: now.Sub(current.sampleTime).Milliseconds() + 1}
+		}
+		if !now.Before(a.graceEnd) {
 			current.grantShare(entry, now)
 			response.Shares[string(cell)] = int32(entry.share)
 		}

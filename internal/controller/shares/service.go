@@ -85,12 +85,15 @@ func (s *Service) RenewShares(request *cellshiftv1.RenewSharesRequest) (*cellshi
 	return current.renewShares(request, now), nil
 }
 
-// RecordUsage sets the budget of cell from a sample that began at start. It returns nil while the service is inactive.
-func (s *Service) RecordUsage(cell domain.CellName, usage pg.ConnectionUsage, start time.Time) *cellshiftv1.CellConnections {
+// RecordUsage sets the budget of cell from a sample that began at start. codeVersion is 0 if it is unknown. It returns nil while the service is inactive.
+func (s *Service) RecordUsage(cell domain.CellName, usage pg.ConnectionUsage, codeVersion int64, start time.Time) *cellshiftv1.CellConnections {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	record := func(a *allocator) *cellshiftv1.CellConnections {
 		a.setCells(s.listServers())
+		if current := a.accounts[cell]; current != nil {
+			current.codeVersion = codeVersion
+		}
 		return a.recordUsage(cell, usage, start)
 	}
 	if s.allocator == nil {

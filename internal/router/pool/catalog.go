@@ -1,7 +1,6 @@
 package pool
 
 import (
-	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -12,13 +11,14 @@ import (
 
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
-	"github.com/cellshift/cellshift/internal/router/wire"
 )
 
 const (
 	// catalogRefreshAge is the age at which a request starts a refresh, and catalogMaxAge that at which it also waits for it.
 	catalogRefreshAge = time.Second
 	catalogMaxAge     = 3 * time.Second
+	// confirmedRefreshAge replaces catalogRefreshAge while the coordinator finds no change. It misses one that is undone between two samples.
+	confirmedRefreshAge = 30 * time.Second
 	// catalogWaitTimeout bounds that wait if an earlier result exists.
 	catalogWaitTimeout = 250 * time.Millisecond
 	// maxLearnedNameCount bounds the names of custom settings that a router collects from statements.
@@ -29,24 +29,10 @@ const (
 )
 
 var (
-	applicationObjectsSQL = fmt.Sprintf(`SET LOCAL search_path = pg_catalog; WITH
-		routines AS (SELECT xmin, * FROM pg_proc WHERE oid >= %[1]d AND pronamespace NOT IN (SELECT oid FROM pg_namespace WHERE nspname IN ('cellshift', 'cellshift_admin'))),
-		rules AS (SELECT xmin, * FROM pg_rewrite WHERE oid >= %[1]d),
-		policies AS (SELECT xmin, * FROM pg_policy),
-		defaults AS (SELECT xmin, * FROM pg_attrdef),
-		cached_sequences AS (SELECT xmin FROM pg_sequence WHERE seqcache > 1),
-		-- The OIDs are those of currval and lastval. Only a cell with a cached sequence pays for this search.
-		sequence_reads AS (SELECT version FROM (SELECT xmin, conbin FROM pg_constraint WHERE contype = 'c' UNION ALL SELECT xmin, typdefaultbin FROM pg_type WHERE typtype = 'd'
-				UNION ALL SELECT xmin, tgqual FROM pg_trigger WHERE NOT starts_with(tgname, 'cellshift_')) AS expressions (version, tree)
-			WHERE EXISTS (SELECT FROM cached_sequences) AND tree::text ~ ':funcid (1575|2559) ') `, wire.FirstUserOID)
+	applicationObjectsSQL = "SET LOCAL search_path = pg_catalog; " + pg.ApplicationObjectsSQL
 	// digestSQL returns a value that changes with the application's code, and one that changes when open backends become
 	// obsolete: with the defaults of a new session, and with a new installation of the fence, whose types have new OIDs.
-	digestSQL = applicationObjectsSQL + `SELECT concat(count(*), ' ', sum(version::text::int8)),
-			(SELECT concat(to_regnamespace('cellshift')::oid, ' ', md5(string_agg(concat(setdatabase, ' ', setrole, setconfig), '' ORDER BY setdatabase, setrole))) FROM pg_db_role_setting
-			WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
-				AND setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user)))
-		FROM (SELECT xmin FROM routines UNION ALL SELECT xmin FROM rules UNION ALL SELECT xmin FROM policies UNION ALL SELECT xmin FROM defaults
-			UNION ALL TABLE cached_sequences UNION ALL TABLE sequence_reads) AS objects (version)`
+	digestSQL = "SET LOCAL search_path = pg_catalog; " + pg.FormatCodeDigestSQL("setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))")
 	// codeSQL returns the name, language, text and immutability of all code that can create or name session state. Printing
 	// an expression locks its table, so only those that call a relevant function are printed.
 	codeSQL = applicationObjectsSQL + `, calls AS (SELECT ':funcid (' || string_agg(oid::text, '|') || ') ' AS pattern FROM pg_proc
@@ -85,6 +71,8 @@ type StateCatalog struct {
 	checks atomic.Pointer[handOverChecks]
 	// readAt is when the last finished refresh began, or nil if the catalog is known to have changed since.
 	readAt atomic.Pointer[time.Time]
+	// readVersion is the coordinator's last sample before the last successful refresh, or nil.
+	readVersion atomic.Pointer[codeVersion]
 
 	mutex sync.Mutex
 	// refreshDone is nil unless a refresh is running.
@@ -130,7 +118,7 @@ func (c *StateCatalog) Invalidate() {
 // Refresh keeps the catalog current while it is in use. It blocks only after a time without calls.
 func (c *StateCatalog) Refresh() {
 	readAt := c.readAt.Load()
-	if readAt != nil && time.Since(*readAt) < catalogRefreshAge || c.group.primary.Load() == nil {
+	if readAt != nil && c.isCurrent(time.Since(*readAt)) || c.group.primary.Load() == nil {
 		return
 	}
 	c.mutex.Lock()
@@ -143,7 +131,7 @@ func (c *StateCatalog) Refresh() {
 		deadline = c.refreshStart.Add(connectTimeout)
 	}
 	c.mutex.Unlock()
-	if readAt == nil || time.Since(*readAt) > catalogMaxAge {
+	if readAt == nil || time.Since(*readAt) > catalogMaxAge && !c.isConfirmed() {
 		select {
 		case <-done:
 		case <-time.After(time.Until(deadline)):
@@ -151,10 +139,30 @@ func (c *StateCatalog) Refresh() {
 	}
 }
 
+// codeVersion is the coordinator's result of pg.ReadCodeVersion. It saves each router a query per second and role.
+type codeVersion struct {
+	hash int64
+	// sampleTime is not after the sample.
+	sampleTime time.Time
+}
+
+// isConfirmed reports that the coordinator has recently found no change since the last refresh.
+func (c *StateCatalog) isConfirmed() bool {
+	read, latest := c.readVersion.Load(), c.group.codeVersion.Load()
+	return read != nil && read.hash == latest.hash && time.Since(latest.sampleTime) < catalogMaxAge
+}
+
+func (c *StateCatalog) isCurrent(readAge time.Duration) bool {
+	return readAge < catalogRefreshAge || readAge < confirmedRefreshAge && c.isConfirmed()
+}
+
 func (c *StateCatalog) runRefresh(start time.Time, invalidationCount uint64) {
+	version := c.group.codeVersion.Load()
 	if err := c.readCatalog(); err != nil {
 		slog.Debug("cannot read the catalog of a cell", "cell", c.group.Address.Name, "error", err)
+		version = nil
 	}
+	c.readVersion.Store(version)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if invalidationCount == c.invalidationCount {

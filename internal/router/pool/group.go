@@ -21,6 +21,8 @@ type Group struct {
 
 	cancel      context.CancelFunc
 	routes      *routes.Cache
+	shares      *shareClient
+	codeVersion *atomic.Pointer[codeVersion]
 	servers     []*Server
 	primary     atomic.Pointer[Server]
 	nextStandby atomic.Uint64
@@ -50,12 +52,15 @@ type Server struct {
 
 func (m *Manager) newGroup(address *routes.Cell, user *auth.User) *Group {
 	ctx, cancel := context.WithCancel(m.ctx)
-	group := &Group{Address: address, cancel: cancel, routes: m.routes, loginParameters: map[string]Parameters{}}
+	group := &Group{Address: address, cancel: cancel, routes: m.routes, shares: m.shares, loginParameters: map[string]Parameters{}}
 	group.Types.group, group.Catalog.group, group.Catalog.learned = group, group, &m.SettingNames
 	group.Catalog.code.Store(unknownCode)
 	for _, host := range address.Hosts {
 		target := endpoint{host: host, database: address.Database, user: user, tls: m.tls}
 		group.servers = append(group.servers, &Server{Pool: newPool(ctx, target, m.limits, &group.Catalog, m.shares.getHost(hostKey{address.Name, host})), group: group})
+	}
+	if len(group.servers) > 0 {
+		group.codeVersion = &group.servers[0].host.codeVersion
 	}
 	if len(group.servers) == 1 {
 		group.primary.Store(group.servers[0])

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -22,6 +23,8 @@ type host struct {
 	// requestShare makes the router report its demand. It does not block.
 	requestShare func()
 	role         sharedRole
+	// codeVersion is that of the cell.
+	codeVersion atomic.Pointer[codeVersion]
 
 	// mutex also guards the pools.
 	mutex sync.Mutex

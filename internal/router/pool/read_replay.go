@@ -29,6 +29,8 @@ const (
 	volatileFunctionsSQL = "SELECT proname FROM pg_catalog.pg_proc WHERE provolatile OPERATOR(pg_catalog.=) 'v'"
 	// maxReplayedRowCount bounds the rows that the router receives and discards.
 	maxReplayedRowCount = 100
+	// maxFleetReplayCount is the mean number of reads that all routers together repeat at once for one tenant and role.
+	maxFleetReplayCount = 8
 	// replayRedialDelay follows the failure of a replayer's connection.
 	replayRedialDelay = time.Second
 )
@@ -58,7 +60,7 @@ type Read struct {
 
 // ReadReplayer runs reads for which no client waits, and that leave no state. The zero value is ready for use.
 type ReadReplayer struct {
-	nextDialTime time.Time
+	nextReadTime time.Time
 	// loggedCodes are SQLSTATEs, and the empty string for a failure of the connection.
 	loggedCodes []string
 	// volatileNames are those of the cell's VOLATILE functions at volatileNamesTime.
@@ -92,11 +94,12 @@ func (r *ReadReplayer) reportFailure(target *Pool, code, attribute, value string
 }
 
 func (r *ReadReplayer) tryReplayRead(target *Pool, read Read) error {
-	if time.Now().Before(r.nextDialTime) {
+	if time.Now().Before(r.nextReadTime) {
 		return errReadSkipped
 	}
 	// readErr leaves the backend usable.
 	var readErr error
+	start := time.Now()
 	err := target.useBackend(false, func(backend *Backend) error {
 		if err := r.refreshVolatileNames(backend); err != nil {
 			return err
@@ -112,8 +115,9 @@ func (r *ReadReplayer) tryReplayRead(target *Pool, read Read) error {
 		_, err := backend.Query(endReplaySQL)
 		return err
 	})
+	r.nextReadTime = start.Add(time.Since(start) * time.Duration(target.catalog.group.shares.getRouterCount()) / maxFleetReplayCount)
 	if err != nil && !errors.Is(err, errNoIdleBackend) {
-		r.nextDialTime = time.Now().Add(replayRedialDelay)
+		r.nextReadTime = time.Now().Add(replayRedialDelay)
 	}
 	return cmp.Or(err, readErr)
 }

@@ -167,6 +167,23 @@ func (c *shareClient) applyAnswer(response *cellshiftv1.RenewSharesResponse, err
 	return hasDecreased
 }
 
+// recordCodeVersions applies the answer to a call that began at start.
+func (c *shareClient) recordCodeVersions(versions map[string]*cellshiftv1.CodeVersion, start time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for key, current := range c.hosts {
+		if version := versions[string(key.cell)]; version != nil {
+			current.codeVersion.Store(&codeVersion{hash: version.GetHash(), sampleTime: start.Add(-time.Duration(version.GetAgeMs()) * time.Millisecond)})
+		}
+	}
+}
+
+func (c *shareClient) getRouterCount() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.routerCount
+}
+
 // removeCells forgets the cells for which isRemoved holds.
 func (c *shareClient) removeCells(isRemoved func(domain.CellName) bool) {
 	c.mutex.Lock()
@@ -189,9 +206,10 @@ func (c *shareClient) renewShares(ctx context.Context, coordinator cellshiftv1co
 		return coordinator.RenewShares(ctx, request)
 	}
 	for hasFailed := false; ctx.Err() == nil; {
-		reports := c.listReports()
+		reports, start := c.listReports(), time.Now()
 		recordMetrics(reports)
 		response, err := call(ctx, renewalTimeout, &cellshiftv1.RenewSharesRequest{Cells: reports})
+		c.recordCodeVersions(response.GetCodeVersions(), start)
 		hasDecreased, isConnected := c.applyAnswer(response, err, areRoutesCurrent()), c.isConnected()
 		if !isConnected && !hasFailed && ctx.Err() == nil {
 			slog.Warn("the coordinator does not answer, so the router keeps its last shares of the cells' connections", "error", err)
@@ -239,7 +257,5 @@ func recordMetrics(reports map[string]*cellshiftv1.ConnectionReport) {
 // GetLoginDelay returns a random time for which a login check should wait. Its connection is
 // outside the share, because it must be new and must not replace a prepared one, and all routers start it together.
 func (m *Manager) GetLoginDelay() time.Duration {
-	m.shares.mutex.Lock()
-	defer m.shares.mutex.Unlock()
-	return mathrand.N(1 + min(time.Duration(m.shares.routerCount)*loginDelayPerRouter, maxLoginDelay))
+	return mathrand.N(1 + min(time.Duration(m.shares.getRouterCount())*loginDelayPerRouter, maxLoginDelay))
 }

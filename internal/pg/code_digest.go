@@ -1,0 +1,37 @@
+package pg
+
+import (
+	"context"
+	"fmt"
+)
+
+// ApplicationObjectsSQL is a WITH clause for the objects that can create session state. It needs
+// pg_catalog as its search_path. 16384 is the first OID that initdb does not assign.
+const ApplicationObjectsSQL = `WITH
+		routines AS (SELECT xmin, * FROM pg_proc WHERE oid >= 16384 AND pronamespace NOT IN (SELECT oid FROM pg_namespace WHERE nspname IN ('cellshift', 'cellshift_admin'))),
+		rules AS (SELECT xmin, * FROM pg_rewrite WHERE oid >= 16384),
+		policies AS (SELECT xmin, * FROM pg_policy),
+		defaults AS (SELECT xmin, * FROM pg_attrdef),
+		cached_sequences AS (SELECT xmin FROM pg_sequence WHERE seqcache > 1),
+		-- The OIDs are those of currval and lastval. Only a cell with a cached sequence pays for this search.
+		sequence_reads AS (SELECT version FROM (SELECT xmin, conbin FROM pg_constraint WHERE contype = 'c' UNION ALL SELECT xmin, typdefaultbin FROM pg_type WHERE typtype = 'd'
+				UNION ALL SELECT xmin, tgqual FROM pg_trigger WHERE NOT starts_with(tgname, 'cellshift_')) AS expressions (version, tree)
+			WHERE EXISTS (SELECT FROM cached_sequences) AND tree::text ~ ':funcid (1575|2559) ') `
+
+// FormatCodeDigestSQL returns a query for a value that changes with those objects, and one that changes with the
+// installation of the fence, and with the rows of pg_db_role_setting for which roleCondition holds.
+func FormatCodeDigestSQL(roleCondition string) string {
+	return ApplicationObjectsSQL + `SELECT concat(count(*), ' ', sum(version::text::int8)),
+			(SELECT concat(to_regnamespace('cellshift')::oid, ' ', md5(string_agg(concat(setdatabase, ' ', setrole, setconfig), '' ORDER BY setdatabase, setrole))) FROM pg_db_role_setting
+			WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) AND ` + roleCondition + `)
+		FROM (SELECT xmin FROM routines UNION ALL SELECT xmin FROM rules UNION ALL SELECT xmin FROM policies UNION ALL SELECT xmin FROM defaults
+			UNION ALL TABLE cached_sequences UNION ALL TABLE sequence_reads) AS objects (version)`
+}
+
+// ReadCodeVersion returns a hash that changes with the result of FormatCodeDigestSQL for any role.
+func ReadCodeVersion(ctx context.Context, querier Querier) (version int64, err error) {
+	if err := querier.QueryRow(ctx, "SELECT hashtextextended(digests::text, 0) FROM ("+FormatCodeDigestSQL("true")+") AS digests (code, defaults)").Scan(&version); err != nil {
+		return 0, fmt.Errorf("read the version of the application's code: %w", err)
+	}
+	return version, nil
+}
