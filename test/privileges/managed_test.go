@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/test/testcluster"
@@ -41,14 +42,19 @@ func TestMoveRevertAndPurgeAsManagedAdministrator(t *testing.T) {
 		pgtest.Exec(t, cluster.GetTenantDSN(1, "1"), "INSERT INTO item (org_id) VALUES (1); INSERT INTO later (org_id) VALUES (1)")
 	}
 
-	// The reverse replication keeps the tenant exporting, which a standby without the function cannot confirm.
+	// A standby without the function cannot confirm the export of a move. That of the reverse replication needs no confirmation.
+	cluster.MustRun("move", "start", "2", "--to", "cell-2", "--cutover", "manual")
 	standby := pgtest.Connect(t, cluster.Cells[0].ListStandbys()[0].GetAdminDSN("app"))
 	cluster.WaitUntil(func(ctx context.Context) error {
-		if _, err := standby.Exec(ctx, "SELECT cellshift.check_owner('1')"); err == nil || !strings.Contains(err.Error(), "is not confirmed") {
+		if _, err := standby.Exec(ctx, "SELECT cellshift.check_owner('2')"); err == nil || !strings.Contains(err.Error(), "is not confirmed") {
 			return fmt.Errorf("expected the refusal of an unconfirmed tenant, got %w", err)
 		}
 		return nil
 	})
+	_, err := standby.Exec(t.Context(), "SELECT cellshift.check_owner('1')")
+	require.NoError(t, err)
+	cluster.MustRun("move", "abort", "2")
+	cluster.WaitForPhase("2", cellshiftv1.Phase_PHASE_ABORTED)
 
 	cluster.MustRun("move", "purge", "1")
 	const countSQL = "SELECT (SELECT count(*) FROM item WHERE org_id = 1) + (SELECT count(*) FROM later)"
