@@ -109,7 +109,7 @@ func newCellListCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			header := []string{"NAME", "HOSTS", "DATABASE", "TENANTS", "SIZE", "WRITES/S", "RETAINED WAL", "GLOBAL", "MOVES OUT", "MOVES IN", "STATE"}
+			header := []string{"NAME", "HOSTS", "DATABASE", "TENANTS", "SIZE", "WRITES/S", "RETAINED WAL", "GLOBAL", "MOVES OUT", "MOVES IN", "CONNECTIONS", "STATE"}
 			return printTable(cmd, response, response.GetCells(), header, formatCellRow)
 		}),
 	}
@@ -132,7 +132,7 @@ func formatCellRow(cell *cellshiftv1.Cell) []string {
 		cell.GetName(), strings.Join(cell.GetAddress().GetHosts(), ","), cell.GetAddress().GetDatabase(),
 		textformat.FormatCount(cell.GetTenantCount()), textformat.FormatBytes(cell.GetSizeBytes()),
 		textformat.FormatCount(int64(cell.GetWritesPerSecond())), textformat.FormatBytes(cell.GetRetainedWalBytes()), formatGlobalTables(cell.GetGlobalTables()),
-		strconv.Itoa(int(cell.GetOutgoingMoves())), strconv.Itoa(int(cell.GetIncomingMoves())), state,
+		strconv.Itoa(int(cell.GetOutgoingMoves())), strconv.Itoa(int(cell.GetIncomingMoves())), formatConnections(cell.GetConnections()), state,
 	}
 }
 
@@ -144,6 +144,14 @@ func formatGlobalTables(status *cellshiftv1.GlobalTablesStatus) string {
 		return "home, log " + textformat.FormatCount(status.GetLogEntryCount())
 	}
 	return fmt.Sprintf("lag %.1fs", status.GetLagSeconds())
+}
+
+func formatConnections(counts *cellshiftv1.CellConnections) string {
+	if counts == nil {
+		return "-"
+	}
+	return fmt.Sprintf("%d/%d (routers %d, cellshift %d, other %d)", counts.GetRouterCount()+counts.GetCellshiftCount()+counts.GetOtherCount(),
+		counts.GetLimit(), counts.GetRouterCount(), counts.GetCellshiftCount(), counts.GetOtherCount())
 }
 
 func newCellRemoveCommand() *cobra.Command {

@@ -18,21 +18,25 @@ func newGaugeDescription(name, help string, labels ...string) *prometheus.Desc {
 
 // Every controller reports the same state of the fleet, so queries take the maximum over instances.
 var (
-	readyGauge       = newGaugeDescription("ready", "1 if this controller has a quorum.")
-	coordinatorGauge = newGaugeDescription("coordinator", "1 if this controller schedules moves and monitors the cells.")
-	watchersGauge    = newGaugeDescription("route_watchers", "Route streams that this controller serves.")
-	moversGauge      = newGaugeDescription("movers", "Movers whose lease is current.")
-	reverseJobsGauge = newGaugeDescription("reverse_jobs", "Running reverse replication jobs.")
-	cutoversGauge    = newGaugeDescription("cutovers_in_progress", "Attempts that are not completed.")
-	duplicatesGauge  = newGaugeDescription("duplicate_tenants", "Tenant keys that exist on two cells.")
-	webhookGauge     = newGaugeDescription("webhook_backlog", "Changes of phase that the webhook has not received.")
-	tenantsGauge     = newGaugeDescription("cell_tenants", "Tenants that a cell owns.", "cell")
-	reachableGauge   = newGaugeDescription("cell_reachable", "1 if the coordinator is connected to a cell's primary.", "cell")
-	cellErrorGauge   = newGaugeDescription("cell_error", "1 if a cell's maintenance or reconciliation fails.", "cell")
-	retainedGauge    = newGaugeDescription("cell_retained_wal_bytes", "WAL that a cell's replication slot retains.", "cell")
-	globalLagGauge   = newGaugeDescription("cell_global_lag_seconds", "Age of a cell's replica of the global tables.", "cell")
-	globalLogGauge   = newGaugeDescription("cell_global_log_entries", "Entries in the home's log of changed global rows.", "cell")
-	budgetGauge      = newGaugeDescription("wal_budget_bytes", "The fleet's WAL budget per cell.")
+	readyGauge            = newGaugeDescription("ready", "1 if this controller has a quorum.")
+	coordinatorGauge      = newGaugeDescription("coordinator", "1 if this controller schedules moves and monitors the cells.")
+	watchersGauge         = newGaugeDescription("route_watchers", "Route streams that this controller serves.")
+	moversGauge           = newGaugeDescription("movers", "Movers whose lease is current.")
+	reverseJobsGauge      = newGaugeDescription("reverse_jobs", "Running reverse replication jobs.")
+	cutoversGauge         = newGaugeDescription("cutovers_in_progress", "Attempts that are not completed.")
+	duplicatesGauge       = newGaugeDescription("duplicate_tenants", "Tenant keys that exist on two cells.")
+	webhookGauge          = newGaugeDescription("webhook_backlog", "Changes of phase that the webhook has not received.")
+	tenantsGauge          = newGaugeDescription("cell_tenants", "Tenants that a cell owns.", "cell")
+	reachableGauge        = newGaugeDescription("cell_reachable", "1 if the coordinator is connected to a cell's primary.", "cell")
+	cellErrorGauge        = newGaugeDescription("cell_error", "1 if a cell's maintenance or reconciliation fails.", "cell")
+	retainedGauge         = newGaugeDescription("cell_retained_wal_bytes", "WAL that a cell's replication slot retains.", "cell")
+	globalLagGauge        = newGaugeDescription("cell_global_lag_seconds", "Age of a cell's replica of the global tables.", "cell")
+	globalLogGauge        = newGaugeDescription("cell_global_log_entries", "Entries in the home's log of changed global rows.", "cell")
+	connectionsGauge      = newGaugeDescription("cell_connections", "Connections to a cell's primary, by their holder.", "cell", "holder")
+	connectionLimitGauge  = newGaugeDescription("cell_connection_limit", "Connections that a cell's primary accepts from ordinary roles.", "cell")
+	connectionBudgetGauge = newGaugeDescription("cell_connection_budget", "Connections of a cell that the routers divide.", "cell")
+	connectionDemandGauge = newGaugeDescription("cell_connection_demand", "The sum of the routers' demands for a cell's connections.", "cell")
+	budgetGauge           = newGaugeDescription("wal_budget_bytes", "The fleet's WAL budget per cell.")
 )
 
 type metrics struct {
@@ -133,6 +137,7 @@ func (m *metrics) Describe(descriptions chan<- *prometheus.Desc) {
 	for _, description := range []*prometheus.Desc{
 		readyGauge, coordinatorGauge, watchersGauge, moversGauge, reverseJobsGauge, cutoversGauge, duplicatesGauge,
 		webhookGauge, tenantsGauge, reachableGauge, cellErrorGauge, retainedGauge, budgetGauge, globalLagGauge, globalLogGauge,
+		connectionsGauge, connectionLimitGauge, connectionBudgetGauge, connectionDemandGauge,
 	} {
 		descriptions <- description
 	}
@@ -173,6 +178,14 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 		report(reachableGauge, convertFlag(cell.GetReachable()), name)
 		report(cellErrorGauge, convertFlag(cell.GetError() != ""), name)
 		report(retainedGauge, float64(cell.GetRetainedWalBytes()), name)
+		if counts := cell.GetConnections(); counts != nil {
+			report(connectionsGauge, float64(counts.GetRouterCount()), name, "router")
+			report(connectionsGauge, float64(counts.GetCellshiftCount()), name, "cellshift")
+			report(connectionsGauge, float64(counts.GetOtherCount()), name, "other")
+			report(connectionLimitGauge, float64(counts.GetLimit()), name)
+			report(connectionBudgetGauge, float64(counts.GetBudget()), name)
+			report(connectionDemandGauge, float64(counts.GetDemand()), name)
+		}
 		if status := cell.GetGlobalTables(); status.GetIsHome() {
 			report(globalLogGauge, float64(status.GetLogEntryCount()), name)
 		} else if status != nil {

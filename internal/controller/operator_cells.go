@@ -64,7 +64,7 @@ func (c *controller) describeCells() map[string]*cellshiftv1.Cell {
 			Name: name, Address: entry.Value.GetAddress(), Draining: entry.Value.GetDraining(), TenantCount: c.fleet.CountTenants(name),
 			Reachable: !c.fleet.IsUnreachable(name), Error: status.GetError(), ServerVersion: status.GetServerVersion(),
 			SizeBytes: status.GetSizeBytes(), WritesPerSecond: status.GetWritesPerSecond(), RetainedWalBytes: status.GetRetainedWalBytes(),
-			CapacityBytes: entry.Value.GetCapacityBytes(), GlobalTables: status.GetGlobalTables(),
+			CapacityBytes: entry.Value.GetCapacityBytes(), Connections: status.GetConnections(), GlobalTables: status.GetGlobalTables(),
 		}
 		if _, err := c.fleet.GetReadyCell(name); err != nil {
 			cells[name].Error = err.Error()

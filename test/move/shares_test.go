@@ -3,6 +3,7 @@ package move_test
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"sync/atomic"
 	"testing"
 
@@ -54,6 +55,13 @@ func TestRoutersShareTheConnectionsOfACell(t *testing.T) {
 		}
 	}
 	waitForWrites(routerCount)
+	cluster.WaitUntil(func(context.Context) error {
+		// The routers' budget is 35 of the 57 ordinary connections.
+		if output := cluster.MustRun("cell", "list"); !regexp.MustCompile(`cell-1 .* \d+/57 \(routers 3[0-5], cellshift [1-9]\d*, other 0\)`).MatchString(output) {
+			return fmt.Errorf("cell list does not show the routers' connections: %s", output)
+		}
+		return nil
+	})
 	cluster.Kill(fmt.Sprintf("router-%d", routerCount))
 	cluster.Suspend(fmt.Sprintf("router-%d", routerCount-1))
 	for _, node := range cluster.ListNodes(local.RoleController) {

@@ -1161,6 +1161,8 @@ type Cell struct {
 	// The last failure of the cell's reconciliation.
 	Error         string `protobuf:"bytes,11,opt,name=error,proto3" json:"error,omitempty"`
 	ServerVersion string `protobuf:"bytes,12,opt,name=server_version,json=serverVersion,proto3" json:"server_version,omitempty"`
+	// Absent until the coordinator has reached the cell.
+	Connections *CellConnections `protobuf:"bytes,21,opt,name=connections,proto3" json:"connections,omitempty"`
 	// The disk space for the database and its WAL. Zero if the operator has not given it.
 	CapacityBytes int64 `protobuf:"varint,30,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	// Absent if the cell has no global tables.
@@ -1281,6 +1283,13 @@ func (x *Cell) GetServerVersion() string {
 		return x.ServerVersion
 	}
 	return ""
+}
+
+func (x *Cell) GetConnections() *CellConnections {
+	if x != nil {
+		return x.Connections
+	}
+	return nil
 }
 
 func (x *Cell) GetCapacityBytes() int64 {
@@ -4857,7 +4866,7 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\bproblems\x18\x02 \x03(\v2\x15.cellshift.v1.ProblemR\bproblems\"\x13\n" +
 	"\x11GetTenancyRequest\"(\n" +
 	"\x12GetTenancyResponse\x12\x12\n" +
-	"\x04file\x18\x01 \x01(\fR\x04file\"\x9e\x04\n" +
+	"\x04file\x18\x01 \x01(\fR\x04file\"\xdf\x04\n" +
 	"\x04Cell\x123\n" +
 	"\aaddress\x18\x01 \x01(\v2\x19.cellshift.v1.CellAddressR\aaddress\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -4872,7 +4881,8 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\treachable\x18\n" +
 	" \x01(\bR\treachable\x12\x14\n" +
 	"\x05error\x18\v \x01(\tR\x05error\x12%\n" +
-	"\x0eserver_version\x18\f \x01(\tR\rserverVersion\x12%\n" +
+	"\x0eserver_version\x18\f \x01(\tR\rserverVersion\x12?\n" +
+	"\vconnections\x18\x15 \x01(\v2\x1d.cellshift.v1.CellConnectionsR\vconnections\x12%\n" +
 	"\x0ecapacity_bytes\x18\x1e \x01(\x03R\rcapacityBytes\x12E\n" +
 	"\rglobal_tables\x18F \x01(\v2 .cellshift.v1.GlobalTablesStatusR\fglobalTables\"v\n" +
 	"\x12GlobalTablesStatus\x12\x17\n" +
@@ -5279,9 +5289,10 @@ var file_cellshift_v1_operator_proto_goTypes = []any{
 	(*CopyAudit)(nil),                   // 86: cellshift.v1.CopyAudit
 	(*Problem)(nil),                     // 87: cellshift.v1.Problem
 	(*CellAddress)(nil),                 // 88: cellshift.v1.CellAddress
-	(*Route)(nil),                       // 89: cellshift.v1.Route
-	(*Plan)(nil),                        // 90: cellshift.v1.Plan
-	(*durationpb.Duration)(nil),         // 91: google.protobuf.Duration
+	(*CellConnections)(nil),             // 89: cellshift.v1.CellConnections
+	(*Route)(nil),                       // 90: cellshift.v1.Route
+	(*Plan)(nil),                        // 91: cellshift.v1.Plan
+	(*durationpb.Duration)(nil),         // 92: google.protobuf.Duration
 }
 var file_cellshift_v1_operator_proto_depIdxs = []int32{
 	0,   // 0: cellshift.v1.MoveOptions.cutover:type_name -> cellshift.v1.CutoverMode
@@ -5309,135 +5320,136 @@ var file_cellshift_v1_operator_proto_depIdxs = []int32{
 	10,  // 22: cellshift.v1.MoveResponse.move:type_name -> cellshift.v1.Move
 	87,  // 23: cellshift.v1.ApplyTenancyResponse.problems:type_name -> cellshift.v1.Problem
 	88,  // 24: cellshift.v1.Cell.address:type_name -> cellshift.v1.CellAddress
-	18,  // 25: cellshift.v1.Cell.global_tables:type_name -> cellshift.v1.GlobalTablesStatus
-	17,  // 26: cellshift.v1.AddCellResponse.cell:type_name -> cellshift.v1.Cell
-	87,  // 27: cellshift.v1.AddCellResponse.problems:type_name -> cellshift.v1.Problem
-	19,  // 28: cellshift.v1.PlanSequenceJumpsRequest.cell:type_name -> cellshift.v1.AddCellRequest
-	22,  // 29: cellshift.v1.PlanSequenceJumpsResponse.jumps:type_name -> cellshift.v1.SequenceJump
-	17,  // 30: cellshift.v1.ListCellsResponse.cells:type_name -> cellshift.v1.Cell
-	5,   // 31: cellshift.v1.DrainCellRequest.options:type_name -> cellshift.v1.MoveOptions
-	28,  // 32: cellshift.v1.DrainCellResponse.moves:type_name -> cellshift.v1.ProposedMove
-	2,   // 33: cellshift.v1.RebalanceRequest.metric:type_name -> cellshift.v1.LoadMetric
-	5,   // 34: cellshift.v1.RebalanceRequest.options:type_name -> cellshift.v1.MoveOptions
-	28,  // 35: cellshift.v1.RebalanceResponse.moves:type_name -> cellshift.v1.ProposedMove
-	89,  // 36: cellshift.v1.CreateTenantResponse.route:type_name -> cellshift.v1.Route
-	88,  // 37: cellshift.v1.BeginMigrationResponse.cells:type_name -> cellshift.v1.CellAddress
-	89,  // 38: cellshift.v1.Tenant.route:type_name -> cellshift.v1.Route
-	82,  // 39: cellshift.v1.Tenant.phase:type_name -> cellshift.v1.Phase
-	2,   // 40: cellshift.v1.ListTenantsRequest.order:type_name -> cellshift.v1.LoadMetric
-	41,  // 41: cellshift.v1.ListTenantsResponse.tenants:type_name -> cellshift.v1.Tenant
-	80,  // 42: cellshift.v1.PlanMoveRequest.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	90,  // 43: cellshift.v1.PlanMoveResponse.plan:type_name -> cellshift.v1.Plan
-	5,   // 44: cellshift.v1.StartMoveRequest.options:type_name -> cellshift.v1.MoveOptions
-	46,  // 45: cellshift.v1.StartMovesRequest.moves:type_name -> cellshift.v1.StartMoveRequest
-	10,  // 46: cellshift.v1.StartMoveResult.move:type_name -> cellshift.v1.Move
-	48,  // 47: cellshift.v1.StartMovesResponse.results:type_name -> cellshift.v1.StartMoveResult
-	10,  // 48: cellshift.v1.ListMovesResponse.moves:type_name -> cellshift.v1.Move
-	83,  // 49: cellshift.v1.ProgressSample.time:type_name -> google.protobuf.Timestamp
-	52,  // 50: cellshift.v1.GetMoveHistoryResponse.samples:type_name -> cellshift.v1.ProgressSample
-	83,  // 51: cellshift.v1.SetMoveLimitsRequest.deadline:type_name -> google.protobuf.Timestamp
-	91,  // 52: cellshift.v1.Settings.reverse_duration:type_name -> google.protobuf.Duration
-	91,  // 53: cellshift.v1.Settings.max_pause:type_name -> google.protobuf.Duration
-	58,  // 54: cellshift.v1.UpdateSettingsRequest.cutover_windows:type_name -> cellshift.v1.CutoverWindows
-	91,  // 55: cellshift.v1.UpdateSettingsRequest.reverse_duration:type_name -> google.protobuf.Duration
-	91,  // 56: cellshift.v1.UpdateSettingsRequest.max_pause:type_name -> google.protobuf.Duration
-	56,  // 57: cellshift.v1.SettingsResponse.settings:type_name -> cellshift.v1.Settings
-	61,  // 58: cellshift.v1.ListMoversResponse.movers:type_name -> cellshift.v1.Mover
-	66,  // 59: cellshift.v1.ListMembersResponse.members:type_name -> cellshift.v1.Member
-	89,  // 60: cellshift.v1.RestoreResponse.advanced_routes:type_name -> cellshift.v1.Route
-	83,  // 61: cellshift.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
-	77,  // 62: cellshift.v1.ListAuditEventsResponse.events:type_name -> cellshift.v1.AuditEvent
-	3,   // 63: cellshift.v1.OperatorService.GetAccess:input_type -> cellshift.v1.GetAccessRequest
-	13,  // 64: cellshift.v1.OperatorService.ApplyTenancy:input_type -> cellshift.v1.ApplyTenancyRequest
-	15,  // 65: cellshift.v1.OperatorService.GetTenancy:input_type -> cellshift.v1.GetTenancyRequest
-	19,  // 66: cellshift.v1.OperatorService.AddCell:input_type -> cellshift.v1.AddCellRequest
-	21,  // 67: cellshift.v1.OperatorService.PlanSequenceJumps:input_type -> cellshift.v1.PlanSequenceJumpsRequest
-	24,  // 68: cellshift.v1.OperatorService.ListCells:input_type -> cellshift.v1.ListCellsRequest
-	26,  // 69: cellshift.v1.OperatorService.RemoveCell:input_type -> cellshift.v1.RemoveCellRequest
-	29,  // 70: cellshift.v1.OperatorService.DrainCell:input_type -> cellshift.v1.DrainCellRequest
-	31,  // 71: cellshift.v1.OperatorService.Rebalance:input_type -> cellshift.v1.RebalanceRequest
-	33,  // 72: cellshift.v1.OperatorService.CreateTenant:input_type -> cellshift.v1.CreateTenantRequest
-	35,  // 73: cellshift.v1.OperatorService.DeleteTenant:input_type -> cellshift.v1.DeleteTenantRequest
-	42,  // 74: cellshift.v1.OperatorService.ListTenants:input_type -> cellshift.v1.ListTenantsRequest
-	37,  // 75: cellshift.v1.OperatorService.BeginMigration:input_type -> cellshift.v1.BeginMigrationRequest
-	39,  // 76: cellshift.v1.OperatorService.EndMigration:input_type -> cellshift.v1.EndMigrationRequest
-	44,  // 77: cellshift.v1.OperatorService.PlanMove:input_type -> cellshift.v1.PlanMoveRequest
-	46,  // 78: cellshift.v1.OperatorService.StartMove:input_type -> cellshift.v1.StartMoveRequest
-	47,  // 79: cellshift.v1.OperatorService.StartMoves:input_type -> cellshift.v1.StartMovesRequest
-	47,  // 80: cellshift.v1.OperatorService.PlanBatch:input_type -> cellshift.v1.StartMovesRequest
-	11,  // 81: cellshift.v1.OperatorService.GetMove:input_type -> cellshift.v1.MoveRequest
-	50,  // 82: cellshift.v1.OperatorService.ListMoves:input_type -> cellshift.v1.ListMovesRequest
-	11,  // 83: cellshift.v1.OperatorService.WatchMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 84: cellshift.v1.OperatorService.GetMoveHistory:input_type -> cellshift.v1.MoveRequest
-	11,  // 85: cellshift.v1.OperatorService.PauseMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 86: cellshift.v1.OperatorService.ResumeMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 87: cellshift.v1.OperatorService.VerifyMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 88: cellshift.v1.OperatorService.AbortMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 89: cellshift.v1.OperatorService.CutoverMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 90: cellshift.v1.OperatorService.RevertMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 91: cellshift.v1.OperatorService.PurgeMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 92: cellshift.v1.OperatorService.RestartCopyAudit:input_type -> cellshift.v1.MoveRequest
-	11,  // 93: cellshift.v1.OperatorService.WaiveCopyAudits:input_type -> cellshift.v1.MoveRequest
-	54,  // 94: cellshift.v1.OperatorService.RestorePreservedRows:input_type -> cellshift.v1.RestorePreservedRowsRequest
-	55,  // 95: cellshift.v1.OperatorService.SetMoveLimits:input_type -> cellshift.v1.SetMoveLimitsRequest
-	57,  // 96: cellshift.v1.OperatorService.GetSettings:input_type -> cellshift.v1.GetSettingsRequest
-	59,  // 97: cellshift.v1.OperatorService.UpdateSettings:input_type -> cellshift.v1.UpdateSettingsRequest
-	62,  // 98: cellshift.v1.OperatorService.ListMovers:input_type -> cellshift.v1.ListMoversRequest
-	64,  // 99: cellshift.v1.OperatorService.DrainMover:input_type -> cellshift.v1.DrainMoverRequest
-	67,  // 100: cellshift.v1.OperatorService.ListMembers:input_type -> cellshift.v1.ListMembersRequest
-	69,  // 101: cellshift.v1.OperatorService.AddMember:input_type -> cellshift.v1.AddMemberRequest
-	71,  // 102: cellshift.v1.OperatorService.RemoveMember:input_type -> cellshift.v1.RemoveMemberRequest
-	73,  // 103: cellshift.v1.OperatorService.Backup:input_type -> cellshift.v1.BackupRequest
-	75,  // 104: cellshift.v1.OperatorService.Restore:input_type -> cellshift.v1.RestoreRequest
-	78,  // 105: cellshift.v1.OperatorService.ListAuditEvents:input_type -> cellshift.v1.ListAuditEventsRequest
-	4,   // 106: cellshift.v1.OperatorService.GetAccess:output_type -> cellshift.v1.GetAccessResponse
-	14,  // 107: cellshift.v1.OperatorService.ApplyTenancy:output_type -> cellshift.v1.ApplyTenancyResponse
-	16,  // 108: cellshift.v1.OperatorService.GetTenancy:output_type -> cellshift.v1.GetTenancyResponse
-	20,  // 109: cellshift.v1.OperatorService.AddCell:output_type -> cellshift.v1.AddCellResponse
-	23,  // 110: cellshift.v1.OperatorService.PlanSequenceJumps:output_type -> cellshift.v1.PlanSequenceJumpsResponse
-	25,  // 111: cellshift.v1.OperatorService.ListCells:output_type -> cellshift.v1.ListCellsResponse
-	27,  // 112: cellshift.v1.OperatorService.RemoveCell:output_type -> cellshift.v1.RemoveCellResponse
-	30,  // 113: cellshift.v1.OperatorService.DrainCell:output_type -> cellshift.v1.DrainCellResponse
-	32,  // 114: cellshift.v1.OperatorService.Rebalance:output_type -> cellshift.v1.RebalanceResponse
-	34,  // 115: cellshift.v1.OperatorService.CreateTenant:output_type -> cellshift.v1.CreateTenantResponse
-	36,  // 116: cellshift.v1.OperatorService.DeleteTenant:output_type -> cellshift.v1.DeleteTenantResponse
-	43,  // 117: cellshift.v1.OperatorService.ListTenants:output_type -> cellshift.v1.ListTenantsResponse
-	38,  // 118: cellshift.v1.OperatorService.BeginMigration:output_type -> cellshift.v1.BeginMigrationResponse
-	40,  // 119: cellshift.v1.OperatorService.EndMigration:output_type -> cellshift.v1.EndMigrationResponse
-	45,  // 120: cellshift.v1.OperatorService.PlanMove:output_type -> cellshift.v1.PlanMoveResponse
-	12,  // 121: cellshift.v1.OperatorService.StartMove:output_type -> cellshift.v1.MoveResponse
-	49,  // 122: cellshift.v1.OperatorService.StartMoves:output_type -> cellshift.v1.StartMovesResponse
-	49,  // 123: cellshift.v1.OperatorService.PlanBatch:output_type -> cellshift.v1.StartMovesResponse
-	12,  // 124: cellshift.v1.OperatorService.GetMove:output_type -> cellshift.v1.MoveResponse
-	51,  // 125: cellshift.v1.OperatorService.ListMoves:output_type -> cellshift.v1.ListMovesResponse
-	12,  // 126: cellshift.v1.OperatorService.WatchMove:output_type -> cellshift.v1.MoveResponse
-	53,  // 127: cellshift.v1.OperatorService.GetMoveHistory:output_type -> cellshift.v1.GetMoveHistoryResponse
-	12,  // 128: cellshift.v1.OperatorService.PauseMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 129: cellshift.v1.OperatorService.ResumeMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 130: cellshift.v1.OperatorService.VerifyMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 131: cellshift.v1.OperatorService.AbortMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 132: cellshift.v1.OperatorService.CutoverMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 133: cellshift.v1.OperatorService.RevertMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 134: cellshift.v1.OperatorService.PurgeMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 135: cellshift.v1.OperatorService.RestartCopyAudit:output_type -> cellshift.v1.MoveResponse
-	12,  // 136: cellshift.v1.OperatorService.WaiveCopyAudits:output_type -> cellshift.v1.MoveResponse
-	12,  // 137: cellshift.v1.OperatorService.RestorePreservedRows:output_type -> cellshift.v1.MoveResponse
-	12,  // 138: cellshift.v1.OperatorService.SetMoveLimits:output_type -> cellshift.v1.MoveResponse
-	60,  // 139: cellshift.v1.OperatorService.GetSettings:output_type -> cellshift.v1.SettingsResponse
-	60,  // 140: cellshift.v1.OperatorService.UpdateSettings:output_type -> cellshift.v1.SettingsResponse
-	63,  // 141: cellshift.v1.OperatorService.ListMovers:output_type -> cellshift.v1.ListMoversResponse
-	65,  // 142: cellshift.v1.OperatorService.DrainMover:output_type -> cellshift.v1.DrainMoverResponse
-	68,  // 143: cellshift.v1.OperatorService.ListMembers:output_type -> cellshift.v1.ListMembersResponse
-	70,  // 144: cellshift.v1.OperatorService.AddMember:output_type -> cellshift.v1.AddMemberResponse
-	72,  // 145: cellshift.v1.OperatorService.RemoveMember:output_type -> cellshift.v1.RemoveMemberResponse
-	74,  // 146: cellshift.v1.OperatorService.Backup:output_type -> cellshift.v1.BackupResponse
-	76,  // 147: cellshift.v1.OperatorService.Restore:output_type -> cellshift.v1.RestoreResponse
-	79,  // 148: cellshift.v1.OperatorService.ListAuditEvents:output_type -> cellshift.v1.ListAuditEventsResponse
-	106, // [106:149] is the sub-list for method output_type
-	63,  // [63:106] is the sub-list for method input_type
-	63,  // [63:63] is the sub-list for extension type_name
-	63,  // [63:63] is the sub-list for extension extendee
-	0,   // [0:63] is the sub-list for field type_name
+	89,  // 25: cellshift.v1.Cell.connections:type_name -> cellshift.v1.CellConnections
+	18,  // 26: cellshift.v1.Cell.global_tables:type_name -> cellshift.v1.GlobalTablesStatus
+	17,  // 27: cellshift.v1.AddCellResponse.cell:type_name -> cellshift.v1.Cell
+	87,  // 28: cellshift.v1.AddCellResponse.problems:type_name -> cellshift.v1.Problem
+	19,  // 29: cellshift.v1.PlanSequenceJumpsRequest.cell:type_name -> cellshift.v1.AddCellRequest
+	22,  // 30: cellshift.v1.PlanSequenceJumpsResponse.jumps:type_name -> cellshift.v1.SequenceJump
+	17,  // 31: cellshift.v1.ListCellsResponse.cells:type_name -> cellshift.v1.Cell
+	5,   // 32: cellshift.v1.DrainCellRequest.options:type_name -> cellshift.v1.MoveOptions
+	28,  // 33: cellshift.v1.DrainCellResponse.moves:type_name -> cellshift.v1.ProposedMove
+	2,   // 34: cellshift.v1.RebalanceRequest.metric:type_name -> cellshift.v1.LoadMetric
+	5,   // 35: cellshift.v1.RebalanceRequest.options:type_name -> cellshift.v1.MoveOptions
+	28,  // 36: cellshift.v1.RebalanceResponse.moves:type_name -> cellshift.v1.ProposedMove
+	90,  // 37: cellshift.v1.CreateTenantResponse.route:type_name -> cellshift.v1.Route
+	88,  // 38: cellshift.v1.BeginMigrationResponse.cells:type_name -> cellshift.v1.CellAddress
+	90,  // 39: cellshift.v1.Tenant.route:type_name -> cellshift.v1.Route
+	82,  // 40: cellshift.v1.Tenant.phase:type_name -> cellshift.v1.Phase
+	2,   // 41: cellshift.v1.ListTenantsRequest.order:type_name -> cellshift.v1.LoadMetric
+	41,  // 42: cellshift.v1.ListTenantsResponse.tenants:type_name -> cellshift.v1.Tenant
+	80,  // 43: cellshift.v1.PlanMoveRequest.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	91,  // 44: cellshift.v1.PlanMoveResponse.plan:type_name -> cellshift.v1.Plan
+	5,   // 45: cellshift.v1.StartMoveRequest.options:type_name -> cellshift.v1.MoveOptions
+	46,  // 46: cellshift.v1.StartMovesRequest.moves:type_name -> cellshift.v1.StartMoveRequest
+	10,  // 47: cellshift.v1.StartMoveResult.move:type_name -> cellshift.v1.Move
+	48,  // 48: cellshift.v1.StartMovesResponse.results:type_name -> cellshift.v1.StartMoveResult
+	10,  // 49: cellshift.v1.ListMovesResponse.moves:type_name -> cellshift.v1.Move
+	83,  // 50: cellshift.v1.ProgressSample.time:type_name -> google.protobuf.Timestamp
+	52,  // 51: cellshift.v1.GetMoveHistoryResponse.samples:type_name -> cellshift.v1.ProgressSample
+	83,  // 52: cellshift.v1.SetMoveLimitsRequest.deadline:type_name -> google.protobuf.Timestamp
+	92,  // 53: cellshift.v1.Settings.reverse_duration:type_name -> google.protobuf.Duration
+	92,  // 54: cellshift.v1.Settings.max_pause:type_name -> google.protobuf.Duration
+	58,  // 55: cellshift.v1.UpdateSettingsRequest.cutover_windows:type_name -> cellshift.v1.CutoverWindows
+	92,  // 56: cellshift.v1.UpdateSettingsRequest.reverse_duration:type_name -> google.protobuf.Duration
+	92,  // 57: cellshift.v1.UpdateSettingsRequest.max_pause:type_name -> google.protobuf.Duration
+	56,  // 58: cellshift.v1.SettingsResponse.settings:type_name -> cellshift.v1.Settings
+	61,  // 59: cellshift.v1.ListMoversResponse.movers:type_name -> cellshift.v1.Mover
+	66,  // 60: cellshift.v1.ListMembersResponse.members:type_name -> cellshift.v1.Member
+	90,  // 61: cellshift.v1.RestoreResponse.advanced_routes:type_name -> cellshift.v1.Route
+	83,  // 62: cellshift.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
+	77,  // 63: cellshift.v1.ListAuditEventsResponse.events:type_name -> cellshift.v1.AuditEvent
+	3,   // 64: cellshift.v1.OperatorService.GetAccess:input_type -> cellshift.v1.GetAccessRequest
+	13,  // 65: cellshift.v1.OperatorService.ApplyTenancy:input_type -> cellshift.v1.ApplyTenancyRequest
+	15,  // 66: cellshift.v1.OperatorService.GetTenancy:input_type -> cellshift.v1.GetTenancyRequest
+	19,  // 67: cellshift.v1.OperatorService.AddCell:input_type -> cellshift.v1.AddCellRequest
+	21,  // 68: cellshift.v1.OperatorService.PlanSequenceJumps:input_type -> cellshift.v1.PlanSequenceJumpsRequest
+	24,  // 69: cellshift.v1.OperatorService.ListCells:input_type -> cellshift.v1.ListCellsRequest
+	26,  // 70: cellshift.v1.OperatorService.RemoveCell:input_type -> cellshift.v1.RemoveCellRequest
+	29,  // 71: cellshift.v1.OperatorService.DrainCell:input_type -> cellshift.v1.DrainCellRequest
+	31,  // 72: cellshift.v1.OperatorService.Rebalance:input_type -> cellshift.v1.RebalanceRequest
+	33,  // 73: cellshift.v1.OperatorService.CreateTenant:input_type -> cellshift.v1.CreateTenantRequest
+	35,  // 74: cellshift.v1.OperatorService.DeleteTenant:input_type -> cellshift.v1.DeleteTenantRequest
+	42,  // 75: cellshift.v1.OperatorService.ListTenants:input_type -> cellshift.v1.ListTenantsRequest
+	37,  // 76: cellshift.v1.OperatorService.BeginMigration:input_type -> cellshift.v1.BeginMigrationRequest
+	39,  // 77: cellshift.v1.OperatorService.EndMigration:input_type -> cellshift.v1.EndMigrationRequest
+	44,  // 78: cellshift.v1.OperatorService.PlanMove:input_type -> cellshift.v1.PlanMoveRequest
+	46,  // 79: cellshift.v1.OperatorService.StartMove:input_type -> cellshift.v1.StartMoveRequest
+	47,  // 80: cellshift.v1.OperatorService.StartMoves:input_type -> cellshift.v1.StartMovesRequest
+	47,  // 81: cellshift.v1.OperatorService.PlanBatch:input_type -> cellshift.v1.StartMovesRequest
+	11,  // 82: cellshift.v1.OperatorService.GetMove:input_type -> cellshift.v1.MoveRequest
+	50,  // 83: cellshift.v1.OperatorService.ListMoves:input_type -> cellshift.v1.ListMovesRequest
+	11,  // 84: cellshift.v1.OperatorService.WatchMove:input_type -> cellshift.v1.MoveRequest
+	11,  // 85: cellshift.v1.OperatorService.GetMoveHistory:input_type -> cellshift.v1.MoveRequest
+	11,  // 86: cellshift.v1.OperatorService.PauseMove:input_type -> cellshift.v1.MoveRequest
+	11,  // 87: cellshift.v1.OperatorService.ResumeMove:input_type -> cellshift.v1.MoveRequest
+	11,  // 88: cellshift.v1.OperatorService.VerifyMove:input_type -> cellshift.v1.MoveRequest
+	11,  // 89: cellshift.v1.OperatorService.AbortMove:input_type -> cellshift.v1.MoveRequest
+	11,  // 90: cellshift.v1.OperatorService.CutoverMove:input_type -> cellshift.v1.MoveRequest
+	11,  // 91: cellshift.v1.OperatorService.RevertMove:input_type -> cellshift.v1.MoveRequest
+	11,  // 92: cellshift.v1.OperatorService.PurgeMove:input_type -> cellshift.v1.MoveRequest
+	11,  // 93: cellshift.v1.OperatorService.RestartCopyAudit:input_type -> cellshift.v1.MoveRequest
+	11,  // 94: cellshift.v1.OperatorService.WaiveCopyAudits:input_type -> cellshift.v1.MoveRequest
+	54,  // 95: cellshift.v1.OperatorService.RestorePreservedRows:input_type -> cellshift.v1.RestorePreservedRowsRequest
+	55,  // 96: cellshift.v1.OperatorService.SetMoveLimits:input_type -> cellshift.v1.SetMoveLimitsRequest
+	57,  // 97: cellshift.v1.OperatorService.GetSettings:input_type -> cellshift.v1.GetSettingsRequest
+	59,  // 98: cellshift.v1.OperatorService.UpdateSettings:input_type -> cellshift.v1.UpdateSettingsRequest
+	62,  // 99: cellshift.v1.OperatorService.ListMovers:input_type -> cellshift.v1.ListMoversRequest
+	64,  // 100: cellshift.v1.OperatorService.DrainMover:input_type -> cellshift.v1.DrainMoverRequest
+	67,  // 101: cellshift.v1.OperatorService.ListMembers:input_type -> cellshift.v1.ListMembersRequest
+	69,  // 102: cellshift.v1.OperatorService.AddMember:input_type -> cellshift.v1.AddMemberRequest
+	71,  // 103: cellshift.v1.OperatorService.RemoveMember:input_type -> cellshift.v1.RemoveMemberRequest
+	73,  // 104: cellshift.v1.OperatorService.Backup:input_type -> cellshift.v1.BackupRequest
+	75,  // 105: cellshift.v1.OperatorService.Restore:input_type -> cellshift.v1.RestoreRequest
+	78,  // 106: cellshift.v1.OperatorService.ListAuditEvents:input_type -> cellshift.v1.ListAuditEventsRequest
+	4,   // 107: cellshift.v1.OperatorService.GetAccess:output_type -> cellshift.v1.GetAccessResponse
+	14,  // 108: cellshift.v1.OperatorService.ApplyTenancy:output_type -> cellshift.v1.ApplyTenancyResponse
+	16,  // 109: cellshift.v1.OperatorService.GetTenancy:output_type -> cellshift.v1.GetTenancyResponse
+	20,  // 110: cellshift.v1.OperatorService.AddCell:output_type -> cellshift.v1.AddCellResponse
+	23,  // 111: cellshift.v1.OperatorService.PlanSequenceJumps:output_type -> cellshift.v1.PlanSequenceJumpsResponse
+	25,  // 112: cellshift.v1.OperatorService.ListCells:output_type -> cellshift.v1.ListCellsResponse
+	27,  // 113: cellshift.v1.OperatorService.RemoveCell:output_type -> cellshift.v1.RemoveCellResponse
+	30,  // 114: cellshift.v1.OperatorService.DrainCell:output_type -> cellshift.v1.DrainCellResponse
+	32,  // 115: cellshift.v1.OperatorService.Rebalance:output_type -> cellshift.v1.RebalanceResponse
+	34,  // 116: cellshift.v1.OperatorService.CreateTenant:output_type -> cellshift.v1.CreateTenantResponse
+	36,  // 117: cellshift.v1.OperatorService.DeleteTenant:output_type -> cellshift.v1.DeleteTenantResponse
+	43,  // 118: cellshift.v1.OperatorService.ListTenants:output_type -> cellshift.v1.ListTenantsResponse
+	38,  // 119: cellshift.v1.OperatorService.BeginMigration:output_type -> cellshift.v1.BeginMigrationResponse
+	40,  // 120: cellshift.v1.OperatorService.EndMigration:output_type -> cellshift.v1.EndMigrationResponse
+	45,  // 121: cellshift.v1.OperatorService.PlanMove:output_type -> cellshift.v1.PlanMoveResponse
+	12,  // 122: cellshift.v1.OperatorService.StartMove:output_type -> cellshift.v1.MoveResponse
+	49,  // 123: cellshift.v1.OperatorService.StartMoves:output_type -> cellshift.v1.StartMovesResponse
+	49,  // 124: cellshift.v1.OperatorService.PlanBatch:output_type -> cellshift.v1.StartMovesResponse
+	12,  // 125: cellshift.v1.OperatorService.GetMove:output_type -> cellshift.v1.MoveResponse
+	51,  // 126: cellshift.v1.OperatorService.ListMoves:output_type -> cellshift.v1.ListMovesResponse
+	12,  // 127: cellshift.v1.OperatorService.WatchMove:output_type -> cellshift.v1.MoveResponse
+	53,  // 128: cellshift.v1.OperatorService.GetMoveHistory:output_type -> cellshift.v1.GetMoveHistoryResponse
+	12,  // 129: cellshift.v1.OperatorService.PauseMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 130: cellshift.v1.OperatorService.ResumeMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 131: cellshift.v1.OperatorService.VerifyMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 132: cellshift.v1.OperatorService.AbortMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 133: cellshift.v1.OperatorService.CutoverMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 134: cellshift.v1.OperatorService.RevertMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 135: cellshift.v1.OperatorService.PurgeMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 136: cellshift.v1.OperatorService.RestartCopyAudit:output_type -> cellshift.v1.MoveResponse
+	12,  // 137: cellshift.v1.OperatorService.WaiveCopyAudits:output_type -> cellshift.v1.MoveResponse
+	12,  // 138: cellshift.v1.OperatorService.RestorePreservedRows:output_type -> cellshift.v1.MoveResponse
+	12,  // 139: cellshift.v1.OperatorService.SetMoveLimits:output_type -> cellshift.v1.MoveResponse
+	60,  // 140: cellshift.v1.OperatorService.GetSettings:output_type -> cellshift.v1.SettingsResponse
+	60,  // 141: cellshift.v1.OperatorService.UpdateSettings:output_type -> cellshift.v1.SettingsResponse
+	63,  // 142: cellshift.v1.OperatorService.ListMovers:output_type -> cellshift.v1.ListMoversResponse
+	65,  // 143: cellshift.v1.OperatorService.DrainMover:output_type -> cellshift.v1.DrainMoverResponse
+	68,  // 144: cellshift.v1.OperatorService.ListMembers:output_type -> cellshift.v1.ListMembersResponse
+	70,  // 145: cellshift.v1.OperatorService.AddMember:output_type -> cellshift.v1.AddMemberResponse
+	72,  // 146: cellshift.v1.OperatorService.RemoveMember:output_type -> cellshift.v1.RemoveMemberResponse
+	74,  // 147: cellshift.v1.OperatorService.Backup:output_type -> cellshift.v1.BackupResponse
+	76,  // 148: cellshift.v1.OperatorService.Restore:output_type -> cellshift.v1.RestoreResponse
+	79,  // 149: cellshift.v1.OperatorService.ListAuditEvents:output_type -> cellshift.v1.ListAuditEventsResponse
+	107, // [107:150] is the sub-list for method output_type
+	64,  // [64:107] is the sub-list for method input_type
+	64,  // [64:64] is the sub-list for extension type_name
+	64,  // [64:64] is the sub-list for extension extendee
+	0,   // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_v1_operator_proto_init() }
