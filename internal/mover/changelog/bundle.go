@@ -16,19 +16,19 @@ import (
 // A row of the spool holds one change, so that the repeated changes of a hot key coalesce. That costs about 500 bytes of WAL, which
 // the slot retains until the whole transaction is read. So the changes of a bulk write are stored in bundles, at a few bytes each.
 const (
-	// minBundledCount exceeds the changes that a busy tenant's ordinary traffic logs within maxEntryAge.
+	// minBundledCount changes are a bulk write, however they were logged. It exceeds the changes that a busy tenant's ordinary traffic logs within maxEntryAge.
 	minBundledCount = 50_000
 	bundleSize      = 10_000
 	// bundlePrefix starts a bundle, and is no Kind.
 	bundlePrefix = '*'
 )
 
-// encodeSpoolRows returns the values of the spool's rows for changes. A bundle stays in the spool while one
+// encodeSpoolRows returns the values of the spool's rows for changes, with bundles if isBulk. A bundle stays in the spool while one
 // of its changes is deferred, so it has only changes of KindRow, which are deferred only for a chunk's copy.
-func encodeSpoolRows(changes []Change) (rows [][]byte, err error) {
+func encodeSpoolRows(changes []Change, isBulk bool) (rows [][]byte, err error) {
 	var bundled []Change
 	for _, change := range changes {
-		if change.Kind == KindRow && len(changes) >= minBundledCount {
+		if change.Kind == KindRow && isBulk {
 			bundled = append(bundled, change)
 		} else {
 			rows = append(rows, change.encode())

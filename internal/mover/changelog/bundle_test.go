@@ -12,7 +12,7 @@ import (
 func TestBulkChangesAreSpooledWithLittleWALAndNoneIsLost(t *testing.T) {
 	t.Parallel()
 	f := newConsumerFixture(t)
-	changes := make([]Change, 2*spoolPageSize+minBundledCount+7)
+	changes := make([]Change, 2*spoolPageSize+2*bundleSize+7)
 	for index := range changes {
 		changes[index] = Change{Kind: KindRow, TableOID: uint32(index % 2), Key: NewKey(strconv.Itoa(index))} //nolint:gosec // 0 or 1.
 	}
@@ -41,4 +41,15 @@ func TestBulkChangesAreSpooledWithLittleWALAndNoneIsLost(t *testing.T) {
 	require.True(t, runRound(nil).IsComplete())
 	require.Equal(t, len(changes), len(applied)) //nolint:testifylint // Len would print the set.
 	require.NoError(t, f.sealAfter(f.runFinalRound))
+}
+
+// The reader spools the parts of a transaction as they arrive, however few it has received.
+func TestPartsOfALargeTransactionAreBundled(t *testing.T) {
+	t.Parallel()
+	f := newConsumerFixture(t)
+	pgtest.Exec(t, f.database.AppDSN, "INSERT INTO items SELECT generate_series(1, 20000), 1")
+	f.spoolEntries()
+	require.Equal(t, 20000/bundleSize, pgtest.QueryValue[int](t, f.database.AdminDSN, "SELECT count(*) FROM cellshift.spooled_change"))
+	require.True(t, f.runRound())
+	require.Len(t, f.copiedItems, 20000)
 }

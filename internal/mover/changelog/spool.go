@@ -99,9 +99,10 @@ func (queue *queue) spoolEntries(ctx context.Context) error {
 			}
 		}
 		isEmpty := len(queue.entries) == 0
+		hasLargeTransaction := slices.ContainsFunc(entries, func(current *entry) bool { return current.size >= maxEntryBytes })
 		reader.mutex.Unlock()
 		if len(entries) > 0 || isEmpty {
-			if err := queue.writeSpool(ctx, slices.Collect(maps.Keys(changes)), false); err != nil {
+			if err := queue.writeSpool(ctx, slices.Collect(maps.Keys(changes)), spoolOptions{isBulk: hasLargeTransaction}); err != nil {
 				return err
 			}
 			reader.mutex.Lock()
@@ -121,12 +122,19 @@ func (backlog *Backlog) Spool(ctx context.Context, changes []Change) error {
 	if err := backlog.checkAttached(); err != nil {
 		return err
 	}
-	return backlog.queue.writeSpool(ctx, changes, true)
+	return backlog.queue.writeSpool(ctx, changes, spoolOptions{isAddition: true})
 }
 
-func (queue *queue) writeSpool(ctx context.Context, changes []Change, isAddition bool) error {
+type spoolOptions struct {
+	// isAddition is false if the changes only move from the queue's entries to the spool.
+	isAddition bool
+	// isBulk selects bundles even for fewer than minBundledCount changes.
+	isBulk bool
+}
+
+func (queue *queue) writeSpool(ctx context.Context, changes []Change, options spoolOptions) error {
 	for page := range slices.Chunk(changes, spoolPageSize) {
-		encoded, err := encodeSpoolRows(page)
+		encoded, err := encodeSpoolRows(page, options.isBulk || len(changes) >= minBundledCount)
 		if err != nil {
 			return err
 		}
@@ -145,7 +153,7 @@ func (queue *queue) writeSpool(ctx context.Context, changes []Change, isAddition
 		})
 		queue.reader.mutex.Lock()
 		queue.spoolWrites++
-		if isAddition {
+		if options.isAddition {
 			queue.spoolAdditions++
 		}
 		queue.reader.mutex.Unlock()
