@@ -17,6 +17,12 @@ import (
 const changedPartitionsSQL = `SELECT oid::regclass::text FROM pg_class
 	WHERE relkind = 'r' AND relispartition AND pg_partition_root(oid) = $1::oid AND pg_stat_get_mod_since_analyze(oid) > greatest(reltuples, 0) / 10`
 
+// hasDividedDescendant reports whether the rule of a table with several chunks reads parent. Unless the target's planner knows
+// the tenant's rows in parent, it starts there and reads all of their descendants for each of those chunks. It requires tracker.mutex.
+func (tracker *Tracker) hasDividedDescendant(parent *tableState) bool {
+	return slices.ContainsFunc(tracker.tables, func(state *tableState) bool { return len(state.chunks) > 1 && slices.Contains(state.ancestors, parent) })
+}
+
 // analyzeTable makes the target's planner aware of the tenant. Otherwise verification, and
 // the application after the cutover, would read a large tenant as if it had no rows.
 func (tracker *Tracker) analyzeTable(ctx context.Context, table transfer.Side) error {

@@ -80,7 +80,7 @@ func (tracker *Tracker) Copy(ctx context.Context, batch Batch, pace func(byteCou
 	// The cancellation keeps a standby's reader from repeating the chunk on the primary.
 	copyContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	guard := &sizeGuard{tracker: tracker, chunk: batch[0], limitBytes: splitFactor * tracker.chunkBytes}
+	guard := tracker.newSizeGuard(batch[0])
 	guardedPace := func(byteCount int) error {
 		if len(batch) == 1 && guard.addSentBytes(ctx, byteCount) != nil {
 			cancel(errChunkTooLarge)
@@ -137,7 +137,7 @@ func (tracker *Tracker) markCopied(ctx context.Context, chunk *Chunk, volume tra
 		copiedCount := state.getCopiedChunkCount()
 		isLast = copiedCount == len(state.chunks)
 		// An analysis shortly before the last one would gain little.
-		isAnalysisDue = isLast && copiedCount > 1 || copiedCount >= analysisGrowthFactor*max(1, state.analyzedChunkCount) && 2*copiedCount <= len(state.chunks)
+		isAnalysisDue = isLast && (copiedCount > 1 || tracker.hasDividedDescendant(state)) || copiedCount >= analysisGrowthFactor*max(1, state.analyzedChunkCount) && 2*copiedCount <= len(state.chunks)
 		if isAnalysisDue {
 			state.analyzedChunkCount = copiedCount
 		}

@@ -108,7 +108,8 @@ func (planner planner) divideRange(ctx context.Context, querier pg.Querier, whol
 			break
 		}
 	}
-	return best, nil
+	best.ranges, err = planner.mergeScans(ctx, querier, best.ranges)
+	return best, err
 }
 
 // weighedRows selects fraction of the tenant's rows in a range.

@@ -99,6 +99,23 @@ func TestRangesAreBoundedAndCoverEachRowOnce(t *testing.T) {
 	}
 }
 
+func TestRangesOfARandomKeyAreMergedWithinALimit(t *testing.T) {
+	t.Parallel()
+	const chunkBytes = 1 << 20
+	for key, expectedRangeCount := range map[string]float64{"md5(i::text)::uuid": 4, "lpad(i::text, 32, '0')::uuid": 14} {
+		// The fillfactor spreads the tenant's 14 MB over more than minScannedBytes.
+		side, pool := createTable(t, `CREATE UNLOGGED TABLE item (id uuid PRIMARY KEY, org int NOT NULL, body text) WITH (fillfactor = 10);
+			INSERT INTO item SELECT `+key+`, 1, repeat('x', 20) FROM generate_series(1, 215000) i`)
+		require.Greater(t, side.GetEstimatedBytes(), int64(minScannedBytes))
+		require.NoError(t, pool.Use(t.Context(), func(conn *pgx.Conn) error {
+			result, err := planner{table: side, chunkBytes: chunkBytes}.divideRange(t.Context(), conn, transfer.Range{}, 1_000_000)
+			require.InDelta(t, expectedRangeCount, len(result.ranges), 1, "key %s", key)
+			require.Empty(t, listGaps(result.ranges))
+			return err
+		}))
+	}
+}
+
 func TestRecordsOfASplitChunkAreOrderedByTheirBounds(t *testing.T) {
 	t.Parallel()
 	side, _ := createTable(t, `CREATE TABLE item (id int PRIMARY KEY, org int NOT NULL)`)

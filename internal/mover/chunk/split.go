@@ -37,6 +37,12 @@ type sizeGuard struct {
 	parts []transfer.Range
 }
 
+func (tracker *Tracker) newSizeGuard(chunk *Chunk) *sizeGuard {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	return &sizeGuard{tracker: tracker, chunk: chunk, limitBytes: splitFactor * chunk.owner.getPlannedChunkBytes()}
+}
+
 // addSentBytes returns errChunkTooLarge after it has set guard.parts.
 func (guard *sizeGuard) addSentBytes(ctx context.Context, byteCount int) error {
 	guard.sentBytes += int64(byteCount)
