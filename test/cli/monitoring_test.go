@@ -1,10 +1,13 @@
 package cli_test
 
 import (
+	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,14 +30,22 @@ func TestDocumentationAndAlertsMatchExportedMetrics(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	// A metric with labels appears only with its first value. test/move checks the throttle's.
-	exported := []string{"cellshift_router_retries_total", "cellshift_mover_throttle_budget"}
-	for _, name := range []string{"controller-1", "mover-1", "router-1"} {
-		response, err := http.Get(cluster.GetNode(name).GetTelemetryURL() + "/metrics")
-		require.NoError(t, err)
-		body, err := io.ReadAll(response.Body)
-		require.NoError(t, err)
-		require.NoError(t, response.Body.Close())
-		exported = append(exported, findMetricNames(exportedMetricPattern, body)...)
+	exported := []string{"cellshift_router_retries_total", "cellshift_mover_throttle_budget",
+		"cellshift_controller_cell_global_lag_seconds", "cellshift_controller_cell_global_log_entries"}
+	// Each role has its named metric once the coordinator has reached a cell.
+	for name, metric := range map[string]string{"controller-1": "cellshift_controller_cell_connections", "mover-1": "", "router-1": "cellshift_router_connection_share"} {
+		cluster.WaitUntil(func(context.Context) error {
+			response, err := http.Get(cluster.GetNode(name).GetTelemetryURL() + "/metrics")
+			require.NoError(t, err)
+			body, err := io.ReadAll(response.Body)
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			exported = append(exported, findMetricNames(exportedMetricPattern, body)...)
+			if metric != "" && !slices.Contains(exported, metric) {
+				return fmt.Errorf("%s does not export %s", name, metric)
+			}
+			return nil
+		})
 	}
 	readMetricNames := func(path string) []string {
 		content, err := os.ReadFile(path)
