@@ -616,36 +616,36 @@ tables:
   public.zentao_tracker_data: {parent: {column: integration_id, table: public.integrations}}
   public.zoom_meetings: {parent: {column: project_id, table: public.projects}}
 
-  # Used by several tenants, or attached to them through a join table. The application must keep the copies equal.
-  public.analytics_cycle_analytics_stage_event_hashes: {kind: shared, synchronized: true}
-  public.bulk_imports: {kind: shared, synchronized: true}
-  public.ci_runners: {kind: shared, synchronized: true}
-  public.clusters: {kind: shared, synchronized: true}
-  public.clusters_applications_knative: {kind: shared, synchronized: true}
-  public.deploy_tokens: {kind: shared, synchronized: true}
-  public.experiments: {kind: shared, synchronized: true}
-  public.fork_networks: {kind: shared, synchronized: true}
-  public.gpg_key_subkeys: {kind: shared, synchronized: true}
-  public.gpg_keys: {kind: shared, synchronized: true}
-  public.group_deploy_keys: {kind: shared, synchronized: true}
-  public.jira_connect_installations: {kind: shared, synchronized: true}
-  public.keys: {kind: shared, synchronized: true}
-  public.lfs_objects: {kind: shared, synchronized: true}
-  public.merge_request_diff_commit_users: {kind: shared, synchronized: true}
-  public.oauth_applications: {kind: shared, synchronized: true}
-  public.packages_dependencies: {kind: shared, synchronized: true}
-  public.personal_access_tokens: {kind: shared, synchronized: true}
-  public.pool_repositories: {kind: shared, synchronized: true}
-  public.programming_languages: {kind: shared, synchronized: true}
-  public.sbom_component_versions: {kind: shared, synchronized: true}
-  public.sbom_components: {kind: shared, synchronized: true}
-  public.sbom_sources: {kind: shared, synchronized: true}
-  public.software_licenses: {kind: shared, synchronized: true}
-  public.tags: {kind: shared, synchronized: true}
-  public.topics: {kind: shared, synchronized: true}
-  public.users: {kind: shared, synchronized: true}
-  public.x509_certificates: {kind: shared, synchronized: true}
-  public.x509_issuers: {kind: shared, synchronized: true}
+  # Attached to tenants through a join table. A table with a row that several tenants use, such as users, must be global instead.
+  public.analytics_cycle_analytics_stage_event_hashes: shared
+  public.bulk_imports: shared
+  public.ci_runners: shared
+  public.clusters: shared
+  public.clusters_applications_knative: shared
+  public.deploy_tokens: shared
+  public.experiments: shared
+  public.fork_networks: shared
+  public.gpg_key_subkeys: shared
+  public.gpg_keys: shared
+  public.group_deploy_keys: shared
+  public.jira_connect_installations: shared
+  public.keys: shared
+  public.lfs_objects: shared
+  public.merge_request_diff_commit_users: shared
+  public.oauth_applications: shared
+  public.packages_dependencies: shared
+  public.personal_access_tokens: shared
+  public.pool_repositories: shared
+  public.programming_languages: shared
+  public.sbom_component_versions: shared
+  public.sbom_components: shared
+  public.sbom_sources: shared
+  public.software_licenses: shared
+  public.tags: shared
+  public.topics: shared
+  public.users: shared
+  public.x509_certificates: shared
+  public.x509_issuers: shared
 
   # The same on every cell.
   public.application_setting_terms: reference
@@ -654,7 +654,7 @@ tables:
   public.security_training_providers: reference
   public.shards: reference
 
-  # Details of shared rows. No tenant row references them, so a move does not copy them.
+  # Details of shared rows. A move is refused if its shared rows have any: give those tables a parent rule, or make them global.
   public.bulk_import_configurations: local
   public.ci_runner_versions: local
   public.cluster_platforms_kubernetes: local

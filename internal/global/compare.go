@@ -120,8 +120,7 @@ func (batch *batch) prepareComparison(ctx context.Context, table *table) (isCopy
 	for _, current := range entries {
 		table.operations[current.Key] += current.Operation
 	}
-	err = batch.replica.QueryRow(ctx, `SELECT json_object_agg(key::text, true) FROM cellshift.row_assignment JOIN cellshift.ownership USING (tenant)
-		WHERE relation = $1 AND state IN ('importing', 'sealed')`, table.replica.Name).Scan(&isCopy)
+	err = batch.replica.QueryRow(ctx, "SELECT json_object_agg(key::text, true) FROM "+getCopiesSQL(table.replica.OID)).Scan(&isCopy)
 	return isCopy, err
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/sliceutil"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
@@ -21,6 +20,14 @@ type Member struct {
 	Schema *tenancy.Schema
 	// HasFence is false for a database that `cell add` has not changed yet.
 	HasFence bool
+}
+
+// getCopiesSQL returns a FROM item with the key, tenant and owner of each row of the table with oid that is only a move's copy of a shared row.
+func getCopiesSQL(oid uint32) string {
+	return formatSQL(`(SELECT key, tenant, owner FROM cellshift.ownership JOIN (
+		SELECT tenant, key FROM cellshift.row_assignment WHERE relation = cellshift.quote_table(@oid@)
+		UNION ALL SELECT tenant, key FROM cellshift.imported_shared_row WHERE to_regclass(relation) = @oid@
+	) copied USING (tenant) WHERE state IN ('importing', 'sealed')) copies`, operands{"oid": formatOID(oid)})
 }
 
 // digest is an MD5 sum that a cell has computed.
@@ -91,8 +98,7 @@ func listJoiningMembers(ctx context.Context, name tenancy.TableName, home Member
 // checkCopies refuses the rows that a move has copied while table was `shared`, unless their current version is on the home.
 func checkCopies(ctx context.Context, member Member, table *tenancy.Table, home domain.CellName) error {
 	var tenant *string
-	err := member.Conn.QueryRow(ctx, `SELECT min(tenant) FROM cellshift.ownership o WHERE state IN ('importing', 'sealed') AND (owner <> $2 OR $3)
-		AND EXISTS (SELECT FROM cellshift.row_assignment a WHERE a.tenant = o.tenant AND relation = $1)`, table.Name.Quote(), home, member.Name == home).Scan(&tenant)
+	err := member.Conn.QueryRow(ctx, "SELECT min(tenant) FROM "+getCopiesSQL(table.OID)+" WHERE owner <> $1 OR $2", home, member.Name == home).Scan(&tenant)
 	if err == nil && tenant != nil {
 		return fmt.Errorf("%w: table %s has copies of the shared rows of tenant %q, which is not on the home: run `cellshift move abort` or `cellshift move purge` first", ErrConflict, table.Name, *tenant)
 	}
@@ -140,6 +146,7 @@ func getUniqueValuesSQL(member Member, table *tenancy.Table, index tenancy.Uniqu
 			return !exists
 		})
 	})
+	key := formatArray(sliceutil.Map(table.Key, func(column tenancy.Column) string { return qualifyColumn(column.Name) }))
 	conditions := []string{"true"}
 	if index.Predicate != "" {
 		conditions = append(conditions, "("+index.Predicate+")")
@@ -149,12 +156,11 @@ func getUniqueValuesSQL(member Member, table *tenancy.Table, index tenancy.Uniqu
 	}
 	// On a replica, the rows that a move has copied from the home do not count.
 	if member.HasFence {
-		conditions = append(conditions, formatSQL(`NOT EXISTS (SELECT FROM cellshift.row_assignment JOIN cellshift.ownership USING (tenant)
-			WHERE relation = @relation@ AND key = @key@ AND state IN ('importing', 'sealed'))`, operands{"relation": pg.QuoteLiteral(table.Name.Quote()), "key": table.GetAssignmentKey("cellshift_row")}))
+		conditions = append(conditions, "NOT EXISTS (SELECT FROM "+getCopiesSQL(table.OID)+" WHERE copies.key::text COLLATE \"C\" = "+key+")")
 	}
 	return formatSQL(`SELECT decode(md5(convert_to(@value@, 'UTF8')), 'hex'), @key@, decode(md5(convert_to(@row@, 'UTF8')), 'hex') FROM @relation@ cellshift_row WHERE @conditions@`, operands{
 		"value": formatArray(index.Expressions), "relation": table.GetRelation(), "conditions": strings.Join(conditions, " AND "),
-		"key": formatArray(sliceutil.Map(table.Key, func(column tenancy.Column) string { return qualifyColumn(column.Name) })),
+		"key": key,
 		"row": formatArray(sliceutil.Map(columns, func(column tenancy.Column) string { return qualifyColumn(column.Name) })),
 	})
 }

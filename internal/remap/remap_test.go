@@ -29,7 +29,7 @@ func loadGraph(t *testing.T, database pgtest.Database, ddl, rules string) column
 func TestUnshiftableReferencesAreRefused(t *testing.T) {
 	t.Parallel()
 	for expected, testCase := range map[string]struct{ ddl, rules string }{
-		"shared table":          {`CREATE TABLE t (id int PRIMARY KEY, item int REFERENCES items)`, `t: {kind: shared, synchronized: true}`},
+		"shared table":          {`CREATE TABLE t (id int PRIMARY KEY, item int REFERENCES items)`, `t: {kind: shared, immutable: true}`},
 		"is a generated column": {`CREATE TABLE t (org int, n int, item int GENERATED ALWAYS AS (n) STORED REFERENCES items)`, ``},
 		"also public.items.id":  {`CREATE TABLE t (org int, item int REFERENCES items REFERENCES others)`, ``},
 		"polymorphic":           {`CREATE TABLE t (kind text, item int, PRIMARY KEY (item, kind))`, `t: {any_of: [{parent: {column: item, table: items}, when: {kind: Item}}]}`},

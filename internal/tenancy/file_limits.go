@@ -36,5 +36,9 @@ func ParseNewFile(file []byte) (*Config, error) {
 			return nil, &RuleError{Line: nodes[index].Line, Cause: fmt.Sprintf("the file's aliases expand to more than %d values, or contain themselves", maxNodeCount)}
 		}
 	}
-	return Parse(file)
+	config, err := Parse(file)
+	if err != nil {
+		return nil, err
+	}
+	return config, config.refuseSynchronized()
 }

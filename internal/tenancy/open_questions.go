@@ -81,7 +81,7 @@ func (binder *binder) listOpenQuestions() (questions []OpenQuestion) {
 			})
 		}
 	}
-	return questions
+	return append(questions, binder.schema.listSynchronizedTables()...)
 }
 
 // isColumnUnresolved is false if a foreign key, a rule or an entry of `references` says what the column holds in every row.

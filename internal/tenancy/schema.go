@@ -44,7 +44,7 @@ const (
 	SharingExclusive Sharing = iota
 	// SharingImmutable rows are never updated, so several cells can hold a copy.
 	SharingImmutable
-	// SharingSynchronized rows are kept equal on all cells by the application.
+	// SharingSynchronized rows are copied as immutable ones are, but accept updates. Only a stored file of an earlier release has them.
 	SharingSynchronized
 )
 

@@ -87,26 +87,28 @@ func TestNeighbourCanUseAPurgedKey(t *testing.T) {
 }
 
 // A blocked move advises this change, which also reaches the moves that are under way.
-func TestTableBecomesSynchronizedDuringAMove(t *testing.T) {
+func TestTableBecomesImmutableDuringAMove(t *testing.T) {
 	t.Parallel()
 	app := sharedApplication
 	app.rules = "  users: shared\n  plans: reference\n"
 	app.sourceRows += "; DELETE FROM memberships WHERE id = 5"
 	f := newFixture(t, app)
-	exclusiveFile, synchronizedFile := f.WriteFile("exclusive.yaml", baseTenancyFile+app.rules), f.WriteFile("synchronized.yaml", baseTenancyFile+sharedApplication.rules)
+	exclusiveFile, immutableFile := f.WriteFile("exclusive.yaml", baseTenancyFile+app.rules), f.WriteFile("immutable.yaml", baseTenancyFile+sharedApplication.rules)
 	targetRows := f.listApplicationRows(target)
 
 	f.startReadyMove()
 	f.runMoveCommand("pause")
-	f.MustRun("tenancy", "apply", synchronizedFile)
+	f.MustRun("tenancy", "apply", immutableFile)
 	f.runMoveCommand("abort")
 	require.Equal(t, targetRows, f.listApplicationRows(target))
 	f.requireRows(target, assignmentRows)
 
 	f.MustRun("tenancy", "apply", exclusiveFile)
 	f.startReadyMove()
-	f.MustRun("tenancy", "apply", synchronizedFile)
+	f.runMoveCommand("pause")
 	f.execSQL(source, "UPDATE users SET name = 'anne' WHERE id = 1")
+	f.MustRun("tenancy", "apply", immutableFile)
+	f.runMoveCommand("resume")
 	f.finishMoveWithRepairs()
 	f.requireRows(target, allUsers, "(1,anne)", "(2,bob)", "(3,cy)", "(4,di)")
 }

@@ -46,7 +46,7 @@ func TestMoveRevertAndPurgeResolveNoNameInPublic(t *testing.T) {
 			CREATE TABLE memberships (id serial PRIMARY KEY, organization_id bigint NOT NULL, user_id int REFERENCES users, currency_id int REFERENCES currencies, amount int);
 			CREATE UNIQUE INDEX ON memberships (amount) WHERE is_valid(amount);
 			CREATE TABLE events (organization_id bigint NOT NULL, kind text); CREATE MATERIALIZED VIEW totals AS SELECT count(*) FROM events`,
-		rules:      "  users: shared\n  currencies: {kind: shared, synchronized: true}\n",
+		rules:      "  users: shared\n  currencies: {kind: shared, immutable: true}\n",
 		sourceRows: "INSERT INTO users VALUES (1); INSERT INTO currencies VALUES (1, 1); INSERT INTO memberships VALUES (1, 1, 1, 1, 1); INSERT INTO events VALUES (1); INSERT INTO notes VALUES (1, 1)",
 	})
 	for _, cellNumber := range []int{source, target} {

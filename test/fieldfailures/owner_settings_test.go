@@ -31,12 +31,13 @@ func TestTableWithForcedRowSecurityAndFunctionsMoves(t *testing.T) {
 			ALTER TABLE ledger ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
 			CREATE POLICY own ON ledger USING (session_user = 'app');
 			CREATE TABLE flags (id int PRIMARY KEY, organization_id bigint NOT NULL CHECK (query_to_xml('SELECT public.require_owner(1)', true, true, '') IS NOT NULL));`,
-		rules:      "  currencies: {kind: shared, synchronized: true}\n",
+		rules:      "  currencies: {kind: shared, immutable: true}\n",
 		sourceRows: "INSERT INTO currencies VALUES (1, 1); INSERT INTO flags VALUES (1, 1);" + fmt.Sprintf(insertSQL, 1, 50),
 	})
 	require.NotContains(t, f.MustRun("move", "plan", "1", "--to", "cell-2"), "runs as")
 	f.startReadyMove()
-	f.execSQL(source, fmt.Sprintf(insertSQL, 51, 60)+"UPDATE ledger SET amount = amount + 100 WHERE id < 5; UPDATE currencies SET rate = 2")
+	f.execSQL(source, fmt.Sprintf(insertSQL, 51, 60)+"UPDATE ledger SET amount = amount + 100 WHERE id < 5")
+	f.rewriteImmutableRows("SET search_path = public; SET ROLE app; UPDATE currencies SET rate = 2")
 	f.finishMove()
 	f.requireCopied("TABLE ledger", "TABLE currencies", "TABLE flags")
 	for _, name := range []string{"cell-1", "cell-2"} {

@@ -17,7 +17,7 @@ func TestRefreshOfACopiedRowDoesNotDeleteIt(t *testing.T) {
 	f := newFixture(t, app)
 	f.startReadyMove()
 	resident := f.openSession(target, "BEGIN; INSERT INTO memberships VALUES (900, 9, 1)")
-	f.execSQL(source, "UPDATE users SET score = 1 WHERE id = 1")
+	f.rewriteImmutableRows("UPDATE users SET score = 1 WHERE id = 1")
 	f.waitForCondition(target, "(SELECT score FROM users WHERE id = 1) = 1")
 	f.execInSession(resident, "COMMIT")
 
@@ -37,7 +37,7 @@ func TestRefreshOfACopiedRowKeepsResidentsForeignKeysValid(t *testing.T) {
 	f := newFixture(t, app)
 	f.startReadyMove()
 	f.execSQL(target, "INSERT INTO mentions VALUES (900, 9, 'ann')")
-	f.execSQL(source, "UPDATE users SET name = 'anne' WHERE id = 1")
+	f.rewriteImmutableRows("UPDATE users SET name = 'anne' WHERE id = 1")
 	f.requestCutover()
 	f.WaitForMove(f.tenant, func(move *cellshiftv1.Move) bool {
 		f.requireRows(target, "SELECT id FROM mentions WHERE user_name NOT IN (SELECT name FROM users)")
@@ -60,12 +60,10 @@ func TestRefreshOfCopiedRowsNeverFailsAResidentsForeignKeyCheck(t *testing.T) {
 	f := newFixture(t, app)
 	f.startReadyMove()
 	f.execSQL(target, `CREATE TRIGGER wait_for_test AFTER DELETE ON users FOR EACH ROW EXECUTE FUNCTION wait_for_test(); ALTER TABLE users ENABLE REPLICA TRIGGER wait_for_test`)
-	// The job would notice the trigger up to a second later, and its restart would roll back a DELETE that the test relies on.
-	f.Restart(moverName)
 	resident, blocker := f.openSession(target, "SELECT"), f.openSession(target, "SELECT pg_advisory_lock(7)")
 
 	t.Log("an exchange under a deferrable index deletes no row")
-	f.execSQL(source, "UPDATE users SET rank = 3 - rank WHERE id <= 2")
+	f.rewriteImmutableRows("UPDATE users SET rank = 3 - rank WHERE id <= 2")
 	f.waitForCondition(target, "(SELECT rank FROM users WHERE id = 1) = 2")
 
 	for index, sql := range []string{
@@ -73,7 +71,7 @@ func TestRefreshOfCopiedRowsNeverFailsAResidentsForeignKeyCheck(t *testing.T) {
 		"UPDATE users SET number = DEFAULT WHERE id = 1",
 	} {
 		t.Log(sql)
-		f.execSQL(source, sql)
+		f.rewriteImmutableRows(sql)
 		f.waitForCondition(target, "EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND objid = 7 AND NOT granted)")
 		waitForInsert := f.execInBackground(resident, fmt.Sprintf("INSERT INTO memberships VALUES (%d, 9, 1)", 901+index))
 		f.waitForCondition(target, fmt.Sprintf("cardinality(pg_blocking_pids(%d)) > 0", resident.PgConn().PID()))

@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
 )
 
 const allUsers = "SELECT id, name FROM users"
@@ -14,32 +16,43 @@ const allUsers = "SELECT id, name FROM users"
 var sharedApplication = application{
 	schema: `CREATE TABLE plans (id int PRIMARY KEY); INSERT INTO plans VALUES (1);
 		CREATE TABLE users (id int PRIMARY KEY, name text UNIQUE, manager_id int REFERENCES users ON DELETE SET NULL);
-		CREATE TABLE memberships (id int PRIMARY KEY, organization_id bigint NOT NULL, user_id int NOT NULL REFERENCES users ON DELETE CASCADE, plan_id int REFERENCES plans)`,
-	rules: "  users: {kind: shared, synchronized: true}\n  plans: reference\n",
+		CREATE TABLE memberships (id int PRIMARY KEY, organization_id bigint NOT NULL, user_id int NOT NULL REFERENCES users ON DELETE CASCADE, plan_id int REFERENCES plans ON DELETE CASCADE)`,
+	rules: "  users: {kind: shared, immutable: true}\n  plans: reference\n",
 	sourceRows: `INSERT INTO users VALUES (1, 'ann', NULL), (2, 'bob', NULL), (3, 'cy', 4), (4, 'di', NULL), (5, 'ed', NULL), (6, 'flo', NULL);
 		INSERT INTO memberships VALUES (1, 1, 1, 1), (2, 1, 2, 1), (3, 1, 3, NULL), (4, 2, 5, 1), (5, 2, 1, 1)`,
 	targetRows: "INSERT INTO users VALUES (2, 'bob', NULL)",
 }
 
-func TestSynchronizedRowsAreCopiedAndStay(t *testing.T) {
+// rewriteImmutableRows changes the source's rows without the fence, as DDL can. The job then restarts, as it does after DDL.
+func (f *fixture) rewriteImmutableRows(sql string) {
+	f.t.Helper()
+	conn := pgtest.Connect(f.t, f.GetAdminDSN(source))
+	require.NoError(f.t, fence.EnableMoverSession(f.t.Context(), conn))
+	f.execInSession(conn, sql)
+	f.Restart(moverName)
+}
+
+func TestImmutableRowsAreCopiedAndStay(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, sharedApplication)
 	f.startReadyMove()
 	f.requireRows(target, allUsers, "(1,ann)", "(2,bob)", "(3,cy)", "(4,di)")
-	f.execSQL(source, "UPDATE users SET name = NULL WHERE id = 1; UPDATE users SET name = 'ann' WHERE id = 4; UPDATE users SET name = 'di' WHERE id = 1")
+	f.execSQL(source, "DELETE FROM memberships WHERE user_id = 3")
 	f.waitForRound()
-	f.execSQL(source, "UPDATE users SET name = 'bobby' WHERE id = 2; DELETE FROM users WHERE id = 3; INSERT INTO users VALUES (7, 'cy', NULL); INSERT INTO memberships VALUES (7, 1, 7)")
+	f.rewriteImmutableRows(`UPDATE users SET name = NULL WHERE id = 1; UPDATE users SET name = 'ann' WHERE id = 4; UPDATE users SET name = 'di', manager_id = 6 WHERE id = 1;
+		UPDATE users SET name = 'bobby' WHERE id = 2; DELETE FROM users WHERE id = 3`)
+	f.execSQL(source, "INSERT INTO users VALUES (7, 'cy', NULL); INSERT INTO memberships VALUES (7, 1, 7)")
 	f.waitForRound()
 
-	// The move never changes a row that the target had, and waits until the application has.
+	// The move never changes a row that the target had, and waits until the operator has.
 	f.requestCutover()
 	f.waitForReason("1 row with another name on cell cell-2, such as (id)=(2)")
 	f.requireRows(target, allUsers+" WHERE id = 2", "(2,bob)")
 	f.ArmFailpoint(moverName, "cutover/before-prepare", "stop")
-	f.execSQL(target, "UPDATE users SET name = 'bobby' WHERE id = 2")
+	f.corruptTarget("UPDATE users SET name = 'bobby' WHERE id = 2")
 	f.WaitForFailpoint("cutover/before-prepare")
 	f.WaitForSuspension(moverName)
-	f.execSQL(source, "UPDATE users SET manager_id = 6 WHERE id = 1; INSERT INTO users VALUES (8, 'hal', NULL); INSERT INTO memberships VALUES (8, 1, 8)")
+	f.execSQL(source, "INSERT INTO users VALUES (8, 'hal', NULL); INSERT INTO memberships VALUES (8, 1, 8)")
 	f.Resume(moverName)
 	f.waitForCutover()
 	expected := []string{"(1,di,6)", "(2,bobby,)", "(4,ann,)", "(6,flo,)", "(7,cy,)", "(8,hal,)"}
@@ -63,7 +76,7 @@ func TestAbortKeepsOnlyTheSharedRowsThatResidentsNeed(t *testing.T) {
 	f.requireRows(target, "SELECT id FROM memberships", "(900)")
 
 	// A second move must not bring back a value from the first, or delete the resident's rows.
-	f.execSQL(source, "UPDATE users SET name = 'anne' WHERE id = 1; DELETE FROM users WHERE id = 3")
+	f.rewriteImmutableRows("UPDATE users SET name = 'anne' WHERE id = 1; DELETE FROM memberships WHERE user_id = 3; DELETE FROM users WHERE id = 3")
 	f.startReadyMove()
 	f.finishMove()
 	f.requireRows(target, allUsers, "(1,anne)", "(2,bob)", "(3,cy)", "(4,di)")
@@ -101,12 +114,12 @@ func TestForeignKeyThatIsAddedDuringTheMoveGetsItsSharedRows(t *testing.T) {
 	f.execSQL(target, "ALTER TABLE projects VALIDATE CONSTRAINT creator")
 }
 
-func TestCascadeFromASharedRowOnTheTargetIsRepaired(t *testing.T) {
+func TestCascadeFromAReferenceRowOnTheTargetIsRepaired(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, sharedApplication)
 	f.startReadyMove()
 	f.suspendBeforeAttempt()
-	f.execSQL(target, "DELETE FROM users WHERE id IN (1, 2)")
+	f.execSQL(target, "DELETE FROM plans; INSERT INTO plans VALUES (1)")
 	f.Resume(moverName)
 	f.waitForPhase(cellshiftv1.Phase_PHASE_MOVED)
 	f.requireCopied("SELECT * FROM memberships WHERE organization_id = 1", "SELECT * FROM users WHERE id < 5")

@@ -146,3 +146,27 @@ func TestCutoverWaitsForTheTargetsReplica(t *testing.T) {
 	}
 	require.Equal(t, 2, pgtest.QueryValue[int](t, c.GetAppDSN(1), "SELECT count(*) FROM tasks"))
 }
+
+func TestTableBecomesGlobalDuringAPausedMove(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	pgtest.Exec(t, c.GetAppDSN(1), "DELETE FROM members WHERE org = 2")
+	c.RegisterCells(baseFile + "  users: shared\n  credentials: shared\n")
+	c.MustRun("move", "start", "1", "--to", "cell-2", "--cutover", "manual")
+	c.WaitForPhase("1", cellshiftv1.Phase_PHASE_READY)
+	c.MustRun("move", "pause", "1")
+	c.WaitForMove("1", func(move *cellshiftv1.Move) bool { return move.GetProgress().GetIsPaused() })
+
+	t.Log("the outdated copies on the target neither conflict nor return to the home")
+	pgtest.Exec(t, c.GetAppDSN(1), "UPDATE users SET version = 1; INSERT INTO members (org, user_id) VALUES (2, 1); DELETE FROM credentials")
+	c.MustRun("tenancy", "apply", c.WriteFile("global.yaml", globalFile))
+	c.MustRun("move", "resume", "1")
+	c.MustRun("move", "cutover", "1")
+	c.MustRun("move", "purge", "1")
+	for number, memberCount := range map[int]int{1: 1, 2: 3} {
+		require.Equal(t, "(1,ann,1) (2,bob,1) (3,cy,1)", pgtest.QueryValue[string](t, c.GetAppDSN(number), "SELECT string_agg(users::text, ' ' ORDER BY id) FROM users"))
+		require.Zero(t, pgtest.QueryValue[int](t, c.GetAppDSN(number), "SELECT count(*) FROM credentials"))
+		require.Equal(t, memberCount, pgtest.QueryValue[int](t, c.GetAppDSN(number), "SELECT count(*) FROM members"))
+		requireValidForeignKeys(t, c.GetAppDSN(number))
+	}
+}

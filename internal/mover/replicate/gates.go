@@ -26,6 +26,7 @@ type runStep func(*run, context.Context) error
 // import have begun and run.applier exists. The chunks are loaded afterwards.
 var startSteps = []runStep{
 	(*run).prepareApplier,
+	(*run).discardFormerRequests,
 	(*run).scanSharedRows,
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/cellshift/cellshift/internal/global"
 	"github.com/cellshift/cellshift/internal/mover/cells"
 	"github.com/cellshift/cellshift/internal/mover/cutover"
+	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 // globalGateTimeout exceeds two idle cycles of the replication of global tables.
@@ -56,5 +57,21 @@ func (run *run) runAttemptInBarrier(ctx context.Context, attempt *cutover.Cutove
 	if errors.Is(err, global.ErrNotCurrent) {
 		return fmt.Errorf("%w: %w", errNotDrained, err)
 	}
+	return err
+}
+
+// discardFormerRequests is a start step. It deletes the assignment requests for tables that the tenancy file has
+// since declared global or immutable: no round would settle them, and the seal fails while one exists.
+func (run *run) discardFormerRequests(ctx context.Context) error {
+	var names []string
+	for _, table := range run.source.Catalog.Schema.Tables {
+		if table.Kind == tenancy.KindGlobal || table.Kind == tenancy.KindShared {
+			names = append(names, table.Name.Quote())
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	_, err := run.source.Control.Exec(ctx, `DELETE FROM cellshift.assignment_request WHERE tenant = $1 AND relation = ANY ($2)`, run.Lease.Tenant, names)
 	return err
 }
