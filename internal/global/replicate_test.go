@@ -302,3 +302,24 @@ func TestUnsupportedTablesAreNamed(t *testing.T) {
 		require.ErrorContains(t, CheckSchema(f.openMember(f.home).Schema), expected)
 	}
 }
+
+func TestTriggersOutlastRenamesAndAssignNoSubtransactionIDs(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "", "")
+	f.install()
+	f.startReplication()
+	f.home.execSQL("INSERT INTO users SELECT generate_series(1, 100)")
+	f.waitUntilCurrent()
+	f.replica.execSQL("INSERT INTO members (org, user_id) SELECT 1, id FROM users")
+	require.Equal(t, "1", f.replica.queryText("SELECT count(DISTINCT xmax::text)::text FROM users"))
+
+	for _, cell := range []testCell{f.home, f.replica} {
+		cell.execSQL(`INSERT INTO tasks VALUES (1, NULL, 1); UPDATE tasks SET reviewer_id = 2;
+			ALTER TABLE users RENAME id TO number; ALTER TABLE tasks ALTER reviewer_id TYPE bigint; ALTER TABLE members RENAME user_id TO user_number;
+			INSERT INTO members (org, user_number) VALUES (1, 1); INSERT INTO tasks VALUES (1, NULL, 1); UPDATE tasks SET reviewer_id = 3`)
+	}
+	f.home.execSQL("UPDATE users SET name = 'renamed'; INSERT INTO users VALUES (101)")
+	f.install()
+	f.waitUntilCurrent()
+	require.Equal(t, "101 100", f.replica.queryText("SELECT concat(count(*), ' ', count(name)) FROM users"))
+}

@@ -100,33 +100,38 @@ BEGIN
     RETURN NEW;
 END`
 
-// referenceSource lets the foreign keys decide if a migration has renamed what it reads.
 const referenceSource = `
 DECLARE
     start_cycle bigint;
     start_time timestamptz;
+    needs_parent boolean;
     is_current boolean;
 BEGIN
     @waits@
     RETURN NULL;
-EXCEPTION WHEN undefined_column OR undefined_table OR undefined_function THEN
-    RETURN NULL;
 END`
 
 // referenceWait locks the referenced row as soon as it has arrived. It also finds a row that the replicator has deleted
-// and inserted again, which the foreign key's own check would miss.
+// and inserted again, which the foreign key's own check would miss. If a migration has renamed what it reads, the foreign
+// key alone decides. The lock is taken outside that block, where it would assign a subtransaction ID for each row.
 const referenceWait = `
-    IF @names_parent@ AND (TG_OP = 'INSERT' OR @old_columns@ <> @new_columns@) THEN
-        start_cycle := NULL;
-        is_current := false;
-        LOOP
-            PERFORM FROM @parent@ AS cellshift_parent WHERE @join@ FOR KEY SHARE;
-            EXIT WHEN FOUND OR is_current;
-            start_time := coalesce(start_time, clock_timestamp());
-            start_cycle := coalesce(start_cycle, cellshift.get_global_cycle());
-            is_current := cellshift.poll_global_cycle(start_cycle, start_time);
-        END LOOP;
-    END IF;`
+    BEGIN
+        needs_parent := @names_parent@ AND (TG_OP = 'INSERT' OR @old_columns@ <> @new_columns@);
+        IF needs_parent THEN
+            PERFORM FROM @parent@ AS cellshift_parent WHERE @join@ AND false;
+        END IF;
+    EXCEPTION WHEN undefined_column OR undefined_table OR undefined_function OR datatype_mismatch THEN
+        needs_parent := false;
+    END;
+    start_cycle := NULL;
+    is_current := false;
+    WHILE needs_parent LOOP
+        PERFORM FROM @parent@ AS cellshift_parent WHERE @join@ FOR KEY SHARE;
+        EXIT WHEN FOUND OR is_current;
+        start_time := coalesce(start_time, clock_timestamp());
+        start_cycle := coalesce(start_cycle, cellshift.get_global_cycle());
+        is_current := cellshift.poll_global_cycle(start_cycle, start_time);
+    END LOOP;`
 
 func listHomeTriggers(table *tenancy.Table) []trigger {
 	referrers := listReferrers(table)
