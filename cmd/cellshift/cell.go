@@ -29,7 +29,7 @@ func newCellCommand() *cobra.Command {
 }
 
 func newCellAddCommand() *cobra.Command {
-	var dsn, dsnFile string
+	var dsnSource dsnFlags
 	var capacity int64
 	var isDryRun bool
 	request := &cellshiftv1.AddCellRequest{}
@@ -44,14 +44,9 @@ command to replace the DSN of a registered cell, for example after a password ch
   cellshift cell add cell-2 --dsn-file /run/secrets/cell-2.dsn`,
 		Args: requireArguments("NAME"),
 		RunE: runWithOperator(func(cmd *cobra.Command, client operatorClient, args []string) error {
-			if dsnFile != "" {
-				var err error
-				if dsn, err = readDSNFile(cmd, dsnFile); err != nil {
-					return err
-				}
-			}
-			if dsn == "" {
-				return newUsageError("the DSN is empty")
+			dsn, err := dsnSource.readDSN(cmd)
+			if err != nil {
+				return err
 			}
 			request.Name, request.Dsn, request.CapacityBytes = args[0], dsn, getChangedFlag(cmd, "capacity", &capacity)
 			change := &cellshiftv1.PlanSequenceJumpsRequest_Cell{Cell: request}
@@ -65,14 +60,11 @@ command to replace the DSN of a registered cell, for example after a password ch
 			return printResponse(cmd, response, func(out io.Writer) { writeAddedCell(out, response) })
 		}),
 	}
-	cmd.Flags().StringVar(&dsn, "dsn", "", "administrator connection string of the cell's database")
-	cmd.Flags().StringVar(&dsnFile, "dsn-file", "", "file that holds the DSN, or - for standard input; keeps the password out of the process list")
+	dsnSource.addFlags(cmd, "administrator connection string of the cell's database")
 	cmd.Flags().Var(sizeValue{&capacity}, "capacity", "disk space for the database and its WAL, such as 8TB, that a move into the cell must fit in; 0 removes it")
 	cmd.Flags().BoolVar(&request.AllowAllTablesPublication, "allow-all-tables-publication", false,
 		"confirm that the consumers of the database's publications FOR ALL TABLES ignore unknown tables")
 	addJumpsFlag(cmd, &isDryRun)
-	cmd.MarkFlagsOneRequired("dsn", "dsn-file")
-	cmd.MarkFlagsMutuallyExclusive("dsn", "dsn-file")
 	return cmd
 }
 
