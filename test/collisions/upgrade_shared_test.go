@@ -122,3 +122,20 @@ func TestUpgradeKeepsTheCopyOfAMoveThatNewChecksRefuse(t *testing.T) {
 	c.MustRun("move", "cutover", "1")
 	require.Equal(t, "abc", pgtest.QueryValue[string](t, c.GetTenantDSN(1, "1"), tenantPasswordsSQL))
 }
+
+func TestUpgradedMoveContinuesWhenItsCommonRowsBecomeGlobal(t *testing.T) {
+	t.Parallel()
+	c := startFormat2ReleaseWithUsers(t)
+	pgtest.Exec(t, c.GetAppDSN(1), `INSERT INTO seat VALUES (2, 1)`)
+	startManualMove(c)
+	upgradeCluster(t, c, func() {})
+	c.WaitForMove(movingTenant, func(move *cellshiftv1.Move) bool {
+		return strings.Contains(move.GetWaitingFor(), "public.users: global")
+	})
+	c.MustRun("tenancy", "apply", c.WriteFile("tenancy.yaml", "root: {table: org, key: id}\ndefault_columns: [org]\nglobal_home: cell-1\ntables: {users: global, avatar: global}"))
+	pgtest.Exec(t, c.GetAppDSN(1), `UPDATE users SET password = 'A' WHERE id = 1`)
+	c.MustRun("move", "cutover", "1")
+	c.MustRun("move", "purge", "1")
+	require.Equal(t, "Ab", pgtest.QueryValue[string](t, c.GetTenantDSN(1, "1"), `SELECT string_agg(password, '' ORDER BY id) FROM seat JOIN users ON id = user_id`))
+	require.Equal(t, "Abc", pgtest.QueryValue[string](t, c.GetAppDSN(1), tenantPasswordsSQL))
+}
