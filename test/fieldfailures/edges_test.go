@@ -69,6 +69,35 @@ func TestRowsFollowANeighboursParentThatTheyFallBackFrom(t *testing.T) {
 	f.requireRows(target, "SELECT * FROM boards", "(1,4,1,new)")
 }
 
+// The departed key is on neither cell, because its row is in a chunk in flight, together with a child that the new owner then deletes.
+func TestKeyThatDepartsDuringItsOwnChunkLeavesNoChild(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, application{
+		schema: `CREATE FUNCTION wait_for_lock(id bigint) RETURNS boolean LANGUAGE plpgsql AS
+				'BEGIN IF id >= 4000 THEN PERFORM pg_advisory_xact_lock_shared(id); END IF; RETURN true; END';
+			CREATE TABLE labels (id bigint PRIMARY KEY CHECK (wait_for_lock(id)), organization_id bigint NOT NULL);
+			CREATE TABLE groups (id bigint PRIMARY KEY CHECK (wait_for_lock(id)), organization_id bigint, parent_id bigint REFERENCES groups, body text);
+			CREATE INDEX ON groups (parent_id); ALTER TABLE groups ALTER body SET STORAGE EXTERNAL`,
+		rules: "  groups: {any_of: [{column: organization_id}, {parent: {column: parent_id, table: groups}}]}\n",
+		sourceRows: `INSERT INTO groups SELECT g, 1, NULL, repeat('x', 300) FROM generate_series(1, 1000) g;
+			INSERT INTO groups VALUES (3999, 1, NULL), (4000, NULL, 3999); ANALYZE groups; INSERT INTO labels VALUES (5000, 1)`,
+	})
+	blocker := f.openSession(target, "SELECT pg_advisory_lock(4000), pg_advisory_lock(5000)")
+	f.startMove("--unthrottled", "--max-streams", "4")
+	f.waitForCondition(target, "EXISTS (SELECT FROM pg_locks WHERE objid = 4000 AND NOT granted)")
+	f.execSQL(source, "UPDATE groups SET organization_id = 2 WHERE id = 3999; COMMIT; DELETE FROM groups WHERE id = 4000")
+	f.waitForRound()
+	f.waitForRound()
+
+	f.execInSession(blocker, "SELECT pg_advisory_unlock(4000)")
+	f.waitForCondition(target, "SELECT bool_and(verified_signature <> '') FROM cellshift.chunk WHERE relation = 'public.groups'")
+	f.execSQL(source, "DELETE FROM groups WHERE id = 3999; INSERT INTO groups VALUES (3999, 1, NULL)")
+	f.waitForRound()
+	f.execInSession(blocker, "SELECT pg_advisory_unlock(5000)")
+	f.finishMove()
+	f.requireRows(target, "SELECT id FROM groups WHERE id > 1000", "(3999)")
+}
+
 // A neighbour always has an open write of a descendant table, so each of the tenant's reparentings blocks the cutover.
 func TestCutoverCommitsWhileTheTenantKeepsReparenting(t *testing.T) {
 	t.Parallel()

@@ -91,6 +91,12 @@ func (pending pendingKeys) plan(changes changelog.Set, owned transfer.OwnedKeys,
 
 // planSubtrees begins the waits of the batch's new keys. A final round does so only if it needs one of them.
 func (loop *roundLoop) planSubtrees(ctx context.Context, batch *changelog.Batch, deferred changelog.Set, isFinal bool) (subtreePlan, error) {
+	for change := range batch.Changes {
+		if change.Kind == changelog.KindEndedEdge {
+			loop.tracker.RecordSubtreeChange() // A key that has departed is on neither cell while its own chunk is in flight.
+			break
+		}
+	}
 	owned, err := loop.applier.FindOwnedKeys(ctx, batch.Snapshot, batch.Changes)
 	if err == nil {
 		err = loop.findFallenBackKeys(ctx, batch.Snapshot, owned.Fallbacks)
