@@ -36,8 +36,10 @@ type history struct {
 	family            family
 	tenant, neighbour tenantID
 	firstKey          rowKey
-	initialRows       []string
-	operations        []string
+	// fallbacks has the column tenant of the row with a parent in each level, or 0.
+	fallbacks   [levelCount]tenantID
+	initialRows []string
+	operations  []string
 }
 
 // getStableKey returns the key of a row that never changes. Each tenant has one in each level of each family.
@@ -46,11 +48,15 @@ func getStableKey(f family, tenant tenantID, level int) rowKey {
 }
 
 // formatLink returns the values of the columns tenant and parent that give a row of level to tenant.
-func formatLink(f family, tenant tenantID, level int) string {
+func formatLink(f family, tenant, fallback tenantID, level int) string {
 	if level == 0 {
 		return fmt.Sprintf("%d, NULL", tenant)
 	}
-	return fmt.Sprintf("NULL, %d", getStableKey(f, tenant, level-1))
+	return formatParentLink(fallback, getStableKey(f, tenant, level-1))
+}
+
+func formatParentLink(fallback tenantID, parent rowKey) string {
+	return fmt.Sprintf("nullif(%d, 0), %d", fallback, parent)
 }
 
 func formatInsert(table string, key rowKey, link string, version int) string {
@@ -61,7 +67,7 @@ func listStableRows(tenant tenantID) []string {
 	statements := []string{fmt.Sprintf("INSERT INTO organizations VALUES (%d)", tenant)}
 	for _, f := range families {
 		for level := range levelCount {
-			statements = append(statements, formatInsert(f.getTable(level), getStableKey(f, tenant, level), formatLink(f, tenant, level), 0))
+			statements = append(statements, formatInsert(f.getTable(level), getStableKey(f, tenant, level), formatLink(f, tenant, 0, level), 0))
 		}
 	}
 	return statements
@@ -71,15 +77,18 @@ func listStableRows(tenant tenantID) []string {
 func (h *history) formatChosenLink(kind operationKind, level int) string {
 	switch {
 	case kind == linkToTenant:
-		return formatLink(h.family, h.tenant, level)
+		return formatLink(h.family, h.tenant, h.fallbacks[level], level)
 	case kind == linkToNeighbour || level == 0:
-		return formatLink(h.family, h.neighbour, level)
+		return formatLink(h.family, h.neighbour, h.fallbacks[level], level)
 	}
-	return fmt.Sprintf("NULL, %d", h.firstKey+rowKey(level)-1)
+	return formatParentLink(h.fallbacks[level], h.firstKey+rowKey(level)-1)
 }
 
 func (h *history) generateInitialRows(random *rand.Rand) {
 	for level := range levelCount {
+		if h.family.hasFallback {
+			h.fallbacks[level] = chooseItem(random, h.tenant, h.neighbour) // A reference to a row without a tenant would block the move.
+		}
 		kind := linkToChain
 		if random.IntN(4) == 0 {
 			kind = chooseItem(random, linkToTenant, linkToNeighbour)

@@ -1,6 +1,7 @@
 package links
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 )
@@ -17,6 +18,8 @@ type family struct {
 	name string
 	// isTree is true if one table has all levels.
 	isTree bool
+	// hasFallback is true if a row with a parent can also name a tenant, which owns it while its parent has none.
+	hasFallback bool
 	// foreignKeyOptions is empty if the links have no foreign key.
 	foreignKeyOptions string
 }
@@ -29,6 +32,9 @@ var families = []family{
 	{name: "plain_chain"},
 	{name: "cascading_tree", isTree: true, foreignKeyOptions: cascade},
 	{name: "plain_tree", isTree: true},
+	{name: "plain_fallback", hasFallback: true},
+	{name: "cascading_fallback", hasFallback: true, foreignKeyOptions: cascade},
+	{name: "nullifying_fallback", hasFallback: true, foreignKeyOptions: "ON DELETE SET NULL ON UPDATE SET NULL"},
 }
 
 func (f family) getTable(level int) string {
@@ -70,8 +76,11 @@ func formatDefinitions() (schema, tenancyFile string) {
 			if level > 0 || f.isTree {
 				addLink("parent", f.getTable(level-1), fmt.Sprintf("{parent: {column: parent, table: public.%s}}", f.getTable(level-1)))
 			}
+			if level > 0 && f.hasFallback {
+				alternatives = append(alternatives, "{column: tenant}")
+			}
 			rule := alternatives[0]
-			if f.isTree {
+			if len(alternatives) > 1 {
 				rule = "{any_of: [" + strings.Join(alternatives, ", ") + "]}"
 			}
 			rules = append(rules, fmt.Sprintf("  public.%s: %s", table, rule))
@@ -93,8 +102,8 @@ type rowSet map[rowKey]row
 
 // findOwner is the tenancy rule, independent of the product's SQL. It returns 0 for a row below an absent parent.
 func (rows rowSet) findOwner(key rowKey) tenantID {
-	for key != 0 && rows[key].Tenant == 0 {
-		key = rows[key].Parent
+	if key == 0 {
+		return 0
 	}
-	return rows[key].Tenant
+	return cmp.Or(rows.findOwner(rows[key].Parent), rows[key].Tenant)
 }
