@@ -108,7 +108,7 @@ func (a *allocator) renewShares(request *cellshiftv1.RenewSharesRequest, now tim
 		if current.sampleTime.IsZero() {
 			continue
 		}
-		if current.codeVersion != 0 && entry.demand+entry.openCount > 0 {
+		if current.codeVersion != 0 {
 			response.CodeVersions[string(cell)] = &cellshiftv1.CodeVersion{Hash: current.codeVersion, AgeMs: now.Sub(current.sampleTime).Milliseconds() + 1}
 		}
 		if !now.Before(a.graceEnd) {

@@ -80,6 +80,9 @@ type StateCatalog struct {
 	refreshStart      time.Time
 	invalidationCount uint64
 	defaultsDigest    string
+	// initialVersion precedes the group's first backend. It is nil once the second refresh has compared it.
+	initialVersion *codeVersion
+	firstReadTime  time.Time
 }
 
 // handOverChecks are the statements for one codeSummary and one set of learned names.
@@ -172,14 +175,26 @@ func (c *StateCatalog) runRefresh(start time.Time, invalidationCount uint64) {
 	c.refreshDone = nil
 }
 
+// recordDefaults returns true if an open backend can have other defaults than those of digest. The first digest cannot show a
+// change since the login of its own backend. Two equal samples of the coordinator can, which saves each router a login.
+func (c *StateCatalog) recordDefaults(digest string) bool {
+	previous, initial, latest := c.defaultsDigest, c.initialVersion, c.group.codeVersion.Load()
+	c.defaultsDigest = digest
+	if c.firstReadTime.IsZero() {
+		c.firstReadTime = time.Now()
+		return initial == nil
+	}
+	c.initialVersion = nil
+	return digest != previous || initial != nil && (latest.hash != initial.hash || latest.sampleTime.Before(c.firstReadTime))
+}
+
 func (c *StateCatalog) readCatalog() error {
 	digests, err := c.group.QueryPrimary(digestSQL)
 	if err != nil {
 		return err
 	}
 	codeDigest, defaultsDigest := digests[0][0], digests[0][1]
-	if defaultsDigest != c.defaultsDigest {
-		c.defaultsDigest = defaultsDigest
+	if c.recordDefaults(defaultsDigest) {
 		c.group.replaceBackends()
 	}
 	if codeDigest == c.code.Load().digest {

@@ -59,9 +59,8 @@ func (m *Manager) newGroup(address *routes.Cell, user *auth.User) *Group {
 		target := endpoint{host: host, database: address.Database, user: user, tls: m.tls}
 		group.servers = append(group.servers, &Server{Pool: newPool(ctx, target, m.limits, &group.Catalog, m.shares.getHost(hostKey{address.Name, host})), group: group})
 	}
-	if len(group.servers) > 0 {
-		group.codeVersion = &group.servers[0].host.codeVersion
-	}
+	group.codeVersion = m.shares.getCodeVersion(address.Name)
+	group.Catalog.initialVersion = group.codeVersion.Load()
 	if len(group.servers) == 1 {
 		group.primary.Store(group.servers[0])
 		return group

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -23,8 +22,6 @@ type host struct {
 	// requestShare makes the router report its demand. It does not block.
 	requestShare func()
 	role         sharedRole
-	// codeVersion is that of the cell.
-	codeVersion atomic.Pointer[codeVersion]
 
 	// mutex also guards the pools.
 	mutex sync.Mutex

@@ -8,6 +8,7 @@ import (
 	"math"
 	mathrand "math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -65,9 +66,10 @@ type shareClient struct {
 	// requests has a value if a request has waited since the last receive.
 	requests chan struct{}
 
-	mutex  sync.Mutex
-	hosts  map[hostKey]*host
-	grants map[domain.CellName]grant
+	mutex        sync.Mutex
+	hosts        map[hostKey]*host
+	grants       map[domain.CellName]grant
+	codeVersions map[domain.CellName]*atomic.Pointer[codeVersion]
 	// isUnlimited means that the last answer was a refusal to take part.
 	isUnlimited bool
 	answerTime  time.Time
@@ -78,7 +80,10 @@ type shareClient struct {
 }
 
 func newShareClient() *shareClient {
-	return &shareClient{routesCurrentSince: time.Now(), requests: make(chan struct{}, 1), hosts: map[hostKey]*host{}, grants: map[domain.CellName]grant{}}
+	return &shareClient{
+		routesCurrentSince: time.Now(), requests: make(chan struct{}, 1), hosts: map[hostKey]*host{}, grants: map[domain.CellName]grant{},
+		codeVersions: map[domain.CellName]*atomic.Pointer[codeVersion]{},
+	}
 }
 
 func (c *shareClient) getHost(key hostKey) *host {
@@ -169,13 +174,18 @@ func (c *shareClient) applyAnswer(response *cellshiftv1.RenewSharesResponse, err
 
 // recordCodeVersions applies the answer to a call that began at start.
 func (c *shareClient) recordCodeVersions(versions map[string]*cellshiftv1.CodeVersion, start time.Time) {
+	for cell, version := range versions {
+		c.getCodeVersion(domain.CellName(cell)).Store(&codeVersion{hash: version.GetHash(), sampleTime: start.Add(-time.Duration(version.GetAgeMs()) * time.Millisecond)})
+	}
+}
+
+func (c *shareClient) getCodeVersion(cell domain.CellName) *atomic.Pointer[codeVersion] {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for key, current := range c.hosts {
-		if version := versions[string(key.cell)]; version != nil {
-			current.codeVersion.Store(&codeVersion{hash: version.GetHash(), sampleTime: start.Add(-time.Duration(version.GetAgeMs()) * time.Millisecond)})
-		}
+	if c.codeVersions[cell] == nil {
+		c.codeVersions[cell] = &atomic.Pointer[codeVersion]{}
 	}
+	return c.codeVersions[cell]
 }
 
 func (c *shareClient) getRouterCount() int {
@@ -189,6 +199,7 @@ func (c *shareClient) removeCells(isRemoved func(domain.CellName) bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	maps.DeleteFunc(c.hosts, func(key hostKey, _ *host) bool { return isRemoved(key.cell) })
+	maps.DeleteFunc(c.codeVersions, func(cell domain.CellName, _ *atomic.Pointer[codeVersion]) bool { return isRemoved(cell) })
 	maps.DeleteFunc(c.grants, func(cell domain.CellName, last grant) bool {
 		// The share of a new cell can arrive before its address.
 		return time.Since(last.answerTime) > shareTimeout && isRemoved(cell)
