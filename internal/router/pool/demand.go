@@ -9,6 +9,8 @@ import (
 const (
 	// demandWindow is how long a peak counts at least. It counts for at most twice as long.
 	demandWindow = 15 * time.Second
+	// longUseWindow is shorter, so that after a stall of the whole cell the priority returns to the routers that are still blocked.
+	longUseWindow = 2 * time.Second
 	// toleratedWaitTime is the sum of short waits per maintenanceInterval that raises no demand. A connection
 	// that moves to another router is a new backend, whose cold caches cost more than those waits.
 	toleratedWaitTime = 50 * time.Millisecond
@@ -19,11 +21,19 @@ const (
 )
 
 // peak is the largest value of the current and the previous window.
-type peak struct{ current, previous int }
+type peak struct {
+	current, previous int
+	windowStart       time.Time
+}
 
 func (p *peak) recordValue(value int) { p.current = max(p.current, value) }
 func (p *peak) getValue() int         { return max(p.current, p.previous) }
-func (p *peak) startWindow()          { p.current, p.previous = 0, p.current }
+
+func (p *peak) advanceWindow(now time.Time, window time.Duration) {
+	if now.Sub(p.windowStart) >= window {
+		*p = peak{previous: p.current, windowStart: now}
+	}
+}
 
 // recordWait counts the waiters as demand once their waits add up.
 func (p *Pool) recordWait(waiter *Waiter) {
@@ -42,11 +52,8 @@ func (p *Pool) getShareFor(backendCount int) int {
 
 // measureDemand returns the pool's parts of ConnectionReport.demand and minimum_demand.
 func (p *Pool) measureDemand(now time.Time) (demand, minimumDemand int) {
-	if now.Sub(p.windowStart) >= demandWindow {
-		p.windowStart = now
-		p.demand.startWindow()
-		p.longUse.startWindow()
-	}
+	p.demand.advanceWindow(now, demandWindow)
+	p.longUse.advanceWindow(now, longUseWindow)
 	p.demand.recordValue(max(p.activeCount, min(p.waiterCount, 1)))
 	longCount, threshold := 0, pinnedUseDuration
 	if p.getLongestWait(false) >= waitCheckInterval {

@@ -55,7 +55,6 @@ type Pool struct {
 	waitTime time.Duration
 	// demand counts concurrent requests, and longUse the backends that one client holds for long.
 	demand, longUse peak
-	windowStart     time.Time
 	// generation increases when the defaults of a new session change.
 	generation    uint64
 	dialCount     int
@@ -82,7 +81,7 @@ type Request struct {
 
 func newPool(ctx context.Context, target endpoint, limits Limits, catalog *StateCatalog, server *host) *Pool {
 	p := &Pool{
-		ctx: ctx, target: target, limits: limits, catalog: catalog, host: server, mutex: &server.mutex, windowStart: time.Now(),
+		ctx: ctx, target: target, limits: limits, catalog: catalog, host: server, mutex: &server.mutex,
 		backends: map[*Backend]struct{}{}, probes: map[*Backend]bool{}, shares: map[domain.TenantKey]*tenantShare{},
 	}
 	server.addPool(p)
