@@ -92,7 +92,11 @@ func (classifier *errorClassifier) recordError(err error, progress *cellshiftv1.
 	hasProgressed := stepCount > series.stepCount && !transfer.IsDataError(err)
 	// Before the move is ready, a try can take longer than errorResetInterval to reach the same step again.
 	isStalled := stepCount <= series.stepCount && progress.GetVerification() == nil
-	if series.count == 0 || hasProgressed || now.Sub(series.latestAt) > errorResetInterval && !isStalled {
+	resetInterval := errorResetInterval
+	if kind.code == pgerrcode.DiskFull {
+		resetInterval = diskFullTimeout // No outage ends its series, so two short incidents would count as one.
+	}
+	if series.count == 0 || hasProgressed || now.Sub(series.latestAt) > resetInterval && !isStalled {
 		workDuration := max(now.Sub(classifier.jobStartedAt), time.Duration(progress.GetBytesCopied()/nominalCopyBytesPerSecond)*time.Second)
 		series = errorSeries{firstAt: now, deadline: now.Add(getErrorTimeout(err, workDuration))}
 	}

@@ -43,6 +43,7 @@ func TestErrorFailsTheJobOnlyIfItRecursWithoutProgress(t *testing.T) {
 		"error with progress":         {[]error{newError(pgerrcode.OutOfMemory)}, copying, 1, 0, time.Second, never},
 		"full disk":                   {[]error{newError(pgerrcode.DiskFull)}, copying, 0, 8 * time.Hour, time.Second, diskFullTimeout},
 		"full disk and crashes":       {[]error{newError(pgerrcode.DiskFull), outage, outage}, copying, 0, 0, time.Second, diskFullTimeout},
+		"disk that is full at times":  {[]error{newError(pgerrcode.DiskFull)}, ready, 0, 0, 2 * diskFullTimeout, never},
 		"deadlock":                    {[]error{newError(pgerrcode.DeadlockDetected)}, copying, 0, 0, time.Second, maxErrorTimeout},
 		"connection lost in a chunk":  {[]error{io.ErrUnexpectedEOF}, copying, 0, 0, 3 * time.Minute, maxErrorTimeout},
 		"unknown error":               {[]error{errors.New("unknown")}, copying, 0, 0, time.Second, maxErrorTimeout},
