@@ -64,6 +64,9 @@ func TestChunkThatHasOutgrownItsPlanIsSplitAndResumed(t *testing.T) {
 	pgtest.Exec(t, source, "UPDATE event SET body = 'z' WHERE id % 7 = 0 OR id IS NULL")
 	cluster.MustRun("move", "limits", tenant, "--max-rate", "0")
 	cluster.Restart("mover-1")
+	cluster.WaitForPhase(tenant, cellshiftv1.Phase_PHASE_READY)
+	// One round replaces these keys in several parts.
+	pgtest.Exec(t, source, "INSERT INTO event SELECT i / 2, 1 FROM generate_series(1, 9000) i; UPDATE event SET body = 'w' WHERE id % 3 = 0")
 	cluster.MustRun("move", "cutover", tenant)
 	require.GreaterOrEqual(t, requireEqualEvents(t, cluster).GetChunksTotal(), int64(splitCount))
 }

@@ -18,6 +18,8 @@ const (
 	reservedSourceCount, reservedTargetCount = 2, 1
 	// minSplitKeys is the smallest part into which one table's keys are split.
 	minSplitKeys = 2000
+	// maxNullableKeys bounds a statement on a multiset with a nullable key, whose time can be quadratic in its keys.
+	maxNullableKeys = 2000
 	// itemCost is the planning cost of one table, in keys.
 	itemCost = 20
 )
@@ -89,7 +91,7 @@ func (applier *Applier) runKeyTransfers(ctx context.Context, snapshot pg.Snapsho
 	group.SetLimit(applier.getTransferLimit())
 	for index, items := range transfers {
 		group.Go(func() error {
-			if slices.ContainsFunc(items, func(item item) bool { return item.table.hasDeferrableIndex() }) {
+			if slices.ContainsFunc(items, item.isSequential) {
 				conflicted[index] = true
 				return nil
 			}
@@ -114,10 +116,32 @@ func (applier *Applier) runKeyTransfers(ctx context.Context, snapshot pg.Snapsho
 			continue
 		}
 		for _, single := range items {
-			remaining[single.table] = append(remaining[single.table], transfer{snapshot: snapshot, items: []item{single}, markerSQL: markerSQL, evicts: len(items) == 1})
+			parts := single.divideNullableKeys()
+			for _, part := range parts {
+				remaining[single.table] = append(remaining[single.table], transfer{snapshot: snapshot, items: []item{part}, markerSQL: markerSQL, evicts: len(items) == 1 && len(parts) == 1})
+			}
 		}
 	}
 	return applier.resolveConflicts(ctx, remaining)
+}
+
+// isSequential reports whether the item's transfers must not overlap in time. Two keys of a multiset can name the same rows.
+func (item item) isSequential() bool {
+	return item.table.hasDeferrableIndex() || item.hasManyNullableKeys()
+}
+
+func (item item) hasManyNullableKeys() bool {
+	return len(item.keys) > maxNullableKeys && item.table.Source.isNullableKey(item.table.Source.Key)
+}
+
+func (item item) divideNullableKeys() (parts []item) {
+	if !item.hasManyNullableKeys() {
+		return append(parts, item)
+	}
+	for item.keys = range slices.Chunk(slices.Sorted(slices.Values(item.keys)), maxNullableKeys) {
+		parts = append(parts, item)
+	}
+	return parts
 }
 
 // resolveConflicts runs the transfers of each table one after another.
@@ -147,8 +171,8 @@ func distributeKeys(keys map[*Table][]changelog.Key, transferCount int) [][]item
 	var items []item
 	var transfers [][]item
 	for table, tableKeys := range keys {
-		if table.hasDeferrableIndex() {
-			transfers = append(transfers, []item{{table: table, keys: tableKeys}})
+		if whole := (item{table: table, keys: tableKeys}); whole.isSequential() {
+			transfers = append(transfers, []item{whole})
 			continue
 		}
 		partSize := len(tableKeys)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -141,12 +142,27 @@ func (side Side) getKeyPredicate(columns []tenancy.Column, keys []changelog.Key)
 			matches = append(matches, fmt.Sprintf("ARRAY[%s] = ARRAY[%s]", value, keyValue))
 		}
 		// The planner prunes partitions, and so avoids their locks, only by constants.
-		if hasNulls || slices.Contains(side.ListPruningColumns(), column) {
+		if hasNulls {
 			indexConditions = append(indexConditions, getNullableMembershipSQL(column, values))
+		} else if slices.Contains(side.ListPruningColumns(), column) {
+			indexConditions = append(indexConditions, getPruningSQL(column, values))
 		}
 	}
 	exists := fmt.Sprintf("EXISTS (SELECT FROM (SELECT * FROM %s) cellshift_key WHERE %s)", GetKeyRelationSQL(columns, keys), strings.Join(matches, " AND "))
 	return "(" + strings.Join(append(indexConditions, exists), " AND ") + ")"
+}
+
+// maxRescannedValues bounds the array of a condition that can share an index scan with a join, which sorts it again for each key.
+const maxRescannedValues = 256
+
+// getPruningSQL returns a condition that every row with one of values in column meets.
+func getPruningSQL(column tenancy.Column, values []string) string {
+	values = slices.Compact(slices.Sorted(slices.Values(values)))
+	if len(values) <= maxRescannedValues {
+		return getMembershipSQL(column, values)
+	}
+	constants := strings.Join(sliceutil.Map(values, func(value string) string { return castText(pg.QuoteLiteral(value), column) }), ", ")
+	return column.GetComparison(Alias, ">=", "LEAST("+constants+")") + " AND " + column.GetComparison(Alias, "<=", "GREATEST("+constants+")")
 }
 
 // isNullableKey reports whether columns are the key of a multiset and can be NULL. The text of such a
