@@ -52,3 +52,10 @@ rows per page, each row costs a page read under any key range. Only chunks of he
 1. A round cannot tell a key's chunk. It must apply every key, after the chunks that were in flight at its change, and a chunk must skip rows newer than the copy's start.
 2. The cells' pages differ, so a comparison needs two passes: the source's pages looked up on the target, and the reverse.
 3. The audit and a revert need such ranges of the other cell.
+
+## Arrays in index conditions
+
+A copy that was resumed by repair hung for minutes in a round of a multiset. Under a nested loop, the server sorts each `= ANY` array of an index
+condition again for every key. The constants that prune partitions had the same fault, so above 256 values they are now a range.
+Dropping the multiset's arrays instead moved the problem to the target, whose statistics did not know the tenant: it compared every row with every key.
+Its keys are now replaced 2,000 at a time, one part after another. That costs a scan per part on a table without an index.

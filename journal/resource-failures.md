@@ -10,7 +10,8 @@ On a full target every resident's write failed, also after an abort, because a `
 The default is now the reverse: every error fails the move if it recurs without progress, and a short list is waited for.
 One timeout for all was rejected. It must be long enough for lock contention, and a full disk cannot wait that long.
 An outage ends every series but that of a full disk, because a cell that restarts also breaks connections.
-The 15 s for a disk exceed the 12 s for which the fault tests fill one and expect the move to finish.
+A full disk first had 15 s in every phase. A fault test then lost a move at its cutover, because something else had filled both disks for 17.6 s.
+The short timeout is now 25 s, and applies only until the move is ready: a finished copy is unlikely to be the cause, and is expensive to discard.
 
 ## Disk
 

@@ -26,8 +26,8 @@ const (
 	minDataErrorTimeout   = 5 * time.Second
 	minServerErrorTimeout = 30 * time.Second
 	maxErrorTimeout       = 15 * time.Minute
-	// diskFullTimeout is short because the cell's tenants cannot write meanwhile.
-	diskFullTimeout = 15 * time.Second
+	// diskFullTimeout applies until the move is ready. It is short because the copy is the likely cause, and the cell's tenants cannot write.
+	diskFullTimeout = 25 * time.Second
 	// nominalCopyBytesPerSecond converts the copied bytes, which outlive a mover's restart, to a duration.
 	nominalCopyBytesPerSecond = 10_000_000
 	// errorResetInterval is the time without a recurrence after which an error counts as resolved.
@@ -86,19 +86,19 @@ func isWaitedFor(err error) bool {
 }
 
 func (classifier *errorClassifier) recordError(err error, progress *cellshiftv1.Progress, now time.Time) errorSeries {
-	kind, stepCount := getErrorKind(err), countSteps(progress)
+	kind, stepCount, isReady := getErrorKind(err), countSteps(progress), progress.GetVerification() != nil
 	series := classifier.series[kind]
 	// Other chunks can be copied between the recurrences of a refused row.
 	hasProgressed := stepCount > series.stepCount && !transfer.IsDataError(err)
 	// Before the move is ready, a try can take longer than errorResetInterval to reach the same step again.
-	isStalled := stepCount <= series.stepCount && progress.GetVerification() == nil
+	isStalled := stepCount <= series.stepCount && !isReady
 	resetInterval := errorResetInterval
 	if kind.code == pgerrcode.DiskFull {
 		resetInterval = diskFullTimeout // No outage ends its series, so two short incidents would count as one.
 	}
 	if series.count == 0 || hasProgressed || now.Sub(series.latestAt) > resetInterval && !isStalled {
 		workDuration := max(now.Sub(classifier.jobStartedAt), time.Duration(progress.GetBytesCopied()/nominalCopyBytesPerSecond)*time.Second)
-		series = errorSeries{firstAt: now, deadline: now.Add(getErrorTimeout(err, workDuration))}
+		series = errorSeries{firstAt: now, deadline: now.Add(getErrorTimeout(err, workDuration, isReady))}
 	}
 	series.count++
 	series.latestAt, series.stepCount = now, max(series.stepCount, stepCount)
@@ -110,9 +110,9 @@ func countSteps(progress *cellshiftv1.Progress) int64 {
 	return progress.GetChunksCopied() + progress.GetChunksVerified() + progress.GetChunksAudited()
 }
 
-func getErrorTimeout(err error, workDuration time.Duration) time.Duration {
+func getErrorTimeout(err error, workDuration time.Duration, isReady bool) time.Duration {
 	switch {
-	case pg.HasCode(err, pgerrcode.DiskFull):
+	case pg.HasCode(err, pgerrcode.DiskFull) && !isReady:
 		return diskFullTimeout
 	case transfer.IsDataError(err):
 		return min(max(workDuration, minDataErrorTimeout), maxErrorTimeout)
