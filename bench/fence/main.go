@@ -31,6 +31,7 @@ type benchmark struct {
 	binaries                     []string
 	states                       []state
 	workloads                    []workload
+	traffics                     []traffic
 
 	directory string
 	subjects  []*subject
@@ -41,18 +42,19 @@ type benchmark struct {
 
 var scenarios = map[string]func(*benchmark, context.Context) error{
 	"cpu":     (*benchmark).compareCPUTimes,
+	"drivers": (*benchmark).compareDrivers,
 	"bulk":    (*benchmark).compareBulkStatements,
 	"session": (*benchmark).compareSessions,
 	"steps":   (*benchmark).measureSteps,
 }
 
 func main() {
-	b := &benchmark{states: states, workloads: workloads}
-	scenario := flag.String("scenario", "cpu", "cpu: the primary's CPU time per transaction; bulk: 100,000-row statements; session: a backend's memory; steps: installation and cutover calls")
+	b := &benchmark{states: states, workloads: workloads, traffics: traffics}
+	scenario := flag.String("scenario", "cpu", "cpu: the primary's CPU time per transaction; drivers: the same for many tables, protocols and tenants; bulk: 100,000-row statements; session: a backend's memory; steps: installation and cutover calls")
 	flag.IntVar(&b.roundCount, "rounds", 3, "alternating runs of each subject")
 	flag.IntVar(&b.clientCount, "clients", 8, "pgbench clients")
 	flag.IntVar(&b.transactionCount, "transactions", 8000, "transactions of one run")
-	flag.IntVar(&b.tableCount, "tables", 400, "tables of the scenarios session and steps")
+	flag.IntVar(&b.tableCount, "tables", 400, "tables of the scenarios drivers, session and steps")
 	flag.StringVar(&b.protocol, "protocol", "prepared", "pgbench's protocol: simple, extended or prepared")
 	flag.BoolVar(&b.interleavesParents, "interleave", false, "bulk: adjacent rows have different parents")
 	flag.BoolVar(&b.sharesCores, "share-cores", false, "cpu: run the servers, proxies and clients on the same cores")
@@ -62,6 +64,7 @@ func main() {
 	})
 	defineSelectionFlag("states", &b.states, state.getName)
 	defineSelectionFlag("workloads", &b.workloads, workload.getName)
+	defineSelectionFlag("traffics", &b.traffics, traffic.getName)
 	flag.Parse()
 	if scenarios[*scenario] == nil || min(b.roundCount, b.clientCount, b.tableCount) < 1 || b.transactionCount < 4*b.clientCount {
 		flag.Usage()
