@@ -1,4 +1,4 @@
-/* The read guard, for one tenant and one pooled connection to one cell. README.md describes the model. */
+/* The read guard, for one tenant and one pooled connection to one cell, whose admission can come from another connection. README.md describes the model. */
 
 /* The guards. The test removes each with -DREMOVED=NAME. */
 #define REVOKE_AT_ANNOUNCEMENT 1 /* An announcement replaces is_admission_current. */
@@ -7,7 +7,7 @@
 #define GENERATION_FIRST 4 /* admit_tenant does not read the generation after the state. */
 #define NO_GENERATION_IF_ANNOUNCED 5 /* After an announcement, an admission has no generation. */
 #define READ_EXPORT_STATE 6 /* Each guard of such an admission reads the tenant's row. */
-#define ADMISSION_PER_BACKEND 7 /* An admission ends with its connection. */
+#define ADMISSION_PER_SERVER_RUN 7 /* An admission ends when its server restarts. */
 #define MINIMUM_EPOCH 8 /* admit_tenant refuses an epoch below the router's. */
 #define ADMISSION_EPOCH 9 /* An admission does not cover a higher minimum epoch than it was made for. */
 #define SEAL_AFTER_ANNOUNCEMENT 10 /* A seal makes the announcement of its lease, unless there is one. */
@@ -45,6 +45,8 @@ byte minimum_epoch = 1, admitted_epoch, admitted_generation;
 mtype admitted_kind = state_none;
 bool is_request_running;
 
+#define PASSES_FULL_CHECK ((state == state_active || state == state_exporting && is_confirmed) && (epoch >= minimum_epoch || !HAS(MINIMUM_EPOCH)))
+#define ADMISSION_KIND (state == state_exporting && is_announced && HAS(NO_GENERATION_IF_ANNOUNCED) -> by_row : by_generation)
 #define IS_CURRENT (is_owner && epoch == route_epoch)
 /* Whether the cell's rows have been current at any time since the request arrived. */
 bool was_current;
@@ -53,7 +55,7 @@ inline restart_server() {
 	is_lease_locked = false; is_invalidation_unsent = false; is_invalidation_queued = false; is_in_transaction = false;
 	planned_generation = published_generation;
 	if
-	:: HAS(ADMISSION_PER_BACKEND) -> admitted_kind = state_none
+	:: HAS(ADMISSION_PER_SERVER_RUN) -> admitted_kind = state_none
 	:: else
 	fi
 }
@@ -79,6 +81,8 @@ active proctype move_tenant() {
 		state = state_exporting; is_confirmed = true; revoke_admissions(HAS(REVOKE_AT_EXPORT)) }
 	:: atomic { state == state_exporting && !is_announced && !is_lease_locked && generation < MAX_GENERATION ->
 		is_announced = true; revoke_admissions(HAS(REVOKE_AT_ANNOUNCEMENT)) }
+	/* Another tenant's move. It does not hold this tenant's lease lock. */
+	:: atomic { generation < MAX_GENERATION -> generation++; published_generation = generation; is_invalidation_unsent = true }
 	/* A new lease. */
 	:: atomic { is_announced && !is_lease_locked -> is_announced = false }
 	/* A commit is visible first, then sends its invalidations, and then releases its locks. */
@@ -120,6 +124,8 @@ active proctype serve_requests() {
 	do
 	:: minimum_epoch = route_epoch
 	:: is_in_transaction = false
+	/* The router adopts the result of another connection's full check. This connection processes no invalidation for it. */
+	:: atomic { !is_in_transaction && PASSES_FULL_CHECK -> admitted_kind = ADMISSION_KIND; admitted_generation = generation; admitted_epoch = minimum_epoch }
 	:: atomic { is_request_running = true; was_current = IS_CURRENT };
 		atomic {
 			if
@@ -134,9 +140,9 @@ active proctype serve_requests() {
 		if
 		:: !is_admitted ->
 			atomic {
-				read_kind = (state == state_exporting && is_announced && HAS(NO_GENERATION_IF_ANNOUNCED) -> by_row : by_generation);
+				read_kind = ADMISSION_KIND;
 				admitted_generation = generation;
-				is_admitted = (state == state_active || state == state_exporting && is_confirmed) && (epoch >= minimum_epoch || !HAS(MINIMUM_EPOCH))
+				is_admitted = PASSES_FULL_CHECK
 			};
 			atomic {
 				admitted_generation = (HAS(GENERATION_FIRST) -> admitted_generation : generation);

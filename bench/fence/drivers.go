@@ -7,12 +7,14 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cellshift/cellshift/bench/internal/harness"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
 const (
@@ -62,6 +64,9 @@ func (b *benchmark) compareDrivers(ctx context.Context) error {
 		if err := b.enterState(ctx, current); err != nil {
 			return err
 		}
+		if err := b.reportIdleCPUTimes(ctx, current); err != nil {
+			return err
+		}
 		for _, style := range b.traffics {
 			if err := b.compareTraffic(ctx, current, style); err != nil {
 				return err
@@ -69,6 +74,24 @@ func (b *benchmark) compareDrivers(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// reportIdleCPUTimes prints what the primaries use without traffic, mostly for the controllers' checks. The times per request include it.
+func (b *benchmark) reportIdleCPUTimes(ctx context.Context, current state) error {
+	pids := sliceutil.Map(b.subjects, func(s *subject) int { return s.getGroup(current).GetPrimary().GetProcess().GetPID() })
+	before, err := harness.ReadCPUTimes(pids...)
+	if err != nil {
+		return err
+	}
+	start := time.Now()
+	if err := pg.Sleep(ctx, 10*time.Second); err != nil {
+		return err
+	}
+	after, err := harness.ReadCPUTimes(pids...)
+	for index, pid := range pids {
+		fmt.Printf("%-26s %-22s %.3f cores\n", current.name+" no traffic", b.subjects[index].name, (after[pid]-before[pid])/time.Since(start).Seconds())
+	}
+	return err
 }
 
 // compareTraffic keeps each subject's connections open for all rounds.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
@@ -12,7 +13,7 @@ import (
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
-// revokeAdmissions has the effect of a move that another tenant in the bucket of tenant 1 begins.
+// revokeAdmissions has the effect of a move that another tenant begins.
 func (f *fixture) revokeAdmissions() {
 	f.executeSQL(f.admins[0], "SELECT cellshift.revoke_admissions('{1}')")
 }
@@ -58,4 +59,43 @@ func TestCellThatWasRemovedAndAddedUnannouncedIsServed(t *testing.T) {
 		require.NoError(t, pg.Sleep(f.ctx, 20*time.Millisecond))
 	}
 	f.cacheGuardPlans(conn)
+}
+
+func TestAdmissionServesEveryBackendUntilItIsRevoked(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.connectClient("app@1"), f.connectClient("app@2")
+	countFullChecks := func(conn *pgx.Conn, tenant string) string {
+		f.executeSQL(conn, "SET cellshift.tenant = '"+tenant+"'", "BEGIN")
+		require.Equal(t, tenant, f.queryText(conn, "SHOW cellshift.tenant"))
+		defer f.executeSQL(conn, "COMMIT")
+		return f.queryText(conn, hasFullCheckSQL)
+	}
+	f.executeSQL(first, "BEGIN", counterSQL)
+	f.executeSQL(second, counterSQL)
+	f.executeSQL(first, "COMMIT")
+	require.NoError(t, fence.Register(f.ctx, f.admins[0], []fence.Status{{Tenant: "4", State: fence.StateForeign, Epoch: 1, Owner: cellNames[1]}}))
+	require.Equal(t, "00", countFullChecks(first, "2")+countFullChecks(second, "1"))
+
+	const guardCountSQL = "SELECT count(*) FROM pg_prepared_statements WHERE statement LIKE '%is\\_admission\\_current(0%'"
+	guardCount := f.queryText(first, guardCountSQL)
+	for range 3 {
+		f.revokeAdmissions()
+		require.Equal(t, "1100", countFullChecks(first, "1")+countFullChecks(first, "2")+countFullChecks(first, "1")+countFullChecks(second, "2"))
+	}
+	require.Equal(t, guardCount, f.queryText(first, guardCountSQL))
+}
+
+func TestSnapshotThatPrecedesAMoveGetsNoLaterAdmission(t *testing.T) {
+	f := newFixture(t)
+	old := f.connectClient("app@1")
+	f.cacheGuardPlans(old)
+	f.executeSQL(old, "BEGIN ISOLATION LEVEL REPEATABLE READ")
+	// Parse takes the snapshot, and has no guard.
+	_, err := old.Prepare(f.ctx, "counter", counterSQL)
+	require.NoError(t, err)
+	f.moveTenantUnannounced()
+	f.returnTenant()
+	f.executeSQL(f.admins[0], incrementSQL)
+	f.cacheGuardPlans(f.connectClient("app@1"))
+	require.Equal(t, "1", f.queryText(old, counterSQL))
 }

@@ -24,6 +24,9 @@ import (
 // planningCount exceeds the five executions for which the server plans a prepared statement again.
 const planningCount = 8
 
+// hasFullCheckSQL tests a lock that only the full check takes.
+const hasFullCheckSQL = "SELECT count(*) FROM pg_locks WHERE pid = pg_backend_pid() AND relation = 'cellshift.admission_generation'::regclass"
+
 // runExtended returns the first value that the extended protocol yields for sql.
 func (f *fixture) runExtended(conn *pgx.Conn, sql string) (string, error) {
 	result := conn.PgConn().ExecParams(f.ctx, sql, nil, nil, nil, nil).Read()
@@ -40,13 +43,6 @@ func (f *fixture) cacheGuardPlans(conn *pgx.Conn) {
 	}
 }
 
-// assignSessionTenant runs enough transactions for the connection's backend to get its tenant for the session.
-func (f *fixture) assignSessionTenant(conn *pgx.Conn) {
-	for range 40 {
-		f.executeSQL(conn, "SELECT 1")
-	}
-}
-
 // finishMoveUnannounced cuts over while the router is cut off from the authority.
 func (f *fixture) finishMoveUnannounced() {
 	f.authority.stopServer()
@@ -58,7 +54,6 @@ func TestExportingTenantsFirstStatementIsNotStale(t *testing.T) {
 	f := newFixture(t)
 	f.beginMove()
 	conn := f.connectClient("app@1")
-	f.assignSessionTenant(conn)
 	f.cacheGuardPlans(conn)
 	f.finishMoveUnannounced()
 	f.executeSQL(f.admins[1], incrementSQL)
@@ -97,13 +92,12 @@ func TestAdmissionEndsWithTheOwnership(t *testing.T) {
 				{"BEGIN ISOLATION LEVEL REPEATABLE READ", counterSQL, counterSQL},
 			}
 			var readers, committers []*pgx.Conn
-			for _, hasSessionTenant := range []bool{false, true} {
+			for _, hasGenericPlans := range []bool{false, true} {
 				openTransaction := func(statements ...string) *pgx.Conn {
 					conn := f.connectClient("app@1")
-					if hasSessionTenant {
-						f.assignSessionTenant(conn)
+					if hasGenericPlans {
+						f.cacheGuardPlans(conn)
 					}
-					f.cacheGuardPlans(conn)
 					// A transaction with an advisory lock is not replayed.
 					f.executeSQL(conn, append(statements, "SELECT pg_advisory_xact_lock_shared(1)", counterSQL)...)
 					return conn
@@ -130,7 +124,7 @@ func TestAdmissionEndsWithTheOwnership(t *testing.T) {
 	}
 }
 
-// useBoundGuard repeats a transaction until the connection's backend has its tenant for the session, and guards with Bind alone.
+// useBoundGuard repeats a transaction until the connection's backend guards with Bind alone, from a cached plan.
 func (f *fixture) useBoundGuard(conn *pgx.Conn) {
 	const bindCountSQL = "SELECT coalesce(sum(generic_plans), 0) FROM pg_prepared_statements WHERE statement LIKE '%require\\_admission(%'"
 	for initialCount := f.queryText(conn, bindCountSQL); f.queryText(conn, bindCountSQL) == initialCount; {
@@ -199,10 +193,11 @@ func TestSessionLevelTenantFollowsTheClient(t *testing.T) {
 		{nil, "1/1"},
 		{[]string{"RESET cellshift.tenant"}, "/"},
 		{[]string{"SET cellshift.tenant = '2'"}, "2/"},
-		{[]string{"BEGIN", "SET LOCAL cellshift.tenant = '2'", "SELECT 1", "ROLLBACK"}, "1/"},
-		{[]string{"SELECT set_config('cellshift.tenant', '2', false)", "SET cellshift.tenant = '1'"}, "1/"},
-		{[]string{"DO 'BEGIN RESET ALL; END'"}, "1/"},
-		{[]string{"DISCARD ALL", "SET cellshift.tenant = '1'"}, "1/"},
+		{[]string{"BEGIN", "SET LOCAL cellshift.tenant = '2'", "SELECT 1", "ROLLBACK"}, "1/1"},
+		{[]string{"SELECT set_config('cellshift.tenant', '2', false)", "SET cellshift.tenant = '1'"}, "1/1"},
+		{[]string{"DO 'BEGIN RESET ALL; END'"}, "1/1"},
+		{[]string{"DISCARD ALL", "SET cellshift.tenant = '1'"}, "1/1"},
+		{[]string{"SELECT set_config('cellshift.tenant', '2', false)", "RESET cellshift.tenant"}, "/"},
 		{[]string{"LISTEN changes", "RESET cellshift.tenant"}, "/"},
 	} {
 		f.executeSQL(conn, "SET cellshift.tenant = '1'")
@@ -213,18 +208,18 @@ func TestSessionLevelTenantFollowsTheClient(t *testing.T) {
 	f.executeSQL(conn, "UNLISTEN *", "SET cellshift.tenant = '1'")
 	f.useBoundGuard(conn)
 	require.Equal(t, "/", f.queryText(other, settingsSQL))
-	require.Equal(t, "1/", f.queryText(conn, settingsSQL))
+	require.Equal(t, "1/1", f.queryText(conn, settingsSQL))
 }
 
 func TestAdmittedTenantIsNotCheckedInFull(t *testing.T) {
-	// Only the full check reads this table.
-	const hasFullCheckSQL = "SELECT count(*) FROM pg_locks WHERE pid = pg_backend_pid() AND relation = 'cellshift.admission_generation'::regclass"
 	const holdsReaderLockSQL = "SELECT count(*) FROM pg_locks WHERE pid = pg_backend_pid() AND relation = 'cellshift.export_reader'::regclass"
 	const settingsSQL = "SELECT concat_ws(' ', current_setting('cellshift.tenant'), nullif(current_setting('cellshift.checked_tenant', true), ''))"
 	f := newFixture(t)
 	requireCheapGuards := func(conn *pgx.Conn, expectedSettings, expectedLockCount string) {
 		f.cacheGuardPlans(conn)
-		require.Equal(t, expectedSettings, f.queryText(conn, settingsSQL))
+		settings, err := f.runExtended(conn, settingsSQL)
+		require.NoError(t, err)
+		require.Equal(t, expectedSettings, settings)
 		f.executeSQL(conn, "BEGIN")
 		for _, sql := range []string{"SELECT 1", "SAVEPOINT a", "SELECT 1", "RESET ALL", "ROLLBACK TO a"} {
 			f.executeSQL(conn, sql)
@@ -239,7 +234,6 @@ func TestAdmittedTenantIsNotCheckedInFull(t *testing.T) {
 	f.beginMove()
 	requireCheapGuards(moving, "1 1", "1")
 	requireCheapGuards(neighbour, "2 2", "0")
-	f.assignSessionTenant(moving)
 	f.executeSQL(moving, "BEGIN")
 	for _, sql := range []string{"SAVEPOINT a", "ROLLBACK TO a"} {
 		f.executeSQL(moving, sql)

@@ -27,8 +27,6 @@ type attachment struct {
 	route *routes.Route
 	// minimumEpoch is the least at which the backend's cell can own the tenant of route.
 	minimumEpoch domain.Epoch
-	// foldedGuards are those of the last admission that had them, or nil.
-	foldedGuards *foldedGuards
 	// standby is the backend's server, if that was chosen as a standby.
 	standby *pool.Server
 	// warmUp is not nil while the tenant is moving.
@@ -67,6 +65,7 @@ func (s *session) attachBackend(info *sqlscan.Statement) error {
 		}
 	}
 	s.transaction.hasGuardSettings = false
+	s.adoptAdmission()
 	s.updateWarmUp()
 	for index, statement := range s.transaction.prelude {
 		source := originRouter
@@ -136,14 +135,10 @@ func (s *session) prepareBackend(backend *pool.Backend) error {
 	if err := backend.PrepareSequenceState(s.isSequenceReader()); err != nil {
 		return err
 	}
-	if err := backend.EvictPrepared(); err != nil || backend.NeedsHandOver() {
+	if err := backend.EvictPrepared(); err != nil || backend.NeedsHandOver() || s.transaction.tenant != nil {
 		return err
 	}
-	var key domain.TenantKey
-	if s.transaction.tenant != nil {
-		key = s.transaction.tenant.Key
-	}
-	return backend.PrepareSessionTenant(key)
+	return backend.ResetTenantAssignment()
 }
 
 // attachOwnBackend records the state of the client's last backend. It keeps that attached if the request can or must run on it.

@@ -1,9 +1,6 @@
 package router
 
 import (
-	"fmt"
-
-	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
@@ -16,15 +13,7 @@ func (s *session) needsCommitGuard(info *sqlscan.Statement) bool {
 
 func (s *session) sendCommitGuard() {
 	admission := s.findAdmission()
-	guard := commitGuards[admission.Kind]
-	if folded := s.findFoldedGuards(admission); folded != nil {
-		guard = folded.commit
-	}
-	s.sendGuardStatement(guard, admission, originCommitGuard)
-}
-
-func (s *session) formatCommitGuard() string {
-	return fmt.Sprintf(commitSQL, pool.EncodeText(string(s.transaction.tenant.Key))) + ";"
+	s.sendGuardStatement(guardForm{kind: admission.Kind, isCommit: true, isLater: admission.Generation != nil}, 0, originCommitGuard)
 }
 
 // endFailedCommit rolls back a transaction whose commit guard has failed, since a COMMIT that fails ends its transaction.

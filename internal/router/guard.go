@@ -3,8 +3,6 @@ package router
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
-	"strconv"
 	"unicode/utf8"
 
 	"github.com/jackc/pgerrcode"
@@ -62,19 +60,13 @@ func (s *session) admitStatement(info *sqlscan.Statement) error {
 		}
 	case !s.round.isGuarded || isIrreversible:
 		s.sendReplayProbe(info)
-		if canReplay := !isIrreversible && !s.round.mayCommit; !s.trySendBoundGuard(canReplay) {
-			guard, admission := s.selectGuard()
-			s.sendGuard(guard, admission, canReplay)
-		}
+		s.sendGuard(s.selectGuard(), !isIrreversible && !s.round.mayCommit)
 	}
-	if guard := s.findFreezeGuard(info); guard != nil {
-		s.sendFreezeGuard(guard)
+	if sql := s.findFreezeGuard(info); sql != "" {
+		s.sendGuardStatement(guardForm{sql: sql}, 0, originGuard)
 	}
 	t.isStarted = true
 	if isIrreversible && info.Kind == sqlscan.KindStandalone {
-		if err := s.waitForBoundGuard(); err != nil {
-			return err
-		}
 		s.round.hasCommitted, s.round.isReplayable = true, false
 	}
 	return nil
@@ -112,42 +104,33 @@ func (s *session) getMinimumEpoch() domain.Epoch {
 	return s.minimumEpoch
 }
 
+// adoptAdmission must precede the transaction's first message. A snapshot that is older than an admission can lack the tenant's rows.
+func (s *session) adoptAdmission() {
+	t := &s.transaction
+	t.admission = pool.Admission{}
+	if t.tenant != nil {
+		t.admission = s.backend.FindAdmission(t.tenant.Key)
+	}
+}
+
+// findAdmission returns the transaction's, if that covers the least epoch that the router knows.
 func (s *session) findAdmission() pool.Admission {
-	return s.backend.FindAdmission(s.transaction.tenant.Key, s.getMinimumEpoch())
+	t := &s.transaction
+	if t.admission.MinimumEpoch < s.getMinimumEpoch() {
+		t.admission = pool.Admission{}
+	}
+	return t.admission
 }
 
 // selectGuard returns the cheapest guard that is sufficient for the next statement.
-func (s *session) selectGuard() (*guardStatement, pool.Admission) {
+func (s *session) selectGuard() guardForm {
 	t, admission := &s.transaction, s.findAdmission()
-	switch {
-	case admission.Kind == pool.AdmissionNone:
-		return fullGuard, admission
-	case admission.Kind == pool.AdmissionBeforeCutover:
-		return cutoverGuard, admission
-	case admission.Kind == pool.AdmissionExporting:
-		return s.selectExportGuard(admission), admission
-	case s.round.hasAttached:
-		return firstRoundGuard, admission
-	case t.hasGuardSettings && t.isExplicit && !s.mayResetSettings():
-		if folded := s.findFoldedGuards(admission); folded != nil {
-			return folded.assigned, admission
-		}
-		return assignedGuard, admission
-	default:
-		return laterRoundGuard, admission
+	form := guardForm{kind: admission.Kind}
+	if admission.Generation != nil {
+		form.isLater = !s.round.hasAttached
+		form.assignsTenant = !form.isLater || !t.hasGuardSettings || !t.isExplicit || s.mayResetSettings()
 	}
-}
-
-func (s *session) selectExportGuard(admission pool.Admission) *guardStatement {
-	folded := s.findFoldedGuards(admission)
-	switch {
-	case folded == nil || s.mayResetSettings() || !s.round.hasAttached && !s.transaction.hasGuardSettings:
-		return exportGuard
-	case s.round.hasAttached:
-		return folded.firstExport
-	default:
-		return folded.laterExport
-	}
+	return form
 }
 
 // mayResetSettings reports whether a statement of the transaction, or a function, can undo the assignment of the tenant.
@@ -155,61 +138,56 @@ func (s *session) mayResetSettings() bool {
 	return s.transaction.effects.Has(sqlscan.FlagChangesSettings) || s.group.Catalog.GetRisks()&pool.RiskSettings != 0
 }
 
-// trySendBoundGuard queues the cheapest guard, if that suffices. It assigns nothing, and
-// it fails when the admission has ended, so it can only precede a request that can be replayed.
-func (s *session) trySendBoundGuard(canReplay bool) bool {
+// trySendBoundGuard guards an autocommit Query, which no Execute may precede, if that is possible with Bind alone.
+// That guard fails when the admission has ended, so the request must be replayable.
+func (s *session) trySendBoundGuard() bool {
 	t := &s.transaction
-	if !canReplay || !s.round.isReplayable || !s.round.hasAttached || t.isStarted || s.portals.unnamed != nil ||
-		!s.backend.HasSessionTenant(t.tenant.Key) || s.mayResetSettings() || s.findAdmission().Kind != pool.AdmissionActive {
+	if !s.round.isReplayable || !s.round.hasAttached || t.isStarted || !isASCII(string(t.tenant.Key)) || s.findAdmission().Kind != pool.AdmissionActive {
 		return false
 	}
-	guard := s.backend.GetBoundGuard(t.tenant.Key)
-	if s.backend.FindPrepared(guard.Name) == nil {
-		s.sendPrepare(guard, nil, originRouter)
-	}
-	s.backend.Output = wire.AppendBind(s.backend.Output, "", guard.Name, noArguments)
+	guard := s.prepareGuard(guardForm{sql: boundGuardSQL})
+	s.guardArguments = wire.AppendBinaryArguments(s.guardArguments[:0], []byte(t.tenant.Key))
+	s.backend.Output = wire.AppendBind(s.backend.Output, "", guard.Name, s.guardArguments)
 	s.expectResponse(wire.Bind, originBoundGuard)
 	s.round.isGuarded, s.round.hasSentGuard, s.round.checkedEpoch, t.hasGuardSettings = true, true, s.minimumEpoch, true
 	return true
 }
 
-// waitForBoundGuard receives the result of a queued bound guard, while the request can still be replayed.
-func (s *session) waitForBoundGuard() error {
-	if !slices.ContainsFunc(s.pending, func(e expectation) bool { return e.source == originBoundGuard }) {
-		return nil
-	}
-	return s.receiveResponses()
-}
-
 // sendGuard queues the guard without Sync: it shares the next statement's transaction, and its failure skips that statement.
-func (s *session) sendGuard(guard *guardStatement, admission pool.Admission, canReplay bool) {
-	var maxWait [4]byte
-	var minimumEpoch [8]byte
+func (s *session) sendGuard(form guardForm, canReplay bool) {
 	s.round.checkedEpoch = s.getMinimumEpoch()
-	binary.BigEndian.PutUint32(maxWait[:], uint32(s.getMaxWaitMilliseconds(canReplay)))
-	binary.BigEndian.PutUint64(minimumEpoch[:], uint64(s.round.checkedEpoch))
-	s.sendGuardStatement(guard, admission, originGuard, maxWait[:], minimumEpoch[:])
+	s.sendGuardStatement(form, s.getMaxWaitMilliseconds(canReplay), originGuard)
 	s.round.isGuarded, s.round.hasSentGuard, s.transaction.hasGuardSettings = true, true, true
 }
 
-// sendGuardStatement binds the tenant's key, then arguments, and then those of the admission.
-func (s *session) sendGuardStatement(guard *guardStatement, admission pool.Admission, source origin, arguments ...[]byte) {
-	var bucket [4]byte
-	var generation [8]byte
+func (s *session) sendGuardStatement(form guardForm, maxWaitMilliseconds int64, source origin) {
+	var minimumEpoch [8]byte
+	var maxWait [4]byte
+	binary.BigEndian.PutUint64(minimumEpoch[:], uint64(s.round.checkedEpoch))
+	binary.BigEndian.PutUint32(maxWait[:], uint32(maxWaitMilliseconds))
 	key := string(s.transaction.tenant.Key)
-	values := append(append(make([][]byte, 0, 5), []byte(key)), arguments...)
-	if admission.Kind.HasGeneration() {
-		binary.BigEndian.PutUint32(bucket[:], uint32(admission.Bucket))
-		binary.BigEndian.PutUint64(generation[:], uint64(admission.Generation))
-		values = append(values, bucket[:], generation[:])
+	form.isEncoded = !isASCII(key)
+	values := [...][]byte{[]byte(key), minimumEpoch[:], maxWait[:]}
+	s.guardArguments = wire.AppendBinaryArguments(s.guardArguments[:0], values[:form.countParameters()]...)
+	s.sendInternal(s.prepareGuard(form), s.guardArguments, source)
+}
+
+// prepareGuard makes the backend hold the statement of form, for the generation of the transaction's admission.
+func (s *session) prepareGuard(form guardForm) *pool.Statement {
+	var generation *pool.Generation
+	if form.kind != pool.AdmissionNone || form.sql == boundGuardSQL {
+		generation = s.transaction.admission.Generation
 	}
-	s.guardArguments = wire.AppendBinaryArguments(s.guardArguments[:0], values...)
-	s.sendInternal(guard.selectForm(key), s.guardArguments, source)
+	guard := form.getStatement(generation)
+	if prepared := s.backend.FindPrepared(guard.Name); prepared == nil || prepared.Source.SQL != guard.SQL {
+		s.sendPrepare(guard, nil, originRouter)
+	}
+	return guard
 }
 
 // runSessionGuard guards a statement that must be the first of its transaction. It waits for the result.
 func (s *session) runSessionGuard() error {
-	s.sendGuard(sessionGuard, pool.Admission{}, false)
+	s.sendGuard(guardForm{sql: sessionGuardSQL}, false)
 	s.sendSync()
 	s.transaction.effects |= sqlscan.FlagChangesSettings
 	return s.receiveResponses()
@@ -218,28 +196,20 @@ func (s *session) runSessionGuard() error {
 // formatGuard returns the guard as a statement for a script.
 func (s *session) formatGuard(statements []sqlscan.Statement, canReplay bool) string {
 	s.round.hasSentGuard, s.round.checkedEpoch = true, s.getMinimumEpoch()
-	key, maxWait := string(s.transaction.tenant.Key), strconv.FormatInt(s.getMaxWaitMilliseconds(canReplay), 10)
-	minimumEpoch := strconv.FormatInt(int64(s.round.checkedEpoch), 10)
+	key, maxWait := string(s.transaction.tenant.Key), s.getMaxWaitMilliseconds(canReplay)
 	// An earlier statement of the script could deallocate the prepared guard.
 	if len(statements) > 1 || !isASCII(key) {
-		return fmt.Sprintf(admitFormat, pool.EncodeText(key), maxWait, minimumEpoch) + ";"
-	}
-	guard, admission := s.selectGuard()
-	if s.backend.FindPrepared(guard.ascii.Name) == nil {
-		s.sendPrepare(guard.ascii, nil, originRouter)
+		return s.formatInlineGuard("SELECT "+admitSQL, maxWait)
 	}
 	// A quoted constant gets its parameter's type without a cast.
-	arguments := pg.QuoteLiteral(key) + ", " + maxWait + ", '" + minimumEpoch + "'"
-	if admission.Kind.HasGeneration() {
-		arguments += ", " + strconv.Itoa(int(admission.Bucket)) + ", '" + strconv.FormatInt(admission.Generation, 10) + "'"
-	}
-	return `EXECUTE "` + guard.ascii.Name + `"(` + arguments + "); "
+	return fmt.Sprintf(`EXECUTE "%s"(%s, '%d', %d); `, s.prepareGuard(s.selectGuard()).Name, pg.QuoteLiteral(key), s.round.checkedEpoch, maxWait)
 }
 
 // recordAdmission handles the row that a guard returns after a full check.
 func (s *session) recordAdmission(row wire.Message) {
 	result, _, _ := wire.CutValue(row.GetBody()[2:])
-	s.backend.RecordAdmission(s.transaction.tenant.Key, s.round.checkedEpoch, result)
+	t := &s.transaction
+	t.admission = s.backend.RecordAdmission(t.tenant.Key, s.round.checkedEpoch, result, s.round.isFirst)
 }
 
 // recordGuardSuccess also teaches the cache an owner that was found by a refusal's hint.

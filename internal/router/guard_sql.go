@@ -2,102 +2,121 @@ package router
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
 )
 
-// Each guard calls the cell's full check unless a cheaper condition confirms the backend's admission, so an admission
-// that has ended causes no error. %[1]s is the tenant's key. journal/router-read-guard.md has the cost of each part.
+// In a guard's text, @key is the tenant's key, @epoch the least epoch that the cell must have, and @max_wait the longest wait
+// for a freeze in milliseconds. journal/router-read-guard.md has the cost of each part.
 const (
-	// admitFormat takes the longest wait for a freeze in milliseconds, and the least epoch that the cell must have.
-	admitFormat = "SELECT cellshift.admit_tenant(%[1]s, %[2]s, %[3]s)"
-	admitSQL    = "SELECT cellshift.admit_tenant(%[1]s, $2, $3)"
-	commitSQL   = "SELECT cellshift.check_commit(%[1]s)"
+	admitSQL  = "cellshift.admit_tenant(@key, @max_wait, @epoch)"
+	commitSQL = "cellshift.check_commit(@key)"
 	// encodedKeySQL is independent of the client's encoding. ASCII keys avoid its cost.
 	encodedKeySQL = "pg_catalog.convert_from($1, 'UTF8')"
 
 	// These arms of a CASE make the assignments of admit_tenant, and are never true.
-	assignTenantSQL        = " WHEN pg_catalog.set_config('" + sqlscan.TenantSetting + "', %[1]s, true) IS NULL THEN true"
-	assignCheckedTenantSQL = " WHEN pg_catalog.set_config('cellshift.checked_tenant', %[1]s, true) IS NULL THEN true"
-	assignActiveTenantSQL  = assignTenantSQL + " WHEN CASE WHEN cellshift.has_assignments() THEN CASE" + assignCheckedTenantSQL + " END END THEN true"
-	assignMaxWaitSQL       = " WHEN pg_catalog.set_config('cellshift.max_wait_ms', $2::pg_catalog.text, true) IS NULL THEN true"
-	// The planner removes the second arm, but the statement still locks export_reader before its plan is checked.
-	exportArmsSQL = assignMaxWaitSQL + " WHEN false AND EXISTS (SELECT FROM cellshift.admitted_export) THEN true"
+	assignTenantSQL        = " WHEN pg_catalog.set_config('" + sqlscan.TenantSetting + "', @key, true) IS NULL THEN true"
+	assignCheckedTenantSQL = " WHEN pg_catalog.set_config('cellshift.checked_tenant', @key, true) IS NULL THEN true"
+	assignMaxWaitSQL       = " WHEN pg_catalog.set_config('cellshift.max_wait_ms', @max_wait::pg_catalog.text, true) IS NULL THEN true"
+	// The planner removes this arm, but the statement still locks export_reader before its plan is checked.
+	lockExportReaderSQL = " WHEN false AND EXISTS (SELECT FROM cellshift.admitted_export) THEN true"
 
-	// A transaction processes invalidations when it begins. Later, only the parameter's domain makes it do so.
-	firstRoundTestSQL = "NOT cellshift.is_admission_current($4, $5)"
-	laterRoundTestSQL = "NOT cellshift.is_admission_current($4, $5::cellshift.checked_generation)"
-	commitTestSQL     = "NOT cellshift.is_admission_current($2, $3::cellshift.checked_generation)"
-	exportTestSQL     = "NOT EXISTS (SELECT FROM cellshift.admitted_export)"
+	// sessionGuardSQL runs in its own transaction, so its settings have session scope.
+	sessionGuardSQL = "SELECT " + admitSQL + `, pg_catalog.set_config('` + sqlscan.TenantSetting + `', @key, false),
+		pg_catalog.set_config('cellshift.checked_tenant', @key, false), pg_catalog.set_config('cellshift.max_wait_ms', @max_wait::pg_catalog.text, false)`
+	// boundGuardSQL does its work in Bind: its parameter's domain assigns the tenant, and its planning fails if the admission has ended.
+	boundGuardSQL = "SELECT WHERE cellshift.require_admission(@is_current) OR $1::cellshift.assigned_tenant IS NULL"
 )
 
-// guardStatement is one guard, in the forms for both kinds of key.
-type guardStatement struct {
-	ascii, encoded *pool.Statement
+// guardForm selects a guard's text. The zero value is the full check.
+type guardForm struct {
+	kind pool.AdmissionKind
+	// isCommit selects the check that precedes COMMIT.
+	isCommit bool
+	// isLater means that the transaction has begun before the request arrived.
+	isLater       bool
+	assignsTenant bool
+	isEncoded     bool
+	// sql replaces the text of the other fields, except isEncoded.
+	sql string
 }
 
-func newGuardStatement(format string) *guardStatement {
-	return &guardStatement{pool.NewInternalStatement(fmt.Sprintf(format, "$1")), pool.NewInternalStatement(fmt.Sprintf(format, encodedKeySQL))}
+// constantGuards caches the statements that have no generation.
+var constantGuards sync.Map
+
+// getStatement returns the same name for each generation, which can be nil, so that a backend holds one statement per form.
+func (f guardForm) getStatement(generation *pool.Generation) *pool.Statement {
+	cache, number := &constantGuards, int64(0)
+	if generation != nil {
+		cache, number = &generation.Guards, generation.Number
+	}
+	cached, isCached := cache.Load(f)
+	if !isCached {
+		statement := pool.NewInternalStatement(f.formatSQL(0))
+		statement.SQL = f.formatSQL(number)
+		cached, _ = cache.LoadOrStore(f, statement)
+	}
+	return cached.(*pool.Statement)
 }
 
-func (g *guardStatement) selectForm(key string) *pool.Statement {
-	if isASCII(key) {
-		return g.ascii
-	}
-	return g.encoded
-}
-
-// foldedGuards also have the admission as constants, so the planner removes their test and their full check while it holds, which halves
-// their cost. They assign no tenant and must be prepared for each admission, so only a backend with a session tenant uses them.
-type foldedGuards struct {
-	bucket     int32
-	generation int64
-
-	assigned, commit, firstExport, laterExport *guardStatement
-}
-
-func newFoldedGuards(admission pool.Admission) *foldedGuards {
-	whenCurrent := fmt.Sprintf(" WHEN cellshift.is_admission_current(%d, %d) THEN ", admission.Bucket, admission.Generation)
-	fold := func(sql, arms, test string) *guardStatement {
-		return newGuardStatement("SELECT CASE" + whenCurrent + "NULL ELSE " + strings.TrimPrefix(sql, "SELECT ") + " END WHERE CASE" + arms + whenCurrent + "false ELSE " + test + " END")
-	}
-	return &foldedGuards{
-		bucket: admission.Bucket, generation: admission.Generation,
-		assigned: fold(admitSQL, "", laterRoundTestSQL), commit: fold(commitSQL, "", commitTestSQL),
-		firstExport: fold(admitSQL, exportArmsSQL, firstRoundTestSQL), laterExport: fold(admitSQL, exportArmsSQL, laterRoundTestSQL),
+// countParameters returns how many of the key, the epoch and the longest wait the statement takes.
+func (f guardForm) countParameters() int {
+	switch {
+	case f.sql != "" && f.sql != sessionGuardSQL, f.isCommit && !f.isLater:
+		return 1
+	case f.isCommit:
+		return 2
+	default:
+		return 3
 	}
 }
 
-// findFoldedGuards returns nil unless admission has a generation, and the backend has its tenant for the session.
-func (s *session) findFoldedGuards(admission pool.Admission) *foldedGuards {
-	if !admission.Kind.HasGeneration() || !s.backend.HasSessionTenant(s.transaction.tenant.Key) {
-		return nil
+func (f guardForm) formatSQL(generation int64) string {
+	key, epoch := "$1", "$2"
+	if f.isEncoded {
+		key = encodedKeySQL
 	}
-	cached := s.foldedGuards
-	if cached == nil || cached.bucket != admission.Bucket || cached.generation != admission.Generation {
-		s.foldedGuards = newFoldedGuards(admission)
+	if f.isLater {
+		// A transaction processes invalidations when it begins. Later, only this domain makes it do so.
+		epoch = "$2::cellshift.checked_generation"
 	}
-	return s.foldedGuards
+	return strings.NewReplacer("@key", key, "@epoch", epoch, "@max_wait", "$3",
+		"@is_current", fmt.Sprintf("cellshift.is_admission_current(0, %d)", generation)).Replace(f.buildTemplate())
 }
 
-var (
-	fullGuard       = newGuardStatement(admitSQL)
-	firstRoundGuard = newGuardStatement(admitSQL + " WHERE CASE" + assignActiveTenantSQL + " ELSE " + firstRoundTestSQL + " END")
-	laterRoundGuard = newGuardStatement(admitSQL + " WHERE CASE" + assignActiveTenantSQL + " ELSE " + laterRoundTestSQL + " END")
-	// assignedGuard is for a transaction that still has the assignments of an earlier guard.
-	assignedGuard = newGuardStatement(admitSQL + " WHERE " + laterRoundTestSQL)
-	exportGuard   = newGuardStatement(admitSQL + " WHERE CASE" + assignTenantSQL + assignCheckedTenantSQL + exportArmsSQL + " ELSE " + laterRoundTestSQL + " END")
-	cutoverGuard  = newGuardStatement(admitSQL + " WHERE CASE" + assignTenantSQL + assignCheckedTenantSQL + assignMaxWaitSQL + " ELSE " + exportTestSQL + " END")
-	// sessionGuard runs in its own transaction, so its settings have session scope.
-	sessionGuard = newGuardStatement(admitSQL + `, pg_catalog.set_config('` + sqlscan.TenantSetting + `', %[1]s, false),
-		pg_catalog.set_config('cellshift.checked_tenant', %[1]s, false), pg_catalog.set_config('cellshift.max_wait_ms', $2::pg_catalog.text, false)`)
-
-	commitGuards = [...]*guardStatement{
-		pool.AdmissionNone:          newGuardStatement(commitSQL),
-		pool.AdmissionActive:        newGuardStatement(commitSQL + " WHERE " + commitTestSQL),
-		pool.AdmissionExporting:     newGuardStatement(commitSQL + " WHERE " + commitTestSQL),
-		pool.AdmissionBeforeCutover: newGuardStatement(commitSQL + " WHERE CASE" + assignCheckedTenantSQL + " ELSE " + exportTestSQL + " END"),
+// buildTemplate returns a query that makes the full check unless the admission holds, so an admission that has ended causes no error.
+// While a generation is current, the planner removes both its test and the full check.
+func (f guardForm) buildTemplate() string {
+	fullCheck, arms := admitSQL, ""
+	if f.isCommit {
+		fullCheck = commitSQL
 	}
-)
+	switch {
+	case f.sql != "":
+		return f.sql
+	case f.kind == pool.AdmissionNone:
+		return "SELECT " + fullCheck
+	case f.kind == pool.AdmissionBeforeCutover:
+		if !f.isCommit {
+			arms = assignTenantSQL + assignMaxWaitSQL
+		}
+		return "SELECT " + fullCheck + " WHERE CASE" + assignCheckedTenantSQL + arms + " ELSE NOT EXISTS (SELECT FROM cellshift.admitted_export) END"
+	}
+	if f.assignsTenant {
+		arms = assignTenantSQL + " WHEN CASE WHEN cellshift.has_assignments() THEN CASE" + assignCheckedTenantSQL + " END END THEN true"
+	}
+	if f.kind == pool.AdmissionExporting && !f.isCommit {
+		arms += assignMaxWaitSQL + lockExportReaderSQL
+	}
+	return "SELECT CASE WHEN @is_current THEN NULL ELSE " + fullCheck + " END WHERE CASE" + arms + " WHEN @is_current THEN false ELSE @epoch IS NOT NULL END"
+}
+
+// formatInlineGuard returns a statement of a script that runs template, which has no @is_current, with constants.
+func (s *session) formatInlineGuard(template string, maxWait int64) string {
+	return strings.NewReplacer("@key", pool.EncodeText(string(s.transaction.tenant.Key)), "@epoch", strconv.FormatInt(int64(s.round.checkedEpoch), 10),
+		"@max_wait", strconv.FormatInt(maxWait, 10)).Replace(template) + ";"
+}

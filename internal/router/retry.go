@@ -109,7 +109,7 @@ func (s *session) runWithRetries(attempt func() error) error {
 	s.undoLog = s.undoLog[:0]
 	defer s.finishWait()
 	for {
-		s.round = round{isReplayable: !saved.isStarted && !s.isPinned, mayCommit: saved.isStarted && !saved.isExplicit}
+		s.round = round{isFirst: !saved.isStarted, isReplayable: !saved.isStarted && !s.isPinned, mayCommit: saved.isStarted && !saved.isExplicit}
 		if err := ignoreInterruption(attempt()); err != nil {
 			if err = s.handleLostBackend(err); err != nil {
 				return err

@@ -44,7 +44,7 @@ func (s *session) sendScript(sql string, statements []sqlscan.Statement) error {
 	edited := &s.script
 	*edited = script{original: sql, edits: edited.edits[:0], results: edited.results[:0]}
 	needsGuard, canReplay, readsTypes := s.transaction.tenant != nil, !hasCopyIn(statements), false
-	if needsGuard && len(statements) == 1 && s.trySendBoundGuard(canReplay) {
+	if needsGuard && len(statements) == 1 && canReplay && s.trySendBoundGuard() {
 		needsGuard = false
 	}
 	for index := range statements {
@@ -54,12 +54,12 @@ func (s *session) sendScript(sql string, statements []sqlscan.Statement) error {
 			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, s.formatGuard(statements, canReplay)})
 			edited.results = append(edited.results, originGuard)
 		}
-		if guard := s.findFreezeGuard(info); guard != nil && s.hasScannableEncoding() {
-			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, s.formatFreezeGuard(guard)})
+		if guard := s.findFreezeGuard(info); guard != "" && s.hasScannableEncoding() {
+			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, s.formatInlineGuard(guard, 0)})
 			edited.results = append(edited.results, originGuard)
 		}
 		if needsGuard && s.needsCommitGuard(info) {
-			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, s.formatCommitGuard()})
+			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, s.formatInlineGuard("SELECT "+commitSQL, 0)})
 			edited.results = append(edited.results, originCommitGuard)
 		}
 		if info.Kind == sqlscan.KindCommit || info.Kind == sqlscan.KindRollback {

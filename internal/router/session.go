@@ -68,6 +68,8 @@ type session struct {
 type round struct {
 	// isReplayable means that the client has seen no result of the transaction, and nothing has committed.
 	isReplayable bool
+	// isFirst means that no earlier request of the transaction has accessed data.
+	isFirst bool
 	// mayCommit means that a message which can commit data has been translated.
 	mayCommit bool
 	// hasCommitted means that a part of the request has committed, or can have without a response saying so.
@@ -135,6 +137,9 @@ func (s *session) serveRequest(translate func() error) error {
 		return nil
 	}
 	requestCount.Inc()
+	if s.isPinned && s.isSynchronized && s.backend.Status == wire.StatusIdle {
+		s.adoptAdmission()
+	}
 	s.cancel.startRequest()
 	s.startRecording()
 	start := time.Since(processStart)

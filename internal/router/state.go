@@ -36,31 +36,19 @@ func (s *session) finishBackendRound() error {
 			s.hasHiddenSettings = false
 		}
 		s.hasHiddenSettings = s.hasHiddenSettings || t.effects.Has(sqlscan.FlagHidesSettingName)
+		if t.assignsTenantSetting {
+			s.backend.RecordTenantAssignment()
+		}
 		if err := s.recordSessionState(t.effects, t.customSettings); err != nil {
 			return err
 		}
 		if s.isPinned && t.tenant != nil && t.effects.Has(sqlscan.FlagMayPin) && !slices.Contains(s.pinningTenants, t.tenant) {
 			s.pinningTenants = append(s.pinningTenants, t.tenant)
 		}
-		if err := s.resetTenantSetting(); err != nil {
-			return err
-		}
 	}
 	s.relayBackendReports()
 	if isIdle && !s.isPinned {
 		s.releaseBackend(false)
-	}
-	return nil
-}
-
-// resetTenantSetting removes the value that a session-level set_config has left on the backend. The router answers RESET by itself.
-func (s *session) resetTenantSetting() error {
-	if !s.transaction.assignsTenantSetting {
-		return nil
-	}
-	if err := s.backend.ResetSessionTenant(); err != nil {
-		s.discardBackend()
-		return newLostBackendError(err, false)
 	}
 	return nil
 }
@@ -84,7 +72,7 @@ func (s *session) recordSessionState(effects sqlscan.Flags, customSettings []str
 	}
 	if err == nil && s.isPinned {
 		// A pinned session changes its tenant without attaching the backend again.
-		err = s.backend.PrepareSessionTenant("")
+		err = s.backend.ResetTenantAssignment()
 	}
 	if err == nil && s.isPinned {
 		err = s.backend.PrepareSequenceState(s.isSequenceReader())

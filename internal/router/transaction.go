@@ -34,6 +34,8 @@ type transaction struct {
 	isBeginFailed bool
 	// hasGuardSettings means that no statement since the last guard can have undone its assignments.
 	hasGuardSettings bool
+	// admission is that of tenant on the current backend.
+	admission pool.Admission
 	// isCommitFailed means that the guard before COMMIT has failed.
 	isCommitFailed bool
 

@@ -61,10 +61,8 @@ func (s *session) updateWarmUp() {
 	key := warmUpKey{s.transaction.tenant, s.user.Name, s.route.NextCell}
 	if s.warmUp == nil || s.warmUp.key != key || s.warmUp.isEnded.Load() {
 		s.warmUp = s.router.warmer.enrollSession(key, s.user)
-		// The tenant is exporting after its cutover, for reverse replication.
-		for _, guard := range []*guardStatement{fullGuard, exportGuard, commitGuards[pool.AdmissionExporting]} {
-			s.warmUp.addStatement(s.settings, guard.selectForm(string(key.tenant.Key)))
-		}
+		// The other guards have the target's generation as a constant.
+		s.warmUp.addStatement(s.settings, guardForm{isEncoded: !isASCII(string(key.tenant.Key))}.getStatement(nil))
 	}
 }
 

@@ -1,29 +1,27 @@
--- The routers' read guard. admit_tenant checks a tenant in full, and returns an admission, which is valid for the calling
--- connection. Later guards only test that it still holds. spec/guard.pml is the model.
+-- The routers' read guard. admit_tenant checks a tenant in full, and returns an admission, which is valid until the server
+-- restarts. Later guards only test that it still holds. spec/guard.pml is the model.
 
--- Cheaper than get_bucket. No admission survives a change of server, so this hash need not.
-CREATE OR REPLACE FUNCTION cellshift.get_admission_bucket(tenant text) RETURNS integer
-LANGUAGE sql IMMUTABLE RETURN hashtext(tenant COLLATE "C") & 127;
-
--- Ends the admissions that rest on a generation, for the tenants in the buckets of tenant_keys. is_admission_current is a constant in cached plans.
+-- Ends every admission that rests on the cell's generation, unless no tenant of tenant_keys has ever been served here. NULL stands for all.
+-- is_admission_current is a constant in cached plans. Its first argument is 0; routers of format version 3 take that for a bucket of tenants.
 CREATE OR REPLACE FUNCTION cellshift.revoke_admissions(tenant_keys text[]) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
-    new_generation bigint := pg_current_xact_id()::text;
-    new_generations bigint[];
-    bucket integer;
+    new_generation bigint;
 BEGIN
+    -- Each sign-up in the fleet registers a foreign tenant here.
+    IF tenant_keys IS NOT NULL AND NOT EXISTS (
+        SELECT FROM cellshift.ownership JOIN cellshift.seal_counter USING (tenant) WHERE tenant = ANY (tenant_keys) AND (state <> 'foreign' OR seal_count > 0)) THEN
+        RETURN;
+    END IF;
     PERFORM cellshift.lock_filter();
-    new_generations := coalesce((SELECT generations FROM cellshift.admission_generation), array_fill(new_generation, '{128}', '{0}'));
-    FOR bucket IN SELECT DISTINCT cellshift.get_admission_bucket(tenant_key) FROM unnest(tenant_keys) AS tenant_key LOOP
-        new_generations[bucket] := new_generation;
-    END LOOP;
-    INSERT INTO cellshift.admission_generation (generations) VALUES (new_generations) ON CONFLICT (singleton) DO UPDATE SET generations = new_generations;
-    PERFORM cellshift.define_predicate('cellshift.is_admission_current(integer, bigint)',
-        format('(%L::pg_catalog.int8[])[$1] OPERATOR(pg_catalog.=) $2', new_generations));
+    -- A transaction ID alone can be one that the server of a restored dump has used.
+    new_generation := greatest(pg_current_xact_id()::text::bigint, (SELECT max(generation) + 1 FROM cellshift.admission_generation, unnest(generations) AS generation));
+    INSERT INTO cellshift.admission_generation (generations) VALUES (array_fill(new_generation, '{1}', '{0}'))
+    ON CONFLICT (singleton) DO UPDATE SET generations = excluded.generations;
+    PERFORM cellshift.define_predicate('cellshift.is_admission_current(integer, bigint)', format('%L::pg_catalog.int8 OPERATOR(pg_catalog.=) $2', new_generation));
 END $$;
 
-SELECT cellshift.revoke_admissions('{}');
+SELECT cellshift.revoke_admissions(NULL);
 
 CREATE OR REPLACE FUNCTION cellshift.is_cutover_announced(tenant_key text) RETURNS boolean
 LANGUAGE plpgsql STABLE AS $$
@@ -55,7 +53,6 @@ WHERE tenant = current_setting('cellshift.checked_tenant', true) COLLATE "C" AND
 CREATE OR REPLACE FUNCTION cellshift.resolve_admission(tenant_key text, minimum_epoch bigint) RETURNS text
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    bucket integer := cellshift.get_admission_bucket(tenant_key);
     generation bigint;
     known_epoch bigint;
     is_announced boolean;
@@ -64,15 +61,15 @@ BEGIN
         PERFORM cellshift.wait_for_activation(tenant_key);
     END IF;
     PERFORM cellshift.check_owner(tenant_key);
-    SELECT generations[bucket], (SELECT epoch FROM cellshift.ownership WHERE tenant = tenant_key COLLATE "C"), cellshift.is_cutover_announced(tenant_key)
+    SELECT generations[0], (SELECT epoch FROM cellshift.ownership WHERE tenant = tenant_key COLLATE "C"), cellshift.is_cutover_announced(tenant_key)
     INTO generation, known_epoch, is_announced FROM cellshift.admission_generation;
     -- A key without a row is a sign-up, whose route has the first epoch.
     IF coalesce(known_epoch, 1) < minimum_epoch THEN
         PERFORM cellshift.raise_refusal(tenant_key, 'outdated');
     END IF;
     -- The state must not be older than the generation.
-    RETURN CASE cellshift.get_state(tenant_key) WHEN 'active' THEN bucket || ' ' || generation
-        WHEN 'exporting' THEN CASE WHEN is_announced THEN 'cutover' ELSE bucket || ' ' || generation || ' exporting' END END;
+    RETURN CASE cellshift.get_state(tenant_key) WHEN 'active' THEN '0 ' || generation
+        WHEN 'exporting' THEN CASE WHEN is_announced THEN 'cutover' ELSE '0 ' || generation || ' exporting' END END;
 END $$;
 
 -- check_owner for a router, which knows that the owner's epoch is at least minimum_epoch. It also assigns cellshift.tenant. The result
@@ -80,12 +77,11 @@ END $$;
 CREATE OR REPLACE FUNCTION cellshift.admit_tenant(tenant text, max_wait_ms integer, minimum_epoch bigint) RETURNS text
 LANGUAGE plpgsql SECURITY DEFINER AS $$
 DECLARE
-    bucket integer := cellshift.get_admission_bucket($1);
     generation bigint;
 BEGIN
     FOUND := pg_catalog.set_config('cellshift.tenant', $1, true) IS NULL;
     FOUND := pg_catalog.set_config('cellshift.max_wait_ms', max_wait_ms::pg_catalog.text, true) IS NULL;
-    SELECT (SELECT generations[bucket] FROM cellshift.admission_generation) INTO generation FROM cellshift.ownership AS o
+    SELECT (SELECT generations[0] FROM cellshift.admission_generation) INTO generation FROM cellshift.ownership AS o
     WHERE o.tenant OPERATOR(pg_catalog.=) $1 COLLATE pg_catalog."C" AND o.xmax OPERATOR(pg_catalog.=) '0'::pg_catalog.xid
         AND o.state OPERATOR(pg_catalog.=) 'active' AND o.epoch OPERATOR(pg_catalog.>=) minimum_epoch AND cellshift.require_confirmed_server();
     IF NOT FOUND THEN
@@ -93,7 +89,7 @@ BEGIN
     ELSIF cellshift.has_assignments() THEN
         FOUND := pg_catalog.set_config('cellshift.checked_tenant', $1, true) IS NULL;
     END IF;
-    RETURN pg_catalog.concat(bucket, ' ', generation);
+    RETURN pg_catalog.concat('0 ', generation);
 END $$;
 
 -- Takes the result of is_admission_current. The planner evaluates both, so binding a statement with this call is a guard.

@@ -2,14 +2,14 @@ package pool
 
 import (
 	"bytes"
-	"fmt"
 	"strconv"
+	"sync"
 
 	"github.com/cellshift/cellshift/internal/domain"
 )
 
-// maxAdmissionCount bounds the tenants that one backend remembers.
-const maxAdmissionCount = 2048
+// maxAdmissionCount bounds the tenants that one pool remembers.
+const maxAdmissionCount = 1 << 16
 
 // AdmissionKind selects the test that confirms an admission.
 type AdmissionKind uint8
@@ -18,7 +18,7 @@ type AdmissionKind uint8
 const (
 	// AdmissionNone requires the full check.
 	AdmissionNone AdmissionKind = iota
-	// AdmissionActive holds while the generation of the tenant's bucket is unchanged.
+	// AdmissionActive holds while the cell's generation is unchanged.
 	AdmissionActive
 	// AdmissionExporting does too. Its guards also limit the wait for a freeze, and mark the transaction as a reader of the export.
 	AdmissionExporting
@@ -26,77 +26,101 @@ const (
 	AdmissionBeforeCutover
 )
 
-// HasGeneration reports whether the guards of the kind take the admission's bucket and generation.
-func (k AdmissionKind) HasGeneration() bool { return k == AdmissionActive || k == AdmissionExporting }
-
-// Admission is a result of cellshift.admit_tenant. It is valid only on its own backend, because
-// the next connection can reach a server that has failed over or has been restored.
+// Admission is a result of cellshift.admit_tenant. It is valid only until its server restarts,
+// because the next connection can reach a server that has failed over or has been restored.
 type Admission struct {
-	Kind       AdmissionKind
-	Bucket     int32
-	Generation int64
-	// boundGuard is nil until GetBoundGuard has been called.
-	boundGuard *Statement
-	// minimumEpoch is the one that the cell has checked.
-	minimumEpoch domain.Epoch
+	Kind AdmissionKind
+	// Generation is nil for AdmissionNone and AdmissionBeforeCutover.
+	Generation *Generation
+	// MinimumEpoch is the one that the cell has checked.
+	MinimumEpoch domain.Epoch
 }
 
-// FindAdmission returns the tenant's last admission, if that was checked against at least minimumEpoch.
-func (b *Backend) FindAdmission(tenant domain.TenantKey, minimumEpoch domain.Epoch) Admission {
-	if admission := b.admissions[tenant]; admission.minimumEpoch >= minimumEpoch {
-		return admission
+// Generation is a value of a cell's counter of revocations.
+type Generation struct {
+	Number int64
+	// Guards caches the statements that have Number as a constant.
+	Guards sync.Map
+}
+
+// admissionCache has the admissions of the latest generation, for all backends of a pool to one run of its server.
+type admissionCache struct {
+	mutex      sync.RWMutex
+	generation *Generation
+	admissions map[domain.TenantKey]Admission
+}
+
+// FindAdmission returns the tenant's last admission on the backend's server. A backend's first check
+// is always a full one, since that also tests the server, whose memory can have been restored.
+func (b *Backend) FindAdmission(tenant domain.TenantKey) Admission {
+	if !b.hasPassedFullCheck {
+		return Admission{}
 	}
-	return Admission{}
+	b.admissions.mutex.RLock()
+	defer b.admissions.mutex.RUnlock()
+	return b.admissions.admissions[tenant]
 }
 
-// RecordAdmission stores the text that cellshift.admit_tenant has returned. A standby's is ignored: its timeline can change.
-func (b *Backend) RecordAdmission(tenant domain.TenantKey, minimumEpoch domain.Epoch, result []byte) {
+// RecordAdmission returns the admission in result, the text of cellshift.admit_tenant. A standby's is ignored: its timeline can change.
+// Other transactions get it too if isRecent, which means that the transaction has just begun, and so cannot see an obsolete generation.
+func (b *Backend) RecordAdmission(tenant domain.TenantKey, minimumEpoch domain.Epoch, result []byte, isRecent bool) Admission {
 	if b.IsStandby {
-		return
+		return Admission{}
 	}
-	if b.admissions == nil {
-		b.admissions = map[domain.TenantKey]Admission{}
+	b.hasPassedFullCheck = true
+	kind, number := parseAdmission(result)
+	admission, cache := Admission{Kind: kind, MinimumEpoch: minimumEpoch}, b.admissions
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if kind == AdmissionActive || kind == AdmissionExporting {
+		admission.Generation = cache.generation
+		if cache.generation == nil || cache.generation.Number != number {
+			admission.Generation = &Generation{Number: number}
+		}
 	}
-	delete(b.admissions, tenant)
+	if isRecent {
+		cache.storeAdmission(tenant, admission)
+	}
+	return admission
+}
+
+func (c *admissionCache) storeAdmission(tenant domain.TenantKey, admission Admission) {
+	if admission.Generation != nil && admission.Generation != c.generation {
+		c.generation, c.admissions = admission.Generation, nil
+	}
+	if c.admissions == nil {
+		c.admissions = map[domain.TenantKey]Admission{}
+	}
 	// The order of a map is random, so this evicts a random tenant.
-	for other := range b.admissions {
-		if len(b.admissions) < maxAdmissionCount {
+	for other := range c.admissions {
+		if len(c.admissions) < maxAdmissionCount {
 			break
 		}
-		delete(b.admissions, other)
+		delete(c.admissions, other)
 	}
-	admission := parseAdmission(result)
-	admission.minimumEpoch = minimumEpoch
-	b.admissions[tenant] = admission
+	c.admissions[tenant] = admission
 }
 
-// GetBoundGuard returns a statement whose Bind fails if the active tenant's admission has ended. It need not be executed.
-func (b *Backend) GetBoundGuard(tenant domain.TenantKey) *Statement {
-	admission := b.admissions[tenant]
-	if admission.boundGuard == nil {
-		admission.boundGuard = NewInternalStatement(fmt.Sprintf("SELECT WHERE cellshift.require_admission(cellshift.is_admission_current(%d, %d))", admission.Bucket, admission.Generation))
-		b.admissions[tenant] = admission
-	}
-	return admission.boundGuard
+// ForgetAdmission makes the tenant's next transaction begin with a full check.
+func (b *Backend) ForgetAdmission(tenant domain.TenantKey) {
+	b.admissions.mutex.Lock()
+	defer b.admissions.mutex.Unlock()
+	delete(b.admissions.admissions, tenant)
 }
 
-// ForgetAdmission makes the tenant's next guard a full check.
-func (b *Backend) ForgetAdmission(tenant domain.TenantKey) { delete(b.admissions, tenant) }
-
-func parseAdmission(result []byte) Admission {
+func parseAdmission(result []byte) (kind AdmissionKind, generation int64) {
 	if string(result) == "cutover" {
-		return Admission{Kind: AdmissionBeforeCutover}
+		return AdmissionBeforeCutover, 0
 	}
-	kind := AdmissionActive
+	kind = AdmissionActive
 	result, isExporting := bytes.CutSuffix(result, []byte(" exporting"))
 	if isExporting {
 		kind = AdmissionExporting
 	}
-	bucketText, generationText, _ := bytes.Cut(result, []byte(" "))
-	bucket, bucketErr := strconv.ParseInt(string(bucketText), 10, 32)
-	generation, generationErr := strconv.ParseInt(string(generationText), 10, 64)
-	if bucketErr != nil || generationErr != nil {
-		return Admission{}
+	generationText, hasPrefix := bytes.CutPrefix(result, []byte("0 "))
+	generation, err := strconv.ParseInt(string(generationText), 10, 64)
+	if !hasPrefix || err != nil {
+		return AdmissionNone, 0
 	}
-	return Admission{Kind: kind, Bucket: int32(bucket), Generation: generation}
+	return kind, generation
 }

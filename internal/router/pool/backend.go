@@ -14,7 +14,6 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/auth"
 	"github.com/cellshift/cellshift/internal/router/wire"
@@ -67,12 +66,13 @@ type Backend struct {
 	useCount                uint64
 	releasedAt, activatedAt time.Time
 	// settings are those that were last assigned or recorded.
-	settings      *Settings
-	fingerprint   fingerprint
-	admissions    map[domain.TenantKey]Admission
-	sessionTenant sessionTenant
-	sequences     sequenceState
-	handOver      handOver
+	settings    *Settings
+	fingerprint fingerprint
+	// admissions is nil on a connection that serves no client.
+	admissions                              *admissionCache
+	hasPassedFullCheck, hasTenantAssignment bool
+	sequences                               sequenceState
+	handOver                                handOver
 
 	// share is that of the tenant whose client holds the backend, or nil.
 	share *tenantShare

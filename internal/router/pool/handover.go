@@ -157,7 +157,7 @@ func (b *Backend) ReadHandOver() error {
 		b.fingerprint = progress.nextFingerprint
 	}
 	b.sequences.isInherited = b.sequences.mayKeep
-	b.settings, b.Notifications, b.needsHandOver, b.sessionTenant = progress.settings, nil, false, sessionTenant{}
+	b.settings, b.Notifications, b.needsHandOver, b.hasTenantAssignment = progress.settings, nil, false, false
 	return nil
 }
 

@@ -22,7 +22,8 @@ const epochQueryInterval = time.Second
 type serverStart struct {
 	mutex sync.Mutex
 	// startTime is compared only for equality.
-	startTime string
+	startTime  string
+	admissions *admissionCache
 }
 
 // openCheckedBackend opens a backend. A server that has started since the last one can have been restored to a time before a move, which
@@ -44,7 +45,10 @@ func (p *Pool) openCheckedBackend() (*Backend, error) {
 			go group.repeatEpochQueries(p.ctx, p.target, silentCells)
 		}
 	}
-	p.serverStart.startTime = rows[0][0]
+	if p.serverStart.startTime != rows[0][0] {
+		p.serverStart.startTime, p.serverStart.admissions = rows[0][0], &admissionCache{}
+	}
+	backend.admissions = p.serverStart.admissions
 	return backend, nil
 }
 

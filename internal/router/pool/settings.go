@@ -180,7 +180,7 @@ func (b *Backend) readSettings(query func(sql string) ([][]string, error), prefi
 	if err != nil {
 		return nil, err
 	}
-	b.sessionTenant = sessionTenant{}
+	b.hasTenantAssignment = false
 	values := map[string]string{}
 	for _, row := range rows {
 		assignment, err := hex.DecodeString(row[0])
