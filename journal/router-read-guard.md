@@ -121,3 +121,32 @@ a snapshot of a running machine, whose server does not restart; and direct conne
 A connection held a shared advisory lock while it read without the guard, and a move terminated the holders (bench/router/guard.go, `go run ./bench/router -scenario guard -clients 32`).
 A prepared one-row read took 92, 93, 91 µs against 143, 144, 148 with `check_owner` on an idle machine, and 39, 38, 36 against 83, 68, 71 at a load average of 130.
 Revoking 32 registrations took 12 and 56 ms. It terminated neighbours' commits too, and a lock per connection and tenant does not fit the lock table.
+
+## One generation for the cell
+
+**Problem.** The figures above hold for a connection that keeps its tenant. The folded and bind-only guards needed 32 consecutive transactions of one tenant, and an admission
+belonged to one connection. An application server changes tenant with each request, so it got the parameterized guard, and a full check for each new pair of connection and tenant.
+
+A prototype measured the statements on one backend of PostgreSQL 18, alternating every 20 requests, on a machine at a load average of about 50. The figures are the median increase of the backend's
+CPU time in µs, back to back and with 200 µs of sleep before each request. The read itself took 20 to 23, and 44 to 61.
+
+| Sent before the read | First of a transaction | Later |
+|---|---|---|
+| The generation as a parameter, Bind and Execute | 6.2; 15.9 | 4.8; 12.6 |
+| **The generation as a constant, Bind and Execute** | 2.5; 7.6 | 1.9; 7.9 |
+| The same with Bind alone; a domain assigns the tenant or processes invalidations | 3.1; 11.3 | 1.5; 5.6 |
+| An empty statement, whose parameter's domain compares a sequence | 5.9; 15.9 | 1.9; 7.6 |
+| A prepared `SET LOCAL`, then Bind alone | 20.5; 38.1 | |
+| Bind of a constant, which does neither job | 1.3; 4.1 | 1.1; 1.9 |
+
+Execute costs little once the planner has removed the full check, and it lets a guard fall back without an error. So that form serves every request. Bind alone remains for the simple protocol's autocommit
+statements, where PostgreSQL 18 would not commit after an Execute. The guess that a sequence, which needs no plan, would be cheapest was wrong.
+
+- **A constant needs few values.** With 128 buckets, a backend would hold several hundred guards, and plan them all again at each revocation. A cell now has one generation. A backend holds one statement
+  per form under a fixed name, and parses it again when the generation changes. The registration of a foreign tenant, which every sign-up in the fleet causes, revokes nothing.
+- **A revocation now ends every admission,** so a pool's connections share them, until the server's start time changes. A connection's first guard is still a full check.
+- **A transaction adopts an admission only before its first message.** Parse takes a snapshot and has no guard, so a later adoption would admit a snapshot from before a move away and back.
+  `TestSnapshotThatPrecedesAMoveGetsNoLaterAdmission` has that history.
+- A client's session-level `set_config` of the tenant no longer costs a round trip for a reset, unless its next transaction has no tenant.
+
+Deleted: the session tenant, the buckets, and the guards that took a generation as a parameter. One template makes the remaining forms.
