@@ -25,7 +25,7 @@ func newCellCommand() *cobra.Command {
 	return newGroupCommand("cell", "Register, list, drain and remove cells",
 		`  cellshift cell add cell-1 --dsn "$CELL_1_DSN"
   cellshift cell list`,
-		newCellAddCommand(), newCellListCommand(), newCellRemoveCommand(), newCellDrainCommand())
+		newCellAddCommand(), newCellListCommand(), newCellPrepareCommand(), newCellRemoveCommand(), newCellDrainCommand())
 }
 
 func newCellAddCommand() *cobra.Command {

@@ -80,6 +80,9 @@ func writeEstimates(out io.Writer, plan *cellshiftv1.Plan, target string) {
 	fmt.Fprintf(out, "About %s rows (%s) in %d tables.\n", textformat.FormatCount(plan.GetRows()), textformat.FormatBytes(plan.GetBytes()), len(plan.GetTables()))
 	fmt.Fprintf(out, "Estimated duration: from %s on idle cells, to %s with the throttle at its minimum.\n",
 		textformat.FormatSeconds(plan.GetEstimatedSeconds()), textformat.FormatSeconds(plan.GetMaxEstimatedSeconds()))
+	if seconds := plan.GetPreparation().GetUnpreparedSeconds(); seconds > 0 {
+		fmt.Fprintf(out, "At the throttle's steady rate, on cells with clients: %s.\n", textformat.FormatSeconds(seconds))
+	}
 	fmt.Fprintf(out, "Space on %s: %s with indexes, and %s of WAL, of which %s is on disk at once.\n", target,
 		textformat.FormatBytes(plan.GetTargetBytes()), textformat.FormatBytes(plan.GetTargetWalBytes()), textformat.FormatBytes(plan.GetTargetPeakWalBytes()))
 	if capacity := plan.GetTargetCapacityBytes(); capacity > 0 {

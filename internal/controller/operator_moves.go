@@ -17,6 +17,7 @@ import (
 	"github.com/cellshift/cellshift/internal/controller/fleet"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/failpoint"
+	"github.com/cellshift/cellshift/internal/preflight"
 )
 
 const maxListedMoves = 100_000
@@ -40,6 +41,7 @@ func (s operatorService) PlanMove(ctx context.Context, request *cellshiftv1.Plan
 	}
 	plan, err := s.scheduler.PlanMove(ctx, tenant, request.GetTarget(), request.GetOnCollision())
 	s.addCapacityCheck(plan, tenant, request.GetTarget())
+	preflight.CompletePreparation(plan, tenant.Key, domain.CellName(request.GetTarget()), int64(maxCapacityFraction*float64(plan.GetTargetCapacityBytes())))
 	return &cellshiftv1.PlanMoveResponse{Source: tenant.GetCell(), Target: request.GetTarget(), Plan: plan}, err
 }
 

@@ -40,15 +40,6 @@ func (histogram *Histogram) Add(other *Histogram, weight float64) {
 // Scale multiplies every count by weight.
 func (histogram *Histogram) Scale(weight float64) { histogram.Add(histogram, weight-1) }
 
-// DivideLatencies returns the histogram that the requests would have if each were divisor times as fast, to the nearest bucket.
-func (histogram *Histogram) DivideLatencies(divisor float64) (divided Histogram) {
-	offset := int(math.Round(bucketsPerOctave * math.Log2(divisor)))
-	for index, count := range histogram {
-		divided[min(max(index-offset, 0), bucketCount-1)] += count
-	}
-	return divided
-}
-
 // GetCount returns the number of requests.
 func (histogram *Histogram) GetCount() (total float64) {
 	for _, count := range histogram {

@@ -34,8 +34,6 @@ func TestQuantilesMatchTheSamples(t *testing.T) {
 		expected := samples[int(quantile*float64(len(samples)))]
 		require.InEpsilon(t, expected.Seconds(), histogram.GetQuantile(quantile).Seconds(), 0.02)
 		require.InEpsilon(t, (1-quantile)*float64(len(samples)), histogram.CountAbove(expected), 0.03)
-		halved := histogram.DivideLatencies(2)
-		require.InEpsilon(t, expected.Seconds()/2, halved.GetQuantile(quantile).Seconds(), 0.02)
 	}
 	histogram.Record(-time.Second)
 	histogram.Record(time.Hour)

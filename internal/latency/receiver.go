@@ -51,3 +51,10 @@ func (receiver *Receiver) TakeWindow(now time.Time) (window, baseline Requests) 
 	receiver.window = Requests{}
 	return window, baseline
 }
+
+// IsCurrent reports whether the controllers have answered lately, so that an empty window means that the routers had no requests.
+func (receiver *Receiver) IsCurrent(now time.Time) bool {
+	receiver.mutex.Lock()
+	defer receiver.mutex.Unlock()
+	return now.Sub(receiver.updateTime) <= ReportTimeout
+}

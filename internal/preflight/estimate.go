@@ -8,6 +8,7 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/mover/throttle"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -17,7 +18,7 @@ const (
 	maxBytesPerSecond = 80 << 20
 	maxRowsPerSecond  = 200_000
 	minFixedSeconds   = 1
-	// The longest one has the throttle at its minimum. slowdownFactor adds the verification and the throttle's calibrations.
+	// The longest one has the throttle at its minimum. slowdownFactor adds the verification and the vacuum.
 	minRowsPerSecond = 25_000
 	slowdownFactor   = 1.6
 	maxFixedSeconds  = 15
@@ -38,22 +39,30 @@ func (r *run) addEstimates(ctx context.Context, plan *cellshiftv1.Plan) error {
 	byteCount, rowCount := float64(plan.GetBytes()), float64(plan.GetRows())
 	plan.EstimatedSeconds = minFixedSeconds + max(byteCount/maxBytesPerSecond, rowCount/maxRowsPerSecond)
 	plan.MaxEstimatedSeconds = maxFixedSeconds + slowdownFactor*max(byteCount/throttle.MinBytesPerSecond, rowCount/minRowsPerSecond)
-	indexBytes, err := r.estimateIndexBytes(ctx)
+	sourceIndexBytes, err := readIndexBytes(ctx, r.Source)
 	if err != nil {
-		return fmt.Errorf("read the sizes of the indexes: %w", err)
+		return err
+	}
+	// The tenant has the same share of each source table's indexes as of its rows.
+	var indexBytes int64
+	for _, table := range listTables(r.SourceSchema, tenancy.KindOwned) {
+		indexBytes += r.getTenantShare(table, sourceIndexBytes[table.OID])
 	}
 	plan.TargetBytes, plan.TargetWalBytes = plan.GetBytes()+indexBytes, plan.GetBytes()+walBytesPerIndexByte*indexBytes
 	if err := r.Target.Use(ctx, func(conn *pgx.Conn) error { return conn.QueryRow(ctx, retainedWALSQL).Scan(&plan.TargetPeakWalBytes) }); err != nil {
 		return fmt.Errorf("read max_wal_size: %w", err)
 	}
 	plan.TargetPeakWalBytes = min(plan.GetTargetPeakWalBytes(), plan.GetTargetWalBytes())
-	return nil
+	if !r.Thorough {
+		return nil
+	}
+	return r.beginPreparation(ctx, plan, sourceIndexBytes)
 }
 
-// estimateIndexBytes gives the tenant the same share of each source table's indexes as of its rows.
-func (r *run) estimateIndexBytes(ctx context.Context) (total int64, err error) {
+// readIndexBytes returns the size of each table's indexes, by the table's OID.
+func readIndexBytes(ctx context.Context, pool *pg.Pool) (map[uint32]int64, error) {
 	indexBytes := map[uint32]int64{}
-	err = r.Source.Use(ctx, func(conn *pgx.Conn) error {
+	err := pool.Use(ctx, func(conn *pgx.Conn) error {
 		var oid uint32
 		var byteCount int64
 		rows, _ := conn.Query(ctx, indexSizesSQL)
@@ -63,8 +72,8 @@ func (r *run) estimateIndexBytes(ctx context.Context) (total int64, err error) {
 		})
 		return err
 	})
-	for _, table := range listTables(r.SourceSchema, tenancy.KindOwned) {
-		total += r.getTenantShare(table, indexBytes[table.OID])
+	if err != nil {
+		return nil, fmt.Errorf("read the sizes of the indexes: %w", err)
 	}
-	return total, err
+	return indexBytes, nil
 }

@@ -1531,8 +1531,9 @@ type Plan struct {
 	TargetWalBytes     int64 `protobuf:"varint,32,opt,name=target_wal_bytes,json=targetWalBytes,proto3" json:"target_wal_bytes,omitempty"`
 	TargetPeakWalBytes int64 `protobuf:"varint,33,opt,name=target_peak_wal_bytes,json=targetPeakWalBytes,proto3" json:"target_peak_wal_bytes,omitempty"`
 	// The target's Cell.capacity_bytes, and how much of it its database and other moves take.
-	TargetCapacityBytes int64 `protobuf:"varint,34,opt,name=target_capacity_bytes,json=targetCapacityBytes,proto3" json:"target_capacity_bytes,omitempty"`
-	TargetUsedBytes     int64 `protobuf:"varint,35,opt,name=target_used_bytes,json=targetUsedBytes,proto3" json:"target_used_bytes,omitempty"`
+	TargetCapacityBytes int64        `protobuf:"varint,34,opt,name=target_capacity_bytes,json=targetCapacityBytes,proto3" json:"target_capacity_bytes,omitempty"`
+	TargetUsedBytes     int64        `protobuf:"varint,35,opt,name=target_used_bytes,json=targetUsedBytes,proto3" json:"target_used_bytes,omitempty"`
+	Preparation         *Preparation `protobuf:"bytes,36,opt,name=preparation,proto3" json:"preparation,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1644,6 +1645,247 @@ func (x *Plan) GetTargetUsedBytes() int64 {
 	return 0
 }
 
+func (x *Plan) GetPreparation() *Preparation {
+	if x != nil {
+		return x.Preparation
+	}
+	return nil
+}
+
+// The settings under which a target takes a copy at the throttle's full rate. `cellshift cell prepare` applies them.
+type Preparation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The settings that differ from the target's.
+	Changes []*SettingChange `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// The duration of the move at the throttle's steady rate, before and after the changes.
+	UnpreparedSeconds float64 `protobuf:"fixed64,2,opt,name=unprepared_seconds,json=unpreparedSeconds,proto3" json:"unprepared_seconds,omitempty"`
+	PreparedSeconds   float64 `protobuf:"fixed64,3,opt,name=prepared_seconds,json=preparedSeconds,proto3" json:"prepared_seconds,omitempty"`
+	// The size of the indexes that the copy loads at the same time.
+	LoadedIndexBytes int64        `protobuf:"varint,4,opt,name=loaded_index_bytes,json=loadedIndexBytes,proto3" json:"loaded_index_bytes,omitempty"`
+	Current          *WalSettings `protobuf:"bytes,5,opt,name=current,proto3" json:"current,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Preparation) Reset() {
+	*x = Preparation{}
+	mi := &file_cellshift_v1_work_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Preparation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Preparation) ProtoMessage() {}
+
+func (x *Preparation) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_work_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Preparation.ProtoReflect.Descriptor instead.
+func (*Preparation) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Preparation) GetChanges() []*SettingChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *Preparation) GetUnpreparedSeconds() float64 {
+	if x != nil {
+		return x.UnpreparedSeconds
+	}
+	return 0
+}
+
+func (x *Preparation) GetPreparedSeconds() float64 {
+	if x != nil {
+		return x.PreparedSeconds
+	}
+	return 0
+}
+
+func (x *Preparation) GetLoadedIndexBytes() int64 {
+	if x != nil {
+		return x.LoadedIndexBytes
+	}
+	return 0
+}
+
+func (x *Preparation) GetCurrent() *WalSettings {
+	if x != nil {
+		return x.Current
+	}
+	return nil
+}
+
+type SettingChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Value         string                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettingChange) Reset() {
+	*x = SettingChange{}
+	mi := &file_cellshift_v1_work_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettingChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettingChange) ProtoMessage() {}
+
+func (x *SettingChange) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_work_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettingChange.ProtoReflect.Descriptor instead.
+func (*SettingChange) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SettingChange) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SettingChange) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+// A server's min_wal_size, max_wal_size, checkpoint_timeout, checkpoint_completion_target, wal_init_zero, wal_recycle and fsync.
+type WalSettings struct {
+	state                    protoimpl.MessageState `protogen:"open.v1"`
+	MinWalBytes              int64                  `protobuf:"varint,1,opt,name=min_wal_bytes,json=minWalBytes,proto3" json:"min_wal_bytes,omitempty"`
+	MaxWalBytes              int64                  `protobuf:"varint,2,opt,name=max_wal_bytes,json=maxWalBytes,proto3" json:"max_wal_bytes,omitempty"`
+	CheckpointTimeoutSeconds int64                  `protobuf:"varint,3,opt,name=checkpoint_timeout_seconds,json=checkpointTimeoutSeconds,proto3" json:"checkpoint_timeout_seconds,omitempty"`
+	CompletionTarget         float64                `protobuf:"fixed64,4,opt,name=completion_target,json=completionTarget,proto3" json:"completion_target,omitempty"`
+	ZeroesSegments           bool                   `protobuf:"varint,5,opt,name=zeroes_segments,json=zeroesSegments,proto3" json:"zeroes_segments,omitempty"`
+	RecyclesSegments         bool                   `protobuf:"varint,6,opt,name=recycles_segments,json=recyclesSegments,proto3" json:"recycles_segments,omitempty"`
+	IsDurable                bool                   `protobuf:"varint,7,opt,name=is_durable,json=isDurable,proto3" json:"is_durable,omitempty"`
+	// The WAL that the server has ever written. It has no more segments than that.
+	WrittenWalBytes int64 `protobuf:"varint,8,opt,name=written_wal_bytes,json=writtenWalBytes,proto3" json:"written_wal_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *WalSettings) Reset() {
+	*x = WalSettings{}
+	mi := &file_cellshift_v1_work_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WalSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WalSettings) ProtoMessage() {}
+
+func (x *WalSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_work_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WalSettings.ProtoReflect.Descriptor instead.
+func (*WalSettings) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *WalSettings) GetMinWalBytes() int64 {
+	if x != nil {
+		return x.MinWalBytes
+	}
+	return 0
+}
+
+func (x *WalSettings) GetMaxWalBytes() int64 {
+	if x != nil {
+		return x.MaxWalBytes
+	}
+	return 0
+}
+
+func (x *WalSettings) GetCheckpointTimeoutSeconds() int64 {
+	if x != nil {
+		return x.CheckpointTimeoutSeconds
+	}
+	return 0
+}
+
+func (x *WalSettings) GetCompletionTarget() float64 {
+	if x != nil {
+		return x.CompletionTarget
+	}
+	return 0
+}
+
+func (x *WalSettings) GetZeroesSegments() bool {
+	if x != nil {
+		return x.ZeroesSegments
+	}
+	return false
+}
+
+func (x *WalSettings) GetRecyclesSegments() bool {
+	if x != nil {
+		return x.RecyclesSegments
+	}
+	return false
+}
+
+func (x *WalSettings) GetIsDurable() bool {
+	if x != nil {
+		return x.IsDurable
+	}
+	return false
+}
+
+func (x *WalSettings) GetWrittenWalBytes() int64 {
+	if x != nil {
+		return x.WrittenWalBytes
+	}
+	return 0
+}
+
 // CutoverTimeline holds the duration of each step of one attempt.
 type CutoverTimeline struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1661,7 +1903,7 @@ type CutoverTimeline struct {
 
 func (x *CutoverTimeline) Reset() {
 	*x = CutoverTimeline{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[14]
+	mi := &file_cellshift_v1_work_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1915,7 @@ func (x *CutoverTimeline) String() string {
 func (*CutoverTimeline) ProtoMessage() {}
 
 func (x *CutoverTimeline) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[14]
+	mi := &file_cellshift_v1_work_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1928,7 @@ func (x *CutoverTimeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutoverTimeline.ProtoReflect.Descriptor instead.
 func (*CutoverTimeline) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{14}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CutoverTimeline) GetPrepareMs() float64 {
@@ -1749,7 +1991,7 @@ type WatchJobsRequest struct {
 
 func (x *WatchJobsRequest) Reset() {
 	*x = WatchJobsRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[15]
+	mi := &file_cellshift_v1_work_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +2003,7 @@ func (x *WatchJobsRequest) String() string {
 func (*WatchJobsRequest) ProtoMessage() {}
 
 func (x *WatchJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[15]
+	mi := &file_cellshift_v1_work_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +2016,7 @@ func (x *WatchJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobsRequest.ProtoReflect.Descriptor instead.
 func (*WatchJobsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{15}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WatchJobsRequest) GetMover() string {
@@ -1803,7 +2045,7 @@ type WatchJobsResponse struct {
 
 func (x *WatchJobsResponse) Reset() {
 	*x = WatchJobsResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[16]
+	mi := &file_cellshift_v1_work_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +2057,7 @@ func (x *WatchJobsResponse) String() string {
 func (*WatchJobsResponse) ProtoMessage() {}
 
 func (x *WatchJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[16]
+	mi := &file_cellshift_v1_work_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +2070,7 @@ func (x *WatchJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobsResponse.ProtoReflect.Descriptor instead.
 func (*WatchJobsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{16}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchJobsResponse) GetJobs() []*Job {
@@ -1863,7 +2105,7 @@ type GlobalReplication struct {
 
 func (x *GlobalReplication) Reset() {
 	*x = GlobalReplication{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[17]
+	mi := &file_cellshift_v1_work_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +2117,7 @@ func (x *GlobalReplication) String() string {
 func (*GlobalReplication) ProtoMessage() {}
 
 func (x *GlobalReplication) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[17]
+	mi := &file_cellshift_v1_work_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +2130,7 @@ func (x *GlobalReplication) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GlobalReplication.ProtoReflect.Descriptor instead.
 func (*GlobalReplication) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{17}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GlobalReplication) GetHome() *CellAccess {
@@ -1920,7 +2162,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[18]
+	mi := &file_cellshift_v1_work_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +2174,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[18]
+	mi := &file_cellshift_v1_work_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +2187,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{18}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HeartbeatRequest) GetMover() string {
@@ -1993,7 +2235,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[19]
+	mi := &file_cellshift_v1_work_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2247,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[19]
+	mi := &file_cellshift_v1_work_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2260,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{19}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HeartbeatResponse) GetLatencies() []*CellLatency {
@@ -2038,7 +2280,7 @@ type JobLease struct {
 
 func (x *JobLease) Reset() {
 	*x = JobLease{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[20]
+	mi := &file_cellshift_v1_work_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2292,7 @@ func (x *JobLease) String() string {
 func (*JobLease) ProtoMessage() {}
 
 func (x *JobLease) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[20]
+	mi := &file_cellshift_v1_work_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2305,7 @@ func (x *JobLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobLease.ProtoReflect.Descriptor instead.
 func (*JobLease) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{20}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *JobLease) GetJobId() string {
@@ -2090,7 +2332,7 @@ type SetPhaseRequest struct {
 
 func (x *SetPhaseRequest) Reset() {
 	*x = SetPhaseRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[21]
+	mi := &file_cellshift_v1_work_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2344,7 @@ func (x *SetPhaseRequest) String() string {
 func (*SetPhaseRequest) ProtoMessage() {}
 
 func (x *SetPhaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[21]
+	mi := &file_cellshift_v1_work_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2357,7 @@ func (x *SetPhaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPhaseRequest.ProtoReflect.Descriptor instead.
 func (*SetPhaseRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{21}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetPhaseRequest) GetLease() *JobLease {
@@ -2140,7 +2382,7 @@ type SetPhaseResponse struct {
 
 func (x *SetPhaseResponse) Reset() {
 	*x = SetPhaseResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[22]
+	mi := &file_cellshift_v1_work_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2394,7 @@ func (x *SetPhaseResponse) String() string {
 func (*SetPhaseResponse) ProtoMessage() {}
 
 func (x *SetPhaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[22]
+	mi := &file_cellshift_v1_work_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2407,7 @@ func (x *SetPhaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPhaseResponse.ProtoReflect.Descriptor instead.
 func (*SetPhaseResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{22}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{25}
 }
 
 type HoldLongTransactionsRequest struct {
@@ -2178,7 +2420,7 @@ type HoldLongTransactionsRequest struct {
 
 func (x *HoldLongTransactionsRequest) Reset() {
 	*x = HoldLongTransactionsRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[23]
+	mi := &file_cellshift_v1_work_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2190,7 +2432,7 @@ func (x *HoldLongTransactionsRequest) String() string {
 func (*HoldLongTransactionsRequest) ProtoMessage() {}
 
 func (x *HoldLongTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[23]
+	mi := &file_cellshift_v1_work_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2203,7 +2445,7 @@ func (x *HoldLongTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldLongTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*HoldLongTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{23}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HoldLongTransactionsRequest) GetLease() *JobLease {
@@ -2228,7 +2470,7 @@ type HoldLongTransactionsResponse struct {
 
 func (x *HoldLongTransactionsResponse) Reset() {
 	*x = HoldLongTransactionsResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[24]
+	mi := &file_cellshift_v1_work_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2482,7 @@ func (x *HoldLongTransactionsResponse) String() string {
 func (*HoldLongTransactionsResponse) ProtoMessage() {}
 
 func (x *HoldLongTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[24]
+	mi := &file_cellshift_v1_work_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2495,7 @@ func (x *HoldLongTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldLongTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*HoldLongTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{24}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{27}
 }
 
 type WarmTargetCacheRequest struct {
@@ -2266,7 +2508,7 @@ type WarmTargetCacheRequest struct {
 
 func (x *WarmTargetCacheRequest) Reset() {
 	*x = WarmTargetCacheRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[25]
+	mi := &file_cellshift_v1_work_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2278,7 +2520,7 @@ func (x *WarmTargetCacheRequest) String() string {
 func (*WarmTargetCacheRequest) ProtoMessage() {}
 
 func (x *WarmTargetCacheRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[25]
+	mi := &file_cellshift_v1_work_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2291,7 +2533,7 @@ func (x *WarmTargetCacheRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmTargetCacheRequest.ProtoReflect.Descriptor instead.
 func (*WarmTargetCacheRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{25}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WarmTargetCacheRequest) GetLease() *JobLease {
@@ -2316,7 +2558,7 @@ type WarmTargetCacheResponse struct {
 
 func (x *WarmTargetCacheResponse) Reset() {
 	*x = WarmTargetCacheResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[26]
+	mi := &file_cellshift_v1_work_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2570,7 @@ func (x *WarmTargetCacheResponse) String() string {
 func (*WarmTargetCacheResponse) ProtoMessage() {}
 
 func (x *WarmTargetCacheResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[26]
+	mi := &file_cellshift_v1_work_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2583,7 @@ func (x *WarmTargetCacheResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmTargetCacheResponse.ProtoReflect.Descriptor instead.
 func (*WarmTargetCacheResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{26}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{29}
 }
 
 type FinishJobRequest struct {
@@ -2356,7 +2598,7 @@ type FinishJobRequest struct {
 
 func (x *FinishJobRequest) Reset() {
 	*x = FinishJobRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[27]
+	mi := &file_cellshift_v1_work_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2368,7 +2610,7 @@ func (x *FinishJobRequest) String() string {
 func (*FinishJobRequest) ProtoMessage() {}
 
 func (x *FinishJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[27]
+	mi := &file_cellshift_v1_work_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2381,7 +2623,7 @@ func (x *FinishJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishJobRequest.ProtoReflect.Descriptor instead.
 func (*FinishJobRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{27}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FinishJobRequest) GetLease() *JobLease {
@@ -2420,7 +2662,7 @@ type FinishJobResponse struct {
 
 func (x *FinishJobResponse) Reset() {
 	*x = FinishJobResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[28]
+	mi := &file_cellshift_v1_work_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2432,7 +2674,7 @@ func (x *FinishJobResponse) String() string {
 func (*FinishJobResponse) ProtoMessage() {}
 
 func (x *FinishJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[28]
+	mi := &file_cellshift_v1_work_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2445,7 +2687,7 @@ func (x *FinishJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishJobResponse.ProtoReflect.Descriptor instead.
 func (*FinishJobResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{28}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{31}
 }
 
 type CheckCapacityRequest struct {
@@ -2458,7 +2700,7 @@ type CheckCapacityRequest struct {
 
 func (x *CheckCapacityRequest) Reset() {
 	*x = CheckCapacityRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[29]
+	mi := &file_cellshift_v1_work_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2712,7 @@ func (x *CheckCapacityRequest) String() string {
 func (*CheckCapacityRequest) ProtoMessage() {}
 
 func (x *CheckCapacityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[29]
+	mi := &file_cellshift_v1_work_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2725,7 @@ func (x *CheckCapacityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckCapacityRequest.ProtoReflect.Descriptor instead.
 func (*CheckCapacityRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{29}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CheckCapacityRequest) GetLease() *JobLease {
@@ -2509,7 +2751,7 @@ type CheckCapacityResponse struct {
 
 func (x *CheckCapacityResponse) Reset() {
 	*x = CheckCapacityResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[30]
+	mi := &file_cellshift_v1_work_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2521,7 +2763,7 @@ func (x *CheckCapacityResponse) String() string {
 func (*CheckCapacityResponse) ProtoMessage() {}
 
 func (x *CheckCapacityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[30]
+	mi := &file_cellshift_v1_work_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2534,7 +2776,7 @@ func (x *CheckCapacityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckCapacityResponse.ProtoReflect.Descriptor instead.
 func (*CheckCapacityResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{30}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CheckCapacityResponse) GetProblems() []*Problem {
@@ -2553,7 +2795,7 @@ type PrepareSequencesRequest struct {
 
 func (x *PrepareSequencesRequest) Reset() {
 	*x = PrepareSequencesRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[31]
+	mi := &file_cellshift_v1_work_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2565,7 +2807,7 @@ func (x *PrepareSequencesRequest) String() string {
 func (*PrepareSequencesRequest) ProtoMessage() {}
 
 func (x *PrepareSequencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[31]
+	mi := &file_cellshift_v1_work_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2578,7 +2820,7 @@ func (x *PrepareSequencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareSequencesRequest.ProtoReflect.Descriptor instead.
 func (*PrepareSequencesRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{31}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PrepareSequencesRequest) GetLease() *JobLease {
@@ -2596,7 +2838,7 @@ type PrepareSequencesResponse struct {
 
 func (x *PrepareSequencesResponse) Reset() {
 	*x = PrepareSequencesResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[32]
+	mi := &file_cellshift_v1_work_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2608,7 +2850,7 @@ func (x *PrepareSequencesResponse) String() string {
 func (*PrepareSequencesResponse) ProtoMessage() {}
 
 func (x *PrepareSequencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[32]
+	mi := &file_cellshift_v1_work_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2621,7 +2863,7 @@ func (x *PrepareSequencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareSequencesResponse.ProtoReflect.Descriptor instead.
 func (*PrepareSequencesResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{32}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{35}
 }
 
 type CheckLoginsRequest struct {
@@ -2633,7 +2875,7 @@ type CheckLoginsRequest struct {
 
 func (x *CheckLoginsRequest) Reset() {
 	*x = CheckLoginsRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[33]
+	mi := &file_cellshift_v1_work_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2645,7 +2887,7 @@ func (x *CheckLoginsRequest) String() string {
 func (*CheckLoginsRequest) ProtoMessage() {}
 
 func (x *CheckLoginsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[33]
+	mi := &file_cellshift_v1_work_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +2900,7 @@ func (x *CheckLoginsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckLoginsRequest.ProtoReflect.Descriptor instead.
 func (*CheckLoginsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{33}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CheckLoginsRequest) GetLease() *JobLease {
@@ -2678,7 +2920,7 @@ type CheckLoginsResponse struct {
 
 func (x *CheckLoginsResponse) Reset() {
 	*x = CheckLoginsResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[34]
+	mi := &file_cellshift_v1_work_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2690,7 +2932,7 @@ func (x *CheckLoginsResponse) String() string {
 func (*CheckLoginsResponse) ProtoMessage() {}
 
 func (x *CheckLoginsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[34]
+	mi := &file_cellshift_v1_work_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2703,7 +2945,7 @@ func (x *CheckLoginsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckLoginsResponse.ProtoReflect.Descriptor instead.
 func (*CheckLoginsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{34}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CheckLoginsResponse) GetFailure() string {
@@ -2726,7 +2968,7 @@ type PrepareCutoverRequest struct {
 
 func (x *PrepareCutoverRequest) Reset() {
 	*x = PrepareCutoverRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[35]
+	mi := &file_cellshift_v1_work_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +2980,7 @@ func (x *PrepareCutoverRequest) String() string {
 func (*PrepareCutoverRequest) ProtoMessage() {}
 
 func (x *PrepareCutoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[35]
+	mi := &file_cellshift_v1_work_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +2993,7 @@ func (x *PrepareCutoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareCutoverRequest.ProtoReflect.Descriptor instead.
 func (*PrepareCutoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{35}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PrepareCutoverRequest) GetLease() *JobLease {
@@ -2785,7 +3027,7 @@ type PrepareCutoverResponse struct {
 
 func (x *PrepareCutoverResponse) Reset() {
 	*x = PrepareCutoverResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[36]
+	mi := &file_cellshift_v1_work_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2797,7 +3039,7 @@ func (x *PrepareCutoverResponse) String() string {
 func (*PrepareCutoverResponse) ProtoMessage() {}
 
 func (x *PrepareCutoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[36]
+	mi := &file_cellshift_v1_work_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2810,7 +3052,7 @@ func (x *PrepareCutoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareCutoverResponse.ProtoReflect.Descriptor instead.
 func (*PrepareCutoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{36}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PrepareCutoverResponse) GetAttempt() int64 {
@@ -2831,7 +3073,7 @@ type DecideCutoverRequest struct {
 
 func (x *DecideCutoverRequest) Reset() {
 	*x = DecideCutoverRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[37]
+	mi := &file_cellshift_v1_work_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2843,7 +3085,7 @@ func (x *DecideCutoverRequest) String() string {
 func (*DecideCutoverRequest) ProtoMessage() {}
 
 func (x *DecideCutoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[37]
+	mi := &file_cellshift_v1_work_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2856,7 +3098,7 @@ func (x *DecideCutoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideCutoverRequest.ProtoReflect.Descriptor instead.
 func (*DecideCutoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{37}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DecideCutoverRequest) GetLease() *JobLease {
@@ -2889,7 +3131,7 @@ type DecideCutoverResponse struct {
 
 func (x *DecideCutoverResponse) Reset() {
 	*x = DecideCutoverResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[38]
+	mi := &file_cellshift_v1_work_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2901,7 +3143,7 @@ func (x *DecideCutoverResponse) String() string {
 func (*DecideCutoverResponse) ProtoMessage() {}
 
 func (x *DecideCutoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[38]
+	mi := &file_cellshift_v1_work_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2914,7 +3156,7 @@ func (x *DecideCutoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideCutoverResponse.ProtoReflect.Descriptor instead.
 func (*DecideCutoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{38}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DecideCutoverResponse) GetCommitted() bool {
@@ -2937,7 +3179,7 @@ type CompleteCutoverRequest struct {
 
 func (x *CompleteCutoverRequest) Reset() {
 	*x = CompleteCutoverRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[39]
+	mi := &file_cellshift_v1_work_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2949,7 +3191,7 @@ func (x *CompleteCutoverRequest) String() string {
 func (*CompleteCutoverRequest) ProtoMessage() {}
 
 func (x *CompleteCutoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[39]
+	mi := &file_cellshift_v1_work_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2962,7 +3204,7 @@ func (x *CompleteCutoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteCutoverRequest.ProtoReflect.Descriptor instead.
 func (*CompleteCutoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{39}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CompleteCutoverRequest) GetLease() *JobLease {
@@ -3001,7 +3243,7 @@ type CompleteCutoverResponse struct {
 
 func (x *CompleteCutoverResponse) Reset() {
 	*x = CompleteCutoverResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[40]
+	mi := &file_cellshift_v1_work_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3013,7 +3255,7 @@ func (x *CompleteCutoverResponse) String() string {
 func (*CompleteCutoverResponse) ProtoMessage() {}
 
 func (x *CompleteCutoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[40]
+	mi := &file_cellshift_v1_work_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3268,7 @@ func (x *CompleteCutoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteCutoverResponse.ProtoReflect.Descriptor instead.
 func (*CompleteCutoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{40}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{43}
 }
 
 type FinishCopyAuditRequest struct {
@@ -3040,7 +3282,7 @@ type FinishCopyAuditRequest struct {
 
 func (x *FinishCopyAuditRequest) Reset() {
 	*x = FinishCopyAuditRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[41]
+	mi := &file_cellshift_v1_work_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3052,7 +3294,7 @@ func (x *FinishCopyAuditRequest) String() string {
 func (*FinishCopyAuditRequest) ProtoMessage() {}
 
 func (x *FinishCopyAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[41]
+	mi := &file_cellshift_v1_work_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3065,7 +3307,7 @@ func (x *FinishCopyAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCopyAuditRequest.ProtoReflect.Descriptor instead.
 func (*FinishCopyAuditRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{41}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *FinishCopyAuditRequest) GetLease() *JobLease {
@@ -3090,7 +3332,7 @@ type FinishCopyAuditResponse struct {
 
 func (x *FinishCopyAuditResponse) Reset() {
 	*x = FinishCopyAuditResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[42]
+	mi := &file_cellshift_v1_work_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3102,7 +3344,7 @@ func (x *FinishCopyAuditResponse) String() string {
 func (*FinishCopyAuditResponse) ProtoMessage() {}
 
 func (x *FinishCopyAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[42]
+	mi := &file_cellshift_v1_work_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3115,7 +3357,7 @@ func (x *FinishCopyAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCopyAuditResponse.ProtoReflect.Descriptor instead.
 func (*FinishCopyAuditResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{42}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{45}
 }
 
 type ReportLostLedgerRequest struct {
@@ -3128,7 +3370,7 @@ type ReportLostLedgerRequest struct {
 
 func (x *ReportLostLedgerRequest) Reset() {
 	*x = ReportLostLedgerRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[43]
+	mi := &file_cellshift_v1_work_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3140,7 +3382,7 @@ func (x *ReportLostLedgerRequest) String() string {
 func (*ReportLostLedgerRequest) ProtoMessage() {}
 
 func (x *ReportLostLedgerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[43]
+	mi := &file_cellshift_v1_work_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3153,7 +3395,7 @@ func (x *ReportLostLedgerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLostLedgerRequest.ProtoReflect.Descriptor instead.
 func (*ReportLostLedgerRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{43}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ReportLostLedgerRequest) GetLease() *JobLease {
@@ -3180,7 +3422,7 @@ type ReportLostLedgerResponse struct {
 
 func (x *ReportLostLedgerResponse) Reset() {
 	*x = ReportLostLedgerResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[44]
+	mi := &file_cellshift_v1_work_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3192,7 +3434,7 @@ func (x *ReportLostLedgerResponse) String() string {
 func (*ReportLostLedgerResponse) ProtoMessage() {}
 
 func (x *ReportLostLedgerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[44]
+	mi := &file_cellshift_v1_work_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3205,7 +3447,7 @@ func (x *ReportLostLedgerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLostLedgerResponse.ProtoReflect.Descriptor instead.
 func (*ReportLostLedgerResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{44}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ReportLostLedgerResponse) GetIsAuditRunning() bool {
@@ -3340,7 +3582,7 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\tTableSize\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x03R\x04rows\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xd5\x03\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\x92\x04\n" +
 	"\x04Plan\x121\n" +
 	"\bproblems\x18\x01 \x03(\v2\x15.cellshift.v1.ProblemR\bproblems\x12/\n" +
 	"\x06tables\x18\x02 \x03(\v2\x17.cellshift.v1.TableSizeR\x06tables\x12\x12\n" +
@@ -3352,7 +3594,27 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\x10target_wal_bytes\x18  \x01(\x03R\x0etargetWalBytes\x121\n" +
 	"\x15target_peak_wal_bytes\x18! \x01(\x03R\x12targetPeakWalBytes\x122\n" +
 	"\x15target_capacity_bytes\x18\" \x01(\x03R\x13targetCapacityBytes\x12*\n" +
-	"\x11target_used_bytes\x18# \x01(\x03R\x0ftargetUsedBytes\"\xda\x01\n" +
+	"\x11target_used_bytes\x18# \x01(\x03R\x0ftargetUsedBytes\x12;\n" +
+	"\vpreparation\x18$ \x01(\v2\x19.cellshift.v1.PreparationR\vpreparation\"\x81\x02\n" +
+	"\vPreparation\x125\n" +
+	"\achanges\x18\x01 \x03(\v2\x1b.cellshift.v1.SettingChangeR\achanges\x12-\n" +
+	"\x12unprepared_seconds\x18\x02 \x01(\x01R\x11unpreparedSeconds\x12)\n" +
+	"\x10prepared_seconds\x18\x03 \x01(\x01R\x0fpreparedSeconds\x12,\n" +
+	"\x12loaded_index_bytes\x18\x04 \x01(\x03R\x10loadedIndexBytes\x123\n" +
+	"\acurrent\x18\x05 \x01(\v2\x19.cellshift.v1.WalSettingsR\acurrent\"9\n" +
+	"\rSettingChange\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xe1\x02\n" +
+	"\vWalSettings\x12\"\n" +
+	"\rmin_wal_bytes\x18\x01 \x01(\x03R\vminWalBytes\x12\"\n" +
+	"\rmax_wal_bytes\x18\x02 \x01(\x03R\vmaxWalBytes\x12<\n" +
+	"\x1acheckpoint_timeout_seconds\x18\x03 \x01(\x03R\x18checkpointTimeoutSeconds\x12+\n" +
+	"\x11completion_target\x18\x04 \x01(\x01R\x10completionTarget\x12'\n" +
+	"\x0fzeroes_segments\x18\x05 \x01(\bR\x0ezeroesSegments\x12+\n" +
+	"\x11recycles_segments\x18\x06 \x01(\bR\x10recyclesSegments\x12\x1d\n" +
+	"\n" +
+	"is_durable\x18\a \x01(\bR\tisDurable\x12*\n" +
+	"\x11written_wal_bytes\x18\b \x01(\x03R\x0fwrittenWalBytes\"\xda\x01\n" +
 	"\x0fCutoverTimeline\x12\x1d\n" +
 	"\n" +
 	"prepare_ms\x18\x01 \x01(\x01R\tprepareMs\x12\x1b\n" +
@@ -3508,7 +3770,7 @@ func file_cellshift_v1_work_proto_rawDescGZIP() []byte {
 }
 
 var file_cellshift_v1_work_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_cellshift_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_cellshift_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_cellshift_v1_work_proto_goTypes = []any{
 	(Phase)(0),                           // 0: cellshift.v1.Phase
 	(CollisionPolicy)(0),                 // 1: cellshift.v1.CollisionPolicy
@@ -3528,45 +3790,48 @@ var file_cellshift_v1_work_proto_goTypes = []any{
 	(*Problem)(nil),                      // 15: cellshift.v1.Problem
 	(*TableSize)(nil),                    // 16: cellshift.v1.TableSize
 	(*Plan)(nil),                         // 17: cellshift.v1.Plan
-	(*CutoverTimeline)(nil),              // 18: cellshift.v1.CutoverTimeline
-	(*WatchJobsRequest)(nil),             // 19: cellshift.v1.WatchJobsRequest
-	(*WatchJobsResponse)(nil),            // 20: cellshift.v1.WatchJobsResponse
-	(*GlobalReplication)(nil),            // 21: cellshift.v1.GlobalReplication
-	(*HeartbeatRequest)(nil),             // 22: cellshift.v1.HeartbeatRequest
-	(*HeartbeatResponse)(nil),            // 23: cellshift.v1.HeartbeatResponse
-	(*JobLease)(nil),                     // 24: cellshift.v1.JobLease
-	(*SetPhaseRequest)(nil),              // 25: cellshift.v1.SetPhaseRequest
-	(*SetPhaseResponse)(nil),             // 26: cellshift.v1.SetPhaseResponse
-	(*HoldLongTransactionsRequest)(nil),  // 27: cellshift.v1.HoldLongTransactionsRequest
-	(*HoldLongTransactionsResponse)(nil), // 28: cellshift.v1.HoldLongTransactionsResponse
-	(*WarmTargetCacheRequest)(nil),       // 29: cellshift.v1.WarmTargetCacheRequest
-	(*WarmTargetCacheResponse)(nil),      // 30: cellshift.v1.WarmTargetCacheResponse
-	(*FinishJobRequest)(nil),             // 31: cellshift.v1.FinishJobRequest
-	(*FinishJobResponse)(nil),            // 32: cellshift.v1.FinishJobResponse
-	(*CheckCapacityRequest)(nil),         // 33: cellshift.v1.CheckCapacityRequest
-	(*CheckCapacityResponse)(nil),        // 34: cellshift.v1.CheckCapacityResponse
-	(*PrepareSequencesRequest)(nil),      // 35: cellshift.v1.PrepareSequencesRequest
-	(*PrepareSequencesResponse)(nil),     // 36: cellshift.v1.PrepareSequencesResponse
-	(*CheckLoginsRequest)(nil),           // 37: cellshift.v1.CheckLoginsRequest
-	(*CheckLoginsResponse)(nil),          // 38: cellshift.v1.CheckLoginsResponse
-	(*PrepareCutoverRequest)(nil),        // 39: cellshift.v1.PrepareCutoverRequest
-	(*PrepareCutoverResponse)(nil),       // 40: cellshift.v1.PrepareCutoverResponse
-	(*DecideCutoverRequest)(nil),         // 41: cellshift.v1.DecideCutoverRequest
-	(*DecideCutoverResponse)(nil),        // 42: cellshift.v1.DecideCutoverResponse
-	(*CompleteCutoverRequest)(nil),       // 43: cellshift.v1.CompleteCutoverRequest
-	(*CompleteCutoverResponse)(nil),      // 44: cellshift.v1.CompleteCutoverResponse
-	(*FinishCopyAuditRequest)(nil),       // 45: cellshift.v1.FinishCopyAuditRequest
-	(*FinishCopyAuditResponse)(nil),      // 46: cellshift.v1.FinishCopyAuditResponse
-	(*ReportLostLedgerRequest)(nil),      // 47: cellshift.v1.ReportLostLedgerRequest
-	(*ReportLostLedgerResponse)(nil),     // 48: cellshift.v1.ReportLostLedgerResponse
-	(*timestamppb.Timestamp)(nil),        // 49: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),          // 50: google.protobuf.Duration
-	(*CellLatency)(nil),                  // 51: cellshift.v1.CellLatency
-	(*LongTransactionHold)(nil),          // 52: cellshift.v1.LongTransactionHold
-	(*CacheWarming)(nil),                 // 53: cellshift.v1.CacheWarming
+	(*Preparation)(nil),                  // 18: cellshift.v1.Preparation
+	(*SettingChange)(nil),                // 19: cellshift.v1.SettingChange
+	(*WalSettings)(nil),                  // 20: cellshift.v1.WalSettings
+	(*CutoverTimeline)(nil),              // 21: cellshift.v1.CutoverTimeline
+	(*WatchJobsRequest)(nil),             // 22: cellshift.v1.WatchJobsRequest
+	(*WatchJobsResponse)(nil),            // 23: cellshift.v1.WatchJobsResponse
+	(*GlobalReplication)(nil),            // 24: cellshift.v1.GlobalReplication
+	(*HeartbeatRequest)(nil),             // 25: cellshift.v1.HeartbeatRequest
+	(*HeartbeatResponse)(nil),            // 26: cellshift.v1.HeartbeatResponse
+	(*JobLease)(nil),                     // 27: cellshift.v1.JobLease
+	(*SetPhaseRequest)(nil),              // 28: cellshift.v1.SetPhaseRequest
+	(*SetPhaseResponse)(nil),             // 29: cellshift.v1.SetPhaseResponse
+	(*HoldLongTransactionsRequest)(nil),  // 30: cellshift.v1.HoldLongTransactionsRequest
+	(*HoldLongTransactionsResponse)(nil), // 31: cellshift.v1.HoldLongTransactionsResponse
+	(*WarmTargetCacheRequest)(nil),       // 32: cellshift.v1.WarmTargetCacheRequest
+	(*WarmTargetCacheResponse)(nil),      // 33: cellshift.v1.WarmTargetCacheResponse
+	(*FinishJobRequest)(nil),             // 34: cellshift.v1.FinishJobRequest
+	(*FinishJobResponse)(nil),            // 35: cellshift.v1.FinishJobResponse
+	(*CheckCapacityRequest)(nil),         // 36: cellshift.v1.CheckCapacityRequest
+	(*CheckCapacityResponse)(nil),        // 37: cellshift.v1.CheckCapacityResponse
+	(*PrepareSequencesRequest)(nil),      // 38: cellshift.v1.PrepareSequencesRequest
+	(*PrepareSequencesResponse)(nil),     // 39: cellshift.v1.PrepareSequencesResponse
+	(*CheckLoginsRequest)(nil),           // 40: cellshift.v1.CheckLoginsRequest
+	(*CheckLoginsResponse)(nil),          // 41: cellshift.v1.CheckLoginsResponse
+	(*PrepareCutoverRequest)(nil),        // 42: cellshift.v1.PrepareCutoverRequest
+	(*PrepareCutoverResponse)(nil),       // 43: cellshift.v1.PrepareCutoverResponse
+	(*DecideCutoverRequest)(nil),         // 44: cellshift.v1.DecideCutoverRequest
+	(*DecideCutoverResponse)(nil),        // 45: cellshift.v1.DecideCutoverResponse
+	(*CompleteCutoverRequest)(nil),       // 46: cellshift.v1.CompleteCutoverRequest
+	(*CompleteCutoverResponse)(nil),      // 47: cellshift.v1.CompleteCutoverResponse
+	(*FinishCopyAuditRequest)(nil),       // 48: cellshift.v1.FinishCopyAuditRequest
+	(*FinishCopyAuditResponse)(nil),      // 49: cellshift.v1.FinishCopyAuditResponse
+	(*ReportLostLedgerRequest)(nil),      // 50: cellshift.v1.ReportLostLedgerRequest
+	(*ReportLostLedgerResponse)(nil),     // 51: cellshift.v1.ReportLostLedgerResponse
+	(*timestamppb.Timestamp)(nil),        // 52: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),          // 53: google.protobuf.Duration
+	(*CellLatency)(nil),                  // 54: cellshift.v1.CellLatency
+	(*LongTransactionHold)(nil),          // 55: cellshift.v1.LongTransactionHold
+	(*CacheWarming)(nil),                 // 56: cellshift.v1.CacheWarming
 }
 var file_cellshift_v1_work_proto_depIdxs = []int32{
-	49, // 0: cellshift.v1.Limits.deadline:type_name -> google.protobuf.Timestamp
+	52, // 0: cellshift.v1.Limits.deadline:type_name -> google.protobuf.Timestamp
 	4,  // 1: cellshift.v1.Job.source:type_name -> cellshift.v1.CellAccess
 	4,  // 2: cellshift.v1.Job.target:type_name -> cellshift.v1.CellAccess
 	5,  // 3: cellshift.v1.Job.limits:type_name -> cellshift.v1.Limits
@@ -3576,7 +3841,7 @@ var file_cellshift_v1_work_proto_depIdxs = []int32{
 	0,  // 7: cellshift.v1.Replication.phase:type_name -> cellshift.v1.Phase
 	1,  // 8: cellshift.v1.Replication.on_collision:type_name -> cellshift.v1.CollisionPolicy
 	8,  // 9: cellshift.v1.Replication.copy_audit:type_name -> cellshift.v1.CopyAudit
-	50, // 10: cellshift.v1.Replication.max_pause:type_name -> google.protobuf.Duration
+	53, // 10: cellshift.v1.Replication.max_pause:type_name -> google.protobuf.Duration
 	2,  // 11: cellshift.v1.CopyAudit.state:type_name -> cellshift.v1.CopyAuditState
 	9,  // 12: cellshift.v1.CopyAudit.restoration:type_name -> cellshift.v1.Restoration
 	1,  // 13: cellshift.v1.Planning.on_collision:type_name -> cellshift.v1.CollisionPolicy
@@ -3585,68 +3850,71 @@ var file_cellshift_v1_work_proto_depIdxs = []int32{
 	3,  // 16: cellshift.v1.Progress.bottleneck:type_name -> cellshift.v1.Bottleneck
 	15, // 17: cellshift.v1.Plan.problems:type_name -> cellshift.v1.Problem
 	16, // 18: cellshift.v1.Plan.tables:type_name -> cellshift.v1.TableSize
-	6,  // 19: cellshift.v1.WatchJobsResponse.jobs:type_name -> cellshift.v1.Job
-	21, // 20: cellshift.v1.WatchJobsResponse.global_replication:type_name -> cellshift.v1.GlobalReplication
-	4,  // 21: cellshift.v1.GlobalReplication.home:type_name -> cellshift.v1.CellAccess
-	4,  // 22: cellshift.v1.GlobalReplication.replicas:type_name -> cellshift.v1.CellAccess
-	14, // 23: cellshift.v1.HeartbeatRequest.progress:type_name -> cellshift.v1.Progress
-	51, // 24: cellshift.v1.HeartbeatResponse.latencies:type_name -> cellshift.v1.CellLatency
-	24, // 25: cellshift.v1.SetPhaseRequest.lease:type_name -> cellshift.v1.JobLease
-	0,  // 26: cellshift.v1.SetPhaseRequest.phase:type_name -> cellshift.v1.Phase
-	24, // 27: cellshift.v1.HoldLongTransactionsRequest.lease:type_name -> cellshift.v1.JobLease
-	52, // 28: cellshift.v1.HoldLongTransactionsRequest.hold:type_name -> cellshift.v1.LongTransactionHold
-	24, // 29: cellshift.v1.WarmTargetCacheRequest.lease:type_name -> cellshift.v1.JobLease
-	53, // 30: cellshift.v1.WarmTargetCacheRequest.warming:type_name -> cellshift.v1.CacheWarming
-	24, // 31: cellshift.v1.FinishJobRequest.lease:type_name -> cellshift.v1.JobLease
-	17, // 32: cellshift.v1.FinishJobRequest.plan:type_name -> cellshift.v1.Plan
-	14, // 33: cellshift.v1.FinishJobRequest.progress:type_name -> cellshift.v1.Progress
-	24, // 34: cellshift.v1.CheckCapacityRequest.lease:type_name -> cellshift.v1.JobLease
-	17, // 35: cellshift.v1.CheckCapacityRequest.plan:type_name -> cellshift.v1.Plan
-	15, // 36: cellshift.v1.CheckCapacityResponse.problems:type_name -> cellshift.v1.Problem
-	24, // 37: cellshift.v1.PrepareSequencesRequest.lease:type_name -> cellshift.v1.JobLease
-	24, // 38: cellshift.v1.CheckLoginsRequest.lease:type_name -> cellshift.v1.JobLease
-	24, // 39: cellshift.v1.PrepareCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	14, // 40: cellshift.v1.PrepareCutoverRequest.progress:type_name -> cellshift.v1.Progress
-	50, // 41: cellshift.v1.PrepareCutoverRequest.pause_timeout:type_name -> google.protobuf.Duration
-	24, // 42: cellshift.v1.DecideCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	24, // 43: cellshift.v1.CompleteCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	18, // 44: cellshift.v1.CompleteCutoverRequest.timeline:type_name -> cellshift.v1.CutoverTimeline
-	24, // 45: cellshift.v1.FinishCopyAuditRequest.lease:type_name -> cellshift.v1.JobLease
-	8,  // 46: cellshift.v1.FinishCopyAuditRequest.result:type_name -> cellshift.v1.CopyAudit
-	24, // 47: cellshift.v1.ReportLostLedgerRequest.lease:type_name -> cellshift.v1.JobLease
-	19, // 48: cellshift.v1.WorkService.WatchJobs:input_type -> cellshift.v1.WatchJobsRequest
-	22, // 49: cellshift.v1.WorkService.Heartbeat:input_type -> cellshift.v1.HeartbeatRequest
-	25, // 50: cellshift.v1.WorkService.SetPhase:input_type -> cellshift.v1.SetPhaseRequest
-	31, // 51: cellshift.v1.WorkService.FinishJob:input_type -> cellshift.v1.FinishJobRequest
-	33, // 52: cellshift.v1.WorkService.CheckCapacity:input_type -> cellshift.v1.CheckCapacityRequest
-	35, // 53: cellshift.v1.WorkService.PrepareSequences:input_type -> cellshift.v1.PrepareSequencesRequest
-	37, // 54: cellshift.v1.WorkService.CheckLogins:input_type -> cellshift.v1.CheckLoginsRequest
-	27, // 55: cellshift.v1.WorkService.HoldLongTransactions:input_type -> cellshift.v1.HoldLongTransactionsRequest
-	29, // 56: cellshift.v1.WorkService.WarmTargetCache:input_type -> cellshift.v1.WarmTargetCacheRequest
-	39, // 57: cellshift.v1.WorkService.PrepareCutover:input_type -> cellshift.v1.PrepareCutoverRequest
-	41, // 58: cellshift.v1.WorkService.DecideCutover:input_type -> cellshift.v1.DecideCutoverRequest
-	43, // 59: cellshift.v1.WorkService.CompleteCutover:input_type -> cellshift.v1.CompleteCutoverRequest
-	45, // 60: cellshift.v1.WorkService.FinishCopyAudit:input_type -> cellshift.v1.FinishCopyAuditRequest
-	47, // 61: cellshift.v1.WorkService.ReportLostLedger:input_type -> cellshift.v1.ReportLostLedgerRequest
-	20, // 62: cellshift.v1.WorkService.WatchJobs:output_type -> cellshift.v1.WatchJobsResponse
-	23, // 63: cellshift.v1.WorkService.Heartbeat:output_type -> cellshift.v1.HeartbeatResponse
-	26, // 64: cellshift.v1.WorkService.SetPhase:output_type -> cellshift.v1.SetPhaseResponse
-	32, // 65: cellshift.v1.WorkService.FinishJob:output_type -> cellshift.v1.FinishJobResponse
-	34, // 66: cellshift.v1.WorkService.CheckCapacity:output_type -> cellshift.v1.CheckCapacityResponse
-	36, // 67: cellshift.v1.WorkService.PrepareSequences:output_type -> cellshift.v1.PrepareSequencesResponse
-	38, // 68: cellshift.v1.WorkService.CheckLogins:output_type -> cellshift.v1.CheckLoginsResponse
-	28, // 69: cellshift.v1.WorkService.HoldLongTransactions:output_type -> cellshift.v1.HoldLongTransactionsResponse
-	30, // 70: cellshift.v1.WorkService.WarmTargetCache:output_type -> cellshift.v1.WarmTargetCacheResponse
-	40, // 71: cellshift.v1.WorkService.PrepareCutover:output_type -> cellshift.v1.PrepareCutoverResponse
-	42, // 72: cellshift.v1.WorkService.DecideCutover:output_type -> cellshift.v1.DecideCutoverResponse
-	44, // 73: cellshift.v1.WorkService.CompleteCutover:output_type -> cellshift.v1.CompleteCutoverResponse
-	46, // 74: cellshift.v1.WorkService.FinishCopyAudit:output_type -> cellshift.v1.FinishCopyAuditResponse
-	48, // 75: cellshift.v1.WorkService.ReportLostLedger:output_type -> cellshift.v1.ReportLostLedgerResponse
-	62, // [62:76] is the sub-list for method output_type
-	48, // [48:62] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	18, // 19: cellshift.v1.Plan.preparation:type_name -> cellshift.v1.Preparation
+	19, // 20: cellshift.v1.Preparation.changes:type_name -> cellshift.v1.SettingChange
+	20, // 21: cellshift.v1.Preparation.current:type_name -> cellshift.v1.WalSettings
+	6,  // 22: cellshift.v1.WatchJobsResponse.jobs:type_name -> cellshift.v1.Job
+	24, // 23: cellshift.v1.WatchJobsResponse.global_replication:type_name -> cellshift.v1.GlobalReplication
+	4,  // 24: cellshift.v1.GlobalReplication.home:type_name -> cellshift.v1.CellAccess
+	4,  // 25: cellshift.v1.GlobalReplication.replicas:type_name -> cellshift.v1.CellAccess
+	14, // 26: cellshift.v1.HeartbeatRequest.progress:type_name -> cellshift.v1.Progress
+	54, // 27: cellshift.v1.HeartbeatResponse.latencies:type_name -> cellshift.v1.CellLatency
+	27, // 28: cellshift.v1.SetPhaseRequest.lease:type_name -> cellshift.v1.JobLease
+	0,  // 29: cellshift.v1.SetPhaseRequest.phase:type_name -> cellshift.v1.Phase
+	27, // 30: cellshift.v1.HoldLongTransactionsRequest.lease:type_name -> cellshift.v1.JobLease
+	55, // 31: cellshift.v1.HoldLongTransactionsRequest.hold:type_name -> cellshift.v1.LongTransactionHold
+	27, // 32: cellshift.v1.WarmTargetCacheRequest.lease:type_name -> cellshift.v1.JobLease
+	56, // 33: cellshift.v1.WarmTargetCacheRequest.warming:type_name -> cellshift.v1.CacheWarming
+	27, // 34: cellshift.v1.FinishJobRequest.lease:type_name -> cellshift.v1.JobLease
+	17, // 35: cellshift.v1.FinishJobRequest.plan:type_name -> cellshift.v1.Plan
+	14, // 36: cellshift.v1.FinishJobRequest.progress:type_name -> cellshift.v1.Progress
+	27, // 37: cellshift.v1.CheckCapacityRequest.lease:type_name -> cellshift.v1.JobLease
+	17, // 38: cellshift.v1.CheckCapacityRequest.plan:type_name -> cellshift.v1.Plan
+	15, // 39: cellshift.v1.CheckCapacityResponse.problems:type_name -> cellshift.v1.Problem
+	27, // 40: cellshift.v1.PrepareSequencesRequest.lease:type_name -> cellshift.v1.JobLease
+	27, // 41: cellshift.v1.CheckLoginsRequest.lease:type_name -> cellshift.v1.JobLease
+	27, // 42: cellshift.v1.PrepareCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	14, // 43: cellshift.v1.PrepareCutoverRequest.progress:type_name -> cellshift.v1.Progress
+	53, // 44: cellshift.v1.PrepareCutoverRequest.pause_timeout:type_name -> google.protobuf.Duration
+	27, // 45: cellshift.v1.DecideCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	27, // 46: cellshift.v1.CompleteCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	21, // 47: cellshift.v1.CompleteCutoverRequest.timeline:type_name -> cellshift.v1.CutoverTimeline
+	27, // 48: cellshift.v1.FinishCopyAuditRequest.lease:type_name -> cellshift.v1.JobLease
+	8,  // 49: cellshift.v1.FinishCopyAuditRequest.result:type_name -> cellshift.v1.CopyAudit
+	27, // 50: cellshift.v1.ReportLostLedgerRequest.lease:type_name -> cellshift.v1.JobLease
+	22, // 51: cellshift.v1.WorkService.WatchJobs:input_type -> cellshift.v1.WatchJobsRequest
+	25, // 52: cellshift.v1.WorkService.Heartbeat:input_type -> cellshift.v1.HeartbeatRequest
+	28, // 53: cellshift.v1.WorkService.SetPhase:input_type -> cellshift.v1.SetPhaseRequest
+	34, // 54: cellshift.v1.WorkService.FinishJob:input_type -> cellshift.v1.FinishJobRequest
+	36, // 55: cellshift.v1.WorkService.CheckCapacity:input_type -> cellshift.v1.CheckCapacityRequest
+	38, // 56: cellshift.v1.WorkService.PrepareSequences:input_type -> cellshift.v1.PrepareSequencesRequest
+	40, // 57: cellshift.v1.WorkService.CheckLogins:input_type -> cellshift.v1.CheckLoginsRequest
+	30, // 58: cellshift.v1.WorkService.HoldLongTransactions:input_type -> cellshift.v1.HoldLongTransactionsRequest
+	32, // 59: cellshift.v1.WorkService.WarmTargetCache:input_type -> cellshift.v1.WarmTargetCacheRequest
+	42, // 60: cellshift.v1.WorkService.PrepareCutover:input_type -> cellshift.v1.PrepareCutoverRequest
+	44, // 61: cellshift.v1.WorkService.DecideCutover:input_type -> cellshift.v1.DecideCutoverRequest
+	46, // 62: cellshift.v1.WorkService.CompleteCutover:input_type -> cellshift.v1.CompleteCutoverRequest
+	48, // 63: cellshift.v1.WorkService.FinishCopyAudit:input_type -> cellshift.v1.FinishCopyAuditRequest
+	50, // 64: cellshift.v1.WorkService.ReportLostLedger:input_type -> cellshift.v1.ReportLostLedgerRequest
+	23, // 65: cellshift.v1.WorkService.WatchJobs:output_type -> cellshift.v1.WatchJobsResponse
+	26, // 66: cellshift.v1.WorkService.Heartbeat:output_type -> cellshift.v1.HeartbeatResponse
+	29, // 67: cellshift.v1.WorkService.SetPhase:output_type -> cellshift.v1.SetPhaseResponse
+	35, // 68: cellshift.v1.WorkService.FinishJob:output_type -> cellshift.v1.FinishJobResponse
+	37, // 69: cellshift.v1.WorkService.CheckCapacity:output_type -> cellshift.v1.CheckCapacityResponse
+	39, // 70: cellshift.v1.WorkService.PrepareSequences:output_type -> cellshift.v1.PrepareSequencesResponse
+	41, // 71: cellshift.v1.WorkService.CheckLogins:output_type -> cellshift.v1.CheckLoginsResponse
+	31, // 72: cellshift.v1.WorkService.HoldLongTransactions:output_type -> cellshift.v1.HoldLongTransactionsResponse
+	33, // 73: cellshift.v1.WorkService.WarmTargetCache:output_type -> cellshift.v1.WarmTargetCacheResponse
+	43, // 74: cellshift.v1.WorkService.PrepareCutover:output_type -> cellshift.v1.PrepareCutoverResponse
+	45, // 75: cellshift.v1.WorkService.DecideCutover:output_type -> cellshift.v1.DecideCutoverResponse
+	47, // 76: cellshift.v1.WorkService.CompleteCutover:output_type -> cellshift.v1.CompleteCutoverResponse
+	49, // 77: cellshift.v1.WorkService.FinishCopyAudit:output_type -> cellshift.v1.FinishCopyAuditResponse
+	51, // 78: cellshift.v1.WorkService.ReportLostLedger:output_type -> cellshift.v1.ReportLostLedgerResponse
+	65, // [65:79] is the sub-list for method output_type
+	51, // [51:65] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_v1_work_proto_init() }
@@ -3666,7 +3934,7 @@ func file_cellshift_v1_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellshift_v1_work_proto_rawDesc), len(file_cellshift_v1_work_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   45,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

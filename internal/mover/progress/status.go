@@ -177,6 +177,7 @@ func (status *Status) GetProgress() *cellshiftv1.Progress {
 		progress.RetainedWalBytes = status.reader.GetRetainedWAL()
 	}
 	if status.throttle != nil {
+		status.throttle.SetRemainingBytes(progress.GetBytesEstimated() - progress.GetBytesCopied())
 		limits := status.throttle.GetStatus()
 		progress.Streams = int32(limits.StreamCount) // The stream limit is an int32.
 		progress.Bottleneck, progress.BottleneckCell = limits.Bottleneck, string(limits.BottleneckCell)

@@ -2,223 +2,213 @@ package throttle
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/cellshift/cellshift/internal/latency"
 )
 
+// A budget is a number of busy streams, about one core each. journal/steady-throttle.md has the measurements behind these constants.
 const (
-	initialBudget = 2
+	// defaultBudget is the steady state on a cell with clients. A rate above it does its harm at the next checkpoint, when feedback is too late.
+	defaultBudget = 2
+	// maxDeadlineBudget bounds what a deadline can demand.
+	maxDeadlineBudget = 4 * defaultBudget
+	// initialBudget applies during baselineTime, at the start of the bulk work and again at the first write, which follows the start of the export.
+	initialBudget = 1
+	baselineTime  = 5 * time.Second
 	// minimumBudget lets a move finish even if something else slows the cell.
 	minimumBudget = 0.25
-	// Each second, an objective's budget is multiplied by exp(gain * headroom). The gain falls from maxGain,
-	// which finds the budget quickly, to minGain, which averages the noise. It has halved after gainHalfTime.
-	maxGain         = 0.25
-	minGain         = 0.03
-	maxDecreaseGain = 0.1
-	gainHalfTime    = 5 * time.Second
-	// maxDecrease and maxIncrease are the greatest factors by which one window changes the budget.
-	maxDecrease = 0.4
-	maxIncrease = 1.25
-	// maxUnusedFactor bounds an objective's budget, as a multiple of the budget in use. The excess absorbs stalls that have another cause.
-	maxUnusedFactor = 3
+	// If a signal is still high at the minimum budget, the cell's own load has changed. The baselines then follow it for minimumBudgetTime.
+	minimumBudgetTime = 10 * time.Second
+
+	// changeRate is the relative change of the budget per second. A decrease multiplies it by the pressure, up to maxPressure.
+	changeRate  = 0.05
+	maxPressure = 3
+	// The budget falls above a pressure of 1, and rises below risePressure.
+	risePressure = 0.9
+	// The circuit breaker multiplies the budget by breakerFactor each time that the tail has been slow for breakerDelay.
+	breakerFactor = 0.5
+	breakerDelay  = 3 * time.Second
 
 	maxStandbyLag      = 500 * time.Millisecond
 	standbyLagDecrease = 0.75
-
-	// A calibration measures the cell nearly without bulk work. It ignores settleWindowCount windows, in
-	// which the streams stop and the routers' reports arrive. The probe's samples need no report.
-	calibrationBudget         = 1.0 / 32
-	settleWindowCount         = 3
-	referenceWindowCount      = 5
-	probeSettleWindowCount    = 1
-	probeReferenceWindowCount = 3
-	// Calibrations are at multiples of calibrationInterval on the wall clock, so that all movers on a cell have them together.
-	calibrationInterval = 2 * time.Minute
-	// There is an earlier one when a budget below collapseFraction of its recent mean has not helped for collapseTimeout.
-	collapseTimeout        = 2 * time.Second
-	collapseFraction       = 0.35
-	minCalibrationInterval = 15 * time.Second
-	meanBudgetTime         = 30 * time.Second
-	// firstCalibrationDelay is how long bulk work runs without a baseline. A small move ends sooner.
-	firstCalibrationDelay = 3 * time.Second
-	// A calibration that raises the expected latency by more than driftTolerance has found another cause, and restores the budget.
-	driftTolerance = 1.1
+	standbyChangeRate  = 0.25
 )
 
-// The signals of a cell are the routers' classes of requests, and the mover's own commits.
+// The classes of requests are those of the routers, and the mover's own commits, which wait for the WAL's flush.
 const (
-	signalProbe = int(latency.ClassCount)
-	signalCount = signalProbe + 1
+	classProbe = int(latency.ClassCount)
+	classCount = classProbe + 1
 )
 
-var signalNames = [signalCount]string{latency.ClassStatement: "statement", latency.ClassCommit: "commit", signalProbe: "probe"}
+var classNames = [classCount]string{latency.ClassStatement: "statement", latency.ClassCommit: "commit", classProbe: "WAL flush"}
 
 // window is what one period of the control loop has observed.
 type window struct {
-	end      time.Time
 	duration time.Duration
-	requests [signalCount]latency.Histogram
+	requests [classCount]latency.Histogram
 	// routerBaseline is the routers' measurement from before the bulk work.
 	routerBaseline latency.Requests
-	load           load
-	// usedBudget is 0 if there was no bulk work.
-	usedBudget float64
+	hasClients     bool
+	// activeBackends is the mean number of the clients' backends that ran, or waited for a core or for I/O.
+	activeBackends float64
+	standbyLag     time.Duration
+	// resourceRates has the whole server's bytes per second.
+	resourceRates [resourceCount]float64
+	// maxWALRate is the result of GetMaxWALRate.
+	maxWALRate float64
+	// chargedBudget is what the bulk work was charged, and hasWrites is true if part of that was for written bytes.
+	chargedBudget float64
+	hasWrites     bool
+	// isSource is true if every job only reads the cell. Its charges for written bytes are those of a copy's scans.
+	isSource bool
+	// requiredBudget is what the jobs' deadlines need.
+	requiredBudget float64
 }
 
-// budgetController chooses one cell's budget. It has no clock and does no I/O. See journal/throttle.md.
-type budgetController struct {
-	maxBudget, budget float64
-	signals           [signalCount]signal
-	standbyBudget     float64
-	// limitingSignal has the lowest budget. It is nil if the cell has no clients, or their latency is unknown.
-	limitingSignal *signal
-	meanBudget     float64
+// controller chooses one cell's budget. It is a value with no clock and no I/O.
+type controller struct {
+	maxBudget float64
+	// The budget is the least of clientBudget, standbyBudget and each resource's limit.
+	clientBudget, standbyBudget float64
 
-	// workTime is the time with bulk work, and gainTime the part of it since the gain was last at its maximum.
-	workTime, gainTime time.Duration
-	// collapseTime is how long an objective has been violated since the budget collapsed.
-	collapseTime time.Duration
-	// The calibration in progress has these windows left.
-	settleWindows, referenceWindows int
-	lastCalibration                 time.Time
+	classes        [classCount]requestSignal
+	activeBackends levelSignal
+	resources      [resourceCount]resourceSignal
+	chargedBudget  float64
+	// baselineTimeLeft counts only the time with bulk work.
+	baselineTimeLeft time.Duration
+	// minimumTimeLeft is the rest of minimumBudgetTime.
+	minimumTimeLeft time.Duration
+	hasWritten      bool
 }
 
-func newBudgetController(maxBudget, budget float64) *budgetController {
-	controller := &budgetController{maxBudget: maxBudget, budget: min(budget, maxBudget), standbyBudget: maxBudget}
-	for index := range controller.signals {
-		controller.signals[index] = signal{index: index, level: 1}
+func newController(maxBudget float64) controller {
+	return controller{maxBudget: maxBudget, clientBudget: initialBudget, standbyBudget: maxBudget, baselineTimeLeft: baselineTime}
+}
+
+// limitKind says what has set a budget.
+type limitKind int
+
+const (
+	limitNone limitKind = iota
+	limitSteadyRate
+	limitMedian
+	limitTail
+	limitActiveBackends
+	limitWAL
+	limitPageReads
+	limitStandby
+)
+
+// decision is the result of one window.
+type decision struct {
+	budget float64
+	limit  limitKind
+	// class is the class of requests of limitMedian and limitTail.
+	class int
+}
+
+// computeStep returns the state after observed, and the budget for the next window.
+func (state controller) computeStep(observed *window) (controller, decision) {
+	if observed.hasWrites && !state.hasWritten {
+		// The fence has made the clients' writes slower since the export began, and no budget would undo that.
+		state.hasWritten, state.baselineTimeLeft, state.clientBudget = true, baselineTime, initialBudget
 	}
-	controller.restartSearch(controller.budget)
-	return controller
-}
-
-func (controller *budgetController) restartSearch(budget float64) {
-	controller.gainTime, controller.meanBudget = 0, budget
-	for index := range controller.signals {
-		for objectiveIndex := range objectives {
-			allowed := &controller.signals[index].budgets[objectiveIndex]
-			*allowed = max(*allowed, budget)
+	state.updateStandbyBudget(observed)
+	next := state.updateClientBudget(observed)
+	state.chargedBudget = smoothValue(state.chargedBudget, observed.chargedBudget, observed.duration, smoothingTime)
+	for resource := range state.resources {
+		signal := &state.resources[resource]
+		signal.addRate(observed.resourceRates[resource], observed)
+		allowedRate := state.getAllowedRate(resource, observed)
+		if budget := signal.updateLimit(state.clientBudget, state.chargedBudget, allowedRate); budget < next.budget && state.baselineTimeLeft <= 0 {
+			next = decision{budget: budget, limit: resourceLimitKinds[resource]}
 		}
 	}
+	if !observed.hasClients {
+		next = decision{budget: state.maxBudget}
+	}
+	if state.standbyBudget < next.budget || observed.standbyLag > maxStandbyLag {
+		next = decision{budget: min(next.budget, state.standbyBudget), limit: limitStandby}
+	}
+	next.budget = min(next.budget, state.maxBudget)
+	return state, next
 }
 
-func (controller *budgetController) isCalibrating() bool { return controller.referenceWindows > 0 }
-
-// addWindow updates the budget.
-func (controller *budgetController) addWindow(window *window) {
-	for index := range controller.signals {
-		signal := &controller.signals[index]
-		signal.silentTime += window.duration
-		if window.requests[index].GetCount() > 0 {
-			signal.silentTime = 0
-		}
-		// The routers' baselines arrive one by one.
-		if index != signalProbe && controller.lastCalibration.IsZero() && window.routerBaseline[index].GetCount() > signal.baseline.GetCount() {
-			signal.baseline = window.routerBaseline[index]
-		}
-	}
-	controller.updateStandbyBudget(window)
+func (state *controller) getAllowedRate(resource int, observed *window) float64 {
 	switch {
-	case controller.isCalibrating():
-		controller.continueCalibration(window)
-		if !controller.isCalibrating() {
-			controller.budget = controller.selectBudget(window, controller.meanBudget)
-		}
-	case window.usedBudget == 0:
-		controller.budget = controller.selectBudget(window, controller.budget)
-	default:
-		controller.updateObjectives(window)
-		controller.budget = controller.selectBudget(window, controller.budget)
-		controller.updateCollapseTime(window)
-		if controller.isCalibrationDue(window) {
-			controller.startCalibration(window)
-		}
+	case resource == resourcePageReads:
+		return state.clientBudget * budgetReadBytesPerSecond
+	case state.hasWritten && !observed.isSource:
+		return max(minWALRate, state.clientBudget/defaultBudget*observed.maxWALRate)
+	}
+	return state.clientBudget * budgetWALBytesPerSecond
+}
+
+func (state *controller) updateStandbyBudget(observed *window) {
+	if observed.standbyLag <= maxStandbyLag {
+		state.standbyBudget = min(state.maxBudget, state.standbyBudget*math.Exp(standbyChangeRate*observed.duration.Seconds()))
+	} else if observed.chargedBudget > 0 {
+		state.standbyBudget = max(minimumBudget, standbyLagDecrease*min(state.standbyBudget, observed.chargedBudget))
 	}
 }
 
-func (controller *budgetController) updateStandbyBudget(window *window) {
-	if window.load.standbyLag <= maxStandbyLag {
-		controller.standbyBudget = min(controller.maxBudget, controller.standbyBudget*math.Exp(maxGain*window.duration.Seconds()))
-	} else if window.usedBudget > 0 {
-		controller.standbyBudget = max(minimumBudget, standbyLagDecrease*min(controller.standbyBudget, window.usedBudget))
+// getBaselineMode lets the baselines rise the faster, the less the bulk work can be the cause of a rise.
+func (state *controller) getBaselineMode(observed *window) baselineMode {
+	switch {
+	case state.baselineTimeLeft > 0:
+		return baselineMeasures
+	case state.minimumTimeLeft > 0 || observed.chargedBudget == 0 && state.chargedBudget < minimumBudget/4:
+		return baselineFollows
+	case state.clientBudget < initialBudget:
+		return baselineDrifts
 	}
+	return baselineFalls
 }
 
-func (controller *budgetController) updateObjectives(window *window) {
-	gain := max(minGain, maxGain/(1+controller.gainTime.Seconds()/gainHalfTime.Seconds()))
-	hasRequests := false
-	for index := range controller.signals {
-		if signal := &controller.signals[index]; signal.hasBaseline() && window.requests[index].GetCount() > 0 {
-			signal.updateBudgets(&window.requests[index], gain, window.duration.Seconds(), maxUnusedFactor*window.usedBudget)
-			hasRequests = true
-		}
-	}
-	controller.workTime += window.duration
-	if hasRequests {
-		controller.gainTime += window.duration
-	}
-	controller.meanBudget += window.duration.Seconds() / meanBudgetTime.Seconds() * (window.usedBudget - controller.meanBudget)
-}
-
-// selectBudget returns the lowest budget of any objective, and sets limitingSignal. A cell with clients gets at most
-// maxIncrease times previous, and no more than initialBudget while their latency is unknown.
-func (controller *budgetController) selectBudget(window *window, previous float64) float64 {
-	controller.limitingSignal = nil
-	if !window.load.hasClients {
-		return controller.standbyBudget
-	}
-	lowest := math.Inf(1)
-	for index := range controller.signals {
-		if signal := &controller.signals[index]; signal.isMeasured() && slices.Min(signal.budgets[:]) < lowest {
-			lowest, controller.limitingSignal = slices.Min(signal.budgets[:]), signal
+// updateClientBudget moves the budget by the signal with the highest pressure.
+func (state *controller) updateClientBudget(observed *window) decision {
+	mode := state.getBaselineMode(observed)
+	next := decision{limit: limitActiveBackends}
+	state.activeBackends.addLevel(observed.activeBackends, observed.duration, mode)
+	pressure, isTripped := state.activeBackends.getPressure(activeBackendsTolerance, activeBackendsSlack), false
+	for class := range state.classes {
+		signal := &state.classes[class]
+		signal.addRequests(class, observed, mode)
+		if classPressure := signal.getPressure(class); classPressure > pressure {
+			pressure, next = classPressure, decision{limit: limitMedian, class: class}
 		}
 	}
-	if controller.limitingSignal == nil {
-		lowest = min(previous, initialBudget)
-	}
-	return min(max(minimumBudget, min(lowest, maxIncrease*previous)), controller.standbyBudget)
-}
-
-func (controller *budgetController) updateCollapseTime(window *window) {
-	switch signal := controller.limitingSignal; {
-	case signal == nil || slices.Min(signal.budgets[:]) > max(2*minimumBudget, collapseFraction*controller.meanBudget):
-		controller.collapseTime = 0
-	case signal.isViolated:
-		controller.collapseTime += window.duration
-	}
-}
-
-func (controller *budgetController) isCalibrationDue(window *window) bool {
-	if !window.load.hasClients || controller.workTime < firstCalibrationDelay || window.end.Sub(controller.lastCalibration) < minCalibrationInterval {
-		return false
-	}
-	isPeriodic := controller.workTime > minCalibrationInterval && window.end.Truncate(calibrationInterval).After(window.end.Add(-window.duration))
-	return controller.limitingSignal == nil || isPeriodic || controller.collapseTime >= collapseTimeout
-}
-
-func (controller *budgetController) startCalibration(window *window) {
-	controller.budget, controller.settleWindows, controller.referenceWindows = calibrationBudget, settleWindowCount, referenceWindowCount
-	if window.requests[signalProbe].GetCount() > 0 {
-		controller.settleWindows, controller.referenceWindows = probeSettleWindowCount, probeReferenceWindowCount
-	}
-}
-
-func (controller *budgetController) continueCalibration(window *window) {
-	if controller.settleWindows > 0 {
-		controller.settleWindows--
-		return
-	}
-	controller.referenceWindows--
-	for index := range controller.signals {
-		signal := &controller.signals[index]
-		if window.requests[index].GetCount() > 0 {
-			signal.references = append(signal.references, window.requests[index])
-		}
-		if !controller.isCalibrating() && signal.applyReferences() {
-			controller.restartSearch(max(controller.meanBudget, initialBudget))
+	for class := range state.classes {
+		if signal := &state.classes[class]; signal.slowTime > 0 {
+			pressure, next = max(pressure, risePressure), decision{limit: limitTail, class: class}
+			if signal.slowTime >= breakerDelay {
+				isTripped, signal.slowTime = true, time.Nanosecond
+			}
 		}
 	}
-	controller.lastCalibration, controller.collapseTime = window.end, 0
+	ceiling, change := min(max(defaultBudget, observed.requiredBudget), maxDeadlineBudget), changeRate*observed.duration.Seconds()
+	switch {
+	case mode == baselineMeasures:
+		if observed.chargedBudget > 0 {
+			state.baselineTimeLeft -= observed.duration
+		}
+	case state.minimumTimeLeft > 0:
+		state.minimumTimeLeft -= observed.duration
+	case state.clientBudget <= minimumBudget && pressure >= risePressure:
+		state.minimumTimeLeft = minimumBudgetTime
+	case isTripped:
+		state.clientBudget *= breakerFactor
+	case pressure > 1:
+		state.clientBudget *= math.Exp(-change * min(pressure, maxPressure))
+	case pressure < risePressure:
+		state.clientBudget *= math.Exp(change)
+	}
+	state.clientBudget = min(max(state.clientBudget, minimumBudget), ceiling)
+	if pressure < risePressure || state.clientBudget == ceiling || mode == baselineMeasures {
+		next = decision{limit: limitSteadyRate}
+	}
+	next.budget = state.clientBudget
+	return next
 }

@@ -2,152 +2,175 @@ package throttle
 
 import (
 	"math"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/latency"
 )
 
 const (
-	simulationSeedCount = 5
-	// smallStreamUtilization describes a cell that has room for all streams.
-	smallStreamUtilization = 0.002
+	seedCount          = 10
+	simulatedMaxBudget = 24
+	windowsPerSecond   = int(time.Second / controlWindow)
 )
 
-// newSimulatedCell returns a cell at 70% utilization, on which the p99 allows about two streams.
-func newSimulatedCell(configure func(*simulatedCell)) simulatedCell {
-	cell := simulatedCell{
-		requestsPerSecond: 400, getUtilization: func(time.Duration) float64 { return 0.7 }, streamUtilization: 0.03,
-		moverCount: 1, maxStreams: DefaultStreams, duration: 3 * time.Minute,
-	}
-	configure(&cell)
-	return cell
+// simulatedCell is the state of a cell in one window. A scenario changes these defaults.
+type simulatedCell struct {
+	// medianMS is the requests' median, around which they are log-normal. Each waits queueMS more, and stalledFraction of them take 300 ms.
+	medianMS, queueMS, stalledFraction, meanBackends float64
+	// walFactor is the WAL of the bulk work, as a multiple of a plain copy's.
+	walFactor, backgroundWALRate float64
+	window
 }
 
-func TestControllerFindsTheBudgetOfSimulatedCells(t *testing.T) {
+// scenario describes the cell at a time since the start, under the budget in use.
+type scenario func(cell *simulatedCell, seconds, budget float64)
+
+// simulateBudgets returns the budget of each second. The bulk work uses all of it, and writes from the second 3 on.
+func simulateBudgets(seed uint64, secondCount int, adjust scenario) (budgets []float64) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	state, next := newController(simulatedMaxBudget), decision{budget: initialBudget}
+	for index := range secondCount * windowsPerSecond {
+		seconds := float64(index) * controlWindow.Seconds()
+		cell := simulatedCell{medianMS: 4, meanBackends: 3, walFactor: 1, backgroundWALRate: 5 << 20, window: window{
+			duration: controlWindow, hasClients: true, maxWALRate: DefaultWALRate, chargedBudget: next.budget, hasWrites: seconds >= 3,
+		}}
+		adjust(&cell, seconds, next.budget)
+		for range 200 {
+			duration := time.Duration((cell.queueMS + cell.medianMS*math.Exp(0.5*random.NormFloat64())) * float64(time.Millisecond))
+			if random.Float64() < cell.stalledFraction {
+				duration = 300 * time.Millisecond
+			}
+			cell.requests[latency.ClassCommit].Record(duration)
+		}
+		cell.activeBackends = cell.meanBackends * (0.5 + random.Float64())
+		cell.resourceRates[resourceWAL] = cell.backgroundWALRate * (0.5 + random.Float64())
+		if cell.hasWrites {
+			cell.resourceRates[resourceWAL] += cell.walFactor * next.budget * budgetBytesPerSecond
+		}
+		state, next = state.computeStep(&cell.window)
+		if index%windowsPerSecond == 0 {
+			budgets = append(budgets, next.budget)
+		}
+	}
+	return budgets
+}
+
+func selectValue(condition bool, ifTrue, ifFalse float64) float64 {
+	if condition {
+		return ifTrue
+	}
+	return ifFalse
+}
+
+func TestBudgetStaysWithinItsBounds(t *testing.T) {
 	t.Parallel()
+	const perUnit = float64(budgetBytesPerSecond)
 	for name, test := range map[string]struct {
-		configure func(*simulatedCell)
-		// maxP99Ratio bounds the median over the seeds.
-		maxP99Ratio float64
+		// The bounds apply from fromSecond until the second 400.
+		fromSecond           int
+		minBudget, maxBudget float64
+		adjust               scenario
 	}{
-		"crowded":    {func(*simulatedCell) {}, 1.2},
-		"short move": {func(cell *simulatedCell) { cell.duration = 30 * time.Second }, 1.2},
-		// The initial budget saturates this cell for the first seconds.
-		"room for half a stream": {func(cell *simulatedCell) { cell.streamUtilization = 0.15 }, 1.4},
-		"room for all streams":   {func(cell *simulatedCell) { cell.streamUtilization = smallStreamUtilization }, 1.2},
-		"stalls of the host":     {func(cell *simulatedCell) { cell.streamUtilization, cell.stallsPerSecond = smallStreamUtilization, 1 }, 1.2},
-		"stalls from the copy": {func(cell *simulatedCell) {
-			cell.streamUtilization, cell.streamStallsPerSecond = smallStreamUtilization, 0.005
-		}, 1.2},
-		"contended host": {func(cell *simulatedCell) {
-			cell.streamUtilization, cell.contendedFraction = smallStreamUtilization, 0.1
-		}, 1.2},
-		"few requests":      {func(cell *simulatedCell) { cell.requestsPerSecond = 30 }, 1.3},
-		"long transactions": {func(cell *simulatedCell) { cell.longFraction = 0.03 }, 1.2},
-		"three movers":      {func(cell *simulatedCell) { cell.moverCount = 3 }, 1.2},
-		"lost reports":      {func(cell *simulatedCell) { cell.lostFraction = 0.5 }, 1.2},
-		"bypassed routers":  {func(cell *simulatedCell) { cell.isBypassed = true }, 1.3},
-		"step of the cell's own load": {func(cell *simulatedCell) {
-			cell.streamUtilization = smallStreamUtilization
-			cell.getUtilization = func(elapsed time.Duration) float64 { return 0.5 + 0.35*min(1, float64(elapsed/time.Minute)) }
-		}, 1.2},
-		"drift of the cell's own load": {func(cell *simulatedCell) {
-			cell.streamUtilization = 0.005
-			cell.getUtilization = func(elapsed time.Duration) float64 { return 0.7 + 0.15*math.Sin(elapsed.Seconds()/20) }
-		}, 1.2},
+		"a roomy cell":           {25, defaultBudget, defaultBudget, func(*simulatedCell, float64, float64) {}},
+		"a cell without clients": {0, simulatedMaxBudget, simulatedMaxBudget, func(cell *simulatedCell, _, _ float64) { cell.hasClients = false }},
+		"the fence doubles the latency at the export": {25, defaultBudget, defaultBudget, func(cell *simulatedCell, seconds, _ float64) {
+			cell.medianMS = selectValue(seconds < 3, 10, 20)
+		}},
+		"a stall of a second every 20 s": {30, 1.6, defaultBudget, func(cell *simulatedCell, seconds, _ float64) {
+			cell.stalledFraction = selectValue(int(seconds)%20 == 19, 0.4, 0)
+		}},
+		"the median rises with the budget": {60, 1.1, 1.8, func(cell *simulatedCell, _, budget float64) { cell.queueMS = 12 * max(0, budget-1.2) }},
+		"direct clients queue for a core": {60, 1.1, 1.9, func(cell *simulatedCell, _, budget float64) {
+			cell.meanBackends = 3 + 12*max(0, budget-1.2)
+		}},
+		"stalls above a budget of 1.5": {30, 0.7, 1.6, func(cell *simulatedCell, _, budget float64) { cell.stalledFraction = selectValue(budget > 1.5, 0.2, 0) }},
+		"the cell's own load triples": {250, defaultBudget, defaultBudget, func(cell *simulatedCell, seconds, _ float64) {
+			cell.medianMS, cell.meanBackends = selectValue(seconds < 60, 4, 12), selectValue(seconds < 60, 3, 9)
+		}},
+		"the other tenants' WAL exceeds the allowance": {200, defaultBudget, defaultBudget, func(cell *simulatedCell, seconds, _ float64) {
+			cell.backgroundWALRate, cell.walFactor = selectValue(seconds < 60, 0, 20<<20), 0
+			cell.maxWALRate, cell.isSource = minWALRate, true
+		}},
+		"page images multiply the WAL": {40, 0.8 * DefaultWALRate / 9 / perUnit, 1.2 * DefaultWALRate / 9 / perUnit, func(cell *simulatedCell, _, _ float64) { cell.walFactor = 9 }},
+		"an unprepared target":         {40, 0.7 * minWALRate / perUnit, 1.3 * minWALRate / perUnit, func(cell *simulatedCell, _, _ float64) { cell.maxWALRate = minWALRate }},
+		"page reads": {40, 0.45, 0.55, func(cell *simulatedCell, seconds, budget float64) {
+			cell.resourceRates[resourcePageReads] = selectValue(seconds < 3, 0, 4*budget*budgetReadBytesPerSecond)
+		}},
+		"a deadline": {50, 5, 5, func(cell *simulatedCell, _, _ float64) { cell.requiredBudget = 5 }},
+		"a deadline that the clients cannot afford": {60, 2.5, 4, func(cell *simulatedCell, _, budget float64) {
+			cell.requiredBudget, cell.queueMS = math.Inf(1), 12*max(0, budget-3)
+		}},
+		"a standby of an idle cell lags": {20, minimumBudget, minimumBudget, func(cell *simulatedCell, _, _ float64) { cell.hasClients, cell.standbyLag = false, time.Second }},
+		"a standby catches up": {80, defaultBudget, defaultBudget, func(cell *simulatedCell, seconds, _ float64) {
+			cell.standbyLag = time.Duration(selectValue(seconds < 60, float64(time.Second), 0))
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cell := newSimulatedCell(test.configure)
-			var streamCounts, p99Ratios, p90Ratios []float64
-			for seed := range uint64(simulationSeedCount) {
-				result := cell.runControllers(seed)
-				streamCounts, p99Ratios, p90Ratios = append(streamCounts, result.meanStreams), append(p99Ratios, result.p99Ratio), append(p90Ratios, result.p90Ratio)
+			for seed := range uint64(seedCount) {
+				budgets := simulateBudgets(seed, 400, test.adjust)[test.fromSecond:]
+				require.GreaterOrEqual(t, slices.Min(budgets), test.minBudget, "seed %d: %.2f", seed, budgets)
+				require.LessOrEqual(t, slices.Max(budgets), test.maxBudget, "seed %d: %.2f", seed, budgets)
 			}
-			bestStreams := cell.findBestStreams(0)
-			t.Logf("streams %.2f of at best %.2f, p99 ratio %.2f, p90 ratio %.2f", getMedian(streamCounts), bestStreams, getMedian(p99Ratios), getMedian(p90Ratios))
-			require.Greater(t, getMedian(streamCounts), 0.6*bestStreams)
-			require.Less(t, getMedian(p99Ratios), test.maxP99Ratio)
-			require.Less(t, getMedian(p90Ratios), 1.55)
 		})
 	}
 }
 
-// windowFeeder gives a controller windows in which the whole budget is used.
-type windowFeeder struct {
-	*budgetController
-	now time.Time
-}
-
-func newWindowFeeder() *windowFeeder {
-	return &windowFeeder{newBudgetController(24, initialBudget), time.Unix(1, 0)}
-}
-
-func (feeder *windowFeeder) addWindows(duration time.Duration, observed window) {
-	for range duration / controlWindow {
-		feeder.now = feeder.now.Add(controlWindow)
-		observed.end, observed.duration, observed.usedBudget = feeder.now, controlWindow, feeder.budget
-		feeder.addWindow(&observed)
+func TestCircuitBreakerActsWithinSeconds(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(seedCount) {
+		budgets := simulateBudgets(seed, 75, func(cell *simulatedCell, seconds, _ float64) {
+			cell.stalledFraction = selectValue(seconds >= 60, 0.2, 0)
+		})
+		require.InDelta(t, defaultBudget, budgets[61], 0, "seed %d", seed)
+		require.LessOrEqual(t, budgets[64], breakerFactor*defaultBudget, "seed %d", seed)
+		require.InDelta(t, minimumBudget, budgets[70], 0, "seed %d", seed)
 	}
 }
 
-func newConstantLatencies(count int, duration time.Duration) (histogram latency.Histogram) {
-	for range count {
-		histogram.Record(duration)
+func TestStallsInTheBaselineDoNotDisableTheCircuitBreaker(t *testing.T) {
+	t.Parallel()
+	budgets := simulateBudgets(1, 20, func(cell *simulatedCell, _, _ float64) {
+		cell.stalledFraction = 0.2
+		for range minBaselineCount {
+			cell.routerBaseline[latency.ClassCommit].Record(10 * time.Millisecond)
+		}
+	})
+	require.InDelta(t, minimumBudget, slices.Min(budgets), 0)
+}
+
+func TestStepDoesNotChangeItsReceiver(t *testing.T) {
+	t.Parallel()
+	state, observed := newController(simulatedMaxBudget), &window{duration: controlWindow, hasClients: true, chargedBudget: 1, hasWrites: true}
+	next, _ := state.computeStep(observed)
+	require.Equal(t, newController(simulatedMaxBudget), state)
+	require.NotEqual(t, state, next)
+}
+
+func TestWALRateFollowsTheSettings(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		change       func(*cellshiftv1.WalSettings)
+		expectedRate float64
+	}{
+		"existing segments":        {func(*cellshiftv1.WalSettings) {}, DefaultWALRate},
+		"segments are removed":     {func(settings *cellshiftv1.WalSettings) { settings.MinWalBytes = 80 << 20 }, minWALRate},
+		"a new server":             {func(settings *cellshiftv1.WalSettings) { settings.WrittenWalBytes = 1 << 30 }, minWALRate},
+		"no recycling":             {func(settings *cellshiftv1.WalSettings) { settings.RecyclesSegments = false }, minWALRate},
+		"new segments of no zeros": {func(settings *cellshiftv1.WalSettings) { settings.MinWalBytes, settings.ZeroesSegments = 0, false }, DefaultWALRate},
+		"frequent checkpoints":     {func(settings *cellshiftv1.WalSettings) { settings.MaxWalBytes = 6000 << 20 }, 50 << 20},
+		"no fsync":                 {func(settings *cellshiftv1.WalSettings) { settings.MaxWalBytes, settings.IsDurable = 1, false }, DefaultWALRate},
+	} {
+		settings := &cellshiftv1.WalSettings{
+			MinWalBytes: 16 << 30, MaxWalBytes: 16 << 30, WrittenWalBytes: 1 << 40, CompletionTarget: 1, ZeroesSegments: true, RecyclesSegments: true, IsDurable: true,
+		}
+		test.change(settings)
+		require.InDelta(t, test.expectedRate, GetMaxWALRate(settings), 1, name)
 	}
-	return histogram
-}
-
-func TestBudgetFollowsTheStandbysLag(t *testing.T) {
-	t.Parallel()
-	feeder := newWindowFeeder()
-	feeder.addWindows(controlWindow, window{})
-	require.InDelta(t, 24, feeder.budget, 0, "without clients")
-	feeder.addWindows(10*time.Second, window{load: load{standbyLag: time.Second}})
-	require.InDelta(t, minimumBudget, feeder.budget, 0)
-	feeder.addWindows(30*time.Second, window{})
-	require.InDelta(t, 24, feeder.budget, 0)
-}
-
-func TestProbeReplacesTheRoutersWhenTheirReportsEnd(t *testing.T) {
-	t.Parallel()
-	feeder := newWindowFeeder()
-	routed, probed := window{load: load{hasClients: true}}, window{load: load{hasClients: true}}
-	routed.routerBaseline[latency.ClassCommit] = newConstantLatencies(5000, time.Millisecond)
-	routed.requests[latency.ClassCommit] = newConstantLatencies(100, time.Millisecond)
-	feeder.addWindows(20*time.Second, routed)
-	require.Greater(t, feeder.budget, 8.0)
-	require.Zero(t, feeder.lastCalibration, "the routers' baseline makes a calibration unnecessary")
-
-	feeder.addWindows(silenceTimeout, window{load: load{hasClients: true}})
-	require.LessOrEqual(t, feeder.budget, float64(initialBudget), "the latency is unknown")
-	probed.requests[signalProbe] = newConstantLatencies(70, time.Millisecond)
-	feeder.addWindows(40*time.Second, probed)
-	require.Greater(t, feeder.budget, float64(initialBudget))
-	probed.requests[signalProbe] = newConstantLatencies(70, 10*time.Millisecond)
-	before := feeder.budget
-	feeder.addWindows(2*time.Second, probed)
-	require.Less(t, feeder.budget, 0.8*before)
-}
-
-func TestOneCalibrationDuringACheckpointDoesNotRaiseTheThreshold(t *testing.T) {
-	t.Parallel()
-	feeder, observed := newWindowFeeder(), window{load: load{hasClients: true}}
-	signal := &feeder.signals[latency.ClassCommit]
-	observed.routerBaseline[latency.ClassCommit] = newConstantLatencies(50_000, 10*time.Millisecond)
-	observed.requests[latency.ClassCommit] = newConstantLatencies(500, 10*time.Millisecond)
-	feeder.addWindows(20*time.Second, observed)
-	expected := signal.getUnloadedLatency(0)
-
-	observed.requests[latency.ClassCommit] = newConstantLatencies(500, 200*time.Millisecond)
-	feeder.addWindows(12*time.Second, observed)
-	require.NotZero(t, feeder.lastCalibration)
-	require.Equal(t, expected, signal.getUnloadedLatency(0))
-	require.InDelta(t, minimumBudget, feeder.budget, 0)
-
-	feeder.addWindows(20*time.Second, observed)
-	require.Greater(t, feeder.budget, float64(initialBudget), "the cell stays slow without bulk work")
 }

@@ -8,27 +8,25 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/latency"
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
-	// A cell's budget is a number of busy streams, about one core each. Each of them may write
-	// budgetBytesPerSecond, so that a fraction of a stream, and more jobs than streams, are limited as well.
-	budgetBytesPerSecond = 32 << 20
 	// A stream occupies its share of admissionWeight for at most admissionTimeout, which bounds
 	// the delay that a blocked or paced stream causes for other jobs.
 	admissionWeight  = 1 << 20
 	admissionTimeout = 200 * time.Millisecond
-	// saturatedFraction is the share of the allowed bytes above which the budget counts as the limit.
-	saturatedFraction = 0.7
+	// maxUnusedTime is how long an unused budget stays available.
+	maxUnusedTime = 100 * time.Millisecond
+	// demandLifetime is how long a job's demand counts after its last charge.
+	demandLifetime = 5 * time.Second
 )
 
-// CellLimiter holds the bulk work of all of a mover's jobs on one cell to a budget, which
-// follows the latency that the cell's other clients see, and its standbys' lag.
+// CellLimiter holds the bulk work of all of a mover's jobs on one cell to a budget.
 type CellLimiter struct {
 	// Latencies receives the routers' measurements while IsObserved.
 	Latencies latency.Receiver
@@ -39,88 +37,120 @@ type CellLimiter struct {
 	// admissions holds the short streams of all jobs to the budget, in order of arrival.
 	admissions *semaphore.Weighted
 	maxBudget  float64
-	limiter    *rate.Limiter
 
 	// activeJobs counts the throttles that have a stream.
 	activeJobs atomic.Int64
-	// isLimiting is set when a stream has had to wait for the budget.
-	isLimiting atomic.Bool
-	// chargedBytes counts the bytes that were charged in the current window.
-	chargedBytes atomic.Int64
 
 	mutex     sync.Mutex
 	isRunning bool
 	lastUse   time.Time
-	decision  decision
-	// streamCost is that of the streams of all jobs, and peakStreamCost its maximum in the current window.
-	streamCost, peakStreamCost float64
+	budget    float64
+	// status describes the budget, for which work last waited at waitTime.
+	status   Status
+	waitTime time.Time
+	// paidUntil is when the budget will have covered all charges so far.
+	paidUntil time.Time
+	// chargedTime and hasWrites describe the current window.
+	chargedTime time.Duration
+	hasWrites   bool
+	demands     map[*Throttle]demand
+}
+
+// demand is what one job needs from a cell.
+type demand struct {
+	requiredBudget float64
+	isSource       bool
+	updateTime     time.Time
 }
 
 // NewCellLimiter returns a limiter that probes through pool and allows streamCount streams.
 func NewCellLimiter(name domain.CellName, pool *pg.Pool, streamCount int64) *CellLimiter {
 	return &CellLimiter{
 		name: name, pool: pool, streams: semaphore.NewWeighted(streamCount), maxBudget: float64(streamCount),
-		admissions: semaphore.NewWeighted(admissionWeight),
-		decision:   decision{budget: initialBudget}, limiter: rate.NewLimiter(initialBudget*budgetBytesPerSecond, burstBytes),
+		admissions: semaphore.NewWeighted(admissionWeight), budget: initialBudget, demands: map[*Throttle]demand{},
 	}
 }
 
 // GetName returns the name of the cell.
 func (cell *CellLimiter) GetName() domain.CellName { return cell.name }
 
-func (cell *CellLimiter) getDecision() decision {
+// getStreamLimit returns how many streams may be busy at once. The initial budget has those of the
+// default, because the charges limit it, and a small move is over before it rises.
+func (cell *CellLimiter) getStreamLimit() float64 {
 	cell.mutex.Lock()
 	defer cell.mutex.Unlock()
-	return cell.decision
-}
-
-func (cell *CellLimiter) setDecision(next decision) {
-	cell.limiter.SetLimit(rate.Limit(next.budget * budgetBytesPerSecond))
-	cell.mutex.Lock()
-	defer cell.mutex.Unlock()
-	cell.decision = next
-}
-
-func (cell *CellLimiter) addStreamCost(delta float64) {
-	cell.mutex.Lock()
-	defer cell.mutex.Unlock()
-	cell.streamCost += delta
-	cell.peakStreamCost = max(cell.peakStreamCost, cell.streamCost)
-}
-
-// takeUsage returns how much of the budget was used in the duration since the last call, and whether it was the limit.
-func (cell *CellLimiter) takeUsage(duration time.Duration) (usedBudget float64, wasLimiting bool) {
-	cell.mutex.Lock()
-	defer cell.mutex.Unlock()
-	chargedBudget := float64(cell.chargedBytes.Swap(0)) / budgetBytesPerSecond / duration.Seconds()
-	usedBudget = min(cell.decision.budget, max(cell.peakStreamCost, chargedBudget))
-	wasLimiting = cell.isLimiting.Swap(false) || chargedBudget > saturatedFraction*cell.decision.budget
-	cell.peakStreamCost = cell.streamCost
-	if wasLimiting {
-		usedBudget = cell.decision.budget
+	if cell.budget < initialBudget {
+		return cell.budget
 	}
-	return usedBudget, wasLimiting
+	return max(cell.budget, defaultBudget)
+}
+
+// getStatus returns the zero value unless the budget is limiting the bulk work, or a standby lags.
+func (cell *CellLimiter) getStatus() Status {
+	cell.mutex.Lock()
+	defer cell.mutex.Unlock()
+	if time.Since(cell.waitTime) > bottleneckLifetime && cell.status.Bottleneck != cellshiftv1.Bottleneck_BOTTLENECK_STANDBY_LAG {
+		return Status{}
+	}
+	return cell.status
+}
+
+func (cell *CellLimiter) setBudget(budget float64, status Status) {
+	cell.mutex.Lock()
+	defer cell.mutex.Unlock()
+	cell.budget, cell.status = budget, status
+}
+
+func (cell *CellLimiter) setDemand(job *Throttle, current demand) {
+	cell.StartControlLoop()
+	cell.mutex.Lock()
+	defer cell.mutex.Unlock()
+	current.updateTime = time.Now()
+	cell.demands[job] = current
+}
+
+func (cell *CellLimiter) isSource() bool {
+	cell.mutex.Lock()
+	defer cell.mutex.Unlock()
+	for _, current := range cell.demands {
+		if current.isSource {
+			return true
+		}
+	}
+	return false
+}
+
+// takeUsage adds the charges of the time elapsed since the last call, and the jobs' demands, to observed.
+func (cell *CellLimiter) takeUsage(observed *window, elapsed time.Duration) {
+	cell.mutex.Lock()
+	defer cell.mutex.Unlock()
+	observed.chargedBudget, observed.hasWrites = cell.chargedTime.Seconds()/elapsed.Seconds(), cell.hasWrites
+	cell.chargedTime, cell.hasWrites = 0, false
+	if observed.chargedBudget == 0 && cell.activeJobs.Load() > 0 {
+		// The streams wait for an earlier charge, or run a statement that is charged at its end.
+		observed.chargedBudget = min(cell.budget, minimumBudget) / maxCostFactor
+	}
+	observed.isSource = len(cell.demands) > 0
+	for job, current := range cell.demands {
+		observed.isSource = observed.isSource && current.isSource
+		observed.requiredBudget += current.requiredBudget
+		if time.Since(current.updateTime) > demandLifetime {
+			delete(cell.demands, job)
+		}
+	}
 }
 
 // allowsStream reports whether a job whose streams have jobCost may start another one. Every
 // job may have one, so that a job that is stuck or slow delays no other.
 func (cell *CellLimiter) allowsStream(jobCost float64) bool {
-	cell.StartControlLoop()
-	if jobCost*float64(cell.activeJobs.Load()) < cell.getDecision().budget {
-		return true
-	}
-	cell.isLimiting.Store(true)
-	return false
+	return jobCost*float64(cell.activeJobs.Load()) < cell.getStreamLimit()
 }
 
-// admitStream waits until fewer streams than the budget have started within admissionTimeout and still run.
+// admitStream waits until fewer streams than the limit have started within admissionTimeout and still run.
 func (cell *CellLimiter) admitStream(ctx context.Context, streamCost float64) (release func(), err error) {
-	weight := int64(admissionWeight / math.Ceil(cell.getDecision().budget/streamCost))
-	if !cell.admissions.TryAcquire(weight) {
-		cell.isLimiting.Store(true)
-		if err := cell.admissions.Acquire(ctx, weight); err != nil {
-			return nil, context.Cause(ctx)
-		}
+	weight := int64(admissionWeight / math.Ceil(cell.getStreamLimit()/streamCost))
+	if err := cell.admissions.Acquire(ctx, weight); err != nil {
+		return nil, context.Cause(ctx)
 	}
 	timer := time.AfterFunc(admissionTimeout, func() { cell.admissions.Release(weight) })
 	return func() {
@@ -130,8 +160,16 @@ func (cell *CellLimiter) admitStream(ctx context.Context, streamCost float64) (r
 	}, nil
 }
 
-func (cell *CellLimiter) waitForBytes(ctx context.Context, byteCount int) error {
-	cell.StartControlLoop()
-	cell.chargedBytes.Add(int64(byteCount))
-	return cell.limiter.WaitN(ctx, byteCount)
+// addCharge charges busyTime of one stream, and returns how long the budget needs to cover all charges beyond maxDebt.
+func (cell *CellLimiter) addCharge(busyTime, maxDebt time.Duration, isWrite bool) (delay time.Duration) {
+	cell.mutex.Lock()
+	defer cell.mutex.Unlock()
+	now := time.Now()
+	cell.chargedTime, cell.hasWrites = cell.chargedTime+busyTime, cell.hasWrites || isWrite
+	delay = max(cell.paidUntil.Sub(now), -maxUnusedTime) + time.Duration(float64(busyTime)/cell.budget)
+	cell.paidUntil = now.Add(delay)
+	if delay > maxDebt {
+		cell.waitTime = now
+	}
+	return delay - maxDebt
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -17,24 +18,15 @@ const (
 	controlWindow = 500 * time.Millisecond
 	// idleTimeout is how long the control loop outlasts the bulk work.
 	idleTimeout = 5 * time.Second
-	// The mover probes a cell on which the routers have counted fewer than minRoutedCount requests in routedCountTime.
-	minRoutedCount  = 40
-	routedCountTime = 2500 * time.Millisecond
-	// reportedLatencyRetention is the weight that the latency in a decision's reason keeps at each window.
-	reportedLatencyRetention = 0.9
+	// routedClientTimeout is how long a cell has clients after the routers have last counted a request on it.
+	routedClientTimeout = 5 * time.Second
+	// settingsLifetime is how long the loop takes to notice a reload of the server's settings.
+	settingsLifetime = 2 * time.Second
 )
 
 var budgetGauge = promauto.NewGaugeVec(prometheus.GaugeOpts{
 	Name: "cellshift_mover_throttle_budget", Help: "Busy streams that the throttle allows on a cell. Absent without bulk work.",
 }, []string{"cell"})
-
-// decision is the result of one window.
-type decision struct {
-	budget float64
-	// bottleneck and reason are set if the budget is limiting the bulk work.
-	bottleneck cellshiftv1.Bottleneck
-	reason     string
-}
 
 // StartControlLoop keeps the control loop running. The loop ends by itself when the cell has no bulk work.
 func (cell *CellLimiter) StartControlLoop() {
@@ -57,10 +49,10 @@ func (cell *CellLimiter) IsObserved() bool {
 func (cell *CellLimiter) stopIfIdle() bool {
 	cell.mutex.Lock()
 	defer cell.mutex.Unlock()
-	cell.isRunning = time.Since(cell.lastUse) < idleTimeout
+	// One long statement is charged only at its end.
+	cell.isRunning = time.Since(cell.lastUse) < idleTimeout || cell.activeJobs.Load() > 0
 	if !cell.isRunning {
-		cell.decision = decision{budget: initialBudget}
-		cell.limiter.SetLimit(initialBudget * budgetBytesPerSecond)
+		cell.budget, cell.status = initialBudget, Status{}
 		budgetGauge.DeleteLabelValues(string(cell.name))
 	}
 	return !cell.isRunning
@@ -69,17 +61,20 @@ func (cell *CellLimiter) stopIfIdle() bool {
 // controlLoop is the state of one period of bulk work on a cell.
 type controlLoop struct {
 	cell       *CellLimiter
-	controller *budgetController
-	// routedCount has the routers' requests since routedCountStart, when it last reached minRoutedCount.
-	routedCount      float64
-	routedCountStart time.Time
-	// recent has the requests of the last seconds, for display only.
-	recent [signalCount]latency.Histogram
+	controller controller
+	// load is from the end of the previous window.
+	load                     load
+	settings                 *cellshiftv1.WalSettings
+	start                    time.Time
+	settingsTime, routedTime time.Time
+}
+
+func newControlLoop(cell *CellLimiter) *controlLoop {
+	return &controlLoop{cell: cell, controller: newController(cell.maxBudget), start: time.Now()}
 }
 
 func (cell *CellLimiter) runControlLoop() {
-	loop := &controlLoop{cell: cell, controller: newBudgetController(cell.maxBudget, initialBudget), routedCountStart: time.Now()}
-	for !cell.stopIfIdle() {
+	for loop := newControlLoop(cell); !cell.stopIfIdle(); {
 		if err := loop.runWindow(); err != nil {
 			// The jobs detect a failed cell themselves; until then the budget stays.
 			slog.Debug("throttle could not read the cell's load", "cell", cell.name, "error", err)
@@ -89,84 +84,87 @@ func (cell *CellLimiter) runControlLoop() {
 }
 
 // runWindow observes the cell for one window, and adjusts the budget.
-func (loop *controlLoop) runWindow() (err error) {
+func (loop *controlLoop) runWindow() error {
 	ctx, cancel := context.WithTimeout(context.Background(), 20*controlWindow)
 	defer cancel()
-	cell, start, observed := loop.cell, time.Now(), &window{}
-	observed.load, err = readLoad(ctx, cell.pool, delayedStandbyLag)
-	if err != nil {
+	cell, observed := loop.cell, &window{}
+	if err := cell.pool.Use(ctx, func(conn *pgx.Conn) error { return loop.observeCell(ctx, conn, observed) }); err != nil {
 		return err
 	}
-	if observed.load.hasClients && time.Since(loop.routedCountStart) > routedCountTime {
-		err = measureCommits(ctx, cell.pool, controlWindow, observed.requests[signalProbe].Record)
-	} else {
-		time.Sleep(controlWindow)
-	}
-	if err != nil {
-		return err
-	}
-	var routed latency.Requests
-	observed.end, observed.duration = time.Now(), min(time.Since(start), 2*controlWindow)
-	routed, observed.routerBaseline = cell.Latencies.TakeWindow(observed.end)
-	copy(observed.requests[:], routed[:])
-	loop.routedCount += routed.GetCount()
-	if loop.routedCount >= minRoutedCount {
-		loop.routedCount, loop.routedCountStart = 0, observed.end
-	}
-	// The mover's role may not be allowed to see the routers' sessions.
-	observed.load.hasClients = observed.load.hasClients || routed.GetCount() > 0
-	usedBudget, wasLimiting := cell.takeUsage(observed.duration)
-	observed.usedBudget = usedBudget
-	loop.controller.addWindow(observed)
-	for index := range loop.recent {
-		loop.recent[index].Scale(reportedLatencyRetention)
-		loop.recent[index].Add(&observed.requests[index], 1)
-	}
-	cell.setDecision(loop.getDecision(observed.load, wasLimiting))
-	budgetGauge.WithLabelValues(string(cell.name)).Set(loop.controller.budget)
-	loop.logWindow(ctx, observed)
+	var next decision
+	loop.controller, next = loop.controller.computeStep(observed)
+	cell.setBudget(next.budget, loop.describeDecision(next, observed))
+	budgetGauge.WithLabelValues(string(cell.name)).Set(next.budget)
+	loop.logWindow(ctx, observed, next)
 	return nil
 }
 
-func (loop *controlLoop) getDecision(load load, wasLimiting bool) decision {
-	controller, name := loop.controller, loop.cell.name
-	next := decision{budget: controller.budget}
-	switch signal := controller.limitingSignal; {
-	case load.standbyLag > maxStandbyLag:
-		next.bottleneck = cellshiftv1.Bottleneck_BOTTLENECK_STANDBY_LAG
-		next.reason = fmt.Sprintf("the throttle, to protect a standby of %s, which is %s behind", name, load.standbyLag.Round(time.Millisecond))
-	case !wasLimiting || !load.hasClients:
-	case controller.isCalibrating():
-		next.bottleneck = cellshiftv1.Bottleneck_BOTTLENECK_NEIGHBOUR_LATENCY
-		next.reason = fmt.Sprintf("the throttle, which measures the latency of %s without the move", name)
-	case signal != nil:
-		next.bottleneck = cellshiftv1.Bottleneck_BOTTLENECK_NEIGHBOUR_LATENCY
-		next.reason = fmt.Sprintf("the throttle, to protect the clients of %s: their %s p99 is %s, and %s without the move",
-			name, signalNames[signal.index], formatLatency(loop.recent[signal.index].GetQuantile(0.99)), formatLatency(signal.getUnloadedLatency(0)))
+func (loop *controlLoop) observeCell(ctx context.Context, conn *pgx.Conn, observed *window) error {
+	if time.Since(loop.settingsTime) > settingsLifetime {
+		settings, err := ReadWALSettings(ctx, conn)
+		if err != nil {
+			return err
+		}
+		loop.settings, loop.settingsTime = settings, time.Now()
 	}
-	return next
+	if loop.load.readTime.IsZero() {
+		first, err := readLoad(ctx, conn, delayedStandbyLag)
+		if err != nil {
+			return err
+		}
+		loop.load = first
+	}
+	previous := loop.load
+	if !loop.hasClients() {
+		time.Sleep(controlWindow)
+	} else if err := probeCell(ctx, conn, controlWindow, observed); err != nil {
+		return err
+	}
+	current, err := readLoad(ctx, conn, delayedStandbyLag)
+	if err != nil {
+		return err
+	}
+	loop.load = current
+	elapsed := current.readTime.Sub(previous.readTime)
+	for resource, counter := range current.counters {
+		observed.resourceRates[resource] = max(0, counter-previous.counters[resource]) / elapsed.Seconds()
+	}
+	var routed latency.Requests
+	routed, observed.routerBaseline = loop.cell.Latencies.TakeWindow(current.readTime)
+	copy(observed.requests[:], routed[:])
+	if routed.GetCount() > 0 {
+		loop.routedTime = current.readTime
+	}
+	observed.duration, observed.hasClients = min(elapsed, 4*controlWindow), loop.hasClients()
+	observed.standbyLag, observed.maxWALRate = current.standbyLag, GetMaxWALRate(loop.settings)
+	loop.cell.takeUsage(observed, elapsed)
+	return nil
 }
 
-func formatLatency(duration time.Duration) string {
-	return fmt.Sprintf("%.1f ms", 1000*duration.Seconds())
+// hasClients ignores the routers' sessions only where the routers would have reported their clients'
+// requests. They report none of a moving tenant, none in the first seconds, and none without the controllers.
+func (loop *controlLoop) hasClients() bool {
+	now := time.Now()
+	isReported := now.Sub(loop.start) > latency.ReportTimeout && loop.cell.Latencies.IsCurrent(now) && !loop.cell.isSource()
+	return loop.load.hasDirectSessions || now.Sub(loop.routedTime) < routedClientTimeout || loop.load.hasRouterSessions && !isReported
 }
 
 // logWindow writes the trace of the throttle's decisions.
-func (loop *controlLoop) logWindow(ctx context.Context, observed *window) {
+func (loop *controlLoop) logWindow(ctx context.Context, observed *window, next decision) {
 	if !slog.Default().Enabled(ctx, slog.LevelDebug) {
 		return
 	}
-	controller := loop.controller
+	state := &loop.controller
 	attributes := []slog.Attr{
-		slog.String("cell", string(loop.cell.name)), slog.String("budget", fmt.Sprintf("%.2f", controller.budget)),
-		slog.String("used", fmt.Sprintf("%.2f", observed.usedBudget)), slog.Bool("calibrating", controller.isCalibrating()),
-		slog.Duration("standby_lag", observed.load.standbyLag),
+		slog.String("cell", string(loop.cell.name)), slog.String("budget", fmt.Sprintf("%.2f", next.budget)), slog.String("charged", fmt.Sprintf("%.2f", observed.chargedBudget)),
+		slog.Int("limit", int(next.limit)), slog.Duration("standby_lag", observed.standbyLag),
+		slog.Int("wal_mib", int(observed.resourceRates[resourceWAL])>>20), slog.Int("read_mib", int(observed.resourceRates[resourcePageReads])>>20),
+		slog.String("active_backends", fmt.Sprintf("%.1f, baseline %.1f", state.activeBackends.level, state.activeBackends.baseline)),
 	}
-	for index := range controller.signals {
-		if signal, requests := &controller.signals[index], &observed.requests[index]; requests.GetCount() > 0 {
-			attributes = append(attributes, slog.String(signalNames[index], fmt.Sprintf("count %.0f, p50 %s, p99 %s, unloaded %s, level %.2f, budgets %.2f",
-				requests.GetCount(), formatLatency(requests.GetQuantile(0.5)), formatLatency(requests.GetQuantile(0.99)),
-				formatLatency(signal.getUnloadedLatency(0)), signal.level, signal.budgets)))
+	for class := range state.classes {
+		if signal, requests := &state.classes[class], &observed.requests[class]; requests.GetCount() > 0 {
+			attributes = append(attributes, slog.String(classNames[class], fmt.Sprintf("count %.0f, p50 %s, p99 %s, pressure %.2f, slow from %s", requests.GetCount(),
+				formatLatency(requests.GetQuantile(0.5).Seconds()), formatLatency(requests.GetQuantile(0.99).Seconds()), signal.getPressure(class), formatLatency(signal.getSlowThreshold().Seconds()))))
 		}
 	}
 	slog.LogAttrs(ctx, slog.LevelDebug, "throttle window", attributes...)

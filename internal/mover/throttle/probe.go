@@ -10,25 +10,36 @@ import (
 )
 
 const (
-	probeInterval = 7 * time.Millisecond
+	probeInterval = 20 * time.Millisecond
+	// activitySampleCount is the number of times per window that the clients' active backends are counted.
+	activitySampleCount = 4
 	// An asynchronous standby that is delayedStandbyLag behind has a recovery_min_apply_delay, or is
 	// paused: the budget would have been at its minimum all that time. Only its flush lag counts.
 	delayedStandbyLag = 5 * time.Minute
 )
 
-// measureCommits reports, for period, the latency of minimal write transactions. Like a
-// neighbour's write, they wait for a CPU, the WAL locks, the flush and any synchronous standby.
-func measureCommits(ctx context.Context, pool *pg.Pool, period time.Duration, report func(time.Duration)) error {
-	return pool.Use(ctx, func(conn *pgx.Conn) error {
-		for end := time.Now().Add(period); time.Now().Before(end); time.Sleep(probeInterval) {
+const activeBackendsSQL = `SELECT count(*) FROM pg_stat_get_activity(NULL)
+	WHERE backend_type = 'client backend' AND application_name <> 'cellshift' AND state = 'active' AND coalesce(wait_event_type, 'IO') IN ('IO', 'LWLock')`
+
+// probeCell adds, for period, the active backends and the latency of minimal write transactions to observed.
+// Like a neighbour's write, those wait for a CPU, the WAL locks, the flush and any synchronous standby.
+func probeCell(ctx context.Context, conn *pgx.Conn, period time.Duration, observed *window) error {
+	for range activitySampleCount {
+		end := time.Now().Add(period / activitySampleCount)
+		var activeCount float64
+		if err := conn.QueryRow(ctx, activeBackendsSQL).Scan(&activeCount); err != nil {
+			return err
+		}
+		observed.activeBackends += activeCount / activitySampleCount
+		for ; time.Now().Before(end); time.Sleep(probeInterval) {
 			start := time.Now()
 			if _, err := conn.PgConn().Exec(ctx, `SELECT pg_logical_emit_message(true, 'cellshift_probe', '')`).ReadAll(); err != nil {
 				return err
 			}
-			reportWithOmitted(time.Since(start), report)
+			reportWithOmitted(time.Since(start), observed.requests[classProbe].Record)
 		}
-		return nil
-	})
+	}
+	return nil
 }
 
 // reportWithOmitted also reports the latency of each probe that was due during a slow one.
@@ -39,20 +50,27 @@ func reportWithOmitted(latency time.Duration, report func(time.Duration)) {
 	}
 }
 
-// load is what else a cell has to do.
+// load is what a cell has to do.
 type load struct {
-	// hasClients is true if an application has used the server in the last seconds.
-	hasClients bool
-	standbyLag time.Duration
+	// Each is true if such a session was used in the last seconds. A router's may be one of its own maintenance.
+	hasDirectSessions, hasRouterSessions bool
+	standbyLag                           time.Duration
+	// counters are the bytes since an arbitrary time, as of readTime.
+	counters [resourceCount]float64
+	readTime time.Time
 }
 
-func readLoad(ctx context.Context, pool *pg.Pool, delayedLag time.Duration) (current load, err error) {
-	err = pool.Use(ctx, func(conn *pgx.Conn) error {
-		return conn.QueryRow(ctx, `SELECT
-			EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'client backend' AND application_name <> 'cellshift'
-				AND (state = 'active' OR state_change > now() - interval '2 s')),
-			(SELECT coalesce(max(CASE WHEN sync_state = 'async' AND replay_lag > $1 THEN flush_lag ELSE replay_lag END), '0') FROM pg_stat_replication r
-				WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE active_pid = r.pid AND slot_type = 'logical'))`, delayedLag).Scan(&current.hasClients, &current.standbyLag)
-	})
+const loadSQL = `SELECT coalesce(bool_or(application_name <> 'cellshift-router'), false), coalesce(bool_or(application_name = 'cellshift-router'), false),
+		(SELECT coalesce(max(CASE WHEN sync_state = 'async' AND replay_lag > $1 THEN flush_lag ELSE replay_lag END), '0') FROM pg_stat_replication r
+			WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE active_pid = r.pid AND slot_type = 'logical')),
+		(pg_current_wal_insert_lsn() - '0/0')::float8,
+		(SELECT pg_stat_get_db_blocks_fetched(oid) - pg_stat_get_db_blocks_hit(oid) FROM pg_database WHERE datname = current_database()) * current_setting('block_size')::float8
+	FROM pg_stat_get_activity(NULL)
+	WHERE backend_type = 'client backend' AND application_name <> 'cellshift' AND (state = 'active' OR state_change > now() - interval '2 s')`
+
+func readLoad(ctx context.Context, querier pg.Querier, delayedLag time.Duration) (current load, err error) {
+	err = querier.QueryRow(ctx, loadSQL, delayedLag).
+		Scan(&current.hasDirectSessions, &current.hasRouterSessions, &current.standbyLag, &current.counters[resourceWAL], &current.counters[resourcePageReads])
+	current.readTime = time.Now()
 	return current, err
 }

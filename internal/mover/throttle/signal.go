@@ -2,139 +2,142 @@ package throttle
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/cellshift/cellshift/internal/latency"
 )
 
-// objective bounds the rise of one quantile of the latency.
-type objective struct {
-	// tailFraction is the share of requests above the quantile.
-	tailFraction float64
-	tolerance    float64
-}
-
-// objectives aim a little below a rise of 20% in the p99. The p90 protects the short requests of a cell whose p99 is set by long ones.
-var objectives = [...]objective{{0.01, 1.15}, {0.1, 1.5}}
-
 const (
-	// latencySlack is the tolerance on what routers cannot measure: the client's own round trip to them.
-	latencySlack = 400 * time.Microsecond
-	// minTailCount is the number of requests that must lie above a quantile of the baseline. A small baseline uses a lower quantile.
-	minTailCount    = 20
-	maxTailFraction = 0.25
-	// minHeadroom is the least share of an objective's tailFraction that bulk work may add to the slow requests. Without
-	// it, a tail of stalls or long queries, which is nearly as long at the threshold as at the quantile, leaves only noise.
-	minHeadroom = 0.4
-	// levelQuantile measures how the cell's own load has changed. Unlike the p99, it hardly depends on one stall.
-	levelQuantile = 0.75
-	// levelDeadBand is the factor by which the latency must have fallen for the level to follow.
-	levelDeadBand = 1.5
-	// A calibration that finds outlierFactor times the expected latency counts only if the previous one did too.
-	// A checkpoint that the copy has caused outlasts one calibration, but not two, as the cell's own load does.
-	outlierFactor = 2
-	// baselineRetention is the weight that the baseline keeps at each calibration.
-	baselineRetention = 0.85
-	// silenceTimeout is how long a signal without requests keeps limiting the budget.
-	silenceTimeout = 4 * time.Second
+	// smoothingTime is the time constant of every signal.
+	smoothingTime = 4 * time.Second
+	// baselineDriftTime is the time constant with which a baseline follows its level slowly.
+	baselineDriftTime = 2 * time.Minute
+
+	// A level has a pressure of 1 at its tolerance times its baseline, plus its slack.
+	medianTolerance         = 1.3
+	activeBackendsTolerance = 1.5
+	activeBackendsSlack     = 2
+	// minWindowCount is the number of requests that a window needs to have a median.
+	minWindowCount = 5
+
+	// A request is slow if it exceeds the baseline's p99 by both tailTolerance and tailSlack, and a window if maxSlowFraction of its requests are.
+	tailTolerance   = 1.2
+	tailSlack       = 5 * time.Millisecond
+	maxSlowFraction = 0.05
+	// maxFenceFactor bounds a new baseline, as a multiple of the routers' from before the move. The rest is due to the bulk work.
+	maxFenceFactor = 2
+	// minBaselineCount is the number of requests that the routers' baseline needs for that.
+	minBaselineCount = 500
 )
 
-// signal is one class of requests on one cell.
-type signal struct {
-	// index is that of the signal in a window.
-	index int
-	// The latency without bulk work is baseline, multiplied by level.
+// medianSlacks are in seconds. A commit shares the WAL's flush with the copy's records at any rate.
+var medianSlacks = [classCount]float64{latency.ClassStatement: 0.001, latency.ClassCommit: 0.003, classProbe: 0.003}
+
+// baselineMode says how a window changes a baseline.
+type baselineMode int
+
+const (
+	// baselineMeasures sets it to the level, within maxFenceFactor of the routers' baseline.
+	baselineMeasures baselineMode = iota
+	// baselineFollows sets it to the level.
+	baselineFollows
+	// baselineDrifts moves it slowly towards the level, and baselineFalls only if that is lower.
+	baselineDrifts
+	baselineFalls
+)
+
+// smoothValue returns the exponential moving average after sample has lasted for duration.
+func smoothValue(average, sample float64, duration, timeConstant time.Duration) float64 {
+	return sample + (average-sample)*math.Exp(-duration.Seconds()/timeConstant.Seconds())
+}
+
+// levelSignal is a quantity that rises with a cell's load, and has little noise.
+type levelSignal struct {
+	level, baseline float64
+	isMeasured      bool
+}
+
+func (signal *levelSignal) addLevel(sample float64, duration time.Duration, mode baselineMode) {
+	if !signal.isMeasured {
+		*signal = levelSignal{level: sample, baseline: sample, isMeasured: true}
+	}
+	signal.level = smoothValue(signal.level, sample, duration, smoothingTime)
+	switch {
+	case mode == baselineMeasures || mode == baselineFollows:
+		signal.baseline = signal.level
+	case mode == baselineDrifts || signal.level < signal.baseline:
+		signal.baseline = smoothValue(signal.baseline, signal.level, duration, baselineDriftTime)
+	}
+}
+
+// getPressure exceeds 1 if the level is too far above the baseline. At the baseline it is at most 1/tolerance.
+func (signal *levelSignal) getPressure(tolerance, slack float64) float64 {
+	return signal.level / (tolerance*signal.baseline + slack)
+}
+
+// requestSignal is one class of requests on one cell. Its median moves the budget, and its tail is the circuit breaker.
+type requestSignal struct {
+	// median is in seconds.
+	median levelSignal
+	// baseline has the requests of the windows that count as free of the bulk work's effects.
 	baseline latency.Histogram
-	level    float64
-	// references has the windows of the calibration in progress.
-	references []latency.Histogram
-	// referenceQuantiles has each objective's quantile in the median window of the latest calibration. The tail can rise more than the level.
-	referenceQuantiles [len(objectives)]time.Duration
-	// isOutlier describes the latest calibration.
-	isOutlier bool
-	// isViolated is true if the latest window had more slow requests than an objective allows.
-	isViolated bool
-	// silentTime is how long there have been no requests.
-	silentTime time.Duration
-	// budgets has the budget that each of objectives allows.
-	budgets [len(objectives)]float64
+	// maxBaselineTail, unless 0, bounds the p99 of baseline until the cell's own load has changed.
+	maxBaselineTail time.Duration
+	// slowTime is the duration of the latest consecutive slow windows.
+	slowTime time.Duration
 }
 
-func (signal *signal) hasBaseline() bool {
-	return signal.baseline.GetCount()*maxTailFraction >= minTailCount
-}
-
-func (signal *signal) isMeasured() bool {
-	return signal.hasBaseline() && signal.silentTime < silenceTimeout
-}
-
-func (signal *signal) getTailFraction(objectiveIndex int) float64 {
-	return min(max(objectives[objectiveIndex].tailFraction, minTailCount/signal.baseline.GetCount()), maxTailFraction)
-}
-
-// getUnloadedLatency returns an objective's quantile without bulk work.
-func (signal *signal) getUnloadedLatency(objectiveIndex int) time.Duration {
-	quantile := signal.baseline.GetQuantile(1 - signal.getTailFraction(objectiveIndex))
-	return max(time.Duration(signal.level*float64(quantile)), signal.referenceQuantiles[objectiveIndex])
-}
-
-// getHeadroom returns 1 if window has as many slow requests as the baseline, 0 if it has as many as the objective allows, and
-// less if it has more. Unlike a quantile it is linear, so its mean is right however few requests each window has.
-func (signal *signal) getHeadroom(objectiveIndex int, window *latency.Histogram) float64 {
-	threshold := objectives[objectiveIndex].tolerance*float64(signal.getUnloadedLatency(objectiveIndex)) + float64(latencySlack)
-	baselineFraction := signal.baseline.CountAbove(time.Duration(threshold/signal.level)) / signal.baseline.GetCount()
-	tailFraction := signal.getTailFraction(objectiveIndex)
-	allowedRise := max(tailFraction-baselineFraction, minHeadroom*tailFraction)
-	return 1 - (window.CountAbove(time.Duration(threshold))/window.GetCount()-baselineFraction)/allowedRise
-}
-
-// updateBudgets multiplies each objective's budget by exp(gain * headroom), up to ceiling. The signal must have a baseline.
-func (signal *signal) updateBudgets(window *latency.Histogram, gain, seconds, ceiling float64) {
-	signal.isViolated = false
-	for index, budget := range signal.budgets {
-		// The headroom has no lower bound, so a decrease needs no high gain, with which one noisy second would undo the search.
-		if headroom := signal.getHeadroom(index, window); headroom < 0 {
-			signal.budgets[index] = max(minimumBudget, max(maxDecrease, math.Exp(min(gain, maxDecreaseGain)*seconds*headroom))*min(budget, ceiling))
-			signal.isViolated = true
-		} else {
-			signal.budgets[index] = max(budget, min(math.Exp(gain*seconds*headroom)*budget, ceiling))
-		}
+func (signal *requestSignal) addRequests(class int, observed *window, mode baselineMode) {
+	requests := &observed.requests[class]
+	if requests.GetCount() < minWindowCount {
+		// A report may only be late, so the signal expires gradually.
+		signal.median.level = smoothValue(signal.median.level, signal.median.baseline, observed.duration, smoothingTime)
+		signal.slowTime = max(0, signal.slowTime-observed.duration/4)
+		return
+	}
+	// One stall is the circuit breaker's concern, and must not hold the median up for long.
+	median := requests.GetQuantile(0.5).Seconds()
+	if signal.median.isMeasured {
+		median = min(median, maxPressure*(medianTolerance*signal.median.baseline+medianSlacks[class]))
+	}
+	signal.median.addLevel(median, observed.duration, mode)
+	switch {
+	case mode == baselineFollows:
+		signal.maxBaselineTail = 0
+	case mode == baselineMeasures && class != classProbe && observed.routerBaseline[class].GetCount() >= minBaselineCount:
+		signal.maxBaselineTail = maxFenceFactor * observed.routerBaseline[class].GetQuantile(0.99)
+		signal.median.baseline = min(signal.median.baseline, maxFenceFactor*observed.routerBaseline[class].GetQuantile(0.5).Seconds())
+	}
+	// Selecting every window that is below the p99 would lower the p99 without end.
+	isFarBelow := maxFenceFactor*requests.GetQuantile(0.99) < signal.baseline.GetQuantile(0.99)
+	if mode == baselineMeasures || mode == baselineFollows || signal.baseline.GetCount() == 0 {
+		signal.addToBaseline(requests, observed.duration, smoothingTime)
+	} else if mode == baselineDrifts || isFarBelow {
+		signal.addToBaseline(requests, observed.duration, baselineDriftTime)
+	}
+	// A single slow request is no evidence, however small the window is.
+	if requests.CountAbove(signal.getSlowThreshold()) > max(1, maxSlowFraction*requests.GetCount()) && mode >= baselineDrifts {
+		signal.slowTime += observed.duration
+	} else {
+		signal.slowTime = 0
 	}
 }
 
-// applyReferences ends a calibration. It reports whether the cell has become slower by itself.
-func (signal *signal) applyReferences() (hasDrifted bool) {
-	defer func() { signal.references = nil }()
-	var reference latency.Histogram
-	for index := range signal.references {
-		reference.Add(&signal.references[index], 1)
-	}
-	if !signal.hasBaseline() || reference.GetCount()*(1-levelQuantile) < minTailCount {
-		signal.baseline.Add(new(reference.DivideLatencies(signal.level)), 1)
-		return false
-	}
-	previous, wasOutlier := signal.getUnloadedLatency(0), signal.isOutlier
-	signal.isOutlier = float64(signal.getReferenceQuantile(0)) > outlierFactor*float64(previous)
-	if signal.isOutlier && !wasOutlier {
-		return false
-	}
-	for index := range objectives {
-		signal.referenceQuantiles[index] = signal.getReferenceQuantile(index)
-	}
-	ratio := float64(reference.GetQuantile(levelQuantile)) / float64(signal.baseline.GetQuantile(levelQuantile))
-	signal.level = max(ratio, min(1, levelDeadBand*ratio))
-	signal.baseline.Scale(baselineRetention)
-	signal.baseline.Add(new(reference.DivideLatencies(signal.level)), 1)
-	return float64(signal.getUnloadedLatency(0)) > driftTolerance*float64(previous)
+// addToBaseline gives requests the weight of their duration in timeConstant.
+func (signal *requestSignal) addToBaseline(requests *latency.Histogram, duration, timeConstant time.Duration) {
+	retention := smoothValue(1, 0, duration, timeConstant)
+	signal.baseline.Scale(retention)
+	signal.baseline.Add(requests, 1-retention)
 }
 
-// getReferenceQuantile returns an objective's quantile in the median window of the calibration.
-func (signal *signal) getReferenceQuantile(objectiveIndex int) time.Duration {
-	var quantiles []time.Duration
-	for index := range signal.references {
-		quantiles = append(quantiles, signal.references[index].GetQuantile(1-signal.getTailFraction(objectiveIndex)))
+func (signal *requestSignal) getPressure(class int) float64 {
+	return signal.median.getPressure(medianTolerance, medianSlacks[class])
+}
+
+func (signal *requestSignal) getSlowThreshold() time.Duration {
+	tail := signal.baseline.GetQuantile(0.99)
+	if signal.maxBaselineTail > 0 {
+		tail = min(tail, signal.maxBaselineTail)
 	}
-	slices.Sort(quantiles)
-	return quantiles[(len(quantiles)-1)/2]
+	return max(time.Duration(tailTolerance*float64(tail)), tail+tailSlack)
 }

@@ -1,6 +1,6 @@
 // Package throttle limits the bulk work of moves: how many streams copy, verify or delete
 // at once, and how many bytes they write per second. A Throttle holds the operator's
-// limits for one job, and a CellLimiter adapts to the load of one cell.
+// limits and the deadline of one job, and a CellLimiter holds a steady rate on one cell.
 package throttle
 
 import (
@@ -16,6 +16,7 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
@@ -23,16 +24,24 @@ const (
 	DefaultStreams = 16
 	// MinBytesPerSecond is the lowest rate to which a cell's load reduces a copy.
 	MinBytesPerSecond = minimumBudget * budgetBytesPerSecond
+	// DefaultBytesPerSecond is the steady rate of a copy, with its verification, between cells that have clients.
+	DefaultBytesPerSecond = defaultBudget * budgetBytesPerSecond / verificationFactor
+	// budgetBytesPerSecond is the speed at which a copy keeps one core of its target busy.
+	budgetBytesPerSecond = 40 << 20
 	// streamBytesPerSecond is a low estimate of one stream's speed. An operator's rate limit is spread
 	// over no more streams than it needs, since a slow stream holds its snapshot longer.
 	streamBytesPerSecond = 12 << 20
 	burstBytes           = 256 << 10
-	// A read is charged for its time between these bounds. A shorter one is limited as a stream
-	// only, and a longer one has probably waited for a lock.
-	minChargedTime = 25 * time.Millisecond
-	maxChargedTime = 500 * time.Millisecond
+	// A read is charged for its time up to maxChargedTime, since a longer one has probably waited for a lock. Its first
+	// roundTripTime is free, so that a series of short statements is limited as a stream only.
+	roundTripTime  = 25 * time.Millisecond
+	maxChargedTime = 2 * time.Second
+	// maxReadDebt is the charge that a read may leave to the work that follows, so that the comparisons release their streams and snapshots sooner than a copy.
+	maxReadDebt = 500 * time.Millisecond
 	// copySourceCost is what a copy costs its source, which only scans, as a share of what it costs its target.
 	copySourceCost = 0.25
+	// copyBusyFraction is the share of its time for which a copy's stream is assumed to work. It is paced for the rest.
+	copyBusyFraction = 0.4
 	// bottleneckLifetime is how long a limit is reported after work has waited for it.
 	bottleneckLifetime = 2 * time.Second
 )
@@ -46,6 +55,7 @@ type Throttle struct {
 
 	mutex         sync.Mutex
 	limits        *cellshiftv1.Limits
+	deadline      deadlinePlan
 	activeStreams int
 	// copyStreams is the part of activeStreams that copies.
 	copyStreams int
@@ -72,8 +82,29 @@ func New(limits *cellshiftv1.Limits, cellLimiters ...*CellLimiter) *Throttle {
 
 // SetLimits applies the operator's limits, also to streams in progress.
 func (throttle *Throttle) SetLimits(limits *cellshiftv1.Limits) {
-	throttle.limiter.SetLimit(cmp.Or(rate.Limit(limits.GetMaxBytesPerSecond()), rate.Inf))
-	throttle.updateState(func() { throttle.limits = limits })
+	var deadline time.Time
+	if limits.GetDeadline().GetSeconds() != 0 && !limits.GetUnthrottled() {
+		deadline = limits.GetDeadline().AsTime()
+	}
+	throttle.updateState(func() {
+		throttle.limits = limits
+		throttle.deadline.setDeadline(deadline, time.Now())
+		throttle.updateRate()
+	})
+}
+
+// SetRemainingBytes reports what the job has yet to copy, from which its deadline sets its rate.
+func (throttle *Throttle) SetRemainingBytes(byteCount int64) {
+	throttle.mutex.Lock()
+	defer throttle.mutex.Unlock()
+	throttle.deadline.remainingBytes = byteCount
+	throttle.updateRate()
+}
+
+// updateRate requires throttle.mutex.
+func (throttle *Throttle) updateRate() {
+	maxRate, deadlineRate := rate.Limit(throttle.limits.GetMaxBytesPerSecond()), rate.Limit(throttle.deadline.getRate(time.Now()))
+	throttle.limiter.SetLimit(min(cmp.Or(maxRate, rate.Inf), cmp.Or(deadlineRate, rate.Inf)))
 }
 
 func (throttle *Throttle) updateState(change func()) {
@@ -91,6 +122,19 @@ func (throttle *Throttle) getAdaptiveLimiters() []*CellLimiter {
 		return nil
 	}
 	return throttle.cellLimiters
+}
+
+// useAdaptiveLimiters is getAdaptiveLimiters for work. It renews the job's demand on each cell.
+func (throttle *Throttle) useAdaptiveLimiters() []*CellLimiter {
+	throttle.mutex.Lock()
+	requiredRate := min(throttle.deadline.getRate(time.Now()), float64(throttle.limiter.Limit()))
+	throttle.mutex.Unlock()
+	cellLimiters := throttle.getAdaptiveLimiters()
+	for _, cell := range cellLimiters {
+		requiredBudget := min(maxDeadlineBudget, requiredRate/budgetBytesPerSecond*(throttle.getCost(cell, true)+verificationFactor-1))
+		cell.setDemand(throttle, demand{requiredBudget: requiredBudget, isSource: cell == throttle.source})
+	}
+	return cellLimiters
 }
 
 // Status describes a job's bulk work.
@@ -112,9 +156,10 @@ func (throttle *Throttle) GetStatus() Status {
 	throttle.mutex.Unlock()
 	for _, cell := range throttle.getAdaptiveLimiters() {
 		// A standby's lag is reported first, since the operator may have to repair the standby.
-		latest := cell.getDecision()
-		if status.StreamCount > 0 && latest.bottleneck > status.Bottleneck {
-			status.Bottleneck, status.BottleneckCell, status.Reason = latest.bottleneck, cell.name, latest.reason
+		latest := cell.getStatus()
+		if status.StreamCount > 0 && latest.Bottleneck > status.Bottleneck {
+			latest.StreamCount = status.StreamCount
+			status = latest
 		}
 	}
 	return status
@@ -135,6 +180,14 @@ func (throttle *Throttle) getCost(cell *CellLimiter, isCopy bool) float64 {
 	return 1
 }
 
+// getBusyFraction returns the share of cell's stream limit that one stream takes.
+func (throttle *Throttle) getBusyFraction(cell *CellLimiter, isCopy bool) float64 {
+	if isCopy {
+		return copyBusyFraction * throttle.getCost(cell, true)
+	}
+	return 1
+}
+
 // Pace blocks until byteCount written bytes fit the rate limits.
 func (throttle *Throttle) Pace(ctx context.Context, byteCount int) error {
 	for byteCount > 0 {
@@ -143,13 +196,15 @@ func (throttle *Throttle) Pace(ctx context.Context, byteCount int) error {
 		byteCount -= stepBytes
 		if !throttle.limiter.AllowN(time.Now(), stepBytes) {
 			throttle.mutex.Lock()
-			throttle.recordOperatorLimit(cellshiftv1.Bottleneck_BOTTLENECK_MAX_RATE)
+			if throttle.limiter.Limit() == rate.Limit(throttle.limits.GetMaxBytesPerSecond()) {
+				throttle.recordOperatorLimit(cellshiftv1.Bottleneck_BOTTLENECK_MAX_RATE)
+			}
 			throttle.mutex.Unlock()
 			if err := throttle.limiter.WaitN(ctx, stepBytes); err != nil {
 				return err
 			}
 		}
-		if err := throttle.chargeCellLimiters(ctx, stepBytes, true); err != nil {
+		if err := throttle.chargeCellLimiters(ctx, time.Duration(stepBytes)*time.Second/budgetBytesPerSecond, true); err != nil {
 			return err
 		}
 	}
@@ -158,28 +213,33 @@ func (throttle *Throttle) Pace(ctx context.Context, byteCount int) error {
 
 // PaceRead blocks until a stream that began at start, and wrote nothing, fits the cells' budgets.
 func (throttle *Throttle) PaceRead(ctx context.Context, start time.Time) error {
-	chargedTime := min(time.Since(start), maxChargedTime)
-	// A series of short reads would keep one stream busy during a calibration.
-	if !slices.ContainsFunc(throttle.getAdaptiveLimiters(), func(cell *CellLimiter) bool { return cell.getDecision().budget < minimumBudget }) {
-		chargedTime -= minChargedTime
-	}
-	return throttle.chargeCellLimiters(ctx, int(chargedTime.Seconds()*budgetBytesPerSecond), false)
-}
-
-func (throttle *Throttle) chargeCellLimiters(ctx context.Context, byteCount int, isCopy bool) error {
-	for ; byteCount > 0; byteCount -= burstBytes {
-		for _, cell := range throttle.getAdaptiveLimiters() {
-			if err := cell.waitForBytes(ctx, int(throttle.getCost(cell, isCopy)*float64(min(byteCount, burstBytes)))); err != nil {
-				return err
-			}
+	// A wait in progress ignores a new budget, so a long read is charged in steps.
+	for remaining := min(time.Since(start), maxChargedTime) - roundTripTime; remaining > 0; remaining -= roundTripTime {
+		if err := throttle.chargeCellLimiters(ctx, min(remaining, roundTripTime), false); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
+// chargeCellLimiters charges busyTime of one stream, and waits for the slowest cell.
+func (throttle *Throttle) chargeCellLimiters(ctx context.Context, busyTime time.Duration, isWrite bool) error {
+	var delay, maxDebt time.Duration
+	if !isWrite {
+		maxDebt = maxReadDebt
+	}
+	for _, cell := range throttle.useAdaptiveLimiters() {
+		delay = max(delay, cell.addCharge(time.Duration(throttle.getCost(cell, isWrite)*float64(busyTime)), maxDebt, isWrite))
+	}
+	if delay == 0 {
+		return context.Cause(ctx)
+	}
+	return pg.Sleep(ctx, delay)
+}
+
 // tryStartStream counts one more stream if the limits allow it.
 func (throttle *Throttle) tryStartStream(isCopy bool) (isStarted bool, changed <-chan struct{}) {
-	cellLimiters := throttle.getAdaptiveLimiters()
+	cellLimiters := throttle.useAdaptiveLimiters()
 	throttle.mutex.Lock()
 	defer throttle.mutex.Unlock()
 	if throttle.activeStreams >= int(cmp.Or(throttle.limits.GetMaxStreams(), DefaultStreams)) {
@@ -187,7 +247,12 @@ func (throttle *Throttle) tryStartStream(isCopy bool) (isStarted bool, changed <
 		return false, throttle.changed
 	}
 	isRefused := func(cell *CellLimiter) bool {
-		return !cell.allowsStream(float64(throttle.activeStreams-throttle.copyStreams) + float64(throttle.copyStreams)*throttle.getCost(cell, true))
+		// Copies and reads have separate limits, because the copies are paced and the reads are not.
+		streamCount := throttle.activeStreams - throttle.copyStreams
+		if isCopy {
+			streamCount = throttle.copyStreams
+		}
+		return !cell.allowsStream(float64(streamCount) * throttle.getBusyFraction(cell, isCopy))
 	}
 	if float64(throttle.activeStreams) >= 1+math.Ceil(float64(throttle.limiter.Limit())/streamBytesPerSecond) || slices.ContainsFunc(cellLimiters, isRefused) {
 		return false, throttle.changed
@@ -205,7 +270,6 @@ func (throttle *Throttle) addStreams(delta int, isCopy bool) {
 	}
 	for _, cell := range throttle.cellLimiters {
 		cell.activeJobs.Add(int64(min(throttle.activeStreams, 1) - min(previous, 1)))
-		cell.addStreamCost(float64(delta) * throttle.getCost(cell, isCopy))
 	}
 }
 
@@ -234,7 +298,7 @@ func (throttle *Throttle) startStream(ctx context.Context, isCopy bool) (end fun
 		releases = append(releases, func() { cell.streams.Release(1) })
 	}
 	for _, cell := range throttle.getAdaptiveLimiters() {
-		release, err := cell.admitStream(ctx, throttle.getCost(cell, isCopy))
+		release, err := cell.admitStream(ctx, throttle.getBusyFraction(cell, isCopy))
 		if err != nil {
 			end()
 			return nil, err

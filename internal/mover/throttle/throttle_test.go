@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/domain"
@@ -22,7 +23,7 @@ func TestMain(m *testing.M) { pgtest.Main(m) }
 func newFixedLimiter() *CellLimiter {
 	cell := NewCellLimiter("cell-1", nil, 24)
 	cell.isRunning = true
-	cell.setDecision(decision{budget: 4})
+	cell.setBudget(4, Status{})
 	return cell
 }
 
@@ -36,16 +37,48 @@ func startStreams(throttle *Throttle, isCopy bool) (streamCount int) {
 
 func TestCopyCostsTheSourceLessThanARead(t *testing.T) {
 	t.Parallel()
-	for isCopy, expectedCount := range map[bool]int{true: 4, false: 1} {
+	synctest.Test(t, func(t *testing.T) {
 		source, target := newFixedLimiter(), newFixedLimiter()
-		source.setDecision(decision{budget: 1})
-		target.setDecision(decision{budget: 8})
-		require.Equal(t, expectedCount, startStreams(New(nil, source, target), isCopy))
-		usedBudget, wasLimiting := source.takeUsage(controlWindow)
-		require.InDelta(t, 1, usedBudget, 0)
-		require.True(t, wasLimiting)
-		usedBudget, _ = target.takeUsage(controlWindow)
-		require.InDelta(t, expectedCount, usedBudget, 0)
+		source.setBudget(0.5, Status{})
+		target.setBudget(8, Status{})
+		throttle := New(nil, source, target)
+		require.Equal(t, 5, startStreams(throttle, true))
+		require.Equal(t, 1, startStreams(throttle, false))
+
+		start := time.Now()
+		require.NoError(t, throttle.Pace(t.Context(), 10*budgetBytesPerSecond))
+		require.InDelta(t, 10*copySourceCost/0.5, time.Since(start).Seconds(), 2*maxUnusedTime.Seconds())
+		var sourceWindow, targetWindow window
+		source.takeUsage(&sourceWindow, 10*time.Second)
+		target.takeUsage(&targetWindow, 10*time.Second)
+		require.InDelta(t, copySourceCost, sourceWindow.chargedBudget, 0.001)
+		require.InDelta(t, 1, targetWindow.chargedBudget, 0.001)
+		require.True(t, sourceWindow.isSource)
+		require.False(t, targetWindow.isSource)
+	})
+}
+
+func TestDeadlineSetsTheRate(t *testing.T) {
+	t.Parallel()
+	const totalBytes = 3000 << 20
+	for timeout, expectedSeconds := range map[time.Duration]float64{
+		100 * time.Second: 100 * copyTimeFraction,
+		time.Hour:         totalBytes / MinBytesPerSecond,
+		time.Second:       totalBytes / (4.0 * budgetBytesPerSecond),
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			cell, start := newFixedLimiter(), time.Now()
+			throttle := New(&cellshiftv1.Limits{Deadline: timestamppb.New(start.Add(timeout))}, cell)
+			for remainingBytes := totalBytes; remainingBytes > 0; remainingBytes -= 10 << 20 {
+				throttle.SetRemainingBytes(int64(remainingBytes))
+				require.NoError(t, throttle.Pace(t.Context(), 10<<20))
+			}
+			require.InEpsilon(t, expectedSeconds, time.Since(start).Seconds(), 0.02)
+			require.NotEqual(t, cellshiftv1.Bottleneck_BOTTLENECK_MAX_RATE, throttle.GetStatus().Bottleneck)
+			var observed window
+			cell.takeUsage(&observed, time.Second)
+			require.Equal(t, timeout == time.Second, observed.requiredBudget > defaultBudget)
+		})
 	}
 }
 
@@ -73,29 +106,40 @@ func TestOperatorLimitsApplyToARunningJob(t *testing.T) {
 	require.ErrorContains(t, throttle.Pace(ctx, 2*burstBytes), "context deadline")
 }
 
-func TestProbeMeasuresACellWhoseClientsBypassTheRouters(t *testing.T) {
+func TestLoopMeasuresACellWhoseClientsBypassTheRouters(t *testing.T) {
 	t.Parallel()
 	database := pgtest.NewServer(t, pgtest.Options{}).NewDatabase(t)
-	pool := openPool(t, database.AdminDSN)
-	hasClients := func(expected bool) func() bool {
-		return func() bool {
-			current, err := readLoad(t.Context(), pool, delayedStandbyLag)
-			return err == nil && current.hasClients == expected
-		}
-	}
-	require.Eventually(t, hasClients(false), time.Minute, 10*time.Millisecond)
-	client := pgtest.Connect(t, database.AppDSN)
-	require.Eventually(t, func() bool { return client.Ping(t.Context()) == nil && hasClients(true)() }, time.Minute, 10*time.Millisecond)
+	cell := NewCellLimiter("cell-1", openPool(t, database.AdminDSN), 24)
+	loop := newControlLoop(cell)
+	// A window can time out on a loaded machine.
+	require.Eventually(t, func() bool { return loop.runWindow() == nil && cell.getStreamLimit() == 24 }, time.Minute, time.Millisecond)
 
-	cell := NewCellLimiter("cell-1", pool, 24)
-	loop := &controlLoop{cell: cell, controller: newBudgetController(24, initialBudget)}
-	cell.addStreamCost(1)
-	for !loop.controller.signals[signalProbe].hasBaseline() {
-		require.Less(t, loop.controller.workTime, 2*time.Minute)
-		require.NoError(t, client.Ping(t.Context()))
-		_ = loop.runWindow() // A window can time out on a loaded machine.
-	}
-	require.Positive(t, loop.controller.signals[signalProbe].getUnloadedLatency(0))
+	client := pgtest.Connect(t, database.AppDSN)
+	require.Eventually(t, func() bool {
+		_, err := client.Exec(t.Context(), `SELECT pg_logical_emit_message(true, 'test', repeat('x', 100000))`)
+		return err == nil && loop.runWindow() == nil && loop.controller.classes[classProbe].median.baseline > 0 && cell.getStreamLimit() <= defaultBudget
+	}, time.Minute, time.Millisecond)
+	require.Positive(t, loop.controller.resources[resourceWAL].rate)
+}
+
+func TestRouterSessionsCountOnlyWhereRequestsAreNotReported(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		source, target := newFixedLimiter(), newFixedLimiter()
+		sourceLoop, targetLoop := newControlLoop(source), newControlLoop(target)
+		sourceLoop.load.hasRouterSessions, targetLoop.load.hasRouterSessions = true, true
+		target.Latencies.AddSeries(nil, time.Now())
+		require.True(t, targetLoop.hasClients(), "before the first reports")
+		time.Sleep(2 * latency.ReportTimeout)
+		require.True(t, targetLoop.hasClients(), "without the controllers")
+		require.NoError(t, New(nil, source, target).Pace(t.Context(), 1))
+		source.Latencies.AddSeries(nil, time.Now())
+		target.Latencies.AddSeries(nil, time.Now())
+		require.False(t, targetLoop.hasClients())
+		require.True(t, sourceLoop.hasClients(), "the moving tenant's requests are not reported")
+		targetLoop.routedTime = time.Now()
+		require.True(t, targetLoop.hasClients())
+	})
 }
 
 func TestOneLongStallRaisesTheQuantile(t *testing.T) {
@@ -113,7 +157,7 @@ func TestBlockedStreamDelaysAnotherJobOnlyUntilTheAdmissionTimeout(t *testing.T)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cell := newFixedLimiter()
-		cell.setDecision(decision{budget: 1})
+		cell.setBudget(0.5, Status{})
 		endBlocked, err := New(nil, cell).startStream(t.Context(), false)
 		require.NoError(t, err)
 		defer endBlocked()
@@ -129,17 +173,16 @@ func TestReadsArePacedBelowOneStream(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cell := newFixedLimiter()
-		cell.limiter.SetLimit(minimumBudget * budgetBytesPerSecond)
+		cell.setBudget(minimumBudget, Status{})
 		start := time.Now()
-		require.NoError(t, New(nil, cell).PaceRead(t.Context(), start.Add(-minChargedTime-100*time.Millisecond)))
-		require.InDelta(t, 0.4, time.Since(start).Seconds(), 0.05)
+		require.NoError(t, New(nil, cell).PaceRead(t.Context(), start.Add(-roundTripTime-time.Second)))
+		require.Equal(t, 4*time.Second-maxReadDebt-maxUnusedTime, time.Since(start))
 
 		start = time.Now()
-		require.NoError(t, New(nil, cell).PaceRead(t.Context(), start.Add(-minChargedTime)))
+		require.NoError(t, New(nil, cell).PaceRead(t.Context(), start.Add(-roundTripTime)))
 		require.Zero(t, time.Since(start), "a short read")
-		cell.setDecision(decision{budget: calibrationBudget})
-		require.NoError(t, New(nil, cell).PaceRead(t.Context(), start.Add(-minChargedTime)))
-		require.InDelta(t, minChargedTime.Seconds()/calibrationBudget, time.Since(start).Seconds(), 0.05, "a short read during a calibration")
+		require.NoError(t, New(nil, cell).Pace(t.Context(), 1))
+		require.InDelta(t, maxReadDebt.Seconds(), time.Since(start).Seconds(), 0.001, "a write pays the read's debt")
 	})
 }
 
@@ -156,9 +199,7 @@ func TestRaisedRateLimitEndsAWaitInProgress(t *testing.T) {
 func TestStreamIsCountedWhileTheByteBudgetIsExhausted(t *testing.T) {
 	t.Parallel()
 	cell := newFixedLimiter()
-	cell.limiter.SetLimit(1)
-	cell.limiter.ReserveN(time.Now(), burstBytes)
-	cell.limiter.ReserveN(time.Now(), burstBytes)
+	cell.addCharge(time.Hour, 0, true)
 	throttle := New(nil, cell)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
@@ -173,13 +214,12 @@ func TestOnlyTheFlushLagOfADelayedStandbyCounts(t *testing.T) {
 	t.Parallel()
 	server := pgtest.NewServer(t, pgtest.Options{Standbys: 1})
 	dsn := server.GetAdminDSN("postgres")
-	pool := openPool(t, dsn)
 	pgtest.Exec(t, server.ListStandbys()[0].GetAdminDSN("postgres"), "SELECT pg_wal_replay_pause()")
 	conn := pgtest.Connect(t, dsn)
 	require.Eventually(t, func() bool {
 		_, writeError := conn.Exec(t.Context(), `SELECT pg_logical_emit_message(true, 'test', '')`)
-		lagging, laggingError := readLoad(t.Context(), pool, delayedStandbyLag)
-		delayed, delayedError := readLoad(t.Context(), pool, maxStandbyLag)
+		lagging, laggingError := readLoad(t.Context(), conn, delayedStandbyLag)
+		delayed, delayedError := readLoad(t.Context(), conn, maxStandbyLag)
 		return errors.Join(writeError, laggingError, delayedError) == nil && lagging.standbyLag > 2*maxStandbyLag && delayed.standbyLag < maxStandbyLag
 	}, 2*time.Minute, 50*time.Millisecond)
 }

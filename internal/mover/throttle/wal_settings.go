@@ -1,0 +1,52 @@
+package throttle
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/pg"
+)
+
+const (
+	// DefaultWALRate is the WAL, in bytes per second, that bulk work may write to a cell with clients whose settings do not limit it.
+	DefaultWALRate = defaultBudget * budgetWALBytesPerSecond
+	// minWALRate is the limit under the worst settings, and at the minimum budget.
+	minWALRate = 16 << 20
+	// minCheckpointInterval is the least time in which bulk work may fill the WAL between two checkpoints.
+	minCheckpointInterval = time.Minute
+)
+
+const walSettingsSQL = `SELECT pg_size_bytes(current_setting('min_wal_size')), pg_size_bytes(current_setting('max_wal_size')),
+	extract(epoch FROM current_setting('checkpoint_timeout')::interval)::int8, current_setting('checkpoint_completion_target')::float8,
+	current_setting('wal_init_zero')::boolean, current_setting('wal_recycle')::boolean, current_setting('fsync')::boolean,
+	(pg_current_wal_insert_lsn() - '0/0')::int8`
+
+// ReadWALSettings returns the parameters of a primary that decide how much WAL it can take without stalling its clients. It needs no privilege.
+func ReadWALSettings(ctx context.Context, querier pg.Querier) (*cellshiftv1.WalSettings, error) {
+	settings := &cellshiftv1.WalSettings{}
+	if err := querier.QueryRow(ctx, walSettingsSQL).Scan(&settings.MinWalBytes, &settings.MaxWalBytes, &settings.CheckpointTimeoutSeconds, &settings.CompletionTarget,
+		&settings.ZeroesSegments, &settings.RecyclesSegments, &settings.IsDurable, &settings.WrittenWalBytes); err != nil {
+		return nil, fmt.Errorf("read the WAL settings: %w", err)
+	}
+	return settings, nil
+}
+
+// stallsAtNewSegments reports whether a copy would make the server fill new WAL segments with zeros, while every commit waits.
+func stallsAtNewSegments(settings *cellshiftv1.WalSettings) bool {
+	keptBytes := min(settings.GetMinWalBytes(), settings.GetWrittenWalBytes())
+	return settings.GetZeroesSegments() && (!settings.GetRecyclesSegments() || keptBytes < settings.GetMaxWalBytes())
+}
+
+// GetMaxWALRate returns the bytes of WAL per second that bulk work may write at the default budget.
+func GetMaxWALRate(settings *cellshiftv1.WalSettings) float64 {
+	switch {
+	case !settings.GetIsDurable():
+		return DefaultWALRate
+	case stallsAtNewSegments(settings):
+		return minWALRate
+	}
+	checkpointDistance := float64(settings.GetMaxWalBytes()) / (1 + settings.GetCompletionTarget())
+	return min(max(checkpointDistance/minCheckpointInterval.Seconds(), minWALRate), DefaultWALRate)
+}

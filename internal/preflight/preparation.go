@@ -1,0 +1,125 @@
+package preflight
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/jackc/pgx/v5"
+	"google.golang.org/protobuf/proto"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/cli/textformat"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/mover/throttle"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// journal/target-preparation.md has the reasons for these constants.
+const (
+	// loadedTableCount is the number of large tables that a throttled copy loads at the same time.
+	loadedTableCount = 2
+	// walPerLoadedIndexByte spaces the checkpoints so that the page images of the loaded indexes are a small part of the WAL.
+	walPerLoadedIndexByte = 6
+	// minPreparedWALBytes allows the throttle's full rate. It is also the most for a cell without a declared capacity.
+	minPreparedWALBytes = 16 << 30
+	// walSpaceFraction is the share of the target's space, after the copy, that max_wal_size may take. It is a soft limit.
+	walSpaceFraction = 0.8
+	// maxCheckpointSeconds bounds the WAL that a recovery from a crash has to replay.
+	maxCheckpointSeconds = 30 * 60
+	completionTarget     = 0.9
+	// A plan advises a preparation that shortens the move by minPreparationGain and by minSavedSeconds.
+	minPreparationGain = 1.2
+	minSavedSeconds    = 10
+)
+
+// beginPreparation adds what CompletePreparation needs from the cells.
+func (r *run) beginPreparation(ctx context.Context, plan *cellshiftv1.Plan, sourceIndexBytes map[uint32]int64) error {
+	targetIndexBytes, err := readIndexBytes(ctx, r.Target)
+	if err != nil {
+		return err
+	}
+	existingBytes := map[string]int64{}
+	for _, table := range r.TargetSchema.Tables {
+		existingBytes[table.Name.String()] = targetIndexBytes[table.OID]
+	}
+	// Random keys also dirty the pages that the target has already, at most one for each new entry.
+	var loadedBytes []int64
+	for _, table := range listTables(r.SourceSchema, tenancy.KindOwned) {
+		loadedBytes = append(loadedBytes, r.getTenantShare(table, sourceIndexBytes[table.OID])+min(existingBytes[table.Name.String()], r.sizes[table].rowCount*pageBytes))
+	}
+	slices.Sort(loadedBytes)
+	plan.Preparation = &cellshiftv1.Preparation{}
+	for _, byteCount := range loadedBytes[max(0, len(loadedBytes)-loadedTableCount):] {
+		plan.Preparation.LoadedIndexBytes += byteCount
+	}
+	return r.Target.Use(ctx, func(conn *pgx.Conn) (err error) {
+		plan.Preparation.Current, err = throttle.ReadWALSettings(ctx, conn)
+		return err
+	})
+}
+
+// CompletePreparation adds the settings for the target, and what they gain, to a plan that has the target's used space.
+// usableBytes is what the target's database and WAL may take, or 0 if that is unknown.
+func CompletePreparation(plan *cellshiftv1.Plan, tenant domain.TenantKey, target domain.CellName, usableBytes int64) {
+	preparation := plan.GetPreparation()
+	if preparation == nil {
+		return
+	}
+	walBytes := int64(minPreparedWALBytes)
+	if usableBytes > 0 {
+		freeBytes := usableBytes - plan.GetTargetUsedBytes() - plan.GetTargetBytes()
+		walBytes = min(max(walBytes, walPerLoadedIndexByte*preparation.GetLoadedIndexBytes()), int64(walSpaceFraction*float64(freeBytes)))
+	}
+	current := preparation.GetCurrent()
+	prepared := getPreparedSettings(current, walBytes)
+	preparation.Changes = listSettingChanges(current, prepared)
+	preparation.UnpreparedSeconds, preparation.PreparedSeconds = getSteadySeconds(plan, current), getSteadySeconds(plan, prepared)
+	before, after := preparation.GetUnpreparedSeconds(), preparation.GetPreparedSeconds()
+	plan.MaxEstimatedSeconds = max(plan.GetMaxEstimatedSeconds(), before)
+	if before > max(minPreparationGain*after, after+minSavedSeconds) {
+		plan.Problems = append(plan.Problems, newAdvisory("preparation",
+			fmt.Sprintf("the WAL settings of cell %s hold the move to about %s while that cell has clients; prepared, it takes about %s",
+				target, textformat.FormatSeconds(before), textformat.FormatSeconds(after)),
+			fmt.Sprintf("run `cellshift cell prepare %s --tenant %s --dsn DSN`, which needs no restart and allows %s of WAL on disk",
+				textformat.QuoteArgument(string(target)), textformat.QuoteArgument(string(tenant)), textformat.FormatBytes(prepared.GetMaxWalBytes()))))
+	}
+}
+
+// getPreparedSettings lowers none of current's limits.
+func getPreparedSettings(current *cellshiftv1.WalSettings, walBytes int64) *cellshiftv1.WalSettings {
+	const megabyte = 1 << 20
+	prepared := proto.CloneOf(current)
+	prepared.CompletionTarget = max(current.GetCompletionTarget(), completionTarget)
+	usefulBytes := int64(maxCheckpointSeconds * throttle.DefaultWALRate * (1 + completionTarget))
+	prepared.MaxWalBytes = max(current.GetMaxWalBytes(), min(walBytes, usefulBytes)/megabyte*megabyte)
+	// The server then keeps its segments. min_wal_size creates none, so those of the first cycle must not be filled with zeros.
+	prepared.MinWalBytes, prepared.ZeroesSegments = max(current.GetMinWalBytes(), prepared.GetMaxWalBytes()), false
+	// The WAL's volume starts the checkpoints, also at half of the full rate.
+	cycleSeconds := 2 * float64(prepared.GetMaxWalBytes()) / (1 + prepared.GetCompletionTarget()) / throttle.DefaultWALRate
+	prepared.CheckpointTimeoutSeconds = max(current.GetCheckpointTimeoutSeconds(), min(int64(cycleSeconds), maxCheckpointSeconds))
+	return prepared
+}
+
+func listSettingChanges(current, prepared *cellshiftv1.WalSettings) []*cellshiftv1.SettingChange {
+	formatSettings := func(settings *cellshiftv1.WalSettings) []*cellshiftv1.SettingChange {
+		return []*cellshiftv1.SettingChange{
+			{Name: "max_wal_size", Value: fmt.Sprintf("%dMB", settings.GetMaxWalBytes()>>20)},
+			{Name: "min_wal_size", Value: fmt.Sprintf("%dMB", settings.GetMinWalBytes()>>20)},
+			{Name: "wal_init_zero", Value: strconv.FormatBool(settings.GetZeroesSegments())},
+			{Name: "checkpoint_timeout", Value: fmt.Sprintf("%ds", settings.GetCheckpointTimeoutSeconds())},
+			{Name: "checkpoint_completion_target", Value: fmt.Sprint(settings.GetCompletionTarget())},
+		}
+	}
+	unchanged := formatSettings(current)
+	return slices.DeleteFunc(formatSettings(prepared), func(change *cellshiftv1.SettingChange) bool {
+		return slices.ContainsFunc(unchanged, func(other *cellshiftv1.SettingChange) bool { return proto.Equal(change, other) })
+	})
+}
+
+// getSteadySeconds returns the duration of a move at the default budget, into a target with settings.
+func getSteadySeconds(plan *cellshiftv1.Plan, settings *cellshiftv1.WalSettings) float64 {
+	copySeconds := max(float64(plan.GetBytes())/throttle.DefaultBytesPerSecond, float64(plan.GetTargetWalBytes())/throttle.GetMaxWALRate(settings))
+	return max(plan.GetEstimatedSeconds(), minFixedSeconds+copySeconds)
+}
