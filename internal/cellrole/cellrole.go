@@ -43,7 +43,7 @@ const createRoleSQL = `
 	ALTER ROLE %[1]s LOGIN INHERIT REPLICATION BYPASSRLS NOSUPERUSER NOCREATEROLE NOCREATEDB PASSWORD %[2]s VALID UNTIL 'infinity';
 	GRANT CONNECT, CREATE, TEMPORARY ON DATABASE %[3]s TO %[1]s;
 	GRANT pg_read_all_stats, pg_signal_backend TO %[1]s;
-	GRANT SET ON PARAMETER session_replication_role, deadlock_timeout TO %[1]s;
+	GRANT SET ON PARAMETER session_replication_role, deadlock_timeout, wal_compression TO %[1]s;
 	GRANT USAGE ON LANGUAGE plpgsql, sql TO %[1]s;
 	GRANT EXECUTE ON FUNCTION pg_replication_origin_create, pg_replication_origin_drop, pg_replication_origin_oid, pg_replication_origin_session_setup, pg_stat_file(text) TO %[1]s;
 	DO $$ BEGIN IF current_setting('server_version_num')::int >= 160000 THEN

@@ -115,6 +115,7 @@ func (job *job) takeOverAndRemoveCopy(ctx context.Context, target *cells.Endpoin
 func (job *job) removeCopy(ctx context.Context, target *cells.Endpoint, deletesRows, hasRetainedRows bool) error {
 	deletion := cleanup.Purge{Lease: job.lease, Schema: target.Catalog.Schema, Pool: target.Writes, Throttle: job.startThrottle(target), RowsDeleted: &job.status.RowsDeleted}
 	deletion.JobID, deletion.CellName, deletion.WasServed = job.jobLease.GetJobId(), target.Name, hasRetainedRows
+	deletion.DSN, deletion.HasLockWaiter = target.DSN, target.HasTableLockWaiter
 	if err := deletion.ForgetChunks(ctx); err != nil {
 		return err
 	}
@@ -130,11 +131,6 @@ func (job *job) removeCopy(ctx context.Context, target *cells.Endpoint, deletesR
 		}
 		if err := deletion.DeletePreservedRows(ctx); err != nil {
 			return err
-		}
-		if !hasRetainedRows {
-			if err := deletion.ReclaimSpace(ctx, target.DSN, target.HasTableLockWaiter); err != nil {
-				return err
-			}
 		}
 	} else if err := deletion.DeleteDanglingRows(ctx); err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -27,6 +28,9 @@ import (
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
+// deletedChunkBytes is less than a copy's chunk, because one DELETE cannot be paced, and writes several times its rows' size in WAL.
+const deletedChunkBytes = chunk.DefaultChunkBytes / 4
+
 // Purge is one run of a deletion. A new run resumes an interrupted one, since the
 // remaining rows are its only state.
 type Purge struct {
@@ -41,6 +45,12 @@ type Purge struct {
 	CellName    domain.CellName
 	// WasServed is true for the copy of a former owner, and false for that of an aborted import.
 	WasServed bool
+	// DSN and HasLockWaiter serve the vacuum. HasLockWaiter reports whether the application may be queuing behind a migration.
+	DSN           domain.DSN
+	HasLockWaiter func(context.Context) bool
+
+	// walCompression is the result of selectWALCompression.
+	walCompression string
 }
 
 // ForgetChunks deletes the record of what was copied and verified, and the key mapping that it was copied with.
@@ -64,7 +74,10 @@ func (purge Purge) deleteRecords(ctx context.Context, table string) error {
 
 // DeleteRows deletes the tenant's rows, and the shared rows that only its import needed.
 func (purge Purge) DeleteRows(ctx context.Context) error {
-	if err := transfer.UseLease(ctx, purge.Pool, purge.Lease, func(conn *pgx.Conn) error {
+	if err := transfer.UseLease(ctx, purge.Pool, purge.Lease, func(conn *pgx.Conn) (err error) {
+		if purge.walCompression, err = selectWALCompression(ctx, conn); err != nil {
+			return err
+		}
 		if err := transfer.ConvertAssignments(ctx, conn, purge.Schema, purge.Lease.Tenant); err != nil {
 			return err
 		}
@@ -84,7 +97,12 @@ func (purge Purge) DeleteRows(ctx context.Context) error {
 		if err := purge.deleteLevel(ctx, level); err != nil {
 			return err
 		}
+		// The searches that follow would set the deleted rows' hint bits, which logs an image of every page once more.
+		if err := purge.reclaimSpace(ctx, level); err != nil {
+			return err
+		}
 	}
+	var remainderTables []*tenancy.Table
 	// Each pass can turn the next generation into orphans, or leave a shared row unreferenced.
 	for _, pass := range []func(context.Context, transfer.Side) (int64, error){purge.deleteOrphans, purge.deleteSharedRows} {
 		for isDone := false; !isDone; {
@@ -94,9 +112,14 @@ func (purge Purge) DeleteRows(ctx context.Context) error {
 				if err != nil {
 					return fmt.Errorf("delete from %s: %w", table.Name, err)
 				}
-				isDone = isDone && rowCount == 0
+				if rowCount > 0 {
+					isDone, remainderTables = false, append(remainderTables, table)
+				}
 			}
 		}
+	}
+	if err := purge.reclaimSpace(ctx, remainderTables); err != nil {
+		return err
 	}
 	if err := purge.releaseDeletedRows(ctx); err != nil {
 		return err
@@ -134,7 +157,7 @@ func (purge Purge) deleteLevel(ctx context.Context, level []*tenancy.Table) erro
 	streams, ctx := purge.Throttle.NewGroup(ctx)
 	for _, table := range level {
 		side := transfer.Side{Table: table, Tenant: purge.Lease.Tenant}
-		ranges, _, err := chunk.PlanRanges(ctx, purge.Pool, side, chunk.DefaultChunkBytes)
+		ranges, _, err := chunk.PlanRanges(ctx, purge.Pool, side, deletedChunkBytes)
 		if err != nil {
 			return streams.Abort(err)
 		}
@@ -153,9 +176,13 @@ func (purge Purge) deleteLevel(ctx context.Context, level []*tenancy.Table) erro
 				return streams.Abort(err)
 			}
 			streams.Go(func() error {
+				start := time.Now()
 				rowCount, err := purge.runDelete(ctx, table, getDeleteSQL)
 				if err != nil {
 					return fmt.Errorf("delete from %s: %w", table.Name, err)
+				}
+				if err := purge.Throttle.PaceRead(ctx, start); err != nil {
+					return err
 				}
 				return purge.Throttle.Pace(ctx, int(rowCount*table.GetEstimatedBytes()/max(table.GetEstimatedRows(), rowCount, 1)))
 			})
@@ -167,8 +194,8 @@ func (purge Purge) deleteLevel(ctx context.Context, level []*tenancy.Table) erro
 func (purge Purge) runDelete(ctx context.Context, table *tenancy.Table, getDeleteSQL func(resultSQL string) string) (rowCount int64, err error) {
 	failpoint.Reach("cleanup/before-delete")
 	err = transfer.UseLease(ctx, purge.Pool, purge.Lease, func(conn *pgx.Conn) error {
-		// The durable commit that ends the import flushes this one. ReclaimSpace needs the count of dead rows at once.
-		if _, err := conn.Exec(ctx, "SET LOCAL synchronous_commit = off; SELECT pg_stat_force_next_flush()"); err != nil {
+		// The durable commit that ends the import flushes this one. reclaimSpace needs the count of dead rows at once.
+		if _, err := conn.Exec(ctx, purge.getCompressionSQL("LOCAL")+"SET LOCAL synchronous_commit = off; SELECT pg_stat_force_next_flush()"); err != nil {
 			return err
 		}
 		var violations []closure.Violation
@@ -188,11 +215,13 @@ func (purge Purge) runDelete(ctx context.Context, table *tenancy.Table, getDelet
 
 func (purge Purge) deleteOrphans(ctx context.Context, table transfer.Side) (total int64, err error) {
 	for _, link := range table.Parents {
-		rowCount, err := purge.runDelete(ctx, table.Table, func(resultSQL string) string { return table.GetDeleteSQL(table.GetOrphanSQL(link), resultSQL) })
-		if err != nil {
+		if err := purge.Throttle.RunRead(ctx, func() error {
+			rowCount, err := purge.runDelete(ctx, table.Table, func(resultSQL string) string { return table.GetDeleteSQL(table.GetOrphanSQL(link), resultSQL) })
+			total += rowCount
+			return err
+		}); err != nil {
 			return 0, err
 		}
-		total += rowCount
 	}
 	return total, nil
 }

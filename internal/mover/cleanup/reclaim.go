@@ -4,14 +4,16 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/mover/throttle"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -21,7 +23,14 @@ const (
 	// snapshotTimeout bounds the wait for the snapshots that keep a vacuum from removing the deleted rows.
 	snapshotTimeout   = 10 * time.Second
 	lockCheckInterval = 250 * time.Millisecond
+	// vacuumWALFraction is the share of a cell's WAL rate that a vacuum may fill with page images. It writes each page as well.
+	vacuumWALFraction = 0.5
 )
+
+// vacuumSettingsSQL makes the vacuum dirty at most $1 bytes of pages per second, in steps of 2 ms. The server ends it when the connection closes.
+const vacuumSettingsSQL = `SELECT set_config('client_connection_check_interval', '100ms', false), set_config('backend_flush_after', '256kB', false),
+	set_config('vacuum_cost_delay', '2ms', false), set_config('vacuum_cost_page_dirty', '20', false),
+	set_config('vacuum_cost_limit', least(10000, ceil(20 * 0.002 * $1::float8 / current_setting('block_size')::int))::text, false)`
 
 // bloatedTablesSQL lists the tables $1, or their partitions, in which dead rows are at least 1% of all and take at least $2 bytes, most bytes first.
 const bloatedTablesSQL = `
@@ -31,16 +40,29 @@ const bloatedTablesSQL = `
 		WHERE relkind = 'r' AND coalesce(pg_partition_root(oid), oid) = ANY ($1::oid[]) OFFSET 0
 	) tables WHERE dead_bytes >= $2 ORDER BY dead_bytes DESC`
 
-// ReclaimSpace vacuums the tables that a deleted import has left with many dead rows. The import's rows are
-// usually at their ends, so that returns the space to the file system. A table is left to autovacuum if its
-// vacuum fails, or if hasLockWaiter reports that the application may be queuing behind a migration.
-func (purge Purge) ReclaimSpace(ctx context.Context, dsn domain.DSN, hasLockWaiter func(context.Context) bool) error {
-	var relations []uint32
-	for _, table := range purge.Schema.Tables {
-		if table.Kind == tenancy.KindOwned {
-			relations = append(relations, table.OID)
-		}
+// selectWALCompression returns the best method that the server has and the role may select, or "". Where the tenants' rows
+// are interleaved, nearly all of a purge's WAL is images of pages that hold mostly other tenants' rows. See journal/purge-wal.md.
+func selectWALCompression(ctx context.Context, conn *pgx.Conn) (method string, err error) {
+	err = conn.QueryRow(ctx, `SELECT CASE WHEN NOT has_parameter_privilege(name, 'SET') THEN '' WHEN 'zstd' = ANY (enumvals) THEN 'zstd' WHEN 'lz4' = ANY (enumvals) THEN 'lz4' ELSE 'pglz' END
+		FROM pg_settings WHERE name = 'wal_compression'`).Scan(&method)
+	return method, err
+}
+
+// getCompressionSQL returns a SET statement for scope, which is LOCAL or SESSION, or "".
+func (purge Purge) getCompressionSQL(scope string) string {
+	if purge.walCompression == "" {
+		return ""
 	}
+	return "SET " + scope + " wal_compression = " + pg.QuoteLiteral(purge.walCompression) + ";"
+}
+
+// reclaimSpace vacuums those of tables that have many dead rows. An import's rows are usually at their ends, so that returns
+// the space to the file system. A table is left to autovacuum if its vacuum fails, or if a session waits for a table lock.
+func (purge Purge) reclaimSpace(ctx context.Context, tables []*tenancy.Table) error {
+	if len(tables) == 0 {
+		return nil
+	}
+	relations := sliceutil.Map(tables, func(table *tenancy.Table) uint32 { return table.OID })
 	var tableNames []string
 	if err := purge.Pool.Use(ctx, func(conn *pgx.Conn) (err error) {
 		rows, _ := conn.Query(ctx, bloatedTablesSQL, relations, minReclaimedBytes)
@@ -58,15 +80,15 @@ func (purge Purge) ReclaimSpace(ctx context.Context, dsn domain.DSN, hasLockWait
 		slog.Warn("an open transaction may keep the deleted rows from being vacuumed", "cell", purge.CellName, "error", err)
 	}
 	for _, tableName := range tableNames {
-		if err := vacuumTable(ctx, dsn, tableName, hasLockWaiter); err != nil && ctx.Err() == nil {
+		if err := purge.vacuumTable(ctx, tableName); err != nil && ctx.Err() == nil {
 			slog.Warn("a table was not vacuumed", "cell", purge.CellName, "table", tableName, "error", err)
 		}
 	}
 	return context.Cause(ctx)
 }
 
-func vacuumTable(ctx context.Context, dsn domain.DSN, tableName string, hasLockWaiter func(context.Context) bool) error {
-	conn, err := pg.Connect(ctx, dsn)
+func (purge Purge) vacuumTable(ctx context.Context, tableName string) error {
+	conn, err := pg.Connect(ctx, purge.DSN)
 	if err != nil {
 		return err
 	}
@@ -78,15 +100,25 @@ func vacuumTable(ctx context.Context, dsn domain.DSN, tableName string, hasLockW
 	watcher.Go(func() {
 		// A waiter counts at its second check, because the truncation itself makes others wait briefly.
 		for hadWaiter := false; pg.Sleep(ctx, lockCheckInterval) == nil; {
-			hasWaiter := hasLockWaiter(ctx)
+			hasWaiter := purge.HasLockWaiter(ctx)
 			if hasWaiter && hadWaiter {
 				cancel()
 			}
 			hadWaiter = hasWaiter
 		}
 	})
-	// The server ends the vacuum when the connection closes. The cost limit is five times autovacuum's default.
-	if _, err := conn.Exec(ctx, "SET client_connection_check_interval = '100ms'; SET vacuum_cost_delay = '2ms'; SET vacuum_cost_limit = 1000; SET backend_flush_after = '256kB'"); err != nil {
+	settings, err := throttle.ReadWALSettings(ctx, conn)
+	if err != nil {
+		return err
+	}
+	bytesPerSecond := vacuumWALFraction * throttle.GetMaxWALRate(settings)
+	if !purge.Throttle.IsLimited() {
+		bytesPerSecond = math.MaxInt32
+	}
+	if _, err := conn.Exec(ctx, vacuumSettingsSQL, bytesPerSecond); err != nil {
+		return err
+	}
+	if _, err := conn.Exec(ctx, purge.getCompressionSQL("SESSION")); err != nil {
 		return err
 	}
 	_, err = conn.Exec(ctx, "VACUUM (PARALLEL 0) "+tableName)

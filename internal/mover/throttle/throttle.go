@@ -124,6 +124,11 @@ func (throttle *Throttle) getAdaptiveLimiters() []*CellLimiter {
 	return throttle.cellLimiters
 }
 
+// IsLimited reports whether a cell's clients or standbys limit the job. It is for a long statement, which must pace itself.
+func (throttle *Throttle) IsLimited() bool {
+	return slices.ContainsFunc(throttle.getAdaptiveLimiters(), func(cell *CellLimiter) bool { return cell.getStreamLimit() < cell.maxBudget })
+}
+
 // useAdaptiveLimiters is getAdaptiveLimiters for work. It renews the job's demand on each cell.
 func (throttle *Throttle) useAdaptiveLimiters() []*CellLimiter {
 	throttle.mutex.Lock()
