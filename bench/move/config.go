@@ -64,7 +64,7 @@ func getDefaultConfig() config {
 		WarmUp: 10 * time.Second, Window: 10 * time.Second, Interval: time.Second, Timeout: 2 * time.Hour,
 		Directory: os.TempDir(), OutputDirectory: filepath.Join(os.TempDir(), "cellshift-results"),
 		Settings: postgres.Settings{
-			"shared_buffers": "4GB", "wal_buffers": "1GB", "max_wal_size": "6GB", "checkpoint_timeout": "30min",
+			"shared_buffers": "4GB", "wal_buffers": "1GB", "max_wal_size": "16GB", "wal_init_zero": "off", "checkpoint_timeout": "30min",
 			"max_connections": "1200", "max_files_per_process": "4000", "max_worker_processes": "200",
 			"max_replication_slots": "200", "max_wal_senders": "200",
 		},

@@ -12,8 +12,8 @@ const (
 	sampleInterval = time.Second
 	// rateWindow is the time over which the displayed rates are averaged.
 	rateWindow = 10 * time.Second
-	// The time left uses the later half of the work so far, within these bounds. The lower one spans the throttle's calibrations.
-	minEstimateWindow = time.Minute
+	// The time left uses the later half of the work so far, within these bounds. The lower one spans several chunks at the throttle's minimum.
+	minEstimateWindow = 30 * time.Second
 	maxEstimateWindow = 15 * time.Minute
 	// The recent rate covers that window divided by recentWindowDivisor, and counts as at most maxSlowdown times lower.
 	recentWindowDivisor = 6

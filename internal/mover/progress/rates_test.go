@@ -18,7 +18,7 @@ func TestEstimateIsWithinAFactorOfTwoFromATenthOfTheWay(t *testing.T) {
 		"steady":        func(float64) float64 { return 2.5 },
 		"rising budget": func(seconds float64) float64 { return min(1+0.2*seconds, 2) },
 		"late start":    func(seconds float64) float64 { return 2 * min(1, float64(int(seconds)/30)) },
-		"calibrations":  func(seconds float64) float64 { return 0.2 * min(1, float64(int(seconds)%120/4)) },
+		"checkpoints":   func(seconds float64) float64 { return 0.2 * min(1, float64(int(seconds)%120/4)) },
 		"whole chunks":  func(seconds float64) float64 { return 0.3 * float64(int(seconds)%5/4) },
 	} {
 		t.Run(name, func(t *testing.T) {

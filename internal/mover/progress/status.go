@@ -35,6 +35,7 @@ type Status struct {
 	// counts has the tracker's last counts while there is none.
 	counts *cellshiftv1.Progress
 	rates  rateMeter
+	vacuum vacuumMeter
 	// pendingVerification collects the pass in progress, and verification has the last complete one.
 	pendingVerification, verification *cellshiftv1.Verification
 }
@@ -91,7 +92,7 @@ func (status *Status) EndTry() {
 			status.counts = &cellshiftv1.Progress{}
 			status.tracker.AddProgress(status.counts)
 		}
-		status.tracker, status.throttle, status.rates = nil, nil, rateMeter{}
+		status.tracker, status.throttle, status.rates, status.vacuum = nil, nil, rateMeter{}, vacuumMeter{}
 	})
 }
 
@@ -162,6 +163,7 @@ func (status *Status) GetProgress() *cellshiftv1.Progress {
 	if status.tracker != nil {
 		status.tracker.AddProgress(progress)
 		status.rates.addRates(progress, time.Now())
+		progress.EtaSeconds += status.vacuum.getSecondsLeft(progress.GetEtaSeconds() > 0)
 	} else if status.counts != nil {
 		progress = proto.CloneOf(status.counts)
 	}

@@ -26,6 +26,9 @@ func (run *run) vacuumDuringCopy(ctx context.Context) error {
 	if estimatedRowCount < minVacuumedRowCount {
 		return nil
 	}
+	if tableCount := len(run.estimatedRows); tableCount >= minVacuumedTableCount && !run.GetSpecification().GetIsReverse() {
+		run.Status.SetPendingVacuums(tableCount, false)
+	}
 	for verifiedCount, minStatementCount := 0, minVacuumedTableCount; ; {
 		relations, err := run.tracker.WaitForVerifiedTables(ctx, verifiedCount+minVacuumedTableCount)
 		if err != nil || relations == nil {

@@ -51,6 +51,7 @@ func (run *run) vacuumTarget(ctx context.Context) (*waitReason, error) {
 	if err == nil && len(statements) >= minVacuumedTableCount {
 		run.target.VacuumedAt.Store(time.Now().UnixNano())
 		run.Status.SetWaitingFor(fmt.Sprintf("%d tables of %s to be vacuumed or analyzed", len(statements), run.target.Name))
+		run.Status.SetPendingVacuums(len(statements), true)
 		err = run.runOnTarget(ctx, statements)
 	}
 	if err != nil {
@@ -71,6 +72,7 @@ func (run *run) listDueVacuums(ctx context.Context, relations []uint32) (stateme
 // executeVacuum ignores a statement that the server rejects, since it affects only speed. ANALYZE
 // evaluates index expressions, whose functions can need the application's search_path.
 func (run *run) executeVacuum(ctx context.Context, sql string) error {
+	start := time.Now()
 	err := run.target.Reads.Use(ctx, func(conn *pgx.Conn) error { return conn.PgConn().Exec(ctx, sql).Close() })
 	if serverError, isRejected := errors.AsType[*pgconn.PgError](err); isRejected && serverError.SeverityUnlocalized == "ERROR" && ctx.Err() == nil {
 		run.Logger.Warn("a table was not vacuumed", "statement", sql, "error", err)
@@ -78,6 +80,7 @@ func (run *run) executeVacuum(ctx context.Context, sql string) error {
 	}
 	if err == nil {
 		run.Status.RecordProgress()
+		run.Status.RecordVacuum(time.Since(start))
 	}
 	return err
 }

@@ -64,6 +64,8 @@ type window struct {
 	isSource bool
 	// requiredBudget is what the jobs' deadlines need.
 	requiredBudget float64
+	// remainingBytes is what the jobs have yet to copy.
+	remainingBytes int64
 }
 
 // controller chooses one cell's budget. It is a value with no clock and no I/O.
@@ -118,11 +120,13 @@ func (state controller) computeStep(observed *window) (controller, decision) {
 	state.updateStandbyBudget(observed)
 	next := state.updateClientBudget(observed)
 	state.chargedBudget = smoothValue(state.chargedBudget, observed.chargedBudget, observed.duration, smoothingTime)
+	// A copy that ends within the baseline's time is not worth slowing down.
+	isSmallCopy := state.baselineTimeLeft > 0 && float64(observed.remainingBytes) < baselineTime.Seconds()*initialBudget*budgetBytesPerSecond
 	for resource := range state.resources {
 		signal := &state.resources[resource]
 		signal.addRate(observed.resourceRates[resource], observed)
 		allowedRate := state.getAllowedRate(resource, observed)
-		if budget := signal.updateLimit(state.clientBudget, state.chargedBudget, allowedRate); budget < next.budget && state.baselineTimeLeft <= 0 {
+		if budget := signal.updateLimit(state.clientBudget, state.chargedBudget, allowedRate); budget < next.budget && !isSmallCopy {
 			next = decision{budget: budget, limit: resourceLimitKinds[resource]}
 		}
 	}

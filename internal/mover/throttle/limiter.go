@@ -59,6 +59,7 @@ type CellLimiter struct {
 // demand is what one job needs from a cell.
 type demand struct {
 	requiredBudget float64
+	remainingBytes int64
 	isSource       bool
 	updateTime     time.Time
 }
@@ -134,6 +135,7 @@ func (cell *CellLimiter) takeUsage(observed *window, elapsed time.Duration) {
 	for job, current := range cell.demands {
 		observed.isSource = observed.isSource && current.isSource
 		observed.requiredBudget += current.requiredBudget
+		observed.remainingBytes += current.remainingBytes
 		if time.Since(current.updateTime) > demandLifetime {
 			delete(cell.demands, job)
 		}

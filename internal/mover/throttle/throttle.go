@@ -132,12 +132,12 @@ func (throttle *Throttle) IsLimited() bool {
 // useAdaptiveLimiters is getAdaptiveLimiters for work. It renews the job's demand on each cell.
 func (throttle *Throttle) useAdaptiveLimiters() []*CellLimiter {
 	throttle.mutex.Lock()
-	requiredRate := min(throttle.deadline.getRate(time.Now()), float64(throttle.limiter.Limit()))
+	requiredRate, remainingBytes := min(throttle.deadline.getRate(time.Now()), float64(throttle.limiter.Limit())), throttle.deadline.remainingBytes
 	throttle.mutex.Unlock()
 	cellLimiters := throttle.getAdaptiveLimiters()
 	for _, cell := range cellLimiters {
 		requiredBudget := min(maxDeadlineBudget, requiredRate/budgetBytesPerSecond*(throttle.getCost(cell, true)+verificationFactor-1))
-		cell.setDemand(throttle, demand{requiredBudget: requiredBudget, isSource: cell == throttle.source})
+		cell.setDemand(throttle, demand{requiredBudget: requiredBudget, remainingBytes: remainingBytes, isSource: cell == throttle.source})
 	}
 	return cellLimiters
 }
