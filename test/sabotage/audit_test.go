@@ -206,7 +206,7 @@ func (f *fixture) checkAuditRaisesNoFalseAlarm(t *testing.T) {
 		tenant.waitForRound(targetCell, sourceCell)
 		// The blocker delays the second listing of the subtree, and the writer adds a child that the fence does not log.
 		blocker, writer := pgtest.Connect(t, tenant.GetAppDSN(targetCell)), pgtest.Connect(t, tenant.GetAppDSN(targetCell))
-		_, err := blocker.Exec(t.Context(), "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM projects")
+		_, err := blocker.Exec(t.Context(), "BEGIN; DELETE FROM notes WHERE id < 0")
 		require.NoError(t, err)
 		_, err = writer.Exec(t.Context(), fmt.Sprintf("BEGIN; INSERT INTO notes VALUES (%d, %d)", tenant.firstID+noteCount, project))
 		require.NoError(t, err)

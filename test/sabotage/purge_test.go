@@ -106,6 +106,7 @@ func TestOwnerThatIsRestoredToAnEarlierOwnershipRefusesTheTenant(t *testing.T) {
 	require.Equal(t, expected, tenant.listRows(targetCell))
 
 	restoreLaterDisk()
+	tenant.waitForCondition(sourceCell, "SELECT cellshift.is_server_recorded()")
 	tenant.waitForRound(sourceCell, targetCell)
 	require.Equal(t, expected, tenant.listRows(sourceCell))
 }
