@@ -18,9 +18,9 @@ func formatApplicationSQL(firstTenant int) string {
 	return fmt.Sprintf(applicationSQL, firstTenant, tenantsPerCell)
 }
 
-// compareCPUTimes gives every subject the same transactions, so that their tables grow equally.
-func (b *benchmark) compareCPUTimes(ctx context.Context) error {
-	if err := b.startSubjects(ctx, dataset{applicationFile, formatApplicationSQL}); err != nil {
+// measureStates starts the subjects on separate cores, and calls measure in each selected state.
+func (b *benchmark) measureStates(ctx context.Context, data dataset, measure func(current state) error) error {
+	if err := b.startSubjects(ctx, data); err != nil {
 		return err
 	}
 	if err := b.separateCores(ctx); err != nil {
@@ -30,6 +30,16 @@ func (b *benchmark) compareCPUTimes(ctx context.Context) error {
 		if err := b.enterState(ctx, current); err != nil {
 			return err
 		}
+		if err := measure(current); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// compareCPUTimes gives every subject the same transactions, so that their tables grow equally.
+func (b *benchmark) compareCPUTimes(ctx context.Context) error {
+	return b.measureStates(ctx, dataset{applicationFile, formatApplicationSQL}, func(current state) error {
 		for _, load := range b.workloads {
 			scriptArguments, err := load.saveScripts(b.directory)
 			if err != nil {
@@ -47,8 +57,8 @@ func (b *benchmark) compareCPUTimes(ctx context.Context) error {
 				return fmt.Errorf("%s: compare comments with comment_count: %w", s.name, err)
 			}
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 // measureCPUTime returns the microseconds that the postmaster and its children use per transaction.

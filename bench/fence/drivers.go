@@ -54,26 +54,13 @@ func (b *benchmark) defineSeededWideDataset() dataset {
 
 // compareDrivers measures the primary's CPU time per request. The unfenced server gets no statement that names a tenant.
 func (b *benchmark) compareDrivers(ctx context.Context) error {
-	if err := b.startSubjects(ctx, b.defineSeededWideDataset()); err != nil {
+	return b.measureStates(ctx, b.defineSeededWideDataset(), func(current state) error {
+		err := b.reportIdleCPUTimes(ctx, current)
+		for index := 0; index < len(b.traffics) && err == nil; index++ {
+			err = b.compareTraffic(ctx, current, b.traffics[index])
+		}
 		return err
-	}
-	if err := b.separateCores(ctx); err != nil {
-		return err
-	}
-	for _, current := range b.states {
-		if err := b.enterState(ctx, current); err != nil {
-			return err
-		}
-		if err := b.reportIdleCPUTimes(ctx, current); err != nil {
-			return err
-		}
-		for _, style := range b.traffics {
-			if err := b.compareTraffic(ctx, current, style); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	})
 }
 
 // reportIdleCPUTimes prints what the primaries use without traffic, mostly for the controllers' checks. The times per request include it.
