@@ -99,3 +99,19 @@ func TestSnapshotThatPrecedesAMoveGetsNoLaterAdmission(t *testing.T) {
 	f.cacheGuardPlans(f.connectClient("app@1"))
 	require.Equal(t, "1", f.queryText(old, counterSQL))
 }
+
+func TestBoundGuardOfAnExportingTenantWaitsInTheRouter(t *testing.T) {
+	f := newFixture(t, withPoolSize(1, 1))
+	f.beginMove()
+	conn := f.connectClient("app@1")
+	f.useBoundGuard(conn)
+	require.Equal(t, "1 1 0 1", f.queryText(conn, `SELECT concat_ws(' ', current_setting('cellshift.tenant'), current_setting('cellshift.checked_tenant'),
+		current_setting('cellshift.max_wait_ms'), count(*)) FROM pg_locks WHERE pid = pg_backend_pid() AND relation = 'cellshift.export_reader'::regclass`))
+	frozen := f.freezeTenant()
+	result := f.startSQL(conn, incrementSQL)
+	f.requireWaiting(result)
+	f.executeSQL(f.connectClient("app@2"), "SELECT 1")
+	f.finishCutover(frozen)
+	require.NoError(t, <-result)
+	require.Equal(t, "1", f.queryText(f.admins[1], counterSQL))
+}

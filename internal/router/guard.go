@@ -142,10 +142,14 @@ func (s *session) mayResetSettings() bool {
 // That guard fails when the admission has ended, so the request must be replayable.
 func (s *session) trySendBoundGuard() bool {
 	t := &s.transaction
-	if !s.round.isReplayable || !s.round.hasAttached || t.isStarted || !isASCII(string(t.tenant.Key)) || s.findAdmission().Kind != pool.AdmissionActive {
+	if !s.round.isReplayable || !s.round.hasAttached || t.isStarted || !isASCII(string(t.tenant.Key)) || s.findAdmission().Generation == nil {
 		return false
 	}
-	guard := s.prepareGuard(guardForm{sql: boundGuardSQL})
+	form := guardForm{kind: t.admission.Kind, sql: boundGuardSQL}
+	if form.kind == pool.AdmissionExporting {
+		form.sql = boundExportGuardSQL
+	}
+	guard := s.prepareGuard(form)
 	s.guardArguments = wire.AppendBinaryArguments(s.guardArguments[:0], []byte(t.tenant.Key))
 	s.backend.Output = wire.AppendBind(s.backend.Output, "", guard.Name, s.guardArguments)
 	s.expectResponse(wire.Bind, originBoundGuard)
@@ -175,7 +179,7 @@ func (s *session) sendGuardStatement(form guardForm, maxWaitMilliseconds int64, 
 // prepareGuard makes the backend hold the statement of form, for the generation of the transaction's admission.
 func (s *session) prepareGuard(form guardForm) *pool.Statement {
 	var generation *pool.Generation
-	if form.kind != pool.AdmissionNone || form.sql == boundGuardSQL {
+	if form.kind != pool.AdmissionNone {
 		generation = s.transaction.admission.Generation
 	}
 	guard := form.getStatement(generation)

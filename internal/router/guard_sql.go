@@ -28,8 +28,10 @@ const (
 	// sessionGuardSQL runs in its own transaction, so its settings have session scope.
 	sessionGuardSQL = "SELECT " + admitSQL + `, pg_catalog.set_config('` + sqlscan.TenantSetting + `', @key, false),
 		pg_catalog.set_config('cellshift.checked_tenant', @key, false), pg_catalog.set_config('cellshift.max_wait_ms', @max_wait::pg_catalog.text, false)`
-	// boundGuardSQL does its work in Bind: its parameter's domain assigns the tenant, and its planning fails if the admission has ended.
+	// boundGuardSQL does its work in Bind: its parameter's domain makes the assignments, and its planning fails if the admission has ended.
 	boundGuardSQL = "SELECT WHERE cellshift.require_admission(@is_current) OR $1::cellshift.assigned_tenant IS NULL"
+	// boundExportGuardSQL also locks export_reader, and lets no write wait for a freeze.
+	boundExportGuardSQL = "SELECT WHERE cellshift.require_admission(@is_current) OR $1::cellshift.assigned_exporting_tenant IS NULL OR EXISTS (SELECT FROM cellshift.admitted_export)"
 )
 
 // guardForm selects a guard's text. The zero value is the full check.
@@ -41,7 +43,7 @@ type guardForm struct {
 	isLater       bool
 	assignsTenant bool
 	isEncoded     bool
-	// sql replaces the text of the other fields, except isEncoded.
+	// sql, if not empty, is the template.
 	sql string
 }
 
