@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"time"
@@ -103,6 +104,10 @@ func (run *run) createCluster(ctx context.Context, directory string) (err error)
 	options.BinDirectories, options.Settings = []string{run.config.BinDirectory}, maps.Clone(run.config.Settings)
 	options.Settings["min_wal_size"] = options.Settings["max_wal_size"] // Keeps the recycled segments.
 	options.Routers, options.Standbys, options.Synchronous = run.config.RouterCount, run.config.StandbyCount, run.config.Synchronous
+	if options.Routers > runtime.NumCPU() {
+		// Each router stands for an application server. On shared cores, the idle threads of all would search for work.
+		options.Environment = map[local.Role][]string{local.RoleRouter: {"GOMAXPROCS=1"}}
+	}
 	if err := run.method.configure(&options); err != nil {
 		return err
 	}
