@@ -50,6 +50,7 @@ func (experiment *Experiment) AnalyzeHistory(figures Figures) (Stalls, error) {
 		figures.AddDistribution(prefix+"_read_stall", stalls.Reads)
 	}
 	experiment.addScheduleFigures(figures)
+	figures.addFlag("overloaded", experiment.Controls[SourceCell].isOverloaded(controls[SourceCell]) || experiment.Controls[TargetCell].isOverloaded(controls[TargetCell]))
 	return cutovers, err
 }
 
@@ -61,7 +62,11 @@ func (experiment *Experiment) addScheduleFigures(figures Figures) {
 		figures[cellNames[cell]+"_control_write_delay_ms"] = ToMilliseconds(control.schedule.maxWriteDelay)
 		figures[cellNames[cell]+"_control_read_delay_ms"] = ToMilliseconds(control.schedule.maxReadDelay)
 	}
-	figures.addFlag("overloaded", experiment.Controls[SourceCell].schedule.isOverloaded || experiment.Controls[TargetCell].schedule.isOverloaded)
+}
+
+// isOverloaded also considers the control's stalls, because many clients keep the schedule while some queue for a hot row.
+func (control Control) isOverloaded(stalls Stalls) bool {
+	return control.schedule.isOverloaded || slices.ContainsFunc(slices.Concat(stalls.Writes, stalls.Reads), func(stall time.Duration) bool { return stall > overloadLatency })
 }
 
 func (experiment *Experiment) addLatencies(figures Figures, prefix string, idle, moving history.Summary) {

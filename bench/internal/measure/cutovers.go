@@ -89,14 +89,16 @@ func (stalls Stalls) AddOperation(operation history.Operation) {
 	}
 }
 
-// splitControl divides control into periods of the mean length of cutovers, or returns it whole if it is shorter.
+// splitControl divides control into periods of the mean length of cutovers, or returns it whole if it is shorter or there are none.
 func splitControl(control Period, cutovers []Period) (periods []Period) {
 	var length time.Duration
 	for _, cutover := range cutovers {
 		length += cutover.GetDuration() / time.Duration(len(cutovers))
 	}
-	length = min(length, control.GetDuration())
-	for start := control.Start; length > 0 && start+length <= control.End; start += length {
+	if length == 0 || length > control.GetDuration() {
+		return []Period{control}
+	}
+	for start := control.Start; start+length <= control.End; start += length {
 		periods = append(periods, Period{start, start + length})
 	}
 	return periods

@@ -39,6 +39,15 @@ func TestControlWithLateReadsIsOverloaded(t *testing.T) {
 	}
 }
 
+func TestControlWithQueuedWritesIsOverloaded(t *testing.T) {
+	t.Parallel()
+	for latency, expected := range map[time.Duration]bool{300 * time.Millisecond: false, 10 * time.Second: true} {
+		stalls := NewStalls(splitControl(Period{0, time.Minute}, nil))
+		stalls.AddOperation(history.Operation{Kind: history.KindUpdate, End: latency})
+		require.Equal(t, expected, Control{}.isOverloaded(stalls))
+	}
+}
+
 func TestWaitForBacklogExceedsItsMinimum(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -12,6 +12,8 @@ const (
 	// A control is overloaded if its delay exceeds overloadDelay at its end, or for more than overloadFraction of its duration.
 	overloadDelay    = 100 * time.Millisecond
 	overloadFraction = 0.02
+	// It is also overloaded if one of the tenant's requests takes longer than overloadLatency.
+	overloadLatency = time.Second
 	// backlogDelay is the delay above which clients have a backlog.
 	backlogDelay = 10 * time.Millisecond
 )
