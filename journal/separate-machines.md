@@ -175,3 +175,39 @@ found equal at most 2.1 s later.
 With the mover running, `pgbench` saturated the source before the mover fell behind. The lag that `move status` reported over 30 s was
 48 ms (median; at most 189) at 10,700 transactions/s and 3 ms, and 236 ms (at most 361) at 18,800 transactions/s and 23 ms.
 A full verification and a cutover followed, with no difference.
+
+## 200 routers on 200 machines
+
+207 machines, at least 2 ms apart: two cells and the clients with 8 cores, a mover with 4, three controllers with 2, and a router on each of 200 with 1. The cells had
+`max_connections` 600, `shared_buffers` 8 GB, `max_wal_size` 4 GB and `wal_init_zero = off`. Every router had a writer and a reader of the tenant, and a writer of each cell's neighbours.
+A client whose connection fails takes the next router. The faults lasted until the end of the run. Both runs predate the steady throttle.
+
+```sh
+remote run -tables 400 -neighbours 200 -neighbour-writes 200 -connections 200 -outages \
+  -rows 2000000 -neighbour-rows 400000 -writes 1000 -reads 3000 -moves 1 -control 15s    # run 1
+  -rows 1000000 -neighbour-rows 200000 -writes 500 -reads 1500 -moves 3                  # run 2
+```
+
+| | Run 1, 02152af | Run 2, ad936e1 |
+|---|---|---|
+| 25 routers lose power | During the copy | When the move was ready |
+| 25 others are cut off, during the copy, from | All other roles | The controllers |
+| First move, s | 124 | 99 |
+| Request to flip, s | 41 | 25, 35, 15 |
+| Aborted attempts | 2 | 0 |
+| Pause, ms | 3,093 | 201, 95, 69 |
+| Longest write, ms | 17,629 | 843, 259, 241 |
+| Longest read, ms | 5,313 | 752, 224, 243 |
+| Longest backlog after a flip, ms | 21,762 | 406 |
+| Longest write of the source's and the target's control, ms | 16,729; 10,280 | 77; 101 |
+| The source's cores: control, worst second | 6.3, 7.6 | 3.7, 6.8 |
+| Most connections: source, target | 492, 483 | 500, 504 |
+| The tenant's errors | 226 connection, 16 40001, 1 XX000 | 62 connection |
+| Mean steal time of a cell, at most | 6.4% | 5.0% |
+| Checked operations; violations | 941,741; 0 | 492,634; 0 |
+
+- **Run 1 was overloaded, and the benchmark did not say so.** Up to 100 writers queued for row locks, while the other 100 kept the schedule. 51 requests had timed out before the move.
+  A control now also counts as overloaded if one request takes a second.
+- **A router that is cut off from a cell can leave its transaction open.** Nearly three minutes after the partition of run 1, the cells still had 21 sessions of those routers. TCP sends no keepalive while data is
+  unacknowledged. One session was in a transaction, which had only read. One that had written would block its rows and every cutover until the kernel gives up. This is not fixed.
+- The XX000 was PostgreSQL's `new multixact has more than one updating member`, 24 ms after the first 40001 of the seal. It occurred once, and its cause was not examined.

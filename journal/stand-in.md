@@ -66,3 +66,27 @@ against 21.7 s with c815d45. On another it took 9.7 s against 32.6 s.
 
 Commit e560d47, otherwise as run 3: 1,099 s instead of 396, and no client fell behind. figures.md has the figures. The target's neighbours' p99 still
 tripled. The probe times commits, and that log was on tmpfs, while their tables shared the disk with the copy. That is a guess; it was not examined.
+
+## What 32 cores carry
+
+The benchmark now sends the neighbours through the routers, has a control on each cell, and has foreign keys and UUID keys. These are single runs of `bench/move standin` with a tenant of 1 or 2 GB,
+on a quiet machine with 32 cores. All have the full 2,000 + 11,333 + 2,500 writes/s. Each ended at a timeout of two to six minutes, before any cutover.
+
+| Commit | Routers | Tables | Reads/s | On tmpfs | Longest delay in the controls, or overload | Idle CPU in the controls | During the move |
+|---|---|---|---|---|---|---|---|
+| e794473 | 8 | 400 | 20,000 | The source's tables | Writes 18 s, reads 6 s | 25% to 28% | |
+| e794473, `max_connections` 1,500 | 200 | 400 | 20,000 | The same | Writes 41 s, reads 3 s | 13% to 24% | |
+| 02152af | 200 | 400 | 2,000 | Everything | Writes 1.4 s | 14% to 18% | 79 s behind after 3 minutes; preflight took 111 s |
+| ad936e1 with one thread for each router | 200 | 400 | 2,000 | Everything | Not overloaded | 24% to 26% | 3 s behind after 30 s, in preflight |
+| The same | 200 | 100 | 2,000 | Everything | Not overloaded | 30% to 32% | On schedule; preflight took 49 s, and the copy had 529,000 rows after 33 s |
+
+- **The reads have to fall by 90%.** No rate between 2,000 and 20,000 was tried. At 2,000 the source takes 11 cores, the target 3 to 6, the routers 7 and the clients 3.
+- **Clients fall behind while cores are idle.** The source's backends then wait for `BufferContent` and `WALInsert`, and later for the MultiXact buffers. The probable cause is the key-share locks on the tenant's root row
+  and its four projects, which get slower with each further writer.
+- **`GOMAXPROCS=1` lowered the routers' CPU** from 8.2 to 7.2 cores. The two runs also differ in commit and size.
+- **Memory does not depend on the tenant's size.** In the third run, available memory fell from 134 to 53 GB in 330 s, of which about 27 GB were tmpfs and shared memory. It was still falling by 7 GB a minute.
+  With 100 tables it fell to 96 GB in 120 s, and by 2 GB in the last 30 s. So 400 tables leave no room for 50 GB on tmpfs.
+- **Seeding** 54 GB on tmpfs and 2.3 GB on disk took 195 s, with `fsync` and `full_page_writes` off meanwhile. A row has 511 bytes.
+- One run with 20,000 reads/s and the connection budget failed in its first 90 s, and its error was not recorded. A repetition reached its timeout in the first control.
+
+A control after the flip would have needed no second tenant on the target, but it would include reverse replication and the audit, and so flatter the cutover.
