@@ -83,3 +83,22 @@ func TestTerminationSparesALaterTransactionOfTheSession(t *testing.T) {
 	}
 	require.Equal(t, "true", f.queryText(f.admin, fmt.Sprintf("cellshift.terminate_transaction(%d, clock_timestamp())", writer.PgConn().PID())))
 }
+
+// PREPARE TRANSACTION transfers one partition of the lock table at a time, which no test can pause. So the view's query reads
+// a copy of pg_locks, in which the locks of one type have been transferred.
+func TestTransactionIsListedWhilePrepareTransfersItsLocks(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "", "")
+	writer := f.connectApp("BEGIN; " + tenantWrite)
+	var viewSQL string
+	require.NoError(t, f.admin.QueryRow(f.ctx, "SELECT rtrim(pg_get_viewdef('cellshift.open_transaction'), ';')").Scan(&viewSQL))
+	query := `WITH pg_locks AS (
+			SELECT CASE WHEN pid <> $1 OR locktype <> $2 THEN pid END AS pid, locktype, database, relation, virtualxid, transactionid, classid, objid, objsubid, virtualtransaction, mode, granted
+			FROM pg_catalog.pg_locks)
+		SELECT count(*) FROM (` + viewSQL + `) AS listed WHERE is_writer AND 'public.project'::regclass::oid = ANY (written_tables)`
+	for _, lockType := range []string{"relation", "transactionid"} {
+		var writerCount int
+		require.NoError(t, f.admin.QueryRow(f.ctx, query, int(writer.PgConn().PID()), lockType).Scan(&writerCount))
+		require.Equal(t, 1, writerCount, "after the transfer of the %s locks", lockType)
+	}
+}

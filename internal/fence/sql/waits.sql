@@ -1,8 +1,8 @@
 -- The transactions and standbys that a move waits for.
 
 -- The open and prepared transactions of this database, other than this session's. Vacuum and the server's own processes change no row.
--- A transaction keeps its identifier when it is prepared, and its locks pass to a holder without a pid before its session gives them up.
--- So one reading of pg_locks cannot miss it.
+-- A transaction keeps its identifier when it is prepared. Its locks pass to a holder without a pid one partition of the lock table
+-- at a time, so one reading of pg_locks can show both holders, and only the identifier groups all of its locks.
 CREATE OR REPLACE VIEW cellshift.open_transaction AS
 SELECT locks.virtualtransaction AS identifier, locks.pid, coalesce(activity.xact_start, prepared.prepared) AS start_time,
     locks.is_writer, cellshift.widen_xid(activity.backend_xmin) AS snapshot_xmin,
@@ -14,12 +14,12 @@ SELECT locks.virtualtransaction AS identifier, locks.pid, coalesce(activity.xact
     ARRAY(SELECT coalesce(pg_partition_root(relation)::oid, relation) FROM unnest(locks.written_relations) AS relation) AS written_tables,
     locks.advisory_keys
 FROM (
-    SELECT pid, virtualtransaction, bool_or(locktype = 'transactionid' OR locktype = 'relation' AND mode = 'RowExclusiveLock') AS is_writer,
+    SELECT max(pid) AS pid, virtualtransaction, bool_or(locktype = 'transactionid' OR locktype = 'relation' AND mode = 'RowExclusiveLock') AS is_writer,
         bool_or(database = (SELECT oid FROM pg_database WHERE datname = current_database())) AS has_local_lock,
         array_agg(transactionid) FILTER (WHERE locktype = 'transactionid') AS transaction_ids,
         array_agg(relation) FILTER (WHERE locktype = 'relation' AND mode = 'RowExclusiveLock') AS written_relations,
         coalesce(array_agg((classid::bigint << 32) | objid::bigint) FILTER (WHERE locktype = 'advisory' AND objsubid = 1 AND granted AND mode = 'ShareLock'), '{}') AS advisory_keys
-    FROM pg_locks GROUP BY pid, virtualtransaction HAVING pid IS NULL AND bool_or(locktype = 'transactionid') OR bool_or(virtualxid = virtualtransaction)
+    FROM pg_locks GROUP BY virtualtransaction HAVING bool_or(pid IS NULL AND locktype = 'transactionid' OR virtualxid = virtualtransaction)
 ) AS locks
 LEFT JOIN pg_stat_activity AS activity USING (pid)
 LEFT JOIN pg_prepared_xacts AS prepared ON locks.pid IS NULL AND prepared.transaction = ANY (locks.transaction_ids)
