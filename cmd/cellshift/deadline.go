@@ -7,7 +7,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 )
 
-const deadlineUsage = "when the move should be done, such as 8h or 2030-01-31T06:00:00Z, or none; 'move status' reports against it, and nothing is cancelled"
+const deadlineUsage = "when the move should be done, such as 8h or 2030-01-31T06:00:00Z, or none; it sets the copy's rate, and nothing is cancelled"
 
 // deadlineValue is a flag that takes a duration from now, a time, or "none", which it stores as the Unix epoch.
 type deadlineValue struct{ target **timestamppb.Timestamp }

@@ -338,7 +338,7 @@ type Limits struct {
 	// Disables the adaptive throttle.
 	Unthrottled    bool  `protobuf:"varint,3,opt,name=unthrottled,proto3" json:"unthrottled,omitempty"`
 	WalBudgetBytes int64 `protobuf:"varint,4,opt,name=wal_budget_bytes,json=walBudgetBytes,proto3" json:"wal_budget_bytes,omitempty"`
-	// When the move should have finished. Move.deadline reports against it; it changes and cancels nothing.
+	// When the move should have finished. It sets the copy's rate, Move.deadline reports against it, and it cancels nothing.
 	Deadline      *timestamppb.Timestamp `protobuf:"bytes,30,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -90,7 +90,7 @@ func describeSpeedRemedy(move *cellshiftv1.Move, speedFactor float64) string {
 	case cellshiftv1.Bottleneck_BOTTLENECK_MAX_STREAMS:
 		remedy = fmt.Sprintf("if both cells have idle cores, raise --max-streams above %d with `cellshift move limits`", progress.GetStreams())
 	case cellshiftv1.Bottleneck_BOTTLENECK_NEIGHBOUR_LATENCY:
-		remedy = fmt.Sprintf("reduce the load or pause other moves on %s, or accept slower neighbours with `cellshift move limits --unthrottled`", progress.GetBottleneckCell())
+		remedy = fmt.Sprintf("run `cellshift cell prepare`, reduce the load or pause other moves on %s, or accept slower neighbours with `cellshift move limits --unthrottled`", progress.GetBottleneckCell())
 	case cellshiftv1.Bottleneck_BOTTLENECK_STANDBY_LAG:
 		remedy = fmt.Sprintf("let the standby of %s catch up, or accept its lag with `cellshift move limits --unthrottled`", progress.GetBottleneckCell())
 	case cellshiftv1.Bottleneck_BOTTLENECK_UNSPECIFIED:
