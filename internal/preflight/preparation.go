@@ -1,6 +1,7 @@
 package preflight
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -29,6 +30,7 @@ const (
 	// maxCheckpointSeconds bounds the WAL that a recovery from a crash has to replay.
 	maxCheckpointSeconds = 30 * 60
 	completionTarget     = 0.9
+	flushAfterPages      = 32
 	// A plan advises a preparation that shortens the move by minPreparationGain and by minSavedSeconds.
 	minPreparationGain = 1.2
 	minSavedSeconds    = 10
@@ -99,6 +101,8 @@ func getPreparedSettings(current *cellshiftv1.WalSettings, walBytes int64) *cell
 	// The WAL's volume starts the checkpoints, also at half of the full rate.
 	cycleSeconds := 2 * float64(prepared.GetMaxWalBytes()) / (1 + prepared.GetCompletionTarget()) / throttle.DefaultWALRate
 	prepared.CheckpointTimeoutSeconds = max(current.GetCheckpointTimeoutSeconds(), min(int64(cycleSeconds), maxCheckpointSeconds))
+	// Autovacuum, and the clients' backends that evict the copy's pages, must start their writeback as the mover's sessions do.
+	prepared.FlushAfterPages = cmp.Or(current.GetFlushAfterPages(), flushAfterPages)
 	return prepared
 }
 
@@ -110,6 +114,7 @@ func listSettingChanges(current, prepared *cellshiftv1.WalSettings) []*cellshift
 			{Name: "wal_init_zero", Value: strconv.FormatBool(settings.GetZeroesSegments())},
 			{Name: "checkpoint_timeout", Value: fmt.Sprintf("%ds", settings.GetCheckpointTimeoutSeconds())},
 			{Name: "checkpoint_completion_target", Value: fmt.Sprint(settings.GetCompletionTarget())},
+			{Name: "backend_flush_after", Value: fmt.Sprint(settings.GetFlushAfterPages())},
 		}
 	}
 	unchanged := formatSettings(current)

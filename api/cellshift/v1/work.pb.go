@@ -1796,6 +1796,8 @@ type WalSettings struct {
 	IsDurable                bool                   `protobuf:"varint,7,opt,name=is_durable,json=isDurable,proto3" json:"is_durable,omitempty"`
 	// The WAL that the server has ever written. It has no more segments than that.
 	WrittenWalBytes int64 `protobuf:"varint,8,opt,name=written_wal_bytes,json=writtenWalBytes,proto3" json:"written_wal_bytes,omitempty"`
+	// backend_flush_after, in pages, as a session has it that does not set it.
+	FlushAfterPages int64 `protobuf:"varint,9,opt,name=flush_after_pages,json=flushAfterPages,proto3" json:"flush_after_pages,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1882,6 +1884,13 @@ func (x *WalSettings) GetIsDurable() bool {
 func (x *WalSettings) GetWrittenWalBytes() int64 {
 	if x != nil {
 		return x.WrittenWalBytes
+	}
+	return 0
+}
+
+func (x *WalSettings) GetFlushAfterPages() int64 {
+	if x != nil {
+		return x.FlushAfterPages
 	}
 	return 0
 }
@@ -3604,7 +3613,7 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\acurrent\x18\x05 \x01(\v2\x19.cellshift.v1.WalSettingsR\acurrent\"9\n" +
 	"\rSettingChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\xe1\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\x8d\x03\n" +
 	"\vWalSettings\x12\"\n" +
 	"\rmin_wal_bytes\x18\x01 \x01(\x03R\vminWalBytes\x12\"\n" +
 	"\rmax_wal_bytes\x18\x02 \x01(\x03R\vmaxWalBytes\x12<\n" +
@@ -3614,7 +3623,8 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\x11recycles_segments\x18\x06 \x01(\bR\x10recyclesSegments\x12\x1d\n" +
 	"\n" +
 	"is_durable\x18\a \x01(\bR\tisDurable\x12*\n" +
-	"\x11written_wal_bytes\x18\b \x01(\x03R\x0fwrittenWalBytes\"\xda\x01\n" +
+	"\x11written_wal_bytes\x18\b \x01(\x03R\x0fwrittenWalBytes\x12*\n" +
+	"\x11flush_after_pages\x18\t \x01(\x03R\x0fflushAfterPages\"\xda\x01\n" +
 	"\x0fCutoverTimeline\x12\x1d\n" +
 	"\n" +
 	"prepare_ms\x18\x01 \x01(\x01R\tprepareMs\x12\x1b\n" +

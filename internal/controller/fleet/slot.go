@@ -8,7 +8,6 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/pg"
@@ -65,8 +64,7 @@ func (f *Fleet) getWALBudget(name string) (budget int64, isNeeded bool) {
 	budget = f.store.GetSettings().GetWalBudgetBytes()
 	for _, tenant := range f.ListTenantsWithJob() {
 		job := tenant.GetJob()
-		awaitsReverse := job.GetKind() == authorityv1.JobKind_JOB_KIND_FORWARD && job.GetTarget() == name
-		if awaitsReverse || (authority.IsReplication(job) && job.GetSource() == name) {
+		if f.awaitsReverseJob(job, name) || (authority.IsReplication(job) && job.GetSource() == name) {
 			if jobBudget := f.store.GetLimits(tenant.GetMove()).GetWalBudgetBytes(); !isNeeded || jobBudget < budget {
 				budget = jobBudget
 			}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/pg"
@@ -14,9 +15,13 @@ const (
 	targetSlotInterval = time.Second
 	// Each advance reads the log from the slot's restart position, which the server can move every 15 s.
 	slotAdvanceInterval = 15 * time.Second
+	// An advance reads all of the import's WAL in one burst, which stalls the cell's clients once that WAL has left the kernel's
+	// cache. So a large copy has a slot only for its last finalCopyBytes or finalCopyFraction. See journal/steady-throttle.md.
+	finalCopyBytes    = 512 << 20
+	finalCopyFraction = 0.02
 )
 
-// runTargetSlotLoop keeps a replication slot on a cell from the start of a move to it, for the reverse job. Creating
+// runTargetSlotLoop keeps a replication slot on a cell during a move to it, for the reverse job. Creating
 // a slot waits for every write transaction of the server, so it must not be left to the cutover.
 func (m *monitor) runTargetSlotLoop(ctx context.Context) {
 	for authority.Sleep(ctx, checkInterval) {
@@ -55,6 +60,16 @@ func (m *monitor) maintainIdleSlot(ctx context.Context) error {
 	return nil
 }
 
+// awaitsReverseJob reports whether job is a move to the cell, whose cutover may come soon.
+func (f *Fleet) awaitsReverseJob(job *authorityv1.Job, name string) bool {
+	return job.GetKind() == authorityv1.JobKind_JOB_KIND_FORWARD && job.GetTarget() == name && !isFarFromCutover(job.GetPhase(), f.store.GetReportedProgress(job))
+}
+
+func isFarFromCutover(phase cellshiftv1.Phase, progress *cellshiftv1.Progress) bool {
+	totalBytes := float64(progress.GetBytesEstimated())
+	return phase == cellshiftv1.Phase_PHASE_COPYING && totalBytes-float64(progress.GetBytesCopied()) > max(finalCopyBytes, finalCopyFraction*totalBytes)
+}
+
 // needsIdleSlot reports whether the cell is the target of an admitted move, and the source of no replication.
 func (f *Fleet) needsIdleSlot(name string) bool {
 	isTarget := false
@@ -63,7 +78,7 @@ func (f *Fleet) needsIdleSlot(name string) bool {
 		if authority.IsReplication(job) && job.GetSource() == name {
 			return false
 		}
-		isTarget = isTarget || job.GetKind() == authorityv1.JobKind_JOB_KIND_FORWARD && job.GetTarget() == name && !job.GetNeedsAdmission()
+		isTarget = isTarget || f.awaitsReverseJob(job, name) && !job.GetNeedsAdmission()
 	}
 	return isTarget && f.store.IsAvailable()
 }

@@ -14,7 +14,7 @@ func (s *Scheduler) IsMigrating() bool {
 func (s *Scheduler) FindUnpausedTenant() (key domain.TenantKey, isFound bool) {
 	for _, tenant := range s.fleet.ListTenantsWithJob() {
 		job := tenant.GetJob()
-		if tenant.GetCutover() != nil || authority.IsReplication(job) && job.GetMover() != nil && !s.getReportedProgress(job).GetIsPaused() {
+		if tenant.GetCutover() != nil || authority.IsReplication(job) && job.GetMover() != nil && !s.store.GetReportedProgress(job).GetIsPaused() {
 			return tenant.Key, true
 		}
 	}

@@ -21,11 +21,6 @@ const (
 	forwardJobWeight = 8
 )
 
-// GetMoverKey returns the key of a mover's record.
-func GetMoverKey(id *authorityv1.MoverId) string {
-	return id.GetName() + "/" + id.GetIncarnation()
-}
-
 // moverState is a live mover.
 type moverState struct {
 	id             *authorityv1.MoverId
@@ -121,7 +116,7 @@ func (s *Scheduler) assignJobs(running []authority.Tenant) []transition {
 				next = selected.id
 				selected.load += getWeight(job)
 			}
-			progress := s.getReportedProgress(job)
+			progress := s.store.GetReportedProgress(job)
 			transitions = append(transitions, transition{tenant.Key, func(tenant authority.Tenant) { tenant.AssignJob(job, next, progress) }})
 		}
 	}
@@ -144,16 +139,6 @@ func (movers moverSet) selectForSource(tenants []authority.Tenant) *moverState {
 		}
 	}
 	return cmp.Or(selected, movers.selectLeastLoaded())
-}
-
-// getReportedProgress returns the latest heartbeat's figures for the job's current lease, or nil.
-func (s *Scheduler) getReportedProgress(job *authorityv1.Job) *cellshiftv1.Progress {
-	for _, progress := range s.store.Movers.Get(GetMoverKey(job.GetMover())).GetProgress() {
-		if progress.GetJobId() == job.GetId() && progress.GetGeneration() == job.GetGeneration() {
-			return progress
-		}
-	}
-	return nil
 }
 
 // ListMovers returns the live movers, and the dead ones that are draining or still hold a job.
@@ -189,7 +174,7 @@ const (
 // RecordHeartbeat renews a mover's lease and stores its progress, where every controller can read it.
 func (s *Scheduler) RecordHeartbeat(ctx context.Context, request *cellshiftv1.HeartbeatRequest) error {
 	record := &authorityv1.Mover{Id: &authorityv1.MoverId{Name: request.GetMover(), Incarnation: request.GetIncarnation()}, ObservedCells: request.GetObservedCells()}
-	key := GetMoverKey(record.GetId())
+	key := authority.GetMoverKey(record.GetId())
 	if request.GetStopping() {
 		return s.store.Movers.Delete(ctx, key)
 	}

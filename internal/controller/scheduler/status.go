@@ -36,7 +36,7 @@ func (v StatusView) GetMove(tenant authority.Tenant, includesTables bool) *cells
 	if move.Progress == nil {
 		move.Progress = &cellshiftv1.Progress{}
 	}
-	reported := proto.CloneOf(v.scheduler.getReportedProgress(job))
+	reported := proto.CloneOf(v.scheduler.store.GetReportedProgress(job))
 	switch job.GetKind() {
 	case authorityv1.JobKind_JOB_KIND_FORWARD:
 		move.Progress = cmp.Or(reported, move.Progress)
