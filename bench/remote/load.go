@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -45,7 +46,7 @@ func runExperiment(ctx context.Context, traffic *workload.Traffic, load measure.
 	go experiment.LogProgress(progressContext, progressInterval)
 	err = move(experiment)
 	stopProgress()
-	experiment.Moving.End = traffic.Log.GetTime()
+	experiment.Moving.End = cmp.Or(experiment.Moving.End, traffic.Log.GetTime())
 	monitor.Stop()
 	if err := errors.Join(err, traffic.Stop()); err != nil {
 		return nil, err

@@ -41,6 +41,8 @@ type movingTenant struct {
 	// These fields are written only by moveRepeatedly.
 	finishedMoves  []*cellshiftv1.Move
 	firstMoveStart time.Duration
+	// The first move was copying or verifying from copyStart to copyEnd.
+	copyStart, copyEnd time.Duration
 }
 
 func getCellName(index history.CellIndex) string { return fmt.Sprintf("cell-%d", index+1) }
@@ -92,6 +94,10 @@ func (tenant *movingTenant) moveRepeatedly(ctx context.Context, config config, t
 			}
 			progressLog.Do(func() { logProgress(move) })
 			phase := move.GetPhase()
+			if committedCount == 0 && (phase == cellshiftv1.Phase_PHASE_COPYING || phase == cellshiftv1.Phase_PHASE_VERIFYING) {
+				tenant.copyEnd = tenant.log.GetTime()
+				tenant.copyStart = cmp.Or(tenant.copyStart, tenant.copyEnd)
+			}
 			return phase == cellshiftv1.Phase_PHASE_MOVED || phase == cellshiftv1.Phase_PHASE_ABORTED || phase == cellshiftv1.Phase_PHASE_FAILED, nil
 		})
 		if move == nil {

@@ -1,7 +1,6 @@
 package progress
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -12,12 +11,9 @@ const (
 	sampleInterval = time.Second
 	// rateWindow is the time over which the displayed rates are averaged.
 	rateWindow = 10 * time.Second
-	// The time left uses the later half of the work so far, within these bounds. The lower one spans several chunks at the throttle's minimum.
-	minEstimateWindow = 30 * time.Second
+	// The time left uses the later half of the work so far, within these bounds. The lower one spans a checkpoint of the target, whose page images slow the copy.
+	minEstimateWindow = 2 * time.Minute
 	maxEstimateWindow = 15 * time.Minute
-	// The recent rate covers that window divided by recentWindowDivisor, and counts as at most maxSlowdown times lower.
-	recentWindowDivisor = 6
-	maxSlowdown         = 8
 	// There is no estimate until the job has worked for minEstimateTime.
 	minEstimateTime = time.Second
 )
@@ -52,9 +48,7 @@ func (meter *rateMeter) addRates(progress *cellshiftv1.Progress, now time.Time) 
 		progress.BytesPerSecond = max(0, float64(current.byteCount-recent.byteCount)/seconds)
 	}
 	if rate := current.getPercentRate(oldest); rate > 0 && now.Sub(oldest.at) >= minEstimateTime {
-		// The geometric mean with the recent rate follows a change of the throttle's budget sooner.
-		recentRate := current.getPercentRate(meter.samples[meter.findSample(now.Add(-max(rateWindow, now.Sub(oldest.at)/recentWindowDivisor)))])
-		progress.EtaSeconds = (100 - current.percent) / math.Sqrt(rate*max(recentRate, rate/maxSlowdown))
+		progress.EtaSeconds = (100 - current.percent) / rate
 	}
 }
 
