@@ -43,3 +43,16 @@ Estimate against result in the first three of those runs. The WAL factor of thre
 
 The results include the clients' writes during the move. The range is wide because the budget depends on how much latency the cells have to spare,
 which only the move itself measures. Too little capacity is a warning and no refusal, since both the need and the free space are estimates.
+
+## With the steady throttle
+
+The rate is still not constant: it dips at each checkpoint of the target, and while autovacuum works there. Recorded row counts of seven [moves on separate machines](steady-throttle.md) were replayed
+with other estimators. The figures are the percentage of seconds, from a tenth of the way on, with an estimate within a factor of two.
+
+| Estimator | Three large moves, as far as they ran | Two unprepared targets | 13% to 22% steal time | 400 tables |
+|---|---|---|---|---|
+| Geometric mean of the last 30 s or more and the recent rate | 78, 100, 100 | 89, 89 | 51 | 100 |
+| The mean of the later half, and at least 1 minute | 89, 100, 100 | 94, 92 | 62 | 100 |
+| **At least 2 minutes** | 89, 100, 100 | 95, 96 | 68 | 100 |
+
+The estimate now also adds the target's small tables that have yet to be vacuumed, at the mean time of those so far.

@@ -1,5 +1,7 @@
 # The throttle follows the routers' latency
 
+This design was replaced by [a steady rate](steady-throttle.md).
+
 ## Problem
 
 [The commit probe](throttle-probe.md) held a move off a source at 70% CPU to 7 MB/s while that source's neighbours were no slower, and
