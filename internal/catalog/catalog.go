@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -21,7 +22,7 @@ type Catalog struct {
 	Schema *tenancy.Schema
 	// Fingerprints has, for each table's OID, a value that changes when the table is
 	// rewritten or truncated, or when its columns, their types, its partitions, its fence triggers
-	// or its foreign keys to shared and reference tables change.
+	// or its foreign keys to shared and reference tables change, or when a write in replica role can have bypassed its link.
 	Fingerprints map[uint32]string
 	// Storage has the parts of each fingerprint that say which stored values DDL can have changed.
 	Storage map[uint32]StorageVersion
@@ -109,7 +110,14 @@ func ReadCatalog(ctx context.Context, querier pg.Querier, config *tenancy.Config
 	if err != nil {
 		return nil, fmt.Errorf("read table fingerprints: %w", err)
 	}
+	var replicaWriteTime string
+	if err := querier.QueryRow(ctx, "SELECT concat(("+replicaWriteSQL+"))").Scan(&replicaWriteTime); err != nil {
+		return nil, fmt.Errorf("read the time of the first write in replica role: %w", err)
+	}
 	for _, table := range schema.Tables {
+		if slices.ContainsFunc(table.Parents, func(link *tenancy.ParentLink) bool { return link.Enforced }) {
+			catalog.Fingerprints[table.OID] += replicaWriteTime
+		}
 		for _, reference := range table.References {
 			if reference.Parent.Kind == tenancy.KindShared {
 				catalog.Fingerprints[table.OID] += fmt.Sprintln(reference.GetJoinCondition("c", "p"), reference.Parent.OID, reference.ForeignKey != nil && reference.ForeignKey.Validated)

@@ -23,6 +23,8 @@ const (
 		UNION ALL SELECT xmin FROM pg_proc WHERE oid >= 16384 AND pronamespace = to_regnamespace('cellshift') AND proname NOT IN ('probe_filter', 'is_admission_current', 'is_export_expected', 'has_import', 'has_fenced_rows', 'has_assignments', 'is_remapped')
 		UNION ALL SELECT xmin FROM pg_namespace WHERE NOT starts_with(nspname, 'pg_')
 		UNION ALL SELECT xmin FROM pg_enum`
+	// replicaWriteSQL selects the time from which no link counts as enforced, or NULL. It has no row on a cell without the fence.
+	replicaWriteSQL = `SELECT nullif(pg_sequence_last_value(oid), 0)::text::xid FROM pg_class WHERE relname = 'replica_write' AND relnamespace = to_regnamespace('cellshift')`
 	// IS TRUE selects one scan of each catalog, not one lookup per table.
 	detailVersionsSQL = `SELECT xmin FROM pg_attribute WHERE attnum > 0 AND (attrelid IN (SELECT oid FROM relations)) IS TRUE
 		UNION ALL SELECT xmin FROM pg_trigger WHERE NOT tgisinternal AND (tgrelid IN (SELECT oid FROM relations)) IS TRUE
@@ -76,7 +78,7 @@ func readSplitDigest(ctx context.Context, querier pg.Querier, ignoredOIDs []uint
 	for _, relation := range relations {
 		fmt.Fprintf(&dependencies, ", '%d'::regclass", relation)
 	}
-	digest.objectDigestSQL = fmt.Sprintf(digestFormat, tablesCondition, "CASE WHEN cardinality(ARRAY[NULL"+dependencies.String()+"]) > 0 THEN 'now'::timestamptz::text END", objectVersionsSQL)
+	digest.objectDigestSQL = fmt.Sprintf(digestFormat, tablesCondition, "CASE WHEN cardinality(ARRAY[NULL"+dependencies.String()+"]) > 0 THEN 'now'::timestamptz::text END", objectVersionsSQL+" UNION ALL "+replicaWriteSQL)
 	err := querier.QueryRow(ctx, digest.objectDigestSQL, ignoredOIDs).Scan(&digest.objects, nil)
 	return digest, err
 }

@@ -10,6 +10,22 @@ BEGIN
         OR state = 'sealed' AND (SELECT sealed_attempt IS NOT NULL FROM cellshift.lease WHERE lease.tenant = ownership.tenant));
 END $$;
 
+-- A session in replica role neither checks a foreign key nor locks the parent, so it can leave a child without one. From its
+-- first write on, no link of the cell counts as enforced. A sequence shows that to every snapshot at once, and is part of the
+-- catalog's fingerprints: a mover waits for the writers that have missed it, and verifies the child tables again.
+CREATE OR REPLACE FUNCTION cellshift.has_replica_writes() RETURNS boolean
+LANGUAGE sql RETURN (pg_sequence_last_value('cellshift.replica_write') > 0) IS TRUE;
+
+-- Returns false, which declines the trigger function's shortcut. This runs with the writer's search_path.
+CREATE OR REPLACE FUNCTION cellshift.record_replica_write() RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF NOT cellshift.has_replica_writes() THEN
+        PERFORM pg_catalog.setval('cellshift.replica_write', pg_catalog.date_part('epoch', pg_catalog.clock_timestamp())::bigint);
+    END IF;
+    RETURN false;
+END $$;
+
 -- Logs the edges that an UPDATE or DELETE has ended. new_links is NULL for a DELETE, unless another row has taken the key.
 -- The caller must not have locked owners for this row.
 CREATE OR REPLACE FUNCTION cellshift.log_ended_edges(root oid, owners text[], is_reparented boolean,
@@ -20,8 +36,7 @@ DECLARE
     item text;
 BEGIN
     FOR link_index IN 1 .. cardinality(link_columns) LOOP
-        -- A foreign key is not checked in replica role.
-        CONTINUE WHEN CASE WHEN new_links IS NULL THEN link_enforced[link_index] AND current_setting('session_replication_role') <> 'replica'
+        CONTINUE WHEN CASE WHEN new_links IS NULL THEN link_enforced[link_index] AND NOT cellshift.has_replica_writes()
             ELSE NOT is_reparented AND old_links[link_index] IS NOT DISTINCT FROM new_links[link_index] END;
         IF tenant_keys IS NULL THEN
             tenant_keys := cellshift.list_moving_tenants();
@@ -40,11 +55,11 @@ END $$;
 CREATE OR REPLACE FUNCTION cellshift.log_new_keys(root oid, tenant_keys text[], link_columns text[], link_enforced boolean[], links text[]) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    is_replica boolean := current_setting('session_replication_role') = 'replica';
+    has_replica_writes boolean := cellshift.has_replica_writes();
 BEGIN
     FOR link_index IN 1 .. cardinality(link_columns) LOOP
-        CONTINUE WHEN links[link_index] IS NULL OR link_enforced[link_index] AND NOT is_replica;
-        FOUND := cellshift.log_change(CASE WHEN is_replica THEN 'd' ELSE 'c' END, tenant_keys, root, ARRAY[link_columns[link_index], links[link_index]]);
+        CONTINUE WHEN links[link_index] IS NULL OR link_enforced[link_index] AND NOT has_replica_writes;
+        FOUND := cellshift.log_change(CASE WHEN has_replica_writes THEN 'd' ELSE 'c' END, tenant_keys, root, ARRAY[link_columns[link_index], links[link_index]]);
     END LOOP;
 END $$;
 

@@ -50,7 +50,7 @@ BEGIN
     FOUND := cellshift.emit_message('r', tenant_key, cellshift.encode_field(root::pg_catalog.text) OPERATOR(pg_catalog.||) COALESCE(suffix, '')) IS NOT NULL;
     IF links IS NULL THEN
         RETURN FOUND;
-    ELSIF false OPERATOR(pg_catalog.=) ANY (link_enforced) OR pg_catalog.current_setting('session_replication_role') OPERATOR(pg_catalog.=) 'replica' THEN
+    ELSIF false OPERATOR(pg_catalog.=) ANY (link_enforced) OR cellshift.has_replica_writes() THEN
         RETURN cellshift.log_new_keys(root, ARRAY[tenant_key], link_columns, link_enforced, links) IS NOT NULL;
     END IF;
     RETURN FOUND;

@@ -157,7 +157,7 @@ BEGIN
         END IF;
     ELSIF old_is_dangling THEN
         -- The caller has locked them, unless foreign keys prove that this transaction has removed the ancestor, whose own trigger locks its tenant.
-        old_tenants := CASE current_setting('session_replication_role') WHEN 'replica' THEN cellshift.lock_exporting_tenants() ELSE cellshift.list_exporting_tenants() END;
+        old_tenants := CASE WHEN cellshift.has_replica_writes() THEN cellshift.lock_exporting_tenants() ELSE cellshift.list_exporting_tenants() END;
     END IF;
 
     IF new_owner = old_owner THEN

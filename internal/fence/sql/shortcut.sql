@@ -191,10 +191,10 @@ BEGIN
     END IF;
     bulk_branches := branches;
     IF bound ? 'has_successor' THEN
-        -- Children survive their parent under a foreign key in replica role, and if one statement deletes it and inserts its key again.
+        -- Children survive their parent under a foreign key if they were written in replica role, and if one statement deletes it and inserts its key again.
         binding := cellshift.bind_image_columns(root, cellshift.get_array(bound, 'link_columns'), false);
         function_names := function_names || cellshift.create_generated_function('bypasses_foreign_key', binding.parameters || salt, 'boolean', true, format(E'\nBEGIN%sEND',
-            cellshift.render_handler(format($sql$RETURN current_setting('session_replication_role') = 'replica' OR %s;$sql$,
+            cellshift.render_handler(format($sql$RETURN cellshift.has_replica_writes() OR %s;$sql$,
                 cellshift.render_template(bound, 'has_successor', NULL, binding.images)), 'RETURN true;')));
         branches := format($sql$%s
         WHEN cellshift.has_fenced_rows() AND TG_OP OPERATOR(pg_catalog.=) 'DELETE' AND %s(%s) THEN false$sql$, branches, function_names[cardinality(function_names)], binding.arguments);
@@ -219,10 +219,9 @@ DECLARE
     is_bulk text := 'cellshift.is_bulk_write(TG_RELID)';
 BEGIN
     function_names := array_remove(ARRAY[lookup.function_name, admission.function_name], NULL) || key_checks.function_names;
-    -- Only the event triggers notice a dropped foreign key, and a session in replica role fires another trigger and checks none.
+    -- Only the event triggers notice a dropped foreign key. A guard branch has declined the writes in replica role, which check none.
     IF cellshift.has_event_triggers() AND cellshift.are_root_links_enforced(bound -> 'root_links') THEN
-        branches := format($sql$
-        WHEN NOT cellshift.has_fenced_rows() THEN TG_NAME OPERATOR(pg_catalog.=) %L::pg_catalog.name$sql$, 'cellshift_fence_' || root);
+        branches := E'\n        WHEN NOT cellshift.has_fenced_rows() THEN true';
     END IF;
     IF bound -> 'ancestors' <> '[]' THEN
         bulk_statement := format(E'\n    cellshift_token := cellshift.get_cache_token(NEW.xmin, NEW.xmax, NEW.cmin, %s);',

@@ -28,11 +28,15 @@ DECLARE
     old_id_guard record := cellshift.create_old_id_guard(root, bound, salt);
     reference_guard record := cellshift.create_reference_guard(root, bound, salt);
     snapshot_guard record := cellshift.create_snapshot_guard(root, bound, salt);
+    -- A session in replica role fires another trigger. This is NULL if no foreign key can matter to the table's rule or to its children's.
+    is_replica text := CASE WHEN bound ? 'root_links' OR bound -> 'ancestors' <> '[]' OR bound -> 'link_enforced' @> 'true'
+        THEN format('TG_NAME OPERATOR(pg_catalog.<>) %L::pg_catalog.name', 'cellshift_fence_' || root) END;
 BEGIN
     branches := concat(E'\n        WHEN NOT cellshift.require_confirmed_server() THEN false', hidden_parent_guard.branch, sign_up_guard.branch, old_id_guard.branch, CASE
         WHEN bound ? 'is_immutable' THEN format($sql$
         WHEN TG_OP OPERATOR(pg_catalog.<>) 'INSERT' AND pg_catalog.record_image_eq(OLD, NEW) IS NOT TRUE THEN cellshift.raise_immutable(%L::pg_catalog.oid, TG_OP) IS NULL$sql$, root)
-        WHEN bound ? 'is_owned_by_assignment' THEN E'\n        WHEN NOT cellshift.has_assignments() THEN true' END, reference_guard.branch, snapshot_guard.branch);
+        WHEN bound ? 'is_owned_by_assignment' THEN concat(E'\n        WHEN NOT cellshift.has_assignments()', ' AND NOT ' || is_replica, ' THEN true') END,
+        reference_guard.branch, snapshot_guard.branch, E'\n        WHEN ' || is_replica || ' THEN cellshift.record_replica_write()');
     function_names := array_remove(ARRAY[hidden_parent_guard.function_name,
         reference_guard.function_name, old_id_guard.function_name, sign_up_guard.function_name, snapshot_guard.function_name], NULL);
 END $$;

@@ -7,8 +7,9 @@ DECLARE
 BEGIN
     IF (CASE
         WHEN NOT cellshift.require_confirmed_server() THEN false
-        WHEN NOT cellshift.has_assignments() THEN true
+        WHEN NOT cellshift.has_assignments() AND NOT TG_NAME OPERATOR(pg_catalog.<>) 'cellshift_fence_OID'::pg_catalog.name THEN true
         WHEN CASE WHEN cellshift.has_assignments() AND TG_OP OPERATOR(pg_catalog.<>) 'DELETE' THEN cellshift.guard_references_HASH('OID', TG_OP, OLD, NEW) IS NULL END THEN false
+        WHEN TG_NAME OPERATOR(pg_catalog.<>) 'cellshift_fence_OID'::pg_catalog.name THEN cellshift.record_replica_write()
         WHEN cellshift.has_import() AND cellshift.is_bulk_write(TG_RELID) THEN false
         WHEN cellshift.has_fenced_rows() AND TG_OP OPERATOR(pg_catalog.=) 'DELETE' AND cellshift.bypasses_foreign_key_HASH(TG_OP, OLD."id", NEW."id") THEN false
         WHEN cellshift.has_import() AND TG_OP OPERATOR(pg_catalog.=) 'INSERT' AND NOT cellshift.check_claims_HASH('OID', TG_OP, OLD."id", NEW."id", '80139945', '"public"."assigned""id"') THEN false
@@ -91,7 +92,7 @@ END
 -- bypasses_foreign_key_HASH
 -- (TG_OP text, cellshift_old_1 pg_catalog.int4, cellshift_new_1 pg_catalog.int4) RETURNS boolean SET search_path = pg_catalog, pg_temp
 BEGIN
-BEGIN RETURN current_setting('session_replication_role') = 'replica' OR COALESCE((SELECT true FROM ONLY "public"."assigned" AS cellshift_successor WHERE cellshift_successor."id" OPERATOR(pg_catalog.=) COALESCE(cellshift_new_1, cellshift_old_1) LIMIT 1));
+BEGIN RETURN cellshift.has_replica_writes() OR COALESCE((SELECT true FROM ONLY "public"."assigned" AS cellshift_successor WHERE cellshift_successor."id" OPERATOR(pg_catalog.=) COALESCE(cellshift_new_1, cellshift_old_1) LIMIT 1));
 EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception OR no_data_found OR too_many_rows THEN
     RETURN true;
 WHEN cardinality_violation THEN

@@ -7,8 +7,9 @@ DECLARE
 BEGIN
     IF (CASE
         WHEN NOT cellshift.require_confirmed_server() THEN false
-        WHEN NOT cellshift.has_assignments() THEN true
+        WHEN NOT cellshift.has_assignments() AND NOT TG_NAME OPERATOR(pg_catalog.<>) 'cellshift_fence_OID'::pg_catalog.name THEN true
         WHEN CASE WHEN cellshift.has_fenced_rows() AND cellshift.uses_transaction_snapshot() AND cellshift.is_bucket_outdated(-1) THEN cellshift.guard_old_snapshot_HASH('OID', TG_OP, OLD, NEW) IS NULL END THEN false
+        WHEN TG_NAME OPERATOR(pg_catalog.<>) 'cellshift_fence_OID'::pg_catalog.name THEN cellshift.record_replica_write()
         WHEN cellshift.is_bulk_write(TG_RELID) THEN false
         WHEN true THEN cellshift.admit_write_HASH('OID', cellshift.find_owner_HASH(TG_OP, OLD."parent_id", NEW."parent_id"), TG_OP, OLD."parent_id", NEW."parent_id", OLD."id", NEW."id")
     END) THEN RETURN no_row; END IF;

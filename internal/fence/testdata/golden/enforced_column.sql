@@ -7,7 +7,8 @@ DECLARE
 BEGIN
     IF (CASE
         WHEN NOT cellshift.require_confirmed_server() THEN false
-        WHEN NOT cellshift.has_fenced_rows() THEN TG_NAME OPERATOR(pg_catalog.=) 'cellshift_fence_OID'::pg_catalog.name
+        WHEN TG_NAME OPERATOR(pg_catalog.<>) 'cellshift_fence_OID'::pg_catalog.name THEN cellshift.record_replica_write()
+        WHEN NOT cellshift.has_fenced_rows() THEN true
         WHEN true THEN cellshift.admit_write_HASH('OID', COALESCE(NEW."org_id", OLD."org_id")::pg_catalog.text, TG_OP, OLD."org_id", NEW."org_id", OLD."id", NEW."id")
     END) THEN RETURN no_row; END IF;
     FOUND := cellshift.guard_write_HASH('OID', TG_RELID, TG_OP, OLD.ctid, NEW.ctid, OLD, NEW) IS NULL;

@@ -8,7 +8,8 @@ BEGIN
     IF (CASE
         WHEN NOT cellshift.require_confirmed_server() THEN false
         WHEN CASE WHEN cellshift.has_fenced_rows() AND cellshift.uses_transaction_snapshot() AND cellshift.is_bucket_outdated(-1) THEN cellshift.guard_old_snapshot_HASH('OID', TG_OP, OLD, NEW) IS NULL END THEN false
-        WHEN NOT cellshift.has_fenced_rows() THEN TG_NAME OPERATOR(pg_catalog.=) 'cellshift_fence_OID'::pg_catalog.name
+        WHEN TG_NAME OPERATOR(pg_catalog.<>) 'cellshift_fence_OID'::pg_catalog.name THEN cellshift.record_replica_write()
+        WHEN NOT cellshift.has_fenced_rows() THEN true
         WHEN cellshift.is_bulk_write(TG_RELID) THEN false
         WHEN true THEN cellshift.admit_write_HASH('OID', cellshift.find_owner_HASH(COALESCE(NEW."note_id", OLD."note_id")), TG_OP, OLD."note_id", NEW."note_id", OLD."id", NEW."id")
     END) THEN RETURN no_row; END IF;

@@ -86,7 +86,7 @@ END
 -- bypasses_foreign_key_HASH
 -- (TG_OP text, cellshift_old_1 pg_catalog.int8, cellshift_new_1 pg_catalog.int8) RETURNS boolean SET search_path = pg_catalog, pg_temp
 BEGIN
-BEGIN RETURN current_setting('session_replication_role') = 'replica' OR COALESCE((SELECT true FROM ONLY "public"."plain_column" AS cellshift_successor WHERE cellshift_successor."id" OPERATOR(pg_catalog.=) COALESCE(cellshift_new_1, cellshift_old_1) LIMIT 1));
+BEGIN RETURN cellshift.has_replica_writes() OR COALESCE((SELECT true FROM ONLY "public"."plain_column" AS cellshift_successor WHERE cellshift_successor."id" OPERATOR(pg_catalog.=) COALESCE(cellshift_new_1, cellshift_old_1) LIMIT 1));
 EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception OR no_data_found OR too_many_rows THEN
     RETURN true;
 WHEN cardinality_violation THEN

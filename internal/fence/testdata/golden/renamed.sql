@@ -8,6 +8,7 @@ BEGIN
     IF (CASE
         WHEN NOT cellshift.require_confirmed_server() THEN false
         WHEN CASE WHEN cellshift.has_fenced_rows() AND cellshift.uses_transaction_snapshot() AND cellshift.is_bucket_outdated(-1) THEN cellshift.guard_old_snapshot_HASH('OID', TG_OP, OLD, NEW) IS NULL END THEN false
+        WHEN TG_NAME OPERATOR(pg_catalog.<>) 'cellshift_fence_OID'::pg_catalog.name THEN cellshift.record_replica_write()
     END) THEN RETURN no_row; END IF;
     FOUND := cellshift.guard_write_HASH('OID', TG_RELID, TG_OP, OLD.ctid, NEW.ctid, OLD, NEW) IS NULL;
     RETURN no_row;

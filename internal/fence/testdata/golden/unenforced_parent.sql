@@ -8,6 +8,7 @@ BEGIN
     IF (CASE
         WHEN NOT cellshift.require_confirmed_server() THEN false
         WHEN CASE WHEN cellshift.has_fenced_rows() AND cellshift.uses_transaction_snapshot() AND cellshift.is_bucket_outdated(-1) THEN cellshift.guard_old_snapshot_HASH('OID', TG_OP, OLD, NEW) IS NULL END THEN false
+        WHEN TG_NAME OPERATOR(pg_catalog.<>) 'cellshift_fence_OID'::pg_catalog.name THEN cellshift.record_replica_write()
         WHEN cellshift.is_bulk_write(TG_RELID) THEN false
         WHEN cellshift.has_import() AND TG_OP OPERATOR(pg_catalog.=) 'INSERT' AND cellshift.names_other_parent_HASH(TG_OP, OLD."project_id", NEW."project_id") THEN false
         WHEN true THEN cellshift.admit_write_HASH('OID', cellshift.find_owner_HASH(COALESCE(NEW."project_id", OLD."project_id")), TG_OP, OLD."project_id", NEW."project_id", OLD."id", NEW."id")
