@@ -83,6 +83,8 @@ type Backlog struct {
 	lastRoundNumber int64
 	// spoolCursor pages through the spool, so that deferred changes starve no others.
 	spoolCursor int64
+	// nextBatchAt delays TakeBatch after a page of the spool that was deferred entirely.
+	nextBatchAt time.Time
 }
 
 // Attach makes the holder of lease the only consumer of its tenant's changes, unless a newer generation is attached.

@@ -377,3 +377,24 @@ func TestSpoolWithoutLedgerIsCountedAndDrained(t *testing.T) {
 	require.NoError(t, f.sealAfter(f.runFinalRound))
 	require.Len(t, f.copiedItems, 3)
 }
+
+func TestBatchIsDelayedOnlyAfterAPageThatWasDeferredEntirely(t *testing.T) {
+	t.Parallel()
+	f := newConsumerFixture(t)
+	changes := make([]Change, spoolPageSize+1)
+	for index := range changes {
+		changes[index] = Change{Kind: KindRow, TableOID: 1, Key: NewKey(strconv.Itoa(index))}
+	}
+	require.NoError(t, f.backlog.Spool(t.Context(), changes))
+	deferred, _ := f.takeBatch(false)
+	require.False(t, deferred.IsComplete())
+	start := time.Now()
+	require.NoError(t, deferred.PrepareSettlement(deferred.Changes).Commit(t.Context()))
+
+	released, _ := f.takeBatch(false)
+	require.GreaterOrEqual(t, released.takenAt.Sub(start), minDeferredPageDelay)
+	settlement := released.PrepareSettlement(nil)
+	require.NoError(t, f.recordRound(settlement))
+	require.NoError(t, settlement.Commit(t.Context()))
+	require.False(t, f.backlog.nextBatchAt.After(released.takenAt))
+}

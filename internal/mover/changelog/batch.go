@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
@@ -13,6 +14,14 @@ import (
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
+// A consumer takes the next batch at once while the spool has more than one page. If it can release nothing of a page,
+// as behind a long writer, that batch waits deferredPageFactor times the page's duration, within these bounds.
+const (
+	deferredPageFactor   = 3
+	minDeferredPageDelay = 250 * time.Millisecond
+	maxDeferredPageDelay = maxEntryAge * 2 / 3
+)
+
 // Batch is the set of unsettled changes that one source snapshot contains.
 type Batch struct {
 	// Snapshot stays open until the consumer closes it.
@@ -20,6 +29,7 @@ type Batch struct {
 	Changes  Set
 
 	backlog     *Backlog
+	takenAt     time.Time
 	roundNumber int64
 	marker      *marker
 	// endLSN is the marker's position, or that of an earlier commit that the snapshot does not contain.
@@ -37,6 +47,11 @@ type Batch struct {
 // after it, and returns the changes that the snapshot contains. They remain in the
 // backlog until a Settlement.
 func (backlog *Backlog) TakeBatch(ctx context.Context, pool *pg.Pool) (*Batch, error) {
+	if delay := time.Until(backlog.nextBatchAt); delay > 0 {
+		if err := pg.Sleep(ctx, delay); err != nil {
+			return nil, err
+		}
+	}
 	return backlog.takeBatch(ctx, func(batch *Batch) (err error) {
 		batch.Snapshot, err = pool.ExportSnapshot(ctx)
 		if err == nil {
@@ -61,7 +76,7 @@ func (backlog *Backlog) TakeFinalBatch(ctx context.Context, pool *pg.Pool, signa
 // takeBatch calls openSnapshot to set the batch's snapshot and marker.
 func (backlog *Backlog) takeBatch(ctx context.Context, openSnapshot func(*Batch) error) (*Batch, error) {
 	backlog.lastRoundNumber++
-	batch := &Batch{backlog: backlog, Changes: Set{}, roundNumber: backlog.lastRoundNumber}
+	batch := &Batch{backlog: backlog, Changes: Set{}, takenAt: time.Now(), roundNumber: backlog.lastRoundNumber}
 	err := backlog.updateQueue(func(queue *queue) {
 		batch.spoolWrites, batch.hasWholeSpool = queue.spoolWrites, queue.spoolWrites == queue.drainedSpoolWrites
 	})
@@ -180,6 +195,8 @@ func (settlement *Settlement) Commit(ctx context.Context) error {
 		if err := reader.pool.Use(ctx, func(conn *pgx.Conn) error { return ledger.RecordDrained(ctx, conn, backlog.lease, round) }); err != nil {
 			return err
 		}
+	} else if len(batch.spooled) > 0 && !batch.hasWholeSpool {
+		backlog.nextBatchAt = time.Now().Add(min(max(deferredPageFactor*time.Since(batch.takenAt), minDeferredPageDelay), maxDeferredPageDelay))
 	}
 	return backlog.updateQueue(func(queue *queue) {
 		if batch.hasWholeSpool && len(round.DrainedVersions) == len(batch.spooled) {
