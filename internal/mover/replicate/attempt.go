@@ -150,7 +150,7 @@ func (loop *roundLoop) attemptCutover(ctx context.Context, lockTimeout time.Dura
 	if ledger.IsIncomplete(err) {
 		run.backlog.RereadSpool()
 	}
-	precedesSeal := errors.Is(err, fence.ErrFreezeTimeout) || errors.Is(err, errNotDrained)
+	precedesSeal := attempt.GetTimeline().GetSealMs() == 0
 	// A transfer that the attempt has abandoned can still commit. After the next round, it would restore old rows.
 	if err := fence.EndImportTransactions(ctx, run.target.Control, run.Lease); err != nil || precedesSeal {
 		return err
