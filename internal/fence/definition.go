@@ -196,8 +196,13 @@ func formatUnknownOwner(table *tenancy.Table) string {
 	if !canFallBack(table) {
 		return table.GetReplacedAncestorTemplate()
 	}
-	return fmt.Sprintf("(cellshift.uses_transaction_snapshot() AND %s OR %s AND %s IS NOT NULL)",
+	condition := fmt.Sprintf("cellshift.uses_transaction_snapshot() AND %s OR %s AND %s IS NOT NULL",
 		table.GetReplacedAncestorTemplate(), table.GetDanglingTemplate(), table.GetOwnerTemplate(rowAlias))
+	// The parent can be deleted before the row commits, and a mover's listing of its subtree then lacks the row.
+	if owners := table.GetFallbackOwnersTemplate(); owners != "" {
+		condition += " OR cellshift.includes_exporting_tenant(" + owners + ")"
+	}
+	return "(" + condition + ")"
 }
 
 // canFallBack reports whether a later alternative can apply to a row, or to one of its ancestors, because a row above that is absent.

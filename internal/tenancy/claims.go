@@ -124,9 +124,8 @@ func (table *Table) GetParentOwnersTemplate() string {
 			link.Parent.GetRelationTemplate(), parentAlias, link.GetJoinCondition(alias, parentAlias), formatRowVersion(parentAlias), link.parentIsUnique)
 		absences = append(absences, restrictValue(joinAnd(link.namesParent(alias), isAbsent), "''"))
 	}
-	array := "ARRAY[" + strings.Join(slices.Concat(owners, absences), ", ") + "] COLLATE " + defaultCollation
-	if len(owners) > 0 {
-		array = fmt.Sprintf("array_remove(%s, %s COLLATE %s)", array, table.GetFenceOwnerTemplate(), defaultCollation)
+	if len(owners) == 0 {
+		return "array_remove(ARRAY[" + strings.Join(absences, ", ") + "] COLLATE " + defaultCollation + ", NULL)"
 	}
-	return "array_remove(" + array + ", NULL)"
+	return formatOtherOwners(slices.Concat(owners, absences), table.GetFenceOwnerTemplate())
 }

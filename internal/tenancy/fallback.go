@@ -1,6 +1,9 @@
 package tenancy
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // HasFallbackDescendants reports whether a descendant row can pass to a later any_of
 // alternative when a row of this table appears, disappears or loses its tenant. Such a
@@ -27,4 +30,24 @@ func (link *ParentLink) HasFallback() bool {
 	return slices.ContainsFunc(alternatives[position+1:], func(later *alternative) bool {
 		return !slices.Contains(later.precedingLinks, link) && !link.conditions.excludes(later.conditions)
 	})
+}
+
+// GetFallbackOwnersTemplate returns a text array with the other tenants to which the row can
+// pass when a parent loses its tenant. It returns "" if the table has no such alternative.
+func (table *Table) GetFallbackOwnersTemplate() string {
+	index := slices.IndexFunc(table.alternatives, func(candidate *alternative) bool { return candidate.link != nil && candidate.link.HasFallback() })
+	if index < 0 {
+		return ""
+	}
+	resolver := newTemplateResolver(resolveOwner, "")
+	var owners []string
+	for _, later := range table.alternatives[index+1:] {
+		owners = append(owners, resolver.resolveAlternative(table, later, TemplateRow))
+	}
+	return formatOtherOwners(owners, table.GetOwnerTemplate(TemplateRow))
+}
+
+// formatOtherOwners returns a text array with the values of the expressions owners, without NULL and without the value of ownOwner.
+func formatOtherOwners(owners []string, ownOwner string) string {
+	return "array_remove(array_remove(ARRAY[" + strings.Join(owners, ", ") + "] COLLATE " + defaultCollation + ", " + ownOwner + " COLLATE " + defaultCollation + "), NULL)"
 }

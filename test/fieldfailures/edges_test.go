@@ -49,14 +49,32 @@ func TestNeighboursKeyStaysPendingUntilTheTenantInsertsIt(t *testing.T) {
 	f.requireRows(target, "SELECT * FROM reactions", "(1,1)", "(2,1)")
 }
 
+// The mover finds no row below the deleted key, because the only one is not committed.
+func TestCutoverWaitsForAnUncommittedRowThatFallsBackToTheTenant(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, newBoardsApplication("INSERT INTO projects VALUES (4, 2, 'd')"))
+	f.startReadyMove()
+	writer := f.openSession(source, "BEGIN; INSERT INTO boards VALUES (1, 4, 1, 'new')")
+	f.execSQL(source, "DELETE FROM projects WHERE id = 4")
+	f.requestCutover()
+	f.waitForReason(fmt.Sprintf("pid %d ", writer.PgConn().PID()))
+	f.execInSession(writer, "COMMIT")
+	f.waitForCutover()
+	f.requireRows(target, "SELECT * FROM boards", "(1,4,1,new)")
+}
+
+func newBoardsApplication(sourceRows string) application {
+	return application{
+		schema:     `CREATE TABLE boards (id bigint PRIMARY KEY, project_id bigint, organization_id bigint, title text); CREATE INDEX ON boards (project_id)`,
+		rules:      "  boards: {any_of: [{parent: {column: project_id, table: projects}}, {column: organization_id}]}\n",
+		sourceRows: sourceRows,
+	}
+}
+
 // No key that changes is the tenant's on either cell. Board 1 falls back to the tenant, and board 2 leaves it.
 func TestRowsFollowANeighboursParentThatTheyFallBackFrom(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, application{
-		schema:     `CREATE TABLE boards (id bigint PRIMARY KEY, project_id bigint, organization_id bigint, title text); CREATE INDEX ON boards (project_id)`,
-		rules:      "  boards: {any_of: [{parent: {column: project_id, table: projects}}, {column: organization_id}]}\n",
-		sourceRows: "INSERT INTO projects VALUES (4, 2, 'd'), (6, 2, 'e'); INSERT INTO boards VALUES (1, 4, 1, 'old'), (2, 5, 1, 'old')",
-	})
+	f := newFixture(t, newBoardsApplication("INSERT INTO projects VALUES (4, 2, 'd'), (6, 2, 'e'); INSERT INTO boards VALUES (1, 4, 1, 'old'), (2, 5, 1, 'old')"))
 	f.startReadyMove()
 	f.execSQL(source, "UPDATE projects SET id = 5 WHERE id = 6")
 	f.waitForCondition(target, "NOT EXISTS (SELECT FROM boards)")

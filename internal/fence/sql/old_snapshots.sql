@@ -55,6 +55,9 @@ BEGIN
     RETURN tenant_keys;
 END $$;
 
+CREATE OR REPLACE FUNCTION cellshift.includes_exporting_tenant(tenant_keys text[]) RETURNS boolean
+LANGUAGE sql RETURN CASE WHEN tenant_keys = '{}' THEN false ELSE tenant_keys && cellshift.list_exporting_tenants() END;
+
 -- Locks and logs a row for every exporting tenant. The rest of the trigger logs the edges that the write ends.
 CREATE OR REPLACE FUNCTION cellshift.guard_unknown_owner(root oid, old_key text[], new_key text[], link_columns text[], link_enforced boolean[], inserted_links text[]) RETURNS void
 LANGUAGE plpgsql AS $$
@@ -65,7 +68,8 @@ BEGIN
 END $$;
 
 -- The WHEN clause of a trigger function that finds a row whose tenant is unknown although its rule yields one: the snapshot has an
--- outdated edge, or the rule has fallen back from an absent parent. Both results are NULL for a table without a parent.
+-- outdated edge, the rule has fallen back from an absent parent, or it can fall back to an exporting tenant.
+-- Both results are NULL for a table without a parent.
 CREATE OR REPLACE FUNCTION cellshift.create_snapshot_guard(root oid, bound jsonb, salt text, OUT branch text, OUT function_name text)
 LANGUAGE plpgsql AS $$
 BEGIN
