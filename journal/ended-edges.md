@@ -25,8 +25,13 @@ the letter that an older mover treats as an arrival. `c` and `d` remain for inse
 | A deleted parent without a foreign key | Decline the shortcut | 17 cached plans per table instead of 2. |
 | | **Log in the shortcut** | Chosen. |
 
-The wait for a released key on the target now uses the same listing. Two stored forms remain: the horizon by which the controllers prune released keys, and the
-blockers of an assignment request, which are holders of a lock.
+The wait for a released key on the target now uses the same listing. A `fence.Wait` is a list in one process, of virtual IDs that are valid until the server restarts.
+Two waits outlive both, and so keep a stored form:
+
+- **The horizon of released keys.** The controllers prune in a reconciliation that keeps no state and must not block, while no mover need be running. Only an import may outdate snapshots, since
+  that refuses writes. So pruning must outlast every older snapshot, and one transaction ID per row says that. It reads `open_transaction` too. A list would be one array per released key.
+- **The blockers of an assignment request.** One statement reads the holders of each row's lock, and deletes the requests without any, in the transaction that checks their rows. A list in the mover would add
+  a round trip to the pause. The stored IDs also survive a restart, after which a prepared transaction has a new virtual ID, so there every prepared holder blocks.
 
 ## Holds
 
@@ -52,6 +57,23 @@ The cost of treating all keys alike is that a reparenting inside the tenant now 
 - A key whose own chunk is in flight is on neither cell. So any ended edge marks the chunks in flight for a search for orphans.
 - An insertion needs no wait only if every writer below an absent parent logs. Four did not: a row that falls back, a parent that appears between the lookups of the owner and of its absence,
   a write that resolved its owner before it waited for the freeze, and one that began during a seal which was then undone. The old wait for `c` had hidden the second and the fourth.
+- The wait after an aborted seal was selected by the attempt's error. The barrier of global tables later reused `errNotDrained` after the seal, which skipped it. It is now selected by whether the seal was sent.
+- A fallback key was judged by its committed descendants. An uncommitted one was lost. Counting every absent key as the tenant's would remove that search, but a neighbour's deletions could then block
+  the cutover forever, since no hold applies to them. So the writer of a row that can fall back to an exporting tenant takes the lock.
+
+## Replica role
+
+A write in replica role can leave an orphan under a validated foreign key, before a move or during it. An ordinary insert of its parent logged no new key, and the cutover committed without the child.
+It also did not wait for an open writer whose parent had been deleted and inserted again.
+
+| Option | Result |
+|---|---|
+| Log every inserted key | Not built. It is the least code and covers orphans of any age. But every round, including the final one, would search for children, with a scan if their column has no index. |
+| Only void the verification | Not built. The parent can be inserted after the next one. |
+| A row per written table | Not built. An older snapshot misses it, and no wait covers a snapshot that has not written. |
+| **One sequence per cell** | Chosen. It replaces the four tests of the session's role, and its value is in the catalog's digest and the child tables' fingerprints. |
+
+An ordinary write of a linked table compares the trigger's name once. A table with foreign keys to the root did so already while no tenant moves. That was not measured.
 
 ## Neighbours
 
@@ -61,5 +83,7 @@ The cost of treating all keys alike is that a reparenting inside the tenant now 
 ## Still open
 
 - An old snapshot cannot change an existing row below an absent parent after a seal, even if its own transaction has deleted that parent.
-- A writer in replica role takes no foreign key lock, so another session can delete its parent without a message and give the key to the tenant.
+- An orphan from before the fence's installation needs `record_replica_write()`. The sequence also changes neither an import's claims, nor the choice of the tables that can fall back,
+  nor that of the writers which are awaited after an activation or an aborted seal: those still trust a foreign key. No loss from that was reproduced.
+- The general path and `guard_unbound_change` each have the write rule. The second runs when generated SQL no longer matches the catalog, and PL/pgSQL cannot pass rows to dynamic statements of its own language.
 - A pending key costs the final round a lookup, and the tenant's deleted parent a listing before the writes. Neither was timed.
