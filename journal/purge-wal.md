@@ -15,7 +15,7 @@ so that checkpoints separate the passes as they do for a large tenant. A manual 
 | After | 75 | 39 | 56 | 9 | 4.34 |
 
 - **Compression** gains a factor of 2.1, by the images of the `DELETE`. `wal_compression` can be set per transaction, with a grant that the cell's role now has. The gain depends on the data, and is small for random bytes.
-- **The purge's own vacuum** of each level of tables, at once, is what lets the other two passes be compressed too. It also found some pages still within their checkpoint: 10,800 images for hint bits instead of 19,400, which is 15% of the new total.
+- **The purge's own vacuum** of each level of tables, at once, is what lets the other two passes be compressed too. It also found some pages still within their checkpoint: 10,800 images for hint bits instead of 19,400, which is 16% of the new total.
 
 The price is that a purge now ends only after its vacuum. That paces itself at half of the cell's WAL rate, and yields to a migration.
 

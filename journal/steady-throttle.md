@@ -57,12 +57,12 @@ The three large runs were sampled while they ran: wait events, `pg_stat_io`, the
 | The target's slot for reverse replication is advanced every 15 s, which reads all of the import's WAL again | 1.8 GB from disk at 550 MB/s, every 20 s; the statements' p99 rose from 7 to 30–45 ms in those seconds | A large copy has no slot until its last 512 MiB or 2%. |
 | Autovacuum logs an image of each copied page, since a checkpoint has passed and the pages have checksums | 40 MiB/s of WAL with the copy nearly stopped. The copy fell from 1.2 to 0.7 streams at the same WAL rate. | None. Disabling it would only move that work behind the flip. |
 | `vm.dirty_background_bytes` of 32 MB, set during two runs | Dirty pages below 32 MB, and no lower p99 than with `backend_flush_after` alone | None |
-| Segments that exist beforehand, in one run | The WAL flush took 3.0 to 3.8 ms, against 4 to 6 in the others' first cycle. Creating 8 GB of them at full speed held commits at 54 ms for 30 s. | None. Paced, it would take as long as the first cycle of the copy, which has the same effect. |
+| Segments that exist beforehand, in one run | The WAL flush took 3.0 to 3.8 ms, against 3 to 7 in the others' first cycle. Creating 8 GB of them at full speed held commits at 54 ms for 30 s. | None. Paced, it would take as long as the first cycle of the copy, which has the same effect. |
 
 Advancing the slot every second was rejected on paper: before PostgreSQL 16, each advance reads again from a restart point that moves only every 15 s.
 The price of the late slot is that a write transaction on the target that began earlier, and still runs, delays the cutover.
 
-**The limit.** The copy writes 1.3 bytes of WAL per byte on disk, and autovacuum 0.8 more. With the images of random indexes that was 2.3 to 2.6 in these runs.
-One checkpoint a minute under 8.4 GB allows 80 MB/s of WAL, so 31 to 35 MB/s; the full allowance of 117 MB/s gives 45 to 51. The disk's own limit is about 110 MB/s, since it takes the WAL and every page twice.
+**The limit.** The copy writes 1.3 bytes of WAL per byte on disk, and autovacuum 0.8 more. With the images of random indexes that was 2.0 to 2.3 in these runs.
+One checkpoint a minute under 8.4 GB allows 80 MB/s of WAL, so 35 to 40 MB/s; the full allowance of 117 MB/s gives 51 to 58. The disk's own limit is about 125 MB/s, since it takes the WAL and every page twice.
 
 **Outside the copy.** The checks of references, before the copy and again before the cutover, took 160 to 290 s for the 12 GB tenant: as long as its copy.

@@ -10,7 +10,7 @@ The remedies are settings of the server, which a mover's role may not change.
 | Question | Choice | Rejected |
 |---|---|---|
 | Who changes the server | The operator, with one command and an administrator's DSN | The move itself. It would need `ALTER SYSTEM`, and would take disk space and recovery time that nobody has agreed to. |
-| New segments | `wal_init_zero = off`, and `min_wal_size` to keep them after the first cycle | Creating them first. At full speed that held commits at 54 ms for 30 s, and it gained 1 to 2 ms of flush time in the first cycle only. |
+| New segments | `wal_init_zero = off`, and `min_wal_size` to keep them after the first cycle | Creating them first. At full speed that held commits at 54 ms for 30 s, and it gained at most 3 ms of flush time in the first cycle only. |
 | `max_wal_size` | Six times the indexes of the two largest tables, which is about what five streams load at once. At least 16 GiB, and within the declared capacity. | A size without a declared capacity above 16 GiB: PostgreSQL does not report free space. |
 | The original values | A table of the cell, written first | A file on the operator's machine; a custom parameter, which `ALTER SYSTEM` accepts only from PostgreSQL 17 on. |
 | An unprepared target | The throttle reads the settings, and holds its WAL to 16 MiB/s, which is about the old throttle's rate there | Feedback alone. Each segment stalls for the same time at any rate, so the p99 hardly tells one rate from another. |

@@ -125,6 +125,8 @@ func listSettingChanges(current, prepared *cellshiftv1.WalSettings) []*cellshift
 
 // getSteadySeconds returns the duration of a move at the default budget, into a target with settings.
 func getSteadySeconds(plan *cellshiftv1.Plan, settings *cellshiftv1.WalSettings) float64 {
-	copySeconds := max(float64(plan.GetBytes())/throttle.DefaultBytesPerSecond, float64(plan.GetTargetWalBytes())/throttle.GetMaxWALRate(settings))
+	// With checksums, autovacuum logs an image of each copied page.
+	walBytes := plan.GetTargetWalBytes() + plan.GetBytes()
+	copySeconds := max(float64(plan.GetBytes())/throttle.DefaultBytesPerSecond, float64(walBytes)/throttle.GetMaxWALRate(settings))
 	return max(plan.GetEstimatedSeconds(), minFixedSeconds+copySeconds)
 }
