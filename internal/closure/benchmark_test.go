@@ -43,28 +43,28 @@ const benchmarkSQL = `
 	CREATE INDEX ON projects (org); CREATE INDEX ON labels (org); CREATE INDEX ON tickets (project); CREATE INDEX ON tickets (duplicate_of);
 	CREATE INDEX ON ticket_labels (ticket); CREATE INDEX ON ticket_labels (label); ANALYZE`
 
-func createCell(b *testing.B, name domain.CellName, tenantCount int) closure.Cell {
-	dsn := pgtest.NewDatabase(b).AdminDSN
-	pgtest.Exec(b, dsn, fmt.Sprintf(benchmarkSQL, tenantCount))
-	pgtest.Exec(b, dsn, "VACUUM")
-	config, err := tenancy.Parse([]byte(benchmarkFile))
-	require.NoError(b, err)
-	conn := pgtest.Connect(b, dsn)
-	schema, err := tenancy.LoadSchema(b.Context(), conn, config)
-	require.NoError(b, err)
-	require.NoError(b, fence.Install(b.Context(), conn, schema, name))
-	pool, err := pg.NewPool(dsn, pgtest.QueryValue[pg.Identity](b, dsn, "SELECT "+pg.IdentitySQL), 8, transfer.SetUpReadSession)
-	require.NoError(b, err)
-	b.Cleanup(pool.Close)
+func createCell(t testing.TB, name domain.CellName, tenancyFile, setUpSQL string) closure.Cell {
+	dsn := pgtest.NewDatabase(t).AdminDSN
+	pgtest.Exec(t, dsn, setUpSQL)
+	pgtest.Exec(t, dsn, "VACUUM")
+	config, err := tenancy.Parse([]byte(tenancyFile))
+	require.NoError(t, err)
+	conn := pgtest.Connect(t, dsn)
+	schema, err := tenancy.LoadSchema(t.Context(), conn, config)
+	require.NoError(t, err)
+	require.NoError(t, fence.Install(t.Context(), conn, schema, name))
+	pool, err := pg.NewPool(dsn, pgtest.QueryValue[pg.Identity](t, dsn, "SELECT "+pg.IdentitySQL), 8, transfer.SetUpReadSession)
+	require.NoError(t, err)
+	t.Cleanup(pool.Close)
 	return closure.Cell{Name: name, Schema: schema, Pool: pool}
 }
 
 // BenchmarkCheckTenant checks the same tenant in cells of different sizes.
 func BenchmarkCheckTenant(b *testing.B) {
-	target := createCell(b, "target", 0)
+	target := createCell(b, "target", benchmarkFile, fmt.Sprintf(benchmarkSQL, 0))
 	for _, tenantCount := range []int{1, 10, 100, 1000} {
 		b.Run(fmt.Sprintf("tenants=%d", tenantCount), func(b *testing.B) {
-			checker := &closure.Checker{Tenant: "0", Source: createCell(b, "source", tenantCount), Target: target,
+			checker := &closure.Checker{Tenant: "0", Source: createCell(b, "source", benchmarkFile, fmt.Sprintf(benchmarkSQL, tenantCount)), Target: target,
 				Limiter: func(_ context.Context, read func() error) error { return read() }}
 			for b.Loop() {
 				violations, err := checker.CheckTenant(b.Context())

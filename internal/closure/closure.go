@@ -3,7 +3,7 @@
 //   - Outgoing: every reference from a moved row resolves on the target to a row with the same content.
 //   - Incoming: no row that stays references a row that is purged.
 //
-// Every query starts from the tenant's rows and finds the other end of a reference by index. References
+// Every query reads one range of a table, and finds the other end of a reference by index. References
 // whose two ends have the same owner by the rules alone need no query.
 package closure
 
@@ -53,6 +53,8 @@ type Checker struct {
 	Mapping *remap.Mapping
 	// Limiter applies to CheckTenant.
 	Limiter Limiter
+	// IsSampled limits CheckTenant to the first and the last range of each table, so it can miss a violation.
+	IsSampled bool
 
 	resolved resolvedKeys
 }
@@ -72,17 +74,17 @@ func (checker *Checker) CheckTenant(ctx context.Context) ([]Violation, error) {
 		selections := selectForReferences(table, transfer.Side{Table: table, Tenant: checker.Tenant}.GetRangeSQL(keyRange))
 		return slices.DeleteFunc(selections, func(current selection) bool { return isEqual[current.reference.Parent] })
 	}
-	scan := &scan{cell: checker.Source, tenant: checker.Tenant, limiter: checker.Limiter, findings: &findings{}}
+	scan := &scan{cell: checker.Source, tenant: checker.Tenant, limiter: checker.Limiter, isSampled: checker.IsSampled, findings: &findings{}}
 	outgoing := &outgoingCheck{Checker: checker, findings: scan.findings}
 	referrers := Referrers{Tenant: checker.Tenant, Cell: checker.Source}
 	ranges, err := scan.planRanges(ctx, func(table *tenancy.Table) bool {
-		return len(selectRange(table, transfer.Range{})) > 0 || len(referrers.ListReferences(table)) > 0
+		return len(selectRange(table, transfer.Range{})) > 0 || referrers.needsRanges(table)
 	})
 	if err != nil {
 		return nil, err
 	}
 	var tasks []task
-	for _, group := range groupSelections(ranges, selectRange) {
+	for _, group := range scan.groupSelections(ranges, selectRange) {
 		tasks = append(tasks, func(ctx context.Context) error { return outgoing.checkSelections(ctx, group) })
 	}
 	incoming, err := referrers.listTasks(ctx, scan, ranges)
@@ -97,16 +99,27 @@ func (checker *Checker) CheckTenant(ctx context.Context) ([]Violation, error) {
 
 // scan is one pass over the tenant's rows on a cell.
 type scan struct {
-	cell     Cell
-	tenant   domain.TenantKey
-	limiter  Limiter
-	findings *findings
+	cell      Cell
+	tenant    domain.TenantKey
+	limiter   Limiter
+	isSampled bool
+	findings  *findings
 }
 
-// tableRanges divides the tenant's rows of one table.
+// tableRanges divides the rows of one table.
 type tableRanges struct {
 	table  *tenancy.Table
 	ranges []transfer.Range
+}
+
+// countChunks returns the number of ranges that exist because of the rows' size, and not because of partitions.
+func (planned tableRanges) countChunks() (chunkCount int) {
+	for _, keyRange := range planned.ranges {
+		if keyRange.Lower != nil || keyRange.Upper != nil {
+			chunkCount++
+		}
+	}
+	return max(1, chunkCount)
 }
 
 // planRanges returns the owned tables that satisfy isSelected and have rows of the tenant.
@@ -145,10 +158,13 @@ func (scan *scan) planGroup(ctx context.Context, group []tableRanges) error {
 }
 
 // groupSelections lists the selections of every range. Those of a table with several ranges form one group per range.
-func groupSelections(planned []tableRanges, listSelections func(*tenancy.Table, transfer.Range) []selection) (groups [][]selection) {
+func (scan *scan) groupSelections(planned []tableRanges, listSelections func(*tenancy.Table, transfer.Range) []selection) (groups [][]selection) {
 	var small []selection
 	for _, current := range planned {
-		for _, keyRange := range current.ranges {
+		for index, keyRange := range current.ranges {
+			if scan.isSampled && index > 0 && index < len(current.ranges)-1 {
+				continue
+			}
 			if selections := listSelections(current.table, keyRange); len(current.ranges) == 1 {
 				small = append(small, selections...)
 			} else {

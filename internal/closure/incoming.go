@@ -12,6 +12,7 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -39,16 +40,18 @@ const (
 
 // ListReferences returns the references to parent that can prevent the event.
 func (referrers Referrers) ListReferences(parent *tenancy.Table) []*tenancy.Reference {
-	return slices.DeleteFunc(slices.Clone(parent.ReferencedBy), func(reference *tenancy.Reference) bool {
-		return reference.AllowsDangling || reference.PassesOwnerToChild() || referrers.Event == EventAbort && !reference.IsValidated() ||
-			referrers.Event == EventActivation && (reference.IsValidated() || reference.Link != nil)
-	})
+	return slices.DeleteFunc(slices.Clone(parent.ReferencedBy), referrers.isExempt)
+}
+
+func (referrers Referrers) isExempt(reference *tenancy.Reference) bool {
+	return reference.AllowsDangling || reference.PassesOwnerToChild() || referrers.Event == EventAbort && !reference.IsValidated() ||
+		referrers.Event == EventActivation && (reference.IsValidated() || reference.Link != nil)
 }
 
 // CheckTenant reads all of the tenant's rows that can have such a referrer.
 func (referrers Referrers) CheckTenant(ctx context.Context, limiter Limiter) ([]Violation, error) {
 	scan := &scan{cell: referrers.Cell, tenant: referrers.Tenant, limiter: limiter, findings: &findings{}}
-	ranges, err := scan.planRanges(ctx, func(table *tenancy.Table) bool { return len(referrers.ListReferences(table)) > 0 })
+	ranges, err := scan.planRanges(ctx, referrers.needsRanges)
 	if err != nil {
 		return nil, err
 	}
@@ -59,70 +62,53 @@ func (referrers Referrers) CheckTenant(ctx context.Context, limiter Limiter) ([]
 	return scan.findings.listViolations(referrers.Cell.Name, ""), err
 }
 
-// listTasks reads a large table in ranges. Without an index on the referencing columns each range would scan their table, so one statement covers all.
-func (referrers Referrers) listTasks(ctx context.Context, scan *scan, planned []tableRanges) (tasks []task, err error) {
-	unindexed := map[*tenancy.Reference]bool{}
-	for _, current := range planned {
-		if len(current.ranges) > 1 && err == nil {
-			err = referrers.Cell.markUnindexed(ctx, referrers.ListReferences(current.table), unindexed)
-		}
-	}
-	groups := groupSelections(planned, func(table *tenancy.Table, keyRange transfer.Range) (selections []selection) {
-		side := transfer.Side{Table: table, Tenant: referrers.Tenant}
-		for _, reference := range referrers.ListReferences(table) {
-			if !unindexed[reference] {
-				selections = append(selections, selection{reference, side.GetRangeSQL(keyRange)})
-			} else if keyRange.IsFirst() {
-				selections = append(selections, selection{reference, side.GetRangeSQL(transfer.Range{})})
-			}
-		}
-		return selections
-	})
-	for _, group := range groups {
-		tasks = append(tasks, func(ctx context.Context) error {
-			results, err := referrers.Cell.runScript(ctx, "", referrers.listStatements(group))
-			for index, rows := range results {
-				scan.findings.addReferrers(group[index].reference, referrers.Event, rows)
-			}
-			return err
-		})
-	}
-	return tasks, err
-}
-
-// markUnindexed sets unindexed for the references whose columns start no index.
-func (cell Cell) markUnindexed(ctx context.Context, references []*tenancy.Reference, unindexed map[*tenancy.Reference]bool) error {
-	statements := make([]string, len(references))
-	for index, reference := range references {
-		statements[index] = fmt.Sprintf(`SELECT 1 FROM pg_index i JOIN pg_attribute a ON a.attrelid = i.indrelid AND a.attnum = i.indkey[0]
-			WHERE i.indrelid = %d AND i.indisvalid AND a.attname IN (%s)`,
-			reference.Child.OID, transfer.JoinColumns(reference.Columns, func(column tenancy.Column) string { return pg.QuoteLiteral(column.Name) }))
-	}
-	results, err := cell.runScript(ctx, "", statements)
-	for index, rows := range results {
-		unindexed[references[index]] = len(rows) == 0
-	}
-	return err
-}
-
 // listStatements returns, for each selection of referenced rows, a query for the referrers by owner: the owner, their number and two samples.
 func (referrers Referrers) listStatements(selections []selection) []string {
-	statements := make([]string, len(selections))
-	for index, current := range selections {
-		child, owner, stays := current.reference.Child, "NULL::text", "true"
-		if child.Kind == tenancy.KindOwned {
-			// A purge deletes parents before some of their children, which then resolve through cellshift.detached_parent.
-			owner, stays = child.GetOwnerExpression(childAlias), "("+child.GetImportedPredicate(childAlias, referrers.Tenant)+") IS NOT TRUE"
+	return sliceutil.Map(selections, referrers.getSearchSQL)
+}
+
+// The planner would evaluate {stays}, and its lookups, for every row of the child table unless it depended on the join.
+const (
+	searchSQL = `SELECT owner, sum(row_count), min(first_sample), max(last_sample)
+		FROM (SELECT {owner}, {totals} FROM (SELECT {outputs} FROM (SELECT {alias}.* {from}) referenced JOIN {child} {referrer} ON {join} {grouping} OFFSET 0) {referrer}
+			WHERE {stays}) staying(owner, row_count, first_sample, last_sample) GROUP BY 1 ORDER BY 1`
+	groupTotals = "cellshift_row_count, cellshift_first_sample, cellshift_last_sample"
+)
+
+func (referrers Referrers) getSearchSQL(current selection) string {
+	child, sample, owner, stays := current.reference.Child, transfer.GetReferrerSampleSQL(current.reference), "NULL::text", "true"
+	relation, filter := child.GetRelation(), "true"
+	if child.Kind == tenancy.KindOwned {
+		// A purge deletes parents before some of their children, which then resolve through cellshift.detached_parent.
+		owner, stays = child.GetOwnerExpression(childAlias), "("+child.GetImportedPredicate(childAlias, referrers.Tenant)+") IS NOT TRUE"
+		if len(child.Parents) == 0 && !child.IsAssigned { // The condition has no lookup, and keeps the tenant's own rows out of the join.
+			filter = stays
 		}
-		if referrers.Event != EventPurge {
-			stays = transfer.GetResidentPredicate(child, referrers.Tenant)
-		}
-		// The planner would evaluate stays, and its lookups, for every row of the child table unless it depended on the join.
-		statements[index] = fmt.Sprintf(`SELECT owner, count(*), min(sample), max(sample) FROM (SELECT %s AS owner, %s AS sample
-			FROM (SELECT %[3]s.* FROM (SELECT %[4]s.* %[5]s) referenced JOIN %[6]s %[3]s ON %[7]s OFFSET 0) %[3]s WHERE %[8]s) staying GROUP BY 1 ORDER BY 1`,
-			owner, transfer.GetReferrerSampleSQL(current.reference), childAlias, alias, current.fromSQL, child.GetRelation(), current.reference.GetJoinCondition(childAlias, "referenced"), stays)
 	}
-	return statements
+	if current.referrerRange != nil { // OFFSET keeps the planner from reading all referrers for each range.
+		relation, filter = fmt.Sprintf("(SELECT * FROM %s %s WHERE %s AND %s OFFSET 0)", relation, childAlias, current.referrerRange.GetPredicate(transfer.Side{Table: child}, childAlias), filter), "true"
+	}
+	join := current.reference.GetJoinCondition(childAlias, "referenced") + " AND " + filter
+	if referrers.Event != EventPurge {
+		stays = transfer.GetResidentPredicate(child, referrers.Tenant)
+	}
+	outputs, grouping, totals := childAlias+".*", "", "1, "+sample+", "+sample
+	if isOwnedByParentKey(child) { // Siblings share the lookups of their ancestors.
+		columns := transfer.JoinColumns(child.OwnerColumns, func(column tenancy.Column) string { return column.Qualify(childAlias) })
+		outputs = columns + ", count(*) AS cellshift_row_count, min(" + sample + ") AS cellshift_first_sample, max(" + sample + ") AS cellshift_last_sample"
+		grouping, totals = "GROUP BY "+columns, groupTotals
+	}
+	return strings.NewReplacer("{owner}", owner, "{totals}", totals, "{outputs}", outputs, "{alias}", alias, "{from}", current.fromSQL, "{child}", relation,
+		"{referrer}", childAlias, "{join}", join, "{grouping}", grouping, "{stays}", stays).Replace(searchSQL)
+}
+
+// isOwnedByParentKey reports whether the table's rule reads only columns that hold a parent's key, in that key's type and collation.
+func isOwnedByParentKey(table *tenancy.Table) bool {
+	return table.Kind == tenancy.KindOwned && !table.IsAssigned && len(table.Parents) > 0 && !slices.ContainsFunc(table.OwnerColumns, func(column tenancy.Column) bool {
+		return !slices.ContainsFunc(table.Parents, func(link *tenancy.ParentLink) bool {
+			return link.Column == column && column.Type == link.ParentColumn.Type && column.Collation == link.ParentColumn.Collation
+		})
+	})
 }
 
 // DeleteUnreferenced deletes the rows of a FROM clause, in conn's READ COMMITTED transaction. If a row that stays references one of
@@ -151,7 +137,7 @@ func (referrers Referrers) DeleteUnreferenced(ctx context.Context, conn *pgx.Con
 	}
 	selections := make([]selection, len(references))
 	for index, reference := range references {
-		selections[index] = selection{reference, transfer.FormatRows(reference.ParentColumns, func(column tenancy.Column) string {
+		selections[index] = selection{reference: reference, fromSQL: transfer.FormatRows(reference.ParentColumns, func(column tenancy.Column) string {
 			return pg.QuoteLiteral(string(deleted[1+slices.Index(columns, column)]))
 		})}
 	}

@@ -26,11 +26,13 @@ type selection struct {
 	reference *tenancy.Reference
 	// fromSQL has the FROM and WHERE clauses of the rows, called alias.
 	fromSQL string
+	// referrerRange is nil, or limits the referencing rows while fromSQL selects the referenced ones.
+	referrerRange *transfer.Range
 }
 
 func selectForReferences(table *tenancy.Table, fromSQL string) (selections []selection) {
 	for _, reference := range listOutgoingReferences(table) {
-		selections = append(selections, selection{reference, fromSQL})
+		selections = append(selections, selection{reference: reference, fromSQL: fromSQL})
 	}
 	return selections
 }
@@ -275,7 +277,7 @@ func (check *outgoingCheck) checkDepartures(ctx context.Context, departures []de
 			continue
 		}
 		for _, reference := range current.references {
-			selections = append(selections, selection{reference, fmt.Sprintf("FROM %s %s WHERE EXISTS (SELECT FROM (SELECT %[2]s.* %[3]s) departed WHERE %[4]s) AND %[5]s = %[6]s",
+			selections = append(selections, selection{reference: reference, fromSQL: fmt.Sprintf("FROM %s %s WHERE EXISTS (SELECT FROM (SELECT %[2]s.* %[3]s) departed WHERE %[4]s) AND %[5]s = %[6]s",
 				reference.Child.GetRelation(), alias, current.fromSQL, reference.GetJoinCondition(alias, "departed"), reference.Child.GetOwnerExpression(alias), pg.QuoteLiteral(check.Tenant))})
 		}
 	}

@@ -9,10 +9,11 @@ import (
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-// checkClosure refuses a move that would break a reference, in either direction.
+// checkClosure refuses a move that would break a reference, in either direction. Unless the run is Thorough it samples
+// the large tables, since the scan before the cutover has to read them anyway.
 func (r *run) checkClosure(ctx context.Context) ([]*problem, error) {
 	checker := &closure.Checker{
-		Tenant: r.Tenant, Mapping: r.mapping, Limiter: r.sessions.useCapacity,
+		Tenant: r.Tenant, Mapping: r.mapping, Limiter: r.sessions.useCapacity, IsSampled: !r.Thorough,
 		Source: closure.Cell{Name: r.SourceName, Schema: r.SourceSchema, Pool: r.Source},
 		Target: closure.Cell{Name: r.TargetName, Schema: r.TargetSchema, Pool: r.Target},
 	}

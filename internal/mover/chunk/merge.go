@@ -35,9 +35,9 @@ func (planner planner) mergeScans(ctx context.Context, querier pg.Querier, range
 		}
 	}
 	middle := ranges[len(ranges)/2]
-	fromSQL := table.GetRangeSQL(middle)
+	fromSQL := planner.getRangeSQL(middle)
 	if len(table.Parents) > 0 || table.IsAssigned { // The cost must not include the lookups of the rule.
-		fromSQL = fmt.Sprintf("FROM %s %s WHERE %s", table.GetRelation(), transfer.Alias, middle.GetPredicate(table, transfer.Alias))
+		fromSQL = table.GetTableRangeSQL(middle)
 	}
 	if err := querier.QueryRow(ctx, "EXPLAIN (FORMAT JSON) SELECT "+transfer.Alias+".* "+fromSQL, pgx.QueryExecModeExec).Scan(&plans); err != nil {
 		return nil, fmt.Errorf("estimate the cost of a range: %w", err)

@@ -31,12 +31,27 @@ func PlanRanges(ctx context.Context, pool *pg.Pool, table transfer.Side, chunkBy
 	return planner{table: table, chunkBytes: chunkBytes, usesCollations: true}.planTable(ctx, pool)
 }
 
+// PlanTableRanges is PlanRanges for the rows of all tenants. The table must have a unique key.
+func PlanTableRanges(ctx context.Context, pool *pg.Pool, table *tenancy.Table, chunkBytes int64) ([]transfer.Range, error) {
+	ranges, _, err := planner{table: transfer.Side{Table: table}, chunkBytes: chunkBytes, usesCollations: true, weighsAllTenants: true}.planTable(ctx, pool)
+	return ranges, err
+}
+
 // planner divides the tenant's rows of one table.
 type planner struct {
 	table      transfer.Side
 	chunkBytes int64
 	// usesCollations is false if a range of text would select different rows on the two cells.
-	usesCollations bool
+	usesCollations   bool
+	weighsAllTenants bool
+}
+
+// getRangeSQL returns the FROM and WHERE clauses of the weighed rows in keyRange.
+func (planner planner) getRangeSQL(keyRange transfer.Range) string {
+	if planner.weighsAllTenants {
+		return planner.table.GetTableRangeSQL(keyRange)
+	}
+	return planner.table.GetRangeSQL(keyRange)
 }
 
 func (planner planner) isUnordered(column tenancy.Column) bool {
@@ -81,13 +96,15 @@ type division struct {
 // A sample reads a share of all tenants' rows, and can miss a few large ones.
 func (planner planner) divideRange(ctx context.Context, querier pg.Querier, whole transfer.Range, maxExactRows int64) (division, error) {
 	table, best := planner.table, division{ranges: []transfer.Range{whole}}
-	rows := weighedRows{fromSQL: table.GetRangeSQL(whole), fraction: 1}
+	rows := weighedRows{fromSQL: planner.getRangeSQL(whole), fraction: 1}
 	err := querier.QueryRow(ctx, fmt.Sprintf("SELECT count(*), coalesce(sum(size), 0)::int8 FROM (SELECT %s %s LIMIT %d) sizes(size)", getRowSizeSQL(table), rows.fromSQL, maxExactRows+1),
 		pgx.QueryExecModeExec).Scan(&best.rowCount, &best.byteCount)
 	if best.rowCount > maxExactRows {
 		rows.fraction, best.rowCount = samplesPerChunk/float64(planner.getChunkRowCount()), 0
-		rows.fromSQL = fmt.Sprintf("FROM %s %s TABLESAMPLE SYSTEM (%g) WHERE %s AND %s = %s", table.GetRelation(), transfer.Alias, 100*rows.fraction,
-			whole.GetPredicate(table, transfer.Alias), table.GetOwnerExpression(transfer.Alias), pg.QuoteLiteral(table.Tenant))
+		rows.fromSQL = fmt.Sprintf("FROM %s %s TABLESAMPLE SYSTEM (%g) WHERE %s", table.GetRelation(), transfer.Alias, 100*rows.fraction, whole.GetPredicate(table, transfer.Alias))
+		if !planner.weighsAllTenants {
+			rows.fromSQL += " AND " + table.GetOwnerExpression(transfer.Alias) + " = " + pg.QuoteLiteral(table.Tenant)
+		}
 	} else if best.byteCount <= planner.chunkBytes {
 		return best, err
 	}

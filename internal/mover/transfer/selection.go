@@ -77,6 +77,11 @@ func (side Side) GetRangeSQL(keyRange Range) string {
 	return side.getFromSQL(side.GetOwnedRangePredicate(Alias, side.Tenant, func(alias string) string { return keyRange.GetPredicate(side, alias) }))
 }
 
+// GetTableRangeSQL is GetRangeSQL for the rows of all tenants.
+func (side Side) GetTableRangeSQL(keyRange Range) string {
+	return side.getFromSQL(keyRange.GetPredicate(side, Alias))
+}
+
 func (side Side) getFromSQL(predicate string) string {
 	return fmt.Sprintf("FROM %s %s WHERE %s", side.GetRelation(), Alias, predicate)
 }
