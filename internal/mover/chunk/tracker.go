@@ -196,6 +196,15 @@ func (tracker *Tracker) isCopied() bool {
 	return !slices.ContainsFunc(tracker.tables, func(state *tableState) bool { return !state.isCopied })
 }
 
+// AreParentsCopied reports whether every table that a parent rule names was copied at or before clock.
+func (tracker *Tracker) AreParentsCopied(clock Clock) bool {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	return !slices.ContainsFunc(tracker.tables, func(state *tableState) bool {
+		return len(state.table.Source.Children) > 0 && (!state.isCopied || state.copiedAt > clock)
+	})
+}
+
 func (tracker *Tracker) isVerified() bool {
 	return !slices.ContainsFunc(tracker.tables, func(state *tableState) bool { return !state.isVerified() })
 }

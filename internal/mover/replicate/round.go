@@ -90,6 +90,9 @@ func (loop *roundLoop) runRound(ctx context.Context, freeze *cutover.Freeze) (_ 
 	if result.isComplete {
 		loop.Status.SetSyncedAt(start)
 	}
+	if !isFinal {
+		loop.startEarlyScan(result)
+	}
 	result.duration = time.Since(start)
 	roundSeconds.Observe(result.duration.Seconds())
 	return result, nil
@@ -224,16 +227,17 @@ func (run *run) removeInFlightKeys(ctx context.Context, batch *changelog.Batch, 
 // startReplacement sets result.replacement, which applies keyCount of the owned keys. Meanwhile, on other
 // connections, it checks their references, and selects the shared keys whose rows the move has copied.
 func (run *run) startReplacement(ctx context.Context, result *round, deferred changelog.Set, owned, shared keysByTable, isFinal bool) (keyCount int, copied keysByTable, err error) {
+	// The check includes the keys of chunks that are not copied yet, because an early scan may have read their rows.
+	snapshot, checked := result.batch.Snapshot.ID, keysByTable{}
+	for table, keys := range owned {
+		checked[table] = slices.Clone(keys) // The replacement sorts the slices in place.
+	}
 	keyCount, err = run.removeInFlightKeys(ctx, result.batch, deferred, owned)
 	if err != nil {
 		return 0, nil, err
 	}
 	if keyCount > 0 {
 		failpoint.Reach("round/before-apply")
-	}
-	snapshot, checked := result.batch.Snapshot.ID, keysByTable{}
-	for table, keys := range owned {
-		checked[table] = slices.Clone(keys) // The replacement sorts the slices in place.
 	}
 	result.replacement = run.applier.StartReplacement(ctx, snapshot, result.batch.GetMarker().GetRecordSQL(run.Lease.Tenant), owned, isFinal)
 	var group errgroup.Group
