@@ -46,8 +46,9 @@ const tableOwnersSQL = `
 		UNION SELECT conrelid FROM checks WHERE conrelid <> 0
 		UNION SELECT adrelid FROM callers JOIN pg_attrdef ON oid = objid JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
 			WHERE classid = 'pg_attrdef'::regclass AND attgenerated <> ''
-		-- Any user-defined type can contain a domain.
-		UNION SELECT attrelid FROM pg_attribute WHERE atttypid >= 16384 AND EXISTS (SELECT FROM checks WHERE contypid <> 0))
+		-- Any user-defined type can contain a domain, but none of the read guard's.
+		UNION SELECT attrelid FROM pg_attribute WHERE atttypid >= 16384 AND EXISTS (SELECT FROM checks JOIN pg_type domain_type ON domain_type.oid = contypid
+			WHERE domain_type.typnamespace IS DISTINCT FROM to_regnamespace('cellshift')))
 	SELECT c.oid, r.rolname, c.oid IN (SELECT unnest(ARRAY[table_oid, coalesce(pg_partition_root(table_oid)::oid, table_oid)]) FROM calling_tables),
 		is_member AND has_schema_privilege(r.oid, c.relnamespace, 'USAGE') AND has_table_privilege(r.oid, c.oid, 'INSERT') AND has_table_privilege(r.oid, c.oid, 'SELECT')
 			AND (r.rolsuper OR r.rolbypassrls OR NOT (c.relrowsecurity AND c.relforcerowsecurity))

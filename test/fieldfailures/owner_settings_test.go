@@ -37,7 +37,7 @@ func TestTableWithForcedRowSecurityAndFunctionsMoves(t *testing.T) {
 	require.NotContains(t, f.MustRun("move", "plan", "1", "--to", "cell-2"), "runs as")
 	f.startReadyMove()
 	f.execSQL(source, fmt.Sprintf(insertSQL, 51, 60)+"UPDATE ledger SET amount = amount + 100 WHERE id < 5")
-	f.rewriteImmutableRows("SET search_path = public; SET ROLE app; UPDATE currencies SET rate = 2")
+	f.rewriteImmutableRows("SET search_path = app, public; SET ROLE app; UPDATE currencies SET rate = 2")
 	f.finishMove()
 	f.requireCopied("TABLE ledger", "TABLE currencies", "TABLE flags")
 	for _, name := range []string{"cell-1", "cell-2"} {
