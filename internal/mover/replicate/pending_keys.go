@@ -108,6 +108,13 @@ func (loop *roundLoop) planSubtrees(ctx context.Context, batch *changelog.Batch,
 	if isFinal && !plan.isIncomplete {
 		return plan, nil
 	}
+	if !isFinal { // A final round lists every pending subtree.
+		removed, err := loop.listRemovedEdges(ctx, batch)
+		if err != nil {
+			return subtreePlan{}, err
+		}
+		plan.listed = append(plan.listed, removed...)
+	}
 	newKeys := slices.DeleteFunc(slices.Clone(plan.waiting), func(key *pendingKey) bool { return key.wait != nil })
 	if err := loop.beginWaits(ctx); err != nil {
 		return subtreePlan{}, err
@@ -116,6 +123,33 @@ func (loop *roundLoop) planSubtrees(ctx context.Context, batch *changelog.Batch,
 		loop.edgeHolds.lastBlockedAt = time.Now()
 	}
 	return plan, nil
+}
+
+// listRemovedEdges returns the edges that the round removes from the target, in the tables of a subtree that awaits its second listing. Under a foreign
+// key, the deletion of a parent logs no edge. But the target can have a child whose removal was not logged, and that listing would not reach it.
+func (loop *roundLoop) listRemovedEdges(ctx context.Context, batch *changelog.Batch) (edges []changelog.Change, err error) {
+	pendingTables := map[uint32]bool{}
+	for change, key := range loop.pending {
+		if key.isListed {
+			pendingTables[change.TableOID] = true
+		}
+	}
+	isComplete := batch.IsComplete() // Otherwise the spool can have pending keys that this run has not read.
+	if isComplete && len(pendingTables) == 0 {
+		return nil, nil
+	}
+	isPending := func(table *transfer.Table) bool { return !isComplete || pendingTables[table.Source.OID] }
+	changed, _ := loop.groupKeys(batch.Changes)
+	for table, keys := range changed {
+		if len(table.Source.Children) > 0 && (isPending(table) || slices.ContainsFunc(table.Ancestors, isPending)) {
+			removed, err := loop.applier.ListRemovedEdges(ctx, batch.Snapshot, table, keys)
+			if err != nil {
+				return nil, err
+			}
+			edges = append(edges, removed...)
+		}
+	}
+	return edges, nil
 }
 
 // findFallenBackKeys decides once, and together, for the new keys among fallbacks. A row that falls back later does so by another ended edge.

@@ -110,18 +110,26 @@ func (table *Table) queueListing(queries *pgx.Batch, side Side, predicate string
 		var key []string
 		var parentValues []*string
 		_, err := pgx.ForEachRow(rows, []any{&key, &parentValues}, func() error {
-			for index, value := range parentValues {
-				if value == nil {
-					continue
-				}
-				if err := visit(changelog.Change{Kind: changelog.KindDescendants, TableOID: table.Source.OID, Key: changelog.NewKey(parentColumns[index].Name, *value)}); err != nil {
-					return err
-				}
+			if err := table.visitParentKeys(parentColumns, parentValues, visit); err != nil {
+				return err
 			}
 			return visit(changelog.Change{Kind: changelog.KindRow, TableOID: table.Source.OID, Key: changelog.NewKey(key...)})
 		})
 		return err
 	})
+}
+
+// visitParentKeys visits a change of KindDescendants for each of a row's values in columns that is not NULL.
+func (table *Table) visitParentKeys(columns []tenancy.Column, values []*string, visit func(changelog.Change) error) error {
+	for index, value := range values {
+		if value == nil {
+			continue
+		}
+		if err := visit(changelog.Change{Kind: changelog.KindDescendants, TableOID: table.Source.OID, Key: changelog.NewKey(columns[index].Name, *value)}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // getParentColumns returns the columns by which children name the table's rows.
