@@ -24,6 +24,8 @@ type pendingKey struct {
 	waitingSince time.Time
 	// isListed is true once an applied round has listed the subtree.
 	isListed bool
+	// hasChangedTenant makes the last listing sweep too, since an eviction can have removed the target's path to a descendant.
+	hasChangedTenant bool
 	// hasFallenBack is true if the key counts as the tenant's on the source, because its descendants have fallen back to the tenant.
 	hasFallenBack bool
 }
@@ -72,7 +74,8 @@ func (pending pendingKeys) plan(changes changelog.Set, owned transfer.OwnedKeys,
 		// The first listing does not wait: the round's other changes can delete the target's path to the descendants, and verification needs them.
 		if (isOwned || owned.Target[change] || owned.Fallbacks.Contains(change)) && (!isWaiting || !key.isListed || isFinal) {
 			plan.listed = append(plan.listed, change)
-			plan.hasTransfers = plan.hasTransfers || isPresent && isOwned != owned.Target[change]
+			key.hasChangedTenant = key.hasChangedTenant || isPresent && isOwned != owned.Target[change]
+			plan.hasTransfers = plan.hasTransfers || key.hasChangedTenant
 			key.isListed = key.isListed || !isFinal
 		}
 		if isWaiting {
