@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -71,6 +72,7 @@ func CheckGlobal(operations []GlobalOperation, final GlobalState) *Report {
 	}
 	for _, row := range rows {
 		row.checkResponses()
+		row.checkDeletedReads()
 		row.checkFinalState(final)
 	}
 	report.RowCount = int64(len(rows))
@@ -122,6 +124,30 @@ func (row *globalHistory) checkResponses() {
 			case earlier.Kind == GlobalDelete || later.Version < earlier.Version || later.Kind == GlobalUpdate && later.Version == earlier.Version:
 				row.addViolation(StaleRead, "was older for %+v than for %+v", later, earlier)
 			}
+		}
+	}
+}
+
+// checkDeletedReads finds a tenant that reads the row again after it has seen it disappear.
+func (row *globalHistory) checkDeletedReads() {
+	type sighting struct {
+		tenant  TenantID
+		isFound bool
+	}
+	reads := slices.DeleteFunc(slices.Clone(row.operations), func(read GlobalOperation) bool {
+		return read.Kind != GlobalTenantRead || read.Outcome != OutcomeAcknowledged
+	})
+	slices.SortFunc(reads, func(left, right GlobalOperation) int { return cmp.Compare(left.End, right.End) })
+	// firstEnds has the end of each tenant's first read that found the row, and of the first later one that did not.
+	firstEnds := map[sighting]time.Duration{}
+	for _, read := range reads {
+		oppositeEnd, hasOpposite := firstEnds[sighting{read.Tenant, !read.Found}]
+		followsOpposite := hasOpposite && oppositeEnd < read.Start
+		if read.Found && followsOpposite {
+			row.addViolation(StaleRead, "was present for %+v after its deletion", read)
+		}
+		if _, isKnown := firstEnds[sighting{read.Tenant, read.Found}]; !isKnown && (read.Found || followsOpposite) {
+			firstEnds[sighting{read.Tenant, read.Found}] = read.End
 		}
 	}
 }

@@ -33,6 +33,7 @@ func TestCheckGlobalClassifiesHistories(t *testing.T) {
 		"second sign-up":                {[]GlobalOperation{insert, insert}, getState(0, 0, 0), []ViolationKind{DuplicateWrite}},
 		"old read on the home":          {[]GlobalOperation{insert, update, found(GlobalHomeRead, 0)}, getState(0, 1, 1), []ViolationKind{StaleRead}},
 		"a tenant's read goes back":     {[]GlobalOperation{insert, update, found(GlobalTenantRead, 1), found(GlobalTenantRead, 0)}, getState(0, 1, 1), []ViolationKind{StaleRead}},
+		"a deleted row returns":         {[]GlobalOperation{insert, found(GlobalTenantRead, 0), deletion, {Kind: GlobalTenantRead}, found(GlobalTenantRead, 0)}, getState(0), []ViolationKind{StaleRead}},
 		"a new row is not referable":    {[]GlobalOperation{insert, {Kind: GlobalReference}}, getState(0, 0, 0), []ViolationKind{StaleRead}},
 		"a replica differs":             {[]GlobalOperation{insert, update}, getState(0, 1, 0), []ViolationKind{CorruptRow}},
 		"lost update":                   {[]GlobalOperation{insert, update}, getState(0, 0, 0), []ViolationKind{LostWrite}},
