@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"strconv"
@@ -101,7 +102,7 @@ func newCellListCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			header := []string{"NAME", "HOSTS", "DATABASE", "TENANTS", "SIZE", "WRITES/S", "RETAINED WAL", "GLOBAL", "MOVES OUT", "MOVES IN", "CONNECTIONS", "STATE"}
+			header := []string{"NAME", "HOSTS", "DATABASE", "TENANTS", "SIZE", "WRITES/S", "RETAINED WAL", "GLOBAL", "MOVES OUT", "MOVES IN", "OLD COPIES", "CONNECTIONS", "STATE"}
 			return printTable(cmd, response, response.GetCells(), header, formatCellRow)
 		}),
 	}
@@ -124,8 +125,17 @@ func formatCellRow(cell *cellshiftv1.Cell) []string {
 		cell.GetName(), strings.Join(cell.GetAddress().GetHosts(), ","), cell.GetAddress().GetDatabase(),
 		textformat.FormatCount(cell.GetTenantCount()), textformat.FormatBytes(cell.GetSizeBytes()),
 		textformat.FormatCount(int64(cell.GetWritesPerSecond())), textformat.FormatBytes(cell.GetRetainedWalBytes()), formatGlobalTables(cell.GetGlobalTables()),
-		strconv.Itoa(int(cell.GetOutgoingMoves())), strconv.Itoa(int(cell.GetIncomingMoves())), formatConnections(cell.GetConnections()), state,
+		strconv.Itoa(int(cell.GetOutgoingMoves())), strconv.Itoa(int(cell.GetIncomingMoves())), formatOldCopies(cell.GetOldCopyTenants()), formatConnections(cell.GetConnections()), state,
 	}
+}
+
+// formatOldCopies names the first few of tenants. The JSON output has all.
+func formatOldCopies(tenants []string) string {
+	const maxNamedCount = 3
+	if len(tenants) > maxNamedCount {
+		return fmt.Sprintf("%s and %d more", strings.Join(tenants[:maxNamedCount], ","), len(tenants)-maxNamedCount)
+	}
+	return cmp.Or(strings.Join(tenants, ","), "-")
 }
 
 func formatGlobalTables(status *cellshiftv1.GlobalTablesStatus) string {

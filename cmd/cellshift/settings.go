@@ -59,6 +59,7 @@ func newSettingsSetCommand() *cobra.Command {
 				MaxPause:          getChangedFlag(cmd, "max-pause", durationpb.New(maxPause)),
 				MaxReverseJobs:    getChangedFlag(cmd, "max-reverse-jobs", &values.MaxReverseJobs),
 				WalBudgetBytes:    getChangedFlag(cmd, "wal-budget", &values.WalBudgetBytes),
+				AutoPurge:         getChangedFlag(cmd, "auto-purge", &values.AutoPurge),
 				WebhookUrl:        getChangedFlag(cmd, "webhook-url", &values.WebhookUrl),
 			})
 			if err != nil {
@@ -75,10 +76,11 @@ func newSettingsSetCommand() *cobra.Command {
 	flags.DurationVar(&maxPause, "max-pause", 0, "longest time for which a cutover attempt may pause writes, from 100ms to 5s")
 	flags.DurationVar(&reverseDuration, "reverse-duration", 0, "how long the old copy is kept current after a cutover")
 	flags.Var(countValue{&values.MaxReverseJobs}, "max-reverse-jobs", "most old copies kept current; those of the smallest tenants end first")
+	flags.BoolVar(&values.AutoPurge, "auto-purge", false, "delete each old copy, also an existing one, when its audit has passed and the reverse duration has elapsed")
 	flags.Var(sizeValue{&values.WalBudgetBytes}, "wal-budget", "most WAL to retain on a source cell, such as 4GiB")
 	flags.StringVar(&values.WebhookUrl, "webhook-url", "", "URL that receives a POST for each change of phase; '' removes it")
 	cmd.MarkFlagsOneRequired("max-moves", "max-moves-per-source", "max-moves-per-target", "cutover-window",
-		"max-pause", "reverse-duration", "max-reverse-jobs", "wal-budget", "webhook-url")
+		"max-pause", "reverse-duration", "max-reverse-jobs", "auto-purge", "wal-budget", "webhook-url")
 	return cmd
 }
 
@@ -92,6 +94,7 @@ func printSettings(cmd *cobra.Command, settings *cellshiftv1.Settings) error {
 			{"max-pause", settings.GetMaxPause().AsDuration().String()},
 			{"reverse-duration", settings.GetReverseDuration().AsDuration().String()},
 			{"max-reverse-jobs", strconv.Itoa(int(settings.GetMaxReverseJobs()))},
+			{"auto-purge", strconv.FormatBool(settings.GetAutoPurge())},
 			{"wal-budget", textformat.FormatBytes(settings.GetWalBudgetBytes())},
 			{"webhook-url", cmp.Or(settings.GetWebhookUrl(), "none")},
 		})

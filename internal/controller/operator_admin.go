@@ -35,6 +35,7 @@ func (s operatorService) UpdateSettings(ctx context.Context, request *cellshiftv
 		assignIfPresent(&settings.MaxMovesPerSource, request.MaxMovesPerSource)
 		assignIfPresent(&settings.MaxMovesPerTarget, request.MaxMovesPerTarget)
 		assignIfPresent(&settings.MaxReverseJobs, request.MaxReverseJobs)
+		assignIfPresent(&settings.AutoPurge, request.AutoPurge)
 		assignIfPresent(&settings.WalBudgetBytes, request.WalBudgetBytes)
 		assignIfPresent(&settings.WebhookUrl, request.WebhookUrl)
 		if request.CutoverWindows != nil {

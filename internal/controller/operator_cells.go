@@ -77,6 +77,13 @@ func (c *controller) describeCells() map[string]*cellshiftv1.Cell {
 			target.IncomingMoves++
 		}
 	}
+	for _, tenant := range slices.SortedFunc(slices.Values(c.fleet.ListTenantsWithOldCopy()), func(a, b authority.Tenant) int { return cmp.Compare(a.Key, b.Key) }) {
+		for _, name := range tenant.GetRetainedCells() {
+			if cell := cells[name]; cell != nil {
+				cell.OldCopyTenants = append(cell.OldCopyTenants, string(tenant.Key))
+			}
+		}
+	}
 	return cells
 }
 

@@ -1166,9 +1166,11 @@ type Cell struct {
 	// The disk space for the database and its WAL. Zero if the operator has not given it.
 	CapacityBytes int64 `protobuf:"varint,30,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	// Absent if the cell has no global tables.
-	GlobalTables  *GlobalTablesStatus `protobuf:"bytes,70,opt,name=global_tables,json=globalTables,proto3" json:"global_tables,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GlobalTables *GlobalTablesStatus `protobuf:"bytes,70,opt,name=global_tables,json=globalTables,proto3" json:"global_tables,omitempty"`
+	// The tenants whose old copy is on this cell, in order. Until it is purged, each makes the other tenants' writes cost more.
+	OldCopyTenants []string `protobuf:"bytes,80,rep,name=old_copy_tenants,json=oldCopyTenants,proto3" json:"old_copy_tenants,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Cell) Reset() {
@@ -1302,6 +1304,13 @@ func (x *Cell) GetCapacityBytes() int64 {
 func (x *Cell) GetGlobalTables() *GlobalTablesStatus {
 	if x != nil {
 		return x.GlobalTables
+	}
+	return nil
+}
+
+func (x *Cell) GetOldCopyTenants() []string {
+	if x != nil {
+		return x.OldCopyTenants
 	}
 	return nil
 }
@@ -3518,7 +3527,9 @@ type Settings struct {
 	// Above this number, the reverse jobs of the smallest tenants end early. A revert then compares the whole copy.
 	MaxReverseJobs int32 `protobuf:"varint,8,opt,name=max_reverse_jobs,json=maxReverseJobs,proto3" json:"max_reverse_jobs,omitempty"`
 	// The longest time for which a cutover attempt may pause writes. At most 5 s.
-	MaxPause      *durationpb.Duration `protobuf:"bytes,9,opt,name=max_pause,json=maxPause,proto3" json:"max_pause,omitempty"`
+	MaxPause *durationpb.Duration `protobuf:"bytes,9,opt,name=max_pause,json=maxPause,proto3" json:"max_pause,omitempty"`
+	// Deletes a moved tenant's old copies once their audits have passed and the reverse duration has elapsed.
+	AutoPurge     bool `protobuf:"varint,10,opt,name=auto_purge,json=autoPurge,proto3" json:"auto_purge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3616,6 +3627,13 @@ func (x *Settings) GetMaxPause() *durationpb.Duration {
 	return nil
 }
 
+func (x *Settings) GetAutoPurge() bool {
+	if x != nil {
+		return x.AutoPurge
+	}
+	return false
+}
+
 type GetSettingsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -3707,6 +3725,7 @@ type UpdateSettingsRequest struct {
 	WebhookUrl        *string                `protobuf:"bytes,7,opt,name=webhook_url,json=webhookUrl,proto3,oneof" json:"webhook_url,omitempty"`
 	MaxReverseJobs    *int32                 `protobuf:"varint,8,opt,name=max_reverse_jobs,json=maxReverseJobs,proto3,oneof" json:"max_reverse_jobs,omitempty"`
 	MaxPause          *durationpb.Duration   `protobuf:"bytes,9,opt,name=max_pause,json=maxPause,proto3" json:"max_pause,omitempty"`
+	AutoPurge         *bool                  `protobuf:"varint,10,opt,name=auto_purge,json=autoPurge,proto3,oneof" json:"auto_purge,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -3802,6 +3821,13 @@ func (x *UpdateSettingsRequest) GetMaxPause() *durationpb.Duration {
 		return x.MaxPause
 	}
 	return nil
+}
+
+func (x *UpdateSettingsRequest) GetAutoPurge() bool {
+	if x != nil && x.AutoPurge != nil {
+		return *x.AutoPurge
+	}
+	return false
 }
 
 type SettingsResponse struct {
@@ -4866,7 +4892,7 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\bproblems\x18\x02 \x03(\v2\x15.cellshift.v1.ProblemR\bproblems\"\x13\n" +
 	"\x11GetTenancyRequest\"(\n" +
 	"\x12GetTenancyResponse\x12\x12\n" +
-	"\x04file\x18\x01 \x01(\fR\x04file\"\xdf\x04\n" +
+	"\x04file\x18\x01 \x01(\fR\x04file\"\x89\x05\n" +
 	"\x04Cell\x123\n" +
 	"\aaddress\x18\x01 \x01(\v2\x19.cellshift.v1.CellAddressR\aaddress\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -4884,7 +4910,8 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\x0eserver_version\x18\f \x01(\tR\rserverVersion\x12?\n" +
 	"\vconnections\x18\x15 \x01(\v2\x1d.cellshift.v1.CellConnectionsR\vconnections\x12%\n" +
 	"\x0ecapacity_bytes\x18\x1e \x01(\x03R\rcapacityBytes\x12E\n" +
-	"\rglobal_tables\x18F \x01(\v2 .cellshift.v1.GlobalTablesStatusR\fglobalTables\"v\n" +
+	"\rglobal_tables\x18F \x01(\v2 .cellshift.v1.GlobalTablesStatusR\fglobalTables\x12(\n" +
+	"\x10old_copy_tenants\x18P \x03(\tR\x0eoldCopyTenants\"v\n" +
 	"\x12GlobalTablesStatus\x12\x17\n" +
 	"\ais_home\x18\x01 \x01(\bR\x06isHome\x12&\n" +
 	"\x0flog_entry_count\x18\x02 \x01(\x03R\rlogEntryCount\x12\x1f\n" +
@@ -5031,7 +5058,7 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\x15_max_bytes_per_secondB\x0e\n" +
 	"\f_unthrottledB\x13\n" +
 	"\x11_wal_budget_bytesB\x1a\n" +
-	"\x18_cancel_writers_after_ms\"\xa5\x03\n" +
+	"\x18_cancel_writers_after_ms\"\xc4\x03\n" +
 	"\bSettings\x12\x1b\n" +
 	"\tmax_moves\x18\x01 \x01(\x05R\bmaxMoves\x12/\n" +
 	"\x14max_moves_per_source\x18\x02 \x01(\x05R\x11maxMovesPerSource\x12/\n" +
@@ -5042,10 +5069,13 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\vwebhook_url\x18\a \x01(\tR\n" +
 	"webhookUrl\x12(\n" +
 	"\x10max_reverse_jobs\x18\b \x01(\x05R\x0emaxReverseJobs\x126\n" +
-	"\tmax_pause\x18\t \x01(\v2\x19.google.protobuf.DurationR\bmaxPause\"\x14\n" +
+	"\tmax_pause\x18\t \x01(\v2\x19.google.protobuf.DurationR\bmaxPause\x12\x1d\n" +
+	"\n" +
+	"auto_purge\x18\n" +
+	" \x01(\bR\tautoPurge\"\x14\n" +
 	"\x12GetSettingsRequest\"*\n" +
 	"\x0eCutoverWindows\x12\x18\n" +
-	"\awindows\x18\x01 \x03(\tR\awindows\"\xe8\x04\n" +
+	"\awindows\x18\x01 \x03(\tR\awindows\"\x9b\x05\n" +
 	"\x15UpdateSettingsRequest\x12 \n" +
 	"\tmax_moves\x18\x01 \x01(\x05H\x00R\bmaxMoves\x88\x01\x01\x124\n" +
 	"\x14max_moves_per_source\x18\x02 \x01(\x05H\x01R\x11maxMovesPerSource\x88\x01\x01\x124\n" +
@@ -5056,14 +5086,18 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\vwebhook_url\x18\a \x01(\tH\x04R\n" +
 	"webhookUrl\x88\x01\x01\x12-\n" +
 	"\x10max_reverse_jobs\x18\b \x01(\x05H\x05R\x0emaxReverseJobs\x88\x01\x01\x126\n" +
-	"\tmax_pause\x18\t \x01(\v2\x19.google.protobuf.DurationR\bmaxPauseB\f\n" +
+	"\tmax_pause\x18\t \x01(\v2\x19.google.protobuf.DurationR\bmaxPause\x12\"\n" +
+	"\n" +
+	"auto_purge\x18\n" +
+	" \x01(\bH\x06R\tautoPurge\x88\x01\x01B\f\n" +
 	"\n" +
 	"_max_movesB\x17\n" +
 	"\x15_max_moves_per_sourceB\x17\n" +
 	"\x15_max_moves_per_targetB\x13\n" +
 	"\x11_wal_budget_bytesB\x0e\n" +
 	"\f_webhook_urlB\x13\n" +
-	"\x11_max_reverse_jobs\"F\n" +
+	"\x11_max_reverse_jobsB\r\n" +
+	"\v_auto_purge\"F\n" +
 	"\x10SettingsResponse\x122\n" +
 	"\bsettings\x18\x01 \x01(\v2\x16.cellshift.v1.SettingsR\bsettings\"j\n" +
 	"\x05Mover\x12\x12\n" +

@@ -20,6 +20,7 @@ type tenantIndex struct {
 	// claims lists the tenants in the order in which they got a route. It only grows.
 	claims                                       []domain.TenantKey
 	withJob, queued, duplicate, pending, deleted map[domain.TenantKey]authority.Tenant
+	withOldCopy                                  map[domain.TenantKey]authority.Tenant
 	countByCell                                  map[string]int64
 }
 
@@ -27,7 +28,7 @@ func newTenantIndex(store *authority.Store) *tenantIndex {
 	index := &tenantIndex{
 		withJob: map[domain.TenantKey]authority.Tenant{}, queued: map[domain.TenantKey]authority.Tenant{},
 		duplicate: map[domain.TenantKey]authority.Tenant{}, pending: map[domain.TenantKey]authority.Tenant{}, countByCell: map[string]int64{},
-		deleted: map[domain.TenantKey]authority.Tenant{},
+		deleted: map[domain.TenantKey]authority.Tenant{}, withOldCopy: map[domain.TenantKey]authority.Tenant{},
 	}
 	store.Tenants.Observe(index.applyChanges)
 	return index
@@ -48,6 +49,7 @@ func (i *tenantIndex) applyChanges(changes []authority.Change[*authorityv1.Tenan
 		setMembership(i.withJob, tenant, tenant.GetJob() != nil)
 		setMembership(i.queued, tenant, tenant.GetMove().GetPhase() == cellshiftv1.Phase_PHASE_QUEUED)
 		setMembership(i.pending, tenant, tenant.GetIsClaimPending())
+		setMembership(i.withOldCopy, tenant, len(tenant.GetRetainedCells()) > 0)
 		setMembership(i.deleted, tenant, tenant.GetIsDeleted())
 		setMembership(i.duplicate, tenant, len(tenant.GetDuplicateCells()) > 0)
 	}
@@ -86,6 +88,11 @@ func (f *Fleet) ListQueuedTenants() []authority.Tenant {
 // ListDuplicateTenants returns the mirrored tenants whose key was found on two cells, in no order.
 func (f *Fleet) ListDuplicateTenants() []authority.Tenant {
 	return f.tenants.listTenants(f.tenants.duplicate)
+}
+
+// ListTenantsWithOldCopy returns the mirrored tenants of which a previous owner holds a copy, in no order.
+func (f *Fleet) ListTenantsWithOldCopy() []authority.Tenant {
+	return f.tenants.listTenants(f.tenants.withOldCopy)
 }
 
 // CountTenants returns the number of tenants that a cell owns.

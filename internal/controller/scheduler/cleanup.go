@@ -22,7 +22,7 @@ const (
 	finishedPlanTimeout, planTimeout = time.Minute, 24 * time.Hour
 )
 
-// RemoveExpiredRecords bounds the size of the authority, until ctx ends. The coordinator runs it.
+// RemoveExpiredRecords bounds the size of the authority and starts automatic purges, until ctx ends. The coordinator runs it.
 // It ignores errors, because the next pass repeats each deletion.
 func (s *Scheduler) RemoveExpiredRecords(ctx context.Context) {
 	var trimTime time.Time
@@ -50,10 +50,30 @@ func (s *Scheduler) RemoveExpiredRecords(ctx context.Context) {
 		for _, key := range oldestFirst[:max(0, len(tables)-tableProgressCount)] {
 			_ = s.store.TableProgress.Delete(ctx, key)
 		}
+		s.startAutomaticPurges(ctx)
 		if time.Since(trimTime) > trimInterval {
 			trimTime = time.Now()
 			_ = s.store.AuditEvents.Trim(ctx, historyLength)
 			_ = s.store.EarlierMoves.Trim(ctx, historyLength)
 		}
+	}
+}
+
+// startAutomaticPurges applies the setting auto-purge. The setting is off by default because it deletes data. Turn it on
+// unless old copies serve as backups: each one makes its neighbours' writes cost more. See journal/automatic-purge.md.
+func (s *Scheduler) startAutomaticPurges(ctx context.Context) {
+	if !s.store.GetSettings().GetAutoPurge() {
+		return
+	}
+	for _, tenant := range s.fleet.ListTenantsWithOldCopy() {
+		if !tenant.IsPurgeDue(time.Now()) {
+			continue
+		}
+		_, _ = s.store.UpdateTenant(ctx, tenant.Key, func(current authority.Tenant) error {
+			if !current.IsPurgeDue(time.Now()) {
+				return nil
+			}
+			return current.PurgeCopies()
+		})
 	}
 }
