@@ -79,6 +79,14 @@ func (item item) getInsertedPredicate() string {
 	return selection + " AND " + Alias + ".xmin = pg_current_xact_id()::xid"
 }
 
+// mayRemoveReferencedValue reports whether a foreign key can name a value that the item has deleted and not inserted again, given
+// the number of rows that the source has sent. That is impossible if every key had a row, and only keys are referenced.
+func (item item) mayRemoveReferencedValue(rowCount int64) bool {
+	side := item.table.Target
+	return item.keys != nil && (!side.KeyIsUnique || rowCount != int64(len(item.keys)) ||
+		slices.ContainsFunc(side.listResidentForeignKeys(), func(reference *tenancy.Reference) bool { return !slices.Equal(reference.ParentColumns, side.Key) }))
+}
+
 // transfer is one transaction on the target. It commits asynchronously: a crash loses a chunk
 // together with its record, and a round's changes stay in the backlog until the ledger records it.
 type transfer struct {
@@ -182,7 +190,7 @@ func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, so
 		if transfer.getEpilogue != nil {
 			epilogue += transfer.getEpilogue(index, Volume{sent[index].rowCount, sent[index].byteCount}) + ";"
 		}
-		if !transfer.isTrial && (transfer.evicts || transfer.items[index].keys != nil) {
+		if !transfer.isTrial && (transfer.evicts || transfer.items[index].mayRemoveReferencedValue(sent[index].rowCount)) {
 			epilogue += transfer.items[index].table.Target.GetReferrerCheckSQL()
 		}
 	}
