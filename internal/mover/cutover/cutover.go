@@ -46,6 +46,9 @@ type Cutover struct {
 	Limits            Limits
 	// LockTimeout bounds the wait for the tenant's writers in flight. It must not exceed Limits.GetMaxLockTimeout.
 	LockTimeout time.Duration
+	// FreezeDelay separates the attempt's announcement, from which routers hold new transactions, and the freeze. An open
+	// transaction that reaches its first write meanwhile commits on the source, and needs no replay. It counts against the same limit.
+	FreezeDelay time.Duration
 	// Drain makes the target equal to the frozen source, and verifies that. It is called while the freeze is requested, on the goroutine of Run.
 	Drain func(context.Context, Freeze) (FinalRound, error)
 	// Sequences is nil unless the tenant has sequences of its own.
@@ -63,7 +66,7 @@ type Cutover struct {
 // Run returns nil if the target now owns the tenant. It does not stop when ctx is
 // cancelled, so that the tenant is never left waiting for recovery without need.
 func (cutover *Cutover) Run(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cutover.Limits.getPauseTimeout(cutover.LockTimeout)+attemptMargin)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cutover.Limits.getPauseTimeout(cutover.FreezeDelay+cutover.LockTimeout)+attemptMargin)
 	defer cancel()
 	timeline := &cutover.timeline
 
@@ -75,6 +78,7 @@ func (cutover *Cutover) Run(ctx context.Context) error {
 		return errors.Join(err, signal.Discard(ctx, cutover.Source))
 	}
 	pauseStart := time.Now()
+	time.Sleep(cutover.FreezeDelay)
 	cause := cutover.sealSource(ctx, signal)
 	if cause == nil && cutover.CheckSealed != nil {
 		cause = runStep("sealed-check", new(float64), func() error { return cutover.CheckSealed(ctx) })
@@ -146,7 +150,7 @@ func (cutover *Cutover) unsealSource(ctx context.Context) error {
 
 func (cutover *Cutover) prepareAttempt(ctx context.Context) error {
 	response, err := cutover.Authority.PrepareCutover(ctx, &cellshiftv1.PrepareCutoverRequest{
-		Lease: cutover.JobLease, Progress: cutover.Progress, PauseTimeout: durationpb.New(cutover.Limits.getPauseTimeout(cutover.LockTimeout)),
+		Lease: cutover.JobLease, Progress: cutover.Progress, PauseTimeout: durationpb.New(cutover.Limits.getPauseTimeout(cutover.FreezeDelay + cutover.LockTimeout)),
 	})
 	cutover.attempt = domain.Attempt(response.GetAttempt())
 	return err

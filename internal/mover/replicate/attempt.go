@@ -38,16 +38,21 @@ func (loop *roundLoop) prepareTarget(ctx context.Context) error {
 		return context.Cause(ctx)
 	}
 	start := time.Now()
-	for _, check := range cutoverGates {
-		reason, err := check(loop.run, ctx)
-		if err != nil {
-			return err
+	if loop.state.closedGate.reason != closureScanWait {
+		loop.readPacer.beginSlowStart()
+	}
+	reason, err := loop.evaluateGates(ctx)
+	if err != nil {
+		return err
+	}
+	if reason != nil {
+		loop.releaseSlot()
+		delay := gateRetryDelay
+		if reason != closureScanWait { // Waiting for the scan has not loaded the cells.
+			delay = max(delay, 4*time.Since(start))
 		}
-		if reason != nil {
-			loop.releaseSlot()
-			loop.state.closedGate = deferredCheck{reason: reason, retryAt: time.Now().Add(max(gateRetryDelay, 4*time.Since(start)))}
-			return nil
-		}
+		loop.state.closedGate = deferredCheck{reason: reason, retryAt: time.Now().Add(delay)}
+		return nil
 	}
 	loop.Status.SetWaitingFor("the target's sequences and replication slot to be prepared")
 	if err := loop.measureLimits(ctx); err != nil {
@@ -78,6 +83,21 @@ func (loop *roundLoop) prepareTarget(ctx context.Context) error {
 	loop.state.isTargetPrepared, loop.state.latest = true, nil
 	loop.state.preparedUntil = time.Now().Add(max(minPreparationLifetime, 10*time.Since(start)))
 	return nil
+}
+
+// evaluateGates returns the reason of the first gate that does not pass. Between the gates it samples the tenant's writers.
+func (loop *roundLoop) evaluateGates(ctx context.Context) (*waitReason, error) {
+	for _, check := range cutoverGates {
+		if reason, err := check(loop.run, ctx); reason != nil || err != nil {
+			return reason, err
+		}
+		if !loop.changeRate.isIdle(time.Now()) {
+			if _, err := loop.sampleWriters(ctx); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return nil, nil
 }
 
 // waitForSlot returns false if the job is still queued after a round interval. It exempts a job that
@@ -129,7 +149,7 @@ func (loop *roundLoop) attemptCutover(ctx context.Context, lockTimeout time.Dura
 		Authority: run.Authority, JobLease: run.JobLease, Lease: run.Lease,
 		Source: run.source.Control, Target: run.target.Control, SourceName: run.source.Name, TargetName: run.target.Name,
 		ExportsAfterwards: run.GetSpecification().GetReverseAfterCutover(), Limits: run.schedule.limits, LockTimeout: lockTimeout,
-		Drain: loop.drainChanges, Progress: run.GetProgress(),
+		FreezeDelay: run.schedule.getFreezeDelay(lockTimeout), Drain: loop.drainChanges, Progress: run.GetProgress(),
 	}
 	if time.Since(loop.checksWarmedAt) > warmChecksLifetime {
 		loop.warmDrainChecks(ctx)
@@ -137,13 +157,14 @@ func (loop *roundLoop) attemptCutover(ctx context.Context, lockTimeout time.Dura
 	err := run.runAttemptInBarrier(ctx, attempt)
 	loop.releaseSlot()
 	if err == nil {
-		run.Logger.Info("cutover committed", "timeline", attempt.GetTimeline())
+		run.Logger.Info("cutover committed", "timeline", attempt.GetTimeline(), "lock_timeout", lockTimeout)
 		run.clearRecords(ctx)
 		return errMoved
 	}
 	run.Logger.Warn("cutover attempt did not complete", "timeline", attempt.GetTimeline(), "error", err)
 	run.schedule.recordFailure(err, time.Now())
-	loop.state.isTargetPrepared, loop.state.latest = false, nil
+	// A freeze that has timed out says nothing against the gates.
+	loop.state.isTargetPrepared, loop.state.latest = loop.state.isTargetPrepared && errors.Is(err, fence.ErrFreezeTimeout), nil
 	if !isAttemptRepeatable(err) {
 		return fmt.Errorf("cutover: %w", err)
 	}

@@ -77,7 +77,7 @@ var closureScanWait = newWaitReason("the check of the tenant's references")
 func (run *run) newClosureGate(mapping *remap.Mapping) *closureGate {
 	isRevert := run.specification.GetIsReverse() || run.specification.GetIsRevert()
 	return &closureGate{isRevert: isRevert, requests: make(chan scanKind, 2), results: make(chan *closureScan, 1), checker: &closure.Checker{
-		Tenant: run.Lease.Tenant, Mapping: mapping, Limiter: run.throttle.RunRead,
+		Tenant: run.Lease.Tenant, Mapping: mapping, Limiter: run.runGateRead,
 		Source: closure.Cell{Name: run.source.Name, Schema: run.source.Catalog.Schema, Pool: run.source.Reads},
 		Target: closure.Cell{Name: run.target.Name, Schema: run.target.Catalog.Schema, Pool: run.target.Reads},
 	}}

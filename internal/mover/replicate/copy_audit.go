@@ -99,6 +99,7 @@ func (run *run) finishCopyAudit(ctx context.Context) error {
 	if err := run.restorePreservedRows(ctx); err != nil {
 		return err
 	}
+	run.readPacer.beginSlowStart()
 	if err := run.copyAudit.CompareChunks(ctx); err != nil {
 		return err
 	}

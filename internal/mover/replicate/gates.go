@@ -30,8 +30,8 @@ var startSteps = []runStep{
 	(*run).scanSharedRows,
 }
 
-// cutoverGates run in order on the round loop, before each cutover attempt, when every chunk is verified and
-// a cutover is allowed. They may be slow: changes are spooled meanwhile, and another round follows them.
+// cutoverGates run in order on the round loop, before a cutover attempt, when every chunk is verified and a cutover is
+// allowed. They may be slow: rounds stay at their background interval until all have passed, and further rounds follow them.
 // If one returns a reason, all run again after gateRetryDelay. A reverse job reaches them only in a revert.
 var cutoverGates = []gate{
 	(*run).vacuumTarget,

@@ -129,10 +129,12 @@ func (schedule *cutoverSchedule) recordIntervention(now, end time.Time) {
 
 func (loop *roundLoop) checkWriters(ctx context.Context) error {
 	schedule, latest := &loop.schedule, loop.state.latest
-	writers, err := fence.ListLongWriters(ctx, loop.source.Control, loop.Lease.Tenant, schedule.getLockTimeout(time.Now()))
+	writers, err := loop.sampleWriters(ctx)
 	if err != nil {
 		return err
 	}
+	longAge := schedule.getLongWriterAge(time.Now())
+	writers = slices.DeleteFunc(writers, func(writer fence.Writer) bool { return writer.Age < longAge })
 	latest.areWritersChecked = true
 	var oldestAge time.Duration
 	if len(writers) > 0 {
@@ -141,6 +143,17 @@ func (loop *roundLoop) checkWriters(ctx context.Context) error {
 	schedule.writers.hasUncancellable = slices.ContainsFunc(writers, isUncancellable)
 	schedule.recordWriters(oldestAge, loop.state.isTargetPrepared, time.Now())
 	return nil
+}
+
+// sampleWriters returns all of the tenant's writers, the oldest first.
+func (loop *roundLoop) sampleWriters(ctx context.Context) ([]fence.Writer, error) {
+	writers, err := fence.ListLongWriters(ctx, loop.source.Control, loop.Lease.Tenant, 0)
+	var oldestAge time.Duration
+	if len(writers) > 0 {
+		oldestAge = writers[0].Age
+	}
+	loop.schedule.shortWriters.addSample(oldestAge, time.Now())
+	return writers, err
 }
 
 func isUncancellable(writer fence.Writer) bool {

@@ -36,6 +36,9 @@ func (run *run) prepareRoundLoop(ctx context.Context) (*roundLoop, error) {
 	loop := &roundLoop{run: run, pending: pendingKeys{}, state: roundState{
 		needsSweep: true, needsOrphanSearch: run.specification.GetVerificationRequest() > 0 || run.tracker.HasVoidedVerification,
 	}}
+	if run.copyAudit != nil {
+		loop.changeRate.previousRoundAt = run.startedAt // The first round decides how the audit is paced.
+	}
 	if err := loop.prepareIndexes(ctx); err != nil {
 		return nil, err
 	}
@@ -50,11 +53,14 @@ func (run *run) prepareRoundLoop(ctx context.Context) (*roundLoop, error) {
 func (loop *roundLoop) runSteps(ctx context.Context) error {
 	for {
 		loop.schedule.cancelWritersAfter = time.Duration(loop.GetSpecification().GetCancelWritersAfterMs()) * time.Millisecond
-		job := jobState{recordedPhase: loop.phase, isCutoverAllowed: loop.GetSpecification().GetCutoverAllowed(), schedule: loop.schedule}
-		if err := loop.executeStep(ctx, chooseStep(loop.state, job, time.Now())); err != nil {
+		if err := loop.executeStep(ctx, chooseStep(loop.state, loop.getJobState(), time.Now())); err != nil {
 			return err
 		}
 	}
+}
+
+func (loop *roundLoop) getJobState() jobState {
+	return jobState{recordedPhase: loop.phase, isCutoverAllowed: loop.GetSpecification().GetCutoverAllowed(), schedule: loop.schedule}
 }
 
 func (loop *roundLoop) executeStep(ctx context.Context, next step) error {
@@ -108,10 +114,13 @@ func (loop *roundLoop) reportWait(reason *waitReason) {
 
 // advanceRound runs a round, serves the verifier with its snapshots, and records its outcome.
 func (loop *roundLoop) advanceRound(ctx context.Context) error {
+	start := time.Now()
 	latest, err := loop.runRound(ctx, nil)
 	if err != nil {
 		return err
 	}
+	changesPerSecond := loop.changeRate.recordRound(len(latest.batch.Changes), time.Now())
+	loop.readPacer.isEnabled.Store(changesPerSecond >= busyChangesPerSecond)
 	if loop.tracker.TakeOrphanCandidates(latest.clock) {
 		if _, err := loop.spoolOrphans(ctx, transfer.KeepParentKeys); err != nil {
 			latest.batch.Snapshot.Close()
@@ -122,7 +131,8 @@ func (loop *roundLoop) advanceRound(ctx context.Context) error {
 		return err
 	}
 	loop.state.latest = &roundOutcome{
-		chunkPhase: loop.tracker.GetPhase(), isComplete: latest.isComplete && latest.batch.IsComplete(), changesPerSecond: loop.changeRate.recordRound(len(latest.batch.Changes), time.Now()),
+		startedAt: start, hasConverged: loop.schedule.recordRound(start, latest.duration),
+		chunkPhase: loop.tracker.GetPhase(), isComplete: latest.isComplete && latest.batch.IsComplete(), changesPerSecond: changesPerSecond,
 		duration: latest.duration, missingReference: latest.missingReference, subtreeWait: latest.subtrees.getWaitReason(),
 		needsEdgeHold: loop.canHoldHelp(latest.subtrees),
 	}
@@ -136,14 +146,12 @@ func (loop *roundLoop) waitForNextRound(ctx context.Context, reason *waitReason)
 	if err := loop.pingControls(ctx); err != nil {
 		return err
 	}
-	latest := loop.state.latest
-	interval := getRoundInterval(latest, loop.GetSpecification().GetCutoverAllowed(), loop.GetJobCount())
 	select {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	case <-loop.wake:
 	case <-loop.Updated:
-	case <-time.After(interval - latest.duration):
+	case <-time.After(time.Until(getNextRoundTime(loop.state, loop.getJobState(), loop.GetJobCount(), time.Now()))):
 	}
 	loop.state.latest = nil
 	return nil

@@ -7,10 +7,12 @@ import (
 )
 
 // A round costs both cells a statement for each changed table, and a hot row is read once per round. So rounds are
-// frequent only while a cutover is due. The verifier and a request for a cutover start one at once.
+// frequent only while an attempt is due: its gates have passed. The verifier and a request for a cutover start one at once.
 const (
-	// The interval while a cutover is due. It grows with the number of the mover's jobs.
+	// The interval while an attempt is due. It grows with the number of the mover's jobs.
 	minRoundInterval, maxRoundInterval = 40 * time.Millisecond, 250 * time.Millisecond
+	// roundIntervalFactor is the ratio of that interval to a round's duration, while the attempt waits for the tenant's transactions.
+	roundIntervalFactor = 3
 	// maxBackgroundInterval is below the age at which the log reader spools a change.
 	maxBackgroundInterval = 2 * time.Second
 	// busyChangesPerSecond is the rate from which a tenant's rounds are maxBackgroundInterval apart.
@@ -37,13 +39,23 @@ func (rate *changeRate) recordRound(changeCount int, now time.Time) float64 {
 }
 
 // getRoundInterval returns the time from the start of latest to the start of the next round.
-func getRoundInterval(latest *roundOutcome, isCutoverAllowed bool, jobCount int) time.Duration {
+func getRoundInterval(latest *roundOutcome, isAttemptDue bool, jobCount int) time.Duration {
 	switch {
-	case !isCutoverAllowed || latest.chunkPhase != cellshiftv1.Phase_PHASE_READY:
+	case !isAttemptDue || latest.chunkPhase != cellshiftv1.Phase_PHASE_READY:
 		share := min(1, latest.changesPerSecond/busyChangesPerSecond)
 		return max(maxRoundInterval, time.Duration(share*float64(maxBackgroundInterval)))
 	case latest.changesPerSecond == 0:
 		return maxRoundInterval
 	}
-	return min(maxRoundInterval, minRoundInterval*time.Duration(max(1, jobCount)))
+	return min(maxRoundInterval, max(minRoundInterval*time.Duration(max(1, jobCount)), roundIntervalFactor*latest.duration))
+}
+
+// getNextRoundTime returns the end of a wait that follows state.latest.
+func getNextRoundTime(state roundState, job jobState, jobCount int, now time.Time) time.Time {
+	isAttemptDue := job.isCutoverAllowed && state.isTargetPrepared && now.Before(state.preparedUntil) && !now.Before(job.schedule.notBefore)
+	next := state.latest.startedAt.Add(getRoundInterval(state.latest, isAttemptDue, jobCount))
+	if retryAt := job.schedule.notBefore; retryAt.After(now) && retryAt.Before(next) {
+		return retryAt
+	}
+	return next
 }

@@ -21,6 +21,41 @@ func TestTenantIsIdleAfterAnIntervalWithoutChanges(t *testing.T) {
 	require.True(t, rate.isIdle(start.Add(minIdleDuration+3*time.Second)))
 }
 
+func TestRoundsStayAtTheBackgroundIntervalUntilTheGatesHavePassed(t *testing.T) {
+	t.Parallel()
+	now := time.Unix(100, 0)
+	state := roundState{latest: &roundOutcome{chunkPhase: cellshiftv1.Phase_PHASE_READY, changesPerSecond: 2000, startedAt: now, duration: 30 * time.Millisecond}}
+	job := jobState{isCutoverAllowed: true}
+	getInterval := func() time.Duration { return getNextRoundTime(state, job, 1, now).Sub(now) }
+	require.Equal(t, maxBackgroundInterval, getInterval())
+	state.isTargetPrepared, state.preparedUntil = true, now.Add(time.Minute)
+	require.Equal(t, roundIntervalFactor*state.latest.duration, getInterval())
+	job.schedule.notBefore = now.Add(time.Second)
+	require.Equal(t, time.Second, getInterval())
+	job.schedule.notBefore = now.Add(time.Minute)
+	require.Equal(t, maxBackgroundInterval, getInterval())
+	job.schedule.notBefore, state.preparedUntil = time.Time{}, now
+	require.Equal(t, maxBackgroundInterval, getInterval())
+}
+
+func TestRoundsConvergeOnlyIfConsecutiveOnesAreEquallyLong(t *testing.T) {
+	t.Parallel()
+	var schedule cutoverSchedule
+	now := time.Unix(100, 0)
+	runRound := func(delay, duration time.Duration) (hasConverged bool) {
+		start := now.Add(delay)
+		now = start.Add(duration)
+		return schedule.recordRound(start, duration)
+	}
+	for _, milliseconds := range []time.Duration{200, 200} {
+		require.False(t, runRound(maxBackgroundInterval, milliseconds*time.Millisecond))
+	}
+	for _, milliseconds := range []time.Duration{100, 60, 150, 70} {
+		require.False(t, runRound(time.Millisecond, milliseconds*time.Millisecond))
+	}
+	require.True(t, runRound(time.Millisecond, 60*time.Millisecond))
+}
+
 func TestRoundsAreFrequentOnlyWhileACutoverIsDue(t *testing.T) {
 	t.Parallel()
 	const copying, ready = cellshiftv1.Phase_PHASE_COPYING, cellshiftv1.Phase_PHASE_READY

@@ -45,6 +45,7 @@ type run struct {
 	tracker        *chunk.Tracker
 	standbys       *standby.Source
 	throttle       *throttle.Throttle
+	readPacer      *readPacer
 	closure        *closureGate
 	startedAt      time.Time
 	// copyAudit is nil unless the target is an old copy under audit.
@@ -77,7 +78,7 @@ func (replication *Replication) Run(ctx context.Context, specification *cellshif
 	defer backlog.Detach()
 	run := &run{
 		Replication: replication, specification: specification, source: connections.Source, target: connections.Target,
-		reader: connections.Reader, backlog: backlog, throttle: connections.Throttle,
+		reader: connections.Reader, backlog: backlog, throttle: connections.Throttle, readPacer: newReadPacer(),
 		pairRequests: make(chan chan *snapshotPair, 1), wake: make(chan struct{}, 1), edgeHoldRequests: make(chan fence.EdgeHold, 1), startedAt: time.Now(),
 	}
 

@@ -10,11 +10,15 @@ import (
 
 const (
 	// A cutover first waits for a round as short as initialDrainBudget plus initialDrainRoundTrips,
-	// and for writers that finish within initialLockTimeout. Both limits relax if they prevent it.
+	// and for writers that finish within initialLockTimeout or their measured duration. Both limits relax if they prevent it.
 	initialDrainBudget     = 15 * time.Millisecond
 	initialDrainRoundTrips = 8
 	initialLockTimeout     = 30 * time.Millisecond
 	maxLockTimeout         = 480 * time.Millisecond
+	// These multiply the median duration of the tenant's oldest writer. A freeze that times out has stalled the writes in vain.
+	lockTimeoutFactor, longWriterAgeFactor = 6, 3
+	// maxFreezeDelay is below the time for which routers hold an autocommit write.
+	maxFreezeDelay = 20 * time.Millisecond
 	// heldLockTimeout applies during a repeated hold. Routers do not hold shorter transactions, so the freeze must wait for those.
 	heldLockTimeout = 100 * time.Millisecond
 	// After each aborted attempt the delay doubles, so the tenant is not frozen again and again.
@@ -28,10 +32,14 @@ type cutoverSchedule struct {
 	limits cutover.Limits
 	// waitingSince is when the move began to wait for a short round.
 	waitingSince time.Time
-	writers      writerHistory
-	failureCount int
-	notBefore    time.Time
-	lastFailure  error
+	// previousRoundEnd and previousRoundDuration describe the latest round.
+	previousRoundEnd      time.Time
+	previousRoundDuration time.Duration
+	writers               writerHistory
+	shortWriters          writerDurations
+	failureCount          int
+	notBefore             time.Time
+	lastFailure           error
 	// cancelWritersAfter is the operator's limit on the delay by long writers, or zero.
 	cancelWritersAfter time.Duration
 }
@@ -45,14 +53,37 @@ func (schedule cutoverSchedule) getDrainBudget(now time.Time) time.Duration {
 	return min(schedule.limits.GetMaxRoundDuration(), budget)
 }
 
-// getLockTimeout doubles with every second aborted attempt, and every two seconds after long writers first appeared.
-// The latter does not apply if those outlast maxLockTimeout, since a freeze would then stall the other writers in vain.
+// recordRound reports whether the round has applied only the changes of its predecessor's duration, and has taken about as long.
+func (schedule *cutoverSchedule) recordRound(start time.Time, duration time.Duration) (hasConverged bool) {
+	previous := schedule.previousRoundDuration
+	hasConverged = start.Sub(schedule.previousRoundEnd) < previous/2 && (duration-previous).Abs() <= previous/4
+	schedule.previousRoundEnd, schedule.previousRoundDuration = start.Add(duration), duration
+	return hasConverged
+}
+
+// getLockTimeout returns how long a freeze waits for the writers in flight.
 func (schedule cutoverSchedule) getLockTimeout(now time.Time) time.Duration {
+	return schedule.relaxWriterLimit(lockTimeoutFactor*schedule.shortWriters.getMedian(), now)
+}
+
+// getFreezeDelay returns the time that a short transaction needs to get from its first read to its first write.
+func (schedule cutoverSchedule) getFreezeDelay(lockTimeout time.Duration) time.Duration {
+	return min(schedule.shortWriters.getMedian()/2, maxFreezeDelay, schedule.limits.GetMaxLockTimeout()-lockTimeout)
+}
+
+// getLongWriterAge returns the age from which a writer delays an attempt.
+func (schedule cutoverSchedule) getLongWriterAge(now time.Time) time.Duration {
+	return schedule.relaxWriterLimit(longWriterAgeFactor*schedule.shortWriters.getMedian(), now)
+}
+
+// relaxWriterLimit raises limit to initialLockTimeout, which doubles with every second aborted attempt, and every two seconds after long writers first appeared.
+// The latter does not apply if those outlast maxLockTimeout, since a freeze would then stall the other writers in vain.
+func (schedule cutoverSchedule) relaxWriterLimit(limit time.Duration, now time.Time) time.Duration {
 	doublings := schedule.failureCount / 2
 	if history := schedule.writers; !history.blockedSince.IsZero() && history.greatestAge < maxLockTimeout {
 		doublings += int(now.Sub(history.blockedSince) / (2 * time.Second))
 	}
-	timeout := initialLockTimeout << min(8, doublings)
+	timeout := max(limit, initialLockTimeout<<min(8, doublings))
 	if history := schedule.writers; history.holdCount > 1 && now.Before(history.interventionEnd) {
 		timeout = max(timeout, heldLockTimeout)
 	}

@@ -18,7 +18,7 @@ type roundState struct {
 	foreignOrphan     deferredCheck
 	// closedGate is the last gate that did not pass.
 	closedGate deferredCheck
-	// isTargetPrepared is true if the gates have passed, and the target was prepared, since the last attempt.
+	// isTargetPrepared is true if the gates have passed, and the target was prepared, since the last attempt whose freeze was granted.
 	isTargetPrepared bool
 	// preparedUntil is when that result is too old for an attempt, which a long writer can delay for hours.
 	preparedUntil time.Time
@@ -36,7 +36,10 @@ type roundOutcome struct {
 	chunkPhase       cellshiftv1.Phase
 	isComplete       bool
 	changesPerSecond float64
+	startedAt        time.Time
 	duration         time.Duration
+	// hasConverged is true if a further round would be no shorter.
+	hasConverged bool
 	// missingReference prevents the phase READY, and subtreeWait and longWriter prevent an attempt.
 	missingReference, subtreeWait, longWriter *waitReason
 	isReported, areWritersChecked             bool
@@ -120,6 +123,9 @@ func chooseStep(state roundState, job jobState, now time.Time) step {
 // chooseCutoverStep continues chooseStep for a move that is ready.
 func chooseCutoverStep(state roundState, job jobState, now time.Time) step {
 	latest, budget := state.latest, job.schedule.getDrainBudget(now)
+	if latest.hasConverged {
+		budget = job.schedule.limits.GetMaxRoundDuration()
+	}
 	next, attemptAt := interventionNone, now
 	if latest.longWriter != nil {
 		next = job.schedule.chooseIntervention(now)
@@ -138,7 +144,8 @@ func chooseCutoverStep(state roundState, job jobState, now time.Time) step {
 		return step{action: actionWait, reason: newWaitReason("the next cutover attempt; the last one was aborted: %v", job.schedule.lastFailure)}
 	case !latest.areWritersChecked:
 		return step{action: actionCheckWriters}
-	case latest.longWriter != nil && next == interventionNone:
+	case latest.longWriter != nil && next == interventionNone && (isPrepared || job.schedule.writers.greatestAge >= maxLockTimeout):
+		// A younger writer is expected to end while the gates run.
 		return step{action: actionWait, reason: latest.longWriter}
 	case latest.subtreeWait != nil && (next == interventionNone || next == interventionLongFreeze && !latest.needsEdgeHold):
 		return step{action: actionWait, reason: latest.subtreeWait}
