@@ -215,7 +215,7 @@ func (gate *closureGate) checkChanges(ctx context.Context, snapshot pg.SnapshotI
 	if len(keys) == 0 || !gate.hasEarlyScan && !gate.isScanning && gate.latest == nil || gate.roundViolation != nil {
 		return nil
 	}
-	violations, err := gate.checker.CheckChanges(ctx, snapshot, keys)
+	violations, err := gate.checker.CheckRound(ctx, snapshot, keys)
 	gate.roundViolation = describeViolations(violations)
 	return err
 }
