@@ -75,3 +75,20 @@ func TestCutoverNoticesReferenceRowsThatChangeAfterTheScan(t *testing.T) {
 	repair()
 	cluster.WaitForPhase(tenant, cellshiftv1.Phase_PHASE_MOVED)
 }
+
+func TestFinalRoundNoticesADepartureFromATableWithOnlyOwnedParents(t *testing.T) {
+	t.Parallel()
+	const beforeFreeze = failpoint.Name("cutover/before-freeze")
+	cluster := startReferenceCluster(t)
+	cluster.ExecOnCells(`ALTER TABLE lines ADD previous_id int REFERENCES lines`)
+	source := cluster.GetAppDSN(1)
+	pgtest.Exec(t, source, `INSERT INTO lines VALUES (5, 1, NULL, NULL), (6, 1, NULL, 5)`)
+	conn := pgtest.Connect(t, source)
+	cluster.ArmFailpoint("mover-1", beforeFreeze, "sleep=500ms")
+	cluster.MustRun("move", "start", tenant, "--to", "cell-2")
+	cluster.WaitForMove(tenant, func(*cellshiftv1.Move) bool { return cluster.CountFailpointTriggers("mover-1", beforeFreeze) > 0 })
+	_, err := conn.Exec(t.Context(), `UPDATE lines SET firm_id = 2 WHERE id = 5`)
+	require.NoError(t, err)
+	waitForRefusal(t, cluster, "(id)=(5) of tenant 2")
+	require.Contains(t, cluster.ReadLog("mover-1"), "drain: the target is not complete: waiting for the operator")
+}
