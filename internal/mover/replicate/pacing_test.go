@@ -47,11 +47,11 @@ func TestRoundsConvergeOnlyIfConsecutiveOnesAreEquallyLong(t *testing.T) {
 		now = start.Add(duration)
 		return schedule.recordRound(start, duration)
 	}
-	for _, milliseconds := range []time.Duration{200, 200} {
-		require.False(t, runRound(maxBackgroundInterval, milliseconds*time.Millisecond))
+	for _, milliseconds := range []int{200, 200} {
+		require.False(t, runRound(maxBackgroundInterval, time.Duration(milliseconds)*time.Millisecond))
 	}
-	for _, milliseconds := range []time.Duration{100, 60, 150, 70} {
-		require.False(t, runRound(time.Millisecond, milliseconds*time.Millisecond))
+	for _, milliseconds := range []int{100, 60, 150, 70} {
+		require.False(t, runRound(time.Millisecond, time.Duration(milliseconds)*time.Millisecond))
 	}
 	require.True(t, runRound(time.Millisecond, 60*time.Millisecond))
 }

@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -41,6 +42,11 @@ func (pacer *readPacer) beginRead(ctx context.Context) (endRead func()) {
 
 // runGateRead is the closure.Limiter of the gates.
 func (run *run) runGateRead(ctx context.Context, read func() error) error {
-	defer run.readPacer.beginRead(ctx)()
-	return run.throttle.RunRead(ctx, read)
+	// The throttle's delay after the read must not count as its duration.
+	endRead := sync.OnceFunc(run.readPacer.beginRead(ctx))
+	defer endRead()
+	return run.throttle.RunRead(ctx, func() error {
+		defer endRead()
+		return read()
+	})
 }

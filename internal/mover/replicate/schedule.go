@@ -91,8 +91,9 @@ func (schedule cutoverSchedule) relaxWriterLimit(limit time.Duration, now time.T
 }
 
 // recordWriters starts the relaxation of the limit that is the next to delay an attempt. oldestAge is zero without a long writer.
+// A writer below maxLockTimeout delays nothing until the target is prepared.
 func (schedule *cutoverSchedule) recordWriters(oldestAge time.Duration, isTargetPrepared bool, now time.Time) {
-	if oldestAge > 0 {
+	if oldestAge >= maxLockTimeout || oldestAge > 0 && isTargetPrepared {
 		schedule.writers.recordWriter(oldestAge, now)
 	} else if isTargetPrepared {
 		schedule.waitingSince = cmp.Or(schedule.waitingSince, now)

@@ -127,7 +127,7 @@ func chooseCutoverStep(state roundState, job jobState, now time.Time) step {
 		budget = job.schedule.limits.GetMaxRoundDuration()
 	}
 	next, attemptAt := interventionNone, now
-	if latest.longWriter != nil {
+	if latest.longWriter != nil && !job.schedule.writers.blockedSince.IsZero() {
 		next = job.schedule.chooseIntervention(now)
 	} else if latest.needsEdgeHold && !now.Before(job.schedule.writers.nextInterventionAt) {
 		next = interventionHold
