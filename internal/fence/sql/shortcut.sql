@@ -112,21 +112,34 @@ DECLARE
     binding record := cellshift.bind_image_columns(root, all_columns, false);
     -- A function that many tables share can have its own copy of the filter, which saves a call.
     is_unfiltered text := CASE WHEN binding.passes_rows OR salt <> '' THEN 'cellshift.is_unfiltered(cellshift_owner)' ELSE 'cellshift.probe_filter(cellshift_owner)' END;
+    key_columns text[] := cellshift.get_array(bound, 'key_column_names');
+    link_columns text[] := cellshift.get_array(bound, 'link_columns');
+    row_key text := cellshift.render_template(bound, 'key', NULL, binding.images);
+    links text := CASE WHEN link_columns <> '{}' THEN cellshift.render_template(bound, 'links', NULL, binding.images) END;
+    is_ownership_unchanged text := cellshift.render_unchanged(binding.comparisons, ownership_columns);
     link_arguments text := 'NULL, NULL, NULL';
     deletion text;
 BEGIN
     IF bound ? 'is_owned_by_assignment' THEN
         is_unfiltered := format($sql$(cellshift_owner OPERATOR(pg_catalog.=) '' OR %s)$sql$, is_unfiltered);
     END IF;
-    IF bound -> 'link_columns' <> '[]' THEN
-        link_arguments := format($sql$%L, %L, CASE WHEN TG_OP OPERATOR(pg_catalog.=) 'INSERT' THEN %s END$sql$,
-            cellshift.get_array(bound, 'link_columns'), cellshift.get_array(bound, 'link_enforced'), cellshift.render_template(bound, 'links', NULL, binding.images));
+    IF cardinality(key_columns) = 1 AND NOT key_columns <@ cellshift.get_array(bound, 'owner_column_names')
+        AND (links IS NULL OR link_columns = key_columns AND links = row_key AND bound -> 'link_enforced' = '[true]') THEN
+        -- The usual tables share one function whether or not they have children, so that a transaction initializes it once.
+        binding.parameters := binding.parameters || ', cellshift_link_columns text[]';
+        binding.arguments := format('%s, %L::pg_catalog.text[]', binding.arguments, nullif(link_columns, '{}'));
+        ownership_columns := cellshift.get_array(bound, 'owner_column_names');
+        is_ownership_unchanged := cellshift.render_unchanged(
+            binding.comparisons || jsonb_build_object(key_columns[1], format('(cellshift_link_columns IS NULL OR %s)', binding.comparisons ->> key_columns[1])), all_columns);
+        link_arguments := format($sql$cellshift_link_columns, '{t}', CASE WHEN cellshift_link_columns IS NOT NULL AND TG_OP OPERATOR(pg_catalog.=) 'INSERT' THEN %s END$sql$, row_key);
+    ELSIF links IS NOT NULL THEN
+        link_arguments := format($sql$%L, %L, CASE WHEN TG_OP OPERATOR(pg_catalog.=) 'INSERT' THEN %s END$sql$, link_columns, cellshift.get_array(bound, 'link_enforced'), links);
     END IF;
     IF bound -> 'link_enforced' @> 'false' THEN
         deletion := format($sql$
     IF cellshift.has_fenced_rows() AND TG_OP OPERATOR(pg_catalog.=) 'DELETE' AND cellshift_owner IS NOT NULL THEN
         FOUND := cellshift.log_ended_edges(root, ARRAY[cellshift_owner], false, %L, %L, %s, NULL) IS NULL;
-    END IF;$sql$, cellshift.get_array(bound, 'link_columns'), cellshift.get_array(bound, 'link_enforced'), cellshift.render_template(bound, 'links', NULL, binding.images));
+    END IF;$sql$, link_columns, cellshift.get_array(bound, 'link_enforced'), links);
     END IF;
     function_name := cellshift.create_generated_function('admit_write', 'root oid, cellshift_owner text, ' || binding.parameters || salt, 'boolean', false, format($template$
 BEGIN%s
@@ -135,8 +148,8 @@ BEGIN%s
         RETURN CASE WHEN %s THEN cellshift.admit_row(root, cellshift_owner, %s, %s) END;
     END IF;
     RETURN false;
-END$template$, deletion, cellshift.render_unchanged(binding.comparisons, ownership_columns), is_unfiltered,
-        cellshift.render_unchanged(binding.comparisons - ownership_columns, all_columns), cellshift.render_template(bound, 'key', NULL, binding.images), link_arguments));
+END$template$, deletion, is_ownership_unchanged, is_unfiltered,
+        cellshift.render_unchanged(binding.comparisons - ownership_columns, all_columns), row_key, link_arguments));
     arguments := binding.arguments;
 END $$;
 

@@ -7,7 +7,7 @@ DECLARE
 BEGIN
     IF (CASE
         WHEN NOT cellshift.require_confirmed_server() THEN false
-        WHEN true THEN cellshift.admit_write_HASH('OID', cellshift.find_owner_HASH(TG_OP, OLD, NEW), TG_OP, OLD, NEW)
+        WHEN true THEN cellshift.admit_write_HASH('OID', cellshift.find_owner_HASH(TG_OP, OLD, NEW), TG_OP, OLD, NEW, NULL::pg_catalog.text[])
     END) THEN RETURN no_row; END IF;
     FOUND := cellshift.guard_write_HASH('OID', TG_RELID, TG_OP, OLD.ctid, NEW.ctid, OLD, NEW) IS NULL;
     RETURN no_row;
@@ -59,11 +59,11 @@ DECLARE cellshift_owner pg_catalog.text;
 BEGIN cellshift_owner := (COALESCE(NEW."org_id", OLD."org_id")::pg_catalog.text); RETURN cellshift_owner; END
 
 -- admit_write_HASH
--- (root oid, cellshift_owner text, TG_OP text, OLD anyelement, NEW anyelement /* -1402580339 */ /* 903856608 */) RETURNS boolean
+-- (root oid, cellshift_owner text, TG_OP text, OLD anyelement, NEW anyelement /* -1402580339 */ /* 903856608 */, cellshift_link_columns text[]) RETURNS boolean
 BEGIN
-    IF (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR pg_catalog.record_image_eq(ROW(OLD."org_id"), ROW(NEW."org_id"))) THEN
+    IF (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (cellshift_link_columns IS NULL OR OLD."100%" OPERATOR(pg_catalog.=) NEW."100%") AND pg_catalog.record_image_eq(ROW(OLD."org_id"), ROW(NEW."org_id"))) THEN
         IF cellshift.is_unfiltered(cellshift_owner) THEN RETURN true; END IF;
-        RETURN CASE WHEN (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR OLD."100%" OPERATOR(pg_catalog.=) NEW."100%") THEN cellshift.admit_row(root, cellshift_owner, ARRAY[cellshift.format_value(COALESCE(NEW."100%", OLD."100%")) COLLATE pg_catalog."default"]::pg_catalog.text[], NULL, NULL, NULL) END;
+        RETURN CASE WHEN (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR OLD."100%" OPERATOR(pg_catalog.=) NEW."100%") THEN cellshift.admit_row(root, cellshift_owner, ARRAY[cellshift.format_value(COALESCE(NEW."100%", OLD."100%")) COLLATE pg_catalog."default"]::pg_catalog.text[], cellshift_link_columns, '{t}', CASE WHEN cellshift_link_columns IS NOT NULL AND TG_OP OPERATOR(pg_catalog.=) 'INSERT' THEN ARRAY[cellshift.format_value(COALESCE(NEW."100%", OLD."100%")) COLLATE pg_catalog."default"]::pg_catalog.text[] END) END;
     END IF;
     RETURN false;
 END

@@ -11,13 +11,13 @@ BEGIN
         WHEN TG_NAME OPERATOR(pg_catalog.<>) 'cellshift_fence_OID'::pg_catalog.name THEN cellshift.record_replica_write()
         WHEN NOT cellshift.has_fenced_rows() THEN true
         WHEN cellshift.is_bulk_write(TG_RELID) THEN false
-        WHEN true THEN cellshift.admit_write_HASH('OID', cellshift.find_owner_HASH(COALESCE(NEW."note_id", OLD."note_id")), TG_OP, OLD."note_id", NEW."note_id", OLD."id", NEW."id")
+        WHEN true THEN cellshift.admit_write_HASH('OID', cellshift.find_owner_HASH(COALESCE(NEW."note_id", OLD."note_id")), TG_OP, OLD."note_id", NEW."note_id", OLD."id", NEW."id", NULL::pg_catalog.text[])
     END) THEN RETURN no_row; END IF;
     IF cellshift.is_bulk_write(TG_RELID) THEN
     cellshift_token := cellshift.get_cache_token(NEW.xmin, NEW.xmax, NEW.cmin, ARRAY[COALESCE(NEW."note_id", OLD."note_id")::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[]);
     IF (CASE
         WHEN (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (OLD."note_id" OPERATOR(pg_catalog.=) NEW."note_id" OR OLD."note_id" IS NULL AND NEW."note_id" IS NULL)) AND cellshift.is_cached(cellshift_token) THEN true
-        WHEN true THEN cellshift.admit_write_HASH('OID', cellshift.cache_owner(cellshift_token, cellshift.find_owner_HASH(COALESCE(NEW."note_id", OLD."note_id"))), TG_OP, OLD."note_id", NEW."note_id", OLD."id", NEW."id")
+        WHEN true THEN cellshift.admit_write_HASH('OID', cellshift.cache_owner(cellshift_token, cellshift.find_owner_HASH(COALESCE(NEW."note_id", OLD."note_id"))), TG_OP, OLD."note_id", NEW."note_id", OLD."id", NEW."id", NULL::pg_catalog.text[])
     END) THEN RETURN no_row; END IF;
     END IF;
     FOUND := cellshift.guard_write_HASH('OID', TG_RELID, TG_OP, OLD.ctid, NEW.ctid, OLD, NEW) IS NULL;
@@ -84,11 +84,11 @@ END;
  RETURN cellshift_owner; END
 
 -- admit_write_HASH
--- (root oid, cellshift_owner text, TG_OP text, cellshift_old_1 pg_catalog.int8, cellshift_new_1 pg_catalog.int8, cellshift_old_2 pg_catalog.uuid, cellshift_new_2 pg_catalog.uuid) RETURNS boolean
+-- (root oid, cellshift_owner text, TG_OP text, cellshift_old_1 pg_catalog.int8, cellshift_new_1 pg_catalog.int8, cellshift_old_2 pg_catalog.uuid, cellshift_new_2 pg_catalog.uuid, cellshift_link_columns text[]) RETURNS boolean
 BEGIN
-    IF (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (cellshift_old_1 OPERATOR(pg_catalog.=) cellshift_new_1 OR cellshift_old_1 IS NULL AND cellshift_new_1 IS NULL)) THEN
+    IF (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (cellshift_link_columns IS NULL OR cellshift_old_2 OPERATOR(pg_catalog.=) cellshift_new_2) AND (cellshift_old_1 OPERATOR(pg_catalog.=) cellshift_new_1 OR cellshift_old_1 IS NULL AND cellshift_new_1 IS NULL)) THEN
         IF cellshift.probe_filter(cellshift_owner) THEN RETURN true; END IF;
-        RETURN CASE WHEN (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR cellshift_old_2 OPERATOR(pg_catalog.=) cellshift_new_2) THEN cellshift.admit_row(root, cellshift_owner, ARRAY[COALESCE(cellshift_new_2, cellshift_old_2)::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[], NULL, NULL, NULL) END;
+        RETURN CASE WHEN (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR cellshift_old_2 OPERATOR(pg_catalog.=) cellshift_new_2) THEN cellshift.admit_row(root, cellshift_owner, ARRAY[COALESCE(cellshift_new_2, cellshift_old_2)::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[], cellshift_link_columns, '{t}', CASE WHEN cellshift_link_columns IS NOT NULL AND TG_OP OPERATOR(pg_catalog.=) 'INSERT' THEN ARRAY[COALESCE(cellshift_new_2, cellshift_old_2)::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[] END) END;
     END IF;
     RETURN false;
 END

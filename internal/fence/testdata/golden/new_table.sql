@@ -7,7 +7,7 @@ DECLARE
 BEGIN
     IF (CASE
         WHEN NOT cellshift.require_confirmed_server() THEN false
-        WHEN true THEN cellshift.admit_write_HASH('OID', cellshift.find_owner_HASH(TG_OP, OLD."org_id", NEW."org_id"), TG_OP, OLD."org_id", NEW."org_id", OLD."id", NEW."id")
+        WHEN true THEN cellshift.admit_write_HASH('OID', cellshift.find_owner_HASH(TG_OP, OLD."org_id", NEW."org_id"), TG_OP, OLD."org_id", NEW."org_id", OLD."id", NEW."id", NULL::pg_catalog.text[])
     END) THEN RETURN no_row; END IF;
     FOUND := cellshift.guard_write_HASH('OID', TG_RELID, TG_OP, OLD.ctid, NEW.ctid, OLD, NEW) IS NULL;
     RETURN no_row;
@@ -59,11 +59,11 @@ DECLARE cellshift_owner pg_catalog.text;
 BEGIN cellshift_owner := cellshift.format_value(COALESCE(cellshift_new_1, cellshift_old_1)); RETURN cellshift_owner; END
 
 -- admit_write_HASH
--- (root oid, cellshift_owner text, TG_OP text, cellshift_old_1 pg_catalog.int8, cellshift_new_1 pg_catalog.int8, cellshift_old_2 pg_catalog.int4, cellshift_new_2 pg_catalog.int4 /* OID */) RETURNS boolean
+-- (root oid, cellshift_owner text, TG_OP text, cellshift_old_1 pg_catalog.int8, cellshift_new_1 pg_catalog.int8, cellshift_old_2 pg_catalog.int4, cellshift_new_2 pg_catalog.int4, cellshift_link_columns text[] /* OID */) RETURNS boolean
 BEGIN
-    IF (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (cellshift_old_1 OPERATOR(pg_catalog.=) cellshift_new_1 OR cellshift_old_1 IS NULL AND cellshift_new_1 IS NULL)) THEN
+    IF (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (cellshift_link_columns IS NULL OR cellshift_old_2 OPERATOR(pg_catalog.=) cellshift_new_2) AND (cellshift_old_1 OPERATOR(pg_catalog.=) cellshift_new_1 OR cellshift_old_1 IS NULL AND cellshift_new_1 IS NULL)) THEN
         IF cellshift.is_unfiltered(cellshift_owner) THEN RETURN true; END IF;
-        RETURN CASE WHEN (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR cellshift_old_2 OPERATOR(pg_catalog.=) cellshift_new_2) THEN cellshift.admit_row(root, cellshift_owner, ARRAY[cellshift.format_value(COALESCE(cellshift_new_2, cellshift_old_2)) COLLATE pg_catalog."C"]::pg_catalog.text[], NULL, NULL, NULL) END;
+        RETURN CASE WHEN (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR cellshift_old_2 OPERATOR(pg_catalog.=) cellshift_new_2) THEN cellshift.admit_row(root, cellshift_owner, ARRAY[cellshift.format_value(COALESCE(cellshift_new_2, cellshift_old_2)) COLLATE pg_catalog."C"]::pg_catalog.text[], cellshift_link_columns, '{t}', CASE WHEN cellshift_link_columns IS NOT NULL AND TG_OP OPERATOR(pg_catalog.=) 'INSERT' THEN ARRAY[cellshift.format_value(COALESCE(cellshift_new_2, cellshift_old_2)) COLLATE pg_catalog."C"]::pg_catalog.text[] END) END;
     END IF;
     RETURN false;
 END

@@ -8,7 +8,7 @@ BEGIN
     IF (CASE
         WHEN NOT cellshift.require_confirmed_server() THEN false
         WHEN CASE WHEN cellshift.is_remapped(pg_catalog.current_setting('cellshift.tenant', true)) THEN cellshift.guard_old_ids_HASH('OID', TG_OP, OLD, NEW) IS NULL END THEN false
-        WHEN true THEN cellshift.admit_write_HASH('OID', COALESCE(NEW."org_id", OLD."org_id")::pg_catalog.text, TG_OP, OLD."org_id", NEW."org_id", OLD."id", NEW."id")
+        WHEN true THEN cellshift.admit_write_HASH('OID', COALESCE(NEW."org_id", OLD."org_id")::pg_catalog.text, TG_OP, OLD."org_id", NEW."org_id", OLD."id", NEW."id", NULL::pg_catalog.text[])
     END) THEN RETURN no_row; END IF;
     FOUND := cellshift.guard_write_HASH('OID', TG_RELID, TG_OP, OLD.ctid, NEW.ctid, OLD, NEW) IS NULL;
     RETURN no_row;
@@ -54,11 +54,11 @@ BEGIN
 END
 
 -- admit_write_HASH
--- (root oid, cellshift_owner text, TG_OP text, cellshift_old_1 pg_catalog.int8, cellshift_new_1 pg_catalog.int8, cellshift_old_2 pg_catalog.int4, cellshift_new_2 pg_catalog.int4) RETURNS boolean
+-- (root oid, cellshift_owner text, TG_OP text, cellshift_old_1 pg_catalog.int8, cellshift_new_1 pg_catalog.int8, cellshift_old_2 pg_catalog.int4, cellshift_new_2 pg_catalog.int4, cellshift_link_columns text[]) RETURNS boolean
 BEGIN
-    IF (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (cellshift_old_1 OPERATOR(pg_catalog.=) cellshift_new_1 OR cellshift_old_1 IS NULL AND cellshift_new_1 IS NULL)) THEN
+    IF (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (cellshift_link_columns IS NULL OR cellshift_old_2 OPERATOR(pg_catalog.=) cellshift_new_2) AND (cellshift_old_1 OPERATOR(pg_catalog.=) cellshift_new_1 OR cellshift_old_1 IS NULL AND cellshift_new_1 IS NULL)) THEN
         IF cellshift.probe_filter(cellshift_owner) THEN RETURN true; END IF;
-        RETURN CASE WHEN (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR cellshift_old_2 OPERATOR(pg_catalog.=) cellshift_new_2) THEN cellshift.admit_row(root, cellshift_owner, ARRAY[COALESCE(cellshift_new_2, cellshift_old_2)::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[], NULL, NULL, NULL) END;
+        RETURN CASE WHEN (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR cellshift_old_2 OPERATOR(pg_catalog.=) cellshift_new_2) THEN cellshift.admit_row(root, cellshift_owner, ARRAY[COALESCE(cellshift_new_2, cellshift_old_2)::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[], cellshift_link_columns, '{t}', CASE WHEN cellshift_link_columns IS NOT NULL AND TG_OP OPERATOR(pg_catalog.=) 'INSERT' THEN ARRAY[COALESCE(cellshift_new_2, cellshift_old_2)::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[] END) END;
     END IF;
     RETURN false;
 END
