@@ -56,6 +56,7 @@ var (
 		"guard",
 		"edges",
 		"exported_rows",
+		"export_generation",
 		"owner_cache",
 		"transitions",
 		"void",

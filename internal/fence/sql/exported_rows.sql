@@ -32,18 +32,26 @@ DECLARE
     key_value pg_catalog.text;
     suffix pg_catalog.bytea;
 BEGIN
-    -- A state that is read after the lock needs no second query.
-    IF cellshift.is_export_expected(tenant_key) AND pg_catalog.pg_try_advisory_xact_lock_shared(cellshift.get_write_lock(tenant_key)) THEN
-        PERFORM FROM cellshift.ownership WHERE tenant OPERATOR(pg_catalog.=) tenant_key COLLATE pg_catalog."C" AND state OPERATOR(pg_catalog.=) 'exporting'
-            AND xmax OPERATOR(pg_catalog.=) '0'::pg_catalog.xid AND timeline OPERATOR(pg_catalog.=) ANY (ARRAY[0, cellshift.get_writer_timeline()]);
-    END IF;
-    IF NOT FOUND THEN
-        is_admitted := cellshift.check_writable(tenant_key);
-        IF is_admitted IS NOT NULL THEN
-            RETURN is_admitted;
+    -- The generation or the state must be read after the lock. Only the query shows that a transaction's snapshot precedes a seal.
+    IF (CASE WHEN cellshift.uses_transaction_snapshot() OR NOT cellshift.is_export_expected(tenant_key) THEN NULL
+        WHEN pg_catalog.pg_try_advisory_xact_lock_shared(cellshift.get_write_lock(tenant_key))
+        THEN cellshift.is_exporting_at(tenant_key, pg_catalog.pg_sequence_last_value('cellshift.export_generation')) END) IS NOT TRUE
+    THEN
+        IF cellshift.is_export_expected(tenant_key) AND pg_catalog.pg_try_advisory_xact_lock_shared(cellshift.get_write_lock(tenant_key)) THEN
+            PERFORM FROM cellshift.ownership WHERE tenant OPERATOR(pg_catalog.=) tenant_key COLLATE pg_catalog."C" AND state OPERATOR(pg_catalog.=) 'exporting'
+                AND xmax OPERATOR(pg_catalog.=) '0'::pg_catalog.xid AND timeline OPERATOR(pg_catalog.=) ANY (ARRAY[0, cellshift.get_writer_timeline()]);
+        END IF;
+        IF NOT FOUND THEN
+            is_admitted := cellshift.check_writable(tenant_key);
+            IF is_admitted IS NOT NULL THEN
+                RETURN is_admitted;
+            END IF;
         END IF;
     END IF;
-    FOUND := cellshift.record_unguarded_write(tenant_key);
+    -- A routed write does not initialize the larger expression.
+    IF (tenant_key OPERATOR(pg_catalog.=) pg_catalog.current_setting('cellshift.tenant', true)) IS NOT TRUE THEN
+        FOUND := cellshift.record_unguarded_write(tenant_key);
+    END IF;
     FOREACH key_value IN ARRAY row_key LOOP
         suffix := COALESCE(suffix, '') OPERATOR(pg_catalog.||) cellshift.encode_field(COALESCE(key_value, ''));
     END LOOP;

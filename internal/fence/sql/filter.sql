@@ -36,6 +36,7 @@ BEGIN
     PERFORM cellshift.lock_filter();
     PERFORM cellshift.define_predicate('cellshift.is_export_expected(text)', format('pg_catalog.jsonb_exists(%L, $1)',
         (SELECT coalesce(jsonb_object_agg(tenant, true), '{}') FROM cellshift.ownership WHERE state IN ('exporting', 'importing'))));
+    PERFORM cellshift.refresh_exporting_tenants();
     PERFORM cellshift.refresh_assignment_flag();
     PERFORM cellshift.refresh_remap_flag();
     PERFORM cellshift.set_fenced_rows_flag('{}');

@@ -152,6 +152,9 @@ BEGIN
         PERFORM cellshift.add_to_filter(ARRAY[tenant_key]);
         PERFORM cellshift.count_move(tenant_key);
         PERFORM cellshift.count_assignments();
+    ELSE
+        -- An activation replaces no function, so a reverse export is not yet in the predicate.
+        PERFORM cellshift.refresh_exporting_tenants();
     END IF;
     PERFORM cellshift.outdate_edges(NULL);
 END $$;
