@@ -1,5 +1,7 @@
 # The write fence's CPU time
 
+[fence-export-generation.md](fence-export-generation.md) continues this.
+
 ## Problem
 
 [fence-cost.md](fence-cost.md) measured latency, which the commit's flush hides. The goals are ratios of the primary's CPU time per write transaction to that
