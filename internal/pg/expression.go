@@ -138,6 +138,15 @@ func (scope ExpressionContext) WithApplicationCode() ExpressionContext {
 	return scope
 }
 
+// WithCatalogFirst returns a context for a statement that has unqualified built-in names beside the application's expressions.
+func (scope ExpressionContext) WithCatalogFirst() ExpressionContext {
+	if path := scope.settings["search_path"]; path != "" {
+		scope.settings = maps.Clone(scope.settings)
+		scope.settings["search_path"] = "pg_catalog, " + path
+	}
+	return scope
+}
+
 // WithoutRole returns a context for built-in functions, which keeps the session's role and search_path.
 func (scope ExpressionContext) WithoutRole() ExpressionContext {
 	return ExpressionContext{Owner: scope.Owner, settings: scope.settings}

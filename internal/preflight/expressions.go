@@ -59,7 +59,9 @@ func findUnusableExpressions(ctx context.Context, conn *pgx.Conn, name domain.Ce
 // the owner may not run, such as ownership SQL that uses the schema cellshift: the copy finds what that work would have found.
 func (r *run) useOwnerSession(ctx context.Context, name tenancy.TableName, work func(session) error) error {
 	useContext := func(conn *pgx.Conn, scope pg.ExpressionContext, work func() error) error {
-		return pgx.BeginFunc(ctx, conn, func(pgx.Tx) error { return pg.UseExpressionContext(ctx, conn, scope.WithApplicationCode(), work) })
+		return pgx.BeginFunc(ctx, conn, func(pgx.Tx) error {
+			return pg.UseExpressionContext(ctx, conn, scope.WithApplicationCode().WithCatalogFirst(), work)
+		})
 	}
 	err := r.sessions.useSession(ctx, func(current session) error {
 		return useContext(current.source, r.sourceContexts[r.SourceSchema.GetTable(name).OID], func() error {

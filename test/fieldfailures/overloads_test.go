@@ -48,6 +48,8 @@ func TestMoveRevertAndPurgeResolveNoNameInPublic(t *testing.T) {
 			CREATE TABLE events (organization_id bigint NOT NULL, kind text); CREATE MATERIALIZED VIEW totals AS SELECT count(*) FROM events`,
 		rules:      "  users: shared\n  currencies: {kind: shared, immutable: true}\n",
 		sourceRows: "INSERT INTO users VALUES (1); INSERT INTO currencies VALUES (1, 1); INSERT INTO memberships VALUES (1, 1, 1, 1, 1); INSERT INTO events VALUES (1); INSERT INTO notes VALUES (1, 1)",
+		// The search for collisions scans the cell with fewer rows, and must evaluate the tenancy rule on the source.
+		targetRows: "INSERT INTO organizations VALUES (700); INSERT INTO memberships (id, organization_id, amount) SELECT g, 700, g FROM generate_series(700, 710) g; ANALYZE memberships",
 	})
 	for _, cellNumber := range []int{source, target} {
 		pgtest.Exec(t, f.GetAdminDSN(cellNumber), overloadsSQL)
@@ -56,6 +58,7 @@ func TestMoveRevertAndPurgeResolveNoNameInPublic(t *testing.T) {
 	require.ErrorContains(t, err, "called an overload of =")
 
 	require.NotContains(t, f.MustRun("move", "plan", "1", "--to", "cell-2"), "overload")
+	f.execSQL(target, pathSQL+"DELETE FROM memberships")
 	f.execThroughRouter("INSERT INTO events VALUES (1, 'before')")
 	f.runMoveCommand("start", "--to", "cell-2", "--wait")
 	f.execThroughRouter("SET application_name = 'shop'; INSERT INTO events VALUES (1, 'after'); UPDATE users SET name = 'ann'; UPDATE memberships SET amount = 2; TABLE notes")
