@@ -2,42 +2,41 @@ package fieldfailures
 
 import "testing"
 
-// The first listing copies a reaction whose deletion is open and not logged. Its ancestors are deleted before the second listing.
-func TestParentThatIsDeletedFromAPendingSubtreeLeavesNoChild(t *testing.T) {
+// The first listing of a transferred project copies reactions whose deletion is open and not logged. Their ancestors leave the target before the second listing.
+func TestParentThatLeavesAPendingSubtreeLeavesNoChild(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, newReactionsApplication(`INSERT INTO projects VALUES (4, 2, 'd'), (5, 2, 'e');
-		INSERT INTO notes VALUES (1, 4), (2, 4), (3, 4), (4, 5); INSERT INTO reactions SELECT id, id FROM notes`))
-	f.startReadyMove()
-	writer, blocker := f.openSession(source, "BEGIN; DELETE FROM reactions"), f.openSession(source, "BEGIN; DELETE FROM reactions WHERE id < 0")
-	f.execSQL(source, "UPDATE projects SET organization_id = 1 WHERE id IN (4, 5)")
-	f.waitForCondition(target, "(SELECT count(*) FROM reactions) = 4")
-	f.waitForRound()
-	f.execInSession(writer, "COMMIT")
-	f.execSQL(source, "DELETE FROM notes WHERE id < 4; INSERT INTO notes VALUES (3, 1); DELETE FROM projects WHERE id = 5")
-	f.waitForRound()
-	f.execInSession(blocker, "COMMIT")
-	f.execSQL(source, "INSERT INTO notes VALUES (2, 2)")
-	f.finishMove()
-	f.requireRows(target, allNotes, "(2,2)", "(3,1)")
-	f.requireRows(target, "TABLE reactions")
-}
-
-// As above, but the parent's deletion is not logged either, and a new row that takes its unique value evicts it.
-func TestParentThatIsEvictedFromAPendingSubtreeLeavesNoChild(t *testing.T) {
-	t.Parallel()
-	app := newReactionsApplication("INSERT INTO notes VALUES (1, 3); INSERT INTO reactions VALUES (1, 1)")
-	app.schema += "; CREATE UNIQUE INDEX ON notes (project_id)"
-	f := newFixture(t, app)
-	f.startReadyMove()
-	writer, blocker := f.openSession(source, "BEGIN; DELETE FROM reactions; DELETE FROM notes"), f.openSession(source, "BEGIN; DELETE FROM reactions WHERE id < 0")
-	f.execSQL(source, "UPDATE projects SET organization_id = 1 WHERE id = 3")
-	f.waitForCondition(target, "EXISTS (TABLE reactions)")
-	f.waitForRound()
-	f.execInSession(writer, "COMMIT")
-	f.execSQL(source, "INSERT INTO notes VALUES (2, 3)")
-	f.waitForCondition(target, "EXISTS (SELECT FROM notes WHERE id = 2)")
-	f.execInSession(blocker, "COMMIT")
-	f.finishMove()
-	f.requireRows(target, allNotes, "(2,3)")
-	f.requireRows(target, "TABLE reactions")
+	for name, test := range map[string]struct {
+		unloggedSQL, pendingSQL, laterSQL string
+		expectedNotes                     []string
+	}{
+		"by a deletion": {
+			unloggedSQL:   "DELETE FROM reactions",
+			pendingSQL:    "DELETE FROM notes WHERE id < 7; INSERT INTO notes VALUES (6, 1); DELETE FROM projects WHERE id = 7",
+			laterSQL:      "INSERT INTO notes VALUES (5, 2)",
+			expectedNotes: []string{"(5,2)", "(6,1)"},
+		},
+		"by an eviction": {unloggedSQL: "DELETE FROM reactions; DELETE FROM notes", pendingSQL: "INSERT INTO notes VALUES (1, 4)", laterSQL: incrementSQL, expectedNotes: []string{"(1,4)"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			app := newReactionsApplication(`INSERT INTO projects SELECT generate_series(4, 7), 2;
+				INSERT INTO notes SELECT id, id FROM generate_series(4, 7) id; INSERT INTO reactions SELECT id, id FROM notes`)
+			app.schema += "; CREATE UNIQUE INDEX ON notes (project_id)"
+			f := newFixture(t, app)
+			f.startReadyMove()
+			writer, blocker := f.openSession(source, "BEGIN;"+test.unloggedSQL), f.openSession(source, "BEGIN; DELETE FROM reactions WHERE id < 0")
+			f.execSQL(source, "UPDATE projects SET organization_id = 1 WHERE id >= 4")
+			f.waitForCondition(target, "(SELECT count(*) FROM reactions) = 4")
+			f.waitForRound()
+			f.execInSession(writer, "COMMIT")
+			f.execSQL(source, test.pendingSQL)
+			f.waitForRound()
+			f.waitForRound()
+			f.execInSession(blocker, "COMMIT")
+			f.execSQL(source, test.laterSQL)
+			f.finishMove()
+			f.requireRows(target, allNotes, test.expectedNotes...)
+			f.requireRows(target, "TABLE reactions")
+		})
+	}
 }
