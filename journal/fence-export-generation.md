@@ -26,6 +26,9 @@ The unfenced server's count varied from 465 to 469 thousand.
 
 So the three features cost a common write nothing: their checks are constants of the plan, or are in other paths.
 
+The record of writes in replica role came later, and does cost: 531, 794 and 1,034 without the changes here, and 534, 776 and 923 with them. During reverse
+replication it is 1,045 and 928. Each trigger initializes the call of `record_replica_write`. A separate statement would avoid that, but would run for each row of a bulk statement; it was not built.
+
 Each change by itself was measured by patching one copy of a cell, whose counts are 6 to 13 thousand higher than the scenario's.
 
 | Change | Thousand instructions |
