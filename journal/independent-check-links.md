@@ -18,7 +18,7 @@ and compared that with the owner's rows by their own copy of the tenancy rule. T
 |---|---|---|
 | A wait could omit a writer during its PREPARE TRANSACTION. The server transfers locks one partition at a time, and the view grouped them by pid. | 9 of 12,885 listings lacked the written table. A whole lost write was not reproduced. | Grouped by virtual ID: 0 of 13,086. |
 | A deleted row was on the owner. A transfer's first listing copied it while its unlogged deletion was open. The tenant then deleted its parent under a foreign key, so the second listing could not reach it. | The row violated its foreign key, or returned when the parent's key did. No process failed. | While a listed key is pending, a round lists below the edges that it removes from the target. |
-| The same, with the parent evicted by a unique value | One orphan on the owner | A transfer's last listing is followed by a sweep. |
+| The same, with the parent evicted by a unique value | One orphan on the owner | While a subtree is pending, an eviction spools the edges that it removes. |
 | An open insert below a neighbour's parent, with the tenant in a later `any_of` alternative. The parent was deleted, and the cutover did not wait. | Acknowledged after the flip, and absent on the owner | Fixed by the rule's author; see [ended-edges.md](ended-edges.md). Passes now. |
 | A parent was deleted in replica role, and inserted again normally. | Its child was absent on the owner. | The same |
 
@@ -29,7 +29,7 @@ For the second fault, these options were not built:
 - Log every deleted parent. Every move would pay for it, with or without a transfer.
 
 The chosen comparison costs two queries per changed parent table, in rounds that have a listed pending key or an unread spool, and never in a final round. It was not timed.
-The eviction is still only swept: the row stays if the evicted key returns before the sweep, or if the mover restarts between the transfer and the eviction.
+The first fix for the eviction was a sweep after the last listing. It missed the row if the evicted key returned before the sweep, which a test reproduces, and was replaced.
 
 ## Limits that the check demonstrated
 

@@ -7,7 +7,9 @@ func TestParentThatLeavesAPendingSubtreeLeavesNoChild(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		unloggedSQL, pendingSQL, laterSQL string
-		expectedNotes                     []string
+		// returnSQL inserts the removed parent's key again before the second listing, so that its former child is no orphan.
+		returnSQL     string
+		expectedNotes []string
 	}{
 		"by a deletion": {
 			unloggedSQL:   "DELETE FROM reactions",
@@ -16,6 +18,10 @@ func TestParentThatLeavesAPendingSubtreeLeavesNoChild(t *testing.T) {
 			expectedNotes: []string{"(5,2)", "(6,1)"},
 		},
 		"by an eviction": {unloggedSQL: "DELETE FROM reactions; DELETE FROM notes", pendingSQL: "INSERT INTO notes VALUES (1, 4)", laterSQL: incrementSQL, expectedNotes: []string{"(1,4)"}},
+		"by an eviction, and returns": {
+			unloggedSQL: "DELETE FROM reactions; DELETE FROM notes", pendingSQL: "INSERT INTO notes VALUES (1, 4)", laterSQL: incrementSQL,
+			returnSQL: "INSERT INTO notes VALUES (4, 1)", expectedNotes: []string{"(1,4)", "(4,1)"},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -31,6 +37,7 @@ func TestParentThatLeavesAPendingSubtreeLeavesNoChild(t *testing.T) {
 			f.execInSession(writer, "COMMIT")
 			f.execSQL(source, test.pendingSQL)
 			f.waitForRound()
+			f.execSQL(source, test.returnSQL)
 			f.waitForRound()
 			f.execInSession(blocker, "COMMIT")
 			f.execSQL(source, test.laterSQL)

@@ -24,8 +24,6 @@ type pendingKey struct {
 	waitingSince time.Time
 	// isListed is true once an applied round has listed the subtree.
 	isListed bool
-	// hasChangedTenant makes the last listing sweep too, since an eviction can have removed the target's path to a descendant.
-	hasChangedTenant bool
 	// hasFallenBack is true if the key counts as the tenant's on the source, because its descendants have fallen back to the tenant.
 	hasFallenBack bool
 }
@@ -74,8 +72,7 @@ func (pending pendingKeys) plan(changes changelog.Set, owned transfer.OwnedKeys,
 		// The first listing does not wait: the round's other changes can delete the target's path to the descendants, and verification needs them.
 		if (isOwned || owned.Target[change] || owned.Fallbacks.Contains(change)) && (!isWaiting || !key.isListed || isFinal) {
 			plan.listed = append(plan.listed, change)
-			key.hasChangedTenant = key.hasChangedTenant || isPresent && isOwned != owned.Target[change]
-			plan.hasTransfers = plan.hasTransfers || key.hasChangedTenant
+			plan.hasTransfers = plan.hasTransfers || isPresent && isOwned != owned.Target[change]
 			key.isListed = key.isListed || !isFinal
 		}
 		if isWaiting {
@@ -138,7 +135,9 @@ func (loop *roundLoop) listRemovedEdges(ctx context.Context, batch *changelog.Ba
 		}
 	}
 	isComplete := batch.IsComplete() // Otherwise the spool can have pending keys that this run has not read.
-	if isComplete && len(pendingTables) == 0 {
+	hasPendingSubtrees := !isComplete || len(pendingTables) > 0
+	loop.applier.HasPendingSubtrees.Store(hasPendingSubtrees)
+	if !hasPendingSubtrees {
 		return nil, nil
 	}
 	isPending := func(table *transfer.Table) bool { return !isComplete || pendingTables[table.Source.OID] }

@@ -45,6 +45,9 @@ type Applier struct {
 
 	// HasAssignmentRequests is set when a transfer has added to cellshift.assignment_request on the source.
 	HasAssignmentRequests atomic.Bool
+	// HasPendingSubtrees is true while a subtree can await its second listing. An eviction then spools the
+	// edges that it removes, because that listing no longer reaches the target's rows below them.
+	HasPendingSubtrees atomic.Bool
 
 	// referencesAreSettled is false when a shared row may be missing on the target.
 	referencesAreSettled atomic.Bool
