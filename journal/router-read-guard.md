@@ -150,3 +150,35 @@ statements, where PostgreSQL 18 would not commit after an Execute. The guess tha
 - A client's session-level `set_config` of the tenant no longer costs a round trip for a reset, unless its next transaction has no tenant.
 
 Deleted: the session tenant, the buckets, and the guards that took a generation as a parameter. One template makes the remaining forms.
+
+### End to end
+
+`go run ./bench/fence -rounds 5 -transactions 6000`, with `-scenario drivers` for the rows with 400 tables, and one `-binary` for each column, which alternate within a round. "Before" is the same tree with the
+two commits of this design reverted. Three such commands ran at once, each on 10 of the 32 cores of an otherwise idle AMD EPYC machine, with PostgreSQL 18. The figures are the primary's CPU time per request,
+divided by that of an unfenced server behind PgBouncer: the median and the range of five rounds.
+
+| Traffic | Before | One generation | Registration (95f1794) |
+|---|---|---|---|
+| **400 tables, pgx, a new tenant for each request, no move, 10 reads per write** | | | |
+| Prepared | 1.31 (1.26–1.45) | 1.22 (1.16–1.43) | 1.24 (1.20–1.31) |
+| The same in the second command | 1.33 (1.25–1.37) | 1.23 (1.19–1.24) | |
+| Unprepared | 1.18 (1.10–1.24) | 1.12 (1.09–1.21) | 1.10 (1.07–1.20) |
+| Simple protocol | 1.24 (1.16–1.30) | 1.16 (1.15–1.28) | 1.18 (1.10–1.26) |
+| **400 tables, pgx, prepared** | | | |
+| No move, writes only | 1.23 (1.08–1.37) | 1.19 (1.09–1.29) | |
+| Neighbours of a move | 1.34 (1.21–1.39) | 1.28 (1.21–1.36) | |
+| The same, writes only | 1.53 (1.40–1.63) | 1.56 (1.39–1.67) | |
+| One tenant, no move | 1.16 (1.07–1.39) | 1.20 (1.05–1.32) | 1.03 (0.97–1.04) |
+| The moving tenant | 1.43 (1.29–1.46) | 1.44 (1.32–1.49) | |
+| **8 tables, pgbench, prepared, one tenant** | | | |
+| No move | 1.05 (0.98–1.17) | 1.10 (1.01–1.18) | 0.98 (0.93–1.02) |
+| The same, writes only | 1.17 (1.12–1.25) | 1.21 (1.09–1.30) | 1.08 (1.05–1.15) |
+| The moving tenant | 1.31 (1.24–1.41) | 1.30 (1.20–1.44) | 1.48 (1.41–1.62) |
+| The same, writes only | 1.97 (1.84–2.50) | 1.99 (1.90–2.59) | 2.17 (2.07–2.70) |
+
+**The goal of 1.08 is missed.** With changing tenants the new guard was cheaper in 19 of 20 rounds at 10 reads per write, and its medians by 0.06 to 0.10. A connection that keeps its tenant pays about 0.04 more in all three such rows,
+which is within their spread, but expected: it now assigns its tenant in each transaction. The moving tenant gains nothing. A time limit ended the commands before `simple-one-tenant` and the moving tenant's writes on 400 tables,
+so the bind-only guard of an exporting tenant, and each change by itself, have no end-to-end figure.
+
+Registration omits a guard only for a connection that already has the tenant's admission and settings, so with changing tenants it is no cheaper than the new guard, and it keeps the faults listed above. Its one-tenant rows show
+what no guard at all costs, on that commit's older fence. The remaining distance to them is one Bind and one Execute per round trip. Every ratio also includes the controllers' checks, which take 0.02 to 0.03 cores of a cell with 400 tables and no traffic.
