@@ -1,0 +1,88 @@
+# The cutover at peak load
+
+## Problem
+
+At 2,000 writes/s in 400 tables, 915fde8 stalled writes for a median of 660 to 820 ms and at worst 12 s, with a pause of only 110 ms. The source was at 85 to 93% CPU
+for seconds before the freeze, and 19 of 63 attempts timed out waiting for writers.
+
+## Profile
+
+`log_statement_stats` for the mover's role gives the CPU time of each statement, whatever else loads the machine. On loopback at 1,000 writes/s, the application used 1.4 cores of the source.
+
+| The source's work for one cutover | CPU-seconds |
+|---|---|
+| The scan of the references, on up to eight connections | 0.9 |
+| The rounds' checks of references, which begin with that scan | 0.5 |
+| The rounds' reads, every 40 ms from the request on | 0.2 |
+| The sequences' highest keys | 0.1 |
+| A background round, for comparison, every 2 s | 0.1 |
+
+So the first guess, that reading the rounds' rows was the load, was wrong: checking references cost seven times as much. A scan above 1 s also made the gates wait four times
+their duration, with rounds every 40 ms throughout. The copy audit then put a similar burst on the new owner, one second after the flip.
+
+## What a round costs
+
+CPU in ms for each changed table of a round, over four cutovers. One run of each build, at the same time.
+
+| | Before | After | Change |
+|---|---|---|---|
+| Source: read the rows | 0.49 | 0.50 | |
+| Source: check their references | 1.07 | 0.67 | One small statement per table, instead of a large one per reference. Statements per table fell from 1.66 to 0.81. |
+| Target: delete, `COPY`, read back | 1.02 | 1.00 | |
+| Target: search for residents that reference a deleted row | 0.37 | 0.20 | Skipped if every key has a row again. Searches per table fell from 0.29 to 0.07. |
+
+**A round still costs per table:** 2.4 ms instead of 2.9, against some tens of microseconds for each row. The rest is five statements that are parsed and planned each time.
+`COPY` cannot be prepared. A prepared `SELECT` with binary results could replace `COPY TO`, but needs 2,000 cached plans on each of eight connections, and generic
+plans for tables whose statistics do not know the tenant. It was not built.
+
+## Changes to the schedule
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Rounds during the gates | The background interval, now counted from the round's start | |
+| When does the attempt follow? | When a round takes within a quarter of its immediate predecessor's time | Any round that is no shorter than the last: one delayed round would start an attempt with a large backlog. |
+| The scan and the audit | Half of one stream for their first 10 s, if the tenant is busy | The throttle alone, which reacts after a short scan has ended. A permanent limit, which would take days for a large tenant. |
+| The wait for writers | Six times the median age of the oldest writer, sampled after each gate and round | Counting a writer that is still open: a long one, seen early, would raise the timeout that it then exhausts. |
+| After a freeze has timed out | No gate is repeated | |
+
+Three mistakes showed only in runs. Reverts were exempt from the slow start, and a move that takes over a reverse job counts as one, so nothing was paced. The slow start counted
+the throttle's delay as work, and doubled it: one cutover took 33 s. And a writer of 30 ms, seen before the gates, doubled the lock timeout every 2 s up to its maximum.
+
+## The 40001
+
+All 19 failed requests of the first measurement were transactions that had read and not yet written at the freeze. 15 had a plain read, and 4 waited for the hot row with `FOR UPDATE`, on overloaded cells.
+A router replays such a transaction and requires equal results. **Each read of the benchmark returns the index of its cell, so no replay of a read that finds a row can succeed there.**
+The count is therefore that of all transactions which span a flip, and an upper bound for an application.
+
+Routers hold new transactions from the announcement, but the freeze followed it at once. It now waits half of the median writer's age, at most 20 ms, in which an open transaction
+reaches its first write. The freeze would have waited for most of that time anyway. Continuing a READ COMMITTED transaction without repeating its reads might remove the rest, but needs
+proof that those reads had no effect, and was not built.
+
+## Rows that change their parent
+
+On loopback at 1,000 writes/s, a client gave a row another parent five times a second, and the benchmark's writers wrote its descendant tables. All 8 first attempts committed, 3 of them under a hold of the edges.
+The pauses were 16 to 46 ms, against 15 to 49 without that client, and each cutover after the first took 3 s. The client got no error, and waited at most 55 ms. No long writers ran.
+
+## Measurements
+
+Installations of nine machines, 3 ms apart, with 8-core cells. At 2,000 writes/s three of four were overloaded without any move, at 65 to 85% CPU. So the load was
+1,300 writes/s and 2,000 reads/s, which takes 45 to 60% of the owner.
+
+```sh
+remote run -native-schema -tables 400 -rows 400000 -neighbours 200 -neighbour-rows 200000 -long-writers 0 \
+  -writes 1300 -reads 2000 -neighbour-writes 130 -connections 64 -interval 6s -moves 6 -control 8s
+```
+
+The first measurement still had the last two mistakes. Each installation ran both builds, and some runs were ended early. Stalls are medians and maxima in ms.
+CPU is the median over the cutovers of the source's worst second before the flip. The times to the flip leave out the first move.
+
+| Installation | Build, in order | Cutovers | Write stall | Controls | CPU, % | To the flip, s | Aborted attempts | Errors | Steal, % |
+|---|---|---|---|---|---|---|---|---|---|
+| A | Before | 5 | 1,562, 2,893 | 147, 387 | 84 | 13 | 0 | 2 | 10 |
+| A | After | 2 | 379, 390 | 110, 146 | 86 | 25 | 0 | 0 | 7 |
+| B | After | 6 | 166, 313 | 76, 87 | 65 | 7 | 0 | 0 | 1 |
+| B | Before | 6 | 220, 353 | 93, 107 | 79 | 7 | 0 | 2 | 7 |
+| C | After | 4 | **406, 838** | 86, 82 | 79 | 16 | 0 | 1 | 4 |
+| C | Before | 4 | 264, 429 | 130, 154 | 80 | 7 | 0 | 1 | 2 |
+| D, 2,000 writes/s | Before | 7 | 463, 9,397 | 398, 96 | 86 | 7 | 3 | 8 | 4 |
+| D, 2,000 writes/s; its control was overloaded | After | 2 | 874, 1,342 | 63, 4,468 | 82 | 26 | 0 | 5 | 8 |
