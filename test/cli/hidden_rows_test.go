@@ -1,6 +1,8 @@
 package cli_test
 
 import (
+	"context"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,7 +19,14 @@ func TestStatusNamesUnguardedWriters(t *testing.T) {
 	cluster.MustRun("move", "wait", "acme", "--phase", "ready")
 	const writeSQL = "UPDATE notes SET body = 'new' WHERE organization_id = 'acme'"
 	pgtest.Exec(t, cluster.GetTenantDSN(1, "acme"), writeSQL)
-	pgtest.Exec(t, cluster.GetAppDSN(1), "SELECT cellshift.check_owner('acme'); "+writeSQL)
+	pgtest.Exec(t, cluster.GetAppDSN(1), "SELECT cellshift.check_owner('acme'); "+writeSQL+"; UPDATE notes SET body = 'last' WHERE organization_id = 'acme'")
+	// An UPDATE that waits for a round's deletion of its rows matches none, and so fires no trigger.
+	cluster.WaitUntil(func(context.Context) error {
+		if !pgtest.QueryValue[bool](t, cluster.GetAppDSN(2), "SELECT bool_and(body = 'last') FROM notes WHERE organization_id = 'acme'") {
+			return errors.New("the target lacks the last write")
+		}
+		return nil
+	})
 	_, err := pgtest.Connect(t, cluster.GetAppDSN(2)).Exec(t.Context(), "SET application_name = 'queue'; COMMIT; "+writeSQL)
 	require.ErrorContains(t, err, "does not own")
 	move := cluster.WaitForMove("acme", func(move *cellshiftv1.Move) bool { return len(move.GetWarnings()) > 0 })
