@@ -83,6 +83,8 @@ func NewDatabase(t testing.TB) Database {
 	require.True(t, isMainRunning, "TestMain must call pgtest.Main")
 	require.NoError(t, startSharedServer())
 	database := sharedServer.NewDatabase(t)
+	// No test stops this server, and a login can exceed the product's default timeout while all packages start at once.
+	database.AdminDSN += "&connect_timeout=60"
 	t.Cleanup(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), cleanupTimeout)
 		defer cancel()
