@@ -110,6 +110,8 @@ func (prepare *prepareCommand) listChanges(cmd *cobra.Command, client operatorCl
 	if len(planned.GetChanges()) > 0 {
 		fmt.Fprintf(getProgressWriter(cmd), "With these settings the move takes about %s instead of %s.\n",
 			textformat.FormatSeconds(planned.GetPreparedSeconds()), textformat.FormatSeconds(planned.GetUnpreparedSeconds()))
+		fmt.Fprintln(getProgressWriter(cmd), "At that rate the kernel's writeback can stall the cell's clients for most of a second. "+
+			"Run `sysctl vm.dirty_background_bytes=33554432` on its machine, or start the move with a lower --max-rate.")
 	}
 	return planned.GetChanges(), nil
 }
