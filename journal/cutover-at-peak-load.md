@@ -31,8 +31,8 @@ CPU in ms for each changed table of a round, over four cutovers. One run of each
 | Target: delete, `COPY`, read back | 1.02 | 1.00 | |
 | Target: search for residents that reference a deleted row | 0.37 | 0.20 | Skipped if every key has a row again. Searches per table fell from 0.29 to 0.07. |
 
-**A round still costs per table:** 2.4 ms instead of 2.9, against some tens of microseconds for each row. The rest is five statements that are parsed and planned each time.
-`COPY` cannot be prepared. A prepared `SELECT` with binary results could replace `COPY TO`, but needs 2,000 cached plans on each of eight connections, and generic
+**A round still costs per table:** 2.4 ms instead of 2.9. The rest is five statements that are parsed and planned each time.
+`COPY` cannot be prepared. A prepared `SELECT` with binary results could replace `COPY TO`, but needs over a thousand cached plans on each of eight connections, and generic
 plans for tables whose statistics do not know the tenant. It was not built.
 
 ## Changes to the schedule
@@ -66,7 +66,7 @@ The pauses were 16 to 46 ms, against 15 to 49 without that client, and each cuto
 ## Measurements
 
 Installations of nine machines, 3 ms apart, with 8-core cells. At 2,000 writes/s three of four were overloaded without any move, at 65 to 85% CPU. So the load was
-1,300 writes/s and 2,000 reads/s, which takes 45 to 60% of the owner.
+1,300 writes/s and 2,000 reads/s, which takes 44 to 64% of the owner.
 
 ```sh
 remote run -native-schema -tables 400 -rows 400000 -neighbours 200 -neighbour-rows 200000 -long-writers 0 \
