@@ -86,3 +86,31 @@ CPU is the median over the cutovers of the source's worst second before the flip
 | C | Before | 4 | 264, 429 | 130, 154 | 80 | 7 | 0 | 1 | 2 |
 | D, 2,000 writes/s | Before | 7 | 463, 9,397 | 398, 96 | 86 | 7 | 3 | 8 | 4 |
 | D, 2,000 writes/s; its control was overloaded | After | 2 | 874, 1,342 | 63, 4,468 | 82 | 26 | 0 | 5 | 8 |
+
+The second measurement had the final code, at 1,300 writes/s on other machines. H and I ran the peer afterwards.
+
+| Installation | Build, in order | Cutovers | Write stall | Controls | Read stall | Pause | CPU, % | To the flip, s | Errors | Steal, % |
+|---|---|---|---|---|---|---|---|---|---|---|
+| E | Before | 6 | 291, 714 | 67, 177 | 115, 226 | 80 | 79 | 7 | 2 | 4 |
+| E | After | 4 | **891, 2,867** | 154, 550 | 210, 309 | 153 | 77 | 35 | 0 | 12 |
+| F | After | 5 | 271, 323 | 67, 110 | 136, 186 | 157 | 83 | 18 | 1 | 6 |
+| F; a control was overloaded | Before | 5 | 376, 953 | 81, 4,534 | 141, 278 | 151 | 85 | 7 | 3 | 10 |
+| G | Before | 7 | 146, 221 | 30, 36 | 103, 175 | 52 | 75 | 6 | 1 | 0 |
+| G | After | 7 | **177, 239** | 91, 107 | 99, 130 | 71 | 61 | 7 | 1 | 1 |
+| H | After | 10 | 204, 1,248 | 53, 58 | 125, 194 | 76 | 70 | 12 | 1 | 1 |
+| H | Peer | 10 | 314, 356 | 54, 50 | 376, 412 | | | | 0 | |
+| I | After | 7 | 536, **7,860** | 181, 163 | 191, 420 | 141 | 84 | 21 | 0 | 3 |
+| I; a control was overloaded | Peer | 10 | 608, 1,157 | 126, 109 | 682, 799 | | | | 0 | |
+
+## Result
+
+- **No gain in the write stall is shown.** Three of the six pairs at 1,300 writes/s are better and three worse. The medians are 231 ms before, over 33 cutovers, and 260 after, over 28.
+  The machines' own variation is larger: G's control tripled between its two runs.
+- The source's worst second fell by 14 points in B and G, which had the least steal time, and did not change in the others.
+- All 47 first attempts committed. So did all 33 of the old build at this load, which timed out only at 2,000 writes/s. The new timeout's gain is therefore shown only by `TestLockTimeoutCoversTheMeasuredWriters`, in a simulation.
+- Errors fell from 11 in 33 cutovers to 3 in 28. The pause is longer in five of six pairs, in part because it includes the delay before the freeze.
+- **The slow start delays the flip** by 0 to 28 s, and a stall is the longest latency of that longer period. The maxima above 1 s came with pauses of at most 217 ms, so they are not the pause. Their cause was not found.
+
+The limit is the pause and the time to clear its backlog. A pause of seven round trips of 3 ms, 15 ms for writers and 10 ms for the final round is 46 ms, which the best cutovers reached, with stalls of about 100 ms.
+The goal of half of the peer's excess over its control would be 185 ms in H, which had 204.
+The next steps are to record when in its period each longest write occurs, and to replace the scan before each cutover, which takes most of the period, by the rounds' checks.
