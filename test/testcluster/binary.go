@@ -21,7 +21,7 @@ import (
 // binaryVariable names a binary, built with the failpoints tag, to use instead of building one.
 const binaryVariable = "CELLSHIFT_TEST_BINARY"
 
-const coresPerCluster = 2
+const coresPerCluster = 3
 
 var binaryDirectory string
 
