@@ -39,3 +39,37 @@ Ranges of `ctid` would be sequential and need no plan, but an update can move a 
 read 194,000 pages. With the range behind `OFFSET 0` it read 15,500. I had also used child ranges for large referenced tables, which costs a lookup for each neighbour's row.
 
 The owner of a referrer below a parent rule is now looked up once for each parent, and not for each row.
+
+## Results
+
+Pages from `pg_stat_statements`, PostgreSQL 18. The first row has 400,000 notes by 97 members. The others are one scan of a 600 MB tenant in `bench/move`'s default schema.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| Bounded statements | Pages of the largest statement | 419,049 | 2,810 |
+| The same, with one lookup for each parent | Pages of the search for referrers | 2.9 million | 1.6 million |
+| Two ranges of each table in preflight | Pages of both directions | 2.8 million | 2.3 million |
+
+The sample saves little at this size, where most tables have at most two ranges. With fewer pages, the search still took about 3 s of execution on a loaded machine.
+A statement of index lookups still touches up to 170,000 pages, about three for each key of its range.
+
+All changes together, with [this command](../docs/performance.md#against-plain-copy), in alternating runs on a quiet host:
+
+| | Before | After |
+|---|---|---|
+| Start to flip, s | 25.0, 23.2, 23.1 | 18.7, 18.0, 19.7 |
+| From `ready` to the flip, s, which is the early scan's gain | 5.3, 5.3, 5.5 | 0.26, 0.26, 0.32 |
+| Copy and verification, s, which includes its cost | 16.3, 14.5, 14.5 | 16.2, 15.5, 16.9 |
+| Before the copy and after the flip, s | 3.4, 3.5, 3.1 | 2.3, 2.3, 2.5 |
+| The source's CPU, s | 59, 56, 53 | 43, 43, 50 |
+
+Plain COPY took 11.0 and 13.8 s; my timeout cut short the second run's check of the rows. So the ratio fell from 1.7–2.1 to 1.4–1.7, and the aim of 1.2 is missed.
+The scan still looks up each distinct key in both directions, and no second schema was measured.
+
+## Not kept: advancing the target's slot more often
+
+The reverse job decodes whatever the target's slot retains at the flip. I advanced the slot every second while it retained 32 MiB. In one move with a copy of 8 s, four advances
+each read the log from its start, and the reverse job still restarted there. A restart position moves only to a record of running transactions that precedes the oldest open one,
+and chunks took up to 5 s. An advance after the last chunk would work, but would delay the flip by about a second for each GB of log. Not built.
+
+The option `origin = none` would let a reader skip the import cheaply. It would also skip what the fence logs in a subscription's transactions, so I did not try it.
