@@ -1,0 +1,39 @@
+# A model and a random test for links that change
+
+[The rule](ended-edges.md) replaced five kinds of message, each of which had lost rows. The model and the test were written beside it, without reading its code.
+
+## The model
+
+`spec/links.pml` has no special operations: a write gives any row any link, and "absent" is a link. Insert, delete, transfer and reparenting are cases of that.
+
+The first version had the five parts as designed, and **failed with three writes**. A parent leaves the tenant while a writer of its child is open. The child's own message then deletes
+the child on the target, and by the time of the listing after the wait the parent is the tenant's on neither cell, so the grandchild stays. The round that takes the change
+must therefore list the subtree at once (`LIST_AT_ONCE`). The design had also left open that an absent parent which a target row names counts as the tenant's there.
+
+| Keys | Writes | States | Time of the search |
+|---|---|---|---|
+| 3 | 3 | 3.3 million | In the tests |
+| 3 | 4 | 25 million | 235 s in the test harness, on a loaded machine |
+| 4 | 3 | 77 million | 209 s |
+
+All 13 guards have a counterexample within three writes, so the tests search only those.
+
+## What the model missed
+
+It has no foreign keys, no `any_of` fallback, no unique values and no prepared transactions. Every later loss was in one of those
+([the independent check](independent-check-links.md)): a deletion under a foreign key logs no edge, yet removes the target's path to a row whose deletion was not logged, and so does an eviction.
+The model logs every deletion, and so proves a rule that is stronger than the code's. The next step is to give it enforced links, and a round that can remove any target row early.
+
+## The test
+
+`test/links` does not simulate a history to choose valid operations. It sends any statement, and skips those that fail; 72% to 96% were accepted.
+Two biases suffice: operations mostly descend one chain, and each transaction mostly writes before the previous one commits.
+With five families, all four clusters failed on 915fde8, with 5 to 12 wrong histories among 384 or 640.
+
+Three families with fallback rules came after the first version of the rule had lost such rows. Rows whose fallback was NULL made the reference check block the cutover, correctly,
+because a row that has fallen back to the tenant then references a parent without one. So every fallback names a tenant.
+
+## Test clusters per core
+
+One cluster for two cores instead of three took the suite's pass with the race detector from 13 to 11 minutes (one run each; the first had other load). It doubled the load average,
+and a test lost a lock that ends after 2 s. It was reverted.
