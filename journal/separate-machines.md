@@ -211,3 +211,17 @@ remote run -tables 400 -neighbours 200 -neighbour-writes 200 -connections 200 -o
 - **A router that is cut off from a cell can leave its transaction open.** Nearly three minutes after the partition of run 1, the cells still had 21 sessions of those routers. TCP sends no keepalive while data is
   unacknowledged. One session was in a transaction, which had only read. One that had written would block its rows and every cutover until the kernel gives up. This is not fixed.
 - The XX000 was PostgreSQL's `new multixact has more than one updating member`, 24 ms after the first 40001 of the seal. It occurred once, and its cause was not examined.
+
+### Random faults on the link rule and the connection shares
+
+Commit ac130bf, on nine machines: cells with 4 cores and no standbys, three controllers, one mover, two routers and the clients. All data was on the disks that lose power.
+
+```sh
+remote run -tables 12 -rows 20000 -neighbours 10 -neighbour-rows 10000 -outages -writes 150 -reads 200 -neighbour-writes 40 \
+  -connections 16 -moves 10000 -purge-every 4 -interval 700ms -long-writers 1 -control 5s
+```
+
+In seven minutes there were 20 power losses, 6 of them of a cell, and 13 partitions, at random times. All 44 moves finished, and the history of 205,204 operations had no violation.
+Every failed request was a lost connection. The longest write took 7.2 s, outages included. Steal time was below 5%.
+
+A first run with the same seed is invalid: the script had not synced `postgresql.conf`, so no cell came back from its power loss.
