@@ -5,7 +5,7 @@ This continues [fence-cpu.md](fence-cpu.md).
 ## Problem
 
 At peak load the move's CPU time is the stall. The goals for write transactions are 1.2 times an unfenced server's CPU time without a move, 1.45 for a
-neighbour and 1.7 for the moving tenant. **The last two are missed.** The moving tenant read its row of `ownership` for every written row, and nobody had
+neighbour and 1.7 for the moving tenant. **The second is missed, and by its instructions so is the third.** The moving tenant read its row of `ownership` for every written row, and nobody had
 measured the new rule for links, the check for restored cells or global tables.
 
 ## Measuring
@@ -40,6 +40,20 @@ Each change by itself was measured by patching one copy of a cell, whose counts 
 | The first two, under REPEATABLE READ, which keeps the query | 1,156 to 1,149 |
 
 A session that has written 400 tables has 2,032 cached plans and 99.3 MB during a move, and had 2,036 and 99.4 MB. So a vacuum's invalidations visit no more plans than before.
+
+### CPU time
+
+`bench/fence -states idle,neighbour,moving -workloads writes -rounds 5`, through the router, on an idle 32-core machine. The builds alternated, and each figure is the
+median of one run's five rounds, as a multiple of the unfenced server's CPU time.
+
+| Writer | Before (3c54de8) | After (6cb251a) | Goal |
+|---|---|---|---|
+| No move | 1.23, 1.16, 1.20 | 1.21, 1.19, 1.17 | 1.2 |
+| Neighbour | 1.57, 1.53, 1.56 | 1.51, 1.52, 1.57 | 1.45 |
+| Moving tenant | Not measured | Not measured | 1.7 |
+
+The ranges overlap, so this shows no gain for a neighbour; its 2% of instructions are below the noise. A limit of 75 s per run was too short, and ended all six
+runs in the state `moving`. That tenant's gain is therefore known only in instructions, and its 1.98 times the unfenced count makes the goal unlikely to be met.
 
 ## The generation
 
