@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/cellshift/cellshift/bench/internal/measure"
@@ -27,8 +29,16 @@ func (config config) getLoad(dataset *workload.Dataset, moving workload.Clients,
 	return measure.Load{Moving: moving, Neighbours: neighbours, ControlTenant: dataset.ControlTenant, WarmUp: min(controlWarmUp, config.controlDuration), Window: config.controlDuration}
 }
 
+func (config config) getTimelinePath(method string) string {
+	if config.timelineDirectory == "" {
+		return ""
+	}
+	return filepath.Join(config.timelineDirectory, method+".csv")
+}
+
 // runExperiment measures the controls, calls move, stops the clients, and returns the figures of the first pair of cells.
-func runExperiment(ctx context.Context, traffic *workload.Traffic, load measure.Load, move func(*measure.Experiment) error) (measure.Figures, error) {
+// It writes the timeline to timelinePath, unless that is empty.
+func runExperiment(ctx context.Context, traffic *workload.Traffic, load measure.Load, timelinePath string, move func(*measure.Experiment) error) (measure.Figures, error) {
 	cells := listDSNs("CELL_%d_DSN")
 	if len(cells) < 2 {
 		return nil, errors.New("CELL_1_DSN and CELL_2_DSN must be set")
@@ -53,6 +63,14 @@ func runExperiment(ctx context.Context, traffic *workload.Traffic, load measure.
 	}
 	figures := measure.Figures{}
 	monitor.AddFigures(figures, experiment)
-	_, err = experiment.AnalyzeHistory(figures)
-	return figures, err
+	_, analysisErr := experiment.AnalyzeHistory(figures)
+	timeline, err := measure.NewTimeline(experiment, monitor)
+	if err := errors.Join(analysisErr, err); err != nil {
+		return nil, err
+	}
+	timeline.ExplainStalls(figures)
+	if timelinePath == "" {
+		return figures, nil
+	}
+	return figures, os.WriteFile(timelinePath, timeline.FormatCSV(), 0o600)
 }

@@ -44,7 +44,7 @@ type config struct {
 	hasNativeSchema, hasSimpleSchema          bool
 	streamCount                               int
 	neighbourReadRate, sourceLoadFactor       float64
-	historyDirectory                          string
+	historyDirectory, timelineDirectory       string
 	controlDuration                           time.Duration
 	hasPeer                                   bool
 	poolerDirectory, poolerHost               string
@@ -77,6 +77,7 @@ func main() {
 	flags.BoolVar(&config.measuresCopyOnly, "copy-only", false, "take the percentiles from the first move's copy and verification, without its checks and waits")
 	flags.BoolVar(&config.expectsOutages, "outages", false, "cells, routers or the network will fail, so accept the neighbours' connection errors")
 	flags.StringVar(&config.historyDirectory, "history-directory", os.TempDir(), "parent directory of the recorded operations")
+	flags.StringVar(&config.timelineDirectory, "timeline-directory", "", "directory for cellshift.csv and peer.csv, which have the latencies, the cells' usage and the moves' steps of every 250 ms")
 	flags.DurationVar(&config.controlDuration, "control", 10*time.Second, "time for which each cell has the tenant's load before the first move")
 	flags.BoolVar(&config.hasPeer, "peer", false, "afterwards, repeat the load and the cutovers with logical replication and PgBouncer")
 	flags.StringVar(&config.poolerDirectory, "pooler-directory", filepath.Join(os.TempDir(), "cellshift-pooler"), "directory of PgBouncer's files on each router's machine")
@@ -135,6 +136,6 @@ func newDataset(config config, cellCount int) *workload.Dataset {
 	}
 	return workload.NewDataset(workload.Options{
 		TableCount: config.tableCount, MovingRowCount: config.rowCount, Neighbours: neighbours, ControlRowCount: max(1, min(config.rowCount, measure.MaxControlRowCount)),
-		NativeReplication: config.hasNativeSchema, ForeignKeys: !config.hasSimpleSchema, UUIDKeys: !config.hasSimpleSchema,
+		NativeReplication: config.hasNativeSchema, ForeignKeys: !config.hasSimpleSchema, UUIDKeys: !config.hasSimpleSchema, ReplayableReads: true,
 	})
 }

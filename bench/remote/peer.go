@@ -23,6 +23,9 @@ import (
 // peerDatabase is a second database, without a fence, on the servers of the first two cells.
 const peerDatabase = "native_peer"
 
+// maxPeerInterval shortens -interval, since the peer has no audit that must end between two cutovers.
+const maxPeerInterval = 4 * time.Second
+
 // peer moves a tenant by logical replication in both directions, and by PgBouncer's PAUSE and RESUME.
 type peer struct {
 	config             config
@@ -60,7 +63,7 @@ func measurePeer(ctx context.Context, config config) (_ measure.Figures, err err
 			clients[index].DSNs[position] += "&default_query_exec_mode=exec" // PgBouncer pools named statements only since 1.21.
 		}
 	}
-	figures, err := runExperiment(ctx, traffic, config.getLoad(peer.dataset, clients[0], [2]workload.Clients(clients[1:])),
+	figures, err := runExperiment(ctx, traffic, config.getLoad(peer.dataset, clients[0], [2]workload.Clients(clients[1:])), config.getTimelinePath("peer"),
 		func(experiment *measure.Experiment) error { return peer.runCutovers(ctx, experiment) })
 	if err != nil {
 		return nil, err
@@ -136,13 +139,14 @@ func (peer *peer) runCutovers(ctx context.Context, experiment *measure.Experimen
 	owner := measure.SourceCell
 	for range peer.config.moveCount {
 		owner ^= 1
-		if err := errors.Join(pg.Sleep(ctx, peer.config.moveInterval-stallWindow), peer.selectServer(ctx, owner)); err != nil {
+		if err := errors.Join(pg.Sleep(ctx, min(peer.config.moveInterval, maxPeerInterval)-stallWindow), peer.selectServer(ctx, owner)); err != nil {
 			return err
 		}
 		experiment.RecordRequest(time.Now())
 		if err := nativepeer.CutOver(ctx, peer.consoles, &peer.marker); err != nil {
 			return err
 		}
+		experiment.RecordEvent(time.Now(), "flip")
 		experiment.Log.RecordMove(peer.marker.Tenant, owner)
 		experiment.Finish(ctx, stallWindow)
 	}

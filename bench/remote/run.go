@@ -81,7 +81,7 @@ func runLoad(ctx context.Context, config config, dataset *workload.Dataset) erro
 		tenants = append(tenants, tenant)
 	}
 	var output result
-	output.Figures, err = runExperiment(ctx, traffic, load, func(experiment *measure.Experiment) error {
+	output.Figures, err = runExperiment(ctx, traffic, load, config.getTimelinePath("cellshift"), func(experiment *measure.Experiment) error {
 		tenants[0].cutovers = &experiment.Cutovers
 		err := runMoves(ctx, config, tenants)
 		experiment.Moving.Start = max(experiment.Moving.Start, tenants[0].firstMoveStart)
@@ -114,6 +114,7 @@ func runMoves(ctx context.Context, config config, tenants []*movingTenant) error
 		tenant.afterFlip, tenant.firstMoveTime = config.afterFlip, tenant.log.GetTime()+config.moveInterval
 		moving.Go(func() { tenant.moveRepeatedly(moveContext, config, target) })
 		following.Go(func() { tenant.followRoute(followContext) })
+		following.Go(func() { tenant.recordEvents(followContext) })
 	}
 	moving.Wait()
 	if config.moveCount == 0 {

@@ -26,6 +26,20 @@ type Cutovers struct {
 	request                            time.Time // The earliest since the last call of Finish; zero if there is none.
 	commandDurations, backlogDurations []time.Duration
 	unclearedCount                     int
+	events                             []event
+}
+
+// event is a step of a move. Its time is on the history's clock.
+type event struct {
+	time time.Duration
+	name string
+}
+
+// RecordEvent notes a step of a move for Timeline. It is safe for concurrent use.
+func (cutovers *Cutovers) RecordEvent(moment time.Time, name string) {
+	cutovers.mutex.Lock()
+	defer cutovers.mutex.Unlock()
+	cutovers.events = append(cutovers.events, event{cutovers.Log.GetTime() - time.Since(moment), name})
 }
 
 // RecordRequest notes that a cutover was requested at moment. It is safe for concurrent use.
@@ -59,6 +73,7 @@ func (cutovers *Cutovers) Finish(ctx context.Context, minimum time.Duration) {
 		cutovers.unclearedCount++
 	}
 	period := Period{cutovers.Log.GetTime() - time.Since(cutovers.request), cutovers.Log.GetTime()}
+	cutovers.RecordEvent(cutovers.request, "request")
 	cutovers.Periods, cutovers.request = append(cutovers.Periods, period), time.Time{}
 	cutovers.commandDurations = append(cutovers.commandDurations, flip-period.Start)
 	cutovers.backlogDurations = append(cutovers.backlogDurations, backlogDuration)

@@ -20,17 +20,21 @@ import (
 )
 
 const (
-	sampleInterval    = time.Second
-	samplesPerLogLine = 10
+	samplesPerSecond  = 4
+	sampleInterval    = time.Second / samplesPerSecond
+	samplesPerLogLine = 10 * samplesPerSecond
 	sampleTimeout     = 5 * time.Second
 	ticksPerSecond    = 100 // USER_HZ, the unit of /proc/stat.
 )
 
 const sampleSQL = `
-	SELECT sum(count), json_object_agg(activity, count), pg_read_file('/proc/stat', 0, 256)
+	SELECT sum(client_count), sum(new_count), json_object_agg(activity, count), pg_read_file('/proc/stat', 0, 256)
 	FROM (
-		SELECT coalesce(CASE WHEN state = 'active' THEN wait_event_type || ':' || wait_event END, state, 'starting') AS activity, count(*)
-		FROM pg_stat_activity WHERE backend_type = 'client backend' GROUP BY 1
+		SELECT CASE WHEN backend_type <> 'client backend' THEN backend_type || ' ' WHEN application_name = 'cellshift' THEN 'cellshift ' ELSE '' END
+				|| coalesce(CASE WHEN pid = pg_backend_pid() THEN 'idle' WHEN coalesce(state, 'active') = 'active' THEN wait_event_type || ':' || wait_event END, state, 'active') AS activity, count(*),
+			count(*) FILTER (WHERE backend_type = 'client backend') AS client_count, count(*) FILTER (WHERE backend_start > now() - interval '1 s') AS new_count
+		FROM pg_stat_activity
+		WHERE backend_type = 'client backend' OR coalesce(wait_event_type, '') NOT IN ('Activity', 'Client') GROUP BY 1
 	) activities`
 
 // MonitoredCell describes a cell for StartMonitor.
@@ -47,6 +51,8 @@ type usageSample struct {
 	cpuSeconds, machineSeconds, idleSeconds, stealSeconds float64
 	backendCounts                                         map[string]int // By wait event, or by state for a backend that has none or is idle.
 	connectionCount                                       int
+	// newBackendCount counts the processes that are younger than a second.
+	newBackendCount int
 }
 
 // usage describes the time between two samples.
@@ -61,7 +67,7 @@ func getUsage(first, last usageSample) usage {
 	}
 }
 
-// Monitor samples each cell's CPU time, steal time and connections once a second, on one connection for each cell.
+// Monitor samples each cell's CPU time, steal time and connections every sampleInterval, on one connection for each cell.
 type Monitor struct {
 	samples [2][]usageSample // By cell.
 	cancel  context.CancelFunc
@@ -81,7 +87,7 @@ func StartMonitor(ctx context.Context, log *history.Log, cells [2]MonitoredCell)
 		}
 		monitor.running.Go(func() {
 			defer sampler.closeConnection()
-			for pg.Sleep(ctx, sampleInterval) == nil {
+			for pg.Sleep(ctx, sampleInterval-log.GetTime()%sampleInterval) == nil {
 				if err := sampler.appendSample(ctx, &monitor.samples[index]); err != nil && ctx.Err() == nil {
 					slog.Warn("skipping a sample of a cell's usage", "cell", cellNames[index], "error", err)
 				} else if samples := monitor.samples[index]; len(samples)%samplesPerLogLine == 0 {
@@ -101,10 +107,18 @@ func (monitor *Monitor) Stop() {
 
 // AddFigures adds each cell's usage during the moves and during its control.
 func (monitor *Monitor) AddFigures(figures Figures, experiment *Experiment) {
-	for cell, samples := range monitor.samples {
+	for cell := range monitor.samples {
+		samples := monitor.listSamplesBySecond(cell)
 		addUsage(figures, cellNames[cell]+"_", samples, experiment.Moving)
 		addUsage(figures, cellNames[cell]+"_control_", samples, experiment.Controls[cell].Period)
 	}
+}
+
+func (monitor *Monitor) listSamplesBySecond(cell int) (samples []usageSample) {
+	for second := range slices.Chunk(monitor.samples[cell], samplesPerSecond) {
+		samples = append(samples, second[0])
+	}
+	return samples
 }
 
 // addUsage adds the means and the worst values of the intervals between samples that end in period.
@@ -125,29 +139,37 @@ func addUsage(figures Figures, prefix string, samples []usageSample, period Peri
 	}
 }
 
-// logUsage logs the usage between the first and the last of samples, and the mean number of backends in the most frequent activities.
+// logUsage logs the usage between the first and the last of samples.
 func logUsage(cellName string, samples []usageSample) {
-	const maxActivityCount = 5
+	usage := getUsage(samples[0], samples[len(samples)-1])
+	slog.Info("usage", "cell", cellName, "cores", FormatFigure(usage.cores), "machine_idle_percent", int(usage.idlePercent), "backends", describeActivities(samples))
+}
+
+// describeActivities returns the mean number of backends in the most frequent activities, other than idle ones.
+func describeActivities(samples []usageSample) string {
+	const maxActivityCount = 6
 	backendCounts := map[string]int{}
 	for _, sample := range samples {
 		for activity, count := range sample.backendCounts {
-			backendCounts[activity] += count
+			if activity != "idle" && activity != "cellshift idle" {
+				backendCounts[activity] += count
+			}
 		}
 	}
 	activities := slices.SortedFunc(maps.Keys(backendCounts), func(a, b string) int { return backendCounts[b] - backendCounts[a] })
 	var means []string
 	for _, activity := range activities[:min(len(activities), maxActivityCount)] {
-		means = append(means, fmt.Sprintf("%s %.0f", activity, float64(backendCounts[activity])/float64(len(samples))))
+		means = append(means, activity+" "+FormatFigure(float64(backendCounts[activity])/float64(len(samples))))
 	}
-	usage := getUsage(samples[0], samples[len(samples)-1])
-	slog.Info("usage", "cell", cellName, "cores", FormatFigure(usage.cores), "machine_idle_percent", int(usage.idlePercent), "backends", strings.Join(means, ", "))
+	return strings.Join(means, ", ")
 }
 
 // WriteCSV writes a row for each cell and second. Second 0 is origin.
 func (monitor *Monitor) WriteCSV(output io.Writer, origin time.Duration) error {
 	var content strings.Builder
 	content.WriteString("cell,second,cpu_cores,machine_idle_percent,steal_percent,connections\n")
-	for cell, samples := range monitor.samples {
+	for cell := range monitor.samples {
+		samples := monitor.listSamplesBySecond(cell)
 		for index := 1; index < len(samples); index++ {
 			usage := getUsage(samples[index-1], samples[index])
 			fmt.Fprintf(&content, "%s,%.1f,%.2f,%.1f,%.1f,%d\n", cellNames[cell], (samples[index].time - origin).Seconds(),
@@ -174,7 +196,7 @@ func (sampler *sampler) appendSample(ctx context.Context, samples *[]usageSample
 	}
 	var sample usageSample
 	var stat string
-	err = sampler.conn.QueryRow(ctx, sampleSQL).Scan(&sample.connectionCount, &sample.backendCounts, &stat)
+	err = sampler.conn.QueryRow(ctx, sampleSQL).Scan(&sample.connectionCount, &sample.newBackendCount, &sample.backendCounts, &stat)
 	if err := errors.Join(err, sample.parseStat(stat)); err != nil {
 		return err
 	}

@@ -23,6 +23,9 @@ func (id TenantID) String() string { return strconv.Itoa(int(id)) }
 // CellIndex numbers the cells from 0.
 type CellIndex int16
 
+// UnknownCell is the cell of a read whose response does not name one.
+const UnknownCell CellIndex = -1
+
 // TableIndex numbers the tables from 0.
 type TableIndex int16
 

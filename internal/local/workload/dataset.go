@@ -47,6 +47,9 @@ type Options struct {
 	// NativeReplication puts organization_id in every table and its replica identity,
 	// as a publication with row filters requires.
 	NativeReplication bool
+	// ReplayableReads makes reads return history.UnknownCell, so that a router's replay on another cell can have equal
+	// results, as an application's would. The checker needs the cell only of writes.
+	ReplayableReads bool
 }
 
 // Neighbours describes the tenants that stay on one cell. Their sizes follow Zipf's law.

@@ -88,7 +88,7 @@ func newTables(options Options) []*table {
 		}
 	}
 	for _, table := range tables {
-		table.statements = newStatements(table)
+		table.statements = newStatements(table, options)
 	}
 	return tables
 }

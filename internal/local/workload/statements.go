@@ -1,6 +1,10 @@
 package workload
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/cellshift/cellshift/internal/local/history"
+)
 
 // statements is the SQL that clients run on one table. The parameters are the tenant,
 // the row's number and, for a write, its token. An insert also takes countReferencedRows of
@@ -16,8 +20,12 @@ type statements struct {
 	beginSwap, swap, endSwap string
 }
 
-func newStatements(table *table) statements {
+func newStatements(table *table, options Options) statements {
 	const response = "get_cell_index(), version, checksum"
+	readResponse := response
+	if options.ReplayableReads {
+		readResponse = fmt.Sprintf("(%d)::smallint, version, checksum", history.UnknownCell)
+	}
 	condition := fmt.Sprintf("%s = %s AND number = $2::bigint", table.ownerColumn, table.getOwnerSQL("$2::bigint"))
 	getUpdate := func(assignments string) string {
 		return fmt.Sprintf("UPDATE %s SET %s WHERE %s RETURNING %s", table.name, assignments, condition, response)
@@ -26,7 +34,7 @@ func newStatements(table *table) statements {
 	referenceColumns, referenceValues := table.getReferenceSQL("$2::bigint", func(index int) string { return fmt.Sprintf("$%d::integer", 4+index) },
 		func(reference reference, number string) string { return reference.table.getOwnerSQL(number) })
 	result := statements{
-		read: fmt.Sprintf("SELECT %s FROM %s WHERE %s", response, table.name, condition),
+		read: fmt.Sprintf("SELECT %s FROM %s WHERE %s", readResponse, table.name, condition),
 		insert: fmt.Sprintf("INSERT INTO %s (%s, number, version, checksum, %s) VALUES (%s, $2::bigint, 1, $3::bigint, %s) RETURNING %s",
 			table.name, table.ownerColumn, contentColumns+referenceColumns, table.getOwnerSQL("$2::bigint"), getContentSQL("$1::bigint", "$2::bigint", "$3::bigint")+referenceValues, response),
 		update:    getUpdate(write),
