@@ -38,12 +38,19 @@ type Service struct {
 	// checkTime is the last call of getAllocator that found a quorum.
 	checkTime time.Time
 	// earlySamples arrived while allocator was nil.
-	earlySamples map[domain.CellName]func(*allocator) *cellshiftv1.CellConnections
+	earlySamples map[domain.CellName]usageSample
+}
+
+// usageSample has the arguments of RecordUsage.
+type usageSample struct {
+	usage       pg.ConnectionUsage
+	codeVersion int64
+	start       time.Time
 }
 
 // NewService returns an inactive service.
 func NewService(store *authority.Store) *Service {
-	return &Service{store: store, earlySamples: map[domain.CellName]func(*allocator) *cellshiftv1.CellConnections{}}
+	return &Service{store: store, earlySamples: map[domain.CellName]usageSample{}}
 }
 
 // IsActive reports whether RenewShares can succeed.
@@ -89,18 +96,21 @@ func (s *Service) RenewShares(request *cellshiftv1.RenewSharesRequest) (*cellshi
 func (s *Service) RecordUsage(cell domain.CellName, usage pg.ConnectionUsage, codeVersion int64, start time.Time) *cellshiftv1.CellConnections {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	record := func(a *allocator) *cellshiftv1.CellConnections {
-		a.setCells(s.listServers())
-		if current := a.accounts[cell]; current != nil {
-			current.codeVersion = codeVersion
-		}
-		return a.recordUsage(cell, usage, start)
-	}
+	sample := usageSample{usage: usage, codeVersion: codeVersion, start: start}
 	if s.allocator == nil {
-		s.earlySamples[cell] = record
+		s.earlySamples[cell] = sample
 		return nil
 	}
-	return record(s.allocator)
+	return s.applySample(cell, sample)
+}
+
+// applySample requires s.mutex and s.allocator.
+func (s *Service) applySample(cell domain.CellName, sample usageSample) *cellshiftv1.CellConnections {
+	s.allocator.setCells(s.listServers())
+	if current := s.allocator.accounts[cell]; current != nil {
+		current.codeVersion = sample.codeVersion
+	}
+	return s.allocator.recordUsage(cell, sample.usage, sample.start)
 }
 
 func (s *Service) listServers() map[domain.CellName]string {
@@ -150,8 +160,8 @@ func (s *Service) setAllocator(next *allocator) {
 	defer s.mutex.Unlock()
 	s.allocator, s.checkTime = next, time.Now()
 	if next != nil {
-		for _, record := range s.earlySamples {
-			record(next)
+		for cell, sample := range s.earlySamples {
+			s.applySample(cell, sample)
 		}
 	}
 	clear(s.earlySamples)

@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"sync"
 	"time"
 
@@ -21,7 +20,6 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/tenantsequence"
 )
 
 const (
@@ -51,10 +49,8 @@ type Cutover struct {
 	FreezeDelay time.Duration
 	// Drain makes the target equal to the frozen source, and verifies that. It is called while the freeze is requested, on the goroutine of Run.
 	Drain func(context.Context, Freeze) (FinalRound, error)
-	// Sequences is nil unless the tenant has sequences of its own.
-	Sequences *tenantsequence.Transfer
-	// CheckSealed can be nil. It is called after the seal and the drain's commit, and its error aborts the attempt.
-	CheckSealed func(context.Context) error
+	// SealedSteps run in order after the seal and the drain's commit.
+	SealedSteps []SealedStep
 	Progress    *cellshiftv1.Progress
 
 	attempt  domain.Attempt
@@ -80,16 +76,13 @@ func (cutover *Cutover) Run(ctx context.Context) error {
 	pauseStart := time.Now()
 	time.Sleep(cutover.FreezeDelay)
 	cause := cutover.sealSource(ctx, signal)
-	if cause == nil && cutover.CheckSealed != nil {
-		cause = runStep("sealed-check", new(float64), func() error { return cutover.CheckSealed(ctx) })
-	}
 	var isCommitted bool
 	err = runStep("commit", &timeline.CommitMs, func() (err error) {
 		isCommitted, err = cutover.decideAttempt(ctx, cause == nil)
 		return err
 	})
 	if err != nil || !isCommitted {
-		cutover.releaseSequences(ctx, false)
+		cutover.finishSealedSteps(ctx, false)
 	}
 	switch {
 	case err != nil:
@@ -98,7 +91,7 @@ func (cutover *Cutover) Run(ctx context.Context) error {
 		err = runStep("activate", &timeline.ActivateMs, func() error {
 			return fence.ActivateAndRelease(ctx, cutover.Target, cutover.Lease.Tenant, cutover.Lease.Epoch, cutover.attempt, cutover.ExportsAfterwards)
 		})
-		cutover.releaseSequences(ctx, err == nil)
+		cutover.finishSealedSteps(ctx, err == nil)
 	default:
 		if cause == nil {
 			cause = errors.New("the authority aborted the attempt")
@@ -130,16 +123,6 @@ func (cutover *Cutover) breakTie(ctx context.Context) error {
 		return err
 	}
 	return cutover.unsealSource(ctx)
-}
-
-// releaseSequences cannot change the attempt's outcome: after an error the locks end with their session.
-func (cutover *Cutover) releaseSequences(ctx context.Context, isActivated bool) {
-	if cutover.Sequences == nil {
-		return
-	}
-	if err := cutover.Sequences.Finish(ctx, isActivated); err != nil {
-		slog.WarnContext(ctx, "the source's sequences can still issue values", "tenant", cutover.Lease.Tenant, "error", err)
-	}
 }
 
 func (cutover *Cutover) unsealSource(ctx context.Context) error {
@@ -174,6 +157,9 @@ func (cutover *Cutover) completeAttempt(ctx context.Context, cause error) error 
 
 // GetTimeline returns the duration of each step that has run.
 func (cutover *Cutover) GetTimeline() *cellshiftv1.CutoverTimeline { return &cutover.timeline }
+
+// HasSentSeal reports whether the attempt has sealed the source, or may have.
+func (cutover *Cutover) HasSentSeal() bool { return cutover.hasSentSeal }
 
 // runStep times a step, between the failpoints cutover/before-NAME and cutover/after-NAME.
 func runStep(name string, milliseconds *float64, step func() error) error {

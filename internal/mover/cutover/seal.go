@@ -83,7 +83,7 @@ func (cutover *Cutover) sealSource(ctx context.Context, signal fence.FreezeSigna
 	}
 
 	cutover.hasSentSeal = true
-	return runStep("seal", &cutover.timeline.SealMs, func() error {
+	err = runStep("seal", &cutover.timeline.SealMs, func() error {
 		var sealErr error
 		var sealing sync.WaitGroup
 		sealing.Go(func() {
@@ -101,11 +101,12 @@ func (cutover *Cutover) sealSource(ctx context.Context, signal fence.FreezeSigna
 		// The drain record proves the commits, so their answers cannot change the outcome.
 		_ = final.Finish()
 		sealing.Wait()
-		if err := errors.Join(explainTimeout(drainContext, recordErr), sealErr); err != nil || cutover.Sequences == nil {
-			return err
-		}
-		return explainTimeout(drainContext, runStep("sequences", new(float64), func() error { return cutover.Sequences.CopyPositions(drainContext) }))
+		return errors.Join(explainTimeout(drainContext, recordErr), sealErr)
 	})
+	if err != nil {
+		return err
+	}
+	return cutover.runSealedSteps(ctx, drainContext)
 }
 
 // freezeSource also begins the attempt on the target, whose ledger entry it returns. When the source

@@ -87,8 +87,13 @@ func (loop *roundLoop) prepareTarget(ctx context.Context) error {
 
 // evaluateGates returns the reason of the first gate that does not pass. Between the gates it samples the tenant's writers.
 func (loop *roundLoop) evaluateGates(ctx context.Context) (*waitReason, error) {
+	durations := make([]time.Duration, 0, len(cutoverGates))
+	defer func() { loop.Logger.Info("evaluated the cutover's gates", "durations", durations) }()
 	for _, check := range cutoverGates {
-		if reason, err := check(loop.run, ctx); reason != nil || err != nil {
+		start := time.Now()
+		reason, err := check(loop.run, ctx)
+		durations = append(durations, time.Since(start).Round(time.Millisecond))
+		if reason != nil || err != nil {
 			return reason, err
 		}
 		if !loop.changeRate.isIdle(time.Now()) {
@@ -171,9 +176,8 @@ func (loop *roundLoop) attemptCutover(ctx context.Context, lockTimeout time.Dura
 	if ledger.IsIncomplete(err) {
 		run.backlog.RereadSpool()
 	}
-	precedesSeal := attempt.GetTimeline().GetSealMs() == 0
 	// A transfer that the attempt has abandoned can still commit. After the next round, it would restore old rows.
-	if err := fence.EndImportTransactions(ctx, run.target.Control, run.Lease); err != nil || precedesSeal {
+	if err := fence.EndImportTransactions(ctx, run.target.Control, run.Lease); err != nil || !attempt.HasSentSeal() {
 		return err
 	}
 	// While the source was sealed, writes below absent parents were not logged for the tenant.

@@ -51,7 +51,10 @@ func (run *run) runAttemptInBarrier(ctx context.Context, attempt *cutover.Cutove
 	barrier, err := global.OpenBarrier(openContext, global.Cell{Name: run.source.Name, DSN: run.source.DSN}, global.Cell{Name: run.target.Name, DSN: run.target.DSN})
 	if err == nil {
 		defer barrier.Close()
-		attempt.CheckSealed = func(ctx context.Context) error { return barrier.WaitForTarget(ctx, attempt.Limits.GetDrainTimeout()) }
+		attempt.SealedSteps = append(attempt.SealedSteps, cutover.SealedStep{
+			Name: "global-tables", HasOwnTimeout: true,
+			Run: func(ctx context.Context) error { return barrier.WaitForTarget(ctx, attempt.Limits.GetDrainTimeout()) },
+		})
 		err = run.runAttempt(ctx, attempt)
 	}
 	if errors.Is(err, global.ErrNotCurrent) {
