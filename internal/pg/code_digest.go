@@ -16,7 +16,10 @@ const ApplicationObjectsSQL = `WITH
 		-- The OIDs are those of currval and lastval. Only a cell with a cached sequence pays for this search.
 		sequence_reads AS (SELECT version FROM (SELECT xmin, conbin FROM pg_constraint WHERE contype = 'c' UNION ALL SELECT xmin, typdefaultbin FROM pg_type WHERE typtype = 'd'
 				UNION ALL SELECT xmin, tgqual FROM pg_trigger WHERE NOT starts_with(tgname, 'cellshift_')) AS expressions (version, tree)
-			WHERE EXISTS (SELECT FROM cached_sequences) AND tree::text ~ ':funcid (1575|2559) ') `
+			WHERE EXISTS (SELECT FROM cached_sequences) AND tree::text ~ ':funcid (1575|2559) '),
+		-- The functions that a statement can call without naming them.
+		implicit_calls AS (SELECT pg_depend.xmin, proname FROM routines JOIN pg_depend ON refclassid = 'pg_proc'::regclass AND refobjid = routines.oid
+			WHERE EXISTS (SELECT FROM cached_sequences) AND classid = ANY ('{pg_trigger, pg_rewrite, pg_policy, pg_attrdef, pg_constraint, pg_type, pg_operator, pg_cast, pg_class}'::regclass[])) `
 
 // FormatCodeDigestSQL returns a query for a value that changes with those objects, and one that changes with the
 // installation of the fence, and with the rows of pg_db_role_setting for which roleCondition holds.
@@ -25,7 +28,7 @@ func FormatCodeDigestSQL(roleCondition string) string {
 			(SELECT concat(to_regnamespace('cellshift')::oid, ' ', md5(string_agg(concat(setdatabase, ' ', setrole, setconfig), '' ORDER BY setdatabase, setrole))) FROM pg_db_role_setting
 			WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) AND ` + roleCondition + `)
 		FROM (SELECT xmin FROM routines UNION ALL SELECT xmin FROM rules UNION ALL SELECT xmin FROM policies UNION ALL SELECT xmin FROM defaults
-			UNION ALL TABLE cached_sequences UNION ALL TABLE sequence_reads) AS objects (version)`
+			UNION ALL TABLE cached_sequences UNION ALL TABLE sequence_reads UNION ALL SELECT xmin FROM implicit_calls) AS objects (version)`
 }
 
 // ReadCodeVersion returns a hash that changes with the result of FormatCodeDigestSQL for any role.

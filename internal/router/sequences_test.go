@@ -11,7 +11,10 @@ import (
 	"github.com/cellshift/cellshift/internal/local/pgtest"
 )
 
-const drawSQL = "SELECT nextval('ids')"
+const (
+	drawSQL        = "SELECT nextval('ids')"
+	runFunctionSQL = "CREATE FUNCTION run(query text, OUT result bigint) LANGUAGE plpgsql AS 'BEGIN EXECUTE query INTO result; END'"
+)
 
 // newSequenceFixture has one backend, so that each change of client is a hand-over.
 func newSequenceFixture(t *testing.T, definitionSQL string) *fixture {
@@ -21,7 +24,7 @@ func newSequenceFixture(t *testing.T, definitionSQL string) *fixture {
 }
 
 func TestHandOverKeepsCachedSequenceValues(t *testing.T) {
-	f := newSequenceFixture(t, "CREATE FUNCTION run(query text, OUT result bigint) LANGUAGE plpgsql AS 'BEGIN EXECUTE query INTO result; END'")
+	f := newSequenceFixture(t, runFunctionSQL)
 	// Another application's use of lastval has no effect on these clients.
 	f.executeSQL(f.connectClient("app@1", "application_name", "console"), drawSQL, "SELECT lastval()")
 	conns := []*pgx.Conn{f.connectClient("app@1"), f.connectClient("app@2")}
@@ -33,7 +36,7 @@ func TestHandOverKeepsCachedSequenceValues(t *testing.T) {
 }
 
 func TestKeptSequenceStateReachesNoOtherClient(t *testing.T) {
-	f := newSequenceFixture(t, "CREATE FUNCTION run(query text, OUT result bigint) LANGUAGE plpgsql AS 'BEGIN EXECUTE query INTO result; END'")
+	f := newSequenceFixture(t, runFunctionSQL)
 	owner := f.connectClient("app@1")
 	for index, sql := range []string{
 		"SELECT lastval()", `SELECT pg_catalog."currval"('ids')`, "INSERT INTO item VALUES ('2', CURRVAL('ids'))", "SELECT 1; SELECT lastval()",
@@ -80,6 +83,11 @@ func TestCodeThatReadsSequenceStateGetsNoOtherClientsValue(t *testing.T) {
 		"rule":           "CREATE TABLE log (id bigint); CREATE RULE fill AS ON INSERT TO log DO ALSO SELECT lastval()",
 		"trigger": `CREATE TABLE log (id bigint); CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.id := lastval(); RETURN NEW; END';
 			CREATE TRIGGER fill BEFORE INSERT ON log FOR EACH ROW EXECUTE FUNCTION fill()`,
+		"trigger with SQL from data": `CREATE TABLE log (id bigint, query text DEFAULT 'SELECT last' || 'val()');` + runFunctionSQL + `;
+			CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.id := run(NEW.query); RETURN NEW; END';
+			CREATE TRIGGER fill BEFORE INSERT ON log FOR EACH ROW EXECUTE FUNCTION fill()`,
+		"default with SQL from data": runFunctionSQL + "; CREATE TABLE log (id bigint DEFAULT run('SELECT last' || 'val()'))",
+		"rule with SQL from data":    "CREATE TABLE log (id bigint); CREATE RULE fill AS ON INSERT TO log DO ALSO SELECT query_to_xml('SELECT last' || 'val()', true, true, '')",
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newSequenceFixture(t, definitionSQL)
@@ -87,4 +95,11 @@ func TestCodeThatReadsSequenceStateGetsNoOtherClientsValue(t *testing.T) {
 			f.requireCode(pgerrcode.ObjectNotInPrerequisiteState, f.trySQL(f.connectClient("app@2"), "INSERT INTO log DEFAULT VALUES"))
 		})
 	}
+}
+
+func TestCompiledFunctionGetsNoOtherClientsSequenceValue(t *testing.T) {
+	f := newSequenceFixture(t, "")
+	f.executeSQL(f.admins[0], "CREATE FUNCTION public.get_last_id(regclass) RETURNS bigint LANGUAGE internal AS 'currval_oid'")
+	f.executeSQL(f.connectClient("app@1"), drawSQL)
+	f.requireCode(pgerrcode.ObjectNotInPrerequisiteState, f.trySQL(f.connectClient("app@2"), "SELECT get_last_id('ids')"))
 }

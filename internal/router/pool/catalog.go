@@ -44,6 +44,9 @@ var (
 			FROM policies, calls WHERE concat(polqual, polwithcheck) ~ pattern
 		UNION ALL SELECT '', 'sql', pg_get_expr(adbin, adrelid), false FROM defaults, calls WHERE adbin::text ~ pattern
 		UNION ALL SELECT '', 'sql', 'lastval()', false FROM sequence_reads
+		UNION ALL SELECT DISTINCT '', '` + implicitCallMarker + `', proname::text, false FROM implicit_calls
+		UNION ALL SELECT '', '` + compiledFunctionMarker + `', proname::text, false FROM routines JOIN pg_language ON pg_language.oid = prolang
+			WHERE lanname IN ('c', 'internal') AND proparallel <> 's' AND provolatile <> 'i' AND EXISTS (SELECT FROM cached_sequences)
 		UNION ALL SELECT '', '` + cachedSequenceMarker + `', '', false WHERE EXISTS (SELECT FROM cached_sequences)
 		UNION ALL SELECT '', '', name, false FROM pg_settings
 			WHERE (context = 'user' OR name = 'session_replication_role') AND name NOT IN ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable')`

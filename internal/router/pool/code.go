@@ -9,8 +9,15 @@ import (
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
 )
 
-// cachedSequenceMarker is the language of the row of codeSQL which reports a sequence with a CACHE above 1.
-const cachedSequenceMarker = "cached sequence"
+// These are the languages of the rows of codeSQL that have no code.
+const (
+	// cachedSequenceMarker reports a sequence with a CACHE above 1.
+	cachedSequenceMarker = "cached sequence"
+	// implicitCallMarker names a function that a trigger, view or other object calls.
+	implicitCallMarker = "implicit call"
+	// compiledFunctionMarker names a function in C that can read sequence state. One that is PARALLEL SAFE or IMMUTABLE must not.
+	compiledFunctionMarker = "compiled function"
+)
 
 var sequenceReadPattern = regexp.MustCompile(`(?i)\b(currval|lastval)\b`)
 
@@ -25,7 +32,7 @@ type codeSummary struct {
 	functionNames            map[string]bool
 	// plansHoldSettings means that an immutable function reads a setting, whose value the planner then stores in a plan.
 	plansHoldSettings bool
-	// readsSequenceState means that some code names currval or lastval.
+	// readsSequenceState means that some code names currval or lastval, or can call them for a statement that does not name that code.
 	hasCachedSequence, readsSequenceState bool
 }
 
@@ -103,13 +110,17 @@ func summarizeCode(digest string, rows [][]string) *codeSummary {
 	summary := &codeSummary{digest: digest, callEffects: map[string]CallEffects{}, functionNames: map[string]bool{}}
 	graph := callGraph{callers: map[string][]string{}, constants: map[string][]string{}}
 	ownEffects := map[string]CallEffects{}
-	var immutableNames, readerNames []string
+	var immutableNames, readerNames, implicitCalls []string
 	for _, row := range rows {
 		name, language, text := row[0], row[1], row[2]
 		summary.readsSequenceState = summary.readsSequenceState || sequenceReadPattern.MatchString(text)
 		switch language {
 		case cachedSequenceMarker:
 			summary.hasCachedSequence = true
+		case implicitCallMarker:
+			implicitCalls = append(implicitCalls, text)
+		case compiledFunctionMarker:
+			ownEffects[text] = ownEffects[text].Merge(CallEffects{ReadsSequenceState: true})
 		case "":
 			summary.listedNames = append(summary.listedNames, text)
 		case "sql", "plpgsql":
@@ -118,6 +129,7 @@ func summarizeCode(digest string, rows [][]string) *codeSummary {
 			ownEffects[name] = ownEffects[name].Merge(newCallEffects(text, scanned))
 		default:
 			summary.risks, summary.customNames = allRisks, sqlscan.AppendSettingNames(summary.customNames, text)
+			ownEffects[name] = ownEffects[name].Merge(CallEffects{ReadsSequenceState: true})
 		}
 		if name == "" {
 			continue
@@ -136,6 +148,8 @@ func summarizeCode(digest string, rows [][]string) *codeSummary {
 			summary.addCallEffects(graph, name, effects)
 		}
 	}
+	summary.readsSequenceState = summary.readsSequenceState || ownEffects[""].ReadsSequenceState ||
+		slices.ContainsFunc(implicitCalls, func(name string) bool { return summary.callEffects[name].ReadsSequenceState })
 	readers := graph.findCallers(readerNames...)
 	summary.plansHoldSettings = slices.ContainsFunc(immutableNames, func(name string) bool { return readers[name] })
 	// The text is in the encoding of the database, and the scanner replaces bytes that are not UTF-8.
