@@ -353,6 +353,14 @@ func (s *session) handleError(current *expectation, message wire.Message) error 
 		if !s.round.hasTenantLeft {
 			refusedRequests.Inc()
 		}
+	case !s.round.hasCommitted && s.isCausedByCutover(failure):
+		if s.round.isReplayable {
+			s.round.retry = retry{reason: retryRefused, route: s.route, cell: s.group.Address.Name, tenant: s.transaction.tenant}
+			return nil
+		}
+		refusedRequests.Inc()
+		failure = newCutoverSideEffectError(failure)
+		message = wire.AppendError(nil, failure)
 	case current.script != nil && failure.Position > 0:
 		message = replacePosition(message, current.script.getOriginalPosition(int(failure.Position)))
 	}
