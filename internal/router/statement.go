@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -21,6 +22,8 @@ type statement struct {
 	hasRun bool
 	// settings are the session's at Parse, or nil if no other client may share the statement.
 	settings *pool.Settings
+	// dependsOnSettings means that a constant of a shared statement can be a date, a time, an interval or money.
+	dependsOnSettings bool
 	// columns is nil unless a result column can embed the OID of a user-defined type.
 	columns *resultColumns
 	// warmedFor is the warm-up that already knows the statement.
@@ -109,6 +112,8 @@ func (s *session) newStatement(sql []byte, parameterTypes []uint32, isNamed bool
 			created.AssignName(s.getPrivateScope())
 		default:
 			created.settings = s.settings
+			created.dependsOnSettings = slices.ContainsFunc(sqlscan.ListStrings(text.sql, s.parameters.HasBackslashEscapes),
+				func(constant string) bool { return strings.ContainsAny(constant, "0123456789") })
 			created.AssignName(s.settings.Scope)
 		}
 	}
@@ -172,10 +177,15 @@ func (s *session) ensurePrepared(target *statement) error {
 		s.addToWarmUp(target)
 	}
 	prepared := s.backend.FindPrepared(target.Name)
-	if prepared != nil && (prepared.Source == &target.Statement || prepared.Signature != 0 && prepared.Signature == target.Signature) {
+	hasOtherSettings := target.settings != nil && (target.settings.Scope != s.settings.Scope || s.hasUnrecordedSettings())
+	if prepared != nil && (prepared.Source == &target.Statement || !prepared.IsExclusive && prepared.Signature != 0 && prepared.Signature == target.Signature) {
+		if hasOtherSettings && target.dependsOnSettings {
+			// After an invalidation, Bind converts the constants again.
+			prepared.Source, prepared.IsExclusive = &target.Statement, true
+		}
 		return nil
 	}
-	if target.settings != nil && (target.settings.Scope != s.settings.Scope || s.hasUnrecordedSettings()) {
+	if hasOtherSettings {
 		// Parsing converts constants under the current settings, which the shared name no longer describes.
 		target.settings = nil
 		target.AssignName(s.getPrivateScope())

@@ -60,8 +60,10 @@ type Prepared struct {
 	Source *Statement
 	// Signature is zero until the server has described the instance.
 	Signature wire.Signature
-	lastUse   uint64
-	size      int
+	// IsExclusive means that only Source may use the instance, whose constants can depend on the settings of its client.
+	IsExclusive bool
+	lastUse     uint64
+	size        int
 }
 
 // FindPrepared returns the instance with the given name, or nil.
