@@ -3,17 +3,22 @@ package pg
 import (
 	"context"
 	"errors"
+	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/domain"
 )
 
 const (
-	standbyTimeout = time.Second
+	standbyTimeout      = time.Second
+	receiptPollInterval = 10 * time.Millisecond
 	// A standby whose primary has removed the WAL that it needs starts one receiver after
 	// another, and each streams for a moment. A working one outlasts receiverLifetime.
 	receiverLifetime = 100 * time.Millisecond
@@ -35,8 +40,34 @@ func FindLaggingStandby(ctx context.Context, dsn domain.DSN, position string) (s
 	})
 }
 
+// FindUninformedHost returns the address of a host of dsn that may run as a standby and does not confirm that it has received
+// position, or "". A host that refuses or closes the connection, or whose server is starting or stopping, does not run.
+func FindUninformedHost(ctx context.Context, dsn domain.DSN, position string) (string, error) {
+	return findHostConfig(dsn, func(host *pgx.ConnConfig) bool {
+		conn, err := connectToAnyServer(ctx, host)
+		if err != nil {
+			return !HasCode(err, pgerrcode.CannotConnectNow) &&
+				!slices.ContainsFunc([]error{syscall.ECONNREFUSED, syscall.ECONNRESET, syscall.ENOENT, io.EOF, io.ErrUnexpectedEOF}, func(cause error) bool { return errors.Is(err, cause) })
+		}
+		defer Close(conn)
+		ctx, cancel := context.WithTimeout(ctx, standbyTimeout)
+		defer cancel()
+		for isInformed := false; ; {
+			err := conn.QueryRow(ctx, `SELECT NOT pg_is_in_recovery() OR greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) >= $1::pg_lsn`,
+				pgx.QueryExecModeExec, position).Scan(&isInformed)
+			if err != nil || isInformed || Sleep(ctx, receiptPollInterval) != nil {
+				return !isInformed
+			}
+		}
+	})
+}
+
 // findHost returns the address of the first host for which isMatch is true, or "". A DSN with one host has no standby.
 func findHost(ctx context.Context, dsn domain.DSN, isMatch func(context.Context, *pgx.Conn) bool) (string, error) {
+	return findHostConfig(dsn, func(host *pgx.ConnConfig) bool { return checkHost(ctx, host, isMatch) })
+}
+
+func findHostConfig(dsn domain.DSN, isMatch func(*pgx.ConnConfig) bool) (string, error) {
 	config, err := ParseConfig(dsn)
 	if err != nil {
 		return "", err
@@ -46,7 +77,7 @@ func findHost(ctx context.Context, dsn domain.DSN, isMatch func(context.Context,
 		return "", nil
 	}
 	for index, host := range hosts {
-		if checkHost(ctx, host, isMatch) {
+		if isMatch(host) {
 			return addresses[index], nil
 		}
 	}

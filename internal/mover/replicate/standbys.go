@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/cellshift/cellshift/internal/fence"
@@ -33,7 +34,22 @@ func (run *run) checkStandbys(ctx context.Context) (*waitReason, error) {
 			return reason, err
 		}
 	}
-	return nil, nil
+	return run.checkUninformedStandbys(ctx)
+}
+
+// checkUninformedStandbys waits for a standby of the source that can lack the export or its permission to be sealed. A stopped one
+// is safe: it replays both before any commit of its next lifetime, and without such a commit its promotion counts as a restore.
+func (run *run) checkUninformedStandbys(ctx context.Context) (*waitReason, error) {
+	var position string
+	if err := run.source.Control.QueryRow(ctx, "SELECT pg_current_wal_flush_lsn()::text").Scan(&position); err != nil {
+		return nil, fmt.Errorf("read the WAL position of cell %s: %w", run.source.Name, err)
+	}
+	address, err := pg.FindUninformedHost(ctx, run.source.DSN, position)
+	if err != nil || address == "" {
+		return nil, err
+	}
+	return newWaitReason("host %s of %s to confirm that it has received the start of this move, because it would serve the tenant if promoted; "+
+		"if it will not be promoted, run `cellshift cell add %s` with a DSN that omits it", address, run.source.Name, run.source.Name), nil
 }
 
 // checkStandbyReplay selects the delayed standbys, for which the pause waits only until they have flushed its commits.
