@@ -59,6 +59,7 @@ var (
 		"export_generation",
 		"owner_cache",
 		"transitions",
+		"tenant_sequences",
 		"void",
 		"drain",
 		"router_waits",

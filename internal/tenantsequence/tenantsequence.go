@@ -1,7 +1,7 @@
 // Package tenantsequence moves the sequences that the tenancy file declares as one tenant's own.
 //
 // A sequence has no change log, and nextval passes no fence. So a move defines the sequence on the target
-// before its cutover, copies the position under the sequence's lock after the seal, and exhausts the source's after the activation.
+// before its cutover, and after the seal exhausts the source's and gives its position to the target's.
 package tenantsequence
 
 import (

@@ -97,6 +97,31 @@ func TestStandaloneSequencesFollowTheirRules(t *testing.T) {
 	numbers.waitForProgress(c)
 	numbers.stopAndCheck(t)
 
+	t.Log("the source's sequence continues after a mover's death before the commit, and is exhausted after one that follows it")
+	c.MustRun("move", "revert", "1")
+	drawRoutedValue := func() (number int64) {
+		conn := pgtest.Connect(t, routed)
+		c.WaitUntil(func(ctx context.Context) error {
+			return conn.QueryRow(ctx, `SELECT nextval('ticket_number_1')`).Scan(&number)
+		})
+		return number
+	}
+	lastNumber := drawValue(1, "ticket_number_1")
+	c.ArmFailpoint("mover-1", "cutover/before-commit", "kill")
+	c.MustRun("move", "start", "1", "--to", "cell-2")
+	c.WaitForExit("mover-1")
+	require.Equal(t, lastNumber+1, drawRoutedValue())
+	c.MustRun("move", "pause", "1")
+	c.Restart("mover-1")
+	c.ArmFailpoint("mover-1", "cutover/before-activate", "kill")
+	c.MustRun("move", "resume", "1")
+	c.WaitForExit("mover-1")
+	require.Equal(t, lastNumber+2, drawRoutedValue())
+	c.Restart("mover-1")
+	_, err = pgtest.Connect(t, c.GetAppDSN(1)).Exec(t.Context(), `SELECT nextval('ticket_number_1')`)
+	require.True(t, pg.HasCode(err, pgerrcode.SequenceGeneratorLimitExceeded), "the old cell issued a value: %v", err)
+	c.WaitForPhase("1", cellshiftv1.Phase_PHASE_MOVED)
+
 	t.Log("a restart is carried too")
 	pgtest.Exec(t, c.GetAppDSN(2), `ALTER SEQUENCE ticket_number_1 RESTART INCREMENT 2`)
 	c.MustRun("move", "revert", "1")

@@ -288,6 +288,7 @@ BEGIN
     status := cellshift.lock_lease(tenant_key);
     UPDATE cellshift.lease SET aborted_attempt = greatest(aborted_attempt, attempt) WHERE tenant = tenant_key;
     IF status.state = 'sealed' AND status.epoch = route_epoch AND status.sealed_attempt <= attempt THEN
+        PERFORM cellshift.restore_sequences(tenant_key, status.sealed_attempt);
         UPDATE cellshift.ownership SET state = 'exporting', owner = (SELECT cell_name FROM cellshift.installation), has_departed = false
         WHERE tenant = tenant_key;
         UPDATE cellshift.lease SET sealed_attempt = NULL, has_retained_rows = false WHERE tenant = tenant_key;

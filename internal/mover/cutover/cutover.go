@@ -81,9 +81,6 @@ func (cutover *Cutover) Run(ctx context.Context) error {
 		isCommitted, err = cutover.decideAttempt(ctx, cause == nil)
 		return err
 	})
-	if err != nil || !isCommitted {
-		cutover.finishSealedSteps(ctx, false)
-	}
 	switch {
 	case err != nil:
 		return errors.Join(cause, err, cutover.breakTie(ctx))
@@ -91,7 +88,6 @@ func (cutover *Cutover) Run(ctx context.Context) error {
 		err = runStep("activate", &timeline.ActivateMs, func() error {
 			return fence.ActivateAndRelease(ctx, cutover.Target, cutover.Lease.Tenant, cutover.Lease.Epoch, cutover.attempt, cutover.ExportsAfterwards)
 		})
-		cutover.finishSealedSteps(ctx, err == nil)
 	default:
 		if cause == nil {
 			cause = errors.New("the authority aborted the attempt")

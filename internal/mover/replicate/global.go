@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/global"
 	"github.com/cellshift/cellshift/internal/mover/cells"
 	"github.com/cellshift/cellshift/internal/mover/cutover"
@@ -53,7 +54,9 @@ func (run *run) runAttemptInBarrier(ctx context.Context, attempt *cutover.Cutove
 		defer barrier.Close()
 		attempt.SealedSteps = append(attempt.SealedSteps, cutover.SealedStep{
 			Name: "global-tables", HasOwnTimeout: true,
-			Run: func(ctx context.Context) error { return barrier.WaitForTarget(ctx, attempt.Limits.GetDrainTimeout()) },
+			Run: func(ctx context.Context, _ domain.Attempt) error {
+				return barrier.WaitForTarget(ctx, attempt.Limits.GetDrainTimeout())
+			},
 		})
 		err = run.runAttempt(ctx, attempt)
 	}

@@ -57,7 +57,7 @@ func (run *run) runAttempt(ctx context.Context, attempt *cutover.Cutover) error 
 	return run.source.SequenceChecks.Use(ctx, func(source *pgx.Conn) error {
 		sequences := tenantsequence.Transfer{Names: run.definitions.tenantSequences, Lease: run.Lease, Source: source, Target: attempt.Target}
 		// It is the first step, because it shares the drain's timeout.
-		attempt.SealedSteps = slices.Insert(attempt.SealedSteps, 0, cutover.SealedStep{Name: "sequences", Run: sequences.CopyPositions, Finish: sequences.Finish})
+		attempt.SealedSteps = slices.Insert(attempt.SealedSteps, 0, cutover.SealedStep{Name: "sequences", Run: sequences.MovePositions})
 		return attempt.Run(ctx)
 	})
 }
