@@ -28,3 +28,13 @@ func TestSharedStatementKeepsNoConstantOfAnotherClientsTimeZone(t *testing.T) {
 		require.Zero(t, queryEpoch(other), assignment)
 	}
 }
+
+func TestFunctionKeepsNoConstantOfAnotherClientsTimeZone(t *testing.T) {
+	f := newFixture(t, withPoolSize(1, 1))
+	pgtest.Exec(t, f.cells[0].AppDSN, `CREATE FUNCTION get_epoch() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN extract(epoch FROM '1970-01-01'::timestamptz); END $$`)
+	require.Equal(t, "-32400", f.queryText(f.connectClient("app@1", "timezone", "Asia/Tokyo"), "SELECT get_epoch()"))
+	changing, other := f.connectClient("app@1", "timezone", "UTC"), f.connectClient("app@2", "timezone", "UTC")
+	require.Equal(t, "0", f.queryText(other, "SELECT get_epoch()"))
+	f.executeSQL(changing, "DISCARD PLANS", "BEGIN", "SET LOCAL TIME ZONE 'Asia/Tokyo'", "SELECT get_epoch()", "COMMIT")
+	require.Equal(t, "0", f.queryText(other, "SELECT get_epoch()"))
+}

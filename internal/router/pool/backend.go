@@ -72,6 +72,7 @@ type Backend struct {
 	admissions                              *admissionCache
 	hasPassedFullCheck, hasTenantAssignment bool
 	sequences                               sequenceState
+	dates                                   dateState
 	handOver                                handOver
 
 	// share is that of the tenant whose client holds the backend, or nil.
@@ -138,6 +139,7 @@ func (b *Backend) setParameter(name, value string) {
 		// A client must see one primary, whichever server runs its statement.
 		b.IsStandby, value = value == "on", "off"
 	}
+	b.dates.recordParameter(name)
 	b.Parameters.Set(name, value)
 }
 

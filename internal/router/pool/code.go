@@ -32,6 +32,8 @@ type codeSummary struct {
 	functionNames            map[string]bool
 	// plansHoldSettings means that an immutable function reads a setting, whose value the planner then stores in a plan.
 	plansHoldSettings bool
+	// hasDateConstant means that a function in PL/pgSQL or SQL has one, which its cached plan holds.
+	hasDateConstant bool
 	// readsSequenceState means that some code names currval or lastval, or can call them for a statement that does not name that code.
 	hasCachedSequence, readsSequenceState bool
 }
@@ -126,6 +128,7 @@ func summarizeCode(digest string, rows [][]string) *codeSummary {
 		case "sql", "plpgsql":
 			scanned := sqlscan.ScanCode(text)
 			summary.addScannedCode(scanned)
+			summary.hasDateConstant = summary.hasDateConstant || name != "" && dateConstantPattern.MatchString(text)
 			ownEffects[name] = ownEffects[name].Merge(newCallEffects(text, scanned))
 		default:
 			summary.risks, summary.customNames = allRisks, sqlscan.AppendSettingNames(summary.customNames, text)

@@ -102,7 +102,7 @@ func (b *Backend) AppendHandOver(settings *Settings) error {
 	if !b.sequences.mayKeep {
 		b.appendStep(discardSequencesStatement, noArguments)
 	}
-	if checks.code.plansHoldSettings {
+	if checks.code.plansHoldSettings || b.mayHoldStaleDates(checks.code, settings) {
 		b.appendStep(discardPlansStatement, noArguments)
 	}
 	b.appendStep(settings.assignment, settings.arguments)
@@ -156,7 +156,7 @@ func (b *Backend) ReadHandOver() error {
 	if progress.nextFingerprint.checks != nil {
 		b.fingerprint = progress.nextFingerprint
 	}
-	b.sequences.isInherited = b.sequences.mayKeep
+	b.sequences.isInherited, b.dates = b.sequences.mayKeep, dateState{}
 	b.settings, b.Notifications, b.needsHandOver, b.hasTenantAssignment = progress.settings, nil, false, false
 	return nil
 }
