@@ -37,6 +37,8 @@ type Service struct {
 	allocator *allocator
 	// checkTime is the last call of getAllocator that found a quorum.
 	checkTime time.Time
+	// servers is the last argument of allocator.setCells. It is replaced, and never modified.
+	servers map[domain.CellName]string
 	// earlySamples arrived while allocator was nil.
 	earlySamples map[domain.CellName]usageSample
 }
@@ -50,7 +52,9 @@ type usageSample struct {
 
 // NewService returns an inactive service.
 func NewService(store *authority.Store) *Service {
-	return &Service{store: store, earlySamples: map[domain.CellName]usageSample{}}
+	s := &Service{store: store, earlySamples: map[domain.CellName]usageSample{}}
+	store.Cells.Observe(s.applyCellChanges)
+	return s
 }
 
 // IsActive reports whether RenewShares can succeed.
@@ -96,29 +100,44 @@ func (s *Service) RenewShares(request *cellshiftv1.RenewSharesRequest) (*cellshi
 func (s *Service) RecordUsage(cell domain.CellName, usage pg.ConnectionUsage, codeVersion int64, start time.Time) *cellshiftv1.CellConnections {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	sample := usageSample{usage: usage, codeVersion: codeVersion, start: start}
+	current := usageSample{usage: usage, codeVersion: codeVersion, start: start}
 	if s.allocator == nil {
-		s.earlySamples[cell] = sample
+		s.earlySamples[cell] = current
 		return nil
 	}
-	return s.applySample(cell, sample)
+	return s.applySample(cell, current)
 }
 
-// applySample requires s.mutex and s.allocator.
-func (s *Service) applySample(cell domain.CellName, sample usageSample) *cellshiftv1.CellConnections {
-	s.allocator.setCells(s.listServers())
-	if current := s.allocator.accounts[cell]; current != nil {
-		current.codeVersion = sample.codeVersion
+// applySample requires s.mutex and an allocator.
+func (s *Service) applySample(cell domain.CellName, current usageSample) *cellshiftv1.CellConnections {
+	if account := s.allocator.accounts[cell]; account != nil {
+		account.codeVersion = current.codeVersion
 	}
-	return s.allocator.recordUsage(cell, sample.usage, sample.start)
+	return s.allocator.recordUsage(cell, current.usage, current.start)
 }
 
-func (s *Service) listServers() map[domain.CellName]string {
+// applyCellChanges takes s.mutex only if a cell was added or removed, or has other hosts.
+func (s *Service) applyCellChanges(changes []authority.Change[*authorityv1.Cell]) {
+	if !slices.ContainsFunc(changes, func(change authority.Change[*authorityv1.Cell]) bool {
+		return formatServer(change.Previous.Value) != formatServer(change.Current.Value)
+	}) {
+		return
+	}
 	servers := map[domain.CellName]string{}
 	for name, entry := range s.store.Cells.List() {
-		servers[domain.CellName(name)] = strings.Join(slices.Sorted(slices.Values(entry.Value.GetAddress().GetHosts())), ",")
+		servers[domain.CellName(name)] = formatServer(entry.Value)
 	}
-	return servers
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.servers = servers
+	if s.allocator != nil {
+		s.allocator.setCells(servers)
+	}
+}
+
+// formatServer returns "" for nil.
+func formatServer(cell *authorityv1.Cell) string {
+	return strings.Join(slices.Sorted(slices.Values(cell.GetAddress().GetHosts())), ",")
 }
 
 // Run keeps the service active until ctx ends. The coordinator runs it.
@@ -148,7 +167,6 @@ func (s *Service) Run(ctx context.Context) {
 		s.mutex.Lock()
 		now := time.Now()
 		if current := s.getAllocator(now); current != nil {
-			current.setCells(s.listServers())
 			current.removeDeadRouters(now)
 		}
 		s.mutex.Unlock()
@@ -160,8 +178,9 @@ func (s *Service) setAllocator(next *allocator) {
 	defer s.mutex.Unlock()
 	s.allocator, s.checkTime = next, time.Now()
 	if next != nil {
-		for cell, sample := range s.earlySamples {
-			s.applySample(cell, sample)
+		next.setCells(s.servers)
+		for cell, early := range s.earlySamples {
+			s.applySample(cell, early)
 		}
 	}
 	clear(s.earlySamples)
