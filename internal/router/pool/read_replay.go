@@ -61,7 +61,7 @@ type Read struct {
 // ReadReplayer runs reads for which no client waits, and that leave no state. The zero value is ready for use.
 type ReadReplayer struct {
 	nextReadTime time.Time
-	// loggedCodes are SQLSTATEs, and the empty string for a failure of the connection.
+	// loggedCodes are the SQLSTATEs of the reads that have failed.
 	loggedCodes []string
 	// volatileNames are those of the cell's VOLATILE functions at volatileNamesTime.
 	volatileNames     map[string]bool
@@ -69,38 +69,36 @@ type ReadReplayer struct {
 }
 
 // ReplayRead runs read on the server of target, and discards its result. It skips a read that calls a volatile
-// function, whose effects a rollback might not undo. It counts each outcome, and logs the first of each kind of failure.
+// function, whose effects a rollback might not undo. It counts each outcome, and logs each failure of the backend and the first read with each SQLSTATE.
 func (r *ReadReplayer) ReplayRead(target *Pool, read Read) {
-	err := r.tryReplayRead(target, read)
-	switch failure, isServerError := errors.AsType[*pgconn.PgError](err); {
-	case err == nil:
-		completedReadCount.Inc()
-	case errors.Is(err, errReadSkipped) || errors.Is(err, errNoIdleBackend):
-		skippedReadCount.Inc()
-	case isServerError:
+	readErr, backendErr := r.tryReplayRead(target, read)
+	cell := target.catalog.group.Address.Name
+	if failure, isServerError := errors.AsType[*pgconn.PgError](readErr); isServerError && !slices.Contains(r.loggedCodes, failure.Code) {
+		r.loggedCodes = append(r.loggedCodes, failure.Code)
 		// The message can quote a value of the read.
-		r.reportFailure(target, failure.Code, "sqlstate", failure.Code)
+		slog.Warn("a read that warms the target's cache has failed", "cell", cell, "sqlstate", failure.Code)
+	}
+	switch {
+	case backendErr != nil:
+		// replayRedialDelay limits the rate of these entries.
+		slog.Warn("the connection that warms the target's cache has failed", "cell", cell, "error", backendErr)
+		failedReadCount.Inc()
+	case errors.Is(readErr, errReadSkipped):
+		skippedReadCount.Inc()
+	case readErr != nil:
+		failedReadCount.Inc()
 	default:
-		r.reportFailure(target, "", "error", err.Error())
+		completedReadCount.Inc()
 	}
 }
 
-func (r *ReadReplayer) reportFailure(target *Pool, code, attribute, value string) {
-	failedReadCount.Inc()
-	if !slices.Contains(r.loggedCodes, code) {
-		r.loggedCodes = append(r.loggedCodes, code)
-		slog.Warn("a read that warms the target's cache has failed", "cell", target.catalog.group.Address.Name, attribute, value)
-	}
-}
-
-func (r *ReadReplayer) tryReplayRead(target *Pool, read Read) error {
+// tryReplayRead separates the errors that leave the backend usable from those of the connection and of the router's own queries.
+func (r *ReadReplayer) tryReplayRead(target *Pool, read Read) (readErr, backendErr error) {
 	if time.Now().Before(r.nextReadTime) {
-		return errReadSkipped
+		return errReadSkipped, nil
 	}
-	// readErr leaves the backend usable.
-	var readErr error
 	start := time.Now()
-	err := target.useBackend(false, func(backend *Backend) error {
+	backendErr = target.useBackend(false, func(backend *Backend) error {
 		if err := r.refreshVolatileNames(backend); err != nil {
 			return err
 		}
@@ -108,18 +106,22 @@ func (r *ReadReplayer) tryReplayRead(target *Pool, read Read) error {
 			readErr = errReadSkipped
 			return nil
 		}
-		readErr = r.runRead(backend, read)
-		if readErr != nil && !errors.Is(readErr, errReadSkipped) && !IsStatementError(readErr) {
-			return readErr
+		err := r.runRead(backend, read)
+		if err != nil && !errors.Is(err, errReadSkipped) && !IsStatementError(err) {
+			return err
 		}
-		_, err := backend.Query(endReplaySQL)
+		readErr = err
+		_, err = backend.Query(endReplaySQL)
 		return err
 	})
 	r.nextReadTime = start.Add(time.Since(start) * time.Duration(target.catalog.group.shares.getRouterCount()) / maxFleetReplayCount)
-	if err != nil && !errors.Is(err, errNoIdleBackend) {
+	if errors.Is(backendErr, errNoIdleBackend) {
+		return errReadSkipped, nil
+	}
+	if backendErr != nil {
 		r.nextReadTime = time.Now().Add(replayRedialDelay)
 	}
-	return cmp.Or(err, readErr)
+	return readErr, backendErr
 }
 
 func (r *ReadReplayer) refreshVolatileNames(backend *Backend) error {
@@ -179,6 +181,9 @@ func (b *Backend) discardResponses() (failure error) {
 			var message wire.Message
 			if message, err = b.ReadMessage(); err == nil {
 				failure = wire.DecodeError(message)
+				if !IsStatementError(failure) {
+					return failure
+				}
 			}
 		} else if err == nil {
 			_, err = b.ForwardInput(io.Discard, size)
