@@ -192,8 +192,14 @@ func TestSessionLevelTenantFollowsTheClient(t *testing.T) {
 	}{
 		{nil, "1/1"},
 		{[]string{"RESET cellshift.tenant"}, "/"},
-		{[]string{"SET cellshift.tenant = '2'"}, "2/"},
+		{[]string{"SET cellshift.tenant = '2'"}, "2/2"},
 		{[]string{"BEGIN", "SET LOCAL cellshift.tenant = '2'", "SELECT 1", "ROLLBACK"}, "1/1"},
+		{[]string{"BEGIN", "SET LOCAL cellshift.tenant = '2'", "SELECT 1", "COMMIT"}, "1/1"},
+		{[]string{"SET cellshift.tenant = '2'", "BEGIN", "SELECT 1", "ROLLBACK"}, "2/2"},
+		{[]string{"SET cellshift.tenant = '2'", "BEGIN", "SELECT 1", "ROLLBACK; SELECT 1"}, "2/2"},
+		{[]string{"SET cellshift.tenant = '2'", "BEGIN", "SAVEPOINT a", "SELECT 1", "ROLLBACK TO a", "COMMIT"}, "2/2"},
+		{[]string{"SET cellshift.tenant = '2'", "SELECT 1", "RESET cellshift.tenant"}, "/"},
+		{[]string{"SELECT set_config('cellshift.checked_tenant', '2', false)"}, "1/1"},
 		{[]string{"SELECT set_config('cellshift.tenant', '2', false)", "SET cellshift.tenant = '1'"}, "1/1"},
 		{[]string{"DO 'BEGIN RESET ALL; END'"}, "1/1"},
 		{[]string{"DISCARD ALL", "SET cellshift.tenant = '1'"}, "1/1"},
@@ -207,6 +213,19 @@ func TestSessionLevelTenantFollowsTheClient(t *testing.T) {
 	}
 	f.executeSQL(conn, "UNLISTEN *", "SET cellshift.tenant = '1'")
 	f.useBoundGuard(conn)
+	f.executeSQL(conn, "SET cellshift.tenant = '2'")
+	f.requireCode(pgerrcode.DivisionByZero, f.trySQL(conn, "SELECT 1 / 0"))
+	require.Equal(t, "2/2", f.queryText(conn, settingsSQL))
+
+	// Only a change of the tenant costs an assignment.
+	const assignmentCountSQL = "SELECT sum(generic_plans + custom_plans) FROM pg_prepared_statements WHERE statement LIKE '%session\\_tenant%'"
+	assignmentCount := f.queryText(conn, assignmentCountSQL)
+	f.executeSQL(conn, "SELECT 1", "BEGIN", "SELECT 1", "SELECT 1", "COMMIT")
+	count, err := f.runExtended(conn, assignmentCountSQL)
+	require.NoError(t, err)
+	require.Equal(t, assignmentCount, count)
+
+	f.executeSQL(conn, "SET cellshift.tenant = '1'", "SELECT 1")
 	require.Equal(t, "/", f.queryText(other, settingsSQL))
 	require.Equal(t, "1/1", f.queryText(conn, settingsSQL))
 }
@@ -230,7 +249,7 @@ func TestAdmittedTenantIsNotCheckedInFull(t *testing.T) {
 		f.executeSQL(conn, "COMMIT")
 	}
 	moving, neighbour, unusual := f.connectClient("app@1"), f.connectClient("app@2"), f.connectClient("app@"+unusualKey)
-	requireCheapGuards(moving, "1", "0")
+	requireCheapGuards(moving, "1 1", "0")
 	f.beginMove()
 	requireCheapGuards(moving, "1 1", "1")
 	requireCheapGuards(neighbour, "2 2", "0")

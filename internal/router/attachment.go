@@ -64,7 +64,7 @@ func (s *session) attachBackend(info *sqlscan.Statement) error {
 			s.minimumEpoch = max(s.minimumEpoch, s.wait.hintEpoch)
 		}
 	}
-	s.transaction.hasGuardSettings = false
+	s.transaction.guard = guardState{sessionTenant: s.backend.TakeSessionTenant()}
 	s.adoptAdmission()
 	s.updateWarmUp()
 	for index, statement := range s.transaction.prelude {

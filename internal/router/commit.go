@@ -12,8 +12,7 @@ func (s *session) needsCommitGuard(info *sqlscan.Statement) bool {
 }
 
 func (s *session) sendCommitGuard() {
-	admission := s.findAdmission()
-	s.sendGuardStatement(guardForm{kind: admission.Kind, isCommit: true, isLater: admission.Generation != nil}, 0, originCommitGuard)
+	s.sendGuardStatement(guardForm{kind: s.findAdmission().Kind, isCommit: true}, 0, originCommitGuard)
 }
 
 // endFailedCommit rolls back a transaction whose commit guard has failed, since a COMMIT that fails ends its transaction.

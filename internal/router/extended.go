@@ -113,7 +113,7 @@ func (s *session) translateBind(message wire.Message) error {
 		return err
 	}
 	// Bind takes the statement's snapshot, so the guard must precede it.
-	if err := s.admitStatement(bound.info); err != nil {
+	if err := s.admitStatement(bound.info, bound.SQL); err != nil {
 		return err
 	}
 	if err := s.admitCalls(bound.info, bound.SQL, arguments); err != nil {
@@ -192,7 +192,7 @@ func (s *session) translateExecute(message wire.Message) error {
 	}
 	// The portal can be from an earlier round.
 	if s.backend == nil || info.Kind.AccessesData() && !s.round.isGuarded {
-		if err := s.admitStatement(info); err != nil {
+		if err := s.admitStatement(info, executed.SQL); err != nil {
 			return err
 		}
 	}
@@ -219,7 +219,7 @@ func (s *session) executeLocalPortal(executed *statement) error {
 	if isHandled, err := s.executeLocally(executed.info, executed.SQL); isHandled {
 		return err
 	}
-	if err := s.admitStatement(executed.info); err != nil {
+	if err := s.admitStatement(executed.info, executed.SQL); err != nil {
 		return err
 	}
 	s.recordExecution(executed.info, executed.SQL)

@@ -3,6 +3,7 @@ package router
 import (
 	"encoding/binary"
 	"fmt"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/jackc/pgerrcode"
@@ -25,8 +26,23 @@ var (
 	failingStatement = pool.NewInternalStatement("the Cellshift router failed a statement")
 )
 
+// guardState is what the guards of a transaction have established on its backend.
+type guardState struct {
+	// admission is that of the transaction's tenant. It precedes the transaction's first message, or is the result of one of its guards.
+	admission pool.Admission
+	// hasSettings means that no statement since the last guard can have undone its assignments.
+	hasSettings bool
+	// sessionTenant, unless it is empty, is the value of both tenant settings after a commit, provided that no statement assigns them.
+	sessionTenant domain.TenantKey
+	// assignsSessionTenant means that a guard has assigned those settings for the session.
+	assignsSessionTenant bool
+}
+
+// recordRollback follows an error or a statement that can undo the assignments of a guard.
+func (g *guardState) recordRollback() { g.hasSettings, g.sessionTenant = false, "" }
+
 // admitStatement attaches a backend for one statement, and sends the guard if the statement needs it.
-func (s *session) admitStatement(info *sqlscan.Statement) error {
+func (s *session) admitStatement(info *sqlscan.Statement, sql string) error {
 	t := &s.transaction
 	if err := s.checkStatement(info); err != nil {
 		return err
@@ -58,17 +74,29 @@ func (s *session) admitStatement(info *sqlscan.Statement) error {
 		if err := s.runSessionGuard(); err != nil {
 			return err
 		}
-	case !s.round.isGuarded || isIrreversible:
+	case isIrreversible && info.Kind == sqlscan.KindStandalone:
+		// A commit inside the statement would reveal the session's tenant, which can be that of an earlier transaction.
+		s.sendSessionGuard()
+	case isIrreversible:
 		s.sendReplayProbe(info)
-		s.sendGuard(s.selectGuard(), !isIrreversible && !s.round.mayCommit)
+		s.sendGuard(s.selectGuard(), false)
+	case !s.round.isGuarded && !s.trySendBoundGuard(info, sql):
+		s.sendReplayProbe(info)
+		s.sendGuard(s.selectGuard(), !s.round.mayCommit)
 	}
-	if sql := s.findFreezeGuard(info); sql != "" {
-		s.sendGuardStatement(guardForm{sql: sql}, 0, originGuard)
+	if guard := s.findFreezeGuard(info); guard != "" {
+		s.sendGuardStatement(guardForm{sql: guard}, 0, originGuard)
 	}
 	t.isStarted = true
-	if isIrreversible && info.Kind == sqlscan.KindStandalone {
-		s.round.hasCommitted, s.round.isReplayable = true, false
+	if !isIrreversible || info.Kind != sqlscan.KindStandalone {
+		return nil
 	}
+	if s.round.hasSentBoundGuard && !s.round.hasPassedGuard {
+		if err := s.receiveResponses(); err != nil {
+			return err
+		}
+	}
+	s.round.hasCommitted, s.round.isReplayable = true, false
 	return nil
 }
 
@@ -107,30 +135,25 @@ func (s *session) getMinimumEpoch() domain.Epoch {
 // adoptAdmission must precede the transaction's first message. A snapshot that is older than an admission can lack the tenant's rows.
 func (s *session) adoptAdmission() {
 	t := &s.transaction
-	t.admission = pool.Admission{}
+	t.guard.admission = pool.Admission{}
 	if t.tenant != nil {
-		t.admission = s.backend.FindAdmission(t.tenant.Key)
+		t.guard.admission = s.backend.FindAdmission(t.tenant.Key)
 	}
 }
 
 // findAdmission returns the transaction's, if that covers the least epoch that the router knows.
 func (s *session) findAdmission() pool.Admission {
 	t := &s.transaction
-	if t.admission.MinimumEpoch < s.getMinimumEpoch() {
-		t.admission = pool.Admission{}
+	if t.guard.admission.MinimumEpoch < s.getMinimumEpoch() {
+		t.guard.admission = pool.Admission{}
 	}
-	return t.admission
+	return t.guard.admission
 }
 
 // selectGuard returns the cheapest guard that is sufficient for the next statement.
 func (s *session) selectGuard() guardForm {
 	t, admission := &s.transaction, s.findAdmission()
-	form := guardForm{kind: admission.Kind}
-	if admission.Generation != nil {
-		form.isLater = !s.round.hasAttached
-		form.assignsTenant = !form.isLater || !t.hasGuardSettings || !t.isExplicit || s.mayResetSettings()
-	}
-	return form
+	return guardForm{kind: admission.Kind, assignsTenant: admission.Generation != nil && (!t.guard.hasSettings || !t.isExplicit || s.mayResetSettings())}
 }
 
 // mayResetSettings reports whether a statement of the transaction, or a function, can undo the assignment of the tenant.
@@ -138,30 +161,52 @@ func (s *session) mayResetSettings() bool {
 	return s.transaction.effects.Has(sqlscan.FlagChangesSettings) || s.group.Catalog.GetRisks()&pool.RiskSettings != 0
 }
 
-// trySendBoundGuard guards an autocommit Query, which no Execute may precede, if that is possible with Bind alone.
+// trySendBoundGuard guards the first statement of a transaction with Bind alone, if that is possible.
 // That guard fails when the admission has ended, so the request must be replayable.
-func (s *session) trySendBoundGuard() bool {
-	t := &s.transaction
-	if !s.round.isReplayable || !s.round.hasAttached || t.isStarted || !isASCII(string(t.tenant.Key)) || s.findAdmission().Generation == nil {
+func (s *session) trySendBoundGuard(info *sqlscan.Statement, sql string) bool {
+	t, key := &s.transaction, s.transaction.tenant.Key
+	if !s.round.isReplayable || !s.round.hasAttached || t.isStarted || !isASCII(string(key)) || s.findAdmission().Generation == nil {
 		return false
 	}
-	form := guardForm{kind: t.admission.Kind, sql: boundGuardSQL}
-	if form.kind == pool.AdmissionExporting {
-		form.sql = boundExportGuardSQL
+	form := guardForm{kind: t.guard.admission.Kind, isBound: true, assignsTenant: t.guard.sessionTenant != key || t.assignsTenantSetting || s.mayResetSettings()}
+	if form.assignsTenant && !s.hasScannableEncoding() {
+		// The unguarded statements of a script would see the session's tenant, which can be that of an earlier transaction.
+		return false
+	}
+	// A write that a view or policy hides in a query waits for a freeze in the cell, as on a direct connection.
+	form.assignsMaxWait = form.kind == pool.AdmissionExporting &&
+		(!s.request.hasOneStatement || info.Kind != sqlscan.KindSelect || info.Flags.Has(sqlscan.FlagNeedsPrimary) || strings.Contains(sql, "("))
+	values := make([][]byte, 0, 2)
+	if form.assignsTenant {
+		values, t.guard.sessionTenant, t.guard.assignsSessionTenant = append(values, []byte(key)), key, true
+	}
+	if form.assignsMaxWait {
+		values = append(values, []byte("0"))
 	}
 	guard := s.prepareGuard(form)
-	s.guardArguments = wire.AppendBinaryArguments(s.guardArguments[:0], []byte(t.tenant.Key))
+	s.guardArguments = wire.AppendBinaryArguments(s.guardArguments[:0], values...)
 	s.backend.Output = wire.AppendBind(s.backend.Output, "", guard.Name, s.guardArguments)
 	s.expectResponse(wire.Bind, originBoundGuard)
-	s.round.isGuarded, s.round.hasSentGuard, s.round.checkedEpoch, t.hasGuardSettings = true, true, s.minimumEpoch, true
+	s.round.isGuarded, s.round.hasSentGuard, s.round.hasSentBoundGuard, s.round.checkedEpoch, t.guard.hasSettings = true, true, true, s.minimumEpoch, true
 	return true
+}
+
+// saveSessionTenant tells the backend what its ended transaction has left in the tenant's settings.
+func (s *session) saveSessionTenant() {
+	t := &s.transaction
+	if t.assignsTenantSetting || s.mayResetSettings() {
+		t.guard.sessionTenant = ""
+	}
+	if t.assignsTenantSetting || t.guard.assignsSessionTenant || t.guard.sessionTenant != "" {
+		s.backend.RecordTenantAssignment(t.guard.sessionTenant)
+	}
 }
 
 // sendGuard queues the guard without Sync: it shares the next statement's transaction, and its failure skips that statement.
 func (s *session) sendGuard(form guardForm, canReplay bool) {
 	s.round.checkedEpoch = s.getMinimumEpoch()
 	s.sendGuardStatement(form, s.getMaxWaitMilliseconds(canReplay), originGuard)
-	s.round.isGuarded, s.round.hasSentGuard, s.transaction.hasGuardSettings = true, true, true
+	s.round.isGuarded, s.round.hasSentGuard, s.transaction.guard.hasSettings = true, true, true
 }
 
 func (s *session) sendGuardStatement(form guardForm, maxWaitMilliseconds int64, source origin) {
@@ -180,7 +225,7 @@ func (s *session) sendGuardStatement(form guardForm, maxWaitMilliseconds int64, 
 func (s *session) prepareGuard(form guardForm) *pool.Statement {
 	var generation *pool.Generation
 	if form.kind != pool.AdmissionNone {
-		generation = s.transaction.admission.Generation
+		generation = s.transaction.guard.admission.Generation
 	}
 	guard := form.getStatement(generation)
 	if prepared := s.backend.FindPrepared(guard.Name); prepared == nil || prepared.Source.SQL != guard.SQL {
@@ -189,11 +234,15 @@ func (s *session) prepareGuard(form guardForm) *pool.Statement {
 	return guard
 }
 
+func (s *session) sendSessionGuard() {
+	s.sendGuard(guardForm{sql: sessionGuardSQL}, false)
+	s.transaction.effects |= sqlscan.FlagChangesSettings
+}
+
 // runSessionGuard guards a statement that must be the first of its transaction. It waits for the result.
 func (s *session) runSessionGuard() error {
-	s.sendGuard(guardForm{sql: sessionGuardSQL}, false)
+	s.sendSessionGuard()
 	s.sendSync()
-	s.transaction.effects |= sqlscan.FlagChangesSettings
 	return s.receiveResponses()
 }
 
@@ -213,7 +262,7 @@ func (s *session) formatGuard(statements []sqlscan.Statement, canReplay bool) st
 func (s *session) recordAdmission(row wire.Message) {
 	result, _, _ := wire.CutValue(row.GetBody()[2:])
 	t := &s.transaction
-	t.admission = s.backend.RecordAdmission(t.tenant.Key, s.round.checkedEpoch, result, s.round.isFirst)
+	t.guard.admission = s.backend.RecordAdmission(t.tenant.Key, s.round.checkedEpoch, result, s.round.isFirst)
 }
 
 // recordGuardSuccess also teaches the cache an owner that was found by a refusal's hint.
@@ -262,6 +311,7 @@ func (s *session) failStatement(failure *pgconn.PgError) error {
 func (s *session) recordFailure(failure *pgconn.PgError) {
 	s.round.failure, s.round.isReplayable = failure, false
 	s.transaction.isSkipping, s.transaction.isAborted, s.transaction.isStarted = true, true, true
+	s.transaction.guard.recordRollback()
 }
 
 func isASCII(text string) bool {

@@ -28,10 +28,6 @@ const (
 	// sessionGuardSQL runs in its own transaction, so its settings have session scope.
 	sessionGuardSQL = "SELECT " + admitSQL + `, pg_catalog.set_config('` + sqlscan.TenantSetting + `', @key, false),
 		pg_catalog.set_config('cellshift.checked_tenant', @key, false), pg_catalog.set_config('cellshift.max_wait_ms', @max_wait::pg_catalog.text, false)`
-	// boundGuardSQL does its work in Bind: its parameter's domain makes the assignments, and its planning fails if the admission has ended.
-	boundGuardSQL = "SELECT WHERE cellshift.require_admission(@is_current) OR $1::cellshift.assigned_tenant IS NULL"
-	// boundExportGuardSQL also locks export_reader, and lets no write wait for a freeze.
-	boundExportGuardSQL = "SELECT WHERE cellshift.require_admission(@is_current) OR $1::cellshift.assigned_exporting_tenant IS NULL OR EXISTS (SELECT FROM cellshift.admitted_export)"
 )
 
 // guardForm selects a guard's text. The zero value is the full check.
@@ -39,10 +35,12 @@ type guardForm struct {
 	kind pool.AdmissionKind
 	// isCommit selects the check that precedes COMMIT.
 	isCommit bool
-	// isLater means that the transaction has begun before the request arrived.
-	isLater       bool
-	assignsTenant bool
-	isEncoded     bool
+	// isBound selects a guard that does its work in Bind. Its parameters are the tenant and the longest wait, each if it assigns that.
+	isBound bool
+	// assignsTenant lasts for the session if isBound, and otherwise for the transaction.
+	assignsTenant  bool
+	assignsMaxWait bool
+	isEncoded      bool
 	// sql, if not empty, is the template.
 	sql string
 }
@@ -68,7 +66,7 @@ func (f guardForm) getStatement(generation *pool.Generation) *pool.Statement {
 // countParameters returns how many of the key, the epoch and the longest wait the statement takes.
 func (f guardForm) countParameters() int {
 	switch {
-	case f.sql != "" && f.sql != sessionGuardSQL, f.isCommit && !f.isLater:
+	case f.sql != "" && f.sql != sessionGuardSQL, f.isCommit && !f.testsGeneration():
 		return 1
 	case f.isCommit:
 		return 2
@@ -77,12 +75,16 @@ func (f guardForm) countParameters() int {
 	}
 }
 
+func (f guardForm) testsGeneration() bool {
+	return f.kind == pool.AdmissionActive || f.kind == pool.AdmissionExporting
+}
+
 func (f guardForm) formatSQL(generation int64) string {
 	key, epoch := "$1", "$2"
 	if f.isEncoded {
 		key = encodedKeySQL
 	}
-	if f.isLater {
+	if f.testsGeneration() {
 		// A transaction processes invalidations when it begins. Later, only this domain makes it do so.
 		epoch = "$2::cellshift.checked_generation"
 	}
@@ -100,6 +102,8 @@ func (f guardForm) buildTemplate() string {
 	switch {
 	case f.sql != "":
 		return f.sql
+	case f.isBound:
+		return f.buildBoundTemplate()
 	case f.kind == pool.AdmissionNone:
 		return "SELECT " + fullCheck
 	case f.kind == pool.AdmissionBeforeCutover:
@@ -109,12 +113,28 @@ func (f guardForm) buildTemplate() string {
 		return "SELECT " + fullCheck + " WHERE CASE" + assignCheckedTenantSQL + arms + " ELSE NOT EXISTS (SELECT FROM cellshift.admitted_export) END"
 	}
 	if f.assignsTenant {
-		arms = assignTenantSQL + " WHEN CASE WHEN cellshift.has_assignments() THEN CASE" + assignCheckedTenantSQL + " END END THEN true"
+		arms = assignTenantSQL + assignCheckedTenantSQL
 	}
 	if f.kind == pool.AdmissionExporting && !f.isCommit {
 		arms += assignMaxWaitSQL + lockExportReaderSQL
 	}
 	return "SELECT CASE WHEN @is_current THEN NULL ELSE " + fullCheck + " END WHERE CASE" + arms + " WHEN @is_current THEN false ELSE @epoch IS NOT NULL END"
+}
+
+// buildBoundTemplate returns a query whose planning fails if the admission has ended. The domains of its parameters make the assignments.
+func (f guardForm) buildBoundTemplate() string {
+	template, maxWait := "SELECT WHERE cellshift.require_admission(@is_current)", "$1"
+	if f.assignsTenant {
+		template, maxWait = template+" OR $1::cellshift.session_tenant IS NULL", "$2"
+	}
+	if f.assignsMaxWait {
+		template += " OR " + maxWait + "::cellshift.local_max_wait IS NULL"
+	}
+	if f.kind == pool.AdmissionExporting {
+		// The planner removes this condition, but the statement still locks export_reader.
+		template += " OR EXISTS (SELECT FROM cellshift.admitted_export)"
+	}
+	return template
 }
 
 // formatInlineGuard returns a statement of a script that runs template, which has no @is_current, with constants.

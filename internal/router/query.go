@@ -63,7 +63,7 @@ func (s *session) sendQuery(message wire.Message) error {
 }
 
 func (s *session) forwardQuery(message wire.Message, info *sqlscan.Statement, sql string) error {
-	if err := s.admitStatement(info); err != nil {
+	if err := s.admitStatement(info, sql); err != nil {
 		return err
 	}
 	if err := s.admitCalls(info, sql, nil); err != nil {

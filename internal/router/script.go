@@ -44,7 +44,7 @@ func (s *session) sendScript(sql string, statements []sqlscan.Statement) error {
 	edited := &s.script
 	*edited = script{original: sql, edits: edited.edits[:0], results: edited.results[:0]}
 	needsGuard, canReplay, readsTypes := s.transaction.tenant != nil, !hasCopyIn(statements), false
-	if needsGuard && len(statements) == 1 && canReplay && s.trySendBoundGuard() {
+	if needsGuard && len(statements) == 1 && canReplay && s.trySendBoundGuard(&statements[0], sql) {
 		needsGuard = false
 	}
 	for index := range statements {
@@ -73,7 +73,7 @@ func (s *session) sendScript(sql string, statements []sqlscan.Statement) error {
 		edited.results = append(edited.results, originClient)
 		readsTypes = readsTypes || info.Flags.Has(sqlscan.FlagReadsTypes)
 		if info.Kind == sqlscan.KindSetTenant {
-			s.transaction.hasGuardSettings = false
+			s.transaction.guard.hasSettings = false
 			edited.edits = append(edited.edits, scriptEdit{info.Start, info.End, tenantPlaceholderSQL})
 		} else if assignment := s.formatStartupAssignment(info, sql[info.Start:info.End]); assignment != "" {
 			edited.edits = append(edited.edits, scriptEdit{info.End, info.End, "\n;" + assignment})

@@ -77,9 +77,11 @@ type round struct {
 	// hasCompletedStatement means that one of the client's statements has returned its tag.
 	hasCompletedStatement bool
 	// isGuarded means that the current transaction has been guarded in this round.
-	isGuarded      bool
-	hasSentGuard   bool
-	hasPassedGuard bool
+	isGuarded    bool
+	hasSentGuard bool
+	// hasSentBoundGuard means that isReplayable must not change before that guard's result has been read.
+	hasSentBoundGuard bool
+	hasPassedGuard    bool
 	// hasAttached means that the backend was idle after the request arrived, so its transaction has begun since.
 	hasAttached bool
 	// checkedEpoch is the minimum epoch that the last guard was given.

@@ -36,9 +36,7 @@ func (s *session) finishBackendRound() error {
 			s.hasHiddenSettings = false
 		}
 		s.hasHiddenSettings = s.hasHiddenSettings || t.effects.Has(sqlscan.FlagHidesSettingName)
-		if t.assignsTenantSetting {
-			s.backend.RecordTenantAssignment()
-		}
+		s.saveSessionTenant()
 		if err := s.recordSessionState(t.effects, t.customSettings); err != nil {
 			return err
 		}

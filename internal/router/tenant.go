@@ -168,7 +168,7 @@ func (s *session) changeTenant(change tenantChange) error {
 		if err := s.leaveBackend(); err != nil {
 			return err
 		}
-		t.tenant, t.hasGuardSettings, t.admission, s.round.isGuarded, s.wait.cell = tenant, false, pool.Admission{}, false, ""
+		t.tenant, t.guard, s.round.isGuarded, s.wait.cell = tenant, guardState{}, false, ""
 	}
 	t.namedTenant = tenant
 	if !change.isLocal {

@@ -17,7 +17,7 @@ type transaction struct {
 	// tenant is in effect now. pendingTenant follows a commit, and previousTenant a rollback.
 	tenant, pendingTenant, previousTenant *routes.Tenant
 	tenantScope
-	// assignsTenantSetting means that a statement assigns the tenant's setting on the backend, for the session.
+	// assignsTenantSetting means that a statement of the client assigns the tenant's setting on the backend, for the session.
 	assignsTenantSetting bool
 
 	// isExplicit follows the translated statements, and each ReadyForQuery corrects it.
@@ -32,10 +32,7 @@ type transaction struct {
 	isSkipping bool
 	// isBeginFailed means that the BEGIN which the router acknowledged has failed on the backend.
 	isBeginFailed bool
-	// hasGuardSettings means that no statement since the last guard can have undone its assignments.
-	hasGuardSettings bool
-	// admission is that of tenant on the current backend.
-	admission pool.Admission
+	guard         guardState
 	// isCommitFailed means that the guard before COMMIT has failed.
 	isCommitFailed bool
 
@@ -92,7 +89,8 @@ func (s *session) recordProgress(info *sqlscan.Statement, sql string) {
 		t.isExplicit = t.isExplicit || info.Kind == sqlscan.KindBegin
 		t.isReadOnly = t.isReadOnly || info.Flags.Has(sqlscan.FlagReadOnly)
 		// ROLLBACK TO SAVEPOINT undoes the guard's settings.
-		s.round.isGuarded, t.hasGuardSettings = false, false
+		s.round.isGuarded = false
+		t.guard.recordRollback()
 		// In a failed transaction, this is ROLLBACK TO, or the next ReadyForQuery corrects it.
 		t.isFailed = t.isBeginFailed
 		t.isStarted = t.isStarted || len(t.prelude) >= maxPreludeLength
@@ -104,7 +102,10 @@ func (s *session) recordProgress(info *sqlscan.Statement, sql string) {
 		}
 	case sqlscan.KindCommit, sqlscan.KindRollback:
 		s.round.mayCommit = s.round.mayCommit || info.Kind == sqlscan.KindCommit
-		t.isExplicit, t.isReadOnly, t.isStarted, s.round.isGuarded, t.hasGuardSettings = false, false, true, false, false
+		t.isExplicit, t.isReadOnly, t.isStarted, s.round.isGuarded, t.guard.hasSettings = false, false, true, false, false
+		if info.Kind == sqlscan.KindRollback {
+			t.guard.recordRollback()
+		}
 	case sqlscan.KindSession, sqlscan.KindSetTenant, sqlscan.KindDeallocate:
 	default:
 		t.isStarted = true

@@ -72,22 +72,20 @@ BEGIN
         WHEN 'exporting' THEN CASE WHEN is_announced THEN 'cutover' ELSE '0 ' || generation || ' exporting' END END;
 END $$;
 
--- check_owner for a router, which knows that the owner's epoch is at least minimum_epoch. It also assigns cellshift.tenant. The result
+-- check_owner for a router, which knows that the owner's epoch is at least minimum_epoch. It also assigns both tenant settings. The result
 -- is the arguments of is_admission_current and for that state 'exporting', with spaces between them; or 'cutover' if admitted_export applies; or NULL.
 CREATE OR REPLACE FUNCTION cellshift.admit_tenant(tenant text, max_wait_ms integer, minimum_epoch bigint) RETURNS text
 LANGUAGE plpgsql SECURITY DEFINER AS $$
 DECLARE
     generation bigint;
 BEGIN
-    FOUND := pg_catalog.set_config('cellshift.tenant', $1, true) IS NULL;
+    FOUND := pg_catalog.set_config('cellshift.checked_tenant', pg_catalog.set_config('cellshift.tenant', $1, true), true) IS NULL;
     FOUND := pg_catalog.set_config('cellshift.max_wait_ms', max_wait_ms::pg_catalog.text, true) IS NULL;
     SELECT (SELECT generations[0] FROM cellshift.admission_generation) INTO generation FROM cellshift.ownership AS o
     WHERE o.tenant OPERATOR(pg_catalog.=) $1 COLLATE pg_catalog."C" AND o.xmax OPERATOR(pg_catalog.=) '0'::pg_catalog.xid
         AND o.state OPERATOR(pg_catalog.=) 'active' AND o.epoch OPERATOR(pg_catalog.>=) minimum_epoch AND cellshift.require_confirmed_server();
     IF NOT FOUND THEN
         RETURN cellshift.resolve_admission($1, minimum_epoch);
-    ELSIF cellshift.has_assignments() THEN
-        FOUND := pg_catalog.set_config('cellshift.checked_tenant', $1, true) IS NULL;
     END IF;
     RETURN pg_catalog.concat('0 ', generation);
 END $$;

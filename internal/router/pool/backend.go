@@ -69,11 +69,12 @@ type Backend struct {
 	settings    *Settings
 	fingerprint fingerprint
 	// admissions is nil on a connection that serves no client.
-	admissions                              *admissionCache
-	hasPassedFullCheck, hasTenantAssignment bool
-	sequences                               sequenceState
-	dates                                   dateState
-	handOver                                handOver
+	admissions         *admissionCache
+	hasPassedFullCheck bool
+	tenantAssignment   tenantAssignment
+	sequences          sequenceState
+	dates              dateState
+	handOver           handOver
 
 	// share is that of the tenant whose client holds the backend, or nil.
 	share *tenantShare

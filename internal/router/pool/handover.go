@@ -157,7 +157,7 @@ func (b *Backend) ReadHandOver() error {
 		b.fingerprint = progress.nextFingerprint
 	}
 	b.sequences.isInherited, b.dates = b.sequences.mayKeep, dateState{}
-	b.settings, b.Notifications, b.needsHandOver, b.hasTenantAssignment = progress.settings, nil, false, false
+	b.settings, b.Notifications, b.needsHandOver, b.tenantAssignment = progress.settings, nil, false, tenantAssignment{}
 	return nil
 }
 

@@ -180,7 +180,7 @@ func (b *Backend) readSettings(query func(sql string) ([][]string, error), prefi
 	if err != nil {
 		return nil, err
 	}
-	b.hasTenantAssignment = false
+	b.tenantAssignment = tenantAssignment{}
 	values := map[string]string{}
 	for _, row := range rows {
 		assignment, err := hex.DecodeString(row[0])

@@ -3,21 +3,41 @@ package pool
 import (
 	"strings"
 
+	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
 )
 
 // tenantSettings hold the key of the transaction's tenant.
 var tenantSettings = []string{sqlscan.TenantSetting, "cellshift.checked_tenant"}
 
-// RecordTenantAssignment notes that the client has assigned the tenant's setting for the session. Every guard overrides that value.
-func (b *Backend) RecordTenantAssignment() { b.hasTenantAssignment = true }
+// tenantAssignment describes the session-level values of tenantSettings. The zero value means that they have none.
+type tenantAssignment struct {
+	exists bool
+	// tenant is empty unless both settings certainly have this value. It is empty while a transaction is open.
+	tenant domain.TenantKey
+}
 
-// ResetTenantAssignment removes that value from an idle backend, before a transaction that can lack a guard.
+// RecordTenantAssignment notes that a transaction has ended that has assigned a tenant's setting for the session.
+// tenant is empty if the values are unknown. The guard of any other tenant overrides them.
+func (b *Backend) RecordTenantAssignment(tenant domain.TenantKey) {
+	b.tenantAssignment = tenantAssignment{exists: true, tenant: tenant}
+}
+
+// TakeSessionTenant returns the last argument of RecordTenantAssignment, if the next statement will see it, and makes it unknown.
+func (b *Backend) TakeSessionTenant() (tenant domain.TenantKey) {
+	if !b.needsHandOver {
+		tenant = b.tenantAssignment.tenant
+	}
+	b.tenantAssignment.tenant = ""
+	return tenant
+}
+
+// ResetTenantAssignment removes the values from an idle backend, before a transaction that can lack a guard.
 func (b *Backend) ResetTenantAssignment() error {
-	if !b.hasTenantAssignment {
+	if !b.tenantAssignment.exists {
 		return nil
 	}
 	_, err := b.Query("SET LOCAL statement_timeout = 0; RESET " + strings.Join(tenantSettings, "; RESET "))
-	b.hasTenantAssignment = err != nil
+	b.tenantAssignment = tenantAssignment{exists: err != nil}
 	return err
 }
