@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/cellshift/cellshift/bench/internal/harness"
 	"github.com/cellshift/cellshift/internal/pg"
@@ -26,9 +25,8 @@ const (
 
 // traffic is one way in which an application server's connections send requests.
 type traffic struct {
-	name string
-	mode pgx.QueryExecMode
-	// changesTenant gives each request a Zipf-distributed tenant, unless the measured tenant is the moving one.
+	name          string
+	mode          pgx.QueryExecMode
 	changesTenant bool
 }
 
@@ -81,91 +79,50 @@ func (b *benchmark) reportIdleCPUTimes(ctx context.Context, current state) error
 	return err
 }
 
-// compareTraffic keeps each subject's connections open for all rounds.
 func (b *benchmark) compareTraffic(ctx context.Context, current state, style traffic) error {
-	clients := map[*subject][]*driverClient{}
-	for _, s := range b.subjects {
+	return b.compareClients(ctx, current, style.name, style.changesTenant, func(s *subject, index int) (client, error) {
 		config, err := pgx.ParseConfig(string(s.getClientDSN(current)))
 		if err != nil {
-			return err
+			return nil, err
 		}
 		config.DefaultQueryExecMode, config.StatementCacheCapacity = style.mode, statementCacheCapacity
-		for index := range b.clientCount {
-			conn, err := pgx.ConnectConfig(ctx, config)
-			if err != nil {
-				return err
-			}
-			defer pg.Close(conn)
-			random := rand.New(rand.NewPCG(1, uint64(index)))
-			client := &driverClient{conn: conn, random: random, tables: rand.NewZipf(random, 1.1, 1, uint64(b.tableCount-1)), tenant: current.tenant}
-			if style.changesTenant && current.tenant != movingTenant {
-				client.tenants, client.namesTenant = rand.NewZipf(random, 1.1, 1, tenantsPerCell-movingTenant-1), s.cluster != nil
-			}
-			clients[s] = append(clients[s], client)
-		}
-	}
-	for _, load := range b.workloads {
-		err := b.compareSubjects(current.name+" "+style.name+" "+load.name, "µs", func(s *subject, _ int) (float64, error) {
-			return b.measureRequests(ctx, s.getGroup(current).GetPrimary().GetProcess().GetPID(), clients[s], load)
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (b *benchmark) measureRequests(ctx context.Context, pid int, clients []*driverClient, load workload) (float64, error) {
-	before, err := harness.ReadCPUTimes(pid)
-	if err != nil {
-		return 0, err
-	}
-	requestCount := b.transactionCount / len(clients)
-	var tasks errgroup.Group
-	for _, client := range clients {
-		tasks.Go(func() (err error) {
-			for index := 0; index < requestCount && err == nil; index++ {
-				err = client.runRequest(ctx, load)
-			}
-			return err
-		})
-	}
-	if err := tasks.Wait(); err != nil {
-		return 0, err
-	}
-	after, err := harness.ReadCPUTimes(pid)
-	return (after[pid] - before[pid]) * 1e6 / float64(requestCount*len(clients)), err
+		conn, err := pgx.ConnectConfig(ctx, config)
+		random := rand.New(rand.NewPCG(1, uint64(index)))
+		return &driverClient{conn: conn, random: random, tables: rand.NewZipf(random, 1.1, 1, uint64(b.tableCount-1))}, err
+	})
 }
 
 type driverClient struct {
 	conn   *pgx.Conn
 	random *rand.Rand
 	tables *rand.Zipf
-	// tenants is nil if the connection keeps its tenant.
-	tenants     *rand.Zipf
-	tenant      int
-	namesTenant bool
 }
 
-// runRequest runs a transaction with two reads and two updates, or four reads, half of the time in a transaction.
-func (c *driverClient) runRequest(ctx context.Context, load workload) error {
-	if c.tenants != nil {
-		c.tenant = movingTenant + 1 + int(c.tenants.Uint64())
-	}
-	writeWeight := load.writeWeight * len(writeScripts)
-	isWrite := c.random.IntN(writeWeight+load.readWeight*len(readScripts)) < writeWeight
-	if c.namesTenant {
-		if _, err := c.conn.Exec(ctx, fmt.Sprintf("SET cellshift.tenant = '%d'", c.tenant)); err != nil {
+func (c *driverClient) closeConnection() { pg.Close(c.conn) }
+
+func (c *driverClient) runRequests(ctx context.Context, requests []request) error {
+	for _, current := range requests {
+		if err := c.runRequest(ctx, current); err != nil {
 			return err
 		}
 	}
-	if isWrite || c.random.IntN(2) == 0 {
-		return pgx.BeginFunc(ctx, c.conn, func(pgx.Tx) error { return c.runStatements(ctx, isWrite) })
-	}
-	return c.runStatements(ctx, false)
+	return nil
 }
 
-func (c *driverClient) runStatements(ctx context.Context, isWrite bool) error {
+// runRequest runs a transaction with two reads and two updates, or four reads, half of the time in a transaction.
+func (c *driverClient) runRequest(ctx context.Context, current request) error {
+	if current.namesTenant {
+		if _, err := c.conn.Exec(ctx, fmt.Sprintf("SET cellshift.tenant = '%d'", current.tenant)); err != nil {
+			return err
+		}
+	}
+	if current.isWrite || c.random.IntN(2) == 0 {
+		return pgx.BeginFunc(ctx, c.conn, func(pgx.Tx) error { return c.runStatements(ctx, current) })
+	}
+	return c.runStatements(ctx, current)
+}
+
+func (c *driverClient) runStatements(ctx context.Context, current request) error {
 	// The order of the tables prevents deadlocks.
 	tables := make([]uint64, statementsPerRequest)
 	for index := range tables {
@@ -174,15 +131,15 @@ func (c *driverClient) runStatements(ctx context.Context, isWrite bool) error {
 	slices.Sort(tables[statementsPerRequest/2:])
 	for index, table := range tables {
 		sql := fmt.Sprintf("SELECT body FROM table_%d WHERE id = $1", table)
-		if isWrite && index >= statementsPerRequest/2 {
+		if current.isWrite && index >= statementsPerRequest/2 {
 			sql = fmt.Sprintf("UPDATE table_%d SET body = body WHERE id = $1 RETURNING body", table)
 		}
 		var body string
-		if err := c.conn.QueryRow(ctx, sql, seededIDOffset+c.tenant).Scan(&body); err != nil {
+		if err := c.conn.QueryRow(ctx, sql, seededIDOffset+current.tenant).Scan(&body); err != nil {
 			return err
 		}
-		if body != strconv.Itoa(c.tenant) {
-			return fmt.Errorf("%s returned %q, expected %d", sql, body, c.tenant)
+		if body != strconv.Itoa(current.tenant) {
+			return fmt.Errorf("%s returned %q, expected %d", sql, body, current.tenant)
 		}
 	}
 	return nil

@@ -43,6 +43,7 @@ type benchmark struct {
 var scenarios = map[string]func(*benchmark, context.Context) error{
 	"cpu":          (*benchmark).compareCPUTimes,
 	"drivers":      (*benchmark).compareDrivers,
+	"orm":          (*benchmark).compareORM,
 	"instructions": (*benchmark).compareInstructionCounts,
 	"bulk":         (*benchmark).compareBulkStatements,
 	"session":      (*benchmark).compareSessions,
@@ -51,7 +52,7 @@ var scenarios = map[string]func(*benchmark, context.Context) error{
 
 func main() {
 	b := &benchmark{states: states, workloads: workloads, traffics: traffics}
-	scenario := flag.String("scenario", "cpu", "cpu: the primary's CPU time per transaction; instructions: its instructions per write transaction, with valgrind; drivers: the same for many tables, protocols and tenants; bulk: 100,000-row statements; session: a backend's memory; steps: installation and cutover calls")
+	scenario := flag.String("scenario", "cpu", "cpu: the primary's CPU time per transaction of pgbench; drivers: the same for pgx, with many tables, protocols and tenants; orm: the same for ActiveRecord; instructions: its instructions per write transaction, with valgrind; bulk: 100,000-row statements; session: a backend's memory; steps: installation and cutover calls")
 	flag.IntVar(&b.roundCount, "rounds", 3, "alternating runs of each subject")
 	flag.IntVar(&b.clientCount, "clients", 8, "pgbench clients")
 	flag.IntVar(&b.transactionCount, "transactions", 8000, "transactions of one run")

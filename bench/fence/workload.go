@@ -3,6 +3,7 @@ package main
 import (
 	_ "embed"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 )
@@ -80,6 +81,12 @@ type workload struct {
 var workloads = []workload{{"mixed", 1, 10 * len(writeScripts) / len(readScripts)}, {"writes", 1, 0}}
 
 func (w workload) getName() string { return w.name }
+
+// drawIsWrite returns true with the probability with which pgbench selects a write script.
+func (w workload) drawIsWrite(random *rand.Rand) bool {
+	writeWeight := w.writeWeight * len(writeScripts)
+	return random.IntN(writeWeight+w.readWeight*len(readScripts)) < writeWeight
+}
 
 // saveScripts writes the scripts to directory, and returns pgbench's arguments for them.
 func (w workload) saveScripts(directory string) ([]string, error) {
