@@ -276,7 +276,7 @@ func (s *session) selectNextCell(failed retry) time.Duration {
 		s.router.routes.Refresh(s.router.ctx, failed.tenant)
 	}
 	// The routed cell is still importing if a committed attempt was voided, and its source then serves the tenant.
-	mayBeVoided := refusal.State == fence.StateImporting && s.isOwnRefusal(refusal) && !wasHinted && elapsed > refreshDelay
+	mayBeVoided := refusal.State == fence.StateImporting && refusal.Tenant == failed.tenant.Key && !wasHinted && elapsed > refreshDelay
 	if (failed.hasTenantLeft || mayBeVoided) && refusal.Owner != failed.cell && s.router.routes.GetCell(refusal.Owner) != nil {
 		s.wait.cell, s.wait.hintEpoch = refusal.Owner, refusal.Epoch
 		if refusal.State == fence.StateForeign {
