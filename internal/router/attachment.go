@@ -2,8 +2,6 @@ package router
 
 import (
 	"errors"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -34,12 +32,8 @@ type attachment struct {
 	// isSynchronized means that the backend has been sent nothing since its last ReadyForQuery.
 	isSynchronized bool
 
-	backendWriter    sync.WaitGroup
-	hasBackendWriter bool
-	// copyDone is closed when the relay of COPY data has ended. It is nil if there is none.
-	copyDone      chan struct{}
-	hasCopied     bool
-	isCopyStopped atomic.Bool
+	writer backendWriter
+	relay  copyRelay
 }
 
 // attachBackend gives the session a backend, if it has none, and queues the transaction's
@@ -65,7 +59,7 @@ func (s *session) attachBackend(info *sqlscan.Statement) error {
 		}
 	}
 	s.transaction.guard = guardState{sessionTenant: s.backend.TakeSessionTenant()}
-	s.adoptAdmission()
+	s.transaction.adoptAdmission(s.backend)
 	s.updateWarmUp()
 	for index, statement := range s.transaction.prelude {
 		source := originRouter
@@ -148,7 +142,7 @@ func (s *session) attachOwnBackend(server *pool.Server, route *routes.Route) err
 	}
 	switch isSameCell := s.group == server.GetGroup(); {
 	case s.isPinned && !isSameCell:
-		return s.newPinnedCutoverError()
+		return newPinnedCutoverError()
 	case s.isPinned:
 		// A retry would have to give the backend up.
 		s.route, s.round.isReplayable = route, false
@@ -193,7 +187,7 @@ func (s *session) selectGroup() (*pool.Group, *routes.Route, error) {
 		return s.router.pools.GetGroup(cells[s.wait.retryCount%len(cells)], s.user), nil, nil
 	}
 	if t.tenant.IsRemoved() {
-		tenant, failure := s.findTenant(string(t.tenant.Key))
+		tenant, failure := s.router.findTenant(string(t.tenant.Key))
 		if failure != nil {
 			return nil, nil, s.failStatement(failure)
 		}
@@ -265,7 +259,7 @@ func (s *session) waitInQueue(waiter *pool.Waiter, route *routes.Route, isStandb
 	if isStandby {
 		timeout = standbyQueueTimeout
 	} else if s.wait.hasWaited() {
-		timeout = min(timeout, s.getRemainingWait())
+		timeout = min(timeout, s.wait.getRemainingWait())
 	}
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
@@ -283,7 +277,7 @@ func (s *session) waitInQueue(waiter *pool.Waiter, route *routes.Route, isStandb
 			if isStandby {
 				return func() error { return s.scheduleRetry(retry{reason: retryOnPrimary}) }
 			}
-			return func() error { return s.failStatement(s.newQueueTimeoutError(timeout)) }
+			return func() error { return s.failStatement(s.wait.newQueueTimeoutError(timeout)) }
 		case <-changed:
 			current := s.transaction.tenant.GetRoute()
 			changed = current.Changed
@@ -292,13 +286,6 @@ func (s *session) waitInQueue(waiter *pool.Waiter, route *routes.Route, isStandb
 			}
 		}
 	}
-}
-
-func (s *session) newQueueTimeoutError(timeout time.Duration) *pgconn.PgError {
-	if s.wait.hasWaited() {
-		return s.newBufferTimeoutError()
-	}
-	return newError(pgerrcode.TooManyConnections, "no pooled connection became available in %v; the statement was not run", timeout.Round(time.Millisecond))
 }
 
 func (s *session) retryUnavailable(group *pool.Group, standby *pool.Server, route *routes.Route, cause error) error {
@@ -324,7 +311,7 @@ func (s *session) discardBackend() {
 		return
 	}
 	s.backend.Discard()
-	s.stopCopy()
+	s.relay.stopRelay()
 	s.backend, s.standby, s.pending = nil, nil, s.pending[:0]
 }
 

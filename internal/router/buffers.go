@@ -57,8 +57,8 @@ func (s *session) releaseBuffers() {
 	bufferPool.Put(b)
 	s.buffers, s.client.Output, s.round.failure = nil, nil, nil
 	s.client.ReleaseInput()
-	s.releaseMemory()
-	s.accountStatements()
+	s.memory.releaseMemory()
+	s.memory.accountStatements(s.statements.namedSize)
 }
 
 // resetSlice empties a slice, and drops its references to other memory.

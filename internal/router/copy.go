@@ -3,7 +3,7 @@ package router
 import (
 	"errors"
 	"io"
-	"time"
+	"sync/atomic"
 
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/wire"
@@ -22,9 +22,9 @@ func skipSync(frames []byte) []byte {
 
 // receiveCopyResponses runs the Execute of COPY FROM STDIN to its end.
 func (s *session) receiveCopyResponses() error {
-	s.hasCopied = false
+	s.relay.hasStarted = false
 	err := s.receiveResponses()
-	if s.hasCopied && ignoreInterruption(err) == nil {
+	if s.relay.hasStarted && ignoreInterruption(err) == nil {
 		return errCopyConsumedRequest
 	}
 	return err
@@ -36,35 +36,48 @@ func (s *session) startCopy(response wire.Message) error {
 	if err := s.streamOutput(); err != nil {
 		return err
 	}
-	s.finishBackendWrite()
+	s.writer.finishWrite()
 	s.history = nil
-	s.isCopyStopped.Store(false)
-	backend, done := s.backend, make(chan struct{})
-	s.copyDone, s.hasCopied = done, true
-	go func() {
-		defer close(done)
-		s.relayCopyData(backend)
-	}()
+	s.relay.startRelay(&s.client, s.backend)
 	return nil
 }
 
-// stopCopy ends the relay. After an error, the client need not send CopyDone.
-func (s *session) stopCopy() {
-	if s.copyDone == nil {
+// copyRelay sends the data of COPY FROM STDIN to a backend. While it runs, it alone reads from client and writes to that backend.
+type copyRelay struct {
+	client *clientConn
+	// done is closed when the goroutine has ended. It is nil if there is none.
+	done       chan struct{}
+	hasStarted bool
+	isStopped  atomic.Bool
+}
+
+func (r *copyRelay) startRelay(client *clientConn, backend *pool.Backend) {
+	r.isStopped.Store(false)
+	done := make(chan struct{})
+	r.client, r.done, r.hasStarted = client, done, true
+	go func() {
+		defer close(done)
+		r.relayCopyData(backend)
+	}()
+}
+
+// stopRelay does nothing if none is running. After an error, the client need not send CopyDone.
+func (r *copyRelay) stopRelay() {
+	if r.done == nil {
 		return
 	}
-	s.isCopyStopped.Store(true)
-	s.interruptRead()
-	<-s.copyDone
-	s.copyDone = nil
-	_ = s.client.SetReadDeadline(time.Time{})
+	r.isStopped.Store(true)
+	r.client.interruptRead()
+	<-r.done
+	r.done = nil
+	r.client.clearInterruption()
 }
 
 // peekCopyHeader returns the type 0 if the relay is stopped or the client's connection fails.
-func (s *session) peekCopyHeader() (messageType byte, size int) {
-	for !s.isCopyStopped.Load() {
-		messageType, size, err := s.client.PeekHeader()
-		if !s.retryRead(err) {
+func (r *copyRelay) peekCopyHeader() (messageType byte, size int) {
+	for !r.isStopped.Load() {
+		messageType, size, err := r.client.PeekHeader()
+		if !r.client.retryRead(err) {
 			return messageType, size
 		}
 	}
@@ -72,15 +85,15 @@ func (s *session) peekCopyHeader() (messageType byte, size int) {
 }
 
 // relayCopyData leaves an error of either connection for the session to encounter.
-func (s *session) relayCopyData(backend *pool.Backend) {
+func (r *copyRelay) relayCopyData(backend *pool.Backend) {
 	output := &wire.OutputWriter{Conn: backend.Conn, FlushSize: maxBufferedOutput}
 	for isFinished := false; !isFinished; {
 		var err error
-		switch messageType, size := s.peekCopyHeader(); messageType {
+		switch messageType, size := r.peekCopyHeader(); messageType {
 		case wire.CopyData, wire.CopyDone, wire.CopyFail:
-			err, isFinished = s.forwardClientMessage(output, size), messageType != wire.CopyData
+			err, isFinished = r.client.streamMessage(output, size), messageType != wire.CopyData
 		case wire.Flush, wire.Sync:
-			err = s.forwardClientMessage(io.Discard, size)
+			err = r.client.streamMessage(io.Discard, size)
 		default:
 			// The server ignores this if the COPY has already failed.
 			backend.Output, isFinished = wire.AppendText(backend.Output, wire.CopyFail, "the client did not complete its data"), true
@@ -93,7 +106,7 @@ func (s *session) relayCopyData(backend *pool.Backend) {
 		if isFinished {
 			backend.Output = wire.AppendMessage(backend.Output, wire.Flush)
 		}
-		if (isFinished || !s.client.HasInput()) && backend.Flush() != nil {
+		if (isFinished || !r.client.HasInput()) && backend.Flush() != nil {
 			return
 		}
 	}

@@ -76,3 +76,9 @@ func newLostBackendError(cause error, mayHaveCommitted bool) *pgconn.PgError {
 }
 
 func isTimeout(err error) bool { return errors.Is(err, os.ErrDeadlineExceeded) }
+
+func newPinnedCutoverError() *pgconn.PgError {
+	failure := newFatalError(pgerrcode.SerializationFailure, "the session's tenant is on another cell now, and the state of the session cannot follow it")
+	failure.Detail = "The session uses LISTEN, temporary objects, session advisory locks, WITH HOLD cursors, PREPARE, or a setting with a computed name."
+	return addHint(failure, "Reconnect and retry.")
+}

@@ -223,7 +223,7 @@ func (s *session) executeLocalPortal(executed *statement) error {
 		return err
 	}
 	s.recordExecution(executed.info, executed.SQL)
-	s.sendInternal(s.newInternalStatement(executed.SQL), noArguments, originClient)
+	s.sendInternal(s.settings.newInternalStatement(executed.SQL), noArguments, originClient)
 	return nil
 }
 

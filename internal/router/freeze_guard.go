@@ -7,8 +7,7 @@ const lockingReadClassSQL = "'1129533516'::pg_catalog.oid"
 
 // findFreezeGuard returns the template of a guard that makes a freeze wait for a transaction that has not written yet. It yields no row, and must follow
 // the transaction's guard. It is empty unless the tenant is moving, and info is a COPY FROM or can take row locks that a later request relies on.
-func (s *session) findFreezeGuard(info *sqlscan.Statement) string {
-	t := &s.transaction
+func (t *transaction) findFreezeGuard(info *sqlscan.Statement) string {
 	isLockingRead := info.Kind == sqlscan.KindSelect && info.Flags.Has(sqlscan.FlagNeedsPrimary)
 	switch {
 	case !isLockingRead && info.Kind != sqlscan.KindCopyIn, t.isReadOnly, t.isFailed, t.tenant == nil, t.tenant.GetRoute().NextCell == "":

@@ -84,7 +84,7 @@ func (s *session) admitStatement(info *sqlscan.Statement, sql string) error {
 		s.sendReplayProbe(info)
 		s.sendGuard(s.selectGuard(), !s.round.mayCommit)
 	}
-	if guard := s.findFreezeGuard(info); guard != "" {
+	if guard := s.transaction.findFreezeGuard(info); guard != "" {
 		s.sendGuardStatement(guardForm{sql: guard}, 0, originGuard)
 	}
 	t.isStarted = true
@@ -120,7 +120,7 @@ func (s *session) getMaxWaitMilliseconds(canReplay bool) int64 {
 	if canReplay && s.round.isReplayable {
 		return 0
 	}
-	return max(0, s.getRemainingWait().Milliseconds())
+	return max(0, s.wait.getRemainingWait().Milliseconds())
 }
 
 // getMinimumEpoch returns the least epoch at which the backend's cell can own the transaction's tenant.
@@ -133,11 +133,10 @@ func (s *session) getMinimumEpoch() domain.Epoch {
 }
 
 // adoptAdmission must precede the transaction's first message. A snapshot that is older than an admission can lack the tenant's rows.
-func (s *session) adoptAdmission() {
-	t := &s.transaction
+func (t *transaction) adoptAdmission(backend *pool.Backend) {
 	t.guard.admission = pool.Admission{}
 	if t.tenant != nil {
-		t.guard.admission = s.backend.FindAdmission(t.tenant.Key)
+		t.guard.admission = backend.FindAdmission(t.tenant.Key)
 	}
 }
 
@@ -169,7 +168,7 @@ func (s *session) trySendBoundGuard(info *sqlscan.Statement, sql string) bool {
 		return false
 	}
 	form := guardForm{kind: t.guard.admission.Kind, isBound: true, assignsTenant: t.guard.sessionTenant != key || t.assignsTenantSetting || s.mayResetSettings()}
-	if form.assignsTenant && !s.hasScannableEncoding() {
+	if form.assignsTenant && !s.settings.hasScannableEncoding() {
 		// The unguarded statements of a script would see the session's tenant, which can be that of an earlier transaction.
 		return false
 	}

@@ -18,9 +18,9 @@ func (s *session) startHandOver(backend *pool.Backend, isStandby bool) error {
 		return nil
 	}
 	if !s.round.isReplayable || isStandby || s.wait.needsSeparateHandOver {
-		return backend.RunHandOver(s.settings)
+		return backend.RunHandOver(s.settings.current)
 	}
-	err := backend.AppendHandOver(s.settings)
+	err := backend.AppendHandOver(s.settings.current)
 	if err == nil {
 		s.expectResponse(wire.Execute, originHandOver)
 	}
@@ -38,7 +38,7 @@ func (s *session) receiveHandOver() error {
 		_, isReported := errors.AsType[*pgconn.PgError](err)
 		return &backendError{cause: err, isReported: isReported}
 	}
-	s.finishBackendWrite()
+	s.writer.finishWrite()
 	s.cancel.setTarget(nil)
 	s.forgetParsed(s.pending)
 	s.backend = nil

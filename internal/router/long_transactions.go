@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cellshift/cellshift/internal/router/routes"
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
 )
 
@@ -116,7 +115,7 @@ func (s *session) holdLongTransaction(info *sqlscan.Statement, sql string) error
 	route := t.tenant.GetRoute()
 	if route.NextCell != "" {
 		t.timing.class = s.classifyTransaction(sql)
-		if s.round.isReplayable && !s.wait.hasFailed() && s.getLongHoldDuration(route) > 0 && s.router.classes.isExpectedLong(t.timing.class, t.timing.session) {
+		if s.round.isReplayable && !s.wait.hasFailed() && s.wait.getLongHoldDuration(route) > 0 && s.router.classes.isExpectedLong(t.timing.class, t.timing.session) {
 			return s.scheduleRetry(retry{reason: retryHeldAsLong, route: route, cell: route.Cell, tenant: t.tenant})
 		}
 	}
@@ -128,22 +127,16 @@ func (s *session) holdLongTransaction(info *sqlscan.Statement, sql string) error
 	return nil
 }
 
-// getLongHoldDuration leaves a fifth of the buffer timeout for the cutover itself, so that a hold fails no request.
-func (s *session) getLongHoldDuration(route *routes.Route) time.Duration {
-	return min(route.GetLongHoldDuration(), s.router.config.BufferTimeout*4/5-s.wait.getElapsed())
-}
-
 func (s *session) classifyTransaction(sql string) transactionClass {
 	var hash maphash.Hash
 	hash.SetSeed(classSeed)
-	maphash.WriteComparable(&hash, [...]string{string(s.transaction.tenant.Key), s.user.Name, s.settings.Values["application_name"]})
-	sqlscan.WriteFingerprint(&hash, sql, s.parameters.HasBackslashEscapes)
+	maphash.WriteComparable(&hash, [...]string{string(s.transaction.tenant.Key), s.user.Name, s.settings.current.Values["application_name"]})
+	sqlscan.WriteFingerprint(&hash, sql, s.settings.parameters.HasBackslashEscapes)
 	return transactionClass(hash.Sum64())
 }
 
 // finishTiming records the transaction that has ended, and returns the timing of the next one.
-func (s *session) finishTiming() transactionTiming {
-	timing := s.transaction.timing
+func (c *transactionClasses) finishTiming(timing transactionTiming) transactionTiming {
 	if !timing.hasAccessedData {
 		return transactionTiming{session: timing.session}
 	}
@@ -153,7 +146,7 @@ func (s *session) finishTiming() transactionTiming {
 	}
 	// A dedicated worker says nothing about other sessions that begin with the same query.
 	if sample.class != 0 && !timing.session.runsOnlyLong() {
-		s.router.classes.recordSample(sample)
+		c.recordSample(sample)
 	}
 	return transactionTiming{session: timing.session.addSample(sample)}
 }

@@ -5,11 +5,13 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/router/routes"
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
 )
 
@@ -22,87 +24,94 @@ const (
 
 // memoryBudget divides Config.MaxBufferedSize. Its semaphores have a unit for each byte.
 type memoryBudget struct {
-	total *semaphore.Weighted
+	total     *semaphore.Weighted
+	totalSize int64
+	// timeout limits a wait for memory.
+	timeout time.Duration
 	// shareSize is the most that one tenant reserves, and shares has the semaphore of each tenant that has done so.
 	shareSize int64
 	shares    sync.Map
-	// statementsSize is the sum of the sessions' accountedStatementsSize. It has a limit of its own, because waiting would not free it.
+	// statementsSize is the sum of the accounts' statementsSize. It has a limit of its own, because waiting would not free it.
 	statementsSize atomic.Int64
 }
 
-// memoryUse is a session's part of the budget.
-type memoryUse struct {
-	// reservedSize has been acquired from both the total and share.
-	reservedSize            int64
-	share                   *semaphore.Weighted
-	accountedStatementsSize int
+// memoryAccount is a session's part of the budget.
+type memoryAccount struct {
+	budget *memoryBudget
+	// shutdown ends a wait for memory.
+	shutdown context.Context
+	// reservedSize has been acquired from both budget.total and share. It is zero between requests.
+	reservedSize int64
+	share        *semaphore.Weighted
+	// statementsSize is included in that of budget.
+	statementsSize int
 }
 
-func newMemoryBudget(size int) *memoryBudget {
-	return &memoryBudget{total: semaphore.NewWeighted(int64(size)), shareSize: int64(size) * 3 / 4}
+func newMemoryBudget(size int, timeout time.Duration) *memoryBudget {
+	return &memoryBudget{total: semaphore.NewWeighted(int64(size)), totalSize: int64(size), shareSize: int64(size) * 3 / 4, timeout: timeout}
 }
 
-func (s *session) getReservation(size int) int64 {
+func (m *memoryAccount) getReservation(size int) int64 {
 	rounded := (size + maxUnreservedSize - 1) / maxUnreservedSize * maxUnreservedSize
-	return min(copyCount*int64(rounded), s.router.memory.shareSize)
+	return min(copyCount*int64(rounded), m.budget.shareSize)
 }
 
 // selectShare keeps the share of an existing reservation. Sessions without a tenant have one together.
-func (s *session) selectShare() {
-	if s.reservedSize > 0 {
+func (m *memoryAccount) selectShare(tenant *routes.Tenant) {
+	if m.reservedSize > 0 {
 		return
 	}
 	var key domain.TenantKey
-	if s.transaction.tenant != nil {
-		key = s.transaction.tenant.Key
+	if tenant != nil {
+		key = tenant.Key
 	}
-	share, _ := s.router.memory.shares.LoadOrStore(key, semaphore.NewWeighted(s.router.memory.shareSize))
-	s.share = share.(*semaphore.Weighted)
+	share, _ := m.budget.shares.LoadOrStore(key, semaphore.NewWeighted(m.budget.shareSize))
+	m.share = share.(*semaphore.Weighted)
 }
 
 // tryReserveMemory extends the session's reservation to cover size bytes of messages, if that needs no wait.
-func (s *session) tryReserveMemory(size int) bool {
-	missing := s.getReservation(size) - s.reservedSize
+func (m *memoryAccount) tryReserveMemory(tenant *routes.Tenant, size int) bool {
+	missing := m.getReservation(size) - m.reservedSize
 	if missing <= 0 {
 		return true
 	}
-	s.selectShare()
-	if !s.share.TryAcquire(missing) {
+	m.selectShare(tenant)
+	if !m.share.TryAcquire(missing) {
 		return false
 	}
-	if !s.router.memory.total.TryAcquire(missing) {
-		s.share.Release(missing)
+	if !m.budget.total.TryAcquire(missing) {
+		m.share.Release(missing)
 		return false
 	}
-	s.reservedSize += missing
+	m.reservedSize += missing
 	return true
 }
 
 // reserveMemory is tryReserveMemory with a wait. It first gives up a smaller reservation, so that two sessions cannot wait for each other.
-func (s *session) reserveMemory(size int) error {
-	if s.tryReserveMemory(size) {
+func (m *memoryAccount) reserveMemory(tenant *routes.Tenant, size int) error {
+	if m.tryReserveMemory(tenant, size) {
 		return nil
 	}
-	s.releaseMemory()
-	s.selectShare()
-	ctx, cancel := context.WithTimeout(s.shutdown, s.router.config.QueueTimeout)
+	m.releaseMemory()
+	m.selectShare(tenant)
+	ctx, cancel := context.WithTimeout(m.shutdown, m.budget.timeout)
 	defer cancel()
-	reservation := s.getReservation(size)
-	if s.share.Acquire(ctx, reservation) == nil {
-		if s.router.memory.total.Acquire(ctx, reservation) == nil {
-			s.reservedSize = reservation
+	reservation := m.getReservation(size)
+	if m.share.Acquire(ctx, reservation) == nil {
+		if m.budget.total.Acquire(ctx, reservation) == nil {
+			m.reservedSize = reservation
 			return nil
 		}
-		s.share.Release(reservation)
+		m.share.Release(reservation)
 	}
 	return addHint(newFatalError(pgerrcode.OutOfMemory, "the router had no memory for a message of %d bytes", size), "Raise --max-buffered-bytes.")
 }
 
-func (s *session) releaseMemory() {
-	if s.reservedSize > 0 {
-		s.router.memory.total.Release(s.reservedSize)
-		s.share.Release(s.reservedSize)
-		s.reservedSize = 0
+func (m *memoryAccount) releaseMemory() {
+	if m.reservedSize > 0 {
+		m.budget.total.Release(m.reservedSize)
+		m.share.Release(m.reservedSize)
+		m.reservedSize = 0
 	}
 }
 
@@ -111,26 +120,26 @@ func (s *session) reserveScanMemory(sql string) error {
 	if strings.Count(sql, ";")*statementOverhead <= copyCount*maxUnreservedSize {
 		return nil
 	}
-	count := sqlscan.CountStatements(sql, s.parameters.HasBackslashEscapes)
+	count := sqlscan.CountStatements(sql, s.settings.parameters.HasBackslashEscapes)
 	if limit := int(s.router.memory.shareSize / statementOverhead); count > limit {
 		return s.failStatement(addHint(newError(pgerrcode.ProgramLimitExceeded, "the query string has %d statements, and the router's limit is %d", count, limit),
 			"Split it, or raise --max-buffered-bytes."))
 	}
-	return s.reserveMemory(len(s.request.frames) + count*statementOverhead/copyCount)
+	return s.memory.reserveMemory(s.transaction.tenant, len(s.request.frames)+count*statementOverhead/copyCount)
 }
 
 // accountStatements adds the change of the client's prepared statements to the router's sum.
-func (s *session) accountStatements() {
-	if size := max(0, s.statements.namedSize-maxUnaccountedStatementsSize); size != s.accountedStatementsSize {
-		s.router.memory.statementsSize.Add(int64(size - s.accountedStatementsSize))
-		s.accountedStatementsSize = size
+func (m *memoryAccount) accountStatements(namedSize int) {
+	if size := max(0, namedSize-maxUnaccountedStatementsSize); size != m.statementsSize {
+		m.budget.statementsSize.Add(int64(size - m.statementsSize))
+		m.statementsSize = size
 	}
 }
 
 // checkStatementsSize fails the Parse of a further named statement if the client's exceed their limit.
 func (s *session) checkStatementsSize() error {
-	s.accountStatements()
-	if s.accountedStatementsSize == 0 || s.router.memory.statementsSize.Load() < int64(s.router.config.MaxBufferedSize) {
+	s.memory.accountStatements(s.statements.namedSize)
+	if s.memory.statementsSize == 0 || s.memory.budget.statementsSize.Load() < s.memory.budget.totalSize {
 		return nil
 	}
 	return s.failStatement(addHint(newError(pgerrcode.OutOfMemory, "the router has no memory for more prepared statements; this connection has %d, of %d bytes",

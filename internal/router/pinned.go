@@ -5,9 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pgerrcode"
-	"github.com/jackc/pgx/v5/pgconn"
-
 	"github.com/cellshift/cellshift/internal/router/routes"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
@@ -26,7 +23,7 @@ func (s *session) waitWhilePinned() error {
 	go func() {
 		err := s.relayNotifications(&isStopped)
 		if err != nil {
-			s.interruptRead()
+			s.client.interruptRead()
 		}
 		relayResult <- err
 	}()
@@ -78,11 +75,5 @@ func (s *session) checkPinnedRoute() error {
 	if t.isExplicit || t.isStarted || !hasLeft(t.tenant) && !slices.ContainsFunc(s.pinningTenants, hasLeft) {
 		return nil
 	}
-	return s.newPinnedCutoverError()
-}
-
-func (s *session) newPinnedCutoverError() *pgconn.PgError {
-	failure := newFatalError(pgerrcode.SerializationFailure, "the session's tenant is on another cell now, and the state of the session cannot follow it")
-	failure.Detail = "The session uses LISTEN, temporary objects, session advisory locks, WITH HOLD cursors, PREPARE, or a setting with a computed name."
-	return addHint(failure, "Reconnect and retry.")
+	return newPinnedCutoverError()
 }

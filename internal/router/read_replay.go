@@ -32,8 +32,8 @@ func (s *session) sampleRead(info *sqlscan.Statement, sql string, parameterTypes
 	sql = strings.Clone(sql)
 	select {
 	case current.reads <- pool.Read{
-		Tenant: current.key.tenant.Key, Settings: s.settings, SQL: sql, ParameterTypes: slices.Clone(parameterTypes), Arguments: slices.Clone(arguments),
-		Functions: sqlscan.ListCalledFunctions(sql, s.parameters.HasBackslashEscapes),
+		Tenant: current.key.tenant.Key, Settings: s.settings.current, SQL: sql, ParameterTypes: slices.Clone(parameterTypes), Arguments: slices.Clone(arguments),
+		Functions: sqlscan.ListCalledFunctions(sql, s.settings.parameters.HasBackslashEscapes),
 	}:
 	default:
 	}

@@ -28,7 +28,7 @@ func (s *session) recordReplayRisks(info *sqlscan.Statement, sql string) {
 	risks := &s.history.risks
 	risks.mayHoldAdvisoryLock = risks.mayHoldAdvisoryLock || info.Flags.Has(sqlscan.FlagTakesAdvisoryLock)
 	risks.mayHaveWritten = risks.mayHaveWritten || info.Kind != sqlscan.KindSelect || info.Flags.Has(sqlscan.FlagWrites) ||
-		slices.ContainsFunc(sqlscan.ListCalledFunctions(sql, s.parameters.HasBackslashEscapes), s.group.Catalog.HasFunction)
+		slices.ContainsFunc(sqlscan.ListCalledFunctions(sql, s.settings.parameters.HasBackslashEscapes), s.group.Catalog.HasFunction)
 }
 
 // sendReplayProbe precedes the guard of a transaction that has a history, because a refusal releases the locks. info is the next statement, or nil for several.

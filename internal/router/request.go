@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"github.com/cellshift/cellshift/internal/router/routes"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
 
@@ -24,9 +25,6 @@ type request struct {
 	hasOneStatement bool
 }
 
-// interruptRead makes the session's current or next read from the client fail with a timeout.
-func (s *session) interruptRead() { s.poolClient.Interrupt() }
-
 // waitForRequest returns when a message begins to arrive. Until then it serves the pool and a pinned backend.
 func (s *session) waitForRequest() error {
 	for {
@@ -34,7 +32,7 @@ func (s *session) waitForRequest() error {
 		switch {
 		case s.cancel.hasClientVanished.Load():
 			return io.EOF
-		case s.shutdown.Err() != nil && !s.client.HasInput():
+		case s.client.shutdown.Err() != nil && !s.client.HasInput():
 			return newShutdownError()
 		case s.poolClient.HasLostState():
 			return newLostStateError()
@@ -51,7 +49,7 @@ func (s *session) waitForRequest() error {
 		if !isTimeout(err) {
 			return err
 		}
-		_ = s.client.SetReadDeadline(time.Time{})
+		s.client.clearInterruption()
 	}
 }
 
@@ -62,7 +60,7 @@ func (s *session) waitWhileIdle() error {
 		_, _, err := s.client.PeekHeader()
 		return err
 	}
-	timer := time.AfterFunc(idleStatementTimeout, s.interruptRead)
+	timer := time.AfterFunc(idleStatementTimeout, s.client.interruptRead)
 	_, _, err := s.client.PeekHeader()
 	if !timer.Stop() && err != nil {
 		s.statements.unnamed = nil
@@ -70,55 +68,33 @@ func (s *session) waitWhileIdle() error {
 	return err
 }
 
-// retryRead reports whether a read that has returned err should be repeated.
-func (s *session) retryRead(err error) bool {
-	if !isTimeout(err) {
-		return false
-	}
-	_ = s.client.SetReadDeadline(time.Time{})
-	return s.shutdown.Err() == nil
-}
-
-// peekClientHeader ignores an interruption by the pool, which the request's own use of the pool serves.
-func (s *session) peekClientHeader() (messageType byte, size int, err error) {
-	for {
-		messageType, size, err = s.client.PeekHeader()
-		if !s.retryRead(err) {
-			return messageType, size, err
-		}
-	}
-}
-
-// forwardClientMessage consumes the next message, of size bytes, without buffering it.
-func (s *session) forwardClientMessage(target io.Writer, size int) error {
-	for {
-		var err error
-		size, err = s.client.ForwardInput(target, size)
-		if !s.retryRead(err) {
-			return err
-		}
-	}
+// requestReader fills request from client. It reserves memory for a large one in the share of tenant, which can be nil.
+type requestReader struct {
+	client  *clientConn
+	memory  *memoryAccount
+	tenant  *routes.Tenant
+	request *request
 }
 
 // appendClientMessage adds the next message, of size bytes, to the request.
-func (s *session) appendClientMessage(size int) error {
-	if total := len(s.request.frames) + size; total > maxUnreservedSize && !s.tryReserveMemory(total) {
-		if size <= maxUnreservedSize || len(s.request.frames) > maxUnreservedSize {
+func (r requestReader) appendClientMessage(size int) error {
+	if total := len(r.request.frames) + size; total > maxUnreservedSize && !r.memory.tryReserveMemory(r.tenant, total) {
+		if size <= maxUnreservedSize || len(r.request.frames) > maxUnreservedSize {
 			return errRequestCut
 		}
-		if err := s.reserveMemory(total); err != nil {
+		if err := r.memory.reserveMemory(r.tenant, total); err != nil {
 			return err
 		}
 	}
-	if s.reservedSize > 0 && s.client.GetInputSize() < size {
-		timeout := s.router.config.QueueTimeout + time.Duration(size/minUploadRate)*time.Second
-		defer time.AfterFunc(timeout, func() { _ = s.client.Close() }).Stop()
+	if r.memory.reservedSize > 0 && r.client.GetInputSize() < size {
+		timeout := r.memory.budget.timeout + time.Duration(size/minUploadRate)*time.Second
+		defer time.AfterFunc(timeout, func() { _ = r.client.Close() }).Stop()
 	}
 	for {
-		message, err := s.client.PeekMessage()
-		if !s.retryRead(err) {
-			s.request.frames = append(s.request.frames, message...)
-			s.client.Consume(message)
+		message, err := r.client.PeekMessage()
+		if !r.client.retryRead(err) {
+			r.request.frames = append(r.request.frames, message...)
+			r.client.Consume(message)
 			return err
 		}
 	}
@@ -130,20 +106,20 @@ func completesStatement(previousType, messageType byte) bool {
 	return bytes.IndexByte(sequence, messageType) > max(0, bytes.IndexByte(sequence, previousType))
 }
 
-func (s *session) readRequest() error {
-	s.request = request{frames: s.request.frames[:0]}
+func (r requestReader) readRequest() error {
+	*r.request = request{frames: r.request.frames[:0]}
 	executeCount, isCut, previousType := 0, false, byte(0)
-	for !isCut || s.client.HasInput() {
-		messageType, size, err := s.peekClientHeader()
+	for !isCut || r.client.HasInput() {
+		messageType, size, err := r.client.waitForHeader()
 		if err != nil {
 			return err
 		}
 		switch messageType {
 		case wire.Parse, wire.Bind, wire.Describe, wire.Close, wire.Execute, wire.Sync, wire.Query, wire.FunctionCall:
-			if len(s.request.frames) >= maxRequestSize && !completesStatement(previousType, messageType) {
+			if len(r.request.frames) >= maxRequestSize && !completesStatement(previousType, messageType) {
 				return nil
 			}
-			previousType, err = messageType, s.appendClientMessage(size)
+			previousType, err = messageType, r.appendClientMessage(size)
 			if errors.Is(err, errRequestCut) {
 				return nil
 			}
@@ -151,20 +127,20 @@ func (s *session) readRequest() error {
 				executeCount++
 			}
 			if messageType == wire.Sync || messageType == wire.Query || messageType == wire.FunctionCall {
-				s.request.hasOneStatement = executeCount == 1
+				r.request.hasOneStatement = executeCount == 1
 				return err
 			}
 		case wire.Flush:
-			isCut, err = true, s.forwardClientMessage(io.Discard, size)
+			isCut, err = true, r.client.streamMessage(io.Discard, size)
 		case wire.Terminate, wire.CopyData, wire.CopyDone, wire.CopyFail:
-			if len(s.request.frames) > 0 {
+			if len(r.request.frames) > 0 {
 				return nil
 			}
 			if messageType == wire.Terminate {
 				return io.EOF
 			}
 			// This is the remainder of a COPY that has failed.
-			isCut, err = true, s.forwardClientMessage(io.Discard, size)
+			isCut, err = true, r.client.streamMessage(io.Discard, size)
 		default:
 			return newFatalError(pgerrcode.ProtocolViolation, "invalid frontend message type %q", messageType)
 		}

@@ -18,8 +18,6 @@ import (
 const (
 	// maxBufferedOutput is the size of results beyond which they are streamed, and the request cannot be replayed.
 	maxBufferedOutput = 64 << 10
-	// maxDirectWriteSize fits the socket's buffers, so writing it cannot deadlock with the server's responses.
-	maxDirectWriteSize = 32 << 10
 )
 
 // origin says on whose behalf a message was sent. The client sees only its own responses, and every error.
@@ -105,7 +103,7 @@ func (s *session) receiveResponses() error {
 		backend.Output = wire.AppendMessage(backend.Output, wire.Flush)
 	}
 	s.cancel.setTarget(backend)
-	err := s.startBackendWrite()
+	err := s.writer.startWrite(backend)
 	if err == nil {
 		err = s.handleResponses()
 	}
@@ -118,29 +116,8 @@ func (s *session) receiveResponses() error {
 	if ignoreInterruption(err) != nil {
 		s.discardBackend()
 	}
-	s.finishBackendWrite()
+	s.writer.finishWrite()
 	return err
-}
-
-func (s *session) startBackendWrite() error {
-	backend := s.backend
-	if len(backend.Output) > maxDirectWriteSize {
-		// A failed write also fails the read.
-		s.backendWriter.Go(func() { _ = backend.Flush() })
-		s.hasBackendWriter = true
-		return nil
-	}
-	if err := backend.FlushRequest(); err != nil {
-		return &backendError{cause: err}
-	}
-	return nil
-}
-
-func (s *session) finishBackendWrite() {
-	if s.hasBackendWriter {
-		s.backendWriter.Wait()
-		s.hasBackendWriter = false
-	}
 }
 
 func (s *session) handleResponses() error {
@@ -209,7 +186,7 @@ func (s *session) readResponse(current *expectation) (wire.Message, error) {
 		}
 		needsTranslation := current.statement != nil && current.statement.columns != nil && s.types.hasOtherOrigin(s.group)
 		if messageType != wire.DataRow && messageType != wire.CopyData || current.getOrigin() != originClient || needsTranslation || s.isReplaying() {
-			if err := s.reserveMemory(size); err != nil {
+			if err := s.memory.reserveMemory(s.transaction.tenant, size); err != nil {
 				return nil, err
 			}
 			break
@@ -218,7 +195,7 @@ func (s *session) readResponse(current *expectation) (wire.Message, error) {
 			return nil, err
 		}
 		s.history = nil
-		if _, err := s.backend.ForwardInput(s.client, size); err != nil {
+		if _, err := s.backend.ForwardInput(s.client.Conn, size); err != nil {
 			// No error can follow a part of a message.
 			return nil, fmt.Errorf("forward a row of %d bytes: %w", size, err)
 		}
@@ -255,7 +232,7 @@ func (s *session) handleResult(current *expectation, message wire.Message) (isLa
 		}
 		isLast = current.requestType == wire.Describe && message.GetType() != wire.ParameterDescription
 	case wire.CommandComplete:
-		s.stopCopy()
+		s.relay.stopRelay()
 		s.handleCompletion(source, message.GetBody())
 		if current.script != nil {
 			current.script.completedCount++
@@ -315,7 +292,7 @@ func (s *session) handleError(current *expectation, message wire.Message) error 
 	if wire.IsFatal(failure) {
 		return &backendError{cause: failure, isReported: true, precedesCommit: s.precedesCommit(current)}
 	}
-	s.stopCopy()
+	s.relay.stopRelay()
 	s.undoStatementChanges(current.undoLength)
 	if failure.Code == pgerrcode.InvalidSQLStatementName && strings.Contains(failure.Message, pool.StatementPrefix) {
 		// A function can have run DEALLOCATE ALL.
@@ -337,7 +314,7 @@ func (s *session) handleError(current *expectation, message wire.Message) error 
 	case isRefusal && s.round.isReplayable && s.isWorthRetrying(refusal):
 		s.round.retry = retry{
 			reason: retryRefused, route: s.route, cell: s.group.Address.Name,
-			refusal: refusal, tenant: s.transaction.tenant, hasTenantLeft: s.hasTenantLeft(refusal),
+			refusal: refusal, tenant: s.transaction.tenant, hasTenantLeft: s.transaction.hasTenantLeft(refusal),
 		}
 		return nil
 	case isRefusal && s.round.hasCommitted:
@@ -346,9 +323,9 @@ func (s *session) handleError(current *expectation, message wire.Message) error 
 			"Check what has been applied before running it again.")
 		message = wire.AppendError(nil, failure)
 	case isRefusal:
-		s.round.hasTenantLeft = s.hasTenantLeft(refusal) || s.isOwnRefusal(refusal) && refusal.State == fence.StateStale
-		if s.isPinned && s.hasTenantLeft(refusal) {
-			return s.newPinnedCutoverError()
+		s.round.hasTenantLeft = s.transaction.hasTenantLeft(refusal) || s.transaction.isOwnRefusal(refusal) && refusal.State == fence.StateStale
+		if s.isPinned && s.transaction.hasTenantLeft(refusal) {
+			return newPinnedCutoverError()
 		}
 		if !s.round.hasTenantLeft {
 			refusedRequests.Inc()

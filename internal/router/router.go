@@ -100,7 +100,7 @@ func New(config Config, client *apiclient.Client) (*Router, error) {
 	if config.Pool.TenantSize < 1 || config.Pool.TenantSize > config.Pool.Size {
 		return nil, fmt.Errorf("tenant pool size is %d, expected 1 to the pool size %d", config.Pool.TenantSize, config.Pool.Size)
 	}
-	return &Router{config: config, client: client, routes: routes.NewCache(client), memory: newMemoryBudget(config.MaxBufferedSize)}, nil
+	return &Router{config: config, client: client, routes: routes.NewCache(client), memory: newMemoryBudget(config.MaxBufferedSize, config.QueueTimeout)}, nil
 }
 
 // IsReady reports whether the router has received the routes. It stays true while the authority is down.

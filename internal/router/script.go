@@ -54,7 +54,7 @@ func (s *session) sendScript(sql string, statements []sqlscan.Statement) error {
 			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, s.formatGuard(statements, canReplay)})
 			edited.results = append(edited.results, originGuard)
 		}
-		if guard := s.findFreezeGuard(info); guard != "" && s.hasScannableEncoding() {
+		if guard := s.transaction.findFreezeGuard(info); guard != "" && s.settings.hasScannableEncoding() {
 			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, s.formatInlineGuard(guard, 0)})
 			edited.results = append(edited.results, originGuard)
 		}
@@ -63,11 +63,11 @@ func (s *session) sendScript(sql string, statements []sqlscan.Statement) error {
 			edited.results = append(edited.results, originCommitGuard)
 		}
 		if info.Kind == sqlscan.KindCommit || info.Kind == sqlscan.KindRollback {
-			needsGuard, canReplay = s.transaction.tenant != nil && s.hasScannableEncoding(), false
+			needsGuard, canReplay = s.transaction.tenant != nil && s.settings.hasScannableEncoding(), false
 		}
 		if info.Kind == sqlscan.KindSetup {
 			// RESET ALL and ROLLBACK TO undo the guard's settings.
-			needsGuard = needsGuard || s.transaction.tenant != nil && s.hasScannableEncoding()
+			needsGuard = needsGuard || s.transaction.tenant != nil && s.settings.hasScannableEncoding()
 		}
 		s.recordProgress(info, sql[info.Start:info.End])
 		edited.results = append(edited.results, originClient)
@@ -75,7 +75,7 @@ func (s *session) sendScript(sql string, statements []sqlscan.Statement) error {
 		if info.Kind == sqlscan.KindSetTenant {
 			s.transaction.guard.hasSettings = false
 			edited.edits = append(edited.edits, scriptEdit{info.Start, info.End, tenantPlaceholderSQL})
-		} else if assignment := s.formatStartupAssignment(info, sql[info.Start:info.End]); assignment != "" {
+		} else if assignment := s.settings.formatStartupAssignment(s.group, info, sql[info.Start:info.End]); assignment != "" {
 			edited.edits = append(edited.edits, scriptEdit{info.End, info.End, "\n;" + assignment})
 			edited.results = append(edited.results, originRouter)
 		}
@@ -84,12 +84,6 @@ func (s *session) sendScript(sql string, statements []sqlscan.Statement) error {
 	query := s.expectResponse(wire.Query, originClient)
 	query.script, query.readsTypes = edited, readsTypes
 	return nil
-}
-
-// hasScannableEncoding is false if a byte of a multibyte character can equal a backslash. The
-// scanner could then take a part of a literal for a statement, and the guard would be inserted there.
-func (s *session) hasScannableEncoding() bool {
-	return !slices.Contains([]string{"SJIS", "SHIFT_JIS_2004", "BIG5", "GBK", "UHC", "GB18030", "JOHAB"}, s.parameters.Values["client_encoding"])
 }
 
 // admitScript applies the script's changes of tenant, checks its statements, and attaches a backend.

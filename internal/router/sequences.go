@@ -31,7 +31,7 @@ func (s *session) getApplication() application {
 			return -1
 		}
 		return character
-	}, s.settings.Values["application_name"])}
+	}, s.settings.current.Values["application_name"])}
 }
 
 func (s *session) isSequenceReader() bool {

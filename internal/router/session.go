@@ -20,22 +20,17 @@ import (
 // session is the state of one client connection.
 type session struct {
 	router *Router
-	client *wire.Conn
+	client clientConn
 	user   *auth.User
 	cancel cancelState
 
 	// cell serves the session while it has no tenant. It is empty if the session is then restricted to the catalogs.
-	cell            domain.CellName
-	startupTenant   *routes.Tenant
-	startupSettings *pool.Settings
-	settings        *pool.Settings
-	// allowsStandbyReads is the value of standbySetting in settings.
-	allowsStandbyReads bool
-	// parameters are the values that the client has been told.
-	parameters pool.Parameters
-	types      typeTranslator
-	statements namespace
-	portals    namespace
+	cell          domain.CellName
+	startupTenant *routes.Tenant
+	settings      clientSettings
+	types         typeTranslator
+	statements    namespace
+	portals       namespace
 
 	attachment
 	// isPinned means that the backend holds session state, and stays attached.
@@ -47,8 +42,6 @@ type session struct {
 	// hasReadSequenceState means that one of the session's statements could call currval or lastval.
 	hasReadSequenceState bool
 	poolClient           pool.Client
-	// shutdown ends when the router is told to stop.
-	shutdown context.Context
 
 	transaction transaction
 	round       round
@@ -61,7 +54,7 @@ type session struct {
 
 	// buffers is nil between requests.
 	*buffers
-	memoryUse
+	memory memoryAccount
 }
 
 // round is the state of one attempt to serve a request.
@@ -105,10 +98,13 @@ type round struct {
 }
 
 func newSession(shutdown context.Context, r *Router, conn net.Conn) *session {
-	s := &session{router: r, shutdown: shutdown, client: wire.NewConn(conn, maxLoginMessageSize), cancel: cancelState{requests: make(chan struct{}, 1)}}
-	s.cancel.client = s.client
+	s := &session{
+		router: r, client: clientConn{Conn: wire.NewConn(conn, maxLoginMessageSize), socket: conn, shutdown: shutdown},
+		cancel: cancelState{requests: make(chan struct{}, 1)}, memory: memoryAccount{budget: r.memory, shutdown: shutdown},
+	}
+	s.cancel.client, s.poolClient.Interrupt = s.client.Conn, s.client.interruptRead
+	s.wait = waitState{router: r, cancelRequests: s.cancel.requests}
 	s.takeBuffers()
-	s.poolClient.Interrupt = func() { _ = conn.SetReadDeadline(time.Now()) }
 	return s
 }
 
@@ -125,7 +121,7 @@ func (s *session) serveRequests() error {
 			return err
 		}
 		s.takeBuffers()
-		if err := s.readRequest(); err != nil {
+		if err := (requestReader{&s.client, &s.memory, s.transaction.tenant, &s.request}).readRequest(); err != nil {
 			return err
 		}
 		if err := s.serveRequest(translate); err != nil {
@@ -140,7 +136,7 @@ func (s *session) serveRequest(translate func() error) error {
 	}
 	requestCount.Inc()
 	if s.isPinned && s.isSynchronized && s.backend.Status == wire.StatusIdle {
-		s.adoptAdmission()
+		s.transaction.adoptAdmission(s.backend)
 	}
 	s.cancel.startRequest()
 	s.startRecording()
@@ -253,25 +249,8 @@ func (s *session) finishRound() error {
 	return stateErr
 }
 
-func (s *session) setSettings(settings *pool.Settings) {
-	s.settings, s.allowsStandbyReads = settings, sqlscan.IsTrue(settings.Values[standbySetting])
-}
-
-// reportParameters tells the client the values that differ from those it knows.
-func (s *session) reportParameters(current pool.Parameters) {
-	if current.Hash == s.parameters.Hash {
-		return
-	}
-	for name, value := range current.Values {
-		if known, ok := s.parameters.Values[name]; !ok || known != value {
-			s.parameters.Set(name, value)
-			s.client.Output = wire.AppendText(s.client.Output, wire.ParameterStatus, name+"\x00"+value)
-		}
-	}
-}
-
 // scanStatements classifies sql. The result is valid until the next call.
 func (s *session) scanStatements(sql string) []sqlscan.Statement {
-	s.scanned = sqlscan.AppendStatements(s.scanned[:0], sql, s.parameters.HasBackslashEscapes)
+	s.scanned = sqlscan.AppendStatements(s.scanned[:0], sql, s.settings.parameters.HasBackslashEscapes)
 	return s.scanned
 }

@@ -22,7 +22,7 @@ const primaryFlags = sqlscan.FlagNeedsPrimary | sqlscan.FlagMayPin | sqlscan.Fla
 // selectStandby returns a standby for a read-only transaction or a single query, or nil for the primary.
 func (s *session) selectStandby(group *pool.Group, info *sqlscan.Statement) *pool.Server {
 	t := &s.transaction
-	if !s.allowsStandbyReads || t.tenant == nil || s.wait.needsPrimary || !s.round.isReplayable ||
+	if !s.settings.allowsStandbyReads || t.tenant == nil || s.wait.needsPrimary || !s.round.isReplayable ||
 		info == nil || info.Kind != sqlscan.KindSelect || (t.effects | info.Flags).Has(primaryFlags) {
 		return nil
 	}

@@ -2,7 +2,6 @@ package router
 
 import (
 	"slices"
-	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -23,7 +22,7 @@ func (s *session) finishBackendRound() error {
 	}
 	s.backend.ShrinkInput()
 	t := &s.transaction
-	if s.backend.Parameters.Hash != s.parameters.Hash {
+	if s.backend.Parameters.Hash != s.settings.parameters.Hash {
 		// A reported parameter also reveals a change that a function has made.
 		t.effects |= sqlscan.FlagChangesSettings
 	}
@@ -52,7 +51,7 @@ func (s *session) finishBackendRound() error {
 }
 
 func (s *session) relayBackendReports() {
-	s.reportParameters(s.backend.Parameters)
+	s.settings.reportParameters(&s.client, s.backend.Parameters)
 	s.client.Output = append(s.client.Output, s.backend.Notifications...)
 	s.backend.Notifications = nil
 }
@@ -78,9 +77,9 @@ func (s *session) recordSessionState(effects sqlscan.Flags, customSettings []str
 	// EXECUTE and cursors can change settings while the session is pinned.
 	if err == nil && (effects.Has(sqlscan.FlagChangesSettings) || wasPinned && !s.isPinned) {
 		var settings *pool.Settings
-		settings, err = s.backend.RecordSettings(customSettings, s.startupSettings)
+		settings, err = s.backend.RecordSettings(customSettings, s.settings.startup)
 		if err == nil {
-			s.setSettings(settings)
+			s.settings.setCurrent(settings)
 			s.router.pools.SettingNames.AddSettings(settings)
 		}
 	}
@@ -109,7 +108,7 @@ func (s *session) settleLease(next *pool.Pool) error {
 		s.backend, s.group, s.isSynchronized = own, own.GetGroup(), true
 	}
 	// The pool's interruption has been served, and must not end a later read.
-	_ = s.client.SetReadDeadline(time.Time{})
+	s.client.clearInterruption()
 	if s.poolClient.HasLostState() {
 		return newLostStateError()
 	}

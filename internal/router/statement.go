@@ -111,10 +111,10 @@ func (s *session) newStatement(sql []byte, parameterTypes []uint32, isNamed bool
 			// The OID of a user-defined type has a meaning only for this client, and uncommitted settings only on this backend.
 			created.AssignName(s.getPrivateScope())
 		default:
-			created.settings = s.settings
-			created.dependsOnSettings = slices.ContainsFunc(sqlscan.ListStrings(text.sql, s.parameters.HasBackslashEscapes),
+			created.settings = s.settings.current
+			created.dependsOnSettings = slices.ContainsFunc(sqlscan.ListStrings(text.sql, s.settings.parameters.HasBackslashEscapes),
 				func(constant string) bool { return strings.ContainsAny(constant, "0123456789") })
-			created.AssignName(s.settings.Scope)
+			created.AssignName(s.settings.current.Scope)
 		}
 	}
 	return created
@@ -122,7 +122,7 @@ func (s *session) newStatement(sql []byte, parameterTypes []uint32, isNamed bool
 
 // getPrivateScope returns a scope of statements that no other client shares.
 func (s *session) getPrivateScope() string {
-	return s.settings.Scope + strconv.FormatUint(uint64(s.cancel.processID), 10)
+	return s.settings.current.Scope + strconv.FormatUint(uint64(s.cancel.processID), 10)
 }
 
 func (s *session) hasUnrecordedSettings() bool {
@@ -131,13 +131,6 @@ func (s *session) hasUnrecordedSettings() bool {
 
 func (c *statement) hasUserTypes() bool {
 	return slices.ContainsFunc(c.ParameterTypes, func(oid uint32) bool { return oid >= wire.FirstUserOID })
-}
-
-// newInternalStatement returns a statement without parameters that only the router binds.
-func (s *session) newInternalStatement(sql string) *pool.Statement {
-	created := &pool.Statement{SQL: sql}
-	created.AssignName(pool.InternalScope + s.settings.Scope)
-	return created
 }
 
 // sendParse prepares a client's statement on the backend. source says whether the client sees ParseComplete.
@@ -177,7 +170,7 @@ func (s *session) ensurePrepared(target *statement) error {
 		s.addToWarmUp(target)
 	}
 	prepared := s.backend.FindPrepared(target.Name)
-	hasOtherSettings := target.settings != nil && (target.settings.Scope != s.settings.Scope || s.hasUnrecordedSettings())
+	hasOtherSettings := target.settings != nil && (target.settings.Scope != s.settings.current.Scope || s.hasUnrecordedSettings())
 	if prepared != nil && (prepared.Source == &target.Statement || !prepared.IsExclusive && prepared.Signature != 0 && prepared.Signature == target.Signature) {
 		if hasOtherSettings && target.dependsOnSettings {
 			// After an invalidation, Bind converts the constants again.

@@ -148,7 +148,7 @@ func (s *session) changeTenant(change tenantChange) error {
 	t := &s.transaction
 	tenant, failure := change.tenant, change.failure
 	if failure == nil && change.key != "" {
-		tenant, failure = s.findTenant(change.key)
+		tenant, failure = s.router.findTenant(change.key)
 	}
 	if failure != nil || tenant != t.tenant {
 		if err := s.requireUsableTransaction(); err != nil {
@@ -206,8 +206,8 @@ func (s *session) checkTenantChange(tenant *routes.Tenant, isLate bool) *pgconn.
 	}
 }
 
-func (s *session) findTenant(key string) (*routes.Tenant, *pgconn.PgError) {
-	tenant, err := s.router.routes.FindTenant(s.router.ctx, domain.TenantKey(key))
+func (r *Router) findTenant(key string) (*routes.Tenant, *pgconn.PgError) {
+	tenant, err := r.routes.FindTenant(r.ctx, domain.TenantKey(key))
 	switch {
 	case errors.Is(err, routes.ErrUnknownTenant):
 		return nil, addHint(newError(pgerrcode.InvalidCatalogName, "tenant %q is not registered", key),
@@ -233,7 +233,7 @@ func (s *session) checkRestrictedQuery(info *sqlscan.Statement, sql string) erro
 	if err != nil {
 		return err
 	}
-	relations, functions := sqlscan.ListObjectNames(sql, s.parameters.HasBackslashEscapes)
+	relations, functions := sqlscan.ListObjectNames(sql, s.settings.parameters.HasBackslashEscapes)
 	rows, err := group.QueryPrimary(fmt.Sprintf(applicationObjectSQL, pool.EncodeTextArray(relations), pool.EncodeTextArray(functions), wire.FirstUserOID))
 	if err != nil {
 		return s.retryUnavailable(group, nil, nil, err)

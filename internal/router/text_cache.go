@@ -29,7 +29,7 @@ type textCache struct {
 
 func (s *session) findStatementText(sql []byte) *statementText {
 	cache := &s.router.texts
-	isCacheable := len(sql) <= maxUnreservedSize && !s.parameters.HasBackslashEscapes
+	isCacheable := len(sql) <= maxUnreservedSize && !s.settings.parameters.HasBackslashEscapes
 	if isCacheable {
 		cache.mutex.RLock()
 		text := cache.texts[string(sql)]
@@ -40,7 +40,7 @@ func (s *session) findStatementText(sql []byte) *statementText {
 	}
 	text := &statementText{sql: string(sql)}
 	// The server rejects a text with several statements.
-	if !strings.Contains(text.sql, ";") || sqlscan.CountStatements(text.sql, s.parameters.HasBackslashEscapes) <= 1 {
+	if !strings.Contains(text.sql, ";") || sqlscan.CountStatements(text.sql, s.settings.parameters.HasBackslashEscapes) <= 1 {
 		text.info = s.scanStatements(text.sql)[0]
 	}
 	if isCacheable {

@@ -69,7 +69,7 @@ func (s *session) endTransaction() {
 	if s.transaction.isAborted {
 		tenant = s.transaction.previousTenant
 	}
-	timing := s.finishTiming()
+	timing := s.router.classes.finishTiming(s.transaction.timing)
 	s.transaction = newTransaction(tenant)
 	s.transaction.timing = timing
 	s.portals.removeAll()
@@ -95,8 +95,8 @@ func (s *session) recordProgress(info *sqlscan.Statement, sql string) {
 		t.isFailed = t.isBeginFailed
 		t.isStarted = t.isStarted || len(t.prelude) >= maxPreludeLength
 		if !t.isStarted {
-			t.prelude = append(t.prelude, s.newInternalStatement(sql))
-			if assignment := s.formatStartupAssignment(info, sql); assignment != "" {
+			t.prelude = append(t.prelude, s.settings.newInternalStatement(sql))
+			if assignment := s.settings.formatStartupAssignment(s.group, info, sql); assignment != "" {
 				t.prelude = append(t.prelude, pool.NewInternalStatement(assignment))
 			}
 		}

@@ -62,7 +62,7 @@ func (s *session) updateWarmUp() {
 	if s.warmUp == nil || s.warmUp.key != key || s.warmUp.isEnded.Load() {
 		s.warmUp = s.router.warmer.enrollSession(key, s.user)
 		// The other guards have the target's generation as a constant.
-		s.warmUp.addStatement(s.settings, guardForm{isEncoded: !isASCII(string(key.tenant.Key))}.getStatement(nil))
+		s.warmUp.addStatement(s.settings.current, guardForm{isEncoded: !isASCII(string(key.tenant.Key))}.getStatement(nil))
 	}
 }
 

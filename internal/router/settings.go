@@ -1,0 +1,91 @@
+package router
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/cellshift/cellshift/internal/router/pool"
+	"github.com/cellshift/cellshift/internal/router/sqlscan"
+	"github.com/cellshift/cellshift/internal/router/wire"
+)
+
+// clientSettings are the session-level settings of a client, which follow it from one backend to the next.
+type clientSettings struct {
+	// startup are the values that a reset restores.
+	startup *pool.Settings
+	// current are the values as of the last ended transaction. Only setCurrent assigns them.
+	current *pool.Settings
+	// allowsStandbyReads is the value of standbySetting in current.
+	allowsStandbyReads bool
+	// parameters are the values that the client has been told.
+	parameters pool.Parameters
+}
+
+func (c *clientSettings) setCurrent(settings *pool.Settings) {
+	c.current, c.allowsStandbyReads = settings, sqlscan.IsTrue(settings.Values[standbySetting])
+}
+
+// reportParameters tells the client the values that differ from those it knows.
+func (c *clientSettings) reportParameters(client *clientConn, current pool.Parameters) {
+	if current.Hash == c.parameters.Hash {
+		return
+	}
+	for name, value := range current.Values {
+		if known, ok := c.parameters.Values[name]; !ok || known != value {
+			c.parameters.Set(name, value)
+			client.Output = wire.AppendText(client.Output, wire.ParameterStatus, name+"\x00"+value)
+		}
+	}
+}
+
+// hasScannableEncoding is false if a byte of a multibyte character can equal a backslash. The
+// scanner could then take a part of a literal for a statement, and the guard would be inserted there.
+func (c *clientSettings) hasScannableEncoding() bool {
+	return !slices.Contains([]string{"SJIS", "SHIFT_JIS_2004", "BIG5", "GBK", "UHC", "GB18030", "JOHAB"}, c.parameters.Values["client_encoding"])
+}
+
+// newInternalStatement returns a statement without parameters that only the router binds.
+func (c *clientSettings) newInternalStatement(sql string) *pool.Statement {
+	created := &pool.Statement{SQL: sql}
+	created.AssignName(pool.InternalScope + c.current.Scope)
+	return created
+}
+
+// formatStartupAssignment returns the query that must follow a statement which can reset settings, or "". group is that of its backend, if it accesses data.
+// On a direct connection they return to the client's startup values, but a backend was opened without those.
+func (c *clientSettings) formatStartupAssignment(group *pool.Group, info *sqlscan.Statement, sql string) string {
+	if len(c.startup.Values) == 0 {
+		return ""
+	}
+	if info.Kind.AccessesData() {
+		values := c.selectStartupValues(findCallEffects(group, info, sql, c.parameters.HasBackslashEscapes).ResetSettings, false)
+		// An empty value that the client has assigned looks like a reset one.
+		maps.DeleteFunc(values, func(name, _ string) bool {
+			return c.current.Values[name] == "" || name == "role" && c.current.Values[name] == "none"
+		})
+		if len(values) == 0 {
+			return ""
+		}
+		return pool.FormatRestoration(values)
+	}
+	if info.Argument == "" || info.Kind != sqlscan.KindSetup && info.Kind != sqlscan.KindSession {
+		return ""
+	}
+	values := c.selectStartupValues([]string{info.Argument}, info.Kind == sqlscan.KindSession)
+	if len(values) == 0 {
+		return ""
+	}
+	return pool.FormatAssignment(values, info.Flags.Has(sqlscan.FlagLocal))
+}
+
+// selectStartupValues returns those of resetNames. RESET ALL leaves the role and the session's user, and DISCARD ALL does not.
+func (c *clientSettings) selectStartupValues(resetNames []string, isDiscard bool) map[string]string {
+	if len(resetNames) == 0 {
+		return nil
+	}
+	values, isAll := maps.Clone(c.startup.Values), slices.Contains(resetNames, sqlscan.AllSettings)
+	maps.DeleteFunc(values, func(name, _ string) bool {
+		return !slices.Contains(resetNames, name) && (!isAll || !isDiscard && (name == "role" || name == "session_authorization"))
+	})
+	return values
+}

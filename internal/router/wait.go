@@ -1,0 +1,188 @@
+package router
+
+import (
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/router/routes"
+)
+
+const (
+	minBackoff = time.Millisecond
+	maxBackoff = 25 * time.Millisecond
+	// refreshDelay is the waiting time after which a refused request suspects the route stream.
+	refreshDelay = 100 * time.Millisecond
+	// hintRetryCount is how often a request polls a hinted cell before it asks the routed one again.
+	hintRetryCount = 2
+)
+
+// waitState spans the attempts of one request, and paces them. Only router, cancelRequests and inherited outlast the request.
+type waitState struct {
+	router         *Router
+	cancelRequests <-chan struct{}
+
+	// start is the time of the first retry, or zero.
+	start time.Time
+	// inherited is how long the request has been queued, for a backend or behind pipelined requests that waited.
+	inherited  time.Duration
+	retryCount int
+	lastRetry  retry
+	// cell, if not empty, is an owner that a refusal named.
+	cell domain.CellName
+	// hintEpoch is the epoch of that refusal.
+	hintEpoch    domain.Epoch
+	isCutover    bool
+	needsPrimary bool
+	// needsSeparateHandOver gives a hand-over its own round trip, so that its error can be reported.
+	needsSeparateHandOver bool
+	// refusedBackendCount counts the hand-overs that have failed, since firstRefusal.
+	refusedBackendCount int
+	firstRefusal        time.Time
+	// failure ends the next attempt as soon as it needs a backend.
+	failure *pgconn.PgError
+}
+
+func (w *waitState) hasWaited() bool { return !w.start.IsZero() }
+
+func (w *waitState) recordRefusedBackend() {
+	if w.refusedBackendCount == 0 {
+		w.firstRefusal = time.Now()
+	}
+	w.refusedBackendCount++
+}
+
+func (w *waitState) hasFailed() bool { return w.failure != nil }
+
+func (w *waitState) getElapsed() time.Duration {
+	if !w.hasWaited() {
+		return w.inherited
+	}
+	return w.inherited + time.Since(w.start)
+}
+
+// getRemainingWait leaves a hundredth of the timeout for delivering the error.
+func (w *waitState) getRemainingWait() time.Duration {
+	return w.router.config.BufferTimeout*99/100 - w.getElapsed()
+}
+
+// getLongHoldDuration leaves a fifth of the buffer timeout for the cutover itself, so that a hold fails no request.
+func (w *waitState) getLongHoldDuration(route *routes.Route) time.Duration {
+	return min(route.GetLongHoldDuration(), w.router.config.BufferTimeout*4/5-w.getElapsed())
+}
+
+// finishWait ends the request. isServed means that its last attempt has passed the guard, and has not failed.
+func (w *waitState) finishWait(isServed bool) {
+	if w.hasWaited() {
+		bufferDuration.Observe(time.Since(w.start).Seconds())
+	}
+	if w.retryCount == 0 && isServed {
+		w.inherited = 0
+	}
+	*w = waitState{router: w.router, cancelRequests: w.cancelRequests, inherited: w.getElapsed()}
+}
+
+// waitBeforeRetry waits for a backoff or a change of route, and selects the next attempt's cell.
+func (w *waitState) waitBeforeRetry(failed retry) {
+	retryCount.WithLabelValues(string(failed.reason)).Inc()
+	if failed.reason == retryOnPrimary {
+		w.needsPrimary = true
+		return
+	}
+	if failed.reason == retryOnOtherBackend || failed.reason == retryWithFullCheck || failed.reason == retryWithSequenceReset {
+		return
+	}
+	if !w.hasWaited() {
+		w.start = time.Now()
+	}
+	w.retryCount++
+	w.lastRetry = failed
+	w.isCutover = w.isCutover || failed.reason != retryUnavailable
+	bufferedRequests.Inc()
+	defer bufferedRequests.Dec()
+	var changed chan struct{}
+	if failed.route != nil {
+		changed = failed.route.Changed
+	}
+	if w.waitForSignal(changed, w.selectNextCell(failed)) {
+		w.cell = ""
+	}
+}
+
+// waitForSignal reports whether signal was closed within timeout. It fails the request if that must not wait any longer.
+func (w *waitState) waitForSignal(signal <-chan struct{}, timeout time.Duration) (isSignalled bool) {
+	select {
+	case <-time.After(min(timeout, w.getRemainingWait())):
+	case <-signal:
+		isSignalled = true
+	case <-w.cancelRequests:
+		w.failure = newCancelError()
+		return false
+	case <-w.router.ctx.Done():
+	}
+	if w.router.ctx.Err() != nil || w.getRemainingWait() <= 0 {
+		w.failure = w.newBufferTimeoutError()
+	}
+	return isSignalled
+}
+
+// selectNextCell returns the delay before the next attempt. Following a hint is safe, since the hinted cell's guard decides.
+func (w *waitState) selectNextCell(failed retry) time.Duration {
+	elapsed := w.getElapsed()
+	backoff := min(max(minBackoff, elapsed/8), maxBackoff)
+	wasHinted, refusal := w.cell != "", failed.refusal
+	if refusal.State != fence.StateImporting || w.retryCount%hintRetryCount == 0 {
+		w.cell = ""
+	}
+	switch {
+	case failed.isBrief:
+		return maxBackoff
+	case failed.reason == retryHeld:
+		return failed.route.GetHoldDuration()
+	case failed.reason == retryHeldAsLong:
+		return w.getLongHoldDuration(failed.route)
+	case failed.route == nil:
+		return backoff
+	case refusal.State == fence.StateFrozen && failed.route.GetHoldDuration() > 0:
+		// A route event ends the wait. Polling only covers its loss.
+		return maxBackoff
+	case failed.tenant != nil && elapsed > refreshDelay && refusal.State != fence.StateFrozen:
+		w.router.routes.Refresh(w.router.ctx, failed.tenant)
+	}
+	// The routed cell is still importing if a committed attempt was voided, and its source then serves the tenant.
+	mayBeVoided := refusal.State == fence.StateImporting && refusal.Tenant == failed.tenant.Key && !wasHinted && elapsed > refreshDelay
+	if (failed.hasTenantLeft || mayBeVoided) && refusal.Owner != failed.cell && w.router.routes.GetCell(refusal.Owner) != nil {
+		w.cell, w.hintEpoch = refusal.Owner, refusal.Epoch
+		if refusal.State == fence.StateForeign {
+			// That epoch can be a route's, which the owner need not have yet.
+			w.hintEpoch = 0
+		}
+		if !wasHinted && !mayBeVoided {
+			return 0
+		}
+	}
+	return backoff
+}
+
+func (w *waitState) newBufferTimeoutError() *pgconn.PgError {
+	bufferTimeouts.Inc()
+	timeout, last := w.router.config.BufferTimeout, w.lastRetry
+	if last.refusal.State == fence.StateOutdated {
+		return newError(pgerrcode.CannotConnectNow, "cell %q has tenant %q at epoch %d, which is older than its route; the statement was not run", last.cell, last.refusal.Tenant, last.refusal.Epoch)
+	}
+	if !w.isCutover {
+		return newError(pgerrcode.CannotConnectNow, "cell %q was unavailable for %v; the statement was not run: %v", last.cell, timeout, last.cause)
+	}
+	failure := newError(pgerrcode.SerializationFailure, "the tenant's cutover did not finish in %v; the statement was not applied", timeout)
+	return addHint(failure, "Retry the transaction.")
+}
+
+func (w *waitState) newQueueTimeoutError(timeout time.Duration) *pgconn.PgError {
+	if w.hasWaited() {
+		return w.newBufferTimeoutError()
+	}
+	return newError(pgerrcode.TooManyConnections, "no pooled connection became available in %v; the statement was not run", timeout.Round(time.Millisecond))
+}
