@@ -18,12 +18,6 @@ func (c *Conn) IsSilent() bool {
 // HasPeerClosed reports, without blocking, that the peer has closed the connection. Any goroutine may call it.
 func (c *Conn) HasPeerClosed() bool { return testDescriptor(c.Conn, hasPeerClosed) }
 
-func peekByte(descriptor uintptr) (int, error) {
-	var first [1]byte
-	count, _, err := syscall.Recvfrom(int(descriptor), first[:], syscall.MSG_PEEK)
-	return count, err
-}
-
 // testDescriptor returns the result of test for the socket of conn, and false if that is closed.
 func testDescriptor(conn net.Conn, test func(descriptor uintptr) bool) (result bool) {
 	if encrypted, ok := conn.(*tls.Conn); ok {
