@@ -22,11 +22,14 @@ import (
 type operatorClient = cellshiftv1connect.OperatorServiceClient
 
 // runWithClient returns a RunE that calls run with a client for the controllers in the environment.
-func runWithClient(run func(*cobra.Command, *apiclient.Client, []string) error) func(*cobra.Command, []string) error {
+func runWithClient(run func(*cobra.Command, *apiclient.Client, []string) error, options ...func(*apiclient.Config)) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
 		config, err := apiclient.ConfigFromEnvironment()
 		if err != nil {
 			return err
+		}
+		for _, option := range options {
+			option(&config)
 		}
 		client, err := apiclient.New(config)
 		if err != nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/cellshift/cellshift/internal/apiclient"
 	"github.com/cellshift/cellshift/internal/router"
 	"github.com/cellshift/cellshift/internal/router/auth"
+	"github.com/cellshift/cellshift/internal/router/wire"
 	"github.com/cellshift/cellshift/internal/telemetry"
 )
 
@@ -49,7 +50,7 @@ SIGHUP reloads the users file and the TLS certificate.`,
 		if err := options.completeConfig(cmd); err != nil {
 			return err
 		}
-		return runWithClient(options.runRouter)(cmd, args)
+		return runWithClient(options.runRouter, func(config *apiclient.Config) { config.WrapConn = wire.OptimizeSocket })(cmd, args)
 	}
 	flags, config := cmd.Flags(), &options.config
 	flags.StringVar(&options.listenAddress, "listen", "127.0.0.1:6432", "address for PostgreSQL clients")

@@ -2,6 +2,7 @@
 package apiclient
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -39,6 +40,8 @@ type Config struct {
 	Endpoints []string
 	Token     string
 	TLS       TLSFiles
+	// WrapConn, if not nil, replaces each new TCP connection.
+	WrapConn func(net.Conn) net.Conn
 }
 
 // GetTLSFilesFromEnvironment reads CELLSHIFT_TLS_CA, CELLSHIFT_TLS_CERT and CELLSHIFT_TLS_KEY.
@@ -93,7 +96,7 @@ func New(config Config) (*Client, error) {
 		}
 	}
 	httpTransport := &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: 3 * time.Second, KeepAlive: 15 * time.Second}).DialContext,
+		DialContext:         config.dialController,
 		TLSClientConfig:     tlsConfig,
 		TLSHandshakeTimeout: 5 * time.Second,
 		MaxIdleConnsPerHost: 64,
@@ -110,6 +113,14 @@ func New(config Config) (*Client, error) {
 		Coordinator:   cellshiftv1connect.NewRouteServiceClient(newFailoverClient(httpTransport, endpoints, config.Token), placeholderURL, uncompressed),
 		httpTransport: httpTransport,
 	}, nil
+}
+
+func (c Config) dialController(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := (&net.Dialer{Timeout: 3 * time.Second, KeepAlive: 15 * time.Second}).DialContext(ctx, network, address)
+	if err == nil && c.WrapConn != nil {
+		conn = c.WrapConn(conn)
+	}
+	return conn, err
 }
 
 // Close closes the idle connections.

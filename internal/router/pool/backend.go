@@ -93,7 +93,7 @@ func openBackend(ctx context.Context, target endpoint) (*Backend, error) {
 	if err != nil {
 		return nil, fmt.Errorf("configure connection to %s: %w", target.host, err)
 	}
-	config.Database, config.DialFunc = target.database, dialer.DialContext
+	config.Database, config.DialFunc = target.database, dialBackendSocket
 	target.user.ConfigureLogin(config)
 	// PGOPTIONS, PGTZ and PGTARGETSESSIONATTRS of the router's environment must not reach its clients.
 	config.RuntimeParams, config.ValidateConnect = pg.GetKeepaliveSettings(), nil
@@ -120,6 +120,12 @@ func openBackend(ctx context.Context, target endpoint) (*Backend, error) {
 		backend.setParameter(name, value)
 	}
 	return backend, nil
+}
+
+// dialBackendSocket optimizes the connection below TLS, which wire.NewConn cannot reach.
+func dialBackendSocket(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := dialer.DialContext(ctx, network, address)
+	return wire.OptimizeSocket(conn), err
 }
 
 // GetGroup returns the group of the backend's pool.

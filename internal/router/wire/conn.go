@@ -42,7 +42,7 @@ var inputPool = sync.Pool{New: func() any { return new([bufferSize]byte) }}
 // NewConn wraps a TCP or TLS connection.
 func NewConn(conn net.Conn, maxMessageSize int) *Conn {
 	input := make([]byte, idleBufferSize)
-	return &Conn{Conn: optimizeSocket(conn), MaxMessageSize: maxMessageSize, idleInput: input, input: input}
+	return &Conn{Conn: OptimizeSocket(conn), MaxMessageSize: maxMessageSize, idleInput: input, input: input}
 }
 
 // GetInputSize returns the number of received bytes that are waiting in the buffer.

@@ -13,7 +13,7 @@ import (
 
 // socket is a TCP connection with cheaper reads and writes. Its system calls never block,
 // so they bypass the runtime, which otherwise hands the processor to another thread during
-// a slow send. See journal/router-data-path.md. At most one Read and one Write may run at a time.
+// a slow send, and wakes the monitor thread of an idle process. See journal/router-data-path.md. At most one Read and one Write may run at a time.
 type socket struct {
 	*net.TCPConn
 	raw syscall.RawConn
@@ -29,7 +29,8 @@ type socket struct {
 	readErr, writeErr syscall.Errno
 }
 
-func optimizeSocket(conn net.Conn) net.Conn {
+// OptimizeSocket returns a TCP connection as a socket, and any other unchanged.
+func OptimizeSocket(conn net.Conn) net.Conn {
 	tcp, ok := conn.(*net.TCPConn)
 	if !ok {
 		return conn

@@ -4,4 +4,5 @@ package wire
 
 import "net"
 
-func optimizeSocket(conn net.Conn) net.Conn { return conn }
+// OptimizeSocket returns conn.
+func OptimizeSocket(conn net.Conn) net.Conn { return conn }
