@@ -15,6 +15,8 @@ import (
 
 const (
 	warmUpInterval = 50 * time.Millisecond
+	// maxWarmUpInterval is reached while there is nothing to do. It is shorter than the second for which a pool keeps its minimum size.
+	maxWarmUpInterval = 500 * time.Millisecond
 	// warmUpLifetime makes a long move collect its sessions and statements again.
 	warmUpLifetime = time.Minute
 	// maxWarmStatementCount bounds the statements that one tenant adds to the target's backends.
@@ -34,6 +36,8 @@ type warmUp struct {
 	isEnded atomic.Bool
 	// reads has the sampled reads that wait for their replay.
 	reads chan pool.Read
+	// changes has a value if workload has changed since the last receive.
+	changes chan struct{}
 
 	mutex    sync.Mutex
 	workload pool.Workload
@@ -82,7 +86,7 @@ func (w *warmer) enrollSession(key warmUpKey, user *auth.User) *warmUp {
 	defer w.mutex.Unlock()
 	current := w.warmUps[key]
 	if current == nil {
-		current = &warmUp{key: key, reads: make(chan pool.Read, maxSampledReadCount), names: map[string]bool{}, workload: pool.Workload{Version: 1, Statements: map[*pool.Settings][]*pool.Statement{}}}
+		current = &warmUp{key: key, changes: make(chan struct{}, 1), reads: make(chan pool.Read, maxSampledReadCount), names: map[string]bool{}, workload: pool.Workload{Version: 1, Statements: map[*pool.Settings][]*pool.Statement{}}}
 		w.warmUps[key] = current
 		go w.runWarmUp(current, user)
 	}
@@ -90,6 +94,7 @@ func (w *warmer) enrollSession(key warmUpKey, user *auth.User) *warmUp {
 	defer current.mutex.Unlock()
 	// Every session can be waiting when the cutover ends. runWarmUp limits the count to the backends on the source.
 	current.workload.BackendCount++
+	current.signalChange()
 	return current
 }
 
@@ -102,6 +107,14 @@ func (u *warmUp) addStatement(settings *pool.Settings, statement *pool.Statement
 	u.names[statement.Name] = true
 	u.workload.Statements[settings] = append(u.workload.Statements[settings], statement)
 	u.workload.Version++
+	u.signalChange()
+}
+
+func (u *warmUp) signalChange() {
+	select {
+	case u.changes <- struct{}{}:
+	default:
+	}
 }
 
 func (u *warmUp) getWorkload() pool.Workload {
@@ -120,21 +133,46 @@ func (w *warmer) runWarmUp(current *warmUp, user *auth.User) {
 		current.isEnded.Store(true)
 	}()
 	warmed, replayer := map[*pool.Backend]uint64{}, &pool.ReadReplayer{}
-	for start := time.Now(); time.Since(start) < warmUpLifetime && current.key.tenant.GetRoute().NextCell == current.key.cell; {
-		if address := w.router.routes.GetCell(current.key.cell); address != nil {
-			group := w.router.pools.GetGroup(address, user)
-			if primary, err := group.GetPrimary(); err == nil {
-				workload := current.getWorkload()
-				if source := w.router.routes.GetCell(current.key.tenant.GetRoute().Cell); source != nil {
-					workload.BackendCount = min(workload.BackendCount, max(w.router.pools.GetGroup(source, user).CountBackends(), 1))
-				}
-				primary.Warm(workload, warmed)
-				group.Types.Preload()
-				current.replayReads(primary.Pool, replayer)
-			}
-		}
-		if pg.Sleep(w.router.ctx, warmUpInterval) != nil {
+	for start, interval := time.Now(), warmUpInterval; time.Since(start) < warmUpLifetime; {
+		route := current.key.tenant.GetRoute()
+		if route.NextCell != current.key.cell {
 			return
 		}
+		if w.warmTarget(current, user, warmed, replayer) && !route.IsWarmingCache() {
+			interval = min(2*interval, maxWarmUpInterval)
+		} else {
+			interval = warmUpInterval
+		}
+		select {
+		case <-w.router.ctx.Done():
+			return
+		case <-time.After(interval):
+		case <-route.Changed:
+		case <-current.changes:
+			interval = warmUpInterval
+			// The sessions of an application add their statements together.
+			_ = pg.Sleep(w.router.ctx, warmUpInterval) // The next select returns.
+		}
 	}
+}
+
+// warmTarget makes one step of a warm-up, and reports whether there was nothing to do.
+func (w *warmer) warmTarget(current *warmUp, user *auth.User, warmed map[*pool.Backend]uint64, replayer *pool.ReadReplayer) (isIdle bool) {
+	address := w.router.routes.GetCell(current.key.cell)
+	if address == nil {
+		return false
+	}
+	group := w.router.pools.GetGroup(address, user)
+	primary, err := group.GetPrimary()
+	if err != nil {
+		return false
+	}
+	workload := current.getWorkload()
+	if source := w.router.routes.GetCell(current.key.tenant.GetRoute().Cell); source != nil {
+		workload.BackendCount = min(workload.BackendCount, max(w.router.pools.GetGroup(source, user).CountBackends(), 1))
+	}
+	isIdle = primary.Warm(workload, warmed)
+	group.Types.Preload()
+	current.replayReads(primary.Pool, replayer)
+	return isIdle
 }

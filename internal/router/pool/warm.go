@@ -19,8 +19,8 @@ type Workload struct {
 }
 
 // Warm starts to open the workload's backends, and prepares its statements on the
-// idle ones, one backend at a time. warmed records the work done by earlier calls.
-func (p *Pool) Warm(workload Workload, warmed map[*Backend]uint64) {
+// idle ones, one backend at a time. warmed records the work done by earlier calls. isIdle means that this call has found nothing to do.
+func (p *Pool) Warm(workload Workload, warmed map[*Backend]uint64) (isIdle bool) {
 	p.catalog.Refresh()
 	p.mutex.Lock()
 	count := min(workload.BackendCount, p.limits.TenantSize)
@@ -28,16 +28,20 @@ func (p *Pool) Warm(workload Workload, warmed map[*Backend]uint64) {
 	p.demand.recordValue(count)
 	p.host.reclaimBackends()
 	p.startDials()
+	isIdle = p.dialCount == 0
 	p.mutex.Unlock()
 	for {
 		backend := p.takeCold(func(backend *Backend) bool {
 			// Another tenant's move or traffic has often prepared the same statements.
-			return warmed[backend] != workload.Version && !backend.hasPreparedAll(workload)
+			if warmed[backend] != workload.Version && backend.hasPreparedAll(workload) {
+				warmed[backend] = workload.Version
+			}
+			return warmed[backend] != workload.Version
 		})
 		if backend == nil {
-			return
+			return isIdle
 		}
-		warmed[backend] = workload.Version
+		warmed[backend], isIdle = workload.Version, false
 		backend.runWorkload(workload)
 	}
 }
