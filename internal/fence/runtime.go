@@ -155,7 +155,9 @@ func checkRuntime(ctx context.Context, querier pg.Querier) error {
 
 // installRuntime creates or migrates the schema and replaces its functions, unless they are current.
 func installRuntime(ctx context.Context, conn *pgx.Conn) error {
-	if err := checkRuntime(ctx, conn); !errors.Is(err, ErrNotInstalled) {
+	if err := checkRuntime(ctx, conn); err == nil {
+		return enableAdmissions(ctx, conn)
+	} else if !errors.Is(err, ErrNotInstalled) {
 		return err
 	}
 	block := fmt.Sprintf(readSQL("install"), pg.QuoteLiteral(tablesSQL), pg.QuoteLiteral(runtimeSQL),
@@ -163,7 +165,7 @@ func installRuntime(ctx context.Context, conn *pgx.Conn) error {
 	if err := ExecuteDDL(ctx, conn, "DO "+pg.QuoteLiteral(block)); err != nil {
 		return fmt.Errorf("create schema cellshift: %w", err)
 	}
-	return nil
+	return enableAdmissions(ctx, conn)
 }
 
 // ExecuteDDL runs sql in one transaction with a short lock timeout, and retries while a lock is

@@ -115,3 +115,22 @@ func TestBoundGuardOfAnExportingTenantWaitsInTheRouter(t *testing.T) {
 	require.NoError(t, <-result)
 	require.Equal(t, "1", f.queryText(f.admins[1], counterSQL))
 }
+
+func TestServerThatHidesARevocationGetsTheFullCheck(t *testing.T) {
+	f := newFixture(t)
+	install := func(sql string) {
+		// The predicate is what an upgrade to another major version leaves.
+		f.executeSQL(f.admins[0], sql, "SELECT cellshift.define_predicate('cellshift.are_admissions_enabled()', 'false')")
+		require.NoError(t, fence.Install(f.ctx, f.admins[0], f.schemas[0], cellNames[0]))
+	}
+	conn := f.connectClient("app@1")
+	countFullChecks := func() string {
+		f.cacheGuardPlans(conn)
+		return f.queryText(conn, hasFullCheckSQL)
+	}
+	require.Equal(t, "0", countFullChecks())
+	install("ALTER DOMAIN cellshift.checked_generation DROP CONSTRAINT checked_generation_check")
+	require.Equal(t, "1", countFullChecks())
+	install("ALTER DOMAIN cellshift.checked_generation ADD CHECK (pg_relation_is_updatable('1'::regclass, false) IS NOT NULL)")
+	require.Equal(t, "0", countFullChecks())
+}

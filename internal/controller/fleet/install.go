@@ -35,6 +35,8 @@ type installation struct {
 type installationVersion struct {
 	digest                        catalog.Digest
 	tenancyRevision, cellRevision int64
+	// serverVersion makes the installer test an upgraded server.
+	serverVersion string
 }
 
 // lockInstallation orders the installations and the removal of one cell's fence, across controllers.
@@ -52,6 +54,7 @@ func lockInstallation(ctx context.Context, s session, work func() error) error {
 // ensureInstalled returns the cell's schema, after it has updated the fence for any DDL or new tenancy file.
 func (f *Fleet) ensureInstalled(ctx context.Context, s session) (*tenancy.Schema, error) {
 	version := installationVersion{tenancyRevision: f.store.Tenancy.GetEntry().Revision, cellRevision: f.store.Cells.GetEntry(s.name).CreateRevision}
+	version.serverVersion = s.PgConn().ParameterStatus("server_version")
 	var err error
 	version.digest, err = catalog.ReadDigest(ctx, s)
 	if err != nil {

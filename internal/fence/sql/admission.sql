@@ -23,6 +23,17 @@ END $$;
 
 SELECT cellshift.revoke_admissions(NULL);
 
+-- Makes are_admissions_enabled true for this major version of the server, on which the installer has tested the domain checked_generation.
+CREATE OR REPLACE FUNCTION cellshift.enable_admissions() RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM cellshift.lock_filter();
+    PERFORM cellshift.define_predicate('cellshift.are_admissions_enabled()', format(
+        'pg_catalog.starts_with(pg_catalog.current_setting(''server_version_num''), %L)', current_setting('server_version_num')::integer / 10000));
+END $$;
+
+SELECT cellshift.define_predicate('cellshift.are_admissions_enabled()', 'false');
+
 CREATE OR REPLACE FUNCTION cellshift.is_cutover_announced(tenant_key text) RETURNS boolean
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -67,6 +78,9 @@ BEGIN
     IF coalesce(known_epoch, 1) < minimum_epoch THEN
         PERFORM cellshift.raise_refusal(tenant_key, 'outdated');
     END IF;
+    IF NOT cellshift.are_admissions_enabled() THEN
+        RETURN NULL;
+    END IF;
     -- The state must not be older than the generation.
     RETURN CASE cellshift.get_state(tenant_key) WHEN 'active' THEN '0 ' || generation
         WHEN 'exporting' THEN CASE WHEN is_announced THEN 'cutover' ELSE '0 ' || generation || ' exporting' END END;
@@ -87,7 +101,7 @@ BEGIN
     IF NOT FOUND THEN
         RETURN cellshift.resolve_admission($1, minimum_epoch);
     END IF;
-    RETURN pg_catalog.concat('0 ', generation);
+    RETURN CASE WHEN cellshift.are_admissions_enabled() THEN pg_catalog.concat('0 ', generation) END;
 END $$;
 
 -- Takes the result of is_admission_current. The planner evaluates both, so binding a statement with this call is a guard.
