@@ -41,24 +41,24 @@ type buffers struct {
 
 var bufferPool = sync.Pool{New: func() any { return new(buffers) }}
 
-func (s *session) takeBuffers() {
-	if s.buffers == nil {
-		s.buffers = bufferPool.Get().(*buffers)
-		s.client.Output = s.output
+func (e *exchange) takeBuffers() {
+	if e.buffers == nil {
+		e.buffers = bufferPool.Get().(*buffers)
+		e.client.Output = e.output
 	}
 }
 
 // releaseBuffers requires that the output has been sent.
-func (s *session) releaseBuffers() {
-	b := s.buffers
-	b.output, b.request.frames = wire.ResetBuffer(s.client.Output), wire.ResetBuffer(b.request.frames)
+func (e *exchange) releaseBuffers() {
+	b := e.buffers
+	b.output, b.request.frames = wire.ResetBuffer(e.client.Output), wire.ResetBuffer(b.request.frames)
 	b.pending, b.undoLog, b.scanned = resetSlice(b.pending), resetSlice(b.undoLog), resetSlice(b.scanned)
 	b.script = script{edits: resetSlice(b.script.edits), results: resetSlice(b.script.results)}
 	bufferPool.Put(b)
-	s.buffers, s.client.Output, s.round.failure = nil, nil, nil
-	s.client.ReleaseInput()
-	s.memory.releaseMemory()
-	s.memory.accountStatements(s.statements.namedSize)
+	e.buffers, e.client.Output, e.round.failure = nil, nil, nil
+	e.client.ReleaseInput()
+	e.memory.releaseMemory()
+	e.memory.accountStatements(e.statements.namedSize)
 }
 
 // resetSlice empties a slice, and drops its references to other memory.

@@ -23,40 +23,40 @@ func findCallEffects(group *pool.Group, info *sqlscan.Statement, sql string, has
 }
 
 // admitCalls records the effects of a statement's calls, or fails it. arguments are those of Bind, or nil.
-func (s *session) admitCalls(info *sqlscan.Statement, sql string, arguments []byte) error {
-	s.recordReplayRisks(info, sql)
-	effects := findCallEffects(s.group, info, sql, s.settings.parameters.HasBackslashEscapes)
+func (tr *translator) admitCalls(info *sqlscan.Statement, sql string, arguments []byte) error {
+	tr.guard.recordReplayRisks(info, sql)
+	effects := findCallEffects(tr.group, info, sql, tr.settings.parameters.HasBackslashEscapes)
 	if effects.AssignsTenant {
-		return s.failStatement(addHint(newError(pgerrcode.FeatureNotSupported, "the statement calls a function that assigns %s, which the router cannot follow", sqlscan.TenantSetting),
+		return tr.failStatement(addHint(newError(pgerrcode.FeatureNotSupported, "the statement calls a function that assigns %s, which the router cannot follow", sqlscan.TenantSetting),
 			"Name the tenant with SET, or with set_config in the statement itself."))
 	}
 	if effects.ReadsSequenceState || info.Flags.Has(sqlscan.FlagReadsSequenceState) {
-		if err := s.admitSequenceRead(); err != nil {
+		if err := tr.state.admitSequenceRead(); err != nil {
 			return err
 		}
 	}
 	if info.Kind.AccessesData() {
-		s.backend.RecordDataAccess()
+		tr.backend.RecordDataAccess()
 	}
-	s.backend.IsProcessChanged = s.backend.IsProcessChanged || effects.ChangesProcess
+	tr.backend.IsProcessChanged = tr.backend.IsProcessChanged || effects.ChangesProcess
 	var names []string
 	for _, prefix := range effects.NamePrefixes {
-		for _, constant := range sqlscan.ListStrings(sql, s.settings.parameters.HasBackslashEscapes) {
+		for _, constant := range sqlscan.ListStrings(sql, tr.settings.parameters.HasBackslashEscapes) {
 			names = sqlscan.AppendSettingNames(names, prefix+constant)
 		}
 		for _, value := range listParameters(arguments) {
 			names = sqlscan.AppendSettingNames(names, prefix+string(value))
 		}
 	}
-	if t := &s.transaction; len(names) > 0 {
+	if t := &tr.transaction; len(names) > 0 {
 		t.effects, t.customSettings = t.effects|sqlscan.FlagChangesSettings, append(t.customSettings, names...)
 	}
 	return nil
 }
 
 // restoreStartupSettings queues formatStartupAssignment's query, if there is one.
-func (s *session) restoreStartupSettings(info *sqlscan.Statement, sql string) {
-	if assignment := s.settings.formatStartupAssignment(s.group, info, sql); assignment != "" {
-		s.sendInternal(pool.NewInternalStatement(assignment), noArguments, originRouter)
+func (tr *translator) restoreStartupSettings(info *sqlscan.Statement, sql string) {
+	if assignment := tr.settings.formatStartupAssignment(tr.group, info, sql); assignment != "" {
+		tr.sendInternal(pool.NewInternalStatement(assignment), noArguments, originRouter)
 	}
 }

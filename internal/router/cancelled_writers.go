@@ -15,16 +15,16 @@ import (
 const minCancellableAge = 10 * time.Millisecond
 
 // precedesCommit reports whether a server that has not finished current cannot have committed any of the request.
-func (s *session) precedesCommit(current *expectation) bool {
+func (r responseReader) precedesCommit(current *expectation) bool {
 	switch {
-	case !s.round.mayCommit:
+	case !r.round.mayCommit:
 		return true
-	case s.round.hasCompletedStatement || current.requestType == wire.Sync:
+	case r.round.hasCompletedStatement || current.requestType == wire.Sync:
 		return false
 	case current.getOrigin() != originClient:
 		return true
 	case current.requestType == wire.Execute:
-		return s.round.isReplayable // Such a statement commits at Sync.
+		return r.round.isReplayable // Such a statement commits at Sync.
 	}
 	return !current.endsWithReadyForQuery()
 }
@@ -39,10 +39,10 @@ func (s *session) isCancelledWriter(lost *backendError) bool {
 
 // reserveCancellableBackend keeps other clients off the backend of a writer that a mover may have selected
 // for termination. The signal names a process, and can arrive after the transaction has ended.
-func (s *session) reserveCancellableBackend() {
-	t := &s.transaction
+func (k *stateKeeper) reserveCancellableBackend() {
+	t := &k.transaction
 	if start := t.timing.start; !start.IsZero() && t.tenant != nil && t.tenant.MayCancelWriter(start) && time.Since(start) >= minCancellableAge {
-		s.backend.IsProcessChanged = true
+		k.backend.IsProcessChanged = true
 	}
 }
 

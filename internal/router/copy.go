@@ -21,24 +21,24 @@ func skipSync(frames []byte) []byte {
 }
 
 // receiveCopyResponses runs the Execute of COPY FROM STDIN to its end.
-func (s *session) receiveCopyResponses() error {
-	s.relay.hasStarted = false
-	err := s.receiveResponses()
-	if s.relay.hasStarted && ignoreInterruption(err) == nil {
+func (e *exchange) receiveCopyResponses() error {
+	e.relay.hasStarted = false
+	err := e.receiveResponses()
+	if e.relay.hasStarted && ignoreInterruption(err) == nil {
 		return errCopyConsumedRequest
 	}
 	return err
 }
 
 // startCopy relays the client's data in a second goroutine, while the session goes on reading notices and errors.
-func (s *session) startCopy(response wire.Message) error {
-	s.client.Output = append(s.client.Output, response...)
-	if err := s.streamOutput(); err != nil {
+func (r responseReader) startCopy(response wire.Message) error {
+	r.client.Output = append(r.client.Output, response...)
+	if err := r.streamOutput(); err != nil {
 		return err
 	}
-	s.writer.finishWrite()
-	s.history = nil
-	s.relay.startRelay(&s.client, s.backend)
+	r.writer.finishWrite()
+	r.history = nil
+	r.relay.startRelay(&r.client, r.backend)
 	return nil
 }
 

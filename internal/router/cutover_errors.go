@@ -10,13 +10,13 @@ import (
 //   - The seal exhausts the tenant's own sequences.
 //   - The fence refuses writes after they have changed their row. PostgreSQL can fail an UPDATE of a key-share locked
 //     row, whose previous updater is rolling back, with "new multixact has more than one updating member".
-func (s *session) isCausedByCutover(failure *pgconn.PgError) bool {
+func (r responseReader) isCausedByCutover(failure *pgconn.PgError) bool {
 	isMultixactRace := failure.Code == pgerrcode.InternalError && failure.Routine == "MultiXactIdCreateFromMembers"
-	if !isMultixactRace && failure.Code != pgerrcode.SequenceGeneratorLimitExceeded || s.route == nil || s.transaction.tenant == nil {
+	if !isMultixactRace && failure.Code != pgerrcode.SequenceGeneratorLimitExceeded || r.route == nil || r.transaction.tenant == nil {
 		return false
 	}
-	route := s.transaction.tenant.GetRoute()
-	return s.route.IsBuffering() || route.IsBuffering() || route.Epoch != s.route.Epoch
+	route := r.transaction.tenant.GetRoute()
+	return r.route.IsBuffering() || route.IsBuffering() || route.Epoch != r.route.Epoch
 }
 
 func newCutoverSideEffectError(failure *pgconn.PgError) *pgconn.PgError {

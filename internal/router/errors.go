@@ -82,3 +82,10 @@ func newPinnedCutoverError() *pgconn.PgError {
 	failure.Detail = "The session uses LISTEN, temporary objects, session advisory locks, WITH HOLD cursors, PREPARE, or a setting with a computed name."
 	return addHint(failure, "Reconnect and retry.")
 }
+
+func ignoreInterruption(err error) error {
+	if errors.Is(err, errInterrupted) {
+		return nil
+	}
+	return err
+}

@@ -20,7 +20,7 @@ var (
 // cursorStatement stands for a portal that Bind did not create, such as an SQL cursor.
 var cursorStatement = &statement{info: &sqlscan.Statement{}}
 
-func (s *session) translateParse(message wire.Message) error {
+func (tr *translator) translateParse(message wire.Message) error {
 	name, rest, _ := wire.CutString(message.GetBody())
 	sql, rest, ok := wire.CutString(rest)
 	if !ok || len(rest) < 2 || len(rest) != 2+4*int(binary.BigEndian.Uint16(rest)) {
@@ -31,106 +31,106 @@ func (s *session) translateParse(message wire.Message) error {
 		parameterTypes = append(parameterTypes, binary.BigEndian.Uint32(rest))
 	}
 	if len(name) > 0 {
-		if err := s.checkStatementsSize(); err != nil {
+		if err := tr.checkStatementsSize(); err != nil {
 			return err
 		}
 	}
-	parsed := s.newStatement(sql, parameterTypes, len(name) > 0)
-	if err := s.admitPreparation(parsed); err != nil {
+	parsed := tr.newStatement(sql, parameterTypes, len(name) > 0)
+	if err := tr.admitPreparation(parsed); err != nil {
 		return err
 	}
 	switch {
-	case len(name) > 0 && s.statements.getStatement(name) != nil:
+	case len(name) > 0 && tr.statements.getStatement(name) != nil:
 		if !isLocal(parsed.info) {
 			// The server reports an error in the text first.
-			s.sendParse(parsed, originRouter)
+			tr.sendParse(parsed, originRouter)
 		}
-		return s.failStatement(newError(pgerrcode.DuplicatePreparedStatement, "prepared statement %q already exists", name))
+		return tr.failStatement(newError(pgerrcode.DuplicatePreparedStatement, "prepared statement %q already exists", name))
 	case isLocal(parsed.info):
-		s.queueReply(parseCompleteReply)
+		tr.queueReply(parseCompleteReply)
 	default:
-		s.sendParse(parsed, originClient)
+		tr.sendParse(parsed, originClient)
 	}
-	s.replaceStatement(string(name), parsed)
+	tr.replaceStatement(string(name), parsed)
 	return nil
 }
 
 // admitPreparation attaches a backend if the statement needs one, and otherwise applies the server's rule for failed transactions.
-func (s *session) admitPreparation(target *statement) error {
+func (tr *translator) admitPreparation(target *statement) error {
 	switch kind := target.info.Kind; {
 	case !isLocal(target.info):
-		return s.attachForDescription(target)
-	case s.transaction.isFailed && kind != sqlscan.KindCommit && kind != sqlscan.KindRollback:
-		return s.requireUsableTransaction()
+		return tr.attachForDescription(target)
+	case tr.transaction.isFailed && kind != sqlscan.KindCommit && kind != sqlscan.KindRollback:
+		return tr.requireUsableTransaction()
 	default:
 		return nil
 	}
 }
 
 // attachForDescription attaches a backend for Parse or Describe, which access no data and may therefore run on any cell.
-func (s *session) attachForDescription(target *statement) error {
-	if t := &s.transaction; !t.isStarted {
+func (tr *translator) attachForDescription(target *statement) error {
+	if t := &tr.transaction; !t.isStarted {
 		// The comment selects the cell, but names the tenant only when the statement runs.
 		named := t.namedTenant
-		err := s.applyTenantComment(target.info, false)
+		err := tr.tenants.applyTenantComment(target.info, false)
 		t.namedTenant = named
 		if err != nil {
 			return err
 		}
 	}
-	return s.attachBackend(target.info)
+	return tr.attacher.attachBackend(target.info)
 }
 
-func (s *session) findStatement(name []byte) (*statement, error) {
-	if found := s.statements.getStatement(name); found != nil {
+func (tr *translator) findStatement(name []byte) (*statement, error) {
+	if found := tr.statements.getStatement(name); found != nil {
 		return found, nil
 	}
-	return nil, s.failStatement(newError(pgerrcode.InvalidSQLStatementName, "prepared statement %q does not exist", name))
+	return nil, tr.failStatement(newError(pgerrcode.InvalidSQLStatementName, "prepared statement %q does not exist", name))
 }
 
-func (s *session) translateBind(message wire.Message) error {
+func (tr *translator) translateBind(message wire.Message) error {
 	portal, rest, _ := wire.CutString(message.GetBody())
 	name, arguments, ok := wire.CutString(rest)
 	if !ok {
 		return newMalformedError(wire.Bind)
 	}
-	bound, err := s.findStatement(name)
+	bound, err := tr.findStatement(name)
 	if err != nil {
 		return err
 	}
 	if isLocal(bound.info) {
-		if err := s.admitPreparation(bound); err != nil {
+		if err := tr.admitPreparation(bound); err != nil {
 			return err
 		}
-		s.portals.setStatement(string(portal), bound)
-		s.queueReply(bindCompleteReply)
+		tr.portals.setStatement(string(portal), bound)
+		tr.queueReply(bindCompleteReply)
 		return nil
 	}
 	if len(portal) == 0 {
-		s.portals.unnamed = nil
+		tr.portals.unnamed = nil
 	}
-	if err := s.resolveTenant(bound.info, bound.SQL, arguments, false); err != nil {
+	if err := tr.tenants.resolveTenant(bound.info, bound.SQL, arguments, false); err != nil {
 		return err
 	}
 	// Bind takes the statement's snapshot, so the guard must precede it.
-	if err := s.admitStatement(bound.info, bound.SQL); err != nil {
+	if err := tr.admitStatement(bound.info, bound.SQL); err != nil {
 		return err
 	}
-	if err := s.admitCalls(bound.info, bound.SQL, arguments); err != nil {
+	if err := tr.admitCalls(bound.info, bound.SQL, arguments); err != nil {
 		return err
 	}
-	if err := s.ensurePrepared(bound); err != nil {
+	if err := tr.ensurePrepared(bound); err != nil {
 		return err
 	}
-	s.sampleRead(bound.info, bound.SQL, bound.ParameterTypes, arguments)
-	s.backend.Output = wire.AppendBind(s.backend.Output, portal, bound.Name, arguments)
-	s.expectResponse(wire.Bind, originClient)
-	s.portals.setStatement(string(portal), bound)
+	tr.attacher.sampleRead(bound.info, bound.SQL, bound.ParameterTypes, arguments)
+	tr.backend.Output = wire.AppendBind(tr.backend.Output, portal, bound.Name, arguments)
+	tr.expectResponse(wire.Bind, originClient)
+	tr.portals.setStatement(string(portal), bound)
 	return nil
 }
 
-func (s *session) findPortal(name []byte) *statement {
-	if bound := s.portals.getStatement(name); bound != nil {
+func (tr *translator) findPortal(name []byte) *statement {
+	if bound := tr.portals.getStatement(name); bound != nil {
 		return bound
 	}
 	return cursorStatement
@@ -146,102 +146,102 @@ func cutTarget(message wire.Message) (target byte, name []byte, err error) {
 	return 0, nil, newMalformedError(message.GetType())
 }
 
-func (s *session) translateDescribe(message wire.Message) error {
+func (tr *translator) translateDescribe(message wire.Message) error {
 	target, name, err := cutTarget(message)
 	if err != nil {
 		return err
 	}
-	described := s.findPortal(name)
+	described := tr.findPortal(name)
 	if target == wire.TargetStatement {
-		described, err = s.findStatement(name)
+		described, err = tr.findStatement(name)
 		if err != nil {
 			return err
 		}
 	}
 	if isLocal(described.info) {
 		if target == wire.TargetStatement {
-			s.queueReply(noParametersReply)
+			tr.queueReply(noParametersReply)
 		}
-		s.queueReply(noDataReply)
+		tr.queueReply(noDataReply)
 		return nil
 	}
-	if err := s.attachForDescription(described); err != nil {
+	if err := tr.attachForDescription(described); err != nil {
 		return err
 	}
 	if target == wire.TargetPortal {
-		s.forwardMessage(message).statement = s.portals.getStatement(name)
+		tr.forwardMessage(message).statement = tr.portals.getStatement(name)
 		return nil
 	}
-	if err := s.ensurePrepared(described); err != nil {
+	if err := tr.ensurePrepared(described); err != nil {
 		return err
 	}
-	s.backend.Output = wire.AppendTargeted(s.backend.Output, wire.Describe, wire.TargetStatement, described.Name)
-	s.expectResponse(wire.Describe, originClient).statement = described
+	tr.backend.Output = wire.AppendTargeted(tr.backend.Output, wire.Describe, wire.TargetStatement, described.Name)
+	tr.expectResponse(wire.Describe, originClient).statement = described
 	return nil
 }
 
-func (s *session) translateExecute(message wire.Message) error {
+func (tr *translator) translateExecute(message wire.Message) error {
 	portal, rest, ok := wire.CutString(message.GetBody())
 	if !ok || len(rest) != 4 {
 		return newMalformedError(wire.Execute)
 	}
-	executed := s.findPortal(portal)
+	executed := tr.findPortal(portal)
 	info := executed.info
 	if isLocal(info) {
-		return s.executeLocalPortal(executed)
+		return tr.executeLocalPortal(executed)
 	}
 	// The portal can be from an earlier round.
-	if s.backend == nil || info.Kind.AccessesData() && !s.round.isGuarded {
-		if err := s.admitStatement(info, executed.SQL); err != nil {
+	if tr.backend == nil || info.Kind.AccessesData() && !tr.round.isGuarded {
+		if err := tr.admitStatement(info, executed.SQL); err != nil {
 			return err
 		}
 	}
-	s.recordExecution(info, executed.SQL)
-	if executed == s.statements.unnamed {
+	tr.recordExecution(info, executed.SQL)
+	if executed == tr.statements.unnamed {
 		executed.hasRun = true
 	}
-	execution := s.forwardMessage(message)
+	execution := tr.forwardMessage(message)
 	execution.statement, execution.readsTypes = executed, info.Flags.Has(sqlscan.FlagReadsTypes)
 	switch {
 	case info.Kind == sqlscan.KindCopyIn:
-		return s.receiveCopyResponses()
+		return tr.receiveCopyResponses()
 	case info.Flags.Has(sqlscan.FlagDeallocatesAll):
 		// Later messages must be translated with the knowledge of which statements remain.
-		if err := s.receiveResponses(); err != nil {
+		if err := tr.receiveResponses(); err != nil {
 			return err
 		}
 	}
-	s.restoreStartupSettings(info, executed.SQL)
+	tr.restoreStartupSettings(info, executed.SQL)
 	return nil
 }
 
-func (s *session) executeLocalPortal(executed *statement) error {
-	if isHandled, err := s.executeLocally(executed.info, executed.SQL); isHandled {
+func (tr *translator) executeLocalPortal(executed *statement) error {
+	if isHandled, err := tr.executeLocally(executed.info, executed.SQL); isHandled {
 		return err
 	}
-	if err := s.admitStatement(executed.info, executed.SQL); err != nil {
+	if err := tr.admitStatement(executed.info, executed.SQL); err != nil {
 		return err
 	}
-	s.recordExecution(executed.info, executed.SQL)
-	s.sendInternal(s.settings.newInternalStatement(executed.SQL), noArguments, originClient)
+	tr.recordExecution(executed.info, executed.SQL)
+	tr.sendInternal(tr.settings.newInternalStatement(executed.SQL), noArguments, originClient)
 	return nil
 }
 
-func (s *session) translateClose(message wire.Message) error {
+func (tr *translator) translateClose(message wire.Message) error {
 	target, name, err := cutTarget(message)
 	switch {
 	case err != nil:
 		return err
 	case target == wire.TargetStatement:
 		// Backends keep the statement for other clients.
-		s.queueReply(closeCompleteReply)
-		s.replaceStatement(string(name), nil)
-	case s.backend == nil:
-		s.queueReply(closeCompleteReply)
-		s.portals.setStatement(string(name), nil)
+		tr.queueReply(closeCompleteReply)
+		tr.replaceStatement(string(name), nil)
+	case tr.backend == nil:
+		tr.queueReply(closeCompleteReply)
+		tr.portals.setStatement(string(name), nil)
 	default:
-		s.forwardMessage(message)
-		s.portals.setStatement(string(name), nil)
+		tr.forwardMessage(message)
+		tr.portals.setStatement(string(name), nil)
 	}
 	return nil
 }

@@ -138,7 +138,7 @@ func (f guardForm) buildBoundTemplate() string {
 }
 
 // formatInlineGuard returns a statement of a script that runs template, which has no @is_current, with constants.
-func (s *session) formatInlineGuard(template string, maxWait int64) string {
-	return strings.NewReplacer("@key", pool.EncodeText(string(s.transaction.tenant.Key)), "@epoch", strconv.FormatInt(int64(s.round.checkedEpoch), 10),
+func (g readGuard) formatInlineGuard(template string, maxWait int64) string {
+	return strings.NewReplacer("@key", pool.EncodeText(string(g.transaction.tenant.Key)), "@epoch", strconv.FormatInt(int64(g.round.checkedEpoch), 10),
 		"@max_wait", strconv.FormatInt(maxWait, 10)).Replace(template) + ";"
 }

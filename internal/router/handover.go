@@ -13,23 +13,23 @@ import (
 
 // startHandOver resets a backend that another client has used. It normally shares the round trip of the
 // request, which is replayed if the backend is refused. After an error, the session does not hold the backend.
-func (s *session) startHandOver(backend *pool.Backend, isStandby bool) error {
+func (a *attacher) startHandOver(backend *pool.Backend, isStandby bool) error {
 	if !backend.NeedsHandOver() {
 		return nil
 	}
-	if !s.round.isReplayable || isStandby || s.wait.needsSeparateHandOver {
-		return backend.RunHandOver(s.settings.current)
+	if !a.round.isReplayable || isStandby || a.wait.needsSeparateHandOver {
+		return backend.RunHandOver(a.settings.current)
 	}
-	err := backend.AppendHandOver(s.settings.current)
+	err := backend.AppendHandOver(a.settings.current)
 	if err == nil {
-		s.expectResponse(wire.Execute, originHandOver)
+		a.expectResponse(wire.Execute, originHandOver)
 	}
 	return err
 }
 
 // receiveHandOver consumes the responses to a hand-over that precedes the request. If it has failed, no part of the request has run.
-func (s *session) receiveHandOver() error {
-	backend := s.backend
+func (r responseReader) receiveHandOver() error {
+	backend := r.backend
 	err := backend.ReadHandOver()
 	if err == nil {
 		return nil
@@ -38,27 +38,27 @@ func (s *session) receiveHandOver() error {
 		_, isReported := errors.AsType[*pgconn.PgError](err)
 		return &backendError{cause: err, isReported: isReported}
 	}
-	s.writer.finishWrite()
-	s.cancel.setTarget(nil)
-	s.forgetParsed(s.pending)
-	s.backend = nil
+	r.writer.finishWrite()
+	r.cancel.setTarget(nil)
+	r.forgetParsed(r.pending)
+	r.backend = nil
 	// The separate hand-over of the next attempt reports an invalid setting.
-	err = backend.AbortHandOver(err, s.pending[len(s.pending)-1].requestType == wire.Sync)
-	s.wait.needsSeparateHandOver = !errors.Is(err, pool.ErrHandOverRefused)
-	s.wait.recordRefusedBackend()
-	s.round.retry = retry{reason: retryOnOtherBackend}
+	err = backend.AbortHandOver(err, r.pending[len(r.pending)-1].requestType == wire.Sync)
+	r.wait.needsSeparateHandOver = !errors.Is(err, pool.ErrHandOverRefused)
+	r.wait.recordRefusedBackend()
+	r.round.retry = retry{reason: retryOnOtherBackend}
 	return errInterrupted
 }
 
 // checkRefusedBackends ends a request that has been cancelled during a hand-over, or that no backend accepts.
-func (s *session) checkRefusedBackends() error {
-	switch count := s.wait.refusedBackendCount; {
+func (a *attacher) checkRefusedBackends() error {
+	switch count := a.wait.refusedBackendCount; {
 	case count == 0:
 		return nil
-	case len(s.cancel.requests) > 0:
-		return s.failStatement(newCancelError())
-	case time.Since(s.wait.firstRefusal) > s.router.config.QueueTimeout:
-		return s.failStatement(newError(pgerrcode.TooManyConnections, "%d pooled connections could not be reset; the statement was not run", count))
+	case len(a.cancel.requests) > 0:
+		return a.failStatement(newCancelError())
+	case time.Since(a.wait.firstRefusal) > a.router.config.QueueTimeout:
+		return a.failStatement(newError(pgerrcode.TooManyConnections, "%d pooled connections could not be reset; the statement was not run", count))
 	default:
 		return nil
 	}

@@ -103,8 +103,8 @@ type transactionTiming struct {
 
 // holdLongTransaction keeps a transaction that is expected to be a long writer from starting while
 // the mover asks for that. Otherwise it adds the statement to the transaction's timing.
-func (s *session) holdLongTransaction(info *sqlscan.Statement, sql string) error {
-	t := &s.transaction
+func (a *attacher) holdLongTransaction(info *sqlscan.Statement, sql string) error {
+	t := &a.transaction
 	if t.tenant == nil || t.isReadOnly || !info.Kind.AccessesData() {
 		return nil
 	}
@@ -114,9 +114,9 @@ func (s *session) holdLongTransaction(info *sqlscan.Statement, sql string) error
 	}
 	route := t.tenant.GetRoute()
 	if route.NextCell != "" {
-		t.timing.class = s.classifyTransaction(sql)
-		if s.round.isReplayable && !s.wait.hasFailed() && s.wait.getLongHoldDuration(route) > 0 && s.router.classes.isExpectedLong(t.timing.class, t.timing.session) {
-			return s.scheduleRetry(retry{reason: retryHeldAsLong, route: route, cell: route.Cell, tenant: t.tenant})
+		t.timing.class = a.classifyTransaction(sql)
+		if a.round.isReplayable && !a.wait.hasFailed() && a.wait.getLongHoldDuration(route) > 0 && a.router.classes.isExpectedLong(t.timing.class, t.timing.session) {
+			return a.scheduleRetry(retry{reason: retryHeldAsLong, route: route, cell: route.Cell, tenant: t.tenant})
 		}
 	}
 	t.timing.hasAccessedData = true
@@ -127,11 +127,11 @@ func (s *session) holdLongTransaction(info *sqlscan.Statement, sql string) error
 	return nil
 }
 
-func (s *session) classifyTransaction(sql string) transactionClass {
+func (a *attacher) classifyTransaction(sql string) transactionClass {
 	var hash maphash.Hash
 	hash.SetSeed(classSeed)
-	maphash.WriteComparable(&hash, [...]string{string(s.transaction.tenant.Key), s.user.Name, s.settings.current.Values["application_name"]})
-	sqlscan.WriteFingerprint(&hash, sql, s.settings.parameters.HasBackslashEscapes)
+	maphash.WriteComparable(&hash, [...]string{string(a.transaction.tenant.Key), a.user.Name, a.settings.current.Values["application_name"]})
+	sqlscan.WriteFingerprint(&hash, sql, a.settings.parameters.HasBackslashEscapes)
 	return transactionClass(hash.Sum64())
 }
 

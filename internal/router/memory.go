@@ -116,16 +116,16 @@ func (m *memoryAccount) releaseMemory() {
 }
 
 // reserveScanMemory covers the classification of a query string, which is larger than the text of short statements.
-func (s *session) reserveScanMemory(sql string) error {
+func (tr *translator) reserveScanMemory(sql string) error {
 	if strings.Count(sql, ";")*statementOverhead <= copyCount*maxUnreservedSize {
 		return nil
 	}
-	count := sqlscan.CountStatements(sql, s.settings.parameters.HasBackslashEscapes)
-	if limit := int(s.router.memory.shareSize / statementOverhead); count > limit {
-		return s.failStatement(addHint(newError(pgerrcode.ProgramLimitExceeded, "the query string has %d statements, and the router's limit is %d", count, limit),
+	count := sqlscan.CountStatements(sql, tr.settings.parameters.HasBackslashEscapes)
+	if limit := int(tr.router.memory.shareSize / statementOverhead); count > limit {
+		return tr.failStatement(addHint(newError(pgerrcode.ProgramLimitExceeded, "the query string has %d statements, and the router's limit is %d", count, limit),
 			"Split it, or raise --max-buffered-bytes."))
 	}
-	return s.memory.reserveMemory(s.transaction.tenant, len(s.request.frames)+count*statementOverhead/copyCount)
+	return tr.memory.reserveMemory(tr.transaction.tenant, len(tr.request.frames)+count*statementOverhead/copyCount)
 }
 
 // accountStatements adds the change of the client's prepared statements to the router's sum.
@@ -137,11 +137,11 @@ func (m *memoryAccount) accountStatements(namedSize int) {
 }
 
 // checkStatementsSize fails the Parse of a further named statement if the client's exceed their limit.
-func (s *session) checkStatementsSize() error {
-	s.memory.accountStatements(s.statements.namedSize)
-	if s.memory.statementsSize == 0 || s.memory.budget.statementsSize.Load() < s.memory.budget.totalSize {
+func (tr *translator) checkStatementsSize() error {
+	tr.memory.accountStatements(tr.statements.namedSize)
+	if tr.memory.statementsSize == 0 || tr.memory.budget.statementsSize.Load() < tr.memory.budget.totalSize {
 		return nil
 	}
-	return s.failStatement(addHint(newError(pgerrcode.OutOfMemory, "the router has no memory for more prepared statements; this connection has %d, of %d bytes",
-		len(s.statements.named), s.statements.namedSize), "Deallocate statements, or raise --max-buffered-bytes."))
+	return tr.failStatement(addHint(newError(pgerrcode.OutOfMemory, "the router has no memory for more prepared statements; this connection has %d, of %d bytes",
+		len(tr.statements.named), tr.statements.namedSize), "Deallocate statements, or raise --max-buffered-bytes."))
 }

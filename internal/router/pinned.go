@@ -14,65 +14,65 @@ const routeCheckInterval = 50 * time.Millisecond
 
 // waitWhilePinned waits for the client's next message, while a second goroutine serves the backend.
 // Its result is a timeout if the wait was interrupted.
-func (s *session) waitWhilePinned() error {
-	if err := s.checkPinnedRoute(); err != nil || s.client.HasInput() {
+func (k *stateKeeper) waitWhilePinned() error {
+	if err := k.checkPinnedRoute(); err != nil || k.client.HasInput() {
 		return err
 	}
 	var isStopped atomic.Bool
 	relayResult := make(chan error, 1)
 	go func() {
-		err := s.relayNotifications(&isStopped)
+		err := k.relayNotifications(&isStopped)
 		if err != nil {
-			s.client.interruptRead()
+			k.client.interruptRead()
 		}
 		relayResult <- err
 	}()
-	_, _, err := s.client.PeekHeader()
+	_, _, err := k.client.PeekHeader()
 	isStopped.Store(true)
-	_ = s.backend.SetReadDeadline(time.Now())
+	_ = k.backend.SetReadDeadline(time.Now())
 	if relayErr := <-relayResult; relayErr != nil {
 		return relayErr
 	}
-	_ = s.backend.SetReadDeadline(time.Time{})
+	_ = k.backend.SetReadDeadline(time.Time{})
 	return err
 }
 
-func (s *session) relayNotifications(isStopped *atomic.Bool) error {
+func (k *stateKeeper) relayNotifications(isStopped *atomic.Bool) error {
 	for {
-		_ = s.backend.SetReadDeadline(time.Now().Add(routeCheckInterval))
+		_ = k.backend.SetReadDeadline(time.Now().Add(routeCheckInterval))
 		if isStopped.Load() {
 			return nil
 		}
-		if err := s.relayNotification(); err != nil {
+		if err := k.relayNotification(); err != nil {
 			return err
 		}
 	}
 }
 
-func (s *session) relayNotification() error {
-	switch message, err := s.backend.ReadMessage(); {
+func (k *stateKeeper) relayNotification() error {
+	switch message, err := k.backend.ReadMessage(); {
 	case isTimeout(err):
 	case err != nil:
 		return newLostBackendError(err, false)
 	case message.GetType() == wire.ErrorResponse:
 		return newLostBackendError(wire.DecodeError(message), false)
 	case message.GetType() == wire.ParameterStatus:
-		s.backend.RecordParameter(message)
+		k.backend.RecordParameter(message)
 	default:
-		if _, err := s.client.Write(message); err != nil {
+		if _, err := k.client.Write(message); err != nil {
 			return err
 		}
 	}
-	return s.checkPinnedRoute()
+	return k.checkPinnedRoute()
 }
 
 // checkPinnedRoute ends a pinned session whose tenant has moved. An open transaction is left to the guard.
-func (s *session) checkPinnedRoute() error {
-	t := &s.transaction
+func (k *stateKeeper) checkPinnedRoute() error {
+	t := &k.transaction
 	hasLeft := func(tenant *routes.Tenant) bool {
-		return tenant != nil && tenant.GetRoute().Cell != s.group.Address.Name
+		return tenant != nil && tenant.GetRoute().Cell != k.group.Address.Name
 	}
-	if t.isExplicit || t.isStarted || !hasLeft(t.tenant) && !slices.ContainsFunc(s.pinningTenants, hasLeft) {
+	if t.isExplicit || t.isStarted || !hasLeft(t.tenant) && !slices.ContainsFunc(k.pinningTenants, hasLeft) {
 		return nil
 	}
 	return newPinnedCutoverError()

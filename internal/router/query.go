@@ -8,71 +8,71 @@ import (
 )
 
 // translateQuery serves Query or FunctionCall, each of which ends with an implied Sync.
-func (s *session) translateQuery(message wire.Message) error {
+func (tr *translator) translateQuery(message wire.Message) error {
 	// After an error in earlier messages, the server would ignore this one.
-	if err := s.receiveResponses(); err != nil {
+	if err := tr.receiveResponses(); err != nil {
 		return err
 	}
-	s.portals.unnamed = nil
-	err := s.sendQuery(message)
+	tr.portals.unnamed = nil
+	err := tr.sendQuery(message)
 	if err == nil {
-		err = s.receiveResponses()
+		err = tr.receiveResponses()
 	}
 	if ignoreInterruption(err) != nil {
 		return err
 	}
-	return s.translateSync()
+	return tr.translateSync()
 }
 
-func (s *session) sendQuery(message wire.Message) error {
+func (tr *translator) sendQuery(message wire.Message) error {
 	if message.GetType() == wire.FunctionCall {
-		return s.forwardQuery(message, classifyFunctionCall(message), "")
+		return tr.forwardQuery(message, classifyFunctionCall(message), "")
 	}
 	text, rest, ok := wire.CutString(message.GetBody())
 	if !ok || len(rest) > 0 {
 		return newMalformedError(wire.Query)
 	}
 	sql := string(text)
-	if err := s.reserveScanMemory(sql); err != nil {
+	if err := tr.reserveScanMemory(sql); err != nil {
 		return err
 	}
-	statements := s.scanStatements(sql)
+	statements := tr.scanStatements(sql)
 	// Outside a transaction block the guard must be in the text. On PostgreSQL 18, neither a Query
 	// with one statement nor a Sync after it commits the transaction that an Execute has begun.
 	kind := statements[0].Kind
-	if len(statements) > 1 || !s.transaction.isExplicit && kind.AccessesData() && kind != sqlscan.KindStandalone {
-		return s.sendScript(sql, statements)
+	if len(statements) > 1 || !tr.transaction.isExplicit && kind.AccessesData() && kind != sqlscan.KindStandalone {
+		return tr.sendScript(sql, statements)
 	}
 	info := &statements[0]
 	if isLocal(info) {
-		if isHandled, err := s.executeLocally(info, sql); isHandled {
+		if isHandled, err := tr.executeLocally(info, sql); isHandled {
 			return err
 		}
 	}
-	if err := s.resolveTenant(info, sql, nil, false); err != nil {
+	if err := tr.tenants.resolveTenant(info, sql, nil, false); err != nil {
 		return err
 	}
-	if err := s.forwardQuery(message, info, sql); err != nil {
+	if err := tr.forwardQuery(message, info, sql); err != nil {
 		return err
 	}
-	if err := s.receiveResponses(); err != nil {
+	if err := tr.receiveResponses(); err != nil {
 		return err
 	}
-	s.restoreStartupSettings(info, sql)
+	tr.restoreStartupSettings(info, sql)
 	return nil
 }
 
-func (s *session) forwardQuery(message wire.Message, info *sqlscan.Statement, sql string) error {
-	if err := s.admitStatement(info, sql); err != nil {
+func (tr *translator) forwardQuery(message wire.Message, info *sqlscan.Statement, sql string) error {
+	if err := tr.admitStatement(info, sql); err != nil {
 		return err
 	}
-	if err := s.admitCalls(info, sql, nil); err != nil {
+	if err := tr.admitCalls(info, sql, nil); err != nil {
 		return err
 	}
-	s.sampleRead(info, sql, nil, noArguments)
-	s.recordExecution(info, sql)
-	s.backend.Unnamed = nil
-	s.forwardMessage(message).readsTypes = info.Flags.Has(sqlscan.FlagReadsTypes)
+	tr.attacher.sampleRead(info, sql, nil, noArguments)
+	tr.recordExecution(info, sql)
+	tr.backend.Unnamed = nil
+	tr.forwardMessage(message).readsTypes = info.Flags.Has(sqlscan.FlagReadsTypes)
 	return nil
 }
 

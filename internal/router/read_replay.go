@@ -21,19 +21,19 @@ const (
 )
 
 // sampleRead offers a query for its replay on the move's target, while the mover asks for that. It never blocks.
-func (s *session) sampleRead(info *sqlscan.Statement, sql string, parameterTypes []uint32, arguments []byte) {
-	current := s.warmUp
-	if current == nil || info.Kind != sqlscan.KindSelect || current.key.tenant != s.transaction.tenant || !current.key.tenant.GetRoute().IsWarmingCache() {
+func (a *attacher) sampleRead(info *sqlscan.Statement, sql string, parameterTypes []uint32, arguments []byte) {
+	current := a.warmUp
+	if current == nil || info.Kind != sqlscan.KindSelect || current.key.tenant != a.transaction.tenant || !current.key.tenant.GetRoute().IsWarmingCache() {
 		return
 	}
-	if info.Flags.Has(unsampledEffects) || s.transaction.effects.Has(unrecordedSettingEffects) || len(sql)+len(arguments) > maxSampledReadSize || len(current.reads) == cap(current.reads) {
+	if info.Flags.Has(unsampledEffects) || a.transaction.effects.Has(unrecordedSettingEffects) || len(sql)+len(arguments) > maxSampledReadSize || len(current.reads) == cap(current.reads) {
 		return
 	}
 	sql = strings.Clone(sql)
 	select {
 	case current.reads <- pool.Read{
-		Tenant: current.key.tenant.Key, Settings: s.settings.current, SQL: sql, ParameterTypes: slices.Clone(parameterTypes), Arguments: slices.Clone(arguments),
-		Functions: sqlscan.ListCalledFunctions(sql, s.settings.parameters.HasBackslashEscapes),
+		Tenant: current.key.tenant.Key, Settings: a.settings.current, SQL: sql, ParameterTypes: slices.Clone(parameterTypes), Arguments: slices.Clone(arguments),
+		Functions: sqlscan.ListCalledFunctions(sql, a.settings.parameters.HasBackslashEscapes),
 	}:
 	default:
 	}

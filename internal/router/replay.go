@@ -128,18 +128,7 @@ func (h *history) recordOutput(output []byte) {
 	}
 }
 
-func (s *session) isReplaying() bool { return s.history != nil && s.history.isReplaying }
-
-// flushOutput sends the client's output, except during a replay.
-func (s *session) flushOutput() error {
-	if h := s.history; h != nil {
-		h.recordOutput(s.client.Output)
-		if h.isReplaying {
-			s.client.Output = s.client.Output[:0]
-		}
-	}
-	return s.client.Flush()
-}
+func (e *exchange) isReplaying() bool { return e.history != nil && e.history.isReplaying }
 
 // canReplayTransaction reports whether the request has failed only because the tenant has left, and the client does not know yet.
 func (s *session) canReplayTransaction() bool {
@@ -155,7 +144,7 @@ func (s *session) replayTransaction() error {
 	failedStatements := s.statements
 	failedStatements.named = maps.Clone(failedStatements.named)
 	current := s.request
-	s.abandonBackend()
+	s.state.abandonBackend()
 	s.undoStatementChanges(0)
 	for _, recorded := range slices.Backward(h.requests) {
 		s.undoLog = append(s.undoLog, recorded.changes...)
@@ -170,10 +159,10 @@ func (s *session) replayTransaction() error {
 	}
 	if isEqual {
 		replayedTransactions.Inc()
-		return s.runWithRetries(s.translateRequest)
+		return s.runWithRetries(s.translator.translateRequest)
 	}
 	refusedRequests.Inc()
-	s.abandonBackend()
+	s.state.abandonBackend()
 	s.portals.removeAll()
 	// Without its prelude, the transaction accepts only a rollback as a whole.
 	failed.prelude = nil
@@ -188,7 +177,7 @@ func (s *session) repeatHistory() (isEqual bool, err error) {
 	for _, recorded := range h.requests {
 		h.startRequest()
 		s.request = recorded.request
-		if err := s.runWithRetries(s.translateRequest); err != nil {
+		if err := s.runWithRetries(s.translator.translateRequest); err != nil {
 			return false, err
 		}
 		if err := s.finishRound(); err != nil {

@@ -21,33 +21,33 @@ type replayRisks struct {
 }
 
 // recordReplayRisks adds those of a statement to the history.
-func (s *session) recordReplayRisks(info *sqlscan.Statement, sql string) {
-	if s.history == nil || !info.Kind.AccessesData() {
+func (g readGuard) recordReplayRisks(info *sqlscan.Statement, sql string) {
+	if g.history == nil || !info.Kind.AccessesData() {
 		return
 	}
-	risks := &s.history.risks
+	risks := &g.history.risks
 	risks.mayHoldAdvisoryLock = risks.mayHoldAdvisoryLock || info.Flags.Has(sqlscan.FlagTakesAdvisoryLock)
 	risks.mayHaveWritten = risks.mayHaveWritten || info.Kind != sqlscan.KindSelect || info.Flags.Has(sqlscan.FlagWrites) ||
-		slices.ContainsFunc(sqlscan.ListCalledFunctions(sql, s.settings.parameters.HasBackslashEscapes), s.group.Catalog.HasFunction)
+		slices.ContainsFunc(sqlscan.ListCalledFunctions(sql, g.settings.parameters.HasBackslashEscapes), g.group.Catalog.HasFunction)
 }
 
 // sendReplayProbe precedes the guard of a transaction that has a history, because a refusal releases the locks. info is the next statement, or nil for several.
 // A move can last for days, so the lock table is read only during a cutover attempt, or if an earlier statement can have taken an advisory lock.
-func (s *session) sendReplayProbe(info *sqlscan.Statement) {
-	h := s.history
-	if h == nil || h.isReplaying || !s.transaction.isStarted || s.route == nil {
+func (g readGuard) sendReplayProbe(info *sqlscan.Statement) {
+	h := g.history
+	if h == nil || h.isReplaying || !g.transaction.isStarted || g.route == nil {
 		return
 	}
-	if route := s.transaction.tenant.GetRoute(); route.IsBuffering() || route.Epoch != s.route.Epoch {
-		s.sendInternal(replayProbeStatement, noArguments, originReplayProbe)
+	if route := g.transaction.tenant.GetRoute(); route.IsBuffering() || route.Epoch != g.route.Epoch {
+		g.sendInternal(replayProbeStatement, noArguments, originReplayProbe)
 		return
 	}
 	// A freeze can precede the route update for its attempt, and refuses only a transaction's first write.
-	mayWaitForFreeze := !h.hasProbedWrite && (info == nil || info.Kind != sqlscan.KindSelect || !s.request.hasOneStatement)
+	mayWaitForFreeze := !h.hasProbedWrite && (info == nil || info.Kind != sqlscan.KindSelect || !g.request.hasOneStatement)
 	h.hasProbedWrite = h.hasProbedWrite || mayWaitForFreeze && info != nil && info.Kind == sqlscan.KindOther
-	mayHoldAdvisoryLock := h.earlierRisks.mayHoldAdvisoryLock || s.group.Catalog.MayTakeAdvisoryLocks()
-	s.round.isRepeatable = !mayHoldAdvisoryLock && !h.earlierRisks.mayHaveWritten
+	mayHoldAdvisoryLock := h.earlierRisks.mayHoldAdvisoryLock || g.group.Catalog.MayTakeAdvisoryLocks()
+	g.round.isRepeatable = !mayHoldAdvisoryLock && !h.earlierRisks.mayHaveWritten
 	if mayHoldAdvisoryLock && mayWaitForFreeze {
-		s.sendInternal(replayProbeStatement, noArguments, originReplayProbe)
+		g.sendInternal(replayProbeStatement, noArguments, originReplayProbe)
 	}
 }

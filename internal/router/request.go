@@ -34,15 +34,15 @@ func (s *session) waitForRequest() error {
 			return io.EOF
 		case s.client.shutdown.Err() != nil && !s.client.HasInput():
 			return newShutdownError()
-		case s.poolClient.HasLostState():
+		case s.state.poolClient.HasLostState():
 			return newLostStateError()
-		case s.poolClient.IsRecalled() && !s.transaction.isExplicit:
-			if err := s.serveRecall(); err != nil {
+		case s.state.poolClient.IsRecalled() && !s.transaction.isExplicit:
+			if err := s.state.serveRecall(); err != nil {
 				return err
 			}
 			continue
 		case s.isPinned:
-			err = s.waitWhilePinned()
+			err = s.state.waitWhilePinned()
 		default:
 			err = s.waitWhileIdle()
 		}

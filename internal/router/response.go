@@ -1,7 +1,6 @@
 package router
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -18,6 +17,8 @@ import (
 const (
 	// maxBufferedOutput is the size of results beyond which they are streamed, and the request cannot be replayed.
 	maxBufferedOutput = 64 << 10
+	// foreignRetryCount limits the retries of a write to a row of another tenant, which no route change cures.
+	foreignRetryCount = 3
 )
 
 // origin says on whose behalf a message was sent. The client sees only its own responses, and every error.
@@ -54,32 +55,6 @@ type expectation struct {
 	replacement *pgconn.PgError
 }
 
-// expectResponse records a message in the backend's output. The result is valid until the next call.
-func (s *session) expectResponse(requestType byte, source origin) *expectation {
-	s.isSynchronized = false
-	s.pending = append(s.pending, expectation{requestType: requestType, source: source, undoLength: s.round.undoLength})
-	return &s.pending[len(s.pending)-1]
-}
-
-func (s *session) forwardMessage(message wire.Message) *expectation {
-	s.backend.Output = append(s.backend.Output, message...)
-	return s.expectResponse(message.GetType(), originClient)
-}
-
-func (s *session) sendSync() {
-	s.backend.Output = wire.AppendMessage(s.backend.Output, wire.Sync)
-	s.expectResponse(wire.Sync, originRouter)
-}
-
-// queueReply gives the client a response after those of its earlier messages, unless one of them fails.
-func (s *session) queueReply(response []byte) {
-	if len(s.pending) == 0 {
-		s.client.Output = append(s.client.Output, response...)
-	} else {
-		s.pending = append(s.pending, expectation{reply: response, undoLength: s.round.undoLength})
-	}
-}
-
 func (e *expectation) endsWithReadyForQuery() bool {
 	return e.requestType == wire.Sync || e.requestType == wire.Query || e.requestType == wire.FunctionCall
 }
@@ -92,74 +67,49 @@ func (e *expectation) getOrigin() origin {
 	return e.source
 }
 
-// receiveResponses sends the backend's output and handles every expected response.
-// It returns errInterrupted if one of them was an error.
-func (s *session) receiveResponses() error {
-	if len(s.pending) == 0 {
-		return nil
-	}
-	backend := s.backend
-	if !s.pending[len(s.pending)-1].endsWithReadyForQuery() {
-		backend.Output = wire.AppendMessage(backend.Output, wire.Flush)
-	}
-	s.cancel.setTarget(backend)
-	err := s.writer.startWrite(backend)
-	if err == nil {
-		err = s.handleResponses()
-	}
-	if cause := s.cancel.clearTarget(); cause != nil {
-		if lost, ok := errors.AsType[*backendError](err); ok {
-			lost.cause = cause
-		}
-	}
-	s.pending = s.pending[:0]
-	if ignoreInterruption(err) != nil {
-		s.discardBackend()
-	}
-	s.writer.finishWrite()
-	return err
-}
+// responseReader matches the messages of the attached backend with exchange.pending, during one call of receiveResponses.
+type responseReader struct{ *exchange }
 
-func (s *session) handleResponses() error {
+func (r responseReader) handleResponses() error {
 	var result error
-	for index := 0; index < len(s.pending); {
-		current := &s.pending[index]
+	for index := 0; index < len(r.pending); {
+		current := &r.pending[index]
 		if current.reply != nil {
-			s.client.Output = append(s.client.Output, current.reply...)
+			r.client.Output = append(r.client.Output, current.reply...)
 			index++
 			continue
 		}
 		if current.source == originHandOver {
-			if err := s.receiveHandOver(); err != nil {
+			if err := r.receiveHandOver(); err != nil {
 				return err
 			}
 			index++
 			continue
 		}
-		message, err := s.readResponse(current)
+		message, err := r.readResponse(current)
 		if err != nil {
 			return err
 		}
 		isLast := false
 		switch message.GetType() {
 		case wire.ErrorResponse:
-			err = s.handleError(current, message)
+			err = r.handleError(current, message)
 			if err == nil {
-				index, result = s.skipExpectations(index), errInterrupted
+				index, result = r.skipExpectations(index), errInterrupted
 			}
 		case wire.ReadyForQuery:
-			s.backend.Status, s.isSynchronized, isLast = message[len(message)-1], true, true
-			s.transaction.recordStatus(s.backend.Status)
+			r.backend.Status, r.isSynchronized, isLast = message[len(message)-1], true, true
+			r.transaction.recordStatus(r.backend.Status)
 		case wire.ParameterStatus:
-			s.backend.RecordParameter(message)
+			r.backend.RecordParameter(message)
 		case wire.NoticeResponse:
-			err = s.handleNotice(current, message)
+			err = r.handleNotice(current, message)
 		case wire.NotificationResponse:
-			s.client.Output = append(s.client.Output, message...)
+			r.client.Output = append(r.client.Output, message...)
 		case wire.CopyInResponse:
-			err = s.startCopy(message)
+			err = r.startCopy(message)
 		default:
-			isLast, err = s.handleResult(current, message)
+			isLast, err = r.handleResult(current, message)
 		}
 		if err != nil {
 			return err
@@ -172,35 +122,35 @@ func (s *session) handleResponses() error {
 }
 
 // readResponse returns the backend's next message. It passes large rows on to the client without buffering them.
-func (s *session) readResponse(current *expectation) (wire.Message, error) {
-	if err := s.deliverOverdueNotices(); err != nil {
+func (r responseReader) readResponse(current *expectation) (wire.Message, error) {
+	if err := r.deliverOverdueNotices(); err != nil {
 		return nil, err
 	}
 	for {
-		messageType, size, err := s.backend.PeekHeader()
+		messageType, size, err := r.backend.PeekHeader()
 		if err != nil {
 			return nil, &backendError{cause: err}
 		}
 		if size <= maxUnreservedSize {
 			break
 		}
-		needsTranslation := current.statement != nil && current.statement.columns != nil && s.types.hasOtherOrigin(s.group)
-		if messageType != wire.DataRow && messageType != wire.CopyData || current.getOrigin() != originClient || needsTranslation || s.isReplaying() {
-			if err := s.memory.reserveMemory(s.transaction.tenant, size); err != nil {
+		needsTranslation := current.statement != nil && current.statement.columns != nil && r.types.hasOtherOrigin(r.group)
+		if messageType != wire.DataRow && messageType != wire.CopyData || current.getOrigin() != originClient || needsTranslation || r.isReplaying() {
+			if err := r.memory.reserveMemory(r.transaction.tenant, size); err != nil {
 				return nil, err
 			}
 			break
 		}
-		if err := s.streamOutput(); err != nil {
+		if err := r.streamOutput(); err != nil {
 			return nil, err
 		}
-		s.history = nil
-		if _, err := s.backend.ForwardInput(s.client.Conn, size); err != nil {
+		r.history = nil
+		if _, err := r.backend.ForwardInput(r.client.Conn, size); err != nil {
 			// No error can follow a part of a message.
 			return nil, fmt.Errorf("forward a row of %d bytes: %w", size, err)
 		}
 	}
-	message, err := s.backend.ReadMessage()
+	message, err := r.backend.ReadMessage()
 	if err != nil {
 		return nil, &backendError{cause: err}
 	}
@@ -208,131 +158,122 @@ func (s *session) readResponse(current *expectation) (wire.Message, error) {
 }
 
 // handleResult reports whether message is the last response to current.
-func (s *session) handleResult(current *expectation, message wire.Message) (isLast bool, err error) {
+func (r responseReader) handleResult(current *expectation, message wire.Message) (isLast bool, err error) {
 	source := current.getOrigin()
 	switch message.GetType() {
 	case wire.DataRow:
 		if source == originGuard {
-			s.recordAdmission(message)
+			r.recordAdmission(message)
 		}
 		if source == originClient && current.readsTypes {
-			s.types.recordRow(s.group, message)
+			r.types.recordRow(r.group, message)
 		}
 		if current.statement != nil && current.statement.columns != nil {
-			s.types.translateRow(s.group, current.statement.columns, message)
+			r.types.translateRow(r.group, current.statement.columns, message)
 		}
 	case wire.ParameterDescription, wire.RowDescription, wire.NoData:
 		if current.statement != nil && message.GetType() == wire.RowDescription {
-			current.statement.columns = findEmbeddingColumns(s.group, message)
+			current.statement.columns = findEmbeddingColumns(r.group, message)
 		}
 		if current.prepared != nil {
 			current.statement.recordDescription(current.prepared, message)
 		} else if source == originClient {
-			s.types.translateDescription(s.group, message)
+			r.types.translateDescription(r.group, message)
 		}
 		isLast = current.requestType == wire.Describe && message.GetType() != wire.ParameterDescription
 	case wire.CommandComplete:
-		s.relay.stopRelay()
-		s.handleCompletion(source, message.GetBody())
+		r.relay.stopRelay()
+		r.handleCompletion(source, message.GetBody())
 		if current.script != nil {
 			current.script.completedCount++
 		}
 		isLast = current.requestType == wire.Execute
 	case wire.ParseComplete, wire.BindComplete, wire.CloseComplete, wire.EmptyQueryResponse, wire.PortalSuspended:
 		if source == originBoundGuard {
-			s.recordGuardSuccess()
+			r.recordGuardSuccess()
 		}
 		isLast = !current.endsWithReadyForQuery()
 	}
 	if source != originClient {
 		return isLast, nil
 	}
-	s.client.Output = append(s.client.Output, message...)
-	if len(s.client.Output) > maxBufferedOutput {
-		err = s.streamOutput()
+	r.client.Output = append(r.client.Output, message...)
+	if len(r.client.Output) > maxBufferedOutput {
+		err = r.streamOutput()
 	}
 	return isLast, err
 }
 
-func (s *session) handleCompletion(source origin, tag []byte) {
+func (r responseReader) handleCompletion(source origin, tag []byte) {
 	switch source {
 	case originGuard:
-		s.recordGuardSuccess()
+		r.recordGuardSuccess()
 	case originReplayProbe:
-		s.round.isRepeatable = string(tag) == "SELECT 1\x00"
+		r.round.isRepeatable = string(tag) == "SELECT 1\x00"
 	case originClient:
-		s.round.hasCompletedStatement = true
+		r.round.hasCompletedStatement = true
 		switch string(tag) {
 		case "COMMIT\x00", "PREPARE TRANSACTION\x00":
-			s.round.hasCommitted, s.round.isReplayable = true, false
-			s.recordCommit()
+			r.round.hasCommitted, r.round.isReplayable = true, false
+			r.recordCommit()
 		case "ROLLBACK\x00":
-			s.transaction.isAborted, s.transaction.isFailed = true, false
+			r.transaction.isAborted, r.transaction.isFailed = true, false
 		case "DEALLOCATE ALL\x00", "DISCARD ALL\x00":
-			s.round.isReplayable = false
-			s.backend.ForgetAllPrepared()
-			s.statements.removeNamed()
+			r.round.isReplayable = false
+			r.backend.ForgetAllPrepared()
+			r.statements.removeNamed()
 		}
 	default:
 	}
 }
 
-// streamOutput sends the responses so far, before the round has ended.
-func (s *session) streamOutput() error {
-	s.round.isReplayable = false
-	if err := s.confirmStandbyResults(); err != nil {
-		return err
-	}
-	return s.flushOutput()
-}
-
 // handleError schedules a retry, or passes the error to the client.
-func (s *session) handleError(current *expectation, message wire.Message) error {
+func (r responseReader) handleError(current *expectation, message wire.Message) error {
 	failure := wire.DecodeError(message)
 	if wire.IsFatal(failure) {
-		return &backendError{cause: failure, isReported: true, precedesCommit: s.precedesCommit(current)}
+		return &backendError{cause: failure, isReported: true, precedesCommit: r.precedesCommit(current)}
 	}
-	s.relay.stopRelay()
-	s.undoStatementChanges(current.undoLength)
+	r.relay.stopRelay()
+	r.undoStatementChanges(current.undoLength)
 	if failure.Code == pgerrcode.InvalidSQLStatementName && strings.Contains(failure.Message, pool.StatementPrefix) {
 		// A function can have run DEALLOCATE ALL.
-		s.backend.ForgetAllPrepared()
+		r.backend.ForgetAllPrepared()
 	}
 	if current.source == originBoundGuard {
-		s.backend.ForgetAdmission(s.transaction.tenant.Key)
+		r.backend.ForgetAdmission(r.transaction.tenant.Key)
 	}
 	refusal, isRefusal := fence.ParseRefusal(failure)
 	switch {
-	case current.source == originBoundGuard && failure.ConstraintName == fence.AdmissionConstraint && s.round.isReplayable:
-		s.round.retry = retry{reason: retryWithFullCheck}
+	case current.source == originBoundGuard && failure.ConstraintName == fence.AdmissionConstraint && r.round.isReplayable:
+		r.round.retry = retry{reason: retryWithFullCheck}
 		return nil
 	case current.replacement != nil && (failure.Code == pgerrcode.SyntaxError || failure.Code == pgerrcode.InFailedSQLTransaction):
 		failure, message = current.replacement, wire.AppendError(nil, current.replacement)
-	case s.round.isReplayable && s.standby != nil && failure.Code != pgerrcode.QueryCanceled:
-		s.round.retry = retry{reason: retryOnPrimary}
+	case r.round.isReplayable && r.standby != nil && failure.Code != pgerrcode.QueryCanceled:
+		r.round.retry = retry{reason: retryOnPrimary}
 		return nil
-	case isRefusal && s.round.isReplayable && s.isWorthRetrying(refusal):
-		s.round.retry = retry{
-			reason: retryRefused, route: s.route, cell: s.group.Address.Name,
-			refusal: refusal, tenant: s.transaction.tenant, hasTenantLeft: s.transaction.hasTenantLeft(refusal),
+	case isRefusal && r.round.isReplayable && r.isWorthRetrying(refusal):
+		r.round.retry = retry{
+			reason: retryRefused, route: r.route, cell: r.group.Address.Name,
+			refusal: refusal, tenant: r.transaction.tenant, hasTenantLeft: r.transaction.hasTenantLeft(refusal),
 		}
 		return nil
-	case isRefusal && s.round.hasCommitted:
+	case isRefusal && r.round.hasCommitted:
 		refusedRequests.Inc()
 		failure = addHint(newError(pgerrcode.ObjectNotInPrerequisiteState, "the request was interrupted by a cutover, and an earlier part of it may have committed"),
 			"Check what has been applied before running it again.")
 		message = wire.AppendError(nil, failure)
 	case isRefusal:
-		s.round.hasTenantLeft = s.transaction.hasTenantLeft(refusal) || s.transaction.isOwnRefusal(refusal) && refusal.State == fence.StateStale
-		if s.isPinned && s.transaction.hasTenantLeft(refusal) {
+		r.round.hasTenantLeft = r.transaction.hasTenantLeft(refusal) || r.transaction.isOwnRefusal(refusal) && refusal.State == fence.StateStale
+		if r.isPinned && r.transaction.hasTenantLeft(refusal) {
 			return newPinnedCutoverError()
 		}
-		if !s.round.hasTenantLeft {
+		if !r.round.hasTenantLeft {
 			refusedRequests.Inc()
 		}
-	case !s.round.hasCommitted && s.isCausedByCutover(failure):
-		if s.round.isReplayable {
-			s.round.retry = retry{reason: retryRefused, route: s.route, cell: s.group.Address.Name, tenant: s.transaction.tenant}
+	case !r.round.hasCommitted && r.isCausedByCutover(failure):
+		if r.round.isReplayable {
+			r.round.retry = retry{reason: retryRefused, route: r.route, cell: r.group.Address.Name, tenant: r.transaction.tenant}
 			return nil
 		}
 		refusedRequests.Inc()
@@ -341,10 +282,10 @@ func (s *session) handleError(current *expectation, message wire.Message) error 
 	case current.script != nil && failure.Position > 0:
 		message = replacePosition(message, current.script.getOriginalPosition(int(failure.Position)))
 	}
-	s.transaction.isBeginFailed = s.transaction.isBeginFailed || current.source == originBegin
-	s.transaction.isCommitFailed = current.getOrigin() == originCommitGuard
-	s.recordFailure(failure)
-	s.client.Output = append(s.client.Output, message...)
+	r.transaction.isBeginFailed = r.transaction.isBeginFailed || current.source == originBegin
+	r.transaction.isCommitFailed = current.getOrigin() == originCommitGuard
+	r.recordFailure(failure)
+	r.client.Output = append(r.client.Output, message...)
 	return nil
 }
 
@@ -359,24 +300,28 @@ func replacePosition(message wire.Message, position int) wire.Message {
 
 // skipExpectations drops the messages that the server ignores after the one at index
 // has failed, and returns the index of the next one that it answers.
-func (s *session) skipExpectations(index int) int {
-	if s.pending[index].endsWithReadyForQuery() {
+func (r responseReader) skipExpectations(index int) int {
+	if r.pending[index].endsWithReadyForQuery() {
 		return index
 	}
-	skipped := s.pending[index:]
+	skipped := r.pending[index:]
 	if count := slices.IndexFunc(skipped, func(e expectation) bool { return e.requestType == wire.Sync }); count >= 0 {
 		skipped = skipped[:count]
 	}
-	s.forgetParsed(skipped)
+	r.forgetParsed(skipped)
 	return index + len(skipped)
 }
 
 // forgetParsed records that the backend has not prepared the statements of skipped messages.
-func (s *session) forgetParsed(skipped []expectation) {
+func (r responseReader) forgetParsed(skipped []expectation) {
 	for _, dropped := range skipped {
 		if dropped.parsed != nil {
-			s.backend.ForgetPrepared(dropped.parsed.Name)
-			s.backend.Unnamed = nil
+			r.backend.ForgetPrepared(dropped.parsed.Name)
+			r.backend.Unnamed = nil
 		}
 	}
+}
+
+func (r responseReader) isWorthRetrying(refusal fence.Refusal) bool {
+	return r.transaction.tenant != nil && (r.transaction.isOwnRefusal(refusal) || refusal.State == fence.StateFrozen || r.wait.retryCount < foreignRetryCount)
 }

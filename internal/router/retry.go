@@ -8,12 +8,6 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/router/routes"
-	"github.com/cellshift/cellshift/internal/router/sqlscan"
-)
-
-const (
-	// foreignRetryCount limits the retries of a write to a row of another tenant, which no route change cures.
-	foreignRetryCount = 3
 )
 
 // retryReason is a label of cellshift_router_retries_total.
@@ -64,7 +58,7 @@ func (s *session) runWithRetries(attempt func() error) error {
 		if !s.round.retry.isScheduled() {
 			return nil
 		}
-		s.abandonBackend()
+		s.state.abandonBackend()
 		s.undoStatementChanges(0)
 		s.transaction, s.client.Output = saved, s.client.Output[:0]
 		s.wait.waitBeforeRetry(s.round.retry)
@@ -97,39 +91,15 @@ func (s *session) handleLostBackend(err error) error {
 }
 
 // scheduleRetry ends the attempt for a reason that arose in the router.
-func (s *session) scheduleRetry(next retry) error {
-	if err := s.receiveResponses(); err != nil {
+func (e *exchange) scheduleRetry(next retry) error {
+	if err := e.receiveResponses(); err != nil {
 		return err
 	}
-	if !s.round.isReplayable {
-		return s.failStatement(newError(pgerrcode.CannotConnectNow, "cell %q is unavailable; the statement was not run", next.cell))
+	if !e.round.isReplayable {
+		return e.failStatement(newError(pgerrcode.CannotConnectNow, "cell %q is unavailable; the statement was not run", next.cell))
 	}
-	s.round.retry = next
+	e.round.retry = next
 	return errInterrupted
-}
-
-// holdDuringCutover keeps a transaction from starting while a cutover attempt is undecided.
-// This only avoids errors: it could not be replayed if the fence refused a later statement.
-func (s *session) holdDuringCutover() error {
-	t := &s.transaction
-	if t.tenant == nil || t.isStarted || !s.round.isReplayable || s.wait.hasFailed() {
-		return nil
-	}
-	if route := t.tenant.GetRoute(); route.GetHoldDuration() > 0 {
-		return s.scheduleRetry(retry{reason: retryHeld, route: route, cell: route.Cell, tenant: t.tenant})
-	}
-	return nil
-}
-
-// holdBeforeFreeze delays a statement that will probably write, once, while an attempt is undecided.
-// The mover then applies the last changes while it waits for the open transactions, instead of afterwards.
-func (s *session) holdBeforeFreeze(info *sqlscan.Statement) error {
-	if info == nil || info.Kind != sqlscan.KindOther || s.transaction.isReadOnly || s.wait.hasWaited() {
-		return nil
-	}
-	err := s.holdDuringCutover()
-	s.round.retry.isBrief = s.round.retry.isScheduled()
-	return err
 }
 
 func (t *transaction) isOwnRefusal(refusal fence.Refusal) bool {
@@ -138,8 +108,4 @@ func (t *transaction) isOwnRefusal(refusal fence.Refusal) bool {
 
 func (t *transaction) hasTenantLeft(refusal fence.Refusal) bool {
 	return t.isOwnRefusal(refusal) && (refusal.State == fence.StateSealed || refusal.State == fence.StateForeign)
-}
-
-func (s *session) isWorthRetrying(refusal fence.Refusal) bool {
-	return s.transaction.tenant != nil && (s.transaction.isOwnRefusal(refusal) || refusal.State == fence.StateFrozen || s.wait.retryCount < foreignRetryCount)
 }

@@ -29,68 +29,68 @@ type scriptEdit struct {
 
 // sendScript sends a Query with a guard in its text for each transaction. The guard follows
 // BEGIN and SET, because those must precede the transaction's first snapshot.
-func (s *session) sendScript(sql string, statements []sqlscan.Statement) error {
-	err := s.admitScript(sql, statements)
+func (tr *translator) sendScript(sql string, statements []sqlscan.Statement) error {
+	err := tr.admitScript(sql, statements)
 	if err != nil {
-		if last := findLastControl(statements); last == sqlscan.KindBegin && s.backend == nil && s.round.failure != nil {
+		if last := findLastControl(statements); last == sqlscan.KindBegin && tr.backend == nil && tr.round.failure != nil {
 			// The client's next statements must not commit by themselves.
-			s.transaction.isExplicit, s.transaction.isFailed = true, true
+			tr.transaction.isExplicit, tr.transaction.isFailed = true, true
 		}
 		return err
 	}
-	if t := &s.transaction; t.isExplicit && !t.isFailed {
-		s.sendReplayProbe(nil)
+	if t := &tr.transaction; t.isExplicit && !t.isFailed {
+		tr.guard.sendReplayProbe(nil)
 	}
-	edited := &s.script
+	edited := &tr.script
 	*edited = script{original: sql, edits: edited.edits[:0], results: edited.results[:0]}
-	needsGuard, canReplay, readsTypes := s.transaction.tenant != nil, !hasCopyIn(statements), false
-	if needsGuard && len(statements) == 1 && canReplay && s.trySendBoundGuard(&statements[0], sql) {
+	needsGuard, canReplay, readsTypes := tr.transaction.tenant != nil, !hasCopyIn(statements), false
+	if needsGuard && len(statements) == 1 && canReplay && tr.guard.trySendBoundGuard(&statements[0], sql) {
 		needsGuard = false
 	}
 	for index := range statements {
 		info := &statements[index]
 		if needsGuard && info.Kind.AccessesData() {
 			needsGuard = false
-			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, s.formatGuard(statements, canReplay)})
+			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, tr.guard.formatGuard(statements, canReplay)})
 			edited.results = append(edited.results, originGuard)
 		}
-		if guard := s.transaction.findFreezeGuard(info); guard != "" && s.settings.hasScannableEncoding() {
-			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, s.formatInlineGuard(guard, 0)})
+		if guard := tr.transaction.findFreezeGuard(info); guard != "" && tr.settings.hasScannableEncoding() {
+			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, tr.guard.formatInlineGuard(guard, 0)})
 			edited.results = append(edited.results, originGuard)
 		}
-		if needsGuard && s.needsCommitGuard(info) {
-			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, s.formatInlineGuard("SELECT "+commitSQL, 0)})
+		if needsGuard && tr.guard.needsCommitGuard(info) {
+			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, tr.guard.formatInlineGuard("SELECT "+commitSQL, 0)})
 			edited.results = append(edited.results, originCommitGuard)
 		}
 		if info.Kind == sqlscan.KindCommit || info.Kind == sqlscan.KindRollback {
-			needsGuard, canReplay = s.transaction.tenant != nil && s.settings.hasScannableEncoding(), false
+			needsGuard, canReplay = tr.transaction.tenant != nil && tr.settings.hasScannableEncoding(), false
 		}
 		if info.Kind == sqlscan.KindSetup {
 			// RESET ALL and ROLLBACK TO undo the guard's settings.
-			needsGuard = needsGuard || s.transaction.tenant != nil && s.settings.hasScannableEncoding()
+			needsGuard = needsGuard || tr.transaction.tenant != nil && tr.settings.hasScannableEncoding()
 		}
-		s.recordProgress(info, sql[info.Start:info.End])
+		tr.recordProgress(info, sql[info.Start:info.End])
 		edited.results = append(edited.results, originClient)
 		readsTypes = readsTypes || info.Flags.Has(sqlscan.FlagReadsTypes)
 		if info.Kind == sqlscan.KindSetTenant {
-			s.transaction.guard.hasSettings = false
+			tr.transaction.guard.hasSettings = false
 			edited.edits = append(edited.edits, scriptEdit{info.Start, info.End, tenantPlaceholderSQL})
-		} else if assignment := s.settings.formatStartupAssignment(s.group, info, sql[info.Start:info.End]); assignment != "" {
+		} else if assignment := tr.settings.formatStartupAssignment(tr.group, info, sql[info.Start:info.End]); assignment != "" {
 			edited.edits = append(edited.edits, scriptEdit{info.End, info.End, "\n;" + assignment})
 			edited.results = append(edited.results, originRouter)
 		}
 	}
-	s.backend.Output, s.backend.Unnamed = edited.appendQuery(s.backend.Output), nil
-	query := s.expectResponse(wire.Query, originClient)
+	tr.backend.Output, tr.backend.Unnamed = edited.appendQuery(tr.backend.Output), nil
+	query := tr.expectResponse(wire.Query, originClient)
 	query.script, query.readsTypes = edited, readsTypes
 	return nil
 }
 
 // admitScript applies the script's changes of tenant, checks its statements, and attaches a backend.
-func (s *session) admitScript(sql string, statements []sqlscan.Statement) error {
-	t := &s.transaction
-	if t.isFailed && s.backend == nil && statements[0].Kind == sqlscan.KindRollback {
-		s.endTransaction()
+func (tr *translator) admitScript(sql string, statements []sqlscan.Statement) error {
+	t := &tr.transaction
+	if t.isFailed && tr.backend == nil && statements[0].Kind == sqlscan.KindRollback {
+		tr.endTransaction()
 	}
 	isPrelude, accessesData := true, false
 	for index := range statements {
@@ -98,26 +98,26 @@ func (s *session) admitScript(sql string, statements []sqlscan.Statement) error 
 		var err error
 		switch {
 		case info.Kind != sqlscan.KindSetTenant:
-			err = s.resolveTenant(info, sql[info.Start:info.End], nil, !isPrelude)
+			err = tr.tenants.resolveTenant(info, sql[info.Start:info.End], nil, !isPrelude)
 			if err == nil {
-				err = s.checkStatement(info)
+				err = tr.checkStatement(info)
 			}
 		case isPrelude:
-			err = s.setTenant(info)
+			err = tr.tenants.setTenant(info)
 		default:
 			t.forgetSessionTenant()
-			err = s.failStatement(newError(pgerrcode.ActiveSQLTransaction, "SET %s must precede the queries and transaction ends of its query string", sqlscan.TenantSetting))
+			err = tr.failStatement(newError(pgerrcode.ActiveSQLTransaction, "SET %s must precede the queries and transaction ends of its query string", sqlscan.TenantSetting))
 		}
 		if err != nil {
 			return err
 		}
-		s.trackTenant(info, sql[info.Start:info.End], t.isFailed && index == 0)
+		tr.tenants.trackTenant(info, sql[info.Start:info.End], t.isFailed && index == 0)
 		accessesData = accessesData || info.Kind.AccessesData()
 		isPrelude = isPrelude && !accessesData && info.Kind != sqlscan.KindCommit && info.Kind != sqlscan.KindRollback && info.Kind != sqlscan.KindLock
 	}
 	// Only a script that is certainly one short transaction can count on being replayed.
 	if accessesData && (t.isExplicit && !t.isReadOnly || findLastControl(statements) != sqlscan.KindOther || hasCopyIn(statements)) {
-		if err := s.holdDuringCutover(); err != nil {
+		if err := tr.attacher.holdDuringCutover(); err != nil {
 			return err
 		}
 	}
@@ -125,23 +125,23 @@ func (s *session) admitScript(sql string, statements []sqlscan.Statement) error 
 	if len(statements) == 1 {
 		only = &statements[0]
 	}
-	if err := s.holdBeforeFreeze(only); err != nil {
+	if err := tr.attacher.holdBeforeFreeze(only); err != nil {
 		return err
 	}
-	if err := s.attachBackend(only); err != nil {
+	if err := tr.attacher.attachBackend(only); err != nil {
 		return err
 	}
 	for index := range statements {
 		info := &statements[index]
-		if err := s.admitCalls(info, sql[info.Start:info.End], nil); err != nil {
+		if err := tr.admitCalls(info, sql[info.Start:info.End], nil); err != nil {
 			return err
 		}
-		s.sampleRead(info, sql[info.Start:info.End], nil, noArguments)
+		tr.attacher.sampleRead(info, sql[info.Start:info.End], nil, noArguments)
 	}
 	if !accessesData {
 		return nil
 	}
-	return s.waitForStandby()
+	return tr.attacher.waitForStandby()
 }
 
 // findLastControl returns the kind of the last statement that begins or ends a transaction, or KindOther.

@@ -25,41 +25,41 @@ type sequenceReaders struct {
 	count        atomic.Int64
 }
 
-func (s *session) getApplication() application {
-	return application{s.user.Name, strings.Map(func(character rune) rune {
+func (k *stateKeeper) getApplication() application {
+	return application{k.user.Name, strings.Map(func(character rune) rune {
 		if unicode.IsDigit(character) {
 			return -1
 		}
 		return character
-	}, s.settings.current.Values["application_name"])}
+	}, k.settings.current.Values["application_name"])}
 }
 
-func (s *session) isSequenceReader() bool {
-	readers := &s.router.sequenceReaders
-	if count := readers.count.Load(); s.hasReadSequenceState || count == 0 || count >= maxSequenceReaderCount {
-		return s.hasReadSequenceState || count > 0
+func (k *stateKeeper) isSequenceReader() bool {
+	readers := &k.router.sequenceReaders
+	if count := readers.count.Load(); k.hasReadSequenceState || count == 0 || count >= maxSequenceReaderCount {
+		return k.hasReadSequenceState || count > 0
 	}
-	_, isKnown := readers.applications.Load(s.getApplication())
+	_, isKnown := readers.applications.Load(k.getApplication())
 	return isKnown
 }
 
 // admitSequenceRead precedes a statement that can call currval or lastval. It does not run where it could get another client's value.
-func (s *session) admitSequenceRead() error {
-	if readers := &s.router.sequenceReaders; !s.hasReadSequenceState && readers.count.Load() < maxSequenceReaderCount {
-		if _, isKnown := readers.applications.LoadOrStore(s.getApplication(), true); !isKnown {
+func (k *stateKeeper) admitSequenceRead() error {
+	if readers := &k.router.sequenceReaders; !k.hasReadSequenceState && readers.count.Load() < maxSequenceReaderCount {
+		if _, isKnown := readers.applications.LoadOrStore(k.getApplication(), true); !isKnown {
 			readers.count.Add(1)
 		}
 	}
-	s.hasReadSequenceState = true
-	if !s.backend.HasInheritedSequenceState() {
+	k.hasReadSequenceState = true
+	if !k.backend.HasInheritedSequenceState() {
 		return nil
 	}
-	if err := s.receiveResponses(); err != nil {
+	if err := k.receiveResponses(); err != nil {
 		return err
 	}
-	if s.round.isReplayable {
-		return s.scheduleRetry(retry{reason: retryWithSequenceReset})
+	if k.round.isReplayable {
+		return k.scheduleRetry(retry{reason: retryWithSequenceReset})
 	}
 	failure := newError(pgerrcode.SerializationFailure, "currval and lastval are unavailable in this transaction, because its connection has kept the cached sequence values of another client")
-	return s.failStatement(addHint(failure, "Retry the transaction. The router now resets the connections of this role and application_name."))
+	return k.failStatement(addHint(failure, "Retry the transaction. The router now resets the connections of this role and application_name."))
 }

@@ -20,40 +20,40 @@ const standbyQueueTimeout = 250 * time.Millisecond
 const primaryFlags = sqlscan.FlagNeedsPrimary | sqlscan.FlagMayPin | sqlscan.FlagHidesSettingName | sqlscan.FlagChangesSettings
 
 // selectStandby returns a standby for a read-only transaction or a single query, or nil for the primary.
-func (s *session) selectStandby(group *pool.Group, info *sqlscan.Statement) *pool.Server {
-	t := &s.transaction
-	if !s.settings.allowsStandbyReads || t.tenant == nil || s.wait.needsPrimary || !s.round.isReplayable ||
+func (a *attacher) selectStandby(group *pool.Group, info *sqlscan.Statement) *pool.Server {
+	t := &a.transaction
+	if !a.settings.allowsStandbyReads || t.tenant == nil || a.wait.needsPrimary || !a.round.isReplayable ||
 		info == nil || info.Kind != sqlscan.KindSelect || (t.effects | info.Flags).Has(primaryFlags) {
 		return nil
 	}
-	if t.isExplicit && t.isReadOnly || !t.isExplicit && s.request.hasOneStatement {
+	if t.isExplicit && t.isReadOnly || !t.isExplicit && a.request.hasOneStatement {
 		return group.SelectStandby()
 	}
 	return nil
 }
 
 // waitForStandby runs the replay barrier once in each round that reads from a standby.
-func (s *session) waitForStandby() error {
-	if s.standby == nil || s.round.hasStandbyBarrier {
+func (a *attacher) waitForStandby() error {
+	if a.standby == nil || a.round.hasStandbyBarrier {
 		return nil
 	}
-	s.round.hasStandbyBarrier = true
-	if err := s.standby.WaitForReplay(); err == nil {
+	a.round.hasStandbyBarrier = true
+	if err := a.standby.WaitForReplay(); err == nil {
 		return nil
 	}
-	if s.round.isReplayable {
-		return s.scheduleRetry(retry{reason: retryOnPrimary})
+	if a.round.isReplayable {
+		return a.scheduleRetry(retry{reason: retryOnPrimary})
 	}
-	return s.failStatement(addHint(newError(pgerrcode.SerializationFailure, "the standby that runs this transaction has fallen behind"), "Retry the transaction."))
+	return a.failStatement(addHint(newError(pgerrcode.SerializationFailure, "the standby that runs this transaction has fallen behind"), "Retry the transaction."))
 }
 
 // confirmStandbyResults delays results until a later read on the primary cannot return older data.
-func (s *session) confirmStandbyResults() error {
-	if s.standby == nil || !s.round.hasStandbyBarrier || !s.round.hasPassedGuard || s.standby.WaitForVisibility() == nil {
+func (e *exchange) confirmStandbyResults() error {
+	if e.standby == nil || !e.round.hasStandbyBarrier || !e.round.hasPassedGuard || e.standby.WaitForVisibility() == nil {
 		return nil
 	}
-	if s.round.isReplayable {
-		s.round.retry = retry{reason: retryOnPrimary}
+	if e.round.isReplayable {
+		e.round.retry = retry{reason: retryOnPrimary}
 		return nil
 	}
 	return addHint(newFatalError(pgerrcode.SerializationFailure, "the primary did not confirm the results of a standby"), "Reconnect and retry the transaction.")

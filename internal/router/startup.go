@@ -33,7 +33,7 @@ func (r *Router) serveClient(ctx context.Context, conn net.Conn) {
 			slog.Error("session panicked", "cause", cause, "stack", string(debug.Stack()))
 			s.takeBuffers()
 			s.discardBackend()
-			s.endLease()
+			s.state.endLease()
 		}
 		r.cancelKeys.removeSession(s)
 		s.memory.releaseMemory()
@@ -68,17 +68,17 @@ func (s *session) startSession(parameters map[string]string) error {
 	if err != nil {
 		return err
 	}
-	s.cell, s.settings.startup = cmp.Or(options.cell, s.router.config.DefaultCell), pool.NewSettings(options.settings)
+	s.attacher.cell, s.settings.startup = cmp.Or(options.cell, s.router.config.DefaultCell), pool.NewSettings(options.settings)
 	s.router.pools.SettingNames.AddSettings(s.settings.startup)
 	s.settings.setCurrent(s.settings.startup)
 	if options.tenantKey != "" {
 		var failure *pgconn.PgError
-		s.startupTenant, failure = s.router.findTenant(options.tenantKey)
+		s.tenants.startupTenant, failure = s.router.findTenant(options.tenantKey)
 		if failure != nil {
 			return makeFatal(failure)
 		}
 	}
-	s.transaction = newTransaction(s.startupTenant)
+	s.transaction = newTransaction(s.tenants.startupTenant)
 	if err := s.runWithRetries(s.reportLoginParameters); err != nil {
 		return err
 	}
@@ -92,7 +92,7 @@ func (s *session) startSession(parameters map[string]string) error {
 
 // reportLoginParameters validates the startup settings on a backend, unless an earlier client had the same.
 func (s *session) reportLoginParameters() error {
-	group, _, err := s.selectGroup()
+	group, _, err := s.attacher.selectGroup()
 	if err != nil {
 		return err
 	}
@@ -102,7 +102,7 @@ func (s *session) reportLoginParameters() error {
 		return nil
 	}
 	s.wait.needsSeparateHandOver = true
-	if err := s.attachBackend(nil); err != nil {
+	if err := s.attacher.attachBackend(nil); err != nil {
 		return err
 	}
 	s.group.StoreLoginParameters(s.settings.current, s.backend.Parameters)
@@ -115,9 +115,9 @@ func (s *session) reportLoginParameters() error {
 // endSession tells the client why the session ends, if it can still hear it, and gives up the backend.
 func (s *session) endSession(cause error) {
 	s.takeBuffers()
-	s.abandonBackend()
-	s.endLease()
-	s.setPinned(false)
+	s.state.abandonBackend()
+	s.state.endLease()
+	s.state.setPinned(false)
 	if errors.Is(cause, wire.ErrMessageLength) {
 		cause = newFatalError(pgerrcode.ProtocolViolation, "%v", cause)
 	}

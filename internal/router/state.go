@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/cellshift/cellshift/internal/router/pool"
+	"github.com/cellshift/cellshift/internal/router/routes"
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
@@ -14,133 +15,146 @@ import (
 // allEffects makes recordSessionState read every kind of state.
 const allEffects = sqlscan.FlagChangesSettings | sqlscan.FlagMayPin
 
+// stateKeeper gives backends up. It first reads the session state that can follow the client, and pins the session for any other.
+type stateKeeper struct {
+	*exchange
+	// poolClient has a lease on the last backend, until the client has recorded the state on it or cannot have left any.
+	poolClient pool.Client
+	// pinningTenants are those whose transactions have created the state of a pinned session. It is nil for any other.
+	pinningTenants []*routes.Tenant
+	// hasHiddenSettings means that the backend can have a setting whose name the router does not know. It implies isPinned between transactions.
+	hasHiddenSettings bool
+	// hasReadSequenceState means that one of the session's statements could call currval or lastval. It is never cleared.
+	hasReadSequenceState bool
+}
+
 // finishBackendRound records the session state that an ended transaction is known to have left on its backend,
 // and releases the backend unless some of that state cannot be carried to another.
-func (s *session) finishBackendRound() error {
-	if err := s.endFailedCommit(); err != nil {
+func (k *stateKeeper) finishBackendRound() error {
+	if err := k.endFailedCommit(); err != nil {
 		return err
 	}
-	s.backend.ShrinkInput()
-	t := &s.transaction
-	if s.backend.Parameters.Hash != s.settings.parameters.Hash {
+	k.backend.ShrinkInput()
+	t := &k.transaction
+	if k.backend.Parameters.Hash != k.settings.parameters.Hash {
 		// A reported parameter also reveals a change that a function has made.
 		t.effects |= sqlscan.FlagChangesSettings
 	}
-	isIdle := s.backend.Status == wire.StatusIdle
+	isIdle := k.backend.Status == wire.StatusIdle
 	if isIdle {
 		if t.effects.Has(sqlscan.FlagChangesCatalog) {
-			s.group.Catalog.Invalidate()
+			k.group.Catalog.Invalidate()
 		}
 		if !t.isAborted && t.effects.Has(sqlscan.FlagDefault) {
-			s.hasHiddenSettings = false
+			k.hasHiddenSettings = false
 		}
-		s.hasHiddenSettings = s.hasHiddenSettings || t.effects.Has(sqlscan.FlagHidesSettingName)
-		s.saveSessionTenant()
-		if err := s.recordSessionState(t.effects, t.customSettings); err != nil {
+		k.hasHiddenSettings = k.hasHiddenSettings || t.effects.Has(sqlscan.FlagHidesSettingName)
+		k.saveSessionTenant()
+		if err := k.recordSessionState(t.effects, t.customSettings); err != nil {
 			return err
 		}
-		if s.isPinned && t.tenant != nil && t.effects.Has(sqlscan.FlagMayPin) && !slices.Contains(s.pinningTenants, t.tenant) {
-			s.pinningTenants = append(s.pinningTenants, t.tenant)
+		if k.isPinned && t.tenant != nil && t.effects.Has(sqlscan.FlagMayPin) && !slices.Contains(k.pinningTenants, t.tenant) {
+			k.pinningTenants = append(k.pinningTenants, t.tenant)
 		}
 	}
-	s.relayBackendReports()
-	if isIdle && !s.isPinned {
-		s.releaseBackend(false)
+	k.relayBackendReports()
+	if isIdle && !k.isPinned {
+		k.releaseBackend(false)
 	}
 	return nil
 }
 
-func (s *session) relayBackendReports() {
-	s.settings.reportParameters(&s.client, s.backend.Parameters)
-	s.client.Output = append(s.client.Output, s.backend.Notifications...)
-	s.backend.Notifications = nil
+func (k *stateKeeper) relayBackendReports() {
+	k.settings.reportParameters(&k.client, k.backend.Parameters)
+	k.client.Output = append(k.client.Output, k.backend.Notifications...)
+	k.backend.Notifications = nil
 }
 
 // recordSessionState asks an idle backend for the state that effects can have changed. An error ends the session.
-func (s *session) recordSessionState(effects sqlscan.Flags, customSettings []string) error {
+func (k *stateKeeper) recordSessionState(effects sqlscan.Flags, customSettings []string) error {
 	var err error
-	wasPinned := s.isPinned
+	wasPinned := k.isPinned
 	if !wasPinned && effects.Has(sqlscan.FlagMayPin|sqlscan.FlagHidesSettingName) || wasPinned && effects.Has(sqlscan.FlagMayUnpin|sqlscan.FlagDefault) {
-		hasState := s.hasHiddenSettings
+		hasState := k.hasHiddenSettings
 		if !hasState {
-			hasState, err = s.backend.HasPinningState()
+			hasState, err = k.backend.HasPinningState()
 		}
-		s.setPinned(hasState)
+		k.setPinned(hasState)
 	}
-	if err == nil && s.isPinned {
+	if err == nil && k.isPinned {
 		// A pinned session changes its tenant without attaching the backend again.
-		err = s.backend.ResetTenantAssignment()
+		err = k.backend.ResetTenantAssignment()
 	}
-	if err == nil && s.isPinned {
-		err = s.backend.PrepareSequenceState(s.isSequenceReader())
+	if err == nil && k.isPinned {
+		err = k.backend.PrepareSequenceState(k.isSequenceReader())
 	}
 	// EXECUTE and cursors can change settings while the session is pinned.
-	if err == nil && (effects.Has(sqlscan.FlagChangesSettings) || wasPinned && !s.isPinned) {
+	if err == nil && (effects.Has(sqlscan.FlagChangesSettings) || wasPinned && !k.isPinned) {
 		var settings *pool.Settings
-		settings, err = s.backend.RecordSettings(customSettings, s.settings.startup)
+		settings, err = k.backend.RecordSettings(customSettings, k.settings.startup)
 		if err == nil {
-			s.settings.setCurrent(settings)
-			s.router.pools.SettingNames.AddSettings(settings)
+			k.settings.setCurrent(settings)
+			k.router.pools.SettingNames.AddSettings(settings)
 		}
 	}
 	if err != nil {
-		s.discardBackend()
+		k.discardBackend()
 		return newLostBackendError(err, false)
 	}
 	return nil
 }
 
-func (s *session) setPinned(isPinned bool) {
-	if isPinned && !s.isPinned {
+func (k *stateKeeper) setPinned(isPinned bool) {
+	if isPinned && !k.isPinned {
 		pinnedSessions.Inc()
-	} else if !isPinned && s.isPinned {
+	} else if !isPinned && k.isPinned {
 		pinnedSessions.Dec()
-		s.pinningTenants = nil
+		k.pinningTenants = nil
 	}
-	s.isPinned = isPinned
+	k.isPinned = isPinned
 }
 
 // settleLease records the state of the client's last backend, if that is necessary before a request
 // to next. The backend is then attached, and the session is pinned if the state cannot be carried.
-func (s *session) settleLease(next *pool.Pool) error {
-	own := s.poolClient.Settle(next)
+func (k *stateKeeper) settleLease(next *pool.Pool) error {
+	own := k.poolClient.Settle(next)
 	if own != nil {
-		s.backend, s.group, s.isSynchronized = own, own.GetGroup(), true
+		k.backend, k.group, k.isSynchronized = own, own.GetGroup(), true
 	}
 	// The pool's interruption has been served, and must not end a later read.
-	s.client.clearInterruption()
-	if s.poolClient.HasLostState() {
+	k.client.clearInterruption()
+	if k.poolClient.HasLostState() {
 		return newLostStateError()
 	}
 	if own == nil {
 		return nil
 	}
-	if err := s.recordSessionState(allEffects, nil); err != nil {
+	if err := k.recordSessionState(allEffects, nil); err != nil {
 		return err
 	}
-	if s.isPinned && own.IsStandby {
+	if k.isPinned && own.IsStandby {
 		return newFatalError(pgerrcode.ReadOnlySQLTransaction, "a function has created session state on a standby, where it cannot be kept")
 	}
 	return nil
 }
 
 // serveRecall records the state of a backend that the pool has reserved for the idle client.
-func (s *session) serveRecall() error {
-	s.takeBuffers()
-	defer s.releaseBuffers()
-	if err := s.settleLease(nil); err != nil || s.backend == nil {
+func (k *stateKeeper) serveRecall() error {
+	k.takeBuffers()
+	defer k.releaseBuffers()
+	if err := k.settleLease(nil); err != nil || k.backend == nil {
 		return err
 	}
-	s.relayBackendReports()
-	if !s.isPinned {
-		s.releaseBackend(true)
+	k.relayBackendReports()
+	if !k.isPinned {
+		k.releaseBackend(true)
 	}
-	return s.client.Flush()
+	return k.client.Flush()
 }
 
 // endLease releases the locks and temporary objects of a client that has disconnected.
-func (s *session) endLease() {
-	own := s.poolClient.Settle(nil)
+func (k *stateKeeper) endLease() {
+	own := k.poolClient.Settle(nil)
 	if own == nil {
 		return
 	}
@@ -155,4 +169,46 @@ func newLostStateError() *pgconn.PgError {
 	failure := newFatalError(pgerrcode.ConnectionFailure, "the connection to the cell that held the state of this session was lost")
 	failure.Detail = "A function can have changed a setting, taken a session lock or created a temporary object on it."
 	return addHint(failure, "Reconnect.")
+}
+
+// releaseBackend returns the backend to the pool. isRecorded means that no statement has run since its state was read.
+func (k *stateKeeper) releaseBackend(isRecorded bool) {
+	k.backend.Release(isRecorded)
+	k.backend, k.standby = nil, nil
+}
+
+// abandonBackend rolls back the backend's transaction and gives the backend up.
+func (k *stateKeeper) abandonBackend() {
+	if k.backend == nil {
+		return
+	}
+	if len(k.pending) > 0 || k.isPinned || k.rollBack() != nil {
+		k.discardBackend()
+		return
+	}
+	// A rollback releases no session lock, which a replay would take a second time. After a failed bound guard, nothing has run.
+	mayHaveRun := k.transaction.isStarted && k.round.retry.reason != retryWithFullCheck
+	if mayHaveRun && (k.transaction.effects.Has(sqlscan.FlagMayPin) || k.group.Catalog.GetRisks()&pool.RiskPinningState != 0) {
+		if hasState, err := k.backend.HasPinningState(); hasState || err != nil {
+			k.discardBackend()
+			return
+		}
+	}
+	k.releaseBackend(false)
+}
+
+// leaveBackend gives up the backend of a transaction that can be rebuilt from its prelude.
+func (k *stateKeeper) leaveBackend() error {
+	if k.backend == nil || k.isPinned {
+		return nil
+	}
+	// Sync commits nothing here, and unlike an abort it leaves no error in the server's log.
+	if t := &k.transaction; !k.isSynchronized && (t.isExplicit || len(t.prelude) == 0) {
+		k.sendSync()
+		if err := k.receiveResponses(); err != nil {
+			return err
+		}
+	}
+	k.abandonBackend()
+	return nil
 }

@@ -87,46 +87,46 @@ type statementChange struct {
 	previous *statement
 }
 
-func (s *session) replaceStatement(name string, value *statement) {
-	s.undoLog = append(s.undoLog, statementChange{name, s.statements.getStatement([]byte(name))})
-	s.statements.setStatement(name, value)
+func (e *exchange) replaceStatement(name string, value *statement) {
+	e.undoLog = append(e.undoLog, statementChange{name, e.statements.getStatement([]byte(name))})
+	e.statements.setStatement(name, value)
 }
 
-func (s *session) undoStatementChanges(length int) {
-	length = min(length, len(s.undoLog))
-	for _, change := range slices.Backward(s.undoLog[length:]) {
-		s.statements.setStatement(change.name, change.previous)
+func (e *exchange) undoStatementChanges(length int) {
+	length = min(length, len(e.undoLog))
+	for _, change := range slices.Backward(e.undoLog[length:]) {
+		e.statements.setStatement(change.name, change.previous)
 	}
-	s.undoLog = s.undoLog[:length]
+	e.undoLog = e.undoLog[:length]
 }
 
-func (s *session) newStatement(sql []byte, parameterTypes []uint32, isNamed bool) *statement {
-	text := s.findStatementText(sql)
+func (tr *translator) newStatement(sql []byte, parameterTypes []uint32, isNamed bool) *statement {
+	text := tr.findStatementText(sql)
 	created := &statement{Statement: pool.Statement{SQL: text.sql, ParameterTypes: parameterTypes}, info: &text.info}
 	if isNamed {
 		switch {
 		case created.info.Flags.Has(sqlscan.FlagHasRelativeTime):
-			created.AssignName(s.getPrivateScope() + time.Now().String())
-		case created.hasUserTypes() || s.hasUnrecordedSettings():
+			created.AssignName(tr.getPrivateScope() + time.Now().String())
+		case created.hasUserTypes() || tr.hasUnrecordedSettings():
 			// The OID of a user-defined type has a meaning only for this client, and uncommitted settings only on this backend.
-			created.AssignName(s.getPrivateScope())
+			created.AssignName(tr.getPrivateScope())
 		default:
-			created.settings = s.settings.current
-			created.dependsOnSettings = slices.ContainsFunc(sqlscan.ListStrings(text.sql, s.settings.parameters.HasBackslashEscapes),
+			created.settings = tr.settings.current
+			created.dependsOnSettings = slices.ContainsFunc(sqlscan.ListStrings(text.sql, tr.settings.parameters.HasBackslashEscapes),
 				func(constant string) bool { return strings.ContainsAny(constant, "0123456789") })
-			created.AssignName(s.settings.current.Scope)
+			created.AssignName(tr.settings.current.Scope)
 		}
 	}
 	return created
 }
 
 // getPrivateScope returns a scope of statements that no other client shares.
-func (s *session) getPrivateScope() string {
-	return s.settings.current.Scope + strconv.FormatUint(uint64(s.cancel.processID), 10)
+func (tr *translator) getPrivateScope() string {
+	return tr.settings.current.Scope + strconv.FormatUint(uint64(tr.cancel.processID), 10)
 }
 
-func (s *session) hasUnrecordedSettings() bool {
-	return s.isPinned || s.transaction.effects.Has(sqlscan.FlagChangesSettings|sqlscan.FlagLocal)
+func (tr *translator) hasUnrecordedSettings() bool {
+	return tr.isPinned || tr.transaction.effects.Has(sqlscan.FlagChangesSettings|sqlscan.FlagLocal)
 }
 
 func (c *statement) hasUserTypes() bool {
@@ -134,43 +134,36 @@ func (c *statement) hasUserTypes() bool {
 }
 
 // sendParse prepares a client's statement on the backend. source says whether the client sees ParseComplete.
-func (s *session) sendParse(target *statement, source origin) *pool.Prepared {
+func (tr *translator) sendParse(target *statement, source origin) *pool.Prepared {
 	parameterTypes := target.ParameterTypes
 	if target.hasUserTypes() {
-		parameterTypes = s.types.translateParameters(s.group, parameterTypes)
+		parameterTypes = tr.types.translateParameters(tr.group, parameterTypes)
 	}
 	if target.Name == "" {
-		s.backend.Output, s.backend.Unnamed = wire.AppendParse(s.backend.Output, "", target.SQL, parameterTypes), &target.Statement
-		s.expectResponse(wire.Parse, source).parsed = &target.Statement
+		tr.backend.Output, tr.backend.Unnamed = wire.AppendParse(tr.backend.Output, "", target.SQL, parameterTypes), &target.Statement
+		tr.expectResponse(wire.Parse, source).parsed = &target.Statement
 		return nil
 	}
-	prepared := s.sendPrepare(&target.Statement, parameterTypes, source)
-	s.backend.Output = wire.AppendTargeted(s.backend.Output, wire.Describe, wire.TargetStatement, target.Name)
-	description := s.expectResponse(wire.Describe, originRouter)
+	prepared := tr.sendPrepare(&target.Statement, parameterTypes, source)
+	tr.backend.Output = wire.AppendTargeted(tr.backend.Output, wire.Describe, wire.TargetStatement, target.Name)
+	description := tr.expectResponse(wire.Describe, originRouter)
 	description.statement, description.prepared, description.parsed = target, prepared, &target.Statement
 	return prepared
 }
 
-func (s *session) sendPrepare(target *pool.Statement, parameterTypes []uint32, source origin) *pool.Prepared {
-	prepared := s.backend.AppendPrepare(target, parameterTypes)
-	s.expectResponse(wire.Close, originRouter).parsed = target
-	s.expectResponse(wire.Parse, source).parsed = target
-	return prepared
-}
-
 // ensurePrepared makes the backend hold the statement, with the description that the client was given.
-func (s *session) ensurePrepared(target *statement) error {
+func (tr *translator) ensurePrepared(target *statement) error {
 	if target.Name == "" {
-		if s.backend.Unnamed != &target.Statement {
-			s.sendParse(target, originRouter)
+		if tr.backend.Unnamed != &target.Statement {
+			tr.sendParse(target, originRouter)
 		}
 		return nil
 	}
-	if s.warmUp != target.warmedFor {
-		s.addToWarmUp(target)
+	if tr.attacher.warmUp != target.warmedFor {
+		tr.attacher.addToWarmUp(target)
 	}
-	prepared := s.backend.FindPrepared(target.Name)
-	hasOtherSettings := target.settings != nil && (target.settings.Scope != s.settings.current.Scope || s.hasUnrecordedSettings())
+	prepared := tr.backend.FindPrepared(target.Name)
+	hasOtherSettings := target.settings != nil && (target.settings.Scope != tr.settings.current.Scope || tr.hasUnrecordedSettings())
 	if prepared != nil && (prepared.Source == &target.Statement || !prepared.IsExclusive && prepared.Signature != 0 && prepared.Signature == target.Signature) {
 		if hasOtherSettings && target.dependsOnSettings {
 			// After an invalidation, Bind converts the constants again.
@@ -181,10 +174,10 @@ func (s *session) ensurePrepared(target *statement) error {
 	if hasOtherSettings {
 		// Parsing converts constants under the current settings, which the shared name no longer describes.
 		target.settings = nil
-		target.AssignName(s.getPrivateScope())
+		target.AssignName(tr.getPrivateScope())
 	}
-	prepared = s.sendParse(target, originRouter)
-	if err := s.receiveResponses(); err != nil {
+	prepared = tr.sendParse(target, originRouter)
+	if err := tr.receiveResponses(); err != nil {
 		return err
 	}
 	if prepared.Signature != target.Signature {
@@ -192,7 +185,7 @@ func (s *session) ensurePrepared(target *statement) error {
 		// Drivers recognize this error, which the server reports in the same case, and prepare the statement again.
 		failure := newError(pgerrcode.FeatureNotSupported, "cached plan must not change result type")
 		failure.Routine = "RevalidateCachedQuery"
-		return s.failStatement(failure)
+		return tr.failStatement(failure)
 	}
 	return nil
 }

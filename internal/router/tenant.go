@@ -25,6 +25,15 @@ const applicationObjectSQL = `SET LOCAL search_path = pg_catalog;
 		OR oid >= %[3]d AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = pg_proc.oid AND deptype = 'e'))
 	LIMIT 1`
 
+// tenantSelector applies what statements say about their tenant. It changes transaction.tenant only while no statement has accessed data.
+type tenantSelector struct {
+	*exchange
+	state    *stateKeeper
+	attacher *attacher
+	// startupTenant is the one that a reset restores, or nil. It does not change after the login.
+	startupTenant *routes.Tenant
+}
+
 // tenantChange is an assignment of the tenant, in any syntax.
 type tenantChange struct {
 	// key names the tenant. If it is empty, the change is to tenant, which can be nil.
@@ -37,7 +46,7 @@ type tenantChange struct {
 }
 
 // setTenant serves SET cellshift.tenant.
-func (s *session) setTenant(info *sqlscan.Statement) error {
+func (s *tenantSelector) setTenant(info *sqlscan.Statement) error {
 	if err := s.requireUsableTransaction(); err != nil {
 		return err
 	}
@@ -52,7 +61,7 @@ func (s *session) setTenant(info *sqlscan.Statement) error {
 }
 
 // resolveTenant applies what a statement says about its tenant, and fails it if it needs one. arguments are those of Bind, or nil.
-func (s *session) resolveTenant(info *sqlscan.Statement, sql string, arguments []byte, isLate bool) error {
+func (s *tenantSelector) resolveTenant(info *sqlscan.Statement, sql string, arguments []byte, isLate bool) error {
 	if err := s.applyTenantComment(info, isLate); err != nil {
 		return err
 	}
@@ -65,11 +74,11 @@ func (s *session) resolveTenant(info *sqlscan.Statement, sql string, arguments [
 	if err := s.checkRestrictedQuery(info, sql); err != nil {
 		return err
 	}
-	return s.holdLongTransaction(info, sql)
+	return s.attacher.holdLongTransaction(info, sql)
 }
 
 // applyTenantComment serves a comment that names the tenant of the statement's transaction.
-func (s *session) applyTenantComment(info *sqlscan.Statement, isLate bool) error {
+func (s *tenantSelector) applyTenantComment(info *sqlscan.Statement, isLate bool) error {
 	if info.Flags.Has(sqlscan.FlagEmptyTenantComment) && !s.transaction.isFailed {
 		return s.failStatement(newError(pgerrcode.SyntaxError, "the comment before the statement gives %s no key", sqlscan.TenantSetting))
 	}
@@ -80,7 +89,7 @@ func (s *session) applyTenantComment(info *sqlscan.Statement, isLate bool) error
 }
 
 // applySetConfigCalls serves the calls that name the tenant, and records the names of other settings. arguments are those of Bind, or nil.
-func (s *session) applySetConfigCalls(info *sqlscan.Statement, arguments []byte, isLate bool) error {
+func (s *tenantSelector) applySetConfigCalls(info *sqlscan.Statement, arguments []byte, isLate bool) error {
 	for _, call := range info.SetConfigCalls {
 		name, hasName := resolveOperand(call.Name, arguments)
 		key, hasKey := resolveOperand(call.Value, arguments)
@@ -111,7 +120,7 @@ func isSettingName(value string) bool {
 	return strings.Contains(value, ".") && !strings.ContainsRune(value, 0)
 }
 
-func (s *session) addCustomSettings(names []string) {
+func (s *tenantSelector) addCustomSettings(names []string) {
 	for _, name := range names {
 		if t := &s.transaction; !isASCII(name) {
 			// The router's queries cannot spell it under every encoding.
@@ -144,7 +153,7 @@ func resolveOperand(operand sqlscan.Operand, arguments []byte) (value string, is
 }
 
 // changeTenant moves a transaction that has not accessed data to the new tenant's cell.
-func (s *session) changeTenant(change tenantChange) error {
+func (s *tenantSelector) changeTenant(change tenantChange) error {
 	t := &s.transaction
 	tenant, failure := change.tenant, change.failure
 	if failure == nil && change.key != "" {
@@ -165,7 +174,7 @@ func (s *session) changeTenant(change tenantChange) error {
 		return s.failStatement(failure)
 	}
 	if tenant != t.tenant {
-		if err := s.leaveBackend(); err != nil {
+		if err := s.state.leaveBackend(); err != nil {
 			return err
 		}
 		t.tenant, t.guard, s.round.isGuarded, s.wait.cell = tenant, guardState{}, false, ""
@@ -177,23 +186,7 @@ func (s *session) changeTenant(change tenantChange) error {
 	return nil
 }
 
-// leaveBackend gives up the backend of a transaction that can be rebuilt from its prelude.
-func (s *session) leaveBackend() error {
-	if s.backend == nil || s.isPinned {
-		return nil
-	}
-	// Sync commits nothing here, and unlike an abort it leaves no error in the server's log.
-	if t := &s.transaction; !s.isSynchronized && (t.isExplicit || len(t.prelude) == 0) {
-		s.sendSync()
-		if err := s.receiveResponses(); err != nil {
-			return err
-		}
-	}
-	s.abandonBackend()
-	return nil
-}
-
-func (s *session) checkTenantChange(tenant *routes.Tenant, isLate bool) *pgconn.PgError {
+func (s *tenantSelector) checkTenantChange(tenant *routes.Tenant, isLate bool) *pgconn.PgError {
 	switch {
 	case s.transaction.isStarted || isLate:
 		return addHint(newError(pgerrcode.ActiveSQLTransaction, "%s cannot change in a transaction that has accessed data", sqlscan.TenantSetting),
@@ -221,22 +214,19 @@ func (r *Router) findTenant(key string) (*routes.Tenant, *pgconn.PgError) {
 	}
 }
 
-// isRestricted reports that the session has neither a tenant nor a cell, so that its statements run on an arbitrary cell.
-func (s *session) isRestricted() bool { return s.transaction.tenant == nil && s.cell == "" }
-
 // checkRestrictedQuery fails a query of a restricted session, before it runs, if it names a table, view or function of the application.
-func (s *session) checkRestrictedQuery(info *sqlscan.Statement, sql string) error {
-	if !s.isRestricted() || info.Kind != sqlscan.KindSelect || !info.Flags.Has(sqlscan.FlagMayReadRelation) {
+func (s *tenantSelector) checkRestrictedQuery(info *sqlscan.Statement, sql string) error {
+	if !s.attacher.isRestricted() || info.Kind != sqlscan.KindSelect || !info.Flags.Has(sqlscan.FlagMayReadRelation) {
 		return nil
 	}
-	group, _, err := s.selectGroup()
+	group, _, err := s.attacher.selectGroup()
 	if err != nil {
 		return err
 	}
 	relations, functions := sqlscan.ListObjectNames(sql, s.settings.parameters.HasBackslashEscapes)
 	rows, err := group.QueryPrimary(fmt.Sprintf(applicationObjectSQL, pool.EncodeTextArray(relations), pool.EncodeTextArray(functions), wire.FirstUserOID))
 	if err != nil {
-		return s.retryUnavailable(group, nil, nil, err)
+		return s.attacher.retryUnavailable(group, nil, nil, err)
 	}
 	if len(rows) == 0 {
 		return nil

@@ -25,7 +25,7 @@ type savepoint struct {
 
 // trackTenant applies what a statement that is about to run does to earlier assignments of the tenant.
 // isFailed means that the transaction has failed before the statement.
-func (s *session) trackTenant(info *sqlscan.Statement, sql string, isFailed bool) {
+func (s *tenantSelector) trackTenant(info *sqlscan.Statement, sql string, isFailed bool) {
 	switch t := &s.transaction; {
 	case info.Flags.Has(sqlscan.FlagDefault) && info.Kind != sqlscan.KindSetTenant:
 		t.namedTenant, t.pendingTenant = s.startupTenant, s.startupTenant
@@ -40,10 +40,10 @@ func (s *session) trackTenant(info *sqlscan.Statement, sql string, isFailed bool
 }
 
 // recordCommit handles the completion of a COMMIT, after which no rollback undoes an earlier assignment.
-func (s *session) recordCommit() {
-	s.transaction.isAborted = false
-	if tenants := s.round.committingTenants; len(tenants) > 0 {
-		s.transaction.previousTenant, s.round.committingTenants = tenants[0], tenants[1:]
+func (r responseReader) recordCommit() {
+	r.transaction.isAborted = false
+	if tenants := r.round.committingTenants; len(tenants) > 0 {
+		r.transaction.previousTenant, r.round.committingTenants = tenants[0], tenants[1:]
 	}
 }
 
@@ -75,7 +75,7 @@ func (t *transaction) forgetSessionTenant() {
 }
 
 // enterNamedTenant moves the transaction to the tenant that a rollback or reset has restored, or fails the statement.
-func (s *session) enterNamedTenant(info *sqlscan.Statement, isLate bool) error {
+func (s *tenantSelector) enterNamedTenant(info *sqlscan.Statement, isLate bool) error {
 	t := &s.transaction
 	if t.namedTenant == t.tenant || !info.Kind.AccessesData() && info.Kind != sqlscan.KindLock {
 		return nil

@@ -27,9 +27,9 @@ type textCache struct {
 	size  int
 }
 
-func (s *session) findStatementText(sql []byte) *statementText {
-	cache := &s.router.texts
-	isCacheable := len(sql) <= maxUnreservedSize && !s.settings.parameters.HasBackslashEscapes
+func (tr *translator) findStatementText(sql []byte) *statementText {
+	cache := &tr.router.texts
+	isCacheable := len(sql) <= maxUnreservedSize && !tr.settings.parameters.HasBackslashEscapes
 	if isCacheable {
 		cache.mutex.RLock()
 		text := cache.texts[string(sql)]
@@ -40,8 +40,8 @@ func (s *session) findStatementText(sql []byte) *statementText {
 	}
 	text := &statementText{sql: string(sql)}
 	// The server rejects a text with several statements.
-	if !strings.Contains(text.sql, ";") || sqlscan.CountStatements(text.sql, s.settings.parameters.HasBackslashEscapes) <= 1 {
-		text.info = s.scanStatements(text.sql)[0]
+	if !strings.Contains(text.sql, ";") || sqlscan.CountStatements(text.sql, tr.settings.parameters.HasBackslashEscapes) <= 1 {
+		text.info = tr.scanStatements(text.sql)[0]
 	}
 	if isCacheable {
 		cache.addText(text)

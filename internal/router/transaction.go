@@ -1,8 +1,6 @@
 package router
 
 import (
-	"github.com/jackc/pgerrcode"
-
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/routes"
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
@@ -64,52 +62,52 @@ func (t *transaction) recordStatus(status byte) {
 	t.isFailed = status == wire.StatusFailed || t.isBeginFailed
 }
 
-func (s *session) endTransaction() {
-	tenant := s.transaction.pendingTenant
-	if s.transaction.isAborted {
-		tenant = s.transaction.previousTenant
+func (e *exchange) endTransaction() {
+	tenant := e.transaction.pendingTenant
+	if e.transaction.isAborted {
+		tenant = e.transaction.previousTenant
 	}
-	timing := s.router.classes.finishTiming(s.transaction.timing)
-	s.transaction = newTransaction(tenant)
-	s.transaction.timing = timing
-	s.portals.removeAll()
+	timing := e.router.classes.finishTiming(e.transaction.timing)
+	e.transaction = newTransaction(tenant)
+	e.transaction.timing = timing
+	e.portals.removeAll()
 }
 
 // recordExecution updates the transaction for a statement that is about to run.
-func (s *session) recordExecution(info *sqlscan.Statement, sql string) {
-	s.trackTenant(info, sql, s.transaction.isFailed)
-	s.recordProgress(info, sql)
+func (tr *translator) recordExecution(info *sqlscan.Statement, sql string) {
+	tr.tenants.trackTenant(info, sql, tr.transaction.isFailed)
+	tr.recordProgress(info, sql)
 }
 
 // recordProgress is the part of recordExecution that does not concern the tenant.
-func (s *session) recordProgress(info *sqlscan.Statement, sql string) {
-	t := &s.transaction
+func (tr *translator) recordProgress(info *sqlscan.Statement, sql string) {
+	t := &tr.transaction
 	switch info.Kind {
 	case sqlscan.KindBegin, sqlscan.KindSetup:
 		t.isExplicit = t.isExplicit || info.Kind == sqlscan.KindBegin
 		t.isReadOnly = t.isReadOnly || info.Flags.Has(sqlscan.FlagReadOnly)
 		// ROLLBACK TO SAVEPOINT undoes the guard's settings.
-		s.round.isGuarded = false
+		tr.round.isGuarded = false
 		t.guard.recordRollback()
 		// In a failed transaction, this is ROLLBACK TO, or the next ReadyForQuery corrects it.
 		t.isFailed = t.isBeginFailed
 		t.isStarted = t.isStarted || len(t.prelude) >= maxPreludeLength
 		if !t.isStarted {
-			t.prelude = append(t.prelude, s.settings.newInternalStatement(sql))
-			if assignment := s.settings.formatStartupAssignment(s.group, info, sql); assignment != "" {
+			t.prelude = append(t.prelude, tr.settings.newInternalStatement(sql))
+			if assignment := tr.settings.formatStartupAssignment(tr.group, info, sql); assignment != "" {
 				t.prelude = append(t.prelude, pool.NewInternalStatement(assignment))
 			}
 		}
 	case sqlscan.KindCommit, sqlscan.KindRollback:
-		s.round.mayCommit = s.round.mayCommit || info.Kind == sqlscan.KindCommit
-		t.isExplicit, t.isReadOnly, t.isStarted, s.round.isGuarded, t.guard.hasSettings = false, false, true, false, false
+		tr.round.mayCommit = tr.round.mayCommit || info.Kind == sqlscan.KindCommit
+		t.isExplicit, t.isReadOnly, t.isStarted, tr.round.isGuarded, t.guard.hasSettings = false, false, true, false, false
 		if info.Kind == sqlscan.KindRollback {
 			t.guard.recordRollback()
 		}
 	case sqlscan.KindSession, sqlscan.KindSetTenant, sqlscan.KindDeallocate:
 	default:
 		t.isStarted = true
-		s.round.mayCommit = s.round.mayCommit || !t.isExplicit
+		tr.round.mayCommit = tr.round.mayCommit || !t.isExplicit
 	}
 }
 
@@ -120,53 +118,42 @@ func isLocal(info *sqlscan.Statement) bool {
 
 // executeLocally answers a local statement, if no backend needs to see it. Answering BEGIN
 // here saves a round trip, and a transaction that waits for a cutover then holds no backend.
-func (s *session) executeLocally(info *sqlscan.Statement, sql string) (isHandled bool, err error) {
-	t := &s.transaction
+func (tr *translator) executeLocally(info *sqlscan.Statement, sql string) (isHandled bool, err error) {
+	t := &tr.transaction
 	var tag string
-	if err := s.applyTenantComment(info, false); err != nil {
+	if err := tr.tenants.applyTenantComment(info, false); err != nil {
 		return true, err
 	}
 	switch {
 	case info.Kind == sqlscan.KindSetTenant:
-		tag, err = "SET", s.setTenant(info)
+		tag, err = "SET", tr.tenants.setTenant(info)
 	case info.Kind == sqlscan.KindDeallocate:
-		if s.statements.getStatement([]byte(info.Argument)) == nil {
+		if tr.statements.getStatement([]byte(info.Argument)) == nil {
 			return false, nil
 		}
-		tag, err = "DEALLOCATE", s.requireUsableTransaction()
+		tag, err = "DEALLOCATE", tr.requireUsableTransaction()
 		if err == nil {
-			s.replaceStatement(info.Argument, nil)
+			tr.replaceStatement(info.Argument, nil)
 		}
-	case s.backend != nil:
+	case tr.backend != nil:
 		return false, nil
 	case info.Kind == sqlscan.KindBegin && !t.isExplicit:
 		tag = "BEGIN"
 		if info.Flags.Has(sqlscan.FlagStart) {
 			tag = "START TRANSACTION"
 		}
-		s.recordExecution(info, sql)
+		tr.recordExecution(info, sql)
 	case info.Kind != sqlscan.KindBegin && t.isExplicit && (t.isFailed || len(t.prelude) == 1):
 		tag, t.isAborted = "COMMIT", t.isFailed || info.Kind == sqlscan.KindRollback
 		if t.isAborted {
 			tag = "ROLLBACK"
 		}
-		s.endTransaction()
+		tr.endTransaction()
 	default:
 		return false, nil
 	}
 	if err == nil {
-		s.client.Output = wire.AppendText(s.client.Output, wire.CommandComplete, tag)
+		tr.client.Output = wire.AppendText(tr.client.Output, wire.CommandComplete, tag)
 	}
 	return true, err
-}
-
-// requireUsableTransaction waits for the earlier statements of a pipeline, and fails in a failed transaction.
-func (s *session) requireUsableTransaction() error {
-	if err := s.receiveResponses(); err != nil {
-		return err
-	}
-	if s.transaction.isFailed {
-		return s.failStatement(newError(pgerrcode.InFailedSQLTransaction, "current transaction is aborted, commands ignored until end of transaction block"))
-	}
-	return nil
 }

@@ -54,30 +54,30 @@ type warmer struct {
 func newWarmer(r *Router) *warmer { return &warmer{router: r, warmUps: map[warmUpKey]*warmUp{}} }
 
 // updateWarmUp records the session's user for login checks, and enrolls the session if its tenant is moving.
-func (s *session) updateWarmUp() {
-	if s.route != nil {
-		s.transaction.tenant.RecordUser(s.user)
+func (a *attacher) updateWarmUp() {
+	if a.route != nil {
+		a.transaction.tenant.RecordUser(a.user)
 	}
-	if s.route == nil || s.route.NextCell == "" {
-		s.warmUp = nil
+	if a.route == nil || a.route.NextCell == "" {
+		a.warmUp = nil
 		return
 	}
-	key := warmUpKey{s.transaction.tenant, s.user.Name, s.route.NextCell}
-	if s.warmUp == nil || s.warmUp.key != key || s.warmUp.isEnded.Load() {
-		s.warmUp = s.router.warmer.enrollSession(key, s.user)
+	key := warmUpKey{a.transaction.tenant, a.user.Name, a.route.NextCell}
+	if a.warmUp == nil || a.warmUp.key != key || a.warmUp.isEnded.Load() {
+		a.warmUp = a.router.warmer.enrollSession(key, a.user)
 		// The other guards have the target's generation as a constant.
-		s.warmUp.addStatement(s.settings.current, guardForm{isEncoded: !isASCII(string(key.tenant.Key))}.getStatement(nil))
+		a.warmUp.addStatement(a.settings.current, guardForm{isEncoded: !isASCII(string(key.tenant.Key))}.getStatement(nil))
 	}
 }
 
-func (s *session) addToWarmUp(used *statement) {
+func (a *attacher) addToWarmUp(used *statement) {
 	// The signature is set last, after which only the statement's name can change.
 	if used.Signature == 0 {
 		return
 	}
-	used.warmedFor = s.warmUp
-	if s.warmUp != nil && used.settings != nil {
-		s.warmUp.addStatement(used.settings, new(used.Statement))
+	used.warmedFor = a.warmUp
+	if a.warmUp != nil && used.settings != nil {
+		a.warmUp.addStatement(used.settings, new(used.Statement))
 	}
 }
 

@@ -1,0 +1,131 @@
+package router
+
+import (
+	"errors"
+
+	"github.com/jackc/pgerrcode"
+
+	"github.com/cellshift/cellshift/internal/router/sqlscan"
+	"github.com/cellshift/cellshift/internal/router/wire"
+)
+
+// translator turns the messages of a request into those for a backend, or answers them itself.
+// A retry calls it again, after it has restored the transaction and the statements and has dropped the client's output.
+type translator struct {
+	*exchange
+	state    *stateKeeper
+	attacher *attacher
+	tenants  *tenantSelector
+	guard    readGuard
+}
+
+// translateRequest makes one attempt to serve the request, and leaves the responses in the client's output.
+func (tr *translator) translateRequest() error {
+	for frames := tr.request.frames; len(frames) > 0 && !tr.round.retry.isScheduled(); {
+		var message wire.Message
+		message, frames = wire.CutMessage(frames)
+		if tr.transaction.isSkipping && message.GetType() != wire.Sync {
+			continue
+		}
+		tr.round.undoLength = len(tr.undoLog)
+		err := tr.translateMessage(message)
+		if errors.Is(err, errCopyConsumedRequest) {
+			frames = skipSync(frames)
+		} else if err != nil && !errors.Is(err, errInterrupted) {
+			return err
+		}
+	}
+	if err := ignoreInterruption(tr.receiveResponses()); err != nil || tr.round.retry.isScheduled() {
+		return err
+	}
+	return tr.confirmStandbyResults()
+}
+
+func (tr *translator) translateMessage(message wire.Message) error {
+	switch message.GetType() {
+	case wire.Parse:
+		return tr.translateParse(message)
+	case wire.Bind:
+		return tr.translateBind(message)
+	case wire.Describe:
+		return tr.translateDescribe(message)
+	case wire.Execute:
+		return tr.translateExecute(message)
+	case wire.Close:
+		return tr.translateClose(message)
+	case wire.Sync:
+		return tr.translateSync()
+	default:
+		return tr.translateQuery(message)
+	}
+}
+
+// translateSync ends the implicit transaction, if there is one, and the skipping of messages after an error.
+func (tr *translator) translateSync() error {
+	if tr.round.retry.isScheduled() {
+		return errInterrupted
+	}
+	if t := &tr.transaction; tr.backend == nil && !t.isExplicit && !t.isAborted && len(t.prelude) > 0 {
+		// A change of tenant has rolled back the settings that this Sync commits.
+		if err := tr.attacher.attachBackend(nil); ignoreInterruption(err) != nil || tr.round.retry.isScheduled() {
+			return err
+		}
+	}
+	if tr.backend != nil && !tr.isSynchronized {
+		tr.sendSync()
+	}
+	err := tr.receiveResponses()
+	tr.transaction.isSkipping, tr.round.isComplete = false, true
+	return err
+}
+
+// admitStatement attaches a backend for one statement, and sends the guard if the statement needs it.
+func (tr *translator) admitStatement(info *sqlscan.Statement, sql string) error {
+	t := &tr.transaction
+	if err := tr.checkStatement(info); err != nil {
+		return err
+	}
+	if tr.backend != nil && !tr.round.isGuarded && tr.guard.needsCommitGuard(info) {
+		tr.guard.sendCommitGuard()
+	}
+	if !info.Kind.AccessesData() && info.Kind != sqlscan.KindLock {
+		return tr.attacher.attachBackend(info)
+	}
+	// These cannot be replayed after they have begun.
+	isIrreversible := info.Kind == sqlscan.KindCopyIn || info.Kind == sqlscan.KindStandalone && !t.isExplicit
+	if isIrreversible || t.isExplicit && !t.isReadOnly {
+		if err := tr.attacher.holdDuringCutover(); err != nil {
+			return err
+		}
+	} else if err := tr.attacher.holdBeforeFreeze(info); err != nil {
+		return err
+	}
+	if err := tr.attacher.attachBackend(info); err != nil {
+		return err
+	}
+	if err := tr.attacher.waitForStandby(); err != nil {
+		return err
+	}
+	return tr.guard.guardStatement(info, sql, isIrreversible)
+}
+
+// checkStatement fails a statement that the router cannot serve correctly, and records the effects of any other.
+func (tr *translator) checkStatement(info *sqlscan.Statement) error {
+	mayPin := info.Flags.Has(sqlscan.FlagMayPin | sqlscan.FlagHidesSettingName)
+	switch {
+	case tr.attacher.isRestricted() && (mayPin || info.Kind == sqlscan.KindLock || info.Kind.AccessesData() && info.Kind != sqlscan.KindSelect):
+		return tr.failStatement(newNoTenantError())
+	case mayPin && tr.standby != nil:
+		return tr.failStatement(newError(pgerrcode.ReadOnlySQLTransaction, "cannot create session state in a transaction that runs on a standby"))
+	}
+	tr.transaction.effects |= info.Flags
+	tr.tenants.addCustomSettings(info.CustomSettings)
+	tr.router.pools.SettingNames.AddNames(info.ReadSettings)
+	return nil
+}
+
+// scanStatements classifies sql. The result is valid until the next call.
+func (tr *translator) scanStatements(sql string) []sqlscan.Statement {
+	tr.scanned = sqlscan.AppendStatements(tr.scanned[:0], sql, tr.settings.parameters.HasBackslashEscapes)
+	return tr.scanned
+}
