@@ -3,6 +3,7 @@ package shares
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -17,6 +18,10 @@ const (
 	allocationInterval = 10 * time.Millisecond
 	// timeSlice is how long a router keeps its only connection while other routers wait for one.
 	timeSlice = 500 * time.Millisecond
+	// A preemption takes a connection that its router has a demand for. It replaces a warm backend with a cold one, whose CPU time
+	// would keep a saturated cell saturated. So preemptions have a sustained rate, after a burst of the budget divided by preemptionBurstDivisor.
+	preemptionsPerSecond   = 1
+	preemptionBurstDivisor = 2
 )
 
 // holding is one router's entry in a cell's account.
@@ -50,6 +55,11 @@ type account struct {
 	// isOutdated means that an input of allocateShares has changed since allocationTime.
 	isOutdated     bool
 	allocationTime time.Time
+	// hasUnservedRouter means that the last allocation has assigned a connection to a router without one.
+	hasUnservedRouter bool
+	// preemptionDebt is the part of the burst that was in use at preemptionTime.
+	preemptionDebt float64
+	preemptionTime time.Time
 }
 
 func (a *account) getHolding(owner *router, now time.Time) *holding {
@@ -89,11 +99,22 @@ func (a *account) grantShare(entry *holding, now time.Time) {
 		a.updateTargets(now)
 	}
 	share := min(entry.target, entry.reservedCount+max(0, a.budget-a.reservedCount))
+	if usedCount := min(entry.share, entry.openCount, entry.demand); share < usedCount && a.reservedCount <= a.budget && !a.hasUnservedRouter {
+		share = usedCount - a.takePreemptions(usedCount-share, now)
+	}
 	if (share == 0) != (entry.share == 0) {
 		entry.rotationTime = now
 	}
 	entry.share = share
 	a.setReservation(entry, max(entry.reservedCount, share))
+}
+
+// takePreemptions returns how many of count preemptions are allowed now.
+func (a *account) takePreemptions(count int, now time.Time) int {
+	debt := max(0, a.preemptionDebt-preemptionsPerSecond*now.Sub(a.preemptionTime).Seconds())
+	count = max(0, min(count, max(a.budget/preemptionBurstDivisor, 1)-int(math.Ceil(debt))))
+	a.preemptionDebt, a.preemptionTime = debt+float64(count), now
+	return count
 }
 
 // updateTargets divides the part of the budget that silent routers do not hold.
@@ -116,6 +137,7 @@ func (a *account) updateTargets(now time.Time) {
 	for index, target := range allocateShares(max(budget, 0), claims) {
 		entries[index].target = target
 	}
+	a.hasUnservedRouter = slices.ContainsFunc(entries, func(entry *holding) bool { return entry.share == 0 && entry.target > 0 })
 	a.isOutdated, a.allocationTime = false, now
 }
 

@@ -25,6 +25,7 @@ type simulatedRouter struct {
 	id                 string
 	sequence           uint64
 	share, demand      int
+	minimumDemand      int
 	processIDs         []pg.ProcessID
 	isCutOff, isKilled bool
 	// delayedRequest is a transmission that can still arrive.
@@ -87,7 +88,7 @@ func (s *simulation) runStep() {
 func (s *simulation) renewShare(current *simulatedRouter) {
 	current.sequence++
 	request := &cellshiftv1.RenewSharesRequest{RouterId: current.id, Sequence: current.sequence, Cells: map[string]*cellshiftv1.ConnectionReport{simulatedCell: {
-		Share: int32(current.share), OpenCount: int32(len(current.processIDs)), Demand: int32(current.demand), MinimumDemand: 1, ProcessIds: slices.Clone(current.processIDs),
+		Share: int32(current.share), OpenCount: int32(len(current.processIDs)), Demand: int32(current.demand), MinimumDemand: int32(max(current.minimumDemand, 1)), ProcessIds: slices.Clone(current.processIDs),
 	}}}
 	if s.random.Float64() < s.lossRate {
 		current.delayedRequest = request
@@ -162,6 +163,29 @@ func TestRoutersTakeTurnsIfTheyOutnumberTheConnections(t *testing.T) {
 			require.Less(t, s.now.Sub(servedTimes[current.id]), 6*timeSlice, "router %s", current.id)
 		}
 	}
+}
+
+// On a saturated cell every request is long, so each router's minimum demand is above its share, and noisy.
+func TestSaturatedCellKeepsItsBackends(t *testing.T) {
+	t.Parallel()
+	const duration = time.Minute
+	s := newSimulation(1, 40)
+	for range duration / stepDuration {
+		for _, current := range s.routers {
+			if s.random.IntN(5) == 0 {
+				current.demand, current.minimumDemand = 5, 2+s.random.IntN(3)
+			}
+		}
+		s.runStep()
+		require.LessOrEqual(t, s.countHeld(), simulatedBudget)
+	}
+	require.LessOrEqual(t, float64(s.lastProcessID), 2*simulatedBudget+preemptionsPerSecond*duration.Seconds(), "backends that were opened")
+
+	s.startRouter()
+	for range 3 {
+		s.runStep()
+	}
+	require.Positive(t, s.routers[len(s.routers)-1].share, "a router's first connection waits for no allowance")
 }
 
 func TestDirectClientsAndOtherCellsReduceTheBudget(t *testing.T) {
