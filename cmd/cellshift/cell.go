@@ -121,10 +121,14 @@ func formatCellRow(cell *cellshiftv1.Cell) []string {
 	if cell.GetError() != "" {
 		state += ": " + cell.GetError()
 	}
+	writeRate, retainedWAL := "unknown", "unknown"
+	if cell.GetReachable() {
+		writeRate, retainedWAL = textformat.FormatCount(int64(cell.GetWritesPerSecond())), textformat.FormatBytes(cell.GetRetainedWalBytes())
+	}
 	return []string{
 		cell.GetName(), strings.Join(cell.GetAddress().GetHosts(), ","), cell.GetAddress().GetDatabase(),
 		textformat.FormatCount(cell.GetTenantCount()), textformat.FormatBytes(cell.GetSizeBytes()),
-		textformat.FormatCount(int64(cell.GetWritesPerSecond())), textformat.FormatBytes(cell.GetRetainedWalBytes()), formatGlobalTables(cell.GetGlobalTables()),
+		writeRate, retainedWAL, formatGlobalTables(cell.GetGlobalTables()),
 		strconv.Itoa(int(cell.GetOutgoingMoves())), strconv.Itoa(int(cell.GetIncomingMoves())), formatOldCopies(cell.GetOldCopyTenants()), formatConnections(cell.GetConnections()), state,
 	}
 }

@@ -61,7 +61,7 @@ func (c *controller) describeCells() map[string]*cellshiftv1.Cell {
 	for name, entry := range c.store.Cells.List() {
 		status := c.store.FleetStatus.Get().GetCells()[name]
 		cells[name] = &cellshiftv1.Cell{
-			Name: name, Address: entry.Value.GetAddress(), Draining: entry.Value.GetDraining(), TenantCount: c.fleet.CountTenants(name),
+			Name: name, Address: entry.Value.GetAddress(), Draining: entry.Value.GetDraining(), Isolated: entry.Value.GetIsolated(), TenantCount: c.fleet.CountTenants(name),
 			Reachable: !c.fleet.IsUnreachable(name), Error: status.GetError(), ServerVersion: status.GetServerVersion(),
 			SizeBytes: status.GetSizeBytes(), WritesPerSecond: status.GetWritesPerSecond(), RetainedWalBytes: status.GetRetainedWalBytes(),
 			CapacityBytes: entry.Value.GetCapacityBytes(), Connections: status.GetConnections(), GlobalTables: status.GetGlobalTables(),

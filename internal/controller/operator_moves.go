@@ -214,12 +214,15 @@ func (s operatorService) ListMoves(ctx context.Context, request *cellshiftv1.Lis
 	limit := cmp.Or(max(0, int(request.GetLimit())), maxListedMoves)
 	search := strings.ToLower(request.GetSearch())
 	isMatch := func(move *cellshiftv1.Move) bool {
-		return search == "" || strings.Contains(strings.ToLower(move.GetTenant()+"\x00"+move.GetSource()+"\x00"+move.GetTarget()), search)
+		return search == "" || slices.ContainsFunc([]string{move.GetTenant(), move.GetSource(), move.GetTarget(), authority.GetPhaseName(move.GetPhase())},
+			func(text string) bool { return strings.Contains(strings.ToLower(text), search) })
 	}
+	isFailureSearch := search == authority.GetPhaseName(cellshiftv1.Phase_PHASE_FAILED)
 	var tenants []authority.Tenant
 	for key, entry := range s.store.Tenants.List() {
-		if move := entry.Value.GetMove(); move != nil && isMatch(move) && (!request.GetActiveOnly() || authority.IsActive(move)) {
-			tenants = append(tenants, authority.Tenant{Key: domain.TenantKey(key), Tenant: entry.Value})
+		tenant := authority.Tenant{Key: domain.TenantKey(key), Tenant: entry.Value}
+		if move := tenant.GetMove(); move != nil && (isMatch(move) || isFailureSearch && tenant.HasFailedCopyAudit()) && (!request.GetActiveOnly() || authority.IsActive(move)) {
+			tenants = append(tenants, tenant)
 		}
 	}
 	compare := func(a, b *cellshiftv1.Move) int {

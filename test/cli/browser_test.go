@@ -118,3 +118,14 @@ func (b *browser) saveScreenshot(name string) {
 	require.NoError(b.t, err)
 	require.NoError(b.t, os.WriteFile(filepath.Join(directory, name+".png"), image, 0o644))
 }
+
+// countOutsideViewport returns how many elements that match selector are not wholly in view. It fails if none matches.
+func (b *browser) countOutsideViewport(selector string) int {
+	b.t.Helper()
+	require.NotEmpty(b.t, b.readText(selector))
+	const script = `function (selector) {
+		return [...document.querySelectorAll(selector)].map((node) => node.getBoundingClientRect())
+			.filter((box) => box.left < 0 || box.top < 0 || box.right > innerWidth || box.bottom > innerHeight).length;
+	}`
+	return evaluateScript[int](b, "("+script+")("+strconv.Quote(selector)+")")
+}

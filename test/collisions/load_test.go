@@ -104,6 +104,7 @@ func TestRefuseThenIsolateUnderLoad(t *testing.T) {
 
 	c.moveTenant(2, "isolate")
 	require.Equal(t, "cell-2-tenant-1", c.GetRoute(movingTenant).GetCell())
+	require.Equal(t, 1, strings.Count(c.MustRun("cell", "list", "--json"), `"isolated": true`))
 	require.Equal(t, ids, readRows(t, c.GetTenantDSN(1, movingTenant), idsSQL))
 	require.Equal(t, neighbourRows, c.readIdleNeighbour())
 	name := pgtest.QueryValue[string](t, c.GetTenantDSN(1, movingTenant), `SELECT current_database()`)

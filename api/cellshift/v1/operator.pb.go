@@ -492,7 +492,9 @@ type ReverseStatus struct {
 	Progress   *Progress              `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
 	ExpireTime *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
 	// Why the job ended early. The move itself has still succeeded.
-	Error         string `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	Error string `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	// Why a running job does not keep the copy current now. Empty if it does.
+	WaitingFor    string `protobuf:"bytes,6,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -558,6 +560,13 @@ func (x *ReverseStatus) GetExpireTime() *timestamppb.Timestamp {
 func (x *ReverseStatus) GetError() string {
 	if x != nil {
 		return x.Error
+	}
+	return ""
+}
+
+func (x *ReverseStatus) GetWaitingFor() string {
+	if x != nil {
+		return x.WaitingFor
 	}
 	return ""
 }
@@ -1157,10 +1166,13 @@ type Cell struct {
 	OutgoingMoves    int32   `protobuf:"varint,7,opt,name=outgoing_moves,json=outgoingMoves,proto3" json:"outgoing_moves,omitempty"`
 	IncomingMoves    int32   `protobuf:"varint,8,opt,name=incoming_moves,json=incomingMoves,proto3" json:"incoming_moves,omitempty"`
 	Draining         bool    `protobuf:"varint,9,opt,name=draining,proto3" json:"draining,omitempty"`
-	Reachable        bool    `protobuf:"varint,10,opt,name=reachable,proto3" json:"reachable,omitempty"`
+	// While it is false, the cell's size and rates are the last known ones.
+	Reachable bool `protobuf:"varint,10,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	// The last failure of the cell's reconciliation.
 	Error         string `protobuf:"bytes,11,opt,name=error,proto3" json:"error,omitempty"`
 	ServerVersion string `protobuf:"bytes,12,opt,name=server_version,json=serverVersion,proto3" json:"server_version,omitempty"`
+	// A move has created the database for one tenant.
+	Isolated bool `protobuf:"varint,13,opt,name=isolated,proto3" json:"isolated,omitempty"`
 	// Absent until the coordinator has reached the cell.
 	Connections *CellConnections `protobuf:"bytes,21,opt,name=connections,proto3" json:"connections,omitempty"`
 	// The disk space for the database and its WAL. Zero if the operator has not given it.
@@ -1285,6 +1297,13 @@ func (x *Cell) GetServerVersion() string {
 		return x.ServerVersion
 	}
 	return ""
+}
+
+func (x *Cell) GetIsolated() bool {
+	if x != nil {
+		return x.Isolated
+	}
+	return false
 }
 
 func (x *Cell) GetConnections() *CellConnections {
@@ -3134,7 +3153,8 @@ type ListMovesRequest struct {
 	IncludeEarlier bool `protobuf:"varint,2,opt,name=include_earlier,json=includeEarlier,proto3" json:"include_earlier,omitempty"`
 	// Keeps the newest. Zero selects all.
 	Limit int32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	// Keeps the moves whose tenant, source or target contains this text, in any case. It applies before limit.
+	// Keeps the moves whose tenant, source, target or phase contains this text, in any case. It applies before limit.
+	// "failed" also matches a move whose old copy has a failed audit.
 	Search        string `protobuf:"bytes,4,opt,name=search,proto3" json:"search,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4836,14 +4856,16 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1f\n" +
 	"\vrolled_back\x18\n" +
 	" \x01(\bR\n" +
-	"rolledBack\"\xdb\x01\n" +
+	"rolledBack\"\xfc\x01\n" +
 	"\rReverseStatus\x12\x18\n" +
 	"\arunning\x18\x01 \x01(\bR\arunning\x12)\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x13.cellshift.v1.PhaseR\x05phase\x122\n" +
 	"\bprogress\x18\x03 \x01(\v2\x16.cellshift.v1.ProgressR\bprogress\x12;\n" +
 	"\vexpire_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"expireTime\x12\x14\n" +
-	"\x05error\x18\x05 \x01(\tR\x05error\"\xa9\x01\n" +
+	"\x05error\x18\x05 \x01(\tR\x05error\x12\x1f\n" +
+	"\vwaiting_for\x18\x06 \x01(\tR\n" +
+	"waitingFor\"\xa9\x01\n" +
 	"\x0eDeadlineStatus\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.cellshift.v1.DeadlineStateR\x05state\x12L\n" +
 	"\x14expected_finish_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x12expectedFinishTime\x12\x16\n" +
@@ -4892,7 +4914,7 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\bproblems\x18\x02 \x03(\v2\x15.cellshift.v1.ProblemR\bproblems\"\x13\n" +
 	"\x11GetTenancyRequest\"(\n" +
 	"\x12GetTenancyResponse\x12\x12\n" +
-	"\x04file\x18\x01 \x01(\fR\x04file\"\x89\x05\n" +
+	"\x04file\x18\x01 \x01(\fR\x04file\"\xa5\x05\n" +
 	"\x04Cell\x123\n" +
 	"\aaddress\x18\x01 \x01(\v2\x19.cellshift.v1.CellAddressR\aaddress\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -4907,7 +4929,8 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\treachable\x18\n" +
 	" \x01(\bR\treachable\x12\x14\n" +
 	"\x05error\x18\v \x01(\tR\x05error\x12%\n" +
-	"\x0eserver_version\x18\f \x01(\tR\rserverVersion\x12?\n" +
+	"\x0eserver_version\x18\f \x01(\tR\rserverVersion\x12\x1a\n" +
+	"\bisolated\x18\r \x01(\bR\bisolated\x12?\n" +
 	"\vconnections\x18\x15 \x01(\v2\x1d.cellshift.v1.CellConnectionsR\vconnections\x12%\n" +
 	"\x0ecapacity_bytes\x18\x1e \x01(\x03R\rcapacityBytes\x12E\n" +
 	"\rglobal_tables\x18F \x01(\v2 .cellshift.v1.GlobalTablesStatusR\fglobalTables\x12(\n" +

@@ -1147,20 +1147,21 @@ func (x *Verification) GetMismatches() []string {
 }
 
 type Progress struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	JobId            string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
-	Generation       int64                  `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	RowsCopied       int64                  `protobuf:"varint,3,opt,name=rows_copied,json=rowsCopied,proto3" json:"rows_copied,omitempty"`
-	RowsEstimated    int64                  `protobuf:"varint,4,opt,name=rows_estimated,json=rowsEstimated,proto3" json:"rows_estimated,omitempty"`
-	BytesCopied      int64                  `protobuf:"varint,5,opt,name=bytes_copied,json=bytesCopied,proto3" json:"bytes_copied,omitempty"`
-	RowsPerSecond    float64                `protobuf:"fixed64,6,opt,name=rows_per_second,json=rowsPerSecond,proto3" json:"rows_per_second,omitempty"`
-	BytesPerSecond   float64                `protobuf:"fixed64,7,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
-	ChunksTotal      int64                  `protobuf:"varint,8,opt,name=chunks_total,json=chunksTotal,proto3" json:"chunks_total,omitempty"`
-	ChunksCopied     int64                  `protobuf:"varint,9,opt,name=chunks_copied,json=chunksCopied,proto3" json:"chunks_copied,omitempty"`
-	ChunksVerified   int64                  `protobuf:"varint,10,opt,name=chunks_verified,json=chunksVerified,proto3" json:"chunks_verified,omitempty"`
-	ChangesApplied   int64                  `protobuf:"varint,11,opt,name=changes_applied,json=changesApplied,proto3" json:"changes_applied,omitempty"`
-	LagMs            float64                `protobuf:"fixed64,12,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
-	RetainedWalBytes int64                  `protobuf:"varint,13,opt,name=retained_wal_bytes,json=retainedWalBytes,proto3" json:"retained_wal_bytes,omitempty"`
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	JobId          string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	Generation     int64                  `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	RowsCopied     int64                  `protobuf:"varint,3,opt,name=rows_copied,json=rowsCopied,proto3" json:"rows_copied,omitempty"`
+	RowsEstimated  int64                  `protobuf:"varint,4,opt,name=rows_estimated,json=rowsEstimated,proto3" json:"rows_estimated,omitempty"`
+	BytesCopied    int64                  `protobuf:"varint,5,opt,name=bytes_copied,json=bytesCopied,proto3" json:"bytes_copied,omitempty"`
+	RowsPerSecond  float64                `protobuf:"fixed64,6,opt,name=rows_per_second,json=rowsPerSecond,proto3" json:"rows_per_second,omitempty"`
+	BytesPerSecond float64                `protobuf:"fixed64,7,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	ChunksTotal    int64                  `protobuf:"varint,8,opt,name=chunks_total,json=chunksTotal,proto3" json:"chunks_total,omitempty"`
+	ChunksCopied   int64                  `protobuf:"varint,9,opt,name=chunks_copied,json=chunksCopied,proto3" json:"chunks_copied,omitempty"`
+	ChunksVerified int64                  `protobuf:"varint,10,opt,name=chunks_verified,json=chunksVerified,proto3" json:"chunks_verified,omitempty"`
+	ChangesApplied int64                  `protobuf:"varint,11,opt,name=changes_applied,json=changesApplied,proto3" json:"changes_applied,omitempty"`
+	// Zero if it is unknown: no round has completed, or no mover reports the job.
+	LagMs            float64 `protobuf:"fixed64,12,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	RetainedWalBytes int64   `protobuf:"varint,13,opt,name=retained_wal_bytes,json=retainedWalBytes,proto3" json:"retained_wal_bytes,omitempty"`
 	// The time until the copy is verified. Zero if it is unknown.
 	EtaSeconds    float64          `protobuf:"fixed64,14,opt,name=eta_seconds,json=etaSeconds,proto3" json:"eta_seconds,omitempty"`
 	WaitingFor    string           `protobuf:"bytes,15,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
@@ -1169,6 +1170,8 @@ type Progress struct {
 	Verification  *Verification    `protobuf:"bytes,18,opt,name=verification,proto3" json:"verification,omitempty"`
 	Tables        []*TableProgress `protobuf:"bytes,19,rep,name=tables,proto3" json:"tables,omitempty"`
 	ChunksAudited int64            `protobuf:"varint,20,opt,name=chunks_audited,json=chunksAudited,proto3" json:"chunks_audited,omitempty"`
+	// waiting_for has the error that ended the job's last try.
+	IsRetrying bool `protobuf:"varint,21,opt,name=is_retrying,json=isRetrying,proto3" json:"is_retrying,omitempty"`
 	// The share of the copy and its verification that is done, from 0 to 100.
 	PercentComplete float64    `protobuf:"fixed64,30,opt,name=percent_complete,json=percentComplete,proto3" json:"percent_complete,omitempty"`
 	BytesEstimated  int64      `protobuf:"varint,31,opt,name=bytes_estimated,json=bytesEstimated,proto3" json:"bytes_estimated,omitempty"`
@@ -1349,6 +1352,13 @@ func (x *Progress) GetChunksAudited() int64 {
 		return x.ChunksAudited
 	}
 	return 0
+}
+
+func (x *Progress) GetIsRetrying() bool {
+	if x != nil {
+		return x.IsRetrying
+	}
+	return false
 }
 
 func (x *Progress) GetPercentComplete() float64 {
@@ -3548,7 +3558,7 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\x0emismatch_count\x18\x02 \x01(\x03R\rmismatchCount\x12\x1e\n" +
 	"\n" +
 	"mismatches\x18\x03 \x03(\tR\n" +
-	"mismatches\"\xcc\a\n" +
+	"mismatches\"\xed\a\n" +
 	"\bProgress\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x1e\n" +
 	"\n" +
@@ -3575,7 +3585,9 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\frows_deleted\x18\x11 \x01(\x03R\vrowsDeleted\x12>\n" +
 	"\fverification\x18\x12 \x01(\v2\x1a.cellshift.v1.VerificationR\fverification\x123\n" +
 	"\x06tables\x18\x13 \x03(\v2\x1b.cellshift.v1.TableProgressR\x06tables\x12%\n" +
-	"\x0echunks_audited\x18\x14 \x01(\x03R\rchunksAudited\x12)\n" +
+	"\x0echunks_audited\x18\x14 \x01(\x03R\rchunksAudited\x12\x1f\n" +
+	"\vis_retrying\x18\x15 \x01(\bR\n" +
+	"isRetrying\x12)\n" +
 	"\x10percent_complete\x18\x1e \x01(\x01R\x0fpercentComplete\x12'\n" +
 	"\x0fbytes_estimated\x18\x1f \x01(\x03R\x0ebytesEstimated\x128\n" +
 	"\n" +

@@ -46,10 +46,8 @@ func HasFailedAudit(move *cellshiftv1.Move) bool {
 }
 
 func listAuditFields(move *cellshiftv1.Move) (fields []field) {
-	for _, audit := range listRetainedAudits(move) {
-		fields = append(fields, field{label: "copy audit", value: formatAudit(move, audit)})
-	}
 	for _, audit := range move.GetCopyAudits() {
+		fields = append(fields, field{label: "copy audit", value: formatAudit(move, audit)})
 		if audit.GetPreservedCount() > 0 {
 			fields = append(fields, field{label: "preserved", value: fmt.Sprintf("the old rows of %s keys that the owner has changed, deleted or lost stay in cellshift.copy_audit_difference on %s until you delete them",
 				textformat.FormatCount(audit.GetPreservedCount()), audit.GetCell())})
@@ -62,6 +60,8 @@ func formatAudit(move *cellshiftv1.Move, audit *cellshiftv1.CopyAudit) string {
 	summary := fmt.Sprintf("%s on %s", apijson.FormatEnum(audit.GetState()), audit.GetCell())
 	progress := move.GetReverse().GetProgress()
 	switch {
+	case !slices.Contains(move.GetRetainedCells(), audit.GetCell()):
+		return summary + ", before the copy there was deleted"
 	case audit.GetState() == cellshiftv1.CopyAuditState_COPY_AUDIT_STATE_RUNNING && progress.GetWaitingFor() != "":
 		return summary + ": waiting for " + progress.GetWaitingFor()
 	case audit.GetState() == cellshiftv1.CopyAuditState_COPY_AUDIT_STATE_RUNNING && progress.GetChunksTotal() > 0:

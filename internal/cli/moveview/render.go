@@ -10,7 +10,10 @@ import (
 	"github.com/cellshift/cellshift/internal/cli/textformat"
 )
 
-const progressBarWidth = 24
+const (
+	progressBarWidth = 24
+	unknownValue     = "unknown"
+)
 
 // field is one labelled figure of a move.
 type field struct {
@@ -106,14 +109,14 @@ func listReplicationFields(move *cellshiftv1.Move) []field {
 		fields = append(fields, field{label: "rate", value: fmt.Sprintf("%s rows/s, %s/s",
 			textformat.FormatCount(int64(progress.GetRowsPerSecond())), textformat.FormatBytes(int64(progress.GetBytesPerSecond())))})
 	}
-	fields = append(fields,
-		field{
-			label: "verified",
-			value: fmt.Sprintf("%s of %s chunks", textformat.FormatCount(progress.GetChunksVerified()), textformat.FormatCount(progress.GetChunksTotal())),
-		},
-		field{label: "lag", value: textformat.FormatMilliseconds(progress.GetLagMs())},
-		field{label: "retained WAL", value: textformat.FormatBytes(progress.GetRetainedWalBytes())},
-	)
+	lag, retainedWAL := unknownValue, unknownValue
+	if progress.GetLagMs() > 0 {
+		lag = textformat.FormatMilliseconds(progress.GetLagMs())
+	}
+	if progress.GetLagMs() > 0 || progress.GetRetainedWalBytes() > 0 {
+		retainedWAL = textformat.FormatBytes(progress.GetRetainedWalBytes())
+	}
+	fields = append(fields, getVerifiedField(progress), field{label: "lag", value: lag}, field{label: "retained WAL", value: retainedWAL})
 	if progress.GetEtaSeconds() > 0 {
 		fields = append(fields, field{label: "time left", value: "about " + textformat.FormatSeconds(progress.GetEtaSeconds())})
 	}
@@ -124,17 +127,22 @@ func listReplicationFields(move *cellshiftv1.Move) []field {
 	return fields
 }
 
+func getVerifiedField(progress *cellshiftv1.Progress) field {
+	return field{label: "verified", value: fmt.Sprintf("%s of %s chunks", textformat.FormatCount(progress.GetChunksVerified()), textformat.FormatCount(progress.GetChunksTotal()))}
+}
+
 func listResultFields(move *cellshiftv1.Move) []field {
 	fields := []field{
 		{label: "copied", value: fmt.Sprintf("%s rows in %s",
 			textformat.FormatCount(move.GetProgress().GetRowsCopied()), FormatElapsedTime(move))},
+		getVerifiedField(move.GetProgress()),
 		{label: "write pause", value: textformat.FormatMilliseconds(move.GetPauseMs())},
 	}
 	if reverse := move.GetReverse(); reverse.GetRunning() {
 		fields = append(fields, field{label: "reverse", value: fmt.Sprintf("replicating to %s until %s",
 			move.GetSource(), formatTime(reverse.GetExpireTime()))})
-		if waitingFor := reverse.GetProgress().GetWaitingFor(); strings.Contains(waitingFor, "a retry: ") {
-			fields = append(fields, field{label: "reverse", value: "waiting for " + waitingFor})
+		if reverse.GetWaitingFor() != "" {
+			fields = append(fields, field{label: "reverse", value: "waiting for " + reverse.GetWaitingFor()})
 		}
 	} else if reverse.GetError() != "" {
 		fields = append(fields, field{label: "reverse", value: "stopped: " + reverse.GetError()})

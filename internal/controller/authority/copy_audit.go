@@ -39,6 +39,13 @@ func (t Tenant) findCopyAudit(cell string) *cellshiftv1.CopyAudit {
 	return nil
 }
 
+// HasFailedCopyAudit reports whether a retained copy has differences that the operator has not resolved.
+func (t Tenant) HasFailedCopyAudit() bool {
+	return slices.ContainsFunc(t.GetCopyAudits(), func(audit *cellshiftv1.CopyAudit) bool {
+		return audit.GetState() == auditFailed && slices.Contains(t.GetRetainedCells(), audit.GetCell())
+	})
+}
+
 // GetJobCopyAudit returns the running or failed audit of the replication job's target, or nil.
 func (t Tenant) GetJobCopyAudit() *cellshiftv1.CopyAudit {
 	audit := t.findCopyAudit(t.GetJob().GetTarget())

@@ -74,7 +74,9 @@ func (f *Fleet) RunMonitors(ctx context.Context) {
 			fleetStatus.Cells[string(name)] = monitors[string(name)].getStatus()
 		}
 		if !proto.Equal(fleetStatus, f.store.FleetStatus.Get()) {
-			_ = f.store.FleetStatus.Put(ctx, fleetStatus) // The next pass repeats it.
+			if err := f.store.FleetStatus.Put(ctx, fleetStatus); err != nil && ctx.Err() == nil {
+				slog.Warn("the cells' status was not published; the next pass repeats it", "error", err)
+			}
 		}
 		if !authority.Wait(ctx, changed, publishInterval) {
 			return

@@ -3,6 +3,9 @@ package scheduler
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -23,23 +26,23 @@ const (
 )
 
 // RemoveExpiredRecords bounds the size of the authority and starts automatic purges, until ctx ends. The coordinator runs it.
-// It ignores errors, because the next pass repeats each deletion.
+// It only logs errors, because the next pass repeats each deletion.
 func (s *Scheduler) RemoveExpiredRecords(ctx context.Context) {
 	var trimTime time.Time
 	for authority.Sleep(ctx, cleanupInterval) {
 		for key, entry := range s.store.Movers.List() {
 			if s.store.GetAge(entry.ObserveTime) > 2*LeaseTimeout {
-				_ = s.store.Movers.Delete(ctx, key, s.store.Movers.NewGuard(key, entry.Revision))
+				logCleanupError(ctx, s.store.Movers.Delete(ctx, key, s.store.Movers.NewGuard(key, entry.Revision)))
 			}
 		}
 		for key, entry := range s.store.Latencies.List() {
 			if s.store.GetAge(entry.ObserveTime) > latency.ReportTimeout {
-				_ = s.store.Latencies.Delete(ctx, key, s.store.Latencies.NewGuard(key, entry.Revision))
+				logCleanupError(ctx, s.store.Latencies.Delete(ctx, key, s.store.Latencies.NewGuard(key, entry.Revision)))
 			}
 		}
 		for key, entry := range s.store.Plans.List() {
 			if age := time.Since(entry.ObserveTime); age > planTimeout || (entry.Value.GetFinished() && age > finishedPlanTimeout) {
-				_ = s.store.Plans.Delete(ctx, key)
+				logCleanupError(ctx, s.store.Plans.Delete(ctx, key))
 			}
 		}
 		tables := s.store.TableProgress.List()
@@ -48,13 +51,13 @@ func (s *Scheduler) RemoveExpiredRecords(ctx context.Context) {
 		}
 		oldestFirst := slices.SortedFunc(maps.Keys(tables), func(a, b string) int { return cmp.Compare(tables[a].Revision, tables[b].Revision) })
 		for _, key := range oldestFirst[:max(0, len(tables)-tableProgressCount)] {
-			_ = s.store.TableProgress.Delete(ctx, key)
+			logCleanupError(ctx, s.store.TableProgress.Delete(ctx, key))
 		}
 		s.startAutomaticPurges(ctx)
 		if time.Since(trimTime) > trimInterval {
 			trimTime = time.Now()
-			_ = s.store.AuditEvents.Trim(ctx, historyLength)
-			_ = s.store.EarlierMoves.Trim(ctx, historyLength)
+			logCleanupError(ctx, s.store.AuditEvents.Trim(ctx, historyLength))
+			logCleanupError(ctx, s.store.EarlierMoves.Trim(ctx, historyLength))
 		}
 	}
 }
@@ -69,11 +72,21 @@ func (s *Scheduler) startAutomaticPurges(ctx context.Context) {
 		if !tenant.IsPurgeDue(time.Now()) {
 			continue
 		}
-		_, _ = s.store.UpdateTenant(ctx, tenant.Key, func(current authority.Tenant) error {
+		_, err := s.store.UpdateTenant(ctx, tenant.Key, func(current authority.Tenant) error {
 			if !current.IsPurgeDue(time.Now()) {
 				return nil
 			}
 			return current.PurgeCopies()
 		})
+		if err != nil {
+			logCleanupError(ctx, fmt.Errorf("start the purge of tenant %q: %w", tenant.Key, err))
+		}
+	}
+}
+
+// logCleanupError omits a failed guard, which means that the record is in use again.
+func logCleanupError(ctx context.Context, err error) {
+	if err != nil && ctx.Err() == nil && !errors.Is(err, authority.ErrSuperseded) {
+		slog.Warn("the authority's cleanup failed", "error", err)
 	}
 }

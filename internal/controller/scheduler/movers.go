@@ -167,7 +167,8 @@ func (s *Scheduler) ListMovers() []*cellshiftv1.Mover {
 const (
 	// A heartbeat without new figures is stored only this often.
 	renewalInterval = 400 * time.Millisecond
-	// Per-table figures are large, so a heartbeat stores those of one job, if they are older than this.
+	// Per-table figures are large, so a heartbeat stores those of one copying job, if they are older than this.
+	// It always stores those of a verified job, which may be the last.
 	tableProgressInterval = time.Second
 )
 
@@ -180,10 +181,16 @@ func (s *Scheduler) RecordHeartbeat(ctx context.Context, request *cellshiftv1.He
 	}
 	var oldestJobID string
 	var oldestTables *authorityv1.TableProgressList
+	tablesByJobID := map[string]*authorityv1.TableProgressList{}
 	oldestTime := time.Now().Add(-tableProgressInterval)
 	for _, progress := range request.GetProgress() {
 		tables, stored := &authorityv1.TableProgressList{Tables: progress.GetTables()}, s.store.TableProgress.GetEntry(progress.GetJobId())
-		if len(tables.GetTables()) > 0 && stored.ObserveTime.Before(oldestTime) && !proto.Equal(tables, stored.Value) {
+		isVerified := progress.GetChunksVerified() == progress.GetChunksTotal()
+		switch {
+		case len(tables.GetTables()) == 0, !isVerified && !stored.ObserveTime.Before(oldestTime), proto.Equal(tables, stored.Value):
+		case isVerified:
+			tablesByJobID[progress.GetJobId()] = tables
+		default:
 			oldestJobID, oldestTables, oldestTime = progress.GetJobId(), tables, stored.ObserveTime
 		}
 		progress.Tables = nil
@@ -194,8 +201,13 @@ func (s *Scheduler) RecordHeartbeat(ctx context.Context, request *cellshiftv1.He
 			return err
 		}
 	}
-	if oldestTables == nil {
-		return nil
+	if oldestTables != nil {
+		tablesByJobID[oldestJobID] = oldestTables
 	}
-	return s.store.TableProgress.Put(ctx, oldestJobID, oldestTables)
+	for jobID, tables := range tablesByJobID {
+		if err := s.store.TableProgress.Put(ctx, jobID, tables); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -40,10 +40,14 @@ func (v StatusView) GetMove(tenant authority.Tenant, includesTables bool) *cells
 	switch job.GetKind() {
 	case authorityv1.JobKind_JOB_KIND_FORWARD:
 		move.Progress = cmp.Or(reported, move.Progress)
+		if reported == nil || v.movers.findMover(job.GetMover()) == nil {
+			clearInstantaneousFigures(move.Progress)
+		}
 	case authorityv1.JobKind_JOB_KIND_REVERSE:
 		// The job of an earlier move continues until its copy audit has ended.
 		move.Reverse = cmp.Or(move.Reverse, &cellshiftv1.ReverseStatus{})
 		move.Reverse.Phase, move.Reverse.Progress = job.GetPhase(), reported
+		move.Reverse.WaitingFor = v.getReverseWaitingFor(tenant, reported)
 	case authorityv1.JobKind_JOB_KIND_ABORT, authorityv1.JobKind_JOB_KIND_PURGE:
 		move.Progress.RowsDeleted += reported.GetRowsDeleted()
 	default:
@@ -58,20 +62,51 @@ func (v StatusView) GetMove(tenant authority.Tenant, includesTables bool) *cells
 	return move
 }
 
-func (v StatusView) getWaitingFor(tenant authority.Tenant, reported *cellshiftv1.Progress) string {
+// clearInstantaneousFigures keeps the counts of an outdated report, and marks the rest as unknown.
+func clearInstantaneousFigures(progress *cellshiftv1.Progress) {
+	progress.LagMs, progress.RetainedWalBytes, progress.RowsPerSecond, progress.BytesPerSecond, progress.EtaSeconds = 0, 0, 0, 0, 0
+}
+
+// describeOutage returns what keeps the tenant's job from running, or "".
+func (v StatusView) describeOutage(tenant authority.Tenant) string {
 	s, move, job := v.scheduler, tenant.GetMove(), tenant.GetJob()
-	isReady := move.GetPhase() == cellshiftv1.Phase_PHASE_READY
 	switch {
-	case job.GetFailure() != "":
-		return "a retry after this failure: " + job.GetFailure()
-	case move.GetPhase() == cellshiftv1.Phase_PHASE_QUEUED, move.GetPaused():
-		return s.getQueueReason(tenant, v.used, v.settings)
 	case s.IsMigrating() && authority.IsReplication(job):
 		return "`cellshift migrate` to succeed; after a failure, run it again or with --end"
 	case s.getUnreachableCell(move) != "":
 		return "cell " + s.getUnreachableCell(move) + " to be reachable"
 	case v.movers.findMover(job.GetMover()) == nil && v.movers.selectLeastLoaded() == nil:
 		return "a running mover"
+	default:
+		return ""
+	}
+}
+
+func (v StatusView) getReverseWaitingFor(tenant authority.Tenant, reported *cellshiftv1.Progress) string {
+	switch outage := v.describeOutage(tenant); {
+	case outage != "":
+		return outage
+	case reported.GetIsRetrying():
+		return reported.GetWaitingFor()
+	case tenant.IsAuditingCopy(): // The audit shows its own waits.
+		return ""
+	case tenant.GetJob().GetPhase() != cellshiftv1.Phase_PHASE_READY:
+		return cmp.Or(reported.GetWaitingFor(), "the old copy to be verified again")
+	default:
+		return reported.GetWaitingFor()
+	}
+}
+
+func (v StatusView) getWaitingFor(tenant authority.Tenant, reported *cellshiftv1.Progress) string {
+	s, move, job := v.scheduler, tenant.GetMove(), tenant.GetJob()
+	isReady := move.GetPhase() == cellshiftv1.Phase_PHASE_READY
+	switch outage := v.describeOutage(tenant); {
+	case job.GetFailure() != "":
+		return "a retry after this failure: " + job.GetFailure()
+	case move.GetPhase() == cellshiftv1.Phase_PHASE_QUEUED, move.GetPaused():
+		return s.getQueueReason(tenant, v.used, v.settings)
+	case outage != "":
+		return outage
 	case job.GetNeedsAdmission() && time.Since(s.store.Tenants.GetEntry(string(tenant.Key)).ObserveTime) > time.Second:
 		return "the checks of both cells"
 	case tenant.IsAuditingCopy() && reported.GetWaitingFor() != "":

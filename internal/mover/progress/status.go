@@ -171,7 +171,7 @@ func (status *Status) GetProgress() *cellshiftv1.Progress {
 	if progress.GetRowsDeleted() > status.retry.rowsDeleted {
 		status.expireRetry()
 	}
-	progress.WaitingFor, progress.Verification = status.describeWait(), status.verification
+	progress.WaitingFor, progress.IsRetrying, progress.Verification = status.describeWait(), !status.retry.shownUntil.IsZero(), status.verification
 	if !status.syncedAt.IsZero() {
 		progress.LagMs = time.Since(status.syncedAt).Seconds() * 1000
 	}

@@ -189,7 +189,7 @@ type OperatorServiceClient interface {
 	BeginMigration(context.Context, *v1.BeginMigrationRequest) (*v1.BeginMigrationResponse, error)
 	// EndMigration waits for those sessions' transactions, resumes the moves, and compares the cells' schemas.
 	EndMigration(context.Context, *v1.EndMigrationRequest) (*v1.EndMigrationResponse, error)
-	// PlanMove runs every preflight check on a mover and changes nothing.
+	// PlanMove runs every preflight check on a mover. It updates both cells' fences, and changes none of the application's data.
 	PlanMove(context.Context, *v1.PlanMoveRequest) (*v1.PlanMoveResponse, error)
 	StartMove(context.Context, *v1.StartMoveRequest) (*v1.MoveResponse, error)
 	// StartMoves queues a batch. Each entry succeeds or fails by itself.
@@ -968,7 +968,7 @@ type OperatorServiceHandler interface {
 	BeginMigration(context.Context, *v1.BeginMigrationRequest) (*v1.BeginMigrationResponse, error)
 	// EndMigration waits for those sessions' transactions, resumes the moves, and compares the cells' schemas.
 	EndMigration(context.Context, *v1.EndMigrationRequest) (*v1.EndMigrationResponse, error)
-	// PlanMove runs every preflight check on a mover and changes nothing.
+	// PlanMove runs every preflight check on a mover. It updates both cells' fences, and changes none of the application's data.
 	PlanMove(context.Context, *v1.PlanMoveRequest) (*v1.PlanMoveResponse, error)
 	StartMove(context.Context, *v1.StartMoveRequest) (*v1.MoveResponse, error)
 	// StartMoves queues a batch. Each entry succeeds or fails by itself.

@@ -1,14 +1,14 @@
 // The operator's actions on a move.
 
-import { callOperator } from "./api.js";
-import { isReplicating } from "./components.js";
-import { getElement } from "./dom.js";
+import { callOperator, sendCommand } from "./api.js";
+import { canPause, isReplicating } from "./components.js";
+import { getElement, showDialog } from "./dom.js";
 import { formatPhase } from "./format.js";
 
 // Keyed by API method. An action with describeEffect asks for confirmation.
 export const actions = {
-  PauseMove: { label: "Pause", isAvailable: (move) => isReplicating(move) && !move.paused },
-  ResumeMove: { label: "Resume", isAvailable: (move) => isReplicating(move) && move.paused },
+  PauseMove: { label: "Pause", isAvailable: (move) => canPause(move) && !move.paused },
+  ResumeMove: { label: "Resume", isAvailable: (move) => canPause(move) && move.paused },
   CutoverMove: {
     label: "Cut over",
     className: "primary",
@@ -35,7 +35,7 @@ export const actions = {
 };
 
 // Resolves to true if the user accepts. Escape counts as a refusal.
-function confirmAction(action, move) {
+async function confirmAction(action, move) {
   const dialog = getElement("confirmation");
   const acceptButton = getElement("confirmation-accept");
   getElement("confirmation-title").textContent = `${action.label}: tenant ${move.tenant}`;
@@ -43,16 +43,16 @@ function confirmAction(action, move) {
   acceptButton.textContent = action.label;
   acceptButton.className = action.className ?? "primary";
   dialog.returnValue = "";
-  dialog.showModal();
-  return new Promise((resolve) => dialog.addEventListener("close", () => resolve(dialog.returnValue === "accept"), { once: true }));
+  await showDialog(dialog);
+  return dialog.returnValue === "accept";
 }
 
-// Rejects with the reason if the action has failed.
-export async function runAction(method, move) {
+// Rejects with the reason if the action has failed. onLostResponse is that of sendCommand.
+export async function runAction(method, move, onLostResponse) {
   const action = actions[method];
   if (action.describeEffect && !(await confirmAction(action, move))) return;
   // The API acts on a tenant's latest move, which can change while the dialog is open.
   const { move: latest } = await callOperator("GetMove", { tenant: move.tenant });
   if (latest.id !== move.id) throw new Error("a newer move of this tenant has started");
-  await callOperator(method, { tenant: move.tenant });
+  await sendCommand(method, { tenant: move.tenant }, onLostResponse);
 }

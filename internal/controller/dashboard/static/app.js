@@ -1,7 +1,7 @@
 // Signs in, polls the operator API and renders the page.
 
 import { actions, runAction } from "./actions.js";
-import { callOperator, clearToken, findMove, getToken, storeToken } from "./api.js";
+import { callOperator, clearToken, describeFailure, findMove, getToken, storeToken } from "./api.js";
 import { renderCells } from "./cells.js";
 import { createEmptyNote } from "./components.js";
 import { renderDetail } from "./detail.js";
@@ -18,7 +18,8 @@ const staleDelayMilliseconds = 2000;
 
 // The data of the last successful refresh: {readOnly, cells, list, tenant, move, samples, time}.
 let snapshot = null;
-let actionError = "";
+// The latest action that has failed, or whose response was lost: {tenant, isPending, message}.
+let command = null;
 let pollTimer;
 // Incremented by each refresh and sign-out, so that a late response is discarded.
 let refreshNumber = 0;
@@ -50,12 +51,15 @@ async function refreshPage() {
   getElement("sign-in").hidden = true;
   getElement("sign-out").hidden = false;
   const staleTimer = setTimeout(() => number === refreshNumber && showStale("the controller has not answered"), staleDelayMilliseconds);
+  const isLinked = location.hash !== "";
   try {
     const loaded = await loadSnapshot();
     if (number !== refreshNumber) return;
+    const isFirstSnapshot = snapshot === null;
     snapshot = loaded;
     showConnection("live", snapshot.readOnly ? "Live, read-only" : "Live");
     renderPage();
+    if (isFirstSnapshot && isLinked) scrollToSelection();
   } catch (error) {
     if (number !== refreshNumber) return;
     if (error.code === "unauthenticated") return showSignIn(`The controller did not accept the sign-in: ${error.message}`);
@@ -78,12 +82,16 @@ function renderPage() {
 }
 
 function renderSelection({ tenant, cell }) {
-  tenantList.selectCell(cell);
+  tenantList.selectCell(cell, snapshot);
   if (cell !== null) return tenantList.renderTenants(snapshot.readOnly);
   if (tenant === null) return [createEmptyNote("Select a cell to see its tenants, or a move to see its progress.")];
   if (tenant !== snapshot.tenant) return [createEmptyNote("Loading the move…")];
   if (!snapshot.move) return [createEmptyNote(`Tenant ${tenant} has no move.`)];
-  return renderDetail(snapshot, actionError);
+  return renderDetail(snapshot, command?.tenant === tenant ? command : null);
+}
+
+function scrollToSelection() {
+  getElement("detail-title").scrollIntoView({ block: matchMedia("(max-width: 900px)").matches ? "start" : "nearest" });
 }
 
 function showConnection(state, text) {
@@ -98,8 +106,7 @@ function showStale(reason) {
 function showSignIn(message) {
   clearToken();
   refreshNumber++;
-  snapshot = null;
-  actionError = "";
+  snapshot = command = null;
   tenantList.selectCell(null);
   showConnection("", "");
   document.querySelector("dialog[open]")?.close();
@@ -110,15 +117,20 @@ function showSignIn(message) {
 }
 
 async function handleAction(method, move) {
+  const { tenant } = move;
+  const subject = `${actions[method].label} of tenant ${tenant}`;
   try {
-    await runAction(method, move);
-    actionError = "";
+    await runAction(method, move, () => {
+      command = { tenant, isPending: true, message: `${subject}: the response was lost. Checking the outcome…` };
+      renderPage();
+    });
+    command = null;
     // The action's button is about to disappear, and would take the focus with it.
     getElement("detail").focus({ preventScroll: true });
   } catch (error) {
-    actionError = `${actions[method].label} of tenant ${move.tenant} failed: ${error.message}`;
+    command = { tenant, message: describeFailure(subject, error) };
+    renderPage();
   }
-  renderPage();
   await refreshPage();
 }
 
@@ -139,7 +151,7 @@ getElement("new-move").addEventListener("click", () => handlePlanner("", null));
 getElement("detail").addEventListener("click", (event) => {
   const { method, order, tenant } = event.target.closest("button")?.dataset ?? {};
   if (method) handleAction(method, snapshot.move);
-  if (order) tenantList.loadTenants(order);
+  if (order) tenantList.selectOrder(order);
   if (tenant !== undefined) handlePlanner(tenant, getSelection().cell);
 });
 // The first click of a double-click can put another button under the pointer.
@@ -150,10 +162,10 @@ document.addEventListener("click", (event) => {
   }
 }, { capture: true });
 window.addEventListener("hashchange", () => {
-  actionError = "";
+  if (!command?.isPending) command = null;
   renderPage();
   getElement("detail").focus({ preventScroll: true });
-  getElement("detail-title").scrollIntoView({ block: matchMedia("(max-width: 900px)").matches ? "start" : "nearest" });
+  scrollToSelection();
   refreshPage();
 });
 document.addEventListener("visibilitychange", () => {

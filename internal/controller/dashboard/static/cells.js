@@ -1,6 +1,6 @@
 // The cells and their load.
 
-import { createEmptyNote, createFigure, createProgressBar } from "./components.js";
+import { createEmptyNote, createFigure, createProgressBar, formatMessage, unknownValue } from "./components.js";
 import { createElement } from "./dom.js";
 import { formatBytes, formatCount, toNumber } from "./format.js";
 import { formatSelection } from "./selection.js";
@@ -20,12 +20,16 @@ export function renderCells(cells, selectedCell) {
         createStateBadge(cell)),
       createElement("dl", {},
         createFigure("Tenants", formatCount(cell.tenantCount)),
-        createFigure(cell.capacityBytes ? `Size, of ${formatBytes(cell.capacityBytes)}` : "Size", formatBytes(cell.sizeBytes),
-          createProgressBar(`Size, relative to the ${cell.capacityBytes ? "capacity" : "largest cell"}`, cell.sizeBytes, cell.capacityBytes ?? maxSize)),
-        createFigure("Writes/s", formatCount(cell.writesPerSecond), createProgressBar("Writes, relative to the busiest cell", cell.writesPerSecond, maxWrites)),
-        createFigure("Retained WAL", formatBytes(cell.retainedWalBytes))),
-      cell.error && createElement("p", { class: "error-text" }, cell.error)));
+        cell.reachable ? listLoadFigures(cell, maxSize, maxWrites) : ["Size", "Writes/s", "Retained WAL"].map((label) => createFigure(label, unknownValue))),
+      cell.error && createElement("p", { class: "error-text" }, formatMessage(cell.error))));
 }
+
+const listLoadFigures = (cell, maxSize, maxWrites) => [
+  createFigure(cell.capacityBytes ? `Size, of ${formatBytes(cell.capacityBytes)}` : "Size", formatBytes(cell.sizeBytes),
+    createProgressBar(`Size, relative to the ${cell.capacityBytes ? "capacity" : "largest cell"}`, cell.sizeBytes, cell.capacityBytes ?? maxSize)),
+  createFigure("Writes/s", formatCount(cell.writesPerSecond), createProgressBar("Writes, relative to the busiest cell", cell.writesPerSecond, maxWrites)),
+  createFigure("Retained WAL", formatBytes(cell.retainedWalBytes)),
+];
 
 function describeMoves(cell) {
   return [cell.outgoingMoves && `${cell.outgoingMoves} moving out`, cell.incomingMoves && `${cell.incomingMoves} moving in`]
@@ -37,5 +41,6 @@ function createStateBadge(cell) {
   if (!cell.reachable) state = "unreachable";
   else if (cell.error) state = "error";
   else if (cell.draining) state = "draining";
+  else if (cell.isolated) state = "isolated";
   return createElement("span", { class: `badge ${state}` }, state);
 }

@@ -7,9 +7,15 @@ export const replicatingPhases = ["queued", "preflight", "copying", "verifying",
 
 export const isReplicating = (move) => replicatingPhases.includes(formatPhase(move.phase));
 
+export const canPause = (move) => isReplicating(move) || formatPhase(move.phase) === "purging";
+
+export const hasFailedAudit = (move) =>
+  Boolean(move.copyAudits?.some((audit) => audit.state === "COPY_AUDIT_STATE_FAILED" && move.retainedCells?.includes(audit.cell)));
+
 export function createPhaseBadge(move) {
   const phase = formatPhase(move.phase);
-  if (move.paused && isReplicating(move)) return createElement("span", { class: "badge paused" }, "paused");
+  if (hasFailedAudit(move) && !isReplicating(move)) return createElement("span", { class: "badge failed" }, "audit failed");
+  if (move.paused && canPause(move)) return createElement("span", { class: "badge paused" }, "paused");
   return createElement("span", { class: `badge ${phase}` }, phase);
 }
 
@@ -23,8 +29,14 @@ export function createFigure(label, value, ...details) {
 
 export const createEmptyNote = (...text) => createElement("p", { class: "empty" }, text);
 
-// className is "error", "success", or "" for a warning.
-export const createNotice = (className, ...text) => createElement("p", { class: `notice ${className}`, role: className === "error" && "alert" }, text);
+// The controllers' messages put a command between backticks.
+export const formatMessage = (message) => message.split(/`([^`]+)`/).map((part, index) => (index % 2 ? createElement("code", {}, part) : part));
+
+// className is "error", "success", "neutral", or "" for a warning. Each of content is a node or a message.
+export const createNotice = (className, ...content) => createElement("p", { class: `notice ${className}`, role: className === "error" && "alert" },
+  content.map((part) => (typeof part === "string" ? formatMessage(part) : part)));
+
+export const unknownValue = "unknown";
 
 // Each of rows is an array with the content of its cells.
 export function createTable(className, titles, rows) {

@@ -3,7 +3,7 @@
 import { actions } from "./actions.js";
 import { createTimeSeries, createTimeline, roundUpBinary, roundUpDecimal } from "./charts.js";
 import {
-  createFigure, createMoveProgressBar, createNotice, createPhaseBadge, createProgressBar, createTable, isCopying, isReplicating, replicatingPhases,
+  createFigure, createMoveProgressBar, createNotice, createPhaseBadge, createProgressBar, createTable, isCopying, isReplicating, replicatingPhases, unknownValue,
 } from "./components.js";
 import { createElement } from "./dom.js";
 import { formatBytes, formatCount, formatDateTime, formatMilliseconds, formatPhase, formatTime, toNumber } from "./format.js";
@@ -13,19 +13,20 @@ const plottedSeries = [
   { title: "Retained WAL", field: "retainedWalBytes", className: "wal", formatValue: formatBytes, roundUp: roundUpBinary },
 ];
 
-export function renderDetail({ move, samples, readOnly }, actionError) {
+// command is the latest action's {isPending, message}, or null.
+export function renderDetail({ move, samples, readOnly }, command) {
   const attempts = move.attempts ?? [];
   const tables = move.progress?.tables ?? [];
   return [
-    createHeading(move, readOnly),
+    createHeading(move, readOnly || Boolean(command?.isPending)),
     createPhaseSteps(move),
     createElement("div", { class: "notices" },
-      actionError && createNotice("error", actionError),
+      command && createNotice(command.isPending ? "" : "error", command.message),
       move.error && createNotice("error", move.error),
       move.waitingFor && createNotice("", createElement("strong", {}, "Waiting for: "), move.waitingFor),
       move.deadline?.remedy && createNotice("", createElement("strong", {}, "Behind the deadline: "), move.deadline.remedy),
       move.warnings?.map((warning) => createNotice("", warning)),
-      createAuditNotices(move),
+      move.copyAudits?.map((audit) => createAuditNotice(move, audit)),
       createReverseNotice(move)),
     createElement("dl", { class: "figures" }, listFigures(move)),
     createElement("div", { class: "charts" }, plottedSeries.map((series) => createTimeSeries(series, samples))),
@@ -34,10 +35,10 @@ export function renderDetail({ move, samples, readOnly }, actionError) {
   ].filter(Boolean);
 }
 
-function createHeading(move, isReadOnly) {
+function createHeading(move, hidesActions) {
   // Each action keeps its own button, so that a change of phase cannot give the focused button another meaning.
   const buttons = Object.entries(actions).map(([method, action]) =>
-    createElement("button", { type: "button", class: action.className, "data-method": method, hidden: isReadOnly || !action.isAvailable(move) }, action.label));
+    createElement("button", { type: "button", class: action.className, "data-method": method, hidden: hidesActions || !action.isAvailable(move) }, action.label));
   return createElement("div", { class: "heading", "data-key": move.id },
     createElement("div", {},
       createElement("h3", {}, createElement("span", {}, "Tenant ", createElement("bdi", { class: "tenant" }, move.tenant)), createPhaseBadge(move)),
@@ -58,19 +59,31 @@ function createPhaseSteps(move) {
       createElement("small", {}, index <= reachedIndex && entryTimes.has(phase) && formatTime(entryTimes.get(phase))))));
 }
 
-function createAuditNotices(move) {
-  return (move.copyAudits ?? [])
-    .filter((audit) => audit.state === "COPY_AUDIT_STATE_FAILED" && move.retainedCells?.includes(audit.cell))
-    .map((audit) => createNotice("error",
-      `The copy audit on ${audit.cell} has failed. Keys that differ: ${audit.unexplainedCount}, such as ${audit.differences[0]}`));
+function createAuditNotice(move, audit) {
+  const state = audit.state.replace("COPY_AUDIT_STATE_", "").toLowerCase();
+  const subject = `The audit of the old copy on ${audit.cell}`;
+  if (!move.retainedCells?.includes(audit.cell)) return createNotice("neutral", `${subject}, before its deletion: ${state}.`);
+  const progress = move.reverse?.progress ?? {};
+  const describeDifferences = (count) => `Keys that differ: ${formatCount(count)}, such as ${audit.differences?.[0]}. \`cellshift move restore\` shows and restores the old rows.`;
+  switch (state) {
+    case "running":
+      return createNotice("neutral", `${subject} is running`,
+        progress.waitingFor ? `, and waits for ${progress.waitingFor}.` : `: ${formatCount(progress.chunksAudited)} chunks so far.`);
+    case "passed":
+      return createNotice("success", `${subject} has passed.`);
+    case "explained":
+      return createNotice("", `${subject} has found changes after DDL, a failover or a gap in the log. `, describeDifferences(audit.explainedCount));
+    case "failed":
+      return createNotice("error", `${subject} has failed. `, describeDifferences(audit.unexplainedCount));
+    default:
+      return createNotice("", `${subject} was ${state}`, audit.error ? `: ${audit.error}` : ".");
+  }
 }
 
-function createReverseNotice(move) {
-  if (move.reverse?.running) {
-    return createNotice("success",
-      `The copy on ${move.source} is kept current until ${formatDateTime(move.reverse.expireTime)}, for a revert.`);
-  }
-  return move.reverse?.error && createNotice("", `Reverse replication stopped: ${move.reverse.error}`);
+function createReverseNotice({ source, reverse }) {
+  if (!reverse?.running) return reverse?.error && createNotice("", `Reverse replication stopped: ${reverse.error}`);
+  if (reverse.waitingFor) return createNotice("", `The copy on ${source} is not current. Reverse replication is waiting for ${reverse.waitingFor}`);
+  return createNotice("success", `The copy on ${source} is kept current until ${formatDateTime(reverse.expireTime)}, for a revert.`);
 }
 
 function listFigures(move) {
@@ -84,19 +97,24 @@ function listFigures(move) {
   if (!isReplicating(move)) {
     return [
       copied,
+      progress.chunksTotal && createFigure("Chunks verified", `${formatCount(progress.chunksVerified)} of ${formatCount(progress.chunksTotal)}`),
       createFigure("Changes applied", formatCount(progress.changesApplied)),
       createFigure("Duration", formatMilliseconds(Math.max(elapsed, 0))),
       Boolean(move.pauseMs) && createFigure("Write pause", formatMilliseconds(move.pauseMs)),
       Boolean(progress.rowsDeleted) && createFigure("Rows deleted", formatCount(progress.rowsDeleted)),
     ];
   }
+  // The lag is zero unless a mover reports the move's rounds. A mover that has no plan of chunks has not read the stored progress.
+  const formatMeasured = (value, formatValue) => (value || progress.lagMs ? formatValue(value) : unknownValue);
   return [
-    isCopying(move) && createFigure("Progress", `${Math.floor(toNumber(progress.percentComplete))}%`, createMoveProgressBar(move)),
-    copied,
-    createFigure("Rate", `${formatBytes(progress.bytesPerSecond)}/s`),
-    createFigure("Lag", formatMilliseconds(progress.lagMs)),
-    createFigure("Retained WAL", formatBytes(progress.retainedWalBytes)),
-    createFigure("Time left", progress.etaSeconds ? formatMilliseconds(1000 * progress.etaSeconds) : "–"),
+    isCopying(move) && (progress.chunksTotal
+      ? createFigure("Progress", `${Math.floor(toNumber(progress.percentComplete))}%`, createMoveProgressBar(move))
+      : createFigure("Progress", unknownValue)),
+    progress.chunksTotal && copied,
+    createFigure("Rate", formatMeasured(progress.bytesPerSecond, (value) => `${formatBytes(value)}/s`)),
+    createFigure("Lag", formatMeasured(progress.lagMs, formatMilliseconds)),
+    createFigure("Retained WAL", formatMeasured(progress.retainedWalBytes, formatBytes)),
+    isCopying(move) && createFigure("Time left", progress.etaSeconds ? formatMilliseconds(1000 * progress.etaSeconds) : unknownValue),
   ];
 }
 

@@ -21,6 +21,12 @@ export function createSVGElement(tag, attributes, ...children) {
 
 export const getElement = (id) => document.getElementById(id);
 
+// Resolves when the dialog has closed. The close event of its previous use can arrive after it has opened again, and that use then never resolves.
+export function showDialog(dialog) {
+  dialog.showModal();
+  return new Promise((resolve) => (dialog.onclose = () => dialog.open || resolve()));
+}
+
 // Makes the children of parent equal to nodes. It keeps the existing nodes where it can, so that a refresh preserves
 // focus, scroll position, text selection and a click in progress. A node with data-key is reused only for that key.
 export function updateChildren(parent, nodes) {

@@ -21,10 +21,10 @@ export function formatMilliseconds(value) {
   return `${Math.floor(seconds / 3600)} h ${Math.floor(seconds / 60) % 60} min`;
 }
 
-export const formatTime = (timestamp) => new Date(timestamp).toLocaleTimeString("en-GB");
+export const formatTime = (timestamp) => new Date(timestamp).toLocaleTimeString("en-GB", { timeZoneName: "short" });
 
 export const formatDateTime = (timestamp) =>
-  new Date(timestamp).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "short" });
+  new Date(timestamp).toLocaleString("en-GB", { day: "numeric", month: "short", year: "numeric", hour: "2-digit", minute: "2-digit", timeZoneName: "short" });
 
 // Returns "copying" for "PHASE_COPYING".
 export const formatPhase = (phase) => String(phase ?? "").replace("PHASE_", "").toLowerCase();

@@ -1,8 +1,8 @@
 // The dialog that plans a move, and starts it if the plan has no blocking problem.
 
-import { callOperator, longTimeoutMilliseconds } from "./api.js";
+import { callOperator, describeFailure, longTimeoutMilliseconds, sendCommand } from "./api.js";
 import { createEmptyNote, createFigure, createNotice } from "./components.js";
-import { createElement, getElement } from "./dom.js";
+import { createElement, getElement, showDialog } from "./dom.js";
 import { formatBytes, formatCount, formatMilliseconds, toNumber } from "./format.js";
 
 const dialog = getElement("planner");
@@ -13,15 +13,20 @@ let planNumber = 0;
 let startedMove;
 
 // Resolves to the move, or to undefined if the user has started none. source is null if it is unknown.
-export function openPlanner(cells, tenant, source) {
+export async function openPlanner(cells, tenant, source) {
   form.reset();
   fields.tenant.value = tenant;
-  const targets = cells.filter((cell) => cell.name !== source && !cell.draining).sort((a, b) => toNumber(a.sizeBytes) - toNumber(b.sizeBytes));
-  fields.target.replaceChildren(...targets.map((cell) => createElement("option", { value: cell.name }, `${cell.name} (${formatBytes(cell.sizeBytes)})`)));
+  const getWarning = (cell) => (cell.isolated && "isolated for one tenant") || (!cell.reachable && "unreachable") || "";
+  const targets = cells.filter((cell) => cell.name !== source && !cell.draining)
+    .sort((a, b) => getWarning(a).localeCompare(getWarning(b)) || toNumber(a.sizeBytes) - toNumber(b.sizeBytes));
+  fields.target.replaceChildren(...targets.map((cell) =>
+    createElement("option", { value: cell.name }, `${cell.name} (${getWarning(cell) || formatBytes(cell.sizeBytes)})`)));
+  // Only an ordinary cell is preselected.
+  fields.target.selectedIndex = targets.findIndex((cell) => !getWarning(cell));
   startedMove = undefined;
   showResult([]);
-  dialog.showModal();
-  return new Promise((resolve) => dialog.addEventListener("close", () => resolve(startedMove), { once: true }));
+  await showDialog(dialog);
+  return startedMove;
 }
 
 function showResult(nodes, canStart = false) {
@@ -63,14 +68,23 @@ function renderPlan(source, target, plan, problems) {
   ].filter(Boolean);
 }
 
+// A request on its way cannot be withdrawn, so the dialog stays open and unchanged until its response.
+function setStarting(isStarting) {
+  dialog.setAttribute("closedby", isStarting ? "none" : "closerequest");
+  for (const field of fields) field.disabled = isStarting || field.id === "planner-start";
+}
+
 async function startMove() {
   showResult([createEmptyNote("Starting the move…")]);
+  setStarting(true);
   try {
     const options = { cutover: fields.cutover.value, onCollision: fields.onCollision.value };
-    startedMove = (await callOperator("StartMove", { ...getRequest(), options })).move;
+    startedMove = (await sendCommand("StartMove", { ...getRequest(), options }, () => showResult([createEmptyNote("The response was lost. Checking the outcome…")]))).move;
     dialog.close();
   } catch (error) {
-    showResult([createNotice("error", `The start failed: ${error.message}`)]);
+    showResult([createNotice("error", describeFailure("The start", error))]);
+  } finally {
+    setStarting(false);
   }
 }
 
@@ -81,5 +95,6 @@ form.addEventListener("submit", (event) => {
 form.addEventListener("input", (event) => {
   if (event.target !== fields.cutover) showResult([]);
 });
+dialog.addEventListener("cancel", (event) => getElement("planner-cancel").disabled && event.preventDefault());
 getElement("planner-start").addEventListener("click", startMove);
 getElement("planner-cancel").addEventListener("click", () => dialog.close());
