@@ -3,6 +3,8 @@ package fieldfailures
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
@@ -51,4 +53,5 @@ func TestFailingVacuumDoesNotPreventTheCutover(t *testing.T) {
 	}, testcluster.WithSetting("autovacuum", "on"), testcluster.WithSetting("autovacuum_naptime", "1h"))
 	f.startReadyMove()
 	f.finishMove()
+	require.Regexp(t, `a table was not vacuumed.*small_\d+.*get_offset`, f.ReadLog("mover-1"))
 }
