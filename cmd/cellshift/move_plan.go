@@ -20,7 +20,11 @@ func newMovePlanCommand() *cobra.Command {
 	request := &cellshiftv1.PlanMoveRequest{}
 	cmd := &cobra.Command{
 		Use:   "plan TENANT --to CELL",
-		Short: "Check a move and estimate it, changing nothing; exit 1 if a problem blocks it",
+		Short: "Check a move and estimate it; exit 1 if a problem blocks it",
+		Long: `Check a move and estimate it; exit 1 if a problem blocks it.
+
+The checks read the tenant's rows without the throttle, and bring the fence of both cells up to date.
+They change none of the application's data.`,
 		Example: `  cellshift move plan 42 --to cell-2
   cellshift move plan 42 --to cell-2 --on-collision isolate`,
 		Args: requireArguments("TENANT"),

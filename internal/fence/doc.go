@@ -2,7 +2,7 @@
 // only the owning cell accept a tenant's reads and writes, and that logs the keys
 // which an exporting tenant changes.
 //
-// The logic is in the embedded SQL files; docs/fence.md describes it. A conn
+// The logic is in the embedded SQL files; docs/internals/fence.md describes it. A conn
 // argument is a session from pg.Connect with no open transaction. Every call is
 // idempotent, and every change of state is a compare-and-swap, so a call that a
 // paused process delivers late is harmless.

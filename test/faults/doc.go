@@ -6,5 +6,5 @@
 // The report (report_test.go) counts what was injected and summarizes the stalls.
 //
 // By default each test runs a short version. The flag -long selects the full one;
-// docs/testing.md lists the flags and the results.
+// docs/internals/testing.md lists the flags and the results.
 package faults
