@@ -47,7 +47,7 @@ type tableDefinition struct {
 	HasEnforcedAncestors bool `json:"has_enforced_ancestors,omitempty"`
 	// HasFallbackDescendants makes a change of any tenant's row matter to the exporting tenants.
 	HasFallbackDescendants bool `json:"has_fallback_descendants"`
-	// CanFallBack is true if a row can get its tenant from a later alternative because an ancestor is absent.
+	// CanFallBack is true if a row can get its tenant from a later alternative because an ancestor is absent or has none.
 	CanFallBack bool `json:"can_fall_back,omitempty"`
 	// OwnerForeignKeys reference a row of the same tenant, so they never cascade from a neighbour.
 	OwnerForeignKeys []string `json:"owner_foreign_keys"`
@@ -173,7 +173,7 @@ func (definition *tableDefinition) addOwner(schema *tenancy.Schema, table *tenan
 		templates.OwnerValues = compile(formatValues(ownerColumns, rowAlias))
 		templates.HasUnknownOwner = compile(formatUnknownOwner(table))
 	}
-	definition.HasFallbackDescendants, definition.CanFallBack = table.HasFallbackDescendants(), canFallBack(table)
+	definition.HasFallbackDescendants, definition.CanFallBack = table.HasFallbackDescendants(), canFallBack(table) || table.CanFallBackFromPresentParent()
 	definition.HasEnforcedAncestors = len(table.Parents) > 0 && areLinksEnforced(table)
 	definition.RootLinks = sliceutil.Map(schema.ListRootLinks(table), func(link *tenancy.ParentLink) rootLink {
 		return rootLink{link.Child.Name.Quote(), link.Column.Name, link.Parent.Name.Quote(), link.ParentColumn.Name}
@@ -193,12 +193,14 @@ func (definition *tableDefinition) addOwner(schema *tenancy.Schema, table *tenan
 }
 
 func formatUnknownOwner(table *tenancy.Table) string {
-	if !canFallBack(table) {
+	if !canFallBack(table) && !table.CanFallBackFromPresentParent() {
 		return table.GetReplacedAncestorTemplate()
 	}
-	condition := fmt.Sprintf("cellshift.uses_transaction_snapshot() AND %s OR %s AND %s IS NOT NULL",
-		table.GetReplacedAncestorTemplate(), table.GetDanglingTemplate(), table.GetOwnerTemplate(rowAlias))
-	// The parent can be deleted before the row commits, and a mover's listing of its subtree then lacks the row.
+	condition := "cellshift.uses_transaction_snapshot() AND " + table.GetReplacedAncestorTemplate()
+	if canFallBack(table) {
+		condition += fmt.Sprintf(" OR %s AND %s IS NOT NULL", table.GetDanglingTemplate(), table.GetOwnerTemplate(rowAlias))
+	}
+	// The parent can be deleted or lose its tenant before the row commits, and a mover's listing of its subtree then lacks the row.
 	if owners := table.GetFallbackOwnersTemplate(); owners != "" {
 		condition += " OR cellshift.includes_exporting_tenant(" + owners + ")"
 	}

@@ -138,6 +138,22 @@ func TestRowThatFallsBackFromAnAbsentParentIsLockedAndLogged(t *testing.T) {
 	f.requireLogged("COMMIT", "r 1 label 3")
 }
 
+// The parent can lose its tenant before the row commits, and no foreign key's lock prevents that.
+func TestRowThatCanFallBackFromAParentWithoutTenantIsLockedAndLogged(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		constraintSQL string
+		expected      []string
+	}{"nullable tenant": {"DROP NOT NULL", []string{"r 1 label 1"}}, "required tenant": {"SET NOT NULL", nil}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newExportingFixture(t, fallbackTable+"ALTER TABLE label ADD FOREIGN KEY (project_id) REFERENCES project; ALTER TABLE project ALTER org_id "+test.constraintSQL, fallbackRule)
+			f.requireLogged("INSERT INTO label VALUES (1, 20, 1)", test.expected...)
+			f.requireLogged("INSERT INTO label VALUES (2, 20, 2)")
+		})
+	}
+}
+
 // The cascade's trigger finds no project, and attributes the label to tenant 2.
 func TestDeletionEndsTheEdgeOfACascadedRowThatFallsBack(t *testing.T) {
 	t.Parallel()

@@ -32,6 +32,21 @@ func (link *ParentLink) HasFallback() bool {
 	})
 }
 
+// CanFallBackFromPresentParent reports whether a later alternative can apply to a row because its parent exists and has no tenant.
+func (table *Table) CanFallBackFromPresentParent() bool {
+	return slices.ContainsFunc(table.Parents, func(link *ParentLink) bool { return link.HasFallback() && !link.Parent.isAlwaysOwned() })
+}
+
+// isAlwaysOwned reports whether constraints give every row a tenant. descendants has the tables that a cycle would repeat.
+func (table *Table) isAlwaysOwned(descendants ...*Table) bool {
+	return !table.IsAssigned && !slices.Contains(descendants, table) && slices.ContainsFunc(table.alternatives, func(candidate *alternative) bool {
+		if link := candidate.link; link != nil {
+			return len(link.conditions) == 0 && link.Column.NotNull && link.Enforced && link.Parent.isAlwaysOwned(append(descendants, table)...)
+		}
+		return len(candidate.conditions) == 0 && candidate.column.NotNull
+	})
+}
+
 // GetFallbackOwnersTemplate returns a text array with the other tenants to which the row can
 // pass when a parent loses its tenant. It returns "" if the table has no such alternative.
 func (table *Table) GetFallbackOwnersTemplate() string {
