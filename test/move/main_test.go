@@ -90,7 +90,7 @@ func requireNoLeftovers(t *testing.T, cluster *testcluster.Cluster) {
 			}
 			return nil
 		})
-		for _, table := range []string{"chunk", "spooled_change", "detached_parent", "imported_shared_row", "assignment_request"} {
+		for _, table := range []string{"chunk", "spooled_change", "detached_parent", "removed_edge", "imported_shared_row", "assignment_request"} {
 			require.Zero(t, pgtest.QueryValue[int](t, cluster.GetAdminDSN(cellNumber), "SELECT count(*) FROM cellshift."+table), "rows in %s of cell %d", table, cellNumber)
 		}
 	}

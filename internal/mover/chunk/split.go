@@ -101,7 +101,6 @@ func (tracker *Tracker) splitChunk(ctx context.Context, whole *Chunk, ranges []t
 		state.chunks = slices.Concat(state.chunks[:position], parts, state.chunks[position+1:])
 		state.counts[stateCopying]--
 		state.counts[statePending] += len(parts)
-		delete(tracker.orphanCandidates, whole)
 	})
 	return nil
 }

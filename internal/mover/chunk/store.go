@@ -194,9 +194,6 @@ func (tracker *Tracker) restoreChunks(state *tableState, records []chunkRecord) 
 		default:
 			tracker.HasVoidedVerification = true
 		}
-		if chunk.state == stateCopied && len(state.ancestors) > 0 {
-			tracker.orphanCandidates[chunk] = struct{}{} // An earlier run's candidates are not recorded.
-		}
 	}
 }
 

@@ -108,8 +108,6 @@ type Tracker struct {
 	mutex   sync.Mutex
 	clock   Clock
 	changed chan struct{}
-	// orphanCandidates has the chunks that can have rows whose parent has left the target, and which no round has listed.
-	orphanCandidates map[*Chunk]struct{}
 	// isCovered is true once CheckCoverage has succeeded.
 	isCovered bool
 	// withheld has the chunks that were found to differ before allowsRepairs was set.
@@ -120,7 +118,7 @@ type Tracker struct {
 }
 
 func newTracker(applier *transfer.Applier, chunkBytes int64) *Tracker {
-	tracker := &Tracker{applier: applier, chunkBytes: chunkBytes, byTable: map[*transfer.Table]*tableState{}, changed: make(chan struct{}), orphanCandidates: map[*Chunk]struct{}{}}
+	tracker := &Tracker{applier: applier, chunkBytes: chunkBytes, byTable: map[*transfer.Table]*tableState{}, changed: make(chan struct{})}
 	for _, table := range applier.Catalog.Owned {
 		state := &tableState{table: table, name: table.GetName()}
 		for _, ancestor := range table.Ancestors {
@@ -203,6 +201,18 @@ func (tracker *Tracker) AreParentsCopied(clock Clock) bool {
 	return !slices.ContainsFunc(tracker.tables, func(state *tableState) bool {
 		return len(state.table.Source.Children) > 0 && (!state.isCopied || state.copiedAt > clock)
 	})
+}
+
+// ListCopiedTables returns the tables whose chunks were all copied at or before clock.
+func (tracker *Tracker) ListCopiedTables(clock Clock) (tables []*transfer.Table) {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	for _, state := range tracker.tables {
+		if state.isCopied && state.copiedAt <= clock {
+			tables = append(tables, state.table)
+		}
+	}
+	return tables
 }
 
 func (tracker *Tracker) isVerified() bool {

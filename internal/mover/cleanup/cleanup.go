@@ -127,6 +127,9 @@ func (purge Purge) DeleteRows(ctx context.Context) error {
 	if err := purge.deleteRecords(ctx, "imported_shared_row"); err != nil {
 		return err
 	}
+	if err := purge.deleteRecords(ctx, "removed_edge"); err != nil {
+		return err
+	}
 	return purge.deleteRecords(ctx, "detached_parent")
 }
 

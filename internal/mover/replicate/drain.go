@@ -77,21 +77,12 @@ func (loop *roundLoop) checkFinalRound(ctx context.Context, final *round) (isLas
 		return false, fmt.Errorf("%w: waiting for %s", errNotDrained, reason.description)
 	case final.hasNewAssignments:
 		return false, nil
-	case final.subtrees.isIncomplete:
-		return false, loop.waitForBlockers(ctx, final.subtrees)
+	case final.subtrees.IsIncomplete:
+		// The timeout is short, since a blocker may itself be waiting for the freeze.
+		if haveEnded, err := loop.edges.WaitForBlockers(ctx, final.subtrees, initialLockTimeout); haveEnded || err != nil {
+			return false, err
+		}
+		return false, fmt.Errorf("%w: a row changed tenant or parent while other transactions were open", errNotDrained)
 	}
-	return true, loop.requireNoOrphans(ctx, final)
-}
-
-func (loop *roundLoop) requireNoOrphans(ctx context.Context, final *round) error {
-	if !loop.state.needsSweep {
-		return nil
-	}
-	if err := final.replacement.Wait(); err != nil {
-		return err
-	}
-	if err := loop.sweepOrphans(ctx); err != nil || !loop.state.needsSweep {
-		return err
-	}
-	return fmt.Errorf("%w: it has orphans", errNotDrained)
+	return true, nil
 }

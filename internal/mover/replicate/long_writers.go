@@ -189,7 +189,7 @@ func (run *run) getHoldDuration() time.Duration {
 func (loop *roundLoop) holdLongTransactions(ctx context.Context) error {
 	duration := loop.getHoldDuration()
 	cancelsWriters := loop.schedule.recordHold(time.Now(), duration)
-	if loop.holdRecurringEdges() {
+	if loop.edges.HoldRecurringEdges(loop.Logger, duration, heldLockTimeout) {
 		loop.state.latest = nil
 	}
 	if loop.schedule.writers.blockedSince.IsZero() {
@@ -208,7 +208,7 @@ func (loop *roundLoop) holdLongTransactions(ctx context.Context) error {
 func (loop *roundLoop) attemptLongFreeze(ctx context.Context) error {
 	now, lockTimeout := time.Now(), loop.schedule.limits.GetMaxLockTimeout()
 	loop.schedule.recordIntervention(now, now.Add(lockTimeout))
-	loop.holdRecurringEdges()
+	loop.edges.HoldRecurringEdges(loop.Logger, loop.getHoldDuration(), heldLockTimeout)
 	return loop.attemptCutover(ctx, lockTimeout)
 }
 

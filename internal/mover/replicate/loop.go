@@ -3,14 +3,12 @@ package replicate
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/cutover"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/mover/edges"
 	"github.com/cellshift/cellshift/internal/mover/verify"
 )
 
@@ -21,8 +19,7 @@ type roundLoop struct {
 	*run
 	state      roundState
 	changeRate changeRate
-	pending    pendingKeys
-	edgeHolds  edgeHoldHistory
+	edges      *edges.Tracker
 	// areIndexesDeferred is true while the target has the placeholders that it had when the run started.
 	areIndexesDeferred      bool
 	isReverseImportExpected bool
@@ -33,8 +30,12 @@ type roundLoop struct {
 
 // prepareRoundLoop does the work between the loading of the chunks and their copy.
 func (run *run) prepareRoundLoop(ctx context.Context) (*roundLoop, error) {
-	loop := &roundLoop{run: run, pending: pendingKeys{}, state: roundState{
-		needsSweep: true, needsOrphanSearch: run.specification.GetVerificationRequest() > 0 || run.tracker.HasVoidedVerification,
+	edgeTracker, err := edges.NewTracker(ctx, run.applier, run.backlog, run.source.Snapshots, run.source.Catalog.Schema)
+	if err != nil {
+		return nil, err
+	}
+	loop := &roundLoop{run: run, edges: edgeTracker, state: roundState{
+		needsOrphanSearch: run.specification.GetVerificationRequest() > 0 || run.tracker.HasVoidedVerification,
 	}}
 	if run.copyAudit != nil {
 		loop.changeRate.previousRoundAt = run.startedAt // The first round decides how the audit is paced.
@@ -76,8 +77,6 @@ func (loop *roundLoop) executeStep(ctx context.Context, next step) error {
 		return loop.setPhase(ctx, next.phase)
 	case actionBuildIndexes:
 		return loop.finishIndexes(ctx)
-	case actionSweepOrphans:
-		return loop.sweepOrphans(ctx)
 	case actionSearchOrphans:
 		return loop.searchOrphans(ctx)
 	case actionReportReady:
@@ -121,20 +120,14 @@ func (loop *roundLoop) advanceRound(ctx context.Context) error {
 	}
 	changesPerSecond := loop.changeRate.recordRound(len(latest.batch.Changes), time.Now())
 	loop.readPacer.isEnabled.Store(changesPerSecond >= busyChangesPerSecond)
-	if loop.tracker.TakeOrphanCandidates(latest.clock) {
-		if _, err := loop.spoolOrphans(ctx, transfer.KeepParentKeys); err != nil {
-			latest.batch.Snapshot.Close()
-			return err
-		}
-	}
 	if err := loop.offerSnapshots(ctx, latest); err != nil {
 		return err
 	}
 	loop.state.latest = &roundOutcome{
 		startedAt: start, hasConverged: loop.schedule.recordRound(start, latest.duration),
 		chunkPhase: loop.tracker.GetPhase(), isComplete: latest.isComplete && latest.batch.IsComplete(), changesPerSecond: changesPerSecond,
-		duration: latest.duration, missingReference: latest.missingReference, subtreeWait: latest.subtrees.getWaitReason(),
-		needsEdgeHold: loop.canHoldHelp(latest.subtrees),
+		duration: latest.duration, missingReference: latest.missingReference, subtreeWait: latest.getSubtreeWait(),
+		needsEdgeHold: loop.edges.CanHoldHelp(latest.subtrees, maxWriterAge),
 	}
 	// The verifier sets the flag before the tracker learns of the repair, so it is read after the phase.
 	loop.state.needsOrphanSearch = loop.hasRepaired.Swap(false) || loop.state.needsOrphanSearch
@@ -155,27 +148,6 @@ func (loop *roundLoop) waitForNextRound(ctx context.Context, reason *waitReason)
 	}
 	loop.state.latest = nil
 	return nil
-}
-
-// sweepOrphans schedules the deletion of imported rows whose parent has left the target.
-// needsSweep stays true if there are any.
-func (loop *roundLoop) sweepOrphans(ctx context.Context) error {
-	hasOrphans, err := loop.spoolOrphans(ctx, transfer.DeleteParentKeys)
-	if err != nil {
-		return err
-	}
-	loop.state.needsSweep = hasOrphans
-	if loop.state.needsSweep {
-		loop.state.latest = nil
-	}
-	return nil
-}
-
-func (run *run) spoolOrphans(ctx context.Context, policy transfer.ParentKeyPolicy) (hasOrphans bool, err error) {
-	orphans := run.backlog.NewSpoolWriter()
-	err = run.applier.ListOrphans(ctx, policy, func(change changelog.Change) error { return orphans.Add(ctx, change) })
-	err = errors.Join(err, orphans.Flush(ctx))
-	return orphans.Count > 0, err
 }
 
 // searchOrphans finds the target rows that no comparison can, because they resolve to no tenant.

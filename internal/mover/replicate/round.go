@@ -16,9 +16,9 @@ import (
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/chunk"
 	"github.com/cellshift/cellshift/internal/mover/cutover"
+	"github.com/cellshift/cellshift/internal/mover/edges"
 	"github.com/cellshift/cellshift/internal/mover/ledger"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
-	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 // round is the result of applying one batch.
@@ -29,7 +29,7 @@ type round struct {
 	// standbyPosition is at or after every commit that the chunks copied up to clock have read on a standby.
 	standbyPosition pglogrepl.LSN
 	duration        time.Duration
-	subtrees        subtreePlan
+	subtrees        edges.Plan
 	// isComplete is true if the copied chunks equal the snapshot: no change was left in the spool.
 	isComplete bool
 	// missingReference is set if the target lacks a referenced row.
@@ -58,13 +58,22 @@ func (round *round) getWaitReason() *waitReason {
 	return round.missingReference
 }
 
+// getSubtreeWait says why a cutover could not finish the waits of the pending keys within its pause, or returns nil.
+func (round *round) getSubtreeWait() *waitReason {
+	if blocker := round.subtrees.FindBlocker(); blocker != nil {
+		return newWaitReason("the transactions that were open when rows changed tenant or parent: %s", fence.AddRemedy(blocker.Description))
+	}
+	return nil
+}
+
 // runRound brings every copied chunk to one source snapshot. The caller must call finish, or else close
 // the snapshot of the result's batch. freeze is nil unless the round is a final one.
 func (loop *roundLoop) runRound(ctx context.Context, freeze *cutover.Freeze) (_ *round, err error) {
 	start, isFinal := time.Now(), freeze != nil
 	result := &round{clock: loop.tracker.GetClock(), standbyPosition: loop.standbys.GetReadPosition()}
+	copiedTables := loop.tracker.ListCopiedTables(result.clock)
 	if !isFinal {
-		if err := loop.pollWaits(ctx); err != nil {
+		if err := loop.edges.BeginRound(ctx, copiedTables); err != nil {
 			return nil, err
 		}
 	}
@@ -75,18 +84,21 @@ func (loop *roundLoop) runRound(ctx context.Context, freeze *cutover.Freeze) (_ 
 	if len(result.batch.Changes) > 0 {
 		loop.standbys.RequireMarker(result.batch.GetMarker())
 	}
-	if err := loop.applyBatch(ctx, result, isFinal); err != nil {
+	hasListedEdges, err := true, loop.applyBatch(ctx, result, isFinal)
+	if err == nil && !isFinal {
+		hasListedEdges, err = loop.edges.ListRemovedEdges(ctx, copiedTables, result.batch.IsComplete())
+	}
+	if err != nil {
 		_ = result.finish() // The round has failed anyway.
 		return nil, fmt.Errorf("apply changes: %w", err)
 	}
-	loop.state.needsSweep = loop.state.needsSweep || result.subtrees.hasTransfers
 	if violation := loop.closure.roundViolation; violation != nil {
 		loop.state.isTargetPrepared = false // The gates run again.
 		if isFinal {
 			result.missingReference = violation
 		}
 	}
-	result.isComplete = result.batch.IsComplete()
+	result.isComplete = hasListedEdges && result.batch.IsComplete()
 	if result.isComplete {
 		loop.Status.SetSyncedAt(start)
 	}
@@ -121,23 +133,19 @@ func (loop *roundLoop) applyBatch(ctx context.Context, result *round, isFinal bo
 	if err := run.applier.RemoveInvalidChanges(ctx, batch.Changes); err != nil {
 		return err
 	}
-	result.subtrees, err = loop.planSubtrees(ctx, batch, deferred, isFinal)
+	result.subtrees, err = loop.edges.PlanRound(ctx, batch, deferred, isFinal)
 	if err != nil {
 		return err
-	}
-	hasOnlyNewLeaves := run.applier.Catalog.NamesOnlyNewLeaves(result.subtrees.listed)
-	if !hasOnlyNewLeaves {
-		run.tracker.RecordSubtreeChange()
 	}
 	var descendants changelog.Set
 	var listing errgroup.Group
 	listing.Go(func() (err error) {
-		descendants, err = run.listDescendants(ctx, batch.Snapshot, batch.Changes, result.subtrees.listed)
+		descendants, err = loop.edges.ListDescendants(ctx, batch.Snapshot, batch.Changes, result.subtrees.Listed)
 		return err
 	})
 	// The children of an inserted parent are usually in the batch, so a final round does not wait for their listing.
 	// A listing of more than one level needs the target's rows as they were before the round.
-	listsConcurrently := isFinal && hasOnlyNewLeaves
+	listsConcurrently := isFinal && run.applier.Catalog.NamesOnlyNewLeaves(result.subtrees.Listed)
 	changes := []changelog.Set{batch.Changes}
 	if !listsConcurrently {
 		if err := listing.Wait(); err != nil {
@@ -145,13 +153,13 @@ func (loop *roundLoop) applyBatch(ctx context.Context, result *round, isFinal bo
 		}
 		changes = append(changes, descendants)
 	}
-	owned, shared := run.groupKeys(changes...)
+	owned, shared := run.applier.Catalog.GroupKeys(changes...)
 	keyCount, copied, err := run.startReplacement(ctx, result, deferred, owned, shared, isFinal)
 	err = cmp.Or(listing.Wait(), err)
 	if err == nil && listsConcurrently && len(descendants) > 0 {
 		err = result.replacement.Wait()
 		if err == nil {
-			owned, _ = run.groupKeys(descendants)
+			owned, _ = run.applier.Catalog.GroupKeys(descendants)
 			_, _, err = run.startReplacement(ctx, result, deferred, owned, nil, isFinal)
 		}
 	}
@@ -259,25 +267,3 @@ func (run *run) startReplacement(ctx context.Context, result *round, deferred ch
 }
 
 type keysByTable = map[*transfer.Table][]changelog.Key
-
-// groupKeys returns the changed keys of each owned and each shared table. A key that does
-// not fit the run's schema was logged across DDL, after which its table is verified again.
-func (run *run) groupKeys(sets ...changelog.Set) (owned, shared keysByTable) {
-	owned, shared = keysByTable{}, keysByTable{}
-	for _, changes := range sets {
-		for change := range changes {
-			table := run.applier.Catalog.GetTable(change.TableOID)
-			if change.Kind != changelog.KindRow || table == nil || change.Key.GetLength() != len(table.Source.Key) {
-				continue
-			}
-			switch table.Source.Kind {
-			case tenancy.KindOwned:
-				owned[table] = append(owned[table], change.Key)
-			case tenancy.KindShared:
-				shared[table] = append(shared[table], change.Key)
-			default:
-			}
-		}
-	}
-	return owned, shared
-}

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/mover/cells"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/chunk"
@@ -63,8 +62,6 @@ type run struct {
 	definitions definitionState
 	// pairRequests asks the round loop for the snapshots of its next complete round.
 	pairRequests chan chan *snapshotPair
-	// edgeHoldRequests is served by serveEdgeHolds.
-	edgeHoldRequests chan fence.EdgeHold
 	// wake starts the next round at once.
 	wake chan struct{}
 }
@@ -79,7 +76,7 @@ func (replication *Replication) Run(ctx context.Context, specification *cellshif
 	run := &run{
 		Replication: replication, specification: specification, source: connections.Source, target: connections.Target,
 		reader: connections.Reader, backlog: backlog, throttle: connections.Throttle, readPacer: newReadPacer(),
-		pairRequests: make(chan chan *snapshotPair, 1), wake: make(chan struct{}, 1), edgeHoldRequests: make(chan fence.EdgeHold, 1), startedAt: time.Now(),
+		pairRequests: make(chan chan *snapshotPair, 1), wake: make(chan struct{}, 1), startedAt: time.Now(),
 	}
 
 	group, ctx := errgroup.WithContext(ctx)
@@ -108,7 +105,7 @@ func (replication *Replication) Run(ctx context.Context, specification *cellshif
 		group.Go(func() error { return run.verifyChunks(ctx) })
 		group.Go(func() error { return run.vacuumDuringCopy(ctx) })
 		group.Go(func() error { return run.auditCopy(ctx) })
-		group.Go(func() error { return run.serveEdgeHolds(ctx) })
+		group.Go(func() error { return loop.edges.ServeHolds(ctx) })
 		group.Go(func() error { return run.closure.serveScans(ctx) })
 		return loop.runSteps(ctx)
 	})

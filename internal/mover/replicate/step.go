@@ -11,8 +11,6 @@ type roundState struct {
 	// latest is nil if a step has outdated the last round.
 	latest          *roundOutcome
 	areIndexesBuilt bool
-	// needsSweep is true while the target may hold orphans that no logged change names.
-	needsSweep bool
 	// needsOrphanSearch is true if something other than this move may have changed the copy.
 	needsOrphanSearch bool
 	foreignOrphan     deferredCheck
@@ -62,7 +60,6 @@ const (
 	actionWait
 	actionRecordPhase
 	actionBuildIndexes
-	actionSweepOrphans
 	actionSearchOrphans
 	// actionReportReady publishes the verification and records the phase READY.
 	actionReportReady
@@ -106,8 +103,6 @@ func chooseStep(state roundState, job jobState, now time.Time) step {
 		return step{action: actionWait}
 	case latest.missingReference != nil:
 		return step{action: actionWait, reason: latest.missingReference}
-	case state.needsSweep:
-		return step{action: actionSweepOrphans}
 	case state.needsOrphanSearch && !now.Before(state.foreignOrphan.retryAt):
 		return step{action: actionSearchOrphans}
 	case state.needsOrphanSearch && job.recordedPhase != cellshiftv1.Phase_PHASE_VERIFYING:

@@ -18,7 +18,6 @@ const (
 	conditionUnverified condition = iota
 	conditionSpooled
 	conditionMissingReference
-	conditionOrphans
 	conditionForeignOrphan
 	conditionSubtrees
 	conditionLongWriter
@@ -41,7 +40,7 @@ type simulation struct {
 	// observed has the conditions that the last round saw, or a step after it.
 	observed                                   [conditionCount]bool
 	hasBuiltIndexes, hasPassedGates, hasRound  bool
-	hasSwept, hasSearched, hasCheckedWriters   bool
+	hasSearched, hasCheckedWriters             bool
 	stepsSinceRound, attemptCount, failedCount int
 	lastFailureAt, lastGateAt                  time.Time
 }
@@ -66,9 +65,6 @@ func (s *simulation) runRound() {
 	if s.getReason(conditionSlowRounds) != nil {
 		latest.duration += s.job.schedule.limits.GetMaxRoundDuration()
 	}
-	if s.conditions[conditionOrphans] { // A row has changed tenant.
-		s.state.needsSweep, s.hasSwept = true, false
-	}
 	if s.conditions[conditionForeignOrphan] { // The verifier has repaired a chunk.
 		s.state.needsOrphanSearch, s.hasSearched = true, false
 	}
@@ -78,7 +74,7 @@ func (s *simulation) runRound() {
 func (s *simulation) outdateRound() { s.state.latest, s.hasRound = nil, false }
 
 func (s *simulation) requireCompleteCopy() {
-	require.True(s.t, s.hasRound && s.hasBuiltIndexes && s.hasSwept && s.hasSearched, "%+v", s)
+	require.True(s.t, s.hasRound && s.hasBuiltIndexes && s.hasSearched, "%+v", s)
 	require.False(s.t, s.observed[conditionUnverified] || s.observed[conditionSpooled] || s.observed[conditionMissingReference])
 }
 
@@ -106,11 +102,6 @@ func (s *simulation) executeStep() {
 		require.False(s.t, s.observed[conditionUnverified])
 		s.state.areIndexesBuilt, s.hasBuiltIndexes = true, true
 		s.outdateRound()
-	case actionSweepOrphans:
-		s.state.needsSweep, s.hasSwept = s.conditions[conditionOrphans], !s.conditions[conditionOrphans]
-		if s.state.needsSweep {
-			s.outdateRound()
-		}
 	case actionSearchOrphans:
 		reason := s.getReason(conditionForeignOrphan)
 		s.state.needsOrphanSearch, s.hasSearched = reason != nil, reason == nil
@@ -171,7 +162,7 @@ func TestStepsAttemptCutoverOnlyWhenSafeAndAlwaysReachIt(t *testing.T) {
 	t.Parallel()
 	disturbedAttemptCount := 0
 	for seed := range uint64(100) {
-		s := &simulation{t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1, 0), state: roundState{needsSweep: true}, hasSearched: true}
+		s := &simulation{t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1, 0), hasSearched: true}
 		s.conditions[conditionUnverified] = true
 		for range 1000 {
 			// A condition ends eight times as often as it starts.

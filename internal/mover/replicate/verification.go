@@ -52,7 +52,7 @@ func (run *run) offerSnapshots(ctx context.Context, latest *round) error {
 		latest.batch.Snapshot.Close()
 		return err
 	}
-	pair := &snapshotPair{source: latest.batch.Snapshot, target: target, clock: latest.clock, hasWaitingSubtrees: len(latest.subtrees.waiting) > 0}
+	pair := &snapshotPair{source: latest.batch.Snapshot, target: target, clock: latest.clock, hasWaitingSubtrees: latest.subtrees.HasWaitingKeys()}
 	// A chunk in flight may have evicted a row since the round; it spools the key first.
 	if latest.batch.IsComplete() {
 		response := <-run.pairRequests

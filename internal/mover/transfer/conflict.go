@@ -49,12 +49,6 @@ func (applier *Applier) insertStagedRows(ctx context.Context, source, target *pg
 				return err
 			}
 			staleRowsSQL := conflicts.fromSQL + " AND coalesce(" + table.Target.getImportedPredicate() + ", false)"
-			if applier.HasPendingSubtrees.Load() && len(table.Target.Children) > 0 {
-				err := table.visitEdges(ctx, target, table.Target, staleRowsSQL, func(removed edge) { evicted = append(evicted, removed.descendants) })
-				if err != nil {
-					return fmt.Errorf("list the edges of stale rows of %s: %w", table.GetName(), err)
-				}
-			}
 			keys, err := collectKeys(ctx, target, table.Target.GetDeleteSQL(staleRowsSQL, table.Target.GetKeySQL(table.Target.Key)))
 			if err != nil {
 				return fmt.Errorf("evict stale rows of %s: %w", table.GetName(), err)

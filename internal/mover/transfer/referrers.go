@@ -71,9 +71,12 @@ func (side Side) getDeletedValuesSQL(column tenancy.Column) string {
 	return fmt.Sprintf("nullif(current_setting(%s, true), '')", side.getDeletedValuesSetting(column))
 }
 
-// getSaveDeletedValuesSQL returns a condition that is true, and saves the referenced columns of the relation deleted. It is "" if there are none.
+// getSaveDeletedValuesSQL returns a condition that is true, and saves the edges and the referenced columns of the relation deleted. It is "" if there are none.
 func (side Side) getSaveDeletedValuesSQL() string {
-	var columns []tenancy.Column
+	columns := side.getParentColumns()
+	if len(columns) > 0 {
+		columns = sliceutil.AppendDistinct(columns, side.OwnerColumns...)
+	}
 	for _, reference := range side.listResidentForeignKeys() {
 		columns = sliceutil.AppendDistinct(columns, reference.ParentColumns...)
 	}

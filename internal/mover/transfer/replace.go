@@ -45,12 +45,11 @@ type Applier struct {
 
 	// HasAssignmentRequests is set when a transfer has added to cellshift.assignment_request on the source.
 	HasAssignmentRequests atomic.Bool
-	// HasPendingSubtrees is true while a subtree can await its second listing. An eviction then spools the
-	// edges that it removes, because that listing no longer reaches the target's rows below them.
-	HasPendingSubtrees atomic.Bool
 
 	// referencesAreSettled is false when a shared row may be missing on the target.
 	referencesAreSettled atomic.Bool
+	// mayHaveRemovedEdges is false if cellshift.removed_edge has no record of a transfer that has returned.
+	mayHaveRemovedEdges atomic.Bool
 	// isSourceUTF8 is set by Prepare.
 	isSourceUTF8 bool
 	// partitionRanges maps a source table's OID to the []Range of its partition groups.
@@ -143,6 +142,9 @@ func (applier *Applier) runResolvingConflicts(ctx context.Context, transfer tran
 }
 
 func (applier *Applier) runTransfer(ctx context.Context, transfer transfer) error {
+	if slices.ContainsFunc(transfer.items, func(item item) bool { return len(item.table.Target.Parents)+len(item.table.Target.Children) > 0 }) {
+		defer applier.mayHaveRemovedEdges.Store(true)
+	}
 	for {
 		err := applier.useConnections(ctx, func(source, target *pgx.Conn) error {
 			return applier.runTransferOn(ctx, transfer, source, target)
@@ -193,6 +195,9 @@ func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, so
 		if transfer.getEpilogue != nil {
 			epilogue += transfer.getEpilogue(index, Volume{sent[index].rowCount, sent[index].byteCount}) + ";"
 		}
+		if transfer.evicts || transfer.items[index].keys != nil {
+			epilogue += transfer.items[index].table.Target.getRemovedEdgesSQL()
+		}
 		if !transfer.isTrial && (transfer.evicts || transfer.items[index].mayRemoveReferencedValue(sent[index].rowCount)) {
 			epilogue += transfer.items[index].table.Target.GetReferrerCheckSQL()
 		}
@@ -234,10 +239,10 @@ func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, so
 }
 
 // GetDeleteSQL returns a statement that deletes the rows of a FROM clause, and records
-// the keys by which their children name them, and those for GetReferrerCheckSQL. It yields the result columns, if given.
+// the keys by which their children name them, and the values for GetReferrerCheckSQL and getRemovedEdgesSQL. It yields the result columns, if given.
 func (side Side) GetDeleteSQL(fromSQL, resultSQL string) string {
 	parentColumns, saveSQL := side.getParentColumns(), side.getSaveDeletedValuesSQL()
-	if len(parentColumns) == 0 && resultSQL == "" && saveSQL == "" {
+	if resultSQL == "" && saveSQL == "" {
 		return "DELETE " + fromSQL
 	}
 	var statement strings.Builder

@@ -14,9 +14,8 @@ import (
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-// ListChildren visits a change for each child of the parents that changes name, on the
-// source under snapshot and on the target. Children that are parents themselves yield
-// a KindDescendants change as well.
+// ListChildren visits a change for each child of the parents that changes name, on the target, and on
+// the source under snapshot unless that is nil. Children that are parents themselves yield a KindDescendants change as well.
 func (applier *Applier) ListChildren(ctx context.Context, snapshot *pg.Snapshot, changes []changelog.Change, visit func(changelog.Change) error) error {
 	var mutex sync.Mutex
 	visitExclusively := func(change changelog.Change) error {
@@ -55,7 +54,9 @@ func (applier *Applier) runLookups(ctx context.Context, snapshot *pg.Snapshot, q
 		return nil
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return snapshot.GetConn().SendBatch(ctx, &queries.source).Close() })
+	if snapshot != nil {
+		group.Go(func() error { return snapshot.GetConn().SendBatch(ctx, &queries.source).Close() })
+	}
 	group.Go(func() error {
 		return applier.Target.Use(ctx, func(conn *pgx.Conn) error { return conn.SendBatch(ctx, &queries.target).Close() })
 	})
@@ -110,26 +111,18 @@ func (table *Table) queueListing(queries *pgx.Batch, side Side, predicate string
 		var key []string
 		var parentValues []*string
 		_, err := pgx.ForEachRow(rows, []any{&key, &parentValues}, func() error {
-			if err := table.visitParentKeys(parentColumns, parentValues, visit); err != nil {
-				return err
+			for index, value := range parentValues {
+				if value == nil {
+					continue
+				}
+				if err := visit(changelog.Change{Kind: changelog.KindDescendants, TableOID: table.Source.OID, Key: changelog.NewKey(parentColumns[index].Name, *value)}); err != nil {
+					return err
+				}
 			}
 			return visit(changelog.Change{Kind: changelog.KindRow, TableOID: table.Source.OID, Key: changelog.NewKey(key...)})
 		})
 		return err
 	})
-}
-
-// visitParentKeys visits a change of KindDescendants for each of a row's values in columns that is not NULL.
-func (table *Table) visitParentKeys(columns []tenancy.Column, values []*string, visit func(changelog.Change) error) error {
-	for index, value := range values {
-		if value == nil {
-			continue
-		}
-		if err := visit(changelog.Change{Kind: changelog.KindDescendants, TableOID: table.Source.OID, Key: changelog.NewKey(columns[index].Name, *value)}); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // getParentColumns returns the columns by which children name the table's rows.
@@ -146,72 +139,8 @@ func (side Side) getParentColumns() []tenancy.Column {
 // GetOrphanSQL returns the FROM and WHERE clauses for the imported rows of link's child
 // table that do not resolve to the tenant, because their parent is not on the target.
 func (side Side) GetOrphanSQL(link *tenancy.ParentLink) string {
-	return side.getFromSQL(side.getOrphanPredicate(link))
-}
-
-func (side Side) getOrphanPredicate(link *tenancy.ParentLink) string {
 	parent := Side{Table: link.Parent, Tenant: side.Tenant}
-	return fmt.Sprintf(`%s AND %s %s ANY (ARRAY(SELECT d.key::%s FROM cellshift.detached_parent d WHERE %s AND d.parent_column = %s AND NOT %s)) AND %s IS DISTINCT FROM %s AND %s`,
+	return side.getFromSQL(fmt.Sprintf(`%s AND %s %s ANY (ARRAY(SELECT d.key::%s FROM cellshift.detached_parent d WHERE %s AND d.parent_column = %s AND NOT %s)) AND %s IS DISTINCT FROM %s AND %s`,
 		link.GetCondition(Alias), link.GetParentValue(Alias), link.ParentColumn.GetOperator("="), link.ParentColumn.GetBaseType(), parent.getLedgerPredicate("d"), pg.QuoteLiteral(link.ParentColumn.Name),
-		parent.getPresenceSQL(link.ParentColumn), side.GetOwnerExpression(Alias), pg.QuoteLiteral(side.Tenant), side.getImportedPredicate())
-}
-
-// ParentKeyPolicy says what ListOrphans does with the recorded parent keys that no orphan needs.
-type ParentKeyPolicy bool
-
-const (
-	// KeepParentKeys permits concurrent transfers.
-	KeepParentKeys ParentKeyPolicy = false
-	// DeleteParentKeys requires that no other transfer is in progress.
-	DeleteParentKeys ParentKeyPolicy = true
-)
-
-// ListOrphans visits changes for the imported rows that have no parent on the target. No
-// predicate on the tenant finds them, so chunk verification cannot.
-func (applier *Applier) ListOrphans(ctx context.Context, policy ParentKeyPolicy, visit func(changelog.Change) error) error {
-	err := applier.UseTarget(ctx, func(conn *pgx.Conn) error {
-		rows, _ := conn.Query(ctx, `SELECT DISTINCT relation FROM cellshift.detached_parent WHERE tenant = $1`, applier.Lease.Tenant)
-		detachedTables, err := pgx.CollectRows(rows, pgx.RowTo[string])
-		if err != nil {
-			return err
-		}
-		var queries pgx.Batch
-		var parentTables []string
-		hasOrphans := false
-		for _, parent := range applier.Catalog.Owned {
-			if !slices.Contains(detachedTables, parent.GetName()) {
-				continue
-			}
-			parentTables = append(parentTables, parent.GetName())
-			// Most keys were recorded by updates, which have replaced their row.
-			for _, column := range parent.Target.getParentColumns() {
-				if policy == KeepParentKeys {
-					break
-				}
-				queries.Queue(fmt.Sprintf("DELETE FROM cellshift.detached_parent d WHERE %s AND d.parent_column = %s AND %s",
-					parent.Target.getLedgerPredicate("d"), pg.QuoteLiteral(column.Name), parent.Target.getPresenceSQL(column)))
-			}
-			for _, link := range parent.Target.Children {
-				child := applier.Catalog.getChild(link)
-				child.queueListing(&queries, child.Target, child.Target.getOrphanPredicate(link), func(change changelog.Change) error {
-					hasOrphans = true
-					return visit(change)
-				})
-			}
-		}
-		if err := conn.SendBatch(ctx, &queries).Close(); err != nil || hasOrphans || policy == KeepParentKeys {
-			return err
-		}
-		_, err = conn.Exec(ctx, `DELETE FROM cellshift.detached_parent WHERE tenant = $1 AND relation = ANY ($2)`, applier.Lease.Tenant, parentTables)
-		return err
-	})
-	if err != nil {
-		return fmt.Errorf("list orphans: %w", err)
-	}
-	return nil
-}
-
-// getPresenceSQL returns the condition that the table has the row which the recorded key d names.
-func (side Side) getPresenceSQL(column tenancy.Column) string {
-	return fmt.Sprintf("EXISTS (SELECT FROM %s p WHERE %s OFFSET 0)", side.GetRelation(), column.GetComparison("p", "=", "d.key::"+column.GetBaseType()))
+		parent.getPresenceSQL(link.ParentColumn, "true"), side.GetOwnerExpression(Alias), pg.QuoteLiteral(side.Tenant), side.getImportedPredicate()))
 }

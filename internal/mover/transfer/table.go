@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/remap"
 	"github.com/cellshift/cellshift/internal/tenancy"
@@ -57,6 +58,7 @@ type Catalog struct {
 
 	targetSchema *tenancy.Schema
 	byOID        map[uint32]*Table
+	ownedByName  map[string]*Table
 	shared       []*Table
 	// references has every foreign key from a moved table to a shared table.
 	references []*reference
@@ -64,7 +66,7 @@ type Catalog struct {
 
 // NewCatalog pairs the tables of two schemas in which tenancy.CompareSchemas finds no difference.
 func NewCatalog(source, target *tenancy.Schema, tenant domain.TenantKey) *Catalog {
-	catalog := &Catalog{targetSchema: target, byOID: map[uint32]*Table{}}
+	catalog := &Catalog{targetSchema: target, byOID: map[uint32]*Table{}, ownedByName: map[string]*Table{}}
 	for _, sourceTable := range source.Tables {
 		if sourceTable.Kind != tenancy.KindLocal {
 			catalog.byOID[sourceTable.OID] = newTable(Side{Table: sourceTable, Tenant: tenant}, Side{Table: target.GetTable(sourceTable.Name), Tenant: tenant})
@@ -74,7 +76,7 @@ func NewCatalog(source, target *tenancy.Schema, tenant domain.TenantKey) *Catalo
 		table := catalog.byOID[sourceTable.OID]
 		switch sourceTable.Kind {
 		case tenancy.KindOwned:
-			catalog.Owned = append(catalog.Owned, table)
+			catalog.Owned, catalog.ownedByName[table.GetName()] = append(catalog.Owned, table), table
 			catalog.addAncestors(table, sourceTable)
 			table.assignmentPaths = sourceTable.ListAssignmentPaths()
 		case tenancy.KindShared:
@@ -115,7 +117,25 @@ func (catalog *Catalog) GetTable(sourceOID uint32) *Table { return catalog.byOID
 
 // getChild returns the child table of a link of the target.
 func (catalog *Catalog) getChild(link *tenancy.ParentLink) *Table {
-	return catalog.Owned[slices.IndexFunc(catalog.Owned, func(table *Table) bool { return table.Target.Table == link.Child })]
+	return catalog.ownedByName[link.Child.Name.String()]
+}
+
+// GroupKeys returns the changed keys of each owned and each shared table. A key that does
+// not fit the catalog was logged across DDL, after which its table is verified again.
+func (catalog *Catalog) GroupKeys(sets ...changelog.Set) (owned, shared map[*Table][]changelog.Key) {
+	owned, shared = map[*Table][]changelog.Key{}, map[*Table][]changelog.Key{}
+	for _, changes := range sets {
+		for change := range changes {
+			switch table := catalog.GetTable(change.TableOID); {
+			case change.Kind != changelog.KindRow || table == nil || change.Key.GetLength() != len(table.Source.Key):
+			case table.Source.Kind == tenancy.KindOwned:
+				owned[table] = append(owned[table], change.Key)
+			case table.Source.Kind == tenancy.KindShared:
+				shared[table] = append(shared[table], change.Key)
+			}
+		}
+	}
+	return owned, shared
 }
 
 // GetName returns the table's name, which is the same on both cells.

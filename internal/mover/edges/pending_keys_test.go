@@ -1,4 +1,4 @@
-package replicate
+package edges
 
 import (
 	"testing"
@@ -38,7 +38,7 @@ func TestPlanOfAnEndedEdge(t *testing.T) {
 	} {
 		pending, deferred := pendingKeys{edge: &test.key}, changelog.Set{}
 		plan := pending.plan(edges, test.owned, deferred, test.isFinal)
-		require.Equal(t, test.expected, outcome{len(plan.listed) > 0, deferred.Contains(edge), plan.isIncomplete, pending[edge] != nil}, name)
+		require.Equal(t, test.expected, outcome{len(plan.Listed) > 0, deferred.Contains(edge), plan.IsIncomplete, pending[edge] != nil}, name)
 	}
 }
 
@@ -47,6 +47,6 @@ func TestListingOfAFinalRoundIsRepeated(t *testing.T) {
 	edge := changelog.Change{Kind: changelog.KindEndedEdge, TransactionID: 700}
 	pending, edges, owned := pendingKeys{}, changelog.Set{edge: {}}, transfer.OwnedKeys{Target: transfer.KeyOwnership{edge: true}}
 	for index, expectedCount := range []int{1, 1, 0} {
-		require.Len(t, pending.plan(edges, owned, changelog.Set{}, index == 0).listed, expectedCount)
+		require.Len(t, pending.plan(edges, owned, changelog.Set{}, index == 0).Listed, expectedCount)
 	}
 }
