@@ -2,7 +2,6 @@ package fence
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -61,26 +60,4 @@ func addClaimDigests(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema
 // older writers, since a snapshot from before their commit can show a parent that they have deleted.
 func OutdateSnapshots(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey) error {
 	return wrapError("outdate snapshots", tenant, executeSQL(ctx, conn, "SET LOCAL synchronous_commit = off;"+formatCall("count_move", tenant)))
-}
-
-// DrainReleasedKeys deletes the keys that neighbours have released so far, once no transaction can add a child below them unnoticed.
-// It waits for the writers of child tables, and outdates the other snapshots.
-func DrainReleasedKeys(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey, schema *tenancy.Schema) error {
-	var horizon *string
-	err := pruneReleasedKeys(ctx, conn)
-	if err == nil {
-		err = conn.QueryRow(ctx, "SELECT max(horizon)::text FROM cellshift.released_key").Scan(&horizon)
-	}
-	if err == nil {
-		err = errors.Join(OutdateSnapshots(ctx, conn, tenant), WaitForChildWriters(ctx, conn, schema, nil))
-	}
-	if err == nil { // The lock is that of prune_released_keys.
-		_, err = conn.Exec(ctx, "DELETE FROM cellshift.released_key WHERE (SELECT pg_advisory_xact_lock(hashtextextended('released keys', 4))) IS NOT NULL AND horizon <= $1::text::xid8", horizon)
-	}
-	return wrapError("wait for the transactions that have seen a deleted parent", tenant, err)
-}
-
-// pruneReleasedKeys must not run in a transaction that has written.
-func pruneReleasedKeys(ctx context.Context, conn *pgx.Conn) error {
-	return executeSQL(ctx, conn, "SET LOCAL synchronous_commit = off; SELECT cellshift.prune_released_keys()")
 }

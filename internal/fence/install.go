@@ -48,7 +48,7 @@ func Install(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name d
 			}
 		}
 	}
-	failures = append(failures, removeObsolete(ctx, conn, listUnfencedTables(schema)), pruneReleasedKeys(ctx, conn), addClaimDigests(ctx, conn, schema))
+	failures = append(failures, removeObsolete(ctx, conn, listUnfencedTables(schema)), addClaimDigests(ctx, conn, schema))
 	failures = append(failures, refreshPredicates(ctx, conn))
 	if err := ExecuteDDL(ctx, conn, "SELECT cellshift.grant_readers(), cellshift.grant_direct_reads()"); err != nil {
 		failures = append(failures, fmt.Errorf("update the privileges on schema cellshift: %w", err))

@@ -53,14 +53,8 @@ func RevokeDuplicate(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKe
 
 // WaitForSignUps returns when ListUnexpectedRoots sees every root row that can still commit under a key that
 // is now in StateForeign. It waits only for transactions that are committing or prepared, or have run their deferred checks early.
-func WaitForSignUps(ctx context.Context, querier pg.Querier) error {
-	var identifiers []string
-	err := pollUntil(ctx, func() (bool, error) {
-		err := querier.QueryRow(ctx, `SELECT array_agg(identifier) FROM cellshift.checked_sign_up
-			WHERE identifier = 'prepared' OR coalesce(identifier = ANY ($1), true)`, identifiers).Scan(&identifiers)
-		return len(identifiers) == 0, err
-	})
-	if err != nil {
+func WaitForSignUps(ctx context.Context, conn *pgx.Conn) error {
+	if err := waitForTransactions(ctx, conn, openTransactions, getLockHolderPredicate("to_regclass('cellshift.pending_sign_up')", "RowShareLock"), nil); err != nil {
 		return fmt.Errorf("wait for committing sign-ups: %w", err)
 	}
 	return nil

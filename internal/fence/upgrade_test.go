@@ -106,7 +106,6 @@ func TestInstallMigratesTheClaimsOfFormatVersion2(t *testing.T) {
 	}
 	requireClaims()
 	require.ErrorContains(t, f.try(f.app, insertSameHashSQL), "reserved for tenant 3")
-	f.connectApp("BEGIN; SELECT pg_current_xact_id()") // Keeps the released key.
 	f.execute(f.app, "DELETE FROM note WHERE id = 200")
 
 	// The earlier trigger functions run until each table is installed again.

@@ -91,6 +91,23 @@ func WaitForSnapshots(ctx context.Context, conn *pgx.Conn, report func(descripti
 	return waitForTransactions(ctx, conn, openTransactions, isApplicationSQL, report)
 }
 
+// BeginLockWait returns the wait for the transactions that now hold one of the advisory locks lockKeys in shared mode.
+func BeginLockWait(ctx context.Context, conn *pgx.Conn, lockKeys []int64) (Wait, error) {
+	holders, err := listTransactions(ctx, conn, "", openTransactions, "advisory_keys && $2", lockKeys)
+	return Wait{Remaining: holders}, err
+}
+
+// WaitForTableWriters returns when the application's transactions that now write the table have ended. report is as for WaitForWriters.
+func WaitForTableWriters(ctx context.Context, conn *pgx.Conn, tableOID uint32, report func(description string)) error {
+	return waitForTransactions(ctx, conn, openTransactions, "NOT is_cellshift AND "+getLockHolderPredicate(fmt.Sprint(tableOID, "::regclass"), "RowExclusiveLock"), report)
+}
+
+// getLockHolderPredicate is true for a row of openTransactions that has been granted a lock of mode on the table of relationSQL, or on a partition.
+func getLockHolderPredicate(relationSQL, mode string) string {
+	return "identifier IN (SELECT virtualtransaction FROM pg_locks WHERE granted AND mode = " + pg.QuoteLiteral(mode) +
+		" AND relation IN (SELECT " + relationSQL + " UNION SELECT relid FROM pg_partition_tree(" + relationSQL + ")))"
+}
+
 // getWriterPredicate is true for a row of openTransactions that has begun to write one of tables or their partitions.
 func getWriterPredicate(tables []uint32) string {
 	return "written_tables && " + quoteOIDs(tables) + "::oid[]"

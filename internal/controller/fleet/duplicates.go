@@ -114,7 +114,7 @@ func (f *Fleet) fenceKeysOnOtherCells(ctx context.Context, name string, keys []d
 			if err := f.insertFenceRows(ctx, s, keys); err != nil {
 				return err
 			}
-			if err := fence.WaitForSignUps(ctx, s); err != nil {
+			if err := fence.WaitForSignUps(ctx, s.Conn); err != nil {
 				return err
 			}
 			roots, err := fence.ListUnexpectedRoots(ctx, s, schema)

@@ -158,6 +158,7 @@ func (m *monitor) runFastLoop(ctx context.Context, s session) {
 func (m *monitor) runSlowLoop(ctx context.Context, s session) {
 	var maintenance, sampling, shares, predicates, role schedule
 	var activity activityMeter
+	releasedKeys := fence.ReleasedKeyPruner{Conn: s.Conn}
 	// A promoted standby can lack fence rows, so each session registers every tenant again.
 	registeredCount := 0
 	for !s.IsClosed() {
@@ -187,7 +188,7 @@ func (m *monitor) runSlowLoop(ctx context.Context, s session) {
 		if m.fleet.getInstallation(m.name).schema != nil && predicates.isDue() {
 			m.runStep(ctx, "filter", maintenanceTimeout, func(ctx context.Context) error {
 				defer predicates.postponeStep(time.Now(), reconcileInterval)
-				return fence.ClearPredicates(ctx, s.Conn)
+				return errors.Join(fence.ClearPredicates(ctx, s.Conn), releasedKeys.PruneKeys(ctx))
 			})
 		}
 		if s.needsRole() && role.isDue() && m.fleet.store.IsAvailable() {

@@ -225,17 +225,3 @@ BEGIN
     PERFORM pg_advisory_xact_lock(hashtextextended('claim counter', 4));
     UPDATE cellshift.claim_counter SET claim_count = claim_count + 1;
 END $$;
-
--- Deletes the released keys whose parent no open transaction can have seen. A transaction
--- has an ID before its trigger looks up a parent.
-CREATE OR REPLACE FUNCTION cellshift.prune_released_keys() RETURNS void
-LANGUAGE plpgsql AS $$
-BEGIN
-    IF EXISTS (SELECT FROM cellshift.released_key) AND pg_try_advisory_xact_lock(hashtextextended('released keys', 4)) THEN
-        -- This statement assigns the transaction's ID, which therefore follows the deletions' commits.
-        UPDATE cellshift.released_key SET horizon = pg_current_xact_id() WHERE horizon IS NULL;
-        PERFORM pg_stat_clear_snapshot();
-        DELETE FROM cellshift.released_key WHERE horizon <= (
-            SELECT least(pg_snapshot_xmin(pg_current_snapshot()), min(snapshot_xmin)) FROM cellshift.open_transaction WHERE NOT is_cellshift AND NOT is_dump);
-    END IF;
-END $$;

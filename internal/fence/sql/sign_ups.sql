@@ -41,12 +41,6 @@ BEGIN
     END IF;
 END $$;
 
--- The transactions that have passed check_sign_up. A prepared one gets another virtual ID, so all of those share an identifier.
-CREATE OR REPLACE VIEW cellshift.checked_sign_up AS
-SELECT CASE WHEN pid IS NULL THEN 'prepared' ELSE virtualtransaction END AS identifier FROM pg_locks
-WHERE relation = to_regclass('cellshift.pending_sign_up') AND mode = 'RowShareLock'
-    AND database = (SELECT oid FROM pg_database WHERE datname = current_database());
-
 -- The WHEN clause of the root table's trigger function that schedules check_sign_up. Both results are NULL for another table.
 CREATE OR REPLACE FUNCTION cellshift.create_sign_up_guard(root oid, bound jsonb, salt text, OUT branch text, OUT function_name text)
 LANGUAGE plpgsql AS $$

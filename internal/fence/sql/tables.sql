@@ -91,8 +91,8 @@ CREATE TABLE cellshift.claim_counter (
     claim_count bigint NOT NULL DEFAULT 0
 );
 
--- Parent keys that applications have deleted during an import. Transactions with
--- an ID or a snapshot before horizon can have seen the parent.
+-- Parent keys that applications have deleted during an import. horizon labels the
+-- rows that a wait covers, in the order in which the waits began.
 CREATE TABLE cellshift.released_key (key_hash bigint NOT NULL, horizon xid8);
 CREATE INDEX ON cellshift.released_key (key_hash);
 

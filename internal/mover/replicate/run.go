@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/assignment"
 	"github.com/cellshift/cellshift/internal/mover/cells"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/chunk"
@@ -60,6 +61,8 @@ type run struct {
 	isTargetVacuumed atomic.Bool
 	// definitions is written by gates on the round loop, and read by the attempt that follows them.
 	definitions definitionState
+	// assignmentWait belongs to the round loop.
+	assignmentWait assignment.Wait
 	// pairRequests asks the round loop for the snapshots of its next complete round.
 	pairRequests chan chan *snapshotPair
 	// wake starts the next round at once.

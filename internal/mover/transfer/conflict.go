@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/assignment"
+	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
@@ -155,20 +156,14 @@ func (table *Table) recheckDeferrableIndexes(ctx context.Context, target *pgx.Co
 const writerTimeout = 2 * time.Second
 
 func (table *Table) waitForWriters(ctx context.Context, target *pgx.Conn) error {
-	var writers []string
-	for start := time.Now(); time.Since(start) < writerTimeout; {
-		err := target.QueryRow(ctx, `SELECT array_agg(virtualtransaction) FROM pg_locks
-			WHERE mode = 'RowExclusiveLock' AND granted AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
-				AND (relation = $1 OR relation IN (SELECT relid FROM pg_partition_tree($1))) AND coalesce(virtualtransaction = ANY ($2), true)
-				AND NOT EXISTS (SELECT FROM pg_stat_get_activity(pid) WHERE pg_locks.pid IS NOT NULL AND application_name = 'cellshift')`, table.Target.OID, writers).Scan(&writers)
-		if err != nil || len(writers) == 0 {
-			return err
-		}
-		if err := pg.Sleep(ctx, time.Millisecond); err != nil {
-			return err
-		}
+	ctx, cancel := context.WithTimeout(ctx, writerTimeout)
+	defer cancel()
+	var writer string
+	err := fence.WaitForTableWriters(ctx, target, table.Target.OID, func(description string) { writer = description })
+	if writer != "" && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return fmt.Errorf("a transaction on the target has been writing to %s for more than %s: %s", table.GetName(), writerTimeout, writer)
 	}
-	return fmt.Errorf("transaction %s on the target has been writing to %s for more than %s", writers[0], table.GetName(), writerTimeout)
+	return err
 }
 
 // filterExistingKeys returns the keys that the tenant has under a round's snapshot. Evicting any other

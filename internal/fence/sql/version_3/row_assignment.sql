@@ -18,8 +18,6 @@ CREATE TABLE IF NOT EXISTS cellshift.assignment_request (
     key text[] COLLATE "C" NOT NULL,
     -- requested: the row may have no assignment. assigned: it has a new one. known: it had one before.
     stage text NOT NULL DEFAULT 'requested' CHECK (stage IN ('requested', 'assigned', 'known')),
-    -- The virtual IDs of the open transactions that may have found no assignment. NULL until they are listed.
-    blockers text[],
     PRIMARY KEY (tenant, id)
 );
 
