@@ -1,6 +1,6 @@
 -- An edge is a key that children name, together with the parent or tenant of its row. A writer attributes a row to the wrong tenant
 -- only if an edge that it has read has since ended. So every end of an edge whose children can survive it is logged, whoever
--- writes it, and the mover decides whether the key is its tenant's. docs/replication.md has the whole rule.
+-- writes it, and the mover decides whether the key is its tenant's. spec/links.pml models the whole rule.
 
 -- The tenants that are exporting, or can be before this transaction commits: after an activation, or after an aborted attempt.
 CREATE OR REPLACE FUNCTION cellshift.list_moving_tenants() RETURNS text[]
