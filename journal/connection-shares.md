@@ -35,6 +35,15 @@ In the last run the tenant's hot rows queued on the starved source. Their waiter
 other routers were idle. All 470 connections were assigned, presumably because every router's long use of the last 30 s still had priority. It now lasts 2 to 4 s; that change was not measured.
 A share of two or three cannot isolate tenants from each other. Only more connections can, and the controllers move them within a round trip while some are unassigned.
 
+## A saturated cell
+
+In an overloaded stand-in the source opened 27 backends a second, by `pg_stat_database.sessions`. Every request was long, so every router's minimum demand exceeded its share, and as a peak of 2 to 4 s it
+fluctuated between 2 and 4. Each dip moved a connection to another router. A new backend fills its caches for every table again, so the churn added load where there was none to spare.
+
+Taking a connection that its router has a demand for now has an allowance per cell: half of the budget at once, then one a second. A router's first connection and a reduced budget are exempt.
+Hysteresis on each router's minimum demand was rejected on paper: any window still allows one move per router and window, so the rate grows with the routers.
+`TestSaturatedCellKeepsItsBackends` bounds the new backends in a simulation, and fails without the allowance.
+
 ## Wrong guesses
 
 - The first allocation let unused shares keep the half of the spare part that is meant for warm backends. A unit test showed idle routers with two connections beside a busy one with unmet demand.

@@ -90,3 +90,16 @@ on a quiet machine with 32 cores. All have the full 2,000 + 11,333 + 2,500 write
 - One run with 20,000 reads/s and the connection budget failed in its first 90 s, and its error was not recorded. A repetition reached its timeout in the first control.
 
 A control after the flip would have needed no second tenant on the target, but it would include reverse replication and the audit, and so flatter the cutover.
+
+## 50 GB beside other work: discarded
+
+92b1775, `-reads 2000 -tables 100`, 13 GB of WAL on each cell; the source and both logs on tmpfs. Compilers had 4 of the 32 cores at the lowest priority, which was enough to
+overload both controls: 7% of the CPU was idle, and writes fell 75 and 143 s behind before the move. It was stopped at 52% of the copy. Only these findings hold:
+
+- **The connection budget kept the overload going.** The source opened 27 backends a second, and a third of its 470 were under 10 s old. See [connection shares](connection-shares.md#a-saturated-cell).
+- **Preflight took 340 s** before the first row was copied, nearly all of it for the scan of references.
+- The copy then ran at about 35 MB/s. The mover kept its lag under 4 s and its slot, with the clients 14 minutes behind.
+- Memory suffices: 12 GB stayed available, with 1,000 backends of 26 MB each, page tables included, and 205 Cellshift processes of 27 MB.
+- Of the routers' 7.9 cores, Go's `sysmon` took 1.1, the warming of the target 0.6 and the renewal of shares 0.6.
+
+The stand-in needs the whole machine. It leaves about 30% of the CPU idle without a move, and its hot parent rows turn any shortage into a collapse.
