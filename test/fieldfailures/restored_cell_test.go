@@ -1,9 +1,12 @@
 package fieldfailures
 
 import (
+	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,7 +21,7 @@ const neighbourCheckSQL = "SELECT cellshift.check_owner('2')"
 func (f *fixture) copyDisk(cellNumber int) (restore func(emptyFiles ...string)) {
 	group := f.Cells[cellNumber-1]
 	name := group.GetPrimary().Name
-	dataDirectory, backupDirectory := group.GetPrimary().GetDataDirectory(), filepath.Join(f.Directory, "disk-copy")
+	dataDirectory, backupDirectory := group.GetPrimary().GetDataDirectory(), filepath.Join(f.Directory, "disk-copy-"+name)
 	copyDirectory := func(from, to string) {
 		output, err := exec.Command("cp", "-a", from, to).CombinedOutput()
 		require.NoError(f.t, err, "%s", output)
@@ -46,7 +49,7 @@ func TestRestoredCellServesNobodyUntilAControllerHasSealedIt(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, application{}, testcluster.WithSetting("restore_command", "false"))
 	f.waitForConfirmation(source)
-	restore := f.copyDisk(source)
+	restore, restoreTarget := f.copyDisk(source), f.copyDisk(target)
 	f.startReadyMove()
 	f.finishMove()
 	f.Kill("controller-1")
@@ -72,6 +75,14 @@ func TestRestoredCellServesNobodyUntilAControllerHasSealedIt(t *testing.T) {
 	f.execInSession(refused, neighbourCheckSQL+"; UPDATE projects SET counter = 1 WHERE organization_id = 2")
 	_, err = refused.Exec(t.Context(), incrementSQL)
 	require.ErrorContains(t, err, "does not own tenant 1")
+
+	restoreTarget()
+	f.WaitUntil(func(context.Context) error {
+		if cells := f.MustRun("cell", "list"); !strings.Contains(cells, "the cell has lost a committed move") {
+			return fmt.Errorf("no loss is reported:\n%s", cells)
+		}
+		return nil
+	})
 }
 
 func TestRestartAndFailoverNeedNoController(t *testing.T) {

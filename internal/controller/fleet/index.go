@@ -20,7 +20,7 @@ type tenantIndex struct {
 	// claims lists the tenants in the order in which they got a route. It only grows.
 	claims                                       []domain.TenantKey
 	withJob, queued, duplicate, pending, deleted map[domain.TenantKey]authority.Tenant
-	withOldCopy                                  map[domain.TenantKey]authority.Tenant
+	withOldCopy, moved                           map[domain.TenantKey]authority.Tenant
 	countByCell                                  map[string]int64
 }
 
@@ -28,7 +28,7 @@ func newTenantIndex(store *authority.Store) *tenantIndex {
 	index := &tenantIndex{
 		withJob: map[domain.TenantKey]authority.Tenant{}, queued: map[domain.TenantKey]authority.Tenant{},
 		duplicate: map[domain.TenantKey]authority.Tenant{}, pending: map[domain.TenantKey]authority.Tenant{}, countByCell: map[string]int64{},
-		deleted: map[domain.TenantKey]authority.Tenant{}, withOldCopy: map[domain.TenantKey]authority.Tenant{},
+		deleted: map[domain.TenantKey]authority.Tenant{}, withOldCopy: map[domain.TenantKey]authority.Tenant{}, moved: map[domain.TenantKey]authority.Tenant{},
 	}
 	store.Tenants.Observe(index.applyChanges)
 	return index
@@ -50,6 +50,7 @@ func (i *tenantIndex) applyChanges(changes []authority.Change[*authorityv1.Tenan
 		setMembership(i.queued, tenant, tenant.GetMove().GetPhase() == cellshiftv1.Phase_PHASE_QUEUED)
 		setMembership(i.pending, tenant, tenant.GetIsClaimPending())
 		setMembership(i.withOldCopy, tenant, len(tenant.GetRetainedCells()) > 0)
+		setMembership(i.moved, tenant, tenant.GetEpoch() > 1 && tenant.GetRoutedCell() != "")
 		setMembership(i.deleted, tenant, tenant.GetIsDeleted())
 		setMembership(i.duplicate, tenant, len(tenant.GetDuplicateCells()) > 0)
 	}

@@ -117,6 +117,7 @@ func (f *Fleet) reconcileCell(ctx context.Context, s session) (isSettled bool, e
 	if err != nil {
 		return false, err
 	}
+	rows = append(rows, f.listMissingArrivals(s.name, rows)...)
 	var adoptions, urgent, others []fence.Status
 	for _, row := range rows {
 		switch getCorrection(s.name, row, f.store.GetTenant(row.Tenant)) {
@@ -144,6 +145,20 @@ func (f *Fleet) reconcileCell(ctx context.Context, s session) (isSettled bool, e
 	}
 	const maxReportedFailures = 3
 	return len(adoptions)+len(urgent)+len(others) == len(failures), errors.Join(failures[:min(len(failures), maxReportedFailures)]...)
+}
+
+// listMissingArrivals returns a foreign row for each tenant that has moved to cell name and is not among rows, as after a restore to an earlier time.
+func (f *Fleet) listMissingArrivals(name string, rows []fence.Status) (missing []fence.Status) {
+	isListed := make(map[domain.TenantKey]bool, len(rows))
+	for _, row := range rows {
+		isListed[row.Tenant] = true
+	}
+	for _, tenant := range f.tenants.listTenants(f.tenants.moved) {
+		if tenant.GetCell() == name && !isListed[tenant.Key] {
+			missing = append(missing, fence.Status{Tenant: tenant.Key, State: fence.StateForeign})
+		}
+	}
+	return missing
 }
 
 // adoptRows needs no second read of the rows: they are older than each record that it changes.
