@@ -104,7 +104,7 @@ func (batch *batch) runReferentialActions(ctx context.Context, tables []*table) 
 	if len(tables) == 0 {
 		return nil
 	}
-	if _, err := batch.replica.Exec(ctx, "SELECT pg_advisory_xact_lock_shared(cellshift.get_global_deletion_lock())"); err != nil {
+	if _, err := batch.replica.Exec(ctx, "SELECT "+markDeletionSQL); err != nil {
 		return err
 	}
 	deletions, arguments := make([]string, len(tables)), make([]any, len(tables))

@@ -77,23 +77,6 @@ func listReferrers(table *tenancy.Table) []*tenancy.Reference {
 	})
 }
 
-// findDeletionBlocker returns one of references, or of those that a cascade reaches, whose action can fail or leave a dangling row.
-func findDeletionBlocker(references []*tenancy.Reference) *tenancy.Reference {
-	for index := 0; index < len(references); index++ {
-		current := references[index]
-		if current.ForeignKey == nil || current.Child.Sharing == tenancy.SharingImmutable {
-			return current
-		}
-		switch action := current.ForeignKey.OnDelete; {
-		case action == tenancy.ActionCascade:
-			references = sliceutil.AppendDistinct(references, slices.DeleteFunc(slices.Clone(current.Child.ReferencedBy), func(next *tenancy.Reference) bool { return next.ForeignKey == nil })...)
-		case action != tenancy.ActionSetNull || slices.ContainsFunc(current.Columns, func(column tenancy.Column) bool { return column.NotNull }):
-			return current
-		}
-	}
-	return nil
-}
-
 // CheckSchema returns an error for the first global table of schema that cannot be replicated.
 func CheckSchema(schema *tenancy.Schema) error {
 	for _, table := range ListTables(schema) {

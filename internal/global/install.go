@@ -108,9 +108,9 @@ func listTriggers(table *tenancy.Table, home, name domain.CellName) []trigger {
 	case isGlobal && table.KeyIsUnique:
 		return listHomeTriggers(table)
 	case home != name:
-		return listReferenceTriggers(table)
+		return append(listReferenceTriggers(table), listExemptionTriggers(table)...)
 	}
-	return nil
+	return listExemptionTriggers(table)
 }
 
 // getTableSQL returns the statements that give table the expected triggers and definition, or "" if it has them.

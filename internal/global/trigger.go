@@ -24,9 +24,9 @@ func (expected trigger) getFunctionName() string {
 	return fmt.Sprintf("global_trigger_%.16x", sha256.Sum256([]byte(expected.source)))
 }
 
-// getMode returns the value of pg_trigger.tgenabled. Like a foreign key, the reference trigger does not fire in replica role.
+// getMode returns the value of pg_trigger.tgenabled. Like a foreign key, a trigger on a referencing table does not fire in replica role.
 func (expected trigger) getMode() string {
-	if expected.name == referenceTriggerName {
+	if expected.name == referenceTriggerName || expected.name == exemptionTriggerName {
 		return "O"
 	}
 	return "A"
@@ -50,9 +50,9 @@ BEGIN
     ELSIF TG_WHEN = 'BEFORE' AND TG_OP = 'DELETE' THEN
         IF deletion_blocker IS NOT NULL THEN
             RAISE EXCEPTION 'rows of global table % cannot be deleted, because the % could keep or need them on another cell', root, deletion_blocker USING
-                ERRCODE = 'object_not_in_prerequisite_state', HINT = 'Mark the row as inactive, or give that reference a foreign key with ON DELETE CASCADE or SET NULL.';
+                ERRCODE = 'object_not_in_prerequisite_state', HINT = @deletion_remedy@;
         END IF;
-        PERFORM pg_advisory_xact_lock_shared(cellshift.get_global_deletion_lock());
+        PERFORM ` + markDeletionSQL + `;
         RETURN OLD;
     END IF;
     BEGIN
@@ -139,13 +139,13 @@ func listHomeTriggers(table *tenancy.Table) []trigger {
 	for _, origin := range referrers {
 		referenced = sliceutil.AppendDistinct(referenced, origin.ParentColumns...)
 	}
-	blocker := "NULL"
-	if found := findDeletionBlocker(referrers); found != nil {
-		blocker = pg.QuoteLiteral(found.String())
+	blocker, remedy := "NULL", "''"
+	if blockers := listDeletionBlockers(referrers); len(blockers) > 0 {
+		blocker, remedy = pg.QuoteLiteral(blockers[0].String()), formatDeletionRemedy(blockers)
 	}
 	key := listKeyColumns(table)
 	source := formatSQL(homeSource, operands{
-		"is_referenced": strconv.FormatBool(len(referrers) > 0), "deletion_blocker": blocker,
+		"is_referenced": strconv.FormatBool(len(referrers) > 0), "deletion_blocker": blocker, "deletion_remedy": remedy,
 		"old_key": formatValues(key, "OLD"), "new_key": formatValues(key, "NEW"),
 		"old_referenced": formatValues(referenced, "OLD"), "new_referenced": formatValues(referenced, "NEW"),
 	})

@@ -23,9 +23,8 @@ import (
 const (
 	clientCount = 4
 	// firstKey is above the IDs of the seeded users.
-	firstKey = 100
-	// deletionInterval leaves time for a cutover: each deletion that reaches a copy makes the move verify it again.
-	deletionInterval = 3 * time.Second
+	firstKey         = 100
+	deletionInterval = 500 * time.Millisecond
 )
 
 // Each statement yields the row's version, or no row.

@@ -27,6 +27,7 @@ type runStep func(*run, context.Context) error
 var startSteps = []runStep{
 	(*run).prepareApplier,
 	(*run).discardFormerRequests,
+	(*run).ensureExemption,
 	(*run).scanSharedRows,
 }
 

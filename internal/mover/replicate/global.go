@@ -15,8 +15,12 @@ import (
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-// globalGateTimeout exceeds two idle cycles of the replication of global tables.
-const globalGateTimeout = 3 * time.Second
+const (
+	// globalGateTimeout exceeds two idle cycles of the replication of global tables.
+	globalGateTimeout = 3 * time.Second
+	// exemptionRetryDelay is long because an attempt can delay a round by a second.
+	exemptionRetryDelay = 10 * time.Second
+)
 
 // checkGlobalTables is a cutover gate. It keeps an attempt from pausing the tenant for a replica that is not catching up.
 func (run *run) checkGlobalTables(ctx context.Context) (*waitReason, error) {
@@ -47,9 +51,7 @@ func (run *run) runAttemptInBarrier(ctx context.Context, attempt *cutover.Cutove
 	if len(global.ListTables(run.source.Catalog.Schema)) == 0 {
 		return run.runAttempt(ctx, attempt)
 	}
-	openContext, cancel := context.WithTimeout(ctx, cells.HealthTimeout)
-	defer cancel()
-	barrier, err := global.OpenBarrier(openContext, global.Cell{Name: run.source.Name, DSN: run.source.DSN}, global.Cell{Name: run.target.Name, DSN: run.target.DSN})
+	barrier, err := run.openBarrier(ctx)
 	if err == nil {
 		defer barrier.Close()
 		attempt.SealedSteps = append(attempt.SealedSteps, cutover.SealedStep{
@@ -58,12 +60,57 @@ func (run *run) runAttemptInBarrier(ctx context.Context, attempt *cutover.Cutove
 				return barrier.WaitForTarget(ctx, attempt.Limits.GetDrainTimeout())
 			},
 		})
-		err = run.runAttempt(ctx, attempt)
+		if err = global.RevokeExemption(ctx, run.target.Control, run.Lease.Tenant); err == nil {
+			err = run.runAttempt(ctx, attempt)
+		}
+		if err != nil {
+			run.exemptCopy(ctx, barrier)
+		}
 	}
 	if errors.Is(err, global.ErrNotCurrent) {
 		return fmt.Errorf("%w: %w", errNotDrained, err)
 	}
 	return err
+}
+
+func (run *run) openBarrier(ctx context.Context) (*global.Barrier, error) {
+	ctx, cancel := context.WithTimeout(ctx, cells.HealthTimeout)
+	defer cancel()
+	return global.OpenBarrier(ctx, global.Cell{Name: run.source.Name, DSN: run.source.DSN}, global.Cell{Name: run.target.Name, DSN: run.target.DSN})
+}
+
+// exemptionState records the attempts to exempt the copy from the referential actions of deleted global rows.
+type exemptionState struct {
+	isGranted bool
+	retryAt   time.Time
+}
+
+// ensureExemption is a start step, and precedes each ordinary round. It never fails: without the exemption, a deletion only costs a new verification.
+func (run *run) ensureExemption(ctx context.Context) error {
+	if run.exemption.isGranted || time.Now().Before(run.exemption.retryAt) || len(global.ListTables(run.source.Catalog.Schema)) == 0 {
+		return nil
+	}
+	barrier, err := run.openBarrier(ctx)
+	if err != nil {
+		run.recordExemption(err)
+		return nil
+	}
+	defer barrier.Close()
+	run.exemptCopy(ctx, barrier)
+	return nil
+}
+
+func (run *run) exemptCopy(ctx context.Context, barrier *global.Barrier) {
+	ctx, cancel := context.WithTimeout(ctx, cells.HealthTimeout)
+	defer cancel()
+	run.recordExemption(barrier.ExemptCopy(ctx, run.source.Control, run.target.Control, run.Lease))
+}
+
+func (run *run) recordExemption(err error) {
+	run.exemption = exemptionState{isGranted: err == nil, retryAt: time.Now().Add(exemptionRetryDelay)}
+	if err != nil {
+		run.Logger.Info("the copy may not be exempt from the deletions of global rows yet", "error", err)
+	}
 }
 
 // discardFormerRequests is a start step. It deletes the assignment requests for tables that the tenancy file has

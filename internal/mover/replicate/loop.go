@@ -113,6 +113,9 @@ func (loop *roundLoop) reportWait(reason *waitReason) {
 
 // advanceRound runs a round, serves the verifier with its snapshots, and records its outcome.
 func (loop *roundLoop) advanceRound(ctx context.Context) error {
+	if err := loop.ensureExemption(ctx); err != nil {
+		return err
+	}
 	start := time.Now()
 	latest, err := loop.runRound(ctx, nil)
 	if err != nil {

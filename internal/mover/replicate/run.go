@@ -53,6 +53,7 @@ type run struct {
 	// signatures has the signature under which each owned table is verified.
 	signatures map[string]chunk.Signature
 	isRemapped bool
+	exemption  exemptionState
 
 	// streamPriority is held while comparisons wait for streams under an open pair of snapshots. No copy starts meanwhile.
 	streamPriority sync.Mutex
