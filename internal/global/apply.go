@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/pg"
@@ -24,12 +25,18 @@ func (batch *batch) applyChanges(ctx context.Context) error {
 		}
 		return nil
 	}
-	if err := runStep(batch.deleteAndUpdateRows); err != nil {
+	deleting := slices.DeleteFunc(slices.Clone(changed), func(table *table) bool { return len(table.tombstones) == 0 })
+	// The actions come first, because their foreign key checks and triggers must not miss a row that is being replaced.
+	if err := runStep(func(ctx context.Context, table *table) error { return batch.detachRows(ctx, table, deleting) }); err != nil {
 		return err
 	}
-	deleting := slices.DeleteFunc(slices.Clone(changed), func(table *table) bool { return len(table.tombstones) == 0 })
 	if err := batch.runReferentialActions(ctx, deleting); err != nil {
 		return fmt.Errorf("run the referential actions of deleted global rows: %w", err)
+	}
+	if err := runStep(func(ctx context.Context, table *table) error {
+		return batch.deleteAndUpdateRows(ctx, table, table.selectLiveKeys(slices.Sorted(maps.Keys(table.changed))))
+	}); err != nil {
+		return err
 	}
 	if err := runStep(batch.insertRows); err != nil || len(deleting) == 0 {
 		return err
@@ -37,9 +44,62 @@ func (batch *batch) applyChanges(ctx context.Context) error {
 	return batch.runInOriginRole(ctx, deleting[0], "SET CONSTRAINTS ALL IMMEDIATE")
 }
 
+// selectLiveKeys returns those of keys that have changed, and have no tombstone.
+func (table *table) selectLiveKeys(keys []rowKey) []rowKey {
+	return slices.DeleteFunc(keys, func(key rowKey) bool { return !table.changed[key] || table.tombstones[key] })
+}
+
+// detachRows updates or deletes the changed rows of child whose foreign keys would stop the deletion of a tombstone's row.
+func (batch *batch) detachRows(ctx context.Context, child *table, deleting []*table) error {
+	keys, err := batch.listAttachedKeys(ctx, child, deleting)
+	if err == nil && len(keys) > 0 && child.isReferenced() {
+		if err = batch.readPages(ctx, child, keys, func(rows []rowText) error { return batch.tryUpdateRows(ctx, child, rows) }); err == nil {
+			keys, err = batch.listAttachedKeys(ctx, child, deleting)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return batch.deleteAndUpdateRows(ctx, child, keys)
+}
+
+// tryUpdateRows changes nothing if a row's old unique values and its other new values together violate a constraint.
+func (batch *batch) tryUpdateRows(ctx context.Context, table *table, rows []rowText) error {
+	if _, err := batch.replica.Exec(ctx, "SAVEPOINT detach"); err != nil {
+		return err
+	}
+	endSQL := "RELEASE detach"
+	if err := batch.updateRows(ctx, table, rows); pg.HasCode(err, pgerrcode.CheckViolation) {
+		endSQL = "ROLLBACK TO detach; " + endSQL
+	} else if err != nil {
+		return err
+	}
+	_, err := batch.replica.Exec(ctx, endSQL)
+	return err
+}
+
+// listAttachedKeys returns the live keys of child whose rows on the replica have a foreign key to a tombstone's row.
+func (batch *batch) listAttachedKeys(ctx context.Context, child *table, deleting []*table) (keys []rowKey, err error) {
+	for _, parent := range deleting {
+		for _, foreignKey := range child.replica.Definition.ForeignKeys {
+			if foreignKey.Relation != parent.replica.Definition.Relation {
+				continue
+			}
+			sql := child.formatSQL(child.replica, `SELECT @key@ FROM (SELECT cellshift_child.* FROM `) +
+				parent.formatSQL(parent.replica, `(SELECT cellshift_row.* FROM @input@ JOIN @relation@ cellshift_row ON @matches_key@) cellshift_parent JOIN `) +
+				child.replica.Relation + " cellshift_child ON " + foreignKey.Join + ") cellshift_row"
+			attached, err := queryTexts(ctx, batch.replica, sql, slices.Sorted(maps.Keys(parent.tombstones)))
+			if err != nil {
+				return nil, err
+			}
+			keys = append(keys, attached...)
+		}
+	}
+	return child.selectLiveKeys(keys), nil
+}
+
 // deleteAndUpdateRows updates a referenced row in place if none of its unique values changes, so that it does not wait for the tenants' foreign key locks.
-func (batch *batch) deleteAndUpdateRows(ctx context.Context, table *table) error {
-	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(table.changed)), func(key rowKey) bool { return table.tombstones[key] })
+func (batch *batch) deleteAndUpdateRows(ctx context.Context, table *table, keys []rowKey) error {
 	deleteSQL := table.formatSQL(table.replica, `DELETE FROM @relation@ cellshift_row USING @input@ WHERE @matches_key@ RETURNING element`)
 	if !table.isReferenced() {
 		_, err := queryTexts(ctx, batch.replica, deleteSQL, keys)
@@ -55,24 +115,35 @@ func (batch *batch) deleteAndUpdateRows(ctx context.Context, table *table) error
 	if err != nil {
 		return err
 	}
-	isUnchanged, assignments := []string{"true"}, []string{}
+	isUnchanged := []string{"true"}
 	for _, current := range table.columns {
-		value := table.getValue(table.replica, current.Name)
-		if current.IsUnique || slices.ContainsFunc(table.replica.Definition.Key, func(part keyColumn) bool { return part.Name == current.Name }) {
-			isUnchanged = append(isUnchanged, qualifyColumn(current.Name)+`::text COLLATE "C" IS NOT DISTINCT FROM `+value+"::text")
-		} else {
-			assignments = append(assignments, pg.QuoteIdentifier(current.Name)+" = "+value)
+		if table.isUniqueColumn(current) {
+			isUnchanged = append(isUnchanged, qualifyColumn(current.Name)+`::text COLLATE "C" IS NOT DISTINCT FROM `+table.getValue(table.replica, current.Name)+"::text")
 		}
 	}
 	replaceSQL := table.formatSQL(table.replica, `DELETE FROM @relation@ cellshift_row USING @input@ WHERE @matches_row@`) + " AND NOT (" + strings.Join(isUnchanged, " AND ") + ") RETURNING ''"
-	updateSQL := table.formatSQL(table.replica, `UPDATE @relation@ cellshift_row SET `) + strings.Join(assignments, ", ") + table.formatSQL(table.replica, ` FROM @input@ WHERE @matches_row@ RETURNING ''`)
 	return batch.readPages(ctx, table, keys, func(rows []rowText) error {
-		if _, err := queryTexts(ctx, batch.replica, replaceSQL, rows); err != nil || len(assignments) == 0 {
+		if _, err := queryTexts(ctx, batch.replica, replaceSQL, rows); err != nil {
 			return err
 		}
-		_, err := batch.writeRows(ctx, table, updateSQL, rows)
-		return err
+		return batch.updateRows(ctx, table, rows)
 	})
+}
+
+func (table *table) isUniqueColumn(candidate column) bool {
+	return candidate.IsUnique || slices.ContainsFunc(table.replica.Definition.Key, func(part keyColumn) bool { return part.Name == candidate.Name })
+}
+
+// updateRows writes the columns of rows that no unique index reads.
+func (batch *batch) updateRows(ctx context.Context, table *table, rows []rowText) error {
+	assignments := joinItems(slices.DeleteFunc(slices.Clone(table.columns), table.isUniqueColumn), ", ", func(current column) string {
+		return pg.QuoteIdentifier(current.Name) + " = " + table.getValue(table.replica, current.Name)
+	})
+	if assignments == "" {
+		return nil
+	}
+	_, err := batch.writeRows(ctx, table, table.formatSQL(table.replica, `UPDATE @relation@ cellshift_row SET `)+assignments+table.formatSQL(table.replica, ` FROM @input@ WHERE @matches_row@ RETURNING ''`), rows)
+	return err
 }
 
 // requireUnreferenced locks the rows with keys, which the home lacks without a logged deletion, and fails if a row that is not global references one.

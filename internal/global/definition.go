@@ -17,11 +17,14 @@ const (
 // definition is what a mover needs to know of a table's rule. It is stored in the cell,
 // so that replication continues while a migration has outdated the tenancy file.
 type definition struct {
-	Key []keyColumn `json:"key"`
+	// Relation is the table as its references name it.
+	Relation string      `json:"relation"`
+	Key      []keyColumn `json:"key"`
 	// Referrers lead here from tables that are not global.
 	Referrers []reference `json:"referrers"`
-	// Parents are the table's own foreign keys.
-	Parents []reference `json:"parents"`
+	// ForeignKeys are the table's own, and Parents the validated ones.
+	ForeignKeys []reference `json:"foreign_keys"`
+	Parents     []reference `json:"parents"`
 	// DeferrableIndexes are the constraints that replica role does not check, besides Parents.
 	DeferrableIndexes []tenancy.UniqueIndex `json:"deferrable_indexes"`
 }
@@ -50,7 +53,7 @@ func newDefinition(table *tenancy.Table) definition {
 	describe := func(origin *tenancy.Reference, other *tenancy.Table) reference {
 		return reference{origin.String(), other.GetRelation(), origin.GetJoinCondition(childAlias, parentAlias), origin.GetNamingPredicate(childAlias)}
 	}
-	result := definition{DeferrableIndexes: slices.DeleteFunc(slices.Clone(table.UniqueIndexes), func(index tenancy.UniqueIndex) bool { return !index.Deferrable })}
+	result := definition{Relation: table.GetRelation(), DeferrableIndexes: slices.DeleteFunc(slices.Clone(table.UniqueIndexes), func(index tenancy.UniqueIndex) bool { return !index.Deferrable })}
 	for _, column := range listKeyColumns(table) {
 		result.Key = append(result.Key, keyColumn{column.Name, column.GetBaseType(), column.GetOperator("=")})
 	}
@@ -58,6 +61,9 @@ func newDefinition(table *tenancy.Table) definition {
 		result.Referrers = append(result.Referrers, describe(origin, origin.Child))
 	}
 	for _, origin := range table.References {
+		if origin.ForeignKey != nil {
+			result.ForeignKeys = append(result.ForeignKeys, describe(origin, origin.Parent))
+		}
 		if origin.IsValidated() {
 			result.Parents = append(result.Parents, describe(origin, origin.Parent))
 		}

@@ -35,3 +35,24 @@ func TestRemedyOfARefusedDeletionWorks(t *testing.T) {
 	f.requireReplicated()
 	require.Equal(t, "(1,,1) 0", f.replica.queryText(`SELECT concat(invoices, ' ', (SELECT count(*) FROM "Seats %s") + (SELECT count(*) FROM keys)) FROM invoices`))
 }
+
+// The second SET NULL on a row checks all of its foreign keys again.
+func TestDeletionAndNewUniqueValuesInOneBatch(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, `ALTER TABLE users ADD mentor_id int REFERENCES users;
+		CREATE TABLE profiles (id int PRIMARY KEY, user_id int UNIQUE REFERENCES users, is_linked boolean, CHECK (is_linked = (user_id IS NOT NULL)));
+		CREATE TABLE issues (org int NOT NULL, author_id int REFERENCES users ON DELETE SET NULL, closer_id int REFERENCES users ON DELETE SET NULL,
+			assignee_id int REFERENCES users ON DELETE SET NULL, profile_id int REFERENCES profiles);`, "  profiles: global\n")
+	f.install()
+	stop := f.startReplication()
+	f.home.execSQL(`INSERT INTO users VALUES (1, 'ann', '', NULL, NULL), (2, 'bob', '', NULL, NULL), (3, 'cy', '', 1, 1);
+		INSERT INTO credentials VALUES (1, 'password'); INSERT INTO profiles VALUES (1, 1, true)`)
+	f.requireReplicated()
+	f.replica.execSQL("INSERT INTO issues VALUES (1, 1, 1, 2, NULL), (1, 1, 1, 3, NULL), (1, NULL, NULL, NULL, 1)")
+	stop()
+	f.home.execSQL(`UPDATE users SET mentor_id = NULL; UPDATE profiles SET user_id = NULL, is_linked = false; DELETE FROM credentials; DELETE FROM users WHERE id = 1;
+		UPDATE users SET email = 'robert' WHERE id = 2; UPDATE users SET email = 'ann' WHERE id = 3`)
+	f.startReplication()
+	f.requireReplicated()
+	require.Equal(t, "(1,,,2,) (1,,,3,) (1,,,,1) (1,,f)", f.replica.queryText("SELECT string_agg(issues::text, ' ' ORDER BY assignee_id) || ' ' || (SELECT profiles::text FROM profiles) FROM issues"))
+}
