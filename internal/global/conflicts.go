@@ -66,8 +66,26 @@ func FindConflicts(ctx context.Context, home Member, replicas []Member, prefersH
 	if len(conflicts) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%w: the rows of global tables cannot be merged on cell %s:\n%s\nmake each pair equal, or delete or change one of its rows; "+
-		"if rows with the same key are versions of one row and the home's is right, run `cellshift tenancy apply --prefer-home`", ErrConflict, home.Name, strings.Join(conflicts, "\n"))
+	remedy, err := getConflictRemedy(ctx, replicas)
+	if err != nil {
+		return err
+	}
+	return fmt.Errorf("%w: the rows of global tables cannot be merged on cell %s:\n%s\nmake each pair equal, or delete or change one of its rows%s", ErrConflict, home.Name, strings.Join(conflicts, "\n"), remedy)
+}
+
+// getConflictRemedy returns the clause that resolves all conflicts at once, or "". --prefer-home does not reach a cell that is not registered.
+func getConflictRemedy(ctx context.Context, replicas []Member) (string, error) {
+	member := replicas[0]
+	if member.HasFence {
+		return "; if rows with the same key are versions of one row and the home's is right, run `cellshift tenancy apply --prefer-home`", nil
+	}
+	var hasTenants bool
+	if err := member.Conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+member.Schema.Root.GetRelation()+")").Scan(&hasTenants); err != nil || hasTenants {
+		return "", err
+	}
+	deletions := joinItems(ListTables(member.Schema), "; ", func(table *tenancy.Table) string { return "DELETE FROM " + table.GetRelation() })
+	return fmt.Sprintf("; cell %s has no tenant, so if its rows are only those of the application's installation, run there with the DSN of this command, and repeat it: "+
+		"`SET session_replication_role = replica; %s`", member.Name, deletions), nil
 }
 
 // listJoiningMembers returns the replicas that have rows of their own in the table called name.

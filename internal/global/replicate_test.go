@@ -3,6 +3,7 @@ package global
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -146,6 +147,21 @@ func TestFirstSynchronizationMergesOrNamesRows(t *testing.T) {
 	f.home.execSQL("INSERT INTO users (email) VALUES ('cy')")
 	require.Equal(t, "(1,ann,new,) (2,robert,,) (7,bob,,) (8,cy,,) | (7,password,)", f.home.queryText(contentSQL))
 	require.Equal(t, "1", f.replica.queryText("SELECT count(*)::text FROM members"))
+}
+
+func TestRemedyForTheSeedsOfANewCellWorks(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "INSERT INTO users VALUES (1, 'admin', gen_random_uuid()); INSERT INTO credentials VALUES (1, 'password')", "")
+	findConflicts := func() error {
+		return FindConflicts(t.Context(), f.openMember(f.home), []Member{f.openMember(f.replica)}, false)
+	}
+	require.NotContains(t, findConflicts().Error(), "`", "the cell has a tenant, and is not registered")
+	f.replica.execSQL("DELETE FROM orgs")
+	pgtest.Exec(t, f.replica.AdminDSN, strings.Split(findConflicts().Error(), "`")[1])
+	require.NoError(t, findConflicts())
+	f.install()
+	f.startReplication()
+	f.requireReplicated()
 }
 
 func TestReplicaBehindThePrunedLogComparesItsTables(t *testing.T) {

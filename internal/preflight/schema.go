@@ -19,7 +19,7 @@ const maxListedDifferences = 50
 // checkSchemas requires a rule for every table, and equal tables on both cells.
 func (r *run) checkSchemas(ctx context.Context) ([]*problem, error) {
 	var problems []*problem
-	const ruleRemedy = "add a rule for each table to the tenancy file (column, parent, shared, reference or local) and run `cellshift tenancy apply`"
+	const ruleRemedy = "add a rule for each table to the tenancy file (column, parent, shared, global, reference or local) and run `cellshift tenancy apply`"
 	for _, name := range r.SourceSchema.Unclassified {
 		problems = append(problems, newBlocker("tenancy", fmt.Sprintf("table %s on cell %s has no tenancy rule", name, r.SourceName), ruleRemedy))
 	}

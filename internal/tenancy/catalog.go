@@ -252,10 +252,14 @@ func (relation *relation) isUsableWithNulls(column Column) bool {
 	return len(relation.OwnerColumns) > 0 && (column.IsInteger() || !isReference)
 }
 
+func (key candidateKey) isNotNull() bool {
+	return !slices.ContainsFunc(key.columns, func(column Column) bool { return !column.NotNull })
+}
+
 // chooseKey sets Key and KeyIsUnique. OwnerColumns must be set.
 func (relation *relation) chooseKey() {
 	for _, key := range relation.candidateKeys {
-		if !slices.ContainsFunc(key.columns, func(column Column) bool { return !column.NotNull }) {
+		if key.isNotNull() {
 			relation.Key, relation.KeyIsUnique, relation.keyOperators = key.columns, true, key.Operators
 			return
 		}

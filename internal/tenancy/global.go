@@ -33,7 +33,8 @@ func (parser *parser) parseGlobalHome(node *yaml.Node) {
 }
 
 // FormatGlobalRemedy returns the advice to make table global, with the entries of `tables` for it
-// and for the tables without a tenant that it references, or that hold its children.
+// and for the tables without a tenant that it references, or that hold its children. A table that
+// has one of them among its parents gets its rule without that parent.
 func (table *Table) FormatGlobalRemedy() string {
 	tables := []*Table{table}
 	for index := 0; index < len(tables); index++ {
@@ -46,6 +47,16 @@ func (table *Table) FormatGlobalRemedy() string {
 		}
 	}
 	entries := sliceutil.Map(tables, func(member *Table) string { return FormatScalar(member.Name.String()) + ": " + KindGlobal.String() })
+	isMemberParent := func(alternative *alternative) bool {
+		return alternative.link != nil && slices.Contains(tables, alternative.link.Parent)
+	}
+	for _, member := range tables {
+		for _, reference := range member.ReferencedBy {
+			if child := reference.Child; reference.Link != nil && !slices.Contains(tables, child) {
+				entries = sliceutil.AppendDistinct(entries, child.formatRule(slices.DeleteFunc(slices.Clone(child.alternatives), isMemberParent)))
+			}
+		}
+	}
 	return "to write them on one cell and replicate them to the others, name that cell in `global_home: CELL`, and write under tables: `" + strings.Join(entries, "`, `") + "`"
 }
 

@@ -3,6 +3,7 @@ package tenancy
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/cellshift/cellshift/internal/pg"
 )
@@ -65,6 +66,11 @@ func (unbound *UnboundCatalog) FindRoot(name TableName, key string) (*UnboundTab
 // GetPrimaryColumn returns the column of a single-column primary key.
 func (table *UnboundTable) GetPrimaryColumn() (Column, bool) {
 	return table.relation.getPrimaryColumn()
+}
+
+// HasUniqueKey reports whether a unique index on NOT NULL columns identifies each row.
+func (table *UnboundTable) HasUniqueKey() bool {
+	return slices.ContainsFunc(table.relation.candidateKeys, candidateKey.isNotNull)
 }
 
 // IsReferenceable reports whether a parent rule can lead from column, of any table, to key of this table.

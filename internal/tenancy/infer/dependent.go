@@ -98,6 +98,10 @@ func (inference *inference) addSharedParent(current *node) {
 	if index >= 0 {
 		parent := current.references[index]
 		current.parents = append(current.parents, parent)
-		current.guess += ", unless its row of " + parent.target.Name.String() + " moves"
+		current.guess += describeSharedParent(parent.target)
 	}
+}
+
+func describeSharedParent(parent *tenancy.UnboundTable) string {
+	return ", unless its row of " + parent.Name.String() + " moves"
 }

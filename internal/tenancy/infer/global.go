@@ -14,8 +14,9 @@ import (
 // referrerSampleRowCount bounds the rows of each table that are read to find a shared row of several tenants.
 const referrerSampleRowCount = 10000
 
-// classifyGlobal marks each shared table that has a row which several tenants reference.
+// classifyGlobal marks each shared table that has a row which several tenants reference, and then the lookup tables.
 func (inference *inference) classifyGlobal(ctx context.Context, querier pg.Querier) error {
+	hasHome := false
 	for _, current := range inference.listNodes() {
 		samples := inference.listReferrerSamples(current)
 		if current.kind != tenancy.KindShared || len(samples) == 0 {
@@ -29,6 +30,13 @@ func (inference *inference) classifyGlobal(ctx context.Context, querier pg.Queri
 		}
 		if isContended {
 			inference.markGlobal(current)
+			hasHome = true
+		}
+	}
+	// Replication keeps a lookup table equal on all cells, and makes a wrong guess fail a write instead of losing it.
+	for _, current := range inference.listNodes() {
+		if hasHome && current.kind == tenancy.KindReference && current.HasUniqueKey() && !current.Unlogged {
+			current.setKind(tenancy.KindGlobal, "it looks like a lookup table; use reference if only migrations write it")
 		}
 	}
 	return nil
@@ -51,15 +59,16 @@ func (inference *inference) listReferrerSamples(shared *node) (samples []string)
 }
 
 // getTenantSQL returns the tenant of the row of current that is called row_N, where N is the length of path, or "" if no plain
-// references lead to the root. It follows only the first that does, so it yields NULL for some rows of an any_of.
+// references lead to the root. From row_0 it follows every parent, and further up only the first, so it can yield NULL for a row of a tenant.
 func (inference *inference) getTenantSQL(current *node, path []*node) string {
+	var alternatives []string
 	alias, parentAlias := fmt.Sprint("row_", len(path)), fmt.Sprint("row_", len(path)+1)
 	if current.UnboundTable == inference.root && len(current.parents) == 0 {
 		return inference.rootKey.Qualify(alias)
 	}
 	for _, parent := range current.parents {
 		target := inference.nodes[parent.target]
-		if parent.typeColumn != "" || parent.guess != "" && parent.column.Type != parent.key.Type && (!parent.column.IsInteger() || !parent.key.IsInteger()) {
+		if parent.guess != "" && parent.column.Type != parent.key.Type && (!parent.column.IsInteger() || !parent.key.IsInteger()) {
 			continue
 		}
 		matches := func(value string) string {
@@ -76,10 +85,20 @@ func (inference *inference) getTenantSQL(current *node, path []*node) string {
 			continue
 		}
 		if tenant := inference.getTenantSQL(target, append(path, current)); tenant != "" {
-			return fmt.Sprintf("(SELECT %s FROM %s %s WHERE %s LIMIT 1)", tenant, target.GetRelation(), parentAlias, matches(parent.column.Qualify(alias)))
+			condition := matches(parent.column.Qualify(alias))
+			if parent.typeColumn != "" {
+				condition += fmt.Sprintf(" AND %s.%s::text = %s", alias, pg.QuoteIdentifier(parent.typeColumn), pg.QuoteLiteral(parent.typeValue))
+			}
+			alternatives = append(alternatives, fmt.Sprintf("(SELECT %s FROM %s %s WHERE %s LIMIT 1)", tenant, target.GetRelation(), parentAlias, condition))
+			if len(path) > 0 {
+				break
+			}
 		}
 	}
-	return ""
+	if len(alternatives) == 0 {
+		return ""
+	}
+	return "coalesce(" + strings.Join(alternatives, ", ") + ")"
 }
 
 // markGlobal also marks the tables without a tenant that reference a global one, or that it references.
@@ -94,6 +113,7 @@ func (inference *inference) markGlobal(contended *node) {
 			case !isChild && !isParent || other.kind == tenancy.KindGlobal || other.kind == tenancy.KindLocal || other.isInTenantSchema:
 			case inference.reachesRoot(other.UnboundTable, map[*tenancy.UnboundTable]bool{}):
 				other.parents = slices.DeleteFunc(other.parents, func(parent reference) bool { return parent.target == current.UnboundTable })
+				other.guess = strings.TrimSuffix(other.guess, describeSharedParent(current.UnboundTable))
 				if isParent {
 					current.notes = sliceutil.AppendDistinct(current.notes, "it can have no foreign key to "+other.Name.String())
 				}

@@ -35,7 +35,7 @@ var (
 )
 
 // CreateDraft drafts a tenancy file from the foreign keys and names in the catalog behind querier.
-// It reads no application data, except for the root table, a sample of each polymorphic type column and of each reference to a shared table, and whether a lookup table has rows.
+// It reads no application data, except for the root table, samples of type columns and of references, and whether a lookup table has rows.
 func CreateDraft(ctx context.Context, querier pg.Querier, options Options) (*Draft, error) {
 	catalog, err := tenancy.LoadUnboundCatalog(ctx, querier)
 	if err != nil {
@@ -47,6 +47,9 @@ func CreateDraft(ctx context.Context, querier pg.Querier, options Options) (*Dra
 		return nil, err
 	}
 	finder := newReferenceFinder(catalog)
+	if err := finder.findSubtypes(ctx, querier); err != nil {
+		return nil, err
+	}
 	for _, relation := range catalog.Tables {
 		inference.nodes[relation] = &node{UnboundTable: relation}
 		if err := finder.findReferences(ctx, querier, inference.nodes[relation]); err != nil {

@@ -8,14 +8,12 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
-
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 // typeSampleRowCount bounds the rows that are read to find the values of a polymorphic type column.
-const typeSampleRowCount = 10000
+const typeSampleRowCount = 100000
 
 // guessByName is the evidence for a column that is named after its target.
 const guessByName = "column name"
@@ -48,10 +46,12 @@ type referenceFinder struct {
 	byWords map[string][]*tenancy.UnboundTable
 	// declaredTargets counts, for a column name, the foreign keys to each table.
 	declaredTargets map[string]map[*tenancy.UnboundTable]int
+	// subtypes indexes the classes of single-table inheritance by their name in snake case.
+	subtypes map[string][]candidate
 }
 
 func newReferenceFinder(catalog *tenancy.UnboundCatalog) *referenceFinder {
-	finder := &referenceFinder{catalog: catalog, byWords: map[string][]*tenancy.UnboundTable{}, declaredTargets: map[string]map[*tenancy.UnboundTable]int{}}
+	finder := &referenceFinder{catalog: catalog, subtypes: map[string][]candidate{}, byWords: map[string][]*tenancy.UnboundTable{}, declaredTargets: map[string]map[*tenancy.UnboundTable]int{}}
 	for _, current := range catalog.Tables {
 		words := toSnakeCase(current.Name.Name)
 		finder.byWords[words] = append(finder.byWords[words], current)
@@ -99,18 +99,23 @@ func (finder *referenceFinder) findReferences(ctx context.Context, querier pg.Qu
 		typeIndex := slices.IndexFunc(source.Columns, func(other tenancy.Column) bool { return toSnakeCase(other.Name) == stem+"_type" })
 		target, guess := finder.guessTarget(source, stem)
 		if typeIndex < 0 || target != nil && finder.findTable(source, stem) == target {
-			count := len(references)
 			if primary, _ := source.GetPrimaryColumn(); column == primary && (target == nil || target == source) {
 				continue
 			}
-			references = appendGuess(references, reference{column: column, target: target, guess: guess})
-			if len(references) == count {
+			guessed, err := appendGuess(nil, reference{column: column, target: target, guess: guess}), error(nil)
+			if len(guessed) == 0 {
+				guessed, err = finder.guessByConvention(ctx, querier, source, column, stem)
+			}
+			if err != nil {
+				return err
+			} else if len(guessed) == 0 {
 				current.unresolved = append(current.unresolved, column)
 			}
+			references = append(references, guessed...)
 			continue
 		}
 		typeColumn := source.Columns[typeIndex]
-		values, err := sampleValues(ctx, querier, source, typeColumn)
+		values, isComplete, err := sampleValues(ctx, querier, source, typeColumn)
 		if err != nil {
 			return err
 		}
@@ -123,13 +128,15 @@ func (finder *referenceFinder) findReferences(ctx context.Context, querier pg.Qu
 				unknownValues = append(unknownValues, value)
 			}
 		}
-		if len(values) == 0 || len(unknownValues) > 0 {
+		if len(values) == 0 || len(unknownValues) > 0 || !isComplete {
 			current.unresolved = append(current.unresolved, column)
 		}
 		if pair := fmt.Sprintf("polymorphic pair (%s, %s)", typeColumn.Name, column.Name); len(values) == 0 {
 			current.notes = append(current.notes, pair+" has no rows to show its types")
 		} else if len(unknownValues) > 0 {
 			current.notes = append(current.notes, fmt.Sprintf("%s has no table for %q", pair, unknownValues))
+		} else if !isComplete {
+			current.notes = append(current.notes, fmt.Sprintf("%s can have further types beyond its first %d rows", pair, typeSampleRowCount))
 		}
 	}
 	current.references = references
@@ -185,20 +192,18 @@ func (finder *referenceFinder) findTable(source *tenancy.UnboundTable, noun stri
 	return nil
 }
 
-// sampleValues returns the distinct values of column in the table's first rows and in the planner's statistics.
-func sampleValues(ctx context.Context, querier pg.Querier, source *tenancy.UnboundTable, column tenancy.Column) ([]string, error) {
+// sampleValues returns the distinct values of column in the table's first rows and in the planner's statistics. isComplete is false if there are further rows.
+func sampleValues(ctx context.Context, querier pg.Querier, source *tenancy.UnboundTable, column tenancy.Column) (values []string, isComplete bool, err error) {
 	if labels := column.ListEnumLabels(); len(labels) > 0 {
-		return labels, nil
+		return labels, true, nil
 	}
-	query := fmt.Sprintf(`(SELECT %s FROM %s AS sample WHERE %s IS NOT NULL LIMIT %d)
-		UNION SELECT unnest(most_common_vals::text::text[]) FROM pg_catalog.pg_stats WHERE (schemaname, tablename, attname) = ($1, $2, $3) ORDER BY 1`,
-		column.GetText("sample"), source.GetRelation(), "sample."+column.Quote(), typeSampleRowCount)
-	rows, _ := querier.Query(ctx, query, source.Name.Schema, source.Name.Name, column.Name) // CollectRows returns the error.
-	values, err := pgx.CollectRows(rows, pgx.RowTo[string])
-	if err != nil {
-		return nil, fmt.Errorf("sample column %s of table %s: %w", column.Name, source.Name, err)
+	query := fmt.Sprintf(`WITH sampled(value) AS (SELECT %s FROM %s AS sample WHERE %s IS NOT NULL LIMIT $4)
+		SELECT ARRAY(TABLE sampled UNION SELECT unnest(most_common_vals::text::text[]) FROM pg_catalog.pg_stats WHERE (schemaname, tablename, attname) = ($1, $2, $3) ORDER BY 1),
+			(SELECT count(*) FROM sampled) < $4`, column.GetText("sample"), source.GetRelation(), "sample."+column.Quote())
+	if err := querier.QueryRow(ctx, query, source.Name.Schema, source.Name.Name, column.Name, typeSampleRowCount).Scan(&values, &isComplete); err != nil {
+		return nil, false, fmt.Errorf("sample column %s of table %s: %w", column.Name, source.Name, err)
 	}
-	return values, nil
+	return values, isComplete, nil
 }
 
 var (
