@@ -338,7 +338,8 @@ func (parser *parser) parseFields(node *yaml.Node, subject string, allowedKeys .
 	for _, entry := range parser.parseEntries(node, subject) {
 		switch key := entry.key.Value; {
 		case !slices.Contains(allowedKeys, key):
-			parser.addError(entry.key.Line, "unknown key %q in %s: expected %s", key, subject, strings.Join(allowedKeys, ", "))
+			// Only a stored file can have synchronized.
+			parser.addError(entry.key.Line, "unknown key %q in %s: expected %s", key, subject, strings.TrimSuffix(strings.Join(allowedKeys, ", "), ", synchronized"))
 		case values[key] != nil:
 			parser.addError(entry.key.Line, "duplicate key %q in %s", key, subject)
 		default:

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -86,6 +87,41 @@ Membership.objects.create(organization=Organization.objects.get(slug="globex"), 
 		require.Subset(t, notes, expected)
 	}
 	require.Equal(t, signUpCount.Load()+2, pgtest.QueryValue[int64](t, c.GetAppDSN(2), "SELECT count(*) FROM tracker_membership"))
+	c.ExecOnCells(validateForeignKeysSQL)
+
+	deleteAccount(t, c, serverURL, alice)
+}
+
+// deleteAccount follows the remedy of a refused deletion, and then deletes user, who has rows in both organizations, while the home has an old copy.
+func deleteAccount(t *testing.T, c *testcluster.Cluster, serverURL string, user *browser) {
+	other := newBrowser(serverURL, "acme", "user1")
+	require.NoError(t, other.call(t.Context(), "profile", nil, nil))
+	status, refusal, err := other.send(t.Context(), "delete-account", nil)
+	require.NoError(t, err)
+	require.Equal(t, http.StatusConflict, status, "%s", refusal)
+	require.Contains(t, string(refusal), "on_delete=DO_NOTHING")
+	statements := strings.Join(regexp.MustCompile(`(?m)^ALTER TABLE .*`).FindAllString(string(refusal), -1), "\n")
+	migration := c.NewCommand(t.Context(), "migrate", "--", python, "-B", "testdata/manage.py", "shell", "-c",
+		"import os; from django.db import connection; connection.cursor().execute(os.environ['REMEDY'])")
+	migration.Env = append(migration.Env, "DATABASE_URL="+string(c.GetAppDSN(1)), "REMEDY="+statements)
+	output, err := migration.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+
+	c.MustRun("move", "start", "globex", "--to", "cell-2", "--wait")
+	password := user.password
+	user = newBrowser(startServer(t, c, "GLOBAL_HOME=cell-1", "DATABASE_CASCADES=1"), "acme", user.username)
+	user.password = password
+	require.NoError(t, user.call(t.Context(), "profile", nil, nil))
+	// The controllers notice a migration within seconds.
+	c.WaitUntil(func(ctx context.Context) error { return user.expectStatus(ctx, http.StatusOK, "delete-account", nil) })
+	require.NoError(t, user.expectStatus(t.Context(), http.StatusForbidden, "login", url.Values{"username": {user.username}, "password": {password}}))
+	pgtest.Exec(t, c.GetAppDSN(2), "SELECT cellshift.wait_for_global_tables()")
+	c.MustRun("move", "revert", "globex")
+	for slug, expected := range map[domain.TenantKey][]string{"acme": {"bob: seed of bob"}, "globex": {"carol: seed of carol", "dave: seed of dave"}} {
+		var notes []string
+		require.NoError(t, newBrowser(serverURL, slug, strings.Split(expected[0], ":")[0]).call(t.Context(), "notes", nil, &notes))
+		require.ElementsMatch(t, expected, notes)
+	}
 	c.ExecOnCells(validateForeignKeysSQL)
 }
 

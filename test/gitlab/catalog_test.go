@@ -45,20 +45,14 @@ const catalogQuery = `
 			FROM pg_constraint f WHERE f.conrelid = c.oid AND f.contype = 'f'))
 	FROM pg_class c WHERE c.relkind IN ('r', 'p') AND c.relnamespace = 'public'::regnamespace AND NOT c.relispartition ORDER BY c.relname`
 
-func loadTables(t *testing.T, conn *pgx.Conn, tenancyFile []byte) []*table {
-	t.Helper()
-	rows, _ := conn.Query(t.Context(), catalogQuery)
-	tables, err := pgx.CollectRows(rows, pgx.RowTo[*table])
-	require.NoError(t, err)
+// parseRules returns the kind and the rules of each table of tenancyFile.
+func parseRules(t *testing.T, tenancyFile []byte) map[string]*table {
 	var file struct{ Tables map[string]yaml.Node }
 	require.NoError(t, yaml.Unmarshal(tenancyFile, &file))
-	require.Len(t, file.Tables, len(tables), "the example has one rule for each table")
-
-	parentNames := map[string]bool{}
-	for _, current := range tables {
-		node, found := file.Tables[current.Name]
-		require.True(t, found, current.Name)
-		current.kind = node.Value
+	tables := map[string]*table{}
+	for name, node := range file.Tables {
+		current := &table{kind: node.Value}
+		tables[name] = current
 		if node.Kind != yaml.MappingNode {
 			continue
 		}
@@ -74,7 +68,24 @@ func loadTables(t *testing.T, conn *pgx.Conn, tenancyFile []byte) []*table {
 		}
 		for index := range current.rules {
 			current.rules[index].Parent.Key = "id"
-			parentNames[current.rules[index].Parent.Table] = true
+		}
+	}
+	return tables
+}
+
+func loadTables(t *testing.T, conn *pgx.Conn, rules map[string]*table) []*table {
+	t.Helper()
+	rows, _ := conn.Query(t.Context(), catalogQuery)
+	tables, err := pgx.CollectRows(rows, pgx.RowTo[*table])
+	require.NoError(t, err)
+	require.Len(t, rules, len(tables), "the example has one rule for each table")
+
+	parentNames := map[string]bool{}
+	for _, current := range tables {
+		require.Contains(t, rules, current.Name)
+		current.kind, current.rules = rules[current.Name].kind, rules[current.Name].rules
+		for _, alternative := range current.rules {
+			parentNames[alternative.Parent.Table] = true
 		}
 	}
 	// A delete can also cascade to a parent, as from ci_stages to ci_builds.

@@ -5,13 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -25,38 +23,20 @@ import (
 
 func TestMain(m *testing.M) { testcluster.Main(m) }
 
-// GitLab creates these partitions at run time.
-const partitionDDL = `DO $$ DECLARE name text; BEGIN
-	FOR name IN SELECT partrelid::regclass FROM pg_partitioned_table WHERE partstrat <> 'h' LOOP
-		EXECUTE format('CREATE TABLE gitlab_partitions_dynamic.%1$s_default PARTITION OF %1$s DEFAULT', name);
-	END LOOP; END $$`
-
 const shiftSequencesSQL = `SELECT setval(seqrelid, 1000000) FROM pg_sequence WHERE seqmax > 1000000`
 
-// TestMoveNamespaceUnderWrites transfers 20 subgroups from a neighbour after the start, and 20 more once the move is ready.
-func TestMoveNamespaceUnderWrites(t *testing.T) { runMove(t, 20, 0) }
-
-// TestMoveNamespaceUnderPacedWrites is the same with at most 50 writes a second.
-func TestMoveNamespaceUnderPacedWrites(t *testing.T) { runMove(t, 20, 20*time.Millisecond) }
-
-// TestMoveNamespaceUnderContinuousTransfers transfers subgroups until the cutover.
-func TestMoveNamespaceUnderContinuousTransfers(t *testing.T) { runMove(t, math.MaxInt32, 0) }
-
-func runMove(t *testing.T, transferCount int64, writeInterval time.Duration) {
-	path := os.Getenv("CELLSHIFT_GITLAB_STRUCTURE")
-	if path == "" {
-		t.Skip("CELLSHIFT_GITLAB_STRUCTURE does not name GitLab 15.3's db/structure.sql")
-	}
-	structure, err := os.ReadFile(path)
-	require.NoError(t, err)
+// TestMoveNamespaceUnderContinuousTransfers writes without pause, and transfers subgroups from and to a neighbour until the cutover.
+func TestMoveNamespaceUnderContinuousTransfers(t *testing.T) {
+	t.Parallel()
 	tenancyFile, err := os.ReadFile("../../examples/gitlab/tenancy.yaml")
 	require.NoError(t, err)
 
 	cluster := testcluster.Start(t, testcluster.WithSingleNodes(), testcluster.WithSetting("max_locks_per_transaction", "256"),
 		testcluster.WithSetting("log_min_messages", "fatal")) // The generator provokes many constraint violations.
-	cluster.ExecOnCells(string(structure) + partitionDDL)
+	rules := parseRules(t, tenancyFile)
+	cluster.ExecOnCells(loadStructure(t, rules))
 	source, target := pgtest.Connect(t, cluster.GetAppDSN(1)), pgtest.Connect(t, cluster.GetAppDSN(2))
-	tables := loadTables(t, source, tenancyFile)
+	tables := loadTables(t, source, rules)
 
 	seeder := &seeder{t: t, tables: tables}
 	seeder.seedReferenceTables(source, target)
@@ -70,7 +50,7 @@ func runMove(t *testing.T, transferCount int64, writeInterval time.Duration) {
 	generator, tenant := seeder.seedTenant(source)
 	cluster.RegisterCells(string(tenancyFile))
 
-	writer := &writer{generator: generator, tables: tables, tenant: tenant, neighbour: neighbour, interval: writeInterval}
+	writer := &writer{generator: generator, tables: tables, tenant: tenant, neighbour: neighbour}
 	writerResult := make(chan error, 1)
 	go func() { writerResult <- writer.writeUntilError(t.Context()) }()
 	waitForWrites := func() {
@@ -83,9 +63,7 @@ func runMove(t *testing.T, transferCount int64, writeInterval time.Duration) {
 		})
 	}
 	cluster.MustRun("move", "start", tenant, "--to", "cell-2", "--cutover", "manual")
-	writer.remainingTransfers.Add(transferCount)
 	cluster.MustRun("move", "wait", tenant, "--phase", "ready")
-	writer.remainingTransfers.Add(transferCount)
 	waitForWrites()
 	if len(writerResult) > 0 {
 		t.Fatalf("the writer stopped before the cutover: %v", <-writerResult)
@@ -103,7 +81,7 @@ func runMove(t *testing.T, transferCount int64, writeInterval time.Duration) {
 		assert.ElementsMatch(t, expected, subtractRows(t, targetRows[name], targetNeighbourRows[name]), name)
 		tableCount, rowCount = tableCount+min(len(expected), 1), rowCount+len(expected)
 	}
-	t.Logf("compared %d rows in %d of %d owned tables, after %d writes", rowCount, tableCount, len(sourceRows), writer.writeCount.Load())
+	t.Logf("compared %d rows in %d of %d owned tables, after %d writes with %d transfers", rowCount, tableCount, len(sourceRows), writer.writeCount.Load(), writer.transferCount.Load())
 	require.GreaterOrEqual(t, tableCount, 100)
 	require.Empty(t, listBrokenForeignKeys(t, target, tables))
 
@@ -158,11 +136,10 @@ func (seeder *seeder) newGenerator(conn *pgx.Conn) *generator {
 
 // writer changes the moving tenant's rows through a direct connection to the source.
 type writer struct {
-	generator                      *generator
-	tables                         []*table
-	tenant, neighbour              string
-	writeCount, remainingTransfers atomic.Int64
-	interval                       time.Duration
+	generator                 *generator
+	tables                    []*table
+	tenant, neighbour         string
+	writeCount, transferCount atomic.Int64
 }
 
 func (writer *writer) writeUntilError(ctx context.Context) error {
@@ -175,7 +152,6 @@ func (writer *writer) writeUntilError(ctx context.Context) error {
 		}
 		if err == nil {
 			writer.writeCount.Add(1)
-			time.Sleep(writer.interval)
 		} else if !errors.Is(err, errRejected) {
 			return err
 		}
@@ -184,13 +160,8 @@ func (writer *writer) writeUntilError(ctx context.Context) error {
 
 // changeSubtree creates a subgroup with a project, an issue and a note in the neighbour, transfers it to
 // the tenant, and then keeps it, deletes it by cascade, or transfers it back. The neighbour keeps nothing.
-// If no transfers remain, the tenant takes the neighbour's role.
 func (writer *writer) changeSubtree(ctx context.Context) error {
-	conn, origin := writer.generator.conn, writer.tenant
-	if writer.remainingTransfers.Load() > 0 {
-		writer.remainingTransfers.Add(-1)
-		origin = writer.neighbour
-	}
+	conn, origin := writer.generator.conn, writer.neighbour
 	var groupID string
 	//nolint:misspell // GitLab's column names
 	err := conn.QueryRow(ctx, `WITH subgroup AS (INSERT INTO namespaces (name, path, type, parent_id) VALUES ($1, $1, 'Group', $2::text::integer) RETURNING id),
@@ -203,7 +174,7 @@ func (writer *writer) changeSubtree(ctx context.Context) error {
 		return fmt.Errorf("create a subgroup: %w", err)
 	}
 	const transferSQL = "UPDATE namespaces SET parent_id = %s WHERE id = %s"
-	deleteSQL := fmt.Sprintf("DELETE FROM projects WHERE namespace_id = %[1]s; DELETE FROM namespaces WHERE id = %[1]s", groupID)
+	deleteSQL := fmt.Sprintf("DELETE FROM projects WHERE namespace_id = %[1]s; DELETE FROM namespaces WHERE %[1]s IN (id, parent_id)", groupID)
 	execute := func(sql string) error {
 		_, err := conn.Exec(ctx, sql)
 		return err
@@ -211,6 +182,7 @@ func (writer *writer) changeSubtree(ctx context.Context) error {
 	if err := execute(fmt.Sprintf(transferSQL, writer.tenant, groupID)); err != nil {
 		return errors.Join(err, execute(deleteSQL))
 	}
+	writer.transferCount.Add(1)
 	switch writer.generator.random.IntN(3) {
 	case 0:
 		return execute(deleteSQL)

@@ -4,6 +4,9 @@ package global_test
 import (
 	"context"
 	"fmt"
+	"io"
+	"net/http"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -16,6 +19,7 @@ import (
 	"github.com/cellshift/cellshift/internal/local"
 	"github.com/cellshift/cellshift/internal/local/history"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/local/postgres"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
@@ -65,6 +69,30 @@ func requireValidForeignKeys(t *testing.T, dsn domain.DSN) {
 		+ (SELECT count(*) FROM credentials WHERE user_id NOT IN (SELECT id FROM users)) + (SELECT count(*) FROM tasks WHERE member_id NOT IN (SELECT id FROM members))`))
 }
 
+func migrateCells(t *testing.T, c *testcluster.Cluster, sql string) {
+	installation, err := postgres.FindInstallation("")
+	require.NoError(t, err)
+	command := c.NewCommand(t.Context(), "migrate", "--", "sh", "-c", `"$0" -X "$DATABASE_URL" -c "$1"`, filepath.Join(installation.BinDirectory, "psql"), sql)
+	command.Env = append(command.Env, "DATABASE_URL="+string(c.GetAppDSN(1)))
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
+func waitForMetric(c *testcluster.Cluster, pattern string) {
+	c.WaitUntil(func(context.Context) error {
+		response, err := http.Get(c.GetNode("controller-1").GetTelemetryURL() + "/metrics")
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		if err == nil && !regexp.MustCompile(pattern).Match(body) {
+			return fmt.Errorf("no metric matches %s", pattern)
+		}
+		return err
+	})
+}
+
 func TestPromisesHoldAcrossMovesAndFailovers(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, testcluster.WithCells(3), testcluster.WithStandby(true), func(options *local.Options) { options.Movers = 2 })
@@ -93,6 +121,9 @@ func TestPromisesHoldAcrossMovesAndFailovers(t *testing.T) {
 		func() { c.FailOver(1) },
 		func() { c.MustRun("move", "revert", "1") },
 		func() { require.Zero(t, addCell(3).ExitCode) },
+		func() {
+			migrateCells(t, c, "ALTER TABLE credentials ADD salt text; UPDATE credentials SET salt = gen_random_uuid()")
+		},
 		func() { c.MustRun("move", "start", "1", "--to", "cell-2", "--wait") },
 		func() { c.FailOver(2) },
 		func() { c.MustRun("move", "start", "1", "--to", "cell-3", "--wait") },
@@ -104,6 +135,17 @@ func TestPromisesHoldAcrossMovesAndFailovers(t *testing.T) {
 	traffic.stopAndCheck(t, 3)
 	require.Equal(t, "first", pgtest.QueryValue[string](t, c.GetTenantDSN(1, "1"), "SELECT hash FROM credentials"))
 	require.Regexp(t, `(?s)home, log [\d,]+ .* lag \d+\.\ds`, c.MustRun("cell", "list"))
+
+	for number := 2; number <= 3; number++ {
+		const saltSQL = "SELECT salt FROM credentials"
+		require.Equal(t, pgtest.QueryValue[string](t, c.GetAppDSN(1), saltSQL), pgtest.QueryValue[string](t, c.GetAppDSN(number), saltSQL))
+	}
+
+	t.Log("the lag rises without a mover")
+	c.Kill("mover-1")
+	c.Kill("mover-2")
+	waitForMetric(c, `cell_global_log_entries\{cell="cell-1"\} [1-9]`)
+	waitForMetric(c, `cell_global_lag_seconds\{cell="cell-3"\} [1-9]`)
 
 	require.Contains(t, c.Run("cell", "remove", "cell-1", "--delete-routes").Stderr, "is the home of the global tables")
 	c.MustRun("cell", "remove", "cell-2")

@@ -33,10 +33,14 @@ func (inference *inference) classifyGlobal(ctx context.Context, querier pg.Queri
 			hasHome = true
 		}
 	}
-	// Replication keeps a lookup table equal on all cells, and makes a wrong guess fail a write instead of losing it.
 	for _, current := range inference.listNodes() {
-		if hasHome && current.kind == tenancy.KindReference && current.HasUniqueKey() && !current.Unlogged {
+		switch canReplicate := current.HasUniqueKey() && !current.Unlogged; {
+		case hasHome && current.kind == tenancy.KindReference && canReplicate:
+			// Replication keeps a lookup table equal on all cells, and makes a wrong guess fail a write instead of losing it.
 			current.setKind(tenancy.KindGlobal, "it looks like a lookup table; use reference if only migrations write it")
+		case current.kind == tenancy.KindGlobal && !canReplicate:
+			current.isClassified = false
+			current.notes = append(current.notes, "to be global it must be logged and have a primary key; as a local table, use it on the home only")
 		}
 	}
 	return nil

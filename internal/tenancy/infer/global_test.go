@@ -41,8 +41,8 @@ const accountsDDL = rootDDL + `CREATE TABLE users (id int PRIMARY KEY); CREATE T
 
 func TestInferProposesGlobalLookupTablesAfterAPolymorphicReference(t *testing.T) {
 	t.Parallel()
-	file := inferFile(t, createDatabase(t, accountsDDL+"INSERT INTO remarks VALUES ('Ticket', 2, 1)"), infer.Options{Root: rootName})
-	for _, line := range []string{"public.users: global", "public.kinds: global", "public.kind_names: reference"} {
+	file := inferFile(t, createDatabase(t, accountsDDL+"INSERT INTO remarks VALUES ('Ticket', 2, 1); CREATE TABLE codes (user_id int REFERENCES users)"), infer.Options{Root: rootName})
+	for _, line := range []string{"public.users: global", "public.kinds: global", "public.kind_names: reference", "# public.codes: local # UNCLASSIFIED"} {
 		require.Contains(t, file, line)
 	}
 }

@@ -2,7 +2,7 @@
 
 import os
 import sys
-from urllib.parse import unquote, urlsplit
+from urllib.parse import parse_qs, unquote, urlsplit
 
 from django.conf import settings
 from django.core.management import execute_from_command_line
@@ -13,6 +13,7 @@ connection_settings = {
     "HOST": database_url.hostname,
     "PORT": database_url.port,
     "NAME": database_url.path[1:],
+    "OPTIONS": {"options": parse_qs(database_url.query).get("options", [""])[0]},
     "USER": database_url.username,
     "PASSWORD": unquote(database_url.password),
 }

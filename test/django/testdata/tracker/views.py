@@ -3,7 +3,7 @@ from functools import wraps
 from django.conf import settings
 from django.contrib import auth
 from django.contrib.auth.models import User
-from django.db import IntegrityError, connection
+from django.db import IntegrityError, OperationalError, connection
 from django.http import HttpResponse, HttpResponseForbidden, JsonResponse
 from django.urls import path
 
@@ -70,6 +70,16 @@ def change_password(request, membership):
     return HttpResponse()
 
 
+def delete_account(request, slug):
+    try:
+        request.user.delete()
+    except OperationalError as error:
+        if error.__cause__.pgcode != "55000":
+            raise
+        return HttpResponse(str(error), status=409)
+    return HttpResponse()
+
+
 @require_membership
 def create_note(request, membership):
     Note.objects.create(organization_id=membership.organization_id, author=request.user, text=request.POST["text"])
@@ -88,6 +98,7 @@ urlpatterns = [
     path("<slug>/join", join_organization),
     path("<slug>/profile", get_profile),
     path("<slug>/password", change_password),
+    path("<slug>/delete-account", delete_account),
     path("<slug>/notes/new", create_note),
     path("<slug>/notes", list_notes),
 ]
