@@ -14,16 +14,36 @@ const alterForeignKeySQL = `(SELECT format('ALTER TABLE %s DROP CONSTRAINT %2$I,
             '( ON DELETE (?:RESTRICT|SET NULL|SET DEFAULT)( [(][^)]*[)])?)?(( DEFERRABLE)?( INITIALLY DEFERRED)?( NOT VALID)?)$', E' ON DELETE @action@\\3'))
             FROM pg_constraint WHERE conrelid = to_regclass(@table@) AND conname = @name@)`
 
+// strictColumnsSQL selects the foreign key columns in which a NULL can be refused: by NOT NULL, a check, a domain, a
+// generated column, a partition key, or a unique index that treats NULL as a value. A partition's count for its root.
+const strictColumnsSQL = `
+	SELECT json_object_agg(root, names) FROM (
+		SELECT coalesce(pg_partition_root(attrelid), attrelid)::oid AS root, array_agg(DISTINCT attname::text) AS names
+		FROM pg_constraint foreign_key JOIN pg_attribute ON attrelid = foreign_key.conrelid AND attnum = ANY (foreign_key.conkey)
+		WHERE foreign_key.contype = 'f' AND (attnotnull
+			OR EXISTS (SELECT FROM pg_type own LEFT JOIN pg_type base ON base.oid = own.typbasetype WHERE own.oid = atttypid
+				AND (own.typnotnull OR base.typtype = 'd' OR EXISTS (SELECT FROM pg_constraint WHERE contypid = own.oid)))
+			OR EXISTS (SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'c' AND attnum = ANY (conkey))
+			OR EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND (objid, objsubid, refobjid, deptype) = (attrelid, attnum, attrelid, 'i'))
+			OR EXISTS (SELECT FROM pg_index WHERE indrelid = attrelid AND indnullsnotdistinct AND attnum = ANY (indkey))
+			OR EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND (refobjid, refobjsubid) = (attrelid, attnum) AND (
+				classid = 'pg_attrdef'::regclass AND deptype = 'n' OR classid = 'pg_class'::regclass AND EXISTS (SELECT FROM pg_index WHERE indexrelid = objid
+					AND (indisunique OR indisexclusion) AND (indexprs IS NOT NULL OR indpred IS NOT NULL AND attnum <> ALL (indkey))))))
+		GROUP BY 1) tables`
+
+// strictColumns has the result of strictColumnsSQL: the names of columns, by the OID of their table.
+type strictColumns map[uint32][]string
+
 // listDeletionBlockers returns those of references, and of the references that a cascade reaches, whose action can fail or
 // leave a dangling row. It also follows the cascades that getRequiredAction asks for, so that one remedy suffices.
-func listDeletionBlockers(references []*tenancy.Reference) (blockers []*tenancy.Reference) {
+func (strict strictColumns) listDeletionBlockers(references []*tenancy.Reference) (blockers []*tenancy.Reference) {
 	for index := 0; index < len(references); index++ {
 		current := references[index]
 		if current.ForeignKey == nil || current.Child.Sharing == tenancy.SharingImmutable {
 			blockers = append(blockers, current)
 			continue
 		}
-		action := getRequiredAction(current)
+		action := strict.getRequiredAction(current)
 		if action != current.ForeignKey.OnDelete {
 			blockers = append(blockers, current)
 		}
@@ -35,8 +55,8 @@ func listDeletionBlockers(references []*tenancy.Reference) (blockers []*tenancy.
 }
 
 // getRequiredAction returns an action that cannot fail: the foreign key's own, or else the one that deletes the fewest rows.
-func getRequiredAction(origin *tenancy.Reference) tenancy.ReferentialAction {
-	isNotNull := slices.ContainsFunc(origin.Columns, func(column tenancy.Column) bool { return column.NotNull })
+func (strict strictColumns) getRequiredAction(origin *tenancy.Reference) tenancy.ReferentialAction {
+	isNotNull := slices.ContainsFunc(origin.Columns, func(column tenancy.Column) bool { return slices.Contains(strict[origin.Child.OID], column.Name) })
 	// A row without the parent of its rule would lose its tenant.
 	if isNotNull || origin.ForeignKey.OnDelete == tenancy.ActionCascade || origin.Link != nil && origin.ForeignKey.OnDelete != tenancy.ActionSetNull {
 		return tenancy.ActionCascade
@@ -45,7 +65,7 @@ func getRequiredAction(origin *tenancy.Reference) tenancy.ReferentialAction {
 }
 
 // formatDeletionRemedy returns an SQL expression for the hint of a refused deletion.
-func formatDeletionRemedy(blockers []*tenancy.Reference) string {
+func (strict strictColumns) formatDeletionRemedy(blockers []*tenancy.Reference) string {
 	var statements, entries, immutableTables []string
 	for _, blocker := range blockers {
 		switch {
@@ -55,7 +75,7 @@ func formatDeletionRemedy(blockers []*tenancy.Reference) string {
 			immutableTables = sliceutil.AppendDistinct(immutableTables, blocker.Child.Name.String())
 		default:
 			statements = append(statements, formatSQL(alterForeignKeySQL, operands{
-				"action": string(getRequiredAction(blocker)), "table": pg.QuoteLiteral(blocker.Child.Name.Quote()), "name": pg.QuoteLiteral(blocker.ForeignKey.Name),
+				"action": string(strict.getRequiredAction(blocker)), "table": pg.QuoteLiteral(blocker.Child.Name.Quote()), "name": pg.QuoteLiteral(blocker.ForeignKey.Name),
 			}))
 		}
 	}

@@ -7,6 +7,9 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
+
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
 func TestRemedyOfARefusedDeletionWorks(t *testing.T) {
@@ -55,4 +58,25 @@ func TestDeletionAndNewUniqueValuesInOneBatch(t *testing.T) {
 	f.startReplication()
 	f.requireReplicated()
 	require.Equal(t, "(1,,,2,) (1,,,3,) (1,,,,1) (1,,f)", f.replica.queryText("SELECT string_agg(issues::text, ' ' ORDER BY assignee_id) || ' ' || (SELECT profiles::text FROM profiles) FROM issues"))
+}
+
+func TestDeletionIsRefusedIfAReplicaCouldNotRepeatIt(t *testing.T) {
+	t.Parallel()
+	const column = "org int, user_id int REFERENCES users ON DELETE SET NULL"
+	f := newFixture(t, `CREATE DOMAIN required AS int NOT NULL; CREATE TABLE typed (org int, user_id required REFERENCES users ON DELETE SET NULL);
+		CREATE TABLE checked (`+column+`, guest text, CHECK (num_nonnulls(user_id, guest) = 1));
+		CREATE TABLE generated (`+column+`, copy int NOT NULL GENERATED ALWAYS AS (user_id) STORED);
+		CREATE TABLE indexed (`+column+` UNIQUE NULLS NOT DISTINCT);
+		CREATE TABLE partial (`+column+`); CREATE UNIQUE INDEX ON partial (org) WHERE user_id IS NULL;
+		CREATE TABLE partitioned (`+column+`) PARTITION BY RANGE (user_id);
+		CREATE TABLE tolerant (`+column+` DEFAULT 1 UNIQUE)`, "")
+	f.install()
+	f.home.execSQL("INSERT INTO users VALUES (1)")
+	var refusal *pgconn.PgError
+	require.ErrorAs(t, f.home.trySQL("DELETE FROM users"), &refusal)
+	require.ElementsMatch(t, []string{"checked", "generated", "indexed", "partial", "partitioned", "typed"},
+		sliceutil.Map(regexp.MustCompile(`ALTER TABLE public.(\w+) .* CASCADE;`).FindAllStringSubmatch(refusal.Hint, -1), func(match []string) string { return match[1] }))
+
+	_, err := pgtest.Connect(t, f.home.AdminDSN).Exec(t.Context(), "SET session_replication_role = replica; DELETE FROM users")
+	require.ErrorContains(t, err, "cannot be deleted in replica role")
 }

@@ -74,6 +74,12 @@ func Install(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name d
 	if home == "" && !hasState && len(installed) == 0 {
 		return nil
 	}
+	var strict strictColumns
+	if home == name {
+		if err := conn.QueryRow(ctx, strictColumnsSQL).Scan(&strict); err != nil {
+			return fmt.Errorf("read the constraints of foreign key columns: %w", err)
+		}
+	}
 	fragments := operands{"home": pg.QuoteLiteral(home), "is_home": strconv.FormatBool(home == name),
 		"missing": pg.QuoteArray(sliceutil.Map(schema.Missing, tenancy.TableName.String))}
 	err = fence.ExecuteDDL(ctx, conn, formatSQL(resetSQL+`INSERT INTO cellshift.global_state (home_cell, is_home) SELECT @home@, @is_home@ WHERE @home@ <> '' ON CONFLICT DO NOTHING`, fragments))
@@ -86,7 +92,7 @@ func Install(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name d
 		if table.Kind == tenancy.KindGlobal {
 			failures = append(failures, checkTable(table))
 		}
-		if script := getTableSQL(table, listTriggers(table, home, name), installed, definitions); script != "" {
+		if script := getTableSQL(table, listTriggers(table, home, name, strict), installed, definitions); script != "" {
 			if err := fence.ExecuteDDL(ctx, conn, script); err != nil {
 				failures = append(failures, fmt.Errorf("install the triggers for global tables on %s: %w", table.Name, err))
 			}
@@ -101,12 +107,12 @@ func Install(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name d
 		UPDATE cellshift.global_state SET missing_tables = @missing@ WHERE missing_tables <> @missing@`, fragments)))...)
 }
 
-func listTriggers(table *tenancy.Table, home, name domain.CellName) []trigger {
+func listTriggers(table *tenancy.Table, home, name domain.CellName, strict strictColumns) []trigger {
 	switch isGlobal := table.Kind == tenancy.KindGlobal; {
 	case isGlobal && home != name:
 		return listReplicaTriggers(home)
 	case isGlobal && table.KeyIsUnique:
-		return listHomeTriggers(table)
+		return listHomeTriggers(table, strict)
 	case home != name:
 		return append(listReferenceTriggers(table), listExemptionTriggers(table)...)
 	}

@@ -48,7 +48,10 @@ BEGIN
         INSERT INTO cellshift.global_change (relation, operation) VALUES (root, 'T');
         RETURN NULL;
     ELSIF TG_WHEN = 'BEFORE' AND TG_OP = 'DELETE' THEN
-        IF deletion_blocker IS NOT NULL THEN
+        IF current_setting('session_replication_role') = 'replica' THEN
+            RAISE EXCEPTION 'rows of global table % cannot be deleted in replica role, because the other cells would run the referential actions that this cell skips', root USING
+                ERRCODE = 'object_not_in_prerequisite_state', HINT = 'Update the rows instead, or delete them with session_replication_role = origin.';
+        ELSIF deletion_blocker IS NOT NULL THEN
             RAISE EXCEPTION 'rows of global table % cannot be deleted, because the % could keep or need them on another cell', root, deletion_blocker USING
                 ERRCODE = 'object_not_in_prerequisite_state', HINT = @deletion_remedy@;
         END IF;
@@ -133,15 +136,15 @@ const referenceWait = `
         is_current := cellshift.poll_global_cycle(start_cycle, start_time);
     END LOOP;`
 
-func listHomeTriggers(table *tenancy.Table) []trigger {
+func listHomeTriggers(table *tenancy.Table, strict strictColumns) []trigger {
 	referrers := listReferrers(table)
 	var referenced []tenancy.Column
 	for _, origin := range referrers {
 		referenced = sliceutil.AppendDistinct(referenced, origin.ParentColumns...)
 	}
 	blocker, remedy := "NULL", "''"
-	if blockers := listDeletionBlockers(referrers); len(blockers) > 0 {
-		blocker, remedy = pg.QuoteLiteral(blockers[0].String()), formatDeletionRemedy(blockers)
+	if blockers := strict.listDeletionBlockers(referrers); len(blockers) > 0 {
+		blocker, remedy = pg.QuoteLiteral(blockers[0].String()), strict.formatDeletionRemedy(blockers)
 	}
 	key := listKeyColumns(table)
 	source := formatSQL(homeSource, operands{
