@@ -90,7 +90,7 @@ func Run(ctx context.Context, request Request) (*cellshiftv1.Plan, error) {
 	})
 	var rowErr error
 	if err == nil && !slices.ContainsFunc(problems, (*problem).GetBlocking) {
-		rowChecks := []check{(*run).checkConflicts, (*run).checkClosure, (*run).checkConstraints}
+		rowChecks := []check{(*run).checkConflicts, (*run).checkClosure, (*run).checkConstraints, (*run).checkPolymorphicTypes}
 		if request.Thorough {
 			rowChecks = append(rowChecks, (*run).checkIndexes)
 		}

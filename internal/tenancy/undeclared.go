@@ -34,14 +34,21 @@ func (schema *Schema) ListUndeclaredColumns() (undeclared []UndeclaredColumn) {
 			if match == nil || slices.Contains(declared, column) {
 				continue
 			}
-			stem := foldName(match[1])
-			candidates := slices.Concat(tablesByName[stem], tablesByName[stem+"s"], tablesByName[stem+"es"], tablesByName[strings.TrimSuffix(stem, "y")+"ies"])
+			var candidates []*Table
+			for _, name := range listPluralForms(foldName(match[1])) {
+				candidates = append(candidates, tablesByName[name]...)
+			}
 			if isOwnKey := slices.Contains(candidates, table) && table.Key[0] == column; !isOwnKey {
 				undeclared = append(undeclared, UndeclaredColumn{table, column, candidates})
 			}
 		}
 	}
 	return undeclared
+}
+
+// listPluralForms returns the names that a table of noun can have.
+func listPluralForms(noun string) []string {
+	return []string{noun, noun + "s", noun + "es", strings.TrimSuffix(noun, "y") + "ies"}
 }
 
 func foldName(name string) string { return strings.ToLower(strings.ReplaceAll(name, "_", "")) }

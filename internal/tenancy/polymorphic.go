@@ -1,0 +1,56 @@
+package tenancy
+
+import (
+	"slices"
+	"strings"
+)
+
+// PolymorphicKey is a column whose table depends on TypeColumn, and through which alone its rows have an owner.
+type PolymorphicKey struct {
+	Table              *Table
+	Column, TypeColumn Column
+}
+
+// ListPolymorphicKeys omits a column that an entry of `references` declares for all types.
+func (schema *Schema) ListPolymorphicKeys() (keys []PolymorphicKey) {
+	for _, table := range schema.Tables {
+		if len(table.alternatives) == 0 || len(table.alternatives[0].conditions) != 1 {
+			continue
+		}
+		key := PolymorphicKey{table, table.alternatives[0].column, table.alternatives[0].conditions[0].column}
+		isOtherOwner := func(rule *alternative) bool {
+			return rule.link == nil || rule.column != key.Column && !rule.link.Parent.IsAssigned
+		}
+		isName := key.TypeColumn.IsString() || len(key.TypeColumn.ListEnumLabels()) > 0
+		if isName && !slices.ContainsFunc(table.alternatives, isOtherOwner) && table.isColumnUnresolved(key.Column.Name) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// FindUndeclaredType returns the reference that rows of the type typeName imply, if it is
+// the name of an owned table, as Ci::Build is of ci_builds or builds, and nothing declares it.
+func (schema *Schema) FindUndeclaredType(key PolymorphicKey, typeName string) *Reference {
+	implied := conditions{{column: key.TypeColumn, values: []string{typeName}}}
+	if slices.ContainsFunc(key.Table.References, func(declared *Reference) bool {
+		return slices.Contains(declared.Columns, key.Column) && !declared.conditions.excludes(implied)
+	}) {
+		return nil
+	}
+	segments := strings.FieldsFunc(typeName, func(character rune) bool { return strings.ContainsRune(`:\./`, character) })
+	for index := range segments {
+		names := listPluralForms(foldName(strings.Join(segments[index:], "")))
+		for _, parent := range schema.Tables {
+			if parent.Kind == KindOwned && !parent.IsOwnedByAssignment() && len(parent.Key) == 1 && areComparable(key.Column, parent.Key[0]) && slices.Contains(names, foldName(parent.Name.Name)) {
+				return &Reference{Child: key.Table, Parent: parent, Columns: []Column{key.Column}, ParentColumns: parent.Key, conditions: implied}
+			}
+		}
+	}
+	return nil
+}
+
+// FormatRuleWithType returns the entry of `tables` that has the result of FindUndeclaredType as its first parent.
+func (reference *Reference) FormatRuleWithType() string {
+	return reference.Child.formatRule(append([]*alternative{reference.createAlternative()}, reference.Child.alternatives...))
+}
