@@ -84,8 +84,8 @@ func waitForMetric(c *testcluster.Cluster, pattern string) {
 		if err != nil {
 			return err
 		}
-		defer response.Body.Close()
 		body, err := io.ReadAll(response.Body)
+		_ = response.Body.Close() // It has been read.
 		if err == nil && !regexp.MustCompile(pattern).Match(body) {
 			return fmt.Errorf("no metric matches %s", pattern)
 		}
