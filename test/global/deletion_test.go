@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/local"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
@@ -36,7 +37,7 @@ func waitForTenantRows(c *testcluster.Cluster, conn *pgx.Conn, expected string) 
 
 func TestDeletionsKeepTheVerificationOfACopy(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t)
+	c := startCluster(t, testcluster.WithArguments(local.RoleController, "--cutover-timeout", "10s"))
 	c.ExecOnCells("ALTER TABLE tasks ADD reviewer_id int REFERENCES users ON DELETE SET NULL")
 	home := c.GetAppDSN(1)
 	pgtest.Exec(t, home, "INSERT INTO users VALUES (4), (5), (6); UPDATE tasks SET reviewer_id = 3 + id WHERE id <= 3")
@@ -54,14 +55,18 @@ func TestDeletionsKeepTheVerificationOfACopy(t *testing.T) {
 	c.MustRun("move", "resume", "1")
 	waitForTenantRows(c, pgtest.Connect(t, c.GetAppDSN(2)), "1 1, 1 3 6, 3 4")
 
-	t.Log("a deletion follows attempts that a long writer has failed")
+	t.Log("a deletion waits for an attempt that a long writer fails")
+	c.ArmFailpoint("mover-1", "cutover/before-freeze", "stop")
+	cutover := c.NewCommand(t.Context(), "move", "cutover", "1")
+	require.NoError(t, cutover.Start())
+	c.WaitForFailpoint("cutover/before-freeze")
+	c.WaitForSuspension("mover-1")
 	writer := pgtest.Connect(t, home)
 	_, err := writer.Exec(t.Context(), "BEGIN; INSERT INTO members (org, user_id) VALUES (1, 1)")
 	require.NoError(t, err)
-	cutover := c.NewCommand(t.Context(), "move", "cutover", "1")
-	require.NoError(t, cutover.Start())
-	c.WaitForMove("1", func(move *cellshiftv1.Move) bool { return len(move.GetAttempts()) > 0 })
+	c.Resume("mover-1")
 	pgtest.Exec(t, home, "DELETE FROM users WHERE id = 3")
+	waitForGlobalTables(c, 2)
 	_, err = writer.Exec(t.Context(), "COMMIT")
 	require.NoError(t, err)
 	require.NoError(t, cutover.Wait())
