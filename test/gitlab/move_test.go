@@ -28,6 +28,9 @@ const shiftSequencesSQL = `SELECT setval(seqrelid, 1000000) FROM pg_sequence WHE
 // TestMoveNamespaceUnderContinuousTransfers writes without pause, and transfers subgroups from and to a neighbour until the cutover.
 func TestMoveNamespaceUnderContinuousTransfers(t *testing.T) {
 	t.Parallel()
+	if testcluster.IsRaceEnabled() {
+		t.Skip("installing the fence on 457 tables is too slow to do twice in CI; test/fieldfailures has the transfers with the race detector")
+	}
 	tenancyFile, err := os.ReadFile("../../examples/gitlab/tenancy.yaml")
 	require.NoError(t, err)
 
