@@ -39,7 +39,6 @@ type config struct {
 	afterFlip                                 time.Duration
 	moveInterval                              time.Duration
 	maxBytesPerSecond                         int64
-	measuresCopyOnly                          bool
 	isUnthrottled, expectsOutages             bool
 	hasNativeSchema, hasSimpleSchema          bool
 	streamCount                               int
@@ -74,7 +73,6 @@ func main() {
 	flags.DurationVar(&config.afterFlip, "after-flip", 0, "also report the stalls over this time after each flip, and over an equal control before the first move; less than -interval")
 	flags.Int64Var(&config.maxBytesPerSecond, "max-rate", 0, "limit of each move in bytes per second")
 	flags.BoolVar(&config.isUnthrottled, "unthrottled", false, "disable the adaptive throttle")
-	flags.BoolVar(&config.measuresCopyOnly, "copy-only", false, "take the percentiles from the first move's copy and verification, without its checks and waits")
 	flags.BoolVar(&config.expectsOutages, "outages", false, "cells, routers or the network will fail, so accept the neighbours' connection errors")
 	flags.StringVar(&config.historyDirectory, "history-directory", os.TempDir(), "parent directory of the recorded operations")
 	flags.StringVar(&config.timelineDirectory, "timeline-directory", "", "directory for cellshift.csv and peer.csv, which have the latencies, the cells' usage and the moves' steps of every 250 ms")

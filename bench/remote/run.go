@@ -85,15 +85,12 @@ func runLoad(ctx context.Context, config config, dataset *workload.Dataset) erro
 		tenants[0].cutovers = &experiment.Cutovers
 		err := runMoves(ctx, config, tenants)
 		experiment.Moving.Start = max(experiment.Moving.Start, tenants[0].firstMoveStart)
-		if config.measuresCopyOnly {
-			experiment.Moving.Start, experiment.Moving.End = tenants[0].copyStart, tenants[0].copyEnd
-		}
+		experiment.Phases = tenants[0].phases
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	output.Figures["copy_seconds"] = (tenants[0].copyEnd - tenants[0].copyStart).Seconds()
 	output.Figures.AddAttempts(tenants[0].finishedMoves)
 	if output.Check, err = traffic.Check(ctx, listDSNs("CELL_%d_DSN")); err != nil {
 		return err

@@ -41,8 +41,7 @@ type movingTenant struct {
 	// These fields are written only by moveRepeatedly.
 	finishedMoves  []*cellshiftv1.Move
 	firstMoveStart time.Duration
-	// The first move was copying or verifying from copyStart to copyEnd.
-	copyStart, copyEnd time.Duration
+	phases         map[string]measure.Period
 }
 
 func getCellName(index history.CellIndex) string { return fmt.Sprintf("cell-%d", index+1) }
@@ -93,11 +92,8 @@ func (tenant *movingTenant) moveRepeatedly(ctx context.Context, config config, t
 				return false, err
 			}
 			progressLog.Do(func() { logProgress(move) })
+			tenant.recordPhase(move)
 			phase := move.GetPhase()
-			if committedCount == 0 && (phase == cellshiftv1.Phase_PHASE_COPYING || phase == cellshiftv1.Phase_PHASE_VERIFYING) {
-				tenant.copyEnd = tenant.log.GetTime()
-				tenant.copyStart = cmp.Or(tenant.copyStart, tenant.copyEnd)
-			}
 			return phase == cellshiftv1.Phase_PHASE_MOVED || phase == cellshiftv1.Phase_PHASE_ABORTED || phase == cellshiftv1.Phase_PHASE_FAILED, nil
 		})
 		if move == nil {
@@ -127,6 +123,7 @@ func logProgress(move *cellshiftv1.Move) {
 
 func (tenant *movingTenant) purgeOldCopy(ctx context.Context) {
 	tenant.driveMove(ctx, func(ctx context.Context, move *cellshiftv1.Move) (isFinished bool, err error) {
+		tenant.recordPhase(move)
 		if move.GetPhase() == cellshiftv1.Phase_PHASE_MOVED {
 			_, err = tenant.api.Operator.PurgeMove(ctx, &cellshiftv1.MoveRequest{Tenant: tenant.id.String()})
 		}

@@ -1,6 +1,7 @@
 package measure
 
 import (
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -51,7 +52,7 @@ func (experiment *Experiment) AnalyzeHistory(figures Figures) (Stalls, error) {
 	}
 	experiment.addScheduleFigures(figures)
 	figures.addFlag("overloaded", experiment.Controls[SourceCell].isOverloaded(controls[SourceCell]) || experiment.Controls[TargetCell].isOverloaded(controls[TargetCell]))
-	return cutovers, err
+	return cutovers, errors.Join(err, experiment.addPhaseFigures(figures))
 }
 
 func (experiment *Experiment) addScheduleFigures(figures Figures) {

@@ -40,6 +40,8 @@ type Experiment struct {
 	Controls   [2]Control         // By cell.
 	// Moving is the period of the moves. Start sets its start, and the caller its end.
 	Moving Period
+	// Phases are parts of Moving that get percentiles of their own. Their names prefix the figures.
+	Phases map[string]Period
 }
 
 // Control is a period without a move in which one cell has the moving tenants' load.
