@@ -3,6 +3,7 @@ package mover
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -76,5 +77,11 @@ func (job *job) connectAndRun(ctx context.Context, replication *replicate.Replic
 		reader.Fail(fmt.Errorf("the primary of %s changed from timeline %s to %s", source.Name, reader.Identity, source.Identity))
 		return context.Cause(reader.GetLifetime())
 	}
-	return replication.Run(ctx, current.GetReplication(), replicate.Connections{Source: source, Target: target, Reader: reader, Throttle: job.startThrottle(source, target)})
+	err = replication.Run(ctx, current.GetReplication(), replicate.Connections{Source: source, Target: target, Reader: reader, Throttle: job.startThrottle(source, target)})
+	// A committed cutover usually revokes the job before Run returns.
+	if cause := context.Cause(ctx); err == nil || errors.Is(cause, errReassigned) || errors.Is(cause, context.Canceled) {
+		source.KeepControl()
+		target.KeepControl()
+	}
+	return err
 }

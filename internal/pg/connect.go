@@ -3,6 +3,7 @@ package pg
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"time"
@@ -114,6 +115,17 @@ func ConnectConfig(ctx context.Context, config *pgx.ConnConfig) (*pgx.Conn, erro
 	config = config.Copy()
 	enableTranscoding(config, encoding)
 	return ConnectConfig(ctx, config)
+}
+
+// ResetSession gives a session of Connect its initial settings, and releases its advisory locks. It keeps the prepared statements and the server's caches.
+func ResetSession(ctx context.Context, conn *pgx.Conn) error {
+	if conn.PgConn().TxStatus() != 'I' {
+		return errors.New("the session is in a transaction")
+	}
+	if err := conn.PgConn().Exec(ctx, "RESET ALL; SELECT pg_advisory_unlock_all()").Close(); err != nil {
+		return err
+	}
+	return disableTransactionTimeout(ctx, conn.PgConn())
 }
 
 // Close ends a session, also when the context of its work is cancelled.

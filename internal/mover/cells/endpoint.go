@@ -44,12 +44,7 @@ func (registry *Registry) OpenEndpoint(ctx context.Context, access *cellshiftv1.
 	}()
 	ctx, cancel := context.WithTimeout(ctx, HealthTimeout)
 	defer cancel()
-	opened.Control, err = pg.Connect(ctx, dsn)
-	if err != nil {
-		return nil, err
-	}
-	opened.Pools, err = registry.retainPrimaryPools(ctx, opened.Name, dsn, opened.Control)
-	if err != nil {
+	if err := registry.openControl(ctx, opened, dsn); err != nil {
 		return nil, err
 	}
 	return opened, opened.loadCatalog(ctx, tenancyFile, maxSizeAge)

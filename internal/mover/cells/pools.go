@@ -55,8 +55,9 @@ type Pools struct {
 	Comparisons schemadiff.Cache
 	FenceCheck  preflight.FenceCheck
 
-	catalogs  catalog.Cache[loadedCatalog]
-	lockCheck lockCheck
+	catalogs     catalog.Cache[loadedCatalog]
+	lockCheck    lockCheck
+	idleControls idleControls
 	// sequenceStates maps the DSN of each source to its *SequenceState.
 	sequenceStates         sync.Map
 	originTimer, idleTimer *time.Timer
@@ -115,6 +116,7 @@ func (pools *Pools) dropIdleOrigins() {
 func (pools *Pools) close() {
 	pools.originTimer.Stop()
 	pools.idleTimer.Stop()
+	pools.idleControls.close()
 	pools.Writes.Close()
 	pools.Reads.Close()
 	pools.Standbys.Close()

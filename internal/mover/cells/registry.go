@@ -106,6 +106,7 @@ func (registry *Registry) retainPrimaryPools(ctx context.Context, name domain.Ce
 		registry.pools[dsn] = pools
 	}
 	pools.userCount++
+	pools.idleControls.confirmPrimary()
 	return pools, nil
 }
 
