@@ -33,7 +33,9 @@ func (r *run) listCollisionComparisons(table *tenancy.Table) []*comparison {
 	var comparisons []*comparison
 	for _, index := range target.UniqueIndexes {
 		if !isScopedToOwner(target, index) {
-			comparisons = append(comparisons, r.newIndexComparison(r.newOwnedSet(table), r.newResidentSet(target), index))
+			current := r.newIndexComparison(r.newOwnedSet(table), r.newResidentSet(target), index)
+			current.isRepeatedByCopy = !table.IsAssigned
+			comparisons = append(comparisons, current)
 		}
 	}
 	for _, index := range r.catalog.partitionIndexes[target.OID] {

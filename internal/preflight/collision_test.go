@@ -90,6 +90,22 @@ func TestConflicts(t *testing.T) {
 	}
 }
 
+func TestOnlyAStartWithoutIsolationSamplesLargeComparisons(t *testing.T) {
+	t.Parallel()
+	request := scenario{
+		ddl:       `CREATE TABLE t (org int, early text UNIQUE, late text UNIQUE)`,
+		sourceSQL: `INSERT INTO t SELECT 1, 's' || g, 's' || g FROM generate_series(1, 10000) g; ANALYZE t`,
+		targetSQL: `INSERT INTO t SELECT 9, 't' || g, 't' || g FROM generate_series(1, 20000) g; INSERT INTO t VALUES (9, 's1', 's10000'); ANALYZE t`,
+	}.createRequest(t)
+	requireBlockers(t, runPlan(t, request), "t_early_key", "t_late_key")
+	request.MaxScannedRows = 1
+	requireBlockers(t, runPlan(t, request), "t_early_key")
+	request.OnCollision = cellshiftv1.CollisionPolicy_COLLISION_POLICY_ISOLATE
+	require.Contains(t, runPlan(t, request).String(), "t_late_key")
+	request.OnCollision, request.Thorough = cellshiftv1.CollisionPolicy_COLLISION_POLICY_UNSPECIFIED, true
+	requireBlockers(t, runPlan(t, request), "t_early_key", "t_late_key")
+}
+
 func TestNondeterministicCollation(t *testing.T) {
 	t.Parallel()
 	if !pgtest.QueryValue[bool](t, pgtest.NewDatabase(t).AdminDSN, `SELECT EXISTS (SELECT FROM pg_collation WHERE collname = 'und-x-icu')`) {

@@ -40,6 +40,8 @@ type keySet struct {
 	rowFilter string
 	// getScanFilter, if not nil, is an equivalent of rowFilter AND the argument that suits a scan.
 	getScanFilter func(tenancy.RowFilter) string
+	// maxKeyCount, if not 0, ends a scan early.
+	maxKeyCount int64
 	// isIndexed is true if a row can be looked up by key.
 	isIndexed bool
 }
@@ -58,6 +60,8 @@ type comparison struct {
 	hasIntegerPrefix bool
 	// callsApplicationCode is true if the expressions must be evaluated as the table's owner.
 	callsApplicationCode bool
+	// isRepeatedByCopy is true if the copy fails at the first match, with an error that names it.
+	isRepeatedByCopy bool
 	// report describes the matches. It is called only if there are some.
 	report func(matches *matchSummary) *problem
 
@@ -124,8 +128,12 @@ func (set keySet) getScanSQL(filter tenancy.RowFilter) string {
 	if set.getScanFilter != nil {
 		ownerFilter = set.getScanFilter(filter)
 	}
-	return fmt.Sprintf("SELECT %s FROM %s AS %s WHERE %s",
+	sql := fmt.Sprintf("SELECT %s FROM %s AS %s WHERE %s",
 		strings.Join(set.expressions, ", "), set.relation, rowAlias, joinConditions(set.predicate, ownerFilter))
+	if set.maxKeyCount > 0 { // MATERIALIZED keeps the limit from selecting a plan that expects early matches.
+		return fmt.Sprintf("WITH cellshift_scanned AS MATERIALIZED (%s) TABLE cellshift_scanned LIMIT %d", sql, set.maxKeyCount)
+	}
+	return sql
 }
 
 func acceptAllRows(string) string { return "true" }

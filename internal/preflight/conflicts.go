@@ -67,8 +67,9 @@ func (r *run) checkConflicts(ctx context.Context) ([]*problem, error) {
 	for _, work := range owned {
 		deferred = append(deferred, work.deferred...)
 	}
+	// The small tables come first, so that reserveScan admits as many as it can.
 	slices.SortStableFunc(deferred, func(left, right *comparison) int {
-		return int(r.getSourceRowCount(right) - r.getSourceRowCount(left))
+		return int(r.getSourceRowCount(left) - r.getSourceRowCount(right))
 	})
 	if err := runConcurrently(ctx, deferred, func(ctx context.Context, _ int, current *comparison) error {
 		return r.compareLargeSets(ctx, current)

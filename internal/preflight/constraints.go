@@ -95,6 +95,9 @@ func (r *run) findViolation(ctx context.Context, table *tenancy.Table, constrain
 		ranges, err = set.splitIntoRanges(ctx, current.source)
 		return err
 	})
+	if len(ranges) > 2 && !r.reserveScan(table.GetEstimatedRows()) {
+		ranges = sampleRanges(ranges)
+	}
 	var key changelog.Key
 	for _, filter := range ranges {
 		if err != nil {

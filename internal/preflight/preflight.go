@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -41,6 +42,8 @@ type Request struct {
 	Thorough bool
 	// EstimatesSpace adds the plan's estimates even if the run is not Thorough.
 	EstimatesSpace bool
+	// MaxScannedRows bounds the rows that a run which is not Thorough reads for the checks that the copy repeats. Zero selects the default.
+	MaxScannedRows int64
 	// MaxSessions bounds the connections to each cell. Zero selects the default.
 	MaxSessions int
 	// Throttle, if not nil, limits the checks as streams.
@@ -60,6 +63,8 @@ type run struct {
 	needsIsolation bool
 	// sizes has an entry for every owned table of the source.
 	sizes map[*tenancy.Table]*tenantSize
+	// scannedRowCount is what reserveScan has granted.
+	scannedRowCount atomic.Int64
 	// The contexts of the application's expressions, by the OID of their table.
 	sourceContexts, targetContexts map[uint32]pg.ExpressionContext
 }

@@ -1,12 +1,14 @@
 package preflight
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
 	"github.com/jackc/pgx/v5"
 
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -14,6 +16,8 @@ const (
 	pageBytes = 8192
 	// rangePageCount is the number of heap pages that one statement, and so one snapshot, reads.
 	rangePageCount = 1024
+	// defaultMaxScannedRows is the default of Request.MaxScannedRows. It takes about 10 CPU-seconds.
+	defaultMaxScannedRows = 2_000_000
 )
 
 var errEnoughMatches = errors.New("enough matches")
@@ -47,17 +51,43 @@ func (r *run) compareLargeSets(ctx context.Context, c *comparison) error {
 		}
 		return err
 	})
-	if err != nil {
+	if err != nil || len(ranges) == 0 {
 		return err
+	}
+	scanned, scannedRowCount := c.source, sourceRowCount
+	if scansTarget {
+		scanned, scannedRowCount = c.target, targetRowCount
+	}
+	// The policy isolate needs the answer before the copy.
+	if c.isRepeatedByCopy && r.OnCollision != cellshiftv1.CollisionPolicy_COLLISION_POLICY_ISOLATE && !r.reserveScan(scannedRowCount) {
+		ranges, scanned.maxKeyCount = sampleRanges(ranges), smallRowCount
 	}
 	return runConcurrently(ctx, ranges, func(ctx context.Context, _ int, filter tenancy.RowFilter) error {
 		return r.useComparisonSession(ctx, c, func(current session) error {
 			if scansTarget {
-				return c.scanAndProbe(ctx, current.target, c.target, filter, current.source, c.source)
+				return c.scanAndProbe(ctx, current.target, scanned, filter, current.source, c.source)
 			}
-			return c.scanAndProbe(ctx, current.source, c.source, filter, current.target, c.target)
+			return c.scanAndProbe(ctx, current.source, scanned, filter, current.target, c.target)
 		})
 	})
+}
+
+// reserveScan reports whether a check that the copy repeats may read all of rowCount rows. Otherwise it reads a
+// sample, so that the time before the copy does not grow with the tenant.
+func (r *run) reserveScan(rowCount int64) bool {
+	if r.Thorough || r.scannedRowCount.Add(rowCount) <= cmp.Or(r.MaxScannedRows, defaultMaxScannedRows) {
+		return true
+	}
+	r.scannedRowCount.Add(-rowCount)
+	return false
+}
+
+// sampleRanges returns the first and the last of ranges.
+func sampleRanges(ranges []tenancy.RowFilter) []tenancy.RowFilter {
+	if len(ranges) <= 2 {
+		return ranges
+	}
+	return []tenancy.RowFilter{ranges[0], ranges[len(ranges)-1]}
 }
 
 func runQuery(ctx context.Context, conn *pgx.Conn, query string, handle func(pgx.Rows) error) error {
