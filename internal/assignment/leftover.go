@@ -53,17 +53,14 @@ func (departure Departure) GetUnusedPredicate(table *tenancy.Table, alias string
 	predicate := "true"
 	referrer, ignoredTables := alias+"r", append(slices.Clone(ignoredTables), table)
 	for _, reference := range table.ReferencedBy {
-		child, isOther := reference.Child, "true"
+		child, search := reference.Child, tenancy.ReferrerSearch{Reference: reference, Tenant: departure.tenant, Alias: referrer}
 		if reference.AllowsDangling || slices.Contains(ignoredTables, child) {
 			continue
 		}
-		if child.Kind == tenancy.KindOwned {
-			isOther = "(" + child.GetImportedPredicate(referrer, departure.tenant) + ") IS NOT TRUE"
-		}
 		if child.IsAssigned {
-			isOther += " AND NOT " + departure.GetUnusedPredicate(child, referrer, ignoredTables...)
+			search.Condition = "NOT " + departure.GetUnusedPredicate(child, referrer, ignoredTables...)
 		}
-		predicate += fmt.Sprintf(" AND NOT EXISTS (SELECT FROM %s AS %s WHERE %s AND %s)", child.GetRelation(), referrer, reference.GetJoinCondition(referrer, alias), isOther)
+		predicate += " AND NOT " + search.GetExistsPredicate(alias)
 	}
 	return "(" + predicate + ")"
 }

@@ -11,42 +11,41 @@ import (
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-// CheckRound has the result of CheckChanges, which plans a large statement for each reference. If a table's foreign keys
-// name only owned tables, one small statement usually shows that all of its changed rows reference rows of the tenant.
+// CheckRound checks, as of snapshot, the references that changes to the rows with keys can have broken. A table is owned, or else
+// shared and its keys are those of copied rows. If a table's foreign keys name only owned tables, one small statement usually
+// shows that all of its changed rows reference rows of the tenant. Otherwise checkChanges plans a large statement for each reference.
 func (checker *Checker) CheckRound(ctx context.Context, snapshot pg.SnapshotID, keys map[*transfer.Table][]changelog.Key) ([]Violation, error) {
 	var filtered []*transfer.Table
 	unfiltered := map[*transfer.Table][]changelog.Key{}
 	for table, tableKeys := range keys {
-		if hasOnlyOwnedParents(table.Source.Table) {
+		if checker.hasOnlyOwnedParents(table.Source.Table) {
 			filtered = append(filtered, table)
 		} else {
 			unfiltered[table] = tableKeys
 		}
 	}
-	var unfilteredViolations, filteredViolations []Violation
+	findings := &Findings{}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() (err error) {
-		unfilteredViolations, err = checker.CheckChanges(ctx, snapshot, unfiltered)
-		return err
-	})
+	group.Go(func() error { return checker.checkChanges(ctx, snapshot, unfiltered, findings) })
 	group.Go(func() error {
 		crossing, err := checker.selectCrossingKeys(ctx, snapshot, filtered, keys)
-		if err == nil {
-			filteredViolations, err = checker.CheckChanges(ctx, snapshot, crossing)
+		if err != nil {
+			return err
 		}
-		return err
+		return checker.checkChanges(ctx, snapshot, crossing, findings)
 	})
 	err := group.Wait()
-	return append(unfilteredViolations, filteredViolations...), err
+	return findings.ListViolations(checker.Source.Name, checker.Target.Name), err
 }
 
 // hasOnlyOwnedParents requires foreign keys, because getCrossingSQL looks a parent up once per row and needs its index.
-func hasOnlyOwnedParents(table *tenancy.Table) bool {
-	references := listOutgoingReferences(table)
-	return table.KeyIsUnique && len(references) > 0 && !slices.ContainsFunc(references, func(reference *tenancy.Reference) bool {
+func (checker *Checker) hasOnlyOwnedParents(table *tenancy.Table) bool {
+	references := checker.listOutgoingReferences(table)
+	return table.Kind == tenancy.KindOwned && table.KeyIsUnique && len(references) > 0 && !slices.ContainsFunc(references, func(reference *tenancy.Reference) bool {
 		return !reference.IsValidated() || reference.Parent.Kind != tenancy.KindOwned || reference.Parent.IsAssigned
 	})
 }
@@ -68,7 +67,7 @@ func (checker *Checker) selectCrossingKeys(ctx context.Context, snapshot pg.Snap
 			return err
 		})
 	}
-	err := runTasks(ctx, runImmediately, tasks)
+	err := runTasks(ctx, tasks)
 	crossing := map[*transfer.Table][]changelog.Key{}
 	for index, table := range tables {
 		if isCrossing[index] {
@@ -83,7 +82,7 @@ func (checker *Checker) getCrossingSQL(side transfer.Side, keys []changelog.Key)
 	tenant := pg.QuoteLiteral(checker.Tenant)
 	outputs := []string{"(" + side.GetOwnerExpression(alias) + " = " + tenant + ") IS NOT TRUE AS has_departed"}
 	conditions := []string{"k.has_departed"}
-	for index, reference := range listOutgoingReferences(side.Table) {
+	for index, reference := range checker.listOutgoingReferences(side.Table) {
 		var texts []string
 		for columnIndex, value := range reference.GetParentValues(alias) {
 			name := fmt.Sprintf("value_%d_%d", index, columnIndex)
@@ -94,4 +93,77 @@ func (checker *Checker) getCrossingSQL(side transfer.Side, keys []changelog.Key)
 			reference.Parent.GetOwnerExpression(alias), reference.Parent.GetRelation(), alias, reference.GetLookupCondition(alias, texts), tenant))
 	}
 	return fmt.Sprintf("SELECT 1 FROM (SELECT %s %s OFFSET 0) k WHERE %s LIMIT 1", strings.Join(outputs, ", "), side.GetKeysSQL(keys), strings.Join(conditions, " OR "))
+}
+
+// checkChanges checks the references from the changed rows, and those from and to rows that have left the tenant. Usually it takes one round trip to the source.
+func (checker *Checker) checkChanges(ctx context.Context, snapshot pg.SnapshotID, keys map[*transfer.Table][]changelog.Key, findings *Findings) error {
+	var selections []selection
+	var departures []departure
+	for table, tableKeys := range keys {
+		source, fromSQL := table.Source.Table, table.Source.GetKeysSQL(tableKeys)
+		if source.Kind != tenancy.KindOwned {
+			selections = append(selections, checker.selectForReferences(source, fromSQL)...)
+			continue
+		}
+		isOwned := source.GetOwnerExpression(alias) + " = " + pg.QuoteLiteral(checker.Tenant)
+		selections = append(selections, checker.selectForReferences(source, table.Source.GetOwnedKeysSQL(tableKeys))...)
+		departed := departure{
+			fromSQL: fromSQL + " AND (" + isOwned + ") IS NOT TRUE",
+			referencedBy: slices.DeleteFunc(slices.Clone(source.ReferencedBy), func(reference *tenancy.Reference) bool {
+				return reference.Child.Kind != tenancy.KindOwned || reference.AllowsDangling || reference.IsOwnerPreserving()
+			}),
+		}
+		if source.KeyIsUnique { // The key of a multiset also selects rows that were never the tenant's.
+			departed.references = checker.source.listSearchedReferences(source)
+		}
+		if len(departed.references)+len(departed.referencedBy) > 0 && !source.IsAssigned {
+			departures = append(departures, departed)
+		}
+	}
+	var tasks []task
+	for group := range slices.Chunk(selections, statementsPerScript) {
+		tasks = append(tasks, func(ctx context.Context) error { return checker.checkSelections(ctx, snapshot, group, findings) })
+	}
+	for group := range slices.Chunk(departures, statementsPerScript) {
+		tasks = append(tasks, func(ctx context.Context) error { return checker.checkDepartures(ctx, snapshot, group, findings) })
+	}
+	return runTasks(ctx, tasks)
+}
+
+// departure selects the changed rows of one table that no longer belong to the tenant.
+type departure struct {
+	fromSQL                  string
+	references, referencedBy []*tenancy.Reference
+}
+
+// checkDepartures first asks whether any row has left the tenant. That is rare, and a table can have hundreds of references.
+func (checker *Checker) checkDepartures(ctx context.Context, snapshot pg.SnapshotID, departures []departure, findings *Findings) error {
+	results, err := checker.Source.runScript(ctx, snapshot, sliceutil.Map(departures, func(current departure) string { return "SELECT count(*) " + current.fromSQL }))
+	if err != nil {
+		return err
+	}
+	var selections []selection
+	var queries []referrerQuery
+	for index, current := range departures {
+		if string(results[index][0][0]) == "0" {
+			continue
+		}
+		departedSQL := "SELECT " + alias + ".* " + current.fromSQL
+		for _, reference := range current.referencedBy {
+			selections = append(selections, selection{reference: reference, fromSQL: pg.FormatSQL(
+				"FROM @child@ @alias@ WHERE EXISTS (SELECT FROM (@departed@) departed WHERE @join@) AND @owner@ = @tenant@", pg.Operands{
+					"child": reference.Child.GetRelation(), "alias": alias, "departed": departedSQL, "join": reference.GetJoinCondition(alias, "departed"),
+					"owner": reference.Child.GetOwnerExpression(alias), "tenant": pg.QuoteLiteral(checker.Tenant),
+				})})
+		}
+		for _, reference := range current.references {
+			query := checker.source.newQuery(reference, checker.source.selectOwnedRows(reference.Parent))
+			query.search.RowsSQL = departedSQL
+			queries = append(queries, query)
+		}
+	}
+	if err := checker.source.runQueries(ctx, snapshot, queries, findings); err != nil {
+		return err
+	}
+	return checker.checkSelections(ctx, snapshot, selections, findings)
 }

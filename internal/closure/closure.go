@@ -9,11 +9,10 @@ package closure
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
@@ -23,14 +22,16 @@ import (
 	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/remap"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 const (
 	// statementsPerScript is the number of statements on small tables that share one round trip.
 	statementsPerScript = 16
-	maxConcurrentReads  = 8
-	alias               = transfer.Alias
+	// MaxConcurrentReads bounds the concurrent scripts of one check.
+	MaxConcurrentReads = 8
+	alias              = transfer.Alias
 )
 
 // Cell is one cell of a move.
@@ -43,145 +44,137 @@ type Cell struct {
 // Limiter runs one read when the cell's budget allows it.
 type Limiter func(ctx context.Context, read func() error) error
 
-func runImmediately(_ context.Context, read func() error) error { return read() }
-
-// Checker checks one move. It is safe for concurrent use.
+// Checker checks one move. A move calls Prepare once, and can then call the other methods concurrently.
 type Checker struct {
 	Tenant         domain.TenantKey
 	Source, Target Cell
 	// Mapping is nil unless the move shifts keys.
 	Mapping *remap.Mapping
-	// Limiter applies to CheckTenant.
+	// Limiter applies to CheckTenant and CheckRanges.
 	Limiter Limiter
-	// IsSampled limits CheckTenant to the first and the last range of each table, so it can miss a violation.
+	// ChunkBytes is the size of the ranges that the checker plans itself. Zero selects chunk.DefaultChunkBytes.
+	ChunkBytes int64
+	// IsSampled limits CheckTenant to sampledRowCount rows of each table, so it can miss a violation.
 	IsSampled bool
+	// IsRevert permits the target's residents to reference the old copy: the revert is what repairs those references.
+	IsRevert bool
 
-	resolved resolvedKeys
+	// isEqual has the tables that had the same rows on both cells, and equalTables their comparisons.
+	isEqual     map[tenancy.TableName]bool
+	equalTables []comparison
+	// target is nil unless Prepare has planned a search for residents.
+	source, target *cellScan
+	resolved       resolvedKeys
 }
 
-// CheckTenant reads all of the tenant's rows that have a reference to check, in both directions.
+func (checker *Checker) prepareSource(ctx context.Context) error {
+	checker.source = &cellScan{Referrers: Referrers{Tenant: checker.Tenant, Cell: checker.Source}, outgoing: checker, limiter: checker.Limiter, isSampled: checker.IsSampled, chunkBytes: checker.ChunkBytes}
+	checker.resolved.clear()
+	return checker.findEqualTables(ctx)
+}
+
+// CheckTenant reads all of the tenant's rows on the source that have a reference to check, in both directions. It needs no Prepare.
 // Each statement has its own snapshot, so the result covers the changes that committed before the call.
 func (checker *Checker) CheckTenant(ctx context.Context) ([]Violation, error) {
+	findings := &Findings{}
+	if violations := checker.ListViolations(findings); len(violations) > 0 {
+		return violations, nil
+	}
+	err := checker.Limiter(ctx, func() error { return checker.prepareSource(ctx) })
+	if err == nil {
+		err = checker.source.checkTenant(ctx, findings)
+	}
+	return checker.ListViolations(findings), err
+}
+
+// Prepare plans the checks of a tenant whose chunks have sizes, by the names of their tables.
+func (checker *Checker) Prepare(ctx context.Context, sizes map[tenancy.TableName]chunk.TableSize) error {
+	if err := checker.prepareSource(ctx); err != nil {
+		return err
+	}
+	if !checker.IsRevert {
+		checker.target = &cellScan{Referrers: Referrers{Tenant: checker.Tenant, Cell: checker.Target, Event: EventActivation}, limiter: checker.Limiter, chunkBytes: checker.ChunkBytes}
+		if err := checker.target.planSearches(ctx, sizes); err != nil {
+			return err
+		}
+	}
+	return checker.source.planSearches(ctx, sizes)
+}
+
+// CheckRanges checks the references from and to the tenant's rows in ranges, which must be on the target too.
+// The ranges of all chunks together cover every reference.
+func (checker *Checker) CheckRanges(ctx context.Context, ranges []transfer.TableRange) (*Findings, error) {
+	findings := &Findings{}
+	err := checker.source.checkParts(ctx, sliceutil.Map(ranges, func(current transfer.TableRange) part { return part{current.Table.Source, current.Range} }), findings)
+	if err == nil && checker.target != nil {
+		err = checker.target.checkParts(ctx, sliceutil.Map(ranges, func(current transfer.TableRange) part { return part{current.Table.Target, current.Range} }), findings)
+	}
+	return findings, err
+}
+
+// ListViolations describes the contradictions of the source's rules, or else findings.
+func (checker *Checker) ListViolations(findings *Findings) []Violation {
 	if contradictions := checker.Source.Schema.ListContradictions(); len(contradictions) > 0 {
-		return describeContradictions(contradictions), nil
+		return describeContradictions(contradictions)
 	}
-	checker.resolved.clear()
-	isEqual, err := checker.findEqualTables(ctx)
-	if err != nil {
-		return nil, err
+	return findings.ListViolations(checker.Source.Name, checker.Target.Name)
+}
+
+// ListPrerequisites returns the tables that must be complete on the target before a range of table is checked. A round
+// lists the descendants of a parent that leaves the tenant, and so finds the references to them, only if the target has that parent.
+func (checker *Checker) ListPrerequisites(table *transfer.Table, catalog *transfer.Catalog) (names []tenancy.TableName) {
+	for _, reference := range checker.listOutgoingReferences(table.Source.Table) {
+		if reference.Parent.Kind == tenancy.KindOwned {
+			for _, ancestor := range catalog.GetTable(reference.Parent.OID).Ancestors {
+				names = sliceutil.AppendDistinct(names, ancestor.Source.Name)
+			}
+		}
 	}
-	selectRange := func(table *tenancy.Table, keyRange transfer.Range) []selection {
-		selections := selectForReferences(table, transfer.Side{Table: table, Tenant: checker.Tenant}.GetRangeSQL(keyRange))
-		return slices.DeleteFunc(selections, func(current selection) bool { return isEqual[current.reference.Parent] })
+	if checker.target != nil {
+		for _, reference := range slices.Concat(table.Target.References, table.Target.ReferencedBy) {
+			if plan, isSearched := checker.target.searches[reference]; isSearched && plan.partCount == 0 {
+				names = sliceutil.AppendDistinct(names, reference.Parent.Name) // The search joins the whole of that table.
+			}
+		}
 	}
-	scan := &scan{cell: checker.Source, tenant: checker.Tenant, limiter: checker.Limiter, isSampled: checker.IsSampled, findings: &findings{}}
-	outgoing := &outgoingCheck{Checker: checker, findings: scan.findings}
-	referrers := Referrers{Tenant: checker.Tenant, Cell: checker.Source}
-	ranges, err := scan.planRanges(ctx, func(table *tenancy.Table) bool {
-		return len(selectRange(table, transfer.Range{})) > 0 || referrers.needsRanges(table)
+	return names
+}
+
+// GetSignature covers what the check of a table's chunk relies on, given the signatures of the tables' verification.
+func (checker *Checker) GetSignature(table *transfer.Table, verified map[string]chunk.Signature) chunk.Signature {
+	if checker.IsRevert {
+		return checker.GetRevertSignature(table.Source.Table, verified)
+	}
+	return checker.hashReferences(table.Source.Table, verified, checker.source.describeSearches(table.Source.Table)+checker.target.describeSearches(table.Target.Table))
+}
+
+// GetRevertSignature is GetSignature in a job that replicates table, which can be the target's, back to an old copy.
+// It omits how the referrers were searched for, since the forward move has searched the other cell.
+func (checker *Checker) GetRevertSignature(table *tenancy.Table, verified map[string]chunk.Signature) chunk.Signature {
+	return checker.hashReferences(table, verified, "")
+}
+
+func (checker *Checker) hashReferences(table *tenancy.Table, verified map[string]chunk.Signature, searches string) chunk.Signature {
+	lines := sliceutil.Map(checker.listOutgoingReferences(table), func(reference *tenancy.Reference) string {
+		return fmt.Sprintln(reference.Parent.Name, reference.GetJoinCondition("c", "p"), verified[reference.Parent.Name.String()])
 	})
-	if err != nil {
-		return nil, err
-	}
-	var tasks []task
-	for _, group := range scan.groupSelections(ranges, selectRange) {
-		tasks = append(tasks, func(ctx context.Context) error { return outgoing.checkSelections(ctx, group) })
-	}
-	incoming, err := referrers.listTasks(ctx, scan, ranges)
-	if err != nil {
-		return nil, err
-	}
-	if err := runTasks(ctx, checker.Limiter, append(tasks, incoming...)); err != nil {
-		return nil, err
-	}
-	return scan.findings.listViolations(checker.Source.Name, checker.Target.Name), nil
+	slices.Sort(lines)
+	return chunk.Signature(fmt.Sprintf("%.16x", sha256.Sum256(fmt.Appendln(nil, verified[table.Name.String()], lines, searches))))
 }
 
-// scan is one pass over the tenant's rows on a cell.
-type scan struct {
-	cell      Cell
-	tenant    domain.TenantKey
-	limiter   Limiter
-	isSampled bool
-	findings  *findings
-}
-
-// tableRanges divides the rows of one table.
-type tableRanges struct {
-	table  *tenancy.Table
-	ranges []transfer.Range
-}
-
-// countChunks returns the number of ranges that exist because of the rows' size, and not because of partitions.
-func (planned tableRanges) countChunks() (chunkCount int) {
-	for _, keyRange := range planned.ranges {
-		if keyRange.Lower != nil || keyRange.Upper != nil {
-			chunkCount++
-		}
-	}
-	return max(1, chunkCount)
-}
-
-// planRanges returns the owned tables that satisfy isSelected and have rows of the tenant.
-func (scan *scan) planRanges(ctx context.Context, isSelected func(*tenancy.Table) bool) ([]tableRanges, error) {
-	var planned []tableRanges
-	for _, table := range scan.cell.Schema.Tables {
-		if table.Kind == tenancy.KindOwned && isSelected(table) {
-			planned = append(planned, tableRanges{table: table})
-		}
-	}
-	var tasks []task
-	for group := range slices.Chunk(planned, statementsPerScript) {
-		tasks = append(tasks, func(ctx context.Context) error { return scan.planGroup(ctx, group) })
-	}
-	err := runTasks(ctx, scan.limiter, tasks)
-	return slices.DeleteFunc(planned, func(current tableRanges) bool { return len(current.ranges) == 0 }), err
-}
-
-func (scan *scan) planGroup(ctx context.Context, group []tableRanges) error {
-	statements := make([]string, len(group))
-	for index, current := range group {
-		// With a LIMIT the planner would scan a large table, in the hope of an early match.
-		statements[index] = fmt.Sprintf("WITH owned AS MATERIALIZED (SELECT %s) SELECT 1 FROM owned LIMIT 1",
-			transfer.Side{Table: current.table, Tenant: scan.tenant}.GetRangeSQL(transfer.Range{}))
-		if current.table.HasManyPartitions() {
-			statements[index] = "SELECT 1" // The search would lock all of them.
-		}
-	}
-	results, err := scan.cell.runScript(ctx, "", statements)
-	for index := 0; index < len(results) && err == nil; index++ {
-		if len(results[index]) > 0 {
-			group[index].ranges, _, err = chunk.PlanRanges(ctx, scan.cell.Pool, transfer.Side{Table: group[index].table, Tenant: scan.tenant}, chunk.DefaultChunkBytes)
-		}
-	}
-	return err
-}
-
-// groupSelections lists the selections of every range. Those of a table with several ranges form one group per range.
-func (scan *scan) groupSelections(planned []tableRanges, listSelections func(*tenancy.Table, transfer.Range) []selection) (groups [][]selection) {
-	var small []selection
-	for _, current := range planned {
-		for index, keyRange := range current.ranges {
-			if scan.isSampled && index > 0 && index < len(current.ranges)-1 {
-				continue
-			}
-			if selections := listSelections(current.table, keyRange); len(current.ranges) == 1 {
-				small = append(small, selections...)
-			} else {
-				groups = slices.AppendSeq(groups, slices.Chunk(selections, statementsPerScript))
-			}
-		}
-	}
-	return slices.AppendSeq(groups, slices.Chunk(small, statementsPerScript))
+// ListExternalChildren returns the tables in which a check has found a reference to a row that is not the tenant's.
+// HasChangedRows compares those rows again, so another Checker must repeat the check of these tables.
+func (checker *Checker) ListExternalChildren() []*tenancy.Table {
+	return checker.resolved.listChildren()
 }
 
 type task func(context.Context) error
 
-func runTasks(ctx context.Context, limiter Limiter, tasks []task) error {
+func runTasks(ctx context.Context, tasks []task) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentReads)
+	group.SetLimit(MaxConcurrentReads)
 	for _, current := range tasks {
-		group.Go(func() error { return limiter(ctx, func() error { return current(ctx) }) })
+		group.Go(func() error { return current(ctx) })
 	}
 	return group.Wait()
 }
@@ -205,63 +198,4 @@ func (cell Cell) runScript(ctx context.Context, snapshot pg.SnapshotID, statemen
 		return nil
 	})
 	return rows, err
-}
-
-// maxResolvedKeys bounds the memory of resolvedKeys. A key that does not fit is looked up again.
-const maxResolvedKeys = 100_000
-
-// resolvedKeys has the referenced keys that were examined since the last CheckTenant began, and had no violation.
-type resolvedKeys struct {
-	mutex sync.Mutex
-	keys  map[resolvedKey]bool
-	// equalTables and equalKeys are what HasChangedRows compares again.
-	equalTables []comparison
-	equalKeys   map[*tenancy.Reference][]externalKey
-}
-
-// resolvedKey includes the row's content on the source, so that a changed row is compared again.
-type resolvedKey struct {
-	reference      *tenancy.Reference
-	values, hashes string
-}
-
-func (resolved *resolvedKeys) clear() {
-	resolved.mutex.Lock()
-	defer resolved.mutex.Unlock()
-	resolved.keys, resolved.equalTables, resolved.equalKeys = nil, nil, nil
-}
-
-func (resolved *resolvedKeys) contains(key resolvedKey) bool {
-	resolved.mutex.Lock()
-	defer resolved.mutex.Unlock()
-	return resolved.keys[key]
-}
-
-// add records key. isEqual says that the key is resolved only while both cells have the same row, or none.
-func (resolved *resolvedKeys) add(reference *tenancy.Reference, key externalKey, isEqual bool) {
-	resolved.mutex.Lock()
-	defer resolved.mutex.Unlock()
-	if resolved.keys == nil {
-		resolved.keys, resolved.equalKeys = map[resolvedKey]bool{}, map[*tenancy.Reference][]externalKey{}
-	}
-	identity := key.identify(reference)
-	if len(resolved.keys) >= maxResolvedKeys || resolved.keys[identity] {
-		return
-	}
-	resolved.keys[identity] = true
-	if isEqual {
-		resolved.equalKeys[reference] = append(resolved.equalKeys[reference], key)
-	}
-}
-
-func (resolved *resolvedKeys) addEqualTable(digests comparison) {
-	resolved.mutex.Lock()
-	defer resolved.mutex.Unlock()
-	resolved.equalTables = append(resolved.equalTables, digests)
-}
-
-func (resolved *resolvedKeys) getEqualRows() ([]comparison, map[*tenancy.Reference][]externalKey) {
-	resolved.mutex.Lock()
-	defer resolved.mutex.Unlock()
-	return slices.Clone(resolved.equalTables), maps.Clone(resolved.equalKeys)
 }

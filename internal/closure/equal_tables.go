@@ -5,22 +5,23 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cellshift/cellshift/internal/sliceutil"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 // maxEqualTableBytes bounds a table that is compared as a whole, because the pause of a cutover repeats the comparison.
 const maxEqualTableBytes = 128 << 10
 
-// findEqualTables returns the small reference and local tables that have the same rows on both cells. No reference
+// findEqualTables sets isEqual for the small reference and local tables that have the same rows on both cells. No reference
 // to such a table can break, so the common case of a lookup table needs no scan of the tenant's rows.
-func (checker *Checker) findEqualTables(ctx context.Context) (map[*tenancy.Table]bool, error) {
+func (checker *Checker) findEqualTables(ctx context.Context) error {
 	var tables []*tenancy.Table
 	var comparisons []comparison
 	for _, table := range checker.Source.Schema.Tables {
 		var columns []tenancy.Column
 		for _, reference := range table.ReferencedBy {
 			if reference.Child.Kind == tenancy.KindOwned && !reference.AllowsDangling {
-				columns = appendNewColumns(columns, slices.Concat(reference.ParentColumns, reference.ComparedColumns))
+				columns = sliceutil.AppendDistinct(columns, slices.Concat(reference.ParentColumns, reference.ComparedColumns)...)
 			}
 		}
 		counterpart := checker.Target.Schema.GetTable(table.Name)
@@ -33,24 +34,12 @@ func (checker *Checker) findEqualTables(ctx context.Context) (map[*tenancy.Table
 		}
 		tables, comparisons = append(tables, table), append(comparisons, comparison{getDigestSQL(table), getDigestSQL(counterpart)})
 	}
-	isEqual := map[*tenancy.Table]bool{}
-	return isEqual, checker.Limiter(ctx, func() error {
-		results, err := checker.compareCells(ctx, comparisons)
-		for index, result := range results {
-			isEqual[tables[index]] = result
-			if result {
-				checker.resolved.addEqualTable(comparisons[index])
-			}
-		}
-		return err
-	})
-}
-
-func appendNewColumns(columns, additions []tenancy.Column) []tenancy.Column {
-	for _, column := range additions {
-		if !slices.Contains(columns, column) {
-			columns = append(columns, column)
+	results, err := checker.compareCells(ctx, comparisons)
+	checker.isEqual, checker.equalTables = map[tenancy.TableName]bool{}, nil
+	for index, isEqual := range results {
+		if isEqual {
+			checker.isEqual[tables[index].Name], checker.equalTables = true, append(checker.equalTables, comparisons[index])
 		}
 	}
-	return columns
+	return err
 }

@@ -16,8 +16,6 @@ import (
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-const childAlias = transfer.ReferrerAlias
-
 // Referrers finds the rows that stay on a cell and reference a row of the tenant.
 type Referrers struct {
 	Tenant domain.TenantKey
@@ -50,65 +48,38 @@ func (referrers Referrers) isExempt(reference *tenancy.Reference) bool {
 
 // CheckTenant reads all of the tenant's rows that can have such a referrer.
 func (referrers Referrers) CheckTenant(ctx context.Context, limiter Limiter) ([]Violation, error) {
-	scan := &scan{cell: referrers.Cell, tenant: referrers.Tenant, limiter: limiter, findings: &findings{}}
-	ranges, err := scan.planRanges(ctx, referrers.needsRanges)
-	if err != nil {
-		return nil, err
-	}
-	tasks, err := referrers.listTasks(ctx, scan, ranges)
-	if err == nil {
-		err = runTasks(ctx, limiter, tasks)
-	}
-	return scan.findings.listViolations(referrers.Cell.Name, ""), err
+	scan, findings := &cellScan{Referrers: referrers, limiter: limiter}, &Findings{}
+	err := scan.checkTenant(ctx, findings)
+	return findings.ListViolations(referrers.Cell.Name, ""), err
 }
 
-// listStatements returns, for each selection of referenced rows, a query for the referrers by owner: the owner, their number and two samples.
-func (referrers Referrers) listStatements(selections []selection) []string {
-	return sliceutil.Map(selections, referrers.getSearchSQL)
+func (referrers Referrers) newSearch(reference *tenancy.Reference) tenancy.ReferrerSearch {
+	if referrers.Event == EventPurge {
+		return tenancy.ReferrerSearch{Reference: reference, Tenant: referrers.Tenant}
+	}
+	return transfer.NewResidentSearch(reference, referrers.Tenant)
 }
 
-// The planner would evaluate {stays}, and its lookups, for every row of the child table unless it depended on the join.
-const (
-	searchSQL = `SELECT owner, sum(row_count), min(first_sample), max(last_sample)
-		FROM (SELECT {owner}, {totals} FROM (SELECT {outputs} FROM (SELECT {alias}.* {from}) referenced JOIN {child} {referrer} ON {join} {grouping} OFFSET 0) {referrer}
-			WHERE {stays}) staying(owner, row_count, first_sample, last_sample) GROUP BY 1 ORDER BY 1`
-	groupTotals = "cellshift_row_count, cellshift_first_sample, cellshift_last_sample"
-)
-
-func (referrers Referrers) getSearchSQL(current selection) string {
-	child, sample, owner, stays := current.reference.Child, transfer.GetReferrerSampleSQL(current.reference), "NULL::text", "true"
-	relation, filter := child.GetRelation(), "true"
-	if child.Kind == tenancy.KindOwned {
-		// A purge deletes parents before some of their children, which then resolve through cellshift.detached_parent.
-		owner, stays = child.GetOwnerExpression(childAlias), "("+child.GetImportedPredicate(childAlias, referrers.Tenant)+") IS NOT TRUE"
-		if len(child.Parents) == 0 && !child.IsAssigned { // The condition has no lookup, and keeps the tenant's own rows out of the join.
-			filter = stays
-		}
-	}
-	if current.referrerRange != nil { // OFFSET keeps the planner from reading all referrers for each range.
-		relation, filter = fmt.Sprintf("(SELECT * FROM %s %s WHERE %s AND %s OFFSET 0)", relation, childAlias, current.referrerRange.GetPredicate(transfer.Side{Table: child}, childAlias), filter), "true"
-	}
-	join := current.reference.GetJoinCondition(childAlias, "referenced") + " AND " + filter
-	if referrers.Event != EventPurge {
-		stays = transfer.GetResidentPredicate(child, referrers.Tenant)
-	}
-	outputs, grouping, totals := childAlias+".*", "", "1, "+sample+", "+sample
-	if isOwnedByParentKey(child) { // Siblings share the lookups of their ancestors.
-		columns := transfer.JoinColumns(child.OwnerColumns, func(column tenancy.Column) string { return column.Qualify(childAlias) })
-		outputs = columns + ", count(*) AS cellshift_row_count, min(" + sample + ") AS cellshift_first_sample, max(" + sample + ") AS cellshift_last_sample"
-		grouping, totals = "GROUP BY "+columns, groupTotals
-	}
-	return strings.NewReplacer("{owner}", owner, "{totals}", totals, "{outputs}", outputs, "{alias}", alias, "{from}", current.fromSQL, "{child}", relation,
-		"{referrer}", childAlias, "{join}", join, "{grouping}", grouping, "{stays}", stays).Replace(searchSQL)
+// referrerQuery is a search with the query for its referenced rows.
+type referrerQuery struct {
+	search        tenancy.ReferrerSearch
+	referencedSQL string
 }
 
-// isOwnedByParentKey reports whether the table's rule reads only columns that hold a parent's key, in that key's type and collation.
-func isOwnedByParentKey(table *tenancy.Table) bool {
-	return table.Kind == tenancy.KindOwned && !table.IsAssigned && len(table.Parents) > 0 && !slices.ContainsFunc(table.OwnerColumns, func(column tenancy.Column) bool {
-		return !slices.ContainsFunc(table.Parents, func(link *tenancy.ParentLink) bool {
-			return link.Column == column && column.Type == link.ParentColumn.Type && column.Collation == link.ParentColumn.Collation
-		})
-	})
+// newQuery searches for the referrers of the rows of fromSQL, called alias.
+func (referrers Referrers) newQuery(reference *tenancy.Reference, fromSQL string) referrerQuery {
+	return referrerQuery{search: referrers.newSearch(reference), referencedSQL: "SELECT " + alias + ".* " + fromSQL}
+}
+
+func (query referrerQuery) getSQL() string { return query.search.GetSummarySQL(query.referencedSQL) }
+
+// runQueries takes one round trip.
+func (referrers Referrers) runQueries(ctx context.Context, snapshot pg.SnapshotID, queries []referrerQuery, findings *Findings) error {
+	results, err := referrers.Cell.runScript(ctx, snapshot, sliceutil.Map(queries, referrerQuery.getSQL))
+	for index, rows := range results {
+		findings.addReferrers(queries[index].search.Reference, referrers.Event, rows)
+	}
+	return err
 }
 
 // DeleteUnreferenced deletes the rows of a FROM clause, in conn's READ COMMITTED transaction. If a row that stays references one of
@@ -121,7 +92,7 @@ func (referrers Referrers) DeleteUnreferenced(ctx context.Context, conn *pgx.Con
 	var columns []tenancy.Column
 	resultSQL := "count(*)"
 	for _, reference := range references {
-		columns = appendNewColumns(columns, reference.ParentColumns)
+		columns = sliceutil.AppendDistinct(columns, reference.ParentColumns...)
 	}
 	for _, column := range columns {
 		resultSQL += fmt.Sprintf(", array_agg(%s.%s::text)", alias, column.Quote())
@@ -135,22 +106,21 @@ func (referrers Referrers) DeleteUnreferenced(ctx context.Context, conn *pgx.Con
 	if err != nil || rowCount == 0 || len(references) == 0 {
 		return rowCount, nil, err
 	}
-	selections := make([]selection, len(references))
-	for index, reference := range references {
-		selections[index] = selection{reference: reference, fromSQL: transfer.FormatRows(reference.ParentColumns, func(column tenancy.Column) string {
+	queries := sliceutil.Map(references, func(reference *tenancy.Reference) referrerQuery {
+		return referrers.newQuery(reference, transfer.FormatRows(reference.ParentColumns, func(column tenancy.Column) string {
 			return pg.QuoteLiteral(string(deleted[1+slices.Index(columns, column)]))
-		})}
-	}
-	found := &findings{}
+		}))
+	})
+	findings := &Findings{}
 	// Each statement repeats the keys, so a table with many references is searched in several round trips.
-	for group := range slices.Chunk(selections, statementsPerScript) {
-		results, err = conn.PgConn().Exec(ctx, strings.Join(referrers.listStatements(group), ";")).ReadAll()
+	for group := range slices.Chunk(queries, statementsPerScript) {
+		results, err = conn.PgConn().Exec(ctx, strings.Join(sliceutil.Map(group, referrerQuery.getSQL), ";")).ReadAll()
 		if err != nil {
 			return 0, nil, fmt.Errorf("search for references to deleted rows: %w", err)
 		}
 		for index, result := range results {
-			found.addReferrers(group[index].reference, referrers.Event, result.Rows)
+			findings.addReferrers(group[index].search.Reference, referrers.Event, result.Rows)
 		}
 	}
-	return rowCount, found.listViolations(referrers.Cell.Name, ""), nil
+	return rowCount, findings.ListViolations(referrers.Cell.Name, ""), nil
 }

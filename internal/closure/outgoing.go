@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
@@ -14,10 +13,10 @@ import (
 
 // listOutgoingReferences returns the references through which a moved row of table can name a row that does not move with it.
 // A global row needs no check: it has one version, and the cutover waits until the target has it.
-func listOutgoingReferences(table *tenancy.Table) []*tenancy.Reference {
+func (checker *Checker) listOutgoingReferences(table *tenancy.Table) []*tenancy.Reference {
 	return slices.DeleteFunc(slices.Clone(table.References), func(reference *tenancy.Reference) bool {
 		return reference.AllowsDangling || reference.IsOwnerPreserving() || reference.Parent.IsAssigned && reference.IsValidated() ||
-			reference.Parent.Kind == tenancy.KindGlobal
+			reference.Parent.Kind == tenancy.KindGlobal || checker.isEqual[reference.Parent.Name] && table.Kind == tenancy.KindOwned
 	})
 }
 
@@ -26,12 +25,10 @@ type selection struct {
 	reference *tenancy.Reference
 	// fromSQL has the FROM and WHERE clauses of the rows, called alias.
 	fromSQL string
-	// referrerRange is nil, or limits the referencing rows while fromSQL selects the referenced ones.
-	referrerRange *transfer.Range
 }
 
-func selectForReferences(table *tenancy.Table, fromSQL string) (selections []selection) {
-	for _, reference := range listOutgoingReferences(table) {
+func (checker *Checker) selectForReferences(table *tenancy.Table, fromSQL string) (selections []selection) {
+	for _, reference := range checker.listOutgoingReferences(table) {
 		selections = append(selections, selection{reference: reference, fromSQL: fromSQL})
 	}
 	return selections
@@ -50,16 +47,19 @@ func (key externalKey) identify(reference *tenancy.Reference) resolvedKey {
 	return resolvedKey{reference, strings.Join(key.sourceValues, "\x00"), key.hashes}
 }
 
-// outgoingCheck is one call of CheckTenant or CheckChanges.
+// outgoingCheck is one call of checkSelections.
 type outgoingCheck struct {
 	*Checker
 	snapshot pg.SnapshotID
-	findings *findings
+	findings *Findings
+	// copiedKeys name shared rows that the move copies. They are resolved only if the references of those rows are.
+	copiedKeys []resolvedKey
 }
 
 // checkSelections looks the external keys of selections up on the target. A shared row is copied
 // if the target lacks it, so its own references are checked in turn.
-func (check *outgoingCheck) checkSelections(ctx context.Context, selections []selection) error {
+func (checker *Checker) checkSelections(ctx context.Context, snapshot pg.SnapshotID, selections []selection, findings *Findings) error {
+	check := &outgoingCheck{Checker: checker, snapshot: snapshot, findings: &Findings{}}
 	visited := map[resolvedKey]bool{}
 	for len(selections) > 0 {
 		external, err := check.listExternalKeys(ctx, selections, visited)
@@ -83,6 +83,9 @@ func (check *outgoingCheck) checkSelections(ctx context.Context, selections []se
 		}
 		selections = next
 	}
+	if !findings.Merge(check.findings) {
+		checker.resolved.addCopiedKeys(check.copiedKeys)
+	}
 	return nil
 }
 
@@ -96,6 +99,9 @@ func (check *outgoingCheck) listExternalKeys(ctx context.Context, selections []s
 	external := make([][]externalKey, len(results))
 	for index, rows := range results {
 		reference := selections[index].reference
+		if len(rows) > 0 {
+			check.resolved.addChild(reference.Child)
+		}
 		for _, row := range rows {
 			key := externalKey{hashes: string(row[0]), owner: string(row[1])}
 			for pair := range slices.Chunk(row[2:], 2) {
@@ -118,7 +124,7 @@ func (check *outgoingCheck) getSourceSQL(current selection) string {
 		if column := reference.Columns[index]; check.Mapping.IsShifted(reference.Child.Name, column) {
 			targetValue = check.Mapping.GetTargetSQL(reference.Child.Name, column, alias)
 		}
-		values = append(values, fmt.Sprintf("%s AS source_%d, %s AS target_%[2]d", sourceValue, index, targetValue))
+		values = append(values, fmt.Sprintf("%s AS source_%d, %s AS target_%d", sourceValue, index, targetValue, index))
 		sourceTexts = append(sourceTexts, fmt.Sprintf("k.source_%d::text", index))
 		outputs = append(outputs, fmt.Sprintf("k.source_%d::text, k.target_%[1]d::text", index))
 	}
@@ -195,8 +201,7 @@ func (check *outgoingCheck) compareRows(reference *tenancy.Reference, keys []ext
 			// The tenant may yet insert an owned row with the key, and a move copies a shared one.
 			check.resolved.add(reference, key, reference.Parent.Kind == tenancy.KindReference || reference.Parent.Kind == tenancy.KindLocal)
 		case targetHashes == "" && reference.Parent.Kind == tenancy.KindShared:
-			copied = append(copied, key)
-			check.resolved.add(reference, key, false)
+			copied, check.copiedKeys = append(copied, key), append(check.copiedKeys, key.identify(reference))
 		case key.hashes == targetHashes && isOwnedHere:
 			check.resolved.add(reference, key, true)
 		case key.owner != "":
@@ -211,7 +216,7 @@ func (check *outgoingCheck) compareRows(reference *tenancy.Reference, keys []ext
 		return nil
 	}
 	relation, texts := formatKeyRelation(copied, func(key externalKey) []string { return key.sourceValues })
-	return selectForReferences(reference.Parent, fmt.Sprintf("FROM %s %s WHERE EXISTS (SELECT FROM %s WHERE %s)",
+	return check.selectForReferences(reference.Parent, fmt.Sprintf("FROM %s %s WHERE EXISTS (SELECT FROM %s WHERE %s)",
 		reference.Parent.GetRelation(), alias, relation, reference.GetLookupCondition(alias, texts)))
 }
 
@@ -223,63 +228,4 @@ func listDifferentColumns(reference *tenancy.Reference, sourceHashes, targetHash
 		}
 	}
 	return columns
-}
-
-// CheckChanges checks the outgoing references that changes to the tenant's rows with the given keys can have broken, as of
-// snapshot: those from these rows, and those to rows that have left the tenant. Usually it takes one round trip to the source.
-func (checker *Checker) CheckChanges(ctx context.Context, snapshot pg.SnapshotID, keys map[*transfer.Table][]changelog.Key) ([]Violation, error) {
-	check := &outgoingCheck{Checker: checker, snapshot: snapshot, findings: &findings{}}
-	var selections []selection
-	var departures []departure
-	for table, tableKeys := range keys {
-		source := table.Source
-		isOwned := source.GetOwnerExpression(alias) + " = " + pg.QuoteLiteral(checker.Tenant)
-		selections = append(selections, selectForReferences(source.Table, source.GetKeysSQL(tableKeys)+" AND "+isOwned)...)
-		references := slices.DeleteFunc(slices.Clone(source.ReferencedBy), func(reference *tenancy.Reference) bool {
-			return reference.Child.Kind != tenancy.KindOwned || reference.AllowsDangling || reference.IsOwnerPreserving()
-		})
-		if len(references) > 0 && !source.IsAssigned {
-			departures = append(departures, departure{references, source.GetKeysSQL(tableKeys) + " AND (" + isOwned + ") IS NOT TRUE"})
-		}
-	}
-	var tasks []task
-	for group := range slices.Chunk(selections, statementsPerScript) {
-		tasks = append(tasks, func(ctx context.Context) error { return check.checkSelections(ctx, group) })
-	}
-	for group := range slices.Chunk(departures, statementsPerScript) {
-		tasks = append(tasks, func(ctx context.Context) error { return check.checkDepartures(ctx, group) })
-	}
-	if err := runTasks(ctx, runImmediately, tasks); err != nil {
-		return nil, err
-	}
-	return check.findings.listViolations(checker.Source.Name, checker.Target.Name), nil
-}
-
-// departure selects the changed rows of one table that no longer belong to the tenant.
-type departure struct {
-	references []*tenancy.Reference
-	fromSQL    string
-}
-
-// checkDepartures first asks whether any row has left the tenant. That is rare, and a table can have hundreds of references.
-func (check *outgoingCheck) checkDepartures(ctx context.Context, departures []departure) error {
-	statements := make([]string, len(departures))
-	for index, current := range departures {
-		statements[index] = "SELECT count(*) " + current.fromSQL
-	}
-	results, err := check.Source.runScript(ctx, check.snapshot, statements)
-	if err != nil {
-		return err
-	}
-	var selections []selection
-	for index, current := range departures {
-		if string(results[index][0][0]) == "0" {
-			continue
-		}
-		for _, reference := range current.references {
-			selections = append(selections, selection{reference: reference, fromSQL: fmt.Sprintf("FROM %s %s WHERE EXISTS (SELECT FROM (SELECT %[2]s.* %[3]s) departed WHERE %[4]s) AND %[5]s = %[6]s",
-				reference.Child.GetRelation(), alias, current.fromSQL, reference.GetJoinCondition(alias, "departed"), reference.Child.GetOwnerExpression(alias), pg.QuoteLiteral(check.Tenant))})
-		}
-	}
-	return check.checkSelections(ctx, selections)
 }

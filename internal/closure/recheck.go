@@ -43,9 +43,9 @@ func (checker *Checker) compareCells(ctx context.Context, comparisons []comparis
 
 // HasChangedRows reports whether a referenced row that does not move has come to differ between the cells since it was checked.
 // No round sees such a change, because it is not the tenant's. It compares the tables that were equal, and at most maxKeyCount
-// rows of others, starting with the references that have the fewest. After a true result, call CheckTenant.
+// rows of others, starting with the references that have the fewest. After a true result, a new Checker must check the tables of ListExternalChildren.
 func (checker *Checker) HasChangedRows(ctx context.Context, maxKeyCount int) (bool, error) {
-	comparisons, keys := checker.resolved.getEqualRows()
+	comparisons, keys := slices.Clone(checker.equalTables), checker.resolved.getEqualKeys()
 	for _, reference := range slices.SortedFunc(maps.Keys(keys), func(left, right *tenancy.Reference) int { return cmp.Compare(len(keys[left]), len(keys[right])) }) {
 		selected := keys[reference][:min(len(keys[reference]), maxKeyCount)]
 		maxKeyCount -= len(selected)
@@ -62,7 +62,7 @@ func (checker *Checker) HasChangedRows(ctx context.Context, maxKeyCount int) (bo
 			return err
 		})
 	}
-	err := runTasks(ctx, runImmediately, tasks)
+	err := runTasks(ctx, tasks)
 	return hasChanged.Load(), err
 }
 

@@ -26,6 +26,8 @@ type Violation struct {
 	Description string
 	// Remedy has the lines of the tenancy file that would resolve the violation.
 	Remedy string
+	// Reference is nil for a contradiction of the rules.
+	Reference *tenancy.Reference
 	// unassignedSamples is set if the rows can be shared rows, or their children, that are newer than the tenant's assignments.
 	unassignedSamples []string
 }
@@ -87,13 +89,13 @@ type finding struct {
 	differentColumns []tenancy.Column
 }
 
-// findings is safe for concurrent use.
-type findings struct {
+// Findings accumulates the violations of several checks. It is safe for concurrent use.
+type Findings struct {
 	mutex sync.Mutex
 	all   []*finding
 }
 
-func (findings *findings) add(added finding) {
+func (findings *Findings) add(added finding) {
 	findings.mutex.Lock()
 	defer findings.mutex.Unlock()
 	index := slices.IndexFunc(findings.all, func(other *finding) bool { return other.reference == added.reference && other.cause == added.cause })
@@ -107,16 +109,31 @@ func (findings *findings) add(added finding) {
 			current.samples = append(current.samples, sample)
 		}
 	}
-	current.differentColumns = appendNewColumns(current.differentColumns, added.differentColumns)
+	current.differentColumns = sliceutil.AppendDistinct(current.differentColumns, added.differentColumns...)
 }
 
-func (findings *findings) addKey(reference *tenancy.Reference, cause cause, key externalKey, differentColumns []tenancy.Column) {
+// IsEmpty reports whether no check has found a violation.
+func (findings *Findings) IsEmpty() bool {
+	findings.mutex.Lock()
+	defer findings.mutex.Unlock()
+	return len(findings.all) == 0
+}
+
+// Merge adds the findings of other, to which no check may still add. It reports whether there are any.
+func (findings *Findings) Merge(other *Findings) (hasFindings bool) {
+	for _, added := range other.all {
+		findings.add(*added)
+	}
+	return len(other.all) > 0
+}
+
+func (findings *Findings) addKey(reference *tenancy.Reference, cause cause, key externalKey, differentColumns []tenancy.Column) {
 	sample := formatSample(reference.ParentColumns, strings.Join(key.sourceValues, ", "), key.owner)
 	findings.add(finding{reference: reference, cause: cause, count: 1, samples: []string{sample}, differentColumns: differentColumns})
 }
 
-// addReferrers records the result of a query of Referrers.listStatements.
-func (findings *findings) addReferrers(reference *tenancy.Reference, event Event, rows []resultRow) {
+// addReferrers records the result of a referrerQuery.
+func (findings *Findings) addReferrers(reference *tenancy.Reference, event Event, rows []resultRow) {
 	for _, row := range rows {
 		added := finding{reference: reference, cause: causeOtherTenantReferrer}
 		if event == EventActivation {
@@ -126,7 +143,7 @@ func (findings *findings) addReferrers(reference *tenancy.Reference, event Event
 		}
 		added.count, _ = strconv.ParseInt(string(row[1]), 10, 64) // It is the server's count(*).
 		for _, values := range row[2:] {
-			added.samples = append(added.samples, formatSample(transfer.ListSampleColumns(reference), string(values), string(row[0])))
+			added.samples = append(added.samples, formatSample(reference.ListSampleColumns(), string(values), string(row[0])))
 		}
 		findings.add(added)
 	}
@@ -144,12 +161,14 @@ func joinNames(columns []tenancy.Column) string {
 	return transfer.JoinColumns(columns, func(column tenancy.Column) string { return column.Name })
 }
 
-// listViolations takes an empty target for the findings of Referrers on the one cell source.
-func (findings *findings) listViolations(source, target domain.CellName) (violations []Violation) {
+// ListViolations takes an empty target for the findings of Referrers on the one cell source.
+func (findings *Findings) ListViolations(source, target domain.CellName) (violations []Violation) {
+	findings.mutex.Lock()
+	defer findings.mutex.Unlock()
 	for _, current := range findings.all {
 		problem, remedy := current.describe(source, target)
 		description := fmt.Sprintf("%s: %s, such as %s", current.reference, problem, strings.Join(current.samples, ", "))
-		violations = append(violations, Violation{Description: description, Remedy: remedy + "; or " + current.describeException(), unassignedSamples: current.listUnassignedSamples()})
+		violations = append(violations, Violation{Reference: current.reference, Description: description, Remedy: remedy + "; or " + current.describeException(), unassignedSamples: current.listUnassignedSamples()})
 	}
 	slices.SortFunc(violations, func(left, right Violation) int { return cmp.Compare(left.Description, right.Description) })
 	return violations
@@ -192,7 +211,7 @@ func (current *finding) describe(source, target domain.CellName) (problem, remed
 	case causeCaptured:
 		return fmt.Sprintf("the tenant references %s missing on cell %s, whose keys name unrelated rows on cell %s", rows, source, target), "clear the references"
 	case causeResidentReferrer:
-		return fmt.Sprintf("the tenant's keys are named by %s that cell %s already had", rows, source), "clear the references, which dangled before the move"
+		return fmt.Sprintf("the tenant's keys are named by %s that cell %s already had", rows, cmp.Or(target, source)), "clear the references, which dangled before the move"
 	case causeUnownedReferrer:
 		remedy = "delete the rows or clear their references"
 		if rule := reference.FormatFallbackRule(); rule != "" {

@@ -10,7 +10,7 @@ import (
 )
 
 // checkClosure refuses a move that would break a reference, in either direction. Unless the run is Thorough it samples
-// the large tables, since the scan before the cutover has to read them anyway.
+// the large tables, since the check of each chunk reads them anyway.
 func (r *run) checkClosure(ctx context.Context) ([]*problem, error) {
 	checker := &closure.Checker{
 		Tenant: r.Tenant, Mapping: r.mapping, Limiter: r.sessions.useCapacity, IsSampled: !r.Thorough,

@@ -1,7 +1,6 @@
 package preflight
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
@@ -13,10 +12,9 @@ import (
 func (r *run) listSharedComparisons(table *tenancy.Table) []*comparison {
 	var references []string
 	for _, reference := range table.ReferencedBy {
-		const alias = "cellshift_child"
 		if child := reference.Child; child.Kind == tenancy.KindOwned {
-			references = append(references, fmt.Sprintf("EXISTS (SELECT FROM %s AS %s WHERE %s AND %s)",
-				child.GetRelation(), alias, child.GetOwnedPredicate(alias, r.Tenant), reference.GetJoinCondition(alias, rowAlias)))
+			search := tenancy.ReferrerSearch{Reference: reference, Condition: child.GetOwnedPredicate(tenancy.ReferrerAlias, r.Tenant)}
+			references = append(references, search.GetExistsPredicate(rowAlias))
 		}
 	}
 	if len(references) == 0 || !table.KeyIsUnique {

@@ -57,7 +57,7 @@ func TestCutoverAndRevertWaitForBrokenReferences(t *testing.T) {
 
 	// Neither of these changes is logged for the tenant.
 	pgtest.Exec(t, source, `INSERT INTO lines VALUES (3, 2, 1)`)
-	cluster.ArmFailpoint("mover-1", "closure/before-scan", "sleep=1100ms") // The round loop does not wait for such a scan.
+	cluster.ArmFailpoint("mover-1", beforeCheck, "sleep=1100ms") // The round loop does not wait for such a scan.
 	requestWithoutWaiting(t, cluster, "cutover")
 	waitForRefusal(t, cluster, "(id, letter_id)=(3, 1) of tenant 2")
 	pgtest.Exec(t, source, `DELETE FROM lines WHERE id = 3`)

@@ -7,26 +7,11 @@ import (
 )
 
 // ListUnauditedBatches returns the chunks that the copy audit with the number request has not compared.
-func (tracker *Tracker) ListUnauditedBatches(request int64) (batches []Batch) {
+func (tracker *Tracker) ListUnauditedBatches(request int64) []Batch {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	tracker.auditRequest = request
-	var batch Batch
-	for _, state := range tracker.tables {
-		for _, chunk := range state.chunks {
-			if chunk.auditRequest == request {
-				continue
-			}
-			if !tracker.fitsInBatch(batch, chunk) {
-				batches, batch = append(batches, batch), nil
-			}
-			batch = append(batch, chunk)
-		}
-	}
-	if len(batch) > 0 {
-		batches = append(batches, batch)
-	}
-	return batches
+	return tracker.groupChunks(func(chunk *Chunk) bool { return chunk.auditRequest != request })
 }
 
 // MarkAudited records the comparisons of a copy audit. The differing chunks lose their stored

@@ -42,6 +42,22 @@ func (tracker *Tracker) takeBatch(state chunkState, selectChunk func() *Chunk) (
 	return batch
 }
 
+// groupChunks requires tracker.mutex.
+func (tracker *Tracker) groupChunks(isSelected func(*Chunk) bool) (batches []Batch) {
+	for _, state := range tracker.tables {
+		for _, chunk := range state.chunks {
+			if !isSelected(chunk) {
+				continue
+			}
+			if len(batches) == 0 || !tracker.fitsInBatch(batches[len(batches)-1], chunk) {
+				batches = append(batches, nil)
+			}
+			batches[len(batches)-1] = append(batches[len(batches)-1], chunk)
+		}
+	}
+	return batches
+}
+
 // fitsInBatch requires tracker.mutex.
 func (tracker *Tracker) fitsInBatch(batch Batch, next *Chunk) bool {
 	byteCount := tracker.estimateChunkBytes(next.owner)

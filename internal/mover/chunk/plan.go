@@ -31,9 +31,21 @@ func PlanRanges(ctx context.Context, pool *pg.Pool, table transfer.Side, chunkBy
 	return planner{table: table, chunkBytes: chunkBytes, usesCollations: true}.planTable(ctx, pool)
 }
 
-// PlanTableRanges is PlanRanges for the rows of all tenants. The table must have a unique key.
-func PlanTableRanges(ctx context.Context, pool *pg.Pool, table *tenancy.Table, chunkBytes int64) ([]transfer.Range, error) {
-	ranges, _, err := planner{table: transfer.Side{Table: table}, chunkBytes: chunkBytes, usesCollations: true, weighsAllTenants: true}.planTable(ctx, pool)
+// DivideTableRange divides the rows of all tenants in whole into ranges of chunkBytes.
+func DivideTableRange(ctx context.Context, pool *pg.Pool, table transfer.Side, whole transfer.Range, chunkBytes int64) (ranges []transfer.Range, err error) {
+	planner := planner{table: table, chunkBytes: chunkBytes, usesCollations: true, weighsAllTenants: true}
+	if table.HasMappedKeys() { // The bounds of a range are the source's values.
+		return []transfer.Range{whole}, nil
+	}
+	if whole.Lower == nil && whole.Upper == nil && whole.Partition == nil {
+		ranges, _, err = planner.planTable(ctx, pool)
+		return ranges, err
+	}
+	err = pool.Use(ctx, func(conn *pgx.Conn) error {
+		result, err := planner.divideRange(ctx, conn, whole, planner.getChunkRowCount())
+		ranges = result.ranges
+		return err
+	})
 	return ranges, err
 }
 
@@ -196,7 +208,11 @@ func getRowBytes(table transfer.Side) int64 {
 	return max(1, table.GetEstimatedBytes()/table.GetEstimatedRows())
 }
 
-// getChunkRowCount returns the number of rows of the table's average size in a chunk.
+// GetChunkRowCount returns the number of rows of the table's average size in a chunk.
+func GetChunkRowCount(table *tenancy.Table, chunkBytes int64) int64 {
+	return max(samplesPerChunk, chunkBytes/getRowBytes(transfer.Side{Table: table}))
+}
+
 func (planner planner) getChunkRowCount() int64 {
-	return max(samplesPerChunk, planner.chunkBytes/getRowBytes(planner.table))
+	return GetChunkRowCount(planner.table.Table, planner.chunkBytes)
 }

@@ -90,7 +90,7 @@ func TestRangesAreBoundedAndCoverEachRowOnce(t *testing.T) {
 			for _, keyRange := range ranges {
 				state.addChunk(keyRange, false)
 			}
-			records := listRecords([]*tableState{state}, func(*transfer.Table) Signature { return "" })
+			records := listRecords([]*tableState{state}, func(*transfer.Table) Signatures { return Signatures{} })
 			restored := &tableState{}
 			(&Tracker{}).restoreChunks(restored, state.orderRecords(records))
 			require.Equal(t, ranges, restored.getRanges())

@@ -73,6 +73,20 @@ func (state *tableState) getWork() float64 {
 	return float64(state.estimatedRows*(getRowBytes(state.table.Source)+rowOverheadBytes) + int64(len(state.chunks))*chunkOverheadBytes)
 }
 
+// GetEstimatedBytes returns the size of the tenant's rows.
+func (tracker *Tracker) GetEstimatedBytes() (byteCount int64) {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	for _, state := range tracker.tables {
+		tableBytes := state.table.Source.GetEstimatedBytes()
+		if state.hasEstimate {
+			tableBytes = state.estimatedRows * getRowBytes(state.table.Source)
+		}
+		byteCount += max(state.volume.ByteCount, tableBytes)
+	}
+	return byteCount
+}
+
 // AddProgress adds the row, byte and chunk counts to progress, and sets its percentage.
 func (tracker *Tracker) AddProgress(progress *cellshiftv1.Progress) {
 	tracker.mutex.Lock()

@@ -48,6 +48,7 @@ type chunkRecord struct {
 	EstimatedTableRows                       *int64
 	BoundColumn, PartitionColumn             string
 	PartitionLowerBound, PartitionUpperBound []string
+	CheckedSignature                         Signature
 }
 
 // Load reads the import's chunks from the target, and plans those of tables that have none.
@@ -106,7 +107,7 @@ func Load(ctx context.Context, applier *transfer.Applier, options LoadOptions) (
 		if _, err := conn.Exec(ctx, `DELETE FROM cellshift.chunk WHERE tenant = $1 AND relation = ANY ($2)`, applier.Lease.Tenant, plannedNames); err != nil {
 			return err
 		}
-		return writeRecords(ctx, conn, applier.Lease, listRecords(planned, func(*transfer.Table) Signature { return "" }), "true")
+		return writeRecords(ctx, conn, applier.Lease, listRecords(planned, func(*transfer.Table) Signatures { return Signatures{} }), "true")
 	})
 	if err != nil {
 		return nil, fmt.Errorf("record chunks: %w", err)
@@ -184,7 +185,7 @@ func (tracker *Tracker) restoreChunks(state *tableState, records []chunkRecord) 
 		}
 		chunk := state.addChunk(transfer.Range{Lower: record.LowerBound, Upper: record.UpperBound, Column: record.BoundColumn, Partition: partition}, record.Copied)
 		chunk.index = record.Index
-		chunk.auditRequest = record.AuditRequest
+		chunk.auditRequest, chunk.checkedSignature = record.AuditRequest, record.CheckedSignature
 		state.volume.RowCount += record.RowCount
 		state.volume.ByteCount += record.ByteCount
 		switch record.VerifiedSignature {
@@ -212,7 +213,7 @@ func readRecords(ctx context.Context, applier *transfer.Applier) (map[string][]c
 			return err
 		}
 		rows, _ := conn.Query(ctx, `SELECT chunk_index, relation, key_signature, lower_bound, upper_bound, copied, row_count, byte_count, verified_signature, audit_request, estimated_table_rows,
-				bound_column, partition_column, partition_lower_bound, partition_upper_bound
+				bound_column, partition_column, partition_lower_bound, partition_upper_bound, checked_signature
 			FROM cellshift.chunk WHERE tenant = $1 ORDER BY chunk_index`, tenant)
 		stored, err := pgx.CollectRows(rows, pgx.RowToStructByPos[chunkRecord])
 		for _, record := range stored {
@@ -238,12 +239,20 @@ func (chunk *Chunk) newRecord(chunkCount int, signature Signature) chunkRecord {
 	return record
 }
 
-func listRecords(tables []*tableState, getSignature func(*transfer.Table) Signature) []chunkRecord {
+// Signatures are those of a table's verification, and of the check of its references.
+type Signatures struct{ Verified, Checked Signature }
+
+// listRecords gives Signatures.Checked only to the chunks whose check is recorded.
+func listRecords(tables []*tableState, getSignatures func(*transfer.Table) Signatures) []chunkRecord {
 	records := []chunkRecord{}
 	for _, state := range tables {
-		signature := getSignature(state.table)
+		signatures := getSignatures(state.table)
 		for _, chunk := range state.chunks {
-			records = append(records, chunk.newRecord(len(state.chunks), signature))
+			record := chunk.newRecord(len(state.chunks), signatures.Verified)
+			if chunk.checkedSignature != "" {
+				record.CheckedSignature = signatures.Checked
+			}
+			records = append(records, record)
 		}
 	}
 	return records
@@ -253,20 +262,23 @@ func listRecords(tables []*tableState, getSignature func(*transfer.Table) Signat
 func writeRecords(ctx context.Context, conn *pgx.Conn, lease fence.Lease, records []chunkRecord, condition string) error {
 	_, err := conn.Exec(ctx, `
 		INSERT INTO cellshift.chunk (tenant, epoch, relation, chunk_index, key_signature, lower_bound, upper_bound, copied, verified_signature, estimated_table_rows,
-			bound_column, partition_column, partition_lower_bound, partition_upper_bound)
+			bound_column, partition_column, partition_lower_bound, partition_upper_bound, checked_signature)
 		SELECT $1::text, $2::bigint, * FROM json_to_recordset($3) AS records("Relation" text, "Index" integer, "KeySignature" text,
 			"LowerBound" text[], "UpperBound" text[], "Copied" boolean, "VerifiedSignature" text, "EstimatedTableRows" bigint,
-			"BoundColumn" text, "PartitionColumn" text, "PartitionLowerBound" text[], "PartitionUpperBound" text[]) WHERE `+condition+`
-		ON CONFLICT (tenant, relation, chunk_index) DO UPDATE SET verified_signature = excluded.verified_signature`,
+			"BoundColumn" text, "PartitionColumn" text, "PartitionLowerBound" text[], "PartitionUpperBound" text[], "CheckedSignature" text) WHERE `+condition+`
+		ON CONFLICT (tenant, relation, chunk_index) DO UPDATE SET verified_signature = excluded.verified_signature, checked_signature = excluded.checked_signature`,
 		pgx.QueryExecModeDescribeExec, lease.Tenant, lease.Epoch, records)
 	return err
 }
 
 // WriteReversed records the chunks, which must all be verified, on the source for the next epoch.
-func (tracker *Tracker) WriteReversed(ctx context.Context, source *pgx.Conn, getSignature func(*transfer.Table) Signature) error {
+func (tracker *Tracker) WriteReversed(ctx context.Context, source *pgx.Conn, getSignatures func(*transfer.Table) Signatures) error {
+	tracker.mutex.Lock()
+	records := listRecords(tracker.tables, getSignatures)
+	tracker.mutex.Unlock()
 	next := tracker.applier.Lease
 	next.Epoch++
-	if err := writeRecords(ctx, source, next, listRecords(tracker.tables, getSignature), fence.GetExportPredicate(tracker.applier.Lease)); err != nil {
+	if err := writeRecords(ctx, source, next, records, fence.GetExportPredicate(tracker.applier.Lease)); err != nil {
 		return fmt.Errorf("record chunks for reverse replication: %w", err)
 	}
 	return nil

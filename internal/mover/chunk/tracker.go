@@ -46,6 +46,9 @@ type Chunk struct {
 	auditRequest int64
 	// sending describes the chunk's copy while it is in flight.
 	sending *batchProgress
+	check   checkState
+	// checkedSignature is that of the chunk's record, or "" if the result of its check is not recorded.
+	checkedSignature Signature
 }
 
 func (chunk *Chunk) setState(state chunkState) {
@@ -78,6 +81,7 @@ type tableState struct {
 	// isCopied is set, at copiedAt, once every chunk is copied and the table is analyzed.
 	isCopied bool
 	copiedAt Clock
+	checks   tableChecks
 }
 
 func (state *tableState) addChunk(keyRange transfer.Range, isCopied bool) *Chunk {
@@ -104,6 +108,8 @@ type Tracker struct {
 
 	// splitMutex serializes the changes of the tables' chunks slices, which also require mutex.
 	splitMutex sync.Mutex
+	// checkMutex orders the deletion of the checks' records with their writes. A change of tableChecks.signature requires it too.
+	checkMutex sync.RWMutex
 
 	mutex   sync.Mutex
 	clock   Clock
@@ -192,15 +198,6 @@ func (tracker *Tracker) GetClock() Clock {
 
 func (tracker *Tracker) isCopied() bool {
 	return !slices.ContainsFunc(tracker.tables, func(state *tableState) bool { return !state.isCopied })
-}
-
-// AreParentsCopied reports whether every table that a parent rule names was copied at or before clock.
-func (tracker *Tracker) AreParentsCopied(clock Clock) bool {
-	tracker.mutex.Lock()
-	defer tracker.mutex.Unlock()
-	return !slices.ContainsFunc(tracker.tables, func(state *tableState) bool {
-		return len(state.table.Source.Children) > 0 && (!state.isCopied || state.copiedAt > clock)
-	})
 }
 
 // ListCopiedTables returns the tables whose chunks were all copied at or before clock.

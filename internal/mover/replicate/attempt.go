@@ -208,8 +208,12 @@ func (run *run) prepareReverseJob(ctx context.Context) error {
 		return err // Under a remap the bounds of the chunks would differ.
 	}
 	reversed := transfer.NewCatalog(run.target.Catalog.Schema, run.source.Catalog.Schema, run.Lease.Tenant)
-	return run.tracker.WriteReversed(ctx, run.source.Control, func(table *transfer.Table) chunk.Signature {
-		return getSignature(reversed.GetTable(table.Target.OID), run.target, run.source, ledgerID, &cellshiftv1.Replication{IsReverse: true})
+	verified := map[string]chunk.Signature{}
+	for _, table := range reversed.Owned {
+		verified[table.GetName()] = getSignature(table, run.target, run.source, ledgerID, &cellshiftv1.Replication{IsReverse: true})
+	}
+	return run.tracker.WriteReversed(ctx, run.source.Control, func(table *transfer.Table) chunk.Signatures {
+		return chunk.Signatures{Verified: verified[table.GetName()], Checked: run.closure.checker.Load().GetRevertSignature(table.Target.Table, verified)}
 	})
 }
 

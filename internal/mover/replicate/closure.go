@@ -1,86 +1,74 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"golang.org/x/sync/errgroup"
+
 	"github.com/cellshift/cellshift/internal/closure"
 	"github.com/cellshift/cellshift/internal/failpoint"
+	"github.com/cellshift/cellshift/internal/mover/chunk"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/remap"
+	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 const (
-	// maxClosureWait is how long the round loop waits for a scan. A slower scan continues beside the rounds.
+	// maxClosureWait is how long the round loop waits for the chunks' checks. Slower ones continue beside the rounds.
 	maxClosureWait = time.Second
-	// closureReuseFactor times its duration is how long the result of a slow scan is reused. A quick one precedes every attempt.
-	closureReuseFactor = 4
-	// minClosureValidity exceeds the time between two evaluations of cutoverGates.
-	minClosureValidity = 10 * time.Second
+	// closureRetryFactor times the duration of slow checks that have failed is the delay before they are repeated.
+	closureRetryFactor = 4
+	// closureValidity exceeds the time between two evaluations of cutoverGates.
+	closureValidity = 10 * time.Second
+	// maxRecheckedChunkCount times the chunk size is the largest tenant that is checked again before each attempt.
+	maxRecheckedChunkCount = 4
+	// backgroundDelayFactor times the duration of one background check is the delay before the next, if that exceeds closureValidity.
+	backgroundDelayFactor = 100
 	// maxKeysInPause bounds the referenced rows that the pause compares again. The last gate compares all.
 	maxKeysInPause = 2000
-	// The early scan starts at earlyScanPercent of a copy of at least minEarlyScanChunkCount times the chunk size.
-	earlyScanPercent       = 60
-	minEarlyScanChunkCount = 16
 )
 
-// closureGate keeps a cutover from breaking a reference. A scan covers the rows as of its start, and from then on
-// every round, including the final one, checks the keys that have changed. Only the round loop uses the fields below the channels.
+// closureGate keeps a cutover from breaking a reference. Each chunk is checked once, after its verification, and every
+// round of every run, including the final one, checks the keys that have changed. See journal/reference-scan.md.
 type closureGate struct {
-	checker *closure.Checker
-	// isRevert permits references to the old copy: the revert is what repairs them.
-	isRevert bool
-	// requests has room for an early scan and the gate's.
-	requests chan scanKind
-	results  chan *closureScan
-	// isOutdated is set when a referenced row has changed since the latest scan.
+	mapping *remap.Mapping
+	// checker is replaced when a referenced row has changed, which sets isOutdated.
+	checker    atomic.Pointer[closure.Checker]
 	isOutdated atomic.Bool
+	// findings are those of the chunks whose checks have failed.
+	findings  atomic.Pointer[closure.Findings]
+	hasWarned atomic.Bool
+	// started is closed by start. A reverse job checks no chunk before a revert is requested.
+	started chan struct{}
+	start   func()
 
-	// hasEarlyScan is true from the request of an early scan until the gate's first request.
-	hasEarlyScan bool
-	isScanning   bool
-	latest       *closureScan
-	// roundViolation is what a round has found since the latest scan began.
+	// Only the round loop uses the other fields.
+
+	// Until validUntil, the gate waits for the checks in progress, or uses their result, and does not repeat any.
+	validUntil time.Time
+	// repeatedAt is when the gate last repeated checks.
+	repeatedAt     time.Time
+	isRetryDelayed bool
+	chunkViolation *waitReason
+	// roundViolation is what the latest round has found, among its own keys and the violatingKeys of the round before.
 	roundViolation *waitReason
+	violatingKeys  keysByTable
 }
-
-// closureScan is the result of closure.Checker.CheckTenant.
-type closureScan struct {
-	violation *waitReason
-	endedAt   time.Time
-	duration  time.Duration
-}
-
-// isReusable reports whether the scan was slow, and is recent relative to its duration.
-func (scan *closureScan) isReusable(now time.Time) bool {
-	return scan != nil && scan.duration > maxClosureWait && now.Sub(scan.endedAt) < closureReuseFactor*scan.duration
-}
-
-// scanKind selects the work of one request to serveScans.
-type scanKind int
-
-const (
-	// scanBothCells reads the source, and then the target.
-	scanBothCells scanKind = iota
-	// scanEarly reads the source, and sends no result. The target is still incomplete.
-	scanEarly
-	// scanAfterEarly is scanBothCells, but omits the source if the early scan has no violation and is reusable.
-	scanAfterEarly
-)
 
 var closureScanWait = newWaitReason("the check of the tenant's references")
 
-func (run *run) newClosureGate(mapping *remap.Mapping) *closureGate {
-	isRevert := run.specification.GetIsReverse() || run.specification.GetIsRevert()
-	return &closureGate{isRevert: isRevert, requests: make(chan scanKind, 2), results: make(chan *closureScan, 1), checker: &closure.Checker{
-		Tenant: run.Lease.Tenant, Mapping: mapping, Limiter: run.runGateRead,
-		Source: closure.Cell{Name: run.source.Name, Schema: run.source.Catalog.Schema, Pool: run.source.Reads},
-		Target: closure.Cell{Name: run.target.Name, Schema: run.target.Catalog.Schema, Pool: run.target.Reads},
-	}}
+func newClosureGate(mapping *remap.Mapping) *closureGate {
+	gate := &closureGate{mapping: mapping, started: make(chan struct{})}
+	gate.start = sync.OnceFunc(func() { close(gate.started) })
+	gate.findings.Store(&closure.Findings{})
+	return gate
 }
 
 func describeViolations(violations []closure.Violation) *waitReason {
@@ -90,105 +78,163 @@ func describeViolations(violations []closure.Violation) *waitReason {
 	return newWaitReason("the operator to resolve references that the cutover would break: %s", closure.Summarize(violations))
 }
 
-// serveScans runs the scans that startEarlyScan and checkClosure request.
-func (gate *closureGate) serveScans(ctx context.Context) (err error) {
-	var scan *closureScan
-	for {
-		var kind scanKind
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case kind = <-gate.requests:
+// prepareClosure follows the loading of the chunks.
+func (run *run) prepareClosure(ctx context.Context) error {
+	if !run.specification.GetIsReverse() {
+		run.closure.start()
+		if run.GetSpecification().GetCutoverAllowed() {
+			run.closure.validUntil = time.Now().Add(closureValidity)
 		}
-		if kind != scanAfterEarly || scan.violation != nil || !scan.isReusable(time.Now()) {
-			if scan, err = gate.scanSource(ctx); err != nil {
-				return err
-			}
-		}
-		if kind == scanEarly {
-			continue
-		}
-		if scan.violation == nil && !gate.isRevert {
-			if scan, err = gate.scanTarget(ctx, scan); err != nil {
-				return err
-			}
-		}
-		gate.results <- scan
 	}
+	return run.planChecks(ctx)
 }
 
-func (gate *closureGate) scanSource(ctx context.Context) (*closureScan, error) {
-	start := time.Now()
-	failpoint.Reach("closure/before-scan")
-	violations, err := gate.checker.CheckTenant(ctx)
-	failpoint.Reach("closure/after-scan")
-	return &closureScan{violation: describeViolations(violations), endedAt: time.Now(), duration: time.Since(start)}, err
-}
-
-// scanTarget extends the source's scan by the search for residents that name the tenant's keys.
-func (gate *closureGate) scanTarget(ctx context.Context, source *closureScan) (*closureScan, error) {
-	start, checker := time.Now(), gate.checker
-	violations, err := closure.Referrers{Tenant: checker.Tenant, Cell: checker.Target, Event: closure.EventActivation}.CheckTenant(ctx, checker.Limiter)
-	elapsed := time.Since(start)
-	return &closureScan{violation: describeViolations(violations), endedAt: source.endedAt.Add(elapsed), duration: source.duration + elapsed}, err
-}
-
-// startEarlyScan starts the source's scan during the last part of a large copy that a cutover will follow at once.
-// It must follow a round that was not final. See journal/reference-scan.md.
-func (run *run) startEarlyScan(latest *round) {
+// planChecks replaces the checker, and repeats the checks that have failed or that depend on rows which do not move.
+func (run *run) planChecks(ctx context.Context) error {
 	gate := run.closure
-	if gate.hasEarlyScan || gate.isScanning || gate.latest != nil || gate.isRevert || !run.GetSpecification().GetCutoverAllowed() {
-		return
+	checker := &closure.Checker{
+		Tenant: run.Lease.Tenant, Mapping: gate.mapping, Limiter: run.runGateRead, ChunkBytes: run.ChunkBytes,
+		IsRevert: run.specification.GetIsReverse() || run.specification.GetIsRevert(),
+		Source:   closure.Cell{Name: run.source.Name, Schema: run.source.Catalog.Schema, Pool: run.source.Reads},
+		Target:   closure.Cell{Name: run.target.Name, Schema: run.target.Catalog.Schema, Pool: run.target.Reads},
 	}
-	// A round lists the descendants of a parent that leaves the tenant only if the target has that parent.
-	if !latest.isComplete || run.tracker.GetPhase() != cellshiftv1.Phase_PHASE_COPYING || !run.tracker.AreParentsCopied(latest.clock) {
-		return
+	if err := checker.Prepare(ctx, run.tracker.GetSizes()); err != nil {
+		return err
 	}
-	if progress := run.GetProgress(); progress.GetBytesEstimated() >= minEarlyScanChunkCount*run.ChunkBytes && progress.GetPercentComplete() >= earlyScanPercent {
-		gate.hasEarlyScan = true
-		gate.requests <- scanEarly
-	}
+	gate.checker.Store(checker)
+	return run.tracker.PlanChecks(ctx, func(table *transfer.Table) chunk.CheckPlan {
+		return chunk.CheckPlan{Signature: checker.GetSignature(table, run.signatures), Prerequisites: checker.ListPrerequisites(table, run.applier.Catalog)}
+	})
 }
 
-// checkClosure is a cutover gate.
-func (run *run) checkClosure(ctx context.Context) (*waitReason, error) {
-	gate := run.closure
-	if !gate.isScanning {
-		if gate.roundViolation == nil && !gate.isOutdated.Load() && gate.latest.isReusable(time.Now()) {
-			return gate.latest.violation, nil
-		}
-		kind := scanBothCells
-		if gate.hasEarlyScan && gate.roundViolation == nil && !gate.isOutdated.Load() {
-			kind = scanAfterEarly
-		}
-		gate.hasEarlyScan, gate.isScanning, gate.roundViolation = false, true, nil
-		gate.isOutdated.Store(false)
-		gate.requests <- kind
-	}
+// checkChunks checks each chunk that is verified, and each whose check is reset.
+func (run *run) checkChunks(ctx context.Context) error {
 	select {
 	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	case <-time.After(maxClosureWait):
-		if gate.latest != nil && gate.latest.violation != nil {
-			return gate.latest.violation, nil
+		return context.Cause(ctx)
+	case <-run.closure.started:
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	if !run.specification.GetIsReverse() {
+		group.Go(func() error { return run.repeatChecksSlowly(ctx) })
+	}
+	for range closure.MaxConcurrentReads {
+		group.Go(func() error {
+			for {
+				batch, err := run.tracker.WaitForCheckBatch(ctx)
+				if err == nil {
+					err = run.checkBatch(ctx, batch)
+				}
+				if err != nil {
+					return err
+				}
+			}
+		})
+	}
+	return group.Wait()
+}
+
+func (run *run) checkBatch(ctx context.Context, batch chunk.Batch) error {
+	failpoint.Reach("closure/before-scan")
+	checker := run.closure.checker.Load()
+	findings, err := checker.CheckRanges(ctx, batch.GetRanges())
+	if err == nil {
+		err = run.tracker.StopRecordingChecks(ctx, checker.ListExternalChildren())
+	}
+	if err != nil {
+		return fmt.Errorf("check the references of %s: %w", batch, err)
+	}
+	hasFailed := run.closure.findings.Load().Merge(findings)
+	if hasFailed && !run.closure.hasWarned.Swap(true) {
+		run.Logger.Warn("the cutover will wait for references to be resolved", "violations", closure.Summarize(checker.ListViolations(findings)))
+	}
+	return run.tracker.FinishCheck(ctx, batch, !hasFailed)
+}
+
+// repeatChecksSlowly finds, while a move waits for its cutover, the references that other tenants have added since. No round sees those.
+func (run *run) repeatChecksSlowly(ctx context.Context) error {
+	if err := run.tracker.WaitForChecks(ctx); err != nil {
+		return err
+	}
+	for delay := closureValidity; ; {
+		for _, batch := range run.tracker.ListBatches() {
+			if err := pg.Sleep(ctx, delay); err != nil {
+				return err
+			}
+			start := time.Now()
+			findings, err := run.closure.checker.Load().CheckRanges(ctx, batch.GetRanges())
+			if err != nil {
+				return fmt.Errorf("check the references of %s: %w", batch, err)
+			}
+			if !findings.IsEmpty() {
+				run.tracker.ResetPassedChecks(batch)
+			}
+			delay = max(closureValidity, backgroundDelayFactor*time.Since(start))
 		}
-		return closureScanWait, nil
-	case gate.latest = <-gate.results:
-		gate.isScanning = false
 	}
-	switch latest := gate.latest; {
-	case latest.violation != nil:
-		return latest.violation, nil
-	case time.Since(latest.endedAt) > max(minClosureValidity, closureReuseFactor*latest.duration):
+}
+
+// repeatChecks repeats the failed checks, and all of a small tenant's.
+func (run *run) repeatChecks(ctx context.Context) error {
+	gate := run.closure
+	gate.repeatedAt, gate.isRetryDelayed = time.Now(), false
+	if gate.isOutdated.Swap(false) {
+		if err := run.planChecks(ctx); err != nil {
+			return err
+		}
+	}
+	gate.findings.Store(&closure.Findings{})
+	run.tracker.ResetFailedChecks()
+	if run.tracker.GetEstimatedBytes() <= maxRecheckedChunkCount*run.ChunkBytes {
+		run.tracker.ResetChecks(func(*tenancy.Table) bool { return true })
+	}
+	return nil
+}
+
+// checkClosure is a cutover gate. For a large tenant whose chunks have passed, it reads nothing.
+func (run *run) checkClosure(ctx context.Context) (*waitReason, error) {
+	gate := run.closure
+	if gate.isOutdated.Load() || time.Now().After(gate.validUntil) {
+		if err := run.repeatChecks(ctx); err != nil {
+			return nil, err
+		}
+	}
+	gate.start()
+	waitContext, cancel := context.WithTimeout(ctx, maxClosureWait)
+	defer cancel()
+	if run.tracker.WaitForChecks(waitContext) != nil {
+		gate.validUntil = time.Now().Add(closureValidity)
+		return cmp.Or(gate.chunkViolation, closureScanWait), context.Cause(ctx)
+	}
+	gate.chunkViolation = nil
+	switch violations := gate.checker.Load().ListViolations(gate.findings.Load()); {
+	case len(violations) > 0:
+		gate.chunkViolation = describeViolations(violations)
+		gate.delayRetry()
+		return gate.chunkViolation, nil
+	case !run.tracker.HaveChecksPassed(): // A failed check has ended while the findings were replaced.
+		gate.validUntil = time.Time{}
 		return closureScanWait, nil
 	}
+	gate.validUntil = time.Time{}
 	return gate.roundViolation, nil
+}
+
+// delayRetry sets validUntil at the first call after the checks have failed.
+func (gate *closureGate) delayRetry() {
+	if gate.isRetryDelayed {
+		return
+	}
+	gate.isRetryDelayed, gate.validUntil = true, time.Time{}
+	if duration := time.Since(gate.repeatedAt); !gate.repeatedAt.IsZero() && duration > maxClosureWait {
+		gate.validUntil = time.Now().Add(closureRetryFactor * duration)
+	}
 }
 
 var changedRowWait = newWaitReason("another check of the tenant's references, because a referenced row has changed on one cell")
 
 func (gate *closureGate) compareReferencedRows(ctx context.Context, maxKeyCount int) (*waitReason, error) {
-	hasChanged, err := gate.checker.HasChangedRows(ctx, maxKeyCount)
+	hasChanged, err := gate.checker.Load().HasChangedRows(ctx, maxKeyCount)
 	if err != nil || !hasChanged {
 		return nil, err
 	}
@@ -196,7 +242,7 @@ func (gate *closureGate) compareReferencedRows(ctx context.Context, maxKeyCount 
 	return changedRowWait, nil
 }
 
-// checkReferencedRows is the last cutover gate, since the scan and the other gates can be slow.
+// checkReferencedRows is the last cutover gate, since the other gates can be slow.
 func (run *run) checkReferencedRows(ctx context.Context) (*waitReason, error) {
 	return run.closure.compareReferencedRows(ctx, math.MaxInt)
 }
@@ -204,18 +250,11 @@ func (run *run) checkReferencedRows(ctx context.Context) (*waitReason, error) {
 // checkReferencedRowsInPause is a drain check.
 func (run *run) checkReferencedRowsInPause(ctx context.Context) error {
 	reason, err := run.closure.compareReferencedRows(ctx, maxKeysInPause)
+	if reason == nil && !run.tracker.HaveChecksPassed() {
+		reason = closureScanWait
+	}
 	if reason != nil {
 		return fmt.Errorf("%w: waiting for %s", errNotDrained, reason.description)
 	}
-	return err
-}
-
-// checkChanges checks the references of the rows that have changed in a round, once a scan has begun.
-func (gate *closureGate) checkChanges(ctx context.Context, snapshot pg.SnapshotID, keys keysByTable) error {
-	if len(keys) == 0 || !gate.hasEarlyScan && !gate.isScanning && gate.latest == nil || gate.roundViolation != nil {
-		return nil
-	}
-	violations, err := gate.checker.CheckRound(ctx, snapshot, keys)
-	gate.roundViolation = describeViolations(violations)
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -101,9 +102,6 @@ func (loop *roundLoop) runRound(ctx context.Context, freeze *cutover.Freeze) (_ 
 	result.isComplete = hasListedEdges && result.batch.IsComplete()
 	if result.isComplete {
 		loop.Status.SetSyncedAt(start)
-	}
-	if !isFinal {
-		loop.startEarlyScan(result)
 	}
 	result.duration = time.Since(start)
 	roundSeconds.Observe(result.duration.Seconds())
@@ -235,7 +233,7 @@ func (run *run) removeInFlightKeys(ctx context.Context, batch *changelog.Batch, 
 // startReplacement sets result.replacement, which applies keyCount of the owned keys. Meanwhile, on other
 // connections, it checks their references, and selects the shared keys whose rows the move has copied.
 func (run *run) startReplacement(ctx context.Context, result *round, deferred changelog.Set, owned, shared keysByTable, isFinal bool) (keyCount int, copied keysByTable, err error) {
-	// The check includes the keys of chunks that are not copied yet, because an early scan may have read their rows.
+	// The check includes the keys of chunks that are not copied yet, because a checked chunk can reference their rows.
 	snapshot, checked := result.batch.Snapshot.ID, keysByTable{}
 	for table, keys := range owned {
 		checked[table] = slices.Clone(keys) // The replacement sorts the slices in place.
@@ -249,7 +247,6 @@ func (run *run) startReplacement(ctx context.Context, result *round, deferred ch
 	}
 	result.replacement = run.applier.StartReplacement(ctx, snapshot, result.batch.GetMarker().GetRecordSQL(run.Lease.Tenant), owned, isFinal)
 	var group errgroup.Group
-	group.Go(func() error { return run.closure.checkChanges(ctx, snapshot, checked) })
 	copied = keysByTable{}
 	var mutex sync.Mutex
 	for table, changed := range shared {
@@ -263,7 +260,11 @@ func (run *run) startReplacement(ctx context.Context, result *round, deferred ch
 			return err
 		})
 	}
-	return keyCount, copied, group.Wait()
+	if err := group.Wait(); err != nil {
+		return keyCount, copied, err
+	}
+	maps.Copy(checked, copied)
+	return keyCount, copied, run.checkChangedReferences(ctx, snapshot, checked, isFinal)
 }
 
 type keysByTable = map[*transfer.Table][]changelog.Key

@@ -61,7 +61,7 @@ func (run *run) startReplication(ctx context.Context) error {
 		MaxTransfers: cells.GetRangeTransactionLimit(source, target),
 	}
 	run.applier.Catalog.SetMapping(mapping)
-	run.isRemapped, run.closure = mapping != nil, run.newClosureGate(mapping)
+	run.isRemapped, run.closure = mapping != nil, newClosureGate(mapping)
 	for _, step := range startSteps {
 		if err := step(run, ctx); err != nil {
 			return err
@@ -100,7 +100,7 @@ func (run *run) startReplication(ctx context.Context) error {
 	}
 	run.prepareStandbys()
 	run.Status.BeginVerification(run.specification.GetVerificationRequest())
-	return nil
+	return run.prepareClosure(ctx)
 }
 
 // checkCells runs the preflight checks of a new move. A move under way waits instead of

@@ -25,3 +25,6 @@ func (side Side) GetDuplicatePredicate(index tenancy.UniqueIndex) string {
 	return "EXISTS (SELECT FROM " + side.GetRelation() + " other WHERE (other.tableoid, other.ctid) <> (" + Alias + ".tableoid, " + Alias + ".ctid) AND " +
 		getConflictPredicate(index, "(SELECT "+Alias+".*) selected") + ")"
 }
+
+// GetOwnedKeysSQL is GetKeysSQL for the tenant's rows.
+func (side Side) GetOwnedKeysSQL(keys []changelog.Key) string { return side.getOwnedKeysSQL(keys) }

@@ -15,31 +15,15 @@ import (
 // Each DELETE therefore saves the referenced columns in transaction-local settings, and the transaction ends with a search
 // for the referrers of the values that it has not inserted again. The DELETE has waited for every foreign key's row lock.
 
-// ReferrerAlias names the referencing row in the SQL of GetResidentPredicate and GetReferrerSampleSQL.
-const ReferrerAlias = "cellshift_referrer"
-
-// GetResidentPredicate is true for a row of child that belongs neither to the copy of tenant nor to that of another import.
-func GetResidentPredicate(child *tenancy.Table, tenant domain.TenantKey) string {
-	switch child.Kind {
-	case tenancy.KindOwned:
-		return fmt.Sprintf("(%s) IS NOT TRUE AND cellshift.is_owned(%s)", child.GetImportedPredicate(ReferrerAlias, tenant), child.GetClaimantExpression(ReferrerAlias))
-	case tenancy.KindShared:
-		return fmt.Sprintf("EXISTS (SELECT FROM (SELECT %s.*) %s WHERE NOT %s)", ReferrerAlias, Alias, Side{Table: child, Tenant: tenant}.GetCopiedPredicate())
-	default:
-		return "true"
+// NewResidentSearch finds the referrers that belong neither to the copy of tenant nor to that of another import.
+func NewResidentSearch(reference *tenancy.Reference, tenant domain.TenantKey) tenancy.ReferrerSearch {
+	search, child := tenancy.ReferrerSearch{Reference: reference, Tenant: tenant}, reference.Child
+	if child.Kind == tenancy.KindOwned {
+		search.Condition = "cellshift.is_owned(" + child.GetClaimantExpression(tenancy.ReferrerAlias) + ")"
+	} else if child.Kind == tenancy.KindShared {
+		search.Condition = "NOT " + Side{Table: child, Tenant: tenant}.getCopiedPredicate(tenancy.ReferrerAlias)
 	}
-}
-
-// ListSampleColumns returns the columns that identify a referrer in a message.
-func ListSampleColumns(reference *tenancy.Reference) []tenancy.Column {
-	return sliceutil.AppendDistinct(slices.Clone(reference.Child.Key), reference.Columns...)
-}
-
-// GetReferrerSampleSQL returns the text of a referrer's ListSampleColumns.
-func GetReferrerSampleSQL(reference *tenancy.Reference) string {
-	return `concat_ws(', ', ` + JoinColumns(ListSampleColumns(reference), func(column tenancy.Column) string {
-		return ReferrerAlias + "." + column.Quote() + `::text COLLATE "C"`
-	}) + ")"
+	return search
 }
 
 // FormatRows returns a FROM clause whose rows, called Alias, have columns. getArraySQL returns the text of the array of a column's values.
@@ -120,9 +104,8 @@ func IsReferrerError(err error) bool { return pg.HasCode(err, "CS050") }
 // getReferrerSearchSQL returns PL/pgSQL statements that raise an error if a resident references a row of the query goneSQL.
 func (side Side) getReferrerSearchSQL(reference *tenancy.Reference, goneSQL string) string {
 	prefix := fmt.Sprintf("%s: the tenant has deleted a row whose copy is referenced by a row that is not the tenant's, such as (%s)=(",
-		reference, JoinColumns(ListSampleColumns(reference), func(column tenancy.Column) string { return column.Name }))
-	return fmt.Sprintf(`cellshift_sample := (SELECT min(%s) FROM (SELECT %s.* FROM (%s) referenced JOIN %s %[2]s ON %[5]s OFFSET 0) %[2]s WHERE %[6]s);
-		IF cellshift_sample IS NOT NULL THEN RAISE SQLSTATE 'CS050' USING MESSAGE = %[7]s || cellshift_sample || '); clear that reference on the cell of the copy'; END IF;`,
-		GetReferrerSampleSQL(reference), ReferrerAlias, goneSQL, reference.Child.GetRelation(), reference.GetJoinCondition(ReferrerAlias, "referenced"),
-		GetResidentPredicate(reference.Child, side.Tenant), pg.QuoteLiteral(prefix))
+		reference, JoinColumns(reference.ListSampleColumns(), getColumnName))
+	return pg.FormatSQL(`cellshift_sample := (SELECT min(first_sample) FROM (@referrers@) summary);
+		IF cellshift_sample IS NOT NULL THEN RAISE SQLSTATE 'CS050' USING MESSAGE = @prefix@ || cellshift_sample || '); clear that reference on the cell of the copy'; END IF;`,
+		pg.Operands{"referrers": NewResidentSearch(reference, side.Tenant).GetSummarySQL(goneSQL), "prefix": pg.QuoteLiteral(prefix)})
 }

@@ -95,7 +95,7 @@ func DeleteUnreferencedRows(ctx context.Context, conn *pgx.Conn, table Side, pre
 	// The row locks wait for, and then exclude, transactions that add a reference.
 	script := "SELECT count(*) FROM (SELECT " + table.getFromSQL(predicate) + " FOR UPDATE) locked;"
 	for _, reference := range table.ReferencedBy {
-		predicate += fmt.Sprintf(" AND NOT EXISTS (SELECT FROM %s c WHERE %s)", reference.Child.GetRelation(), reference.GetJoinCondition("c", Alias))
+		predicate += " AND NOT " + tenancy.ReferrerSearch{Reference: reference}.GetExistsPredicate(Alias)
 	}
 	tag, err := conn.Exec(ctx, script+fmt.Sprintf(`WITH deleted AS (DELETE %s RETURNING %s AS key)
 		DELETE FROM cellshift.imported_shared_row i USING deleted WHERE %s AND i.key = deleted.key`,

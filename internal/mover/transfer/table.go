@@ -150,6 +150,11 @@ func JoinColumns(columns []tenancy.Column, format func(tenancy.Column) string) s
 	return strings.Join(formatted, ", ")
 }
 
+// HasMappedKeys reports whether a key of the source has another value on this side.
+func (side Side) HasMappedKeys() bool {
+	return slices.ContainsFunc(side.Key, func(column tenancy.Column) bool { return side.keyMapping.IsShifted(side.Name, column) })
+}
+
 // GetValueSQL returns the value that a column of the selected row has, or will have, on the target.
 func (side Side) GetValueSQL(column tenancy.Column) string {
 	return column.GetExactValue(side.valueMapping.GetTargetSQL(side.Name, column, Alias))

@@ -1,0 +1,112 @@
+package move_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/failpoint"
+	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/test/testcluster"
+)
+
+const beforeCheck = failpoint.Name("closure/before-scan")
+
+// startChunkedCluster gives tenant 1 too many chunks to be checked again before a cutover, and more rows than preflight samples.
+func startChunkedCluster(t *testing.T, sourceSQL, targetSQL string) *testcluster.Cluster {
+	t.Helper()
+	cluster := testcluster.Start(t, testcluster.WithSingleNodes(), testcluster.WithArguments(local.RoleMover, "--chunk-size", "64kB"))
+	cluster.ExecOnCells(`CREATE TABLE firms (id int PRIMARY KEY); CREATE TABLE trays (id int PRIMARY KEY, firm_id int);
+		CREATE TABLE letters (id int PRIMARY KEY, tray_id int REFERENCES trays);
+		CREATE TABLE lines (id int PRIMARY KEY, firm_id int, letter_id int REFERENCES letters, body text); CREATE TABLE pins (firm_id int, line_id int)`)
+	pgtest.Exec(t, cluster.GetAppDSN(1), `INSERT INTO firms VALUES (1), (2); INSERT INTO trays VALUES (1, 1), (2, 2), (3, 1); INSERT INTO letters VALUES (1, 1), (2, 2), (3, 3);
+		INSERT INTO lines SELECT n, 1, CASE n WHEN 1 THEN 3 ELSE 1 END, repeat('x', 1000) FROM generate_series(1, 4000) n; ANALYZE;`+sourceSQL)
+	pgtest.Exec(t, cluster.GetAppDSN(2), targetSQL)
+	cluster.RegisterCells(`{root: {table: firms, key: id}, default_columns: [firm_id], tables: {letters: {parent: {column: tray_id, table: trays}}},
+		references: [{from: pins, column: line_id, to: lines}]}`)
+	return cluster
+}
+
+// waitForCheckRecords waits until query, which selects from the chunks' records on a cell, yields true.
+func waitForCheckRecords(t *testing.T, cluster *testcluster.Cluster, cellNumber int, query string) {
+	t.Helper()
+	cluster.WaitForMove(tenant, func(*cellshiftv1.Move) bool {
+		return pgtest.QueryValue[bool](t, cluster.GetAdminDSN(cellNumber), "SELECT coalesce(("+query+"), false)")
+	})
+}
+
+func TestChecksOfChunksLetNoReferenceThrough(t *testing.T) {
+	t.Parallel()
+	cluster := startChunkedCluster(t, `UPDATE lines SET letter_id = 2 WHERE id = 2000; INSERT INTO lines VALUES (5000, 2, 1)`, `INSERT INTO pins VALUES (9, 4000)`)
+	source := cluster.GetAppDSN(1)
+	cluster.MustRun("move", "start", tenant, "--to", "cell-2", "--unthrottled")
+	for _, expected := range []string{"(id)=(2) of tenant 2", "(id, letter_id)=(5000, 1) of tenant 2", "named by 1 row that cell cell-2 already had"} {
+		waitForRefusal(t, cluster, expected)
+	}
+	pgtest.Exec(t, source, `UPDATE lines SET letter_id = 1 WHERE id = 2000; DELETE FROM lines WHERE id = 5000`)
+	pgtest.Exec(t, cluster.GetAppDSN(2), `DELETE FROM pins`)
+	cluster.WaitForPhase(tenant, cellshiftv1.Phase_PHASE_MOVED)
+}
+
+func TestRecordedChecksSpareTheCutoverAndTheRevertAScan(t *testing.T) {
+	t.Parallel()
+	const areAllChecked = `SELECT bool_and(checked_signature <> '') FROM cellshift.chunk`
+	cluster := startChunkedCluster(t, "", "SELECT")
+	source, target := cluster.GetAppDSN(1), cluster.GetAppDSN(2)
+	countChecks := func() int64 {
+		for _, status := range cluster.ListFailpoints("mover-1") {
+			if status.Name == beforeCheck {
+				return int64(status.Hits)
+			}
+		}
+		return 0
+	}
+	cluster.MustRun("move", "start", tenant, "--to", "cell-2", "--unthrottled", "--cutover", "manual")
+	waitForCheckRecords(t, cluster, 2, areAllChecked)
+
+	// A letter leaves with its tray. The round that finds the reference to it is settled, so only the missing records can tell the next mover.
+	pgtest.Exec(t, source, `UPDATE trays SET firm_id = 2 WHERE id = 3`)
+	waitForCheckRecords(t, cluster, 2, `SELECT bool_and(checked_signature = '') FROM cellshift.chunk WHERE relation = 'public.lines'`)
+	cluster.Restart("mover-1")
+	cluster.WaitUntil(func(context.Context) error {
+		if !strings.Contains(cluster.ReadLog("mover-1"), "(id)=(3) of tenant 2") {
+			return errors.New("the new mover has not reported the violation")
+		}
+		return nil
+	})
+	pgtest.Exec(t, source, `UPDATE lines SET letter_id = 1 WHERE id = 1`)
+	cluster.Restart("mover-1")
+	waitForCheckRecords(t, cluster, 2, areAllChecked)
+
+	cluster.Restart("mover-1")
+	cluster.MustRun("move", "cutover", tenant)
+	pgtest.Exec(t, target, `INSERT INTO lines VALUES (6000, 1, 1)`)
+	cluster.MustRun("move", "revert", tenant)
+	require.Zero(t, countChecks())
+
+	// No round sees a neighbour's reference, so it can pass a cutover. The purge then keeps the rows.
+	pgtest.Exec(t, target, `INSERT INTO lines VALUES (7000, 9, 1)`)
+	require.Contains(t, cluster.Run("move", "purge", tenant).Stderr, "(id, letter_id)=(7000, 1) of tenant 9")
+	require.Equal(t, 1, pgtest.QueryValue[int](t, target, `SELECT count(*) FROM letters WHERE id = 1`))
+}
+
+func TestReverseRoundsCheckReferencesForTheRevert(t *testing.T) {
+	t.Parallel()
+	cluster := startChunkedCluster(t, "", `INSERT INTO firms VALUES (9); INSERT INTO trays VALUES (9, 9); INSERT INTO letters VALUES (9, 9)`)
+	target := cluster.GetAppDSN(2)
+	cluster.MustRun("move", "start", tenant, "--to", "cell-2", "--unthrottled", "--wait")
+	pgtest.Exec(t, target, `UPDATE lines SET letter_id = 9 WHERE id = 3000`)
+	cluster.WaitForMove(tenant, func(*cellshiftv1.Move) bool {
+		return pgtest.QueryValue[bool](t, cluster.GetAppDSN(1), `SELECT EXISTS (SELECT FROM lines WHERE letter_id = 9)`)
+	})
+	requestWithoutWaiting(t, cluster, "revert")
+	waitForRefusal(t, cluster, "(id)=(9) of tenant 9")
+	pgtest.Exec(t, target, `UPDATE lines SET letter_id = 1 WHERE id = 3000`)
+	cluster.WaitForPhase(tenant, cellshiftv1.Phase_PHASE_MOVED)
+	require.Equal(t, "cell-1", cluster.GetRoute(tenant).GetCell())
+}
