@@ -15,6 +15,8 @@ import (
 const (
 	// maxReadAmplification bounds the ratio of a referencing table's rows to the tenant's part of them, if a search reads all of the table.
 	maxReadAmplification = 8
+	// smallTableRowCount is the size up to which reading a table costs less than planning a search for each of its references.
+	smallTableRowCount = 2000
 	// sampledChildRowCount bounds the rows that a sample reads of a referencing table without an index.
 	sampledChildRowCount = 50_000
 )
@@ -66,6 +68,8 @@ func (scan *cellScan) planSearches(ctx context.Context, sizes map[tenancy.TableN
 		child, childSize, parentChunkCount := reference.Child, sizes[reference.Child.Name], max(1, sizes[reference.Parent.Name].ChunkCount)
 		plan := searchPlan{isIndexed: slices.ContainsFunc(reference.Columns, func(column tenancy.Column) bool { return isLeading[fmt.Sprint(child.OID, " ", column.Name)] })}
 		switch hasLargeShare := childSize.RowCount > 0 && child.GetEstimatedRows() <= maxReadAmplification*childSize.RowCount; {
+		case child.Kind == tenancy.KindOwned && !child.HasManyPartitions() && child.GetEstimatedRows() <= smallTableRowCount:
+			plan.readsChildRanges = true
 		case scan.isSampled:
 			plan.partCount = 1
 		case child.Kind == tenancy.KindOwned && (!plan.isIndexed || hasLargeShare):

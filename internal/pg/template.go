@@ -7,9 +7,20 @@ type Operands map[string]string
 
 // FormatSQL replaces each @name@ of template. It does not search the fragments for further placeholders.
 func FormatSQL(template string, fragments Operands) string {
-	pairs := make([]string, 0, 2*len(fragments))
-	for name, fragment := range fragments {
-		pairs = append(pairs, "@"+name+"@", fragment)
+	var sql strings.Builder
+	for {
+		text, rest, hasMarker := strings.Cut(template, "@")
+		sql.WriteString(text)
+		if !hasMarker {
+			return sql.String()
+		}
+		name, following, isClosed := strings.Cut(rest, "@")
+		if fragment, exists := fragments[name]; exists && isClosed {
+			sql.WriteString(fragment)
+			template = following
+		} else {
+			sql.WriteByte('@')
+			template = rest
+		}
 	}
-	return strings.NewReplacer(pairs...).Replace(template)
 }
