@@ -102,7 +102,10 @@ func TestRangesAreBoundedAndCoverEachRowOnce(t *testing.T) {
 func TestRangesOfARandomKeyAreMergedWithinALimit(t *testing.T) {
 	t.Parallel()
 	const chunkBytes = 1 << 20
-	for key, expectedRangeCount := range map[string]float64{"md5(i::text)::uuid": 4, "lpad(i::text, 32, '0')::uuid": 14} {
+	for key, expectedRangeCount := range map[string]float64{
+		"md5(i::text)::uuid": 2, "lpad(i::text, 32, '0')::uuid": 14,
+		"(left(md5((i / 1000)::text), 8) || lpad(i::text, 24, '0'))::uuid": 14, // Ascending runs, in a random order.
+	} {
 		// The fillfactor spreads the tenant's 14 MB over more than minScannedBytes.
 		side, pool := createTable(t, `CREATE UNLOGGED TABLE item (id uuid PRIMARY KEY, org int NOT NULL, body text) WITH (fillfactor = 10);
 			INSERT INTO item SELECT `+key+`, 1, repeat('x', 20) FROM generate_series(1, 215000) i`)
