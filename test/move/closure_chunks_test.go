@@ -61,7 +61,7 @@ func TestRecordedChecksSpareTheCutoverAndTheRevertAScan(t *testing.T) {
 	countChecks := func() int64 {
 		for _, status := range cluster.ListFailpoints("mover-1") {
 			if status.Name == beforeCheck {
-				return int64(status.Hits)
+				return status.Hits
 			}
 		}
 		return 0

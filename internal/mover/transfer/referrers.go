@@ -18,10 +18,12 @@ import (
 // NewResidentSearch finds the referrers that belong neither to the copy of tenant nor to that of another import.
 func NewResidentSearch(reference *tenancy.Reference, tenant domain.TenantKey) tenancy.ReferrerSearch {
 	search, child := tenancy.ReferrerSearch{Reference: reference, Tenant: tenant}, reference.Child
-	if child.Kind == tenancy.KindOwned {
+	switch child.Kind {
+	case tenancy.KindOwned:
 		search.Condition = "cellshift.is_owned(" + child.GetClaimantExpression(tenancy.ReferrerAlias) + ")"
-	} else if child.Kind == tenancy.KindShared {
+	case tenancy.KindShared:
 		search.Condition = "NOT " + Side{Table: child, Tenant: tenant}.getCopiedPredicate(tenancy.ReferrerAlias)
+	default:
 	}
 	return search
 }
