@@ -22,11 +22,24 @@ func GetLockClaimsSQL(hasDanglingRows bool) string {
 }
 
 // ClaimColumns are the columns of cellshift.detached_parent that make a record a claim.
-const ClaimColumns = "claim, digest_range"
+const ClaimColumns = "claim, digest_range, key_space, integer_key"
 
 // GetClaimValuesSQL returns the values of ClaimColumns for the expression key, a value of link's parent column.
 func GetClaimValuesSQL(link *tenancy.ParentLink, key string) string {
-	return fmt.Sprintf("cellshift.create_claim(%s), cellshift.begin_claim(%s)", link.GetKeyHashExpression(key), link.GetKeyDigestExpression(key))
+	return formatClaimValues(link, key, false)
+}
+
+// GetDeletedClaimValuesSQL is GetClaimValuesSQL for the key of a row that the transaction has deleted. It waits for fewer transactions.
+func GetDeletedClaimValuesSQL(link *tenancy.ParentLink, key string) string {
+	return formatClaimValues(link, key, link.HasUniqueParent())
+}
+
+func formatClaimValues(link *tenancy.ParentLink, key string, hasUniqueRow bool) string {
+	zonedKey := link.GetKeySpace() + ", NULL::bigint"
+	if link.ParentColumn.IsInteger() {
+		zonedKey = link.GetKeySpace() + ", (" + key + ")::bigint"
+	}
+	return fmt.Sprintf("cellshift.create_claim(%s), cellshift.begin_claim(%s, %s, %t), %s", link.GetKeyHashExpression(key), link.GetKeyDigestExpression(key), zonedKey, hasUniqueRow, zonedKey)
 }
 
 // GetReleasedPredicate is true if the row of cellshift.released_key called alias is for the expression key.

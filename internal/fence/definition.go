@@ -33,6 +33,8 @@ type tableDefinition struct {
 	// LinkColumns are the columns that children reference.
 	LinkColumns  []string `json:"link_columns"`
 	LinkEnforced []bool   `json:"link_enforced"`
+	// ZonedKeySpace is the key space of the only link column, if that is an integer with a unique index.
+	ZonedKeySpace string `json:"zoned_key_space,omitempty"`
 
 	// Rule is for CompareRules.
 	Rule *tenancy.OwnerRule `json:"rule,omitempty"`
@@ -229,6 +231,9 @@ func (definition *tableDefinition) addLinks(table *tenancy.Table, links []tenanc
 	templates, compile := &definition.Templates, definition.Operands.Compile
 	templates.Successor = compile(formatSuccessors("ARRAY[" + table.GetOwnerTemplate(alias) + "]"))
 	templates.HasSuccessor = compile(formatSuccessors("true"))
+	if link := links[0]; len(links) == 1 && link.ParentColumn.IsInteger() && link.HasUniqueParent() {
+		definition.ZonedKeySpace = link.GetKeySpace()
+	}
 	hashes, digests := make([]string, len(links)), make([]string, len(links))
 	for index, link := range links {
 		hashes[index], digests[index] = link.GetKeyHashTemplates()

@@ -73,6 +73,7 @@ var (
 		"values",
 		"earlier",
 		"claims",
+		"key_zones",
 		"binding",
 		"generated",
 		"general_path",

@@ -13,14 +13,15 @@ import (
 // GetKeyHashExpression returns a bigint expression for value as a key of the link's parent column, or NULL.
 // Equal keys have equal hashes, whatever their text. So do many others, which GetKeyDigestExpression distinguishes.
 func (link *ParentLink) GetKeyHashExpression(value string) string {
-	return link.formatKeyHash(value, link.getHashSeed())
+	return link.formatKeyHash(value, link.GetKeySpace())
 }
 
 func (link *ParentLink) getKeyName() string {
 	return link.Parent.Name.Quote() + link.ParentColumn.Quote()
 }
 
-func (link *ParentLink) getHashSeed() string {
+// GetKeySpace returns the seed of the hashes of the parent column's keys, as an integer literal. Two columns rarely have the same.
+func (link *ParentLink) GetKeySpace() string {
 	return fmt.Sprint(crc32.ChecksumIEEE([]byte(link.getKeyName())))
 }
 

@@ -56,7 +56,7 @@ func (table *Table) GetClaimantTemplate() string {
 func (link *ParentLink) GetKeyHashTemplates() (hash, digest string) {
 	formatConstant := func(text string) string { return placeholderDelimiter + constantPrefix + text + placeholderDelimiter }
 	value := link.ParentColumn.Qualify(TemplateRow)
-	return link.formatKeyHash(value, formatConstant(link.getHashSeed())), link.formatKeyDigest(value, formatConstant(link.getKeyName()))
+	return link.formatKeyHash(value, formatConstant(link.GetKeySpace())), link.formatKeyDigest(value, formatConstant(link.getKeyName()))
 }
 
 func newTemplateResolver(resolution resolution, tenant string) *resolver {

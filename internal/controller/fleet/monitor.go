@@ -188,7 +188,7 @@ func (m *monitor) runSlowLoop(ctx context.Context, s session) {
 		if m.fleet.getInstallation(m.name).schema != nil && predicates.isDue() {
 			m.runStep(ctx, "filter", maintenanceTimeout, func(ctx context.Context) error {
 				defer predicates.postponeStep(time.Now(), reconcileInterval)
-				return errors.Join(fence.ClearPredicates(ctx, s.Conn), releasedKeys.PruneKeys(ctx))
+				return errors.Join(fence.ClearPredicates(ctx, s.Conn), fence.RefreshKeyZones(ctx, s.Conn), releasedKeys.PruneKeys(ctx))
 			})
 		}
 		if s.needsRole() && role.isDue() && m.fleet.store.IsAvailable() {

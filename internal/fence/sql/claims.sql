@@ -5,6 +5,7 @@
 --   The application           Its trigger                            The mover
 --   inserts a parent          locks the key, and reads the claims    waits for the holders of that lock
 --     or, beside a mover      probes the exclusion constraint        waits for it at that constraint
+--     or, in a key zone       locks the zone (key_zones.sql)         closes the zone, and waits for that lock
 --   names an absent parent    checks again at commit, under a lock   searches for such rows under that lock
 --   deletes a parent          records the key in released_key        waits for the writers of child tables
 --
@@ -81,10 +82,11 @@ END $$;
 
 -- Must precede the claim of a key, and returns the claim's digest_range. It waits for the transactions that have
 -- reserved the key with a lock. It does not keep that lock, since a chunk has more keys than the lock table.
-CREATE OR REPLACE FUNCTION cellshift.begin_claim(key_digest bigint) RETURNS int8range
+CREATE OR REPLACE FUNCTION cellshift.begin_claim(key_digest bigint, key_space bigint, integer_key bigint, has_unique_row boolean) RETURNS int8range
 LANGUAGE plpgsql AS $$
 BEGIN
     FOUND := pg_advisory_xact_lock_shared(cellshift.get_claiming_lock()) IS NULL;
+    FOUND := cellshift.close_zones(key_space, integer_key, has_unique_row) IS NULL;
     FOUND := cellshift.wait_for_lock(cellshift.get_all_keys_lock()) IS NULL;
     FOUND := cellshift.wait_for_lock(key_digest) IS NULL;
     RETURN cellshift.get_digest_range(key_digest);

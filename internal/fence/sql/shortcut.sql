@@ -188,6 +188,7 @@ DECLARE
     is_insert constant text := $sql$TG_OP OPERATOR(pg_catalog.=) 'INSERT'$sql$;
     claim_branch constant text := E'\n        WHEN cellshift.has_import() AND %s AND NOT %s THEN false';
     changes_claims text := CASE WHEN bound -> 'link_enforced' @> 'false' THEN $sql$TG_OP OPERATOR(pg_catalog.<>) 'UPDATE'$sql$ ELSE is_insert END;
+    zone_check text;
 BEGIN
     IF (bound -> 'has_fallback_descendants')::boolean THEN
         -- A change of any tenant's owner or link column must be logged.
@@ -213,9 +214,12 @@ BEGIN
         WHEN cellshift.has_fenced_rows() AND TG_OP OPERATOR(pg_catalog.=) 'DELETE' AND %s(%s) THEN false$sql$, branches, function_names[cardinality(function_names)], binding.arguments);
         claim_check := cellshift.create_claim_check(root, bound, salt);
         function_names := function_names || claim_check.function_name;
-        bulk_branches := branches || format(claim_branch, changes_claims,
-            format($sql$(%s AND cellshift.reserve_all_keys(cellshift.get_cache_token(NEW.xmin, NEW.xmax, NEW.cmin, '{}')) OR %s)$sql$, is_insert, claim_check.call));
-        branches := branches || format(claim_branch, changes_claims, claim_check.call);
+        IF bound ? 'zoned_key_space' THEN -- NEW is NULL for a DELETE, which no zone then has.
+            zone_check := format('cellshift.lock_zone(%L, NEW.%s) OR ', bound ->> 'zoned_key_space', cellshift.quote_name(bound -> 'link_columns' ->> 0));
+        END IF;
+        bulk_branches := branches || format(claim_branch, changes_claims, format(
+            $sql$(%s%s AND cellshift.reserve_all_keys(cellshift.get_cache_token(NEW.xmin, NEW.xmax, NEW.cmin, '{}')) OR %s)$sql$, zone_check, is_insert, claim_check.call));
+        branches := branches || format(claim_branch, changes_claims, format('(%s%s)', zone_check, claim_check.call));
     END IF;
 END $$;
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
@@ -123,7 +124,7 @@ func (reference *reference) getCheckStatement(values []string) checkStatement {
 	return checkStatement{
 		withSQL: fmt.Sprintf(`WITH referenced AS MATERIALIZED (SELECT k.key, (SELECT %s %s LIMIT 1) AS is_usable FROM unnest(%s::text[]) k(key)), detached AS (%s RETURNING key)%s `,
 			isUsable, parent.getFromSQL(reference.getMatchSQL(reference.parentColumns, "k.key")), pg.QuoteArray(values),
-			parent.getDetachSQL(reference.getColumnName(), "SELECT key FROM referenced WHERE is_usable IS NULL"), edgeRecords),
+			parent.getDetachSQL(reference.getColumnName(), "SELECT key FROM referenced WHERE is_usable IS NULL", fence.GetClaimValuesSQL), edgeRecords),
 		sql: "SELECT min(key) FILTER (WHERE NOT is_usable), (SELECT array_agg(key) FROM detached) FROM referenced HAVING " + needsAction,
 	}
 }

@@ -248,7 +248,7 @@ func (side Side) GetDeleteSQL(fromSQL, resultSQL string) string {
 	var statement strings.Builder
 	fmt.Fprintf(&statement, "WITH deleted AS (DELETE %s RETURNING %s.*)", fromSQL, Alias)
 	for index, column := range parentColumns {
-		fmt.Fprintf(&statement, ", detached_%d AS (%s)", index, side.getDetachSQL(column.Name, "SELECT "+column.Quote()+"::text FROM deleted"))
+		fmt.Fprintf(&statement, ", detached_%d AS (%s)", index, side.getDetachSQL(column.Name, "SELECT "+column.Quote()+"::text FROM deleted", fence.GetDeletedClaimValuesSQL))
 	}
 	saveSQL = cmp.Or(saveSQL, "true")
 	if resultSQL == "" {
@@ -259,10 +259,10 @@ func (side Side) GetDeleteSQL(fromSQL, resultSQL string) string {
 
 // getDetachSQL returns a statement that records the values of keysSQL as keys of this
 // table that imported rows may reference in vain. They must be keys of the tenant's rows.
-func (side Side) getDetachSQL(columnName, keysSQL string) string {
+func (side Side) getDetachSQL(columnName, keysSQL string, getClaimValuesSQL func(link *tenancy.ParentLink, key string) string) string {
 	claimColumns, claimValues := "claim", "NULL"
 	if index := slices.IndexFunc(side.Children, func(link *tenancy.ParentLink) bool { return link.ParentColumn.Name == columnName }); index >= 0 {
-		claimColumns, claimValues = fence.ClaimColumns, fence.GetClaimValuesSQL(side.Children[index], "k.key")
+		claimColumns, claimValues = fence.ClaimColumns, getClaimValuesSQL(side.Children[index], "k.key")
 	}
 	return fmt.Sprintf(`INSERT INTO cellshift.detached_parent (tenant, relation, parent_column, key, %[6]s)
 		SELECT %[1]s, %[2]s, %[3]s, k.key, %[4]s FROM (%[5]s) k(key) WHERE k.key IS NOT NULL

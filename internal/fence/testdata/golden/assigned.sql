@@ -12,13 +12,13 @@ BEGIN
         WHEN TG_NAME OPERATOR(pg_catalog.<>) 'cellshift_fence_OID'::pg_catalog.name THEN cellshift.record_replica_write()
         WHEN cellshift.has_import() AND cellshift.is_bulk_write(TG_RELID) THEN false
         WHEN cellshift.has_fenced_rows() AND TG_OP OPERATOR(pg_catalog.=) 'DELETE' AND cellshift.bypasses_foreign_key_HASH(TG_OP, OLD."id", NEW."id") THEN false
-        WHEN cellshift.has_import() AND TG_OP OPERATOR(pg_catalog.=) 'INSERT' AND NOT cellshift.check_claims_HASH('OID', TG_OP, OLD."id", NEW."id", '80139945', '"public"."assigned""id"') THEN false
+        WHEN cellshift.has_import() AND TG_OP OPERATOR(pg_catalog.=) 'INSERT' AND NOT (cellshift.lock_zone('80139945', NEW."id") OR cellshift.check_claims_HASH('OID', TG_OP, OLD."id", NEW."id", '80139945', '"public"."assigned""id"')) THEN false
         WHEN true THEN cellshift.admit_write_HASH('OID', cellshift.find_owner_HASH(TG_OP, OLD."id", NEW."id"), TG_OP, OLD."id", NEW."id")
     END) THEN RETURN no_row; END IF;
     IF cellshift.has_import() AND cellshift.is_bulk_write(TG_RELID) THEN
     IF (CASE
         WHEN cellshift.has_fenced_rows() AND TG_OP OPERATOR(pg_catalog.=) 'DELETE' AND cellshift.bypasses_foreign_key_HASH(TG_OP, OLD."id", NEW."id") THEN false
-        WHEN cellshift.has_import() AND TG_OP OPERATOR(pg_catalog.=) 'INSERT' AND NOT (TG_OP OPERATOR(pg_catalog.=) 'INSERT' AND cellshift.reserve_all_keys(cellshift.get_cache_token(NEW.xmin, NEW.xmax, NEW.cmin, '{}')) OR cellshift.check_claims_HASH('OID', TG_OP, OLD."id", NEW."id", '80139945', '"public"."assigned""id"')) THEN false
+        WHEN cellshift.has_import() AND TG_OP OPERATOR(pg_catalog.=) 'INSERT' AND NOT (cellshift.lock_zone('80139945', NEW."id") OR TG_OP OPERATOR(pg_catalog.=) 'INSERT' AND cellshift.reserve_all_keys(cellshift.get_cache_token(NEW.xmin, NEW.xmax, NEW.cmin, '{}')) OR cellshift.check_claims_HASH('OID', TG_OP, OLD."id", NEW."id", '80139945', '"public"."assigned""id"')) THEN false
         WHEN true THEN cellshift.admit_write_HASH('OID', cellshift.find_owner_HASH(TG_OP, OLD."id", NEW."id"), TG_OP, OLD."id", NEW."id")
     END) THEN RETURN no_row; END IF;
     END IF;

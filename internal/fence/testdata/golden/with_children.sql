@@ -11,13 +11,13 @@ BEGIN
         WHEN NOT cellshift.has_fenced_rows() THEN true
         WHEN cellshift.has_import() AND cellshift.is_bulk_write(TG_RELID) THEN false
         WHEN cellshift.has_fenced_rows() AND TG_OP OPERATOR(pg_catalog.=) 'DELETE' AND cellshift.bypasses_foreign_key_HASH(TG_OP, OLD."id", NEW."id") THEN false
-        WHEN cellshift.has_import() AND TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' AND NOT cellshift.check_claims_HASH('OID', TG_OP, OLD."id", NEW."id", '1918276865', '"public"."with_children""id"') THEN false
+        WHEN cellshift.has_import() AND TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' AND NOT (cellshift.lock_zone('1918276865', NEW."id") OR cellshift.check_claims_HASH('OID', TG_OP, OLD."id", NEW."id", '1918276865', '"public"."with_children""id"')) THEN false
         WHEN true THEN cellshift.admit_write_HASH('OID', COALESCE(NEW."org_id", OLD."org_id")::pg_catalog.text, TG_OP, OLD."org_id", NEW."org_id", OLD."id", NEW."id")
     END) THEN RETURN no_row; END IF;
     IF cellshift.has_import() AND cellshift.is_bulk_write(TG_RELID) THEN
     IF (CASE
         WHEN cellshift.has_fenced_rows() AND TG_OP OPERATOR(pg_catalog.=) 'DELETE' AND cellshift.bypasses_foreign_key_HASH(TG_OP, OLD."id", NEW."id") THEN false
-        WHEN cellshift.has_import() AND TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' AND NOT (TG_OP OPERATOR(pg_catalog.=) 'INSERT' AND cellshift.reserve_all_keys(cellshift.get_cache_token(NEW.xmin, NEW.xmax, NEW.cmin, '{}')) OR cellshift.check_claims_HASH('OID', TG_OP, OLD."id", NEW."id", '1918276865', '"public"."with_children""id"')) THEN false
+        WHEN cellshift.has_import() AND TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' AND NOT (cellshift.lock_zone('1918276865', NEW."id") OR TG_OP OPERATOR(pg_catalog.=) 'INSERT' AND cellshift.reserve_all_keys(cellshift.get_cache_token(NEW.xmin, NEW.xmax, NEW.cmin, '{}')) OR cellshift.check_claims_HASH('OID', TG_OP, OLD."id", NEW."id", '1918276865', '"public"."with_children""id"')) THEN false
         WHEN true THEN cellshift.admit_write_HASH('OID', COALESCE(NEW."org_id", OLD."org_id")::pg_catalog.text, TG_OP, OLD."org_id", NEW."org_id", OLD."id", NEW."id")
     END) THEN RETURN no_row; END IF;
     END IF;
