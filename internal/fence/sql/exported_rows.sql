@@ -7,7 +7,7 @@ BEGIN
     RETURN cellshift.get_timeline();
 END $$;
 
--- Returns NULL if the tenant is exporting and locked, and otherwise the result of admit_row.
+-- Returns NULL if the tenant is exporting and locked, and otherwise the result of admit_filtered_row.
 CREATE OR REPLACE FUNCTION cellshift.check_writable(tenant_key text) RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -25,12 +25,10 @@ END $$;
 
 -- links is NULL unless the write is an INSERT. Returns false if the write needs the general path.
 -- This runs with the writer's search_path, and must qualify every name.
-CREATE OR REPLACE FUNCTION cellshift.admit_row(root oid, tenant_key text, row_key text[], link_columns text[], link_enforced boolean[], links text[]) RETURNS boolean
+CREATE OR REPLACE FUNCTION cellshift.admit_filtered_row(root oid, tenant_key text, encoded_key bytea, link_columns text[], link_enforced boolean[], links text[]) RETURNS boolean
 LANGUAGE plpgsql AS $$
 DECLARE
     is_admitted boolean;
-    key_value pg_catalog.text;
-    suffix pg_catalog.bytea;
 BEGIN
     -- The generation or the state must be read after the lock. Only the query shows that a transaction's snapshot precedes a seal.
     IF (CASE WHEN cellshift.uses_transaction_snapshot() OR NOT cellshift.is_export_expected(tenant_key) THEN NULL
@@ -52,14 +50,10 @@ BEGIN
     IF (tenant_key OPERATOR(pg_catalog.=) pg_catalog.current_setting('cellshift.tenant', true)) IS NOT TRUE THEN
         FOUND := cellshift.record_unguarded_write(tenant_key);
     END IF;
-    FOREACH key_value IN ARRAY row_key LOOP
-        suffix := COALESCE(suffix, '') OPERATOR(pg_catalog.||) cellshift.encode_field(COALESCE(key_value, ''));
-    END LOOP;
-    FOUND := cellshift.emit_message('r', tenant_key, cellshift.encode_field(root::pg_catalog.text) OPERATOR(pg_catalog.||) COALESCE(suffix, '')) IS NOT NULL;
-    IF links IS NULL THEN
-        RETURN FOUND;
-    ELSIF false OPERATOR(pg_catalog.=) ANY (link_enforced) OR cellshift.has_replica_writes() THEN
-        RETURN cellshift.log_new_keys(root, ARRAY[tenant_key], link_columns, link_enforced, links) IS NOT NULL;
+    IF links IS NOT NULL THEN
+        IF false OPERATOR(pg_catalog.=) ANY (link_enforced) OR cellshift.has_replica_writes() THEN
+            FOUND := cellshift.log_new_keys(root, ARRAY[tenant_key], link_columns, link_enforced, links) IS NULL;
+        END IF;
     END IF;
-    RETURN FOUND;
+    RETURN cellshift.emit_change('r', tenant_key, root, encoded_key) IS NOT NULL;
 END $$;

@@ -28,7 +28,7 @@ BEGIN
     END IF;
 END $$;
 
--- Defines is_export_expected, a hint for admit_row. An outdated one costs only time.
+-- Defines is_export_expected, a hint for admit_filtered_row. An outdated one costs only time.
 -- An activation can make an importing tenant exporting, and must not replace a function.
 CREATE OR REPLACE FUNCTION cellshift.refresh_export_hint() RETURNS void
 LANGUAGE plpgsql AS $$

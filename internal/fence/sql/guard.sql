@@ -99,21 +99,31 @@ LANGUAGE sql IMMUTABLE RETURN CASE getdatabaseencoding() WHEN 'UTF8' THEN E'\\x0
 CREATE OR REPLACE FUNCTION cellshift.encode_field(field text) RETURNS bytea
 LANGUAGE sql STABLE RETURN cellshift.get_field_separator() || convert_to(field, 'SQL_ASCII');
 
-CREATE OR REPLACE FUNCTION cellshift.emit_message(kind text, tenant_key text, suffix bytea) RETURNS pg_lsn
-LANGUAGE sql RETURN pg_logical_emit_message(true, 'cellshift', convert_to(kind, 'SQL_ASCII') || cellshift.encode_field(tenant_key) || suffix);
+CREATE OR REPLACE FUNCTION cellshift.encode_fields(fields text[]) RETURNS bytea
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    field pg_catalog.text;
+    encoded pg_catalog.bytea := '';
+BEGIN
+    FOREACH field IN ARRAY fields LOOP
+        encoded := encoded OPERATOR(pg_catalog.||) cellshift.encode_field(COALESCE(field, ''));
+    END LOOP;
+    RETURN encoded;
+END $$;
+
+-- A constant kind and the separator that follows it are one constant of the caller's plan.
+CREATE OR REPLACE FUNCTION cellshift.emit_change(kind bytea, tenant_key text, root oid, encoded_fields bytea) RETURNS pg_lsn
+LANGUAGE sql RETURN pg_logical_emit_message(true, 'cellshift',
+    kind || cellshift.get_field_separator() || convert_to(tenant_key, 'SQL_ASCII') || cellshift.encode_field(root::text) || encoded_fields);
 
 -- Emits one message for each of tenant_keys, and returns true.
 CREATE OR REPLACE FUNCTION cellshift.log_change(kind text, tenant_keys text[], root oid, fields text[]) RETURNS boolean
 LANGUAGE plpgsql AS $$
 DECLARE
-    item pg_catalog.text;
-    suffix pg_catalog.bytea := cellshift.encode_field(root::pg_catalog.text);
+    tenant_key pg_catalog.text;
 BEGIN
-    FOREACH item IN ARRAY fields LOOP
-        suffix := suffix OPERATOR(pg_catalog.||) cellshift.encode_field(COALESCE(item, ''));
-    END LOOP;
-    FOREACH item IN ARRAY tenant_keys LOOP
-        FOUND := cellshift.emit_message(kind, item, suffix) IS NULL;
+    FOREACH tenant_key IN ARRAY tenant_keys LOOP
+        FOUND := cellshift.emit_change(pg_catalog.convert_to(kind, 'SQL_ASCII'), tenant_key, root, cellshift.encode_fields(fields)) IS NULL;
     END LOOP;
     RETURN true;
 END $$;

@@ -23,6 +23,9 @@ BEGIN
     RETURN EXISTS (SELECT FROM cellshift.edge_counter WHERE bucket IN (edge_bucket, -2) AND cellshift.is_replaced(xmax));
 END $$;
 
+CREATE OR REPLACE FUNCTION cellshift.has_outdated_snapshot() RETURNS boolean
+LANGUAGE sql RETURN cellshift.uses_transaction_snapshot() AND cellshift.is_bucket_outdated(-1);
+
 -- True if a transaction that the snapshot does not show has committed a change of a row that conflicts with lock_strength.
 -- In an application's table, xmax can be a locker or a multixact, so this tries to lock the row, and releases it.
 CREATE OR REPLACE FUNCTION cellshift.has_row_changed(leaf oid, row_tid tid, lock_strength text) RETURNS boolean
@@ -89,5 +92,5 @@ BEGIN
         || format('    PERFORM cellshift.guard_unknown_owner(root, cellshift_old_key, cellshift_new_key, %L, %L, cellshift_links);',
             cellshift.get_array(bound, 'link_columns'), cellshift.get_array(bound, 'link_enforced')));
     branch := cellshift.render_guard_call(concat('cellshift.has_fenced_rows()',
-        CASE WHEN NOT bound ? 'can_fall_back' THEN ' AND cellshift.uses_transaction_snapshot() AND cellshift.is_bucket_outdated(-1)' END), function_name, root);
+        CASE WHEN NOT bound ? 'can_fall_back' THEN ' AND cellshift.has_outdated_snapshot()' END), function_name, root);
 END $$;

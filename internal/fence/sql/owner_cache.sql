@@ -17,7 +17,7 @@ END $$;
 
 -- The counters include the session's other writes of about the last second. Caching those only costs time.
 CREATE OR REPLACE FUNCTION cellshift.is_bulk_write(leaf oid) RETURNS boolean
-LANGUAGE sql RETURN pg_stat_get_xact_tuples_inserted(leaf) + pg_stat_get_xact_tuples_updated(leaf) > 2000;
+LANGUAGE sql RETURN greatest(pg_stat_get_xact_tuples_inserted(leaf), pg_stat_get_xact_tuples_updated(leaf)) > 2000;
 
 -- NULL for a DELETE, which has no new row.
 CREATE OR REPLACE FUNCTION cellshift.get_cache_token(row_xmin xid, row_xmax xid, row_cmin cid, owner_values text[]) RETURNS text

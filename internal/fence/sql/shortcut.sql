@@ -103,20 +103,19 @@ BEGIN
     call := format('%s(%s)', function_name, binding.arguments);
 END $$;
 
--- Creates a function of the root, the row's tenant and arguments. It is true if the write is accepted without the general path.
+-- Creates a function that is true if the write is accepted without the general path. Its arguments are the root, the row's
+-- tenant, whether to decline an outdated snapshot, and then arguments. A transaction initializes only the statements that it reaches.
 CREATE OR REPLACE FUNCTION cellshift.create_write_admission(root oid, bound jsonb, salt text, OUT function_name text, OUT arguments text)
 LANGUAGE plpgsql AS $$
 DECLARE
-    ownership_columns text[] := cellshift.get_array(bound, 'owner_column_names') || cellshift.get_array(bound, 'link_columns');
-    all_columns text[] := ownership_columns || cellshift.get_array(bound, 'key_column_names');
-    binding record := cellshift.bind_image_columns(root, all_columns, false);
-    -- A function that many tables share can have its own copy of the filter, which saves a call.
-    is_unfiltered text := CASE WHEN binding.passes_rows OR salt <> '' THEN 'cellshift.is_unfiltered(cellshift_owner)' ELSE 'cellshift.probe_filter(cellshift_owner)' END;
     key_columns text[] := cellshift.get_array(bound, 'key_column_names');
     link_columns text[] := cellshift.get_array(bound, 'link_columns');
+    ownership_columns text[] := cellshift.get_array(bound, 'owner_column_names') || link_columns;
+    binding record := cellshift.bind_image_columns(root, ownership_columns || key_columns, false);
+    -- A function that many tables share can have its own copy of the filter, which saves a call.
+    is_unfiltered text := CASE WHEN binding.passes_rows OR salt <> '' THEN 'cellshift.is_unfiltered(cellshift_owner)' ELSE 'cellshift.probe_filter(cellshift_owner)' END;
     row_key text := cellshift.render_template(bound, 'key', NULL, binding.images);
     links text := CASE WHEN link_columns <> '{}' THEN cellshift.render_template(bound, 'links', NULL, binding.images) END;
-    is_ownership_unchanged text := cellshift.render_unchanged(binding.comparisons, ownership_columns);
     link_arguments text := 'NULL, NULL, NULL';
     deletion text;
 BEGIN
@@ -127,29 +126,29 @@ BEGIN
         AND (links IS NULL OR link_columns = key_columns AND links = row_key AND bound -> 'link_enforced' = '[true]') THEN
         -- The usual tables share one function whether or not they have children, so that a transaction initializes it once.
         binding.parameters := binding.parameters || ', cellshift_link_columns text[]';
-        binding.arguments := format('%s, %L::pg_catalog.text[]', binding.arguments, nullif(link_columns, '{}'));
-        ownership_columns := cellshift.get_array(bound, 'owner_column_names');
-        is_ownership_unchanged := cellshift.render_unchanged(
-            binding.comparisons || jsonb_build_object(key_columns[1], format('(cellshift_link_columns IS NULL OR %s)', binding.comparisons ->> key_columns[1])), all_columns);
+        binding.arguments := format('%s, %L', binding.arguments, nullif(link_columns, '{}'));
+        ownership_columns := ownership_columns || key_columns;
         link_arguments := format($sql$cellshift_link_columns, '{t}', CASE WHEN cellshift_link_columns IS NOT NULL AND TG_OP OPERATOR(pg_catalog.=) 'INSERT' THEN %s END$sql$, row_key);
     ELSIF links IS NOT NULL THEN
         link_arguments := format($sql$%L, %L, CASE WHEN TG_OP OPERATOR(pg_catalog.=) 'INSERT' THEN %s END$sql$, link_columns, cellshift.get_array(bound, 'link_enforced'), links);
     END IF;
     IF bound -> 'link_enforced' @> 'false' THEN
         deletion := format($sql$
-    IF cellshift.has_fenced_rows() AND TG_OP OPERATOR(pg_catalog.=) 'DELETE' AND cellshift_owner IS NOT NULL THEN
-        FOUND := cellshift.log_ended_edges(root, ARRAY[cellshift_owner], false, %L, %L, %s, NULL) IS NULL;
-    END IF;$sql$, link_columns, cellshift.get_array(bound, 'link_enforced'), links);
+        IF cellshift.has_fenced_rows() AND TG_OP OPERATOR(pg_catalog.=) 'DELETE' AND cellshift_owner IS NOT NULL THEN
+            FOUND := cellshift.log_ended_edges(root, ARRAY[cellshift_owner], false, %L, %L, %s, NULL) IS NULL;
+        END IF;$sql$, link_columns, cellshift.get_array(bound, 'link_enforced'), links);
     END IF;
-    function_name := cellshift.create_generated_function('admit_write', 'root oid, cellshift_owner text, ' || binding.parameters || salt, 'boolean', false, format($template$
-BEGIN%s
-    IF %s THEN
+    function_name := cellshift.create_generated_function('admit_write',
+        'root oid, cellshift_owner text, cellshift_checks_snapshot boolean, ' || binding.parameters || salt, 'boolean', false, format($template$
+BEGIN
+    IF NOT (cellshift.has_fenced_rows() AND cellshift_checks_snapshot AND cellshift.has_outdated_snapshot()) AND %s THEN%s
         IF %s THEN RETURN true; END IF;
-        RETURN CASE WHEN %s THEN cellshift.admit_row(root, cellshift_owner, %s, %s) END;
+        RETURN CASE WHEN %s THEN cellshift.admit_filtered_row(root, cellshift_owner, %s, %s) END;
     END IF;
     RETURN false;
-END$template$, deletion, is_ownership_unchanged, is_unfiltered,
-        cellshift.render_unchanged(binding.comparisons - ownership_columns, all_columns), row_key, link_arguments));
+END$template$, cellshift.render_unchanged(binding.comparisons, ownership_columns), deletion, is_unfiltered,
+        cellshift.render_unchanged(binding.comparisons - ownership_columns, key_columns),
+        format(CASE cardinality(key_columns) WHEN 1 THEN $sql$cellshift.encode_field(COALESCE((%s)[1], ''))$sql$ ELSE 'cellshift.encode_fields(%s)' END, row_key), link_arguments));
     arguments := binding.arguments;
 END $$;
 
@@ -178,23 +177,21 @@ END$template$, cellshift.render_template(bound, 'link_hashes', NULL, binding.ima
     call := format('%s(%L, %s)', function_name, root, binding.arguments);
 END $$;
 
--- The WHEN clauses that decline an INSERT or DELETE which concerns other rows' keys, for a single row
--- and for a bulk statement. A session compiles their functions only during a move.
-CREATE OR REPLACE FUNCTION cellshift.create_key_checks(root oid, bound jsonb, salt text, OUT branches text, OUT bulk_branches text, OUT function_names text[])
+-- The WHEN clauses that decline an INSERT or DELETE which concerns other rows' keys. A session compiles their functions only during a move.
+-- With is_bulk they are for the statements of guard_declined_write, and otherwise for the trigger function.
+CREATE OR REPLACE FUNCTION cellshift.create_key_checks(root oid, bound jsonb, salt text, is_bulk boolean, OUT branches text, OUT function_names text[])
 LANGUAGE plpgsql AS $$
 DECLARE
     binding record;
     claim_check record;
-    is_insert constant text := $sql$TG_OP OPERATOR(pg_catalog.=) 'INSERT'$sql$;
-    claim_branch constant text := E'\n        WHEN cellshift.has_import() AND %s AND NOT %s THEN false';
-    changes_claims text := CASE WHEN bound -> 'link_enforced' @> 'false' THEN $sql$TG_OP OPERATOR(pg_catalog.<>) 'UPDATE'$sql$ ELSE is_insert END;
-    zone_check text;
+    -- Unlike a comparison of TG_OP, these tests initialize no function.
+    is_insert text := CASE WHEN is_bulk THEN 'old_tid' ELSE 'OLD.ctid' END || ' IS NULL';
+    is_delete text := CASE WHEN is_bulk THEN 'new_tid' ELSE 'NEW.ctid' END || ' IS NULL';
+    reservations text[];
 BEGIN
     IF (bound -> 'has_fallback_descendants')::boolean THEN
         -- A change of any tenant's owner or link column must be logged.
-        branches := $sql$
-        WHEN cellshift.has_fenced_rows() AND TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' THEN false$sql$;
-        bulk_branches := branches;
+        branches := format(E'\n        WHEN cellshift.has_fenced_rows() AND (%s OR %s) THEN false', is_insert, is_delete);
         RETURN;
     END IF;
     IF bound ? 'parent_owners' THEN
@@ -203,37 +200,40 @@ BEGIN
             cellshift.render_handler(format($sql$RETURN %s <> '{}';$sql$, cellshift.render_template(bound, 'parent_owners', NULL, binding.images)), 'RETURN true;')));
         branches := format(E'\n        WHEN cellshift.has_import() AND %s AND %s(%s) THEN false', is_insert, function_names[1], binding.arguments);
     END IF;
-    bulk_branches := branches;
     IF bound ? 'has_successor' THEN
         -- Children survive their parent under a foreign key if they were written in replica role, and if one statement deletes it and inserts its key again.
         binding := cellshift.bind_image_columns(root, cellshift.get_array(bound, 'link_columns'), false);
         function_names := function_names || cellshift.create_generated_function('bypasses_foreign_key', binding.parameters || salt, 'boolean', true, format(E'\nBEGIN%sEND',
             cellshift.render_handler(format($sql$RETURN cellshift.has_replica_writes() OR %s;$sql$,
                 cellshift.render_template(bound, 'has_successor', NULL, binding.images)), 'RETURN true;')));
-        branches := format($sql$%s
-        WHEN cellshift.has_fenced_rows() AND TG_OP OPERATOR(pg_catalog.=) 'DELETE' AND %s(%s) THEN false$sql$, branches, function_names[cardinality(function_names)], binding.arguments);
+        branches := format(E'%s\n        WHEN cellshift.has_fenced_rows() AND %s AND %s(%s) THEN false', branches, is_delete, function_names[cardinality(function_names)], binding.arguments);
         claim_check := cellshift.create_claim_check(root, bound, salt);
         function_names := function_names || claim_check.function_name;
-        IF bound ? 'zoned_key_space' THEN -- NEW is NULL for a DELETE, which no zone then has.
-            zone_check := format('cellshift.lock_zone(%L, NEW.%s) OR ', bound ->> 'zoned_key_space', cellshift.quote_name(bound -> 'link_columns' ->> 0));
-        END IF;
-        bulk_branches := branches || format(claim_branch, changes_claims, format(
-            $sql$(%s%s AND cellshift.reserve_all_keys(cellshift.get_cache_token(NEW.xmin, NEW.xmax, NEW.cmin, '{}')) OR %s)$sql$, zone_check, is_insert, claim_check.call));
-        branches := branches || format(claim_branch, changes_claims, format('(%s%s)', zone_check, claim_check.call));
+        reservations := ARRAY[
+            -- NEW is NULL for a DELETE, and no zone has that key.
+            CASE WHEN bound ? 'zoned_key_space' THEN format('cellshift.lock_zone(%L, NEW.%s)', bound ->> 'zoned_key_space', cellshift.quote_name(bound -> 'link_columns' ->> 0)) END,
+            CASE WHEN is_bulk THEN is_insert || $sql$ AND cellshift.is_bulk_write(TG_RELID) AND cellshift.reserve_all_keys(cellshift.get_cache_token(new_xmin, new_xmax, new_cmin, '{}'))$sql$ END,
+            claim_check.call];
+        branches := format(E'%s\n        WHEN cellshift.has_import() AND %s AND NOT (%s) THEN false', branches,
+            CASE WHEN bound -> 'link_enforced' @> 'false' THEN format('(%s OR %s)', is_insert, is_delete) ELSE is_insert END, array_to_string(reservations, ' OR '));
     END IF;
 END $$;
 
--- branches are the WHEN clauses of a CASE that is true if the write is accepted. bulk_statement follows it, and accepts a write with the cache of owners.
-CREATE OR REPLACE FUNCTION cellshift.create_shortcut_branches(root oid, bound jsonb, salt text, OUT branches text, OUT bulk_statement text, OUT function_names text[])
+-- branches are the WHEN clauses of a CASE that is true if the write is accepted. later_statements, if not NULL, are for a declined write. They run
+-- deferred_branches, and accept a write of a bulk statement or of an outdated snapshot, with the cache of owners.
+CREATE OR REPLACE FUNCTION cellshift.create_shortcut_branches(root oid, bound jsonb, salt text, deferred_branches text, defers_snapshot_guard boolean,
+    OUT branches text, OUT later_statements text, OUT function_names text[])
 LANGUAGE plpgsql AS $$
 DECLARE
     lookup record := cellshift.create_owner_lookup(root, bound, salt);
     admission record := cellshift.create_write_admission(root, bound, salt);
-    key_checks record := cellshift.create_key_checks(root, bound, salt);
+    key_checks record := cellshift.create_key_checks(root, bound, salt, false);
+    bulk_key_checks record := cellshift.create_key_checks(root, bound, salt, true);
     ownership_columns text[] := cellshift.get_array(bound, 'owner_column_names') || cellshift.get_array(bound, 'link_columns');
     binding record := cellshift.bind_image_columns(root, ownership_columns, true);
-    admission_branch text := format(E'\n        WHEN true THEN %s(%L, %%s, %%s)', admission.function_name, root);
+    admission_branch text := format(E'\n        WHEN true THEN %s(%L, %%s, %%L, %%s)', admission.function_name, root);
     is_bulk text := 'cellshift.is_bulk_write(TG_RELID)';
+    bulk_statements text;
 BEGIN
     function_names := array_remove(ARRAY[lookup.function_name, admission.function_name], NULL) || key_checks.function_names;
     -- Only the event triggers notice a dropped foreign key. A guard branch has declined the writes in replica role, which check none.
@@ -241,17 +241,20 @@ BEGIN
         branches := E'\n        WHEN NOT cellshift.has_fenced_rows() THEN true';
     END IF;
     IF bound -> 'ancestors' <> '[]' THEN
-        bulk_statement := format(E'\n    cellshift_token := cellshift.get_cache_token(NEW.xmin, NEW.xmax, NEW.cmin, %s);',
-            cellshift.render_template(bound, 'owner_values', NULL, binding.images)) || cellshift.render_acceptance(concat(key_checks.bulk_branches,
+        bulk_statements := format(E'\n    cellshift_token := cellshift.get_cache_token(new_xmin, new_xmax, new_cmin, %s);',
+            cellshift.render_template(bound, 'owner_values', NULL, binding.images)) || cellshift.render_acceptance(concat(bulk_key_checks.branches,
                 format(E'\n        WHEN %s AND cellshift.is_cached(cellshift_token) THEN true', cellshift.render_unchanged(binding.comparisons, ownership_columns)),
-                format(admission_branch, format('cellshift.cache_owner(cellshift_token, %s)', lookup.call), admission.arguments)));
-    ELSIF key_checks.bulk_branches <> key_checks.branches THEN
+                format(admission_branch, format('cellshift.cache_owner(cellshift_token, %s)', lookup.call), false, admission.arguments)));
+    ELSIF bound ? 'has_successor' AND NOT (bound -> 'has_fallback_descendants')::boolean THEN
         is_bulk := 'cellshift.has_import() AND ' || is_bulk;
-        bulk_statement := cellshift.render_acceptance(key_checks.bulk_branches || format(admission_branch, lookup.call, admission.arguments));
+        bulk_statements := cellshift.render_acceptance(bulk_key_checks.branches || format(admission_branch, lookup.call, false, admission.arguments));
     END IF;
-    IF bulk_statement IS NOT NULL THEN
+    IF bulk_statements IS NULL THEN
+        later_statements := cellshift.render_acceptance(deferred_branches);
+    ELSE
         branches := format(E'%s\n        WHEN %s THEN false', branches, is_bulk);
-        bulk_statement := format(E'\n    IF %s THEN%s\n    END IF;', is_bulk, bulk_statement);
+        later_statements := format(E'\n    IF (CASE%s\n        WHEN true THEN %s%s\n    END) THEN%s\n    END IF;',
+            deferred_branches, is_bulk, CASE WHEN defers_snapshot_guard THEN ' OR cellshift.uses_transaction_snapshot()' END, bulk_statements);
     END IF;
-    branches := concat(branches, key_checks.branches, format(admission_branch, lookup.call, admission.arguments));
+    branches := concat(branches, key_checks.branches, format(admission_branch, lookup.call, defers_snapshot_guard, admission.arguments));
 END $$;
