@@ -244,7 +244,7 @@ BEGIN
         bulk_statements := format(E'\n    cellshift_token := cellshift.get_cache_token(new_xmin, new_xmax, new_cmin, %s);',
             cellshift.render_template(bound, 'owner_values', NULL, binding.images)) || cellshift.render_acceptance(concat(bulk_key_checks.branches,
                 format(E'\n        WHEN %s AND cellshift.is_cached(cellshift_token) THEN true', cellshift.render_unchanged(binding.comparisons, ownership_columns)),
-                format(admission_branch, format('cellshift.cache_owner(cellshift_token, %s)', lookup.call), false, admission.arguments)));
+                format(admission_branch, format('COALESCE(cellshift.find_cached_owner(cellshift_token), cellshift.cache_owner(cellshift_token, %s))', lookup.call), false, admission.arguments)));
     ELSIF bound ? 'has_successor' AND NOT (bound -> 'has_fallback_descendants')::boolean THEN
         is_bulk := 'cellshift.has_import() AND ' || is_bulk;
         bulk_statements := cellshift.render_acceptance(bulk_key_checks.branches || format(admission_branch, lookup.call, false, admission.arguments));
