@@ -138,71 +138,12 @@ BEGIN
     END LOOP;
 END $$;
 
-CREATE OR REPLACE FUNCTION cellshift.evaluate_image(bound jsonb, image anyelement,
-    OUT owner text, OUT is_dangling boolean, OUT key text[], OUT links text[], OUT link_hashes bigint[], OUT parent_owners text[])
-LANGUAGE plpgsql AS $$
+-- The value of one template of bound for the row image, or absent_value, which also gives the result its type, if it has no such template.
+-- STABLE makes the calls in one statement use one snapshot.
+CREATE OR REPLACE FUNCTION cellshift.evaluate_template(bound jsonb, field text, image anyelement, INOUT absent_value anycompatible)
+LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    EXECUTE format('SELECT %s, %s, %s, %s, %s, %s FROM (SELECT ($1).*) AS cellshift_image',
-        bound ->> 'owner', bound ->> 'is_dangling', bound ->> 'key', bound ->> 'links', coalesce(bound ->> 'link_hashes', 'NULL'), coalesce(bound ->> 'parent_owners', 'NULL'))
-    INTO owner, is_dangling, key, links, link_hashes, parent_owners USING image;
-    is_dangling := is_dangling AND owner IS NULL;
-END $$;
-
--- Does the work of a trigger function whose SQL no longer matches the catalog, slowly. If the
--- rule cannot be evaluated at all, the write passes only on a cell that no move has affected.
-CREATE OR REPLACE FUNCTION cellshift.guard_unbound_change(root oid, leaf oid, operation text, old_tid tid, new_tid tid,
-    old_row anyelement, new_row anyelement) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    bound jsonb := cellshift.bind_definition(root);
-    old_owner text; old_is_dangling boolean; old_key text[]; old_links text[];
-    new_owner text; new_is_dangling boolean; new_key text[]; new_links text[];
-    old_hashes bigint[]; new_hashes bigint[]; parent_owners text[];
-    fenced text[];
-    successor text[];
-    is_reparented boolean := false;
-BEGIN
-    PERFORM cellshift.bind_owner_functions();
-    BEGIN
-        IF operation <> 'INSERT' THEN
-            SELECT * INTO old_owner, old_is_dangling, old_key, old_links, old_hashes FROM cellshift.evaluate_image(bound, old_row);
-            IF old_owner IS NULL AND cellshift.has_import() AND bound ? 'claimant' THEN
-                EXECUTE format('SELECT %s FROM (SELECT ($1).*) AS cellshift_image', bound ->> 'claimant') INTO old_owner USING old_row;
-            END IF;
-            IF old_owner IS NULL AND old_is_dangling AND NOT bound ? 'has_enforced_ancestors' THEN
-                PERFORM cellshift.lock_possible_owners();
-                SELECT * INTO old_owner, old_is_dangling FROM cellshift.evaluate_image(bound, old_row);
-            END IF;
-        END IF;
-        IF operation = 'UPDATE' AND bound ? 'owner_columns' THEN
-            EXECUTE format('SELECT (SELECT %1$s FROM (SELECT ($1).*) AS cellshift_image) IS DISTINCT FROM (SELECT %1$s FROM (SELECT ($2).*) AS cellshift_image) COLLATE "C"',
-                bound ->> 'owner_columns') INTO is_reparented USING old_row, new_row;
-        ELSIF operation = 'DELETE' THEN
-            EXECUTE format('SELECT %s FROM (SELECT ($1).*) AS cellshift_image', bound ->> 'successor') INTO successor USING old_row;
-            IF successor IS NOT NULL THEN
-                SELECT true, successor[1], old_key, old_links INTO is_reparented, new_owner, new_key, new_links;
-            END IF;
-        END IF;
-        IF operation <> 'DELETE' THEN
-            SELECT * INTO new_owner, new_is_dangling, new_key, new_links, new_hashes, parent_owners FROM cellshift.evaluate_image(bound, new_row);
-        END IF;
-    EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception THEN
-        IF cellshift.list_exporting_tenants() = '{}' AND NOT EXISTS (SELECT FROM cellshift.ownership WHERE has_departed OR state = 'importing') THEN
-            RETURN;
-        END IF;
-        RAISE EXCEPTION 'the tenancy rule of table % cannot be evaluated: %', root::regclass, SQLERRM
-            USING ERRCODE = 'object_not_in_prerequisite_state', HINT = 'Apply a tenancy file that matches the schema.';
-    END;
-    IF (bound -> 'is_shared')::boolean THEN
-        PERFORM cellshift.log_shared_change(root, old_key, new_key);
-        RETURN;
-    END IF;
-    IF cellshift.has_import() THEN
-        PERFORM cellshift.guard_claims(root, leaf, new_tid, cellshift.get_array(bound, 'link_enforced')::boolean[], old_hashes, new_hashes, parent_owners);
-    END IF;
-    fenced := cellshift.guard_change(root, leaf, new_tid, is_reparented, old_owner, old_is_dangling, old_key, old_links, new_owner, new_is_dangling, new_key, new_links,
-        cellshift.get_array(bound, 'link_columns'), cellshift.get_array(bound, 'link_enforced')::boolean[], (bound -> 'has_fallback_descendants')::boolean);
-    IF fenced IS NOT NULL THEN
-        PERFORM cellshift.admit_cascade(fenced, leaf, operation, old_tid, old_row, new_row);
+    IF bound ? field THEN
+        EXECUTE format('SELECT %s FROM (SELECT ($1).*) AS cellshift_image', bound ->> field) INTO absent_value USING image;
     END IF;
 END $$;

@@ -1,10 +1,25 @@
--- Generates the function that guards any write to an owned table. A session compiles it only when
--- the trigger function's shortcut has declined a write.
+-- The write rule: what the fence does for any write to an owned table. It is rendered for each table, as the function that a session
+-- compiles when the shortcut has declined a write, and once for all tables whose generated SQL no longer matches the catalog.
 
--- The statements that compute the arguments of guard_change. They run after the write, when its xid exists.
--- A row without a tenant is resolved again, together with is_dangling, because its parent can appear between two snapshots.
-CREATE OR REPLACE FUNCTION cellshift.render_owned_statements(bound jsonb) RETURNS text
-LANGUAGE sql STABLE RETURN cellshift.render_statements(bound, concat($template$
+-- Makes statements survive SQL that no longer matches the catalog: a write excludes concurrent DDL on its own
+-- table, but not on an ancestor. They must not include the logging, which would assign an xid to the subtransaction.
+CREATE OR REPLACE FUNCTION cellshift.render_handler(statements text, recovery text) RETURNS text
+LANGUAGE sql STABLE RETURN format($template$
+BEGIN %s
+EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception OR no_data_found OR too_many_rows THEN
+    %s
+WHEN cardinality_violation THEN
+    RAISE serialization_failure USING MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
+END;
+$template$, statements, recovery);
+
+-- The body of a function with the parameters of guard_write. It runs after the write, when its xid exists. recovery, unless it is NULL,
+-- handles SQL that does not match the catalog. The fields of properties are SQL for the table's properties of the same names.
+CREATE OR REPLACE FUNCTION cellshift.render_write_rule(bound jsonb, properties jsonb, recovery text) RETURNS text
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    -- A row without a tenant is resolved again, together with is_dangling, because its parent can appear between two snapshots.
+    statements text := cellshift.render_statements(bound, concat($template$
     is_reparented := TG_OP = 'UPDATE' AND @OLD.owner_columns@ IS DISTINCT FROM @NEW.owner_columns@ COLLATE "C";
     IF TG_OP <> 'INSERT' THEN
         old_owner := @OLD.owner@;
@@ -12,9 +27,10 @@ LANGUAGE sql STABLE RETURN cellshift.render_statements(bound, concat($template$
         old_links := @OLD.links@;
         -- An import's row can precede its parent, also under a foreign key.
         IF old_owner IS NULL AND cellshift.has_import() THEN old_owner := @OLD.claimant@; END IF;
-        IF old_owner IS NULL THEN$template$, CASE WHEN NOT bound ? 'has_enforced_ancestors' THEN $template$
+        IF old_owner IS NULL THEN$template$, $template$
             -- The parent can also appear while the write waits for a freeze.
-            IF @OLD.is_dangling@ THEN FOUND := cellshift.lock_possible_owners() IS NULL; END IF;$template$ END, $template$
+            IF NOT $template$ || nullif(properties ->> 'has_enforced_ancestors', 'true')
+            || ' AND @OLD.is_dangling@ THEN FOUND := cellshift.lock_possible_owners() IS NULL; END IF;', $template$
             SELECT @OLD.owner@, @OLD.is_dangling@ INTO old_owner, old_is_dangling;
         END IF;
     END IF;
@@ -29,26 +45,9 @@ LANGUAGE sql STABLE RETURN cellshift.render_statements(bound, concat($template$
         IF successor IS NOT NULL THEN is_reparented := true; new_owner := successor[1]; new_key := old_key; new_links := old_links; END IF;
     END IF;
 $template$));
-
--- Makes statements survive SQL that no longer matches the catalog: a write excludes concurrent DDL on its own
--- table, but not on an ancestor. They must not include the logging, which would assign an xid to the subtransaction.
-CREATE OR REPLACE FUNCTION cellshift.render_handler(statements text, recovery text) RETURNS text
-LANGUAGE sql STABLE RETURN format($template$
-BEGIN %s
-EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception OR no_data_found OR too_many_rows THEN
-    %s
-WHEN cardinality_violation THEN
-    RAISE serialization_failure USING MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
-END;
-$template$, statements, recovery);
-
-CREATE OR REPLACE FUNCTION cellshift.render_general_path(bound jsonb, has_handler boolean) RETURNS text
-LANGUAGE plpgsql STABLE AS $$
-DECLARE
-    statements text := cellshift.render_owned_statements(bound);
     claims text;
 BEGIN
-    IF bound ? 'link_hashes' OR bound ? 'parent_owners' THEN
+    IF bound -> 'templates' ?| '{link_hashes, parent_owners}' THEN
         statements := statements || cellshift.render_statements(bound, $template$    IF cellshift.has_import() THEN
         old_hashes := @OLD.link_hashes@;
         new_hashes := @NEW.link_hashes@;
@@ -57,22 +56,56 @@ BEGIN
 $template$);
         claims := format($template$
     IF cellshift.has_import() THEN
-        FOUND := cellshift.guard_claims(root, TG_RELID, new_tid, %L, old_hashes, new_hashes, parent_owners) IS NULL;
-    END IF;$template$, cellshift.get_array(bound, 'link_enforced'));
-    END IF;
-    IF has_handler THEN
-        statements := cellshift.render_handler(statements, 'PERFORM cellshift.guard_unbound_change(root, TG_RELID, TG_OP, old_tid, new_tid, OLD, NEW); RETURN;');
+        FOUND := cellshift.guard_claims(root, TG_RELID, new_tid, %s, old_hashes, new_hashes, parent_owners) IS NULL;
+    END IF;$template$, properties ->> 'link_enforced');
     END IF;
     RETURN format($template$
 DECLARE
     is_reparented boolean; successor text[]; fenced text[]; parent_owners text[];
     old_owner text; old_is_dangling boolean; old_key text[]; old_links text[]; old_hashes bigint[];
     new_owner text; new_is_dangling boolean; new_key text[]; new_links text[]; new_hashes bigint[];
-BEGIN%s%s
+BEGIN%s%s%s
     fenced := cellshift.guard_change(root, TG_RELID, new_tid, is_reparented,
-        old_owner, old_is_dangling, old_key, old_links, new_owner, new_is_dangling, new_key, new_links, %L, %L, %L);
+        old_owner, old_is_dangling, old_key, old_links, new_owner, new_is_dangling, new_key, new_links, %s, %s, %s);
     IF fenced IS NOT NULL THEN
         PERFORM cellshift.admit_cascade(fenced, TG_RELID, TG_OP, old_tid, OLD, NEW);
     END IF;
-END$template$, statements, claims, cellshift.get_array(bound, 'link_columns'), cellshift.get_array(bound, 'link_enforced'), bound ->> 'has_fallback_descendants');
+END$template$, CASE WHEN recovery IS NULL THEN statements ELSE cellshift.render_handler(statements, recovery) END,
+        '    IF ' || (properties ->> 'is_shared') || ' THEN PERFORM cellshift.log_shared_change(root, old_key, new_key); RETURN; END IF;',
+        claims, properties ->> 'link_columns', properties ->> 'link_enforced', properties ->> 'has_fallback_descendants');
+END $$;
+
+CREATE OR REPLACE FUNCTION cellshift.render_general_path(bound jsonb, has_handler boolean) RETURNS text
+LANGUAGE sql STABLE RETURN cellshift.render_write_rule(bound, jsonb_build_object(
+        'link_columns', quote_literal(cellshift.get_array(bound, 'link_columns')), 'link_enforced', quote_literal(cellshift.get_array(bound, 'link_enforced')),
+        'has_enforced_ancestors', bound ? 'has_enforced_ancestors', 'has_fallback_descendants', quote_nullable(bound ->> 'has_fallback_descendants')),
+    CASE WHEN has_handler THEN 'PERFORM cellshift.guard_unbound_change(root, TG_RELID, TG_OP, old_tid, new_tid, OLD, NEW); RETURN;' END);
+
+-- Defines guard_unbound_change, which binds the table's definition and evaluates each template as dynamic SQL, slowly.
+-- If the rule cannot be evaluated at all, the write passes only on a cell that no move has affected.
+DO $$
+DECLARE
+    -- The only operand is the whole row.
+    dynamic_definition jsonb := jsonb_build_object('operands', '[{"bound_name": "*"}]'::jsonb, 'templates', (
+        SELECT jsonb_object_agg(key, format('cellshift.evaluate_template(bound, %L, %%s, NULL::%s)', key, value)) FROM jsonb_each_text('{
+            "owner": "text", "claimant": "text", "owner_columns": "text", "is_dangling": "boolean", "key": "text[]", "links": "text[]",
+            "successor": "text[]", "link_hashes": "bigint[]", "parent_owners": "text[]"}')));
+    properties jsonb := jsonb_build_object(
+        'link_columns', $sql$cellshift.get_array(bound, 'link_columns')$sql$, 'link_enforced', $sql$cellshift.get_array(bound, 'link_enforced')::boolean[]$sql$,
+        'has_enforced_ancestors', $sql$bound ? 'has_enforced_ancestors'$sql$, 'has_fallback_descendants', $sql$(bound -> 'has_fallback_descendants')::boolean$sql$,
+        'is_shared', $sql$(bound -> 'is_shared')::boolean$sql$);
+BEGIN
+    EXECUTE format($sql$CREATE OR REPLACE FUNCTION cellshift.guard_unbound_change(root oid, leaf oid, operation text, old_tid tid, new_tid tid,
+        old_row anyelement, new_row anyelement) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS %L$sql$, format($template$
+DECLARE
+    TG_RELID ALIAS FOR leaf; TG_OP ALIAS FOR operation; OLD ALIAS FOR old_row; NEW ALIAS FOR new_row;
+    bound jsonb := cellshift.bind_definition(root);
+BEGIN
+    PERFORM cellshift.bind_owner_functions();%s;
+END$template$, cellshift.render_write_rule(dynamic_definition, properties, $sql$
+    IF cellshift.list_exporting_tenants() = '{}' AND NOT EXISTS (SELECT FROM cellshift.ownership WHERE has_departed OR state = 'importing') THEN
+        RETURN;
+    END IF;
+    RAISE EXCEPTION 'the tenancy rule of table % cannot be evaluated: %', root::regclass, SQLERRM
+        USING ERRCODE = 'object_not_in_prerequisite_state', HINT = 'Apply a tenancy file that matches the schema.';$sql$)));
 END $$;

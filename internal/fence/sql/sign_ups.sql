@@ -52,7 +52,7 @@ BEGIN
         format($sql$IF TG_OP = 'INSERT' OR %s IS DISTINCT FROM %s COLLATE "C" THEN cellshift_key := %s; END IF;$sql$,
             cellshift.render_template(bound, 'owner_columns', 'OLD'), cellshift.render_template(bound, 'owner_columns', 'NEW'),
             cellshift.render_template(bound, 'owner', 'NEW')),
-        'cellshift_key := (cellshift.evaluate_image(cellshift.bind_definition(root), NEW)).owner;')
+        $sql$cellshift_key := cellshift.evaluate_template(cellshift.bind_definition(root), 'owner', NEW, NULL::text);$sql$)
         || '    IF cellshift_key IS NOT NULL THEN INSERT INTO cellshift.pending_sign_up VALUES (cellshift_key); END IF;');
     branch := cellshift.render_guard_call($sql$TG_OP OPERATOR(pg_catalog.<>) 'DELETE'$sql$, function_name, root);
 END $$;
