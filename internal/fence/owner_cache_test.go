@@ -85,3 +85,29 @@ func TestBulkStatementResolvesNoNameInTheWritersSearchPath(t *testing.T) {
 		INSERT INTO note SELECT pg_catalog.generate_series(1000, 3999), 20; INSERT INTO attachment SELECT pg_catalog.generate_series(3000, 5999), 200;
 		UPDATE note SET n = 1; UPDATE attachment SET n = 1; DELETE FROM attachment`)
 }
+
+func TestBulkStatementLooksTheMovingTenantsParentsUpOnce(t *testing.T) {
+	t.Parallel()
+	// Every fourth item is the neighbour's. A trigger names the neighbour as the cached tenant in the middle of a statement.
+	f := newFixtureIn(t, newDatabaseWithStablePlans(t), `CREATE TABLE item (id int PRIMARY KEY, note_id bigint REFERENCES note, n int);
+		INSERT INTO note VALUES (101, 10), (102, 11); INSERT INTO item SELECT id, ('{200, 100, 101, 102}'::int[])[1 + id % 4] FROM generate_series(1, 2400) AS id;
+		CREATE FUNCTION forge_tenant() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN SET LOCAL cellshift.cached_tenant = 2; RETURN NULL; END $$;
+		CREATE TRIGGER forge_tenant AFTER UPDATE ON item FOR EACH ROW WHEN (NEW.id = 1000) EXECUTE FUNCTION forge_tenant()`, bulkRule)
+	f.startLog()
+	f.beginExport()
+	var messages []string
+	for id := 1; id <= 2400; id++ {
+		if id%4 != 0 {
+			messages = append(messages, "r 1 item "+strconv.Itoa(id))
+		}
+	}
+	const countScansSQL = "SELECT seq_scan + idx_scan FROM pg_stat_xact_user_tables WHERE relname = 'project'"
+	f.execute(f.app, "BEGIN")
+	scanCount := f.queryText(f.app, countScansSQL)
+	f.execute(f.app, "UPDATE item SET n = 1")
+	require.Equal(t, "5", f.queryText(f.app, "("+countScansSQL+") - "+scanCount), "expected one lookup per parent, and one after the forgery")
+	f.requireLogged("COMMIT", messages...)
+
+	require.NoError(t, f.freeze(1).Seal(f.ctx, "cell-2"))
+	f.requireRefused(fence.StateSealed, "UPDATE item SET n = 2")
+}
