@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/cellshift/cellshift/internal/local"
 	"github.com/cellshift/cellshift/internal/local/freeport"
 	"github.com/cellshift/cellshift/internal/local/postgres"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // serverSettings remove the wait for the disk, which would hide CPU time, and background work at random times.
@@ -22,6 +24,9 @@ var serverSettings = postgres.Settings{
 	"synchronous_commit": "off", "fsync": "off", "autovacuum": "off", "jit": "off",
 	"shared_buffers": "1GB", "max_wal_size": "4GB", "checkpoint_timeout": "15min", "random_page_cost": "1.1",
 }
+
+// predicateRefreshTime exceeds the interval in which a controller adapts the fence's flags and key zones to a move's phase.
+const predicateRefreshTime = 6 * time.Second
 
 // moveStep is how far the move of movingTenant from cell-1 to cell-2 has come.
 type moveStep int
@@ -185,7 +190,7 @@ func (b *benchmark) enterState(ctx context.Context, next state) error {
 	for _, s := range b.subjects {
 		tasks.Go(func() (err error) {
 			for ; s.cluster != nil && s.step < next.step && err == nil; s.step++ {
-				err = s.runCommands(ctx, commands[s.step]...)
+				err = errors.Join(s.runCommands(ctx, commands[s.step]...), pg.Sleep(ctx, predicateRefreshTime))
 			}
 			return errors.Join(err, harness.ExecuteSQL(ctx, s.getGroup(next).GetAdminDSN(local.Database), "VACUUM ANALYZE"))
 		})
