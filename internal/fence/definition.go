@@ -82,6 +82,8 @@ type expressionTemplates struct {
 	HasSuccessor string `json:"has_successor,omitempty"`
 	// LinkHashes has the hashes of Links, followed by their digests.
 	LinkHashes string `json:"link_hashes,omitempty"`
+	// LocksZone is true if it has locked a key zone that has the link value. It is absent without ZonedKeySpace.
+	LocksZone string `json:"locks_zone,omitempty"`
 	// ParentOwners is the result of Table.GetParentOwnersTemplate.
 	ParentOwners string `json:"parent_owners,omitempty"`
 	// Claimant is the result of Table.GetClaimantTemplate.
@@ -233,6 +235,7 @@ func (definition *tableDefinition) addLinks(table *tenancy.Table, links []tenanc
 	templates.HasSuccessor = compile(formatSuccessors("true"))
 	if link := links[0]; len(links) == 1 && link.ParentColumn.IsInteger() && link.HasUniqueParent() {
 		definition.ZonedKeySpace = link.GetKeySpace()
+		templates.LocksZone = compile(fmt.Sprintf("cellshift.lock_zone('%s', %s::bigint)", definition.ZonedKeySpace, qualifyColumn(link.ParentColumn)))
 	}
 	hashes, digests := make([]string, len(links)), make([]string, len(links))
 	for index, link := range links {

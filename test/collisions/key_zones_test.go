@@ -23,10 +23,12 @@ func TestReverseReplicationClosesTheSourcesKeyZone(t *testing.T) {
 	require.Equal(t, 1, pgtest.QueryValue[int](t, c.GetAdminDSN(1),
 		fmt.Sprintf("SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND pid = %d", neighbour.PgConn().PID())))
 	c.MustRun("move", "cutover", "1")
-	c.WaitForPhase(movingTenant, cellshiftv1.Phase_PHASE_MOVED)
+	// Until then, the job releases the claims that no row needs.
+	c.WaitForMove(movingTenant, func(move *cellshiftv1.Move) bool {
+		return move.GetReverse().GetPhase() == cellshiftv1.Phase_PHASE_READY
+	})
 
 	pgtest.Exec(t, c.GetTenantDSN(1, movingTenant), "DELETE FROM proj")
 	waitForValue(t, c, c.GetAdminDSN(1), "SELECT NOT EXISTS (SELECT FROM proj WHERE org = 1)")
 	require.ErrorContains(t, executeScript(t, neighbour, fmt.Sprintf("INSERT INTO proj VALUES (%d, 2)", key)), "reserved for tenant 1")
-	waitForValue(t, c, c.GetAdminDSN(1), hasOpenZoneSQL)
 }

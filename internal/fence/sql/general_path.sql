@@ -50,7 +50,7 @@ BEGIN
     IF bound -> 'templates' ?| '{link_hashes, parent_owners}' THEN
         statements := statements || cellshift.render_statements(bound, $template$    IF cellshift.has_import() THEN
         old_hashes := @OLD.link_hashes@;
-        new_hashes := @NEW.link_hashes@;
+        new_hashes := CASE WHEN (TG_OP = 'INSERT' AND @NEW.locks_zone@) IS NOT TRUE THEN @NEW.link_hashes@ END;
         IF TG_OP = 'INSERT' OR TG_OP = 'UPDATE' AND is_reparented THEN parent_owners := @NEW.parent_owners@; END IF;
     END IF;
 $template$);
@@ -89,7 +89,7 @@ DECLARE
     dynamic_definition jsonb := jsonb_build_object('operands', '[{"bound_name": "*"}]'::jsonb, 'templates', (
         SELECT jsonb_object_agg(key, format('cellshift.evaluate_template(bound, %L, %%s, NULL::%s)', key, value)) FROM jsonb_each_text('{
             "owner": "text", "claimant": "text", "owner_columns": "text", "is_dangling": "boolean", "key": "text[]", "links": "text[]",
-            "successor": "text[]", "link_hashes": "bigint[]", "parent_owners": "text[]"}')));
+            "successor": "text[]", "link_hashes": "bigint[]", "locks_zone": "boolean", "parent_owners": "text[]"}')));
     properties jsonb := jsonb_build_object(
         'link_columns', $sql$cellshift.get_array(bound, 'link_columns')$sql$, 'link_enforced', $sql$cellshift.get_array(bound, 'link_enforced')::boolean[]$sql$,
         'has_enforced_ancestors', $sql$bound ? 'has_enforced_ancestors'$sql$, 'has_fallback_descendants', $sql$(bound -> 'has_fallback_descendants')::boolean$sql$,

@@ -210,8 +210,7 @@ BEGIN
         claim_check := cellshift.create_claim_check(root, bound, salt);
         function_names := function_names || claim_check.function_name;
         reservations := ARRAY[
-            -- NEW is NULL for a DELETE, and no zone has that key.
-            CASE WHEN bound ? 'zoned_key_space' THEN format('cellshift.lock_zone(%L, NEW.%s)', bound ->> 'zoned_key_space', cellshift.quote_name(bound -> 'link_columns' ->> 0)) END,
+            cellshift.render_template(bound, 'locks_zone', 'NEW'), -- NEW is NULL for a DELETE, and no zone has that key.
             CASE WHEN is_bulk THEN is_insert || $sql$ AND cellshift.is_bulk_write(TG_RELID) AND cellshift.reserve_all_keys(cellshift.get_cache_token(new_xmin, new_xmax, new_cmin, '{}'))$sql$ END,
             claim_check.call];
         branches := format(E'%s\n        WHEN cellshift.has_import() AND %s AND NOT (%s) THEN false', branches,

@@ -11,7 +11,7 @@ BEGIN
         WHEN TG_NAME OPERATOR(pg_catalog.<>) 'cellshift_fence_OID'::pg_catalog.name THEN false
         WHEN cellshift.has_import() AND cellshift.is_bulk_write(TG_RELID) THEN false
         WHEN cellshift.has_fenced_rows() AND NEW.ctid IS NULL AND cellshift.bypasses_foreign_key_HASH(TG_OP, OLD."id", NEW."id") THEN false
-        WHEN cellshift.has_import() AND OLD.ctid IS NULL AND NOT (cellshift.lock_zone('80139945', NEW."id") OR cellshift.check_claims_HASH('OID', TG_OP, OLD."id", NEW."id", '80139945', '"public"."assigned""id"')) THEN false
+        WHEN cellshift.has_import() AND OLD.ctid IS NULL AND NOT (cellshift.lock_zone('80139945', NEW."id"::bigint) OR cellshift.check_claims_HASH('OID', TG_OP, OLD."id", NEW."id", '80139945', '"public"."assigned""id"')) THEN false
         WHEN true THEN cellshift.admit_write_HASH('OID', cellshift.find_owner_HASH(TG_OP, OLD."id", NEW."id"), 'f', TG_OP, OLD."id", NEW."id")
     END) THEN RETURN no_row; END IF;
     FOUND := cellshift.guard_declined_write_HASH(TG_NAME, NEW.xmin, NEW.xmax, NEW.cmin, 'OID', TG_RELID, TG_OP, OLD.ctid, NEW.ctid, OLD, NEW) IS NULL;
@@ -51,7 +51,7 @@ BEGIN
     END IF;
     IF cellshift.has_import() THEN
         old_hashes := ARRAY[CASE WHEN (OLD."id") IS NOT NULL THEN pg_catalog.hash_array_extended(ARRAY[(OLD."id")::bigint], '80139945'::bigint) END, cellshift.get_key_digest('"public"."assigned""id"' || (OLD."id")::bigint::text)];
-        new_hashes := ARRAY[CASE WHEN (NEW."id") IS NOT NULL THEN pg_catalog.hash_array_extended(ARRAY[(NEW."id")::bigint], '80139945'::bigint) END, cellshift.get_key_digest('"public"."assigned""id"' || (NEW."id")::bigint::text)];
+        new_hashes := CASE WHEN (TG_OP = 'INSERT' AND cellshift.lock_zone('80139945', NEW."id"::bigint)) IS NOT TRUE THEN ARRAY[CASE WHEN (NEW."id") IS NOT NULL THEN pg_catalog.hash_array_extended(ARRAY[(NEW."id")::bigint], '80139945'::bigint) END, cellshift.get_key_digest('"public"."assigned""id"' || (NEW."id")::bigint::text)] END;
         IF TG_OP = 'INSERT' OR TG_OP = 'UPDATE' AND is_reparented THEN parent_owners := NULL; END IF;
     END IF;
 
@@ -112,7 +112,7 @@ BEGIN
     END) THEN
     IF (CASE
         WHEN cellshift.has_fenced_rows() AND new_tid IS NULL AND cellshift.bypasses_foreign_key_HASH(TG_OP, OLD."id", NEW."id") THEN false
-        WHEN cellshift.has_import() AND old_tid IS NULL AND NOT (cellshift.lock_zone('80139945', NEW."id") OR old_tid IS NULL AND cellshift.is_bulk_write(TG_RELID) AND cellshift.reserve_all_keys(cellshift.get_cache_token(new_xmin, new_xmax, new_cmin, '{}')) OR cellshift.check_claims_HASH('OID', TG_OP, OLD."id", NEW."id", '80139945', '"public"."assigned""id"')) THEN false
+        WHEN cellshift.has_import() AND old_tid IS NULL AND NOT (cellshift.lock_zone('80139945', NEW."id"::bigint) OR old_tid IS NULL AND cellshift.is_bulk_write(TG_RELID) AND cellshift.reserve_all_keys(cellshift.get_cache_token(new_xmin, new_xmax, new_cmin, '{}')) OR cellshift.check_claims_HASH('OID', TG_OP, OLD."id", NEW."id", '80139945', '"public"."assigned""id"')) THEN false
         WHEN true THEN cellshift.admit_write_HASH('OID', cellshift.find_owner_HASH(TG_OP, OLD."id", NEW."id"), 'f', TG_OP, OLD."id", NEW."id")
     END) THEN RETURN no_row; END IF;
     END IF;

@@ -8,7 +8,7 @@ BEGIN
         WHEN NOT cellshift.require_confirmed_server() THEN false
         WHEN cellshift.has_import() AND cellshift.is_bulk_write(TG_RELID) THEN false
         WHEN cellshift.has_fenced_rows() AND NEW.ctid IS NULL AND cellshift.bypasses_foreign_key_HASH(TG_OP, OLD."id", NEW."id") THEN false
-        WHEN cellshift.has_import() AND (OLD.ctid IS NULL OR NEW.ctid IS NULL) AND NOT (cellshift.lock_zone('2346143185', NEW."id") OR cellshift.check_claims_HASH('OID', TG_OP, OLD."id", NEW."id", '2346143185', '"public"."plain_column""id"')) THEN false
+        WHEN cellshift.has_import() AND (OLD.ctid IS NULL OR NEW.ctid IS NULL) AND NOT (cellshift.lock_zone('2346143185', NEW."id"::bigint) OR cellshift.check_claims_HASH('OID', TG_OP, OLD."id", NEW."id", '2346143185', '"public"."plain_column""id"')) THEN false
         WHEN true THEN cellshift.admit_write_HASH('OID', COALESCE(NEW."org_id", OLD."org_id")::pg_catalog.text, 'f', TG_OP, OLD."org_id", NEW."org_id", OLD."id", NEW."id")
     END) THEN RETURN no_row; END IF;
     FOUND := cellshift.guard_declined_write_HASH(TG_NAME, NEW.xmin, NEW.xmax, NEW.cmin, 'OID', TG_RELID, TG_OP, OLD.ctid, NEW.ctid, OLD, NEW) IS NULL;
@@ -48,7 +48,7 @@ BEGIN
     END IF;
     IF cellshift.has_import() THEN
         old_hashes := ARRAY[CASE WHEN (OLD."id") IS NOT NULL THEN pg_catalog.hash_array_extended(ARRAY[(OLD."id")::bigint], '2346143185'::bigint) END, cellshift.get_key_digest('"public"."plain_column""id"' || (OLD."id")::bigint::text)];
-        new_hashes := ARRAY[CASE WHEN (NEW."id") IS NOT NULL THEN pg_catalog.hash_array_extended(ARRAY[(NEW."id")::bigint], '2346143185'::bigint) END, cellshift.get_key_digest('"public"."plain_column""id"' || (NEW."id")::bigint::text)];
+        new_hashes := CASE WHEN (TG_OP = 'INSERT' AND cellshift.lock_zone('2346143185', NEW."id"::bigint)) IS NOT TRUE THEN ARRAY[CASE WHEN (NEW."id") IS NOT NULL THEN pg_catalog.hash_array_extended(ARRAY[(NEW."id")::bigint], '2346143185'::bigint) END, cellshift.get_key_digest('"public"."plain_column""id"' || (NEW."id")::bigint::text)] END;
         IF TG_OP = 'INSERT' OR TG_OP = 'UPDATE' AND is_reparented THEN parent_owners := NULL; END IF;
     END IF;
 
@@ -105,7 +105,7 @@ BEGIN
     END) THEN
     IF (CASE
         WHEN cellshift.has_fenced_rows() AND new_tid IS NULL AND cellshift.bypasses_foreign_key_HASH(TG_OP, OLD."id", NEW."id") THEN false
-        WHEN cellshift.has_import() AND (old_tid IS NULL OR new_tid IS NULL) AND NOT (cellshift.lock_zone('2346143185', NEW."id") OR old_tid IS NULL AND cellshift.is_bulk_write(TG_RELID) AND cellshift.reserve_all_keys(cellshift.get_cache_token(new_xmin, new_xmax, new_cmin, '{}')) OR cellshift.check_claims_HASH('OID', TG_OP, OLD."id", NEW."id", '2346143185', '"public"."plain_column""id"')) THEN false
+        WHEN cellshift.has_import() AND (old_tid IS NULL OR new_tid IS NULL) AND NOT (cellshift.lock_zone('2346143185', NEW."id"::bigint) OR old_tid IS NULL AND cellshift.is_bulk_write(TG_RELID) AND cellshift.reserve_all_keys(cellshift.get_cache_token(new_xmin, new_xmax, new_cmin, '{}')) OR cellshift.check_claims_HASH('OID', TG_OP, OLD."id", NEW."id", '2346143185', '"public"."plain_column""id"')) THEN false
         WHEN true THEN cellshift.admit_write_HASH('OID', COALESCE(NEW."org_id", OLD."org_id")::pg_catalog.text, 'f', TG_OP, OLD."org_id", NEW."org_id", OLD."id", NEW."id")
     END) THEN RETURN no_row; END IF;
     END IF;

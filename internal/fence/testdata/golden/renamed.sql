@@ -47,7 +47,7 @@ BEGIN
     END IF;
     IF cellshift.has_import() THEN
         old_hashes := NULL;
-        new_hashes := NULL;
+        new_hashes := CASE WHEN (TG_OP = 'INSERT' AND NULL) IS NOT TRUE THEN NULL END;
         IF TG_OP = 'INSERT' OR TG_OP = 'UPDATE' AND is_reparented THEN parent_owners := array_remove(ARRAY[CASE WHEN ((NEW."owner_id" IS NOT NULL) AND NOT EXISTS (SELECT FROM (SELECT "id" AS "id", "org_id" AS "org_id", tableoid, ctid, xmax FROM ONLY "public"."new_parent") AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) NEW."owner_id" AND NOT cellshift.may_be_deleted(cellshift_parent_1.tableoid, cellshift_parent_1.ctid, cellshift_parent_1.xmax, true))) THEN '' END] COLLATE pg_catalog."default", NULL); END IF;
     END IF;
 

@@ -49,7 +49,7 @@ BEGIN
     END IF;
     IF cellshift.has_import() THEN
         old_hashes := NULL;
-        new_hashes := NULL;
+        new_hashes := CASE WHEN (TG_OP = 'INSERT' AND NULL) IS NOT TRUE THEN NULL END;
         IF TG_OP = 'INSERT' OR TG_OP = 'UPDATE' AND is_reparented THEN parent_owners := array_remove(ARRAY[CASE WHEN ((NEW."project_id" IS NOT NULL) AND NOT EXISTS (SELECT FROM ONLY "public"."project" AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) NEW."project_id" AND NOT cellshift.may_be_deleted(cellshift_parent_1.tableoid, cellshift_parent_1.ctid, cellshift_parent_1.xmax, true))) THEN '' END] COLLATE pg_catalog."default", NULL); END IF;
     END IF;
 
