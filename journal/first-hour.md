@@ -28,5 +28,7 @@ The draft now leaves a global table without a key open, which saves those two co
 
 ## GitLab
 
-Its schema cannot be in the repository, so the test derives one from the example's rules. With continuous transfers, which had never reached a flip, the first run
-compared 2,655 rows in 457 tables after 6,651 writes with 141 transfers, and paused writes for 98 ms. The real `structure.sql` was not available, and has not been run since the reference checks exist.
+Its schema cannot be in the repository, so the test derives one from the example's rules. Continuous transfers had never reached a flip on the real one.
+The writer at first stopped at any refusal, so a hold could have left the cutover an idle tenant; it now continues until the seal. Two such runs on a loaded machine compared
+3,169 and 3,691 rows in 457 tables, after 208 and 283 transfers. They took 60 and 80 s; in an earlier run the two `cell add` took 33 s.
+The real `structure.sql` was not available, and has not been run since the reference checks exist.

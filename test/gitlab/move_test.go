@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -155,10 +156,16 @@ func (writer *writer) writeUntilError(ctx context.Context) error {
 		}
 		if err == nil {
 			writer.writeCount.Add(1)
-		} else if !errors.Is(err, errRejected) {
+		} else if !errors.Is(err, errRejected) && !isRefusedBeforeSeal(err) {
 			return err
 		}
 	}
+}
+
+// isRefusedBeforeSeal is true for a write that a hold or a freeze has refused. The writer continues, so that no cutover meets an idle tenant.
+func isRefusedBeforeSeal(err error) bool {
+	var refusal *pgconn.PgError
+	return errors.As(err, &refusal) && refusal.Code == "40001" && !strings.Contains(refusal.Detail, `"sealed"`) && !strings.Contains(refusal.Detail, `"importing"`)
 }
 
 // changeSubtree creates a subgroup with a project, an issue and a note in the neighbour, transfers it to
@@ -179,8 +186,11 @@ func (writer *writer) changeSubtree(ctx context.Context) error {
 	const transferSQL = "UPDATE namespaces SET parent_id = %s WHERE id = %s"
 	deleteSQL := fmt.Sprintf("DELETE FROM projects WHERE namespace_id = %[1]s; DELETE FROM namespaces WHERE %[1]s IN (id, parent_id)", groupID)
 	execute := func(sql string) error {
-		_, err := conn.Exec(ctx, sql)
-		return err
+		for {
+			if _, err := conn.Exec(ctx, sql); !isRefusedBeforeSeal(err) {
+				return err
+			}
+		}
 	}
 	if err := execute(fmt.Sprintf(transferSQL, writer.tenant, groupID)); err != nil {
 		return errors.Join(err, execute(deleteSQL))
