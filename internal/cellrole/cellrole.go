@@ -39,16 +39,16 @@ var unsafeNamePattern = regexp.MustCompile(`[^a-z0-9_]`)
 
 // createRoleSQL has the role's name, and then the quoted verifier and database. The last two grants need PostgreSQL 16.
 const createRoleSQL = `
-	DO $$ BEGIN IF to_regrole('%[1]s') IS NULL THEN CREATE ROLE %[1]s; END IF; END $$;
-	ALTER ROLE %[1]s LOGIN INHERIT REPLICATION BYPASSRLS NOSUPERUSER NOCREATEROLE NOCREATEDB PASSWORD %[2]s VALID UNTIL 'infinity';
-	GRANT CONNECT, CREATE, TEMPORARY ON DATABASE %[3]s TO %[1]s;
-	GRANT pg_read_all_stats, pg_signal_backend TO %[1]s;
-	GRANT SET ON PARAMETER session_replication_role, deadlock_timeout, wal_compression TO %[1]s;
-	GRANT USAGE ON LANGUAGE plpgsql, sql TO %[1]s;
-	GRANT EXECUTE ON FUNCTION pg_replication_origin_create, pg_replication_origin_drop, pg_replication_origin_oid, pg_replication_origin_session_setup, pg_stat_file(text) TO %[1]s;
+	DO $$ BEGIN IF to_regrole('@role@') IS NULL THEN CREATE ROLE @role@; END IF; END $$;
+	ALTER ROLE @role@ LOGIN INHERIT REPLICATION BYPASSRLS NOSUPERUSER NOCREATEROLE NOCREATEDB PASSWORD @verifier@ VALID UNTIL 'infinity';
+	GRANT CONNECT, CREATE, TEMPORARY ON DATABASE @database@ TO @role@;
+	GRANT pg_read_all_stats, pg_signal_backend TO @role@;
+	GRANT SET ON PARAMETER session_replication_role, deadlock_timeout, wal_compression TO @role@;
+	GRANT USAGE ON LANGUAGE plpgsql, sql TO @role@;
+	GRANT EXECUTE ON FUNCTION pg_replication_origin_create, pg_replication_origin_drop, pg_replication_origin_oid, pg_replication_origin_session_setup, pg_stat_file(text) TO @role@;
 	DO $$ BEGIN IF current_setting('server_version_num')::int >= 160000 THEN
-		GRANT EXECUTE ON FUNCTION pg_log_standby_snapshot TO %[1]s;
-		GRANT pg_use_reserved_connections TO %[1]s;
+		GRANT EXECUTE ON FUNCTION pg_log_standby_snapshot TO @role@;
+		GRANT pg_use_reserved_connections TO @role@;
 	END IF; END $$`
 
 // IsSuperuser reports whether conn has logged in as a superuser.
@@ -107,7 +107,7 @@ func Install(ctx context.Context, admin *pgx.Conn, adminDSN, previousDSN domain.
 	}
 	verifier, err := formatVerifier(password)
 	if err == nil {
-		err = executeDDL(ctx, admin, fmt.Sprintf(createRoleSQL, role, pg.QuoteLiteral(verifier), pg.QuoteIdentifier(database)))
+		err = executeDDL(ctx, admin, pg.FormatSQL(createRoleSQL, pg.Operands{"role": role, "verifier": pg.QuoteLiteral(verifier), "database": pg.QuoteIdentifier(database)}))
 	}
 	if err == nil && isNew {
 		err = grantMemberships(ctx, admin, role)
@@ -120,7 +120,7 @@ func Install(ctx context.Context, admin *pgx.Conn, adminDSN, previousDSN domain.
 		err = fmt.Errorf("add the line `%s` to the top of pg_hba.conf on every server of the cell, "+
 			"with an address that covers all controllers and movers, and reload it. Role %s: %w", hbaLine, role, err)
 		if isNew {
-			err = errors.Join(err, executeDDL(ctx, admin, fmt.Sprintf("DROP OWNED BY %[1]s; DROP ROLE %[1]s", role)))
+			err = errors.Join(err, executeDDL(ctx, admin, pg.FormatSQL("DROP OWNED BY @role@; DROP ROLE @role@", pg.Operands{"role": role})))
 		}
 		return "", err
 	} else if err != nil {
@@ -177,16 +177,16 @@ func Uninstall(ctx context.Context, admin *pgx.Conn) error {
 		return err
 	}
 	role := getRoleName(database)
-	err = executeDDL(ctx, admin, fmt.Sprintf(`DO $$ BEGIN
+	err = executeDDL(ctx, admin, pg.FormatSQL(`DO $$ BEGIN
 		IF to_regnamespace('cellshift') IS NOT NULL THEN RETURN; END IF;
 		DROP SCHEMA IF EXISTS cellshift_admin CASCADE;
-		IF to_regrole('%[1]s') IS NULL THEN RETURN; END IF;
-		DROP OWNED BY %[1]s;
+		IF to_regrole('@role@') IS NULL THEN RETURN; END IF;
+		DROP OWNED BY @role@;
 		BEGIN
-			DROP ROLE %[1]s;
+			DROP ROLE @role@;
 		EXCEPTION WHEN dependent_objects_still_exist THEN
-			ALTER ROLE %[1]s NOLOGIN NOREPLICATION NOBYPASSRLS PASSWORD NULL;
-		END; END $$`, role))
+			ALTER ROLE @role@ NOLOGIN NOREPLICATION NOBYPASSRLS PASSWORD NULL;
+		END; END $$`, pg.Operands{"role": role}))
 	if err != nil {
 		return fmt.Errorf("drop role %s: %w", role, err)
 	}

@@ -126,7 +126,7 @@ func (check *outgoingCheck) getSourceSQL(current selection) string {
 		}
 		values = append(values, fmt.Sprintf("%s AS source_%d, %s AS target_%d", sourceValue, index, targetValue, index))
 		sourceTexts = append(sourceTexts, fmt.Sprintf("k.source_%d::text", index))
-		outputs = append(outputs, fmt.Sprintf("k.source_%d::text, k.target_%[1]d::text", index))
+		outputs = append(outputs, pg.FormatSQL("k.source_@index@::text, k.target_@index@::text", pg.Operands{"index": fmt.Sprint(index)}))
 	}
 	selectFromParent := func(value string) string {
 		return fmt.Sprintf("(SELECT %s FROM %s %s WHERE %s LIMIT 1)", value, parent.GetRelation(), alias, reference.GetLookupCondition(alias, sourceTexts))

@@ -44,7 +44,9 @@ func formatClaimValues(link *tenancy.ParentLink, key string, hasUniqueRow bool) 
 
 // GetReleasedPredicate is true if the row of cellshift.released_key called alias is for the expression key.
 func GetReleasedPredicate(link *tenancy.ParentLink, alias, key string) string {
-	return fmt.Sprintf("%s.key_hash = %s AND (%[1]s.key_digest <> %[3]s) IS NOT TRUE", alias, link.GetKeyHashExpression(key), link.GetKeyDigestExpression(key))
+	return pg.FormatSQL("@alias@.key_hash = @hash@ AND (@alias@.key_digest <> @digest@) IS NOT TRUE", pg.Operands{
+		"alias": alias, "hash": link.GetKeyHashExpression(key), "digest": link.GetKeyDigestExpression(key),
+	})
 }
 
 // addClaimDigests adds the digest to each recorded key that format version 2 has claimed by its hash alone.

@@ -105,9 +105,11 @@ func saveSettings(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, n
 	const columns = "(cell_name, key_type, default_columns, unfenced_tables)"
 	values := fmt.Sprintf("(%s, %s, %s, %s)", pg.QuoteLiteral(name), pg.QuoteLiteral(schema.RootKey.GetBaseType()),
 		pg.QuoteArray(schema.DefaultColumns), quoteOIDs(listUnfencedTables(schema)))
-	err := ExecuteDDL(ctx, conn, fmt.Sprintf(`UPDATE cellshift.installation SET %[1]s = %[2]s WHERE %[1]s <> %[2]s;
+	err := ExecuteDDL(ctx, conn, pg.FormatSQL(`UPDATE cellshift.installation SET @columns@ = @values@ WHERE @columns@ <> @values@;
 		SELECT cellshift.set_deadlock_timeout();
-		DO 'BEGIN PERFORM cellshift.create_event_triggers(); EXCEPTION WHEN insufficient_privilege THEN NULL; END'`, columns, values))
+		DO 'BEGIN PERFORM cellshift.create_event_triggers(); EXCEPTION WHEN insufficient_privilege THEN NULL; END'`, pg.Operands{
+		"columns": columns, "values": values,
+	}))
 	if err != nil {
 		return fmt.Errorf("save fence settings: %w", err)
 	}

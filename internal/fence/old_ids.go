@@ -66,7 +66,9 @@ func (key remappableKey) getNewIDSQL(value string) string {
 const keyRowAlias = "cellshift_remapped"
 
 func (key remappableKey) getExistsSQL(value, condition string) string {
-	return fmt.Sprintf("EXISTS (SELECT FROM %s AS %s WHERE %[2]s.%[3]s = %[4]s AND %[5]s)", key.table.GetRelationTemplate(), keyRowAlias, key.column.Quote(), value, condition)
+	return pg.FormatSQL("EXISTS (SELECT FROM @table@ AS @alias@ WHERE @alias@.@column@ = @value@ AND @condition@)", pg.Operands{
+		"table": key.table.GetRelationTemplate(), "alias": keyRowAlias, "column": key.column.Quote(), "value": value, "condition": condition,
+	})
 }
 
 // getDescriptionSQL yields text if condition holds, value is an old ID and isMisdirected holds. A shared row

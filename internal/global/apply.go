@@ -154,7 +154,7 @@ func (batch *batch) requireUnreferenced(ctx context.Context, table *table, keys 
 	}
 	for _, referrer := range table.replica.Definition.Referrers {
 		referenced, err := queryTexts(ctx, batch.replica, table.selectByReference(table.replica, parentAlias,
-			formatSQL(`EXISTS (SELECT FROM @child@ cellshift_child WHERE @join@)`, operands{"child": referrer.Relation, "join": referrer.Join})), keys)
+			pg.FormatSQL(`EXISTS (SELECT FROM @child@ cellshift_child WHERE @join@)`, pg.Operands{"child": referrer.Relation, "join": referrer.Join})), keys)
 		if err != nil {
 			return err
 		}

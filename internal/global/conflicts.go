@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/sliceutil"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
@@ -24,10 +25,10 @@ type Member struct {
 
 // getCopiesSQL returns a FROM item with the key, tenant and owner of each row of the table with oid that is only a move's copy of a shared row.
 func getCopiesSQL(oid uint32) string {
-	return formatSQL(`(SELECT key, tenant, owner FROM cellshift.ownership JOIN (
+	return pg.FormatSQL(`(SELECT key, tenant, owner FROM cellshift.ownership JOIN (
 		SELECT tenant, key FROM cellshift.row_assignment WHERE relation = cellshift.quote_table(@oid@)
 		UNION ALL SELECT tenant, key FROM cellshift.imported_shared_row WHERE to_regclass(relation) = @oid@
-	) copied USING (tenant) WHERE state IN ('importing', 'sealed')) copies`, operands{"oid": formatOID(oid)})
+	) copied USING (tenant) WHERE state IN ('importing', 'sealed')) copies`, pg.Operands{"oid": formatOID(oid)})
 }
 
 // digest is an MD5 sum that a cell has computed.
@@ -176,7 +177,7 @@ func getUniqueValuesSQL(member Member, table *tenancy.Table, index tenancy.Uniqu
 	if member.HasFence {
 		conditions = append(conditions, "NOT EXISTS (SELECT FROM "+getCopiesSQL(table.OID)+" WHERE copies.key::text COLLATE \"C\" = "+key+")")
 	}
-	return formatSQL(`SELECT decode(md5(convert_to(@value@, 'UTF8')), 'hex'), @key@, decode(md5(convert_to(@row@, 'UTF8')), 'hex') FROM @relation@ cellshift_row WHERE @conditions@`, operands{
+	return pg.FormatSQL(`SELECT decode(md5(convert_to(@value@, 'UTF8')), 'hex'), @key@, decode(md5(convert_to(@row@, 'UTF8')), 'hex') FROM @relation@ cellshift_row WHERE @conditions@`, pg.Operands{
 		"value": formatArray(index.Expressions), "relation": table.GetRelation(), "conditions": strings.Join(conditions, " AND "),
 		"key": key,
 		"row": formatArray(sliceutil.Map(columns, func(column tenancy.Column) string { return qualifyColumn(column.Name) })),

@@ -74,7 +74,7 @@ func (strict strictColumns) formatDeletionRemedy(blockers []*tenancy.Reference) 
 		case blocker.Child.Sharing == tenancy.SharingImmutable:
 			immutableTables = sliceutil.AppendDistinct(immutableTables, blocker.Child.Name.String())
 		default:
-			statements = append(statements, formatSQL(alterForeignKeySQL, operands{
+			statements = append(statements, pg.FormatSQL(alterForeignKeySQL, pg.Operands{
 				"action": string(strict.getRequiredAction(blocker)), "table": pg.QuoteLiteral(blocker.Child.Name.Quote()), "name": pg.QuoteLiteral(blocker.ForeignKey.Name),
 			}))
 		}

@@ -55,7 +55,7 @@ func listExemptionTriggers(table *tenancy.Table) []trigger {
 		conditionCount := len(conditions)
 		for _, origin := range table.References {
 			if origin.Parent.Kind == tenancy.KindGlobal && origin.ForeignKey != nil && origin.ForeignKey.OnDelete == action.onDelete {
-				conditions = append(conditions, formatSQL(`TG_OP = '@operation@' AND @names_parent@ AND NOT EXISTS (SELECT FROM @parent@ AS cellshift_parent WHERE @join@)`, operands{
+				conditions = append(conditions, pg.FormatSQL(`TG_OP = '@operation@' AND @names_parent@ AND NOT EXISTS (SELECT FROM @parent@ AS cellshift_parent WHERE @join@)`, pg.Operands{
 					"operation": action.operation, "names_parent": origin.GetNamingPredicate("OLD"), "parent": origin.Parent.GetRelation(), "join": origin.GetJoinCondition("OLD", parentAlias),
 				}))
 			}
@@ -67,7 +67,7 @@ func listExemptionTriggers(table *tenancy.Table) []trigger {
 	if table.Kind != tenancy.KindOwned || len(events) == 0 {
 		return nil
 	}
-	source := formatSQL(exemptionSource, operands{"is_action": strings.Join(conditions, " OR "), "owner": table.GetOwnerExpression("OLD"), "claimant": table.GetClaimantExpression("OLD")})
+	source := pg.FormatSQL(exemptionSource, pg.Operands{"is_action": strings.Join(conditions, " OR "), "owner": table.GetOwnerExpression("OLD"), "claimant": table.GetClaimantExpression("OLD")})
 	return []trigger{{exemptionTriggerName, "BEFORE " + strings.Join(events, " OR "), "ROW WHEN (pg_catalog.pg_trigger_depth() > 0)", source}}
 }
 

@@ -80,9 +80,9 @@ func Install(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name d
 			return fmt.Errorf("read the constraints of foreign key columns: %w", err)
 		}
 	}
-	fragments := operands{"home": pg.QuoteLiteral(home), "is_home": strconv.FormatBool(home == name),
+	fragments := pg.Operands{"home": pg.QuoteLiteral(home), "is_home": strconv.FormatBool(home == name),
 		"missing": pg.QuoteArray(sliceutil.Map(schema.Missing, tenancy.TableName.String))}
-	err = fence.ExecuteDDL(ctx, conn, formatSQL(resetSQL+`INSERT INTO cellshift.global_state (home_cell, is_home) SELECT @home@, @is_home@ WHERE @home@ <> '' ON CONFLICT DO NOTHING`, fragments))
+	err = fence.ExecuteDDL(ctx, conn, pg.FormatSQL(resetSQL+`INSERT INTO cellshift.global_state (home_cell, is_home) SELECT @home@, @is_home@ WHERE @home@ <> '' ON CONFLICT DO NOTHING`, fragments))
 	if err != nil {
 		return fmt.Errorf("record the home of the global tables: %w", err)
 	}
@@ -102,7 +102,7 @@ func Install(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name d
 		failures = append(failures, Uninstall(ctx, conn))
 	}
 	failures = append(failures, MaintainLog(ctx, conn, DefaultRetention))
-	return errors.Join(append(failures, fence.ExecuteDDL(ctx, conn, dropUnusedFunctionsSQL+formatSQL(`
+	return errors.Join(append(failures, fence.ExecuteDDL(ctx, conn, dropUnusedFunctionsSQL+pg.FormatSQL(`
 		DELETE FROM cellshift.global_table WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = relation);
 		UPDATE cellshift.global_state SET missing_tables = @missing@ WHERE missing_tables <> @missing@`, fragments)))...)
 }
@@ -132,7 +132,7 @@ func getTableSQL(table *tenancy.Table, expected []trigger, installed []installed
 		if !slices.ContainsFunc(installed, func(other installedTrigger) bool {
 			return other.OID == table.OID && other.Name == current.name && other.Definition == function+current.getMode()
 		}) {
-			script += formatSQL(createTriggerSQL, operands{
+			script += pg.FormatSQL(createTriggerSQL, pg.Operands{
 				"function": function, "source": pg.QuoteLiteral(current.source), "oid": oid, "table": table.Name.Quote(), "mode": current.getMode(),
 				"name": pg.QuoteIdentifier(current.name), "name_literal": pg.QuoteLiteral(current.name), "events": current.events, "level": current.level,
 			})
@@ -148,7 +148,7 @@ func getTableSQL(table *tenancy.Table, expected []trigger, installed []installed
 	// Strings cannot fail.
 	encoded, _ := json.Marshal(newDefinition(table))
 	if previous, _ := json.Marshal(stored); script != "" || !slices.Equal(previous, encoded) {
-		script += formatSQL(registerTableSQL, operands{"oid": oid, "definition": pg.QuoteLiteral(string(encoded)), "name": pg.QuoteLiteral(table.Name.String())})
+		script += pg.FormatSQL(registerTableSQL, pg.Operands{"oid": oid, "definition": pg.QuoteLiteral(string(encoded)), "name": pg.QuoteLiteral(table.Name.String())})
 	}
 	return script
 }
@@ -165,7 +165,7 @@ func Uninstall(ctx context.Context, conn *pgx.Conn) error {
 	}
 	rows, _ := conn.Query(ctx, installedTriggersSQL) // CollectRows reports the error.
 	installed, err := pgx.CollectRows(rows, pgx.RowToStructByPos[installedTrigger])
-	for _, script := range append(sliceutil.Map(installed, installedTrigger.getDropSQL), formatSQL(resetSQL, operands{"home": "''", "is_home": "false"})) {
+	for _, script := range append(sliceutil.Map(installed, installedTrigger.getDropSQL), pg.FormatSQL(resetSQL, pg.Operands{"home": "''", "is_home": "false"})) {
 		if err == nil {
 			err = fence.ExecuteDDL(ctx, conn, script)
 		}

@@ -76,8 +76,8 @@ func (batch *batch) insertOnHome(ctx context.Context, table *table, keys []rowKe
 func (batch *batch) requireParents(ctx context.Context, table *table, keys []rowKey) error {
 	for _, parent := range table.home.Definition.Parents {
 		orphans, err := queryTexts(ctx, batch.home, table.selectByReference(table.home, childAlias,
-			formatSQL(`@names_parent@ AND NOT EXISTS (SELECT FROM @parent@ cellshift_parent WHERE @join@ FOR KEY SHARE)`,
-				operands{"names_parent": parent.NamingPredicate, "parent": parent.Relation, "join": parent.Join})), keys)
+			pg.FormatSQL(`@names_parent@ AND NOT EXISTS (SELECT FROM @parent@ cellshift_parent WHERE @join@ FOR KEY SHARE)`,
+				pg.Operands{"names_parent": parent.NamingPredicate, "parent": parent.Relation, "join": parent.Join})), keys)
 		if err != nil {
 			return err
 		}
@@ -94,7 +94,9 @@ func (batch *batch) requireUniqueValues(ctx context.Context, table *table) error
 		var values, conditions string
 		for position, expression := range index.Expressions {
 			values += fmt.Sprintf(", %s AS value_%d", expression, position)
-			conditions += fmt.Sprintf(" AND one.value_%[1]d %[2]s other.value_%[1]d", position, index.Operators[position])
+			conditions += pg.FormatSQL(" AND one.value_@position@ @operator@ other.value_@position@", pg.Operands{
+				"position": fmt.Sprint(position), "operator": index.Operators[position],
+			})
 		}
 		if _, err := batch.home.Exec(ctx, "LOCK TABLE "+table.home.Relation+" IN SHARE ROW EXCLUSIVE MODE"); err != nil {
 			return err

@@ -188,5 +188,5 @@ func (worker *replicator) waitForChange(ctx context.Context) error {
 func (worker *replicator) reportError(ctx context.Context, cause error) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	_, _ = worker.replica.Exec(ctx, formatSQL(`ROLLBACK; UPDATE cellshift.global_state SET error = @error@ WHERE error <> @error@`, operands{"error": pg.QuoteLiteral(cause.Error())}))
+	_, _ = worker.replica.Exec(ctx, pg.FormatSQL(`ROLLBACK; UPDATE cellshift.global_state SET error = @error@ WHERE error <> @error@`, pg.Operands{"error": pg.QuoteLiteral(cause.Error())}))
 }

@@ -38,7 +38,7 @@ func TestRandomWritesAreReplicated(t *testing.T) {
 			for step := 0; step < 120 && err == nil; step++ {
 				id, otherID := writerIndex*usersPerWriter+random.IntN(usersPerWriter), writerIndex*usersPerWriter+random.IntN(usersPerWriter)
 				run := func(conn *pgx.Conn, template string) {
-					sql := formatSQL(template, operands{"id": fmt.Sprint(id), "other": fmt.Sprint(otherID), "step": fmt.Sprint(step)})
+					sql := pg.FormatSQL(template, pg.Operands{"id": fmt.Sprint(id), "other": fmt.Sprint(otherID), "step": fmt.Sprint(step)})
 					for isRetryable := err == nil; isRetryable; isRetryable = pg.HasCode(err, pgerrcode.SerializationFailure, pgerrcode.DeadlockDetected) {
 						_, err = conn.Exec(t.Context(), sql)
 					}

@@ -124,7 +124,7 @@ func (table *table) formatSQL(side *cellTable, template string) string {
 			return fmt.Sprintf("%s %s %s", qualifyColumn(part.Name), part.Operator, getElement(getIndex(part), part.Type))
 		})
 	}
-	return formatSQL(template, operands{
+	return pg.FormatSQL(template, pg.Operands{
 		"relation": side.Relation, "name": side.Name,
 		"columns":     joinItems(table.columns, ", ", func(part column) string { return pg.QuoteIdentifier(part.Name) }),
 		"input":       "(SELECT element::pg_catalog.text[] AS fields, element FROM pg_catalog.unnest($1::pg_catalog.text[]) element OFFSET 0) cellshift_input",

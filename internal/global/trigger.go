@@ -147,7 +147,7 @@ func listHomeTriggers(table *tenancy.Table, strict strictColumns) []trigger {
 		blocker, remedy = pg.QuoteLiteral(blockers[0].String()), strict.formatDeletionRemedy(blockers)
 	}
 	key := listKeyColumns(table)
-	source := formatSQL(homeSource, operands{
+	source := pg.FormatSQL(homeSource, pg.Operands{
 		"is_referenced": strconv.FormatBool(len(referrers) > 0), "deletion_blocker": blocker, "deletion_remedy": remedy,
 		"old_key": formatValues(key, "OLD"), "new_key": formatValues(key, "NEW"),
 		"old_referenced": formatValues(referenced, "OLD"), "new_referenced": formatValues(referenced, "NEW"),
@@ -164,7 +164,7 @@ func listHomeTriggers(table *tenancy.Table, strict strictColumns) []trigger {
 
 // listReplicaTriggers has a statement trigger for a write that matches no row, and a row trigger for one that names a partition.
 func listReplicaTriggers(home domain.CellName) []trigger {
-	source := formatSQL(replicaSource, operands{"home": pg.QuoteLiteral(home)})
+	source := pg.FormatSQL(replicaSource, pg.Operands{"home": pg.QuoteLiteral(home)})
 	return []trigger{
 		{"cellshift_global_row", "BEFORE INSERT OR UPDATE OR DELETE", "ROW", source},
 		{"cellshift_global_statement", "BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE", "STATEMENT", source},
@@ -176,7 +176,7 @@ func listReferenceTriggers(table *tenancy.Table) []trigger {
 	var waits string
 	for _, origin := range table.References {
 		if origin.Parent.Kind == tenancy.KindGlobal && origin.ForeignKey != nil {
-			waits += formatSQL(referenceWait, operands{
+			waits += pg.FormatSQL(referenceWait, pg.Operands{
 				"names_parent": origin.GetNamingPredicate("NEW"), "parent": origin.Parent.GetRelation(), "join": origin.GetJoinCondition("NEW", parentAlias),
 				"old_columns": formatValues(origin.Columns, "OLD"), "new_columns": formatValues(origin.Columns, "NEW"),
 			})
@@ -185,7 +185,7 @@ func listReferenceTriggers(table *tenancy.Table) []trigger {
 	if waits == "" {
 		return nil
 	}
-	return []trigger{{referenceTriggerName, "AFTER INSERT OR UPDATE", "ROW", formatSQL(referenceSource, operands{"waits": waits})}}
+	return []trigger{{referenceTriggerName, "AFTER INSERT OR UPDATE", "ROW", pg.FormatSQL(referenceSource, pg.Operands{"waits": waits})}}
 }
 
 // formatValues returns a text array of the columns' values in the row called alias, which does not depend on the session's settings.

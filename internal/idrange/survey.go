@@ -141,8 +141,10 @@ func (s *survey) probeColumns(ctx context.Context) error {
 			aggregate, atMost = "min", ">="
 		}
 		for _, column := range state.probes {
-			batch.Queue(fmt.Sprintf(`SELECT %[1]s(%[2]s)::int8 FROM %[3]s WHERE %[2]s %[4]s %[5]d`,
-				aggregate, column.column, column.relation, atMost, state.toValue(state.getOutlierBound())),
+			batch.Queue(pg.FormatSQL(`SELECT @aggregate@(@column@)::int8 FROM @table@ WHERE @column@ @at_most@ @bound@`, pg.Operands{
+				"aggregate": aggregate, "column": column.column, "table": column.relation, "at_most": atMost,
+				"bound": fmt.Sprint(state.toValue(state.getOutlierBound())),
+			}),
 			).QueryRow(func(row pgx.Row) error {
 				var value *int64
 				err := row.Scan(&value)
@@ -168,8 +170,10 @@ func (s *survey) probeColumns(ctx context.Context) error {
 		}
 		for _, column := range state.probes {
 			// last_value is read after the snapshot, so it covers every visible ID that the sequence issued.
-			batch.Queue(fmt.Sprintf(`SELECT (SELECT true FROM %[1]s WHERE %[2]s %[3]s (SELECT last_value FROM %[4]s) AND %[2]s %[5]s %[6]d ORDER BY %[2]s LIMIT 1) IS NOT NULL`,
-				column.relation, column.column, above, state.name, atMost, state.toValue(state.share.last)),
+			batch.Queue(pg.FormatSQL(`SELECT (SELECT true FROM @table@ WHERE @column@ @above@ (SELECT last_value FROM @sequence@) AND @column@ @at_most@ @last@ ORDER BY @column@ LIMIT 1) IS NOT NULL`, pg.Operands{
+				"table": column.relation, "column": column.column, "above": above, "sequence": state.name, "at_most": atMost,
+				"last": fmt.Sprint(state.toValue(state.share.last)),
+			}),
 			).QueryRow(func(row pgx.Row) error {
 				var isOccupied bool
 				err := row.Scan(&isOccupied)

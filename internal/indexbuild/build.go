@@ -135,8 +135,10 @@ func replaceUnderLock(ctx context.Context, conn *pgx.Conn, createFirst func([]in
 // dropUnusableReplacements drops those of an interrupted concurrent build, and those whose
 // placeholder a migration has dropped or rewritten.
 func dropUnusableReplacements(ctx context.Context, conn *pgx.Conn) error {
-	unusable, err := listIndexes(ctx, conn, fmt.Sprintf(`c.relname ~ '^%s[0-9]+$'
-		AND NOT (i.indisvalid AND EXISTS (SELECT FROM pg_index WHERE indrelid = i.indrelid AND '%[1]s' || indexrelid = c.relname))`, replacementPrefix))
+	unusable, err := listIndexes(ctx, conn, pg.FormatSQL(`c.relname ~ '^@prefix@[0-9]+$'
+		AND NOT (i.indisvalid AND EXISTS (SELECT FROM pg_index WHERE indrelid = i.indrelid AND '@prefix@' || indexrelid = c.relname))`, pg.Operands{
+		"prefix": replacementPrefix,
+	}))
 	for _, index := range unusable {
 		if _, err := conn.Exec(ctx, "DROP INDEX CONCURRENTLY IF EXISTS "+pg.QuoteIdentifier(index.Schema, index.Name)); err != nil {
 			return fmt.Errorf("drop index %s: %w", index.Name, err)

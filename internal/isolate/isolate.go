@@ -137,8 +137,9 @@ func (d isolatedDatabase) buildDatabase(ctx context.Context, stagingName string)
 	if err := copyDatabaseProperties(ctx, d.template, stagingName); err != nil {
 		return err
 	}
-	_, err = d.template.Exec(ctx, fmt.Sprintf("COMMENT ON DATABASE %[1]s IS %[2]s; ALTER DATABASE %[1]s RENAME TO %[3]s",
-		pg.QuoteIdentifier(stagingName), pg.QuoteLiteral(d.comment), pg.QuoteIdentifier(d.name)))
+	_, err = d.template.Exec(ctx, pg.FormatSQL("COMMENT ON DATABASE @staging@ IS @comment@; ALTER DATABASE @staging@ RENAME TO @name@", pg.Operands{
+		"staging": pg.QuoteIdentifier(stagingName), "comment": pg.QuoteLiteral(d.comment), "name": pg.QuoteIdentifier(d.name),
+	}))
 	return err
 }
 

@@ -226,7 +226,9 @@ func (c *comparison) getProbeSQL(set keySet, keys []key) string {
 		}
 		// One index scan over a sorted array is faster than a scan per key. The subquery hides
 		// the array's length, which would make the planner read the table for every batch.
-		conditions = append(conditions, fmt.Sprintf("(%s) %s ANY ((SELECT %s::%s[])::%[4]s[])", set.expressions[0], c.operators[0], pg.QuoteArray(values), c.types[0]))
+		conditions = append(conditions, pg.FormatSQL("(@key@) @operator@ ANY ((SELECT @values@::@type@[])::@type@[])", pg.Operands{
+			"key": set.expressions[0], "operator": c.operators[0], "values": pg.QuoteArray(values), "type": c.types[0],
+		}))
 		return fmt.Sprintf("SELECT %s FROM %s AS %s WHERE %s", set.expressions[0], set.relation, rowAlias, joinConditions(conditions...))
 	}
 	for index, expression := range set.expressions {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math"
+
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // maxSeekCount allows for several alternating ranges, as sequence shares produce, before the
@@ -14,8 +16,9 @@ const maxSeekCount = 16
 // have no common value. Each cell in turn seeks the lowest value that is not below the other's,
 // which generalises a comparison of minimum and maximum to any number of ranges.
 func (c *comparison) proveDisjoint(ctx context.Context, current session) (bool, error) {
-	sql := fmt.Sprintf(`SELECT min(%[1]s.%[2]s)::int8 FROM %[3]s AS %[1]s WHERE %[1]s.%[2]s >= $1::int8 AND %[4]s`,
-		rowAlias, c.target.expressions[0], c.target.relation, joinConditions(c.target.predicate))
+	sql := pg.FormatSQL(`SELECT min(@alias@.@column@)::int8 FROM @table@ AS @alias@ WHERE @alias@.@column@ >= $1::int8 AND @condition@`, pg.Operands{
+		"alias": rowAlias, "column": c.target.expressions[0], "table": c.target.relation, "condition": joinConditions(c.target.predicate),
+	})
 	cursor, conn, otherConn := int64(math.MinInt64), current.target, current.source
 	for range maxSeekCount {
 		var next *int64

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -147,7 +148,9 @@ func (set keySet) splitIntoRanges(ctx context.Context, conn *pgx.Conn) ([]tenanc
 			if first+step >= maxPageCount {
 				return fmt.Sprintf("%s.ctid >= '(%d,0)'", alias, first)
 			}
-			return fmt.Sprintf("%[1]s.ctid >= '(%[2]d,0)' AND %[1]s.ctid < '(%[3]d,0)'", alias, first, first+step)
+			return pg.FormatSQL("@alias@.ctid >= '(@first@,0)' AND @alias@.ctid < '(@end@,0)'", pg.Operands{
+				"alias": alias, "first": fmt.Sprint(first), "end": fmt.Sprint(first + step),
+			})
 		})
 	}
 	return ranges, nil

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -49,9 +50,9 @@ func (r *run) estimateSize(ctx context.Context, conn *pgx.Conn, table *tenancy.T
 	}
 	fraction := min(1, samplePageCount*pageBytes/float64(max(1, heapBytes)))
 	var rowCount, pageCount int64
-	if err := conn.QueryRow(ctx, fmt.Sprintf(
-		`SELECT count(*), count(DISTINCT (%[1]s.ctid::text::point)[0]) FROM %[2]s AS %[1]s TABLESAMPLE SYSTEM (%[3]g) WHERE %[4]s IS TRUE`,
-		rowAlias, table.GetRelation(), 100*fraction, "("+r.newOwnedSet(table).rowFilter+")")).Scan(&rowCount, &pageCount); err != nil {
+	if err := conn.QueryRow(ctx, pg.FormatSQL(`SELECT count(*), count(DISTINCT (@alias@.ctid::text::point)[0]) FROM @table@ AS @alias@ TABLESAMPLE SYSTEM (@percent@) WHERE @is_owned@ IS TRUE`, pg.Operands{
+		"alias": rowAlias, "table": table.GetRelation(), "percent": fmt.Sprint(100 * fraction), "is_owned": "(" + r.newOwnedSet(table).rowFilter + ")",
+	})).Scan(&rowCount, &pageCount); err != nil {
 		return fmt.Errorf("sample %s: %w", table.Name, err)
 	}
 	estimate := float64(rowCount) / fraction

@@ -99,8 +99,10 @@ func (m *Mapping) GetTargetSQL(table tenancy.TableName, column tenancy.Column, a
 		fmt.Fprintf(&branches, " WHEN %s%s", condition, formatBranch(value, applied, column))
 		if current.isKey {
 			first, last := applied.getSkippedRange()
-			fmt.Fprintf(&branches, " WHEN %s BETWEEN %d AND %d THEN (%s || %[1]s)::%[5]s", value, first, last,
-				pg.QuoteLiteral(fmt.Sprintf("%s%s.%s = ", unmappableMarker, table, column.Name)), column.GetBaseType())
+			branches.WriteString(pg.FormatSQL(" WHEN @value@ BETWEEN @first@ AND @last@ THEN (@marker@ || @value@)::@type@", pg.Operands{
+				"value": value, "first": fmt.Sprint(first), "last": fmt.Sprint(last),
+				"marker": pg.QuoteLiteral(fmt.Sprintf("%s%s.%s = ", unmappableMarker, table, column.Name)), "type": column.GetBaseType(),
+			}))
 		}
 	}
 	return fmt.Sprintf("(CASE%s ELSE %s END)", branches.String(), original)
@@ -118,7 +120,10 @@ func (m *Mapping) GetSourceSQL(table tenancy.TableName, column tenancy.Column, a
 }
 
 func formatBranch(value string, applied shift, column tenancy.Column) string {
-	return fmt.Sprintf("%s BETWEEN %d AND %d THEN (%[1]s + (%[4]d)::int8)::%[5]s", value, applied.first, applied.last, applied.offset, column.GetBaseType())
+	return pg.FormatSQL("@value@ BETWEEN @first@ AND @last@ THEN (@value@ + (@offset@)::int8)::@type@", pg.Operands{
+		"value": value, "first": fmt.Sprint(applied.first), "last": fmt.Sprint(applied.last), "offset": fmt.Sprint(applied.offset),
+		"type": column.GetBaseType(),
+	})
 }
 
 // MapValue returns the target's value, as text, of a key column or a referenced column. It exchanges

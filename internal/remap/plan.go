@@ -10,6 +10,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/idrange"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -88,8 +89,9 @@ func readKeyRanges(ctx context.Context, move Move, graph columnGraph) ([]*keyRan
 		if base := max(sourceBases[shared], targetBases[shared]); base > 0 {
 			current.ceiling, current.hasShare = min(current.ceiling, base), true
 		}
-		sql := fmt.Sprintf("SELECT min(%[1]s)::int8, max(%[1]s)::int8 FROM %[2]s WHERE %[1]s BETWEEN %[3]d AND %[4]d",
-			column.Quote(), table.GetRelation(), -maxSafeInteger, current.ceiling)
+		sql := pg.FormatSQL("SELECT min(@column@)::int8, max(@column@)::int8 FROM @table@ WHERE @column@ BETWEEN @low@ AND @high@", pg.Operands{
+			"column": column.Quote(), "table": table.GetRelation(), "low": fmt.Sprint(-maxSafeInteger), "high": fmt.Sprint(current.ceiling),
+		})
 		sourceBatch.Queue(sql).QueryRow(func(row pgx.Row) error { return row.Scan(&current.sourceLow, &current.sourceHigh) })
 		targetBatch.Queue(sql).QueryRow(func(row pgx.Row) error { return row.Scan(&current.targetLow, &current.targetHigh) })
 		ranges = append(ranges, current)

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/routes"
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
@@ -19,10 +20,10 @@ import (
 
 // applicationObjectSQL takes the names of relations and of functions, and returns one that leads to the application's data.
 const applicationObjectSQL = `SET LOCAL search_path = pg_catalog;
-	SELECT relname FROM pg_class WHERE relname = ANY (%[1]s::name[])
-		AND (oid >= %[3]d AND relkind NOT IN ('i', 'I', 'c') OR relname ~ '^pg_(stats|statistic|largeobject)')
-	UNION ALL SELECT proname FROM pg_proc WHERE proname = ANY (%[2]s::name[]) AND (proname ~ '_to_xml|^(lo_|dblink|ts_stat|ts_rewrite)'
-		OR oid >= %[3]d AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = pg_proc.oid AND deptype = 'e'))
+	SELECT relname FROM pg_class WHERE relname = ANY (@relations@::name[])
+		AND (oid >= @first_user_oid@ AND relkind NOT IN ('i', 'I', 'c') OR relname ~ '^pg_(stats|statistic|largeobject)')
+	UNION ALL SELECT proname FROM pg_proc WHERE proname = ANY (@functions@::name[]) AND (proname ~ '_to_xml|^(lo_|dblink|ts_stat|ts_rewrite)'
+		OR oid >= @first_user_oid@ AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = pg_proc.oid AND deptype = 'e'))
 	LIMIT 1`
 
 // tenantSelector applies what statements say about their tenant. It changes transaction.tenant only while no statement has accessed data.
@@ -224,7 +225,9 @@ func (s *tenantSelector) checkRestrictedQuery(info *sqlscan.Statement, sql strin
 		return err
 	}
 	relations, functions := sqlscan.ListObjectNames(sql, s.settings.parameters.HasBackslashEscapes)
-	rows, err := group.QueryPrimary(fmt.Sprintf(applicationObjectSQL, pool.EncodeTextArray(relations), pool.EncodeTextArray(functions), wire.FirstUserOID))
+	rows, err := group.QueryPrimary(pg.FormatSQL(applicationObjectSQL, pg.Operands{
+		"relations": pool.EncodeTextArray(relations), "functions": pool.EncodeTextArray(functions), "first_user_oid": fmt.Sprint(wire.FirstUserOID),
+	}))
 	if err != nil {
 		return s.attacher.retryUnavailable(group, nil, nil, err)
 	}

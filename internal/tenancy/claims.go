@@ -102,8 +102,10 @@ func (link *ParentLink) GetContestedPredicate(parentAlias string, tenant domain.
 	}
 	sameKey := *link
 	sameKey.Column = link.ParentColumn
-	return joinOr(isRecorded, fmt.Sprintf("EXISTS (SELECT FROM %s AS %s WHERE %s AND NOT %[2]s.xmin = pg_current_xact_id()::xid AND %[4]s IS NOT TRUE OFFSET 0)",
-		link.Parent.GetRelation(), otherAlias, sameKey.GetJoinCondition(parentAlias, otherAlias), "("+link.Parent.GetImportedPredicate(otherAlias, tenant)+")"))
+	return joinOr(isRecorded, pg.FormatSQL("EXISTS (SELECT FROM @table@ AS @alias@ WHERE @has_same_key@ AND NOT @alias@.xmin = pg_current_xact_id()::xid AND @is_imported@ IS NOT TRUE OFFSET 0)", pg.Operands{
+		"table": link.Parent.GetRelation(), "alias": otherAlias, "has_same_key": sameKey.GetJoinCondition(parentAlias, otherAlias),
+		"is_imported": "(" + link.Parent.GetImportedPredicate(otherAlias, tenant) + ")",
+	}))
 }
 
 // GetParentOwnersTemplate returns a text array with the other tenants whose rows the row

@@ -101,7 +101,7 @@ func compareWithTenant(column, rootKey Column, alias string, tenant domain.Tenan
 	case class == classUUID && !uuidPattern.MatchString(key), class == classPadded && strings.HasSuffix(key, " "):
 		return "false"
 	case class == classCitext && fold == "pg_catalog.lower":
-		return joinAnd(indexable, fmt.Sprintf("%s(%s) = %[2]s", fold, pg.QuoteLiteral(key)))
+		return joinAnd(indexable, pg.FormatSQL("@fold@(@key@) = @key@", pg.Operands{"fold": fold, "key": pg.QuoteLiteral(key)}))
 	case fold != "":
 		return exact
 	case class == classCitext || column.nondeterministic:

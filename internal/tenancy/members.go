@@ -57,8 +57,9 @@ func (builder *scanBuilder) selectMembers(key parentKey) string {
 	member := fmt.Sprintf("%s.key_%d", alias, cycle.getKeyNumber(key))
 	owner := cycle.formatCall(newResolver(resolveOwner, ""), key, member, "NULL")
 	// The aggregate keeps the function from running once for each joined row.
-	return fmt.Sprintf("SELECT %[1]s AS member FROM (%[2]s) AS %[3]s GROUP BY 1 HAVING CASE WHEN bool_or(%[3]s.is_certain) THEN true ELSE %[4]s = %[5]s END",
-		member, builder.selectCandidates(cycle), alias, owner, pg.QuoteLiteral(builder.tenant))
+	return pg.FormatSQL("SELECT @member@ AS member FROM (@candidates@) AS @alias@ GROUP BY 1 HAVING CASE WHEN bool_or(@alias@.is_certain) THEN true ELSE @owner@ = @tenant@ END", pg.Operands{
+		"member": member, "candidates": builder.selectCandidates(cycle), "alias": alias, "owner": owner, "tenant": pg.QuoteLiteral(builder.tenant),
+	})
 }
 
 // selectCandidates returns a query for the keys of all rows of cycle from which some chain of links
@@ -88,8 +89,9 @@ func (builder *scanBuilder) selectCandidates(cycle *cycle) string {
 		seeds = []string{cycle.selectKeys(cycle.tables[0], "cellshift_row", "true") + " WHERE false"}
 	}
 	// A recursive query may name itself once only, so the steps read it through a second WITH.
-	return fmt.Sprintf("WITH RECURSIVE %[1]s AS ((%[2]s) UNION (WITH %[3]s AS (TABLE %[1]s) %[4]s)) TABLE %[1]s",
-		recursive, strings.Join(seeds, " UNION ALL "), previous, strings.Join(steps, " UNION ALL "))
+	return pg.FormatSQL("WITH RECURSIVE @recursive@ AS ((@seeds@) UNION (WITH @previous@ AS (TABLE @recursive@) @steps@)) TABLE @recursive@", pg.Operands{
+		"recursive": recursive, "seeds": strings.Join(seeds, " UNION ALL "), "previous": previous, "steps": strings.Join(steps, " UNION ALL "),
+	})
 }
 
 // selectKeys returns the SELECT and FROM clauses for one candidate. Other tables' keys are NULL.

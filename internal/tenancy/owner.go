@@ -164,11 +164,15 @@ func (key parentKey) selectDetachedTenant(value, predicate string) string {
 	match := fmt.Sprintf("%s.key = ((%s)::pg_catalog.text COLLATE %s)", alias, value, defaultCollation)
 	if class := key.column.dataType.getClass(); key.column.nondeterministic || class == classCitext || class == classNumeric {
 		// Equal keys can differ as text. CASE keeps the cast away from other tables' keys.
-		isSameColumn := fmt.Sprintf("%s.relation = %s AND %[1]s.parent_column = %[3]s", alias, pg.QuoteLiteral(key.table.Name.String()), pg.QuoteLiteral(key.column.Name))
+		isSameColumn := pg.FormatSQL("@alias@.relation = @relation@ AND @alias@.parent_column = @column@", pg.Operands{
+			"alias": alias, "relation": pg.QuoteLiteral(key.table.Name.String()), "column": pg.QuoteLiteral(key.column.Name),
+		})
 		match = restrictValue(isSameColumn, key.compareWithText("("+value+")", alias+".key"))
 	}
-	return fmt.Sprintf("(SELECT %[1]s.tenant FROM cellshift.detached_parent AS %[1]s WHERE %[1]s.relation = %[2]s AND %[3]s AND %[1]s.parent_column = %[4]s AND %[5]s LIMIT 1)",
-		alias, pg.QuoteLiteral(key.table.Name.String()), match, pg.QuoteLiteral(key.column.Name), predicate)
+	return pg.FormatSQL("(SELECT @alias@.tenant FROM cellshift.detached_parent AS @alias@ WHERE @alias@.relation = @relation@ AND @is_match@ AND @alias@.parent_column = @column@ AND @predicate@ LIMIT 1)", pg.Operands{
+		"alias": alias, "relation": pg.QuoteLiteral(key.table.Name.String()), "is_match": match, "column": pg.QuoteLiteral(key.column.Name),
+		"predicate": predicate,
+	})
 }
 
 // getCondition returns the predicate under which the alternative applies to the row called alias.
@@ -195,7 +199,9 @@ func (link *ParentLink) getParentKey() parentKey {
 func (key parentKey) compareWithText(value, text string) string {
 	converted := key.convertText(text)
 	if key.column.Collation != "" {
-		return fmt.Sprintf("(%s COLLATE %s) %s (%s COLLATE %[2]s)", value, key.column.Collation, key.operator, converted)
+		return pg.FormatSQL("(@value@ COLLATE @collation@) @operator@ (@converted@ COLLATE @collation@)", pg.Operands{
+			"value": value, "collation": key.column.Collation, "operator": key.operator, "converted": converted,
+		})
 	}
 	return value + " " + key.operator + " " + converted
 }

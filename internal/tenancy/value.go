@@ -50,12 +50,12 @@ func containsXML(dataType *dataType) bool {
 	return base.OID == pgtype.XMLOID || base.element != nil && containsXML(base.element) || slices.ContainsFunc(base.attributeTypes, containsXML)
 }
 
-// exactArraySQL is the text of the array %[1]s whose elements have the text %[2]s. An array of
+// exactArraySQL is the text of @array@, whose elements have the text @element@. An array of
 // format specifiers with the same dimensions and bounds is the template for the quoted elements.
-const exactArraySQL = `CASE WHEN cardinality(%[1]s) = 0 THEN '{}' WHEN cardinality(%[1]s) > 0 THEN format(
-	(SELECT array_fill('%%s'::text, array_agg(array_length(%[1]s, cellshift_dimension)), array_agg(array_lower(%[1]s, cellshift_dimension)))::text
-		FROM generate_series(1, array_ndims(%[1]s)) cellshift_dimension),
-	VARIADIC ARRAY(SELECT coalesce('"' || replace(replace((%[2]s)::text, '\', '\\'), '"', '\"') || '"', 'NULL') FROM (SELECT unnest(%[1]s) AS element) cellshift_array)) END`
+const exactArraySQL = `CASE WHEN cardinality(@array@) = 0 THEN '{}' WHEN cardinality(@array@) > 0 THEN format(
+	(SELECT array_fill('%s'::text, array_agg(array_length(@array@, cellshift_dimension)), array_agg(array_lower(@array@, cellshift_dimension)))::text
+		FROM generate_series(1, array_ndims(@array@)) cellshift_dimension),
+	VARIADIC ARRAY(SELECT coalesce('"' || replace(replace((@element@)::text, '\', '\\'), '"', '\"') || '"', 'NULL') FROM (SELECT unnest(@array@) AS element) cellshift_array)) END`
 
 func (dataType *dataType) getExactValue(valueSQL string) string {
 	switch base := dataType.base; {
@@ -66,7 +66,7 @@ func (dataType *dataType) getExactValue(valueSQL string) string {
 	case base.IsArray && base.element.base.OID == pgtype.XMLOID:
 		return "(" + valueSQL + ")::text[]"
 	case base.IsArray:
-		return fmt.Sprintf(exactArraySQL, valueSQL, base.element.getExactValue("cellshift_array.element"))
+		return pg.FormatSQL(exactArraySQL, pg.Operands{"array": valueSQL, "element": base.element.getExactValue("cellshift_array.element")})
 	case base.Kind == "c":
 		fields := make([]string, len(base.Attributes))
 		for index, attribute := range base.Attributes {

@@ -9,6 +9,7 @@ import (
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -113,11 +114,12 @@ func sampleTable(ctx context.Context, s session, table *tenancy.Table, recentTra
 		return err
 	}
 	fraction := min(1, samplePages/pageCount)
-	rows, _ := s.Query(ctx, fmt.Sprintf(`
-		SELECT coalesce(%s, ''), count(*)::float8, (count(*) FILTER (WHERE age(sampled.xmin) <= $2::bigint))::float8,
-			(sum(%s) / sum(sum(%[2]s)) OVER ())::float8
-		FROM %s sampled TABLESAMPLE SYSTEM ($1) GROUP BY 1`,
-		table.GetOwnerExpression("sampled"), getRowSizeExpression(table), table.GetRelation()), 100*fraction, recentTransactions)
+	rows, _ := s.Query(ctx, pg.FormatSQL(`
+		SELECT coalesce(@owner@, ''), count(*)::float8, (count(*) FILTER (WHERE age(sampled.xmin) <= $2::bigint))::float8,
+			(sum(@row_size@) / sum(sum(@row_size@)) OVER ())::float8
+		FROM @table@ sampled TABLESAMPLE SYSTEM ($1) GROUP BY 1`, pg.Operands{
+		"owner": table.GetOwnerExpression("sampled"), "row_size": getRowSizeExpression(table), "table": table.GetRelation(),
+	}), 100*fraction, recentTransactions)
 	var key domain.TenantKey
 	var rowCount, recentCount, share float64
 	_, err := pgx.ForEachRow(rows, []any{&key, &rowCount, &recentCount, &share}, func() error {

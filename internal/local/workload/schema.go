@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/cellshift/cellshift/internal/local/history"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
@@ -132,12 +133,12 @@ tables:
 // getCellDDL creates the objects that belong to no tenant. Responses name their cell
 // with get_cell_index, which is a function so that a copy of the schema includes it.
 func getCellDDL(cell history.CellIndex) string {
-	return fmt.Sprintf(`
-		CREATE FUNCTION get_cell_index() RETURNS smallint LANGUAGE sql STABLE AS 'SELECT %d::smallint';
+	return pg.FormatSQL(`
+		CREATE FUNCTION get_cell_index() RETURNS smallint LANGUAGE sql STABLE AS 'SELECT @cell@::smallint';
 		CREATE TABLE plans (id integer PRIMARY KEY, name text NOT NULL);
 		INSERT INTO plans VALUES (1, 'free'), (2, 'premium'), (3, 'ultimate');
 		CREATE TABLE schema_migrations (version text PRIMARY KEY);
-		INSERT INTO schema_migrations VALUES ('cell-%[1]d')`, cell)
+		INSERT INTO schema_migrations VALUES ('cell-@cell@')`, pg.Operands{"cell": fmt.Sprint(cell)})
 }
 
 func (table *table) getCreateDDL() string {
@@ -155,11 +156,11 @@ func (table *table) getCreateDDL() string {
 	if table.isRoot() {
 		keyColumns = "id bigint NOT NULL, plan_id integer NOT NULL DEFAULT 2 REFERENCES plans"
 	}
-	return fmt.Sprintf(`
-		CREATE TABLE %s (%s,
+	return pg.FormatSQL(`
+		CREATE TABLE @table@ (@key_columns@,
 			number bigint NOT NULL, position bigint NOT NULL, version bigint NOT NULL, checksum bigint NOT NULL,
 			updated_at timestamptz NOT NULL DEFAULT now(), title text NOT NULL, body text NOT NULL, attachment text);
-		ALTER TABLE %[1]s ALTER attachment SET STORAGE EXTERNAL`, table.name, keyColumns)
+		ALTER TABLE @table@ ALTER attachment SET STORAGE EXTERNAL`, pg.Operands{"table": table.name, "key_columns": keyColumns})
 }
 
 // getLookupIndexDDL creates the index by which clients, and the seeding of references, find a row.
@@ -180,7 +181,7 @@ func (table *table) getIndexDDL() []string {
 }
 
 func (table *table) getPrimaryKeyDDL(options Options) string {
-	ddl := fmt.Sprintf("ALTER TABLE %s ADD PRIMARY KEY USING INDEX %[1]s_pkey", table.name)
+	ddl := pg.FormatSQL("ALTER TABLE @table@ ADD PRIMARY KEY USING INDEX @table@_pkey", pg.Operands{"table": table.name})
 	if options.NativeReplication {
 		ddl += fmt.Sprintf(", REPLICA IDENTITY USING INDEX %s_number_key", table.name)
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/local/history"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
@@ -177,14 +178,16 @@ func (table *table) getLoadSQL(firstID, batchID, batch, batchCount int64) string
 	if table.isRoot() {
 		keyColumns, keyValues = "id", "tenant"
 	}
-	return fmt.Sprintf(`
-		INSERT INTO %s (%s, number, version, checksum, %s)
-		SELECT %s, number, 0, 0, %s
+	return pg.FormatSQL(`
+		INSERT INTO @table@ (@key_columns@, number, version, checksum, @columns@)
+		SELECT @key_values@, number, 0, 0, @values@
 		FROM (
 			SELECT tenant, ordinal, number
 			FROM unnest($1::bigint[], $2::bigint[]) WITH ORDINALITY AS tenants (tenant, row_count, ordinal),
-				generate_series(row_count * %d / %d, row_count * (%[6]d + 1) / %[7]d - 1) AS number
+				generate_series(row_count * @batch@ / @batch_count@, row_count * (@batch@ + 1) / @batch_count@ - 1) AS number
 			ORDER BY (number + (hashint8(tenant) & 1023) / 1024::float8) / row_count
-		) batch`,
-		table.name, keyColumns, contentColumns+referenceColumns, keyValues, getContentSQL("tenant", "number", "0")+referenceValues, batch, batchCount)
+		) batch`, pg.Operands{
+		"table": table.name, "key_columns": keyColumns, "columns": contentColumns + referenceColumns, "key_values": keyValues,
+		"values": getContentSQL("tenant", "number", "0") + referenceValues, "batch": fmt.Sprint(batch), "batch_count": fmt.Sprint(batchCount),
+	})
 }

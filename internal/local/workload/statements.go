@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/cellshift/cellshift/internal/local/history"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // statements is the SQL that clients run on one table. The parameters are the tenant,
@@ -65,7 +66,7 @@ func (table *table) getScanSQL() string {
 	from, alias, ancestor, hasRightParents := table.name+" t", "t", table, ""
 	for ; ancestor.parent != nil; ancestor = ancestor.parent {
 		parent := ancestor.parent.name
-		from += fmt.Sprintf(" LEFT JOIN %s ON %[1]s.id = %s.%s", parent, alias, ancestor.ownerColumn)
+		from += pg.FormatSQL(" LEFT JOIN @parent@ ON @parent@.id = @alias@.@column@", pg.Operands{"parent": parent, "alias": alias, "column": ancestor.ownerColumn})
 		hasRightParents += fmt.Sprintf(" AND %s.number = t.number %% %d", parent, parentRowCount)
 		alias = parent
 	}

@@ -173,7 +173,9 @@ func (purge Purge) deleteLevel(ctx context.Context, level []*tenancy.Table) erro
 				if isCyclic {
 					return side.GetDeleteSQL(side.GetRangeSQL(keyRange), resultSQL)
 				}
-				return fmt.Sprintf("WITH deleted AS (DELETE %s RETURNING %s.*) SELECT %s FROM deleted %[2]s", side.GetRangeSQL(keyRange), transfer.Alias, resultSQL)
+				return pg.FormatSQL("WITH deleted AS (DELETE @range@ RETURNING @alias@.*) SELECT @result@ FROM deleted @alias@", pg.Operands{
+					"range": side.GetRangeSQL(keyRange), "alias": transfer.Alias, "result": resultSQL,
+				})
 			}
 			if err := streams.Acquire(ctx); err != nil {
 				return streams.Abort(err)

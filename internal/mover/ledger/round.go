@@ -22,8 +22,9 @@ type Marker struct {
 // GetRecordSQL returns the statement that records marker on the target. It belongs in every transaction that writes
 // the round's rows, so that a source that later loses them voids the verification, even if the round is never recorded.
 func (marker Marker) GetRecordSQL(tenant domain.TenantKey) string {
-	return fmt.Sprintf("UPDATE cellshift.target_ledger SET reader_id = %s, marker_number = %d WHERE tenant = %s AND (reader_id, marker_number) IS DISTINCT FROM (%[1]s, %[2]d)",
-		pg.QuoteLiteral(marker.ReaderID), marker.Number, pg.QuoteLiteral(tenant))
+	return pg.FormatSQL("UPDATE cellshift.target_ledger SET reader_id = @reader_id@, marker_number = @marker_number@ WHERE tenant = @tenant@ AND (reader_id, marker_number) IS DISTINCT FROM (@reader_id@, @marker_number@)", pg.Operands{
+		"reader_id": pg.QuoteLiteral(marker.ReaderID), "marker_number": fmt.Sprint(marker.Number), "tenant": pg.QuoteLiteral(tenant),
+	})
 }
 
 // Round is the log reader's account of one round.

@@ -100,9 +100,13 @@ func (table *Table) findConflicts(ctx context.Context, target *pgx.Conn, index t
 	for _, row := range rows {
 		rowIDs, locations, values = append(rowIDs, string(row[0])+string(row[1])), append(locations, string(row[1])), append(values, string(row[2]))
 	}
-	positionSQL := fmt.Sprintf("array_position(%s::text[], concat(%s.tableoid, %[2]s.ctid))", pg.QuoteArray(rowIDs), Alias)
+	positionSQL := pg.FormatSQL("array_position(@row_ids@::text[], concat(@alias@.tableoid, @alias@.ctid))", pg.Operands{
+		"row_ids": pg.QuoteArray(rowIDs), "alias": Alias,
+	})
 	return conflictSet{
-		fromSQL:  table.Target.getFromSQL(fmt.Sprintf("%s.ctid = ANY (%s::tid[]) AND concat(%[1]s.tableoid, %[1]s.ctid) = ANY (%[3]s::text[])", Alias, pg.QuoteArray(locations), pg.QuoteArray(rowIDs))),
+		fromSQL: table.Target.getFromSQL(pg.FormatSQL("@alias@.ctid = ANY (@locations@::tid[]) AND concat(@alias@.tableoid, @alias@.ctid) = ANY (@row_ids@::text[])", pg.Operands{
+			"alias": Alias, "locations": pg.QuoteArray(locations), "row_ids": pg.QuoteArray(rowIDs),
+		})),
 		valueSQL: fmt.Sprintf("(%s::text[])[%s]", pg.QuoteArray(values), positionSQL),
 	}, nil
 }
@@ -203,6 +207,7 @@ func getConflictPredicate(index tenancy.UniqueIndex, staging string) string {
 		}
 		comparisons = append(comparisons, comparison)
 	}
-	return fmt.Sprintf("%s AND EXISTS (SELECT FROM (SELECT %s FROM %s WHERE %[1]s) staged WHERE %[4]s)",
-		isIndexed, strings.Join(values, ", "), staging, strings.Join(comparisons, " AND "))
+	return pg.FormatSQL("@is_indexed@ AND EXISTS (SELECT FROM (SELECT @values@ FROM @staging@ WHERE @is_indexed@) staged WHERE @is_equal@)", pg.Operands{
+		"is_indexed": isIndexed, "values": strings.Join(values, ", "), "staging": staging, "is_equal": strings.Join(comparisons, " AND "),
+	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -22,7 +23,9 @@ func (table *Table) getInsertSQL(destination, query string) string {
 // evaluateOnRows returns the tableoid, the ctid and the text valueSQL of each target row that satisfies predicate.
 // It evaluates both in the table's expression context.
 func (table *Table) evaluateOnRows(ctx context.Context, target *pgx.Conn, valueSQL, predicate string) ([][][]byte, error) {
-	query := fmt.Sprintf("SELECT %s.tableoid, %[1]s.ctid, %s %s", Alias, valueSQL, table.Target.getFromSQL(predicate))
+	query := pg.FormatSQL("SELECT @alias@.tableoid, @alias@.ctid, @value@ @from@", pg.Operands{
+		"alias": Alias, "value": valueSQL, "from": table.Target.getFromSQL(predicate),
+	})
 	results, err := target.PgConn().Exec(ctx, table.getOwnerSQL(query)).ReadAll()
 	if err != nil {
 		return nil, err

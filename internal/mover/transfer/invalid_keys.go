@@ -100,11 +100,13 @@ func DeleteInvalidParentKeys(ctx context.Context, conn *pgx.Conn, schema *tenanc
 			continue
 		}
 		for _, column := range parent.getParentColumns() {
-			statements.Queue(fmt.Sprintf(`WITH recorded AS (
-					SELECT array_agg(key) AS keys, array_agg(convert_to(key, 'SQL_ASCII')) AS candidates FROM cellshift.detached_parent d WHERE %s)
-				DELETE FROM cellshift.detached_parent d WHERE %[1]s
-				AND key IN (SELECT keys[invalid_index] FROM recorded, cellshift.list_invalid_values(candidates, %s) invalid_index)`,
-				parent.getLedgerPredicate("d")+" AND d.parent_column = "+pg.QuoteLiteral(column.Name), pg.QuoteLiteral(column.GetBaseType())))
+			statements.Queue(pg.FormatSQL(`WITH recorded AS (
+					SELECT array_agg(key) AS keys, array_agg(convert_to(key, 'SQL_ASCII')) AS candidates FROM cellshift.detached_parent d WHERE @is_recorded@)
+				DELETE FROM cellshift.detached_parent d WHERE @is_recorded@
+				AND key IN (SELECT keys[invalid_index] FROM recorded, cellshift.list_invalid_values(candidates, @type@) invalid_index)`, pg.Operands{
+				"is_recorded": parent.getLedgerPredicate("d") + " AND d.parent_column = " + pg.QuoteLiteral(column.Name),
+				"type":        pg.QuoteLiteral(column.GetBaseType()),
+			}))
 		}
 	}
 	if err == nil && statements.Len() > 0 {

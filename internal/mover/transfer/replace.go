@@ -264,10 +264,12 @@ func (side Side) getDetachSQL(columnName, keysSQL string, getClaimValuesSQL func
 	if index := slices.IndexFunc(side.Children, func(link *tenancy.ParentLink) bool { return link.ParentColumn.Name == columnName }); index >= 0 {
 		claimColumns, claimValues = fence.ClaimColumns, getClaimValuesSQL(side.Children[index], "k.key")
 	}
-	return fmt.Sprintf(`INSERT INTO cellshift.detached_parent (tenant, relation, parent_column, key, %[6]s)
-		SELECT %[1]s, %[2]s, %[3]s, k.key, %[4]s FROM (%[5]s) k(key) WHERE k.key IS NOT NULL
-		AND NOT EXISTS (SELECT FROM cellshift.detached_parent d WHERE d.key = k.key AND d.relation = %[2]s AND d.tenant || '' = %[1]s AND d.parent_column = %[3]s OFFSET 0)`,
-		pg.QuoteLiteral(side.Tenant), pg.QuoteLiteral(side.Name.String()), pg.QuoteLiteral(columnName), claimValues, keysSQL, claimColumns)
+	return pg.FormatSQL(`INSERT INTO cellshift.detached_parent (tenant, relation, parent_column, key, @claim_columns@)
+		SELECT @tenant@, @relation@, @column@, k.key, @claim_values@ FROM (@keys@) k(key) WHERE k.key IS NOT NULL
+		AND NOT EXISTS (SELECT FROM cellshift.detached_parent d WHERE d.key = k.key AND d.relation = @relation@ AND d.tenant || '' = @tenant@ AND d.parent_column = @column@ OFFSET 0)`, pg.Operands{
+		"tenant": pg.QuoteLiteral(side.Tenant), "relation": pg.QuoteLiteral(side.Name.String()), "column": pg.QuoteLiteral(columnName),
+		"claim_values": claimValues, "keys": keysSQL, "claim_columns": claimColumns,
+	})
 }
 
 // UseLease runs work in a transaction that fails unless the cell is importing under lease.

@@ -233,5 +233,7 @@ func (side Side) getCopiedPredicate(alias string) string {
 
 // getLedgerPredicate selects the table's rows in a cellshift table with tenant and relation columns.
 func (side Side) getLedgerPredicate(alias string) string {
-	return fmt.Sprintf("%s.tenant = %s AND %[1]s.relation = %[3]s", alias, pg.QuoteLiteral(side.Tenant), pg.QuoteLiteral(side.Name.String()))
+	return pg.FormatSQL("@alias@.tenant = @tenant@ AND @alias@.relation = @relation@", pg.Operands{
+		"alias": alias, "tenant": pg.QuoteLiteral(side.Tenant), "relation": pg.QuoteLiteral(side.Name.String()),
+	})
 }

@@ -112,7 +112,7 @@ func createOrigin(ctx context.Context, conn *pgx.Conn, name string) error {
 	if err != nil {
 		return err
 	}
-	if _, err := conn.Exec(ctx, fmt.Sprintf(`SELECT pg_replication_origin_create(%s) WHERE pg_replication_origin_oid(%[1]s) IS NULL`, name)); err != nil {
+	if _, err := conn.Exec(ctx, pg.FormatSQL(`SELECT pg_replication_origin_create(@name@) WHERE pg_replication_origin_oid(@name@) IS NULL`, pg.Operands{"name": name})); err != nil {
 		return err
 	}
 	tag, err := conn.Exec(ctx, fmt.Sprintf(`SELECT pg_replication_origin_drop(%s)

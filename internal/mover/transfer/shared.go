@@ -73,11 +73,12 @@ func ConvertAssignments(ctx context.Context, conn *pgx.Conn, schema *tenancy.Sch
 			continue
 		}
 		side := Side{Table: table, Tenant: tenant}
-		fmt.Fprintf(&script, `WITH former AS (DELETE FROM cellshift.row_assignment WHERE tenant = %[1]s AND relation = %[2]s
-				AND NOT EXISTS (SELECT FROM cellshift.lease WHERE tenant = %[1]s AND has_retained_rows) RETURNING key, is_adopted)
-			INSERT INTO cellshift.imported_shared_row SELECT %[1]s, %[3]s, %[4]s FROM former JOIN %[5]s %[6]s ON %[7]s WHERE NOT former.is_adopted ON CONFLICT DO NOTHING;`,
-			pg.QuoteLiteral(tenant), table.GetAssignmentRelation(), pg.QuoteLiteral(table.Name.String()), side.GetKeySQL(table.Key),
-			table.GetRelation(), Alias, table.GetAssignmentKeyMatch(Alias, "former.key"))
+		script.WriteString(pg.FormatSQL(`WITH former AS (DELETE FROM cellshift.row_assignment WHERE tenant = @tenant@ AND relation = @assignment_relation@
+				AND NOT EXISTS (SELECT FROM cellshift.lease WHERE tenant = @tenant@ AND has_retained_rows) RETURNING key, is_adopted)
+			INSERT INTO cellshift.imported_shared_row SELECT @tenant@, @relation@, @key@ FROM former JOIN @table@ @alias@ ON @is_match@ WHERE NOT former.is_adopted ON CONFLICT DO NOTHING;`, pg.Operands{
+			"tenant": pg.QuoteLiteral(tenant), "assignment_relation": table.GetAssignmentRelation(), "relation": pg.QuoteLiteral(table.Name.String()),
+			"key": side.GetKeySQL(table.Key), "table": table.GetRelation(), "alias": Alias, "is_match": table.GetAssignmentKeyMatch(Alias, "former.key"),
+		}))
 	}
 	if script.Len() == 0 {
 		return nil

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/sliceutil"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
@@ -89,8 +90,10 @@ func (item item) updateRows(ctx context.Context, target *pgx.Conn, staging strin
 	isMatch := side.getStagedKeyMatch()
 	if columns := table.listUpdatedColumns(); len(columns) > 0 {
 		staged := JoinColumns(columns, func(column tenancy.Column) string { return "s." + column.Quote() })
-		_, err := target.Exec(ctx, table.getOwnerSQL(fmt.Sprintf("UPDATE %s %s SET (%s) = ROW(%s) FROM %s s WHERE %s AND pg_catalog.record_image_ne(ROW(%s), ROW(%[4]s))",
-			side.GetRelation(), Alias, JoinColumns(columns, tenancy.Column.Quote), staged, staging, isMatch, JoinColumns(columns, qualifyColumn))))
+		_, err := target.Exec(ctx, table.getOwnerSQL(pg.FormatSQL("UPDATE @table@ @alias@ SET (@columns@) = ROW(@staged@) FROM @staging@ s WHERE @is_match@ AND pg_catalog.record_image_ne(ROW(@current@), ROW(@staged@))", pg.Operands{
+			"table": side.GetRelation(), "alias": Alias, "columns": JoinColumns(columns, tenancy.Column.Quote), "staged": staged, "staging": staging,
+			"is_match": isMatch, "current": JoinColumns(columns, qualifyColumn),
+		})))
 		if err != nil {
 			return err
 		}

@@ -1,10 +1,11 @@
 package verify
 
 import (
-	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -12,9 +13,9 @@ import (
 const maxHashTerms = 200
 
 const (
-	textHashFormat = `hashtextextended((%s)::text COLLATE "C", %d)`
+	textHashFormat = `hashtextextended((@value@)::text COLLATE "C", @seed@)`
 	// The value is the seed, because hashint8extended folds its argument to 32 bits.
-	integerHashFormat = "hashint4extended(%[2]d, (%[1]s)::bigint)"
+	integerHashFormat = "hashint4extended(@seed@, (@value@)::bigint)"
 )
 
 // hashFormats has, for common types, a hash of all bits of a value and its column's number
@@ -25,25 +26,29 @@ var hashFormats = map[string]string{
 	"smallint":                    integerHashFormat,
 	"integer":                     integerHashFormat,
 	"bigint":                      integerHashFormat,
-	"boolean":                     "hashint4extended(%[2]d, (%[1]s)::boolean::int)",
-	"bytea":                       "hashint4extended(%[2]d, hash_array_extended(ARRAY[(%[1]s)::bytea], 0))",
-	"uuid":                        "uuid_hash_extended((%s)::uuid, %d)",
-	"timestamp with time zone":    "hashint4extended(%[2]d, hash_array_extended(ARRAY[timestamptz_send((%[1]s)::timestamptz)], 0))",
-	"timestamp without time zone": "hashint4extended(%[2]d, hash_array_extended(ARRAY[timestamp_send((%[1]s)::timestamp)], 0))",
+	"boolean":                     "hashint4extended(@seed@, (@value@)::boolean::int)",
+	"bytea":                       "hashint4extended(@seed@, hash_array_extended(ARRAY[(@value@)::bytea], 0))",
+	"uuid":                        "uuid_hash_extended((@value@)::uuid, @seed@)",
+	"timestamp with time zone":    "hashint4extended(@seed@, hash_array_extended(ARRAY[timestamptz_send((@value@)::timestamptz)], 0))",
+	"timestamp without time zone": "hashint4extended(@seed@, hash_array_extended(ARRAY[timestamp_send((@value@)::timestamp)], 0))",
+}
+
+func formatHash(format, valueSQL string, seed int) string {
+	return pg.FormatSQL(format, pg.Operands{"value": valueSQL, "seed": strconv.Itoa(seed)})
 }
 
 // getFieldSQL returns a column as a field of a row whose text is hashed. That text is limited to 1 GB,
 // and can be twice as long as a value of these types, so their hash stands for them.
 func getFieldSQL(side transfer.Side, column tenancy.Column) string {
 	if typeName := column.GetBaseType(); typeName == "bytea" || typeName == "text" {
-		return fmt.Sprintf(hashFormats[typeName], side.GetValueSQL(column), 0)
+		return formatHash(hashFormats[typeName], side.GetValueSQL(column), 0)
 	}
 	return side.GetValueSQL(column)
 }
 
 // getTextHashSQL is as strong as getRowHashSQL, and takes half as long to plan but longer for each row.
 func getTextHashSQL(table *transfer.Table, side transfer.Side) string {
-	return fmt.Sprintf(textHashFormat, "ROW("+transfer.JoinColumns(table.ListComparedColumns(), func(column tenancy.Column) string { return getFieldSQL(side, column) })+")", 0)
+	return formatHash(textHashFormat, "ROW("+transfer.JoinColumns(table.ListComparedColumns(), func(column tenancy.Column) string { return getFieldSQL(side, column) })+")", 0)
 }
 
 // getRowHashSQL hashes the combination of the columns' hashes again, so that the sum over
@@ -52,13 +57,13 @@ func getRowHashSQL(table *transfer.Table, side transfer.Side) string {
 	var terms, otherValues []string
 	for index, column := range table.ListComparedColumns() {
 		if format, isKnown := hashFormats[column.GetBaseType()]; isKnown && len(terms) < maxHashTerms {
-			terms = append(terms, "coalesce("+fmt.Sprintf(format, side.GetValueSQL(column), index+1)+", 0)")
+			terms = append(terms, "coalesce("+formatHash(format, side.GetValueSQL(column), index+1)+", 0)")
 		} else {
 			otherValues = append(otherValues, getFieldSQL(side, column))
 		}
 	}
 	if len(otherValues) > 0 || len(terms) == 0 {
-		terms = append(terms, fmt.Sprintf(textHashFormat, "ROW("+strings.Join(otherValues, ", ")+")", 0))
+		terms = append(terms, formatHash(textHashFormat, "ROW("+strings.Join(otherValues, ", ")+")", 0))
 	}
 	return "hashint4extended(0, " + strings.Join(terms, " # ") + ")"
 }

@@ -20,9 +20,11 @@ func FindForeignOrphan(ctx context.Context, target *pg.Pool, catalog *transfer.C
 			if !link.Enforced {
 				continue
 			}
-			query := fmt.Sprintf(`SELECT t.%s::text FROM %s t WHERE t.%[1]s IS NOT NULL AND NOT EXISTS (SELECT FROM %[3]s p WHERE %s)
-				AND NOT EXISTS (SELECT FROM cellshift.detached_parent d WHERE d.relation = %s AND d.key = t.%[1]s::text) LIMIT 1`,
-				link.Column.Quote(), link.Child.GetRelation(), link.Parent.GetRelation(), link.GetJoinCondition("t", "p"), pg.QuoteLiteral(link.Parent.Name.String()))
+			query := pg.FormatSQL(`SELECT t.@column@::text FROM @child@ t WHERE t.@column@ IS NOT NULL AND NOT EXISTS (SELECT FROM @parent@ p WHERE @is_linked@)
+				AND NOT EXISTS (SELECT FROM cellshift.detached_parent d WHERE d.relation = @parent_name@ AND d.key = t.@column@::text) LIMIT 1`, pg.Operands{
+				"column": link.Column.Quote(), "child": link.Child.GetRelation(), "parent": link.Parent.GetRelation(),
+				"is_linked": link.GetJoinCondition("t", "p"), "parent_name": pg.QuoteLiteral(link.Parent.Name.String()),
+			})
 			var parentKey string
 			err := target.Use(ctx, func(conn *pgx.Conn) error { return conn.QueryRow(ctx, query, pgx.QueryExecModeExec).Scan(&parentKey) })
 			if err == nil {

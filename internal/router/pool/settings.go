@@ -84,13 +84,14 @@ func FormatAssignment(values map[string]string, isLocal bool) string {
 func FormatRestoration(values map[string]string) string {
 	var cases []string
 	for _, name := range sortSettingNames(values) {
-		condition := "EXISTS (SELECT FROM pg_catalog.pg_settings WHERE pg_catalog.lower(name) OPERATOR(pg_catalog.=) %[1]s AND source OPERATOR(pg_catalog.<>) 'session')"
+		condition := "EXISTS (SELECT FROM pg_catalog.pg_settings WHERE pg_catalog.lower(name) OPERATOR(pg_catalog.=) @name@ AND source OPERATOR(pg_catalog.<>) 'session')"
 		if name == "role" {
 			condition = "pg_catalog.current_setting('role') OPERATOR(pg_catalog.=) 'none'"
 		} else if strings.Contains(name, ".") {
-			condition = "pg_catalog.current_setting(%[1]s) OPERATOR(pg_catalog.=) '' OR " + condition
+			condition = "pg_catalog.current_setting(@name@) OPERATOR(pg_catalog.=) '' OR " + condition
 		}
-		cases = append(cases, fmt.Sprintf("CASE WHEN "+condition+" THEN pg_catalog.set_config(%[1]s, %[2]s, false) END", EncodeText(name), EncodeText(values[name])))
+		cases = append(cases, pg.FormatSQL("CASE WHEN "+condition+" THEN pg_catalog.set_config(@name@, @value@, false) END",
+			pg.Operands{"name": EncodeText(name), "value": EncodeText(values[name])}))
 	}
 	return "SELECT " + strings.Join(cases, ", ")
 }

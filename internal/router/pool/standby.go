@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
@@ -80,13 +82,15 @@ func (s *Server) runVisibilityBarrier(primary *Server) error {
 		return err
 	}
 	// A standby's snapshot does not list its running transactions, so the status of each candidate is read.
-	row, err = s.queryRow(fmt.Sprintf(`SELECT pg_catalog.array_agg(id)
+	row, err = s.queryRow(pg.FormatSQL(`SELECT pg_catalog.array_agg(id)
 		FROM pg_catalog.pg_snapshot_xmax(pg_catalog.pg_current_snapshot()) AS standby_end, LATERAL (
-			SELECT pg_catalog.pg_snapshot_xip('%[1]s') UNION ALL
-			SELECT pg_catalog.generate_series(pg_catalog.pg_snapshot_xmax('%[1]s')::pg_catalog.text::bigint,
+			SELECT pg_catalog.pg_snapshot_xip('@snapshot@') UNION ALL
+			SELECT pg_catalog.generate_series(pg_catalog.pg_snapshot_xmax('@snapshot@')::pg_catalog.text::bigint,
 				standby_end::pg_catalog.text::bigint OPERATOR(pg_catalog.-) 1)::pg_catalog.text::pg_catalog.xid8
 		) AS invisible (id)
-		WHERE CASE WHEN id OPERATOR(pg_catalog.<) standby_end THEN pg_catalog.pg_xact_status(id) OPERATOR(pg_catalog.=) 'committed' END`, row[0]))
+		WHERE CASE WHEN id OPERATOR(pg_catalog.<) standby_end THEN pg_catalog.pg_xact_status(id) OPERATOR(pg_catalog.=) 'committed' END`, pg.Operands{
+		"snapshot": row[0],
+	}))
 	if err != nil || row[0] == "" {
 		return err
 	}

@@ -54,8 +54,10 @@ func (inference *inference) listReferrerSamples(shared *node) (samples []string)
 				continue
 			}
 			if tenant := inference.getTenantSQL(child, nil); tenant != "" {
-				samples = append(samples, fmt.Sprintf(`(SELECT %s, %[2]s::text COLLATE "C", %s::text COLLATE "C" FROM %s row_0 WHERE %[2]s IS NOT NULL LIMIT %[5]d)`,
-					pg.QuoteLiteral(reference.key.Name), reference.column.Qualify("row_0"), tenant, child.GetRelation(), referrerSampleRowCount))
+				samples = append(samples, pg.FormatSQL(`(SELECT @name@, @column@::text COLLATE "C", @tenant@::text COLLATE "C" FROM @table@ row_0 WHERE @column@ IS NOT NULL LIMIT @limit@)`, pg.Operands{
+					"name": pg.QuoteLiteral(reference.key.Name), "column": reference.column.Qualify("row_0"), "tenant": tenant, "table": child.GetRelation(),
+					"limit": fmt.Sprint(referrerSampleRowCount),
+				}))
 			}
 		}
 	}
