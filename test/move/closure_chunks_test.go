@@ -1,8 +1,6 @@
 package move_test
 
 import (
-	"context"
-	"errors"
 	"strings"
 	"testing"
 
@@ -15,7 +13,10 @@ import (
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
-const beforeCheck = failpoint.Name("closure/before-scan")
+const (
+	beforeCheck   = failpoint.Name("closure/before-scan")
+	areAllChecked = `SELECT bool_and(checked_signature <> '') FROM cellshift.chunk`
+)
 
 // startChunkedCluster gives tenant 1 too many chunks to be checked again before a cutover, and more rows than preflight samples.
 func startChunkedCluster(t *testing.T, sourceSQL, targetSQL string) *testcluster.Cluster {
@@ -40,6 +41,20 @@ func waitForCheckRecords(t *testing.T, cluster *testcluster.Cluster, cellNumber 
 	})
 }
 
+func waitForLog(t *testing.T, cluster *testcluster.Cluster, expected string) {
+	t.Helper()
+	cluster.WaitForMove(tenant, func(*cellshiftv1.Move) bool { return strings.Contains(cluster.ReadLog("mover-1"), expected) })
+}
+
+func TestWaitingMoveFindsANeighboursNewReference(t *testing.T) {
+	t.Parallel()
+	cluster := startReferenceCluster(t)
+	cluster.MustRun("move", "start", tenant, "--to", "cell-2", "--cutover", "manual")
+	waitForCheckRecords(t, cluster, 2, areAllChecked)
+	pgtest.Exec(t, cluster.GetAppDSN(1), `INSERT INTO lines VALUES (3, 2, 1)`)
+	waitForLog(t, cluster, "(id, letter_id)=(3, 1) of tenant 2")
+}
+
 func TestChecksOfChunksLetNoReferenceThrough(t *testing.T) {
 	t.Parallel()
 	cluster := startChunkedCluster(t, `UPDATE lines SET letter_id = 2 WHERE id = 2000; INSERT INTO lines VALUES (5000, 2, 1)`, `INSERT INTO pins VALUES (9, 4000)`)
@@ -55,7 +70,6 @@ func TestChecksOfChunksLetNoReferenceThrough(t *testing.T) {
 
 func TestRecordedChecksSpareTheCutoverAndTheRevertAScan(t *testing.T) {
 	t.Parallel()
-	const areAllChecked = `SELECT bool_and(checked_signature <> '') FROM cellshift.chunk`
 	cluster := startChunkedCluster(t, "", "SELECT")
 	source, target := cluster.GetAppDSN(1), cluster.GetAppDSN(2)
 	countChecks := func() int64 {
@@ -73,12 +87,7 @@ func TestRecordedChecksSpareTheCutoverAndTheRevertAScan(t *testing.T) {
 	pgtest.Exec(t, source, `UPDATE trays SET firm_id = 2 WHERE id = 3`)
 	waitForCheckRecords(t, cluster, 2, `SELECT bool_and(checked_signature = '') FROM cellshift.chunk WHERE relation = 'public.lines'`)
 	cluster.Restart("mover-1")
-	cluster.WaitUntil(func(context.Context) error {
-		if !strings.Contains(cluster.ReadLog("mover-1"), "(id)=(3) of tenant 2") {
-			return errors.New("the new mover has not reported the violation")
-		}
-		return nil
-	})
+	waitForLog(t, cluster, "(id)=(3) of tenant 2")
 	pgtest.Exec(t, source, `UPDATE lines SET letter_id = 1 WHERE id = 1`)
 	cluster.Restart("mover-1")
 	waitForCheckRecords(t, cluster, 2, areAllChecked)
@@ -97,7 +106,7 @@ func TestRecordedChecksSpareTheCutoverAndTheRevertAScan(t *testing.T) {
 
 func TestReverseRoundsCheckReferencesForTheRevert(t *testing.T) {
 	t.Parallel()
-	cluster := startChunkedCluster(t, "", `INSERT INTO firms VALUES (9); INSERT INTO trays VALUES (9, 9); INSERT INTO letters VALUES (9, 9)`)
+	cluster := startChunkedCluster(t, "", `INSERT INTO firms VALUES (9); INSERT INTO trays VALUES (9, 9); INSERT INTO letters VALUES (9, 9), (10, 9)`)
 	target := cluster.GetAppDSN(2)
 	cluster.MustRun("move", "start", tenant, "--to", "cell-2", "--unthrottled", "--wait")
 	pgtest.Exec(t, target, `UPDATE lines SET letter_id = 9 WHERE id = 3000`)
@@ -106,7 +115,11 @@ func TestReverseRoundsCheckReferencesForTheRevert(t *testing.T) {
 	})
 	requestWithoutWaiting(t, cluster, "revert")
 	waitForRefusal(t, cluster, "(id)=(9) of tenant 9")
-	pgtest.Exec(t, target, `UPDATE lines SET letter_id = 1 WHERE id = 3000`)
+	// The rounds do not retain this many keys, so the chunks are checked again.
+	pgtest.Exec(t, target, `UPDATE lines SET letter_id = 1 WHERE id = 3000; INSERT INTO lines SELECT n, 1, 10 FROM generate_series(10000, 21000) n`)
+	waitForRefusal(t, cluster, "(id)=(10) of tenant 9")
+	waitForLog(t, cluster, "the cutover will wait for references")
+	pgtest.Exec(t, target, `DELETE FROM lines WHERE letter_id = 10`)
 	cluster.WaitForPhase(tenant, cellshiftv1.Phase_PHASE_MOVED)
 	require.Equal(t, "cell-1", cluster.GetRoute(tenant).GetCell())
 }
