@@ -53,6 +53,23 @@ rows per page, each row costs a page read under any key range. Only chunks of he
 2. The cells' pages differ, so a comparison needs two passes: the source's pages looked up on the target, and the reverse.
 3. The audit and a revert need such ranges of the other cell.
 
+### The planner cannot tell a scattered key
+
+In a profile of a 700 MB move, three chunks of the largest table each took 6 s of a copy of 8.6 s. Its key was a sequence, but the table had been loaded in parallel, so the key's correlation was low and
+the planner priced each range as a scan. The merge now samples 256 pages, and counts those that have a row of one range. It also leaves a table that fits in half of `shared_buffers`, and merges down to two ranges instead of four.
+
+Reads from outside `shared_buffers`, per page of a table with UUID keys, a tenant of 15% and no index on the tenant column, for the copy and the verification together. One run each.
+
+| Table | Before | After |
+|---|---|---|
+| 1.1 GB | 4.3, and 5.9 in another run | 3.1 |
+| 2.2 GB | 6.6 | 4.2 |
+
+**Once per purpose, which would be 2, is missed, and the figure still grows** until each row costs a page. A statement that moves 128 MB is the limit of this approach.
+
+I worked through chunks of heap pages again, and did not build them. The first obstacle has a solution: a chunk skips rows that are newer than the export, so only a key's first change can race with a chunk, and a round
+need only defer each key until the chunks in flight at its arrival have committed. But frozen rows make the test of `xmin` inexact, and the comparison, the audit and a revert each need a second kind of range, on the other cell.
+
 ## Arrays in index conditions
 
 A copy that was resumed by repair hung for minutes in a round of a multiset. Under a nested loop, the server sorts each `= ANY` array of an index

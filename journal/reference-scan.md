@@ -1,5 +1,7 @@
 # The reference scan of a large tenant
 
+This entry has two steps. The first bounded the scan and started it early; [the second](#the-checks-in-the-chunks-pass) replaced it.
+
 ## Problem
 
 A move scanned the tenant's references twice, in preflight and before the cutover, and the copy waited for both. One statement also read every row that
@@ -73,3 +75,52 @@ each read the log from its start, and the reverse job still restarted there. A r
 and chunks took up to 5 s. An advance after the last chunk would work, but would delay the flip by about a second for each GB of log. Not built.
 
 The option `origin = none` would let a reader skip the import cheaply. It would also skip what the fence logs in a subscription's transactions, so I did not try it.
+
+## The checks in the chunks' pass
+
+The early scan left three faults. Preflight took 340 s for 50 GB on a saturated machine. A cutover that was requested later, and every revert, still waited for a scan of the whole tenant.
+And each reference read its rows again.
+
+### Why a check at any time is enough
+
+| Change after a chunk's check | Covered by |
+|---|---|
+| The tenant writes a row | Every round of every run checks its keys, before it is settled. |
+| A referenced row leaves the tenant | The round has its key, or lists it as a descendant. That listing needs the ancestor on the target, so a chunk's check waits until the ancestors of its referenced tables are verified. |
+| A row leaves the tenant and still names one of its rows | The round. The scan used to find this. |
+| A copied shared row names another row | The round. The same. |
+| A row that does not move changes on one cell | The last gate and the pause, as before |
+| A neighbour names a row of the tenant | Nothing exact, before or now. It equals a reference from just after the flip: the old copy keeps the row, reverse replication does not delete it under a foreign key, and the purge is refused. |
+
+The last row is the price. A large tenant's window was at most five times the scan's duration, and is now the age of the chunk's check. A background pass with 1% of the time shortens it for a move that waits.
+A tenant of up to four chunks is checked again at the gate, which costs a constant.
+
+A result is stored with its chunk, under a signature of the verification and the references, and the cutover hands it to the reverse job. What lives only in memory must not be stored:
+a table with an external key, or with a violation in a round, loses its records before that round is settled.
+
+A round's violation used to restart the scan. Now the next round checks the same keys again, so a transfer that takes two transactions costs no chunk. Above 10,000 keys the tables' chunks are checked instead.
+
+### One statement for a chunk
+
+The statement groups a range by owner, collects the distinct keys of each reference, and counts the tenant's rows among them with one `= ANY` scan of the referenced index.
+Only a reference that this does not clear runs the earlier statements, which name the rows.
+
+| Option | Verdict |
+|---|---|
+| In the verification's own statement | Not built. It saves one scan of cached pages, but a failed or outdated check needs the separate statement anyway. |
+| Under the verification's snapshot | Not built. The gate could then not wait for a check, because only the round loop offers snapshots. |
+| A separate statement, right after the verification | Chosen. 2.8 s for 1.37 million rows in 400 tables, planning included, at a load average of 90: 2.0 µs per row. |
+
+For a 10 MB tenant in 400 tables, planning a search for each foreign key was most of the source's time. A referencing table of up to 2,000 rows is now read whole, in its one statement.
+
+### Preflight
+
+A start used to divide every table and read two ranges of each, which for most tables was all of it. It now reads 1,000 rows of each. The search for collisions compares 2 million keys,
+the smallest tables first, since names and addresses collide and live there, and samples the rest. The copy meets every other collision.
+
+What still grows before the copy: the sample from which chunks are planned, 0.6% of a table's pages in one statement; the assignment of shared rows; and the search for residents under a `parent` rule without a foreign key.
+
+### One generator
+
+`tenancy.ReferrerSearch` replaced the search of the closure scan and the purge, that of a round's deletions, two for adoption, and those for unreferenced shared rows, left-over rows and contention.
+They differed in whether a child without its parent counts as the tenant's, which is now stated once.
