@@ -69,3 +69,83 @@ func (tracker *Tracker) pollWaits(ctx context.Context) error {
 		return fence.PollWaits(ctx, conn, tracker.applier.Lease.Tenant, slices.Collect(maps.Keys(waits))...)
 	})
 }
+
+// PlanRound adds to the batch the rows below the removed edges, and begins the waits of its new keys. A final
+// round begins them only if it needs one. It adds to deferred the keys that stay pending.
+func (tracker *Tracker) PlanRound(ctx context.Context, batch *changelog.Batch, deferred changelog.Set, isFinal bool) (Plan, error) {
+	if tracker.removed != nil {
+		maps.Copy(batch.Changes, tracker.removed.rows)
+	}
+	if isFinal { // It lists every pending subtree before its transfers, so the edges that it removes matter only if its attempt fails.
+		tracker.removed = nil
+	}
+	owned, err := tracker.applier.FindOwnedKeys(ctx, batch.Snapshot, batch.Changes)
+	if err == nil {
+		err = tracker.findFallenBackKeys(ctx, batch.Snapshot, owned.Fallbacks)
+	}
+	if err != nil {
+		return Plan{}, err
+	}
+	plan := tracker.pending.plan(batch.Changes, owned, deferred, isFinal)
+	tracker.hasObsoleteClaims = tracker.hasObsoleteClaims || plan.hasDepartures
+	if isFinal && !plan.IsIncomplete {
+		return plan, nil
+	}
+	newKeys := slices.DeleteFunc(slices.Clone(plan.waiting), func(key *pendingKey) bool { return key.wait != nil })
+	if err := tracker.beginWaits(ctx); err != nil {
+		return Plan{}, err
+	}
+	if findBlocker(newKeys...) != nil {
+		tracker.lastBlockedAt = time.Now()
+	}
+	return plan, nil
+}
+
+// findFallenBackKeys decides once, and together, for the new keys among fallbacks. A row that falls back later does so by another ended edge.
+func (tracker *Tracker) findFallenBackKeys(ctx context.Context, snapshot *pg.Snapshot, fallbacks changelog.Set) error {
+	newKeys := slices.DeleteFunc(slices.Collect(maps.Keys(fallbacks)), func(change changelog.Change) bool { return tracker.pending[change] != nil })
+	descendants, err := tracker.ListDescendants(ctx, snapshot, nil, newKeys)
+	if err != nil {
+		return err
+	}
+	rows, _ := tracker.applier.Catalog.GroupKeys(descendants)
+	hasOwnedRow, err := transfer.HasOwnedRow(ctx, snapshot, rows)
+	if err != nil {
+		return err
+	}
+	for _, change := range newKeys {
+		tracker.pending[change] = &pendingKey{hasFallenBack: hasOwnedRow || len(descendants) >= maxExpandedChanges}
+	}
+	return nil
+}
+
+func (tracker *Tracker) beginWaits(ctx context.Context) error {
+	values := map[uint32][]string{}
+	for change, key := range tracker.pending {
+		if key.wait == nil {
+			values[change.TableOID] = append(values[change.TableOID], change.Key.GetValues()[1])
+		}
+	}
+	if len(values) == 0 {
+		return nil
+	}
+	return tracker.source.Use(ctx, func(conn *pgx.Conn) error {
+		waits, err := fence.BeginEdgeWaits(ctx, conn, tracker.applier.Lease.Tenant, tracker.schema, values)
+		for change, key := range tracker.pending {
+			if key.wait == nil {
+				key.wait, key.waitingSince = waits[change.TableOID], time.Now()
+			}
+		}
+		return err
+	})
+}
+
+// WaitForBlockers returns false if the plan still has a blocker after timeout.
+func (tracker *Tracker) WaitForBlockers(ctx context.Context, plan Plan, timeout time.Duration) (haveEnded bool, err error) {
+	for deadline := time.Now().Add(timeout); err == nil && plan.FindBlocker() != nil && time.Now().Before(deadline); {
+		if err = pg.Sleep(ctx, 2*time.Millisecond); err == nil {
+			err = tracker.pollWaits(ctx)
+		}
+	}
+	return plan.FindBlocker() == nil, err
+}
