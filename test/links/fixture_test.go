@@ -140,9 +140,11 @@ func (f *fixture) runBatch(change func()) {
 func (f *fixture) generateHistories(operationCount int, schedule []event) (histories []*history) {
 	// A row below an absent parent is logged for every moving tenant, so half of the batches have none.
 	kindCount := chooseItem(f.random, deleteRow, operationKindCount)
+	// So is a parent from which rows can fall back.
+	batchFamilies := chooseItem(f.random, families, slices.DeleteFunc(slices.Clone(families), func(candidate family) bool { return candidate.hasFallback }))
 	var initialRows []string
 	for _, tenant := range f.tenants {
-		kinds, family := chooseKinds(f.random, operationCount, kindCount), chooseItem(f.random, families...)
+		kinds, family := chooseKinds(f.random, operationCount, kindCount), chooseItem(f.random, batchFamilies...)
 		for range historiesPerTenant {
 			f.lastFirstKey += keysPerHistory
 			h := &history{family: family, tenant: tenant, neighbour: tenantID(f.ownerCell), firstKey: f.lastFirstKey}
