@@ -8,7 +8,7 @@ give one of its issues another project, and the owner had 0 of that issue's 50 c
 
 ## The rule
 
-docs/replication.md has its five parts, and `spec/links.pml` a counterexample for the removal of each. One message, `t`, names the key of any edge that ends. It keeps
+docs/internals/replication.md has its parts, and `spec/links.pml` a counterexample for the removal of each. One message, `t`, names the key of any edge that ends. It keeps
 the letter that an older mover treats as an arrival. `c` and `d` remain for inserted keys, and no longer wait.
 
 | Question | Option | Result |
@@ -25,13 +25,22 @@ the letter that an older mover treats as an arrival. `c` and `d` remain for inse
 | A deleted parent without a foreign key | Decline the shortcut | 17 cached plans per table instead of 2. |
 | | **Log in the shortcut** | Chosen. |
 
-The wait for a released key on the target now uses the same listing. A `fence.Wait` is a list in one process, of virtual IDs that are valid until the server restarts.
-Two waits outlive both, and so keep a stored form:
+## One wait
 
-- **The horizon of released keys.** The controllers prune in a reconciliation that keeps no state and must not block, while no mover need be running. Only an import may outdate snapshots, since
-  that refuses writes. So pruning must outlast every older snapshot, and one transaction ID per row says that. It reads `open_transaction` too. A list would be one array per released key.
-- **The blockers of an assignment request.** One statement reads the holders of each row's lock, and deletes the requests without any, in the transaction that checks their rows. A list in the mover would add
-  a round trip to the pause. The stored IDs also survive a restart, after which a prepared transaction has a new virtual ID, so there every prepared holder blocks.
+Every wait for open transactions now lists `cellshift.open_transaction` and polls a `fence.Wait`, a list in one process that is valid until the server restarts. Four had their own form.
+
+| Wait | Was | Is |
+|---|---|---|
+| Released keys | A transaction ID per row, compared with the oldest snapshot | The cell's monitor keeps one `Wait` for its connection. The column `horizon` only labels the rows that a wait covers. |
+| Assignment requests | An array of virtual IDs per request, updated at each poll | One `Wait` per batch of requests. A new run waits again. |
+| Sign-ups | A view of its own, with one identifier for all prepared transactions | A predicate on a granted lock |
+| Writers of a deferrable index | A loop over `pg_locks` | The same predicate |
+
+The earlier reason for the horizon was that the controllers prune without state. They hardly pruned: the call was in the fence's installation, which runs only after DDL,
+so the table grew for as long as a cell had an import. The monitor now prunes every 5 s.
+
+A `Wait` per request was built first. It took 32 more lines, and gains nothing, since any request prevents the seal. The cost of either is two more round trips in a final round that assigns a row,
+which needs a second round anyway. That was not timed. `earlier_transaction` remains stored, but is a filter of these listings, not a wait.
 
 ## Holds
 
@@ -80,10 +89,33 @@ An ordinary write of a linked table compares the trigger's name once. A table wi
 - Each reparented row had a deferred check, which bound the table's definition: about 2 ms per row at commit. Only a row whose new parent is absent needs it.
 - "Names an absent parent" came from treating any update of the parent as a possible deletion. `FOR KEY SHARE` tells the two apart under an old snapshot.
 
+## Lines
+
+The count is the sum of added less deleted lines, from `git show --numstat`, over the files under `internal/` other than tests and test data, for each commit that changed the rule.
+
+| Commits | Lines against 915fde8 |
+|---|---|
+| The rule as designed, in place of five kinds of message (74dc3f8, 9afa6dc, 855cfeb) | +22 |
+| Fallback rules (15d27d8, b976116), and a parent without a tenant | +95 |
+| Replica role (31ef37d) | +30 |
+| Special cases for chunks, deletions and evictions (3d42589, c1e3c1c, 28a63c8, 64251b5) | +108 |
+| [One rule for removed edges](removed-edges.md) in place of those and of the orphan sweep, and the package `edges` | -24 |
+| **Links** | **+231** |
+| One wait, with the pruning that was missing | +66 |
+
+An earlier estimate, +160, was too low. **The goal of fewer lines than 915fde8 is missed.** That release had no code for the faults of rows two to four, and lost those rows.
+The model has a counterexample for each remaining guard, so none can simply go. These would each save 10 to 30 lines, and were not built:
+
+- Lock every writer below a row that can fall back, instead of searching a pending key's subtree for such a row. Every write of those tables would resolve each ancestor's fallback.
+- List the target below every ended edge, instead of looking its key up there. A neighbour's key would cost one search per link, also in the pause.
+- List before the writes in every final round. That adds a round trip to most pauses on schemas without foreign keys.
+
+The round loop did shrink: `internal/mover/replicate` lost 402 lines and 14 methods of `run` and `roundLoop`, most of them to `edges.Tracker`, which sees only the applier, the backlog and one pool.
+Three assumptions are gone: a bounded depth of trees, that a sweep precedes the return of a parent, and that a foreign key's parent always has a tenant.
+
 ## Still open
 
 - An old snapshot cannot change an existing row below an absent parent after a seal, even if its own transaction has deleted that parent.
 - An orphan from before the fence's installation needs `record_replica_write()`. The sequence also changes neither an import's claims, nor the choice of the tables that can fall back,
   nor that of the writers which are awaited after an activation or an aborted seal: those still trust a foreign key. No loss from that was reproduced.
-- The general path and `guard_unbound_change` each have the write rule. The second runs when generated SQL no longer matches the catalog, and PL/pgSQL cannot pass rows to dynamic statements of its own language.
 - A pending key costs the final round a lookup, and the tenant's deleted parent a listing before the writes. Neither was timed.

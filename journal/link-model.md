@@ -20,9 +20,30 @@ All 13 guards have a counterexample within three writes, so the tests search onl
 
 ## What the model missed
 
-It has no foreign keys, no `any_of` fallback, no unique values and no prepared transactions. Every later loss was in one of those
+The first version had no foreign keys, no `any_of` fallback, no unique values and no prepared transactions. Every later loss was in one of those
 ([the independent check](independent-check-links.md)): a deletion under a foreign key logs no edge, yet removes the target's path to a row whose deletion was not logged, and so does an eviction.
-The model logs every deletion, and so proves a rule that is stronger than the code's. The next step is to give it enforced links, and a round that can remove any target row early.
+It logged every deletion, and so proved a rule that was stronger than the code's.
+
+## The second version
+
+It adds foreign keys per parent, cascades, fallbacks, rows without a tenant, evictions, rounds that commit in part, and a chunk in flight. Its pending keys follow the code: a key blocks the flip only if it is the tenant's on the source.
+All options together are too large, so each search has a few; spec/README.md has the sizes. There are 26 guards. `LIST_AT_ONCE` is no longer one, because [a removed edge is recorded](removed-edges.md).
+
+Three guards were not in the code. I had suspected each while reading the code for the model, and the model confirmed it.
+
+| Guard | Counterexample | Test that failed before |
+|---|---|---|
+| `LOG_ENFORCED_FALLBACK` | An open insert below a neighbour's parent names the tenant in a later alternative. The parent's tenant becomes NULL, which no foreign key's lock prevents. The row commits after the flip. | `TestRowThatCanFallBackFromAParentWithoutTenantIsLockedAndLogged` |
+| `LIST_BELOW_DELETED` after a crash | A round deletes a departed parent, and the mover dies before it deletes the child. The key returns under a foreign key before the sweep, and adopts the child. | `TestOrphanOfAnIncompleteRoundIsNotAdopted` |
+| `LIST_BELOW_ABSENT` | The same, with an arriving child that was written before its parent | The same |
+
+It also refuted a draft of the fix, in which a record of an absent parent was dropped whenever that parent was present: after two crashes the parent had returned, and the child was still stale.
+The fix of the first applies only if a parent can lack a tenant. Without such rows, the search with three writes finds no error when that guard is removed.
+
+Three first counterexamples were errors of the model: a record that verification overwrote, a foreign key check that passed a deleted and reinserted parent, and a neighbour's deletion after the seal.
+The last makes a row fall back to a tenant that has left. It is equivalent to a deletion after the move, so the model stops checking there.
+
+Still not modelled: holds, prepared transactions, replica role, `ON DELETE SET NULL` as one statement, and the spool's pages.
 
 ## The test
 
