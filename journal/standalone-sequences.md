@@ -26,7 +26,7 @@ The router also treats a `SELECT nextval` outside a transaction block as a locki
 statement, or one that hides the call in a function, meets the exhausted sequence.
 
 The position is copied exactly, not only forwards: an application may restart a counter, and the old cell's is at its maximum.
-What remains: if the mover stops between the commit and the activation, the source's sequence is not exhausted.
+That left the source's sequence usable if the mover stopped between the commit and the activation. It is [now exhausted before the commit](independent-check-resources.md#sequences).
 
 `tenancy infer` only suggests `tenant`. A number in a name can be a project's key that happens to equal a tenant's.
 
