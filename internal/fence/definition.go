@@ -74,6 +74,8 @@ type expressionTemplates struct {
 	HasUnknownOwner string `json:"has_unknown_owner,omitempty"`
 	IsDangling      string `json:"is_dangling"`
 	Key             string `json:"key"`
+	// KeyValue is the only element of Key. It is absent if there are more or none.
+	KeyValue string `json:"key_value,omitempty"`
 	// Links has the values of LinkColumns.
 	Links string `json:"links"`
 	// Successor is NULL, or an array with the owner of a row that has a deleted row's link value.
@@ -142,6 +144,9 @@ func encodeDefinition(schema *tenancy.Schema, table *tenancy.Table) string {
 		Key:        compile(formatValues(table.Key, rowAlias)),
 		Links:      compile(formatValues(linkColumns, rowAlias)),
 		Successor:  "NULL::pg_catalog.text[]",
+	}
+	if len(table.Key) == 1 {
+		definition.Templates.KeyValue = compile(formatValue(table.Key[0], rowAlias))
 	}
 	definition.addColumns(slices.Concat(table.OwnerColumns, table.Key, linkColumns)...)
 	if !definition.IsShared {
@@ -301,12 +306,14 @@ func qualifyColumn(column tenancy.Column) string { return column.Qualify(rowAlia
 
 // formatValues returns a text array of the columns' values in the row called alias.
 func formatValues(columns []tenancy.Column, alias string) string {
-	return "ARRAY[" + formatList(columns, func(column tenancy.Column) string {
-		if column.HasPlainType() {
-			return column.Qualify(alias) + `::pg_catalog.text COLLATE pg_catalog."default"`
-		}
-		return "cellshift.format_value(" + column.Qualify(alias) + `) COLLATE pg_catalog."default"`
-	}) + "]::pg_catalog.text[]"
+	return "ARRAY[" + formatList(columns, func(column tenancy.Column) string { return formatValue(column, alias) }) + "]::pg_catalog.text[]"
+}
+
+func formatValue(column tenancy.Column, alias string) string {
+	if column.HasPlainType() {
+		return column.Qualify(alias) + `::pg_catalog.text COLLATE pg_catalog."default"`
+	}
+	return "cellshift.format_value(" + column.Qualify(alias) + `) COLLATE pg_catalog."default"`
 }
 
 func formatOwnerColumns(columns []tenancy.Column) string {

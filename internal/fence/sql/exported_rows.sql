@@ -25,7 +25,7 @@ END $$;
 
 -- links is NULL unless the write is an INSERT. Returns false if the write needs the general path.
 -- This runs with the writer's search_path, and must qualify every name.
-CREATE OR REPLACE FUNCTION cellshift.admit_filtered_row(root oid, tenant_key text, encoded_key bytea, link_columns text[], link_enforced boolean[], links text[]) RETURNS boolean
+CREATE OR REPLACE FUNCTION cellshift.admit_filtered_row(root_digits bytea, tenant_key text, encoded_key bytea, link_columns text[], link_enforced boolean[], links text[]) RETURNS boolean
 LANGUAGE plpgsql AS $$
 DECLARE
     is_admitted boolean;
@@ -52,8 +52,8 @@ BEGIN
     END IF;
     IF links IS NOT NULL THEN
         IF false OPERATOR(pg_catalog.=) ANY (link_enforced) OR cellshift.has_replica_writes() THEN
-            FOUND := cellshift.log_new_keys(root, ARRAY[tenant_key], link_columns, link_enforced, links) IS NULL;
+            FOUND := cellshift.log_new_keys(cellshift.parse_oid(root_digits), ARRAY[tenant_key], link_columns, link_enforced, links) IS NULL;
         END IF;
     END IF;
-    RETURN cellshift.emit_change('r', tenant_key, root, encoded_key) IS NOT NULL;
+    RETURN cellshift.emit_change('r', tenant_key, root_digits, encoded_key) IS NOT NULL;
 END $$;

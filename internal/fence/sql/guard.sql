@@ -111,10 +111,13 @@ BEGIN
     RETURN encoded;
 END $$;
 
--- A constant kind and the separator that follows it are one constant of the caller's plan.
-CREATE OR REPLACE FUNCTION cellshift.emit_change(kind bytea, tenant_key text, root oid, encoded_fields bytea) RETURNS pg_lsn
+CREATE OR REPLACE FUNCTION cellshift.parse_oid(digits bytea) RETURNS oid
+LANGUAGE sql STABLE RETURN encode(digits, 'escape')::oid;
+
+-- root_digits is the text of the table's OID. With constants for it and for kind, a row converts only its tenant and its key.
+CREATE OR REPLACE FUNCTION cellshift.emit_change(kind bytea, tenant_key text, root_digits bytea, encoded_fields bytea) RETURNS pg_lsn
 LANGUAGE sql RETURN pg_logical_emit_message(true, 'cellshift',
-    kind || cellshift.get_field_separator() || convert_to(tenant_key, 'SQL_ASCII') || cellshift.encode_field(root::text) || encoded_fields);
+    kind || cellshift.get_field_separator() || convert_to(tenant_key, 'SQL_ASCII') || cellshift.get_field_separator() || root_digits || encoded_fields);
 
 -- Emits one message for each of tenant_keys, and returns true.
 CREATE OR REPLACE FUNCTION cellshift.log_change(kind text, tenant_keys text[], root oid, fields text[]) RETURNS boolean
@@ -123,7 +126,7 @@ DECLARE
     tenant_key pg_catalog.text;
 BEGIN
     FOREACH tenant_key IN ARRAY tenant_keys LOOP
-        FOUND := cellshift.emit_change(pg_catalog.convert_to(kind, 'SQL_ASCII'), tenant_key, root, cellshift.encode_fields(fields)) IS NULL;
+        FOUND := cellshift.emit_change(kind::pg_catalog.bytea, tenant_key, root::pg_catalog.text::pg_catalog.bytea, cellshift.encode_fields(fields)) IS NULL;
     END LOOP;
     RETURN true;
 END $$;

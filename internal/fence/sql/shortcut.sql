@@ -103,8 +103,8 @@ BEGIN
     call := format('%s(%s)', function_name, binding.arguments);
 END $$;
 
--- Creates a function that is true if the write is accepted without the general path. Its arguments are the root, the row's
--- tenant, whether to decline an outdated snapshot, and then arguments. A transaction initializes only the statements that it reaches.
+-- Creates a function that is true if the write is accepted without the general path. Its arguments are the digits of the root's OID,
+-- the row's tenant, whether to decline an outdated snapshot, and then arguments. A transaction initializes only the statements that it reaches.
 CREATE OR REPLACE FUNCTION cellshift.create_write_admission(root oid, bound jsonb, salt text, OUT function_name text, OUT arguments text)
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -115,6 +115,8 @@ DECLARE
     -- A function that many tables share can have its own copy of the filter, which saves a call.
     is_unfiltered text := CASE WHEN binding.passes_rows OR salt <> '' THEN 'cellshift.is_unfiltered(cellshift_owner)' ELSE 'cellshift.probe_filter(cellshift_owner)' END;
     row_key text := cellshift.render_template(bound, 'key', NULL, binding.images);
+    encoded_key text := coalesce('cellshift.encode_field(COALESCE(' || cellshift.render_template(bound, 'key_value', NULL, binding.images) || $sql$, ''))$sql$,
+        format('cellshift.encode_fields(%s)', row_key));
     links text := CASE WHEN link_columns <> '{}' THEN cellshift.render_template(bound, 'links', NULL, binding.images) END;
     link_arguments text := 'NULL, NULL, NULL';
     deletion text;
@@ -135,20 +137,19 @@ BEGIN
     IF bound -> 'link_enforced' @> 'false' THEN
         deletion := format($sql$
         IF cellshift.has_fenced_rows() AND TG_OP OPERATOR(pg_catalog.=) 'DELETE' AND cellshift_owner IS NOT NULL THEN
-            FOUND := cellshift.log_ended_edges(root, ARRAY[cellshift_owner], false, %L, %L, %s, NULL) IS NULL;
+            FOUND := cellshift.log_ended_edges(cellshift.parse_oid(root_digits), ARRAY[cellshift_owner], false, %L, %L, %s, NULL) IS NULL;
         END IF;$sql$, link_columns, cellshift.get_array(bound, 'link_enforced'), links);
     END IF;
     function_name := cellshift.create_generated_function('admit_write',
-        'root oid, cellshift_owner text, cellshift_checks_snapshot boolean, ' || binding.parameters || salt, 'boolean', false, format($template$
+        'root_digits bytea, cellshift_owner text, cellshift_checks_snapshot boolean, ' || binding.parameters || salt, 'boolean', false, format($template$
 BEGIN
     IF NOT (cellshift.has_fenced_rows() AND cellshift_checks_snapshot AND cellshift.has_outdated_snapshot()) AND %s THEN%s
         IF %s THEN RETURN true; END IF;
-        RETURN CASE WHEN %s THEN cellshift.admit_filtered_row(root, cellshift_owner, %s, %s) END;
+        RETURN CASE WHEN %s THEN cellshift.admit_filtered_row(root_digits, cellshift_owner, %s, %s) END;
     END IF;
     RETURN false;
 END$template$, cellshift.render_unchanged(binding.comparisons, ownership_columns), deletion, is_unfiltered,
-        cellshift.render_unchanged(binding.comparisons - ownership_columns, key_columns),
-        format(CASE cardinality(key_columns) WHEN 1 THEN $sql$cellshift.encode_field(COALESCE((%s)[1], ''))$sql$ ELSE 'cellshift.encode_fields(%s)' END, row_key), link_arguments));
+        cellshift.render_unchanged(binding.comparisons - ownership_columns, key_columns), encoded_key, link_arguments));
     arguments := binding.arguments;
 END $$;
 

@@ -72,11 +72,11 @@ DECLARE cellshift_owner pg_catalog.text;
 BEGIN cellshift_owner := (COALESCE(cellshift.get_assignee('"public"."assigned"', ARRAY[(COALESCE(cellshift_new_1, cellshift_old_1))::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[]), '')); RETURN cellshift_owner; END
 
 -- admit_write_HASH
--- (root oid, cellshift_owner text, cellshift_checks_snapshot boolean, TG_OP text, cellshift_old_1 pg_catalog.int4, cellshift_new_1 pg_catalog.int4) RETURNS boolean
+-- (root_digits bytea, cellshift_owner text, cellshift_checks_snapshot boolean, TG_OP text, cellshift_old_1 pg_catalog.int4, cellshift_new_1 pg_catalog.int4) RETURNS boolean
 BEGIN
     IF NOT (cellshift.has_fenced_rows() AND cellshift_checks_snapshot AND cellshift.has_outdated_snapshot()) AND (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR cellshift_old_1 OPERATOR(pg_catalog.=) cellshift_new_1) THEN
         IF (cellshift_owner OPERATOR(pg_catalog.=) '' OR cellshift.probe_filter(cellshift_owner)) THEN RETURN true; END IF;
-        RETURN CASE WHEN true THEN cellshift.admit_filtered_row(root, cellshift_owner, cellshift.encode_field(COALESCE((ARRAY[COALESCE(cellshift_new_1, cellshift_old_1)::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[])[1], '')), '{id}', '{true}', CASE WHEN TG_OP OPERATOR(pg_catalog.=) 'INSERT' THEN ARRAY[COALESCE(cellshift_new_1, cellshift_old_1)::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[] END) END;
+        RETURN CASE WHEN true THEN cellshift.admit_filtered_row(root_digits, cellshift_owner, cellshift.encode_field(COALESCE(COALESCE(cellshift_new_1, cellshift_old_1)::pg_catalog.text COLLATE pg_catalog."default", '')), '{id}', '{true}', CASE WHEN TG_OP OPERATOR(pg_catalog.=) 'INSERT' THEN ARRAY[COALESCE(cellshift_new_1, cellshift_old_1)::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[] END) END;
     END IF;
     RETURN false;
 END

@@ -58,11 +58,11 @@ DECLARE cellshift_owner pg_catalog.text;
 BEGIN cellshift_owner := (COALESCE(NEW."org_id", OLD."org_id")::pg_catalog.text); RETURN cellshift_owner; END
 
 -- admit_write_HASH
--- (root oid, cellshift_owner text, cellshift_checks_snapshot boolean, TG_OP text, OLD anyelement, NEW anyelement /* -1402580339 */ /* 903856608 */, cellshift_link_columns text[]) RETURNS boolean
+-- (root_digits bytea, cellshift_owner text, cellshift_checks_snapshot boolean, TG_OP text, OLD anyelement, NEW anyelement /* -1402580339 */ /* 903856608 */, cellshift_link_columns text[]) RETURNS boolean
 BEGIN
     IF NOT (cellshift.has_fenced_rows() AND cellshift_checks_snapshot AND cellshift.has_outdated_snapshot()) AND (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR OLD."100%" OPERATOR(pg_catalog.=) NEW."100%" AND pg_catalog.record_image_eq(ROW(OLD."org_id"), ROW(NEW."org_id"))) THEN
         IF cellshift.is_unfiltered(cellshift_owner) THEN RETURN true; END IF;
-        RETURN CASE WHEN true THEN cellshift.admit_filtered_row(root, cellshift_owner, cellshift.encode_field(COALESCE((ARRAY[cellshift.format_value(COALESCE(NEW."100%", OLD."100%")) COLLATE pg_catalog."default"]::pg_catalog.text[])[1], '')), cellshift_link_columns, '{t}', CASE WHEN cellshift_link_columns IS NOT NULL AND TG_OP OPERATOR(pg_catalog.=) 'INSERT' THEN ARRAY[cellshift.format_value(COALESCE(NEW."100%", OLD."100%")) COLLATE pg_catalog."default"]::pg_catalog.text[] END) END;
+        RETURN CASE WHEN true THEN cellshift.admit_filtered_row(root_digits, cellshift_owner, cellshift.encode_field(COALESCE(cellshift.format_value(COALESCE(NEW."100%", OLD."100%")) COLLATE pg_catalog."default", '')), cellshift_link_columns, '{t}', CASE WHEN cellshift_link_columns IS NOT NULL AND TG_OP OPERATOR(pg_catalog.=) 'INSERT' THEN ARRAY[cellshift.format_value(COALESCE(NEW."100%", OLD."100%")) COLLATE pg_catalog."default"]::pg_catalog.text[] END) END;
     END IF;
     RETURN false;
 END

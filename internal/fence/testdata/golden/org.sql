@@ -53,11 +53,11 @@ BEGIN
 END
 
 -- admit_write_HASH
--- (root oid, cellshift_owner text, cellshift_checks_snapshot boolean, TG_OP text, cellshift_old_1 pg_catalog.int8, cellshift_new_1 pg_catalog.int8) RETURNS boolean
+-- (root_digits bytea, cellshift_owner text, cellshift_checks_snapshot boolean, TG_OP text, cellshift_old_1 pg_catalog.int8, cellshift_new_1 pg_catalog.int8) RETURNS boolean
 BEGIN
     IF NOT (cellshift.has_fenced_rows() AND cellshift_checks_snapshot AND cellshift.has_outdated_snapshot()) AND (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR cellshift_old_1 OPERATOR(pg_catalog.=) cellshift_new_1) THEN
         IF cellshift.probe_filter(cellshift_owner) THEN RETURN true; END IF;
-        RETURN CASE WHEN true THEN cellshift.admit_filtered_row(root, cellshift_owner, cellshift.encode_field(COALESCE((ARRAY[COALESCE(cellshift_new_1, cellshift_old_1)::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[])[1], '')), NULL, NULL, NULL) END;
+        RETURN CASE WHEN true THEN cellshift.admit_filtered_row(root_digits, cellshift_owner, cellshift.encode_field(COALESCE(COALESCE(cellshift_new_1, cellshift_old_1)::pg_catalog.text COLLATE pg_catalog."default", '')), NULL, NULL, NULL) END;
     END IF;
     RETURN false;
 END

@@ -82,11 +82,11 @@ END;
  RETURN cellshift_owner; END
 
 -- admit_write_HASH
--- (root oid, cellshift_owner text, cellshift_checks_snapshot boolean, TG_OP text, cellshift_old_1 pg_catalog.int4, cellshift_new_1 pg_catalog.int4, cellshift_old_2 pg_catalog.int8, cellshift_new_2 pg_catalog.int8, cellshift_old_3 pg_catalog.int4, cellshift_new_3 pg_catalog.int4) RETURNS boolean
+-- (root_digits bytea, cellshift_owner text, cellshift_checks_snapshot boolean, TG_OP text, cellshift_old_1 pg_catalog.int4, cellshift_new_1 pg_catalog.int4, cellshift_old_2 pg_catalog.int8, cellshift_new_2 pg_catalog.int8, cellshift_old_3 pg_catalog.int4, cellshift_new_3 pg_catalog.int4) RETURNS boolean
 BEGIN
     IF NOT (cellshift.has_fenced_rows() AND cellshift_checks_snapshot AND cellshift.has_outdated_snapshot()) AND (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR (cellshift_old_1 OPERATOR(pg_catalog.=) cellshift_new_1 OR cellshift_old_1 IS NULL AND cellshift_new_1 IS NULL) AND (cellshift_old_2 OPERATOR(pg_catalog.=) cellshift_new_2 OR cellshift_old_2 IS NULL AND cellshift_new_2 IS NULL) AND cellshift_old_3 OPERATOR(pg_catalog.=) cellshift_new_3) THEN
         IF cellshift.probe_filter(cellshift_owner) THEN RETURN true; END IF;
-        RETURN CASE WHEN true THEN cellshift.admit_filtered_row(root, cellshift_owner, cellshift.encode_field(COALESCE((ARRAY[COALESCE(cellshift_new_3, cellshift_old_3)::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[])[1], '')), '{id}', '{true}', CASE WHEN TG_OP OPERATOR(pg_catalog.=) 'INSERT' THEN ARRAY[COALESCE(cellshift_new_3, cellshift_old_3)::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[] END) END;
+        RETURN CASE WHEN true THEN cellshift.admit_filtered_row(root_digits, cellshift_owner, cellshift.encode_field(COALESCE(COALESCE(cellshift_new_3, cellshift_old_3)::pg_catalog.text COLLATE pg_catalog."default", '')), '{id}', '{true}', CASE WHEN TG_OP OPERATOR(pg_catalog.=) 'INSERT' THEN ARRAY[COALESCE(cellshift_new_3, cellshift_old_3)::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[] END) END;
     END IF;
     RETURN false;
 END
