@@ -31,23 +31,26 @@ type config struct {
 	duration              time.Duration
 	runCount, clientCount int
 	threadCount, poolSize int
+	rate                  int
 	coreCounts            []int
 	reservesCores         bool
 	protocols, binaries   []string
 }
 
 var scenarios = map[string]func(*benchmark, context.Context) error{
-	"throughput": (*benchmark).compareProxies,
-	"standby":    (*benchmark).compareStandbyReads,
-	"guard":      (*benchmark).compareGuards,
+	"throughput":   (*benchmark).compareProxies,
+	"instructions": (*benchmark).compareInstructionCounts,
+	"standby":      (*benchmark).compareStandbyReads,
+	"guard":        (*benchmark).compareGuards,
 }
 
 func main() {
 	var c config
-	flag.StringVar(&c.scenario, "scenario", "throughput", "throughput, standby or guard")
+	flag.StringVar(&c.scenario, "scenario", "throughput", "throughput, instructions (with valgrind), standby or guard")
 	flag.DurationVar(&c.duration, "duration", 5*time.Second, "length of one run, in whole seconds")
 	flag.IntVar(&c.runCount, "runs", 3, "runs of each target")
 	flag.IntVar(&c.clientCount, "clients", 64, "client connections")
+	flag.IntVar(&c.rate, "rate", 0, "queries per second of all clients, for the CPU time of a lightly loaded proxy (default: unlimited)")
 	flag.IntVar(&c.poolSize, "pool-size", 0, "size of each proxy's pool (default: -clients)")
 	flag.BoolVar(&c.reservesCores, "reserve-cores", true, "run each proxy on cores that the server and the clients do not use")
 	flag.IntVar(&c.threadCount, "threads", 8, "pgbench threads")
@@ -63,7 +66,7 @@ func main() {
 	if *binaries != "" {
 		c.binaries = strings.Split(*binaries, ",")
 	}
-	if scenarios[c.scenario] == nil || c.duration < time.Second || min(c.runCount, c.clientCount, c.threadCount, c.poolSize, slices.Min(c.coreCounts)) < 1 {
+	if scenarios[c.scenario] == nil || c.duration < time.Second || c.rate < 0 || min(c.runCount, c.clientCount, c.threadCount, c.poolSize, slices.Min(c.coreCounts)) < 1 {
 		flag.Usage()
 		os.Exit(2)
 	}

@@ -90,8 +90,14 @@ func (b *benchmark) newPgbenchTarget(name, protocol string, dsn domain.DSN, opti
 	return target{name, func(ctx context.Context) (int, func(time.Duration) (loadResult, error), error) {
 		pid, err := startProxy(ctx)
 		return pid, func(duration time.Duration) (loadResult, error) {
-			return b.runPgbench(ctx, dsn, options, readScript, "--protocol="+protocol, fmt.Sprint("--time=", int(duration.Seconds())),
-				fmt.Sprint("--client=", b.clientCount), fmt.Sprint("--jobs=", min(b.threadCount, b.clientCount)))
+			arguments := []string{
+				"--protocol=" + protocol, fmt.Sprint("--time=", int(duration.Seconds())),
+				fmt.Sprint("--client=", b.clientCount), fmt.Sprint("--jobs=", min(b.threadCount, b.clientCount)),
+			}
+			if b.rate > 0 {
+				arguments = append(arguments, fmt.Sprint("--rate=", b.rate))
+			}
+			return b.runPgbench(ctx, dsn, options, readScript, arguments...)
 		}, err
 	}}
 }
