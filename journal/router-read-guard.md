@@ -182,3 +182,47 @@ so the bind-only guard of an exporting tenant, and each change by itself, have n
 
 Registration omits a guard only for a connection that already has the tenant's admission and settings, so with changing tenants it is no cheaper than the new guard, and it keeps the faults listed above. Its one-tenant rows show
 what no guard at all costs, on that commit's older fence. The remaining distance to them is one Bind and one Execute per round trip. Every ratio also includes the controllers' checks, which take 0.02 to 0.03 cores of a cell with 400 tables and no traffic.
+
+## Bind alone for every first statement
+
+**Problem.** One generation left the primary at 1.22 times its CPU time, and made a connection that keeps its tenant worse. Timings of single statements were too noisy to rank the
+forms, and the machines have no hardware counters. `bench/fence/guard_forms.py` counts with callgrind on PostgreSQL 18, and simulates 32 KiB level 1 caches, which stand for a backend that wakes cold.
+
+| Sent with a prepared one-row read | Added instructions | Added misses |
+|---|---|---|
+| **A transaction's first statement** (the read: 40,000 and 2,300) | | |
+| Bind and Execute, which assigns the tenant, as before | 21,200 | 1,150 |
+| **Bind alone, which assigns both settings for the session** | 20,700 | 1,070 |
+| **Bind alone, without a parameter** | 7,800 | 390 |
+| Bind of an empty statement, whose parameter is a label of an enum that a revocation renames | 5,300 | 170 |
+| That label as a further parameter of the read itself | 1,000 | 70 |
+| **A later statement** (the read: 33,500 and 1,890) | | |
+| **Bind and Execute, with the domain** | 22,300 | 1,320 |
+| The same, comparing a sequence instead | 22,600 | 1,200 |
+| Bind alone, with the domain | 15,100 | 950 |
+| Bind of an empty statement, whose domain compares a sequence | 16,600 | 910 |
+| That domain as a further parameter of the read | 12,100 | 590 |
+
+The guard added over half of a read's instructions, and only a guard without parameters and without Execute is cheap.
+
+**Kept.** A transaction's first guard is Bind alone in every protocol. It assigns the tenant for the backend's *session*, and only when that has changed, so the other statements of an application's request
+get the form without a parameter. Unlike the earlier session tenant, it needs no threshold: the assignment costs no more than the one that each transaction made.
+The value is forgotten at each attachment, and restored only by a transaction that ends without an error, a rollback, a savepoint or a statement that can change settings.
+
+- An exporting tenant's guard also assigned `cellshift.max_wait_ms`. It omits that before a query without a function call or a locking clause. A write that a view or policy hides there waits in the cell.
+- Every guard must now override both settings of an earlier tenant, so the test of `has_assignments` is deleted, with the executed forms of a first statement.
+- The cost: each revocation fails the first guards that are in flight, which the cell logs, and the router repeats those requests.
+- A procedure in a pipeline, after another statement, whose first transaction control is `ROLLBACK`, then reads the tenant of its own client's earlier transaction instead of an empty setting. PostgreSQL 18 allows no such `ROLLBACK`.
+
+**Rejected.**
+
+| Option | Why |
+|---|---|
+| The enum | It saves 2,500 instructions for a second representation of the generation. As a parameter of the read, it means rewriting every Parse, Bind and description, and does nothing for the simple protocol. |
+| A sequence as the generation | It needs no invalidation, and so no undocumented side effect. But it is no cheaper, and `pg_sequence_last_value` takes `ROW EXCLUSIVE`, so every reader would count as a writer in the mover's waits. |
+| Bind alone for later statements | It cannot fall back to the full check, so the start of any move would abort every open transaction of the cell. |
+| One guard per transaction, which takes a lock that a seal waits for | A seal must then terminate the tenant's old readers, whose `COMMIT` succeeds today. Releasing the lock early needs a router that is running. |
+| No guard before the `COMMIT` of a transaction whose text only reads | A view can lock rows. The router knows the cell's code only as of 3 s ago. |
+| One guard for the concurrent requests of a router | At 90 requests per second and router, there are none. |
+
+**The side effect.** Later guards still rest on `pg_relation_is_updatable`. The installer now tests it with a second session, and records the major version that has passed. On any other, `admit_tenant` returns no admission.
