@@ -134,3 +134,25 @@ func TestServerThatHidesARevocationGetsTheFullCheck(t *testing.T) {
 	install("ALTER DOMAIN cellshift.checked_generation ADD CHECK (pg_relation_is_updatable('1'::regclass, false) IS NOT NULL)")
 	require.Equal(t, "0", countFullChecks())
 }
+
+func TestProcedureInAPipelineSeesNoEarlierTenant(t *testing.T) {
+	f := newFixture(t, withPoolSize(1, 1))
+	pgtest.Exec(t, f.cells[0].AppDSN, `CREATE PROCEDURE read_tenant(INOUT tenant text) LANGUAGE plpgsql AS $$ BEGIN
+		COMMIT; tenant := current_setting('cellshift.tenant'); END $$`)
+	conn := f.connectClient("app@1")
+	f.useBoundGuard(conn)
+	callProcedure := func(conn *pgx.Conn) string {
+		f.executeSQL(conn, "SET cellshift.tenant = '2'")
+		var batch pgconn.Batch
+		for _, sql := range []string{"SELECT 1", "CALL read_tenant(NULL)"} {
+			batch.ExecParams(sql, nil, nil, nil, nil)
+		}
+		results, err := conn.PgConn().ExecBatch(f.ctx, &batch).ReadAll()
+		if err != nil {
+			// PostgreSQL 18 allows no commit there.
+			return err.Error()
+		}
+		return string(results[1].Rows[0][0])
+	}
+	require.Equal(t, callProcedure(pgtest.Connect(t, f.cells[0].AppDSN)), callProcedure(conn))
+}
