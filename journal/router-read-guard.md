@@ -212,7 +212,8 @@ The value is forgotten at each attachment, and restored only by a transaction th
 - An exporting tenant's guard also assigned `cellshift.max_wait_ms`. It omits that before a query without a function call or a locking clause. A write that a view or policy hides there waits in the cell.
 - Every guard must now override both settings of an earlier tenant, so the test of `has_assignments` is deleted, with the executed forms of a first statement.
 - The cost: each revocation fails the first guards that are in flight, which the cell logs, and the router repeats those requests.
-- A procedure in a pipeline, after another statement, whose first transaction control is `ROLLBACK`, then reads the tenant of its own client's earlier transaction instead of an empty setting. PostgreSQL 18 allows no such `ROLLBACK`.
+- Wherever a transaction can end without the router, an earlier tenant could reappear. The first version missed a procedure that follows another statement of its pipeline and rolls back, which PostgreSQL 18 does not allow.
+  Such a request is now repeated on a backend without the assignment, or refused with 55000 if a part of it has committed, and its client gets no further session-level assignment.
 
 **Rejected.**
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
@@ -137,22 +138,43 @@ func TestServerThatHidesARevocationGetsTheFullCheck(t *testing.T) {
 
 func TestProcedureInAPipelineSeesNoEarlierTenant(t *testing.T) {
 	f := newFixture(t, withPoolSize(1, 1))
-	pgtest.Exec(t, f.cells[0].AppDSN, `CREATE PROCEDURE read_tenant(INOUT tenant text) LANGUAGE plpgsql AS $$ BEGIN
-		COMMIT; tenant := current_setting('cellshift.tenant'); END $$`)
-	conn := f.connectClient("app@1")
-	f.useBoundGuard(conn)
-	callProcedure := func(conn *pgx.Conn) string {
+	pgtest.Exec(t, f.cells[0].AppDSN, `CREATE PROCEDURE read_tenant(commits boolean, INOUT tenant text) LANGUAGE plpgsql AS $$ BEGIN
+		IF commits THEN COMMIT; ELSE ROLLBACK; END IF; tenant := current_setting('cellshift.tenant'); END $$`)
+	connectWithEarlierTenant := func() *pgx.Conn {
+		conn := f.connectClient("app@1")
+		f.useBoundGuard(conn)
 		f.executeSQL(conn, "SET cellshift.tenant = '2'")
+		return conn
+	}
+	runPipeline := func(conn *pgx.Conn, statements ...string) (string, error) {
 		var batch pgconn.Batch
-		for _, sql := range []string{"SELECT 1", "CALL read_tenant(NULL)"} {
+		for _, sql := range statements {
 			batch.ExecParams(sql, nil, nil, nil, nil)
 		}
 		results, err := conn.PgConn().ExecBatch(f.ctx, &batch).ReadAll()
 		if err != nil {
-			// PostgreSQL 18 allows no commit there.
-			return err.Error()
+			return "", err
 		}
-		return string(results[1].Rows[0][0])
+		return string(results[len(results)-1].Rows[0][0]), nil
 	}
-	require.Equal(t, callProcedure(pgtest.Connect(t, f.cells[0].AppDSN)), callProcedure(conn))
+	// PostgreSQL 18 lets no procedure end a transaction there.
+	_, directErr := runPipeline(pgtest.Connect(t, f.cells[0].AppDSN), "SET cellshift.tenant = '2'", "CALL read_tenant(true, NULL)")
+	for call, expected := range map[string]string{"CALL read_tenant(true, NULL)": "2", "CALL read_tenant(false, NULL)": ""} {
+		tenant, err := runPipeline(connectWithEarlierTenant(), "SELECT 1", call)
+		if directErr != nil {
+			f.requireCode(pgerrcode.InvalidTransactionTermination, err)
+			continue
+		}
+		require.NoError(t, err)
+		require.Equal(t, expected, tenant, call)
+	}
+
+	pgtest.Exec(t, f.cells[0].AppDSN, "CREATE PROCEDURE return_one(INOUT one int) LANGUAGE sql AS 'SELECT 1'")
+	_, err := runPipeline(connectWithEarlierTenant(), "BEGIN", "SELECT 1", "COMMIT", "CALL return_one(NULL)")
+	require.NoError(t, err)
+	conn, afterRollback := connectWithEarlierTenant(), []string{"BEGIN", "SELECT 1", "ROLLBACK", "BEGIN", "SELECT 1", "COMMIT", "CALL return_one(NULL)"}
+	_, err = runPipeline(conn, afterRollback...)
+	f.requireCode(pgerrcode.ObjectNotInPrerequisiteState, err)
+	_, err = runPipeline(conn, afterRollback...)
+	require.NoError(t, err)
 }

@@ -46,7 +46,8 @@ func (a *attacher) attachBackend(info *sqlscan.Statement) error {
 			a.minimumEpoch = max(a.minimumEpoch, a.wait.hintEpoch)
 		}
 	}
-	a.transaction.guard = guardState{sessionTenant: a.backend.TakeSessionTenant()}
+	sessionTenant, exists := a.backend.TakeSessionTenant()
+	a.transaction.guard = guardState{sessionTenant: sessionTenant, hidesOtherTenant: exists && (a.transaction.tenant == nil || sessionTenant != a.transaction.tenant.Key)}
 	a.transaction.adoptAdmission(a.backend)
 	a.updateWarmUp()
 	for index, statement := range a.transaction.prelude {
@@ -117,7 +118,7 @@ func (a *attacher) prepareBackend(backend *pool.Backend) error {
 	if err := backend.PrepareSequenceState(a.state.isSequenceReader()); err != nil {
 		return err
 	}
-	if err := backend.EvictPrepared(); err != nil || backend.NeedsHandOver() || a.transaction.tenant != nil {
+	if err := backend.EvictPrepared(); err != nil || backend.NeedsHandOver() || a.transaction.tenant != nil && !a.avoidsSessionTenant {
 		return err
 	}
 	return backend.ResetTenantAssignment()

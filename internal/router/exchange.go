@@ -39,6 +39,9 @@ type exchange struct {
 	// statements change only through replaceStatement while a request can be retried. portals is empty between transactions.
 	statements, portals namespace
 
+	// avoidsSessionTenant means that no transaction may find a tenant assigned for its backend's session. It is never cleared.
+	avoidsSessionTenant bool
+
 	attachment
 	// A retry restores transaction, begins a new round, and keeps wait.
 	transaction transaction

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/jackc/pgerrcode"
+
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/pool"
@@ -27,6 +29,13 @@ type guardState struct {
 	sessionTenant domain.TenantKey
 	// assignsSessionTenant means that a guard has assigned those settings for the session.
 	assignsSessionTenant bool
+	// hidesOtherTenant means that the backend was attached with session-level values that can be another tenant's. The end of a transaction can reveal them.
+	hidesOtherTenant bool
+}
+
+// recordCommit follows the completion of a COMMIT.
+func (g *guardState) recordCommit() {
+	g.hidesOtherTenant = g.hidesOtherTenant && (!g.assignsSessionTenant || g.sessionTenant == "")
 }
 
 // recordRollback follows an error or a statement that can undo the assignments of a guard.
@@ -42,7 +51,9 @@ func (g readGuard) guardStatement(info *sqlscan.Statement, sql string, isIrrever
 			return err
 		}
 	case isIrreversible && info.Kind == sqlscan.KindStandalone:
-		// A commit inside the statement would reveal the session's tenant, which can be that of an earlier transaction.
+		if err := g.requireNoOtherTenant(); err != nil {
+			return err
+		}
 		g.sendSessionGuard()
 	case isIrreversible:
 		g.sendReplayProbe(info)
@@ -120,8 +131,8 @@ func (g readGuard) trySendBoundGuard(info *sqlscan.Statement, sql string) bool {
 		return false
 	}
 	form := guardForm{kind: t.guard.admission.Kind, isBound: true, assignsTenant: t.guard.sessionTenant != key || t.assignsTenantSetting || g.mayResetSettings()}
-	if form.assignsTenant && !g.settings.hasScannableEncoding() {
-		// The unguarded statements of a script would see the session's tenant, which can be that of an earlier transaction.
+	if form.assignsTenant && (g.avoidsSessionTenant || !g.settings.hasScannableEncoding()) {
+		// Under such an encoding, a script has unguarded statements, which would see the tenant of an earlier transaction.
 		return false
 	}
 	// A write that a view or policy hides in a query waits for a freeze in the cell, as on a direct connection.
@@ -188,6 +199,22 @@ func (g readGuard) prepareGuard(form guardForm) *pool.Statement {
 func (g readGuard) sendSessionGuard() {
 	g.sendGuard(guardForm{sql: sessionGuardSQL}, false)
 	g.transaction.effects |= sqlscan.FlagChangesSettings
+}
+
+// requireNoOtherTenant precedes a procedure that follows another statement of its pipeline, since its ROLLBACK would undo any guard.
+func (g readGuard) requireNoOtherTenant() error {
+	if !g.transaction.guard.hidesOtherTenant {
+		return nil
+	}
+	if err := g.receiveResponses(); err != nil || !g.transaction.guard.hidesOtherTenant {
+		return err
+	}
+	g.avoidsSessionTenant = true
+	if g.round.isReplayable {
+		return g.scheduleRetry(retry{reason: retryWithTenantReset})
+	}
+	failure := newError(pgerrcode.ObjectNotInPrerequisiteState, "a statement that can end transactions cannot run in this pipeline, because its connection has the settings of an earlier tenant")
+	return g.failStatement(addHint(failure, "Send it in a request of its own. The router now resets the connections of this session."))
 }
 
 // runSessionGuard guards a statement that must be the first of its transaction. It waits for the result.

@@ -23,6 +23,7 @@ const (
 	retryOnOtherBackend    retryReason = "hand_over"
 	retryWithFullCheck     retryReason = "admission"
 	retryWithSequenceReset retryReason = "sequence_state"
+	retryWithTenantReset   retryReason = "session_tenant"
 )
 
 // retry says why an attempt did not serve its request.

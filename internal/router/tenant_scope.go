@@ -42,6 +42,7 @@ func (s *tenantSelector) trackTenant(info *sqlscan.Statement, sql string, isFail
 // recordCommit handles the completion of a COMMIT, after which no rollback undoes an earlier assignment.
 func (r responseReader) recordCommit() {
 	r.transaction.isAborted = false
+	r.transaction.guard.recordCommit()
 	if tenants := r.round.committingTenants; len(tenants) > 0 {
 		r.transaction.previousTenant, r.round.committingTenants = tenants[0], tenants[1:]
 	}

@@ -92,7 +92,7 @@ func (w *waitState) waitBeforeRetry(failed retry) {
 		w.needsPrimary = true
 		return
 	}
-	if failed.reason == retryOnOtherBackend || failed.reason == retryWithFullCheck || failed.reason == retryWithSequenceReset {
+	if failed.reason == retryOnOtherBackend || failed.reason == retryWithFullCheck || failed.reason == retryWithSequenceReset || failed.reason == retryWithTenantReset {
 		return
 	}
 	if !w.hasWaited() {

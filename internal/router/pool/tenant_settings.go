@@ -23,13 +23,14 @@ func (b *Backend) RecordTenantAssignment(tenant domain.TenantKey) {
 	b.tenantAssignment = tenantAssignment{exists: true, tenant: tenant}
 }
 
-// TakeSessionTenant returns the last argument of RecordTenantAssignment, if the next statement will see it, and makes it unknown.
-func (b *Backend) TakeSessionTenant() (tenant domain.TenantKey) {
-	if !b.needsHandOver {
-		tenant = b.tenantAssignment.tenant
-	}
+// TakeSessionTenant returns the last argument of RecordTenantAssignment, and makes it unknown. exists is false if the next statement will see no value.
+func (b *Backend) TakeSessionTenant() (tenant domain.TenantKey, exists bool) {
+	taken := b.tenantAssignment
 	b.tenantAssignment.tenant = ""
-	return tenant
+	if b.needsHandOver {
+		return "", false
+	}
+	return taken.tenant, taken.exists
 }
 
 // ResetTenantAssignment removes the values from an idle backend, before a transaction that can lack a guard.
