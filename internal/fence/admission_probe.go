@@ -35,7 +35,7 @@ func enableAdmissions(ctx context.Context, conn *pgx.Conn) error {
 			"host", conn.Config().Host, "server_version", conn.PgConn().ParameterStatus("server_version"))
 		return nil
 	}
-	return ExecuteDDL(ctx, conn, "SELECT cellshift.enable_admissions()")
+	return ExecuteDDL(ctx, conn, "SELECT cellshift.set_admissions_enabled(true)")
 }
 
 // probeRevocation reports whether the domain checked_generation makes an open transaction of a second session see a revocation.

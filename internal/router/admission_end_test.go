@@ -120,8 +120,8 @@ func TestBoundGuardOfAnExportingTenantWaitsInTheRouter(t *testing.T) {
 func TestServerThatHidesARevocationGetsTheFullCheck(t *testing.T) {
 	f := newFixture(t)
 	install := func(sql string) {
-		// The predicate is what an upgrade to another major version leaves.
-		f.executeSQL(f.admins[0], sql, "SELECT cellshift.define_predicate('cellshift.are_admissions_enabled()', 'false')")
+		// That is the state which an upgrade to another major version leaves.
+		f.executeSQL(f.admins[0], sql, "SELECT cellshift.set_admissions_enabled(false)")
 		require.NoError(t, fence.Install(f.ctx, f.admins[0], f.schemas[0], cellNames[0]))
 	}
 	conn := f.connectClient("app@1")

@@ -23,16 +23,16 @@ END $$;
 
 SELECT cellshift.revoke_admissions(NULL);
 
--- Makes are_admissions_enabled true for this major version of the server, on which the installer has tested the domain checked_generation.
-CREATE OR REPLACE FUNCTION cellshift.enable_admissions() RETURNS void
+-- Defines are_admissions_enabled. It is true only on this major version of the server, on which the installer has tested the domain checked_generation.
+CREATE OR REPLACE FUNCTION cellshift.set_admissions_enabled(is_enabled boolean) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM cellshift.lock_filter();
-    PERFORM cellshift.define_predicate('cellshift.are_admissions_enabled()', format(
-        'pg_catalog.starts_with(pg_catalog.current_setting(''server_version_num''), %L)', current_setting('server_version_num')::integer / 10000));
+    PERFORM cellshift.define_predicate('cellshift.are_admissions_enabled()', CASE WHEN is_enabled THEN format(
+        'pg_catalog.starts_with(pg_catalog.current_setting(''server_version_num''), %L)', current_setting('server_version_num')::integer / 10000) ELSE 'false' END);
 END $$;
 
-SELECT cellshift.define_predicate('cellshift.are_admissions_enabled()', 'false');
+SELECT cellshift.set_admissions_enabled(false);
 
 CREATE OR REPLACE FUNCTION cellshift.is_cutover_announced(tenant_key text) RETURNS boolean
 LANGUAGE plpgsql STABLE AS $$
