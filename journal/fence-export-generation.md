@@ -1,6 +1,6 @@
 # An exported write without a state query
 
-This continues [fence-cpu.md](fence-cpu.md).
+This continues [fence-cpu.md](fence-cpu.md), and [fence-trigger-size.md](fence-trigger-size.md) continues it.
 
 ## Problem
 
@@ -103,7 +103,9 @@ These were measured by deleting code from the generated functions, as upper boun
 | The reservation of new parent keys | 775 to 716 | See below. |
 | The loop over key columns, and the conversion of the message's kind | 918 to 902 | It needs a second way to build the message, for under 2%. |
 
-## Key zones: a design, not built
+## Key zones: a first design
+
+[key-zones.md](key-zones.md) has the one that was built.
 
 While a cell has or expects an import, each insert into a table with children reserves its key, for about 200 thousand instructions. In a prototype, omitting that took a neighbour's
 COPY into a parent table from 15.7 times the unfenced duration to 1.5. What follows has no model and no test.
