@@ -47,7 +47,7 @@ type config struct {
 	controlDuration                           time.Duration
 	hasPeer                                   bool
 	poolerDirectory, poolerHost               string
-	poolerPort                                int
+	poolerPort, poolerSize                    int
 }
 
 func main() {
@@ -81,6 +81,7 @@ func main() {
 	flags.StringVar(&config.poolerDirectory, "pooler-directory", filepath.Join(os.TempDir(), "cellshift-pooler"), "directory of PgBouncer's files on each router's machine")
 	flags.StringVar(&config.poolerHost, "pooler-host", "127.0.0.1", "address on which the subcommand pooler listens")
 	flags.IntVar(&config.poolerPort, "pooler-port", 6433, "port of PgBouncer on each router's machine")
+	flags.IntVar(&config.poolerSize, "pooler-size", 48, "connections of the subcommand pooler for the tenant; the default equals a router's --tenant-pool-size")
 	if len(os.Args) < 2 || !slices.Contains([]string{"seed", "copy", "pooler", "run"}, os.Args[1]) {
 		flags.Usage()
 		os.Exit(2)

@@ -18,9 +18,6 @@ import (
 	"github.com/cellshift/cellshift/internal/local/history"
 )
 
-// poolerSize exceeds the connections of the tenant's clients, as a router's pool does.
-const poolerSize = 200
-
 func getPoolerFile(config config, server history.CellIndex) string {
 	return filepath.Join(config.poolerDirectory, getCellName(server)+".ini")
 }
@@ -32,7 +29,7 @@ func runPooler(ctx context.Context, config config, cells []domain.DSN) error {
 		return err
 	}
 	files, authFile := map[string]string{}, filepath.Join(config.poolerDirectory, "users")
-	configuration := nativepeer.PoolerConfiguration{ListenAddress: config.poolerHost, ListenPort: config.poolerPort, AuthFile: authFile, PoolSize: poolerSize}
+	configuration := nativepeer.PoolerConfiguration{ListenAddress: config.poolerHost, ListenPort: config.poolerPort, AuthFile: authFile, PoolSize: config.poolerSize}
 	for index, dsn := range cells[:2] {
 		server, err := pgconn.ParseConfig(string(dsn))
 		if err != nil {

@@ -18,7 +18,7 @@ import (
 // CheckRound checks, as of snapshot, the references that changes to the rows with keys can have broken. A table is owned, or else
 // shared and its keys are those of copied rows. If a table's foreign keys name only owned tables, one small statement usually
 // shows that all of its changed rows reference rows of the tenant. Otherwise checkChanges plans a large statement for each reference.
-func (checker *Checker) CheckRound(ctx context.Context, snapshot pg.SnapshotID, keys map[*transfer.Table][]changelog.Key) ([]Violation, error) {
+func (checker *Checker) CheckRound(ctx context.Context, snapshot pg.SnapshotID, keys map[*transfer.Table][]changelog.Key, priority transfer.Priority) ([]Violation, error) {
 	var filtered []*transfer.Table
 	unfiltered := map[*transfer.Table][]changelog.Key{}
 	for table, tableKeys := range keys {
@@ -30,13 +30,13 @@ func (checker *Checker) CheckRound(ctx context.Context, snapshot pg.SnapshotID, 
 	}
 	findings := &Findings{}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return checker.checkChanges(ctx, snapshot, unfiltered, findings) })
+	group.Go(func() error { return checker.checkChanges(ctx, snapshot, unfiltered, priority, findings) })
 	group.Go(func() error {
-		crossing, err := checker.selectCrossingKeys(ctx, snapshot, filtered, keys)
+		crossing, err := checker.selectCrossingKeys(ctx, snapshot, filtered, keys, priority)
 		if err != nil {
 			return err
 		}
-		return checker.checkChanges(ctx, snapshot, crossing, findings)
+		return checker.checkChanges(ctx, snapshot, crossing, priority, findings)
 	})
 	err := group.Wait()
 	return findings.ListViolations(checker.Source.Name, checker.Target.Name), err
@@ -51,7 +51,7 @@ func (checker *Checker) hasOnlyOwnedParents(table *tenancy.Table) bool {
 }
 
 // selectCrossingKeys returns the keys of those tables for which getCrossingSQL yields a row.
-func (checker *Checker) selectCrossingKeys(ctx context.Context, snapshot pg.SnapshotID, tables []*transfer.Table, keys map[*transfer.Table][]changelog.Key) (map[*transfer.Table][]changelog.Key, error) {
+func (checker *Checker) selectCrossingKeys(ctx context.Context, snapshot pg.SnapshotID, tables []*transfer.Table, keys map[*transfer.Table][]changelog.Key, priority transfer.Priority) (map[*transfer.Table][]changelog.Key, error) {
 	isCrossing := make([]bool, len(tables))
 	var tasks []task
 	for start := 0; start < len(tables); start += statementsPerScript {
@@ -67,7 +67,7 @@ func (checker *Checker) selectCrossingKeys(ctx context.Context, snapshot pg.Snap
 			return err
 		})
 	}
-	err := runTasks(ctx, tasks)
+	err := runTasks(ctx, priority, tasks)
 	crossing := map[*transfer.Table][]changelog.Key{}
 	for index, table := range tables {
 		if isCrossing[index] {
@@ -96,7 +96,7 @@ func (checker *Checker) getCrossingSQL(side transfer.Side, keys []changelog.Key)
 }
 
 // checkChanges checks the references from the changed rows, and those from and to rows that have left the tenant. Usually it takes one round trip to the source.
-func (checker *Checker) checkChanges(ctx context.Context, snapshot pg.SnapshotID, keys map[*transfer.Table][]changelog.Key, findings *Findings) error {
+func (checker *Checker) checkChanges(ctx context.Context, snapshot pg.SnapshotID, keys map[*transfer.Table][]changelog.Key, priority transfer.Priority, findings *Findings) error {
 	var selections []selection
 	var departures []departure
 	for table, tableKeys := range keys {
@@ -127,7 +127,7 @@ func (checker *Checker) checkChanges(ctx context.Context, snapshot pg.SnapshotID
 	for group := range slices.Chunk(departures, statementsPerScript) {
 		tasks = append(tasks, func(ctx context.Context) error { return checker.checkDepartures(ctx, snapshot, group, findings) })
 	}
-	return runTasks(ctx, tasks)
+	return runTasks(ctx, priority, tasks)
 }
 
 // departure selects the changed rows of one table that no longer belong to the tenant.

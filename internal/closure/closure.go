@@ -170,9 +170,9 @@ func (checker *Checker) ListExternalChildren() []*tenancy.Table {
 
 type task func(context.Context) error
 
-func runTasks(ctx context.Context, tasks []task) error {
+func runTasks(ctx context.Context, priority transfer.Priority, tasks []task) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(MaxConcurrentReads)
+	group.SetLimit(priority.LimitConnections(MaxConcurrentReads))
 	for _, current := range tasks {
 		group.Go(func() error { return current(ctx) })
 	}

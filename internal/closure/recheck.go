@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -62,7 +63,7 @@ func (checker *Checker) HasChangedRows(ctx context.Context, maxKeyCount int) (bo
 			return err
 		})
 	}
-	err := runTasks(ctx, tasks)
+	err := runTasks(ctx, transfer.PriorityNormal, tasks)
 	return hasChanged.Load(), err
 }
 

@@ -70,7 +70,7 @@ func (scan *cellScan) checkTenant(ctx context.Context, findings *Findings) error
 			return err
 		})
 	}
-	if err := runTasks(ctx, tasks); err != nil {
+	if err := runTasks(ctx, transfer.PriorityNormal, tasks); err != nil {
 		return err
 	}
 	sizes := map[tenancy.TableName]chunk.TableSize{}
@@ -87,7 +87,7 @@ func (scan *cellScan) checkTenant(ctx context.Context, findings *Findings) error
 	if err := scan.planSearches(ctx, sizes); err != nil {
 		return err
 	}
-	return runTasks(ctx, sliceutil.Map(slices.AppendSeq(groups, slices.Chunk(small, statementsPerScript)), func(group []part) task {
+	return runTasks(ctx, transfer.PriorityNormal, sliceutil.Map(slices.AppendSeq(groups, slices.Chunk(small, statementsPerScript)), func(group []part) task {
 		return func(ctx context.Context) error { return scan.checkParts(ctx, group, findings) }
 	}))
 }

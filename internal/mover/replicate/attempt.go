@@ -38,9 +38,6 @@ func (loop *roundLoop) prepareTarget(ctx context.Context) error {
 		return context.Cause(ctx)
 	}
 	start := time.Now()
-	if loop.state.closedGate.reason != closureScanWait {
-		loop.readPacer.beginSlowStart()
-	}
 	reason, err := loop.evaluateGates(ctx)
 	if err != nil {
 		return err

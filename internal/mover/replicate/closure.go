@@ -93,7 +93,7 @@ func (run *run) prepareClosure(ctx context.Context) error {
 func (run *run) planChecks(ctx context.Context) error {
 	gate := run.closure
 	checker := &closure.Checker{
-		Tenant: run.Lease.Tenant, Mapping: gate.mapping, Limiter: run.runGateRead, ChunkBytes: run.ChunkBytes,
+		Tenant: run.Lease.Tenant, Mapping: gate.mapping, Limiter: run.throttle.RunRead, ChunkBytes: run.ChunkBytes,
 		IsRevert: run.specification.GetIsReverse() || run.specification.GetIsRevert(),
 		Source:   closure.Cell{Name: run.source.Name, Schema: run.source.Catalog.Schema, Pool: run.source.Reads},
 		Target:   closure.Cell{Name: run.target.Name, Schema: run.target.Catalog.Schema, Pool: run.target.Reads},

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/cellshift/cellshift/internal/closure"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
@@ -14,12 +15,12 @@ const maxViolatingKeys = 10_000
 
 // checkChangedReferences checks the references of the rows with keys, and of those that had a violation in the round before.
 // It takes ownership of keys, and must end before the round is settled.
-func (run *run) checkChangedReferences(ctx context.Context, snapshot pg.SnapshotID, keys keysByTable, isFinal bool) error {
+func (run *run) checkChangedReferences(ctx context.Context, snapshot pg.SnapshotID, keys keysByTable, priority transfer.Priority) error {
 	gate, checker := run.closure, run.closure.checker.Load()
 	for table, violating := range gate.violatingKeys {
 		keys[table] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(keys[table], violating))))
 	}
-	violations, err := checker.CheckRound(ctx, snapshot, keys)
+	violations, err := checker.CheckRound(ctx, snapshot, keys, priority)
 	if err != nil {
 		return err
 	}
@@ -36,7 +37,7 @@ func (run *run) checkChangedReferences(ctx context.Context, snapshot pg.Snapshot
 			gate.violatingKeys[table], keyCount = tableKeys, keyCount+len(tableKeys)
 		}
 	}
-	if isFinal { // It settles nothing, so the next round has its keys too.
+	if priority == transfer.PriorityUrgent { // A final round settles nothing, so the next round has its keys too.
 		return nil
 	}
 	// The next run has neither violatingKeys nor the checker's external keys.

@@ -23,8 +23,12 @@ import (
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-// auditPollInterval is the delay between two tests of a condition that the copy audit waits for.
-const auditPollInterval = 50 * time.Millisecond
+const (
+	// auditPollInterval is the delay between two tests of a condition that the copy audit waits for.
+	auditPollInterval = 50 * time.Millisecond
+	// auditDelay, from the run's start, leaves a busy tenant's new owner to the requests that have waited for the flip, and to their first plans.
+	auditDelay = 3 * time.Second
+)
 
 // getAuditBaseline leaves out what changes no stored value: the key mapping, the operator's requests, constraints, and the names of columns.
 func (run *run) getAuditBaseline(owner, oldCopy *cells.Endpoint, ledgerID ledger.ID) copyaudit.Baseline {
@@ -99,7 +103,6 @@ func (run *run) finishCopyAudit(ctx context.Context) error {
 	if err := run.restorePreservedRows(ctx); err != nil {
 		return err
 	}
-	run.readPacer.beginSlowStart()
 	if err := run.copyAudit.CompareChunks(ctx); err != nil {
 		return err
 	}
@@ -126,6 +129,14 @@ func (run auditedRun) CompareBatches(ctx context.Context, batches []chunk.Batch,
 		pair, err := run.requestSnapshots(ctx)
 		if err != nil {
 			return streams.Abort(err)
+		}
+		// The round of pair has measured the tenant's rate.
+		if delay := time.Until(run.startedAt.Add(auditDelay)); delay > 0 && run.isTenantBusy.Load() {
+			pair.close()
+			if err := pg.Sleep(ctx, delay); err != nil {
+				return streams.Abort(err)
+			}
+			continue
 		}
 		// The target's write sessions stay free for the differences that are recorded during a listing.
 		snapshots := copyaudit.Snapshots{HasWaitingSubtrees: pair.hasWaitingSubtrees, Pair: verify.Pair{

@@ -88,6 +88,11 @@ func (loop *roundLoop) executeStep(ctx context.Context, next step) error {
 		return loop.setPhase(ctx, cellshiftv1.Phase_PHASE_READY)
 	case actionWaitForPermission:
 		loop.schedule, loop.state.isTargetPrepared, loop.state.closedGate = cutoverSchedule{}, false, deferredCheck{}
+		if !loop.specification.GetIsReverse() { // The gate then has nothing to do when the cutover is requested.
+			if _, err := loop.vacuumTarget(ctx); err != nil {
+				return err
+			}
+		}
 		return loop.waitForNextRound(ctx, nil)
 	case actionCheckWriters:
 		return loop.checkWriters(ctx)
@@ -122,7 +127,7 @@ func (loop *roundLoop) advanceRound(ctx context.Context) error {
 		return err
 	}
 	changesPerSecond := loop.changeRate.recordRound(len(latest.batch.Changes), time.Now())
-	loop.readPacer.isEnabled.Store(changesPerSecond >= busyChangesPerSecond)
+	loop.isTenantBusy.Store(changesPerSecond >= busyChangesPerSecond)
 	if err := loop.offerSnapshots(ctx, latest); err != nil {
 		return err
 	}

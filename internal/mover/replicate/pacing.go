@@ -4,6 +4,7 @@ import (
 	"time"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
 )
 
 // A round costs both cells a statement for each changed table, and a hot row is read once per round. So rounds are
@@ -18,6 +19,8 @@ const (
 	// busyChangesPerSecond is the rate from which a tenant's rounds are maxBackgroundInterval apart.
 	busyChangesPerSecond = 200
 	minIdleDuration      = 10 * time.Second
+	// A round of more than maxBackgroundKeyCount keys would take longer than maxBackgroundInterval with transfer.PriorityBackground.
+	maxBackgroundKeyCount = 20_000
 )
 
 // changeRate measures the tenant's changes between rounds.
@@ -36,6 +39,16 @@ func (rate *changeRate) recordRound(changeCount int, now time.Time) float64 {
 		rate.latestChangeAt = now
 	}
 	return float64(changeCount) / elapsed.Seconds()
+}
+
+// choosePriority applies to a round that is not final. A busy tenant's round after an interval has so many keys that, on all connections, it would
+// saturate the owner for a tenth of a second. A round that follows its predecessor at once is catching up, or precedes an attempt.
+func choosePriority(sincePreviousRound time.Duration, keyCount int) transfer.Priority {
+	isBusy := float64(keyCount) >= busyChangesPerSecond*sincePreviousRound.Seconds()
+	if isBusy && sincePreviousRound > 2*maxRoundInterval && keyCount <= maxBackgroundKeyCount {
+		return transfer.PriorityBackground
+	}
+	return transfer.PriorityNormal
 }
 
 // getRoundInterval returns the time from the start of latest to the start of the next round.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
 )
 
 func TestTenantIsIdleAfterAnIntervalWithoutChanges(t *testing.T) {
@@ -75,4 +76,13 @@ func TestRoundsAreFrequentOnlyWhileACutoverIsDue(t *testing.T) {
 		latest := &roundOutcome{chunkPhase: test.phase, changesPerSecond: test.changesPerSecond}
 		require.Equal(t, test.expected, getRoundInterval(latest, test.isCutoverAllowed, 1), "%+v", test)
 	}
+}
+
+func TestOnlyABusyTenantsRoundAfterAnIntervalIsInTheBackground(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, transfer.PriorityBackground, choosePriority(1500*time.Millisecond, 3000))
+	require.Equal(t, transfer.PriorityNormal, choosePriority(1500*time.Millisecond, 100), "the tenant is not busy")
+	require.Equal(t, transfer.PriorityNormal, choosePriority(maxRoundInterval, 3000), "the round catches up, or precedes an attempt")
+	require.Equal(t, transfer.PriorityNormal, choosePriority(1500*time.Millisecond, 100_000), "the round follows a bulk write")
+	require.Equal(t, transfer.PriorityNormal, choosePriority(time.Since(time.Time{}), 3000), "the round is the first of its run")
 }

@@ -24,7 +24,8 @@ import (
 
 // round is the result of applying one batch.
 type round struct {
-	batch *changelog.Batch
+	batch    *changelog.Batch
+	priority transfer.Priority
 	// clock precedes the batch's snapshot.
 	clock chunk.Clock
 	// standbyPosition is at or after every commit that the chunks copied up to clock have read on a standby.
@@ -81,6 +82,10 @@ func (loop *roundLoop) runRound(ctx context.Context, freeze *cutover.Freeze) (_ 
 	result.batch, err = loop.takeBatch(ctx, freeze)
 	if err != nil {
 		return nil, err
+	}
+	result.priority = transfer.PriorityUrgent
+	if !isFinal {
+		result.priority = choosePriority(start.Sub(loop.changeRate.previousRoundAt), len(result.batch.Changes))
 	}
 	if len(result.batch.Changes) > 0 {
 		loop.standbys.RequireMarker(result.batch.GetMarker())
@@ -152,13 +157,13 @@ func (loop *roundLoop) applyBatch(ctx context.Context, result *round, isFinal bo
 		changes = append(changes, descendants)
 	}
 	owned, shared := run.applier.Catalog.GroupKeys(changes...)
-	keyCount, copied, err := run.startReplacement(ctx, result, deferred, owned, shared, isFinal)
+	keyCount, copied, err := run.startReplacement(ctx, result, deferred, owned, shared)
 	err = cmp.Or(listing.Wait(), err)
 	if err == nil && listsConcurrently && len(descendants) > 0 {
 		err = result.replacement.Wait()
 		if err == nil {
 			owned, _ = run.applier.Catalog.GroupKeys(descendants)
-			_, _, err = run.startReplacement(ctx, result, deferred, owned, nil, isFinal)
+			_, _, err = run.startReplacement(ctx, result, deferred, owned, nil)
 		}
 	}
 	if err != nil {
@@ -232,7 +237,7 @@ func (run *run) removeInFlightKeys(ctx context.Context, batch *changelog.Batch, 
 
 // startReplacement sets result.replacement, which applies keyCount of the owned keys. Meanwhile, on other
 // connections, it checks their references, and selects the shared keys whose rows the move has copied.
-func (run *run) startReplacement(ctx context.Context, result *round, deferred changelog.Set, owned, shared keysByTable, isFinal bool) (keyCount int, copied keysByTable, err error) {
+func (run *run) startReplacement(ctx context.Context, result *round, deferred changelog.Set, owned, shared keysByTable) (keyCount int, copied keysByTable, err error) {
 	// The check includes the keys of chunks that are not copied yet, because a checked chunk can reference their rows.
 	snapshot, checked := result.batch.Snapshot.ID, keysByTable{}
 	for table, keys := range owned {
@@ -245,7 +250,7 @@ func (run *run) startReplacement(ctx context.Context, result *round, deferred ch
 	if keyCount > 0 {
 		failpoint.Reach("round/before-apply")
 	}
-	result.replacement = run.applier.StartReplacement(ctx, snapshot, result.batch.GetMarker().GetRecordSQL(run.Lease.Tenant), owned, isFinal)
+	result.replacement = run.applier.StartReplacement(ctx, snapshot, result.batch.GetMarker().GetRecordSQL(run.Lease.Tenant), owned, result.priority)
 	var group errgroup.Group
 	copied = keysByTable{}
 	var mutex sync.Mutex
@@ -264,7 +269,7 @@ func (run *run) startReplacement(ctx context.Context, result *round, deferred ch
 		return keyCount, copied, err
 	}
 	maps.Copy(checked, copied)
-	return keyCount, copied, run.checkChangedReferences(ctx, snapshot, checked, isFinal)
+	return keyCount, copied, run.checkChangedReferences(ctx, snapshot, checked, result.priority)
 }
 
 type keysByTable = map[*transfer.Table][]changelog.Key

@@ -45,7 +45,6 @@ type run struct {
 	tracker        *chunk.Tracker
 	standbys       *standby.Source
 	throttle       *throttle.Throttle
-	readPacer      *readPacer
 	closure        *closureGate
 	startedAt      time.Time
 	// copyAudit is nil unless the target is an old copy under audit.
@@ -60,6 +59,8 @@ type run struct {
 	// hasRepaired tells the round loop that the verifier has found a difference.
 	hasRepaired      atomic.Bool
 	isTargetVacuumed atomic.Bool
+	// isTenantBusy is true if the latest round has found busyChangesPerSecond.
+	isTenantBusy atomic.Bool
 	// definitions is written by gates on the round loop, and read by the attempt that follows them.
 	definitions definitionState
 	// assignmentWait belongs to the round loop.
@@ -79,7 +80,7 @@ func (replication *Replication) Run(ctx context.Context, specification *cellshif
 	defer backlog.Detach()
 	run := &run{
 		Replication: replication, specification: specification, source: connections.Source, target: connections.Target,
-		reader: connections.Reader, backlog: backlog, throttle: connections.Throttle, readPacer: newReadPacer(),
+		reader: connections.Reader, backlog: backlog, throttle: connections.Throttle,
 		pairRequests: make(chan chan *snapshotPair, 1), wake: make(chan struct{}, 1), startedAt: time.Now(),
 	}
 

@@ -122,11 +122,9 @@ func (run *run) startComparisons(ctx context.Context, streams *throttle.Group, c
 			break
 		}
 		comparisons.Add(1)
-		endRead := run.readPacer.beginRead(ctx)
 		streams.Go(func() error {
 			start := time.Now()
 			err := compare(batch)
-			endRead()
 			comparisons.Done()
 			if err != nil {
 				return err

@@ -27,7 +27,7 @@ const (
 // ReplaceKeys makes the tenant's target rows with the given keys equal to its source
 // rows under snapshot, and compares what the target stored. Each of its transactions ends with markerSQL, and commits asynchronously.
 func (applier *Applier) ReplaceKeys(ctx context.Context, snapshot pg.SnapshotID, markerSQL string, keys map[*Table][]changelog.Key) error {
-	return applier.StartReplacement(ctx, snapshot, markerSQL, keys, false).Wait()
+	return applier.StartReplacement(ctx, snapshot, markerSQL, keys, PriorityNormal).Wait()
 }
 
 // Replacement is a call of ReplaceKeys in progress. Its owner must call Wait.
@@ -43,10 +43,10 @@ func (applier *Applier) OpenConnections(ctx context.Context) error {
 	return cmp.Or(applier.Source.OpenConnections(ctx, 1+reservedSourceCount), applier.Target.OpenConnections(ctx, 1+reservedTargetCount))
 }
 
-// StartReplacement runs ReplaceKeys on other goroutines. If isUrgent, it uses only as many connections as are open and idle.
-func (applier *Applier) StartReplacement(ctx context.Context, snapshot pg.SnapshotID, markerSQL string, keys map[*Table][]changelog.Key, isUrgent bool) *Replacement {
-	transferCount := applier.getTransferLimit()
-	if isUrgent {
+// StartReplacement runs ReplaceKeys on other goroutines.
+func (applier *Applier) StartReplacement(ctx context.Context, snapshot pg.SnapshotID, markerSQL string, keys map[*Table][]changelog.Key, priority Priority) *Replacement {
+	transferCount := priority.LimitConnections(applier.getTransferLimit())
+	if priority == PriorityUrgent {
 		transferCount = max(1, min(transferCount, applier.Source.GetIdleCount()-reservedSourceCount, applier.Target.GetIdleCount()-reservedTargetCount))
 	}
 	transfers, keys, err := applier.divideByPartition(ctx, keys)
