@@ -69,7 +69,7 @@ func (b *benchmark) reportIdleCPUTimes(ctx context.Context, current state) error
 		return err
 	}
 	start := time.Now()
-	if err := pg.Sleep(ctx, 10*time.Second); err != nil {
+	if err := pg.Sleep(ctx, 4*time.Second); err != nil {
 		return err
 	}
 	after, err := harness.ReadCPUTimes(pids...)
