@@ -100,6 +100,18 @@ a table with an external key, or with a violation in a round, loses its records 
 
 A round's violation used to restart the scan. Now the next round checks the same keys again, so a transfer that takes two transactions costs no chunk. Above 10,000 keys the tables' chunks are checked instead.
 
+### What an independent check found
+
+My table had missed four changes that the scan at the gate used to stop. A second model made a large tenant flip after each.
+
+| Change | Fix |
+|---|---|
+| A row joins the tenant, and another owner's row names it | The log does not tell a transfer from an update, but the target does: a round lists the keys that it lacks, and searches for their referrers. That is a statement on each cell for each changed table that is referenced. |
+| One transaction gives a referenced unique value to a neighbour's row, under a deferred foreign key. **The target then had a dangling foreign key.** | A round reads the referenced values of the target's rows before it replaces them. |
+| The tenant's application writes a `local` row, or one with a NULL owner | The gate searches those rows, whose number does not depend on the tenant. |
+
+Still left to the purge: a row that joins in the final round, or while its own chunk is not copied, and a row that has no owner because its parent has none.
+
 ### One statement for a chunk
 
 The statement groups a range by owner, collects the distinct keys of each reference, and counts the tenant's rows among them with one `= ANY` scan of the referenced index.

@@ -129,6 +129,9 @@ func (checker *Checker) ListPrerequisites(table *transfer.Table, catalog *transf
 				names = sliceutil.AppendDistinct(names, ancestor.Source.Name)
 			}
 		}
+		if namesOtherColumns(reference) { // CheckReplacedValues reads them there.
+			names = sliceutil.AppendDistinct(names, reference.Parent.Name)
+		}
 	}
 	if checker.target != nil {
 		for _, reference := range slices.Concat(table.Target.References, table.Target.ReferencedBy) {

@@ -176,7 +176,7 @@ func (checker *Checker) getTargetSQL(reference *tenancy.Reference, keys []extern
 }
 
 // formatKeyRelation returns a FROM item called k with one row for each of keys, and its text columns.
-func formatKeyRelation(keys []externalKey, getValues func(externalKey) []string) (relation string, texts []string) {
+func formatKeyRelation[Key any](keys []Key, getValues func(Key) []string) (relation string, texts []string) {
 	var arrays, names []string
 	for index := range getValues(keys[0]) {
 		values := make([]string, len(keys))

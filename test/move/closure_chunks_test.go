@@ -24,11 +24,13 @@ func startChunkedCluster(t *testing.T, sourceSQL, targetSQL string) *testcluster
 	cluster := testcluster.Start(t, testcluster.WithSingleNodes(), testcluster.WithArguments(local.RoleMover, "--chunk-size", "64kB"))
 	cluster.ExecOnCells(`CREATE TABLE firms (id int PRIMARY KEY); CREATE TABLE trays (id int PRIMARY KEY, firm_id int);
 		CREATE TABLE letters (id int PRIMARY KEY, tray_id int REFERENCES trays);
-		CREATE TABLE lines (id int PRIMARY KEY, firm_id int, letter_id int REFERENCES letters, body text); CREATE TABLE pins (firm_id int, line_id int)`)
+		CREATE TABLE lines (id int PRIMARY KEY, firm_id int, letter_id int REFERENCES letters, body text); CREATE TABLE pins (firm_id int, line_id int);
+		CREATE TABLE jobs (letter_id int REFERENCES letters); CREATE TABLE tags (id int PRIMARY KEY, firm_id int, slug text UNIQUE);
+		ALTER TABLE lines ADD slug text REFERENCES tags (slug) DEFERRABLE INITIALLY DEFERRED`)
 	pgtest.Exec(t, cluster.GetAppDSN(1), `INSERT INTO firms VALUES (1), (2); INSERT INTO trays VALUES (1, 1), (2, 2), (3, 1); INSERT INTO letters VALUES (1, 1), (2, 2), (3, 3);
 		INSERT INTO lines SELECT n, 1, CASE n WHEN 1 THEN 3 ELSE 1 END, repeat('x', 1000) FROM generate_series(1, 4000) n; ANALYZE;`+sourceSQL)
 	pgtest.Exec(t, cluster.GetAppDSN(2), targetSQL)
-	cluster.RegisterCells(`{root: {table: firms, key: id}, default_columns: [firm_id], tables: {letters: {parent: {column: tray_id, table: trays}}},
+	cluster.RegisterCells(`{root: {table: firms, key: id}, default_columns: [firm_id], tables: {jobs: local, letters: {parent: {column: tray_id, table: trays}}},
 		references: [{from: pins, column: line_id, to: lines}]}`)
 	return cluster
 }
@@ -65,6 +67,26 @@ func TestChecksOfChunksLetNoReferenceThrough(t *testing.T) {
 	}
 	pgtest.Exec(t, source, `UPDATE lines SET letter_id = 1 WHERE id = 2000; DELETE FROM lines WHERE id = 5000`)
 	pgtest.Exec(t, cluster.GetAppDSN(2), `DELETE FROM pins`)
+	cluster.WaitForPhase(tenant, cellshiftv1.Phase_PHASE_MOVED)
+}
+
+// Each of these changes follows the checks of all chunks, and changes no row that has the reference.
+func TestCutoverOfALargeTenantWaitsForReferencesThatNoLoggedRowHas(t *testing.T) {
+	t.Parallel()
+	cluster := startChunkedCluster(t, `INSERT INTO tags VALUES (1, 1, 'a'); UPDATE lines SET slug = 'a' WHERE id = 2000; INSERT INTO lines VALUES (5000, 2, 2)`, "SELECT")
+	source := cluster.GetAppDSN(1)
+	cluster.MustRun("move", "start", tenant, "--to", "cell-2", "--unthrottled", "--cutover", "manual")
+	waitForCheckRecords(t, cluster, 2, areAllChecked)
+	pgtest.Exec(t, source, `INSERT INTO jobs VALUES (1); INSERT INTO lines VALUES (6000, NULL, 1)`)
+	requestWithoutWaiting(t, cluster, "cutover")
+	waitForRefusal(t, cluster, "(id, letter_id)=(6000, 1)")
+	waitForRefusal(t, cluster, "from public.jobs")
+
+	pgtest.Exec(t, source, `DELETE FROM lines WHERE id = 6000; UPDATE trays SET firm_id = 1 WHERE id = 2`)
+	waitForRefusal(t, cluster, "(id, letter_id)=(5000, 2) of tenant 2")
+	pgtest.Exec(t, source, `DELETE FROM lines WHERE id = 5000; DELETE FROM tags; INSERT INTO tags VALUES (2, 2, 'a')`)
+	waitForRefusal(t, cluster, "(slug)=(a) of tenant 2")
+	pgtest.Exec(t, source, `UPDATE lines SET slug = NULL WHERE id = 2000; DELETE FROM jobs`)
 	cluster.WaitForPhase(tenant, cellshiftv1.Phase_PHASE_MOVED)
 }
 

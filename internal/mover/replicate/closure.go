@@ -60,6 +60,8 @@ type closureGate struct {
 	// roundViolation is what the latest round has found, among its own keys and the violatingKeys of the round before.
 	roundViolation *waitReason
 	violatingKeys  keysByTable
+	// previousRowsViolation becomes the roundViolation of the round in progress.
+	previousRowsViolation *waitReason
 }
 
 var closureScanWait = newWaitReason("the check of the tenant's references")
@@ -174,6 +176,10 @@ func (run *run) repeatChecksSlowly(ctx context.Context) error {
 	}
 }
 
+func (run *run) isRecheckedAtGate() bool {
+	return run.tracker.GetEstimatedBytes() <= maxRecheckedChunkCount*run.ChunkBytes
+}
+
 // repeatChecks repeats the failed checks, and all of a small tenant's.
 func (run *run) repeatChecks(ctx context.Context) error {
 	gate := run.closure
@@ -185,13 +191,13 @@ func (run *run) repeatChecks(ctx context.Context) error {
 	}
 	gate.findings.Store(&closure.Findings{})
 	run.tracker.ResetFailedChecks()
-	if run.tracker.GetEstimatedBytes() <= maxRecheckedChunkCount*run.ChunkBytes {
+	if run.isRecheckedAtGate() {
 		run.tracker.ResetChecks(func(*tenancy.Table) bool { return true })
 	}
 	return nil
 }
 
-// checkClosure is a cutover gate. For a large tenant whose chunks have passed, it reads nothing.
+// checkClosure is a cutover gate. For a large tenant whose chunks have passed, it reads only rows without an owner.
 func (run *run) checkClosure(ctx context.Context) (*waitReason, error) {
 	gate := run.closure
 	if gate.isOutdated.Load() || time.Now().After(gate.validUntil) {
@@ -217,7 +223,11 @@ func (run *run) checkClosure(ctx context.Context) (*waitReason, error) {
 		return closureScanWait, nil
 	}
 	gate.validUntil = time.Time{}
-	return gate.roundViolation, nil
+	if gate.roundViolation != nil || run.isRecheckedAtGate() {
+		return gate.roundViolation, nil
+	}
+	violations, err := gate.checker.Load().CheckUnownedRows(ctx)
+	return describeViolations(violations), err
 }
 
 // delayRetry sets validUntil at the first call after the checks have failed.

@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -30,7 +31,8 @@ func (run *run) checkChangedReferences(ctx context.Context, snapshot pg.Snapshot
 			return violation.Reference.Child == table || violation.Reference.Parent == table || violation.Reference.Child.Kind != tenancy.KindOwned
 		})
 	}
-	gate.roundViolation, gate.violatingKeys = describeViolations(violations), keysByTable{}
+	gate.roundViolation, gate.violatingKeys = cmp.Or(describeViolations(violations), gate.previousRowsViolation), keysByTable{}
+	gate.previousRowsViolation = nil
 	keyCount := 0
 	for table, tableKeys := range keys {
 		if isAffected(table.Source.Table) {

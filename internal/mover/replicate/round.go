@@ -247,11 +247,16 @@ func (run *run) startReplacement(ctx context.Context, result *round, deferred ch
 	if err != nil {
 		return 0, nil, err
 	}
+	newKeys, err := run.checkPreviousRows(ctx, snapshot, owned, result.priority == transfer.PriorityUrgent)
+	if err != nil {
+		return 0, nil, err
+	}
 	if keyCount > 0 {
 		failpoint.Reach("round/before-apply")
 	}
 	result.replacement = run.applier.StartReplacement(ctx, snapshot, result.batch.GetMarker().GetRecordSQL(run.Lease.Tenant), owned, result.priority)
 	var group errgroup.Group
+	group.Go(func() error { return run.checkNewKeys(ctx, snapshot, newKeys) })
 	copied = keysByTable{}
 	var mutex sync.Mutex
 	for table, changed := range shared {

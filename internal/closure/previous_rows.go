@@ -1,0 +1,143 @@
+package closure
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/sliceutil"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// The log has only a changed row's key. What the row was before is on the target, until the round replaces it.
+
+// runScripts is runScript for any number of statements. It bounds the locks of each transaction.
+func (cell Cell) runScripts(ctx context.Context, snapshot pg.SnapshotID, statements []string) (rows [][]resultRow, err error) {
+	for group := range slices.Chunk(statements, statementsPerScript) {
+		results, err := cell.runScript(ctx, snapshot, group)
+		if err != nil {
+			return nil, err
+		}
+		rows = append(rows, results...)
+	}
+	return rows, nil
+}
+
+// selectValues returns a query for the source's text of columns, in the target's rows of fromSQL.
+func selectValues(side transfer.Side, columns []tenancy.Column, fromSQL string) string {
+	outputs := make([]string, len(columns))
+	for index := range columns {
+		outputs[index] = fmt.Sprintf("texts[%d]", index+1)
+	}
+	return fmt.Sprintf("SELECT %s FROM (SELECT %s %s OFFSET 0) previous(texts)", strings.Join(outputs, ", "), side.GetKeySQL(columns), fromSQL)
+}
+
+func convertToTexts(row resultRow) []string {
+	return sliceutil.Map(row, func(value []byte) string { return string(value) })
+}
+
+// namesOtherColumns reports whether the referenced values can pass to another owner's row without a change of the row with their key.
+func namesOtherColumns(reference *tenancy.Reference) bool {
+	return reference.Child.Kind == tenancy.KindOwned && reference.Parent.Kind == tenancy.KindOwned && !reference.Parent.IsAssigned &&
+		!reference.AllowsDangling && !reference.IsOwnerPreserving() && !slices.Equal(reference.ParentColumns, reference.Parent.Key)
+}
+
+// CheckReplacedValues checks, as of snapshot, the references to the values that the target's rows with keys have outside their
+// key. It must precede the replacement of those rows. It takes no round trip unless such values are referenced.
+func (checker *Checker) CheckReplacedValues(ctx context.Context, snapshot pg.SnapshotID, keys map[*transfer.Table][]changelog.Key) ([]Violation, error) {
+	var references []*tenancy.Reference
+	var statements []string
+	for table, tableKeys := range keys {
+		for _, reference := range table.Source.ReferencedBy {
+			if namesOtherColumns(reference) {
+				fromSQL := table.Target.GetKeysSQL(tableKeys) + " AND " + table.Target.GetCopiedPredicate()
+				references, statements = append(references, reference), append(statements, selectValues(table.Target, reference.ParentColumns, fromSQL))
+			}
+		}
+	}
+	results, err := checker.Target.runScripts(ctx, "", statements)
+	var departures []departure
+	for index, rows := range results {
+		rows = slices.DeleteFunc(rows, func(row resultRow) bool {
+			return slices.ContainsFunc(row, func(value []byte) bool { return value == nil })
+		})
+		if len(rows) == 0 {
+			continue
+		}
+		reference := references[index]
+		relation, texts := formatKeyRelation(rows, convertToTexts)
+		departures = append(departures, departure{referencedBy: references[index : index+1], fromSQL: pg.FormatSQL(
+			"FROM @parent@ @alias@ WHERE EXISTS (SELECT FROM @values@ WHERE @has_value@) AND @owner@ IS DISTINCT FROM @tenant@", pg.Operands{
+				"parent": reference.Parent.GetRelation(), "alias": alias, "values": relation, "has_value": reference.GetLookupCondition(alias, texts),
+				"owner": reference.Parent.GetOwnerExpression(alias), "tenant": pg.QuoteLiteral(checker.Tenant),
+			})})
+	}
+	findings := &Findings{}
+	for group := range slices.Chunk(departures, statementsPerScript) {
+		if err == nil {
+			err = checker.checkDepartures(ctx, snapshot, group, findings)
+		}
+	}
+	return findings.ListViolations(checker.Source.Name, checker.Target.Name), err
+}
+
+// listArrivalSearches returns the references to parent whose search for a few rows reads little. Package assignment searches for those of a shared row.
+func (scan *cellScan) listArrivalSearches(parent *tenancy.Table) []*tenancy.Reference {
+	return slices.DeleteFunc(scan.ListReferences(parent), func(reference *tenancy.Reference) bool {
+		return !parent.KeyIsUnique || parent.IsAssigned || reference.Child.HasManyPartitions() ||
+			!scan.searches[reference].isIndexed && reference.Child.GetEstimatedRows() > sampledChildRowCount
+	})
+}
+
+// ListNewKeys returns those of keys that the target lacks, in the tables that other rows can reference. It must precede the
+// replacement of their rows. Such a row was inserted, or has come from another owner, whose rows can still reference it.
+func (checker *Checker) ListNewKeys(ctx context.Context, keys map[*transfer.Table][]changelog.Key) (map[*transfer.Table][]changelog.Key, error) {
+	var tables []*transfer.Table
+	var statements []string
+	for table, tableKeys := range keys {
+		if len(checker.source.listArrivalSearches(table.Source.Table)) > 0 {
+			tables, statements = append(tables, table), append(statements, selectValues(table.Target, table.Target.Key, table.Target.GetKeysSQL(tableKeys)))
+		}
+	}
+	results, err := checker.Target.runScripts(ctx, "", statements)
+	newKeys := map[*transfer.Table][]changelog.Key{}
+	for index, rows := range results {
+		isPresent := map[changelog.Key]bool{}
+		for _, row := range rows {
+			isPresent[changelog.NewKey(convertToTexts(row)...)] = true
+		}
+		if absent := slices.DeleteFunc(slices.Clone(keys[tables[index]]), func(key changelog.Key) bool { return isPresent[key] }); len(absent) > 0 {
+			newKeys[tables[index]] = absent
+		}
+	}
+	return newKeys, err
+}
+
+// CheckNewKeys searches, as of snapshot, for the other owners' referrers of the result of ListNewKeys.
+func (checker *Checker) CheckNewKeys(ctx context.Context, snapshot pg.SnapshotID, keys map[*transfer.Table][]changelog.Key) ([]Violation, error) {
+	var statements []string
+	var candidates [][]referrerQuery
+	for table, tableKeys := range keys {
+		fromSQL, references := table.Source.GetOwnedKeysSQL(tableKeys), checker.source.listArrivalSearches(table.Source.Table)
+		for group := range slices.Chunk(references, statementsPerScript) {
+			// These subqueries are cheaper to plan than the queries that name the rows. In a select list they stay index lookups.
+			tests := sliceutil.Map(group, func(reference *tenancy.Reference) string {
+				return checker.source.newSearch(reference).GetExistsPredicate(alias)
+			})
+			statements = append(statements, fmt.Sprintf("SELECT bool_or(%s) FROM (SELECT %s.* %s OFFSET 0) %s", strings.Join(tests, " OR "), alias, fromSQL, alias))
+			candidates = append(candidates, sliceutil.Map(group, func(reference *tenancy.Reference) referrerQuery { return checker.source.newQuery(reference, fromSQL) }))
+		}
+	}
+	findings := &Findings{}
+	results, err := checker.Source.runScripts(ctx, snapshot, statements)
+	for index, rows := range results {
+		if err == nil && string(rows[0][0]) == "t" {
+			err = checker.source.runQueries(ctx, snapshot, candidates[index], findings)
+		}
+	}
+	return findings.ListViolations(checker.Source.Name, checker.Target.Name), err
+}

@@ -1,0 +1,49 @@
+package replicate
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cellshift/cellshift/internal/closure"
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// checkPreviousRows does the checks that need the target's rows with keys as they are before a round replaces them.
+// It returns the keys for checkNewKeys. A final round omits those, so that the pause has no further round trip.
+func (run *run) checkPreviousRows(ctx context.Context, snapshot pg.SnapshotID, keys keysByTable, isFinal bool) (newKeys keysByTable, err error) {
+	checker := run.closure.checker.Load()
+	violations, err := checker.CheckReplacedValues(ctx, snapshot, keys)
+	if err == nil {
+		err = run.repeatAffectedChecks(ctx, violations)
+	}
+	if err != nil || isFinal {
+		return nil, err
+	}
+	return checker.ListNewKeys(ctx, keys)
+}
+
+func (run *run) checkNewKeys(ctx context.Context, snapshot pg.SnapshotID, keys keysByTable) error {
+	violations, err := run.closure.checker.Load().CheckNewKeys(ctx, snapshot, keys)
+	if err != nil {
+		return err
+	}
+	return run.repeatAffectedChecks(ctx, slices.DeleteFunc(violations, closure.Violation.MayPrecedeAssignment))
+}
+
+// repeatAffectedChecks leaves violations to the checks of the chunks, because a later round could not find them again.
+func (run *run) repeatAffectedChecks(ctx context.Context, violations []closure.Violation) error {
+	if len(violations) == 0 {
+		return nil
+	}
+	var tables []*tenancy.Table
+	for _, violation := range violations {
+		tables = append(tables, violation.Reference.Child, violation.Reference.Parent)
+	}
+	run.closure.previousRowsViolation = describeViolations(violations)
+	if err := run.tracker.StopRecordingChecks(ctx, tables); err != nil {
+		return err
+	}
+	run.tracker.ResetChecks(func(table *tenancy.Table) bool { return slices.Contains(tables, table) })
+	return nil
+}
