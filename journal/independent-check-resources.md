@@ -29,7 +29,7 @@ The machine was shared, so nothing here is a timing.
 | One batch had a user's deletion and another user's new email address. A second `SET NULL` on a row checks all of its foreign keys, while the replaced user was absent. | The replica failed with 23503 on every retry. | Fixed by the author of global tables |
 | `SET NULL` violated a CHECK constraint on a replica only. | 23514 on every retry | The same |
 | A user was deleted and inserted again in replica role on the home, which ran no cascade. | The replica deleted its tenant's rows. | The same |
-| A global deletion cascaded to an imported parent, whose children had no foreign key. | A child that the tenant then deleted was on the owner. After an abort, a resident that took the parent's key read it. | The reproducer passes since a global deletion skips an importing copy. **It still fails if the deleted row is in a `reference` table.** |
+| A global deletion cascaded to an imported parent, whose children had no foreign key. | A child that the tenant then deleted was on the owner. After an abort, a resident that took the parent's key read it. | The reproducer passes since a global deletion skips an importing copy. For a row of a `reference` table, the fence now [records the parent's key](removed-edges.md#cascades). |
 | The owner was restored to a time before the tenant arrived. Reconciliation read no `foreign` rows. | `cell list` said `ok` while the tenant was refused. No row was lost. | It also checks the moved tenants that a cell does not list. |
 
 ### Sequences

@@ -25,6 +25,15 @@ A final round lists every pending subtree before its writes, and needs none of i
 
 A chunk can check a parent, lose it to a round, and then commit. Instead of marking chunks, confirmed records wait for the end of the copy. That is safe because their listing does not depend on whether the parent has returned.
 
+## Cascades
+
+A foreign key's action on a `reference` row or a neighbour's row can also delete a parent of the copy. Its children without a foreign key then had no tenant: an abort left them, and a resident that took the key read them.
+The fence now records and claims that key, as a mover's deletion does. A first version did so at commit, because an earlier record made the same cascade's children fenced, and so refused.
+It missed a deeper parent, whose trigger finds no ancestor and so no tenant. Now the record is immediate, and the transaction's later cascades are admitted if their referenced row is gone.
+Refusing the cascade would have been two lines, but would fail valid deletions for as long as an old copy exists.
+
+On a sealed copy without an import, the claim applies only once a controller has refreshed `has_import`, within 5 s. A row whose own link a cascade sets to NULL has no tenant, and stays.
+
 ## Cost
 
 None of this was timed.

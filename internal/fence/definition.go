@@ -33,6 +33,8 @@ type tableDefinition struct {
 	// LinkColumns are the columns that children reference.
 	LinkColumns  []string `json:"link_columns"`
 	LinkEnforced []bool   `json:"link_enforced"`
+	// RecordedName is the table's name in cellshift.detached_parent. It is absent if foreign keys enforce the links of all descendants.
+	RecordedName string `json:"recorded_name,omitempty"`
 	// ZonedKeySpace is the key space of the only link column, if that is an integer with a unique index.
 	ZonedKeySpace string `json:"zoned_key_space,omitempty"`
 
@@ -238,6 +240,9 @@ func (definition *tableDefinition) addLinks(table *tenancy.Table, links []tenanc
 	templates, compile := &definition.Templates, definition.Operands.Compile
 	templates.Successor = compile(formatSuccessors("ARRAY[" + table.GetOwnerTemplate(alias) + "]"))
 	templates.HasSuccessor = compile(formatSuccessors("true"))
+	if hasUnenforcedDescendant(table) {
+		definition.RecordedName = table.Name.String()
+	}
 	if link := links[0]; len(links) == 1 && link.ParentColumn.IsInteger() && link.HasUniqueParent() {
 		definition.ZonedKeySpace = link.GetKeySpace()
 		templates.LocksZone = compile(fmt.Sprintf("cellshift.lock_zone('%s', %s::bigint)", definition.ZonedKeySpace, qualifyColumn(link.ParentColumn)))
@@ -277,6 +282,12 @@ func appendAncestors(ancestors []uint32, table *tenancy.Table) []uint32 {
 func areLinksEnforced(table *tenancy.Table, descendants ...*tenancy.Table) bool {
 	return slices.Contains(descendants, table) || !slices.ContainsFunc(table.Parents, func(link *tenancy.ParentLink) bool {
 		return !link.Enforced || !areLinksEnforced(link.Parent, append(descendants, table)...)
+	})
+}
+
+func hasUnenforcedDescendant(table *tenancy.Table, ancestors ...*tenancy.Table) bool {
+	return !slices.Contains(ancestors, table) && slices.ContainsFunc(table.Children, func(link *tenancy.ParentLink) bool {
+		return !link.Enforced || hasUnenforcedDescendant(link.Child, append(ancestors, table)...)
 	})
 }
 

@@ -236,6 +236,16 @@ func TestNeighbourCascadesIntoFencedCopy(t *testing.T) {
 	require.NoError(t, fence.MarkDrained(f.ctx, f.admin, returnLease, 2, 0))
 }
 
+// No import is in progress, and the notes have no cascade trigger.
+func TestCascadeIntoAnOldCopyRecordsTheParentsOfItsSurvivors(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "ALTER TABLE project ADD account_id bigint REFERENCES account ON DELETE CASCADE; UPDATE project SET account_id = 1 WHERE id IN (10, 20)", "")
+	f.moveAway()
+	f.execute(f.app, "DELETE FROM account WHERE id = 1")
+	require.Equal(t, "1 public.note 100, 1 public.project 10", f.queryText(f.admin, "SELECT string_agg(concat_ws(' ', tenant, relation, key), ', ' ORDER BY relation) FROM cellshift.detached_parent"))
+	f.requireRefused(fence.StateSealed, "DELETE FROM attachment WHERE note_id = 100", "SET LOCAL cellshift.has_cascaded = on; DELETE FROM project WHERE id = 11")
+}
+
 func TestTruncateIsAcceptedWithoutFencedRows(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, "CREATE TABLE cache (org_id int); INSERT INTO cache VALUES (1), (2)", "")

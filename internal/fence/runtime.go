@@ -74,6 +74,7 @@ var (
 		"earlier",
 		"claims",
 		"key_zones",
+		"cascaded_parents",
 		"binding",
 		"generated",
 		"general_path",

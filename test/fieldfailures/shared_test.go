@@ -124,3 +124,35 @@ func TestCascadeFromAReferenceRowOnTheTargetIsRepaired(t *testing.T) {
 	f.waitForPhase(cellshiftv1.Phase_PHASE_MOVED)
 	f.requireCopied("SELECT * FROM memberships WHERE organization_id = 1", "SELECT * FROM users WHERE id < 5")
 }
+
+// The deletion of a reference row cascades to the copy's board, and from that to its column. No foreign key ties a card to the board, or a label to the column.
+func TestChildrenOfAParentThatACascadeDeletesFromTheCopyStayTheTenants(t *testing.T) {
+	t.Parallel()
+	for name, endMove := range map[string]func(*fixture){
+		"abort": func(f *fixture) {
+			f.runMoveCommand("abort")
+			f.waitForPhase(cellshiftv1.Phase_PHASE_ABORTED)
+		},
+		"cutover": func(f *fixture) {
+			f.execSQL(source, "DELETE FROM cards; DELETE FROM labels; DELETE FROM plans")
+			f.finishMoveWithRepairs()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, application{
+				schema: `CREATE TABLE plans (id int PRIMARY KEY); INSERT INTO plans VALUES (1);
+					CREATE TABLE boards (id int PRIMARY KEY, organization_id bigint NOT NULL, plan_id int REFERENCES plans ON DELETE CASCADE);
+					CREATE TABLE board_columns (id int PRIMARY KEY, board_id int NOT NULL REFERENCES boards ON DELETE CASCADE);
+					CREATE TABLE cards (id int PRIMARY KEY, board_id int); CREATE TABLE labels (id int PRIMARY KEY, column_id int)`,
+				rules:      "  plans: reference\n  cards: {parent: {column: board_id, table: boards}}\n  board_columns: {parent: {column: board_id, table: boards}}\n  labels: {parent: {column: column_id, table: board_columns}}\n",
+				sourceRows: "INSERT INTO boards VALUES (1, 1, 1); INSERT INTO board_columns VALUES (1, 1); INSERT INTO cards VALUES (1, 1); INSERT INTO labels VALUES (1, 1)",
+			})
+			f.startReadyMove()
+			f.execSQL(target, "DELETE FROM plans")
+			f.requireRefusedSQL(target, "INSERT INTO boards VALUES (1, 9)")
+			endMove(f)
+			f.requireRows(target, "TABLE cards UNION ALL TABLE labels")
+		})
+	}
+}

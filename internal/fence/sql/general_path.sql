@@ -25,8 +25,8 @@ DECLARE
         old_owner := @OLD.owner@;
         old_key := @OLD.key@;
         old_links := @OLD.links@;
-        -- An import's row can precede its parent, also under a foreign key.
-        IF old_owner IS NULL AND cellshift.has_import() THEN old_owner := @OLD.claimant@; END IF;
+        -- An import's row can precede its parent, also under a foreign key, and a cascade can have deleted the parent of a fenced row.
+        IF old_owner IS NULL AND (cellshift.has_import() OR current_setting('cellshift.has_cascaded', true) = 'on') THEN old_owner := @OLD.claimant@; END IF;
         IF old_owner IS NULL THEN$template$, $template$
             -- The parent can also appear while the write waits for a freeze.
             IF NOT $template$ || nullif(properties ->> 'has_enforced_ancestors', 'true')
@@ -68,11 +68,12 @@ BEGIN%s%s%s
     fenced := cellshift.guard_change(root, TG_RELID, new_tid, is_reparented,
         old_owner, old_is_dangling, old_key, old_links, new_owner, new_is_dangling, new_key, new_links, %s, %s, %s);
     IF fenced IS NOT NULL THEN
-        PERFORM cellshift.admit_cascade(fenced, TG_RELID, TG_OP, old_tid, OLD, NEW);
+        PERFORM cellshift.admit_cascade(fenced, TG_RELID, TG_OP, old_tid, OLD, NEW);%s
     END IF;
 END$template$, CASE WHEN recovery IS NULL THEN statements ELSE cellshift.render_handler(statements, recovery) END,
         '    IF ' || (properties ->> 'is_shared') || ' THEN PERFORM cellshift.log_shared_change(root, old_key, new_key); RETURN; END IF;',
-        claims, properties ->> 'link_columns', properties ->> 'link_enforced', properties ->> 'has_fallback_descendants');
+        claims, properties ->> 'link_columns', properties ->> 'link_enforced', properties ->> 'has_fallback_descendants', CASE WHEN bound ? 'recorded_name' THEN
+            cellshift.render_statements(bound, E'\n        PERFORM cellshift.record_lost_links(fenced[1], root, old_links, new_links, @OLD.link_hashes@);') END);
 END $$;
 
 CREATE OR REPLACE FUNCTION cellshift.render_general_path(bound jsonb, has_handler boolean) RETURNS text
@@ -86,7 +87,7 @@ LANGUAGE sql STABLE RETURN cellshift.render_write_rule(bound, jsonb_build_object
 DO $$
 DECLARE
     -- The only operand is the whole row.
-    dynamic_definition jsonb := jsonb_build_object('operands', '[{"bound_name": "*"}]'::jsonb, 'templates', (
+    dynamic_definition jsonb := jsonb_build_object('recorded_name', '', 'operands', '[{"bound_name": "*"}]'::jsonb, 'templates', (
         SELECT jsonb_object_agg(key, format('cellshift.evaluate_template(bound, %L, %%s, NULL::%s)', key, value)) FROM jsonb_each_text('{
             "owner": "text", "claimant": "text", "owner_columns": "text", "is_dangling": "boolean", "key": "text[]", "links": "text[]",
             "successor": "text[]", "link_hashes": "bigint[]", "locks_zone": "boolean", "parent_owners": "text[]"}')));

@@ -234,7 +234,8 @@ DECLARE
     query text;
     is_explained boolean;
 BEGIN
-    IF operation <> 'INSERT' AND current_setting('cellshift.nested_row', true) = concat(leaf, old_tid) THEN
+    -- A cascade continues along the foreign keys of the ownership rule, whose tables do not set nested_row.
+    IF operation <> 'INSERT' AND (current_setting('cellshift.nested_row', true) = concat(leaf, old_tid) OR current_setting('cellshift.has_cascaded', true) = 'on') THEN
         FOR query IN
             SELECT format('SELECT ROW(%1$s) IS NOT NULL AND NOT record_image_eq(ROW(%1$s), ROW(%2$s)) AND NOT EXISTS (SELECT FROM %3$s%4$s AS referenced WHERE %5$s)',
                 string_agg(format('($1).%I', child.attname), ', '), string_agg(format('($2).%I', child.attname), ', '),
@@ -256,6 +257,7 @@ BEGIN
             EXECUTE query INTO is_explained USING old_row, new_row;
             IF is_explained THEN
                 INSERT INTO cellshift.cascaded_change VALUES (fenced[1]);
+                PERFORM set_config('cellshift.has_cascaded', 'on', true);
                 RETURN;
             END IF;
         END LOOP;

@@ -52,8 +52,9 @@ func (applier *Applier) RecordDetachedParents(ctx context.Context) error {
 }
 
 // DeleteParentKeys ends the claims on absent parents. The target must have no row below one, and no transfer may be in progress.
+// It does nothing after a cascade, whose keys only the next run lists.
 func (applier *Applier) DeleteParentKeys(ctx context.Context) error {
-	return applier.executeOnParentKeys(ctx, "DELETE "+parentKeysSQL)
+	return applier.executeOnParentKeys(ctx, "DELETE "+parentKeysSQL+" AND NOT EXISTS (SELECT FROM cellshift.cascaded_change WHERE tenant = $1)")
 }
 
 func (applier *Applier) executeOnParentKeys(ctx context.Context, statement string) error {

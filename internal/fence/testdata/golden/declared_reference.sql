@@ -26,8 +26,8 @@ BEGIN
         old_owner := (OLD."org_id"::pg_catalog.text);
         old_key := ARRAY[OLD."id"::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[];
         old_links := ARRAY[]::pg_catalog.text[];
-        -- An import's row can precede its parent, also under a foreign key.
-        IF old_owner IS NULL AND cellshift.has_import() THEN old_owner := (OLD."org_id"::pg_catalog.text); END IF;
+        -- An import's row can precede its parent, also under a foreign key, and a cascade can have deleted the parent of a fenced row.
+        IF old_owner IS NULL AND (cellshift.has_import() OR current_setting('cellshift.has_cascaded', true) = 'on') THEN old_owner := (OLD."org_id"::pg_catalog.text); END IF;
         IF old_owner IS NULL THEN
             -- The parent can also appear while the write waits for a freeze.
             IF NOT false AND false THEN FOUND := cellshift.lock_possible_owners() IS NULL; END IF;

@@ -30,8 +30,8 @@ BEGIN
         old_owner := (OLD."org_id"::pg_catalog.text);
         old_key := ARRAY[OLD."id"::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[];
         old_links := ARRAY[OLD."id"::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[];
-        -- An import's row can precede its parent, also under a foreign key.
-        IF old_owner IS NULL AND cellshift.has_import() THEN old_owner := (OLD."org_id"::pg_catalog.text); END IF;
+        -- An import's row can precede its parent, also under a foreign key, and a cascade can have deleted the parent of a fenced row.
+        IF old_owner IS NULL AND (cellshift.has_import() OR current_setting('cellshift.has_cascaded', true) = 'on') THEN old_owner := (OLD."org_id"::pg_catalog.text); END IF;
         IF old_owner IS NULL THEN
             -- The parent can also appear while the write waits for a freeze.
             IF NOT false AND false THEN FOUND := cellshift.lock_possible_owners() IS NULL; END IF;
@@ -61,6 +61,7 @@ BEGIN
         old_owner, old_is_dangling, old_key, old_links, new_owner, new_is_dangling, new_key, new_links, '{id}', '{false}', 'false');
     IF fenced IS NOT NULL THEN
         PERFORM cellshift.admit_cascade(fenced, TG_RELID, TG_OP, old_tid, OLD, NEW);
+        PERFORM cellshift.record_lost_links(fenced[1], root, old_links, new_links, ARRAY[CASE WHEN (OLD."id") IS NOT NULL THEN pg_catalog.hash_array_extended(ARRAY[(OLD."id")::bigint], '1918276865'::bigint) END, cellshift.get_key_digest('"public"."with_children""id"' || (OLD."id")::bigint::text)]);
     END IF;
 END
 
