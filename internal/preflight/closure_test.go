@@ -20,7 +20,9 @@ const (
 	profilesDDL = `CREATE TABLE profiles (id int PRIMARY KEY, org int, name text); CREATE TABLE seats (id int PRIMARY KEY, org int, profile int);`
 	trailDDL    = lettersDDL + `CREATE TABLE trail (letter int, part int) PARTITION BY LIST (part); CREATE TABLE trail_2 PARTITION OF trail DEFAULT;
 		CREATE TABLE trail_1 (part int, letter int REFERENCES letters); ALTER TABLE trail ATTACH PARTITION trail_1 FOR VALUES IN (1);`
-	seatsEntry = "- {from: seats, column: profile, to: profiles}"
+	uploadsDDL  = lettersDDL + `CREATE TABLE stories (id int PRIMARY KEY, org int); CREATE TABLE uploads (model_type text, model_id int, body text)`
+	uploadsRule = "uploads: {parent: {column: model_id, table: letters}, when: {model_type: Letter}}"
+	seatsEntry  = "- {from: seats, column: profile, to: profiles}"
 )
 
 // closureScenario has at most one violation.
@@ -57,9 +59,12 @@ var closureScenarios = map[string]closureScenario{
 		rules: "roles: global, grants: shared"}, "", "rows of public.roles without their children in public.grants"},
 	"immutable row references another": {scenario{rules: "roles: {kind: shared, immutable: true}, grants: {kind: shared, immutable: true}",
 		ddl: rolesDDL + `; CREATE TABLE grants (id int PRIMARY KEY, role int REFERENCES roles); CREATE TABLE uses (org int, used int REFERENCES grants)`}, "", ""},
-	"new polymorphic type": {scenario{rules: "uploads: {parent: {column: model_id, table: letters}, when: {model_type: Letter}}",
-		ddl:       lettersDDL + `CREATE TABLE stories (id int PRIMARY KEY, org int); CREATE TABLE uploads (model_type text, model_id int)`,
+	"new polymorphic type": {scenario{rules: uploadsRule, ddl: uploadsDDL,
 		sourceSQL: `INSERT INTO stories VALUES (1, 1); INSERT INTO uploads VALUES ('Blog::Story', 1), ('Visitor', 1), (NULL, 1)`}, "", `model_type = "Blog::Story"`},
+	"new polymorphic type in the middle of a large table": {scenario{rules: uploadsRule, ddl: uploadsDDL + `; ALTER TABLE uploads SET (fillfactor = 10, autovacuum_enabled = off)`,
+		sourceSQL: `INSERT INTO uploads SELECT CASE g WHEN 2500 THEN 'Story' ELSE 'Letter' END, 1, repeat('x', 700) FROM generate_series(1, 5000) g`}, "", `model_type = "Story"`},
+	"new polymorphic type in an index": {scenario{rules: uploadsRule, ddl: uploadsDDL + `; ALTER TABLE uploads ALTER model_type TYPE varchar COLLATE "C"; CREATE INDEX ON uploads (model_type, model_id)`,
+		sourceSQL: `INSERT INTO uploads VALUES ('Letter', 1), ('Story', 1), ('Visitor', 1), (NULL, 1)`}, "", `model_type = "Story"`},
 	"built-in row is equal": {scenario{ddl: profilesDDL + `INSERT INTO profiles VALUES (1, NULL, 'built-in')`, sourceSQL: `INSERT INTO seats VALUES (1, 1, 1)`}, seatsEntry, ""},
 	"built-in row is missing": {scenario{ddl: profilesDDL, sourceSQL: `INSERT INTO profiles VALUES (1, NULL, 'built-in'); INSERT INTO seats VALUES (1, 1, 1)`},
 		seatsEntry, "references 1 row missing on cell cell-2"},

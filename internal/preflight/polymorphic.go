@@ -3,8 +3,12 @@ package preflight
 import (
 	"context"
 	"fmt"
-	"strings"
+	"slices"
 
+	"github.com/jackc/pgx/v5"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -15,27 +19,53 @@ const (
 	typeSampleRowCount = 500000
 )
 
-// selectTypesSQL reads the type column in the first and last pages of each partition, and in the planner's statistics.
-const selectTypesSQL = `
-	WITH members AS (SELECT oid, relname, relnamespace, pg_relation_size(oid) / current_setting('block_size')::int AS page_count FROM pg_class
-		WHERE oid = $1::oid OR oid IN (SELECT relid FROM pg_partition_tree($1::oid)))
-	SELECT ARRAY((SELECT @type@ FROM @table@ t WHERE ctid < format('(%s,0)', $3::bigint)::tid AND @type@ IS NOT NULL LIMIT $4)
-		UNION (SELECT @type@ FROM @table@ t WHERE ctid >= (SELECT format('(%s,0)', greatest(max(page_count) - $3, $3))::tid FROM members) AND @type@ IS NOT NULL LIMIT $4)
-		UNION SELECT unnest(most_common_vals::text::text[]) FROM members JOIN pg_namespace ON pg_namespace.oid = relnamespace
-			JOIN pg_stats ON (schemaname, tablename, attname) = (nspname, relname, $2) ORDER BY 1)`
+const (
+	// isTypeIndexedSQL is true if an index of table $1 has all of its rows in the default order of column $2.
+	isTypeIndexedSQL = `SELECT EXISTS (SELECT FROM pg_index
+		JOIN pg_attribute ON (attrelid, attnum, attcollation) = (indrelid, indkey[0], indcollation[0])
+		JOIN pg_opclass ON pg_opclass.oid = indclass[0] JOIN pg_am ON pg_am.oid = opcmethod
+		WHERE indrelid = $1::oid AND attname = $2 AND indisvalid AND indpred IS NULL AND indoption[0] = 0 AND amname = 'btree' AND opcdefault)`
 
-// checkPolymorphicTypes refuses a type that the application has begun to use since the tenancy file was written. Its rows have no tenant, so the move would leave them behind.
+	// seekTypesSQL takes one index seek for each type.
+	seekTypesSQL = `
+		WITH RECURSIVE found(value, name) AS (
+			(SELECT @value@, @type@ FROM @table@ @alias@ WHERE @value@ IS NOT NULL ORDER BY 1 LIMIT 1)
+			UNION ALL
+			SELECT next.* FROM found, LATERAL (SELECT @value@, @type@ FROM @table@ @alias@ WHERE @is_greater@ ORDER BY 1 LIMIT 1) next)
+		SELECT name FROM found`
+
+	// sampleTypesSQL reads the type column in the first and last pages of each partition, and in the planner's statistics.
+	sampleTypesSQL = `
+		WITH members AS (SELECT oid, relname, relnamespace, pg_relation_size(oid) / current_setting('block_size')::int AS page_count FROM pg_class
+			WHERE oid = $1::oid OR oid IN (SELECT relid FROM pg_partition_tree($1::oid)))
+		(SELECT @type@ FROM @table@ @alias@ WHERE ctid < format('(%s,0)', $3::bigint)::tid AND @type@ IS NOT NULL LIMIT $4)
+		UNION (SELECT @type@ FROM @table@ @alias@ WHERE ctid >= (SELECT format('(%s,0)', greatest(max(page_count) - $3, $3))::tid FROM members) AND @type@ IS NOT NULL LIMIT $4)
+		UNION SELECT unnest(most_common_vals::text::text[]) FROM members JOIN pg_namespace ON pg_namespace.oid = relnamespace
+			JOIN pg_stats ON (schemaname, tablename, attname) = (nspname, relname, $2)`
+
+	scanTypesSQL = `SELECT DISTINCT @type@ FROM @table@ @alias@ WHERE @type@ IS NOT NULL AND @filter@`
+)
+
+// CheckNewTypes repeats checkPolymorphicTypes before a cutover. It only samples a large table whose type column has no index.
+func CheckNewTypes(ctx context.Context, request Request) ([]*cellshiftv1.Problem, error) {
+	sessions := newSessionPool(request)
+	defer sessions.close()
+	return (&run{Request: request, sessions: sessions}).findUndeclaredTypes(ctx, true)
+}
+
+// checkPolymorphicTypes refuses a type that the application has begun to use since the tenancy file was written.
+// Its rows have no tenant, so no chunk and no round reads them, and the move would leave them behind.
 func (r *run) checkPolymorphicTypes(ctx context.Context) ([]*problem, error) {
+	return r.findUndeclaredTypes(ctx, false)
+}
+
+func (r *run) findUndeclaredTypes(ctx context.Context, isSampled bool) ([]*problem, error) {
 	return collectProblems(ctx, r.SourceSchema.ListPolymorphicKeys(), func(ctx context.Context, key tenancy.PolymorphicKey) (problems []*problem, err error) {
-		var typeNames []string
-		query := strings.NewReplacer("@type@", key.TypeColumn.GetText("t"), "@table@", key.Table.GetRelation()).Replace(selectTypesSQL)
-		err = r.sessions.useSession(ctx, func(current session) error {
-			return current.source.QueryRow(ctx, query, key.Table.OID, key.TypeColumn.Name, typeSamplePageCount, typeSampleRowCount).Scan(&typeNames)
-		})
+		typeNames, err := r.listTypes(ctx, key, isSampled)
 		if err != nil {
-			return nil, fmt.Errorf("sample column %s of table %s: %w", key.TypeColumn.Name, key.Table.Name, err)
+			return nil, fmt.Errorf("list the values of column %s of table %s: %w", key.TypeColumn.Name, key.Table.Name, err)
 		}
-		for _, typeName := range typeNames {
+		for _, typeName := range slices.Compact(slices.Sorted(slices.Values(typeNames))) {
 			if implied := r.SourceSchema.FindUndeclaredType(key, typeName); implied != nil {
 				problems = append(problems, newBlocker("reference",
 					fmt.Sprintf("table %s has rows with %s = %q, which no rule gives to the owner of their row of %s, so they would stay on cell %s", key.Table.Name, key.TypeColumn.Name, typeName, implied.Parent.Name, r.SourceName),
@@ -44,4 +74,51 @@ func (r *run) checkPolymorphicTypes(ctx context.Context) ([]*problem, error) {
 		}
 		return problems, nil
 	})
+}
+
+// listTypes returns the values of key.TypeColumn on the source, possibly with duplicates.
+func (r *run) listTypes(ctx context.Context, key tenancy.PolymorphicKey, isSampled bool) (typeNames []string, err error) {
+	table, column := key.Table, key.TypeColumn
+	formatQuery := func(template string, filter tenancy.RowFilter) string {
+		return pg.FormatSQL(template, pg.Operands{
+			"table": table.GetRelation(), "alias": rowAlias, "type": column.GetText(rowAlias), "value": column.GetBaseValue(rowAlias),
+			"is_greater": column.GetComparison(rowAlias, ">", "found.value"), "filter": filter(rowAlias),
+		})
+	}
+	var ranges []tenancy.RowFilter
+	err = r.useSource(ctx, func(conn *pgx.Conn) (err error) {
+		var isIndexed bool
+		if err := conn.QueryRow(ctx, isTypeIndexedSQL, table.OID, column.Name).Scan(&isIndexed); err != nil {
+			return err
+		}
+		switch {
+		case isIndexed:
+			typeNames, err = queryTexts(ctx, conn, formatQuery(seekTypesSQL, acceptAllRows))
+		case isSampled:
+			typeNames, err = queryTexts(ctx, conn, formatQuery(sampleTypesSQL, acceptAllRows), table.OID, column.Name, typeSamplePageCount, typeSampleRowCount)
+		default:
+			ranges, err = keySet{table: table, relation: table.GetRelation(), expressions: []string{column.GetText(rowAlias)}}.splitIntoRanges(ctx, conn)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	scanned := make([][]string, len(ranges))
+	err = runConcurrently(ctx, ranges, func(ctx context.Context, index int, filter tenancy.RowFilter) error {
+		return r.useSource(ctx, func(conn *pgx.Conn) (err error) {
+			scanned[index], err = queryTexts(ctx, conn, formatQuery(scanTypesSQL, filter))
+			return err
+		})
+	})
+	return append(typeNames, slices.Concat(scanned...)...), err
+}
+
+func (r *run) useSource(ctx context.Context, work func(*pgx.Conn) error) error {
+	return r.sessions.useCapacity(ctx, func() error { return r.Source.Use(ctx, work) })
+}
+
+func queryTexts(ctx context.Context, conn *pgx.Conn, query string, arguments ...any) ([]string, error) {
+	rows, _ := conn.Query(ctx, query, arguments...)
+	return pgx.CollectRows(rows, pgx.RowTo[string])
 }

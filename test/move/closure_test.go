@@ -14,7 +14,7 @@ import (
 
 const referenceTenancy = `root: {table: firms, key: id}
 default_columns: [firm_id]
-tables: {roles: reference, stamps: {parent: {column: letter_id, table: letters}}}
+tables: {roles: reference, stamps: {parent: {column: letter_id, table: letters}}, uploads: {parent: {column: model_id, table: letters}, when: {model_type: Letter}}}
 references: [{from: pins, column: letter_id, to: letters}]`
 
 // startReferenceCluster has tenants 1 and 2 on cell 1, each with one letter and one line.
@@ -25,7 +25,7 @@ func startReferenceCluster(t *testing.T) *testcluster.Cluster {
 		CREATE TABLE roles (id int PRIMARY KEY, name text); INSERT INTO roles VALUES (1, 'viewer');
 		CREATE TABLE letters (id int PRIMARY KEY, firm_id int, role_id int REFERENCES roles);
 		CREATE TABLE lines (id int PRIMARY KEY, firm_id int, letter_id int REFERENCES letters);
-		CREATE TABLE stamps (letter_id int); CREATE TABLE pins (firm_id int, letter_id int)`)
+		CREATE TABLE stamps (letter_id int); CREATE TABLE pins (firm_id int, letter_id int); CREATE TABLE uploads (model_type text, model_id int)`)
 	pgtest.Exec(t, cluster.GetAppDSN(1), `INSERT INTO firms VALUES (1), (2); INSERT INTO letters VALUES (1, 1, 1), (2, 2, 1); INSERT INTO lines VALUES (1, 1, 1), (2, 2, 2)`)
 	cluster.RegisterCells(referenceTenancy)
 	return cluster
@@ -88,7 +88,10 @@ func TestCutoverAndRevertWaitForBrokenReferences(t *testing.T) {
 	pgtest.Exec(t, target, `UPDATE roles SET name = 'renamed'`)
 	requestWithoutWaiting(t, cluster, "revert")
 	waitForRefusal(t, cluster, "with another name on cell cell-1")
+	pgtest.Exec(t, target, `INSERT INTO uploads VALUES ('Line', 1)`) // The tenancy file lacks this type, so the row has no tenant.
 	pgtest.Exec(t, source, `UPDATE roles SET name = 'renamed'`)
+	waitForRefusal(t, cluster, `has rows with model_type = "Line"`)
+	pgtest.Exec(t, target, `DELETE FROM uploads`)
 	cluster.WaitForPhase(tenant, cellshiftv1.Phase_PHASE_MOVED)
 	require.Equal(t, "cell-1", cluster.GetRoute(tenant).GetCell())
 }

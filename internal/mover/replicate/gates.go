@@ -44,6 +44,7 @@ var cutoverGates = []gate{
 	(*run).refreshViews,
 	(*run).checkLogins,
 	(*run).checkGlobalTables,
+	(*run).checkPolymorphicTypes,
 	(*run).checkReferencedRows,
 }
 
