@@ -100,10 +100,11 @@ The count is the sum of added less deleted lines, from `git show --numstat`, ove
 | Replica role (31ef37d) | +30 |
 | Special cases for chunks, deletions and evictions (3d42589, c1e3c1c, 28a63c8, 64251b5) | +108 |
 | [One rule for removed edges](removed-edges.md) in place of those and of the orphan sweep, and the package `edges` | -24 |
-| **Links** | **+231** |
+| A parent that a cascade deletes from a copy | +32 |
+| **Links** | **+263** |
 | One wait, with the pruning that was missing | +66 |
 
-An earlier estimate, +160, was too low. **The goal of fewer lines than 915fde8 is missed.** That release had no code for the faults of rows two to four, and lost those rows.
+An earlier estimate, +160, was too low. **The goal of fewer lines than 915fde8 is missed.** That release had no code for most of these faults.
 The model has a counterexample for each remaining guard, so none can simply go. These would each save 10 to 30 lines, and were not built:
 
 - Lock every writer below a row that can fall back, instead of searching a pending key's subtree for such a row. Every write of those tables would resolve each ancestor's fallback.

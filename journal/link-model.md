@@ -49,7 +49,9 @@ Still not modelled: holds, prepared transactions, replica role, `ON DELETE SET N
 
 `test/links` does not simulate a history to choose valid operations. It sends any statement, and skips those that fail; 72% to 96% were accepted.
 Two biases suffice: operations mostly descend one chain, and each transaction mostly writes before the previous one commits.
-With five families, all four clusters failed on 915fde8, with 5 to 12 wrong histories among 384 or 640.
+With eight families, the test from start to revert passed on 915fde8, because a fallback family's messages repair other histories. Half of the batches now omit those families,
+and three of four clusters fail there, with 7 of 640, 19 of 384 and 37 of 384 wrong histories.
+With the first five families, all four clusters failed on 915fde8, with 5 to 12 wrong histories among 384 or 640.
 
 Three families with fallback rules came after the first version of the rule had lost such rows. Rows whose fallback was NULL made the reference check block the cutover, correctly,
 because a row that has fallen back to the tenant then references a parent without one. So every fallback names a tenant.
