@@ -93,3 +93,14 @@ func TestStatusNamesTheTransactionThatDelaysASlot(t *testing.T) {
 	}
 	f.waitForCutover()
 }
+
+func TestStatusNamesTheTransactionWhoseLockBlocksTheMover(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, application{})
+	f.startReadyMove()
+	blocker := f.openSession(target, "BEGIN; LOCK TABLE projects IN SHARE MODE")
+	f.execSQL(source, incrementSQL)
+	require.Contains(t, f.waitForReason("a lock on cell cell-2").GetWaitingFor(), fmt.Sprintf("transaction of pid %d ", blocker.PgConn().PID()))
+	f.execInSession(blocker, "ROLLBACK")
+	f.waitForReason("cellshift move cutover")
+}

@@ -131,6 +131,7 @@ func (m *monitor) runFastLoop(ctx context.Context, s session) {
 				defer sampling.postponeStep(time.Now(), connectionsInterval)
 				return m.sampleConnections(ctx, s)
 			})
+			m.runStep(ctx, "lock waits", checkTimeout, func(ctx context.Context) error { return m.sampleLockWaits(ctx, s) })
 		}
 		if reconciliation.isDue() && m.fleet.store.IsAvailable() {
 			var isSettled bool

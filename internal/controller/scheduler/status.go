@@ -99,7 +99,7 @@ func (v StatusView) getReverseWaitingFor(tenant authority.Tenant, reported *cell
 
 func (v StatusView) getWaitingFor(tenant authority.Tenant, reported *cellshiftv1.Progress) string {
 	s, move, job := v.scheduler, tenant.GetMove(), tenant.GetJob()
-	isReady := move.GetPhase() == cellshiftv1.Phase_PHASE_READY
+	isReady, lockWait := move.GetPhase() == cellshiftv1.Phase_PHASE_READY, s.fleet.DescribeLockWait(job.GetSource(), job.GetTarget())
 	switch outage := v.describeOutage(tenant); {
 	case job.GetFailure() != "":
 		return "a retry after this failure: " + job.GetFailure()
@@ -115,6 +115,8 @@ func (v StatusView) getWaitingFor(tenant authority.Tenant, reported *cellshiftv1
 		return describeCopyAudit(tenant)
 	case reported.GetWaitingFor() != "":
 		return reported.GetWaitingFor()
+	case lockWait != "":
+		return lockWait
 	case isReady && !tenant.IsCutoverAllowed(true):
 		return "`cellshift move cutover`"
 	case isReady && !tenant.IsCutoverAllowed(s.IsWindowOpen()):
