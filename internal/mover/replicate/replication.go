@@ -44,10 +44,11 @@ type Job struct {
 type Replication struct {
 	Job
 
-	// phase is the one that the authority has recorded.
-	phase         cellshiftv1.Phase
-	estimatedRows map[string]int64
-	schedule      cutoverSchedule
+	// phase is the last one that the authority has confirmed. If isPhaseUnknown, a later call has failed, and may have taken effect.
+	phase          cellshiftv1.Phase
+	isPhaseUnknown bool
+	estimatedRows  map[string]int64
+	schedule       cutoverSchedule
 	// cacheWarmingEnd is when the routers stop, or have stopped, repeating reads on the target.
 	cacheWarmingEnd time.Time
 	// pacingTimeout is changed by the copy's streams.
@@ -72,7 +73,7 @@ func (replication *Replication) BeginPreflight(ctx context.Context) error {
 }
 
 func (replication *Replication) setPhase(ctx context.Context, phase cellshiftv1.Phase) error {
-	if phase == replication.phase {
+	if phase == replication.phase && !replication.isPhaseUnknown {
 		return nil
 	}
 	name := strings.ToLower(strings.TrimPrefix(phase.String(), "PHASE_"))
@@ -82,9 +83,10 @@ func (replication *Replication) setPhase(ctx context.Context, phase cellshiftv1.
 	}
 	failpoint.Reach(failpoint.Name("phase/before-" + name))
 	if _, err := replication.Authority.SetPhase(ctx, &cellshiftv1.SetPhaseRequest{Lease: replication.JobLease, Phase: phase}); err != nil {
+		replication.isPhaseUnknown = true
 		return fmt.Errorf("record phase %s: %w", name, err)
 	}
-	replication.phase = phase
+	replication.phase, replication.isPhaseUnknown = phase, false
 	replication.Logger.Info("phase changed", "phase", name)
 	failpoint.Reach(failpoint.Name("phase/after-" + name))
 	return nil
