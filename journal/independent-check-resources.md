@@ -45,6 +45,7 @@ up to `permit_seal`. Its own `pg_stat_wal_receiver` is not enough, since that sa
 
 A host that refuses connections is not awaited. If it starts again, it either replays the permission or has no commit of its lifetime, and then [counts as restored](restored-cells.md).
 The price: a machine that is powered off is as silent as one that is cut off, so it delays cutovers out of its cell until it returns or leaves the DSN.
+That included the old primary after a failover, which `TestMoveSurvivesASourceHostThatDiesWhileTheSlotIsCreated` showed. The coordinator therefore stores which hosts were a primary when they last answered, and those are not awaited.
 A lease on the standby would avoid that, but needs clocks and heartbeats, and was not built. A firewall that rejects connections to a running standby remains an assumption.
 
 ### The multixact

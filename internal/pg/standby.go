@@ -42,8 +42,12 @@ func FindLaggingStandby(ctx context.Context, dsn domain.DSN, position string) (s
 
 // FindUninformedHost returns the address of a host of dsn that may run as a standby and does not confirm that it has received
 // position, or "". A host that refuses or closes the connection, or whose server is starting or stopping, does not run.
-func FindUninformedHost(ctx context.Context, dsn domain.DSN, position string) (string, error) {
-	return findHostConfig(dsn, func(host *pgx.ConnConfig) bool {
+// One of primaryHosts, which were a primary when they last answered, is no standby unless it says so.
+func FindUninformedHost(ctx context.Context, dsn domain.DSN, position string, primaryHosts []string) (string, error) {
+	return findHostConfig(dsn, func(address string, host *pgx.ConnConfig) bool {
+		if slices.Contains(primaryHosts, address) && !checkHost(ctx, host, isStandby) {
+			return false
+		}
 		conn, err := connectToAnyServer(ctx, host)
 		if err != nil {
 			return !HasCode(err, pgerrcode.CannotConnectNow) &&
@@ -62,12 +66,29 @@ func FindUninformedHost(ctx context.Context, dsn domain.DSN, position string) (s
 	})
 }
 
-// findHost returns the address of the first host for which isMatch is true, or "". A DSN with one host has no standby.
-func findHost(ctx context.Context, dsn domain.DSN, isMatch func(context.Context, *pgx.Conn) bool) (string, error) {
-	return findHostConfig(dsn, func(host *pgx.ConnConfig) bool { return checkHost(ctx, host, isMatch) })
+// ReadHostRoles returns, for each host of dsn that answers, whether it is a primary. It does not connect if dsn has one host.
+func ReadHostRoles(ctx context.Context, dsn domain.DSN) (isPrimaryByHost map[string]bool, err error) {
+	isPrimaryByHost = map[string]bool{}
+	_, err = findHostConfig(dsn, func(address string, host *pgx.ConnConfig) bool {
+		return checkHost(ctx, host, func(ctx context.Context, conn *pgx.Conn) bool {
+			isPrimaryByHost[address] = !isStandby(ctx, conn)
+			return false
+		})
+	})
+	return isPrimaryByHost, err
 }
 
-func findHostConfig(dsn domain.DSN, isMatch func(*pgx.ConnConfig) bool) (string, error) {
+// isStandby uses a parameter that the server reports at the login.
+func isStandby(_ context.Context, conn *pgx.Conn) bool {
+	return conn.PgConn().ParameterStatus("in_hot_standby") == "on"
+}
+
+// findHost returns the address of the first host for which isMatch is true, or "". A DSN with one host has no standby.
+func findHost(ctx context.Context, dsn domain.DSN, isMatch func(context.Context, *pgx.Conn) bool) (string, error) {
+	return findHostConfig(dsn, func(_ string, host *pgx.ConnConfig) bool { return checkHost(ctx, host, isMatch) })
+}
+
+func findHostConfig(dsn domain.DSN, isMatch func(address string, host *pgx.ConnConfig) bool) (string, error) {
 	config, err := ParseConfig(dsn)
 	if err != nil {
 		return "", err
@@ -77,7 +98,7 @@ func findHostConfig(dsn domain.DSN, isMatch func(*pgx.ConnConfig) bool) (string,
 		return "", nil
 	}
 	for index, host := range hosts {
-		if isMatch(host) {
+		if isMatch(addresses[index], host) {
 			return addresses[index], nil
 		}
 	}
@@ -130,13 +151,13 @@ func checkHost(ctx context.Context, config *pgx.ConnConfig, isMatch func(context
 
 func isDetachedStandby(ctx context.Context, conn *pgx.Conn) bool {
 	const receiverSQL = `SELECT pg_is_in_recovery(), coalesce((SELECT pid FROM pg_stat_wal_receiver WHERE status = 'streaming'), 0)`
-	var isStandby bool
+	var isInRecovery bool
 	var firstPID, secondPID int32
-	if conn.QueryRow(ctx, receiverSQL).Scan(&isStandby, &firstPID) != nil || !isStandby {
+	if conn.QueryRow(ctx, receiverSQL).Scan(&isInRecovery, &firstPID) != nil || !isInRecovery {
 		return false
 	}
-	if firstPID == 0 || Sleep(ctx, receiverLifetime) != nil || conn.QueryRow(ctx, receiverSQL).Scan(&isStandby, &secondPID) != nil {
+	if firstPID == 0 || Sleep(ctx, receiverLifetime) != nil || conn.QueryRow(ctx, receiverSQL).Scan(&isInRecovery, &secondPID) != nil {
 		return true
 	}
-	return isStandby && secondPID != firstPID
+	return isInRecovery && secondPID != firstPID
 }

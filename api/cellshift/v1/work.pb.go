@@ -598,8 +598,10 @@ type Replication struct {
 	CancelWritersAfterMs int64 `protobuf:"varint,50,opt,name=cancel_writers_after_ms,json=cancelWritersAfterMs,proto3" json:"cancel_writers_after_ms,omitempty"`
 	// The target has a declared capacity, so preflight ends with CheckCapacity.
 	ChecksCapacity bool `protobuf:"varint,71,opt,name=checks_capacity,json=checksCapacity,proto3" json:"checks_capacity,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The source's hosts that were a primary when they last answered. One that is silent has failed, and is no standby.
+	SourcePrimaryHosts []string `protobuf:"bytes,90,rep,name=source_primary_hosts,json=sourcePrimaryHosts,proto3" json:"source_primary_hosts,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Replication) Reset() {
@@ -707,6 +709,13 @@ func (x *Replication) GetChecksCapacity() bool {
 		return x.ChecksCapacity
 	}
 	return false
+}
+
+func (x *Replication) GetSourcePrimaryHosts() []string {
+	if x != nil {
+		return x.SourcePrimaryHosts
+	}
+	return nil
 }
 
 // CopyAudit is the comparison of one old copy with the owner, after the flip.
@@ -3507,7 +3516,7 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\acleanup\x18\n" +
 	" \x01(\v2\x15.cellshift.v1.CleanupH\x00R\acleanup\x124\n" +
 	"\bplanning\x18\v \x01(\v2\x16.cellshift.v1.PlanningH\x00R\bplanningB\b\n" +
-	"\x06action\"\x96\x04\n" +
+	"\x06action\"\xc8\x04\n" +
 	"\vReplication\x12)\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x13.cellshift.v1.PhaseR\x05phase\x12'\n" +
 	"\x0fcutover_allowed\x18\x02 \x01(\bR\x0ecutoverAllowed\x121\n" +
@@ -3521,7 +3530,8 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"copy_audit\x18\b \x01(\v2\x17.cellshift.v1.CopyAuditR\tcopyAudit\x126\n" +
 	"\tmax_pause\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\bmaxPause\x125\n" +
 	"\x17cancel_writers_after_ms\x182 \x01(\x03R\x14cancelWritersAfterMs\x12'\n" +
-	"\x0fchecks_capacity\x18G \x01(\bR\x0echecksCapacity\"\xbd\x03\n" +
+	"\x0fchecks_capacity\x18G \x01(\bR\x0echecksCapacity\x120\n" +
+	"\x14source_primary_hosts\x18Z \x03(\tR\x12sourcePrimaryHosts\"\xbd\x03\n" +
 	"\tCopyAudit\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x03R\x05epoch\x122\n" +

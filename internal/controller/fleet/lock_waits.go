@@ -8,7 +8,7 @@ import (
 	"github.com/cellshift/cellshift/internal/controller/authority"
 )
 
-// lockHolderSQL describes a client's transaction that has blocked a statement of Cellshift for 2 s, or returns ''.
+// lockHolderSQL describes a client's transaction that has blocked a statement of Cellshift for 2 s, or returns ”.
 // pg_blocking_pids reports a prepared transaction as 0.
 const lockHolderSQL = `
 	WITH waiter AS MATERIALIZED (SELECT pg_blocking_pids(pid) AS blocking_pids FROM pg_stat_activity

@@ -87,6 +87,7 @@ func (f *Fleet) RunMonitors(ctx context.Context) {
 func (f *Fleet) startMonitor(ctx context.Context, name string, dsn domain.DSN, workers *sync.WaitGroup) *monitor {
 	m := &monitor{fleet: f, name: name, dsn: dsn, status: &authorityv1.CellStatus{Reachable: true}, failures: map[string]string{}}
 	m.roleRepairs = make(chan struct{})
+	m.status.PrimaryHosts = f.store.FleetStatus.Get().GetCells()[name].GetPrimaryHosts()
 	ctx, m.cancel = context.WithCancel(ctx)
 	workers.Go(func() { m.runRoleLoop(ctx) })
 	workers.Go(func() { m.keepSession(ctx, m.runFastLoop) })
@@ -157,13 +158,22 @@ func (m *monitor) runFastLoop(ctx context.Context, s session) {
 }
 
 func (m *monitor) runSlowLoop(ctx context.Context, s session) {
-	var maintenance, sampling, shares, predicates, role schedule
+	var maintenance, sampling, shares, predicates, role, hosts schedule
 	var activity activityMeter
 	releasedKeys := fence.ReleasedKeyPruner{Conn: s.Conn}
 	// A promoted standby can lack fence rows, so each session registers every tenant again.
 	registeredCount := 0
+	// A failover ends the session, so the hosts are read again only while a replaced primary has not returned as a standby.
+	primaryHostCount := 0
 	for !s.IsClosed() {
 		claimed := m.fleet.tenants.claimed.GetChannel()
+		if primaryHostCount != 1 && hosts.isDue() {
+			m.runStep(ctx, "hosts", reconcileTimeout, func(ctx context.Context) (err error) {
+				defer hosts.postponeStep(time.Now(), reconcileInterval)
+				primaryHostCount, err = m.samplePrimaryHosts(ctx)
+				return err
+			})
+		}
 		if sampling.isDue() {
 			m.runStep(ctx, "statistics", reconcileTimeout, func(ctx context.Context) error {
 				defer sampling.postponeStep(time.Now(), statisticsInterval)

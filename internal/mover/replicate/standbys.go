@@ -44,7 +44,7 @@ func (run *run) checkUninformedStandbys(ctx context.Context) (*waitReason, error
 	if err := run.source.Control.QueryRow(ctx, "SELECT pg_current_wal_flush_lsn()::text").Scan(&position); err != nil {
 		return nil, fmt.Errorf("read the WAL position of cell %s: %w", run.source.Name, err)
 	}
-	address, err := pg.FindUninformedHost(ctx, run.source.DSN, position)
+	address, err := pg.FindUninformedHost(ctx, run.source.DSN, position, run.GetSpecification().GetSourcePrimaryHosts())
 	if err != nil || address == "" {
 		return nil, err
 	}

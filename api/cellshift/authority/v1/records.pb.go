@@ -1510,8 +1510,10 @@ type CellStatus struct {
 	// Transaction IDs that the server assigned during the last minute.
 	RecentTransactionCount int64 `protobuf:"varint,7,opt,name=recent_transaction_count,json=recentTransactionCount,proto3" json:"recent_transaction_count,omitempty"`
 	// A client's transaction that blocks a session of Cellshift.
-	LockHolder  string              `protobuf:"bytes,8,opt,name=lock_holder,json=lockHolder,proto3" json:"lock_holder,omitempty"`
-	Connections *v1.CellConnections `protobuf:"bytes,21,opt,name=connections,proto3" json:"connections,omitempty"`
+	LockHolder string `protobuf:"bytes,8,opt,name=lock_holder,json=lockHolder,proto3" json:"lock_holder,omitempty"`
+	// The hosts of a DSN with several that were a primary when they last answered: the present one, and those that a failover has replaced.
+	PrimaryHosts []string            `protobuf:"bytes,9,rep,name=primary_hosts,json=primaryHosts,proto3" json:"primary_hosts,omitempty"`
+	Connections  *v1.CellConnections `protobuf:"bytes,21,opt,name=connections,proto3" json:"connections,omitempty"`
 	// By tenant.
 	UnguardedWrites map[string]*UnguardedWrite `protobuf:"bytes,50,rep,name=unguarded_writes,json=unguardedWrites,proto3" json:"unguarded_writes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	GlobalTables    *v1.GlobalTablesStatus     `protobuf:"bytes,70,opt,name=global_tables,json=globalTables,proto3" json:"global_tables,omitempty"`
@@ -1603,6 +1605,13 @@ func (x *CellStatus) GetLockHolder() string {
 		return x.LockHolder
 	}
 	return ""
+}
+
+func (x *CellStatus) GetPrimaryHosts() []string {
+	if x != nil {
+		return x.PrimaryHosts
+	}
+	return nil
 }
 
 func (x *CellStatus) GetConnections() *v1.CellConnections {
@@ -2102,7 +2111,7 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	" \x01(\tR\x05error\"I\n" +
 	"\vCoordinator\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\tR\vincarnation\x12\x18\n" +
-	"\arenewal\x18\x02 \x01(\x03R\arenewal\"\x93\x05\n" +
+	"\arenewal\x18\x02 \x01(\x03R\arenewal\"\xb8\x05\n" +
 	"\n" +
 	"CellStatus\x12\x1c\n" +
 	"\treachable\x18\x01 \x01(\bR\treachable\x12\x14\n" +
@@ -2114,7 +2123,8 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"\x12retained_wal_bytes\x18\x06 \x01(\x03R\x10retainedWalBytes\x128\n" +
 	"\x18recent_transaction_count\x18\a \x01(\x03R\x16recentTransactionCount\x12\x1f\n" +
 	"\vlock_holder\x18\b \x01(\tR\n" +
-	"lockHolder\x12?\n" +
+	"lockHolder\x12#\n" +
+	"\rprimary_hosts\x18\t \x03(\tR\fprimaryHosts\x12?\n" +
 	"\vconnections\x18\x15 \x01(\v2\x1d.cellshift.v1.CellConnectionsR\vconnections\x12b\n" +
 	"\x10unguarded_writes\x182 \x03(\v27.cellshift.authority.v1.CellStatus.UnguardedWritesEntryR\x0funguardedWrites\x12E\n" +
 	"\rglobal_tables\x18F \x01(\v2 .cellshift.v1.GlobalTablesStatusR\fglobalTables\x1aj\n" +
