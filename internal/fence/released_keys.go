@@ -12,7 +12,7 @@ import (
 )
 
 // lockReleasedKeysSQL is a condition that orders the statements which change many rows of cellshift.released_key.
-const lockReleasedKeysSQL = "(SELECT set_config('synchronous_commit', 'off', true) || pg_advisory_xact_lock(hashtextextended('released keys', 4))::text) IS NOT NULL"
+const lockReleasedKeysSQL = "(SELECT set_config('synchronous_commit', 'off', true) || pg_advisory_xact_lock(cellshift.get_named_lock('released keys'))::text) IS NOT NULL"
 
 // releasedKeyLabel identifies the rows of cellshift.released_key that had committed at some time. It is empty if there were none.
 type releasedKeyLabel string

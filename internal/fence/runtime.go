@@ -46,6 +46,7 @@ var (
 	tablesSQL = readSQL("tables", "mover")
 	// runtimeSQL has the idempotent migrations to format versions 3 and 4, and then the functions and views, which a new release replaces.
 	runtimeSQL = readSQLDirectory("version_3") + readSQLDirectory("version_4") + FormatEventTriggerSQL("cellshift") + readSQL(
+		"locks",
 		"state",
 		"confirmed_server",
 		"filter",

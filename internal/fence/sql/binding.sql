@@ -131,7 +131,7 @@ BEGIN
             (cellshift.bind_relations(generated.operands, ARRAY(SELECT relation FROM cellshift.fenced_table))).operands, NULL, NULL));
         IF bound_source <> generated.prosrc THEN
             -- Concurrent replacements of a function fail unless they are serialized.
-            PERFORM pg_advisory_xact_lock(hashtextextended('owner functions', 4));
+            PERFORM pg_advisory_xact_lock(cellshift.get_named_lock('owner functions'));
             EXECUTE format('CREATE OR REPLACE FUNCTION %s RETURNS text LANGUAGE plpgsql STABLE PARALLEL SAFE COST 500 AS %L',
                 generated.oid::regprocedure, bound_source);
         END IF;

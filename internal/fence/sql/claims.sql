@@ -55,16 +55,9 @@ BEGIN
     RETURN int8range(element, element + 1);
 END $$;
 
--- A transaction holds this lock in shared mode from before its first claim.
-CREATE OR REPLACE FUNCTION cellshift.get_claiming_lock() RETURNS bigint
-LANGUAGE sql IMMUTABLE RETURN hashtextextended('claiming', 4);
-
 -- No interrupt is processed between the two calls, so the session cannot keep the lock.
 CREATE OR REPLACE FUNCTION cellshift.is_lock_free(lock_key bigint) RETURNS boolean
 LANGUAGE sql RETURN CASE WHEN pg_try_advisory_lock(lock_key) THEN pg_advisory_unlock(lock_key) ELSE false END;
-
-CREATE OR REPLACE FUNCTION cellshift.get_all_keys_lock() RETURNS bigint
-LANGUAGE sql IMMUTABLE RETURN hashtextextended('all keys', 4);
 
 -- Waits for the holders of a lock, and does not keep it.
 CREATE OR REPLACE FUNCTION cellshift.wait_for_lock(lock_key bigint) RETURNS void
@@ -224,6 +217,6 @@ CREATE OR REPLACE FUNCTION cellshift.count_claims() RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
     -- An UPDATE that waits for another one would lock the row, and so set its xmax.
-    PERFORM pg_advisory_xact_lock(hashtextextended('claim counter', 4));
+    PERFORM pg_advisory_xact_lock(cellshift.get_named_lock('claim counter'));
     UPDATE cellshift.claim_counter SET claim_count = claim_count + 1;
 END $$;

@@ -11,7 +11,7 @@ END $$;
 CREATE OR REPLACE FUNCTION cellshift.register_transfer() RETURNS xid8
 LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM pg_advisory_xact_lock(hashtextextended('transfer ' || pg_current_xact_id(), 4));
+    PERFORM pg_advisory_xact_lock(cellshift.get_named_lock('transfer ' || pg_current_xact_id()));
     RETURN pg_current_xact_id();
 END $$;
 
@@ -22,7 +22,7 @@ DECLARE
     transaction_id xid8;
 BEGIN
     FOREACH transaction_id IN ARRAY transaction_ids LOOP
-        PERFORM pg_advisory_xact_lock_shared(hashtextextended('transfer ' || transaction_id, 4));
+        PERFORM pg_advisory_xact_lock_shared(cellshift.get_named_lock('transfer ' || transaction_id));
         IF pg_xact_status(transaction_id) IS DISTINCT FROM 'committed' THEN
             RAISE EXCEPTION 'transaction % of the final round has not committed', transaction_id USING ERRCODE = 'CS009';
         END IF;

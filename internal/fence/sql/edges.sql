@@ -63,18 +63,6 @@ BEGIN
     END LOOP;
 END $$;
 
--- A mover that holds this lock exclusively delays the writes that end an edge of the tenant, so that its pending keys drain.
-CREATE OR REPLACE FUNCTION cellshift.get_edge_hold_lock(tenant text) RETURNS bigint
-LANGUAGE sql IMMUTABLE RETURN hashtextextended(tenant COLLATE "C", 50);
-
--- With this lock too, the hold refuses the writes that cannot wait.
-CREATE OR REPLACE FUNCTION cellshift.get_strict_hold_lock(tenant text) RETURNS bigint
-LANGUAGE sql IMMUTABLE RETURN hashtextextended(tenant COLLATE "C", 51);
-
--- A transaction that has this lock cannot commit without the tenant's write lock, nor after the seal. The cutover need not wait for it.
-CREATE OR REPLACE FUNCTION cellshift.get_held_writer_lock(tenant text) RETURNS bigint
-LANGUAGE sql IMMUTABLE RETURN hashtextextended(tenant COLLATE "C", 52);
-
 -- True if a wait of this transaction, which has written, could delay the tenant's cutover: it has the write lock, another
 -- session waits for it, or it could survive a refusal in a savepoint. Each open savepoint has a lock on its own transaction ID.
 CREATE OR REPLACE FUNCTION cellshift.can_delay_cutover(tenant_key text) RETURNS boolean

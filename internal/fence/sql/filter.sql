@@ -11,7 +11,7 @@ LANGUAGE sql IMMUTABLE RETURN hashtextextended(tenant COLLATE "C", 5 + half) & (
 CREATE OR REPLACE FUNCTION cellshift.lock_filter() RETURNS bytea
 LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM pg_advisory_xact_lock(hashtextextended('filter', 4));
+    PERFORM pg_advisory_xact_lock(cellshift.get_named_lock('filter'));
     RETURN (SELECT bits FROM cellshift.filter);
 END $$;
 

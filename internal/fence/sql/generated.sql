@@ -20,7 +20,7 @@ DECLARE
     source text := '-- ' || header || body;
     function_name text := 'cellshift.' || cellshift.get_generated_name(prefix, source);
 BEGIN
-    PERFORM pg_advisory_xact_lock_shared(hashtextextended('generated functions', 4));
+    PERFORM pg_advisory_xact_lock_shared(cellshift.get_named_lock('generated functions'));
     IF NOT EXISTS (SELECT FROM pg_proc WHERE oid = to_regproc(function_name) AND prosrc = source) THEN
         BEGIN
             EXECUTE format('CREATE OR REPLACE FUNCTION %s%s LANGUAGE plpgsql AS %L', function_name, header, source);
@@ -38,7 +38,7 @@ LANGUAGE plpgsql AS $$
 DECLARE
     unused text;
 BEGIN
-    IF pg_try_advisory_xact_lock(hashtextextended('generated functions', 4)) THEN
+    IF pg_try_advisory_xact_lock(cellshift.get_named_lock('generated functions')) THEN
         FOR unused IN
             SELECT name FROM cellshift.generated_function
             EXCEPT SELECT unnest(cellshift.list_called_functions(prosrc)) FROM pg_proc WHERE pronamespace = 'cellshift'::regnamespace AND proname ~ '^fence_[0-9]+$'

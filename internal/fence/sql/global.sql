@@ -43,7 +43,7 @@ DECLARE
     current_system_id bigint := (pg_control_system()).system_identifier;
     base cellshift.global_checkpoint;
 BEGIN
-    PERFORM pg_advisory_xact_lock(hashtextextended('cellshift global log', 4));
+    PERFORM pg_advisory_xact_lock(cellshift.get_named_lock('cellshift global log'));
     -- The log is new, or its transaction IDs are those of another server. A random checksum makes every replica compare its tables.
     IF NOT EXISTS (SELECT FROM cellshift.global_checkpoint WHERE system_id = current_system_id) THEN
         WITH former AS (DELETE FROM cellshift.global_checkpoint RETURNING change_count)
@@ -61,10 +61,6 @@ BEGIN
     DELETE FROM cellshift.global_change WHERE transaction_id < pg_snapshot_xmax(base.home_snapshot) AND pg_visible_in_snapshot(transaction_id, base.home_snapshot)
         AND (NOT is_tombstone OR created_at < now() - tombstone_age);
 END $$;
-
--- A deletion with referential actions holds this lock in shared mode, and a cutover holds it exclusively.
-CREATE OR REPLACE FUNCTION cellshift.get_global_deletion_lock() RETURNS bigint
-LANGUAGE sql IMMUTABLE RETURN hashtextextended('cellshift global deletion', 4);
 
 CREATE OR REPLACE FUNCTION cellshift.is_mover_session() RETURNS boolean
 LANGUAGE plpgsql STABLE AS $$

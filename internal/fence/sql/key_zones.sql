@@ -4,9 +4,6 @@
 -- Zones belong to one value of the sequence zone_generation. A mover advances it before it claims a key in one, and a sequence has
 -- no snapshot. So is_in_zone is never wrongly true for the current value, however old the plan is. A key space is the hash seed of a parent column.
 
-CREATE OR REPLACE FUNCTION cellshift.get_zone_lock(generation bigint) RETURNS bigint
-LANGUAGE sql IMMUTABLE RETURN generation # hashtextextended('key zone', 4);
-
 CREATE OR REPLACE FUNCTION cellshift.get_zone_generation() RETURNS bigint
 LANGUAGE sql RETURN pg_sequence_last_value('cellshift.zone_generation');
 
@@ -80,7 +77,7 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '50ms'
 DECLARE
     current_generation bigint;
 BEGIN
-    IF NOT cellshift.has_import() OR NOT pg_try_advisory_xact_lock(hashtextextended('zone proposal', 4)) THEN
+    IF NOT cellshift.has_import() OR NOT pg_try_advisory_xact_lock(cellshift.get_named_lock('zone proposal')) THEN
         RETURN NULL;
     END IF;
     current_generation := cellshift.get_zone_generation();

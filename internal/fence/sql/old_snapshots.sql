@@ -13,7 +13,7 @@ DECLARE
     buckets integer[] := CASE WHEN key_values IS NULL THEN '{-2}' ELSE ARRAY(SELECT DISTINCT cellshift.get_edge_bucket(unnest(key_values))) END;
 BEGIN
     -- An UPDATE that waits for another one would lock the row, and so set its xmax.
-    PERFORM pg_advisory_xact_lock(hashtextextended('edge counter', 4));
+    PERFORM pg_advisory_xact_lock(cellshift.get_named_lock('edge counter'));
     UPDATE cellshift.edge_counter SET end_count = end_count + 1 WHERE bucket = ANY (buckets || -1);
 END $$;
 

@@ -2,12 +2,6 @@
 -- SECURITY DEFINER. Those without a SET clause qualify every name, because the clause
 -- is a measurable part of a write's cost.
 
-CREATE OR REPLACE FUNCTION cellshift.get_write_lock(tenant text) RETURNS bigint
-LANGUAGE sql IMMUTABLE RETURN hashtextextended(tenant COLLATE "C", 1);
-
-CREATE OR REPLACE FUNCTION cellshift.get_lease_lock(tenant text) RETURNS bigint
-LANGUAGE sql IMMUTABLE RETURN hashtextextended(tenant COLLATE "C", 2);
-
 -- SHA-256, because a bucket is stored and must survive a change of server.
 CREATE OR REPLACE FUNCTION cellshift.get_bucket(tenant text) RETURNS integer
 LANGUAGE sql STABLE RETURN get_byte(sha256(convert_to(tenant, 'SQL_ASCII')), 0) % 128;

@@ -15,10 +15,6 @@ SELECT (classid::bigint << 32) | objid::bigint AS key, pid, virtualtransaction, 
 FROM pg_locks
 WHERE locktype = 'advisory' AND objsubid = 1 AND database = (SELECT oid FROM pg_database WHERE datname = current_database());
 
--- A freeze holds this lock in shared mode, which shows its attempt to other sessions.
-CREATE OR REPLACE FUNCTION cellshift.get_attempt_lock(attempt bigint) RETURNS bigint
-LANGUAGE sql IMMUTABLE RETURN (x'C5'::bigint << 56) + attempt;
-
 CREATE OR REPLACE FUNCTION cellshift.register_tenants(tenant_keys text[], states text[], epochs bigint[], owners text[]) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -132,7 +128,7 @@ CREATE OR REPLACE FUNCTION cellshift.count_move(tenant_key text) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
     -- An UPDATE that waits for another one would lock the row, and so set its xmax.
-    PERFORM pg_advisory_xact_lock(hashtextextended(cellshift.get_bucket(tenant_key)::text, 3));
+    PERFORM pg_advisory_xact_lock(cellshift.get_bucket_lock(cellshift.get_bucket(tenant_key)));
     UPDATE cellshift.move_counter SET move_count = move_count + 1 WHERE bucket = cellshift.get_bucket(tenant_key);
 END $$;
 
