@@ -8,9 +8,9 @@ import (
 )
 
 // checkPolymorphicTypes is a cutover gate. No round sees a row of a type that the application has begun to use since the preflight.
+// Its reads are bounded, and not throttled, because they delay the round loop.
 func (run *run) checkPolymorphicTypes(ctx context.Context) (*waitReason, error) {
 	request := cells.NewPreflightRequest(run.Lease.Tenant, run.source, run.target, run.specification.GetOnCollision())
-	request.Throttle = run.throttle
 	problems, err := preflight.CheckNewTypes(ctx, request)
 	if err != nil || len(problems) == 0 {
 		return nil, err
