@@ -65,6 +65,8 @@ var closureScenarios = map[string]closureScenario{
 		sourceSQL: `INSERT INTO uploads SELECT CASE g WHEN 2500 THEN 'Story' ELSE 'Letter' END, 1, repeat('x', 700) FROM generate_series(1, 5000) g`}, "", `model_type = "Story"`},
 	"new polymorphic type in an index": {scenario{rules: uploadsRule, ddl: uploadsDDL + `; ALTER TABLE uploads ALTER model_type TYPE varchar COLLATE "C"; CREATE INDEX ON uploads (model_type, model_id)`,
 		sourceSQL: `INSERT INTO uploads VALUES ('Letter', 1), ('Story', 1), ('Visitor', 1), (NULL, 1)`}, "", `model_type = "Story"`},
+	"new polymorphic type in a padded column": {scenario{rules: uploadsRule, ddl: uploadsDDL + `; ALTER TABLE uploads ALTER model_type TYPE char(9)`,
+		sourceSQL: `INSERT INTO uploads VALUES ('Letter', 1), ('Story', 1)`}, "", `model_type = "Story"`},
 	"built-in row is equal": {scenario{ddl: profilesDDL + `INSERT INTO profiles VALUES (1, NULL, 'built-in')`, sourceSQL: `INSERT INTO seats VALUES (1, 1, 1)`}, seatsEntry, ""},
 	"built-in row is missing": {scenario{ddl: profilesDDL, sourceSQL: `INSERT INTO profiles VALUES (1, NULL, 'built-in'); INSERT INTO seats VALUES (1, 1, 1)`},
 		seatsEntry, "references 1 row missing on cell cell-2"},

@@ -33,8 +33,12 @@ func (schema *Schema) ListPolymorphicKeys() (keys []PolymorphicKey) {
 // the name of an owned table, as Ci::Build is of ci_builds or builds, and nothing declares it.
 func (schema *Schema) FindUndeclaredType(key PolymorphicKey, typeName string) *Reference {
 	implied := conditions{{column: key.TypeColumn, values: []string{typeName}}}
+	// conditions.excludes does not decide for a citext or char column, whose different constants can be equal.
+	namesOtherTypes := func(declared condition) bool {
+		return declared.column == key.TypeColumn && !slices.ContainsFunc(declared.values, func(value string) bool { return strings.EqualFold(strings.TrimRight(value, " "), typeName) })
+	}
 	if slices.ContainsFunc(key.Table.References, func(declared *Reference) bool {
-		return slices.Contains(declared.Columns, key.Column) && !declared.conditions.excludes(implied)
+		return slices.Contains(declared.Columns, key.Column) && !declared.conditions.excludes(implied) && !slices.ContainsFunc(declared.conditions, namesOtherTypes)
 	}) {
 		return nil
 	}
