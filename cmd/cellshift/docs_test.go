@@ -63,8 +63,8 @@ func TestDocsHaveNoBrokenLink(t *testing.T) {
 	}
 }
 
+// The test is serial, because newRootCommand sets a variable of cobra.
 func TestDocsNameEveryFlag(t *testing.T) {
-	t.Parallel()
 	var manual strings.Builder
 	for _, text := range readPages(t, "docs/*.md") {
 		manual.WriteString(text)
