@@ -6,12 +6,17 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/sliceutil"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-// maxUnownedRowCount bounds the rows of one table that CheckUnownedRows reads.
-const maxUnownedRowCount = 100_000
+const (
+	// maxUnownedRowCount bounds the rows of one table that CheckUnownedRows reads.
+	maxUnownedRowCount = 100_000
+	// lastPagesSQL selects the 340 pages at the end of a table, which usually have its newest rows, and cannot exceed maxUnownedRowCount.
+	lastPagesSQL = `@alias@.ctid >= (SELECT concat('(', greatest(0, pg_relation_size(@table@::oid) / 8192 - 340), ',0)')::tid)`
+)
 
 // CheckUnownedRows searches for references to the tenant's rows from tables without owners, and from rows with a NULL in a column of
 // their rule. The tenant's application can write such a row, but no round sees it. The cost does not depend on the tenant's size.
@@ -44,17 +49,21 @@ func (checker *Checker) CheckUnownedRows(ctx context.Context) ([]Violation, erro
 	return findings.ListViolations(checker.Source.Name, checker.Target.Name), err
 }
 
-// getUnownedCondition selects the rows of table that can lack an owner by their own columns. It is "" if there are none, or if finding them would scan a large table.
+// getUnownedCondition selects the rows of table that can lack an owner by their own columns, or is "". If finding all of them would scan a large table, it selects those at its end.
 func getUnownedCondition(table *tenancy.Table, hasOwnerIndexes bool) string {
+	condition, isOwned := "true", table.Kind == tenancy.KindOwned
+	if isOwned {
+		condition = strings.Join(sliceutil.Map(listNullableOwnerColumns(table), func(column tenancy.Column) string { return column.Qualify(alias) + " IS NULL" }), " OR ")
+	}
 	switch {
-	case table.HasManyPartitions() || table.IsAssigned:
+	case condition == "" || table.HasManyPartitions() || table.IsAssigned:
 		return ""
-	case table.Kind != tenancy.KindOwned:
-		return "true"
-	case !hasOwnerIndexes && table.GetEstimatedRows() > maxUnownedRowCount:
+	case isOwned && hasOwnerIndexes || table.GetEstimatedRows() <= maxUnownedRowCount || !isOwned && table.Partitioned:
+		return condition
+	case table.Partitioned:
 		return ""
 	}
-	return strings.Join(sliceutil.Map(listNullableOwnerColumns(table), func(column tenancy.Column) string { return column.Qualify(alias) + " IS NULL" }), " OR ")
+	return "(" + condition + ") AND " + pg.FormatSQL(lastPagesSQL, pg.Operands{"alias": alias, "table": fmt.Sprint(table.OID)})
 }
 
 func listNullableOwnerColumns(table *tenancy.Table) []tenancy.Column {

@@ -73,7 +73,8 @@ func TestChecksOfChunksLetNoReferenceThrough(t *testing.T) {
 // Each of these changes follows the checks of all chunks, and changes no row that has the reference.
 func TestCutoverOfALargeTenantWaitsForReferencesThatNoLoggedRowHas(t *testing.T) {
 	t.Parallel()
-	cluster := startChunkedCluster(t, `INSERT INTO tags VALUES (1, 1, 'a'); UPDATE lines SET slug = 'a' WHERE id = 2000; INSERT INTO lines VALUES (5000, 2, 2)`, "SELECT")
+	cluster := startChunkedCluster(t, `INSERT INTO tags VALUES (1, 1, 'a'); UPDATE lines SET slug = 'a' WHERE id = 2000; INSERT INTO lines VALUES (5000, 2, 2);
+		INSERT INTO jobs SELECT NULL FROM generate_series(1, 120000); ANALYZE jobs`, "SELECT")
 	source := cluster.GetAppDSN(1)
 	cluster.MustRun("move", "start", tenant, "--to", "cell-2", "--unthrottled", "--cutover", "manual")
 	waitForCheckRecords(t, cluster, 2, areAllChecked)

@@ -163,6 +163,9 @@ func (run *run) repeatChecksSlowly(ctx context.Context) error {
 			if err := pg.Sleep(ctx, delay); err != nil {
 				return err
 			}
+			if run.GetSpecification().GetCutoverAllowed() && run.isRecheckedAtGate() {
+				continue
+			}
 			start := time.Now()
 			findings, err := run.closure.checker.Load().CheckRanges(ctx, batch.GetRanges())
 			if err != nil {
