@@ -84,7 +84,7 @@ The same setting, with percentiles from the copy and its verification alone, exc
 **The rate is met, and the target's p99 is missed.** On a prepared target the old throttle is three to five times slower, and far better for the target's neighbours. The new one is better for the source's during a purge.
 
 The cause is still the kernel's writeback. With `backend_flush_after` in every backend, the dirty pages grew by 15 MB a second to between 200 and 390 MB, and were then written at once, with commits of 200 to 940 ms.
-That is about the indexes' growth. The likely source, which was not confirmed, is the page of zeros with which PostgreSQL extends a file: no setting starts its writeback.
+That is about the indexes' growth. The source, [confirmed later](writeback.md), is the page of zeros with which PostgreSQL extends a file: no setting starts its writeback.
 
 With `vm.dirty_background_bytes` at 32 MB, set during two of the copies, those stalls nearly ended: 1 of 15 and 2 of 11 later periods of 11 s had one, against 8 of 12 in the run without it.
 Between the stalls the routers' commit p99 was 8 to 27 ms, from 6 to 10 before the copy, so the setting alone would probably still miss the aim on some machines.

@@ -12,6 +12,7 @@ import (
 	"github.com/cellshift/cellshift/internal/cli/textformat"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/mover/throttle"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/preflight"
 	"github.com/cellshift/cellshift/internal/preparation"
@@ -34,13 +35,15 @@ func newCellPrepareCommand() *cobra.Command {
 	prepare := prepareCommand{request: &cellshiftv1.PlanMoveRequest{}}
 	cmd := &cobra.Command{
 		Use:   "prepare NAME --dsn DSN",
-		Short: "Set a target's WAL and checkpoints for a fast copy, or restore them",
-		Long: `Set a target's WAL and checkpoints so that it takes a copy at the throttle's full rate.
+		Short: "Prepare a cell's server for a fast copy, or restore it",
+		Long: `Prepare a cell's server so that a copy at the throttle's full rate does not stall its clients.
 
-The settings follow from the tenant's indexes and the cell's --capacity, and need no restart. They allow
-more WAL on disk, and lengthen a recovery from a crash, so restore them after the last move.
+The command creates a function by which a mover runs "sync -f" on the server's data directory, which needs a superuser.
+With --tenant it also sets the WAL and the checkpoints of a target, from the tenant's indexes and the cell's --capacity.
+The settings need no restart. They allow more WAL on disk, and lengthen a recovery from a crash, so restore them after the last move.
 If the role may not run ALTER SYSTEM, the command prints the statements and exits with 1.`,
 		Example: `  cellshift cell prepare cell-2 --tenant 42 --dsn "$CELL_2_DSN"
+  cellshift cell prepare cell-1 --dsn "$CELL_1_DSN"
   cellshift cell prepare cell-2 --restore --dsn "$CELL_2_DSN"`,
 		Args: requireArguments("NAME"),
 		RunE: runWithOperator(func(cmd *cobra.Command, client operatorClient, args []string) error {
@@ -49,11 +52,10 @@ If the role may not run ALTER SYSTEM, the command prints the statements and exit
 		}),
 	}
 	prepare.dsn.addFlags(cmd, "administrator connection string of the cell's database")
-	cmd.Flags().StringVar(&prepare.request.Tenant, "tenant", "", "the largest tenant that will move to the cell")
+	cmd.Flags().StringVar(&prepare.request.Tenant, "tenant", "", "the largest tenant that will move to the cell; omit it for a source")
 	cmd.Flags().BoolVar(&prepare.restores, "restore", false, "restore the settings from before the first preparation")
 	cmd.Flags().BoolVar(&prepare.isDryRun, "dry-run", false, "only print the statements")
 	addCollisionFlag(cmd, &prepare.request.OnCollision)
-	cmd.MarkFlagsOneRequired("tenant", "restore")
 	cmd.MarkFlagsMutuallyExclusive("tenant", "restore")
 	return cmd
 }
@@ -91,13 +93,38 @@ func (prepare *prepareCommand) changeSettings(cmd *cobra.Command, client operato
 	} else if err != nil {
 		return err
 	}
-	result := prepareResult{Statements: append([]string{}, preparation.FormatStatements(changes)...), IsApplied: err == nil && !prepare.isDryRun}
-	return errors.Join(err, printResult(cmd, result, result.writeText))
+	flushStatements, flushError := prepare.changeFlushFunction(cmd, conn)
+	result := prepareResult{Statements: append(append([]string{}, preparation.FormatStatements(changes)...), flushStatements...), IsApplied: err == nil && flushError == nil && !prepare.isDryRun}
+	return errors.Join(err, flushError, printResult(cmd, result, result.writeText))
+}
+
+// changeFlushFunction returns the statements that create or drop the function. If it cannot be created, the settings still help, so that is a warning.
+func (prepare *prepareCommand) changeFlushFunction(cmd *cobra.Command, conn *pgx.Conn) ([]string, error) {
+	statements, err := preparation.ListFlushStatements(cmd.Context(), conn, prepare.restores)
+	if err == nil && !prepare.isDryRun {
+		err = preparation.ExecuteFlushStatements(cmd.Context(), conn, statements)
+	}
+	switch {
+	case err == nil:
+		return statements, nil
+	case prepare.restores || !errors.Is(err, preparation.ErrNoFlush):
+		return nil, err
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "Warning: %s. Run `sysctl vm.dirty_background_bytes=4194304` on its machine instead. "+
+		"Otherwise the kernel's writeback can stall the cell's clients, and the throttle then slows down.\n", err)
+	return nil, nil
 }
 
 func (prepare *prepareCommand) listChanges(cmd *cobra.Command, client operatorClient, conn *pgx.Conn) ([]*cellshiftv1.SettingChange, error) {
 	if prepare.restores {
 		return preparation.ListOriginals(cmd.Context(), conn)
+	}
+	if prepare.request.GetTenant() == "" {
+		current, err := throttle.ReadWALSettings(cmd.Context(), conn)
+		if err != nil {
+			return nil, err
+		}
+		return preflight.ListWritebackChanges(current), nil
 	}
 	response, err := client.PlanMove(cmd.Context(), prepare.request)
 	if err != nil {
@@ -110,8 +137,6 @@ func (prepare *prepareCommand) listChanges(cmd *cobra.Command, client operatorCl
 	if len(planned.GetChanges()) > 0 {
 		fmt.Fprintf(getProgressWriter(cmd), "With these settings the move takes about %s instead of %s.\n",
 			textformat.FormatSeconds(planned.GetPreparedSeconds()), textformat.FormatSeconds(planned.GetUnpreparedSeconds()))
-		fmt.Fprintln(getProgressWriter(cmd), "At that rate the kernel's writeback can stall the cell's clients for most of a second. "+
-			"Run `sysctl vm.dirty_background_bytes=33554432` on its machine, or start the move with a lower --max-rate.")
 	}
 	return planned.GetChanges(), nil
 }

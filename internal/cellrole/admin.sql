@@ -191,4 +191,8 @@ BEGIN
         GRANT USAGE ON SCHEMA cellshift_admin TO PUBLIC;
         GRANT EXECUTE ON FUNCTION cellshift_admin.evaluate_row, cellshift_admin.execute_pending_statement TO PUBLIC;
         GRANT EXECUTE ON FUNCTION cellshift_admin.reconcile, cellshift_admin.execute_as_owner TO %2$s', grantees, cellshift_admin.get_role());
+    -- `cell prepare` creates this function.
+    IF to_regproc('cellshift_admin.flush_file_system') IS NOT NULL THEN
+        EXECUTE format('GRANT EXECUTE ON FUNCTION cellshift_admin.flush_file_system TO %s', cellshift_admin.get_role());
+    END IF;
 END $$;

@@ -14,6 +14,7 @@ import (
 	"github.com/cellshift/cellshift/internal/cli/textformat"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/mover/throttle"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -31,6 +32,8 @@ const (
 	maxCheckpointSeconds = 30 * 60
 	completionTarget     = 0.9
 	flushAfterPages      = 32
+	// minFlushedBytes is the size of a tenant, with indexes, from which the kernel's writeback matters.
+	minFlushedBytes = 512 << 20
 	// A plan advises a preparation that shortens the move by minPreparationGain and by minSavedSeconds.
 	minPreparationGain = 1.2
 	minSavedSeconds    = 10
@@ -56,10 +59,41 @@ func (r *run) beginPreparation(ctx context.Context, plan *cellshiftv1.Plan, sour
 	for _, byteCount := range loadedBytes[max(0, len(loadedBytes)-loadedTableCount):] {
 		plan.Preparation.LoadedIndexBytes += byteCount
 	}
-	return r.Target.Use(ctx, func(conn *pgx.Conn) (err error) {
-		plan.Preparation.Current, err = throttle.ReadWALSettings(ctx, conn)
+	if _, err := adviseFlush(ctx, plan, r.SourceName, r.Source); err != nil {
+		return err
+	}
+	plan.Preparation.Current, err = adviseFlush(ctx, plan, r.TargetName, r.Target)
+	return err
+}
+
+// adviseFlush adds an advisory to plan if the move is large, and the mover cannot flush the cell's file system. It returns the cell's settings.
+func adviseFlush(ctx context.Context, plan *cellshiftv1.Plan, cell domain.CellName, pool *pg.Pool) (settings *cellshiftv1.WalSettings, err error) {
+	err = pool.Use(ctx, func(conn *pgx.Conn) (err error) {
+		settings, err = throttle.ReadWALSettings(ctx, conn)
 		return err
 	})
+	if settings.GetIsDurable() && !settings.GetFlushesFileSystem() && plan.GetTargetBytes() >= minFlushedBytes {
+		plan.Problems = append(plan.Problems, newAdvisory("writeback",
+			fmt.Sprintf("the kernel of cell %s can write the dirty pages of the copy or the purge in bursts, which stall its clients for up to a second; the throttle then slows down", cell),
+			fmt.Sprintf("run `cellshift cell prepare %s --dsn DSN` as a superuser, unless its machine has a vm.dirty_background_bytes of a few megabytes", textformat.QuoteArgument(string(cell)))))
+	}
+	return settings, err
+}
+
+// ListWritebackChanges returns the part of a preparation that does not depend on a tenant.
+func ListWritebackChanges(current *cellshiftv1.WalSettings) []*cellshiftv1.SettingChange {
+	return listSettingChanges(current, getWritebackSettings(current))
+}
+
+func getWritebackSettings(current *cellshiftv1.WalSettings) *cellshiftv1.WalSettings {
+	prepared := proto.CloneOf(current)
+	// Autovacuum, and the clients' backends that evict the mover's pages, must start their writeback as the mover's sessions do.
+	prepared.FlushAfterPages = cmp.Or(current.GetFlushAfterPages(), flushAfterPages)
+	// Half of a move's WAL is page images, and most of those are logged by autovacuum and the checks.
+	if current.GetCompression() == "off" && current.GetSupportsLz4() {
+		prepared.Compression = "lz4"
+	}
+	return prepared
 }
 
 // CompletePreparation adds the settings for the target, and what they gain, to a plan that has the target's used space.
@@ -92,7 +126,7 @@ func CompletePreparation(plan *cellshiftv1.Plan, tenant domain.TenantKey, target
 // getPreparedSettings lowers none of current's limits.
 func getPreparedSettings(current *cellshiftv1.WalSettings, walBytes int64) *cellshiftv1.WalSettings {
 	const megabyte = 1 << 20
-	prepared := proto.CloneOf(current)
+	prepared := getWritebackSettings(current)
 	prepared.CompletionTarget = max(current.GetCompletionTarget(), completionTarget)
 	usefulBytes := int64(maxCheckpointSeconds * throttle.DefaultWALRate * (1 + completionTarget))
 	prepared.MaxWalBytes = max(current.GetMaxWalBytes(), min(walBytes, usefulBytes)/megabyte*megabyte)
@@ -101,8 +135,6 @@ func getPreparedSettings(current *cellshiftv1.WalSettings, walBytes int64) *cell
 	// The WAL's volume starts the checkpoints, also at half of the full rate.
 	cycleSeconds := 2 * float64(prepared.GetMaxWalBytes()) / (1 + prepared.GetCompletionTarget()) / throttle.DefaultWALRate
 	prepared.CheckpointTimeoutSeconds = max(current.GetCheckpointTimeoutSeconds(), min(int64(cycleSeconds), maxCheckpointSeconds))
-	// Autovacuum, and the clients' backends that evict the copy's pages, must start their writeback as the mover's sessions do.
-	prepared.FlushAfterPages = cmp.Or(current.GetFlushAfterPages(), flushAfterPages)
 	return prepared
 }
 
@@ -115,6 +147,7 @@ func listSettingChanges(current, prepared *cellshiftv1.WalSettings) []*cellshift
 			{Name: "checkpoint_timeout", Value: fmt.Sprintf("%ds", settings.GetCheckpointTimeoutSeconds())},
 			{Name: "checkpoint_completion_target", Value: fmt.Sprint(settings.GetCompletionTarget())},
 			{Name: "backend_flush_after", Value: fmt.Sprint(settings.GetFlushAfterPages())},
+			{Name: "wal_compression", Value: settings.GetCompression()},
 		}
 	}
 	unchanged := formatSettings(current)

@@ -28,6 +28,7 @@ func TestPreparationFollowsTheIndexesAndTheCapacity(t *testing.T) {
 			Bytes: 70 * gigabyte, TargetBytes: 100 * gigabyte, TargetWalBytes: 160 * gigabyte, TargetUsedBytes: 50 * gigabyte,
 			Preparation: &cellshiftv1.Preparation{LoadedIndexBytes: test.indexBytes, Current: &cellshiftv1.WalSettings{
 				MinWalBytes: 80 << 20, MaxWalBytes: gigabyte, CheckpointTimeoutSeconds: 300, CompletionTarget: 0.9, ZeroesSegments: true, RecyclesSegments: true, IsDurable: true,
+				Compression: "off", SupportsLz4: true,
 			}},
 		}
 		preflight.CompletePreparation(plan, "1", "cell-2", test.usableBytes)
@@ -36,6 +37,7 @@ func TestPreparationFollowsTheIndexesAndTheCapacity(t *testing.T) {
 			values[change.GetName()] = change.GetValue()
 		}
 		require.Equal(t, test.expectedSize, values["max_wal_size"], name)
+		require.Equal(t, "lz4", values["wal_compression"], name)
 		require.Equal(t, "false", values["wal_init_zero"], name)
 		require.Equal(t, test.isAdvised, len(plan.GetProblems()) == 1, name)
 		require.GreaterOrEqual(t, plan.GetMaxEstimatedSeconds(), plan.GetPreparation().GetUnpreparedSeconds(), name)

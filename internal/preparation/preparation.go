@@ -20,7 +20,7 @@ var ErrNotAllowed = errors.New("the role may not change the server's settings")
 const reloadSQL = "SELECT pg_reload_conf()"
 
 // parameters are the only ones that this package changes, whatever a plan or the cell's table names.
-var parameters = []string{"max_wal_size", "min_wal_size", "wal_init_zero", "checkpoint_timeout", "checkpoint_completion_target", "backend_flush_after"}
+var parameters = []string{"max_wal_size", "min_wal_size", "wal_init_zero", "checkpoint_timeout", "checkpoint_completion_target", "backend_flush_after", "wal_compression"}
 
 // saveOriginalSQL keeps the value from before the first preparation. A role that cannot see sourcefile saves the value itself.
 const saveOriginalSQL = `INSERT INTO cellshift.original_setting

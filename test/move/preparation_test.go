@@ -37,13 +37,19 @@ func TestTargetIsPreparedWithinItsCapacityAndRestored(t *testing.T) {
 	cluster.MustRun("cell", "add", "cell-2", "--dsn", string(dsn), "--capacity", "1TB")
 	cluster.MustRun("cell", "prepare", "cell-2", "--tenant", tenant, "--dsn", string(dsn))
 	waitForSettings("16GB 16GB off")
+	const callersSQL = `SELECT coalesce(string_agg(grantee::regrole::text, ' '), '') FROM pg_proc, aclexplode(proacl) WHERE proname = 'flush_file_system' AND grantee <> proowner`
+	cluster.MustRun("cell", "add", "cell-2", "--dsn", string(dsn), "--capacity", "1TB")
+	require.Equal(t, "cellshift_cell_app", pgtest.QueryValue[string](t, dsn, callersSQL))
+	require.Contains(t, cluster.MustRun("cell", "prepare", "cell-2", "--dsn", string(dsn)), "No setting needs a change")
 
 	cluster.MustRun("cell", "prepare", "cell-2", "--restore", "--dsn", string(dsn))
 	waitForSettings("700MB 80MB on")
+	require.Empty(t, pgtest.QueryValue[string](t, dsn, callersSQL))
 	require.Equal(t, "max_wal_size", pgtest.QueryValue[string](t, dsn, `SELECT string_agg(name, ' ') FROM pg_file_settings WHERE sourcefile LIKE '%auto.conf' AND name ~ 'wal_size|wal_init|checkpoint'`))
 	require.Contains(t, cluster.MustRun("cell", "prepare", "cell-2", "--restore", "--dsn", string(dsn)), "No setting needs a change")
 
 	refused := cluster.Run("cell", "prepare", "cell-2", "--tenant", tenant, "--dsn", string(pg.ReplaceLogin(dsn, "limited", "limited", "app")))
 	require.Contains(t, refused.Stderr, "the role may not change the server's settings")
+	require.Contains(t, refused.Stderr, "sysctl vm.dirty_background_bytes")
 	require.Contains(t, refused.Stdout, `ALTER SYSTEM SET "wal_init_zero" = 'false';`)
 }

@@ -1817,8 +1817,13 @@ type WalSettings struct {
 	WrittenWalBytes int64 `protobuf:"varint,8,opt,name=written_wal_bytes,json=writtenWalBytes,proto3" json:"written_wal_bytes,omitempty"`
 	// backend_flush_after, in pages, as a session has it that does not set it.
 	FlushAfterPages int64 `protobuf:"varint,9,opt,name=flush_after_pages,json=flushAfterPages,proto3" json:"flush_after_pages,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The mover may call cellshift_admin.flush_file_system.
+	FlushesFileSystem bool `protobuf:"varint,10,opt,name=flushes_file_system,json=flushesFileSystem,proto3" json:"flushes_file_system,omitempty"`
+	// wal_compression, and whether the server can set it to lz4.
+	Compression   string `protobuf:"bytes,11,opt,name=compression,proto3" json:"compression,omitempty"`
+	SupportsLz4   bool   `protobuf:"varint,12,opt,name=supports_lz4,json=supportsLz4,proto3" json:"supports_lz4,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WalSettings) Reset() {
@@ -1912,6 +1917,27 @@ func (x *WalSettings) GetFlushAfterPages() int64 {
 		return x.FlushAfterPages
 	}
 	return 0
+}
+
+func (x *WalSettings) GetFlushesFileSystem() bool {
+	if x != nil {
+		return x.FlushesFileSystem
+	}
+	return false
+}
+
+func (x *WalSettings) GetCompression() string {
+	if x != nil {
+		return x.Compression
+	}
+	return ""
+}
+
+func (x *WalSettings) GetSupportsLz4() bool {
+	if x != nil {
+		return x.SupportsLz4
+	}
+	return false
 }
 
 // CutoverTimeline holds the duration of each step of one attempt.
@@ -3635,7 +3661,7 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\acurrent\x18\x05 \x01(\v2\x19.cellshift.v1.WalSettingsR\acurrent\"9\n" +
 	"\rSettingChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\x8d\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\x82\x04\n" +
 	"\vWalSettings\x12\"\n" +
 	"\rmin_wal_bytes\x18\x01 \x01(\x03R\vminWalBytes\x12\"\n" +
 	"\rmax_wal_bytes\x18\x02 \x01(\x03R\vmaxWalBytes\x12<\n" +
@@ -3646,7 +3672,11 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\n" +
 	"is_durable\x18\a \x01(\bR\tisDurable\x12*\n" +
 	"\x11written_wal_bytes\x18\b \x01(\x03R\x0fwrittenWalBytes\x12*\n" +
-	"\x11flush_after_pages\x18\t \x01(\x03R\x0fflushAfterPages\"\xda\x01\n" +
+	"\x11flush_after_pages\x18\t \x01(\x03R\x0fflushAfterPages\x12.\n" +
+	"\x13flushes_file_system\x18\n" +
+	" \x01(\bR\x11flushesFileSystem\x12 \n" +
+	"\vcompression\x18\v \x01(\tR\vcompression\x12!\n" +
+	"\fsupports_lz4\x18\f \x01(\bR\vsupportsLz4\"\xda\x01\n" +
 	"\x0fCutoverTimeline\x12\x1d\n" +
 	"\n" +
 	"prepare_ms\x18\x01 \x01(\x01R\tprepareMs\x12\x1b\n" +

@@ -100,6 +100,7 @@ func (purge Purge) vacuumTable(ctx context.Context, tableName string) error {
 	watcher.Go(func() {
 		// A waiter counts at its second check, because the truncation itself makes others wait briefly.
 		for hadWaiter := false; pg.Sleep(ctx, lockCheckInterval) == nil; {
+			purge.Throttle.ReportActivity()
 			hasWaiter := purge.HasLockWaiter(ctx)
 			if hasWaiter && hadWaiter {
 				cancel()

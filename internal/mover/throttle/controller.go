@@ -76,17 +76,20 @@ type controller struct {
 
 	classes        [classCount]requestSignal
 	activeBackends levelSignal
+	stalls         stallBreaker
 	resources      [resourceCount]resourceSignal
 	chargedBudget  float64
 	// baselineTimeLeft counts only the time with bulk work.
 	baselineTimeLeft time.Duration
 	// minimumTimeLeft is the rest of minimumBudgetTime.
 	minimumTimeLeft time.Duration
-	hasWritten      bool
+	// routedCommitTimeLeft is positive while the routers report commits.
+	routedCommitTimeLeft time.Duration
+	hasWritten           bool
 }
 
 func newController(maxBudget float64) controller {
-	return controller{maxBudget: maxBudget, clientBudget: initialBudget, standbyBudget: maxBudget, baselineTimeLeft: baselineTime}
+	return controller{maxBudget: maxBudget, clientBudget: initialBudget, standbyBudget: maxBudget, baselineTimeLeft: baselineTime, stalls: newStallBreaker()}
 }
 
 // limitKind says what has set a budget.
@@ -97,9 +100,11 @@ const (
 	limitSteadyRate
 	limitMedian
 	limitTail
+	limitStalls
 	limitActiveBackends
 	limitWAL
 	limitPageReads
+	limitPageWrites
 	limitStandby
 )
 
@@ -124,9 +129,9 @@ func (state controller) computeStep(observed *window) (controller, decision) {
 	isSmallCopy := state.baselineTimeLeft > 0 && float64(observed.remainingBytes) < baselineTime.Seconds()*initialBudget*budgetBytesPerSecond
 	for resource := range state.resources {
 		signal := &state.resources[resource]
-		signal.addRate(observed.resourceRates[resource], observed)
+		signal.addRate(resource, observed)
 		allowedRate := state.getAllowedRate(resource, observed)
-		if budget := signal.updateLimit(state.clientBudget, state.chargedBudget, allowedRate); budget < next.budget && !isSmallCopy {
+		if budget := signal.updateLimit(state.clientBudget, allowedRate); budget < next.budget && !isSmallCopy {
 			next = decision{budget: budget, limit: resourceLimitKinds[resource]}
 		}
 	}
@@ -144,10 +149,20 @@ func (state *controller) getAllowedRate(resource int, observed *window) float64 
 	switch {
 	case resource == resourcePageReads:
 		return state.clientBudget * budgetReadBytesPerSecond
+	case resource == resourcePageWrites:
+		return state.clientBudget * budgetWriteBytesPerSecond
 	case state.hasWritten && !observed.isSource:
 		return max(minWALRate, state.clientBudget/defaultBudget*observed.maxWALRate)
 	}
 	return state.clientBudget * budgetWALBytesPerSecond
+}
+
+// getWALPeakRate returns the whole server's rate above which the bulk work pauses, or 0 while a small copy may be running.
+func (state *controller) getWALPeakRate(observed *window) float64 {
+	if state.baselineTimeLeft > 0 {
+		return 0
+	}
+	return state.resources[resourceWAL].backgroundRate + walPeakFactor*state.getAllowedRate(resourceWAL, observed)
 }
 
 func (state *controller) updateStandbyBudget(observed *window) {
@@ -171,28 +186,44 @@ func (state *controller) getBaselineMode(observed *window) baselineMode {
 	return baselineFalls
 }
 
+// selectClasses omits the probe while the routers report commits. The probe also waits for the mover's own machine and network, which the bulk work loads.
+func (state *controller) selectClasses(observed *window) []requestSignal {
+	state.routedCommitTimeLeft = max(0, state.routedCommitTimeLeft-observed.duration)
+	if observed.requests[latency.ClassCommit].GetCount() >= minWindowCount {
+		state.routedCommitTimeLeft = smoothingTime
+	}
+	if state.routedCommitTimeLeft > 0 {
+		return state.classes[:classProbe]
+	}
+	return state.classes[:]
+}
+
 // updateClientBudget moves the budget by the signal with the highest pressure.
 func (state *controller) updateClientBudget(observed *window) decision {
 	mode := state.getBaselineMode(observed)
+	classes := state.selectClasses(observed)
 	next := decision{limit: limitActiveBackends}
 	state.activeBackends.addLevel(observed.activeBackends, observed.duration, mode)
 	pressure, isTripped := state.activeBackends.getPressure(activeBackendsTolerance, activeBackendsSlack), false
 	for class := range state.classes {
 		signal := &state.classes[class]
 		signal.addRequests(class, observed, mode)
-		if classPressure := signal.getPressure(class); classPressure > pressure {
+		if classPressure := signal.getPressure(class); classPressure > pressure && class < len(classes) {
 			pressure, next = classPressure, decision{limit: limitMedian, class: class}
 		}
 	}
-	for class := range state.classes {
-		if signal := &state.classes[class]; signal.slowTime > 0 {
+	for class := range classes {
+		if signal := &classes[class]; signal.slowTime > 0 {
 			pressure, next = max(pressure, risePressure), decision{limit: limitTail, class: class}
 			if signal.slowTime >= breakerDelay {
 				isTripped, signal.slowTime = true, time.Nanosecond
 			}
 		}
 	}
-	ceiling, change := min(max(defaultBudget, observed.requiredBudget), maxDeadlineBudget), changeRate*observed.duration.Seconds()
+	if mode != baselineMeasures && observed.chargedBudget > 0 {
+		state.stalls.addWindow(observed, classes, state.clientBudget)
+	}
+	ceiling, change := min(max(defaultBudget, observed.requiredBudget), maxDeadlineBudget, state.stalls.ceiling), changeRate*observed.duration.Seconds()
 	switch {
 	case mode == baselineMeasures:
 		if observed.chargedBudget > 0 {
@@ -212,6 +243,9 @@ func (state *controller) updateClientBudget(observed *window) decision {
 	state.clientBudget = min(max(state.clientBudget, minimumBudget), ceiling)
 	if pressure < risePressure || state.clientBudget == ceiling || mode == baselineMeasures {
 		next = decision{limit: limitSteadyRate}
+	}
+	if state.clientBudget == state.stalls.ceiling {
+		next = decision{limit: limitStalls}
 	}
 	next.budget = state.clientBudget
 	return next

@@ -25,6 +25,8 @@ type simulatedCell struct {
 	medianMS, queueMS, stalledFraction, meanBackends float64
 	// walFactor is the WAL of the bulk work, as a multiple of a plain copy's.
 	walFactor, backgroundWALRate float64
+	// unreportedWriteBytes is kept from one window to the next.
+	unreportedWriteBytes float64
 	window
 }
 
@@ -35,9 +37,10 @@ type scenario func(cell *simulatedCell, seconds, budget float64)
 func simulateBudgets(seed uint64, secondCount int, adjust scenario) (budgets []float64) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	state, next := newController(simulatedMaxBudget), decision{budget: initialBudget}
+	var cell simulatedCell
 	for index := range secondCount * windowsPerSecond {
 		seconds := float64(index) * controlWindow.Seconds()
-		cell := simulatedCell{medianMS: 4, meanBackends: 3, walFactor: 1, backgroundWALRate: 5 << 20, window: window{
+		cell = simulatedCell{unreportedWriteBytes: cell.unreportedWriteBytes, medianMS: 4, meanBackends: 3, walFactor: 1, backgroundWALRate: 5 << 20, window: window{
 			duration: controlWindow, hasClients: true, maxWALRate: DefaultWALRate, chargedBudget: next.budget, hasWrites: seconds >= 3,
 		}}
 		adjust(&cell, seconds, next.budget)
@@ -82,8 +85,18 @@ func TestBudgetStaysWithinItsBounds(t *testing.T) {
 		"the fence doubles the latency at the export": {25, defaultBudget, defaultBudget, func(cell *simulatedCell, seconds, _ float64) {
 			cell.medianMS = selectValue(seconds < 3, 10, 20)
 		}},
-		"a stall of a second every 20 s": {30, 1.6, defaultBudget, func(cell *simulatedCell, seconds, _ float64) {
+		"a stall of two seconds every 100 s": {30, 1.5, defaultBudget, func(cell *simulatedCell, seconds, _ float64) {
+			cell.stalledFraction = selectValue(int(seconds)%100 >= 98, 1, 0)
+		}},
+		"recurring stalls at any budget": {230, 1.6, defaultBudget, func(cell *simulatedCell, seconds, _ float64) {
 			cell.stalledFraction = selectValue(int(seconds)%20 == 19, 0.4, 0)
+		}},
+		"recurring stalls that the routers saw before the move": {30, 1.6, defaultBudget, func(cell *simulatedCell, seconds, _ float64) {
+			cell.stalledFraction = selectValue(int(seconds)%20 == 19, 0.4, 0)
+			cell.routerBaseline[latency.ClassCommit].Record(300 * time.Millisecond)
+		}},
+		"recurring stalls that grow with the budget": {75, 0.7, 1.6, func(cell *simulatedCell, seconds, budget float64) {
+			cell.stalledFraction = selectValue(int(seconds)%30 == 29, min(1, 0.15*budget*budget), 0)
 		}},
 		"the median rises with the budget": {60, 1.1, 1.8, func(cell *simulatedCell, _, budget float64) { cell.queueMS = 12 * max(0, budget-1.2) }},
 		"direct clients queue for a core": {60, 1.1, 1.9, func(cell *simulatedCell, _, budget float64) {
@@ -101,6 +114,17 @@ func TestBudgetStaysWithinItsBounds(t *testing.T) {
 		"an unprepared target":         {40, 0.7 * minWALRate / perUnit, 1.3 * minWALRate / perUnit, func(cell *simulatedCell, _, _ float64) { cell.maxWALRate = minWALRate }},
 		"page reads": {40, 0.45, 0.55, func(cell *simulatedCell, seconds, budget float64) {
 			cell.resourceRates[resourcePageReads] = selectValue(seconds < 3, 0, 4*budget*budgetReadBytesPerSecond)
+		}},
+		"page writes that are reported in lumps": {100, 0.05, 0.2, func(cell *simulatedCell, seconds, budget float64) {
+			cell.unreportedWriteBytes += selectValue(seconds < 3, 0, 20*budget*budgetWriteBytesPerSecond)
+			if int(seconds*2)%10 == 0 {
+				cell.resourceRates[resourcePageWrites], cell.unreportedWriteBytes = cell.unreportedWriteBytes, 0
+			}
+		}},
+		"a slow probe beside the routers' commits": {25, defaultBudget, defaultBudget, func(cell *simulatedCell, seconds, _ float64) {
+			for range 25 {
+				cell.requests[classProbe].Record(time.Duration(selectValue(seconds < 20, 3, 300)) * time.Millisecond)
+			}
 		}},
 		"a deadline": {50, 5, 5, func(cell *simulatedCell, _, _ float64) { cell.requiredBudget = 5 }},
 		"a deadline that the clients cannot afford": {60, 2.5, 4, func(cell *simulatedCell, _, budget float64) {

@@ -20,8 +20,8 @@ const (
 	// the delay that a blocked or paced stream causes for other jobs.
 	admissionWeight  = 1 << 20
 	admissionTimeout = 200 * time.Millisecond
-	// maxUnusedTime is how long an unused budget stays available.
-	maxUnusedTime = 100 * time.Millisecond
+	// maxUnusedTime is how long an unused budget stays available. The work that catches up is a burst of WAL.
+	maxUnusedTime = 10 * time.Millisecond
 	// demandLifetime is how long a job's demand counts after its last charge.
 	demandLifetime = 5 * time.Second
 )
@@ -40,6 +40,8 @@ type CellLimiter struct {
 
 	// activeJobs counts the throttles that have a stream.
 	activeJobs atomic.Int64
+	// needsFlush is true while the cell has FlushFunction, and answers the control loop.
+	needsFlush atomic.Bool
 
 	mutex     sync.Mutex
 	isRunning bool
@@ -129,7 +131,7 @@ func (cell *CellLimiter) takeUsage(observed *window, elapsed time.Duration) {
 	cell.chargedTime, cell.hasWrites = 0, false
 	if observed.chargedBudget == 0 && cell.activeJobs.Load() > 0 {
 		// The streams wait for an earlier charge, or run a statement that is charged at its end.
-		observed.chargedBudget = min(cell.budget, minimumBudget) / maxCostFactor
+		observed.chargedBudget = minCorrectedBudget
 	}
 	observed.isSource = len(cell.demands) > 0
 	for job, current := range cell.demands {
@@ -160,6 +162,15 @@ func (cell *CellLimiter) admitStream(ctx context.Context, streamCost float64) (r
 			cell.admissions.Release(weight)
 		}
 	}, nil
+}
+
+// pauseWork delays the next charge until pause has elapsed.
+func (cell *CellLimiter) pauseWork(pause time.Duration) {
+	cell.mutex.Lock()
+	defer cell.mutex.Unlock()
+	if end := time.Now().Add(pause); end.After(cell.paidUntil) {
+		cell.paidUntil = end
+	}
 }
 
 // addCharge charges busyTime of one stream, and returns how long the budget needs to cover all charges beyond maxDebt.

@@ -16,6 +16,7 @@ import (
 
 const (
 	controlWindow = 500 * time.Millisecond
+	queryTimeout  = 20 * controlWindow
 	// idleTimeout is how long the control loop outlasts the bulk work.
 	idleTimeout = 5 * time.Second
 	// routedClientTimeout is how long a cell has clients after the routers have last counted a request on it.
@@ -62,6 +63,7 @@ func (cell *CellLimiter) stopIfIdle() bool {
 type controlLoop struct {
 	cell       *CellLimiter
 	controller controller
+	walPeaks   walPeakLimiter
 	// load is from the end of the previous window.
 	load                     load
 	settings                 *cellshiftv1.WalSettings
@@ -74,8 +76,12 @@ func newControlLoop(cell *CellLimiter) *controlLoop {
 }
 
 func (cell *CellLimiter) runControlLoop() {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go cell.runFlushLoop(ctx)
 	for loop := newControlLoop(cell); !cell.stopIfIdle(); {
 		if err := loop.runWindow(); err != nil {
+			cell.needsFlush.Store(false)
 			// The jobs detect a failed cell themselves; until then the budget stays.
 			slog.Debug("throttle could not read the cell's load", "cell", cell.name, "error", err)
 			time.Sleep(controlWindow)
@@ -85,7 +91,7 @@ func (cell *CellLimiter) runControlLoop() {
 
 // runWindow observes the cell for one window, and adjusts the budget.
 func (loop *controlLoop) runWindow() error {
-	ctx, cancel := context.WithTimeout(context.Background(), 20*controlWindow)
+	ctx, cancel := context.WithTimeout(context.Background(), queryTimeout)
 	defer cancel()
 	cell, observed := loop.cell, &window{}
 	if err := cell.pool.Use(ctx, func(conn *pgx.Conn) error { return loop.observeCell(ctx, conn, observed) }); err != nil {
@@ -94,6 +100,8 @@ func (loop *controlLoop) runWindow() error {
 	var next decision
 	loop.controller, next = loop.controller.computeStep(observed)
 	cell.setBudget(next.budget, loop.describeDecision(next, observed))
+	loop.walPeaks.bytesPerSecond = loop.controller.getWALPeakRate(observed)
+	cell.needsFlush.Store(loop.settings.GetFlushesFileSystem())
 	budgetGauge.WithLabelValues(string(cell.name)).Set(next.budget)
 	loop.logWindow(ctx, observed, next)
 	return nil
@@ -117,7 +125,7 @@ func (loop *controlLoop) observeCell(ctx context.Context, conn *pgx.Conn, observ
 	previous := loop.load
 	if !loop.hasClients() {
 		time.Sleep(controlWindow)
-	} else if err := probeCell(ctx, conn, controlWindow, observed); err != nil {
+	} else if err := probeCell(ctx, conn, controlWindow, observed, loop.limitWALPeak); err != nil {
 		return err
 	}
 	current, err := readLoad(ctx, conn, delayedStandbyLag)
@@ -141,6 +149,12 @@ func (loop *controlLoop) observeCell(ctx context.Context, conn *pgx.Conn, observ
 	return nil
 }
 
+func (loop *controlLoop) limitWALPeak(position float64) {
+	if pause := loop.walPeaks.addSample(position, time.Now()); pause > 0 {
+		loop.cell.pauseWork(pause)
+	}
+}
+
 // hasClients ignores the routers' sessions only where the routers would have reported their clients'
 // requests. They report none of a moving tenant, none in the first seconds, and none without the controllers.
 func (loop *controlLoop) hasClients() bool {
@@ -159,6 +173,7 @@ func (loop *controlLoop) logWindow(ctx context.Context, observed *window, next d
 		slog.String("cell", string(loop.cell.name)), slog.String("budget", fmt.Sprintf("%.2f", next.budget)), slog.String("charged", fmt.Sprintf("%.2f", observed.chargedBudget)),
 		slog.Int("limit", int(next.limit)), slog.Duration("standby_lag", observed.standbyLag),
 		slog.Int("wal_mib", int(observed.resourceRates[resourceWAL])>>20), slog.Int("read_mib", int(observed.resourceRates[resourcePageReads])>>20),
+		slog.Int("written_mib", int(observed.resourceRates[resourcePageWrites])>>20),
 		slog.String("active_backends", fmt.Sprintf("%.1f, baseline %.1f", state.activeBackends.level, state.activeBackends.baseline)),
 	}
 	for class := range state.classes {

@@ -23,7 +23,8 @@ const activeBackendsSQL = `SELECT count(*) FROM pg_stat_get_activity(NULL)
 
 // probeCell adds, for period, the active backends and the latency of minimal write transactions to observed.
 // Like a neighbour's write, those wait for a CPU, the WAL locks, the flush and any synchronous standby.
-func probeCell(ctx context.Context, conn *pgx.Conn, period time.Duration, observed *window) error {
+// It reports the WAL position of each.
+func probeCell(ctx context.Context, conn *pgx.Conn, period time.Duration, observed *window, reportPosition func(float64)) error {
 	for range activitySampleCount {
 		end := time.Now().Add(period / activitySampleCount)
 		var activeCount float64
@@ -33,10 +34,12 @@ func probeCell(ctx context.Context, conn *pgx.Conn, period time.Duration, observ
 		observed.activeBackends += activeCount / activitySampleCount
 		for ; time.Now().Before(end); time.Sleep(probeInterval) {
 			start := time.Now()
-			if _, err := conn.PgConn().Exec(ctx, `SELECT pg_logical_emit_message(true, 'cellshift_probe', '')`).ReadAll(); err != nil {
+			var position float64
+			if err := conn.QueryRow(ctx, `SELECT (pg_logical_emit_message(true, 'cellshift_probe', '') - '0/0')::float8`).Scan(&position); err != nil {
 				return err
 			}
 			reportWithOmitted(time.Since(start), observed.requests[classProbe].Record)
+			reportPosition(position)
 		}
 	}
 	return nil
@@ -64,13 +67,20 @@ const loadSQL = `SELECT coalesce(bool_or(application_name <> 'cellshift-router')
 		(SELECT coalesce(max(CASE WHEN sync_state = 'async' AND replay_lag > $1 THEN flush_lag ELSE replay_lag END), '0') FROM pg_stat_replication r
 			WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE active_pid = r.pid AND slot_type = 'logical')),
 		(pg_current_wal_insert_lsn() - '0/0')::float8,
-		(SELECT pg_stat_get_db_blocks_fetched(oid) - pg_stat_get_db_blocks_hit(oid) FROM pg_database WHERE datname = current_database()) * current_setting('block_size')::float8
+		(SELECT pg_stat_get_db_blocks_fetched(oid) - pg_stat_get_db_blocks_hit(oid) FROM pg_database WHERE datname = current_database()) * current_setting('block_size')::float8,
+		@written_pages@ * current_setting('block_size')::float8
 	FROM pg_stat_get_activity(NULL)
 	WHERE backend_type = 'client backend' AND application_name <> 'cellshift' AND (state = 'active' OR state_change > now() - interval '2 s')`
 
-func readLoad(ctx context.Context, querier pg.Querier, delayedLag time.Duration) (current load, err error) {
-	err = querier.QueryRow(ctx, loadSQL, delayedLag).
-		Scan(&current.hasDirectSessions, &current.hasRouterSessions, &current.standbyLag, &current.counters[resourceWAL], &current.counters[resourcePageReads])
+const writtenPagesSQL = `(SELECT coalesce(sum(writes), 0) FROM pg_stat_io WHERE object = 'relation' AND context = 'normal' AND backend_type <> 'checkpointer')`
+
+func readLoad(ctx context.Context, conn *pgx.Conn, delayedLag time.Duration) (current load, err error) {
+	operands := pg.Operands{"written_pages": writtenPagesSQL}
+	if conn.PgConn().ParameterStatus("server_version") < "16" { // Its counters include a copy's sequential writes.
+		operands["written_pages"] = "0"
+	}
+	err = conn.QueryRow(ctx, pg.FormatSQL(loadSQL, operands), delayedLag).Scan(&current.hasDirectSessions, &current.hasRouterSessions, &current.standbyLag,
+		&current.counters[resourceWAL], &current.counters[resourcePageReads], &current.counters[resourcePageWrites])
 	current.readTime = time.Now()
 	return current, err
 }

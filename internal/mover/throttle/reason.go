@@ -23,10 +23,17 @@ func (loop *controlLoop) describeDecision(next decision, observed *window) Statu
 		cause = fmt.Sprintf("the median %s latency is %s, and was %s", classNames[next.class], formatLatency(signal.median.level), formatLatency(signal.median.baseline))
 	case limitTail:
 		cause = fmt.Sprintf("the %s latency often exceeds %s", classNames[next.class], formatLatency(signal.getSlowThreshold().Seconds()))
+	case limitStalls:
+		cause = fmt.Sprintf("at a higher rate, stalls raised the p99 of the %s latency to %s, above %s", classNames[state.stalls.class], formatLatency(state.stalls.tail.Seconds()), formatLatency(state.stalls.threshold.Seconds()))
+		if !loop.settings.GetFlushesFileSystem() {
+			cause += "; see `cellshift cell prepare`"
+		}
 	case limitActiveBackends:
 		cause = fmt.Sprintf("they have %.1f active backends, and had %.1f", state.activeBackends.level, state.activeBackends.baseline)
 	case limitPageReads:
 		cause = fmt.Sprintf("the move reads %.0f MiB/s of pages", state.resources[resourcePageReads].getBulkRate()/(1<<20))
+	case limitPageWrites:
+		cause = fmt.Sprintf("the move evicts %.0f MiB/s of dirty pages from shared_buffers", state.resources[resourcePageWrites].getBulkRate()/(1<<20))
 	case limitWAL:
 		cause = fmt.Sprintf("the move writes %.0f MiB/s of WAL", state.resources[resourceWAL].getBulkRate()/(1<<20))
 		if state.hasWritten && !observed.isSource && observed.maxWALRate < DefaultWALRate {

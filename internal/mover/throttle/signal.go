@@ -134,10 +134,15 @@ func (signal *requestSignal) getPressure(class int) float64 {
 	return signal.median.getPressure(medianTolerance, medianSlacks[class])
 }
 
-func (signal *requestSignal) getSlowThreshold() time.Duration {
+func (signal *requestSignal) getBaselineTail() time.Duration {
 	tail := signal.baseline.GetQuantile(0.99)
 	if signal.maxBaselineTail > 0 {
 		tail = min(tail, signal.maxBaselineTail)
 	}
+	return tail
+}
+
+func (signal *requestSignal) getSlowThreshold() time.Duration {
+	tail := signal.getBaselineTail()
 	return max(time.Duration(tailTolerance*float64(tail)), tail+tailSlack)
 }

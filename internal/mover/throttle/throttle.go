@@ -129,6 +129,9 @@ func (throttle *Throttle) IsLimited() bool {
 	return slices.ContainsFunc(throttle.getAdaptiveLimiters(), func(cell *CellLimiter) bool { return cell.getStreamLimit() < cell.maxBudget })
 }
 
+// ReportActivity keeps the cells' control loops, and so their flushes, running during such a statement. Call it every second.
+func (throttle *Throttle) ReportActivity() { throttle.useAdaptiveLimiters() }
+
 // useAdaptiveLimiters is getAdaptiveLimiters for work. It renews the job's demand on each cell.
 func (throttle *Throttle) useAdaptiveLimiters() []*CellLimiter {
 	throttle.mutex.Lock()

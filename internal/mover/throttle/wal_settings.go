@@ -21,13 +21,15 @@ const (
 const walSettingsSQL = `SELECT pg_size_bytes(current_setting('min_wal_size')), pg_size_bytes(current_setting('max_wal_size')),
 	extract(epoch FROM current_setting('checkpoint_timeout')::interval)::int8, current_setting('checkpoint_completion_target')::float8,
 	current_setting('wal_init_zero')::boolean, current_setting('wal_recycle')::boolean, current_setting('fsync')::boolean,
-	(pg_current_wal_insert_lsn() - '0/0')::int8, (SELECT reset_val::int8 FROM pg_settings WHERE name = 'backend_flush_after')`
+	(pg_current_wal_insert_lsn() - '0/0')::int8, (SELECT reset_val::int8 FROM pg_settings WHERE name = 'backend_flush_after'),
+	current_setting('wal_compression'), (SELECT 'lz4' = ANY (enumvals) FROM pg_settings WHERE name = 'wal_compression'), ` + canFlushSQL
 
 // ReadWALSettings returns the parameters of a primary that decide how much WAL it can take without stalling its clients. It needs no privilege.
 func ReadWALSettings(ctx context.Context, querier pg.Querier) (*cellshiftv1.WalSettings, error) {
 	settings := &cellshiftv1.WalSettings{}
 	if err := querier.QueryRow(ctx, walSettingsSQL).Scan(&settings.MinWalBytes, &settings.MaxWalBytes, &settings.CheckpointTimeoutSeconds, &settings.CompletionTarget,
-		&settings.ZeroesSegments, &settings.RecyclesSegments, &settings.IsDurable, &settings.WrittenWalBytes, &settings.FlushAfterPages); err != nil {
+		&settings.ZeroesSegments, &settings.RecyclesSegments, &settings.IsDurable, &settings.WrittenWalBytes, &settings.FlushAfterPages,
+		&settings.Compression, &settings.SupportsLz4, &settings.FlushesFileSystem); err != nil {
 		return nil, fmt.Errorf("read the WAL settings: %w", err)
 	}
 	return settings, nil
