@@ -14,6 +14,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/local/postgres"
 	"github.com/cellshift/cellshift/internal/local/workload"
+	"github.com/cellshift/cellshift/internal/pginstall"
 )
 
 // population is the data and the load of a group of tenants.
@@ -103,7 +104,7 @@ func parseConfig(scenarioName string, arguments []string) (config, error) {
 	flags.StringVar(&config.TargetDirectory, "target-dir", "", "parent directory of a tablespace for the target's tables, if -dir is too small")
 	flags.StringVar(&config.OutputDirectory, "output", config.OutputDirectory, "parent directory of the JSON results, plots and logs")
 	flags.StringVar(&config.Binary, "binary", "", "cellshift binary (default: build the checkout)")
-	flags.StringVar(&config.BinDirectory, "pg-bin", "", "PostgreSQL's bin directory (default: "+postgres.BinDirectoryVariable+", then discovery)")
+	flags.StringVar(&config.BinDirectory, "pg-bin", "", "PostgreSQL's bin directory (default: "+pginstall.BinDirectoryVariable+", then discovery)")
 	flags.Func("setting", "PostgreSQL parameter as name=value; repeatable", func(text string) error {
 		name, value, isValid := strings.Cut(text, "=")
 		if !isValid {

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cellshift/cellshift/bench/internal/measure"
-	"github.com/cellshift/cellshift/internal/local/postgres"
+	"github.com/cellshift/cellshift/internal/pginstall"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
@@ -50,7 +50,7 @@ func TestScenariosRunAtSmallSize(t *testing.T) {
 
 func skipWithoutPeer(t *testing.T) {
 	t.Helper()
-	installation, err := postgres.FindInstallation("")
+	installation, err := pginstall.FindInstallation("")
 	require.NoError(t, err)
 	if _, err := exec.LookPath("pgbouncer"); err != nil || installation.MajorVersion < 16 {
 		t.Skip("the peer needs pgbouncer and PostgreSQL 16 or later")

@@ -19,6 +19,7 @@ import (
 	"github.com/cellshift/cellshift/internal/local/process"
 	"github.com/cellshift/cellshift/internal/local/workload"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/pginstall"
 )
 
 const (
@@ -43,7 +44,7 @@ type nativeMethod struct {
 
 func (method *nativeMethod) configure(options *local.Options) error {
 	options.Controllers, options.Movers, options.Routers = 1, 0, 0 // A cluster needs one controller.
-	installation, err := postgres.FindInstallation(method.run.config.BinDirectory)
+	installation, err := pginstall.FindInstallation(method.run.config.BinDirectory)
 	if err != nil {
 		return err
 	}

@@ -13,8 +13,8 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/cli/apijson"
-	"github.com/cellshift/cellshift/internal/cli/textformat"
 	"github.com/cellshift/cellshift/internal/controller"
+	"github.com/cellshift/cellshift/internal/textformat"
 )
 
 func newBackupCommand() *cobra.Command {

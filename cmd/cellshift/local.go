@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cellshift/cellshift/internal/cli/textformat"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/textformat"
 )
 
 const defaultLocalTimeout = 5 * time.Minute

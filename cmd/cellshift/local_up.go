@@ -7,9 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cellshift/cellshift/internal/cli/textformat"
 	"github.com/cellshift/cellshift/internal/local"
 	"github.com/cellshift/cellshift/internal/local/postgres"
+	"github.com/cellshift/cellshift/internal/pginstall"
+	"github.com/cellshift/cellshift/internal/textformat"
 )
 
 const defaultBasePort = 7400
@@ -37,7 +38,7 @@ DIR/env exports CELLSHIFT_ENDPOINTS, CELLSHIFT_TOKEN, CELL_n_DSN, CELL_n_APP_DSN
 	flags.IntVar(&options.Controllers, "controllers", options.Controllers, "number of controllers")
 	flags.IntVar(&options.BasePort, "base-port", defaultBasePort, "first of the consecutive ports to use; 0 chooses free ports")
 	flags.StringArrayVar(&options.BinDirectories, "pg-bin", nil,
-		"directory of the PostgreSQL programs; repeat it to give each cell its own (default: $"+postgres.BinDirectoryVariable+", or discovered)")
+		"directory of the PostgreSQL programs; repeat it to give each cell its own (default: $"+pginstall.BinDirectoryVariable+", or discovered)")
 	replication := flags.String("replication", "sync", "with standbys: sync (a commit waits for one standby) or async")
 	settings := flags.StringArray("pg-setting", nil, "PostgreSQL parameter as NAME=VALUE; can be repeated")
 	timeout := flags.Duration("timeout", defaultLocalTimeout, "fail after this long")

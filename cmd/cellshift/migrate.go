@@ -11,8 +11,8 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/cli/migrator"
-	"github.com/cellshift/cellshift/internal/cli/textformat"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/textformat"
 )
 
 const pausedMovesRemedy = "Only some cells may be migrated, so moves stay paused until a run succeeds. Run the migration again, or resume them with `cellshift migrate --end`."

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/cli/textformat"
+	"github.com/cellshift/cellshift/internal/textformat"
 )
 
 func addJumpsFlag(cmd *cobra.Command, isDryRun *bool) {

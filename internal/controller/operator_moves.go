@@ -17,7 +17,7 @@ import (
 	"github.com/cellshift/cellshift/internal/controller/fleet"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/failpoint"
-	"github.com/cellshift/cellshift/internal/preflight"
+	"github.com/cellshift/cellshift/internal/mover/preflight"
 )
 
 const maxListedMoves = 100_000

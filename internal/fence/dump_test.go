@@ -12,13 +12,13 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
-	"github.com/cellshift/cellshift/internal/local/postgres"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/pginstall"
 )
 
 func runClient(t *testing.T, program string, dsn domain.DSN, arguments ...string) {
 	t.Helper()
-	installation, err := postgres.FindInstallation("")
+	installation, err := pginstall.FindInstallation("")
 	require.NoError(t, err)
 	config, err := pg.ParseConfig(dsn)
 	require.NoError(t, err)

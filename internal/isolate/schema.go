@@ -14,7 +14,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/local/postgres"
+	"github.com/cellshift/cellshift/internal/pginstall"
 )
 
 var (
@@ -33,8 +33,8 @@ func findPrograms(ctx context.Context, server *pgx.Conn) (programDirectory, erro
 	if err := server.QueryRow(ctx, `SELECT current_setting('server_version_num')::int / 10000`).Scan(&serverVersion); err != nil {
 		return "", err
 	}
-	candidates := filepath.SplitList(os.Getenv(postgres.BinDirectoryVariable))
-	for _, installation := range postgres.ListInstallations() {
+	candidates := filepath.SplitList(os.Getenv(pginstall.BinDirectoryVariable))
+	for _, installation := range pginstall.ListInstallations() {
 		candidates = append(candidates, installation.BinDirectory)
 	}
 	// Client packages install no server, so ListInstallations omits them.
@@ -58,7 +58,7 @@ func findPrograms(ctx context.Context, server *pgx.Conn) (programDirectory, erro
 	}
 	if best == "" {
 		return "", fmt.Errorf("no pg_dump of PostgreSQL %d or later found on the controller's host: install the client programs, or set %s to their directory",
-			serverVersion, postgres.BinDirectoryVariable)
+			serverVersion, pginstall.BinDirectoryVariable)
 	}
 	return best, nil
 }

@@ -10,10 +10,10 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/indexbuild"
 	"github.com/cellshift/cellshift/internal/mover/cells"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/cleanup"
+	"github.com/cellshift/cellshift/internal/mover/indexbuild"
 	"github.com/cellshift/cellshift/internal/pg"
 )
 

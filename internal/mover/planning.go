@@ -5,7 +5,7 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/mover/cells"
-	"github.com/cellshift/cellshift/internal/preflight"
+	"github.com/cellshift/cellshift/internal/mover/preflight"
 )
 
 // planMove runs every preflight check, and changes nothing.

@@ -14,8 +14,8 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
-	"github.com/cellshift/cellshift/internal/local/postgres"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/pginstall"
 	"github.com/cellshift/cellshift/internal/schemadiff"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
@@ -208,9 +208,9 @@ func TestEachChangeIsOneDifference(t *testing.T) {
 // The source runs the oldest installed major version.
 func TestRestoredDumpHasNoDifference(t *testing.T) {
 	t.Parallel()
-	oldest, err := postgres.FindInstallation("")
+	oldest, err := pginstall.FindInstallation("")
 	require.NoError(t, err)
-	for _, installation := range postgres.ListInstallations() {
+	for _, installation := range pginstall.ListInstallations() {
 		if installation.MajorVersion < oldest.MajorVersion {
 			oldest = installation
 		}
@@ -232,7 +232,7 @@ func TestRestoredDumpHasNoDifference(t *testing.T) {
 }
 
 func runProgram(t *testing.T, input, name string, arguments ...string) string {
-	installation, err := postgres.FindInstallation("")
+	installation, err := pginstall.FindInstallation("")
 	require.NoError(t, err)
 	command := exec.CommandContext(t.Context(), filepath.Join(installation.BinDirectory, name), arguments...)
 	command.Stdin, command.Stderr = strings.NewReader(input), t.Output()

@@ -7,7 +7,7 @@ import (
 	"os"
 	"strconv"
 
-	"github.com/cellshift/cellshift/internal/local/postgres"
+	"github.com/cellshift/cellshift/internal/pginstall"
 )
 
 func main() {
@@ -19,14 +19,14 @@ func main() {
 	fmt.Println(installation.BinDirectory)
 }
 
-func findInstallation(arguments []string) (postgres.Installation, error) {
+func findInstallation(arguments []string) (pginstall.Installation, error) {
 	if len(arguments) == 0 {
-		return postgres.FindInstallation("")
+		return pginstall.FindInstallation("")
 	}
-	for _, installation := range postgres.ListInstallations() {
+	for _, installation := range pginstall.ListInstallations() {
 		if strconv.Itoa(installation.MajorVersion) == arguments[0] {
 			return installation, nil
 		}
 	}
-	return postgres.Installation{}, fmt.Errorf("PostgreSQL %s is not installed", arguments[0])
+	return pginstall.Installation{}, fmt.Errorf("PostgreSQL %s is not installed", arguments[0])
 }

@@ -12,14 +12,14 @@ import (
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
-	"github.com/cellshift/cellshift/internal/local/postgres"
+	"github.com/cellshift/cellshift/internal/pginstall"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
 // runMigration runs script with `cellshift migrate`. Its function run_sql reaches the cell through DATABASE_URL.
 func runMigration(t *testing.T, cluster *testcluster.Cluster, script string) (output string, exitCode int) {
 	t.Helper()
-	installation, err := postgres.FindInstallation("")
+	installation, err := pginstall.FindInstallation("")
 	require.NoError(t, err)
 	psql := filepath.Join(installation.BinDirectory, "psql")
 	command := cluster.NewCommand(t.Context(), "migrate", "--", "sh", "-ec",

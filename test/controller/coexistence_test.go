@@ -12,14 +12,14 @@ import (
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
-	"github.com/cellshift/cellshift/internal/local/postgres"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/pginstall"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
 func runClient(t *testing.T, program string, dsn domain.DSN, arguments ...string) {
 	t.Helper()
-	installation, err := postgres.FindInstallation("")
+	installation, err := pginstall.FindInstallation("")
 	require.NoError(t, err)
 	output, err := exec.CommandContext(t.Context(), filepath.Join(installation.BinDirectory, program), append(arguments, "--dbname="+string(dsn))...).CombinedOutput()
 	require.NoError(t, err, string(output))

@@ -23,7 +23,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
-	"github.com/cellshift/cellshift/internal/local/postgres"
+	"github.com/cellshift/cellshift/internal/pginstall"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
@@ -75,7 +75,7 @@ func listDrivers(binDirectory string) []driver {
 }
 
 func TestDriversAcrossCutovers(t *testing.T) {
-	installation, err := postgres.FindInstallation("")
+	installation, err := pginstall.FindInstallation("")
 	require.NoError(t, err)
 	drivers := listDrivers(installation.BinDirectory)
 	cluster := testcluster.Start(t, testcluster.WithSingleNodes())

@@ -13,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cellshift/cellshift/internal/cli/textformat"
 	"github.com/cellshift/cellshift/internal/local/history"
+	"github.com/cellshift/cellshift/internal/textformat"
 )
 
 // counters adds up events by name, across clusters.

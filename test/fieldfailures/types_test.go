@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cellshift/cellshift/internal/local"
-	"github.com/cellshift/cellshift/internal/local/postgres"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/pginstall"
 )
 
 // typeSample has two values that differ as little as their type allows. Many pairs are equal under the type's = operator.
@@ -104,9 +104,9 @@ func TestEveryTypeIsMovedAsAValueAndAsAKey(t *testing.T) {
 func TestMoveFromTheOldestToTheNewestMajorVersion(t *testing.T) {
 	t.Parallel()
 	var directories []string
-	installations := postgres.ListInstallations()
+	installations := pginstall.ListInstallations()
 	for _, version := range []int{15, 18} {
-		index := slices.IndexFunc(installations, func(installation postgres.Installation) bool { return installation.MajorVersion == version })
+		index := slices.IndexFunc(installations, func(installation pginstall.Installation) bool { return installation.MajorVersion == version })
 		if index < 0 {
 			require.NotEqual(t, "true", os.Getenv("CI"), "PostgreSQL %d is not installed", version)
 			t.Skipf("PostgreSQL %d is not installed", version)

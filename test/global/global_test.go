@@ -19,8 +19,8 @@ import (
 	"github.com/cellshift/cellshift/internal/local"
 	"github.com/cellshift/cellshift/internal/local/history"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
-	"github.com/cellshift/cellshift/internal/local/postgres"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/pginstall"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
@@ -70,7 +70,7 @@ func requireValidForeignKeys(t *testing.T, dsn domain.DSN) {
 }
 
 func migrateCells(t *testing.T, c *testcluster.Cluster, sql string) {
-	installation, err := postgres.FindInstallation("")
+	installation, err := pginstall.FindInstallation("")
 	require.NoError(t, err)
 	command := c.NewCommand(t.Context(), "migrate", "--", "sh", "-c", `"$0" -X "$DATABASE_URL" -c "$1"`, filepath.Join(installation.BinDirectory, "psql"), sql)
 	command.Env = append(command.Env, "DATABASE_URL="+string(c.GetAppDSN(1)))

@@ -21,7 +21,7 @@ import (
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/global"
 	"github.com/cellshift/cellshift/internal/idrange"
-	"github.com/cellshift/cellshift/internal/indexbuild"
+	"github.com/cellshift/cellshift/internal/mover/indexbuild"
 	"github.com/cellshift/cellshift/internal/pg"
 )
 

@@ -11,7 +11,7 @@ import (
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/controller/fleet"
-	"github.com/cellshift/cellshift/internal/preflight"
+	"github.com/cellshift/cellshift/internal/mover/preflight"
 )
 
 const (

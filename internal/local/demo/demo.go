@@ -13,13 +13,14 @@ import (
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/apiclient"
 	"github.com/cellshift/cellshift/internal/cli/moveview"
-	"github.com/cellshift/cellshift/internal/cli/textformat"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/local"
 	"github.com/cellshift/cellshift/internal/local/history"
 	"github.com/cellshift/cellshift/internal/local/postgres"
 	"github.com/cellshift/cellshift/internal/local/workload"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/pginstall"
+	"github.com/cellshift/cellshift/internal/textformat"
 )
 
 const (
@@ -93,7 +94,7 @@ func (r *runner) printStep(format string, arguments ...any) {
 }
 
 func (r *runner) startCluster(ctx context.Context, directory string) error {
-	installation, err := postgres.FindInstallation(r.BinDirectory)
+	installation, err := pginstall.FindInstallation(r.BinDirectory)
 	if err != nil {
 		return err
 	}

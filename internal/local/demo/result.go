@@ -7,8 +7,8 @@ import (
 	"time"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/cli/textformat"
 	"github.com/cellshift/cellshift/internal/local/history"
+	"github.com/cellshift/cellshift/internal/textformat"
 )
 
 // maxWriteWait is the longest time for which a cutover may delay a write.

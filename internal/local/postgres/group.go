@@ -1,3 +1,6 @@
+// Package postgres runs private PostgreSQL servers on loopback: a primary and its
+// standbys, with crash, restart and promotion. Under root the servers run as an
+// unprivileged user.
 package postgres
 
 import (
@@ -17,6 +20,7 @@ import (
 	"github.com/cellshift/cellshift/internal/local/freeport"
 	"github.com/cellshift/cellshift/internal/local/process"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/pginstall"
 )
 
 // GroupOptions describes a primary and its standbys.
@@ -25,7 +29,7 @@ type GroupOptions struct {
 	Name string
 	// Directory gets a subdirectory, a log and a pid file for each server.
 	Directory string
-	// BinDirectory is passed to FindInstallation.
+	// BinDirectory is passed to pginstall.FindInstallation.
 	BinDirectory string
 	// FirstPort is the first of Standbys+1 consecutive ports.
 	FirstPort int
@@ -48,7 +52,7 @@ type Group struct {
 
 // NewGroup describes a group. Initialize creates it.
 func NewGroup(options GroupOptions) (*Group, error) {
-	installation, err := FindInstallation(options.BinDirectory)
+	installation, err := pginstall.FindInstallation(options.BinDirectory)
 	if err != nil {
 		return nil, err
 	}

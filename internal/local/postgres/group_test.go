@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cellshift/cellshift/internal/local/pgtest"
-	"github.com/cellshift/cellshift/internal/local/postgres"
+	"github.com/cellshift/cellshift/internal/pginstall"
 )
 
 func TestMain(m *testing.M) { pgtest.Main(m) }
@@ -26,7 +26,7 @@ func TestAppRoleIsOrdinaryAndNeedsItsPassword(t *testing.T) {
 
 func TestCommitsSurviveCrashesAndPromotions(t *testing.T) {
 	t.Parallel()
-	for _, installation := range postgres.ListInstallations() {
+	for _, installation := range pginstall.ListInstallations() {
 		t.Run(strconv.Itoa(installation.MajorVersion), func(t *testing.T) {
 			t.Parallel()
 			ctx := t.Context()
@@ -64,6 +64,6 @@ func TestStartReportsTheServerLog(t *testing.T) {
 func TestFindInstallationNamesAnInvalidDirectory(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	_, err := postgres.FindInstallation(directory)
+	_, err := pginstall.FindInstallation(directory)
 	require.ErrorContains(t, err, directory)
 }

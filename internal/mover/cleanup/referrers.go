@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/cellshift/cellshift/internal/closure"
+	"github.com/cellshift/cellshift/internal/mover/closure"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
 )
 

@@ -5,7 +5,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/cellshift/cellshift/internal/closure"
+	"github.com/cellshift/cellshift/internal/mover/closure"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"

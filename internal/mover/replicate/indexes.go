@@ -6,7 +6,7 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/failpoint"
-	"github.com/cellshift/cellshift/internal/indexbuild"
+	"github.com/cellshift/cellshift/internal/mover/indexbuild"
 )
 
 // errTargetServing ends a run, because its copy streams would starve an index build of its locks.

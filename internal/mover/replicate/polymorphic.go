@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/cellshift/cellshift/internal/mover/cells"
-	"github.com/cellshift/cellshift/internal/preflight"
+	"github.com/cellshift/cellshift/internal/mover/preflight"
 )
 
 // checkPolymorphicTypes is a cutover gate. No round sees a row of a type that the application has begun to use since the preflight.

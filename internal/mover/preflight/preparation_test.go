@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/preflight"
+	"github.com/cellshift/cellshift/internal/mover/preflight"
 )
 
 func TestPreparationFollowsTheIndexesAndTheCapacity(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cellshift/cellshift/internal/closure"
+	"github.com/cellshift/cellshift/internal/mover/closure"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 

@@ -1,7 +1,5 @@
-// Package postgres runs private PostgreSQL servers on loopback: a primary and its
-// standbys, with crash, restart and promotion. Under root the servers run as an
-// unprivileged user.
-package postgres
+// Package pginstall finds the installations of PostgreSQL's programs on this machine.
+package pginstall
 
 import (
 	"errors"

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
-	"github.com/cellshift/cellshift/internal/local/postgres"
+	"github.com/cellshift/cellshift/internal/pginstall"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -45,14 +45,14 @@ func TestMissingFence(t *testing.T) {
 
 func TestVersionAndEncoding(t *testing.T) {
 	t.Parallel()
-	installations := postgres.ListInstallations()
-	slices.SortFunc(installations, func(left, right postgres.Installation) int { return left.MajorVersion - right.MajorVersion })
+	installations := pginstall.ListInstallations()
+	slices.SortFunc(installations, func(left, right pginstall.Installation) int { return left.MajorVersion - right.MajorVersion })
 	if len(installations) < 2 {
 		t.Skip("needs two major versions of PostgreSQL")
 	}
 	config, err := tenancy.Parse([]byte("root: {table: orgs, key: id}"))
 	require.NoError(t, err)
-	createServerCell := func(installation postgres.Installation, encoding string) (domain.DSN, *tenancy.Schema) {
+	createServerCell := func(installation pginstall.Installation, encoding string) (domain.DSN, *tenancy.Schema) {
 		database := pgtest.NewServer(t, pgtest.Options{BinDirectory: installation.BinDirectory}).NewDatabase(t)
 		pgtest.Exec(t, database.AdminDSN, "CREATE DATABASE encoded TEMPLATE template0 LOCALE 'C' ENCODING "+encoding)
 		dsn := domain.DSN(strings.Replace(string(database.AdminDSN), "/"+database.Name, "/encoded", 1))
