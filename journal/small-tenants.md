@@ -50,3 +50,22 @@ Smaller pools, which keep fewer sessions cold, saved 8% of the CPU time. They we
 Statements prepared for each table were rejected on paper: every session of a crowded cell would hold 1,200 plans.
 The cost still follows the number of tables: an empty table takes 90 µs per pass and cell. Pooling the control connections, and one probe for the tables
 in which the tenant has no row, are the next steps.
+
+## A second profile, by counts
+
+The same scenario with 32 tenants, 8 at a time, and the benchmark's foreign keys, from the servers' logs on a loaded machine. One move sends about 900 messages and 1.8 MB of SQL to its source, and 1,300 and 1.5 MB to its target.
+
+| Share of both cells' statement time | |
+|---|---|
+| Checks of references, mostly their planning | 26% |
+| `COPY`, nine tenths of it on the target | 27% |
+| Checksums of the verification and the audit | 18% |
+| The search for collisions | 6% |
+| Digests of the catalog, by which the cached schema checks are reused | 4% |
+| The fence's transitions, which a new session compiles first | 3% |
+
+- **Control connections** now serve the cell's next job, for 2 s. In that run, the logins for them fell from 57 to 40 on each cell. The gain is no larger because the first 40 reverse jobs keep theirs.
+  A connection is reused only within 2 s of a new one that has reached the same primary, since only that detects a failover whose old primary still runs.
+- **The schema checks** are cached already. What remains is a fresh digest for each use, and one login per job for the server's default settings. Sharing those for a second would gain about 5%, and would let a move miss a change just before its start. Not built.
+- **Skipping empty tables** was not built. This benchmark has none. A probe of each table under the pass's snapshot would cost about as much as the 90 µs of its checksum, and one statement for all tables would hold all their locks at once.
+- **The target's slot** is advanced, not decoded, while no tenant of the cell exports or can return to that state; `TestIdleSlotAdvancesOnlyWhileNoTenantNeedsItsLog` has that rule. In a batch, the earlier tenants' reverse jobs need the log, so they decode the later imports.
