@@ -227,3 +227,27 @@ The value is forgotten at each attachment, and restored only by a transaction th
 | One guard for the concurrent requests of a router | At 90 requests per second and router, there are none. |
 
 **The side effect.** Later guards still rest on `pg_relation_is_updatable`. The installer now tests it with a second session, and records the major version that has passed. On any other, `admit_tenant` returns no admission.
+
+### End to end
+
+`go run ./bench/fence -workloads mixed` with `-scenario cpu`, `drivers -traffics prepared` and `orm`, at once on 10 to 12 cores each of an otherwise idle AMD EPYC machine with PostgreSQL 18. A round has 4,000 requests, or 2,000 for ActiveRecord,
+and the builds alternate within it. "Before" is 92b1775 and "after" 5ed6d7e, which also has that day's changes of the write fence. The two bounds are `bench/fence/unsafe_guards.patch`. The figures are the median and the range.
+
+| | pgbench, 8 tables, one tenant | pgx, 400 tables, a tenant per request | ActiveRecord, 5 tables, a tenant per request |
+|---|---|---|---|
+| **No move**, 7 rounds: before | 1.15 (1.09–1.18) | 1.24 (1.16–1.40) | 1.14 (1.03–1.25) |
+| After | 1.10 (0.98–1.16) | 1.27 (1.11–1.39) | 1.13 (1.00–1.19) |
+| Bound: Bind alone for later statements too | 1.05 (0.93–1.13) | 1.24 (1.11–1.37) | 1.09 (1.04–1.14) |
+| Bound: no guard, only the tenant's assignment | 1.03 (0.97–1.11) | 1.11 (1.03–1.22) | 1.03 (0.89–1.15) |
+| **A neighbour of a move**, 5 rounds: before | 1.22 (1.16–1.31) | 1.39 (1.27–1.42) | 1.23 (1.15–1.41) |
+| After | 1.13 (1.09–1.18) | 1.33 (1.26–1.36) | 1.13 (1.10–1.33) |
+| **The moving tenant**, 5 rounds: before | 1.33 (1.22–1.49) | 1.39 (1.32–1.44) | 1.26 (1.22–1.34) |
+| After | 1.27 (1.18–1.37) | 1.34 (1.22–1.36) | 1.20 (1.15–1.27) |
+
+With 400 tables and no move, unprepared statements went from 1.22 to 1.19, the simple protocol stayed at 1.21, and prepared statements of one tenant went from 1.20 to 1.16, all with overlapping ranges.
+
+**The goal of 1.08 without a move is missed by all three.** The new guard was cheaper there in 6 of 7 rounds for pgbench, 4 for ActiveRecord and 3 for pgx, so **only the connection that keeps its tenant shows a gain**.
+The host withheld 7 s of processor time in that run, against under 0.5 s in the others. During a move the new build was cheaper in 27 of 30 rounds, but that includes the fence's changes.
+
+By the instruction counts, pgx should have saved a fifth of its guards' cost, or about 0.04, which these rounds cannot resolve. Half of its reads are in transactions, whose guards did not change, and each request changes the tenant.
+Its limit is 1.11 with no guard at all, which is also what registration could reach at best. That includes the write fence, and 0.03 cores for the controllers' checks of 400 tables. So no guard can meet the goal on that application.

@@ -25,3 +25,4 @@ The counts include the router's timers, so they vary with the duration of a run.
 | Simple | 23.0, 22.1, 22.7 | 21.8, 22.7, 21.7 |
 | Extended | 22.6, 21.8, 22.7 | 23.0, 22.5, 22.8 |
 | Prepared | 20.2, 20.3, 19.6 | 21.0, 21.1, 20.1 |
+| Prepared, five more | 20.3, 21.0, 20.3, 20.0, 19.8 | 22.0, 20.8, 19.8, 20.0, 20.9 |
