@@ -182,3 +182,10 @@ Repeating the ordinary suite on other machines found three rare failures, none o
 | `TestAssignmentsSurviveAMoverFault` | The mover reached a failpoint and stopped itself before it had answered the request that armed it. | The answer is sent under the failpoints' lock. |
 | `TestRandomSessionsEqualDirectConnections` | Its simulated mover did not wait for writers that preceded the export. | It waits, as the real one does. |
 | `TestDriversAcrossCutovers/psql` | A `COPY FROM` fires its triggers after its last row, so the freeze did not see it, and it got 40001. The 5 ms of grace had hidden that for short ones. | A routed COPY takes the tenant's lock at its start. |
+
+## After key zones and the chunks' checks of references
+
+8e1ab8a, PostgreSQL 18, seeds 300 to 307 with `-cutovers=64 -clusters=2`, each on its own machine with 8 cores, in 14 to 18 minutes. All 512 steps finished: 592 cutovers and 13,014,449 operations, with no violation.
+
+Seed 305 failed all the same. The leader's disk was full when etcd wrote its snapshot at index 10,001, and etcd answers that with a panic. The harness restarted the controller, and the remaining steps and the history passed.
+A crash on a full disk is safe, but the harness reports every panic. Neither etcd nor that rule was changed, and the seed was not repeated.
