@@ -20,7 +20,7 @@ The machine was loaded, so nothing here is a timing.
 |---|---|---|
 | A tenant of more than four chunks flipped after it had gained a row that another owner's row names. | Rounds searched only for the referrers of rows that leave. | Fixed; see [reference-scan.md](reference-scan.md). |
 | It flipped after one transaction had given a referenced unique value to a neighbour's row. | A departure was found only by the primary key. | Fixed there too. |
-| It flipped after its application had written a `local` row, or one with a NULL owner, that names one of its rows. | No round sees such a row, and the scan at the gate was gone. | Fixed for up to 100,000 such rows in a table. Above that the tenant flips, and the purge is refused. |
+| It flipped after its application had written a `local` row, or one with a NULL owner, that names one of its rows. | No round sees such a row, and the scan at the gate was gone. | Fixed: the gate reads those rows, or the last pages of a large table. If a table passes 100,000 rows during the run, the tenant can still flip; the purge is then refused. |
 | Rows of a polymorphic type that the tenancy file lacks stayed behind without a message, if they were in the middle of a large table or appeared during the move. | Only preflight looked, and only at a sample. | Fixed, below. |
 | The same for any such type in a `citext` or `char` column. | No condition on such a column excludes another, so every type counted as declared. | Fixed. |
 
