@@ -132,6 +132,22 @@ the smallest tables first, since names and addresses collide and live there, and
 
 What still grows before the copy: the sample from which chunks are planned, 0.6% of a table's pages in one statement; the assignment of shared rows; and the search for residents under a `parent` rule without a foreign key.
 
+### What is left against plain COPY
+
+**No alternating runs were made**, so no gain in time is claimed. This is one `bench/move basic -native-schema -size 700MB -unthrottled -streams 8` with its statements logged, at a load average of 70 to 90,
+after the fix of [the merged ranges](chunk-bounds.md#the-planner-cannot-tell-a-scattered-key) and before the rounds read the previous rows.
+
+| Work | Stream-seconds |
+|---|---|
+| The target's COPY | 48.6 |
+| Verification, on the slower cell | 4.8 |
+| The checks of references; 2.8 in the run before | 4.6 |
+| Vacuum and analysis of the small tables | 6.2 |
+
+All of it shares the 8 streams, which gives 8.0 s against the 8.6 s measured, and 1.3 times the COPY alone. Preflight and the gates added 3.2 s. So **the aims of 1.2 times plain COPY and 1.15 times `hybrid` are out of reach at this size**,
+unless an insert gets cheaper or the other work leaves the streams. For a large tenant the vacuum and the fixed part vanish, and the limit is about 1.2.
+In one further run of each at a load average of 75 to 200, the move took 11.6 s, plain COPY 8.3 s and `hybrid` 7.3 s.
+
 ### One generator
 
 `tenancy.ReferrerSearch` replaced the search of the closure scan and the purge, that of a round's deletions, two for adoption, and those for unreferenced shared rows, left-over rows and contention.
