@@ -26,6 +26,27 @@ The bulk figures before are from a source that only expects an import, where one
 Replica role now costs a write one comparison of the trigger's name. An argument on the replica trigger would make that a NULL test, but an upgrade would have to replace the triggers, and a
 migration in between could generate a function that takes replica role for the ordinary one.
 
+## CPU time
+
+`bench/fence` with both builds side by side, alternating in each round, on an idle 32-core machine. Medians as a multiple of the unfenced CPU time: before (92b1775), and after (5ed6d7e), which also has a changed read guard.
+Writes have three rounds, and the mixed load five or seven. [performance.md](../docs/performance.md#what-it-costs-a-cell) describes the applications.
+
+| | Goal | pgbench | pgx, 400 tables | ActiveRecord |
+|---|---|---|---|---|
+| Writes, no move | 1.2 | 1.26, 1.30 | 1.24, 1.31 | 1.12, 1.08 |
+| Writes, a neighbour | 1.45 | 1.55, 1.32 | 1.64, 1.62 | 1.37, 1.45 |
+| Writes, a neighbour of an old copy | 1.45 | 1.68, 1.47 | 1.55, 1.57 | 1.27, 1.29 |
+| Writes, moving | 1.7 | 2.03, 1.84 | 1.84, 1.67 | 1.46, 1.46 |
+| 10 reads per write, no move | 1.08 | 1.15, 1.10 | 1.24, 1.27 | 1.14, 1.13 |
+| The same, a neighbour | 1.15 | 1.22, 1.13 | 1.39, 1.33 | 1.23, 1.13 |
+| The same, moving | 1.25 | 1.33, 1.27 | 1.39, 1.34 | 1.26, 1.20 |
+
+**No goal is met on all three applications.** Single rounds differ by up to 0.4. The builds' ranges are disjoint only for the moving tenant's writes under pgbench and pgx; the other differences, in both directions, are within them.
+
+The bulk goals are missed too. A neighbour's COPY into a parent table beside an old copy takes 2.2 to 2.5 times as long, where the reservations had cost 14. The moving tenant's COPY takes 3.5 to 4.1, and its UPDATE 2.9 to 3.5.
+The old build's bulk statements were not timed beside them. A neighbour's COPY before the import begins took 2.0 to 2.7, and 1.7 to 2.1 in an earlier run on another machine; its instructions have risen by 4%.
+Of such a row's 47 thousand added instructions, by estimate, firing the trigger takes 11, the zone 14, the token 12 and the second function 5. Checking the zone's generation once per command would be the next step.
+
 ## The limit
 
 A function node costs about 1,850 instructions per transaction, half of them its privilege check, and any step of an expression about 320.
