@@ -134,7 +134,19 @@ What still grows before the copy: the sample from which chunks are planned, 0.6%
 
 ### What is left against plain COPY
 
-**No alternating runs were made**, so no gain in time is claimed. This is one `bench/move basic -native-schema -size 700MB -unthrottled -streams 8` with its statements logged, at a load average of 70 to 90,
+With [this command](../docs/performance.md#against-plain-copy), in alternating runs of 1 GB on a quiet host:
+
+| | Seconds |
+|---|---|
+| Cellshift | 13.05, 13.40, 13.02 |
+| Its preflight | 1.64, 1.84, 1.72 |
+| Its phase `copying` | 10.94, 10.75, 10.91 |
+| Plain COPY | 9.48, 8.65, 8.96 |
+| `hybrid` | 8.95, 8.85, 9.14 |
+
+That is 1.46 times either peer, and within the earlier range of 1.4 to 1.7, which was for 1.5 GB. The earlier build and a second schema were not run beside it, so **no gain in time is claimed** for this size.
+
+The profile is one `bench/move basic -native-schema -size 700MB -unthrottled -streams 8` with its statements logged, at a load average of 70 to 90,
 after the fix of [the merged ranges](chunk-bounds.md#the-planner-cannot-tell-a-scattered-key) and before the rounds read the previous rows.
 
 | Work | Stream-seconds |
@@ -146,7 +158,6 @@ after the fix of [the merged ranges](chunk-bounds.md#the-planner-cannot-tell-a-s
 
 All of it shares the 8 streams, which gives 8.0 s against the 8.6 s measured, and 1.3 times the COPY alone. Preflight and the gates added 3.2 s. So **the aims of 1.2 times plain COPY and 1.15 times `hybrid` are out of reach at this size**,
 unless an insert gets cheaper or the other work leaves the streams. For a large tenant the vacuum and the fixed part vanish, and the limit is about 1.2.
-In one further run of each at a load average of 75 to 200, the move took 11.6 s, plain COPY 8.3 s and `hybrid` 7.3 s.
 
 ### One generator
 
