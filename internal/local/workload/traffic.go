@@ -134,13 +134,19 @@ func getClientCount(configured int, rate, ratePerClient float64) int {
 	}
 }
 
+// connectClients precedes the recorded traffic, so it repeats a login that times out on a busy machine. A refusal fails it.
 func connectClients(ctx context.Context, clients []*client) error {
+	const setupTimeout = 30 * time.Second
 	var connecting errgroup.Group
 	connecting.SetLimit(16)
 	for _, client := range clients {
 		connecting.Go(func() error {
-			_, err := client.session.prepareConnection(ctx, client.group.clients.Tenants[0])
-			return err
+			for start := time.Now(); ; {
+				_, err := client.session.prepareConnection(ctx, client.group.clients.Tenants[0])
+				if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil || time.Since(start) > setupTimeout {
+					return err
+				}
+			}
 		})
 	}
 	if err := connecting.Wait(); err != nil {
