@@ -114,3 +114,54 @@ The second measurement had the final code, at 1,300 writes/s on other machines. 
 The limit is the pause and the time to clear its backlog. A pause of seven round trips of 3 ms, 15 ms for writers and 10 ms for the final round is 46 ms, which the best cutovers reached, with stalls of about 100 ms.
 The goal of half of the peer's excess over its control would be 185 ms in H, which had 204.
 The next steps are to record when in its period each longest write occurs, and to replace the scan before each cutover, which takes most of the period, by the rounds' checks.
+
+# Second attempt
+
+## What the maxima were
+
+`bench/remote` now samples both cells four times a second, and logs when each period's longest write was due. In the first 72 cutovers with it, seven had a write above 1 s. Each
+fell into an **autovacuum pass** of the owner, or directly followed one of the new owner. They were 60 s apart, and some began seconds before any request.
+
+A pass analyzes about 160 of the 400 tables in 5 to 7 s. Each table's invalidation makes every backend walk all of its cached plans, and then plan that table's statements again.
+`perf` showed 1.6 cores in `PlanCacheRelCallback` and its callees on a cell that did not even have the tenant. The owner goes from 4.5 to 7.5 of its 8 cores. The holder of the hot row then
+waits for a processor at each statement, 30 writers queue behind it, and the queue outlasts the pass. The earlier controls of 8 s had missed the passes, and periods of 7 to 36 s had not.
+
+The peer had no write above 730 ms on the same machines. Its clients use unnamed statements, and PgBouncer reuses its most recent connections, so it has few backends and no cached plans of the application.
+A router gives each client a backend of its own while the pool has room, so all 64 stay in use. Cutovers back and forth also enlarge the passes, because a round counts an update as a delete and an insert.
+
+Outside a pass, the longest write is due at the start of the pause. It waits for the pause, and then for the hot row on a new owner that is saturated for 100 to 250 ms.
+
+## Options
+
+Three installations, with the gate's scan removed by a patch. The first four options alternated between the cutovers of one run. Times are in ms.
+
+| Option | Measure | With | Without | Result |
+|---|---|---|---|---|
+| No scan at the gate: the chunks and the rounds [check the references](reference-scan.md) | Request to flip, median, s | 1.5 | 7 to 21, above | Kept |
+| Two connections for a round after an interval, instead of eight | Longest write between two cutovers, one installation, consecutive runs | 72, median of 11 | 81 to 124, of 4 | Kept, and applied to the round's check of references too |
+| The audit's slow start, against a plain delay of 3 s | The same, over three installations | 49 to 188, of 8 | 67 to 121, of 6 | No gain, so it is removed. The delay is kept. |
+| The reverse job starts 2 s later | Write stall, one installation | 167 to 203, of 4 | 117 to 165, of 4 | Not kept. It takes 0.6 cores out of the second after the flip, but the longest write has ended before the job has connected, and its first round is three times as large. |
+| No delay between the announcement and the freeze | Pause, one installation | 38 to 99, of 4 | 48 to 96, of 8 | Not kept. The freeze waits longer instead. |
+| A gate that waits up to 10 s for the end of a pass on either cell | Write stall of the cutovers in a pass, at 2,000 writes/s | 751 to 6,532 | 1,404 to 5,046 | Not kept. The pass stalls the owner with or without an attempt, and a flip even relieves it. |
+| Routers with `--pool-size 28 --tenant-pool-size 24` | Median write stall at 2,000 writes/s, two installations | 93 and 138 | 228 to 276, and 210 | **The largest gain**, and a setting. The slower installation still stalled 2.9 s in a pass. |
+| Only `--tenant-pool-size 24` | The same at 1,300 writes/s | 137 | 142 | So the number of backends matters, and not how many run at once. A limit on the backlog's concurrency was therefore not built. |
+
+The default pool is unchanged. A pool that sizes itself would have to weigh hand-overs against cold plans, and a backend that it closes after one burst is cold in the next.
+The gate's query counted the tables whose `pg_stat_get_last_autoanalyze_time` or `pg_stat_get_last_autovacuum_time` was within 2 s, and waited from eight.
+
+## Where the time goes
+
+| Request to attempt, at 1,300 writes/s | ms | The pause | ms | Its limit |
+|---|---|---|---|---|
+| The round in progress | 60 | The delay before the freeze, and the freeze | 14 | 10: one round trip and the writers |
+| The gates | 140 | The final round, of about 75 keys in 30 tables | 20 | 7: three round trips |
+| The preparation, mostly the sequences' highest keys | 550 | The seal | 9 | 3 |
+| The first execution of the pause's checks | 100 | The commit | 7 | 5 |
+| Three rounds: 1,200, 140 and 70 keys | 180 | The activation, among 100 arriving requests | 14 | 3 |
+
+**A round that costs per row was not built.** It could take at most 13 ms from a pause of 65 and a stall of 150. The checks of the catalogs and the sequences take 5 to 12 ms beside the round, so about 8 remain.
+After an ANALYZE the catalog check reads its details again, and took 45 ms in one pause.
+
+## The 40001
+
+With reads that do not name their cell, routers replay the transactions that span a flip. The 24 cutovers at 1,300 writes/s with the delay before the freeze had no error in the first two installations.
