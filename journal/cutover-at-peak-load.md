@@ -165,3 +165,23 @@ After an ANALYZE the catalog check reads its details again, and took 45 ms in on
 ## The 40001
 
 With reads that do not name their cell, routers replay the transactions that span a flip. The 24 cutovers at 1,300 writes/s with the delay before the freeze had no error in the first two installations.
+ At 2,000 writes/s, 37 requests failed in 204 cutovers.
+A replay must find equal rows, which the hot row prevents when it has a queue; the failures were not examined one by one.
+
+## Result
+
+[The figures](../docs/performance.md#near-a-cells-capacity) are of nine installations at once, with 306 cutovers.
+
+| Goal | 1,300 writes/s | 2,000 | 2,000, smaller pool |
+|---|---|---|---|
+| Median write stall within the control plus half of the peer's excess, ms | 175 against 203 | 240 against 301 | 131 against 198 |
+| Never above 1 s | **9,858** | **10,928** | **7,195** |
+| The same, of the periods in which no sample showed an autovacuum worker | 495, of 82 | 7,553, of 74 | 720, of 76 |
+
+- The median's goal is met, and the maximum's is missed by far. A sample lists only a cell's six most frequent activities, so it can miss a worker.
+- The worst second's CPU is 1.5 times the control's, against a goal of 1.3, and a flip follows its request after 1.6 to 2.6 s.
+- **Not shown: that a pass stalls as long without a move.** The controls ran in the first three minutes, when fewer tables were due and backends had fewer plans. Their longest write with the default pool was 161 ms.
+  An exporting owner has more CPU per write, more cached plans of the fence, and the rounds. A control after the moves, and one with an exporting tenant but no rounds, would separate these.
+- The next attempts are fewer cached plans for each table in the fence, a pool that stays small by itself, and rounds that update rows instead of deleting and inserting them.
+- On a disk of 3,000 operations a second, the warming kept the flip at 112 to 333 ms in three runs, and then the audit stalled commits for 3.4 to 4.4 s. In the first run its sessions were
+  writing and flushing data pages, probably for hint bits. The throttle does not prevent that.
