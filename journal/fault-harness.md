@@ -189,3 +189,8 @@ Repeating the ordinary suite on other machines found three rare failures, none o
 
 Seed 305 failed all the same. The leader's disk was full when etcd wrote its snapshot at index 10,001, and etcd answers that with a panic. The harness restarted the controller, and the remaining steps and the history passed.
 A crash on a full disk is safe, but the harness reports every panic. Neither etcd nor that rule was changed, and the seed was not repeated.
+
+## A neighbour's 23503 during a purge
+
+`TestCopyThatIsRestoredFromAnOldDiskLosesNoWrite` failed once: a neighbour chose the newest `immutable` row, which reverse replication had copied, and the purge deleted it before the foreign key's check.
+A purge now keeps such rows, as it always kept the former owner's own. An abort still deletes its unreferenced copies, so that the target is as before, and has the same window of one statement.

@@ -59,6 +59,10 @@ func TestImmutableRowsAreCopiedAndStay(t *testing.T) {
 	f.requireRows(target, "TABLE users", expected...)
 	f.requireCopied("SELECT * FROM memberships WHERE organization_id = 1")
 
+	// The purge also keeps a row that reverse replication has copied, which a neighbour may have read.
+	f.execSQL(target, "INSERT INTO users VALUES (9, 'ida', NULL); INSERT INTO memberships VALUES (9, 1, 9)")
+	expected = append(expected, "(9,ida,)")
+	f.waitForCondition(source, "EXISTS (SELECT FROM users WHERE id = 9)")
 	sourceUsers := f.listRows(source, allUsers)
 	f.runMoveCommand("purge")
 	f.requireRows(source, allUsers, sourceUsers...)

@@ -236,6 +236,10 @@ func (purge Purge) deleteSharedRows(ctx context.Context, table transfer.Side) (r
 	if table.Kind != tenancy.KindShared && !table.IsAssigned {
 		return 0, nil
 	}
+	// A former owner keeps its immutable rows, the copied ones too: a neighbour that has just read one may be about to reference it.
+	if purge.WasServed && table.Sharing == tenancy.SharingImmutable {
+		return 0, nil
+	}
 	err = transfer.UseLease(ctx, purge.Pool, purge.Lease, func(conn *pgx.Conn) error {
 		rowCount, err = transfer.DeleteUnreferencedRows(ctx, conn, table, "true")
 		return err
