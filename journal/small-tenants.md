@@ -69,3 +69,10 @@ The same scenario with 32 tenants, 8 at a time, and the benchmark's foreign keys
 - **The schema checks** are cached already. What remains is a fresh digest for each use, and one login per job for the server's default settings. Sharing those for a second would gain about 5%, and would let a move miss a change just before its start. Not built.
 - **Skipping empty tables** was not built. This benchmark has none. A probe of each table under the pass's snapshot would cost about as much as the 90 µs of its checksum, and one statement for all tables would hold all their locks at once.
 - **The target's slot** is advanced, not decoded, while no tenant of the cell exports or can return to that state; `TestIdleSlotAdvancesOnlyWhileNoTenantNeedsItsLog` has that rule. In a batch, the earlier tenants' reverse jobs need the log, so they decode the later imports.
+
+| One 32-core virtual machine, the first recipe, alternating | 92b1775 | With these, and the reference checks in the chunks | `hybrid-1` |
+|---|---|---|---|
+| Tenants per hour | 9,356; 10,598; 10,589 | 11,146; 11,847; 11,815 | 11,387; 12,694; 13,982 |
+| Both cells' CPU-seconds per tenant | 6.4; 5.8; 5.6 | 5.2; 5.0; 5.0 | 1.6; 1.4; 1.3 |
+
+The gain of 12% is mostly on the source, so mostly that of the reference checks; the control connections were not timed alone. With the mover's 0.7 CPU-seconds, 32 busy cores would move 20,000 tenants an hour, which is still short of twice `hybrid`.
