@@ -54,3 +54,23 @@ reads evicted dirty pages whose images had been logged already. A table with 2 G
 with an average over 4 s the budget alternated between 0.02 and 0.8.
 
 Evicted dirty pages are therefore a third resource, with 3,000 pages a second for each stream of the budget, and the averages for pages are longer than a chunk.
+
+## The final code
+
+```sh
+dataset="-native-schema -rows 23000000 -neighbours 50 -neighbour-rows 1000000"    # or -simple-schema -tables 120 -rows 24500000
+remote seed $dataset > tenancy.yaml    # then tenancy apply, and cell add with --capacity 28GB for cell-2
+cellshift cell prepare cell-2 --tenant 1 --dsn "$CELL_2_DSN"; cellshift cell prepare cell-1 --dsn "$CELL_1_DSN"
+remote run $dataset -moves 1 -purge-every 1 -interval 1s -control 45s -long-writers 0 -connections 64 \
+  -writes 200 -reads 400 -neighbour-writes 500 -neighbour-reads 1000 -source-load 1.5
+```
+
+[The performance page](../docs/performance.md#off-a-busy-cell-with-the-default-throttle) has the results. The capacity gave a `max_wal_size` of 9.4 to 9.9 GiB, whose segments did not exist yet. The first schema is the one that the variants ran on.
+The history checks passed in the nine runs that reached their cutover. The table with large indexes is `notes` of `-tables 8 -rows 12000000`, with further indexes on `title` and `body`, and `shared_buffers` of 256 MB.
+It was stopped at 91%, without percentiles, and a second table shared its budget.
+
+- **What remains during the copy** is the shared WAL. In one of the variants, the clients' backends that waited for its write or flush rose from 0.3 to 0.9 on average. A commit flushes the copy's records with its own, so only a lower rate of WAL shortens that.
+- **The limit on evictions did not remove the purge's stalls.** On the small source they were 2.3 and 2.7 s, against 1.1 s unprepared and 0.6 s with the flush alone, on a similar dataset. One window reported 3.7 GiB of reads and 1.9 GiB of evictions at once,
+  after the stall: the counters come too late. The compression may have made it worse, since the WAL's allowance no longer slows the purge; that was not isolated.
+- **Next:** charge each comparison and deletion for its own pages, from `pg_stat_get_xact_blocks_fetched` or `EXPLAIN (ANALYZE, BUFFERS)`, and size the ranges by pages instead of by the tenant's bytes.
+- **For large indexes,** 1,300 rows a second is the allowance of 6,000 evictions a second, or less after a signal, divided by two random indexes. The disk's own limit is about three times that allowance. Only building such indexes after the copy escapes it.
