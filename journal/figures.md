@@ -294,3 +294,8 @@ go run ./bench/move cutovers -cutovers 60 -long-writers 0 -size 50MB -source-siz
 One run of the code of 75a6c20 on the idle 32-core machine, on tmpfs, also gave two errors, in 60 cutovers. Both were 40001. Which transactions got
 them was not recorded; those that read and then write are the candidates, since a replay fails if it reads other rows. The pause was 12 ms (at most 23), the longest
 write 17 ms (59), and the longest read 6 ms (29).
+
+## The 2 GB move against the second version
+
+`bench/move basic -simple-schema -unthrottled -long-writers 0` at 200 writes/s, with `-binary`, on 32 quiet cores, alternately. 0e62bd1 took 17.51, 17.54 and 18.60 s, and 5270af9 took 16.66 and 19.44 s.
+Its third run gave no figure: it reached a limit of 85 s for the whole run, of which the others needed 63 to 84.7 s. The ranges overlap, so neither a gain nor a loss is shown.
