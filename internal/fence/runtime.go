@@ -21,7 +21,7 @@ import (
 
 const (
 	// formatVersion identifies the tables of the cellshift schema.
-	formatVersion = 4
+	formatVersion = 5
 
 	// A DDL statement that waits for a lock delays every later statement on its table,
 	// so it gives up quickly and tries again.
@@ -44,8 +44,8 @@ var sqlFiles embed.FS
 
 var (
 	tablesSQL = readSQL("tables", "mover")
-	// runtimeSQL has the idempotent migrations to format versions 3 and 4, and then the functions and views, which a new release replaces.
-	runtimeSQL = readSQLDirectory("version_3") + readSQLDirectory("version_4") + FormatEventTriggerSQL("cellshift") + readSQL(
+	// runtimeSQL has the idempotent migrations to format versions 3 to 5, and then the functions and views, which a new release replaces.
+	runtimeSQL = readSQLDirectory("version_3") + readSQLDirectory("version_4") + readSQLDirectory("version_5") + FormatEventTriggerSQL("cellshift") + readSQL(
 		"locks",
 		"state",
 		"confirmed_server",

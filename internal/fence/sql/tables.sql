@@ -1,4 +1,4 @@
--- Format version 2, which version_3/ and version_4/ migrate. Runs once, when the schema is created.
+-- Format version 2, which version_3/ to version_5/ migrate. Runs once, when the schema is created.
 
 CREATE SCHEMA cellshift;
 GRANT USAGE ON SCHEMA cellshift TO PUBLIC;
