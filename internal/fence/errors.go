@@ -86,9 +86,15 @@ type Refusal struct {
 	Epoch domain.Epoch `json:"epoch"`
 }
 
+// IsEscalated reports whether serverError is a serialization failure that the fence has raised with another
+// SQLSTATE, so that it passes the application's exception handlers. See sql/refusal_code.sql.
+func IsEscalated(serverError *pgconn.PgError) bool {
+	return serverError.Code == pgerrcode.AssertFailure && serverError.SchemaName == "cellshift"
+}
+
 // ParseRefusal returns the refusal that serverError reports, if it is one.
 func ParseRefusal(serverError *pgconn.PgError) (Refusal, bool) {
-	if serverError == nil || serverError.Code != pgerrcode.SerializationFailure || serverError.ConstraintName != RefusalConstraint {
+	if serverError == nil || serverError.Code != pgerrcode.SerializationFailure && !IsEscalated(serverError) || serverError.ConstraintName != RefusalConstraint {
 		return Refusal{}, false
 	}
 	var refusal Refusal

@@ -26,3 +26,19 @@ func TestMigrationRecordsEachTransactionWithoutReadingEarlierOnes(t *testing.T) 
 	migrator := f.connectApp("SET cellshift.migration = 'run'; BEGIN;" + tenantWrite)
 	require.Equal(t, "0", f.queryText(migrator, "SELECT seq_tup_read + idx_tup_fetch FROM pg_stat_xact_user_tables WHERE relname = 'cascaded_change'"))
 }
+
+func TestMigrationCannotTransferRowsOfFencedCopy(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, `INSERT INTO project VALUES (30, NULL);
+		ALTER TABLE note DROP CONSTRAINT note_project_id_fkey, ADD FOREIGN KEY (project_id) REFERENCES project ON UPDATE CASCADE`, "")
+	f.moveAway()
+	require.NoError(t, fence.SetMigration(f.ctx, f.admin, "run"))
+	migrator := f.connectApp("SET cellshift.migration = 'run'")
+	for _, sql := range []string{
+		"UPDATE project SET org_id = 1 WHERE id = 30", "UPDATE project SET org_id = 1 WHERE id = 20", "UPDATE project SET org_id = 2 WHERE id = 10",
+		"UPDATE note SET project_id = NULL WHERE id = 100", "UPDATE attachment SET note_id = 100",
+	} {
+		require.ErrorContains(t, f.try(migrator, sql), "has only a copy of tenant 1", sql)
+	}
+	f.execute(migrator, "UPDATE note SET project_id = 11 WHERE id = 100; UPDATE project SET id = 12 WHERE id = 11")
+}

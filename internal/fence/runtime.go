@@ -47,6 +47,7 @@ var (
 	// runtimeSQL has the idempotent migrations to format versions 3 to 5, and then the functions and views, which a new release replaces.
 	runtimeSQL = readSQLDirectory("version_3") + readSQLDirectory("version_4") + readSQLDirectory("version_5") + FormatEventTriggerSQL("cellshift") + readSQL(
 		"locks",
+		"refusal_code",
 		"state",
 		"confirmed_server",
 		"filter",

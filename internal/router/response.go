@@ -242,6 +242,10 @@ func (r responseReader) handleError(current *expectation, message wire.Message) 
 	if current.source == originBoundGuard {
 		r.backend.ForgetAdmission(r.transaction.tenant.Key)
 	}
+	if fence.IsEscalated(failure) {
+		failure.Code = pgerrcode.SerializationFailure
+		message = wire.AppendError(nil, failure)
+	}
 	refusal, isRefusal := fence.ParseRefusal(failure)
 	switch {
 	case current.source == originBoundGuard && failure.ConstraintName == fence.AdmissionConstraint && r.round.isReplayable:

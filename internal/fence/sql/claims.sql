@@ -107,7 +107,7 @@ CREATE OR REPLACE FUNCTION cellshift.raise_claim_refusal(tenant_key text, relati
 LANGUAGE plpgsql AS $$
 BEGIN
     RAISE EXCEPTION 'a row of % has or names a key that is reserved for %, which is being copied to this cell',
-        relation, coalesce('tenant ' || tenant_key, 'a tenant') USING ERRCODE = '40001', HINT = 'Retry the transaction, or use another key.';
+        relation, coalesce('tenant ' || tenant_key, 'a tenant') USING ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', HINT = 'Retry the transaction, or use another key.';
 END $$;
 
 -- Refuses a claimed key, and otherwise makes its claim wait until this transaction ends.
@@ -201,7 +201,7 @@ BEGIN
     END IF;
 EXCEPTION WHEN lock_not_available THEN
     RAISE EXCEPTION 'a row of % names an absent parent, whose key a concurrent move may have copied to this cell', root
-        USING ERRCODE = '40001', HINT = 'Retry the transaction.';
+        USING ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', HINT = 'Retry the transaction.';
 END $$;
 
 -- Runs before a mover searches for the rows that name its new claims. Afterwards a query sees every

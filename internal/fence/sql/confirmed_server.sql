@@ -39,7 +39,7 @@ BEGIN
     IF difference IS NULL THEN
         RETURN true;
     END IF;
-    RAISE EXCEPTION USING ERRCODE = '40001', CONSTRAINT = 'cellshift_fence',
+    RAISE EXCEPTION USING ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', CONSTRAINT = 'cellshift_fence',
         MESSAGE = format('this cell may have been restored, because its %s has changed, and no Cellshift controller has confirmed its tenants yet', difference),
         DETAIL = json_build_object('tenant', coalesce(current_setting('cellshift.tenant', true), ''), 'state', 'unconfirmed', 'owner', '', 'epoch', 0)::text,
         HINT = 'Retry the transaction. In a copy that no controller manages, run DELETE FROM cellshift.confirmed_server as an administrator.';

@@ -117,12 +117,12 @@ BEGIN
     IF cellshift.get_global_cycle() >= start_cycle + 2 THEN
         IF current_setting('transaction_isolation') IN ('repeatable read', 'serializable')
             AND (SELECT insertion_count FROM cellshift.global_state) < pg_sequence_last_value('cellshift.global_insertion_count') THEN
-            RAISE EXCEPTION 'rows of global tables have arrived since the snapshot of this transaction' USING ERRCODE = 'serialization_failure';
+            RAISE EXCEPTION 'rows of global tables have arrived since the snapshot of this transaction' USING ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift';
         END IF;
         RETURN true;
     ELSIF clock_timestamp() > start_time + interval '5 s' THEN
         RAISE EXCEPTION 'the global tables of this cell have not caught up with their home within 5 s' USING
-            ERRCODE = 'serialization_failure', HINT = '`cellshift cell list` shows the cause.';
+            ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', HINT = '`cellshift cell list` shows the cause.';
     END IF;
     PERFORM pg_sleep(0.005);
     RETURN false;

@@ -156,6 +156,9 @@ DECLARE
     old_tenants text[];
     new_tenants text[];
 BEGIN
+    IF is_reparented AND old_owner IS DISTINCT FROM new_owner AND current_setting('cellshift.migration', true) <> '' THEN
+        PERFORM cellshift.refuse_migrated_transfer(root, old_owner, old_is_dangling, new_owner);
+    END IF;
     IF old_links <> '{}' AND cellshift.has_fenced_rows() THEN
         -- A child that can fall back is attributed to another tenant even while a foreign key's action removes it.
         FOUND := cellshift.log_ended_edges(root, ARRAY[old_owner, new_owner], is_reparented, link_columns,
@@ -281,7 +284,7 @@ BEGIN
     END IF;
     IF NEW.file_node <> pg_relation_filenode(NEW.leaf) THEN
         RAISE EXCEPTION 'table % was rewritten after a row with an absent parent was added, while a tenant is being copied to this cell', NEW.leaf::regclass
-            USING ERRCODE = '40001', HINT = 'Commit the row first.';
+            USING ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', HINT = 'Commit the row first.';
     END IF;
     -- The transaction may have updated the row, or truncated or rewritten the table.
     BEGIN

@@ -18,3 +18,19 @@ BEGIN
     END IF;
     RETURN true;
 END $$;
+
+-- Refuses a migration's UPDATE that gives a row to a fenced copy, or takes one from it. The tenant's owner lacks the
+-- former, so a mover would delete it, and the latter would be on two cells.
+CREATE OR REPLACE FUNCTION cellshift.refuse_migrated_transfer(root regclass, old_owner text, old_is_dangling boolean, new_owner text) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    tenant_key text := (SELECT min(owner) FROM unnest(ARRAY[old_owner, new_owner]) AS owner WHERE cellshift.get_state(owner) IN ('sealed', 'importing'));
+BEGIN
+    -- Under foreign keys, a row has an absent parent only while ON UPDATE CASCADE follows that parent's new key.
+    IF tenant_key IS NULL OR old_is_dangling AND (SELECT definition ? 'has_enforced_ancestors' FROM cellshift.fenced_table WHERE relation = root) THEN
+        RETURN;
+    END IF;
+    RAISE EXCEPTION 'this migration changes the tenant of a row of table % from % to %, but this cell has only a copy of tenant %',
+        root, coalesce(old_owner, 'none'), coalesce(new_owner, 'none'), tenant_key USING ERRCODE = 'object_not_in_prerequisite_state',
+        HINT = 'Run the migration when the cell has no copy of that tenant. Rows that are to become the tenant''s must be on the cell that owns it.';
+END $$;

@@ -22,7 +22,7 @@ LANGUAGE sql RETURN greatest(pg_stat_get_xact_tuples_inserted(leaf), pg_stat_get
 -- NULL for a DELETE, which has no new row.
 CREATE OR REPLACE FUNCTION cellshift.get_cache_token(row_xmin xid, row_xmax xid, row_cmin cid, owner_values text[]) RETURNS text
 LANGUAGE sql STABLE RETURN encode(substr(sha256(cellshift.create_cache_secret()
-    || xidsend(row_xmin) || xidsend(row_xmax) || cidsend(row_cmin) || array_send(owner_values)), 1, 12), 'hex');
+    || xidsend(row_xmin) || xidsend(row_xmax) || cidsend(row_cmin) || convert_to(owner_values::text, 'SQL_ASCII')), 1, 12), 'hex');
 
 CREATE OR REPLACE FUNCTION cellshift.get_cache_setting(token text) RETURNS text
 LANGUAGE sql IMMUTABLE RETURN 'cellshift.unfiltered_' || left(token, 2);

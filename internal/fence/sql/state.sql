@@ -99,7 +99,7 @@ BEGIN
     IF refused_state IN ('sealed', 'importing') THEN
         PERFORM cellshift.record_unguarded_write(tenant_key);
     END IF;
-    RAISE EXCEPTION USING ERRCODE = '40001', CONSTRAINT = 'cellshift_fence',
+    RAISE EXCEPTION USING ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', CONSTRAINT = 'cellshift_fence',
         MESSAGE = CASE
             WHEN tenant_key = '' THEN 'the parent of this row is absent, and may belong to a tenant that has left this cell'
             WHEN refused_state = 'frozen' THEN format('tenant %s is frozen for a cutover', tenant_key)
