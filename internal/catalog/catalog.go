@@ -22,7 +22,7 @@ type Catalog struct {
 	Schema *tenancy.Schema
 	// Fingerprints has, for each table's OID, a value that changes when the table is
 	// rewritten or truncated, or when its columns, their types, its partitions, its fence triggers
-	// or its foreign keys to shared and reference tables change, or when a write in replica role can have bypassed its link.
+	// or its foreign keys change, or when a write in replica role can have bypassed its link.
 	Fingerprints map[uint32]string
 	// Storage has the parts of each fingerprint that say which stored values DDL can have changed.
 	Storage map[uint32]StorageVersion
@@ -62,6 +62,7 @@ const fingerprintSQL = `
 				(SELECT string_agg(t.xmin || ' ' || (SELECT xmin FROM pg_proc WHERE oid = t.tgfoid), ',' ORDER BY t.tgname)
 					FROM pg_trigger t WHERE t.tgrelid = c.oid AND starts_with(t.tgname, 'cellshift_'))), ';' ORDER BY c.oid)) AS storage_version,
 			md5(string_agg(concat_ws('/', type_versions.version,
+				(SELECT string_agg(oid || ' ' || xmin, ',' ORDER BY oid) FROM pg_constraint WHERE conrelid = c.oid AND contype = 'f'),
 				(SELECT string_agg(concat_ws(' ', attnum, attname, atttypid, atttypmod), ',' ORDER BY attnum) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0)),
 				';' ORDER BY c.oid)) AS definition_version
 		FROM pg_class c LEFT JOIN type_versions ON table_oid = c.oid

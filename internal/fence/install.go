@@ -25,14 +25,14 @@ type repair struct {
 // file. If nothing has changed, it writes nothing. A table that has lost its rule stays fenced.
 // Concurrent calls are safe. Each table is locked briefly, in its own transaction.
 func Install(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name domain.CellName) error {
-	if err := installRuntime(ctx, conn); err != nil {
+	if err := PrepareInstallation(ctx, conn); err != nil {
 		return err
 	}
 	if err := saveSettings(ctx, conn, schema, name); err != nil {
 		return err
 	}
-	if err := ExecuteDDL(ctx, conn, "SELECT cellshift.rebind_restored_tables()"); err != nil {
-		return fmt.Errorf("bind the fence to restored tables: %w", err)
+	if err := saveTableNames(ctx, conn, schema); err != nil {
+		return err
 	}
 	repairs, err := listRepairs(ctx, conn, schema)
 	if err != nil {
@@ -57,6 +57,31 @@ func Install(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name d
 		failures = append(failures, flushLog(ctx, conn))
 	}
 	return errors.Join(failures...)
+}
+
+// PrepareInstallation is the part of Install that changes no rule.
+func PrepareInstallation(ctx context.Context, conn *pgx.Conn) error {
+	if err := installRuntime(ctx, conn); err != nil {
+		return err
+	}
+	if err := ExecuteDDL(ctx, conn, "SELECT cellshift.rebind_restored_tables()"); err != nil {
+		return fmt.Errorf("bind the fence to restored tables: %w", err)
+	}
+	return nil
+}
+
+// saveTableNames records the names by which tenancy.LoadSchema follows a later rename.
+func saveTableNames(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema) error {
+	values := formatList(schema.Tables, func(table *tenancy.Table) string {
+		return fmt.Sprintf("(%s, %s, '%d'::regclass)", pg.QuoteLiteral(table.Name.Schema), pg.QuoteLiteral(table.Name.Name), table.OID)
+	})
+	err := ExecuteDDL(ctx, conn, `DELETE FROM cellshift.classified_table WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = relation);
+		INSERT INTO cellshift.classified_table (VALUES `+values+` EXCEPT TABLE cellshift.classified_table)
+		ON CONFLICT (schema_name, table_name) DO UPDATE SET relation = excluded.relation`)
+	if err != nil {
+		return fmt.Errorf("save the tables' names: %w", err)
+	}
+	return nil
 }
 
 // ClearPredicates removes the finished moves from the filter and from the flags that triggers read as constants.

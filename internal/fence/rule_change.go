@@ -31,11 +31,12 @@ type installedTable struct {
 	CurrentColumns map[string]string
 }
 
+// installedTablesSQL also runs on the fence of an earlier release, which lacks cellshift.find_table.
 const installedTablesSQL = `
 	SELECT quoted_name, cellshift.quote_table(pg_class.oid), json_build_object('Schema', nspname, 'Name', relname), definition -> 'rule',
 		(SELECT json_object_agg(bound.quoted_name, coalesce(bound_name, '')) FROM cellshift.bind_columns(fenced, pg_class.oid) AS bound)
 	FROM cellshift.fenced_table AS fenced
-	JOIN pg_class ON pg_class.oid = coalesce(to_regclass(quoted_name)::oid, relation) AND NOT relispartition
+	JOIN pg_class ON pg_class.oid = coalesce((SELECT oid FROM pg_class WHERE oid = to_regclass(quoted_name) AND relkind IN ('r', 'p')), relation) AND NOT relispartition
 	JOIN pg_namespace ON pg_namespace.oid = relnamespace
 	WHERE definition -> 'is_shared' = 'false' AND (definition_digest <> '' OR definition ? 'rule') ORDER BY 2`
 

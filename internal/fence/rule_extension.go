@@ -28,6 +28,21 @@ func listExtensions(next *tenancy.Schema, enforcedCounts map[tenancy.TableName]i
 	return extensions
 }
 
+// wasClassified reports whether Install has seen the table with a rule. Any other table blocks every move, so it is newer
+// than each copy on the cell, and a migration has derived its rows from that copy. An earlier release's fence has no record.
+func wasClassified(ctx context.Context, transaction pgx.Tx, table *tenancy.Table) (hadRule bool, err error) {
+	err = transaction.QueryRow(ctx, "SELECT to_regclass('cellshift.classified_table') IS NULL").Scan(&hadRule)
+	if err == nil && !hadRule {
+		err = transaction.QueryRow(ctx, `SELECT $1::oid IN (SELECT relation::oid FROM cellshift.classified_table
+			UNION ALL SELECT relation FROM cellshift.fenced_table WHERE definition_digest <> ''
+			UNION ALL SELECT unnest(unfenced_tables) FROM cellshift.installation)`, table.OID).Scan(&hadRule)
+	}
+	if err != nil {
+		return false, fmt.Errorf("look up the earlier rule of %s: %w", table.Name, err)
+	}
+	return hadRule, nil
+}
+
 // FindExtendedCopy returns a table in which extensions add a row to one of copies, and that copy's tenant; or nil.
 // No move has copied such a row, and the next repair or purge of the copy would delete it.
 func FindExtendedCopy(ctx context.Context, conn *pgx.Conn, next *tenancy.Schema, extensions []RuleExtension, copies []Status) (*tenancy.Table, domain.TenantKey, error) {
@@ -40,6 +55,11 @@ func FindExtendedCopy(ctx context.Context, conn *pgx.Conn, next *tenancy.Schema,
 		return nil, "", fmt.Errorf("define the functions of the new rules: %w", err)
 	}
 	for _, extension := range extensions {
+		if hadRule, err := wasClassified(ctx, transaction, extension.Table); err != nil {
+			return nil, "", err
+		} else if !hadRule {
+			continue
+		}
 		for _, status := range copies {
 			table, hasRow := extension.Table, false
 			query := fmt.Sprintf("SELECT count(*) > 0 FROM %s t WHERE %s", table.GetRelation(), table.GetNewlyOwnedPredicate("t", status.Tenant, extension.PreviousCount))

@@ -141,15 +141,37 @@ func (link *ParentLink) GetJoinCondition(childAlias, parentAlias string) string 
 
 // compareWithParent compares parentValue, which has ParentColumn's base type, with the child row's Column.
 func (link *ParentLink) compareWithParent(parentValue, childAlias string) string {
+	return parentValue + " " + link.operator + " " + link.getCollatedParentValue(childAlias)
+}
+
+// GetKeysCondition is true if the link applies to the child row, and names one of keysSQL, an array of ParentColumn's base type.
+func (link *ParentLink) GetKeysCondition(childAlias, keysSQL string) string {
+	return fmt.Sprintf("%s AND %s %s ANY (%s)", link.GetCondition(childAlias), link.GetSearchValue(childAlias), link.operator, keysSQL)
+}
+
+// GetSearchValue is GetParentValue for a search of the children by key. All deterministic collations have the
+// same equality, so it keeps the child's collation, and with it the child's index, unless one of the two is nondeterministic.
+func (link *ParentLink) GetSearchValue(childAlias string) string {
+	if link.Column.nondeterministic || link.ParentColumn.nondeterministic {
+		return link.getCollatedParentValue(childAlias)
+	}
+	return link.GetParentValue(childAlias)
+}
+
+// GetOperator returns the equality operator of ParentColumn's index.
+func (link *ParentLink) GetOperator() string { return link.operator }
+
+// getCollatedParentValue is GetParentValue in the collation of ParentColumn, which decides the equality of keys.
+func (link *ParentLink) getCollatedParentValue(childAlias string) string {
 	if link.Column.Collation != link.ParentColumn.Collation && link.ParentColumn.dataType.getClass().isString() {
 		collation := link.ParentColumn.Collation
 		if collation == "" {
 			collation = defaultCollation
 		}
 		// The subexpression's own COLLATE clause, if any, is overridden.
-		return fmt.Sprintf("%s %s (%s COLLATE %s)", parentValue, link.operator, link.GetParentValue(childAlias), collation)
+		return fmt.Sprintf("(%s COLLATE %s)", link.GetParentValue(childAlias), collation)
 	}
-	return parentValue + " " + link.operator + " " + link.GetParentValue(childAlias)
+	return link.GetParentValue(childAlias)
 }
 
 // namesParent is true if the link applies to the child row, and names a row other than that one.

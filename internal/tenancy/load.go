@@ -9,13 +9,18 @@ import (
 	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
-// LoadSchema binds config to the catalog of the database behind querier, with one statement, and reads the table sizes.
+// LoadSchema binds config to the catalog of the database behind querier, and reads the table sizes. Rules follow renamed tables.
 // If a rule contradicts the catalog, the error wraps a *RuleError for each mistake.
 func LoadSchema(ctx context.Context, querier pg.Querier, config *Config) (*Schema, error) {
 	catalog, err := loadCatalog(ctx, querier)
 	if err != nil {
 		return nil, err
 	}
+	renames, err := readTableRenames(ctx, querier, catalog)
+	if err != nil {
+		return nil, err
+	}
+	config = renames.renameTables(config)
 	binder := &binder{config: config, catalog: catalog, schema: &Schema{tablesByName: map[TableName]*Table{}}}
 	binder.schema.DefaultColumns = sliceutil.Map(config.defaultColumns, func(column columnReference) string { return column.name })
 	binder.schema.AllowedDifferences, binder.schema.GlobalHome = config.allowedDifferences, config.globalHome
@@ -113,6 +118,7 @@ func (binder *binder) bindTables() {
 			binder.addError(rule.line, "table %s is a partition, and follows its root table %s: remove this rule", name, root)
 		} else if binder.catalog.byName[name] == nil {
 			schema.Missing = append(schema.Missing, name)
+			binder.checkTableCase(name, rule.line)
 		}
 	}
 	slices.SortFunc(schema.Missing, compareTableNames)

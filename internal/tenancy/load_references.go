@@ -14,6 +14,7 @@ func (binder *binder) bindReferences() {
 		if root, isPartition := binder.catalog.partitionRoots[rule.child]; isPartition {
 			binder.addError(rule.line, "table %s is a partition: name its root table %s in from", rule.child, root)
 		}
+		binder.checkTableCase(rule.child, rule.line)
 		rulesByChild[rule.child] = append(rulesByChild[rule.child], rule)
 	}
 	for _, child := range binder.catalog.relations {

@@ -92,7 +92,7 @@ func TestRemapShiftsEveryReference(t *testing.T) {
 	c.MustRun("move", "verify", "1")
 
 	// Verification finds and repairs a changed, a missing and an extra row, the last with an unshifted key.
-	pgtest.Exec(t, target, `SET session_replication_role = replica; ALTER TABLE proj DISABLE TRIGGER USER;
+	pgtest.Exec(t, target, `SET session_replication_role = replica; SET cellshift.mover = on; ALTER TABLE proj DISABLE TRIGGER USER;
 		UPDATE proj SET name = 'corrupt' WHERE name = 'a20'; DELETE FROM proj WHERE name = 'a21'; INSERT INTO proj VALUES (65, 1, 'extra')`)
 	c.MustRun("tenancy", "apply", c.WriteFile("again.yaml", remapTenancy))
 	waitForValue(t, c, target, `SELECT array_agg(name ORDER BY name) = '{a20,a21}' FROM proj WHERE name IN ('a20', 'a21', 'corrupt', 'extra')`)

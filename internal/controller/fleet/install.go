@@ -92,6 +92,9 @@ func (f *Fleet) installFence(ctx context.Context, s session) (schema *tenancy.Sc
 		if err != nil {
 			return authority.NewError(authority.ErrInvalidState, "the tenancy file does not match the schema: %w", err)
 		}
+		if err := checkInstalledRules(ctx, s, schema); err != nil {
+			return err
+		}
 		if err := fence.Install(ctx, s.Conn, schema, domain.CellName(s.name)); err != nil {
 			return err
 		}
@@ -142,7 +145,7 @@ func (f *Fleet) ApplyTenancy(ctx context.Context, request *cellshiftv1.ApplyTena
 	if err != nil {
 		return nil, authority.NewError(authority.ErrInvalidArgument, "%w", err)
 	}
-	if err := f.checkTenancy(ctx, config); err != nil {
+	if err := f.checkTenancyBetweenCutovers(ctx, config); err != nil {
 		return nil, err
 	}
 	if err := f.checkGlobalTables(ctx, config, request.GetPreferHome()); err != nil {

@@ -74,7 +74,47 @@ func checkCellTenancy(ctx context.Context, s session, config *tenancy.Config) (r
 		return "", err
 	case change.ChangesRoot:
 		return "", errors.New("the root table and its key cannot change while cells are registered")
-	case change.ReassignedTable == "" && !change.IsUnknown && len(change.Extensions) == 0:
+	}
+	return checkCopies(ctx, s, schema, change)
+}
+
+// checkInstalledRules applies the limits of checkTenancy to the stored file. A migration can change its meaning, and
+// the cell can have got a copy after that check, or have been unreachable for it.
+func checkInstalledRules(ctx context.Context, s session, schema *tenancy.Schema) error {
+	if err := fence.PrepareInstallation(ctx, s.Conn); err != nil {
+		return err
+	}
+	change, err := fence.CompareRules(ctx, s, schema)
+	if err != nil || change.IsUnknown {
+		return err
+	}
+	if _, err := checkCopies(ctx, s, schema, change); err != nil {
+		return authority.NewError(authority.ErrInvalidState, "the fence keeps its rules until a tenancy file with those rules is applied: %w", err)
+	}
+	return nil
+}
+
+// checkTenancyBetweenCutovers repeats checkTenancy until no cutover has overlapped it. That turns a checked source into an old copy.
+func (f *Fleet) checkTenancyBetweenCutovers(ctx context.Context, config *tenancy.Config) error {
+	for {
+		moving := f.ListTenantsWithJob()
+		if err := f.checkTenancy(ctx, config); err != nil {
+			return err
+		}
+		if err := f.store.Synchronize(ctx); err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(moving, func(tenant authority.Tenant) bool {
+			return f.store.GetTenant(tenant.Key).GetEpoch() != tenant.GetEpoch()
+		}) {
+			return nil
+		}
+	}
+}
+
+// checkCopies fails if change takes rows from a copy on the cell, or adds rows to one.
+func checkCopies(ctx context.Context, s session, schema *tenancy.Schema, change fence.RuleChange) (reassignedTable string, err error) {
+	if change.ReassignedTable == "" && !change.IsUnknown && len(change.Extensions) == 0 {
 		return "", nil
 	}
 	copies, err := fence.ListStatuses(ctx, s, fence.StateImporting, fence.StateSealed)

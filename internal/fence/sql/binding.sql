@@ -11,6 +11,10 @@ LANGUAGE sql STABLE AS $$
     FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace WHERE pg_class.oid = relation
 $$;
 
+-- NULL unless a table has the name. A migration can leave a view under the name of a renamed table.
+CREATE OR REPLACE FUNCTION cellshift.find_table(quoted_name text) RETURNS oid
+LANGUAGE sql STABLE RETURN (SELECT oid FROM pg_class WHERE oid = to_regclass(quoted_name) AND relkind IN ('r', 'p'));
+
 CREATE OR REPLACE FUNCTION cellshift.get_array(definition jsonb, field text) RETURNS text[]
 LANGUAGE sql IMMUTABLE RETURN ARRAY(SELECT jsonb_array_elements_text(definition -> field));
 
@@ -48,7 +52,7 @@ BEGIN
         CONTINUE WHEN relation_sql IS NULL;
         SELECT * INTO fenced FROM cellshift.fenced_table WHERE relation = ANY (relations) AND relation_sql IN (quoted_name, 'ONLY ' || quoted_name);
         IF FOUND THEN
-            bound_relation := coalesce(to_regclass(fenced.quoted_name)::oid, (SELECT oid FROM pg_class WHERE oid = fenced.relation));
+            bound_relation := coalesce(cellshift.find_table(fenced.quoted_name), (SELECT oid FROM pg_class WHERE oid = fenced.relation));
             SELECT string_agg(coalesce(bound_name, cellshift.render_null(registered_type)) || ' AS ' || quoted_name, ', '),
                 bool_or(bound_name IS DISTINCT FROM quoted_name), is_complete AND coalesce(bool_and(bound_name IS NOT NULL), true)
             INTO select_list, is_renamed, is_complete FROM cellshift.bind_columns(fenced, bound_relation);

@@ -15,7 +15,7 @@ DECLARE
     has_row boolean;
 BEGIN
     SELECT string_agg(format('EXISTS (SELECT FROM %s WHERE %s = ANY ($1::%s[]))', cellshift.quote_table(root), bound_name, key_type), ' OR ') INTO query
-    FROM cellshift.installation, cellshift.fenced_table AS fenced, coalesce(to_regclass(fenced.quoted_name)::oid, relation) AS root,
+    FROM cellshift.installation, cellshift.fenced_table AS fenced, coalesce(cellshift.find_table(fenced.quoted_name), relation) AS root,
         cellshift.bind_columns(fenced, root) AS bound
     WHERE definition ? 'is_root' AND bound.quoted_name = definition #>> '{rule, root_key}';
     EXECUTE 'SELECT ' || query INTO has_row USING tenant_keys;

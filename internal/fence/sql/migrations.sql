@@ -38,8 +38,8 @@ BEGIN
     END IF;
 END $$;
 
--- Updates the fence of relations, and of the tables whose rules read them. It enables no
--- trigger that the statement has disabled: Install does that, and the mover detects it.
+-- Updates the fence of relations, and of the tables whose rules read them. It enables a trigger that the statement
+-- has disabled only on a cell that must refuse a tenant's writes. Elsewhere Install does that, and the mover detects it.
 CREATE OR REPLACE FUNCTION cellshift.reconcile_tables(relations oid[]) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -82,11 +82,15 @@ BEGIN
     LOOP
         PERFORM cellshift.create_trigger_function(affected);
         IF affected = ANY (relations) THEN
-            PERFORM cellshift.create_triggers(affected, false);
+            PERFORM cellshift.create_triggers(affected, EXISTS (SELECT FROM cellshift.ownership WHERE has_departed OR state IN ('importing', 'sealed')));
         END IF;
     END LOOP;
     IF FOUND THEN
         PERFORM cellshift.bind_owner_functions();
+    END IF;
+    -- A table without a rule can get one later, and then has rows of a tenant.
+    IF FOUND OR EXISTS (SELECT FROM pg_class, cellshift.installation
+        WHERE oid = ANY (relations) AND oid <> ALL (unfenced_tables) AND relkind IN ('r', 'p') AND relpersistence <> 't') THEN
         -- The migration commits before a freeze or after it, so the mover's last check of the catalog is final.
         PERFORM cellshift.lock_exporting_tenants('infinity');
     END IF;

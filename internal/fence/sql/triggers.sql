@@ -106,6 +106,19 @@ BEGIN
     PERFORM set_config('cellshift.is_installing', '', true);
 END $$;
 
+-- Gives the key mappings of root, which has not been registered again yet, the current names of the table and its key column.
+CREATE OR REPLACE FUNCTION cellshift.rename_key_mappings(root oid) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    UPDATE cellshift.key_mapping SET table_schema = nspname, table_name = relname, column_name = attname
+    FROM cellshift.fenced_table AS fenced, cellshift.bind_columns(fenced, root) AS bound, pg_class, pg_namespace, pg_attribute
+    WHERE fenced.relation = root AND coalesce(cellshift.find_table(fenced.quoted_name), root) = root
+        AND fenced.quoted_name = cellshift.quote_name(table_schema) || '.' || cellshift.quote_name(table_name)
+        AND bound.quoted_name = cellshift.quote_name(column_name)
+        AND pg_class.oid = root AND pg_namespace.oid = relnamespace AND attrelid = root AND cellshift.quote_name(attname) = bound_name
+        AND (table_schema, table_name, column_name) <> (nspname::text, relname::text, attname::text);
+END $$;
+
 CREATE OR REPLACE FUNCTION cellshift.register_table(root oid, new_definition jsonb, digest text) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -122,6 +135,9 @@ BEGIN
         fenced.column_names, fenced.column_numbers, fenced.column_types, NULL::bytea);
     IF EXISTS (SELECT FROM cellshift.row_assignment) THEN
         PERFORM cellshift.migrate_assignments(root, cellshift.bind_record(fenced));
+    END IF;
+    IF EXISTS (SELECT FROM cellshift.key_mapping) THEN
+        PERFORM cellshift.rename_key_mappings(root);
     END IF;
     DELETE FROM cellshift.fenced_table WHERE relation = root;
     INSERT INTO cellshift.fenced_table SELECT fenced.*;

@@ -30,6 +30,11 @@ const (
 		  AND tgfoid NOT IN (SELECT oid FROM pg_proc WHERE pronamespace = to_regnamespace('cellshift'))`
 	replicaRulesSQL = `
 		SELECT ev_class::regclass::text, quote_ident(rulename) FROM pg_rewrite WHERE ev_enabled IN ('A', 'R') AND ev_class = ANY ($1::oid[])`
+	// The column conperiod exists from PostgreSQL 18.
+	temporalKeysSQL = `
+		SELECT conrelid::regclass::text, quote_ident(conname) FROM pg_constraint c
+		WHERE contype = 'f' AND conparentid = 0 AND to_jsonb(c) -> 'conperiod' = 'true'
+		  AND ARRAY[conrelid, confrelid, pg_partition_root(conrelid)::oid, pg_partition_root(confrelid)::oid] && $1::oid[]`
 	rowSecuritySQL = `
 		SELECT oid::regclass::text, quote_ident(current_user) FROM pg_class WHERE relrowsecurity AND oid = ANY ($1::oid[]) AND row_security_active(oid)`
 )
@@ -48,6 +53,8 @@ var unsupportedFeatures = []struct {
 		"run ALTER TABLE ... ENABLE TRIGGER ..., which restores the default firing mode", false, true},
 	{replicaRulesSQL, "rule %[2]s of table %[1]s on cell %[3]s is enabled for replica sessions, so it would rewrite the mover's statements",
 		"run ALTER TABLE ... ENABLE RULE ..., which restores the default firing mode", false, true},
+	{temporalKeysSQL, "foreign key %[2]s of table %[1]s on cell %[3]s has a PERIOD, so one row can reference several, which the reference checks cannot follow",
+		"drop the constraint, or replace it with a foreign key without PERIOD", true, false},
 	{rowSecuritySQL, "row security of table %[1]s on cell %[3]s hides rows from role %[2]s",
 		"run ALTER ROLE ... BYPASSRLS for the role in the cell's DSN", true, true},
 }

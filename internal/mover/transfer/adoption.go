@@ -86,8 +86,8 @@ func (applier *Applier) getAdoptionScript(ctx context.Context, source, target *p
 		if !link.HasUniqueParent() {
 			locks.addStatement(child.Target.getReserveSQL(link, keysSQL), nil)
 		}
-		adoptedSQL := child.Target.getFromSQL(fmt.Sprintf("%s AND %s %s ANY ((%s)::%s[]) AND %s", link.GetCondition(Alias), link.GetParentValue(Alias),
-			link.ParentColumn.GetOperator("="), keysSQL, link.ParentColumn.GetBaseType(), link.GetAdoptedPredicate(Alias, child.Target.Tenant)))
+		adoptedSQL := child.Target.getFromSQL(link.GetKeysCondition(Alias, fmt.Sprintf("(%s)::%s[]", keysSQL, link.ParentColumn.GetBaseType())) +
+			" AND " + link.GetAdoptedPredicate(Alias, child.Target.Tenant))
 		// One snapshot serves both parts, since a key is pruned as soon as its last child has committed.
 		checks.addStatement(fmt.Sprintf(`SELECT * FROM (SELECT count(*), (SELECT count(*) FROM unnest(%s) k(key) JOIN cellshift.released_key r ON %s
 			WHERE EXISTS (SELECT FROM cellshift.released_key)) %s) found(adopted_count, released_count) WHERE adopted_count > 0 OR released_count > 0`,

@@ -1,0 +1,13 @@
+# A renamed table changed its rules
+
+**Found by** the independent check of migrations.
+
+**Symptom.** After a rename, a `local` table became owned and reverse replication deleted its rows. A renamed parent lost its children. A view under the old name blocked every remedy and unfenced shared rows. A remapped table accepted old IDs.
+
+**Cause.** The file, `row_assignment` and `key_mapping` name tables, and a missing name counted as a future table. `to_regclass` also finds views.
+
+**Fix.** `cellshift.classified_table` records each name with its `regclass`, and `LoadSchema` follows renames. Reporting the file as outdated was considered and dropped, because an abort and a purge need a file that loads. `find_table` ignores views. `register_table` renames key mappings.
+
+**Test.** `test/bugs/migrations/rename*table*.sh` and `rename-with-compatibility-view.sh`.
+
+**Cost and limits.** Two more queries per schema load. A cell that is added after the rename needs the new name in the file.
