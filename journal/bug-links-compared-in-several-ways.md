@@ -11,3 +11,5 @@
 **Test.** `*case-insensitive*`, `extension-type-*` and `temporal-*` in `test/bugs/replication`.
 
 **Cost and limits.** A schema with a `PERIOD` foreign key on a moved table cannot move. A child column in another collation than a nondeterministic parent key needs an index in the latter.
+
+**Open.** `transfer/subtree.go` does not use `GetKeysCondition` yet: `case-insensitive-parent-key-loses-children.sh` fails.

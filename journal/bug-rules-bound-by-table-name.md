@@ -11,3 +11,5 @@
 **Test.** `test/bugs/migrations/rename*table*.sh` and `rename-with-compatibility-view.sh`.
 
 **Cost and limits.** Two more queries per schema load. A cell that is added after the rename needs the new name in the file.
+
+**Open.** `migrate_assignments` still finds a view by `to_regclass`: `renamed-shared-table-with-view-is-unfenced.sh` fails.

@@ -59,10 +59,11 @@ func TestInstallRepairsDefects(t *testing.T) {
 		INSERT INTO event VALUES (1)`, "")
 	f.moveAway()
 	oid := f.queryText(f.admin, "'project'::regclass::oid")
+	const skipEventTrigger = "SET LOCAL cellshift.is_installing = on; " // It would enable the triggers again.
 	for _, damage := range []string{
-		"ALTER TABLE project DISABLE TRIGGER USER",
-		"ALTER TABLE project ENABLE TRIGGER USER",
-		"ALTER TABLE event_1 DISABLE TRIGGER USER",
+		skipEventTrigger + "ALTER TABLE project DISABLE TRIGGER USER",
+		skipEventTrigger + "ALTER TABLE project ENABLE TRIGGER USER",
+		skipEventTrigger + "ALTER TABLE event_1 DISABLE TRIGGER USER",
 		"DROP TRIGGER cellshift_fence_" + oid + " ON project",
 		"DROP TRIGGER cellshift_truncate ON event_1",
 		"DROP FUNCTION cellshift.fence_" + oid + " CASCADE",
