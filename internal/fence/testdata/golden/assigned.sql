@@ -88,7 +88,7 @@ BEGIN RETURN cellshift.has_replica_writes() OR COALESCE((SELECT true FROM ONLY "
 EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception OR no_data_found OR too_many_rows THEN
     RETURN true;
 WHEN cardinality_violation THEN
-    RAISE serialization_failure USING MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
+    RAISE EXCEPTION USING ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
 END;
 END
 
@@ -129,7 +129,7 @@ BEGIN new_key := ARRAY[(NEW."id")::pg_catalog.text COLLATE pg_catalog."default"]
 EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception OR no_data_found OR too_many_rows THEN
     NULL;
 WHEN cardinality_violation THEN
-    RAISE serialization_failure USING MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
+    RAISE EXCEPTION USING ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
 END;
 
         IF new_key IS NOT NULL THEN FOUND := cellshift.assign_new_row('"public"."assigned"', new_key) IS NULL; END IF;
@@ -138,7 +138,7 @@ BEGIN IF TG_OP = 'UPDATE' AND ARRAY[(OLD."id")::pg_catalog.text COLLATE pg_catal
 EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception OR no_data_found OR too_many_rows THEN
     PERFORM cellshift.guard_unbound_references(root, TG_OP, OLD, NEW); RETURN;
 WHEN cardinality_violation THEN
-    RAISE serialization_failure USING MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
+    RAISE EXCEPTION USING ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
 END;
     IF num_nonnulls(VARIADIC conflicts) > 0 THEN PERFORM cellshift.guard_assigned_rows(conflicts); END IF;
 END

@@ -49,7 +49,7 @@ BEGIN
 EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception OR no_data_found OR too_many_rows THEN
     PERFORM cellshift.guard_unbound_change(root, TG_RELID, TG_OP, old_tid, new_tid, OLD, NEW); RETURN;
 WHEN cardinality_violation THEN
-    RAISE serialization_failure USING MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
+    RAISE EXCEPTION USING ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
 END;
 
     fenced := cellshift.guard_change(root, TG_RELID, new_tid, is_reparented,
@@ -68,7 +68,7 @@ BEGIN cellshift_owner := ((SELECT COALESCE(cellshift.get_assignee('"public"."ass
 EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception OR no_data_found OR too_many_rows THEN
     NULL;
 WHEN cardinality_violation THEN
-    RAISE serialization_failure USING MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
+    RAISE EXCEPTION USING ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
 END;
  RETURN cellshift_owner; END
 
@@ -116,7 +116,7 @@ EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR d
     IF NOT cellshift.is_bucket_outdated(-1) THEN RETURN; END IF;
     RAISE serialization_failure USING MESSAGE = format('a move has begun since the snapshot of this transaction, and the tenancy rule of table %s no longer matches the schema', root::regclass);
 WHEN cardinality_violation THEN
-    RAISE serialization_failure USING MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
+    RAISE EXCEPTION USING ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
 END;
     PERFORM cellshift.guard_unknown_owner(root, cellshift_old_key, cellshift_new_key, '{}', '{}', cellshift_links);
 END

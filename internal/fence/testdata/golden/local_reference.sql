@@ -22,7 +22,7 @@ BEGIN
 EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception OR no_data_found OR too_many_rows THEN
     PERFORM cellshift.guard_unbound_references(root, TG_OP, OLD, NEW); RETURN;
 WHEN cardinality_violation THEN
-    RAISE serialization_failure USING MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
+    RAISE EXCEPTION USING ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
 END;
     IF num_nonnulls(VARIADIC conflicts) > 0 THEN PERFORM cellshift.guard_assigned_rows(conflicts); END IF;
 END

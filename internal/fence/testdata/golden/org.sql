@@ -70,7 +70,7 @@ BEGIN IF TG_OP = 'INSERT' OR OLD."id"::pg_catalog.text IS DISTINCT FROM NEW."id"
 EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception OR no_data_found OR too_many_rows THEN
     cellshift_key := cellshift.evaluate_template(cellshift.bind_definition(root), 'owner', NEW, NULL::text);
 WHEN cardinality_violation THEN
-    RAISE serialization_failure USING MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
+    RAISE EXCEPTION USING ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
 END;
     IF cellshift_key IS NOT NULL THEN INSERT INTO cellshift.pending_sign_up VALUES (cellshift_key); END IF;
 END

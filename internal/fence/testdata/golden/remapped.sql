@@ -70,7 +70,7 @@ BEGIN IF TG_OP <> 'INSERT' THEN cellshift_description := COALESCE(CASE WHEN true
 EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception OR no_data_found OR too_many_rows THEN
     cellshift_description := cellshift.find_unbound_old_id(root, TG_OP, OLD, NEW);
 WHEN cardinality_violation THEN
-    RAISE serialization_failure USING MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
+    RAISE EXCEPTION USING ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
 END;
     IF cellshift_description IS NOT NULL THEN PERFORM cellshift.raise_old_id(root, cellshift_description); END IF;
 END
