@@ -96,7 +96,7 @@ var (
 
 // FormatEventTriggerSQL returns the script that defines handle_ddl and replace_event_triggers in schema, which is a plain identifier.
 func FormatEventTriggerSQL(schema string) string {
-	return strings.NewReplacer("@schema@", schema, "@skip_event_triggers@", skipEventTriggersSQL).Replace(readSQL("event_triggers"))
+	return strings.ReplaceAll(readSQL("event_triggers"), "@schema@", schema)
 }
 
 // readSQLDirectory returns the files of directory in the order of their names.
@@ -119,7 +119,7 @@ func readSQL(names ...string) string {
 		}
 		script.Write(content)
 	}
-	return script.String()
+	return strings.ReplaceAll(script.String(), "@skip_event_triggers@", skipEventTriggersSQL)
 }
 
 func getDigest(parts ...string) string {

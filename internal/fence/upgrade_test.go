@@ -114,7 +114,7 @@ func TestInstallMigratesTheClaimsOfFormatVersion2(t *testing.T) {
 	f.install()
 	requireClaims()
 	f.execute(f.app, insertSameHashSQL)
-	require.Equal(t, "4", f.queryText(f.admin, "SELECT format_version FROM cellshift.installation"))
+	require.Equal(t, "5", f.queryText(f.admin, "SELECT format_version FROM cellshift.installation"))
 	require.Equal(t, "1", f.queryText(f.admin, "SELECT count(*) FROM cellshift.released_key r WHERE "+fence.GetReleasedPredicate(link, "r", "200")))
 }
 

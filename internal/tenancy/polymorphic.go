@@ -5,25 +5,31 @@ import (
 	"strings"
 )
 
-// PolymorphicKey is a column whose table depends on TypeColumn, and through which alone its rows have an owner.
+// PolymorphicKey is a column whose table depends on TypeColumn, and through which its rows have an owner.
 type PolymorphicKey struct {
 	Table              *Table
 	Column, TypeColumn Column
 }
 
+// HasOtherOwner reports whether a row can have a tenant although no rule follows the key for its type.
+func (key PolymorphicKey) HasOtherOwner() bool {
+	return slices.ContainsFunc(key.Table.alternatives, func(rule *alternative) bool {
+		return rule.link == nil || rule.column != key.Column && !rule.link.Parent.IsAssigned
+	})
+}
+
 // ListPolymorphicKeys omits a column that an entry of `references` declares for all types.
 func (schema *Schema) ListPolymorphicKeys() (keys []PolymorphicKey) {
 	for _, table := range schema.Tables {
-		if len(table.alternatives) == 0 || len(table.alternatives[0].conditions) != 1 {
-			continue
-		}
-		key := PolymorphicKey{table, table.alternatives[0].column, table.alternatives[0].conditions[0].column}
-		isOtherOwner := func(rule *alternative) bool {
-			return rule.link == nil || rule.column != key.Column && !rule.link.Parent.IsAssigned
-		}
-		isName := key.TypeColumn.IsString() || len(key.TypeColumn.ListEnumLabels()) > 0
-		if isName && !slices.ContainsFunc(table.alternatives, isOtherOwner) && table.isColumnUnresolved(key.Column.Name) {
-			keys = append(keys, key)
+		for _, rule := range table.alternatives {
+			if len(rule.conditions) != 1 {
+				continue
+			}
+			key := PolymorphicKey{table, rule.column, rule.conditions[0].column}
+			isName := key.TypeColumn.IsString() || len(key.TypeColumn.ListEnumLabels()) > 0
+			if isName && !slices.Contains(keys, key) && table.isColumnUnresolved(key.Column.Name) {
+				keys = append(keys, key)
+			}
 		}
 	}
 	return keys
@@ -54,7 +60,8 @@ func (schema *Schema) FindUndeclaredType(key PolymorphicKey, typeName string) *R
 	return nil
 }
 
-// FormatRuleWithType returns the entry of `tables` that has the result of FindUndeclaredType as its first parent.
+// FormatRuleWithType returns the entry of `tables` that has the result of FindUndeclaredType as its last parent.
+// At that position it changes no row's tenant, so it can be applied during a move.
 func (reference *Reference) FormatRuleWithType() string {
-	return reference.Child.formatRule(append([]*alternative{reference.createAlternative()}, reference.Child.alternatives...))
+	return reference.Child.formatRule(append(slices.Clone(reference.Child.alternatives), reference.createAlternative()))
 }

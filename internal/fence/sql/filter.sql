@@ -18,13 +18,24 @@ END $$;
 CREATE OR REPLACE FUNCTION cellshift.is_predicate_current(signature text, expression text) RETURNS boolean
 LANGUAGE sql RETURN EXISTS (SELECT FROM pg_proc WHERE oid = to_regprocedure(signature) AND prosrc = 'SELECT ' || expression);
 
+-- Executes the DDL of a change of state, which an application's event trigger must not fail.
+CREATE OR REPLACE FUNCTION cellshift.execute_without_event_triggers(statement text) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM @skip_event_triggers@;
+    EXECUTE statement; -- This keeps FOUND.
+    IF FOUND THEN
+        PERFORM set_config('session_replication_role', 'origin', true);
+    END IF;
+END $$;
+
 -- Defines an SQL function that the planner inlines, unless it has that expression already.
 -- The caller holds the lock of lock_filter. expression must qualify every name.
 CREATE OR REPLACE FUNCTION cellshift.define_predicate(signature text, expression text) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
     IF NOT cellshift.is_predicate_current(signature, expression) THEN
-        EXECUTE format('CREATE OR REPLACE FUNCTION %s RETURNS boolean LANGUAGE sql IMMUTABLE AS %L', signature, 'SELECT ' || expression);
+        PERFORM cellshift.execute_without_event_triggers(format('CREATE OR REPLACE FUNCTION %s RETURNS boolean LANGUAGE sql IMMUTABLE AS %L', signature, 'SELECT ' || expression));
     END IF;
 END $$;
 
@@ -131,9 +142,9 @@ DECLARE
     function_name text;
 BEGIN
     FOREACH function_name IN ARRAY '{is_unfiltered, is_unfiltered_on_pinned_path}'::text[] LOOP
-        EXECUTE format('CREATE OR REPLACE FUNCTION cellshift.%I(tenant text) RETURNS boolean LANGUAGE plpgsql STABLE AS %L', function_name, $body$
+        PERFORM cellshift.execute_without_event_triggers(format('CREATE OR REPLACE FUNCTION cellshift.%I(tenant text) RETURNS boolean LANGUAGE plpgsql STABLE AS %L', function_name, $body$
 BEGIN
     RETURN cellshift.probe_filter(tenant);
-END $body$);
+END $body$));
     END LOOP;
 END $$;

@@ -88,7 +88,7 @@ BEGIN
     IF TG_OP <> 'DELETE' THEN cellshift_new_key := @NEW.key@; END IF;$template$),
             -- A current snapshot can pass: after a migration, a mover waits for the open writers and verifies the table again.
             $sql$IF NOT cellshift.is_bucket_outdated(-1) THEN RETURN; END IF;
-    RAISE serialization_failure USING MESSAGE = format('a move has begun since the snapshot of this transaction, and the tenancy rule of table %s no longer matches the schema', root::regclass);$sql$)
+    RAISE EXCEPTION USING ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', MESSAGE = format('a move has begun since the snapshot of this transaction, and the tenancy rule of table %s no longer matches the schema', root::regclass);$sql$)
         || format('    PERFORM cellshift.guard_unknown_owner(root, cellshift_old_key, cellshift_new_key, %L, %L, cellshift_links);',
             cellshift.get_array(bound, 'link_columns'), cellshift.get_array(bound, 'link_enforced')));
     branch := cellshift.render_guard_call(concat('cellshift.has_fenced_rows()',

@@ -13,13 +13,6 @@ import (
 )
 
 const (
-	// typeSamplePageCount is 16 MiB at each end of a table.
-	typeSamplePageCount = 2048
-	// typeSampleRowCount bounds each end's rows in a table with many partitions.
-	typeSampleRowCount = 500000
-)
-
-const (
 	// isTypeIndexedSQL is true if an index of table $1 has all of its rows in the default order of column $2.
 	isTypeIndexedSQL = `SELECT EXISTS (SELECT FROM pg_index
 		JOIN pg_attribute ON (attrelid, attnum, attcollation) = (indrelid, indkey[0], indcollation[0])
@@ -34,39 +27,37 @@ const (
 			SELECT next.* FROM found, LATERAL (SELECT @value@, @type@ FROM @table@ @alias@ WHERE @is_greater@ ORDER BY 1 LIMIT 1) next)
 		SELECT name FROM found`
 
-	// sampleTypesSQL reads the type column in the first and last pages of each partition, and in the planner's statistics.
-	sampleTypesSQL = `
-		WITH members AS (SELECT oid, relname, relnamespace, pg_relation_size(oid) / current_setting('block_size')::int AS page_count FROM pg_class
-			WHERE oid = $1::oid OR oid IN (SELECT relid FROM pg_partition_tree($1::oid)))
-		(SELECT @type@ FROM @table@ @alias@ WHERE ctid < format('(%s,0)', $3::bigint)::tid AND @type@ IS NOT NULL LIMIT $4)
-		UNION (SELECT @type@ FROM @table@ @alias@ WHERE ctid >= (SELECT format('(%s,0)', greatest(max(page_count) - $3, $3))::tid FROM members) AND @type@ IS NOT NULL LIMIT $4)
-		UNION SELECT unnest(most_common_vals::text::text[]) FROM members JOIN pg_namespace ON pg_namespace.oid = relnamespace
-			JOIN pg_stats ON (schemaname, tablename, attname) = (nspname, relname, $2)`
+	// hasUnownedRowSQL is true if a row of type $1 has a key and no tenant.
+	hasUnownedRowSQL = `SELECT EXISTS (SELECT FROM @table@ @alias@ WHERE @type@ = $1 AND @key@ IS NOT NULL AND (@owner@) IS NULL)`
 
 	scanTypesSQL = `SELECT DISTINCT @type@ FROM @table@ @alias@ WHERE @type@ IS NOT NULL AND @filter@`
 )
 
-// CheckNewTypes repeats checkPolymorphicTypes before a cutover. It only samples a large table whose type column has no index.
+// CheckNewTypes repeats checkPolymorphicTypes before a cutover.
 func CheckNewTypes(ctx context.Context, request Request) ([]*cellshiftv1.Problem, error) {
 	sessions := newSessionPool(request)
 	defer sessions.close()
-	return (&run{Request: request, sessions: sessions}).findUndeclaredTypes(ctx, true)
+	return (&run{Request: request, sessions: sessions}).checkPolymorphicTypes(ctx)
 }
 
 // checkPolymorphicTypes refuses a type that the application has begun to use since the tenancy file was written.
 // Its rows have no tenant, so no chunk and no round reads them, and the move would leave them behind.
 func (r *run) checkPolymorphicTypes(ctx context.Context) ([]*problem, error) {
-	return r.findUndeclaredTypes(ctx, false)
-}
-
-func (r *run) findUndeclaredTypes(ctx context.Context, isSampled bool) ([]*problem, error) {
 	return collectProblems(ctx, r.SourceSchema.ListPolymorphicKeys(), func(ctx context.Context, key tenancy.PolymorphicKey) (problems []*problem, err error) {
-		typeNames, err := r.listTypes(ctx, key, isSampled)
+		typeNames, err := r.listTypes(ctx, key)
 		if err != nil {
 			return nil, fmt.Errorf("list the values of column %s of table %s: %w", key.TypeColumn.Name, key.Table.Name, err)
 		}
 		for _, typeName := range slices.Compact(slices.Sorted(slices.Values(typeNames))) {
-			if implied := r.SourceSchema.FindUndeclaredType(key, typeName); implied != nil {
+			implied := r.SourceSchema.FindUndeclaredType(key, typeName)
+			if implied == nil {
+				continue
+			}
+			hasUnownedRow, err := r.hasUnownedRow(ctx, key, typeName)
+			if err != nil {
+				return nil, fmt.Errorf("search table %s for rows of type %q without a tenant: %w", key.Table.Name, typeName, err)
+			}
+			if hasUnownedRow {
 				problems = append(problems, newBlocker("reference",
 					fmt.Sprintf("table %s has rows with %s = %q, which no rule gives to the owner of their row of %s, so they would stay on cell %s", key.Table.Name, key.TypeColumn.Name, typeName, implied.Parent.Name, r.SourceName),
 					"to move the rows with the tenant, write under tables: `"+implied.FormatRuleWithType()+"`; or if they may stay, add under references: `"+implied.FormatEntry("dangling: true")+"`"))
@@ -76,8 +67,21 @@ func (r *run) findUndeclaredTypes(ctx context.Context, isSampled bool) ([]*probl
 	})
 }
 
+// hasUnownedRow reports whether a row of typeName, which is a result of listTypes, has no tenant.
+func (r *run) hasUnownedRow(ctx context.Context, key tenancy.PolymorphicKey, typeName string) (exists bool, err error) {
+	if !key.HasOtherOwner() {
+		return true, nil
+	}
+	query := pg.FormatSQL(hasUnownedRowSQL, pg.Operands{
+		"table": key.Table.GetRelation(), "alias": rowAlias, "type": key.TypeColumn.GetText(rowAlias),
+		"key": key.Column.Qualify(rowAlias), "owner": key.Table.GetOwnerExpression(rowAlias),
+	})
+	err = r.useSource(ctx, func(conn *pgx.Conn) error { return conn.QueryRow(ctx, query, typeName).Scan(&exists) })
+	return exists, err
+}
+
 // listTypes returns the values of key.TypeColumn on the source, possibly with duplicates.
-func (r *run) listTypes(ctx context.Context, key tenancy.PolymorphicKey, isSampled bool) (typeNames []string, err error) {
+func (r *run) listTypes(ctx context.Context, key tenancy.PolymorphicKey) (typeNames []string, err error) {
 	table, column := key.Table, key.TypeColumn
 	formatQuery := func(template string, filter tenancy.RowFilter) string {
 		return pg.FormatSQL(template, pg.Operands{
@@ -91,12 +95,9 @@ func (r *run) listTypes(ctx context.Context, key tenancy.PolymorphicKey, isSampl
 		if err := conn.QueryRow(ctx, isTypeIndexedSQL, table.OID, column.Name).Scan(&isIndexed); err != nil {
 			return err
 		}
-		switch {
-		case isIndexed:
+		if isIndexed {
 			typeNames, err = queryTexts(ctx, conn, formatQuery(seekTypesSQL, acceptAllRows))
-		case isSampled:
-			typeNames, err = queryTexts(ctx, conn, formatQuery(sampleTypesSQL, acceptAllRows), table.OID, column.Name, typeSamplePageCount, typeSampleRowCount)
-		default:
+		} else {
 			ranges, err = keySet{table: table, relation: table.GetRelation(), expressions: []string{column.GetText(rowAlias)}}.splitIntoRanges(ctx, conn)
 		}
 		return err

@@ -8,7 +8,7 @@ import (
 )
 
 // checkPolymorphicTypes is a cutover gate. No round sees a row of a type that the application has begun to use since the preflight.
-// Its reads are bounded, and not throttled, because they delay the round loop.
+// Its reads are not throttled, because they delay the round loop.
 func (run *run) checkPolymorphicTypes(ctx context.Context) (*waitReason, error) {
 	request := cells.NewPreflightRequest(run.Lease.Tenant, run.source, run.target, run.specification.GetOnCollision())
 	problems, err := preflight.CheckNewTypes(ctx, request)
