@@ -77,7 +77,7 @@ func TestInstallMigratesFormatVersion3(t *testing.T) {
 	requireFence()
 	f.install()
 	requireFence()
-	require.Equal(t, "4", f.queryText(f.admin, versionSQL))
+	require.Equal(t, "5", f.queryText(f.admin, versionSQL))
 
 	// A release that changes only functions runs every migration again.
 	f.execute(f.admin, "UPDATE cellshift.installation SET runtime_digest = ''")
