@@ -8,8 +8,10 @@ RACE ?=
 # The number of cutovers and the seed of `make test-faults`.
 CUTOVERS ?= 500
 SEED ?= 1
+# The scripts of `make test-bugs`, as a pattern of `go test -run`: DIRECTORY or DIRECTORY/NAME.
+SCRIPTS ?=
 
-.PHONY: build dist demo test test-faults lint generate postgres clean help
+.PHONY: build dist demo test test-bugs test-faults lint generate postgres clean help
 
 build: ## Build ./cellshift
 	CGO_ENABLED=0 go build -o cellshift ./cmd/cellshift
@@ -21,8 +23,11 @@ demo: build postgres ## Move a tenant under load on a temporary cluster, and che
 	./cellshift demo
 
 # Results are not cached, because they depend on PostgreSQL and on a binary that the tests build.
-test: postgres ## Run all tests
+test: postgres ## Run all tests but those of test-bugs
 	go test -count=1 -timeout=60m -tags=failpoints $(if $(RACE),-race) $(PACKAGES) $(TEST_FLAGS)
+
+test-bugs: postgres ## Run the scripts that reproduce open and fixed bugs
+	go test -count=1 -timeout=0 ./test/bugs -run 'TestScripts/$(SCRIPTS)' -scripts $(TEST_FLAGS)
 
 test-faults: postgres ## Run the long fault tests
 	go test -count=1 -timeout=0 -v ./test/faults -long -cutovers=$(CUTOVERS) -seed=$(SEED) $(TEST_FLAGS)
