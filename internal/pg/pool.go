@@ -210,17 +210,33 @@ func (pool *Pool) ExportSnapshotAfter(ctx context.Context, script string) (*Snap
 	if err != nil {
 		return nil, err
 	}
-	results, err := conn.Conn().PgConn().Exec(ctx, script+SnapshotID("").GetBeginSQL()+"SELECT pg_export_snapshot(), pg_current_snapshot()").ReadAll()
+	results, err := conn.Conn().PgConn().Exec(ctx, script+SnapshotID("").GetBeginSQL()+"SELECT pg_export_snapshot(), pg_current_snapshot(); SAVEPOINT unlocked").ReadAll()
 	if err != nil {
 		conn.Release()
 		return nil, fmt.Errorf("export snapshot: %w", err)
 	}
-	row := results[len(results)-1].Rows[0]
+	row := results[len(results)-2].Rows[0]
 	return &Snapshot{ID: SnapshotID(row[0]), Visibility: string(row[1]), conn: conn}, nil
 }
 
-// GetConn returns the connection that holds the snapshot.
+// GetConn returns the connection that holds the snapshot. Only Use may read an application's table.
 func (snapshot *Snapshot) GetConn() *pgx.Conn { return snapshot.conn.Conn() }
+
+// Use runs work under the snapshot, and releases its locks. Otherwise DDL would wait for the snapshot, and the
+// snapshot for the sessions that import it and queue behind that DDL. The server cannot detect such a deadlock.
+func (snapshot *Snapshot) Use(ctx context.Context, work func(*pgx.Conn) error) error {
+	err := work(snapshot.conn.Conn())
+	_, rollbackErr := snapshot.conn.Exec(ctx, releaseLocksSQL)
+	return cmp.Or(err, rollbackErr)
+}
+
+// SendBatch is Use for a batch, without a further round trip.
+func (snapshot *Snapshot) SendBatch(ctx context.Context, queries *pgx.Batch) error {
+	queries.Queue(releaseLocksSQL) // An error releases the locks too.
+	return snapshot.conn.SendBatch(ctx, queries).Close()
+}
+
+const releaseLocksSQL = "ROLLBACK TO SAVEPOINT unlocked"
 
 // Close ends the transaction, without making the caller wait for the server.
 func (snapshot *Snapshot) Close() {

@@ -72,11 +72,14 @@ func (applier *Applier) FindOwnedKeys(ctx context.Context, snapshot *pg.Snapshot
 
 // HasOwnedRow reports whether one of keys is the tenant's on the source, under snapshot.
 func HasOwnedRow(ctx context.Context, snapshot *pg.Snapshot, keys map[*Table][]changelog.Key) (hasRow bool, err error) {
-	for table, tableKeys := range keys {
-		err = snapshot.GetConn().QueryRow(ctx, "SELECT EXISTS (SELECT "+table.Source.getOwnedKeysSQL(tableKeys)+")", pgx.QueryExecModeExec).Scan(&hasRow)
-		if hasRow || err != nil {
-			break
+	err = snapshot.Use(ctx, func(conn *pgx.Conn) error {
+		for table, tableKeys := range keys {
+			err := conn.QueryRow(ctx, "SELECT EXISTS (SELECT "+table.Source.getOwnedKeysSQL(tableKeys)+")", pgx.QueryExecModeExec).Scan(&hasRow)
+			if hasRow || err != nil {
+				return err
+			}
 		}
-	}
+		return nil
+	})
 	return hasRow, err
 }

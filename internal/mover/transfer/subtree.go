@@ -55,7 +55,7 @@ func (applier *Applier) runLookups(ctx context.Context, snapshot *pg.Snapshot, q
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	if snapshot != nil {
-		group.Go(func() error { return snapshot.GetConn().SendBatch(ctx, &queries.source).Close() })
+		group.Go(func() error { return snapshot.SendBatch(ctx, &queries.source) })
 	}
 	group.Go(func() error {
 		return applier.Target.Use(ctx, func(conn *pgx.Conn) error { return conn.SendBatch(ctx, &queries.target).Close() })
