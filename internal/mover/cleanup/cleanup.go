@@ -236,12 +236,16 @@ func (purge Purge) deleteSharedRows(ctx context.Context, table transfer.Side) (r
 	if table.Kind != tenancy.KindShared && !table.IsAssigned {
 		return 0, nil
 	}
-	// A former owner keeps its immutable rows, the copied ones too: a neighbour that has just read one may be about to reference it.
-	if purge.WasServed && table.Sharing == tenancy.SharingImmutable {
-		return 0, nil
+	// A cell keeps its immutable rows, the copied ones too: a neighbour or another move that has just read one may be about to
+	// reference it. Only a copy whose own referenced row has not arrived is deleted, since no later move would complete it.
+	predicate := "true"
+	if table.Sharing == tenancy.SharingImmutable {
+		if predicate = getDanglingPredicate(table.Table, func(*tenancy.Table) bool { return true }); predicate == "" {
+			return 0, nil
+		}
 	}
 	err = transfer.UseLease(ctx, purge.Pool, purge.Lease, func(conn *pgx.Conn) error {
-		rowCount, err = transfer.DeleteUnreferencedRows(ctx, conn, table, "true")
+		rowCount, err = transfer.DeleteUnreferencedRows(ctx, conn, table, "("+predicate+")")
 		return err
 	})
 	return rowCount, err

@@ -117,13 +117,15 @@ func (applier *Applier) CheckRangeReferences(ctx context.Context, table *Table, 
 // yields a key whose row is not the tenant's, and the keys that it has recorded.
 func (reference *reference) getCheckStatement(values []string) checkStatement {
 	parent, isUsable, needsAction, edgeRecords := reference.parent.Target, "true", "bool_or(is_usable IS NULL)", ""
+	lockClause := " FOR KEY SHARE" // As a foreign key's check does, for DeleteUnreferencedRows of another move.
 	if reference.link != nil {
+		lockClause = ""
 		isUsable, needsAction = "coalesce("+parent.getImportedPredicate()+", false)", "bool_or(NOT is_usable) OR EXISTS (TABLE detached)"
 		edgeRecords = ", absent AS (" + parent.getEdgeRecordSQL(reference.getColumnName(), "referenced d WHERE is_usable IS NULL", true) + ")"
 	}
 	return checkStatement{
-		withSQL: fmt.Sprintf(`WITH referenced AS MATERIALIZED (SELECT k.key, (SELECT %s %s LIMIT 1) AS is_usable FROM unnest(%s::text[]) k(key)), detached AS (%s RETURNING key)%s `,
-			isUsable, parent.getFromSQL(reference.getMatchSQL(reference.parentColumns, "k.key")), pg.QuoteArray(values),
+		withSQL: fmt.Sprintf(`WITH referenced AS MATERIALIZED (SELECT k.key, (SELECT %s %s LIMIT 1%s) AS is_usable FROM unnest(%s::text[]) k(key)), detached AS (%s RETURNING key)%s `,
+			isUsable, parent.getFromSQL(reference.getMatchSQL(reference.parentColumns, "k.key")), lockClause, pg.QuoteArray(values),
 			parent.getDetachSQL(reference.getColumnName(), "SELECT key FROM referenced WHERE is_usable IS NULL", fence.GetClaimValuesSQL), edgeRecords),
 		sql: "SELECT min(key) FILTER (WHERE NOT is_usable), (SELECT array_agg(key) FROM detached) FROM referenced HAVING " + needsAction,
 	}
