@@ -266,7 +266,7 @@ func (side Side) getDetachSQL(columnName, keysSQL string, getClaimValuesSQL func
 	}
 	return pg.FormatSQL(`INSERT INTO cellshift.detached_parent (tenant, relation, parent_column, key, @claim_columns@)
 		SELECT @tenant@, @relation@, @column@, k.key, @claim_values@ FROM (@keys@) k(key) WHERE k.key IS NOT NULL
-		AND NOT EXISTS (SELECT FROM cellshift.detached_parent d WHERE d.key = k.key AND d.relation = @relation@ AND d.tenant || '' = @tenant@ AND d.parent_column = @column@ OFFSET 0)`, pg.Operands{
+		AND NOT EXISTS (SELECT FROM cellshift.detached_parent d WHERE d.key = k.key AND d.relation = @relation@ AND d.tenant = @tenant@ AND d.parent_column = @column@ OFFSET 0)`, pg.Operands{
 		"tenant": pg.QuoteLiteral(side.Tenant), "relation": pg.QuoteLiteral(side.Name.String()), "column": pg.QuoteLiteral(columnName),
 		"claim_values": claimValues, "keys": keysSQL, "claim_columns": claimColumns,
 	})
