@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/mod/semver"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cellshift/cellshift/internal/domain"
@@ -127,12 +128,20 @@ func (c *comparison) listMismatches(source, target *snapshot) (mismatches []mism
 			c.addMissingObject(found.source[""])
 			continue
 		}
+		if strings.HasPrefix(object, "extension ") && isLaterVersion(found.target["version"].Value, found.source["version"].Value) {
+			found.source["version"] = found.target["version"] // A newer server brings newer extensions.
+		}
 		delete(found.source, "")
 		delete(found.target, "")
 		found.removeEqual(nil)
 		mismatches = append(mismatches, found)
 	}
 	return mismatches
+}
+
+// isLaterVersion is false unless both versions have the form MAJOR[.MINOR[.PATCH]].
+func isLaterVersion(version, other string) bool {
+	return semver.IsValid("v"+other) && semver.Compare("v"+version, "v"+other) > 0
 }
 
 func (c *comparison) addMissingObject(missing definition) {

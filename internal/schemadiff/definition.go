@@ -66,7 +66,7 @@ func readSnapshot(ctx context.Context, cell Cell) (*snapshot, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the definitions of cell %s: %w", cell.Name, err)
 	}
-	defaults, err := readDefaultSettings(ctx, cell.Pool)
+	defaults, err := readDefaultSettings(ctx, cell.Pool, definitions)
 	if err != nil {
 		return nil, fmt.Errorf("read the default settings of cell %s: %w", cell.Name, err)
 	}

@@ -53,6 +53,7 @@ plain(object, property, value) AS (
     UNION ALL SELECT 'schema ' || quote_ident(nspname), '', '' FROM namespace
     UNION ALL SELECT 'extension ' || quote_ident(extname), '', '' FROM pg_extension
     UNION ALL SELECT 'extension ' || quote_ident(extname), 'schema', extnamespace::regnamespace::text FROM pg_extension
+    UNION ALL SELECT 'extension ' || quote_ident(extname), 'version', extversion FROM pg_extension
     UNION ALL SELECT 'database', '', ''
     UNION ALL SELECT 'database', 'collation', translate(lower(concat_ws(' ', datcollate, nullif(datctype, datcollate),
         to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticulocale', to_jsonb(d) ->> 'daticurules')), '-_', '') FROM current_db d
@@ -63,6 +64,8 @@ plain(object, property, value) AS (
         FROM relation JOIN pg_inherits ON inhrelid = oid WHERE NOT starts_with(object, 'partition ') GROUP BY object
     UNION ALL SELECT object, 'option ' || option_name, CASE WHEN option_name = 'check_option' THEN lower(option_value) ELSE 'on' END
         FROM relation, pg_options_to_table(reloptions) WHERE relkind = 'v' AND lower(option_value) NOT IN ('false', 'off', 'no', '0', 'f', 'n')
+    -- SELECT *, and INSERT or COPY without a column list, depend on the order.
+    UNION ALL SELECT object, 'column order', string_agg(substr(property, length('column ') + 1), ', ' ORDER BY attnum) FROM attribute WHERE relkind IN ('r', 'p', 'f') GROUP BY object
     UNION ALL SELECT object, property || ' nullability', 'NOT NULL' FROM attribute WHERE attnotnull
     UNION ALL SELECT object, property || ' identity', CASE attidentity WHEN 'a' THEN 'ALWAYS' ELSE 'BY DEFAULT' END FROM attribute WHERE attidentity <> ''
     UNION ALL SELECT object, property, format_type(atttypid, atttypmod) FROM attribute WHERE relkind = 'f' OR is_local AND starts_with(object, 'table ')
@@ -130,12 +133,15 @@ parsed(object, property, value, form, context, sql) AS (
     UNION ALL SELECT object, 'constraint ' || quote_ident(conname), 'CHECK', 'expression',
         format('(SELECT NULL::%s) AS domain(value)', format_type(typbasetype, typtypmod)), pg_get_expr(conbin, 0)
     FROM data_type t JOIN pg_constraint ON contypid = t.oid WHERE contype = 'c'
-    -- tenancy.CompareSchemas has compared the rest of these indexes.
+    -- tenancy.CompareSchemas has compared the rest of these indexes, except for a partition's own. ON CONFLICT cannot use an invalid one.
     UNION ALL SELECT object, 'constraint ' || (SELECT quote_ident(relname) FROM pg_class WHERE oid = indexrelid),
-        concat(CASE WHEN indisunique THEN 'UNIQUE' ELSE 'EXCLUDE' END, CASE WHEN indpred IS NOT NULL THEN ' with a predicate' END), 'expression', name,
+        concat(CASE WHEN indisunique THEN 'UNIQUE' ELSE 'EXCLUDE' END, CASE WHEN indpred IS NOT NULL THEN ' with a predicate' END,
+            CASE WHEN NOT indisvalid THEN ' (invalid)' END), 'expression', name,
         array_to_string(ARRAY(SELECT pg_get_indexdef(indexrelid, key, false) FROM generate_series(1, indnkeyatts) AS key) || pg_get_expr(indpred, indrelid), ', ')
     FROM relation r JOIN pg_index ON indrelid = r.oid
-    WHERE (indisunique OR indisexclusion) AND (indpred IS NOT NULL OR indexprs IS NOT NULL) AND indisready AND indislive AND starts_with(object, 'table ')
+    WHERE (indisunique OR indisexclusion) AND indisready AND indislive AND CASE WHEN starts_with(object, 'partition ')
+        THEN NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = indexrelid)
+        ELSE starts_with(object, 'table ') AND (indpred IS NOT NULL OR indexprs IS NOT NULL OR NOT indisvalid) END
     UNION ALL SELECT object, 'argument defaults', '', 'expression', '(SELECT) AS routine', pg_get_expr(proargdefaults, 0) FROM routine WHERE proargdefaults IS NOT NULL
     UNION ALL SELECT object, 'default', '', 'expression', '(SELECT) AS domain', pg_get_expr(typdefaultbin, 0) FROM data_type WHERE typdefaultbin IS NOT NULL
     UNION ALL SELECT object, 'trigger ' || quote_ident(tgname), CASE WHEN tgenabled IN ('D', 'R') THEN 'disabled:' ELSE '' END, 'trigger', name, pg_get_triggerdef(t.oid)

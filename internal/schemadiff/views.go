@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
@@ -23,7 +24,11 @@ const materializedViewsSQL = `
 	)
 	SELECT c.oid, format('%s.%I', relnamespace::regnamespace, relname), relispopulated, EXISTS (
 			SELECT FROM pg_index WHERE indrelid = c.oid AND indisunique AND indisvalid AND indimmediate AND indpred IS NULL AND indexprs IS NULL),
-		bool_or(is_function OR coalesce(pg_partition_root(relation)::oid, relation) = ANY ($1::oid[]))
+		bool_or(is_function OR coalesce(pg_partition_root(relation)::oid, relation) = ANY ($1::oid[])),
+		bool_or(NOT is_function AND EXISTS (SELECT FROM pg_class t, pg_roles r WHERE t.oid = relation AND r.oid = c.relowner AND t.relrowsecurity AND NOT (rolsuper OR rolbypassrls)
+			AND (t.relforcerowsecurity OR NOT pg_has_role(r.oid, t.relowner, 'USAGE'))
+			AND EXISTS (SELECT FROM pg_policy WHERE polrelid = t.oid AND NOT starts_with(polname, 'cellshift_')))),
+		c.xmin::text
 	FROM pg_class c JOIN dependency ON view = c.oid
 	GROUP BY c.oid, relnamespace, relname, relispopulated ORDER BY max(cardinality(path)), 2`
 
@@ -33,6 +38,10 @@ type MaterializedView struct {
 	// Name is qualified and quoted.
 	Name                                         string
 	IsPopulated, HasUniqueIndex, ReadsTenantRows bool
+	// HasRowSecurity is true if the application's policies decide which rows a refresh reads. They can depend on any setting of its session.
+	HasRowSecurity bool
+	// Version changes with every refresh, since a concurrent one updates the view's row in pg_class too. ListStaleViews returns the source's.
+	Version Version
 }
 
 // GetContentName returns the name under allowed_differences that disables the view's refresh.
@@ -62,10 +71,34 @@ func ListStaleViews(ctx context.Context, source, target Cell) ([]MaterializedVie
 		return nil, err
 	}
 	targetViews, err := listMaterializedViews(ctx, target)
-	return slices.DeleteFunc(targetViews, func(view MaterializedView) bool {
-		isReadable := slices.ContainsFunc(sourceViews, func(other MaterializedView) bool { return other.Name == view.Name && other.IsPopulated })
-		return !isReadable || view.IsPopulated && !view.ReadsTenantRows || IsAllowed(source.Schema.AllowedDifferences, view.GetContentName())
-	}), err
+	var staleViews []MaterializedView
+	for _, view := range targetViews {
+		index := slices.IndexFunc(sourceViews, func(other MaterializedView) bool { return other.Name == view.Name && other.IsPopulated })
+		if index >= 0 && (view.ReadsTenantRows || !view.IsPopulated) && !IsAllowed(source.Schema.AllowedDifferences, view.GetContentName()) {
+			view.Version = sourceViews[index].Version
+			staleViews = append(staleViews, view)
+		}
+	}
+	return staleViews, err
+}
+
+// FindRefreshedView returns the name of a view whose version is no longer that in versions, or "".
+func FindRefreshedView(ctx context.Context, pool *pg.Pool, versions map[string]Version) (name string, err error) {
+	var names, expected []string
+	for name, version := range versions {
+		names, expected = append(names, name), append(expected, string(version))
+	}
+	err = pool.Use(ctx, func(conn *pgx.Conn) error {
+		return conn.QueryRow(ctx, `SELECT coalesce(min(name), '') FROM unnest($1::text[], $2::text[]) AS expected(name, version)
+			WHERE version IS DISTINCT FROM (SELECT xmin::text FROM pg_class WHERE oid = to_regclass(name))`, names, expected).Scan(&name)
+	})
+	return name, err
+}
+
+// DescribeRowSecurity returns the problem of a view with HasRowSecurity, and its remedy.
+func (view MaterializedView) DescribeRowSecurity() (description, remedy string) {
+	return fmt.Sprintf("materialized view %s reads a table whose row security applies to the view's owner, so the move's refresh could omit rows", view.Name),
+		fmt.Sprintf("give the view an owner with BYPASSRLS; or add %q to allowed_differences in the tenancy file, and refresh it yourself", view.GetContentName())
 }
 
 func listMaterializedViews(ctx context.Context, cell Cell) (views []MaterializedView, err error) {
@@ -88,14 +121,14 @@ func listMaterializedViews(ctx context.Context, cell Cell) (views []Materialized
 
 // Refresh runs with the settings of the view's owner, on which the result can depend. It fails with
 // SQLSTATE 55P03 instead of making other readers queue behind its lock request.
-func (view MaterializedView) Refresh(ctx context.Context, pool *pg.Pool) error {
+func (view MaterializedView) Refresh(ctx context.Context, pool *pg.Pool, tenant domain.TenantKey) error {
 	return pool.Use(ctx, func(conn *pgx.Conn) error {
 		contexts, err := pg.ReadExpressionContexts(ctx, conn)
 		if err != nil {
 			return err
 		}
-		// The server itself runs the view's query as its owner. One query string is one transaction.
-		_, err = conn.Exec(ctx, "SET LOCAL lock_timeout = '50ms'; SET LOCAL row_security = on; "+contexts[view.OID].GetEnterSQL()+
+		// The server itself runs the view's query as its owner. One query string is one transaction. The tenant's name exempts its rows from hide_unowned.
+		_, err = conn.Exec(ctx, "SET LOCAL cellshift.checked_tenant = "+pg.QuoteLiteral(tenant)+"; SET LOCAL lock_timeout = '50ms'; SET LOCAL row_security = on; "+contexts[view.OID].GetEnterSQL()+
 			pg.GetOwnerCommandSQL(view.Name, view.GetRefreshSQL(), view.getRefreshCommand()))
 		return err
 	})

@@ -142,6 +142,19 @@ func (dataType *dataType) hasPortableBinary() bool {
 	}
 }
 
+// HasLossyText reports whether the text of the column's values can parse to unequal ones.
+func (column Column) HasLossyText() bool { return column.dataType.hasLossyText() }
+
+// hasLossyText is true for tsquery, whose text omits parentheses, for seg, whose text is rounded, and for types that contain them.
+func (dataType *dataType) hasLossyText() bool {
+	for _, part := range append(slices.Clone(dataType.attributeTypes), dataType.element) {
+		if part != nil && part.hasLossyText() {
+			return true
+		}
+	}
+	return dataType.Kind == "b" && (dataType.InternalName == "tsquery" || dataType.InternalName == "seg")
+}
+
 // describeDefinition returns what the type's name does not determine, or "" for a base type.
 func (dataType *dataType) describeDefinition() string {
 	switch {

@@ -184,7 +184,7 @@ func (tracker *Tracker) restoreChunks(state *tableState, records []chunkRecord) 
 			partition = &transfer.Range{Column: record.PartitionColumn, Lower: record.PartitionLowerBound, Upper: record.PartitionUpperBound}
 		}
 		chunk := state.addChunk(transfer.Range{Lower: record.LowerBound, Upper: record.UpperBound, Column: record.BoundColumn, Partition: partition}, record.Copied)
-		chunk.index = record.Index
+		chunk.index, chunk.HasForeignWrites = record.Index, record.VerifiedSignature == "void"
 		chunk.auditRequest, chunk.checkedSignature = record.AuditRequest, record.CheckedSignature
 		state.volume.RowCount += record.RowCount
 		state.volume.ByteCount += record.ByteCount

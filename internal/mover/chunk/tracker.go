@@ -30,6 +30,8 @@ type Clock int64
 // Chunk is one key range of one table.
 type Chunk struct {
 	transfer.TableRange
+	// HasForeignWrites is true if a migration or a referential action can have written its rows on the target since their verification.
+	HasForeignWrites bool
 
 	owner *tableState
 	// index identifies the chunk's record. After a split it is not the chunk's position.

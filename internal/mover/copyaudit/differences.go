@@ -48,9 +48,7 @@ type differencePage struct {
 	keys        []changelog.Key
 }
 
-func (page *differencePage) isMissing() bool {
-	return page.kind == verify.DifferenceExtra || page.kind == verify.DifferenceSurplus
-}
+func (page *differencePage) isMissing() bool { return page.kind.IsMissingOnSource() }
 
 // isExpendable is true if the owner's rows are presumably newer than the old ones, which may then be repaired without a record.
 func (page *differencePage) isExpendable() bool { return page.isExplained && !page.isMissing() }
@@ -97,9 +95,9 @@ func (audit *Audit) recordDifferences(ctx context.Context, pair verify.Pair, com
 	flushPage := func(page *differencePage) error {
 		defer func() { page.keys = nil }()
 		switch {
-		case len(page.keys) == 0:
+		case len(page.keys) == 0, audit.precedesRepair && !page.isMissing():
 			return nil
-		case audit.storedBytes.Load() < page.getByteLimit():
+		case audit.precedesRepair, audit.storedBytes.Load() < page.getByteLimit():
 			return audit.storePage(ctx, pair.Target.Snapshot, page)
 		default:
 			return audit.countPage(ctx, page)

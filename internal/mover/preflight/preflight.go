@@ -71,6 +71,18 @@ type run struct {
 
 type check func(*run, context.Context) ([]*problem, error)
 
+// catalogChecks find the schemas with which a move would lose or change data. Each cutover repeats them.
+var catalogChecks = []check{(*run).checkUnsupported, (*run).checkLossyTypes, (*run).checkTenantContainers}
+
+// CheckCatalogs returns the blocking problems of the schemas for a move in progress, whose mapping can be nil.
+func CheckCatalogs(ctx context.Context, request Request, mapping *remap.Mapping) ([]*cellshiftv1.Problem, error) {
+	sessions := newSessionPool(request)
+	defer sessions.close()
+	current := &run{Request: request, sessions: sessions, mapping: mapping}
+	problems, err := current.runStages(ctx, catalogChecks)
+	return slices.Concat(problems, current.checkUndeclaredSharedReferences(), current.checkUndeclaredColumns()), err
+}
+
 // Run returns the problems and the size of a move. It returns an error only if a check could not run.
 func Run(ctx context.Context, request Request) (*cellshiftv1.Plan, error) {
 	sessions := newSessionPool(request)
@@ -89,10 +101,9 @@ func Run(ctx context.Context, request Request) (*cellshiftv1.Plan, error) {
 		}
 		return err
 	})
-	problems, err := current.runStages(ctx, []check{
-		(*run).checkSettings, (*run).checkSchemas, (*run).checkUnsupported, (*run).checkExpressions, (*run).checkTenant, (*run).checkTenantContainers,
-		(*run).checkPublications, (*run).checkLockTables,
-	})
+	problems, err := current.runStages(ctx, slices.Concat([]check{(*run).checkSettings, (*run).checkSchemas}, catalogChecks, []check{
+		(*run).checkExpressions, (*run).checkTenant, (*run).checkPublications, (*run).checkLockTables,
+	}))
 	var rowErr error
 	if err == nil && !slices.ContainsFunc(problems, (*problem).GetBlocking) {
 		rowChecks := []check{(*run).checkConflicts, (*run).checkClosure, (*run).checkConstraints, (*run).checkPolymorphicTypes}

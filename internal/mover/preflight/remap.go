@@ -39,7 +39,7 @@ func (r *run) checkRemap(ctx context.Context) ([]*problem, error) {
 // checkUndeclaredColumns refuses a shift while a moved column may hold shifted keys, by its name, and would not be shifted itself.
 // Such a value would name another tenant's row on the target.
 func (r *run) checkUndeclaredColumns() (problems []*problem) {
-	if r.mapping == nil || r.Job.Policy == remap.PolicyInvert {
+	if r.mapping == nil {
 		return nil
 	}
 	for _, undeclared := range r.SourceSchema.ListUndeclaredColumns() {

@@ -66,19 +66,25 @@ func (r *run) checkDefinitions(ctx context.Context) (problems []*problem, err er
 	if len(blocking) > maxListedDifferences {
 		problems = append(problems, newBlocker("schema", fmt.Sprintf("%d more definitions differ", len(blocking)-maxListedDifferences), getRemedy(blocking[maxListedDifferences])))
 	}
-	if !r.Thorough {
-		return problems, nil
+	views, err := schemadiff.ListStaleViews(ctx, source, target)
+	for _, view := range views {
+		if view.HasRowSecurity {
+			description, remedy := view.DescribeRowSecurity()
+			problems = append(problems, newBlocker("materialized-view", description, remedy))
+		}
+	}
+	if err != nil || !r.Thorough {
+		return problems, err
 	}
 	for _, difference := range result.Differences {
 		if !difference.IsBlocking && len(problems) < 2*maxListedDifferences {
 			problems = append(problems, newAdvisory("schema", difference.Description, "create it there if the application uses it"))
 		}
 	}
-	views, err := schemadiff.ListStaleViews(ctx, source, target)
 	for _, view := range views {
 		problems = append(problems, r.adviseOnView(view))
 	}
-	return problems, err
+	return problems, nil
 }
 
 func (r *run) adviseOnView(view schemadiff.MaterializedView) *problem {

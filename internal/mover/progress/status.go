@@ -60,6 +60,13 @@ func (status *Status) SetWaitingFor(description string) {
 	status.updateFields(func() { status.waitingFor = description })
 }
 
+// GetSyncedAt returns the argument of the last SetSyncedAt.
+func (status *Status) GetSyncedAt() time.Time {
+	status.mutex.Lock()
+	defer status.mutex.Unlock()
+	return status.syncedAt
+}
+
 // SetSyncedAt records when the snapshot of the last complete round was taken.
 func (status *Status) SetSyncedAt(syncedAt time.Time) {
 	status.updateFields(func() { status.syncedAt = syncedAt })

@@ -153,6 +153,9 @@ func (loop *roundLoop) attemptCutover(ctx context.Context, lockTimeout time.Dura
 		ExportsAfterwards: run.GetSpecification().GetReverseAfterCutover(), Limits: run.schedule.limits, LockTimeout: lockTimeout,
 		FreezeDelay: run.schedule.getFreezeDelay(lockTimeout), Drain: loop.drainChanges, Progress: run.GetProgress(),
 	}
+	if len(run.definitions.views.refreshed) > 0 {
+		attempt.SealedSteps = append(attempt.SealedSteps, cutover.SealedStep{Name: "materialized-views", Run: run.checkViewVersions})
+	}
 	if time.Since(loop.checksWarmedAt) > warmChecksLifetime {
 		loop.warmDrainChecks(ctx)
 	}

@@ -3,7 +3,6 @@ package replicate
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"connectrpc.com/connect"
 	"github.com/jackc/pgerrcode"
@@ -12,21 +11,15 @@ import (
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/mover/cells"
+	"github.com/cellshift/cellshift/internal/mover/preflight"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/schemadiff"
-)
-
-const (
-	// A later attempt refreshes a view again after minViewLifetime, or viewLifetimeFactor times the refresh's duration.
-	minViewLifetime    = 30 * time.Second
-	viewLifetimeFactor = 10
 )
 
 // definitionState is what the gates have established about the target.
 type definitionState struct {
 	comparison schemadiff.Result
-	// viewExpiries has, by name, the time until which a materialized view counts as refreshed.
-	viewExpiries map[string]time.Time
+	views      viewState
 	// tenantSequences has the quoted names of the sequences that move with the tenant.
 	tenantSequences []string
 }
@@ -52,6 +45,16 @@ func (run *run) checkDefinitions(ctx context.Context) (*waitReason, error) {
 	return nil, nil
 }
 
+// checkSupportedSchema repeats preflight's checks of the catalogs, which a migration can have changed since.
+func (run *run) checkSupportedSchema(ctx context.Context) (*waitReason, error) {
+	request := cells.NewPreflightRequest(run.Lease.Tenant, run.source, run.target, run.specification.GetOnCollision())
+	problems, err := preflight.CheckCatalogs(ctx, request, run.mapping)
+	if err != nil || len(problems) == 0 {
+		return nil, err
+	}
+	return newWaitReason("a schema that can be moved: %s; remedy: %s", problems[0].GetDescription(), problems[0].GetRemedy()), nil
+}
+
 // checkDefinitionVersions fails if a definition has changed since checkDefinitions.
 func (run *run) checkDefinitionVersions(ctx context.Context) error {
 	var group errgroup.Group
@@ -66,34 +69,6 @@ func (run *run) checkDefinitionVersions(ctx context.Context) error {
 		})
 	}
 	return group.Wait()
-}
-
-// refreshViews adds the tenant's rows to the target's materialized views.
-func (run *run) refreshViews(ctx context.Context) (*waitReason, error) {
-	views, err := schemadiff.ListStaleViews(ctx, newComparedCell(run.source), newComparedCell(run.target))
-	if err != nil {
-		return nil, err
-	}
-	if run.definitions.viewExpiries == nil {
-		run.definitions.viewExpiries = map[string]time.Time{}
-	}
-	hasRefreshed := false // A view can read those before it.
-	for _, view := range views {
-		start := time.Now()
-		if !hasRefreshed && start.Before(run.definitions.viewExpiries[view.Name]) {
-			continue
-		}
-		description := fmt.Sprintf("%s on cell %s", view.GetRefreshSQL(), run.target.Name)
-		run.Status.SetWaitingFor(description)
-		delete(run.definitions.viewExpiries, view.Name)
-		if err := view.Refresh(ctx, run.target.Snapshots); err != nil {
-			return newWaitReason("%s, which has failed: %v; to skip it, add %q to allowed_differences in the tenancy file",
-				description, err, view.GetContentName()), context.Cause(ctx)
-		}
-		run.definitions.viewExpiries[view.Name] = time.Now().Add(max(minViewLifetime, viewLifetimeFactor*time.Since(start)))
-		hasRefreshed = true
-	}
-	return nil, nil
 }
 
 // checkLogins keeps a cutover from sending the tenant's clients to a cell that refuses them.

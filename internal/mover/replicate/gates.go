@@ -41,6 +41,7 @@ var cutoverGates = []gate{
 	(*run).checkStandbys,
 	(*run).checkChunkRecords,
 	(*run).checkDefinitionsAndSequences,
+	(*run).checkSupportedSchema,
 	(*run).refreshViews,
 	(*run).checkLogins,
 	(*run).checkGlobalTables,

@@ -19,6 +19,7 @@ import (
 	"github.com/cellshift/cellshift/internal/mover/standby"
 	"github.com/cellshift/cellshift/internal/mover/throttle"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/remap"
 )
 
 // errMoved ends a run's goroutines after a committed cutover.
@@ -52,7 +53,10 @@ type run struct {
 	// signatures has the signature under which each owned table is verified.
 	signatures map[string]chunk.Signature
 	isRemapped bool
-	exemption  exemptionState
+	mapping    *remap.Mapping
+	// hasRetainedRows is true if the target has rows from a time when it owned the tenant.
+	hasRetainedRows bool
+	exemption       exemptionState
 
 	// streamPriority is held while comparisons wait for streams under an open pair of snapshots. No copy starts meanwhile.
 	streamPriority sync.Mutex

@@ -62,6 +62,7 @@ func (run *run) startReplication(ctx context.Context) error {
 	}
 	run.applier.Catalog.SetMapping(mapping)
 	run.isRemapped, run.closure = mapping != nil, newClosureGate(mapping)
+	run.mapping, run.hasRetainedRows = mapping, hasRetainedRows
 	for _, step := range startSteps {
 		if err := step(run, ctx); err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/chunk"
+	"github.com/cellshift/cellshift/internal/mover/copyaudit"
 	"github.com/cellshift/cellshift/internal/mover/ledger"
 	"github.com/cellshift/cellshift/internal/mover/throttle"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
@@ -172,9 +173,22 @@ func (run *run) repairChunk(ctx context.Context, pair verify.Pair, chunk *chunk.
 	if run.tracker.WithholdRepair(chunk) {
 		return nil
 	}
+	// A row of an old copy is known to be a copy only while nothing but a mover writes there, and the rules stay the same.
+	preservesRows := run.specification.GetIsReverse() || run.hasRetainedRows && chunk.HasForeignWrites
+	if preservesRows {
+		if err := copyaudit.PreserveMissingRows(ctx, run.applier, verify.Pair{Source: pair.Source, Target: verify.View{Pool: run.target.Reads, Snapshot: pair.Target.Snapshot}}, chunk.TableRange); err != nil {
+			return err
+		}
+	}
 	repairs, first := run.backlog.NewSpoolWriter(), ""
 	err := pair.ListDifferences(ctx, chunk.Table, chunk.Range, func(key changelog.Key, kind verify.DifferenceKind) error {
-		describe := func() string { return fmt.Sprintf("%s: key %s %s", chunk.Table.GetName(), key, kind) }
+		describe := func() string {
+			description := fmt.Sprintf("%s: key %s %s", chunk.Table.GetName(), key, kind)
+			if preservesRows && kind.IsMissingOnSource() {
+				description += fmt.Sprintf("; cellshift.copy_audit_difference on cell %s preserves its rows", run.target.Name)
+			}
+			return description
+		}
 		run.reportMismatch(describe)
 		if first == "" {
 			first = describe()

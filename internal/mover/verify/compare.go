@@ -91,6 +91,11 @@ const (
 	DifferenceSurplus DifferenceKind = "has more rows on the target"
 )
 
+// IsMissingOnSource reports whether a repair deletes rows that the source lacks.
+func (kind DifferenceKind) IsMissingOnSource() bool {
+	return kind == DifferenceExtra || kind == DifferenceSurplus
+}
+
 type keyChecksum struct {
 	// sortKey is the text of the key, which both cells and Go order bytewise.
 	sortKey string

@@ -1,0 +1,66 @@
+package replicate
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/schemadiff"
+)
+
+// viewState relates the target's materialized views to the source's. Its maps have the source's versions, by name.
+type viewState struct {
+	// observed was read before observedAt.
+	observed   map[string]schemadiff.Version
+	observedAt time.Time
+	// refreshed has the versions that the target's views are at least as new as.
+	refreshed map[string]schemadiff.Version
+}
+
+// refreshViews makes the target's materialized views at least as new as the source's, for the tenant's rows.
+// That takes a complete round between the source's refresh and the target's.
+func (run *run) refreshViews(ctx context.Context) (*waitReason, error) {
+	views, err := schemadiff.ListStaleViews(ctx, newComparedCell(run.source), newComparedCell(run.target))
+	if err != nil {
+		return nil, err
+	}
+	state, versions := &run.definitions.views, map[string]schemadiff.Version{}
+	for _, view := range views {
+		if view.HasRowSecurity {
+			description, remedy := view.DescribeRowSecurity()
+			return newWaitReason("a schema that can be moved: %s; remedy: %s", description, remedy), nil
+		}
+		versions[view.Name] = view.Version
+	}
+	if !maps.Equal(versions, state.observed) {
+		*state = viewState{observed: versions, observedAt: time.Now(), refreshed: map[string]schemadiff.Version{}}
+	}
+	for _, view := range views {
+		if state.refreshed[view.Name] == view.Version {
+			continue
+		}
+		description := fmt.Sprintf("%s on cell %s", view.GetRefreshSQL(), run.target.Name)
+		remedy := fmt.Sprintf("to skip it, add %q to allowed_differences in the tenancy file", view.GetContentName())
+		if run.Status.GetSyncedAt().Before(state.observedAt) {
+			sendSignal(run.wake)
+			return newWaitReason("%s, which follows every refresh on cell %s; %s", description, run.source.Name, remedy), nil
+		}
+		run.Status.SetWaitingFor(description)
+		if err := view.Refresh(ctx, run.target.Snapshots, run.Lease.Tenant); err != nil {
+			return newWaitReason("%s, which has failed: %v; %s", description, err, remedy), context.Cause(ctx)
+		}
+		state.refreshed[view.Name] = view.Version
+	}
+	return nil, nil
+}
+
+// checkViewVersions fails if the source has refreshed a view since refreshViews. It follows the seal, which ends the tenant's reads there.
+func (run *run) checkViewVersions(ctx context.Context, _ domain.Attempt) error {
+	name, err := schemadiff.FindRefreshedView(ctx, run.source.DefinitionChecks, run.definitions.views.refreshed)
+	if err == nil && name != "" {
+		return fmt.Errorf("%w: cell %s has refreshed materialized view %s", errNotDrained, run.source.Name, name)
+	}
+	return err
+}
