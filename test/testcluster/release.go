@@ -15,6 +15,7 @@ type Release string
 const (
 	Format2Release Release = "0e62bd1"
 	Format3Release Release = "915fde8"
+	Format4Release Release = "54ffe4b"
 )
 
 // releasesVariable names the output directory of scripts/build-releases.
