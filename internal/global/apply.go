@@ -100,7 +100,7 @@ func (batch *batch) listAttachedKeys(ctx context.Context, child *table, deleting
 
 // deleteAndUpdateRows updates a referenced row in place if none of its unique values changes, so that it does not wait for the tenants' foreign key locks.
 func (batch *batch) deleteAndUpdateRows(ctx context.Context, table *table, keys []rowKey) error {
-	deleteSQL := table.formatSQL(table.replica, `DELETE FROM @relation@ cellshift_row USING @input@ WHERE @matches_key@ RETURNING element`)
+	deleteSQL := table.formatSQL(table.replica, `DELETE FROM @relation@ cellshift_row USING @input@ WHERE @matches_key@ RETURNING cellshift_input.element`)
 	if !table.isReferenced() {
 		_, err := queryTexts(ctx, batch.replica, deleteSQL, keys)
 		return err
@@ -148,7 +148,7 @@ func (batch *batch) updateRows(ctx context.Context, table *table, rows []rowText
 
 // requireUnreferenced locks the rows with keys, which the home lacks without a logged deletion, and fails if a row that is not global references one.
 func (batch *batch) requireUnreferenced(ctx context.Context, table *table, keys []rowKey) error {
-	keys, err := queryTexts(ctx, batch.replica, table.formatSQL(table.replica, `SELECT element FROM @input@ JOIN @relation@ cellshift_row ON @matches_key@ FOR UPDATE OF cellshift_row`), keys)
+	keys, err := queryTexts(ctx, batch.replica, table.formatSQL(table.replica, `SELECT cellshift_input.element FROM @input@ JOIN @relation@ cellshift_row ON @matches_key@ FOR UPDATE OF cellshift_row`), keys)
 	if err != nil {
 		return err
 	}
@@ -167,7 +167,7 @@ func (batch *batch) requireUnreferenced(ctx context.Context, table *table, keys 
 
 // selectByReference returns a query for the input keys whose row, called alias, satisfies condition.
 func (table *table) selectByReference(side *cellTable, alias, condition string) string {
-	return table.formatSQL(side, `SELECT element FROM @input@, LATERAL (SELECT cellshift_row.* FROM @relation@ cellshift_row WHERE @matches_key@) `) + alias + " WHERE " + condition
+	return table.formatSQL(side, `SELECT cellshift_input.element FROM @input@, LATERAL (SELECT cellshift_row.* FROM @relation@ cellshift_row WHERE @matches_key@) `) + alias + " WHERE " + condition
 }
 
 // runReferentialActions deletes the rows of all tables in one statement, so that the foreign keys between them are checked at its end.

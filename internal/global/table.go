@@ -176,5 +176,5 @@ func (table *table) readRows(ctx context.Context, conn *pgx.Conn, side *cellTabl
 
 // listAbsentKeys returns those of keys for which side has no row.
 func (table *table) listAbsentKeys(ctx context.Context, conn *pgx.Conn, side *cellTable, keys []rowKey) ([]rowKey, error) {
-	return queryTexts(ctx, conn, table.formatSQL(side, `SELECT element FROM @input@ WHERE NOT EXISTS (SELECT FROM @relation@ cellshift_row WHERE @matches_key@)`), keys)
+	return queryTexts(ctx, conn, table.formatSQL(side, `SELECT cellshift_input.element FROM @input@ WHERE NOT EXISTS (SELECT FROM @relation@ cellshift_row WHERE @matches_key@)`), keys)
 }
