@@ -220,7 +220,9 @@ func (batch *batch) recordPosition(ctx context.Context) error {
 		}
 		statements.Queue(`DELETE FROM cellshift.global_change`)
 	} else if batch.prunedCount != batch.base.ChangeCount {
-		statements.Queue(`DELETE FROM cellshift.global_change WHERE transaction_id < pg_snapshot_xmin($1)`, batch.base.Snapshot)
+		// recoverLog repeats a tombstone whose token the replica lacks, so the token must outlive the home's entry.
+		statements.Queue(`DELETE FROM cellshift.global_change WHERE transaction_id < pg_snapshot_xmin($1) AND (NOT is_tombstone OR created_at < now() - $2::interval)`,
+			batch.base.Snapshot, 2*DefaultRetention.TombstoneAge)
 	}
 	batch.prunedCount = batch.base.ChangeCount
 	for page := range slices.Chunk(entries, 20*keysPerStatement) {
