@@ -6,7 +6,7 @@
 
 **Cause.** The abort relied on row locks to exclude new references. A mover's check took none, and neither does a client that has only seen the row.
 
-**Fix.** No cleanup deletes an immutable row, and the mover's check uses `FOR KEY SHARE`. Keeping every row was the first idea, but a copy whose own referenced row has not arrived would never be completed, so that one is deleted.
+**Fix.** No cleanup deletes an immutable row, and the mover's check uses `FOR KEY SHARE`. Keeping every row was the first idea, but a copy whose own referenced row has not arrived would never be completed, so that one is deleted. The kept rows stay recorded as copies, so that the tenant's next move refreshes them.
 
 **Tests,** in test/bugs: `sharing/abort-deletes-immutable-row-of-concurrent-move`, `documented/abort-deletes-immutable-row-of-resident`.
 

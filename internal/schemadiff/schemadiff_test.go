@@ -127,7 +127,7 @@ func TestEachChangeIsOneDifference(t *testing.T) {
 		{`ALTER TABLE notes ALTER state SET DEFAULT 'old'`, "table public.notes: column state default"},
 		{`ALTER TABLE notes ALTER state DROP NOT NULL`, "table public.notes: column state nullability"},
 		{`ALTER TABLE notes ALTER number SET GENERATED ALWAYS`, "table public.notes: column number identity"},
-		{`ALTER TABLE notes DROP is_new, ADD is_new boolean GENERATED ALWAYS AS (state IN ('new', 'y')) STORED`, "table public.notes: column is_new generation expression"},
+		{`ALTER TABLE notes DROP is_new, ADD is_new boolean GENERATED ALWAYS AS (state IN ('new', 'y')) STORED`, "table public.notes: column is_new generation expression\ntable public.notes: column order"},
 		{`ALTER TABLE notes DROP CONSTRAINT notes_size_check, ADD CHECK (size BETWEEN 1 AND 9 OR size <> 5)`, "table public.notes: constraint notes_size_check"},
 		{`ALTER TABLE notes ALTER CONSTRAINT notes_org_fkey DEFERRABLE`, "table public.notes: constraint notes_org_fkey"},
 		{`DROP INDEX one_open; CREATE UNIQUE INDEX one_open ON notes (org, lower(code)) WHERE state IN ('new', 'y')`, "table public.notes: constraint one_open"},
@@ -168,7 +168,7 @@ func TestEachChangeIsOneDifference(t *testing.T) {
 		require.False(t, target.hasChanged(t, before.TargetVersion), sql)
 		pgtest.Exec(t, target.dsn, sql)
 		after := compareCells()
-		require.Equal(t, []string{expected}, listNames(after), sql)
+		require.Equal(t, strings.Split(expected, "\n"), listNames(after), sql)
 		require.NotContains(t, after.Differences[0].Description, "confidential")
 		require.True(t, target.hasChanged(t, before.TargetVersion), sql)
 		pgtest.Exec(t, source.dsn, sql)
@@ -226,7 +226,12 @@ func TestRestoredDumpHasNoDifference(t *testing.T) {
 	for _, pair := range [][2]*testCell{{source, target}, {target, source}} {
 		result, err := new(schemadiff.Cache).Compare(t.Context(), pair[0].Cell, pair[1].Cell)
 		require.NoError(t, err)
-		require.Empty(t, result.Differences)
+		const readVersionSQL = `SELECT extversion FROM pg_extension WHERE extname = 'citext'`
+		if pair[0] == target && pgtest.QueryValue[string](t, sourceDSN, readVersionSQL) != pgtest.QueryValue[string](t, targetDSN, readVersionSQL) {
+			require.Equal(t, []string{"extension citext: version"}, listNames(result)) // The older server has an older extension.
+		} else {
+			require.Empty(t, result.Differences)
+		}
 		require.Empty(t, tenancy.CompareSchemas(pair[0].Schema, pair[1].Schema))
 	}
 }

@@ -70,13 +70,13 @@ func TestImmutableRowsAreCopiedAndStay(t *testing.T) {
 	f.requireRows(target, "TABLE users", expected...)
 }
 
-func TestAbortKeepsOnlyTheSharedRowsThatResidentsNeed(t *testing.T) {
+func TestAbortKeepsImmutableRows(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, sharedApplication)
 	f.startReadyMove()
 	f.execSQL(target, "INSERT INTO memberships VALUES (900, 9, 3, 1)")
 	f.runMoveCommand("abort")
-	f.requireRows(target, allUsers, "(2,bob)", "(3,cy)", "(4,di)")
+	f.requireRows(target, allUsers, "(1,ann)", "(2,bob)", "(3,cy)", "(4,di)")
 	f.requireRows(target, "SELECT id FROM memberships", "(900)")
 
 	// A second move must not bring back a value from the first, or delete the resident's rows.

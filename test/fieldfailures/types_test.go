@@ -68,6 +68,9 @@ func newTypesApplication() application {
 		app.schema += fmt.Sprintf(`CREATE TABLE values_%d (id int PRIMARY KEY, organization_id bigint NOT NULL, value %s, elements %[2]s[]);
 			DO $$ BEGIN CREATE TABLE keys_%[1]d (id %[2]s PRIMARY KEY, organization_id bigint NOT NULL, revision int DEFAULT 0); EXCEPTION WHEN undefined_object THEN END $$;`,
 			index, sample.typeName)
+		if sample.typeName == "tsquery" { // Preflight refuses it as a key.
+			app.schema += fmt.Sprintf("DROP TABLE keys_%d;", index)
+		}
 	}
 	app.sourceRows = formatSampleSQL(`INSERT INTO values_{index} SELECT g, 1, {value}, ARRAY[{value}] FROM generate_series(1, 4) g;
 		DO $$ BEGIN INSERT INTO keys_{index} VALUES ({value}, 1); EXCEPTION WHEN undefined_table THEN END $$;`)

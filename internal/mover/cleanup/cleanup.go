@@ -124,13 +124,27 @@ func (purge Purge) DeleteRows(ctx context.Context) error {
 	if err := purge.releaseDeletedRows(ctx); err != nil {
 		return err
 	}
-	if err := purge.deleteRecords(ctx, "imported_shared_row"); err != nil {
+	if err := purge.deleteSharedRowRecords(ctx); err != nil {
 		return err
 	}
 	if err := purge.deleteRecords(ctx, "removed_edge"); err != nil {
 		return err
 	}
 	return purge.deleteRecords(ctx, "detached_parent")
+}
+
+// deleteSharedRowRecords keeps the records of the immutable rows that an abort leaves, so that the tenant's next import refreshes them.
+func (purge Purge) deleteSharedRowRecords(ctx context.Context) error {
+	keptTables := []string{}
+	for _, table := range purge.Schema.Tables {
+		if table.Sharing == tenancy.SharingImmutable && !purge.WasServed {
+			keptTables = append(keptTables, table.Name.String())
+		}
+	}
+	return transfer.UseLease(ctx, purge.Pool, purge.Lease, func(conn *pgx.Conn) error {
+		_, err := conn.Exec(ctx, "DELETE FROM cellshift.imported_shared_row WHERE tenant = $1 AND relation <> ALL ($2::text[])", purge.Lease.Tenant, keptTables)
+		return err
+	})
 }
 
 // getLevels groups the owned tables so that each follows its parents, except in a cycle.
