@@ -35,25 +35,6 @@ const (
 	progressTimeout = 2500 * time.Millisecond
 )
 
-// runOperationsSQL returns the number of operations that were accepted. One that is refused, violates a constraint or would wait for a lock is skipped.
-// Histories share a transaction, so no check may be deferred to its commit.
-const runOperationsSQL = `CREATE FUNCTION run_operations(operations text[]) RETURNS int LANGUAGE plpgsql AS $$
-DECLARE
-    operation text;
-    accepted_count int := 0;
-BEGIN
-    FOREACH operation IN ARRAY operations LOOP
-        BEGIN
-            EXECUTE operation;
-            SET CONSTRAINTS ALL IMMEDIATE;
-            SET CONSTRAINTS ALL DEFERRED;
-            accepted_count := accepted_count + 1;
-        EXCEPTION WHEN integrity_constraint_violation OR serialization_failure OR lock_not_available OR query_canceled THEN
-        END;
-    END LOOP;
-    RETURN accepted_count;
-END $$`
-
 // scheduledHistory is a history with the schedule under which it ran.
 type scheduledHistory struct {
 	*history
@@ -80,7 +61,7 @@ func newFixture(t *testing.T, seed uint64) *fixture {
 	f := &fixture{t: t, random: rand.New(rand.NewPCG(seed, nameHash.Sum64())), ownerCell: 1, copyCell: 2, histories: map[rowKey]scheduledHistory{}}
 	f.cluster = testcluster.Start(t, testcluster.WithSingleNodes(), testcluster.WithSetting("max_connections", "500"), testcluster.WithSetting("max_locks_per_transaction", "256"))
 	schema, tenancyFile := formatDefinitions()
-	f.cluster.ExecOnCells(schema + ";" + runOperationsSQL)
+	f.cluster.ExecOnCells(schema)
 	f.execute(2, listStableRows(2))
 	for index := range tenantID(movingTenantCount) {
 		f.tenants = append(f.tenants, firstMovingTenant+index)
@@ -120,8 +101,7 @@ func (f *fixture) runBatch(change func()) {
 			for _, h := range histories {
 				operations = append(operations, h.operations[step.operationIndex])
 			}
-			var acceptedCount int
-			require.NoError(f.t, session.QueryRow(f.t.Context(), "SELECT run_operations($1)", operations).Scan(&acceptedCount))
+			acceptedCount := f.runOperations(session, operations)
 			f.operationCount, f.acceptedCount = f.operationCount+len(operations), f.acceptedCount+acceptedCount
 		case commitTransaction:
 			if _, err := session.Exec(f.t.Context(), "COMMIT"); !pg.HasCode(err, pgerrcode.SerializationFailure) {
@@ -182,8 +162,9 @@ func (f *fixture) waitForRounds() {
 		for _, tenant := range f.tenants {
 			operations = append(operations, fmt.Sprintf("UPDATE organizations SET heartbeat = %d WHERE id = %d", f.heartbeat, tenant))
 		}
-		var expectedCount int
-		require.NoError(f.t, owner.QueryRow(f.t.Context(), "SELECT run_operations($1) FROM set_config('cellshift.max_wait_ms', '0', true)", operations).Scan(&expectedCount))
+		f.executeScript(owner, "BEGIN; SET LOCAL cellshift.max_wait_ms = 0")
+		expectedCount := f.runOperations(owner, operations)
+		f.executeScript(owner, "COMMIT")
 		if !waitForProgress(func() bool {
 			var count int
 			require.NoError(f.t, copied.QueryRow(f.t.Context(), "SELECT count(*) FROM organizations WHERE heartbeat = $1", f.heartbeat).Scan(&count))
