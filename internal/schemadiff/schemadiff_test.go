@@ -190,7 +190,7 @@ func TestEachChangeIsOneDifference(t *testing.T) {
 	t.Log("a missing table and the columns of a local table block the move")
 	pgtest.Exec(t, source.dsn, `CREATE TABLE jobs (); ALTER TABLE sessions ADD extra int`)
 	source.readCatalog(t, tenancyFile+`allowed_differences: [table public.orgs, view public.monitor, role web, table public.events]`)
-	require.Equal(t, []string{"table public.jobs", "table public.sessions: column extra"}, listNames(compareCells()))
+	require.Equal(t, []string{"table public.jobs", "table public.sessions: column extra", "table public.sessions: column order"}, listNames(compareCells()))
 
 	t.Log("views are refreshed in the order of their dependencies, and only if they read moved tables")
 	pgtest.Exec(t, target.dsn, `INSERT INTO orgs VALUES (1); INSERT INTO notes (org) VALUES (1), (1)`)

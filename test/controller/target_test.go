@@ -69,6 +69,7 @@ func TestCutoverWaitsForEqualDefinitions(t *testing.T) {
 	require.Contains(t, c.MustRun("move", "plan", "1", "--to", "cell-2"), "REFRESH MATERIALIZED VIEW public.totals")
 
 	t.Log("a difference that appears after the last comparison aborts the attempt")
+	pgtest.Exec(t, c.GetAppDSN(1), `REFRESH MATERIALIZED VIEW totals WITH NO DATA`) // A populated view makes the gates run twice.
 	c.ArmFailpoint("mover-1", "gate/after-definitions", "stop")
 	c.MustRun("move", "start", "1", "--to", "cell-2")
 	c.WaitForFailpoint("gate/after-definitions")
@@ -78,6 +79,7 @@ func TestCutoverWaitsForEqualDefinitions(t *testing.T) {
 	requireWait(t, c, "1", "table public.notes: policy visible is", "(id > 0)")
 	require.Contains(t, c.GetMove("1").GetAttempts()[0].GetError(), "has changed since the cells were compared")
 
+	pgtest.Exec(t, c.GetAppDSN(1), `REFRESH MATERIALIZED VIEW totals`)
 	pgtest.Exec(t, c.GetAppDSN(2), alterPolicySQL)
 	c.WaitForPhase("1", cellshiftv1.Phase_PHASE_MOVED)
 	require.GreaterOrEqual(t, pgtest.QueryValue[int](t, c.GetTenantDSN(1, "1"), `SELECT count FROM totals WHERE organization_id = 1`), noteCount)
